@@ -18,10 +18,10 @@ On real processes, the 1.4 million IDs gave a complete count in 4 s, and a compl
 **What failed or was guessed wrong.** The first slice was at first sized by how far the first replies had been cut. A second pass replaces those replies, so the sweep began with all values in one slice, and gave up.
 It now goes by the lines that the replies leave out.
 
-`TestASweepRanksMoreValuesThanFitInMemory` once got a partial answer under the race detector, beside its package's other tests on a busy machine. Ten copies on one core repeated that in 8. In each, a shard had waited 15 s for its first reply, [which no timeout allows](../docs/search.md), and the answer named it.
+`TestMoreValuesThanFitInMemoryAreRanked` once got a partial answer under the race detector, beside its package's other tests on a busy machine. Ten copies on one core repeated that in 8. In each, a shard had waited 15 s for its first reply, [which no timeout allows](../docs/search.md), and the answer named it.
 The two that passed gave up no shard, and 12 runs, most on a fifth of a core, all passed. The test now runs alone, with the same assertions.
 
 **Cost.** Such a question now works for up to its whole timeout, where it ended early as partial. It takes up to 16 MiB more of the search memory, and each slice searches the range again.
 Questions that were complete do no more work. `Count` gains a field 42, and `Counts` a field 33.
 
-**Test.** `TestASweepRanksMoreValuesThanFitInMemory`, `TestStatsByManyValues`, `TestACompleteCountListsOnlyTheLargestValues` and `TestASweepWhoseSlicesFailIsPartial` in `internal/read/search`.
+**Test.** `TestMoreValuesThanFitInMemoryAreRanked`, `TestStatsByManyValues`, `TestACompleteCountListsOnlyTheLargestValues` and `TestACountWhosePagesFailIsPartial` in `internal/read/search`.

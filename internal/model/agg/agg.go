@@ -2,9 +2,9 @@
 //
 // A count divides the matching lines into cells, by step of time and by the values of some
 // fields. Each cell has its number of lines, and a State for each further thing that is asked of it.
-// A node adds values to its states and encodes them. A gateway merges the states of one cell
-// from all shards, and takes the results. Limits on memory, the choice of the largest groups, and
-// diverted batches are the count's business, so a state never has to subtract.
+// A node sums its lines in a Table, and encodes the cells. A gateway merges those of all shards in
+// another, and takes the results. A Table that grows too large gives up a range of groups, to be
+// summed later. Diverted batches are the count's business, so a state never has to subtract.
 //
 // A new function is one file, which has a State and registers it. See extremes.go.
 package agg
@@ -42,10 +42,10 @@ type Result = query.Result
 // function describes the functions of one name.
 type function struct {
 	// state names the kind of State, so that functions of one field can share it. It is empty if the function takes nothing.
-	state    string
-	newState func() State
-	takes    argument
-	result   func(cell) Result
+	state   string
+	newList func() stateList
+	takes   argument
+	result  func(cell) Result
 }
 
 // argument is what a function takes.
@@ -165,7 +165,7 @@ func NewPlan(q *query.Plan) (*Plan, error) {
 		p.columns = append(p.columns, column{f, p.slotFor(f, call)})
 	}
 	if q.Ranking != nil {
-		p.slots, p.Inputs = []function{{takes: nothing, newState: func() State { return NewRanked(*q.Ranking) }}}, []Input{{None, None}}
+		p.slots, p.Inputs = []function{{takes: nothing, newList: func() stateList { return &listOf[Ranked, *Ranked]{blank: *NewRanked(*q.Ranking)} }}}, []Input{{None, None}}
 	}
 	return p, nil
 }
@@ -176,7 +176,7 @@ func (p *Plan) slotFor(f function, call query.Function) int {
 	case f.takes == nothing && call.If == nil:
 		return None
 	case f.takes == nothing:
-		f.newState = func() State { return new(tally) }
+		f.newList = newList[tally]
 	case f.takes != theTime:
 		in.Field = slices.Index(p.Fields, call.Field)
 	}
@@ -185,7 +185,7 @@ func (p *Plan) slotFor(f function, call query.Function) int {
 			return slot
 		}
 	}
-	_, isEnd := f.newState().(*End)
+	_, isEnd := f.newList().add().(*End)
 	p.slots, p.Inputs, p.NeedsKeys = append(p.slots, f), append(p.Inputs, in), p.NeedsKeys || isEnd
 	return len(p.slots) - 1
 }
@@ -208,7 +208,7 @@ func (p *Plan) Text(field int, value string) string { return GroupOf(p.Fields[fi
 func (p *Plan) NewStates() States {
 	states := make(States, len(p.slots))
 	for i := range states {
-		states[i] = p.slots[i].newState()
+		states[i] = p.slots[i].newList().add()
 	}
 	return states
 }

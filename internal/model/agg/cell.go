@@ -3,6 +3,7 @@ package agg
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 )
 
 // States are those of one cell. They are encoded in order, each after its size as a varint.
@@ -12,9 +13,13 @@ type States []State
 func (s States) Append(dst []byte) []byte {
 	for _, state := range s {
 		start := len(dst)
-		dst = state.Append(dst)
-		var size [binary.MaxVarintLen64]byte
-		dst = slices.Insert(dst, start, binary.AppendUvarint(size[:0], uint64(len(dst)-start))...)
+		dst = state.Append(append(dst, 0))
+		if size := len(dst) - start - 1; size < 0x80 {
+			dst[start] = byte(size)
+		} else {
+			var room [binary.MaxVarintLen64]byte
+			dst = slices.Replace(dst, start, start+1, binary.AppendUvarint(room[:0], uint64(size))...)
+		}
 	}
 	return dst
 }
@@ -41,17 +46,16 @@ func (s States) Absorb(other States) {
 	}
 }
 
-// Bytes is about the states' memory, with their place in a map.
-func (s States) Bytes() int {
-	size := 64
+// Bytes is about the states' memory.
+func (s States) Bytes() (size int) {
 	for _, state := range s {
-		size += 16 + state.Bytes()
+		size += state.Bytes()
 	}
 	return size
 }
 
-// CutStates splits the first cell's encoded states from those of the cells after it.
-func (p *Plan) CutStates(encoded []byte) (first, rest []byte, err error) {
+// cutStates splits the first cell's encoded states from those of the cells after it.
+func (p *Plan) cutStates(encoded []byte) (first, rest []byte, err error) {
 	rest = encoded
 	for i := 0; i < len(p.slots) && err == nil; i++ {
 		_, rest, err = cutSized(rest)
@@ -91,21 +95,53 @@ func (p *Plan) KeyOf(values map[string]string) string {
 }
 
 // SplitKey returns the value of each of the By fields that the lines of a group have.
-func (p *Plan) SplitKey(key []byte) (map[string]string, error) {
+func (p *Plan) SplitKey(key string) (map[string]string, error) {
 	values := make(map[string]string, len(p.By))
+	return values, p.EachOfKey(strings.Clone(key), func(name, value string) { values[name] = value })
+}
+
+// EachOfKey is SplitKey for a caller that needs no map. The values lie in the key.
+func (p *Plan) EachOfKey(key string, visit func(name, value string)) error {
 	for _, g := range p.By {
-		if len(key) == 0 {
-			return nil, ErrMalformed
-		}
-		if key[0] == 0 {
-			key = key[1:]
-			continue
-		}
-		value, rest, err := cutSized(key[1:])
+		value, present, rest, err := cutKey(key)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		values[g.Name], key = string(value), rest
+		if present {
+			visit(g.Name, value)
+		}
+		key = rest
 	}
-	return values, nil
+	return nil
+}
+
+// FirstOfKey returns the value of a key's first field, if its lines have one.
+func FirstOfKey(key string) (value string, present bool) {
+	value, present, _, _ = cutKey(key) // A malformed key has no value.
+	return value, present
+}
+
+func cutKey(key string) (value string, present bool, rest string, err error) {
+	if key == "" {
+		return "", false, "", ErrMalformed
+	}
+	if key[0] == 0 {
+		return "", false, key[1:], nil
+	}
+	size, n := binary.Uvarint([]byte(key[1:min(len(key), binary.MaxVarintLen64)]))
+	if n <= 0 || size > uint64(len(key)-1-n) {
+		return "", false, "", ErrMalformed
+	}
+	return key[1+n:][:size], true, key[1+n:][size:], nil
+}
+
+// SetOf returns the set of some keys or values, or nil if there are none.
+func SetOf(keys []string) (set map[string]bool) {
+	if len(keys) > 0 {
+		set = make(map[string]bool, len(keys))
+	}
+	for _, key := range keys {
+		set[key] = true
+	}
+	return set
 }

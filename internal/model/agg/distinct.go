@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/axiomhq/hyperloglog"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -25,58 +24,74 @@ var (
 		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<20))
 		return d
 	})
+	// expanded holds buffers for the expander, which is quicker with a little room to spare.
+	expanded = sync.Pool{New: func() any { return new([len(sketch{}) + 64]byte) }}
 )
 
 func init() {
-	functions["distinct"] = function{state: "distinct", newState: func() State { return new(distinct) }, takes: anyText, result: func(c cell) Result {
+	functions["distinct"] = function{state: "distinct", newList: newList[distinct], takes: anyText, result: func(c cell) Result {
 		d := c.state.(*distinct)
 		if d.sketch == nil {
-			return Result{Number: float64(len(d.listed)), Valid: true}
+			return Result{Number: float64(d.listed), Valid: true}
 		}
-		return Result{Number: float64(d.sketch.Estimate()), Valid: true, Error: distinctError}
+		return Result{Number: d.sketch.estimate(), Valid: true, Error: distinctError}
 	}}
 }
 
 // distinct lists the 64-bit hashes of a few values, and puts those of many in a HyperLogLog sketch.
 //
-//	| 0 | hash | hash ...    or    | 1 | the sketch's own encoding, compressed |
+//	| 0 | hash | hash ...    or    | 1 | the sketch's registers, compressed |
 type distinct struct {
-	listed map[uint64]struct{}
-	sketch *hyperloglog.Sketch
+	// slots is a hash table of the listed hashes, with open addressing. 0 marks a free slot.
+	slots  []uint64
+	listed int
+	sketch *sketch
 }
 
 func (d *distinct) Add(v *Value, _ uint32) { d.addHash(v.Hash()) }
 
 func (d *distinct) addHash(hash uint64) {
 	if d.sketch != nil {
-		d.sketch.InsertHash(hash)
+		d.sketch.add(hash)
 		return
 	}
-	if d.listed == nil {
-		d.listed = map[uint64]struct{}{}
+	if 4*d.listed >= 3*len(d.slots) {
+		d.moveTo(distinct{slots: make([]uint64, max(8, 4*len(d.slots)))})
 	}
-	d.listed[hash] = struct{}{}
-	if len(d.listed) > maxListed {
-		d.useSketch()
+	hash, mask := max(hash, 1), uint64(len(d.slots)-1)
+	at := hash & mask
+	for ; d.slots[at] != 0; at = (at + 1) & mask {
+		if d.slots[at] == hash {
+			return
+		}
+	}
+	d.slots[at] = hash
+	d.listed++
+	if d.listed > maxListed {
+		d.moveTo(distinct{sketch: new(sketch)})
 	}
 }
 
-func (d *distinct) useSketch() {
-	d.sketch, _ = hyperloglog.NewSketch(distinctPrecision, false) // The precision is valid.
-	for hash := range d.listed {
-		d.sketch.InsertHash(hash)
+// moveTo takes an empty state's memory, and puts the listed hashes there.
+func (d *distinct) moveTo(empty distinct) {
+	old := d.slots
+	*d = empty
+	for _, hash := range old {
+		if hash != 0 {
+			d.addHash(hash)
+		}
 	}
-	d.listed = nil
 }
 
 func (d *distinct) Append(dst []byte) []byte {
 	if d.sketch != nil {
-		registers, _ := d.sketch.MarshalBinary() // It fails only for an invalid precision.
-		return compressor().EncodeAll(registers, append(dst, 1))
+		return compressor().EncodeAll(d.sketch[:], append(dst, 1))
 	}
 	dst = append(dst, 0)
-	for hash := range d.listed {
-		dst = binary.LittleEndian.AppendUint64(dst, hash)
+	for _, hash := range d.slots {
+		if hash != 0 {
+			dst = binary.LittleEndian.AppendUint64(dst, hash)
+		}
 	}
 	return dst
 }
@@ -95,23 +110,22 @@ func (d *distinct) Merge(encoded []byte) error {
 }
 
 func (d *distinct) mergeSketch(encoded []byte) error {
-	registers, err := expander().DecodeAll(encoded, nil)
-	if err != nil {
-		return err
-	}
-	var other hyperloglog.Sketch
-	if err := other.UnmarshalBinary(registers); err != nil {
-		return err
+	buffer := expanded.Get().(*[len(sketch{}) + 64]byte)
+	defer expanded.Put(buffer)
+	registers, err := expander().DecodeAll(encoded, buffer[:0])
+	if err != nil || len(registers) != len(sketch{}) {
+		return ErrMalformed
 	}
 	if d.sketch == nil {
-		d.useSketch()
+		d.moveTo(distinct{sketch: new(sketch)})
 	}
-	return d.sketch.Merge(&other)
+	d.sketch.merge((*sketch)(registers))
+	return nil
 }
 
 func (d *distinct) Bytes() int {
 	if d.sketch != nil {
-		return 1 << distinctPrecision
+		return len(d.sketch)
 	}
-	return 128 + 20*len(d.listed)
+	return 40 + 8*len(d.slots)
 }

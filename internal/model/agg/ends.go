@@ -9,14 +9,14 @@ import (
 
 func init() {
 	for name, latest := range map[string]bool{"first": false, "last": true} {
-		newState := func() State { return &End{Latest: latest} }
-		functions[name] = function{state: name, newState: newState, takes: anyText, result: func(c cell) Result {
+		newEnds := func() stateList { return &listOf[End, *End]{blank: End{Latest: latest}} }
+		functions[name] = function{state: name, newList: newEnds, takes: anyText, result: func(c cell) Result {
 			if e := c.state.(*End); e.valid {
 				return query.TextResult(e.value)
 			}
 			return Result{}
 		}}
-		ofTime[map[bool]string{false: "min", true: "max"}[latest]] = function{state: name, newState: newState, takes: theTime, result: func(c cell) Result {
+		ofTime[map[bool]string{false: "min", true: "max"}[latest]] = function{state: name, newList: newEnds, takes: theTime, result: func(c cell) Result {
 			if e := c.state.(*End); e.valid {
 				return query.TimeResult(e.key.Time)
 			}

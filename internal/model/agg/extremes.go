@@ -6,12 +6,11 @@ import (
 )
 
 func init() {
-	newState := func() State { return new(extremes) }
-	functions["min"] = function{"extremes", newState, numbers, func(c cell) Result {
+	functions["min"] = function{"extremes", newList[extremes], numbers, func(c cell) Result {
 		e := c.state.(*extremes)
 		return Result{Number: e.least, Valid: e.valid}
 	}}
-	functions["max"] = function{"extremes", newState, numbers, func(c cell) Result {
+	functions["max"] = function{"extremes", newList[extremes], numbers, func(c cell) Result {
 		e := c.state.(*extremes)
 		return Result{Number: e.most, Valid: e.valid}
 	}}

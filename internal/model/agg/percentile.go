@@ -1,15 +1,13 @@
 package agg
 
 import (
-	"cmp"
+	"encoding/binary"
 	"math"
 	"regexp"
 	"slices"
 	"strconv"
 
-	"github.com/DataDog/sketches-go/ddsketch"
 	"github.com/DataDog/sketches-go/ddsketch/mapping"
-	"github.com/DataDog/sketches-go/ddsketch/store"
 )
 
 // The sketch is a little finer than the stated error, so that rounding cannot pass that.
@@ -20,6 +18,8 @@ var (
 	binOf, _       = mapping.NewLogarithmicMapping(sketchError) // The accuracy is valid.
 	safeBin        = binOf.Index(1e308)
 	infiniteBin    = binOf.Index(math.MaxFloat64) + 1
+	// zeroBin lies below that of every number above 0.
+	zeroBin = indexOf(math.SmallestNonzeroFloat64) - 1
 )
 
 func init() {
@@ -29,21 +29,17 @@ func init() {
 		}
 		percent, err := strconv.ParseFloat(name[1:], 64)
 		result := func(c cell) Result { return c.state.(*histogram).percentile(percent) }
-		return function{"histogram", newHistogram, numbers, result}, err == nil && percent <= 100
+		return function{"histogram", newList[histogram], numbers, result}, err == nil && percent <= 100
 	}
 }
 
-// histogram counts numbers in a DDSketch, whose bins are each a fixed share wider than the last.
+// histogram counts numbers in the bins of a DDSketch, which are each a fixed share wider than the last.
+// Bins are numbered from that of 0, and have the sign of their numbers. Each is encoded as its distance from the one before.
 //
-//	| extremes | the sketch's own encoding |    or nothing, if there is no number
+//	| extremes | bin, count | bin, count ...    in varints, or nothing if there is no number
 type histogram struct {
 	extremes extremes
-	sketch   *ddsketch.DDSketch
-	added    int
-}
-
-func newHistogram() State {
-	return &histogram{sketch: ddsketch.NewDDSketchFromStoreProvider(binOf, store.BufferedPaginatedStoreConstructor)}
+	counts   binCounts
 }
 
 func (h *histogram) Add(v *Value, lines uint32) {
@@ -51,18 +47,19 @@ func (h *histogram) Add(v *Value, lines uint32) {
 	if !ok {
 		return
 	}
+	if v.bin == 0 && number != 0 {
+		v.bin = int(math.Copysign(float64(indexOf(math.Abs(number))-zeroBin), number))
+	}
 	h.extremes.include(number)
-	h.added += int(lines)
-	if number == 0 {
-		_ = h.sketch.AddWithCount(0, float64(lines)) // It refuses only vast numbers.
-		return
+	h.counts.add(v.bin, uint64(lines))
+}
+
+// numberOf returns the number that stands for a signed bin.
+func numberOf(bin int) float64 {
+	if bin == 0 {
+		return 0
 	}
-	// The sketch would refuse numbers past about 1.3e308, and take those under 2.3e-308 for 0. Its stores have bins for both.
-	side := h.sketch.GetPositiveValueStore()
-	if number < 0 {
-		side = h.sketch.GetNegativeValueStore()
-	}
-	side.AddWithCount(indexOf(math.Abs(number)), float64(lines))
+	return math.Copysign(middleOf(max(bin, -bin)+zeroBin), float64(bin))
 }
 
 // indexOf returns the bin of a number above 0.
@@ -90,9 +87,11 @@ func middleOf(index int) float64 {
 }
 
 func (h *histogram) Append(dst []byte) []byte {
-	if h.extremes.valid {
-		dst = h.extremes.Append(dst)
-		h.sketch.Encode(&dst, true)
+	dst = h.extremes.Append(dst)
+	last := 0
+	for each := range h.counts.all {
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, int64(each.bin-last)), each.count)
+		last = each.bin
 	}
 	return dst
 }
@@ -104,36 +103,42 @@ func (h *histogram) Merge(encoded []byte) error {
 	if err := h.extremes.Merge(encoded[:extremesBytes]); err != nil {
 		return err
 	}
-	h.added += len(encoded)
-	return h.sketch.DecodeAndMergeWith(encoded[extremesBytes:])
+	bin := 0
+	for encoded = encoded[extremesBytes:]; len(encoded) > 0; {
+		distance, n := binary.Varint(encoded)
+		if n <= 0 {
+			return ErrMalformed
+		}
+		count, m := binary.Uvarint(encoded[n:])
+		bin += int(distance)
+		if m <= 0 || bin > infiniteBin-zeroBin || bin < zeroBin-infiniteBin {
+			return ErrMalformed
+		}
+		h.counts.add(bin, count)
+		encoded = encoded[n+m:]
+	}
+	return nil
 }
 
-// Bytes supposes that the numbers span about nine powers of ten.
-func (h *histogram) Bytes() int { return 400 + 8*min(h.added, 1200) }
+func (h *histogram) Bytes() int { return h.extremes.Bytes() + h.counts.bytes() }
 
 // percentile returns the least of the numbers that at least this percentage of them do not exceed.
 func (h *histogram) percentile(percent float64) Result {
-	type bin struct{ number, count float64 }
-	bins := []bin{{0, h.sketch.GetZeroCount()}}
-	for sign, side := range map[float64]store.Store{1: h.sketch.GetPositiveValueStore(), -1: h.sketch.GetNegativeValueStore()} {
-		side.ForEach(func(index int, count float64) (stop bool) {
-			bins = append(bins, bin{sign * middleOf(index), count})
-			return false
-		})
+	bins, total := combined(slices.AppendSeq(make([]binCount, 0, 32), h.counts.all)), 0.0
+	for _, each := range bins {
+		total += float64(each.count)
 	}
-	slices.SortFunc(bins, func(a, b bin) int { return cmp.Compare(a.number, b.number) })
 	const roundingRoom = 1 - 1e-14 // keeps 99.9% of 1,000 from coming to just over 999
-	total := h.sketch.GetCount()
 	rank := math.Ceil(percent * total / 100 * roundingRoom)
 	result := Result{Number: h.extremes.least, Valid: h.extremes.valid, Error: percentileError}
 	switch {
 	case rank >= total:
 		result.Number = h.extremes.most
 	case rank > 1:
-		for ; len(bins) > 1 && rank > bins[0].count; bins = bins[1:] {
-			rank -= bins[0].count
+		for ; len(bins) > 1 && rank > float64(bins[0].count); bins = bins[1:] {
+			rank -= float64(bins[0].count)
 		}
-		result.Number = max(h.extremes.least, min(roundToFourDigits(bins[0].number), h.extremes.most))
+		result.Number = max(h.extremes.least, min(roundToFourDigits(numberOf(bins[0].bin)), h.extremes.most))
 	}
 	return result
 }

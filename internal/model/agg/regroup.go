@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
@@ -50,93 +51,94 @@ type regrouping struct {
 	whole   time.Duration
 	census  *[]Census
 
-	next   query.RowSink
-	groups map[groupID]*group
-	bytes  int
+	next  query.RowSink
+	table *Table
+	// steps lists those of the rows, and stepOf has the index of each by its start.
+	steps  []rowStep
+	stepOf map[time.Time]int64
 	// errors has, for each of the plan's Fields, the largest Error that a row had there.
 	errors []float64
+	// These three are for the row at hand.
 	record line.Record
+	values []*Value
+	key    []byte
 }
 
-type groupID struct {
-	time time.Time
-	key  string
-}
-
-type group struct {
-	states States
-	rows   uint64
-	span   time.Duration
+type rowStep struct {
+	start time.Time
+	span  time.Duration
 }
 
 func (r regrouping) Feed(next query.RowSink) query.RowSink {
-	r.next, r.groups, r.errors = next, map[groupID]*group{}, make([]float64, len(r.Plan.Fields))
+	r.next, r.table, r.stepOf = next, r.Plan.NewTable(), map[time.Time]int64{}
+	r.errors, r.values = make([]float64, len(r.Plan.Fields)), make([]*Value, len(r.Plan.Fields))
 	*r.census = make([]Census, len(r.Plan.Fields))
 	return &r
 }
 
 func (r *regrouping) Add(row *query.Row) error {
-	p, values := r.Plan, make([]*Value, len(r.Plan.Fields))
+	p, values := r.Plan, r.values
+	clear(values)
 	for i, name := range p.Fields {
 		if text, ok := row.Text(name); ok {
 			values[i], r.errors[i] = &Value{Text: text}, max(r.errors[i], row.Values[name].Error)
 		}
 	}
-	var key []byte
+	r.key = r.key[:0]
 	for i := range p.By {
-		key = AppendKey(key, p.GroupOf(i, values[i]))
+		r.key = AppendKey(r.key, p.GroupOf(i, values[i]))
 	}
-	g := r.groupOf(groupID{row.Time, string(key)}, row.Span)
-	g.rows++
+	cell := r.table.AddLines(scan.String(r.key), r.stepFor(row.Time, row.Span), 1)
 	if len(p.Conditions) > 0 {
 		row.AsLine(&r.record)
 	}
-	r.bytes -= g.states.Bytes()
 	for slot, in := range p.Inputs {
 		switch {
 		case in.Condition != None && !p.Conditions[in.Condition].Match(&r.record):
 		case in.Field == None:
-			g.states[slot].Add(nil, 1)
+			r.table.Add(cell, slot, nil, 1)
 		case values[in.Field] != nil:
-			g.states[slot].Add(values[in.Field], 1)
+			r.table.Add(cell, slot, values[in.Field], 1)
 			if p.IsNumeric(slot) {
 				(*r.census)[in.Field].Note(values[in.Field])
 			}
 		}
 	}
-	r.bytes += g.states.Bytes()
-	if r.bytes > query.MaxHeldBytes {
+	if r.table.Bytes() > query.MaxHeldBytes {
 		return query.ErrRowsTooLarge
 	}
 	return nil
 }
 
-func (r *regrouping) groupOf(id groupID, span time.Duration) *group {
-	g := r.groups[id]
-	if g == nil {
-		g = &group{states: r.Plan.NewStates(), span: span}
-		r.groups[id], r.bytes = g, r.bytes+64+len(id.key)+g.states.Bytes()
+func (r *regrouping) stepFor(start time.Time, span time.Duration) int64 {
+	step, known := r.stepOf[start]
+	if !known {
+		step = int64(len(r.steps))
+		r.stepOf[start], r.steps = step, append(r.steps, rowStep{start, span})
 	}
-	return g
+	return step
 }
+
+func (r *regrouping) Bytes() int { return r.table.Bytes() + r.next.Bytes() }
 
 func (r *regrouping) Close() error {
 	p := r.Plan
 	if len(p.By) == 0 && !r.stepped {
-		r.groupOf(groupID{}, r.whole)
+		r.table.AddLines("", r.stepFor(time.Time{}, r.whole), 0)
 	}
-	for id, g := range r.groups {
-		results := p.Results(g.states, g.rows, g.span)
+	for cell := range r.table.All {
+		step, key := r.steps[r.table.Step(cell)], r.table.Key(cell)
+		results := r.table.Results(step.span, int32(cell))
 		for i, f := range p.Functions {
 			if results[i].Valid && p.columns[i].takes == numbers {
 				results[i].Error += r.errors[slices.Index(p.Fields, f.Field)]
 			}
 		}
-		by, err := p.SplitKey([]byte(id.key))
+		by, err := p.SplitKey(key)
 		if err != nil {
 			return err
 		}
-		if err := r.next.Add(p.NewRow(id.time, g.span, by, id.key, results)); err != nil {
+		if err := r.next.Add(p.NewRow(step.start, step.span, by, key, results)); err != nil {
 			return err
 		}
 	}

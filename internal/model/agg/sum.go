@@ -7,9 +7,8 @@ import (
 )
 
 func init() {
-	newState := func() State { return new(sum) }
-	functions["sum"] = function{"sum", newState, numbers, func(c cell) Result { return c.state.(*sum).dividedBy(1) }}
-	functions["avg"] = function{"sum", newState, numbers, func(c cell) Result {
+	functions["sum"] = function{"sum", newList[sum], numbers, func(c cell) Result { return c.state.(*sum).dividedBy(1) }}
+	functions["avg"] = function{"sum", newList[sum], numbers, func(c cell) Result {
 		total := c.state.(*sum)
 		return total.dividedBy(total.numbers)
 	}}

@@ -23,6 +23,8 @@ type Value struct {
 	units    int64
 	number   float64
 	hash     uint64
+	// bin is that of a percentile, or 0 until one has needed it.
+	bin int
 }
 
 // maxShortDecimals is the most that an int64 has room for.

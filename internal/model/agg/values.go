@@ -13,7 +13,7 @@ import (
 const MaxValues = 100
 
 func init() {
-	functions["values"] = function{state: "values", newState: func() State { return new(listing) }, takes: anyText, result: func(c cell) Result {
+	functions["values"] = function{state: "values", newList: newList[listing], takes: anyText, result: func(c cell) Result {
 		all := c.state.(*listing).values
 		return Result{Valid: true, Texts: &query.Texts{Values: all[:min(len(all), MaxValues)], IsList: true, More: len(all) > MaxValues}}
 	}}

@@ -80,8 +80,8 @@ func (r Result) appendHighestFirst(dst []byte) []byte {
 	return appendOrder(dst, text, ok, true)
 }
 
-// bytes is about the result's memory.
-func (r Result) bytes() int {
+// Bytes is about the result's memory.
+func (r Result) Bytes() int {
 	size := 64
 	if r.Texts != nil {
 		for _, value := range r.Texts.Values {

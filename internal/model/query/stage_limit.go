@@ -17,6 +17,8 @@ type limiter struct {
 	next RowSink
 }
 
+func (l *limiter) Bytes() int { return l.FirstRows.Bytes() + l.next.Bytes() }
+
 func (l *limiter) Close() error {
 	if err := l.FirstRows.Close(); err != nil {
 		return err

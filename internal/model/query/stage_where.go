@@ -36,15 +36,22 @@ func (s *Where) Feed(next RowSink) RowSink {
 
 // AsLine sets a record to one with the row's columns as its fields, for a filter to test.
 func (r *Row) AsLine(record *line.Record) {
-	record.Message, _ = r.Text(MessageField)
-	record.Fields = record.Fields[:0]
+	*record = line.Record{Fields: record.Fields[:0]}
 	for name, text := range r.By {
-		record.Fields = append(record.Fields, line.Field{Name: name, Value: text})
+		AddColumn(record, name, text)
 	}
 	for name, result := range r.Values {
 		if text, ok := result.Text(); ok {
-			record.Fields = append(record.Fields, line.Field{Name: name, Value: text})
+			AddColumn(record, name, text)
 		}
+	}
+}
+
+// AddColumn gives a record one of a row's columns.
+func AddColumn(record *line.Record, name, text string) {
+	record.Fields = append(record.Fields, line.Field{Name: name, Value: text})
+	if name == MessageField {
+		record.Message = text
 	}
 }
 

@@ -25,6 +25,8 @@ type TableStage interface {
 type RowSink interface {
 	Add(*Row) error
 	Close() error
+	// Bytes is about the memory of what the sink holds, with the sinks after it.
+	Bytes() int
 }
 
 // Columns names the fields that rows go by, and their values. No name is in both.
@@ -74,7 +76,7 @@ func (r *Row) bytes() int {
 	}
 	r.eachValues(func(values map[string]Result) {
 		for _, result := range values {
-			size += result.bytes()
+			size += result.Bytes()
 		}
 	})
 	return size
@@ -130,6 +132,9 @@ func (f *FirstRows) Add(r *Row) error {
 	}
 	return nil
 }
+
+// Bytes is about the memory of the rows.
+func (f *FirstRows) Bytes() int { return f.bytes }
 
 // Close sorts the rows, and drops those after the first N.
 func (f *FirstRows) Close() error {

@@ -16,6 +16,8 @@ type admission struct {
 	controller *admit.Controller[chan bool]
 	timer      *time.Timer
 	timerDue   admit.Time // 0 while the timer is stopped
+	// overdrawing counts the permits that may reserve more than the pool has.
+	overdrawing int
 }
 
 func newAdmission(memoryBytes int, backlog func(admit.Time) msg.Backlog) *admission {
@@ -56,6 +58,7 @@ func (a *admission) stats() admit.Stats {
 // merge.Memory of that search, and is for its goroutine alone.
 type permit struct {
 	*admit.Lease
+	overdraws bool
 	admission *admission
 	search    admit.Search[chan bool]
 	open      int // the shard requests that were last reported
@@ -139,7 +142,12 @@ func (t *permit) turnedDown() {
 }
 
 func (t *permit) leave() {
-	t.admission.apply(func(now admit.Time) { t.admission.controller.Leave(now, &t.search) })
+	t.admission.apply(func(now admit.Time) {
+		if t.overdraws {
+			t.admission.overdrawing--
+		}
+		t.admission.controller.Leave(now, &t.search)
+	})
 }
 
 // Load returns the state of admission.

@@ -86,8 +86,8 @@ type Call struct {
 	ranged bool
 	// spent is the time that subqueries took, by which the Budget starts later than the request.
 	spent time.Duration
-	// sweepUntil, during a sweep, is when that must be given up.
-	sweepUntil scatter.Time
+	// sumUntil, if set, is when a sum of cells must be given up, so that there is time to answer without the rest.
+	sumUntil scatter.Time
 
 	// parsed is the q parameter, unless the call has a plan from elsewhere. planBytes is the size of its plan.
 	parsed    *syntax.Query

@@ -44,6 +44,8 @@ func refusalIn(reply *msg.Counts) error {
 		return errTooManySteps
 	case msg.TooLarge:
 		return errTooLarge
+	case msg.ManyCells:
+		return errManyCells
 	}
 	return nil
 }
@@ -125,8 +127,6 @@ type CountLimits struct {
 	FirstBytes, SecondBytes int
 	// Candidates is how many leading values are counted again if SecondBytes is too little.
 	Candidates int
-	// Groups, if set, is about the most pairs of a value and a step for which the shards may give all their values.
-	Groups int
 	// Leaders, if set, chooses what a second pass counts, and the shards are never asked for all their values.
 	Leaders func() ([]string, error)
 	// OnePass means that a shard whose values outgrow its credit is not asked again.

@@ -112,7 +112,7 @@ func TestTheHighestRowsAreFoundThoughTheyLeadOnNoShard(t *testing.T) {
 	expectSpreadValues(t, r.stats("q", "* | stats count() by id", "timeout", "30m"))
 }
 
-// With a timeout of under allGroupsTime, a sweep follows the shards' leading groups, and may run out of time.
+// All groups are read after the shards' leading ones, and that may run out of time.
 func TestRowsThatMayNotBeTheHighestAreNotComplete(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, rigConfig{shards: 2})

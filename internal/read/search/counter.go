@@ -1,7 +1,6 @@
 package search
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -45,8 +44,6 @@ type counter struct {
 	// only, if set, is the values of the second pass. No other has over unlisted lines.
 	only     []string
 	unlisted uint64
-	// allBytes is what the shards that were cut short need to give all their values, or 0 if one could not say.
-	allBytes int
 
 	err   error
 	cells []msg.Cell // scratch space
@@ -148,7 +145,7 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 	}
 	s := &n.shards[shard]
 	switch m.Outcome {
-	case msg.Counted, msg.TooManySteps, msg.TooLarge: // refusalIn reports those, if this is still the shard's reply by then.
+	case msg.Counted, msg.TooManySteps, msg.TooLarge, msg.ManyCells: // refusalIn reports those, if this is still the shard's reply by then.
 	case msg.LacksLists:
 		s.lacksLists = true
 		n.askIfOwed(shard)
@@ -247,27 +244,21 @@ func (n *counter) planSecondPass() (err error) {
 	need, possible := 0, true
 	for i := range n.shards {
 		if reply := n.shards[i].reply; reply != nil && reply.MaxUndercount > 0 {
-			need += max(reply.NeedBytes, len(reply.Table)+len(reply.States))
+			need += max(reply.NeedBytes, len(reply.Table))
 			possible = possible && reply.NeedBytes > 0
 		}
 	}
 	need += need / n.heard * (len(n.shards) - n.heard)
-	if possible {
-		n.allBytes = need
-	}
 	first, err := n.tally()
 	if err != nil {
 		return err
 	}
 	worthwhile := n.limits.Values > shortList || len(first.values) <= manyValues
-	if n.limits.Groups > 0 && n.expectedGroups(len(first.values), need) > n.limits.Groups {
-		possible = false
-	}
 	if possible && worthwhile && need <= n.limits.SecondBytes && n.call.permit.Take(need) {
 		n.held = need
 		return nil
 	}
-	n.only, n.unlisted, err = first.leaders(n.candidates(), n.takeForLeaders()/len(n.shards))
+	n.only, n.unlisted, err = first.leaders(max(n.limits.Candidates, 1), n.takeForLeaders()/len(n.shards))
 	n.unlisted = max(n.unlisted+n.undercount-n.leastUndercount(), n.undercount)
 	return err
 }
@@ -360,7 +351,7 @@ func (n *counter) grow() error {
 		case permits <- struct{}{}:
 		case <-n.call.ctx.Done():
 			return n.call.ctx.Err()
-		case <-time.After(cmp.Or(n.call.sweepUntil, n.call.Budget.Stop()) - fanout.Now()):
+		case <-time.After(n.call.Budget.Stop() - fanout.Now()):
 			if len(n.group.scanners)+len(n.group.ended) == 0 {
 				return ErrBusy
 			}

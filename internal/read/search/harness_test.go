@@ -93,7 +93,9 @@ type rigConfig struct {
 	wrap       func(wire.Handler) wire.Handler
 	jobs       func(msg.Request, *store.Snapshot, replica.LogMapping, query.Pause) serve.Job
 	editMap    func(*shardmap.Map)
-	bubble     *bubble // set by onFakeClock
+	// cellBytes and pagerBytes, if set, bound the memory of statistics on a node and on the gateway.
+	cellBytes, pagerBytes int
+	bubble                *bubble // set by onFakeClock
 }
 
 func newRig(t fatal, c rigConfig) *rig {
@@ -125,7 +127,7 @@ func newRig(t fatal, c rigConfig) *rig {
 		m.Nodes = append(m.Nodes, shardmap.Node{
 			ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i), Machine: cmp.Or(c.machine, fmt.Sprint("m", i%3)), Address: address,
 		})
-		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall, Jobs: c.jobs}
+		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall, Jobs: c.jobs, CellBytes: c.cellBytes}
 		r.relays = append(r.relays, relay.New(security, nil))
 		r.relays[i].SectorSize = c.config.Tree.SectorSize
 		config.Relay = r.relays[i]
@@ -154,6 +156,7 @@ func newRig(t fatal, c rigConfig) *rig {
 	c.config.Maps = shardmap.Fixed{Map: m}
 	c.config.Security = security
 	r.service = New(c.config)
+	r.service.pagers.maxBytes = c.pagerBytes
 	t.Cleanup(r.service.Close)
 	mux := http.NewServeMux()
 	r.service.Routes(mux)

@@ -25,7 +25,7 @@ const (
 func (c *Call) overdue(work int) bool {
 	c.work += work
 	if c.work >= lookAfterWork {
-		c.work, c.gaveUp = 0, fanout.Now() > cmp.Or(c.sweepUntil, (c.Budget.Stop()+c.Budget.Deadline())/2)
+		c.work, c.gaveUp = 0, fanout.Now() > cmp.Or(c.sumUntil, (c.Budget.Stop()+c.Budget.Deadline())/2)
 	}
 	return c.gaveUp
 }

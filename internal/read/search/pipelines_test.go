@@ -22,12 +22,19 @@ import (
 // stalls set off hedges, and for the second half of the questions one machine is dead and another is slow.
 func TestPipelinesAgreeWithTheNaiveEvaluator(t *testing.T) {
 	t.Parallel()
-	for shards, questions := range map[int]int{1: 120, 7: 80, 600: 10} {
-		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
+	for _, c := range []struct {
+		shards, questions int
+		cramped           bool
+	}{{1, 120, false}, {7, 80, false}, {600, 10, false}, {1, 40, true}, {7, 60, true}, {600, 10, true}} {
+		questions, config := c.questions, rigConfig{shards: c.shards, stall: serve.Stall{Probability: 0.02, For: 5 * time.Millisecond}}
+		if c.cramped {
+			config = cramped(config)
+		}
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
 			seed := rand.Uint64()
 			t.Log("seed", seed)
-			r := newRig(t, rigConfig{shards: shards, stall: serve.Stall{Probability: 0.02, For: 5 * time.Millisecond}})
+			r := newRig(t, config)
 			d := &drawer{Rand: rand.New(rand.NewPCG(seed, 0)), rig: r}
 			d.fill()
 			for i := range questions {

@@ -69,8 +69,7 @@ type Service struct {
 	slowLog *throttle.Limiter
 	// largeTallies is a semaphore, with an element for each large count under way.
 	largeTallies chan struct{}
-	// sweeps is one for the counts that read their values in slices.
-	sweeps chan struct{}
+	pagers       pagers
 	// probers is a semaphore, with an element for each answer that is probing the shards for hints.
 	probers    chan struct{}
 	sightings  sightingsByList
@@ -96,8 +95,8 @@ func New(config Config) *Service {
 		cluster:      fanout.NewCluster(config.Maps, config.Security, config.Tree, config.Log),
 		refusals:     newRefusalLimiter(),
 		slowLog:      throttle.New(2, 20),
-		largeTallies: make(chan struct{}, maxLargeTallies), sweeps: make(chan struct{}, maxSweeps),
-		probers: make(chan struct{}, maxProbers),
+		largeTallies: make(chan struct{}, maxLargeTallies),
+		probers:      make(chan struct{}, maxProbers),
 	}
 	s.admission = newAdmission(config.MemoryBytes, s.cluster.Backlog)
 	s.cluster.SetInformed(config.Informed)

@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 	"errors"
+	"math"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -98,9 +99,14 @@ func (c *Call) sortedRound(plan *query.Plan, ask query.Ranking, lines int, reaso
 			return nil, err
 		}
 	}
+	stats, err := agg.NewPlan(own)
+	if err != nil {
+		return nil, err
+	}
 	g := c.NewGroup()
 	defer g.Close()
-	n := g.newCounter(msg.Count{Plan: encoded, From: c.From, To: c.To, Aggregate: msg.CountStates}, CountLimits{OnePass: true})
+	page := msg.CellPage{To: agg.LastPlace, Bytes: math.MaxInt32}
+	n := g.newCounter(msg.Count{Plan: encoded, From: c.From, To: c.To, Aggregate: msg.CountStates, Page: page}, CountLimits{OnePass: true})
 	defer func() { c.permit.Give(n.forced) }()
 	if err := n.await(); err != nil {
 		return nil, err
@@ -110,10 +116,7 @@ func (c *Call) sortedRound(plan *query.Plan, ask query.Ranking, lines int, reaso
 	}
 	first := agg.NewRanked(query.Ranking{Lines: lines, Bytes: sortedBytes})
 	return first, n.eachPart(func(part countPart) error {
-		if len(part.states) == 0 {
-			return nil
-		}
 		first.From = part.shard
-		return agg.States{first}.Merge(part.states)
+		return stats.EachCell(part.states, func(cell agg.EncodedCell) error { return agg.States{first}.Merge(cell.States) })
 	})
 }

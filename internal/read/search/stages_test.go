@@ -20,7 +20,7 @@ func (r *rig) refuses(endpoint, reason string, params ...any) {
 	}
 }
 
-// The rarest groups are the first that a cut list loses. With little memory they come only by a sweep.
+// The rarest groups are the first that a cut list loses. With little memory they come in several ranges.
 func TestStagesAfterStatsSeeEveryRow(t *testing.T) {
 	t.Parallel()
 	for _, memory := range []int{DefaultMemoryBytes, firstCountBytes} {

@@ -3,58 +3,60 @@ package search
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
-	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-func (t *statsTable) maxRows() int { return cmp.Or(t.plan.Top, t.maxStepRows()) }
+func (j *statsJob) maxRows() int { return cmp.Or(j.plan.Top, j.maxStepRows()) }
 
-func (t *statsTable) maxStepRows() int { return t.stepper.maxRows(len(t.plan.Functions)) }
+func (j *statsJob) maxStepRows() int { return j.stepper.maxRows(len(j.plan.Functions)) }
 
 // highestFirst orders rows by their first function.
-func highestFirst(a, b statsRow) int {
+func (j *statsJob) highestFirst(a, b statsRow) int {
 	switch order := query.HighestFirst(a.results[0], b.results[0]); {
 	case order != 0:
 		return order
 	case a.step != b.step:
 		return cmp.Compare(a.step, b.step)
-	case a.hasKey && !b.hasKey:
-		return -1
-	case !a.hasKey && b.hasKey:
-		return 1
 	}
-	return strings.Compare(a.key, b.key)
+	aRank, aText := j.tieOf(a.key)
+	bRank, bText := j.tieOf(b.key)
+	return cmp.Or(strings.Compare(aRank, bRank), strings.Compare(aText, bText))
 }
 
-// trim keeps the highest rows.
-func (t *statsTable) trim() {
-	slices.SortFunc(t.rows, highestFirst)
-	if len(t.rows) > t.maxRows() {
-		t.rows, t.dropped = t.rows[:t.maxRows()], true
+// tieOf returns the two parts of what settles a tie between groups. A plain count goes by its values, as /api/v1/count does, and then has the lines with none.
+func (j *statsJob) tieOf(key string) (rank, text string) {
+	if !j.plan.IsPlainCount() {
+		return "", key
 	}
+	if value, present := agg.FirstOfKey(key); present {
+		return "\x00", value
+	}
+	return "\x01", ""
 }
 
 // truncated reports whether the rows lack one that the query asks for, or may.
 func (t *statsTable) truncated() bool {
 	if t.plan.Top == 0 {
-		return t.dropped || t.unlisted > 0
+		return t.dropped || t.unlisted > 0 || t.lacksGroups
 	}
 	return t.mayLackHigherRows() || t.lacksSteps()
 }
 
-// mayLackHigherRows reports whether a group that the shards left out may belong among the trimmed rows.
+// mayLackHigherRows reports whether a group that was not summed may belong among the trimmed rows.
 func (t *statsTable) mayLackHigherRows() bool {
 	want := t.maxRows()
 	surelyHighest := t.plan.RanksByLines() && len(t.rows) == want && t.rows[want-1].results[0].Number >= float64(t.unlisted)
-	return t.unlisted > 0 && !surelyHighest
+	return t.lacksGroups || t.unlisted > 0 && !surelyHighest
 }
 
 // answer gives the table stages the trimmed rows, if they have not taken every row already.
 func (t *statsTable) answer() (*tableAnswer, error) {
+	t.trim() // The time may have run out before that.
 	for _, row := range t.replyRows() {
 		if err := t.pass(row); err != nil {
 			return nil, err
@@ -63,8 +65,6 @@ func (t *statsTable) answer() (*tableAnswer, error) {
 	if err := t.run.finish(); err != nil {
 		return nil, err
 	}
-	c := t.call
-	c.matched, c.valueHints = int64(t.lines), slices.Concat(c.valueHints, t.plan.Hints(t.census), t.run.hints())
 	answer := &tableAnswer{rows: t.run.Rows, truncated: t.truncated() || t.run.Cut, missing: t.missing}
 	_, afterTop := t.plan.Query.Leading()
 	switch {
@@ -81,22 +81,36 @@ func (t *statsTable) answer() (*tableAnswer, error) {
 var errTooManyTopSteps = errors.New("the groups that top keeps have too many steps for the stages after it: use a longer step, or a smaller top")
 
 // pass gives a finished row to the table stages.
-func (t *statsTable) pass(row statsRow) (err error) {
-	by, tie := map[string]string{}, "\x01"
-	if row.hasKey {
-		tie = "\x00" + row.key
+func (t *statsTable) pass(row statsRow) error {
+	if t.failsWhere(row) {
+		return nil
 	}
-	if t.request.Aggregate == msg.CountStates {
-		by, err = t.plan.SplitKey([]byte(row.key))
-	} else if row.hasKey {
-		by[t.request.By] = tie[1:] // The key points into a reply.
-	}
+	by, err := t.plan.SplitKey(row.key)
 	if err != nil {
 		return err
 	}
-	return t.run.add(t.plan.NewRow(t.stepper.timeOf(row.step), t.spanOf(row.rowID), by, tie, row.results))
+	rank, text := t.tieOf(row.key)
+	return t.run.add(t.plan.NewRow(t.stepper.timeOf(row.step), t.spanOf(row.step), by, rank+text, row.results))
 }
 
-func (t *statsTable) spanOf(id rowID) time.Duration {
-	return t.stepper.spanOf(t.stepper.timeOf(id.step))
+// failsWhere reports whether the first table stage is a where that would drop a row. That takes a fraction of the time that making a query.Row does.
+func (t *statsTable) failsWhere(row statsRow) bool {
+	if len(t.stages) == 0 {
+		return false
+	}
+	where, ok := t.stages[0].(*query.Where)
+	if !ok {
+		return false
+	}
+	t.record = line.Record{Fields: t.record.Fields[:0]}
+	err := t.plan.EachOfKey(row.key, func(name, value string) { query.AddColumn(&t.record, name, value) })
+	for i, result := range row.results {
+		t.run.watch(result)
+		if text, ok := result.Text(); ok {
+			query.AddColumn(&t.record, t.plan.Functions[i].Label, text)
+		}
+	}
+	return err == nil && !where.Filter.Match(&t.record)
 }
+
+func (j *statsJob) spanOf(step int64) time.Duration { return j.stepper.spanOf(j.stepper.timeOf(step)) }

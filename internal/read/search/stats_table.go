@@ -1,171 +1,124 @@
 package search
 
 import (
-	"cmp"
-	"time"
+	"slices"
+	"strings"
 
-	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/agg"
-	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
-// statsTable turns a settled counter's replies into rows. It lists the shards' shares of each row, and then merges
-// those of one row at a time. So it holds the replies, one row's states, and a bounded number of results.
+// statsTable turns the summed cells of one try into rows. It keeps the highest, or else passes each to the table stages.
 type statsTable struct {
-	*counter
 	*statsJob
+	cellSum
 	// run takes the finished rows.
-	run *tableRun
-	// wanted, if set, has the only groups for which every shard has given all its lines.
-	wanted map[string]bool
-	// groups has the lines of each row, and shares their encoded states, which point into the replies.
-	groups map[rowID]rowLines
-	shares []share
-	rows   []statsRow
-	lines  uint64
-	census []agg.Census
-	// dropped says that trim has left out a row.
+	run  *tableRun
+	rows []statsRow
+	// dropped says that a row has been left out.
 	dropped bool
-}
-
-// rowID names a row. A plain count's lines with no value have no key.
-type rowID struct {
-	step   int64
-	key    string
-	hasKey bool
-}
-
-// rowLines counts a row's lines. last is the index of its last share, plus one.
-type rowLines struct {
-	lines uint64
-	last  int
-}
-
-// share is one shard's or one diverted batch's part in a row. previous is like rowLines.last.
-type share struct {
-	states   []byte
-	previous int
+	// unlisted is the most lines of a group that the shards left out, or 0 if they left out none.
+	unlisted uint64
+	// memory is that of the rows.
+	memory reservation
+	record line.Record // scratch space
 }
 
 type statsRow struct {
-	rowID
+	step    int64
+	key     string
 	results []agg.Result
-	// steps has the rows of a group's steps, if top ranks groups over the whole range. The row itself is then not in the reply.
+	// If top ranks groups over the whole range, the row itself is not in the reply, but those of its steps are.
+	// cells has the group's cells while their table is at hand, and width counts them. steps is nil if there is no room for their rows.
+	cells []int32
+	width int
 	steps []statsRow
 }
 
 const (
-	// maxGroups, at about 100 bytes each, and maxShares, at 32, bound a table's memory.
-	maxGroups, maxShares = 2 << 20, 4 << 20
 	// maxStatsValues bounds the results of a reply with steps, over all its functions.
 	maxStatsValues = 200_000
 	// resultBytes is about the memory of one result in a reply.
 	resultBytes = 400
 )
 
-func (t *statsTable) fill() error {
-	if t.err != nil {
-		return t.err
+func (j *statsJob) newTable() *statsTable {
+	return &statsTable{statsJob: j, run: j.call.newTableRun(j.stages, j.question), memory: reservation{call: j.call}}
+}
+
+// discard gives back the memory of a try, if there was one.
+func (t *statsTable) discard() {
+	if t != nil {
+		t.memory.release()
+		t.run.memory.release()
 	}
-	t.groups = map[rowID]rowLines{}
-	if t.only != nil {
-		t.wanted = make(map[string]bool, len(t.only))
-		for _, key := range t.only {
-			t.wanted[key] = true
-		}
-	}
-	err := t.eachPart(func(part countPart) error {
-		if part.reply != nil {
-			t.census = agg.MergeCensuses(t.census, part.reply.Census)
-		}
-		return t.addShares(part.table, part.states)
-	})
-	if err != nil {
-		return err
-	}
-	if len(t.groups) == 0 && len(t.plan.By) == 0 && t.request.Step == 0 {
-		t.groups[rowID{}] = rowLines{} // so that no lines read as a count of 0
+}
+
+// add takes whole groups that it has not had before.
+func (t *statsTable) add(cells *agg.Table) error {
+	if len(t.plan.By) == 0 && t.request.Step == 0 {
+		cells.AddLines("", 0, 0) // so that no lines read as a count of 0
 	}
 	if t.ranksGroups() {
-		return t.addHighestGroups()
+		return t.addHighestGroups(cells)
 	}
-	for id, group := range t.groups {
-		if err := t.addRow(id, t.spanOf(id), group); err != nil {
+	for cell := range cells.All {
+		if err := t.addRow(t.rowOf(cells, cell)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return t.keepRows()
 }
 
-func (t *statsTable) addShares(table msg.Table, states []byte) error {
-	var failure error
-	err := table.Rows(&t.cells, func(key []byte, present bool, cells []msg.Cell) {
-		wanted := !present || t.wanted == nil || t.wanted[string(key)]
-		for i := 0; i < len(cells) && failure == nil; i++ {
-			var own []byte
-			own, states, failure = t.plan.CutStates(states)
-			t.lines += cells[i].Count
-			if wanted && failure == nil {
-				failure = t.addShare(rowID{t.stepper.stepOf(cells[i].Step), scan.String(key), present}, cells[i].Count, own)
-			}
-		}
-	})
-	return cmp.Or(err, failure)
+func (t *statsTable) rowOf(cells *agg.Table, cell int) statsRow {
+	t.call.overdue(cells.States(cell).Bytes() / bytesPerWork) // The caller heeds that.
+	return statsRow{step: cells.Step(cell), key: cells.Key(cell), results: cells.Results(t.spanOf(cells.Step(cell)), int32(cell))}
 }
 
-func (t *statsTable) addShare(id rowID, lines uint64, states []byte) error {
-	group := t.groups[id]
-	group.lines += lines
-	if len(states) > 0 {
-		t.shares = append(t.shares, share{states, group.last})
-		group.last = len(t.shares)
-	}
-	t.groups[id] = group
+func (t *statsTable) addRow(row statsRow) error {
 	switch {
-	case len(t.groups) > maxGroups || len(t.shares) > maxShares:
-		return errTooLarge
-	case t.call.overdue(valueWork / 4):
+	case t.call.overdue(rowWork):
 		return errOverdue
-	case len(t.groups)+len(t.shares)/4 > largeTally && !t.large:
-		return t.grow()
-	}
-	return nil
-}
-
-// addRow adds a row for the lines of some parts, which lie in a span of time.
-func (t *statsTable) addRow(id rowID, span time.Duration, parts ...rowLines) error {
-	row, err := t.merged(id, span, parts...)
-	if err != nil {
-		return err
-	}
-	if t.streams {
-		t.call.overdue(rowWork) // The next row heeds that.
+	case t.streams:
 		return t.pass(row)
+	case t.dropped && t.highestFirst(row, t.rows[t.maxRows()-1]) > 0:
+		return nil
 	}
 	t.rows = append(t.rows, row)
-	if len(t.rows) > 2*t.maxRows()+1024 {
+	if len(t.rows) > 2*t.maxRows() {
 		t.trim()
 	}
 	return nil
 }
 
-// merged returns the row for the lines of some parts.
-func (t *statsTable) merged(id rowID, span time.Duration, parts ...rowLines) (statsRow, error) {
-	states, lines := t.plan.NewStates(), uint64(0)
-	for _, part := range parts {
-		lines += part.lines
-		for at := part.last; at > 0; at = t.shares[at-1].previous {
-			encoded := t.shares[at-1].states
-			if err := states.Merge(encoded); err != nil {
-				return statsRow{}, err
-			}
-			if t.call.overdue(1 + len(encoded)/4) {
-				return statsRow{}, errOverdue
-			}
+// trim keeps the highest rows.
+func (t *statsTable) trim() {
+	slices.SortFunc(t.rows, t.highestFirst)
+	if len(t.rows) > t.maxRows() {
+		t.rows, t.dropped = slices.Delete(t.rows, t.maxRows(), len(t.rows)), true
+	}
+}
+
+// keepRows trims the rows, and gives them memory of their own, so that the table of their cells can be freed.
+func (t *statsTable) keepRows() error {
+	const rowBytes = 96
+	t.trim()
+	bytes, keys := 0, map[string]string{}
+	for i := range t.rows {
+		row := &t.rows[i]
+		own, copied := keys[row.key]
+		if !copied {
+			own = strings.Clone(row.key)
+			keys[own], bytes = own, bytes+len(own)
+		}
+		row.key, row.cells, bytes = own, nil, bytes+rowBytes*(1+len(row.steps))
+		for _, result := range row.results {
+			bytes += result.Bytes()
 		}
 	}
-	if t.call.overdue(2 * valueWork) {
-		return statsRow{}, errOverdue
+	if bytes > query.MaxHeldBytes {
+		return query.ErrRowsTooLarge
 	}
-	return statsRow{rowID: id, results: t.plan.Results(states, lines, span)}, nil
+	return t.memory.grow(bytes)
 }

@@ -1,26 +1,22 @@
 package search
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/agg"
+)
 
 // With a step, top ranks whole groups. A table's rows are then the groups over the whole range, which are
-// trimmed and swept like any rows. Each one that is kept carries the rows of its steps, and the reply has those.
+// trimmed like any rows. Each one that is kept carries the rows of its steps, and the reply has those.
 
 func (t *statsTable) ranksGroups() bool { return t.plan.Top > 0 && t.request.Step > 0 }
 
 // addHighestGroups adds a row for each group, keeps the highest, and gives those their steps.
-func (t *statsTable) addHighestGroups() error {
-	stepsOf := map[rowID][]int64{}
-	for id := range t.groups {
-		group := rowID{key: id.key, hasKey: id.hasKey}
-		stepsOf[group] = append(stepsOf[group], id.step)
-	}
-	var parts []rowLines
-	for group, steps := range stepsOf {
-		parts = parts[:0]
-		for _, step := range steps {
-			parts = append(parts, t.groups[rowID{step, group.key, group.hasKey}])
-		}
-		if err := t.addRow(group, t.stepper.to.Sub(t.stepper.from), parts...); err != nil {
+func (t *statsTable) addHighestGroups(cells *agg.Table) error {
+	for own := range cells.Groups {
+		t.call.overdue(len(own) * valueWork) // addRow heeds that.
+		group := statsRow{key: cells.Key(int(own[0])), results: cells.Results(t.stepper.to.Sub(t.stepper.from), own...), cells: own, width: len(own)}
+		if err := t.addRow(group); err != nil {
 			return err
 		}
 	}
@@ -28,24 +24,21 @@ func (t *statsTable) addHighestGroups() error {
 	room := t.maxStepRows()
 	for i := range t.rows {
 		group := &t.rows[i]
-		// A group from an earlier slice of a sweep has its steps already, and none here.
-		steps := stepsOf[group.rowID]
-		room -= len(steps) + len(group.steps)
+		room -= group.width
 		if room < 0 {
 			group.steps = nil
 			continue
 		}
-		for _, step := range steps {
-			id := rowID{step, group.key, group.hasKey}
-			row, err := t.merged(id, t.spanOf(id), t.groups[id])
-			if err != nil {
-				return err
-			}
-			row.key = "" // It points into a reply, which a sweep does not keep.
+		for _, cell := range group.cells {
+			row := t.rowOf(cells, int(cell))
+			row.key = "" // The group has it.
 			group.steps = append(group.steps, row)
+			if t.call.overdue(2 * valueWork) {
+				return errOverdue
+			}
 		}
 	}
-	return nil
+	return t.keepRows()
 }
 
 // lacksSteps reports whether there was no room for the steps of some of the highest groups.

@@ -22,6 +22,8 @@ type tableRun struct {
 	first query.RowSink
 	query.FirstRows
 	whole bool
+	// memory is that of what the stages hold.
+	memory reservation
 	// censuses has those of each later stats stage.
 	censuses map[*agg.Plan]*[]agg.Census
 	// err is the first error of a stage, and outOfRange says that some result was beyond a float64.
@@ -30,7 +32,7 @@ type tableRun struct {
 }
 
 func (c *Call) newTableRun(stages []query.TableStage, q tableQuestion) *tableRun {
-	run := &tableRun{FirstRows: query.FirstRows{N: q.rows}, whole: q.whole, censuses: map[*agg.Plan]*[]agg.Census{}}
+	run := &tableRun{FirstRows: query.FirstRows{N: q.rows}, whole: q.whole, memory: reservation{call: c}, censuses: map[*agg.Plan]*[]agg.Census{}}
 	sink := query.RowSink(&run.FirstRows)
 	for _, stage := range slices.Backward(stages) {
 		if regroup, ok := stage.(*agg.Regroup); ok {
@@ -63,6 +65,9 @@ func (r *tableRun) add(row *query.Row) error {
 	if r.err == nil {
 		r.note(r.first.Add(row))
 	}
+	if r.err == nil {
+		r.err = r.memory.grow(r.first.Bytes())
+	}
 	return r.err
 }
 
@@ -71,6 +76,8 @@ func (r *tableRun) finish() error {
 	if r.err == nil {
 		r.note(r.first.Close())
 	}
+	r.first = nil
+	r.memory.release() // Whoever sends the rows accounts for them.
 	if errors.Is(r.err, errOverdue) {
 		r.Rows = nil
 		return nil
@@ -99,10 +106,14 @@ const reasonOutOfRange = "a result is null, since it lies beyond ±1.79e308, or 
 func (r *tableRun) watching(next query.RowSink) query.RowSink {
 	return query.EachRow(next, func(row *query.Row) bool {
 		for _, result := range row.Values {
-			r.outOfRange = r.outOfRange || math.IsInf(result.Number, 0)
+			r.watch(result)
 		}
 		return true
 	})
+}
+
+func (r *tableRun) watch(result query.Result) {
+	r.outOfRange = r.outOfRange || math.IsInf(result.Number, 0)
 }
 
 // maxRows is the most rows that a reply with so many functions gives.

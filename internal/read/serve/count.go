@@ -12,19 +12,16 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/segment"
-	values "github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
 const (
 	// maxCells, at about cellBytes each, and maxLongBytes of long values bound a count's memory.
 	// Past either the rarer half of the values is dropped, and the reply owns up to that in its MaxUndercount.
 	maxCells, cellBytes, maxLongBytes = 2 * msg.MaxCountSteps, 128, maxCountBytes
-	// maxThoroughCells takes the place of maxCells in a thorough count.
-	maxThoroughCells = 1 << 20
 	// maxNeededCells is for the rows that cannot be dropped: one with no value, and as many values as a second pass asks for.
 	maxNeededCells = 3 * msg.MaxCountSteps
-	// maxStateBytes takes the place of maxLongBytes if the cells have states.
-	maxStateBytes = 64 << 20
+	// maxDivertedBytes bounds the memory of the diverted batches that are counted apart.
+	maxDivertedBytes = 64 << 20
 	// A count of over largeCells needs one of a node's maxLargeCounts permits, so
 	// that together they are bounded too. One that finds none drops what it has,
 	// and looks again after waitForRoom.
@@ -45,7 +42,7 @@ type countJob struct {
 	request *msg.Count
 	session *session
 	plan    *segment.Plan
-	stats   *agg.Plan // nil for a plain count
+	stats   *agg.Plan // nil unless the count is by keys
 	// largeCounts is the node's. large is set while this job is among them, and waiting until it can be.
 	largeCounts    *semaphore
 	large, waiting bool
@@ -56,6 +53,7 @@ type countJob struct {
 	prefix string
 	sifted int // the size that the last sift left
 	pruned int // the cells that the last prune left
+	work   int // as spend has noted
 	// known holds the diverted batches that the gateway already knows of, or is nil.
 	known    *diversions
 	holdings holdings
@@ -66,6 +64,9 @@ type countJob struct {
 }
 
 func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session, largeCounts *semaphore) Job {
+	if m.Aggregate == msg.CountStates {
+		return newCountOrList(newCellsJob(m, plan, stats, known, s), m, plan, s)
+	}
 	byBuckets := func() largeJob { return newBucketCount(m, plan, stats, known, s, largeCounts) }
 	if countsValues(m) {
 		return newCountOrList(newValuesJob(m, plan, known, s, byBuckets), m, plan, s)
@@ -75,14 +76,8 @@ func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 
 func newBucketCount(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session, largeCounts *semaphore) *countJob {
 	j := &countJob{request: m, session: s, plan: plan, stats: stats, known: known, largeCounts: largeCounts, prefix: query.Fold(m.Prefix)}
-	j.sieve = j.sieveOfWanted()
+	j.sieve, j.only = j.sieveOfWanted(), agg.SetOf(m.Only)
 	j.begin()
-	if len(m.Only) > 0 {
-		j.only = make(map[string]bool, len(m.Only))
-		for _, value := range m.Only {
-			j.only[value] = true
-		}
-	}
 	return j
 }
 
@@ -91,6 +86,9 @@ func (j *countJob) begin() {
 	j.closeCounter()
 	j.counts, j.reply, j.sifted = segment.Counts{Step: j.request.Step, By: j.request.By, Stats: j.stats, Sieve: j.sieve}, msg.Counts{}, 0
 	j.pruned = 0
+	if j.stats != nil {
+		j.counts.Cells = j.stats.NewTable()
+	}
 	j.holdings = holdings{snapshot: j.session.snapshot, asked: j.request.Holds, known: j.known}
 	j.counts.Folded, j.counts.Omitted = foldedAndOmitted(j.request, j.known)
 	j.counter = j.session.snapshot.Count(j.plan, j.request.From, j.request.To, &j.counts)
@@ -109,24 +107,7 @@ func foldedAndOmitted(m *msg.Count, known *diversions) (folded, omitted *segment
 
 // size is the count's memory, in cells.
 func (j *countJob) size() int {
-	return len(j.counts.Buckets) + (j.extraBytes()+j.counts.DivertedBytes)/cellBytes
-}
-
-// extraBytes is the memory that the cells' long values and states take.
-func (j *countJob) extraBytes() int { return j.counts.LongBytes + j.counts.StateBytes }
-
-func (j *countJob) maxCells() int {
-	if j.request.Thorough {
-		return maxThoroughCells
-	}
-	return maxCells
-}
-
-func (j *countJob) maxExtraBytes() int {
-	if j.stats != nil {
-		return maxStateBytes
-	}
-	return maxLongBytes
+	return len(j.counts.Buckets) + (j.counts.LongBytes+j.counts.DivertedBytes)/cellBytes
 }
 
 // grow takes a permit for one of the large counts, if one is free.
@@ -167,8 +148,11 @@ func (j *countJob) Step() (msg.Reply, error) {
 			if err != nil {
 				return nil, err
 			}
-			if j.counts.DivertedBytes > maxStateBytes {
+			if j.counts.DivertedBytes > maxDivertedBytes {
 				return nil, errManyDiverted
+			}
+			if j.stats != nil {
+				j.counts.CellsToBuckets()
 			}
 			if done || j.size() > 2*j.sifted+siftCells {
 				j.sift()
@@ -185,10 +169,7 @@ func (j *countJob) Step() (msg.Reply, error) {
 			case j.large && j.wantsSieve():
 				j.sieve = segment.NewSieve()
 				j.begin()
-			case (len(j.counts.Buckets) > max(j.maxCells(), j.pruned+maxCells/2) || j.extraBytes() > j.maxExtraBytes()) && !j.prune():
-				if j.stats != nil {
-					return &msg.Counts{Outcome: msg.TooLarge}, nil
-				}
+			case (len(j.counts.Buckets) > max(maxCells, j.pruned+maxCells/2) || j.counts.LongBytes > maxLongBytes) && !j.prune():
 				return &msg.Counts{Outcome: msg.TooManySteps}, nil
 			}
 		case !j.holdings.done():
@@ -208,46 +189,21 @@ type row struct {
 	present bool
 	total   uint64
 	cells   []msg.Cell
-	states  []agg.States // of each cell, if Stats were asked for
 }
 
-// bytes is the memory of the row's value and states.
-func (r *row) bytes() int {
-	size := len(r.value)
-	for _, states := range r.states {
-		size += states.Bytes()
-	}
-	return size
+func (r *row) appendTo(table msg.Table) msg.Table {
+	return table.AppendRow(r.value, r.present, r.cells)
 }
 
-// appendTo encodes the row.
-func (r *row) appendTo(table msg.Table, encoded []byte) (msg.Table, []byte) {
-	for _, states := range r.states {
-		encoded = states.Append(encoded)
-	}
-	return table.AppendRow(r.value, r.present, r.cells), encoded
-}
-
-func (j *countJob) sliced() bool { return j.request.Slice.To != 0 }
-
-// admits reports whether a bucket passes the request's Prefix and Slice.
+// admits reports whether a bucket passes the request's Prefix.
 func (j *countJob) admits(b segment.Bucket) bool {
-	if j.sliced() {
-		var hash uint32
-		if !b.Absent {
-			hash = values.HashValue(b.Value)
-		}
-		if !j.request.Slice.Has(hash) {
-			return false
-		}
-	}
 	return j.prefix == "" || strings.HasPrefix(query.Fold(b.Value), j.prefix)
 }
 
-// sift drops the cells that the request's Prefix, Slice or Only leaves out. Those that
+// sift drops the cells that the request's Prefix or Only leaves out. Those that
 // only the last does still count in the total.
 func (j *countJob) sift() {
-	if j.prefix == "" && j.only == nil && !j.sliced() {
+	if j.prefix == "" && j.only == nil {
 		return
 	}
 	j.counts.Drop(func(b segment.Bucket, count uint64) bool {
@@ -264,7 +220,7 @@ func (j *countJob) sift() {
 }
 
 // rows groups by value the buckets that the request admits.
-func (j *countJob) rows(buckets map[segment.Bucket]uint64, states map[segment.Bucket]agg.States) []row {
+func (j *countJob) rows(buckets map[segment.Bucket]uint64) []row {
 	var rows []row
 	var index map[segment.Bucket]int
 	var cells []msg.Cell
@@ -277,11 +233,8 @@ func (j *countJob) rows(buckets map[segment.Bucket]uint64, states map[segment.Bu
 		if !j.admits(bucket) {
 			continue
 		}
-		cell := msg.Cell{Step: bucket.Time / max(j.request.Step, 1), Count: count}
-		if cell.Step*j.request.Step > bucket.Time { // The first step starts before 1678, and was cut short.
-			cell.Step--
-		}
-		own := states[bucket]
+		j.spend()
+		cell := msg.Cell{Step: j.counts.StepOf(bucket.Time), Count: count}
 		bucket.Time = 0
 		i, known := index[bucket]
 		if !known {
@@ -296,9 +249,6 @@ func (j *countJob) rows(buckets map[segment.Bucket]uint64, states map[segment.Bu
 		}
 		rows[i].total += count
 		rows[i].cells = append(rows[i].cells, cell)
-		if j.stats != nil {
-			rows[i].states = append(rows[i].states, own)
-		}
 	}
 	return rows
 }
@@ -323,14 +273,15 @@ func compareRows(a, b *row) int {
 func (j *countJob) prune() bool {
 	j.sift()
 	kept, cells, bytes := map[string]bool{}, 0, 0
-	for _, r := range rank.Sorted(j.rows(j.counts.Buckets, j.counts.States), compareRows) {
-		cells, bytes = cells+len(r.cells), bytes+r.bytes()
+	for _, r := range rank.Sorted(j.rows(j.counts.Buckets), compareRows) {
+		j.spend()
+		cells, bytes = cells+len(r.cells), bytes+len(r.value)
 		needed := j.only != nil || !r.present || len(kept) == 0
-		if !needed && (cells > maxCells/2 || bytes > j.maxExtraBytes()/2) {
+		if !needed && (cells > maxCells/2 || bytes > maxLongBytes/2) {
 			j.reply.MaxUndercount += r.total
 			break
 		}
-		if len(r.cells) > msg.MaxCountSteps || cells > maxNeededCells || bytes > j.maxExtraBytes()/2 {
+		if len(r.cells) > msg.MaxCountSteps || cells > maxNeededCells || bytes > maxLongBytes/2 {
 			return false
 		}
 		if r.present {
@@ -338,6 +289,7 @@ func (j *countJob) prune() bool {
 		}
 	}
 	j.counts.Drop(func(b segment.Bucket, count uint64) bool {
+		j.spend()
 		dropped := !b.Absent && !kept[b.Value]
 		if dropped {
 			j.reply.Total += count
@@ -349,11 +301,8 @@ func (j *countJob) prune() bool {
 }
 
 func (j *countJob) finish() (msg.Reply, error) {
-	reply, rows := &j.reply, j.rows(j.counts.Buckets, j.counts.States)
-	reply.Census = j.counts.Census
-	if !j.sliced() {
-		reply.Total += j.counts.Sifted
-	}
+	reply, rows := &j.reply, j.rows(j.counts.Buckets)
+	reply.Total += j.counts.Sifted
 	pruned := reply.MaxUndercount > 0
 	for i := range rows {
 		r := &rows[i]
@@ -361,7 +310,8 @@ func (j *countJob) finish() (msg.Reply, error) {
 			return &msg.Counts{Outcome: msg.TooManySteps}, nil
 		}
 		reply.Total += r.total
-		reply.Table, reply.States = r.appendTo(reply.Table, reply.States)
+		reply.Table = r.appendTo(reply.Table)
+		j.spend()
 	}
 	if j.only == nil && reply.Size() > j.request.Bytes {
 		j.cut(rows)
@@ -370,13 +320,15 @@ func (j *countJob) finish() (msg.Reply, error) {
 		reply.MaxUndercount, reply.NeedBytes = max(reply.MaxUndercount, j.floor), 0
 	}
 	reply.WholeRows = reply.MaxUndercount > 0 && !pruned
-	if j.stats != nil && reply.Size() > j.maxBytes() {
-		return &msg.Counts{Outcome: msg.TooLarge}, nil
-	}
 	for _, d := range j.counts.Diverted {
+		if d.Cells != nil {
+			own := segment.Counts{Step: j.request.Step, Cells: d.Cells}
+			own.CellsToBuckets()
+			d.Buckets = own.Buckets
+		}
 		share := msg.DivertedCounts{Ref: d.BatchRef, Home: d.Home}
-		for _, r := range j.rows(d.Buckets, d.States) {
-			share.Table, share.States = r.appendTo(share.Table, share.States)
+		for _, r := range j.rows(d.Buckets) {
+			share.Table = r.appendTo(share.Table)
 		}
 		reply.Diverted = append(reply.Diverted, share)
 	}
@@ -387,25 +339,30 @@ func (j *countJob) finish() (msg.Reply, error) {
 	return reply, nil
 }
 
-// maxBytes is the most that the reply's own table and states may take.
-func (j *countJob) maxBytes() int {
-	return min(cmp.Or(j.request.MaxBytes, maxCountBytes), maxCountBytes)
+// spend notes the work on one cell in a long step, which gives way now and then.
+func (j *countJob) spend() {
+	const pauseEvery = 512
+	j.work++
+	if j.work%pauseEvery == 0 {
+		j.session.giveWay()
+	}
 }
 
 // cut keeps the largest rows that fit the credit, and at least one value.
 func (j *countJob) cut(rows []row) {
 	reply := &j.reply
-	if reply.MaxUndercount == 0 && reply.Size() <= j.maxBytes() {
+	if reply.MaxUndercount == 0 && reply.Size() <= maxCountBytes {
 		reply.NeedBytes = reply.Size()
 	}
-	reply.Table, reply.States = reply.Table[:0], reply.States[:0]
+	reply.Table = reply.Table[:0]
 	hasValue := false
 	for _, r := range rank.Sorted(rows, compareRows) {
-		table, states := r.appendTo(reply.Table, reply.States)
-		if len(table)+len(states) > j.request.Bytes && hasValue {
+		j.spend()
+		table := r.appendTo(reply.Table)
+		if len(table) > j.request.Bytes && hasValue {
 			reply.MaxUndercount += r.total
 			return
 		}
-		reply.Table, reply.States, hasValue = table, states, r.present
+		reply.Table, hasValue = table, r.present
 	}
 }

@@ -17,21 +17,16 @@ const sievedRowBytes, leastSieved = 32, 4096
 // wantsSieve reports whether a large count would gain by a sieve. A field that stages make costs too much to work out twice.
 func (j *countJob) wantsSieve() bool {
 	m := j.request
-	return j.sieve == nil && !m.Thorough && j.stats == nil && m.By != "" && j.prefix == "" && m.Bytes < math.MaxInt32 &&
+	return j.sieve == nil && j.stats == nil && m.By != "" && j.prefix == "" && m.Bytes < math.MaxInt32 &&
 		!j.plan.Query().MayMake(m.By) && !agg.FoldsCase(m.By)
 }
 
-// sieveOfWanted returns a sieve for the values that the request lists, or for its slice, or nil.
+// sieveOfWanted returns a sieve for the values that the request lists, or nil.
 func (j *countJob) sieveOfWanted() *segment.Sieve {
-	switch {
-	case j.stats == nil && agg.FoldsCase(j.request.By):
+	if len(j.request.Only) == 0 || j.stats != nil || j.prefix != "" || agg.FoldsCase(j.request.By) {
 		return nil
-	case j.sliced():
-		return segment.NewSieveByHash(j.request.Slice.Has)
-	case len(j.request.Only) > 0 && j.stats == nil && j.prefix == "":
-		return segment.NewSieveOf(j.request.Only)
 	}
-	return nil
+	return segment.NewSieveOf(j.request.Only)
 }
 
 // settleSieve ends the count that filled the sieve, and begins the one that uses it.

@@ -122,6 +122,7 @@ func (r *request) answer(reply msg.Reply, now time.Time) {
 	answer, session := reply.Answering(), r.session
 	answer.Unproven, answer.Loss, answer.Shards = session.unproven, session.loss, session.shards
 	answer.Times = r.times(now)
+	session.keepCells()
 	if session.park { // before the reply, which the next round follows closely
 		r.session = nil
 		r.served.Store(nil)
@@ -275,7 +276,7 @@ func (r *request) countJobFor(m *msg.Count) (Job, error) {
 	switch m.Aggregate {
 	case msg.CountLines:
 		return newCountJob(m, plan, nil, known, r.session, &r.server.largeCounts), nil
-	case msg.CountStates:
+	case msg.CountStates, msg.CountKeys:
 		stats, err := agg.NewPlan(plan.Query())
 		if err != nil {
 			return nil, err

@@ -61,6 +61,8 @@ type Config struct {
 	// Relay, if set, takes the messages that are for the other nodes of this node's sector.
 	Relay wire.Handler
 	Stall Stall
+	// CellBytes is the memory that running statistics share. As much again keeps their cells between pages.
+	CellBytes int
 }
 
 // Server is the wire.Handler of a node's search lane.
@@ -77,6 +79,7 @@ type Server struct {
 	pending map[requestID]*request
 
 	largeCounts, maySuspend semaphore
+	cells                   cellMemory
 	// scanBytes is the memory of the lines that open scans hold.
 	scanBytes atomic.Int64
 	// tallyBytes is the memory of the tallies that sessions keep.
@@ -95,6 +98,7 @@ const maxPending = 4096
 func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, metrics: newMetrics(config.Metrics), pending: map[requestID]*request{}}
+	s.cells.bytes = cmp.Or(config.CellBytes, defaultCellBytes)
 	s.workers.start()
 	return s
 }

@@ -30,6 +30,8 @@ type session struct {
 	scan     *openScan // or nil
 	// tallies are for later parts and rounds.
 	tallies []keptTally
+	// paged is the job whose cells are to be kept once its reply is sent, or nil.
+	paged *cellsJob
 	// park is set by a job that expects another round.
 	park bool
 	age  int // sweeps since it was parked

@@ -29,7 +29,7 @@ type valuesJob struct {
 
 // countsValues reports whether a ValueTally can answer a request.
 func countsValues(m *msg.Count) bool {
-	return m.Aggregate == msg.CountLines && m.By != "" && m.Step == 0 && m.Prefix == "" && m.Slice.To == 0 && !m.Thorough
+	return m.Aggregate == msg.CountLines && m.By != "" && m.Step == 0 && m.Prefix == ""
 }
 
 // newValuesJob returns the fallback at once if the field's values have no numbers.

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"sync"
@@ -78,7 +77,7 @@ func (l *valueList) addLargest(reply *msg.Counts, m *msg.Count) {
 	total, bytes := l.gather()
 	reply.Total = l.tally.Lines[0] + total
 	size, room := len(l.table)+bytes, m.Bytes-len(l.table)
-	if size > m.Bytes && size <= min(cmp.Or(m.MaxBytes, maxCountBytes), maxCountBytes) {
+	if size > m.Bytes && size <= maxCountBytes {
 		reply.NeedBytes = size
 	}
 	if bytes <= room || len(l.rows) <= 1 {

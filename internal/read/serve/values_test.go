@@ -126,12 +126,12 @@ func sortedRows(reply *msg.Counts) (rows []string) {
 	return rows
 }
 
-// compare asks for counts in the current search, and in another as thorough ones, which go by buckets.
+// compare asks for counts in the current search, and in another with one vast step, so that they go by buckets.
 func (r *valuesRig) compare(counts []msg.Count) {
 	r.t.Helper()
 	got := r.ask(slices.Clone(counts)...)
 	for i, count := range counts {
-		count.Thorough = true
+		count.Step = 1 << 62
 		r.search += 1 << 32
 		want := r.ask(count)[0]
 		r.search -= 1 << 32

@@ -28,13 +28,14 @@ type Aggregate uint8
 const (
 	// CountLines counts them, by step and by the value of By.
 	CountLines Aggregate = iota
-	// CountStates also gives the states of the Plan's aggregate beside each count. The values
-	// are then keys of that stage's fields, and By only says whether it has any.
+	// CountStates gives a Page of the cells of the Plan's aggregate, and no Table.
 	CountStates
 	// CountTemplates counts them by template, in the table that BeforeCell describes.
 	CountTemplates
 	// CountSamples gives no counts, but a line of each of the first Count.Samples patterns in Only.
 	CountSamples
+	// CountKeys is CountLines by the keys of the groups of the Plan's aggregate. By only says that there are any.
+	CountKeys
 )
 
 // Count asks how many lines match with From <= time < To.
@@ -54,8 +55,6 @@ type Count struct {
 	// Prefix, if set, leaves out the lines whose value does not start with it,
 	// letter case aside.
 	Prefix string
-	// MaxBytes, if set, is the most that Table and States may take, whatever Bytes and Only allow.
-	MaxBytes int
 	// Known asks which of its Away batches the count includes. With Fold, its Sole batches need not be counted apart.
 	Known Diversions
 	Fold  bool
@@ -63,14 +62,12 @@ type Count struct {
 	Compare int64
 	// Samples is how many are wanted.
 	Samples int
-	// Thorough asks a shard to keep as many values as it can, though that is slow, so that a second pass may give them all.
-	Thorough bool
 	// Omit lists diverted batches to leave out, since their homes count them.
 	Omit []line.BatchRef
 	// Strays are to be counted as diverted batches.
 	Strays shardmap.Strays
-	// Slice leaves out the lines whose value is not in it, as Prefix does.
-	Slice Slice
+	// Page comes with CountStates.
+	Page CellPage
 }
 
 func (*Count) Kind() Kind { return 46 }
@@ -86,20 +83,18 @@ func (m *Count) Walk(c *pb.Codec) {
 	pb.Refs(c, 15, &m.Holds)
 	pb.String(c, 16, &m.Prefix)
 	pb.Uint(c, 17, &m.Aggregate)
-	pb.Uint(c, 18, &m.MaxBytes)
 	if c.Decoding() || !m.Known.Empty() {
 		pb.Struct(c, 19, &m.Known)
 		pb.Bool(c, 20, &m.Fold)
 	}
 	pb.Uint(c, 31, &m.Compare)
 	pb.Uint(c, 32, &m.Samples)
-	pb.Bool(c, 33, &m.Thorough)
 	pb.Refs(c, 34, &m.Omit)
 	if c.Decoding() || m.Strays.Any() {
 		pb.Struct(c, 41, &m.Strays)
 	}
-	if c.Decoding() || m.Slice.To != 0 {
-		pb.Struct(c, 42, &m.Slice)
+	if c.Decoding() || m.Aggregate == CountStates {
+		pb.Struct(c, 42, &m.Page)
 	}
 }
 
@@ -111,19 +106,21 @@ const (
 	Counted Outcome = iota
 	// TooManySteps means that a value has over MaxCountSteps.
 	TooManySteps
-	// TooLarge means that the reply would pass MaxBytes, or the states a node's memory for them.
+	// TooLarge means that one cell's states do not fit a frame.
 	TooLarge
 	// LacksLists means that the request must be sent again with the lists of Known.
 	LacksLists
 	// ManyDiverted means that the diverted batches were too much to count apart. Diverted names them.
 	ManyDiverted
+	// ManyCells means that there are more than the Page's MaxCells.
+	ManyCells
 )
 
 // Counts answers a Count, from one snapshot.
 type Counts struct {
 	Answer
 	Outcome Outcome
-	// Total and Table leave out the batches in Diverted.
+	// Table leaves out the batches in Diverted, and so does Total unless it comes with States.
 	Total uint64
 	Table Table
 	// MaxUndercount is the most by which Table is short for any one value.
@@ -135,8 +132,9 @@ type Counts struct {
 	Diverted  []DivertedCounts
 	// Held lists the indexes in Holds of the batches that the shard has.
 	Held []int
-	// States has the encoded states of each of Table's cells in turn, if those were asked for.
+	// States has a page's cells, as agg encodes them. The next page starts at Next.
 	States []byte
+	Next   agg.Place
 	// Census comes with States. It has an element for each field that they read, or none.
 	Census []agg.Census
 	// HeldAway is like Held, for the request's Known.Away.
@@ -158,6 +156,9 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Bytes(c, 15, &m.States)
 	pb.Uints(c, 17, &m.HeldAway)
 	pb.Structs(c, 19, &m.Census)
+	if c.Decoding() || m.Next != (agg.Place{}) {
+		pb.Struct(c, 20, &m.Next)
+	}
 	pb.Structs(c, 30, &m.Samples)
 	pb.Bool(c, 31, &m.WholeRows)
 }

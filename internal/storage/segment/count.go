@@ -26,10 +26,13 @@ type counter struct {
 	column  int
 	cells   []cell
 	// Of the matches whose codes say all that the count's Stats need, tallies has the sums.
-	// If they make too many groups for that, coded lists them, and columns reads their codes.
+	// If they make too many groups for that, coded lists them, read has those whose codes have been read, and columns spells the codes.
 	tallies *codedStats
 	coded   []uint32
+	read    codedRows
 	columns []codedColumn
+	// ruledOut has the codes whose values cannot change the leading groups.
+	ruledOut rowset.Set
 	// rare are the matches that have a field among their rare ones or from a stage, and diverted those in diverted batches.
 	rare, diverted []uint32
 	// met has, for each condition of the Stats, the matches that meet it.
@@ -50,7 +53,7 @@ func (s source) Count(p *Plan, from, to int64, c *Counts) Counter {
 func (n *counter) Close() {}
 
 func (n *counter) finished() bool {
-	return n.tallied && n.tallies == nil && len(n.cells)+len(n.coded)+len(n.rare)+len(n.diverted) == 0
+	return n.tallied && n.tallies == nil && len(n.cells)+len(n.coded)+len(n.read.rows)+len(n.rare)+len(n.diverted) == 0
 }
 
 func (n *counter) Next() (done bool, err error) {
@@ -92,6 +95,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 	lines := int(n.table.Info().Lines)
 	rows := found.Thaw(sets, lines)
 	if n.counts.Stats != nil {
+		n.counts.Lines += uint64(found.Count())
 		n.meetConditions(c, sets, rows)
 	}
 	setAside := func(find func(live, out rowset.Set)) []uint32 {
@@ -243,6 +247,11 @@ func (n *counter) divertedCounts(c table.Cursor, batch uint32) *DivertedCounts {
 		place = len(n.counts.Diverted)
 		n.listed[batch] = place
 		n.counts.Diverted = append(n.counts.Diverted, DivertedCounts{BatchRef: b.BatchRef, Home: b.Home})
+		if n.counts.Stats != nil {
+			const tableBytes = 512
+			n.counts.Diverted[place].Cells = n.counts.Stats.NewTable()
+			n.counts.DivertedBytes += tableBytes
+		}
 	}
 	return &n.counts.Diverted[place]
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -16,6 +17,9 @@ import (
 
 // A table is divided so only if its groups fit a uint16, and each division takes a grid of at most maxDivisionGrid.
 const maxDivisionGrid = 1 << 20
+
+// maxCachedGrid is about the largest grid of groups and codes that stays in a processor's cache.
+const maxCachedGrid = 128 << 10
 
 // rowGroups divides rows by step and by the codes of some columns. It is a table.Steps whose steps are those groups.
 type rowGroups struct {
@@ -42,6 +46,9 @@ func (g *rowGroups) Split(dst []table.Part, lane int, mask uint64) []table.Part 
 		return append(dst, table.Part{Mask: mask})
 	}
 	of := (*[64]uint16)(g.of[64*lane:])
+	if *(*[63]uint16)(of[:]) == *(*[63]uint16)(of[1:]) { // All its rows are in one group.
+		return append(dst, table.Part{Step: int(of[0]), Mask: mask})
+	}
 	for mask != 0 {
 		end := bits.TrailingZeros64(mask) & 63
 		group := of[end]
@@ -93,7 +100,7 @@ func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) 
 		return true
 	}
 	width := 1 + c.Columns()[column].Entries
-	if len(g.groups)*width > maxDivisionGrid {
+	if len(g.groups)*width > maxDivisionGrid || min(width, rows.Count()) > math.MaxUint16 {
 		return false
 	}
 	if g.of == nil {
@@ -143,9 +150,11 @@ type codedStats struct {
 	// by lists the columns that divide the rows into groups.
 	by     []int
 	groups []rowGroup
-	// buckets has those of the first groups, whose lines have been added.
-	buckets []Bucket
-	fields  []codedField
+	// keys and numbers have the keys and cells of the first groups, whose lines have been added. The numbers are those of one generation.
+	keys       intern.List
+	numbers    []int
+	generation int
+	fields     []codedField
 }
 
 // codedField has the cells of an input that states take. A cell's time is its group. An input with no field has noColumn.
@@ -190,7 +199,12 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 				taken[i] &= n.met[in.Condition][i]
 			}
 		}
-		cells := tally(c, sets, taken, taken.Count(), &g, column)
+		var cells []cell
+		if count := taken.Count(); column != noColumn && len(g.groups) > 1 && len(g.groups)*c.Columns()[column].Entries > min(2*count, maxCachedGrid) {
+			cells = n.cellsByCode(c, taken, &g, column)
+		} else {
+			cells = tally(c, sets, taken, count, &g, column)
+		}
 		for column != noColumn && len(cells) > 0 && cells[0].code == 0 {
 			cells = cells[1:]
 		}
@@ -202,9 +216,17 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 // addCoded adds some of what is left of the tallies to the count.
 func (n *counter) addCoded(c table.Cursor) {
 	s, most := n.tallies, rowsPerStep(n.table.Info())
+	if cells := n.counts.Cells; s.generation != cells.Generation && len(s.fields) > 0 {
+		s.generation = cells.Generation
+		for i, number := range s.numbers {
+			if number != agg.None {
+				s.numbers[i] = cells.AddLines(s.keys.At(i), n.counts.StepOf(s.groups[i].time), 0)
+			}
+		}
+	}
 	switch {
-	case len(s.buckets) < len(s.groups):
-		n.addGroups(c, s.groups[len(s.buckets):min(len(s.buckets)+most, len(s.groups))])
+	case len(s.numbers) < len(s.groups):
+		n.addGroups(c, s.groups[len(s.numbers):min(len(s.numbers)+most, len(s.groups))])
 	case len(s.fields) > 0:
 		f := &s.fields[0]
 		some := f.cells[:min(len(f.cells), most)]
@@ -214,40 +236,42 @@ func (n *counter) addCoded(c table.Cursor) {
 			s.fields = s.fields[1:]
 		}
 	}
-	if len(s.buckets) == len(s.groups) && len(s.fields) == 0 {
+	if len(s.numbers) == len(s.groups) && len(s.fields) == 0 {
 		n.tallies = nil
 	}
 }
 
 func (n *counter) addGroups(c table.Cursor, groups []rowGroup) {
 	s, counts := n.tallies, n.counts
-	keys, codes, texts := make([][]byte, len(groups)), make([]uint32, len(groups)), make([]string, len(groups))
-	var text []byte
+	codes, texts := make([]uint32, len(groups)), make([][]string, len(s.by))
+	var text, key []byte
 	for k, column := range s.by {
 		for i := range groups {
 			codes[i] = groups[i].codes[k]
 		}
 		if column != noColumn {
-			c.Values(column, codes, texts, &text)
-		}
-		for i, code := range codes {
-			var value *agg.Value
-			if code != 0 {
-				value = &agg.Value{Text: counts.Stats.Text(k, texts[i])}
-			}
-			keys[i] = agg.AppendKey(keys[i], value)
+			texts[k] = make([]string, len(groups))
+			c.Values(column, codes, texts[k], &text)
 		}
 	}
 	for i, g := range groups {
-		b := Bucket{Time: g.time}
-		if g.lines > 0 {
-			b.Value = counts.own(string(keys[i]))
-			add(&counts.Buckets, b, uint64(g.lines))
-			if states, isNew := counts.statesOf(&counts.States, b); isNew {
-				counts.StateBytes += states.Bytes()
+		key = key[:0]
+		for k, code := range g.codes {
+			if code == 0 {
+				key = agg.AppendKey(key, nil)
+			} else {
+				key = agg.AppendKey(key, &agg.Value{Text: counts.Stats.Text(k, texts[k][i])})
 			}
 		}
-		s.buckets = append(s.buckets, b)
+		number := agg.None
+		if g.lines > 0 {
+			number = counts.Cells.AddLines(intern.String(key), counts.StepOf(g.time), uint64(g.lines))
+		}
+		if number == agg.None {
+			key = key[:0]
+		}
+		s.keys.Append(intern.String(key))
+		s.numbers = append(s.numbers, number)
 	}
 }
 
@@ -261,31 +285,20 @@ func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
 	if f.column != noColumn {
 		c.Values(f.column, codes, texts, &text)
 	}
-	// The count's owner may have dropped a bucket since its lines were added. Its states are then nil.
-	touched := map[int64]agg.States{}
-	var value agg.Value
-	var states agg.States
-	for i, cell := range cells {
-		if i == 0 || cell.time != cells[i-1].time {
-			var known bool
-			states, known = touched[cell.time]
-			if !known {
-				states = counts.States[n.tallies.buckets[cell.time]]
-				touched[cell.time] = states
-				counts.StateBytes -= states.Bytes()
+	for slot, in := range counts.Stats.Inputs {
+		if in != f.input {
+			continue
+		}
+		var value agg.Value
+		census := counts.censusOf(slot)
+		for i, cell := range cells {
+			if f.column != noColumn && (i == 0 || cell.code != cells[i-1].code) {
+				value = agg.Value{Text: counts.Stats.Text(f.input.Field, texts[i])}
+			}
+			if number := n.tallies.numbers[cell.time]; number != agg.None {
+				counts.Cells.Add(number, slot, &value, cell.lines)
+				census.Note(&value)
 			}
 		}
-		if f.column != noColumn && (i == 0 || cell.code != cells[i-1].code) {
-			value = agg.Value{Text: counts.Stats.Text(f.input.Field, texts[i])}
-		}
-		for slot, state := range states {
-			if counts.Stats.Inputs[slot] == f.input {
-				state.Add(&value, cell.lines)
-				counts.censusOf(slot).Note(&value)
-			}
-		}
-	}
-	for _, states := range touched {
-		counts.StateBytes += states.Bytes()
 	}
 }

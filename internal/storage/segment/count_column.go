@@ -4,82 +4,85 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// A codedColumn forgets its values once it has this many, or this many bytes of them.
+// A codedColumn remembers the values of a column with up to this many, until it has this many bytes of them.
 const maxKnownValues, maxKnownBytes = 32 << 10, 2 << 20
 
 // codedColumn reads one field of a table by its codes, so that each distinct value is spelled and parsed once.
 type codedColumn struct {
-	stats  *agg.Plan
-	field  int
-	column int // or noColumn
-	// values has those that have been read, after a nil. Their numbers are in small for the first codes, and in large for the rest.
+	stats   *agg.Plan
+	field   int
+	column  int // or noColumn
+	entries int
+	// values has those that have been read, after a nil.
 	values []*agg.Value
-	small  []uint32
-	large  map[uint32]uint32
 	bytes  int
-	// numbers is the memory of the last result.
+	// known has their numbers by code. It is nil if there are too many codes, and values then last for one read.
+	known []uint32
+	// These three are memory to use again.
 	numbers []uint32
+	texts   []string
+	spare   []agg.Value
 }
 
 func newCodedColumn(c table.Cursor, stats *agg.Plan, field int) codedColumn {
-	k := codedColumn{stats: stats, field: field, column: noColumn, values: []*agg.Value{nil}, large: map[uint32]uint32{}}
-	if column, ok := table.ColumnOf(c, stats.Fields[field]); ok {
-		k.column = column
-		k.small = make([]uint32, 1+min(c.Columns()[column].Entries, maxKnownValues))
+	k := codedColumn{stats: stats, field: field, column: columnOrNone(c, stats.Fields[field]), values: []*agg.Value{nil}}
+	if k.column != noColumn {
+		k.entries = c.Columns()[k.column].Entries
+	}
+	if k.entries <= maxKnownValues {
+		k.known = make([]uint32, 1+k.entries)
 	}
 	return k
 }
 
-// read returns the values of some rows. They are valid until the next call.
-func (k *codedColumn) read(c table.Cursor, rows []uint32) fieldValues {
-	k.numbers = slices.Grow(k.numbers[:0], len(rows))[:len(rows)]
-	if k.column == noColumn {
+// read returns the values of some codes. They are valid until the next call.
+func (k *codedColumn) read(c table.Cursor, codes []uint32) fieldValues {
+	k.numbers = slices.Grow(k.numbers[:0], len(codes))[:len(codes)]
+	if k.known == nil || k.bytes > maxKnownBytes {
+		k.values, k.bytes = k.values[:1], 0
+		clear(k.known)
+	}
+	var unknown []uint32
+	if k.known != nil {
+		for i, code := range codes {
+			if code != 0 && k.known[code] == 0 {
+				k.known[code], unknown = uint32(len(k.values)+len(unknown)), append(unknown, code)
+			}
+			k.numbers[i] = k.known[code]
+		}
+		k.spell(c, unknown, make([]agg.Value, len(unknown)))
 		return fieldValues{k.numbers, k.values}
 	}
-	if len(k.values) > maxKnownValues || k.bytes > maxKnownBytes {
-		k.values, k.bytes = k.values[:1], 0
-		clear(k.small)
-		clear(k.large)
+	order, last := packed.Sequence(len(codes)), uint32(0)
+	if !slices.IsSorted(codes) {
+		packed.SortBy(order, codes)
 	}
-	codes := k.numbers
-	c.Codes(k.column, rows, codes)
-	var unknown []uint32
-	for _, code := range codes {
-		if code != 0 && k.numberOf(code) == 0 {
-			unknown = append(unknown, code)
+	for _, i := range order {
+		if codes[i] != last {
+			last, unknown = codes[i], append(unknown, codes[i])
 		}
+		k.numbers[i] = uint32(len(unknown))
 	}
-	slices.Sort(unknown)
-	k.spell(c, slices.Compact(unknown))
-	for i, code := range codes {
-		k.numbers[i] = k.numberOf(code)
-	}
+	k.spare = slices.Grow(k.spare[:0], len(unknown))[:len(unknown)]
+	k.spell(c, unknown, k.spare)
 	return fieldValues{k.numbers, k.values}
 }
 
-func (k *codedColumn) numberOf(code uint32) uint32 {
-	if int(code) < len(k.small) {
-		return k.small[code]
+// spell reads the values of some codes into a list, and gives them the next numbers.
+func (k *codedColumn) spell(c table.Cursor, codes []uint32, values []agg.Value) {
+	if len(codes) == 0 {
+		return
 	}
-	return k.large[code]
-}
-
-// spell reads and numbers the values of some codes.
-func (k *codedColumn) spell(c table.Cursor, codes []uint32) {
 	var text []byte
-	texts, values := make([]string, len(codes)), make([]agg.Value, len(codes))
-	c.Values(k.column, codes, texts, &text)
-	for i, code := range codes {
-		if int(code) < len(k.small) {
-			k.small[code] = uint32(len(k.values))
-		} else {
-			k.large[code] = uint32(len(k.values))
-		}
-		values[i].Text = k.stats.Text(k.field, texts[i])
+	k.texts = slices.Grow(k.texts[:0], len(codes))[:len(codes)]
+	c.Values(k.column, codes, k.texts, &text)
+	for i, text := range k.texts {
+		values[i] = agg.Value{Text: k.stats.Text(k.field, text)}
 		k.values = append(k.values, &values[i])
-		k.bytes += len(texts[i])
+		k.bytes += len(text)
 	}
 }

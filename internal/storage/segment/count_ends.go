@@ -23,12 +23,12 @@ func compareKeys(c table.Cursor, a, b table.Origin) int {
 // addToEnds gives each group's state in one slot, which is an agg.End, the one row that it prefers.
 func (n *counter) addToEnds(c table.Cursor, some *statsRows, slot int) {
 	in := n.counts.Stats.Inputs[slot]
-	best := make([]int, len(some.states)) // each is an index in the rows, plus one
+	best := make([]int, len(some.cells)) // each is an index in the rows, plus one
 	for i, group := range some.groupOf {
 		if _, taken := n.inputOf(some, in, i); !taken {
 			continue
 		}
-		if best[group] == 0 || some.states[group][slot].(*agg.End).Prefers(compareKeys(c, some.origins[i], some.origins[best[group]-1])) {
+		if best[group] == 0 || some.cells[group].state(slot).(*agg.End).Prefers(compareKeys(c, some.origins[i], some.origins[best[group]-1])) {
 			best[group] = i + 1
 		}
 	}
@@ -40,6 +40,7 @@ func (n *counter) addToEnds(c table.Cursor, some *statsRows, slot int) {
 		if value, _ := n.inputOf(some, in, after-1); value != nil {
 			text = value.Text
 		}
-		some.states[group][slot].(*agg.End).AddAt(keyOf(c, some.origins[after-1]), text)
+		cell := some.cells[group]
+		cell.table.Change(cell.number, slot, func(s agg.State) { s.(*agg.End).AddAt(keyOf(c, some.origins[after-1]), text) })
 	}
 }

@@ -10,7 +10,7 @@ func newGroups(rows int) *groups { return &groups{of: make([]uint32, rows), firs
 
 // divide splits the groups so that the rows of each have the same number. The numbers are below limit.
 func (g *groups) divide(numbers []uint32, limit int) {
-	if len(g.first)*limit > 4*len(numbers) {
+	if len(g.first)*limit > 16*len(numbers) {
 		g.divideBy(func(i int) int64 { return int64(numbers[i]) })
 		return
 	}

@@ -20,10 +20,10 @@ type contender struct {
 // addToRanked gives the rows to their groups' states, each of which is an agg.Ranked. It reads
 // only what the stages need of each row, and then the whole lines of those that may be kept.
 func (n *counter) addToRanked(c table.Cursor, some *statsRows) {
-	stateOf := func(at int) *agg.Ranked { return some.states[some.groupOf[at]][0].(*agg.Ranked) }
+	stateOf := func(at int) *agg.Ranked { return some.cells[some.groupOf[at]].state(0).(*agg.Ranked) }
 	contenders := n.contenders(c, some, stateOf)
 	slices.SortFunc(contenders, func(a, b contender) int { return strings.Compare(a.place, b.place) })
-	taken := make([]int, len(some.states))
+	taken := make([]int, len(some.cells))
 	var kept []contender
 	var rows []uint32
 	for _, each := range contenders {
@@ -42,7 +42,8 @@ func (n *counter) addToRanked(c table.Cursor, some *statsRows) {
 	c.DatasetsOf(some.rows, datasets)
 	n.plan.runStages(c, query.Fields{All: true}, rows, func(i int, r *line.Record, _ *query.Pipeline) {
 		r.Time = some.origins[kept[i].at].Time
-		stateOf(kept[i].at).AddLine(kept[i].place, datasets[kept[i].at], r)
+		cell := some.cells[some.groupOf[kept[i].at]]
+		cell.table.Change(cell.number, 0, func(s agg.State) { s.(*agg.Ranked).AddLine(kept[i].place, datasets[kept[i].at], r) })
 	})
 }
 

@@ -15,14 +15,13 @@ type fieldValues struct {
 	values  []*agg.Value // by number
 }
 
-// addStats takes some of the rows that are left, and adds them to their buckets' counts and states.
+// addStats takes some of the rows that are left, and adds them to their cells.
 func (n *counter) addStats(c table.Cursor) {
 	switch {
 	case n.tallies != nil:
 		n.addCoded(c)
-	case len(n.coded) > 0:
-		rows := n.takeRows(&n.coded)
-		n.addValues(c, rows, n.valuesByCode(c, rows), false)
+	case len(n.coded)+len(n.read.rows) > 0:
+		n.addCodedRows(c)
 	case len(n.rare) > 0:
 		rows := n.takeRows(&n.rare)
 		n.addValues(c, rows, n.valuesByText(c, rows), false)
@@ -30,20 +29,9 @@ func (n *counter) addStats(c table.Cursor) {
 		rows := n.takeRows(&n.diverted)
 		n.addValues(c, rows, n.valuesByText(c, rows), true)
 	}
-}
-
-// valuesByCode reads rows that have each field in its own column, if at all.
-func (n *counter) valuesByCode(c table.Cursor, rows []uint32) []fieldValues {
-	if n.columns == nil {
-		for field := range n.counts.Stats.Fields {
-			n.columns = append(n.columns, newCodedColumn(c, n.counts.Stats, field))
-		}
+	if n.tallies == nil { // Until then some cells lack their values.
+		n.counts.Cells.Trim()
 	}
-	fields := make([]fieldValues, len(n.columns))
-	for i := range fields {
-		fields[i] = n.columns[i].read(c, rows)
-	}
-	return fields
 }
 
 // valuesByText reads any rows.
@@ -92,7 +80,7 @@ func (n *counter) addRare(c table.Cursor) {
 	}
 }
 
-// addValues divides rows into the groups that share a bucket, so that each bucket is looked up once.
+// addValues divides rows into the groups that share a cell, so that each cell is looked up once.
 func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues, diverted bool) {
 	counts, stats := n.counts, n.counts.Stats
 	groups := newGroups(len(rows))
@@ -109,47 +97,45 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 	if counts.Step != 0 {
 		groups.divideBy(func(i int) int64 { return table.StepStart(origins[i].Time, counts.Step) })
 	}
-	bytes := &counts.StateBytes
 	if diverted {
-		bytes = &counts.DivertedBytes
 		groups.divideBy(func(i int) int64 { return int64(origins[i].Batch) })
 	}
 
-	states := make([]agg.States, len(groups.first))
+	cells := make([]statsCell, len(groups.first))
+	bytesBefore := map[*agg.Table]int{} // of the diverted batches' tables
 	var key []byte
 	for group, lines := range groups.sizes() {
-		first := groups.first[group]
+		first, into, step := groups.first[group], counts.Cells, int64(0)
 		key = key[:0]
 		for _, f := range by {
 			key = agg.AppendKey(key, f.values[f.numbers[first]])
 		}
-		if !diverted && counts.sifts(scan.String(key), uint32(lines)) {
-			continue
-		}
-		b := Bucket{Value: string(key)}
 		if counts.Step != 0 {
-			b.Time = table.StepStart(origins[first].Time, counts.Step)
+			step = counts.StepOf(table.StepStart(origins[first].Time, counts.Step))
 		}
-		all := &counts.States
 		if diverted {
-			share := n.divertedCounts(c, origins[first].Batch)
-			counts.addDiverted(share, b, lines)
-			all = &share.States
-		} else {
-			b.Value = counts.own(b.Value)
-			add(&counts.Buckets, b, lines)
+			into = n.divertedCounts(c, origins[first].Batch).Cells
+			if _, noted := bytesBefore[into]; !noted {
+				bytesBefore[into] = into.Bytes()
+			}
 		}
-		var isNew bool
-		states[group], isNew = counts.statesOf(all, b)
-		if !isNew {
-			*bytes -= states[group].Bytes()
-		}
+		cells[group] = statsCell{into, into.AddLines(scan.String(key), step, lines)}
 	}
-	n.addToStates(c, &statsRows{rows, origins, fields, groups.of, states})
-	for _, s := range states {
-		*bytes += s.Bytes()
+	n.addToStates(c, &statsRows{rows, origins, fields, groups.of, cells})
+	for batch, before := range bytesBefore {
+		counts.DivertedBytes += batch.Bytes() - before
 	}
 }
+
+// statsCell is a cell of some table. Its number is agg.None if the table does not take it.
+type statsCell struct {
+	table  *agg.Table
+	number int
+}
+
+func (c statsCell) taken() bool { return c.number != agg.None }
+
+func (c statsCell) state(slot int) agg.State { return c.table.State(c.number, slot) }
 
 // grouped returns the values by which the rows go, given those of one of the By fields.
 func (f fieldValues) grouped(stats *agg.Plan, by int) fieldValues {
@@ -180,9 +166,9 @@ type statsRows struct {
 	// origins is nil unless a state needs them.
 	origins []table.Origin
 	fields  []fieldValues
-	// groupOf has each row's group, and states each group's states, or nil if the count leaves the group out.
+	// groupOf has each row's group, and cells each group's cell.
 	groupOf []uint32
-	states  []agg.States
+	cells   []statsCell
 }
 
 // inputOf returns the value that the row at an index has for an input, and reports whether a state takes that.
@@ -190,18 +176,18 @@ func (n *counter) inputOf(some *statsRows, in agg.Input, i int) (value *agg.Valu
 	if in.Field != agg.None {
 		value = some.fields[in.Field].values[some.fields[in.Field].numbers[i]]
 	}
-	return value, (value != nil || in.Field == agg.None) && some.states[some.groupOf[i]] != nil && n.meets(in, some.rows[i])
+	return value, (value != nil || in.Field == agg.None) && some.cells[some.groupOf[i]].taken() && n.meets(in, some.rows[i])
 }
 
 // addToStates gives each row's values to the states of its group, if it has any.
 func (n *counter) addToStates(c table.Cursor, some *statsRows) {
-	sample := slices.IndexFunc(some.states, func(s agg.States) bool { return s != nil })
+	sample := slices.IndexFunc(some.cells, statsCell.taken)
 	if sample < 0 {
 		return
 	}
 	n.meetStagedConditions(c, some.rows)
 	for slot, in := range n.counts.Stats.Inputs {
-		switch some.states[sample][slot].(type) {
+		switch some.cells[sample].state(slot).(type) {
 		case *agg.End:
 			n.addToEnds(c, some, slot)
 		case *agg.Ranked:
@@ -210,7 +196,7 @@ func (n *counter) addToStates(c table.Cursor, some *statsRows) {
 			census := n.counts.censusOf(slot)
 			for i, group := range some.groupOf {
 				if value, taken := n.inputOf(some, in, i); taken {
-					some.states[group][slot].Add(value, 1)
+					some.cells[group].table.Add(some.cells[group].number, slot, value, 1)
 					census.Note(value)
 				}
 			}

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"maps"
+	"math"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
@@ -22,11 +23,13 @@ type Bucket struct {
 type Counts struct {
 	Step int64  // nanoseconds, aligned to the Unix epoch; 0 for none
 	By   string // a field's name, "message", or empty for none
-	// Stats, if set, takes the place of By. Each bucket's Value is then a key of its fields, and each bucket has States.
+	// Stats, if set, takes the place of By, and Cells that of Buckets. Lines then counts every match, diverted or not.
 	Stats *agg.Plan
+	Cells *agg.Table
+	Lines uint64
 	// Templates, if set, takes the place of all but Step, Folded and Omitted.
 	Templates *TemplateCounts
-	// Sieve, if set, keeps some values of By out of Buckets. Sifted counts their lines. With Stats it may let any key in.
+	// Sieve, if set, keeps some values of By out of Buckets. Sifted counts their lines.
 	// It goes by the hashes of stored values, so it does not suit a By for which agg.FoldsCase.
 	Sieve  *Sieve
 	Sifted uint64
@@ -36,11 +39,10 @@ type Counts struct {
 	Omitted *Folded
 	// Buckets leaves out the batches in Diverted. It is nil until there is a match.
 	Buckets map[Bucket]uint64
-	States  map[Bucket]agg.States
 	// Census has an element for each of the Fields of Stats, once a state has had a value.
 	Census []agg.Census
-	// StateBytes is about the memory of States, and DivertedBytes that of the buckets and states in Diverted.
-	StateBytes, DivertedBytes int
+	// DivertedBytes is about the memory of Diverted.
+	DivertedBytes int
 	// Diverted lists the other diverted batches that have matches.
 	Diverted []DivertedCounts
 	// LongBytes is the size of the long values in Buckets, each of which is held once.
@@ -122,29 +124,30 @@ func (c *Counts) censusOf(state int) *agg.Census {
 	return &c.Census[c.Stats.Inputs[state].Field]
 }
 
-// statesOf returns a bucket's states, which it adds to the map if they are new.
-func (c *Counts) statesOf(all *map[Bucket]agg.States, b Bucket) (states agg.States, isNew bool) {
-	states, known := (*all)[b]
-	if known {
-		return states, false
+// CellsToBuckets moves the lines of the Cells to buckets whose values are their keys.
+func (c *Counts) CellsToBuckets() {
+	c.Cells.Keep(func(cell int) bool {
+		b := Bucket{Time: c.Cells.Step(cell) * c.Step, Value: c.own(c.Cells.Key(cell))}
+		if c.StepOf(b.Time) != c.Cells.Step(cell) {
+			b.Time = math.MinInt64
+		}
+		add(&c.Buckets, b, c.Cells.Lines(cell))
+		return false
+	})
+}
+
+// StepOf returns the number, from the Unix epoch, of the step that a Bucket's Time starts.
+func (c *Counts) StepOf(start int64) int64 {
+	step := start / max(c.Step, 1)
+	if step*c.Step > start { // The first step starts before 1678, and was cut short.
+		step--
 	}
-	if *all == nil {
-		*all = map[Bucket]agg.States{}
-	}
-	states = c.Stats.NewStates()
-	(*all)[b] = states
-	return states, true
+	return step
 }
 
 // Drop deletes the buckets for which unwanted reports true.
 func (c *Counts) Drop(unwanted func(b Bucket, lines uint64) bool) {
 	maps.DeleteFunc(c.Buckets, unwanted)
-	for b, states := range c.States {
-		if _, kept := c.Buckets[b]; !kept {
-			c.StateBytes -= states.Bytes()
-			delete(c.States, b)
-		}
-	}
 	if c.long == nil {
 		return
 	}
@@ -161,5 +164,5 @@ type DivertedCounts struct {
 	line.BatchRef
 	Home    line.ShardID
 	Buckets map[Bucket]uint64
-	States  map[Bucket]agg.States
+	Cells   *agg.Table
 }

@@ -19,8 +19,6 @@ type Sieve struct {
 	slots   []uint16
 	filling bool
 	floor   uint16
-	// wants, if set, takes the place of slots.
-	wants func(hash uint32) bool
 }
 
 const sieveSlots = 4 << 20
@@ -37,9 +35,6 @@ func NewSieveOf(values []string) *Sieve {
 	}
 	return s
 }
-
-// NewSieveByHash returns a Sieve that passes the values whose table.HashValue is wanted.
-func NewSieveByHash(wants func(hash uint32) bool) *Sieve { return &Sieve{wants: wants} }
 
 // Filling reports whether the Sieve has yet to be settled.
 func (s *Sieve) Filling() bool { return s != nil && s.filling }
@@ -68,9 +63,6 @@ func (s *Sieve) slot(hash uint32) *uint16 { return &s.slots[int(hash)&(len(s.slo
 
 // passes is told of some lines of a value, and reports whether to count them.
 func (s *Sieve) passes(hash, lines uint32) bool {
-	if s.wants != nil {
-		return s.wants(hash)
-	}
 	slot := s.slot(hash)
 	if s.filling {
 		*slot = uint16(min(uint32(*slot)+lines, math.MaxUint16))

@@ -32,14 +32,24 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 	}
 	step, by, stats, folded, omitted, sieve := c.Step, c.By, c.Stats, c.Folded, c.Omitted, c.Sieve
 	filling := sieve.Filling()
+	var blank *agg.Table // Helpers may not read c.Cells, which changes.
+	if stats != nil {
+		blank = c.Cells.Blank()
+	}
 	begin := func(s Source) Counter { return s.Count(p, from, to, c) }
 	return c.settleAfter(u.each(begin, func(s Source, w Worker) (func(), bool) {
 		if filling { // The sieve is then for one goroutine.
 			return nil, false
 		}
 		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Omitted: omitted, Sieve: sieve}
+		if blank != nil {
+			own.Cells = blank.Blank()
+		}
 		small := func() bool {
-			return len(own.Buckets)+len(own.Diverted) < maxPrefetchedCells && own.LongBytes+own.StateBytes+own.DivertedBytes < maxPrefetchedBytes
+			if own.Cells != nil && own.Cells.Bytes() > maxPrefetchedBytes {
+				return false
+			}
+			return len(own.Buckets)+len(own.Diverted) < maxPrefetchedCells && own.LongBytes+own.DivertedBytes < maxPrefetchedBytes
 		}
 		return func() { c.merge(own) }, runToEnd(s.Count(p.Pausing(w.Pause), from, to, own), small)
 	}))
@@ -52,23 +62,16 @@ func (c *Counts) merge(other *Counts) {
 			b.Value = c.own(b.Value)
 		}
 		add(&c.Buckets, b, lines)
-		if c.Stats != nil {
-			c.mergeStates(b, other.States[b])
-		}
+	}
+	if c.Stats != nil {
+		c.Cells.Absorb(other.Cells)
+		c.Cells.Trim()
+		c.Lines += other.Lines
 	}
 	c.Census = agg.MergeCensuses(c.Census, other.Census)
 	c.Sifted += other.Sifted
 	c.Diverted = append(c.Diverted, other.Diverted...)
 	c.DivertedBytes += other.DivertedBytes
-}
-
-func (c *Counts) mergeStates(b Bucket, other agg.States) {
-	states, isNew := c.statesOf(&c.States, b)
-	if !isNew {
-		c.StateBytes -= states.Bytes()
-	}
-	states.Absorb(other)
-	c.StateBytes += states.Bytes()
 }
 
 // Fields lists the names of one source after another.

@@ -186,11 +186,9 @@ func benchmarkStats(b *testing.B, s *Store) {
 	var lines uint64
 	start := cpuTime()
 	for b.Loop() {
-		counts := segment.Counts{Stats: stats}
+		counts := segment.Counts{Stats: stats, Cells: stats.NewTable()}
 		finish(b, snap.Count(segment.NewPlan(q.Plan), workloadEnd.Add(-*workloadRange).UnixNano(), workloadEnd.UnixNano(), &counts))
-		for _, n := range counts.Buckets {
-			lines += n
-		}
+		lines += counts.Lines
 	}
 	b.ReportMetric(float64((cpuTime()-start).Nanoseconds())/float64(lines), "CPU-ns/line")
 	b.ReportMetric(float64(lines)/float64(b.N), "lines")

@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
-	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 // saveLongValues gives each of 40 shards more values than its credits, which together pass what a second pass may move.
@@ -42,7 +40,7 @@ func saveLongValues(r *rig) (lines int) {
 }
 
 // Each node queues 13 large counts. On a real clock, whatever the timeout, a shard that waits 15 s for its turn would be given up.
-func TestASweepRanksMoreValuesThanFitInMemory(t *testing.T) {
+func TestMoreValuesThanFitInMemoryAreRanked(t *testing.T) {
 	t.Parallel()
 	onFakeClock(t, rigConfig{shards: 40}, func(t *testing.T, r *rig) {
 		lines := saveLongValues(r)
@@ -73,43 +71,14 @@ func TestASweepRanksMoreValuesThanFitInMemory(t *testing.T) {
 	})
 }
 
-func TestASweepWhoseSlicesFailIsPartial(t *testing.T) {
+func TestACountWhosePagesFailIsPartial(t *testing.T) {
 	t.Parallel()
-	config := rigConfig{shards: 2, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
-		if count, ok := m.(*msg.Count); ok && count.Slice != (msg.Slice{}) {
-			count.Plan = "not a plan"
-		}
-		return true
-	})}
+	config := rigConfig{shards: 2, wrap: onPages(func(m *msg.Count) { m.Plan = "not a plan" })}
 	onFakeClock(t, config, func(t *testing.T, r *rig) {
 		saveSpreadValues(r)
 		c := r.count("by", "id", "timeout", "30m")
 		if missing := c.Summary.Missing; len(missing) != 2 || missing[0].Reason != reasonUnranked || len(c.Buckets) == 0 || c.Total != 480_030 {
 			t.Errorf("with no value that is surely the largest, %d of %d lines are listed and %+v are missing", len(c.Buckets), c.Total, missing)
-		}
-	})
-}
-
-func TestASweepWaitsForItsTurn(t *testing.T) {
-	t.Parallel()
-	var sliced atomic.Bool
-	config := rigConfig{shards: 2, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
-		if count, ok := m.(*msg.Count); ok && count.Slice != (msg.Slice{}) {
-			sliced.Store(true)
-		}
-		return true
-	})}
-	onFakeClock(t, config, func(t *testing.T, r *rig) {
-		saveSpreadValues(r)
-		for range maxSweeps {
-			r.service.sweeps <- struct{}{}
-		}
-		if c := r.count("by", "id", "timeout", "20s"); sliced.Load() || c.Summary.Status == api.Complete {
-			t.Errorf("a sweep ran beside %d others: %+v", maxSweeps, c.Summary)
-		}
-		<-r.service.sweeps
-		if c := r.count("by", "id", "timeout", "30m"); c.Summary.Status != api.Complete || len(r.service.sweeps) != maxSweeps-1 {
-			t.Errorf("%d sweeps are under way after %+v", len(r.service.sweeps), c.Summary)
 		}
 	})
 }

@@ -1,0 +1,207 @@
+package agg
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Table sums cells. A cell is the lines of one group in one step of time, with their states. Nodes sum lines in
+// a Table, and gateways sum the nodes' cells, or the rows of an earlier stage.
+//
+// Cells are numbered from 0. They lie in a few large lists, so the collector has little to do for a million of them.
+type Table struct {
+	// The table takes only the cells with From <= place < To, and if Only is set, only those of its keys.
+	From, To Place
+	Only     map[string]bool
+	// Leading lets the table drop the groups that cannot lead.
+	Leading Leading
+	// Pause, if set, is called every so often during long work.
+	Pause func()
+	// Generation changes whenever the cells get other numbers.
+	Generation int
+
+	plan   *Plan
+	cells  chunked[tableCell]
+	keys   keyStore
+	states []stateList
+	// slots is a hash table, with open addressing. Each used slot has a slotHash above a cell's number plus one.
+	slots      []uint64
+	stateBytes int
+	work       int
+	// floor is a score that Leading.Groups groups have reached. trimmed is how many cells the last Trim left.
+	floor   score
+	trimmed int
+	// gathered is the memory of the last result of States.
+	gathered States
+}
+
+type tableCell struct {
+	step  int64
+	lines uint64
+	key   keyRef
+	hash  uint32
+}
+
+// cellBytes is the memory of a tableCell and its share of the slots.
+const cellBytes = 32 + 24
+
+// NewTable returns an empty table that takes every cell.
+func (p *Plan) NewTable() *Table {
+	t := &Table{To: LastPlace, plan: p}
+	for _, slot := range p.slots {
+		t.states = append(t.states, slot.newList())
+	}
+	return t
+}
+
+// Blank returns an empty table that takes the same cells as t. It has no Pause.
+func (t *Table) Blank() *Table {
+	blank := t.plan.NewTable()
+	blank.From, blank.To, blank.Only, blank.Leading = t.From, t.To, t.Only, t.Leading
+	return blank
+}
+
+// Len returns the number of cells.
+func (t *Table) Len() int { return t.cells.length }
+
+// Bytes is about the table's memory.
+func (t *Table) Bytes() int { return t.Len()*cellBytes + t.keys.bytes + t.stateBytes }
+
+// All yields each cell, and pauses now and then.
+func (t *Table) All(yield func(cell int) bool) {
+	for cell := 0; cell < t.Len() && yield(cell); cell++ {
+		t.spend()
+	}
+}
+
+func (t *Table) spend() {
+	const pauseEvery = 512
+	t.work++
+	if t.work%pauseEvery == 0 && t.Pause != nil {
+		t.Pause()
+	}
+}
+
+// Key returns that of a cell's group. It keeps some of the table's memory alive.
+func (t *Table) Key(cell int) string { return t.keys.at(t.cells.at(cell).key) }
+
+// Step returns that of a cell.
+func (t *Table) Step(cell int) int64 { return t.cells.at(cell).step }
+
+// Lines returns the number of a cell's lines.
+func (t *Table) Lines(cell int) uint64 { return t.cells.at(cell).lines }
+
+func slotHash(hash uint32, step int64) uint64 {
+	return uint64(hash) ^ uint64(step)*0x9e3779b97f4a7c15>>32
+}
+
+// AddLines counts lines in a cell, and returns its number, or None if the table does not take it. It copies the key.
+func (t *Table) AddLines(key string, step int64, lines uint64) int {
+	hash := uint32(xxh3.HashString(key))
+	if place := placeOf(hash, step); place.Before(t.From) || !place.Before(t.To) || t.Only != nil && !t.Only[key] {
+		return None
+	}
+	if 2*t.Len() >= len(t.slots) {
+		t.index()
+	}
+	own, mask := slotHash(hash, step), uint64(len(t.slots)-1)
+	at := own & mask
+	for ; t.slots[at] != 0; at = (at + 1) & mask {
+		if t.slots[at]>>32 != own {
+			continue
+		}
+		cell := int(uint32(t.slots[at])) - 1
+		if c := t.cells.at(cell); c.step == step && t.keys.at(c.key) == key {
+			c.lines += lines
+			return cell
+		}
+	}
+	cell := t.Len()
+	t.slots[at] = own<<32 | uint64(cell+1)
+	t.cells.append(tableCell{step, lines, t.keys.add(key, hash), hash})
+	for _, list := range t.states {
+		t.stateBytes += list.add().Bytes()
+	}
+	return cell
+}
+
+// index makes the slots anew, with room for more cells.
+func (t *Table) index() {
+	t.slots = make([]uint64, max(8, 2<<bits.Len(uint(t.Len()))))
+	mask := uint64(len(t.slots) - 1)
+	for cell := range t.All {
+		c := t.cells.at(cell)
+		own := slotHash(c.hash, c.step)
+		at := own & mask
+		for t.slots[at] != 0 {
+			at = (at + 1) & mask
+		}
+		t.slots[at] = own<<32 | uint64(cell+1)
+	}
+}
+
+// Keep drops the cells for which wanted reports false.
+func (t *Table) Keep(wanted func(cell int) bool) {
+	keys, kept := keyStore{}, 0
+	t.stateBytes = 0
+	for cell := range t.All {
+		if !wanted(cell) {
+			continue
+		}
+		c := *t.cells.at(cell)
+		c.key = keys.add(t.keys.at(c.key), c.hash)
+		*t.cells.at(kept) = c
+		for _, list := range t.states {
+			list.move(cell, kept)
+			t.stateBytes += list.state(kept).Bytes()
+		}
+		kept++
+	}
+	t.keys = keys
+	t.cells.truncate(kept)
+	for _, list := range t.states {
+		list.truncate(kept)
+	}
+	t.index()
+	t.Generation++
+}
+
+// State returns one of a cell's states, to be read before another cell is added.
+func (t *Table) State(cell, slot int) State { return t.states[slot].state(cell) }
+
+// States returns all of a cell's states, to be read before the table is used again.
+func (t *Table) States(cell int) States {
+	t.gathered = t.gathered[:0]
+	for _, list := range t.states {
+		t.gathered = append(t.gathered, list.state(cell))
+	}
+	return t.gathered
+}
+
+// Add gives one of a cell's states the value of some lines.
+func (t *Table) Add(cell, slot int, v *Value, lines uint32) {
+	t.Change(cell, slot, func(state State) { state.Add(v, lines) })
+}
+
+// Change lets a function change one of a cell's states.
+func (t *Table) Change(cell, slot int, change func(State)) {
+	state := t.State(cell, slot)
+	before := state.Bytes()
+	change(state)
+	t.stateBytes += state.Bytes() - before
+}
+
+// Results returns the result of each function for the lines of some cells, which lie in a span of time.
+func (t *Table) Results(span time.Duration, cells ...int32) []Result {
+	if len(cells) == 1 {
+		return t.plan.Results(t.States(int(cells[0])), t.Lines(int(cells[0])), span)
+	}
+	states, lines := t.plan.NewStates(), uint64(0)
+	for _, cell := range cells {
+		states.Absorb(t.States(int(cell)))
+		lines += t.Lines(int(cell))
+	}
+	return t.plan.Results(states, lines, span)
+}

@@ -1,0 +1,105 @@
+package agg
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+)
+
+// Cells travel one after another. Their numbers are varints.
+//
+//	| 1, and the key after its size; or 0, for the key of the cell before | step, less that of the cell before | lines | states |
+
+// AppendCells encodes the first cells of a list, up to a size, and returns how many. Neighbours with
+// one place stay together. With atLeastOne, those of the first place are encoded whatever their size.
+func (t *Table) AppendCells(dst []byte, cells []int32, maxBytes int, atLeastOne bool) (_ []byte, taken int) {
+	var key string
+	var step int64
+	fitting := len(dst)
+	for i, number := range cells {
+		t.spend()
+		cell := int(number)
+		if i > 0 && t.Key(cell) == key {
+			dst = append(dst, 0)
+		} else {
+			dst = appendSized(append(dst, 1), t.Key(cell))
+		}
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, t.Step(cell)-step), t.Lines(cell))
+		dst = t.States(cell).Append(dst)
+		key, step = t.Key(cell), t.Step(cell)
+		if len(dst) > maxBytes && (taken > 0 || !atLeastOne) {
+			break
+		}
+		if i+1 == len(cells) || t.Place(int(cells[i+1])) != t.Place(cell) {
+			fitting, taken = len(dst), i+1
+		}
+	}
+	return dst[:fitting], taken
+}
+
+// Encode returns all the cells.
+func (t *Table) Encode() []byte {
+	cells := make([]int32, t.Len())
+	for i := range cells {
+		cells[i] = int32(i)
+	}
+	encoded, _ := t.AppendCells(nil, cells, math.MaxInt, true)
+	return encoded
+}
+
+// EncodedCell is a cell that lies in its encoding.
+type EncodedCell struct {
+	Key    string
+	Step   int64
+	Lines  uint64
+	States []byte
+}
+
+// EachCell visits encoded cells, until that fails.
+func (p *Plan) EachCell(encoded []byte, visit func(EncodedCell) error) (err error) {
+	var c EncodedCell
+	for len(encoded) > 0 && err == nil {
+		hasKey := encoded[0] != 0
+		encoded = encoded[1:]
+		if hasKey {
+			var key []byte
+			key, encoded, _ = cutSized(encoded) // If that fails, there is no step.
+			c.Key = scan.String(key)
+		}
+		distance, n := binary.Varint(encoded)
+		if n <= 0 {
+			return ErrMalformed
+		}
+		lines, m := binary.Uvarint(encoded[n:])
+		if m <= 0 {
+			return ErrMalformed
+		}
+		c.Step, c.Lines = c.Step+distance, lines
+		c.States, encoded, err = p.cutStates(encoded[n+m:])
+		if err == nil {
+			err = visit(c)
+		}
+	}
+	return err
+}
+
+// Merge takes in a cell of a table with the same Plan.
+func (t *Table) Merge(c EncodedCell) error {
+	cell := t.AddLines(c.Key, c.Step, c.Lines)
+	if cell == None || len(t.states) == 0 {
+		return nil
+	}
+	states := t.States(cell)
+	before := states.Bytes()
+	err := states.Merge(c.States)
+	t.stateBytes += states.Bytes() - before
+	return err
+}
+
+// Absorb takes in the cells of a table with the same Plan.
+func (t *Table) Absorb(other *Table) {
+	if err := t.plan.EachCell(other.Encode(), t.Merge); err != nil {
+		panic("agg: a table cannot read its own encoding: " + err.Error())
+	}
+}

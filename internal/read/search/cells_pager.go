@@ -1,0 +1,271 @@
+package search
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/critpath"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	// A later page's credit lies between leastPageBytes and maxPageBytes.
+	leastPageBytes, maxPageBytes = 256 << 10, 1 << 20
+	// The pagers that need later pages share half of the pool, and each gets between leastPagerBytes and maxPagerBytes.
+	// A quarter of that is credit, and the rest is for the table.
+	leastPagerBytes, maxPagerBytes = 4 << 20, 48 << 20
+)
+
+// pagers is what a service knows of all its pagers.
+type pagers struct {
+	// sharing counts those that share the pool.
+	sharing atomic.Int32
+	// maxBytes, which only tests set, takes the place of maxPagerBytes.
+	maxBytes int
+}
+
+// pager is one try at a cellQuestion. It is the fanout.Asker for later pages.
+type pager struct {
+	cellQuestion
+	call  *Call
+	group *Group
+	part  int
+	// firsts gathers the first pages. Until it has settled, none is merged before mergeFrom.
+	firsts    *counter
+	mergeFrom scatter.Time
+	shards    []pagedShard
+	// table has the range at hand, and arrived the pages that are yet to be merged into it.
+	table   *agg.Table
+	arrived []shardCells
+	census  []agg.Census
+	memory  reservation
+	// sharing is set once the pager counts among the service's pagers.
+	sharing bool
+	// mustStartOver is set by a page that disagrees with its shard's first. In the lastTry that shard is excluded instead.
+	mustStartOver, lastTry bool
+	// ranges counts those that are done, and bestSpeed is that of the quickest, in hashes a nanosecond.
+	ranges    int
+	bestSpeed float64
+}
+
+// pagedShard is one shard's part in a pager.
+type pagedShard struct {
+	// first is its first page, once that has been merged. request then asks for later ones.
+	first   *msg.Counts
+	request *msg.Count
+	// joined says that the first page is in the range at hand. The table then has all the shard's cells before next, or will once they are merged.
+	joined bool
+	next   agg.Place
+	// short says that a range lacks some of its cells.
+	short bool
+}
+
+type shardCells struct {
+	shard line.ShardID
+	cells []byte
+}
+
+// shareBytes is the memory that the pager may use now.
+func (p *pager) shareBytes() int {
+	s := p.call.service
+	most := cmp.Or(s.pagers.maxBytes, maxPagerBytes)
+	if !p.sharing {
+		return min(leastPagerBytes, most)
+	}
+	return min(max(s.config.MemoryBytes/2/int(s.pagers.sharing.Load()), leastPagerBytes), most)
+}
+
+func (p *pager) tableBytes() int { return p.shareBytes() / 4 * 3 }
+
+func (p *pager) beginSharing() {
+	if !p.sharing {
+		p.sharing = true
+		p.call.service.pagers.sharing.Add(1)
+	}
+}
+
+// sumRange fills the table with the cells of every shard that answers.
+func (p *pager) sumRange() error {
+	c, g := p.call, p.group
+	for {
+		if !p.firsts.settled && g.owed[p.firsts.part] == 0 {
+			if err := p.firsts.await(); err != nil {
+				return err
+			}
+		}
+		if err := p.joinFirstPages(); err != nil {
+			return err
+		}
+		p.ask()
+		now, until := fanout.Now(), c.Budget.Deadline()
+		switch {
+		case c.sumUntil != 0 && now >= c.sumUntil:
+			return errOverdue
+		case len(p.arrived) > 0:
+			until = now
+		case p.firsts.settled && g.owed[p.part] == 0:
+			return p.endRange()
+		case !p.firsts.settled && now < p.mergeFrom:
+			until = p.mergeFrom
+		}
+		if c.sumUntil != 0 {
+			until = min(until, c.sumUntil)
+		}
+		if err := g.wait(until); err != nil && !errors.Is(err, fanout.ErrDeadline) {
+			return err
+		}
+		if err := p.mergeSome(); err != nil {
+			return err
+		}
+	}
+}
+
+// joinFirstPages takes the first pages that are due into the range at hand.
+func (p *pager) joinFirstPages() error {
+	n, eager := p.firsts, fanout.Now() >= p.mergeFrom
+	for i := range p.shards {
+		s, reply := &p.shards[i], n.shards[i].reply
+		inDoubt := !n.settled && n.owes(&n.shards[i])
+		switch {
+		case p.mustStartOver || s.first != nil && (s.first != reply || inDoubt):
+			return errStartOver
+		case s.joined || reply == nil || inDoubt:
+			continue
+		case reply.Outcome != msg.Counted:
+			return refusalIn(reply)
+		case !n.settled && (!eager || reply.Next == agg.LastPlace):
+			continue
+		}
+		s.first, s.joined, s.next = reply, true, p.table.From
+		if s.next.Before(reply.Next) {
+			s.next, p.arrived = reply.Next, append(p.arrived, shardCells{line.ShardID(i), reply.States})
+		}
+	}
+	return nil
+}
+
+// ask gives out the credit that is free.
+func (p *pager) ask() {
+	for i := range p.shards {
+		s, shard := &p.shards[i], line.ShardID(i)
+		if !s.joined || !s.next.Before(p.table.To) || p.group.owes(p.part, shard) {
+			continue
+		}
+		p.beginSharing()
+		credit := p.shareBytes() - p.tableBytes()
+		pageBytes := min(max(credit/len(p.shards)/2, leastPageBytes), maxPageBytes)
+		if (p.group.owed[p.part]+len(p.arrived))*pageBytes >= max(credit, 1) {
+			return
+		}
+		if s.request == nil {
+			s.request = new(*p.firsts.Request(shard).(*msg.Count))
+		}
+		page := &s.request.Page
+		page.Later, page.From, page.To, page.Bytes, page.MaxCells = true, s.next, p.table.To, pageBytes, 0
+		p.group.want(p.part, shard)
+	}
+}
+
+func (p *pager) Request(shard line.ShardID) msg.Request { return p.shards[shard].request }
+
+func (*pager) Reason(line.ShardID) critpath.Reason { return critpath.Values }
+
+func (*pager) Excluded(line.ShardID) {}
+
+func (p *pager) Reply(shard line.ShardID, reply msg.Reply) error {
+	s := &p.shards[shard]
+	switch m, ok := reply.(*msg.Counts); {
+	case !ok:
+		return fmt.Errorf("a count was answered with a %T", reply)
+	case m.Outcome == msg.LacksLists:
+		s.request.Known = *p.firsts.known.of(shard)
+	case m.Outcome == msg.TooLarge:
+		return errTooLarge
+	case m.Outcome != msg.Counted || !sameSet(m.Held, s.first.Held) || !sameSet(m.HeldAway, s.first.HeldAway):
+		if p.lastTry {
+			return errStartOver
+		}
+		p.mustStartOver = true
+	case !s.next.Before(m.Next):
+		return errors.New("the replica's page ends where it began")
+	default:
+		p.call.Fanout.Received(shard, 0, len(m.States))
+		s.next, p.arrived = m.Next, append(p.arrived, shardCells{shard, m.States})
+		p.census = agg.MergeCensuses(p.census, m.Census)
+	}
+	return nil
+}
+
+func sameSet(a, b []int) bool {
+	return slices.Equal(a, b) || slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+}
+
+// mergeSome merges about one full page's worth, so that the rounds never wait long.
+func (p *pager) mergeSome() error {
+	for bytes := 0; len(p.arrived) > 0 && bytes < maxPageBytes; {
+		page := p.arrived[0]
+		p.arrived[0], p.arrived, bytes = shardCells{}, p.arrived[1:], bytes+len(page.cells)
+		if err := p.merge(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pager) merge(page shardCells) error {
+	err := p.plan.EachCell(page.cells, func(cell agg.EncodedCell) error {
+		if p.stepOf != nil {
+			cell.Step = p.stepOf(cell.Step)
+		}
+		if p.call.overdue(valueWork/4 + len(cell.States)/bytesPerWork) {
+			return errOverdue
+		}
+		return p.table.Merge(cell)
+	})
+	if errors.Is(err, errOverdue) {
+		return err
+	} else if err != nil {
+		p.shards[page.shard].short = true
+		p.call.Fanout.Exclude("the replica's cells cannot be read: "+err.Error(), page.shard)
+	}
+	return p.fit()
+}
+
+// fit narrows the range until the table is within its memory, and has the pool charged.
+func (p *pager) fit() error {
+	if p.table.Bytes() > p.tableBytes() {
+		p.beginSharing()
+	}
+	share, room := p.shareBytes(), p.tableBytes()
+	for p.table.Bytes() > room && p.table.NarrowByGroup() {
+		p.stopEarly()
+	}
+	switch bytes := p.table.Bytes(); {
+	case bytes > query.MaxHeldBytes:
+		return errTooLarge
+	case bytes > room: // It has only one group.
+		return p.memory.grow(bytes)
+	case p.sharing:
+		p.memory.force(bytes + share/4)
+	}
+	return nil
+}
+
+// endRange adds the diverted batches, and notes the shards that did not get to the end.
+func (p *pager) endRange() error {
+	for i := range p.shards {
+		s := &p.shards[i]
+		s.short = s.short || s.next.Before(p.table.To)
+	}
+	return p.firsts.eachDiverted(func(holder line.ShardID, d *msg.DivertedCounts) error {
+		return p.merge(shardCells{holder, d.States})
+	})
+}

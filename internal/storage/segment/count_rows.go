@@ -1,0 +1,187 @@
+package segment
+
+import (
+	"math/bits"
+
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// codedRows are some rows, with their codes in each of the fields that statistics read.
+type codedRows struct {
+	rows  []uint32
+	codes [][]uint32
+}
+
+// The rows of a field with over manyKeys values are taken in the order of its codes, up to maxOrderedCodes
+// of all fields at a time. Each key is then spelled and looked up once, and not once for each of its lines.
+const manyKeys, maxOrderedCodes = maxStepValues, 2 << 20
+
+// addCodedRows takes some of the rows that have each field in its own column, if at all.
+func (n *counter) addCodedRows(c table.Cursor) {
+	for len(n.columns) < len(n.counts.Stats.Fields) {
+		n.columns = append(n.columns, newCodedColumn(c, n.counts.Stats, len(n.columns)))
+	}
+	if len(n.read.rows) == 0 {
+		n.readCodes(c)
+	}
+	rows := n.takeRows(&n.read.rows)
+	if len(rows) == 0 {
+		return
+	}
+	fields := make([]fieldValues, len(n.columns))
+	for i := range fields {
+		fields[i] = n.columns[i].read(c, n.takeRows(&n.read.codes[i]))
+	}
+	n.addValues(c, rows, fields, false)
+}
+
+// readCodes moves some of the coded rows to those that have been read.
+func (n *counter) readCodes(c table.Cursor) {
+	widest := agg.None
+	for i := range n.counts.Stats.By {
+		if entries := n.columns[i].entries; entries > manyKeys && (widest == agg.None || entries > n.columns[widest].entries) {
+			widest = i
+		}
+	}
+	read := &n.read
+	switch {
+	case n.counts.Cells.Leading.Groups > 0:
+		read.rows, widest = n.mayLead(c, n.takeRows(&n.coded)), agg.None
+	case widest == agg.None:
+		read.rows = n.takeRows(&n.coded)
+	default:
+		read.rows = n.coded[:min(len(n.coded), maxOrderedCodes/len(n.columns))]
+		n.coded = n.coded[len(read.rows):]
+	}
+	read.codes = read.codes[:0]
+	for i := range n.columns {
+		read.codes = append(read.codes, n.codesOf(c, n.columns[i].column, read.rows))
+	}
+	if widest != agg.None {
+		order := n.orderOf(read.codes[widest], n.columns[widest].entries)
+		read.rows = n.pick(read.rows, order)
+		for i := range read.codes {
+			read.codes[i] = n.pick(read.codes[i], order)
+		}
+	}
+}
+
+// mayLead leaves out the rows that cannot change the leading groups, so that their keys are never read.
+func (n *counter) mayLead(c table.Cursor, rows []uint32) []uint32 {
+	in, census := n.counts.Stats.Inputs[0], n.counts.censusOf(0)
+	column := &n.columns[in.Field]
+	if n.ruledOut == nil {
+		n.ruledOut = rowset.New(1 + column.entries)
+	}
+	codes, open := n.codesOf(c, column.column, rows), 0
+	for i, code := range codes {
+		if !n.ruledOut.Has(int(code)) {
+			rows[open], codes[open] = rows[i], code
+			open++
+		}
+	}
+	f, kept := column.read(c, codes[:open]), rows[:0]
+	for i, number := range f.numbers {
+		switch value := f.values[number]; {
+		case n.counts.Cells.MayLead(value):
+			kept = append(kept, rows[i])
+		case value == nil:
+			n.ruledOut.Add(0)
+		case n.meets(in, rows[i]):
+			census.Note(value)
+			n.ruledOut.Add(int(codes[i]))
+		}
+	}
+	return kept
+}
+
+// inTurns calls work with consecutive ranges of so many items, and pauses between them.
+func (n *counter) inTurns(items int, work func(from, to int)) {
+	const atOnce, workEach = 8 << 10, 8
+	meter := query.Meter{Pause: n.plan.pause}
+	for from := 0; from < items; from += atOnce {
+		to := min(from+atOnce, items)
+		work(from, to)
+		meter.Spend(workEach * (to - from))
+	}
+}
+
+// codesOf returns the codes of some rows in a column, which may be noColumn.
+func (n *counter) codesOf(c table.Cursor, column int, rows []uint32) []uint32 {
+	codes := make([]uint32, len(rows))
+	if column != noColumn {
+		n.inTurns(len(rows), func(from, to int) { c.Codes(column, rows[from:to], codes[from:to]) })
+	}
+	return codes
+}
+
+func (n *counter) pick(list, order []uint32) []uint32 {
+	picked := make([]uint32, len(order))
+	n.inTurns(len(order), func(from, to int) {
+		for i, at := range order[from:to] {
+			picked[from+i] = list[at]
+		}
+	})
+	return picked
+}
+
+// orderOf returns the indexes of some codes of a column with so many entries, sorted by code.
+func (n *counter) orderOf(codes []uint32, entries int) []uint32 {
+	if len(codes) < entries/16 {
+		order := packed.Sequence(len(codes))
+		packed.SortBy(order, codes)
+		return order
+	}
+	next, order := make([]uint32, entries+2), make([]uint32, len(codes))
+	n.inTurns(len(codes), func(from, to int) {
+		for _, code := range codes[from:to] {
+			next[code+1]++
+		}
+	})
+	for code := range entries {
+		next[code+1] += next[code]
+	}
+	n.inTurns(len(codes), func(from, to int) {
+		for i, code := range codes[from:to] {
+			order[next[code]] = uint32(from + i)
+			next[code]++
+		}
+	})
+	return order
+}
+
+// cellsByCode is tally for groups and codes that make too large a grid. It leaves out the rows with no value, and may give a cell more than once.
+func (n *counter) cellsByCode(c table.Cursor, taken rowset.Set, g *rowGroups, column int) []cell {
+	most := min(taken.Count(), c.Columns()[column].Rows)
+	codes, groups := make([]uint32, 0, most), make([]uint16, 0, most)
+	var lane packed.Values
+	for i, mask := range taken {
+		if mask == 0 {
+			continue
+		}
+		for same := c.LaneCodes(column, i, mask, &lane); mask != 0 && (!same || lane[0] != 0); mask &= mask - 1 {
+			bit, code := bits.TrailingZeros64(mask)&63, lane[0]
+			if !same {
+				code = lane[bit]
+			}
+			if code != 0 {
+				codes, groups = append(codes, uint32(code)), append(groups, g.of[64*i+bit])
+			}
+		}
+	}
+	order, cells := n.orderOf(codes, c.Columns()[column].Entries), make([]cell, 0, len(codes))
+	n.inTurns(len(order), func(from, to int) {
+		for _, i := range order[from:to] {
+			if last := len(cells) - 1; last >= 0 && cells[last].code == codes[i] && cells[last].time == int64(groups[i]) {
+				cells[last].lines++
+			} else {
+				cells = append(cells, cell{time: int64(groups[i]), code: codes[i], lines: 1})
+			}
+		}
+	})
+	return cells
+}

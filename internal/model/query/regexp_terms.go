@@ -111,6 +111,7 @@ func noteDigits(t *Term, parts []*syntax.Regexp) {
 	// After a letter, folding may remove more than selectors: the dot above an i.
 	endsWithDigit := t.Digits > 0 || t.Word[len(t.Word)-1]-'0' <= 9
 	t.NoMoreDigits = endsWithDigit && t.Digits < len(parts) && rulesOutDigit(parts[t.Digits])
+	t.GoesOn = t.NoMoreDigits && (parts[t.Digits].Op == syntax.OpLiteral || parts[t.Digits].Op == syntax.OpCharClass)
 }
 
 // isDigit reports whether a part is one ASCII digit.

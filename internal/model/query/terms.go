@@ -18,6 +18,8 @@ type Term struct {
 	Digits int
 	// NoMoreDigits says that no digit follows those, unless HasSelector is true of the value.
 	NoMoreDigits bool
+	// GoesOn, with NoMoreDigits, says that some character does follow, as in /5\d\D/.
+	GoesOn bool
 	// notNext has bit i set if the first of those digits cannot be i.
 	notNext uint16
 }

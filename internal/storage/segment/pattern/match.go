@@ -21,7 +21,7 @@ type Matcher struct {
 	sets *rowset.Arena
 	// words and pieces remember which of the segment's slot words fit each of the leaf's terms.
 	words  map[string][]uint64
-	pieces map[query.Term]rowset.Set
+	pieces []fittingWords
 
 	// located has the groups whose patterns may fit. If settled is set, all their entries match.
 	located rowset.Set

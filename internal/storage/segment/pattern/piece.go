@@ -65,16 +65,20 @@ func (m *Matcher) mayHold(s *slot, t query.Term, class Class) bool {
 	return class&otherLetter == 0 && len(t.Word) <= s.digits
 }
 
+type fittingWords struct {
+	term  query.Term
+	words rowset.Set
+}
+
 // wordsFitting returns the set of the segment's slot words that fit a term.
 func (m *Matcher) wordsFitting(t query.Term) rowset.Set {
-	if set, known := m.pieces[t]; known {
-		return set
+	for i := range m.pieces {
+		if m.pieces[i].term == t {
+			return m.pieces[i].words
+		}
 	}
 	set := m.texts.Fitting(m.store.FirstWord, m.store.FirstWord+m.store.Words, t, m.sets)
-	if m.pieces == nil {
-		m.pieces = map[query.Term]rowset.Set{}
-	}
-	m.pieces[t] = set
+	m.pieces = append(m.pieces, fittingWords{t, set})
 	return set
 }
 
@@ -118,14 +122,28 @@ func (m *Matcher) numbersWith(s *slot, t query.Term, block int, mask uint64) (pa
 	if t.Ends {
 		places = 1
 	}
-	var likely uint64
-	for dropped := range places {
-		likely |= mayHavePiece(&numbers, s.greatest(), piece, size, dropped)
-	}
+	likely := mayHavePieceIn(&numbers, s.greatest(), piece, size, places)
 	for i := range bitsOf(mask & likely) {
 		passed |= bit(s.hasPiece(numbers[i], &t, piece)) << i
 	}
 	return passed
+}
+
+// mayHavePieceIn returns at least the numbers that have a piece at one of their last few places.
+func mayHavePieceIn(numbers *packed.Values, greatest, piece uint64, size, places int) (likely uint64) {
+	// mayHavePiece would pass most numbers of over 16 digits, so those are tried without their first three and then without their last.
+	const sureLimit, cutDigits, cut = 1e16, 3, 1000
+	if greatest > sureLimit && powersOfTen[size] < sureLimit/cut {
+		var low, high packed.Values
+		for i, x := range numbers {
+			low[i], high[i] = x%sureLimit, x/cut
+		}
+		return mayHavePieceIn(&low, sureLimit, piece, size, min(places, cutDigits)) | mayHavePieceIn(&high, sureLimit, piece, size, places-cutDigits)
+	}
+	for dropped := range places {
+		likely |= mayHavePiece(numbers, greatest, piece, size, dropped)
+	}
+	return likely
 }
 
 // mayHavePiece returns at least the numbers that, without their last few digits, end with a piece of this size.

@@ -38,10 +38,11 @@ func (r *runner) bytes() int {
 }
 
 // reachKey stands for all the words of an alphabet with shortest <= length <= longest, from one state.
+// It has eight bytes and no padding, which makes a map of it several times quicker.
 type reachKey struct {
 	from              query.State
-	kind              kind
-	shortest, longest int
+	kind              uint16
+	shortest, longest uint16
 }
 
 var alphabets = [...]string{
@@ -82,17 +83,17 @@ func keyOf(from query.State, s *slot) reachKey {
 	switch {
 	case s.kind == kindWord:
 		// A longer word reaches no state that a shorter one does not.
-		return reachKey{from, kindWord, 1, maxSpread + 1}
+		return reachKey{from, uint16(kindWord), 1, maxSpread + 1}
 	case s.digits == 0:
-		return reachKey{from, s.kind, decimalDigits(s.base), s.longest()}
+		return reachKey{from, uint16(s.kind), uint16(decimalDigits(s.base)), uint16(s.longest())}
 	}
-	return reachKey{from, s.kind, s.digits, s.digits}
+	return reachKey{from, uint16(s.kind), uint16(s.digits), uint16(s.digits)}
 }
 
 // explore searches breadth first, one character at a time.
 func (r *runner) explore(key reachKey) (reached []query.State) {
 	latest := []query.State{key.from}
-	for length := 1; length <= key.longest && len(latest) > 0; length++ {
+	for length := uint16(1); length <= key.longest && len(latest) > 0; length++ {
 		if length <= key.shortest {
 			reached = nil
 		}

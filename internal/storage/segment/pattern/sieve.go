@@ -92,7 +92,7 @@ func (m *Matcher) listOf(h *hop, from query.State, wanted func(query.State) bool
 func (m *Matcher) numberSieve(h *hop, from, to query.State) (sieve, bool) {
 	s := h.slot
 	numbers := m.listOf(h, from, func(after query.State) bool { return after == to }, func(l *lister, key reachKey) {
-		for digits := key.shortest; digits <= key.longest; digits++ {
+		for digits := int(key.shortest); digits <= int(key.longest); digits++ {
 			least := uint64(0)
 			if s.digits == 0 && digits > 1 {
 				least = powersOfTen[digits-1]
@@ -188,7 +188,7 @@ func (l *lister) fatesOf(s query.State, digits int) fates {
 		l.tooMany = l.tooMany || !known
 		return fates{wanted, !wanted}
 	}
-	key := reachKey{from: s, longest: digits}
+	key := reachKey{from: s, longest: uint16(digits)}
 	f, known := l.fates[key]
 	if known {
 		return f

@@ -16,7 +16,7 @@ import (
 //	the word         took 512ms          "took 5", two more digits, then a letter
 //	                 ('Lyon', 'Oslo')    "('Lyon', 'O"
 //	the two words    not the one         "not the "
-//	the three        HTTP/1.1" 200       "HTTP/1.1" "
+//	several words    HTTP/1.1" 200       "HTTP/1.1" "
 //
 // Whatever a context says is true, so a reader relies on none of these choices.
 
@@ -51,7 +51,7 @@ const (
 func (t tail) digits() int { return int(t / oneDigit) }
 func (t tail) then() tail  { return t % oneDigit }
 
-// frequencies estimates how often each word, and each two or three words in a row, have been seen. Those whose hashes
+// frequencies estimates how often each word, and each few words in a row, have been seen. Those whose hashes
 // collide share a count. The hashes have no seed, so that the same strings always make the same file.
 type frequencies struct {
 	words, phrases [1 << frequencyBits]uint8
@@ -100,43 +100,48 @@ func (f *frequencies) setKey(k *wordKey, v *scanned, i int, start uint32) {
 		}
 	}
 	from := start - before
-	if i+1 < len(v.words) && f.setPhrase(k, v, i, from) {
-		k.markContext(before|v.flags, thenAnything)
-		return
+	to, t := f.loadPhrase(k, v, i, from), thenAnything
+	switch int(to) {
+	case 0:
+		to, t = v.pastGap(i)
+		if limit := min(word.End+maxGapBytes+1, from+maxKeyText); to > limit {
+			to, t = limit, thenAnything
+		}
+		k.load(v.source, from, to-from)
+	case len(v.folded):
+		t = thenEnd
 	}
-	to, t := v.pastGap(i)
-	if limit := min(word.End+maxGapBytes+1, from+maxKeyText); to > limit {
-		to, t = limit, thenAnything
-	}
-	k.load(v.source, from, to-from)
 	k.markContext(before|v.flags, t)
 }
 
-// setPhrase loads the text up to the second or the third word after v.words[i], and reports whether it has one that is frequent.
-func (f *frequencies) setPhrase(k *wordKey, v *scanned, i int, from uint32) bool {
-	if !f.countPhrase(k, v, i+2, from) {
-		return false
+// phraseWords are the lengths of phrase that are tried, once its first two words are frequent. The first is as many as fit.
+var phraseWords = [...]int{maxKeyText, 4, 3, 2}
+
+// loadPhrase loads the longest frequent phrase that starts with v.words[i], and the gap after it. It returns the end of that, or 0 if there is none.
+func (f *frequencies) loadPhrase(k *wordKey, v *scanned, i int, from uint32) (to uint32) {
+	if i+1 == len(v.words) || f.countPhrase(k, v, i+2, from) == 0 {
+		return 0
 	}
-	var longer wordKey
-	if i+2 < len(v.words) && f.countPhrase(&longer, v, i+3, from) {
-		k[0], k[1], k[2], k[3] = longer[0], longer[1], longer[2], longer[3]
+	for n := 0; to == 0; n++ {
+		to = f.countPhrase(k, v, i+phraseWords[n], from)
 	}
-	return true
+	return to
 }
 
-// countPhrase loads the text up to a word, counts it, and reports whether it is frequent.
-func (f *frequencies) countPhrase(k *wordKey, v *scanned, word int, from uint32) bool {
+// countPhrase loads the text up to a word, and counts it. It returns the text's end if that is frequent, and otherwise 0.
+func (f *frequencies) countPhrase(k *wordKey, v *scanned, word int, from uint32) uint32 {
 	to := uint32(len(v.folded))
 	if word < len(v.words) {
 		to = v.words[word].Start
 	}
-	k.load(v.source, from, min(to-from, maxKeyText))
+	to = min(to, from+maxKeyText)
+	k.load(v.source, from, to-from)
 	count := &f.phrases[k.fixedHash()>>(64-frequencyBits)]
 	if *count >= often {
-		return true
+		return to
 	}
 	*count += v.sampled
-	return false
+	return 0
 }
 
 // pastGap returns the end and the tail of a context that has the gap after v.words[i], and the first byte of the next word.

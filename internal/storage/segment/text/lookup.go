@@ -176,9 +176,14 @@ func addShortRuns(set rowset.Set, list []byte, at, end int) (_, _ int) {
 	return at, end
 }
 
-// Runs calls visit with each run of listed strings, from <= number < to. Those of a word may overlap, and come in any order. Others come in order.
+// Runs calls visit with each run of strings, from <= number < to, that is listed with no context, in order.
+// That is all of a name's strings, and at least those that IndexWord listed.
 func (c *Cursor) Runs(p Postings, visit func(from, to int)) {
-	c.eachList(p, func(_ context, list Postings) { c.eachRun(list, nil, visit) })
+	c.eachList(p, func(around context, list Postings) {
+		if around == nil {
+			c.eachRun(list, nil, visit)
+		}
+	})
 }
 
 // varint returns the number at an offset of the index, and the offset after it.

@@ -134,6 +134,8 @@ func (t *wantedTerm) wantsAt(at int) byteKinds {
 		return kindOf(t.after[at])
 	case past < t.phrase.Digits:
 		return digitByte
+	case past == t.phrase.Digits && t.phrase.GoesOn:
+		return letterByte | gapByte
 	case past == t.phrase.Digits && t.phrase.NoMoreDigits:
 		return anyKind &^ digitByte
 	}
@@ -155,8 +157,7 @@ type stateAndTail struct {
 
 // mayProve reports whether a context can be long enough to prove a match.
 func (s *Search) mayProve() bool {
-	const maxWords = 4
-	return s.leaf != nil && s.leaf.Kind == query.Untyped && len(s.leaf.Folded) <= maxKeyText && len(s.leaf.TextTerms) <= maxWords
+	return s.leaf != nil && s.leaf.Kind == query.Untyped && len(s.leaf.Folded) <= maxKeyText
 }
 
 // newProver returns a prover that is the caller's until release, or nil if no context can prove a match.

@@ -65,6 +65,8 @@ type Config struct {
 	// Unreachable returns the peers to which the node cannot connect. It is
 	// called as Reports is.
 	Unreachable func() []shardmap.NodeID
+	// Reaches is as in msg.Heartbeat. It is called as Reports is.
+	Reaches func() []shardmap.NodeID
 	// SlowDisk reports whether the node's fsyncs are slow. It is called as Reports is.
 	SlowDisk func() bool
 	// Erased is as in msg.Heartbeat. It is called as Reports is.

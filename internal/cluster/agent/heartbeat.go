@@ -133,6 +133,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 			beat.Followed = c.Followed()
 		}
 		beat.Reports, beat.Unreachable = c.Reports(), c.Unreachable()
+		if c.Reaches != nil {
+			beat.Reaches = c.Reaches()
+		}
 		beat.SlowDisk = c.SlowDisk != nil && c.SlowDisk()
 	}
 	if c.ScrubbedAt != nil {

@@ -192,6 +192,7 @@ func (c *controller) facts() diagnose.Facts {
 		facts.Uncreated = c.uncreated(len(facts.Heard))
 		return facts
 	}
+	facts.LateNodes = c.roster.lateNodes()
 	facts.Outage, facts.WantsRoom = c.planner.Outage(), c.planner.WantsRoom()
 	for shard := range c.current.Shards {
 		if c.planner.Stranded(shard) {

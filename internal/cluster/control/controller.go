@@ -36,18 +36,19 @@ type controller struct {
 	supports shardmap.ClusterVersion
 	sure     atomic.Bool // as in msg.Standing
 
-	mu       sync.Mutex
-	current  *shardmap.Map // the committed map; nil before creation
-	revision int64
-	roster   *roster
-	feed     feed
-	notices  notices
-	planner  *placement.Planner
-	grower   placement.Grower
-	horizon  horizonClock
-	quotas   quotas
-	heardAt  time.Duration // the last heartbeat while the controller was not cut off
-	requests []*adminCall  // waiting for the next tick
+	mu          sync.Mutex
+	current     *shardmap.Map // the committed map; nil before creation
+	revision    int64
+	roster      *roster
+	feed        feed
+	notices     notices
+	planner     *placement.Planner
+	quarantiner *placement.Quarantiner
+	grower      placement.Grower
+	horizon     horizonClock
+	quotas      quotas
+	heardAt     time.Duration // the last heartbeat while the controller was not cut off
+	requests    []*adminCall  // waiting for the next tick
 	// storedSettings are the last that this controller wrote. Those that it loaded may have been in a map of an earlier format.
 	storedSettings settings.Set
 	// offered is what members know beyond current, since control lost state.
@@ -81,6 +82,7 @@ func newController(m *Member, e *etcd, revision int64) *controller {
 	return &controller{
 		member: m, etcd: e, done: make(chan struct{}), revision: revision, supports: shardmap.SupportedClusterVersion,
 		roster: newRoster(), notices: newNotices(), planner: placement.NewPlanner(m.config.Policy), known: map[uint64]uint64{},
+		quarantiner: placement.NewQuarantiner(m.config.Policy),
 	}
 }
 
@@ -195,6 +197,9 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 			draft.edit().Shards[s.ID] = s
 		}
 		c.roster.updateNodes(draft, c.member.config.Policy.ShrinkAfter)
+		for id, quarantine := range c.quarantiner.Plan(view, c.roster.calm) {
+			draft.edit().Nodes[id-1].Quarantine = quarantine
+		}
 		c.followRecovery(draft)
 		c.checkNodes(draft)
 		if c.mayAddNodes(draft.read()) {
@@ -304,7 +309,7 @@ func (c *controller) logChanges(next *shardmap.Map) {
 	}
 	for i, n := range next.Nodes {
 		if !n.Reserved() && (i >= len(c.current.Nodes) || n != c.current.Nodes[i]) {
-			log.Info("node changed", "node", n.Name, "address", n.Address, "zone", n.Zone, "state", n.State.String(), "down", n.Down)
+			log.Info("node changed", "node", n.Name, "address", n.Address, "zone", n.Zone, "state", n.State.String(), "down", n.Down, "quarantine", n.Quarantine.String())
 		}
 	}
 	names := func(ids ...shardmap.NodeID) []string {

@@ -28,6 +28,8 @@ type Facts struct {
 	Stranded   []int // shards that wait for a node or an operator
 	// SlowShards are those that hold up some gateway's searches. One may be listed often.
 	SlowShards []line.ShardID
+	// LateNodes are those that most gateways find slow.
+	LateNodes []shardmap.NodeID
 	// Intake and Misdirected are those of all the gateways that are up.
 	Intake      []msg.Intake
 	Misdirected []msg.Misdirected

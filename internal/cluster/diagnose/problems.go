@@ -44,6 +44,7 @@ func (d *description) findProblems() {
 		d.diskProblems()
 		d.slowProblems()
 		d.slowGatewayProblems()
+		d.sickNodeProblems()
 		d.datasetProblems()
 		d.clusterVersionProblems()
 	} else if d.Controller != "" {

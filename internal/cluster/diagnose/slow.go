@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // slowProblems names the working shards that hold searches up, and their nodes.
@@ -38,4 +39,21 @@ func (d *description) slowGatewayProblems() {
 	}
 	d.report(Warning, "gateway", names, "is far slower than the others, and leaves searches to them.", "are far slower than the others, and leave searches to them.",
 		"Check the machine's processors and network. A gateway returns by itself once it keeps up.")
+}
+
+func (d *description) sickNodeProblems() {
+	upAnd := func(is func(*shardmap.Node) bool) []string {
+		return d.nodes(func(n api.NodeStatus) bool { return n.Up && is(d.Map.NodeNamed(n.Name)) })
+	}
+	d.report(Warning, "node", upAnd(func(n *shardmap.Node) bool { return n.Quarantine == shardmap.Isolated }),
+		"is quarantined, since peers cannot connect to it.", "are quarantined, since peers cannot connect to them.",
+		"Mend the network, open the port, or correct --advertise. A node returns by itself once it and all others can connect.")
+	d.report(Warning, "node", upAnd(func(n *shardmap.Node) bool { return n.Quarantine == shardmap.SlowSearches }),
+		"is quarantined, since it was far slower than the others.", "are quarantined, since they were far slower than the others.",
+		"Mend or replace the machine. A node takes replicas again when it restarts, or after an hour.")
+	d.report(Warning, "node", upAnd(func(n *shardmap.Node) bool {
+		return n.Quarantine == shardmap.NoQuarantine && slices.Contains(d.LateNodes, n.ID)
+	}),
+		"is far slower than the others, so searches go around it.", "are far slower than the others, so searches go around them.",
+		"Check the machine's processors and network.")
 }

@@ -1,25 +1,12 @@
 package placement
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
-
-func TestANodeThatNoPeerReachesIsReplaced(t *testing.T) {
-	known.Bug(t, "bug-unreachable-node-is-kept.md", func(t *testing.T) {
-		const isolated = 4
-		w := worldOf(9, 3)
-		w.reaches = func(from, to nodeID) bool { return from != isolated && to != isolated }
-		w.run(time.Hour)
-		if slices.ContainsFunc(w.Map.Shards, func(s shardmap.Shard) bool { return s.IsMember(isolated) }) {
-			t.Error("after an hour it is still a member")
-		}
-	})
-}
 
 func TestEveryShardSurvivesTheLossOfOneOfThreeUnevenZones(t *testing.T) {
 	known.Bug(t, "bug-small-zone-is-left-out.md", func(t *testing.T) {

@@ -36,6 +36,12 @@ type Condition struct {
 	Unfit bool
 	// Slow nodes have a disk that works, but takes long over each fsync.
 	Slow bool
+	// Late nodes keep answering most gateways' searches far later than the others.
+	Late bool
+	// Reaches lists those of its Map.Witnesses to which the node is connected.
+	Reaches []shardmap.NodeID
+	// Run differs after each restart.
+	Run uint64
 	// Fetching nodes lack the record of a delete, and refuse searches until they have it.
 	Fetching bool
 	// Crowded nodes will soon refuse writes. Their disks are well inside the margin that a copy must leave free, so a replica that they give up does not come straight back.
@@ -157,7 +163,7 @@ func NewPlanner(policy Policy) *Planner {
 // controller that is cut off drops no working member, whichever links fail first.
 func (p *Planner) Plan(v View, now time.Duration) []shardmap.Shard {
 	p.shards = append(p.shards, make([]watch, len(v.Map.Shards)-len(p.shards))...)
-	p.last = now
+	p.last, v = now, v.underQuarantine()
 	r := round{Planner: p, View: v, now: now, changed: map[int]shardmap.Shard{}}
 	down, holders := v.holdersDown()
 	r.disputes = v.disputed()

@@ -72,9 +72,9 @@ func (r *round) avoided(n nodeID) bool {
 	return len(failures) == unreliableAfter && r.now-failures[0] < failureMemory
 }
 
-// slowForLong reports whether the node's replicas should move to quicker disks.
+// slowForLong reports whether the node's replicas should move to quicker nodes.
 func (r *round) slowForLong(n nodeID) bool {
-	return r.Nodes[n].Slow && r.now-r.conduct[n].quickAt >= r.policy.ReplaceAfter
+	return r.Map.Node(n).Quarantine == shardmap.SlowSearches || r.Nodes[n].Slow && r.now-r.conduct[n].quickAt >= r.policy.ReplaceAfter
 }
 
 // unwanted reports whether a member should be the first to make way for a learner.

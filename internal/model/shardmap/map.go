@@ -54,6 +54,8 @@ type Node struct {
 	Unheard bool
 	// Unchecked is the version of the last map that accepted a loss, until the node has reported on its disk. Then it is 0.
 	Unchecked uint64
+	// Quarantine is set while control keeps replicas off the node.
+	Quarantine Quarantine
 }
 
 // Map is one version of the cluster's layout. It is immutable once published.

@@ -62,6 +62,8 @@ type Heartbeat struct {
 	ScrubbedAt int64
 	// Unreachable are the peers to which the node cannot connect.
 	Unreachable []shardmap.NodeID
+	// Reaches lists those of the map's Witnesses to which the node is connected.
+	Reaches []shardmap.NodeID
 	// SlowDisk means that the node's fsyncs have been taking long.
 	SlowDisk bool
 	// SlowShards are those that keep holding up a gateway's searches.
@@ -109,6 +111,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 14, &m.Stored)
 	pb.Uints(c, 15, &m.Unreachable)
 	pb.Bool(c, 16, &m.SlowDisk)
+	pb.Uints(c, 24, &m.Reaches)
 	pb.Uint(c, 25, &m.Unconverted)
 	pb.Uints(c, 26, &m.SlowShards)
 	pb.Uints(c, 27, &m.SlowNodes)

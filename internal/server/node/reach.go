@@ -50,6 +50,15 @@ func (n *Node) unreachable() (peers []shardmap.NodeID) {
 	return peers
 }
 
+// reaches lists those of the map's Witnesses to which the node is connected.
+func (n *Node) reaches() []shardmap.NodeID {
+	a := n.replicas.Assignment()
+	if a == nil {
+		return nil
+	}
+	return slices.DeleteFunc(a.Map.Witnesses(a.Self), func(id shardmap.NodeID) bool { return !n.urgent.Link(wire.NodeTarget(a.Map, id)).Up() })
+}
+
 // unreachedBy returns a fellow member of the shard that has yet to connect to this
 // run of the node, or 0. A node proves itself over its own connections, so it can
 // be proven while its address or host name still leads its peers elsewhere.

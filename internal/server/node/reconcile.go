@@ -99,6 +99,9 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 	r.env.Guard.SetSettings(m.Settings)
 
 	peers := map[wire.Target]bool{}
+	for _, id := range m.Witnesses(self.ID) {
+		peers[wire.NodeTarget(m, id)] = true
+	}
 	for _, shard := range m.Shards {
 		held, sources := shard.Holds(a.Self), host.Peers(shard)
 		if d := r.replicas.Get(shard.ID); d != nil {

@@ -37,6 +37,7 @@ const (
 	Deadline  Rule = "deadline"
 	Protocol  Rule = "protocol"
 	Available Rule = "available"
+	Swift     Rule = "swift"
 	Recovers  Rule = "recovers"
 	Sound     Rule = "sound"
 	Deleted   Rule = "deleted"

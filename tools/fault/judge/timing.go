@@ -100,6 +100,8 @@ func (j *judge) checkSpans() {
 			j.report.addTime("the recorder stalled", s.Length())
 		case history.Figure:
 			j.report.Figures = append(j.report.Figures, s.What)
+		case history.Sick:
+			j.checkSwift(s)
 		case history.Breach:
 			j.violate(Sound, s.Period, "%s", s.What)
 		case history.Recovery:

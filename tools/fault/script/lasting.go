@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/tools/fault/history"
+	"github.com/shardlight/shardlight/tools/fault/rig"
 )
 
 // lastingScenes have a fault that goes on until the cluster has got around it.
@@ -41,10 +42,6 @@ func (d *Director) outlastSlowDisk() {
 func (d *Director) outlastCrashLoop() {
 	looping := oneNode.pick(d)[0]
 	defer d.fault("restart %s empty, again and again", looping)()
-	replaced := func() bool {
-		return d.readStatus() && d.status.Healthy &&
-			!slices.ContainsFunc(d.status.Shards, func(s api.ShardStatus) bool { return slices.Contains(s.Replicas, looping.Name) })
-	}
 	d.within("healthy without a node that keeps crashing", func() {
 		d.await(func() bool {
 			d.check(looping.Start())
@@ -52,9 +49,14 @@ func (d *Director) outlastCrashLoop() {
 			looping.Kill()
 			d.check(looping.Wipe())
 			d.sleep(4*time.Second + d.upTo(3*time.Second))
-			return replaced()
+			return d.healthyWithout(looping)
 		})
 	})
+}
+
+func (d *Director) healthyWithout(m *rig.Member) bool {
+	return d.readStatus() && d.status.Healthy &&
+		!slices.ContainsFunc(d.status.Shards, func(s api.ShardStatus) bool { return slices.Contains(s.Replicas, m.Name) })
 }
 
 // awaitWritable waits until the cluster has seen the full disks, and each shard takes writes all the same.

@@ -106,6 +106,9 @@ func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCl
 
 // inTurn lists the gateways in the order to try them.
 func (c *Client) inTurn() []int {
+	if current := int(c.current.Load()); c.speeds.Avoided(current) { // The request that had it checked has ended first.
+		c.moveOnFrom(current)
+	}
 	first, order := int(c.current.Load()), make([]int, len(c.gateways))
 	for n := range order {
 		order[n] = (first + n) % len(order)

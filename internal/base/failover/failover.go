@@ -24,9 +24,9 @@ const (
 	// A server is far slower than another if it takes margin more than factor times as long.
 	// The factor is above 3, since a probe that needs a new TLS connection takes three round trips.
 	factor, margin = 4, 50 * time.Millisecond
-	// A request's server is checked after firstCheck, and each time that its wait has doubled, up to lastCheck.
+	// A request's server is checked after firstCheck, and each time that its wait has doubled, during watchFor.
 	// An older request has too much to lose by moving.
-	firstCheck, lastCheck = 50 * time.Millisecond, time.Second
+	firstCheck, watchFor = 50 * time.Millisecond, time.Second
 	// A check's result is used again for so long.
 	keepGood, keepBad = 50 * time.Millisecond, time.Second
 	probeTimeout      = time.Second
@@ -59,12 +59,18 @@ type Servers struct {
 type server struct {
 	// passesOwed is above 0 while the server is avoided.
 	passesOwed int
-	// better is the server that it last lost to.
-	better int
-	// checking is closed when the check under way ends. It is nil if there is none.
-	checking  chan struct{}
-	nextCheck time.Time
+	nextLoss   *loss
+	checking   bool
+	nextCheck  time.Time
 }
+
+// loss tells all the requests that wait for a server that it has lost a race.
+type loss struct {
+	happened chan struct{}
+	better   int
+}
+
+func newLoss() *loss { return &loss{happened: make(chan struct{})} }
 
 func (s *server) avoided() bool {
 	if s.passesOwed > 0 && time.Since(s.nextCheck) > forgetAfter {
@@ -75,7 +81,11 @@ func (s *server) avoided() bool {
 
 // New returns servers of which none is avoided.
 func New(servers int, probe Probe) *Servers {
-	return &Servers{probe: probe, servers: make([]server, servers)}
+	s := &Servers{probe: probe, servers: make([]server, servers)}
+	for i := range s.servers {
+		s.servers[i].nextLoss = newLoss()
+	}
+	return s
 }
 
 // Avoided reports whether a server that the caller would like to use is too slow.
@@ -89,42 +99,44 @@ func (s *Servers) Avoided(i int) bool {
 	return avoided
 }
 
-// Watch checks a server while a request waits for it, until ctx ends.
-// Each time that it finds the server avoided, it calls leave with a better one.
+// Watch checks a server while a request waits for it, until ctx ends. If the server
+// loses a race in the request's first second, leave is called with a better one.
 func (s *Servers) Watch(ctx context.Context, i int, leave func(better int)) {
 	if len(s.servers) == 1 {
 		return
 	}
-	for wait := firstCheck; wait <= lastCheck; wait *= 2 {
-		timer := time.AfterFunc(wait, func() {
-			if better, avoided := s.awaitCheck(i); avoided && ctx.Err() == nil {
-				leave(better)
-			}
-		})
-		context.AfterFunc(ctx, func() { timer.Stop() })
-	}
-}
-
-func (s *Servers) awaitCheck(i int) (better int, avoided bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	own := &s.servers[i]
-	s.check(i)
-	if checking := own.checking; checking != nil && !own.avoided() {
-		s.mu.Unlock()
-		<-checking
+	go s.watch(ctx, i, s.servers[i].nextLoss, leave)
+}
+
+func (s *Servers) watch(ctx context.Context, i int, loss *loss, leave func(better int)) {
+	began := time.Now()
+	for wait := firstCheck; ; wait *= 2 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-loss.happened:
+			leave(loss.better)
+			return
+		case <-time.After(min(wait, watchFor) - time.Since(began)):
+		}
+		if wait >= watchFor {
+			return
+		}
 		s.mu.Lock()
+		s.check(i)
+		s.mu.Unlock()
 	}
-	return own.better, own.avoided()
 }
 
 // check begins to compare a server with others, if that is due. The caller holds mu.
 func (s *Servers) check(i int) {
 	own := &s.servers[i]
-	if own.checking != nil || time.Now().Before(own.nextCheck) {
+	if own.checking || time.Now().Before(own.nextCheck) {
 		return
 	}
-	own.checking = make(chan struct{})
+	own.checking = true
 	others := s.usableAfter(i)
 	go func() {
 		result, better := s.race(i, others[:min(rivals, len(others))])
@@ -133,7 +145,9 @@ func (s *Servers) check(i int) {
 		mayAvoid := len(s.servers)-len(s.usableAfter(i)) <= MostAvoided(len(s.servers))
 		switch {
 		case result == lost && mayAvoid:
-			own.passesOwed, own.better = passesToReturn, better
+			own.nextLoss.better = better
+			close(own.nextLoss.happened)
+			own.passesOwed, own.nextLoss = passesToReturn, newLoss()
 		case result == keptUp:
 			own.passesOwed = max(own.passesOwed-1, 0)
 		}
@@ -141,8 +155,7 @@ func (s *Servers) check(i int) {
 		if own.passesOwed > 0 {
 			own.nextCheck = time.Now().Add(keepBad)
 		}
-		close(own.checking)
-		own.checking = nil
+		own.checking = false
 	}()
 }
 

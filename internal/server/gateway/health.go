@@ -24,7 +24,7 @@ const (
 	echoesKept, delayRank = 40, 3
 	echoTimeout           = 2 * time.Second
 	// If no echo has come back for silentAfter, the delay is at least that silence.
-	silentAfter = 5 * fanout.EchoEvery
+	silentAfter = 3 * fanout.EchoEvery
 	// verdictLasts lets a gateway serve again when control, which knows how the others fare, has gone.
 	verdictLasts = 5 * time.Second
 )

@@ -25,6 +25,7 @@ type Node struct {
 	coldUntil    atomic.Int64
 	slowness     slowness
 	spell        slowSpell
+	lateFrom     atomic.Int64 // for an attempt that has lost its race, until the node speaks; or 0
 	backlog      backlog
 }
 
@@ -53,6 +54,7 @@ func (n *Node) Heard(now Time, final bool) {
 	}
 	n.waitingSince.Store(int64(now))
 	n.heardAt.Store(int64(now))
+	n.judgeLoser(now)
 }
 
 func (n *Node) asked(now Time) {

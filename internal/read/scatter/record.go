@@ -70,7 +70,7 @@ func (f *Fleet) SlowShards(now Time) (slow []line.ShardID) {
 		return nil
 	}
 	for i := range *records {
-		if (*records)[i].spell.lasting(now) {
+		if (*records)[i].spell.lasting(shardRule, now) {
 			slow = append(slow, line.ShardID(i))
 		}
 	}

@@ -17,7 +17,7 @@ func (s *script) answer(takes func(*Node) time.Duration) *Node {
 			if at := slices.IndexFunc(attempts, func(a attempt) bool { return s.now-a.start >= takes(a.node) }); at >= 0 {
 				s.Replied(line.ShardID(i), attempts[at].serial, false, s.now)
 				for _, a := range attempts {
-					a.node.Heard(s.now, true)
+					a.node.Heard(min(a.start+takes(a.node), s.now+50*ms), true)
 				}
 			}
 		}

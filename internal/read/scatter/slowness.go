@@ -65,11 +65,14 @@ func (s *Scatter) learn(sh *shard, winner *attempt, now Time) {
 		if first == winner || first.running && sample > first.node.slowness.at(now) {
 			first.node.slowness.observe(sample, now)
 		}
-		if late := s.farBehind(now - first.start); first == winner || first.running && late {
-			first.node.spell.observe(late, now)
+		switch late := s.medianReply != 0 && now > s.lateFrom(first); {
+		case first == winner, first.running && late:
+			first.node.spell.observe(nodeRule, late, now)
+		case first.running && s.medianReply != 0:
+			first.node.lateFrom.CompareAndSwap(0, int64(s.lateFrom(first)))
 		}
 	}
-	record.spell.observe(s.medianReply != 0 && took > max(s.medianReply+minSlow, 3*s.medianReply), now)
+	record.spell.observe(shardRule, s.medianReply != 0 && took > max(s.medianReply+minSlow, 3*s.medianReply), now)
 }
 
 // slownessOf compares a time with the search's median reply, once that is known.
@@ -81,15 +84,22 @@ func (s *Scatter) slownessOf(took time.Duration) float64 {
 	return min(math.Log2(float64(took+minDelay)/float64(s.medianReply+minDelay)), maxSlowness)
 }
 
-// farBehind reports whether a time is further beyond the search's median than healthy machines are.
+// lateFrom returns when an attempt is further beyond the search's median than healthy machines are.
 // Those differ in speed by up to two times, and zones are some milliseconds apart.
-func (s *Scatter) farBehind(took time.Duration) bool {
+func (s *Scatter) lateFrom(a *attempt) Time {
 	const distance = 10 * time.Millisecond
-	return s.medianReply != 0 && took > max(s.medianReply+distance, s.medianReply*9/4)
+	return a.start + max(s.medianReply+distance, 3*s.medianReply)
 }
 
-// Slow reports whether the node has lately, and for some time, been far behind in most of its searches.
-func (n *Node) Slow(now Time) bool { return n.spell.lasting(now) }
+// judgeLoser is for when the node speaks. If it has lost a race before it was late, that shows whether it would have been.
+func (n *Node) judgeLoser(now Time) {
+	if from := n.lateFrom.Load(); from != 0 && n.lateFrom.CompareAndSwap(from, 0) {
+		n.spell.observe(nodeRule, now > Time(from), now)
+	}
+}
+
+// Slow reports whether the node has kept being late, for some time and until lately.
+func (n *Node) Slow(now Time) bool { return n.spell.lasting(nodeRule, now) }
 
 // Compared reports whether a search has lately compared the node with others.
 func (n *Node) Compared(now Time) bool {

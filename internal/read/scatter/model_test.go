@@ -256,6 +256,8 @@ func (m *model) reply(r *modelRequest, answer bool) {
 }
 
 type modelResult struct {
+	// blamed counts the nodes that are said to be slow at the end, by whether they are over twice as slow as the quickest.
+	blamed          map[bool]int
 	p50, p99, worst time.Duration
 	// useful is the share of the nodes' time that went to complete searches.
 	complete, hedges, useful float64
@@ -316,6 +318,12 @@ func (c scenario) run(seed uint64) modelResult {
 	if len(m.waits) > 0 {
 		r.p50, r.p99, r.worst = m.waits[len(m.waits)/2], m.waits[len(m.waits)*99/100], m.waits[len(m.waits)-1]
 	}
+	r.blamed = map[bool]int{}
+	for _, node := range nodes {
+		if node.Slow(m.now) {
+			r.blamed[node.slowness > 2]++
+		}
+	}
 	r.useful = m.useful / float64(at)
 	r.groupAttempts, r.slow = float64(m.groupAttempts)/3/float64(m.counted), m.fleet.SlowShards(m.now)
 	if c.heal {
@@ -330,7 +338,7 @@ func TestHedgingInTheModel(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			r := c.run(1)
-			ok := r.hedges <= 0.05 && (c.load > 0.5 || len(r.slow) == 0)
+			ok := r.hedges <= 0.05 && (c.load > 0.5 || len(r.slow) == 0) && r.blamed[true] == c.slowNodes && r.blamed[false] == 0
 			switch {
 			case c.load > 1:
 				ok = ok && r.useful > 0.9

@@ -45,9 +45,10 @@ func (d *description) sickNodeProblems() {
 	upAnd := func(is func(*shardmap.Node) bool) []string {
 		return d.nodes(func(n api.NodeStatus) bool { return n.Up && is(d.Map.NodeNamed(n.Name)) })
 	}
-	d.report(Warning, "node", upAnd(func(n *shardmap.Node) bool { return n.Quarantine == shardmap.Isolated }),
-		"is quarantined, since peers cannot connect to it.", "are quarantined, since peers cannot connect to them.",
-		"Mend the network, open the port, or correct --advertise. A node returns by itself once it and all others can connect.")
+	if isolated := upAnd(func(n *shardmap.Node) bool { return n.Quarantine == shardmap.Isolated }); len(isolated) > 0 {
+		d.report(Warning, "node", isolated, "is quarantined, since peers cannot connect to it.", "are quarantined, since peers cannot connect to them.",
+			"They cannot reach "+d.Map.NodeNamed(isolated[0]).Address+". Mend the network, open the port, or correct --advertise. A node returns by itself once it and all others can connect.")
+	}
 	d.report(Warning, "node", upAnd(func(n *shardmap.Node) bool { return n.Quarantine == shardmap.SlowSearches }),
 		"is quarantined, since it was far slower than the others.", "are quarantined, since they were far slower than the others.",
 		"Mend or replace the machine. A node takes replicas again when it restarts, or after an hour.")

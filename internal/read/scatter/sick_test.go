@@ -8,6 +8,8 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
+const never = time.Hour
+
 // answer ends the search, with each node replying so long after it was asked. It returns the node that answered shard 0.
 func (s *script) answer(takes func(*Node) time.Duration) *Node {
 	for elapsed := ms; s.Open() > 0; elapsed += ms {
@@ -17,7 +19,9 @@ func (s *script) answer(takes func(*Node) time.Duration) *Node {
 			if at := slices.IndexFunc(attempts, func(a attempt) bool { return s.now-a.start >= takes(a.node) }); at >= 0 {
 				s.Replied(line.ShardID(i), attempts[at].serial, false, s.now)
 				for _, a := range attempts {
-					a.node.Heard(min(a.start+takes(a.node), s.now+50*ms), true)
+					if takes(a.node) != never {
+						a.node.Heard(min(a.start+takes(a.node), s.now+50*ms), true)
+					}
 				}
 			}
 		}
@@ -60,6 +64,31 @@ func TestOnlyANodeThatStaysFarSlowerIsReported(t *testing.T) {
 		}
 		if run(test.usual); node.Slow(s.now) {
 			t.Errorf("%+v: it is still slow after it has recovered", test)
+		}
+	}
+}
+
+func TestANodeThatRunsOnlyNowAndThenIsReported(t *testing.T) {
+	for period, slow := range map[time.Duration]bool{500 * ms: true, 20 * time.Second: false} {
+		fleet := new(Fleet)
+		s := newScript(t, 12, fleet)
+		node, owed := s.nodes[0][0], 0
+		for s.now < scriptStart+time.Minute {
+			paused := s.now%period < 400*ms
+			for ; !paused && owed > 0; owed-- {
+				node.Heard(s.now, true)
+			}
+			if paused && s.shards[0].attempts[0].node == node {
+				owed++
+			}
+			s.answer(func(n *Node) time.Duration {
+				return map[bool]time.Duration{true: never, false: 4 * ms}[paused && n == node]
+			})
+			s.now += 5 * ms
+			if s.now > scriptStart+15*time.Second && node.Slow(s.now) != slow {
+				t.Fatalf("paused every %v: at %v, slow is %v", period, s.now-scriptStart, !slow)
+			}
+			s.search(fleet)
 		}
 	}
 }

@@ -65,12 +65,15 @@ func (s *Scatter) learn(sh *shard, winner *attempt, now Time) {
 		if first == winner || first.running && sample > first.node.slowness.at(now) {
 			first.node.slowness.observe(sample, now)
 		}
-		switch late := s.medianReply != 0 && now > s.lateFrom(first); {
-		case first == winner, first.running && late:
-			first.node.spell.observe(nodeRule, late, now)
+		switch {
+		case first == winner:
+			first.node.spell.observe(nodeRule, s.medianReply != 0 && now > s.lateFrom(first), now)
 		case first.running && s.medianReply != 0:
 			first.node.lateFrom.CompareAndSwap(0, int64(s.lateFrom(first)))
 		}
+	}
+	if replicas := s.config.Replicas(sh.id); len(replicas) > 0 && len(sh.attempts) > 0 && sh.attempts[0].node != replicas[0] {
+		replicas[0].passedOver(now)
 	}
 	record.spell.observe(shardRule, s.medianReply != 0 && took > max(s.medianReply+minSlow, 3*s.medianReply), now)
 }
@@ -91,10 +94,18 @@ func (s *Scatter) lateFrom(a *attempt) Time {
 	return a.start + max(s.medianReply+distance, 3*s.medianReply)
 }
 
-// judgeLoser is for when the node speaks. If it has lost a race before it was late, that shows whether it would have been.
+// judgeLoser is for when the node speaks. If it has lost a race, that shows whether it was late or only unlucky.
 func (n *Node) judgeLoser(now Time) {
 	if from := n.lateFrom.Load(); from != 0 && n.lateFrom.CompareAndSwap(from, 0) {
 		n.spell.observe(nodeRule, now > Time(from), now)
+	}
+}
+
+// passedOver counts a round that went elsewhere as late, if the node is overdue. Otherwise one that
+// runs only now and then would be judged by its better moments alone.
+func (n *Node) passedOver(now Time) {
+	if from := Time(n.lateFrom.Load()); from != 0 && now > from && n.up.Load() {
+		n.spell.observe(nodeRule, true, now)
 	}
 }
 

@@ -18,7 +18,7 @@ type spellRule struct{ weight, most int32 }
 var (
 	// A shard is slow if most of its rounds are late.
 	shardRule = spellRule{weight: 1, most: 4}
-	// A node is slow if a fifth are. It is passed over while it is silent, so it is mostly asked at its better moments.
+	// A node is slow if a fifth are. A lossy link spares the rest.
 	nodeRule = spellRule{weight: 4, most: 64}
 )
 

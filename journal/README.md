@@ -36,6 +36,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [One request a shard, sized from the shard's own histogram](overview.md)
 - [When to hedge](hedging.md)
 - [Hedges that cannot win, and slow machines](slow-groups.md)
+- [Sick machines: slow gateways, quarantined nodes, and which replica is asked first](sick-machines.md)
 - [Relays between machines](tree.md)
 - [A relay on each machine](relay.md)
 - [No step of an answer waits for the slowest shard](bystanders.md)

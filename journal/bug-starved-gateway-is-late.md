@@ -1,6 +1,6 @@
 # A gateway that is short of processors or network passes its deadline
 
-State: open
+State: fixed
 
 **Found by** a run on 600 machines.
 
@@ -9,11 +9,10 @@ shared machine, short deadlines were passed by up to 0.38 s when all nodes resta
 
 **Cause.** A gateway that is not run cannot reply. How much of the lateness on 600 machines was the gateway's own work is not known.
 
-**What a fix needs.** Nothing in a gateway can help while it is not run, so clients need a timeout of their own. The rest needs another run at that
-size.
+**Fix.** Nothing in a gateway can help while it is not run, so its work goes elsewhere. Clients leave it in about 0.1 s, and control has it fail `/ready` in about 3 s. See [sick machines](sick-machines.md).
+A request that stays at such a gateway is still late, so other clients need a timeout of their own.
 
 **What failed or was guessed wrong.** [Pacing, an earlier summary and time counted from the socket](admission.md) brought the worst overrun in the
 overload scenes to 80 ms.
 
-**Test.** `TestAGatewayThatIsNotRunKeepsItsDeadline` in `internal/server/gateway`. It pauses the gateway, and does not reproduce the run on 600
-machines.
+**Test.** `TestAStarvedGatewayLeavesSearchesToTheOthersUntilItRecovers` in `internal/server/gateway`, `TestReadsLeaveASlowGateway` in `client`, and the fault tool's `sick-gateway-*`. None reproduces the run on 600 machines.

@@ -1,6 +1,6 @@
 # A node that reaches control but not its peers is never replaced
 
-State: open
+State: fixed
 
 **Found by** a review of the guarantees.
 
@@ -19,7 +19,9 @@ A second fix dropped a node that both fellows had missed for `--replace-after`, 
 A third fix waited 15 minutes, and asked that the two who stay hear each other, and that the node's own zone have a spare which a peer hears. In the planner's tests it replaced the node, and neither of those faults showed.
 But a new controller moved three healthy replicas back onto the unreachable node, so it was dropped. It was not run on real processes.
 
-**What a fix needs.** The two that stay must be shown to hear each other, and the spread over zones must come before avoiding the node.
-The mark must also outlive a controller. A node with no replica has no peer to miss it, so a new controller would move replicas back to it, and those copies would hang.
+**Fix.** Control [quarantines](sick-machines.md#quarantine) a node whose fellows miss it and hear each other, and then treats it as down. The mark is in the map, so it outlives a controller.
+It is lifted as soon as the node and all others can connect, and at most one node in 20 has it.
 
-**Test.** `TestANodeThatNoPeerReachesIsReplaced` in `internal/cluster/placement`.
+**Cost.** A node that is cut off while it has no replica is not noticed, and a copy to it waits until the network is mended or the node is drained.
+
+**Test.** `TestANodeThatNoPeerReachesIsReplaced` and its neighbours in `internal/cluster/placement`, which cover the three faults above, and the fault tool's `sick-node-isolated`.

@@ -56,7 +56,7 @@ func (n *Node) reaches() []shardmap.NodeID {
 	if a == nil {
 		return nil
 	}
-	return slices.DeleteFunc(a.Map.Witnesses(a.Self), func(id shardmap.NodeID) bool { return !n.urgent.Link(wire.NodeTarget(a.Map, id)).Up() })
+	return slices.DeleteFunc(a.Witnesses(a.Self), func(id shardmap.NodeID) bool { return !n.urgent.Link(wire.NodeTarget(a.Map, id)).Up() })
 }
 
 // unreachedBy returns a fellow member of the shard that has yet to connect to this

@@ -21,7 +21,7 @@ func TestJobsBesideASickMachineMustBeSwift(t *testing.T) {
 			}
 			s.Spans = append(s.Spans, job)
 		}
-		if got := Check(s.History, true).Violations[Swift]; int(got) != test.violations {
+		if got := Check(s.History, true).Violations[Swift]; got != test.violations {
 			t.Errorf("%+v: %d violations", test, got)
 		}
 	}

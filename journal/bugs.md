@@ -17,10 +17,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
-- [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [Two control members that go back to old copies crash](bug-two-old-control-disks-crash.md)
-- [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 
 ## Cannot be fixed
 
@@ -473,6 +471,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A check says that a part may be missing when the parts are spread over the day](bug-staggered-parts-look-missing.md)
 - [After the clocks jump, "now" is the old time for up to 2 s](bug-stale-now-after-a-jump.md)
 - [While its output is blocked, `search` or `tail` ignores Ctrl-C and SIGTERM](bug-stalled-reader-blocks-signals.md)
+- [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [`stats` leaves out very large and very long numbers, in a complete answer](bug-stats-leaves-out-vast-numbers.md)
 - [Statistics leave values out in silence](bug-stats-skip-values.md)
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
@@ -524,6 +523,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
+- [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)

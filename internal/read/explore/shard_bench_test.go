@@ -28,6 +28,7 @@ var (
 	shardWarm    = flag.Int("shard-warm", 600, "how many other jobs fill the node's caches first")
 	shardSlow    = flag.Duration("shard-slow", time.Hour, "log each job that takes more CPU than this")
 	shardProfile = flag.String("shard-profile", "", "write a CPU profile of the timed jobs alone to this name, with the shape and .prof added")
+	shardApart   = flag.Duration("shard-apart", 2*time.Millisecond, "the time between two jobs")
 	shardFields  = flag.String("shard-fields", "service host", "list the values of these fields; with none, the difference is what values cost")
 )
 
@@ -39,7 +40,7 @@ const (
 
 // BenchmarkShard measures all that one shard of 600 does for the main job, from its requests to its encoded
 // replies, in both rounds. The queries are the workload's mix. Each range ends 2 ms after the last, as at
-// 500 jobs a second. There is no barrier, socket or ingest, so the memory table does not grow.
+// 500 jobs a second. There is no barrier or socket, and no ingest without -shard-live.
 //
 // It reports the process's CPU time, which includes the collector's. The first run for a -shard-dir builds
 // the store, and counts the answers of some jobs plainly. That takes minutes, and later runs take seconds.
@@ -57,7 +58,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 		s.run(b, job)
 	}
 	s.checkPlainly(b)
-	jobs := s.drawJobs(*shardSeed, maxJobs)
+	jobs := s.timedJobs()
 	runtime.GC()
 	defer profile(b, shape)()
 	var spent []time.Duration
@@ -68,6 +69,10 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	s.sentBytes = 0
 	for last := cpuTime(); b.Loop(); {
 		job := jobs[len(spent)%len(jobs)]
+		for _, batch := range job.arrivals {
+			s.append(b, batch)
+			last = cpuTime()
+		}
 		if s.run(b, job) {
 			secondRounds++
 		}
@@ -92,6 +97,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	b.ReportMetric(total.Seconds()*1000/n, "CPU-ms")
 	b.ReportMetric(spent[len(spent)/2].Seconds()*1000, "p50-CPU-ms")
 	b.ReportMetric(spent[len(spent)*99/100].Seconds()*1000, "p99-CPU-ms")
+	b.ReportMetric(spent[len(spent)*999/1000].Seconds()*1000, "p99.9-CPU-ms")
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/1000/n, "garbage-KB")
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/n, "allocs")
 	b.ReportMetric(float64(s.sentBytes)/1000/n, "sent-KB")
@@ -105,6 +111,8 @@ type shardJob struct {
 	kind, text string
 	plan       query.Encoded
 	from, to   int64
+	// arrivals are appended before the job.
+	arrivals []line.Batch
 }
 
 func newShardJob(text string, end time.Time) shardJob {
@@ -112,11 +120,10 @@ func newShardJob(text string, end time.Time) shardJob {
 }
 
 func (s *benchShard) drawJobs(seed uint64, n int) (jobs []shardJob) {
-	const apart = 2 * time.Millisecond
 	queries, kinds := s.lines.Queries(seed), slices.DeleteFunc([]string{*shardKind}, func(kind string) bool { return kind == "" })
 	for i := range n {
 		drawn := queries.Next(shardEnd.Add(-jobRange), shardEnd, kinds...)
-		job := newShardJob(drawn.Filter.String(), shardEnd.Add(-time.Duration(n-i)*apart))
+		job := newShardJob(drawn.Filter.String(), shardEnd.Add(-time.Duration(n-i)**shardApart))
 		job.kind = drawn.Kind
 		jobs = append(jobs, job)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"flag"
+	"iter"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -51,7 +52,7 @@ func openShard(b *testing.B, shape gen.Shape) *benchShard {
 	}
 	s := &benchShard{dir: filepath.Join(cmp.Or(*shardDir, b.TempDir()), string(shape)), lines: lines, replies: make(chan msg.Reply, 1)}
 	shared := store.NewShared(store.SharedConfig{Manual: true, CacheBytes: cacheBytes})
-	s.store, err = shared.Open(filepath.Join(s.dir, "store"), nil)
+	s.store, err = shared.Open(s.storeDir(b), nil)
 	must(b, err)
 	if s.store.End() == 0 {
 		s.fill(b)
@@ -66,24 +67,40 @@ func openShard(b *testing.B, shape gen.Shape) *benchShard {
 	return s
 }
 
-// fill appends the history, and seals and merges whenever a node would.
+// fill appends the history.
 func (s *benchShard) fill(b *testing.B) {
-	byTime := func(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }
-	for generated := range s.lines.Batches(shardEnd.Add(-shardHistory), shardEnd) {
-		records := generated.Records
-		if len(records) == 0 {
-			continue
-		}
-		batch := line.Batch{Lines: uint32(len(records)), Arrival: shardEnd.UnixNano(), Payload: segment.EncodeBatch(records)}
-		batch.MinTime, batch.MaxTime = slices.MinFunc(records, byTime).Time, slices.MaxFunc(records, byTime).Time
-		binary.BigEndian.PutUint64(batch.ID[:], uint64(s.store.End()+1)*0x9e3779b97f4a7c15)
-		_, _, err := s.store.Append(&batch)
-		for worked := true; worked && err == nil; {
-			worked, err = s.store.Step()
-		}
-		must(b, err)
+	for batch := range s.batches(shardEnd.Add(-shardHistory), shardEnd) {
+		s.append(b, batch)
 	}
 	_, err := s.store.Sync()
+	must(b, err)
+}
+
+// batches yields the workload's batches of some time, without IDs.
+func (s *benchShard) batches(from, to time.Time) iter.Seq[line.Batch] {
+	byTime := func(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }
+	return func(yield func(line.Batch) bool) {
+		for generated := range s.lines.Batches(from, to) {
+			records := generated.Records
+			if len(records) == 0 {
+				continue
+			}
+			batch := line.Batch{Lines: uint32(len(records)), Arrival: shardEnd.UnixNano(), Payload: segment.EncodeBatch(records)}
+			batch.MinTime, batch.MaxTime = slices.MinFunc(records, byTime).Time, slices.MaxFunc(records, byTime).Time
+			if !yield(batch) {
+				return
+			}
+		}
+	}
+}
+
+// append appends a batch, and seals and merges if a node then would.
+func (s *benchShard) append(b *testing.B, batch line.Batch) {
+	binary.BigEndian.PutUint64(batch.ID[:], uint64(s.store.End()+1)*0x9e3779b97f4a7c15)
+	_, _, err := s.store.Append(&batch)
+	for worked := true; worked && err == nil; {
+		worked, err = s.store.Step()
+	}
 	must(b, err)
 }
 

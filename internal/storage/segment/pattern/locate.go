@@ -35,7 +35,7 @@ func (m *Matcher) locate(groups Range) {
 
 // cachedGroups returns the result of search if it is cached. Texts that differ only in their numbers, such as two orders' IDs, have one needle.
 func (m *Matcher) cachedGroups(groups Range, needle query.Term) (_ rowset.Set, ok bool) {
-	const fewGroups, maxNeedleBytes = 32, 256
+	const maxNeedleBytes = 256
 	if groups.Count <= fewGroups || !needle.Whole() || len(needle.Word) > maxNeedleBytes {
 		return nil, false
 	}

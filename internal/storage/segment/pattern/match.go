@@ -14,6 +14,9 @@ import (
 // tellingBytes is the shortest piece that is worth looking for. Nearly every slot may hold a shorter one.
 const tellingBytes = 3
 
+// A field mostly has at most fewGroups. Those are quicker to try than to look up, or than its wanted entries are to work out.
+const fewGroups = 32
+
 // Matcher puts one leaf to the groups of a segment.
 type Matcher struct {
 	*Cursor
@@ -81,7 +84,7 @@ func (m *Matcher) Match(groups Range, wanted func() rowset.Set, found rowset.Set
 		g := m.groups(Range{i, 1}).at(0)
 		if m.settled {
 			found.AddRange(g.first, g.first+g.entries)
-		} else {
+		} else if groups.Count <= fewGroups || wanted().AnyIn(g.first, g.first+g.entries) {
 			m.matchGroup(g)
 		}
 	}
@@ -109,9 +112,6 @@ func (m *Matcher) needle() query.Term {
 }
 
 func (m *Matcher) matchGroup(g group) {
-	if !m.wanted().AnyIn(g.first, g.first+g.entries) {
-		return
-	}
 	m.enter(g)
 	l := m.leaf
 	switch {

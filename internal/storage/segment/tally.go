@@ -3,6 +3,7 @@ package segment
 import (
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -26,9 +27,22 @@ type tallier struct {
 	lines []uint32
 }
 
+var talliers = sync.Pool{New: func() any { return new(tallier) }}
+
+// release keeps the memory of a small tally, such as a histogram, for the next.
+func (t *tallier) release() {
+	const maxKeptCells = 4096
+	if cap(t.grid)+cap(t.keys) <= maxKeptCells {
+		*t = tallier{grid: t.grid[:0], keys: t.keys[:0], lines: t.lines[:0]}
+		talliers.Put(t)
+	}
+}
+
 // tally returns the cells of these rows, of which there are at most count, in order of code.
 func tally(c table.Cursor, sets *rowset.Arena, rows rowset.Set, count int, steps table.Steps, column int) []cell {
-	t := tallier{codes: 1}
+	t := talliers.Get().(*tallier)
+	defer t.release()
+	t.codes = 1
 	if column != noColumn {
 		t.codes += c.Columns()[column].Entries
 	}

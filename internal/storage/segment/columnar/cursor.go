@@ -34,6 +34,8 @@ type cursor struct {
 	streamCodes []uint32
 	// lastStreams has the streams of lastRows, which the columns of one read all ask for.
 	lastRows, lastStreams []uint32
+	// values is memory for steps.
+	values packed.Values
 }
 
 // codesCursor reads a list of codes.
@@ -55,7 +57,7 @@ func (s *Segment) Open(sets *rowset.Arena, meter *query.Meter) table.Cursor {
 	c.ranks, c.times, c.streams = s.ranks.Open(&c.file), s.times.Open(&c.file), s.streams.Open(&c.file)
 	c.intervalOf = s.intervalOf.Open(&c.file)
 	c.texts = s.texts.Open(&c.file)
-	c.groups = s.groups.Open(&c.file, &c.texts)
+	c.groups.Reopen(&s.groups, &c.file, &c.texts)
 	c.batchIDs = c.file.Window()
 	return c
 }
@@ -68,7 +70,7 @@ func (c *cursor) Close() {
 	c.texts.Close()
 	c.batchIDs.Close()
 	c.batches.close()
-	*c = cursor{}
+	*c = cursor{groups: c.groups}
 	cursors.Put(c)
 }
 

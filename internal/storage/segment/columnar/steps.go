@@ -13,12 +13,12 @@ type steps struct {
 	*cursor
 	bounds []uint64
 	starts []int64
-	values packed.Values
 }
 
 func (c *cursor) Steps(span table.Span, length int64) table.Steps {
 	from, to := c.ranksDuring(span)
-	s := &steps{cursor: c, bounds: []uint64{uint64(from)}}
+	usual := len(c.segment.intervals) + 1
+	s := &steps{cursor: c, bounds: append(make([]uint64, 0, usual), uint64(from)), starts: make([]int64, 0, usual)}
 	for rank := from; rank < to; {
 		interval := c.segment.intervalAt(rank)
 		time := c.segment.intervals[interval].First

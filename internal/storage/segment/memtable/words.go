@@ -22,10 +22,11 @@ type wordFilters struct {
 	// covered is how many of each column's first entries are in the filters.
 	covered [maxColumns]int
 	// usual and ids are Bloom filters of each column's words. usual has those that may be common, and the lengths
-	// of the others, which are in ids. So a column of IDs is ruled out for most words, though it fills its part of ids.
+	// of the others. So a column of IDs is ruled out for most words. ids has those others, but not for large columns, which would fill it.
 	usual, ids *filters
-	// large has the filters of each column that has had minFilteredBytes.
-	large [maxColumns]*laneFilters
+	// large has the filters of each column that has had minFilteredBytes, and largeBits the bits of those columns.
+	largeBits uint64
+	large     [maxColumns]*laneFilters
 	// seenBytes is the table's text at the last search, and idle is how many more searches will add nothing.
 	seenBytes, idle int
 	scanner         lex.Scanner
@@ -97,7 +98,7 @@ func (c *cursor) columnsFor(leaf *table.Leaf) (columns columnSet) {
 		case mayBeCommon(t.Word):
 			passed &= w.usual.having(xxh3.HashString(t.Word))
 		default:
-			passed &= w.usual.having(hashOfLength(t.Word)) & w.ids.having(xxh3.HashString(t.Word))
+			passed &= w.usual.having(hashOfLength(t.Word)) & (w.ids.having(xxh3.HashString(t.Word)) | w.largeBits)
 		}
 	}
 	for column := range c.about {
@@ -170,6 +171,7 @@ func (w *wordFilters) extend(column int, values *intern.List, bytes int) (left i
 	}
 	if w.large[column] == nil && len(values.Text) >= minFilteredBytes {
 		w.large[column], w.covered[column] = new(laneFilters), 0
+		w.largeBits |= 1 << (column & 63)
 	}
 	add := func(word []byte) { w.add(column, intern.String(word)) }
 	for ; bytes > 0 && w.covered[column] < values.Len(); w.covered[column]++ {
@@ -197,7 +199,9 @@ func (w *wordFilters) add(column int, word string) {
 	}
 	if !mayBeCommon(word) {
 		w.usual.add(hashOfLength(word), column)
-		w.ids.add(hash, column)
+		if f == nil {
+			w.ids.add(hash, column)
+		}
 		return
 	}
 	w.usual.add(hash, column)

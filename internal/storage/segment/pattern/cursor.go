@@ -27,14 +27,19 @@ type Cursor struct {
 	group group
 	// dictionary is the groups among which AppendEntry found it, if it did.
 	dictionary Range
-	pattern    []byte
-	slots      []slot
-	limbs      []limb
 	// block is the one that values were last spelled from, and uses counts them.
 	// After a few, all of the block is unpacked.
 	block, uses int
-	unpacked    []packed.Values
-	cells       []uint64
+	groupMemory
+}
+
+// groupMemory is the lists that describe a Cursor's current group.
+type groupMemory struct {
+	pattern  []byte
+	slots    []slot
+	limbs    []limb
+	unpacked []packed.Values
+	cells    []uint64
 }
 
 // Open returns a Cursor on the store. The caller closes it, and then texts.
@@ -45,11 +50,23 @@ func (s *Store) Open(f *page.File, texts *text.Cursor) Cursor {
 	}
 }
 
-// Close gives up the Cursor's memory.
+// Reopen is Open, in the memory of a Cursor that is closed or blank.
+func (c *Cursor) Reopen(s *Store, f *page.File, texts *text.Cursor) {
+	memory := c.groupMemory
+	*c = s.Open(f, texts)
+	c.groupMemory = memory
+}
+
+// Close lets go of the store and the file.
 func (c *Cursor) Close() {
 	for _, window := range [...]*page.Window{&c.groupWindow, &c.slotWindow, &c.textWindow, &c.areas[near], &c.areas[far]} {
 		window.Close()
 	}
+	const maxKeptBytes, maxKeptLimbs = 4 << 10, 32
+	if cap(c.pattern) > maxKeptBytes || len(c.unpacked) > maxKeptLimbs {
+		c.groupMemory = groupMemory{}
+	}
+	*c = Cursor{groupMemory: c.groupMemory}
 }
 
 // groups returns rows that are valid until other groups are asked for.

@@ -80,6 +80,7 @@ func (m *Matcher) MayMatch(groups Range) bool {
 func (m *Matcher) Match(groups Range, wanted func() rowset.Set, found rowset.Set) {
 	m.wanted, m.found = wanted, found
 	end := groups.First + groups.Count
+	m.prefetchLocated(groups)
 	for i := m.located.Next(groups.First, end); i < end; i = m.located.Next(i+1, end) {
 		g := m.groups(Range{i, 1}).at(0)
 		if m.settled {

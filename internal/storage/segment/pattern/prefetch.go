@@ -30,3 +30,25 @@ func (c *Cursor) Prefetch(groups Range, codes []uint32) {
 		}
 	}
 }
+
+// prefetchLocated has the processor start to load what describes the first of the located groups among these.
+func (m *Matcher) prefetchLocated(groups Range) {
+	const mostGroups, usualBytes = 256, 128
+	if groups.Count <= fewGroups {
+		return
+	}
+	var room [mostGroups]*[groupBytes]byte
+	rows, end := room[:0], groups.First+groups.Count
+	for i := m.located.Next(groups.First, end); i < end && len(rows) < mostGroups; i = m.located.Next(i+1, end) {
+		row := m.groupWindow.Prefetch(m.store.Groups+int64(i)*groupBytes, groupBytes)
+		if row == nil {
+			break
+		}
+		rows = append(rows, (*[groupBytes]byte)(row))
+	}
+	for i := 0; i < len(rows) && !m.settled; i++ {
+		g := groupTable(rows[i][:]).at(0)
+		m.textWindow.Prefetch(m.store.Text+int64(g.text), min(g.textSize, usualBytes))
+		m.slotWindow.Prefetch(m.store.Slots+int64(g.firstSlot)*slotBytes, usualBytes/2)
+	}
+}

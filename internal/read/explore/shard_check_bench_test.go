@@ -58,6 +58,10 @@ func (s *benchShard) checkPlainly(b *testing.B) {
 				answers[text].checkLines(b, text, reply)
 			}
 		})
+		// A scan by itself holds back no line.
+		parts := s.firstRound(newShardJob(text, shardEnd))
+		s.lastID++
+		answers[text].checkLines(b, text, s.round(b, s.lastID, parts[len(parts)-1])[0].(*msg.Lines))
 	}
 }
 
@@ -91,7 +95,7 @@ func (a *plainAnswer) checkLines(b *testing.B, text string, reply *msg.Lines) {
 	for data := reply.Data; len(data) > 0; data = data[line.KeySize+4+int(binary.BigEndian.Uint32(data[line.KeySize:])):] {
 		times = append(times, line.KeyFromBytes(data).Time)
 	}
-	if len(times) > len(a.Newest) || !slices.Equal(times, a.Newest[:len(times)]) || len(times) < len(a.Newest) && (reply.Done || len(times) == 0) {
+	if len(times) > len(a.Newest) || !slices.Equal(times, a.Newest[:len(times)]) || len(times) < len(a.Newest) && (reply.Done || len(times) == 0 && !reply.HeldBack) {
 		b.Fatalf("%s: the lines' times are %v, want the first of %v", text, times, a.Newest)
 	}
 }

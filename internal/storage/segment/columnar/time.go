@@ -112,7 +112,7 @@ func (c *cursor) FewDuring(span table.Span, out rowset.Set) bool {
 	return true
 }
 
-// The ranks of fewMatches are quicker to read than a window is to find.
+// The ranks of fewMatches, or of one row in fewRows, are quicker to read than a window is to find.
 const fewMatches = 1024
 
 // Order looks for matches in a window of ranks at the starting end. It sizes the
@@ -124,7 +124,7 @@ func (c *cursor) Order(matches rowset.Set, keys table.Range, descending bool, wa
 		return nil, true
 	}
 	total := matches.Count()
-	if total <= fewMatches {
+	if total <= max(fewMatches, c.lines/fewRows) {
 		return c.inOrder(matches, from, to, descending), true
 	}
 	found := c.sets.New(c.lines)

@@ -34,8 +34,8 @@ func (c *Cursor) prefetch(lanes []uint32) {
 // isSparse reports whether a set has so few indexes that they are best read a lane at a time.
 func isSparse(live rowset.Set) bool { return live.Count() <= len(live)/2 }
 
-// eachLane calls visit with each lane in which live has an index, and at least the values at those.
-func (c *Cursor) eachLane(live rowset.Set, values *Values, visit func(lane int, mask uint64)) {
+// eachLane calls visit with each lane in which live has an index, and the mask of those.
+func (c *Cursor) eachLane(live rowset.Set, visit func(lane int, mask uint64)) {
 	var room [lanesAtOnce]uint32
 	for next := live.NextWord(0); next < len(live); {
 		lanes := room[:0]
@@ -44,7 +44,6 @@ func (c *Cursor) eachLane(live rowset.Set, values *Values, visit func(lane int, 
 		}
 		c.prefetch(lanes)
 		for _, lane := range lanes {
-			c.Values(int(lane), live[lane], values)
 			visit(int(lane), live[lane])
 		}
 	}
@@ -53,7 +52,8 @@ func (c *Cursor) eachLane(live rowset.Set, values *Values, visit func(lane int, 
 // betweenSparse is Between for few indexes.
 func (c *Cursor) betweenSparse(low, high uint64, live, out rowset.Set) {
 	var values Values
-	c.eachLane(live, &values, func(lane int, mask uint64) {
+	c.eachLane(live, func(lane int, mask uint64) {
+		c.Values(lane, mask, &values)
 		for ; mask != 0; mask &= mask - 1 {
 			if x := values[bits.TrailingZeros64(mask)&63]; low <= x && x <= high {
 				out[lane] |= mask & -mask
@@ -65,7 +65,16 @@ func (c *Cursor) betweenSparse(low, high uint64, live, out rowset.Set) {
 // tallySparse is Tally for few indexes.
 func (c *Cursor) tallySparse(live rowset.Set, counts []uint32) {
 	var values Values
-	c.eachLane(live, &values, func(_ int, mask uint64) {
+	var listed [LaneValues]uint16
+	c.eachLane(live, func(number int, mask uint64) {
+		lane, base := c.Lane(number)
+		if hasVectors && uint(lane.Width()-1) < vectorBits {
+			for _, x := range listed[:listValues(&lane[0], lane.Width(), 0, &mask, 1, 0, &listed[0])] {
+				counts[base+uint64(x)]++
+			}
+			return
+		}
+		lane.Some(mask, base, &values)
 		for ; mask != 0; mask &= mask - 1 {
 			counts[values[bits.TrailingZeros64(mask)&63]]++
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
+	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
 // fleetRecord is a line of some minutes of a small fleet, in which one host's clock is behind and another's a year ahead.
@@ -124,6 +126,36 @@ func checkPage(t *testing.T, about string, s Source, p *Plan, all []modelLine, f
 			t.Fatalf("%s: after %d of %d lines the scan gives %v, %v (%v)", about, found, len(matches), step, scanner.Key(), err)
 		case step == Found:
 			found++
+		}
+	}
+}
+
+// Hundreds of statements have slots of every kind. New IDs and phrases come to use the filters of zones, and the groups that are cached for each shape of word.
+func TestManyPatternsChangeNoAnswer(t *testing.T) {
+	const statements, linesEach = 700, 70
+	w := newWorld(2)
+	var records []line.Record
+	for range statements {
+		slots := []func() string{w.slot(), w.slot()}
+		format := fmt.Sprintf("%s %s %%s %s=%%s", w.Letters("gHi", 4), w.Letters("jklm", 3), w.Letters("mno", 2))
+		for range linesEach {
+			records = append(records, line.Record{Message: fmt.Sprintf(format, slots[0](), slots[1]())})
+		}
+	}
+	s := segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))
+	UseCache(s, NewCache(64<<20))
+	for range race.Trials(300) {
+		words := strings.Fields(records[w.IntN(len(records))].Message)
+		from := []int{0, 1, 2, 2, 2}[w.IntN(5)]
+		source := query.Quote(strings.Join(words[from:min(from+1+w.IntN(3)/2, len(words))], " "))
+		q, want := syntax.MustParse(source), uint64(0)
+		for i := range records {
+			if q.Filter.Match(&records[i]) {
+				want++
+			}
+		}
+		if got := countOf(t, s, source); got != want {
+			t.Errorf("query %s: %d lines, want %d", source, got, want)
 		}
 	}
 }

@@ -121,6 +121,12 @@ const (
 	LeafRows
 	// NeedleGroups is the groups whose patterns have some words, by those words.
 	NeedleGroups
+	// PatternWords is the filters of the words in some groups' patterns, by those groups.
+	PatternWords
+	// ShapeGroups is the groups whose slots can hold words of some length and kind, by those.
+	ShapeGroups
+	// SlotWordNumbers is the numbers of the slot words that fold to a word, by that word.
+	SlotWordNumbers
 	// Inverted is the rows of each entry of a column, by its number, or of each stream.
 	Inverted
 )

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
@@ -87,6 +88,20 @@ func (m *Matcher) wordNumbers(word string) []uint64 {
 	if known {
 		return numbers
 	}
+	// A short number is in many strings, and the slot words come last in its postings.
+	const usualBytes = 64
+	numbers, known = page.DerivedByName(m.file, page.SlotWordNumbers, word, usualBytes, page.Soon, func() ([]uint64, int) { return m.lookUpWord(word), usualBytes })
+	if !known {
+		numbers = m.lookUpWord(word)
+	}
+	if m.words == nil {
+		m.words = map[string][]uint64{}
+	}
+	m.words[word] = numbers
+	return numbers
+}
+
+func (m *Matcher) lookUpWord(word string) (numbers []uint64) {
 	postings, exact := m.texts.Word(word)
 	first := m.store.FirstWord
 	m.texts.Runs(postings, func(from, to int) {
@@ -96,10 +111,6 @@ func (m *Matcher) wordNumbers(word string) []uint64 {
 			}
 		}
 	})
-	if m.words == nil {
-		m.words = map[string][]uint64{}
-	}
-	m.words[word] = numbers
 	return numbers
 }
 

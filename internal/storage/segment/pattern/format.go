@@ -77,6 +77,8 @@ func (t groupTable) number(i, at int) int {
 
 func (t groupTable) text(i int) int { return t.number(i, 0) }
 
+func (t groupTable) firstSlot(i int) int { return t.number(i, 8) }
+
 func (t groupTable) first(i int) int { return t.number(i, 12) }
 
 func (t groupTable) at(i int) group {

@@ -1,7 +1,6 @@
 package pattern
 
 import (
-	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -40,7 +39,7 @@ func (m *Matcher) cachedGroups(groups Range, needle query.Term) (_ rowset.Set, o
 		return nil, false
 	}
 	var room [8 + maxNeedleBytes]byte
-	name := append(binary.LittleEndian.AppendUint64(room[:0], uint64(groups.First)<<32|uint64(groups.Count)), needle.Word...)
+	name := append(rangeName(room[:0], groups), needle.Word...)
 	return page.DerivedByName(m.file, page.NeedleGroups, intern.String(name), 8*len(m.located), page.Soon, func() (rowset.Set, int) {
 		m.search(groups, needle)
 		return slices.Clone(m.located), 8 * len(m.located)
@@ -49,6 +48,16 @@ func (m *Matcher) cachedGroups(groups Range, needle query.Term) (_ rowset.Set, o
 
 // search adds to located the groups whose patterns have the needle.
 func (m *Matcher) search(groups Range, needle query.Term) {
+	passed := rowset.Set{m.zonesFor(groups, needle)}
+	for from := passed.Next(0, zones); from < zones; {
+		to := passed.NextAbsent(from, zones)
+		m.searchAll(groups.zone(from, to), needle)
+		from = passed.Next(to, zones)
+	}
+}
+
+// searchAll is search without the filters.
+func (m *Matcher) searchAll(groups Range, needle query.Term) {
 	table := m.groups(groups)
 	start, last := table.text(0), table.at(table.len()-1)
 	const bytesAtOnce = 60 << 10

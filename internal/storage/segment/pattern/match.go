@@ -68,6 +68,7 @@ func (m *Matcher) hasRunner() bool {
 func (m *Matcher) Start(c *Cursor, leaf *Leaf, groups Range, sets *rowset.Arena) {
 	m.Cursor, m.leaf, m.sets = c, leaf, sets
 	m.locate(groups)
+	m.narrowBySlots(groups)
 }
 
 // MayMatch is false if the patterns of these groups show that no entry matches.

@@ -121,6 +121,9 @@ func (s *Scatter) Load(id line.ShardID, serial uint32, load msg.Load, now Time) 
 		return
 	}
 	a.node.backlog.observe(load.Backlog, now)
+	if load.Warming {
+		a.node.coldUntil.Store(int64(now + avoidForWarming))
+	}
 	if load.Worked > sh.worked {
 		s.worked += load.Worked - sh.worked
 		sh.worked = load.Worked

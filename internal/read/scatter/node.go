@@ -85,6 +85,8 @@ const (
 	avoidForRefusing = 100 * time.Millisecond
 	// A node that returns may have restarted, and its files may have left the page cache.
 	avoidForReturning = 3 * time.Second
+	// It says so in its replies, for as long as it is reading them.
+	avoidForWarming = 2 * time.Second
 )
 
 func (n *Node) won() {

@@ -63,6 +63,8 @@ type Config struct {
 	Stall Stall
 	// CellBytes is the memory that running statistics share. As much again keeps their cells between pages.
 	CellBytes int
+	// Warming, if set, reports whether the node is still reading its newest segments from the disk.
+	Warming func() bool
 }
 
 // Server is the wire.Handler of a node's search lane.

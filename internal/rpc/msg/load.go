@@ -32,13 +32,16 @@ type Backlog [Tiers]time.Duration
 // Load is what every reply tells admission.
 type Load struct {
 	// Worked is how long the search has held the node's workers for this shard, so far.
-	Worked  time.Duration
+	Worked time.Duration
+	// Warming asks for searches to go to other replicas, if those can answer. The node has just started, and its caches are empty.
+	Warming bool
 	Backlog Backlog
 }
 
 func (l *Load) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &l.Worked)
+	pb.Bool(c, 2, &l.Warming)
 	for i := range l.Backlog {
-		pb.Uint(c, pb.Number(2+i), &l.Backlog[i])
+		pb.Uint(c, pb.Number(3+i), &l.Backlog[i])
 	}
 }

@@ -87,7 +87,9 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		disk: disk, contacts: backup.LoadContacts(env.Dir),
 		env: env, mapChanged: make(chan struct{}, 1),
 		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes),
-		stores: store.NewShared(store.SharedConfig{FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes(), CheckState: replica.CheckRecord}),
+		stores: store.NewShared(store.SharedConfig{
+			FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes(), WarmBytes: store.WarmBytes(), CheckState: replica.CheckRecord,
+		}),
 	}
 	defer n.stores.Close()
 	n.receipts.dir, n.receipts.log = config.RunDir, env.Log
@@ -123,7 +125,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	defer neighbours.Close()
 	n.agent.Subscribe(func(m *shardmap.Map) { neighbours.Follow(m, env.Name) })
 	searches := serve.New(serve.Config{
-		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall,
+		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall, Warming: n.stores.Warming,
 	})
 	defer searches.Close()
 	n.backpressure.headroom = newHeadroom(runtime.GOMAXPROCS(0), searches.Searched, machine.ProcessCPU)

@@ -56,6 +56,7 @@ func (h *Shared) Open(dir string, onDamage func()) (*Store, error) {
 		s.start(&s.sealing)
 	}
 	s.startMerging()
+	h.warmer.add(s)
 	return s, nil
 }
 

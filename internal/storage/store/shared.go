@@ -41,6 +41,8 @@ type SharedConfig struct {
 	SealLines int64
 	// CacheBytes bounds the cache of the parts of segments that searches come back to. With 0 there is none.
 	CacheBytes int
+	// WarmBytes bounds how much of the newest segments is read into the page cache as stores are opened. It must be 0 with Manual.
+	WarmBytes int64
 	// CheckState, if set, is given a store's record, which may be empty, before Open changes any file. Its error fails Open.
 	CheckState func(state []byte) error
 }
@@ -55,6 +57,7 @@ type Shared struct {
 	sealLines  int64
 	cache      *segment.Cache // or nil
 	checkState func(state []byte) error
+	warmer     warmer
 
 	sealSlots, mergeSlots chan struct{}
 	done                  chan struct{}
@@ -80,7 +83,7 @@ func NewShared(c SharedConfig) *Shared {
 		stores:     map[*Store]struct{}{},
 		metrics:    newMetrics(),
 	}
-	h.checkState = c.CheckState
+	h.checkState, h.warmer.bytesLeft = c.CheckState, c.WarmBytes
 	if h.checkState == nil {
 		h.checkState = func([]byte) error { return nil }
 	}
@@ -100,6 +103,7 @@ func NewShared(c SharedConfig) *Shared {
 func (h *Shared) Close() {
 	close(h.done)
 	h.scrubber.Wait()
+	h.warmer.goroutine.Wait()
 }
 
 func (h *Shared) remember(s *Store) {

@@ -27,6 +27,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
@@ -69,6 +70,7 @@ type Store struct {
 	done     chan struct{}  // closed by Close
 	jobs     sync.WaitGroup // background goroutines
 	names    segment.NameCache
+	searches atomic.Int64 // counts the searches of its snapshots
 
 	// Locks are taken in this order. Only mu is never held across I/O.
 	appendMu sync.Mutex // the right to add to the log, or to freeze a table

@@ -66,7 +66,7 @@ func (o *Overview) Run(rest func() error) error {
 	s := o.newScanner(o.Plan, o.page.merge(c.Shards))
 	defer o.Close()
 	s.reachLimit = int(o.page.Limit) + 1
-	outcome, err := s.writeWinners(o.page)
+	outcome, err := s.write(o.page)
 	if err != nil {
 		return err
 	}

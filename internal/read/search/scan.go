@@ -54,9 +54,6 @@ type scanner struct {
 	stopping bool
 	// stoppedFor says what ended each shard's latest reply.
 	stoppedFor []critpath.Reason
-	// firstKeys, if set, gets each shard's first key. fetchLines, if set, is every shard's credit.
-	firstKeys  map[line.ShardID]line.Key
-	fetchLines int
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
@@ -72,7 +69,6 @@ func (g *Group) newScanner(plan query.Encoded, config merge.Config) *scanner {
 	s.call, s.narrow, s.askAt, s.stopping = c, config.Narrow(), 0, false
 	s.reachLimit, s.began = 0, fanout.Now()
 	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order), Compress: s.narrow && c.Shards >= compressFromShards}
-	s.firstKeys, s.fetchLines = nil, 0
 	s.merge.Reset(config, c.permit)
 	s.export, s.writeTime = false, 0
 	s.stoppedFor = append(s.stoppedFor[:0], make([]critpath.Reason, c.Shards)...)
@@ -95,9 +91,6 @@ func (s *scanner) Request(shard line.ShardID) msg.Request {
 	g, r := s.merge.Grant(shard), &s.request
 	r.Start, r.End, r.Lines, r.Bytes, r.Overdraw, r.Keep = g.Start, g.End, g.Lines, g.Bytes, g.Overdraw, g.Likely
 	r.Limit, r.Shards = 0, 0
-	if s.fetchLines > 0 {
-		r.Lines, r.Bytes = s.fetchLines, max(g.Bytes, maxShardReachBytes)
-	}
 	if s.reachLimit > 0 && g.Start == s.start {
 		r.Limit, r.Shards = s.reachLimit, s.call.Shards
 		r.Bytes = max(g.Bytes, min(reachBytes/s.call.Shards, maxShardReachBytes))
@@ -113,9 +106,6 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 	credit, bytes := s.merge.Grant(shard).Lines, len(m.Data)
 	if err := m.Expand(); err != nil {
 		return fmt.Errorf("the replica's lines cannot be read: %w", err)
-	}
-	if _, known := s.firstKeys[shard]; !known && s.firstKeys != nil && len(m.Data) >= line.KeySize {
-		s.firstKeys[shard] = line.KeyFromBytes(m.Data)
 	}
 	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes, HeldBack: m.HeldBack, Buffer: m.Buffer})
 	s.call.Fanout.Received(shard, lines, bytes)

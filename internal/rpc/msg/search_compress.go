@@ -9,8 +9,8 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
-// Neighbouring lines repeat their fields' names, and those of one stream most values too. One line alone gains little.
-const leastCompressedBytes, mostCompressedBytes = 2 << 10, 2 << 20
+// Neighbouring lines repeat their fields' names, and those of one stream most values too. One short line gains little.
+const leastCompressedBytes, mostCompressedBytes = 1 << 10, 2 << 20
 
 // Compress makes Data smaller, in its own memory, if it can.
 func (m *Lines) Compress() {

@@ -131,6 +131,8 @@ type CountLimits struct {
 	Leaders func() ([]string, error)
 	// OnePass means that a shard whose values outgrow its credit is not asked again.
 	OnePass bool
+	// Packed uses the gateway's dictionary of the field's values.
+	Packed bool
 }
 
 // FullLimits are for a count that was asked for by itself.
@@ -140,7 +142,7 @@ func FullLimits(values int) CountLimits {
 
 // BriefLimits are for a list that comes with every search, and must cost about as much as its lines.
 func BriefLimits(values int) CountLimits {
-	return CountLimits{Values: values, FirstBytes: 1 << 20, SecondBytes: 2 << 20, Candidates: 2 * values}
+	return CountLimits{Values: values, FirstBytes: 1 << 20, SecondBytes: 2 << 20, Candidates: 2 * values, Packed: true}
 }
 
 // firstBytes is a shard's first credit. A short list needs far less than one of a few shards could have.

@@ -135,7 +135,7 @@ func (n *counter) startOver() bool {
 	}
 	*n = counter{
 		call: n.call, group: n.group, part: n.part, request: n.request, limits: n.limits, held: n.held, forced: n.forced,
-		shards: n.shards, diverted: map[line.BatchID]*divertedBatch{}, known: known,
+		shards: n.shards, dictionary: n.dictionary, diverted: map[line.BatchID]*divertedBatch{}, known: known,
 	}
 	for i := range n.shards {
 		n.askIfOwed(line.ShardID(i))

@@ -28,6 +28,8 @@ type counter struct {
 	request msg.Count
 	limits  CountLimits
 	shards  []countShard
+	// dictionary is nil unless counts may be packed.
+	dictionary *dictionaryUse
 	// heard counts the shards that have replied.
 	heard int
 	// held is the bytes taken from the pool for replies to come, and forced those by which replies passed that.
@@ -90,6 +92,9 @@ func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
 		shards: make([]countShard, g.call.Shards), diverted: map[line.BatchID]*divertedBatch{},
 		known: g.call.service.diversions.known(fanout.Now()),
 	}
+	if limits.Packed {
+		n.dictionary = g.call.service.dictionaries.open(request.By, len(n.shards), len(m.Deletions), fanout.Now())
+	}
 	n.part = g.add(n)
 	g.counters = append(g.counters, n)
 	for i := range n.shards {
@@ -124,6 +129,10 @@ func (n *counter) Request(shard line.ShardID) msg.Request {
 		r.Only = n.only
 	case r.By != "":
 		r.Bytes = n.limits.firstBytes(len(n.shards))
+	}
+	r.Dictionary = msg.Dictionary{}
+	if r.Only == nil {
+		r.Dictionary = n.dictionary.request(shard)
 	}
 	return r
 }
@@ -174,6 +183,9 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		n.noteDiverted(shard, m.Diverted)
 	}
 	n.noteHeld(shard, m)
+	if !s.answered.secondPass || n.only == nil {
+		n.dictionary.note(shard, m, &n.cells)
+	}
 	if !s.answered.secondPass {
 		n.undercount += m.MaxUndercount
 		if n.only != nil { // The leaders were chosen without this reply.
@@ -201,7 +213,8 @@ func (n *counter) check(shard line.ShardID, m *msg.Counts) (size int, largest ui
 		size += len(m.Diverted[i].Table) + len(m.Diverted[i].States)
 		largest += most
 	}
-	return size, largest, err
+	packed, packedErr := m.Packed.Check(n.dictionary.places())
+	return size + len(m.Packed), largest + packed, errors.Join(err, packedErr)
 }
 
 func allBelow(indexes []int, length int) bool {
@@ -303,6 +316,7 @@ func (n *counter) await() error {
 	}
 	n.settled = true
 	n.settleDiverted()
+	n.dictionary.learn()
 	return nil
 }
 
@@ -382,6 +396,9 @@ func (n *counter) tally() (*tally, error) {
 		t.total += lines
 		return err
 	})
+	if err == nil {
+		_, err = t.add(n.dictionary.sum(n.shards))
+	}
 	if err != nil {
 		return nil, err
 	}

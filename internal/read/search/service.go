@@ -74,6 +74,8 @@ type Service struct {
 	probers    chan struct{}
 	sightings  sightingsByList
 	diversions diversions
+
+	dictionaries dictionaries
 }
 
 // New connects to the nodes as the map names them. The caller must Close it.

@@ -90,6 +90,8 @@ type Server struct {
 	searchedAt atomic.Pointer[time.Time]
 	numberings segment.Numberings
 	strayless  segment.Strayless
+
+	dictionaries dictionaries
 }
 
 // maxPending bounds the unanswered requests. A node that is this far behind

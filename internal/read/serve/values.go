@@ -105,7 +105,7 @@ func (j *valuesJob) endCount() {
 }
 
 func (j *valuesJob) finish() msg.Reply {
-	listValues(&j.reply, j.count.Tallies[0], j.request)
+	j.session.server.dictionaries.listValues(&j.reply, j.count.Tallies[0], j.request)
 	if j.reply.MaxUndercount > 0 {
 		j.session.park = true
 		j.keepTally()

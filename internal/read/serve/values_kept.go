@@ -22,6 +22,7 @@ type tallyQuestion xxh3.Uint128
 
 func questionOf(m *msg.Count) tallyQuestion {
 	lines := *m
+	lines.Dictionary = msg.Dictionary{}
 	lines.Ask, lines.By, lines.Bytes, lines.Only, lines.Holds = msg.Ask{}, "", 0, nil, nil
 	return tallyQuestion(xxh3.Hash128(pb.Append(make([]byte, 0, 64+len(m.Plan)), &lines)))
 }

@@ -68,6 +68,8 @@ type Count struct {
 	Strays shardmap.Strays
 	// Page comes with CountStates.
 	Page CellPage
+	// Dictionary, if it has an ID, lets a count by one field with no Step or Only be given as Packed.
+	Dictionary Dictionary
 }
 
 func (*Count) Kind() Kind { return 46 }
@@ -95,6 +97,9 @@ func (m *Count) Walk(c *pb.Codec) {
 	}
 	if c.Decoding() || m.Aggregate == CountStates {
 		pb.Struct(c, 42, &m.Page)
+	}
+	if c.Decoding() || m.Dictionary.ID != 0 {
+		pb.Struct(c, 50, &m.Dictionary)
 	}
 }
 
@@ -141,6 +146,11 @@ type Counts struct {
 	HeldAway []int
 	// Samples is all that is filled in if the request asked for them.
 	Samples []SampleLine
+	// UsesDictionary says that the node can pack this count, and has DictionaryLength of the values for that.
+	UsesDictionary   bool
+	DictionaryLength int
+	// Packed has whole counts of values that Table leaves out. Total includes them.
+	Packed PackedCounts
 }
 
 func (*Counts) Kind() Kind { return 47 }
@@ -161,12 +171,15 @@ func (m *Counts) Walk(c *pb.Codec) {
 	}
 	pb.Structs(c, 30, &m.Samples)
 	pb.Bool(c, 31, &m.WholeRows)
+	pb.Bool(c, 50, &m.UsesDictionary)
+	pb.Uint(c, 51, &m.DictionaryLength)
+	pb.Bytes(c, 52, (*[]byte)(&m.Packed))
 }
 
 // Size is about how many bytes the reply's counts take.
 func (m *Counts) Size() int {
 	const refBytes = 64
-	size := len(m.Table) + len(m.States)
+	size := len(m.Table) + len(m.Packed) + len(m.States)
 	for i := range m.Diverted {
 		size += len(m.Diverted[i].Table) + len(m.Diverted[i].States) + refBytes
 	}

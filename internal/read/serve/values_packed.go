@@ -1,0 +1,119 @@
+package serve
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// A node keeps gateways' dictionaries of maxDictionariesBytes in all. One of 4,000 hosts counts for about 150 KB.
+const maxDictionariesBytes, dictionaryOverhead, valueOverhead = 32 << 20, 16 << 10, 20
+
+// dictionaries has those that were used last. It only saves bytes: values that it lacks are spelled out.
+type dictionaries struct {
+	mu           sync.Mutex
+	byID         map[uint64]*dictionary
+	bytes, clock int
+}
+
+// dictionary is the first values of a gateway's msg.Dictionary.
+type dictionary struct {
+	values []string
+	// numbers has the values' numbers in the numbering with that ID, as of when it had so many. It is replaced and never changed.
+	numbers               []table.Number
+	numbering, numberedAt int
+	// used is the cache's clock at its last use.
+	bytes, used int
+}
+
+// numbersOf takes in the values that a request brings. It returns the number of each value that the node has, which is 0 if that has no lines.
+func (c *dictionaries) numbersOf(m *msg.Dictionary, numbering *table.Numbering) []table.Number {
+	numbered := numbering.Values()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d := c.use(m.ID)
+	if known := len(d.values) - m.From; m.From >= 0 && 0 <= known && known < len(m.More) && m.From+len(m.More) <= msg.MaxDictionaryValues {
+		for _, value := range m.More[known:] {
+			d.values = append(d.values, value)
+			d.bytes, c.bytes = d.bytes+valueOverhead+len(value), c.bytes+valueOverhead+len(value)
+		}
+	}
+	for c.bytes > maxDictionariesBytes {
+		oldest := slices.MinFunc(slices.Collect(maps.Keys(c.byID)), func(a, b uint64) int { return c.byID[a].used - c.byID[b].used })
+		c.bytes -= c.byID[oldest].bytes
+		delete(c.byID, oldest)
+	}
+	if len(d.numbers) != len(d.values) || d.numbering != numbering.ID() || d.numberedAt < numbered.Len() {
+		d.numbers, d.numbering, d.numberedAt = make([]table.Number, len(d.values)), numbering.ID(), numbered.Len()
+		numbering.Find(d.values, d.numbers)
+	}
+	return d.numbers
+}
+
+func (c *dictionaries) use(id uint64) *dictionary {
+	if c.byID == nil {
+		c.byID = map[uint64]*dictionary{}
+	}
+	if c.byID[id] == nil {
+		c.byID[id] = &dictionary{bytes: dictionaryOverhead}
+		c.bytes += dictionaryOverhead
+	}
+	c.clock++
+	c.byID[id].used = c.clock
+	return c.byID[id]
+}
+
+// packing is the memory that it takes to pack a tally.
+type packing struct {
+	counts []uint32
+	packed msg.PackedCounts
+	rest   segment.ValueTally
+}
+
+var packings = sync.Pool{New: func() any { return new(packing) }}
+
+// listValues is the function of that name, but packs the counts of the values that are in the request's dictionary.
+func (c *dictionaries) listValues(reply *msg.Counts, tally *segment.ValueTally, m *msg.Count) {
+	if m.Dictionary.ID == 0 || len(m.Only) > 0 {
+		listValues(reply, tally, m)
+		return
+	}
+	numbers := c.numbersOf(&m.Dictionary, tally.Numbering)
+	reply.UsesDictionary, reply.DictionaryLength = true, len(numbers)
+	p := packings.Get().(*packing)
+	defer packings.Put(p)
+	lines := p.split(tally, numbers[:min(len(numbers), max(m.Dictionary.Length, 0))])
+	p.packed = msg.PackCounts(p.packed[:0], p.counts)
+	if len(p.packed) > m.Dictionary.Bytes {
+		listValues(reply, tally, m)
+		return
+	}
+	p.rest.Numbering = tally.Numbering
+	listValues(reply, &p.rest, m)
+	p.rest.Numbering = nil
+	reply.Packed = slices.Clone(p.packed)
+	reply.Total += lines
+}
+
+// split puts the lines of some numbers in counts, and the others in rest. It returns the sum of the former.
+func (p *packing) split(tally *segment.ValueTally, numbers []table.Number) (lines uint64) {
+	rest := append(p.rest.Lines[:0], tally.Lines...)
+	counts := append(p.counts[:0], make([]uint32, msg.PackedPlaces(len(numbers)))...)
+	rest[0] = 0
+	for place, number := range numbers {
+		if int(number) < len(rest) && rest[number] <= msg.MaxPackedCount {
+			lines += rest[number]
+			counts[place], rest[number] = uint32(rest[number]), 0
+		}
+	}
+	for len(rest) > 1 && rest[len(rest)-1] == 0 {
+		rest = rest[:len(rest)-1]
+	}
+	rest[0] = tally.Lines[0]
+	p.counts, p.rest.Lines = counts, rest
+	return lines
+}

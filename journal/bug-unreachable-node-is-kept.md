@@ -22,6 +22,6 @@ But a new controller moved three healthy replicas back onto the unreachable node
 **Fix.** Control [quarantines](sick-machines.md#quarantine) a node whose fellows miss it and hear each other, and then treats it as down. The mark is in the map, so it outlives a controller.
 It is lifted as soon as the node and all others can connect, and at most one node in 20 has it.
 
-**Cost.** A node that is cut off while it has no replica is not noticed, and a copy to it waits until the network is mended or the node is drained.
+**Cost.** A node that is cut off while it has no replica is noticed only once a copy to it has waited for 15 s. One that is cut from only some of its fellows is kept.
 
 **Test.** `TestANodeThatNoPeerReachesIsReplaced` and its neighbours in `internal/cluster/placement`, which cover the three faults above, and the fault tool's `sick-node-isolated`.

@@ -250,7 +250,8 @@ func (r *roster) view() placement.View {
 			crowded := store.RefusesWrites(s.beat.DiskUsed+margin/4, s.beat.DiskTotal)
 			v.Nodes[s.node] = placement.Condition{
 				Up: true, Unfit: failing || full, Slow: s.beat.SlowDisk, Fetching: s.beat.Fetching,
-				Crowded: crowded, SpareBytes: free - min(free, margin), Reaches: s.beat.Reaches, Run: s.beat.Run,
+				Crowded: crowded, SpareBytes: free - min(free, margin),
+				Reaches: s.beat.Reaches, Unreachable: s.beat.Unreachable, Run: s.beat.Run,
 			}
 		}
 	}

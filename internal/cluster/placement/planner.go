@@ -40,6 +40,8 @@ type Condition struct {
 	Late bool
 	// Reaches lists those of its Map.Witnesses to which the node is connected.
 	Reaches []shardmap.NodeID
+	// Unreachable lists the peers to which it has for some time been unable to connect.
+	Unreachable []shardmap.NodeID
 	// Run differs after each restart.
 	Run uint64
 	// Fetching nodes lack the record of a delete, and refuse searches until they have it.

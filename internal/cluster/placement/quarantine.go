@@ -73,7 +73,7 @@ func (q *Quarantiner) wait(from, to shardmap.Quarantine) time.Duration {
 // evidence is what one View says of the nodes that are up.
 type evidence struct {
 	View
-	// isolated nodes are missed by both fellows of a shard, which hear each other, and are heard by no fellow in any shard.
+	// isolated nodes are missed by the other members of a shard, which hear each other, and are heard by no fellow in any shard.
 	isolated           []nodeID
 	late, nodes, limit int
 	quarantined        map[shardmap.Quarantine]int
@@ -98,6 +98,7 @@ func examine(v View) evidence {
 			}
 		}
 		missed[gone] = missed[gone] || answering == shardmap.Copies-1 && hearEachOther(s, gone, v.Reports[i])
+		missed[s.Learner] = missed[s.Learner] || answering == len(s.Members) && v.cutFrom(s.Learner, s.Members)
 	}
 	for _, n := range v.Map.Nodes {
 		if n.State != shardmap.Removed && v.Nodes[n.ID].Up {
@@ -109,6 +110,13 @@ func examine(v View) evidence {
 		}
 	}
 	return e
+}
+
+// cutFrom reports whether a node cannot connect to any of some others, or they to it.
+func (v View) cutFrom(n nodeID, others []nodeID) bool {
+	return !slices.ContainsFunc(others, func(other nodeID) bool {
+		return !slices.Contains(v.Nodes[n].Unreachable, other) && !slices.Contains(v.Nodes[other].Unreachable, n)
+	})
 }
 
 // hearEachOther reports whether the members other than one do, whatever that one says.

@@ -137,3 +137,17 @@ func TestLatenessWithAnotherCauseMovesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyToAnIsolatedSpareGoesElsewhere(t *testing.T) {
+	w := sickWorldOf(9, 3)
+	spare := w.Map.Nodes[0]
+	spare.ID, spare.Name, spare.Machine = 10, "spare", "spare"
+	w.addNode(spare)
+	for _, s := range w.Map.Shards {
+		w.Nodes[spare.ID].Unreachable = append(w.Nodes[spare.ID].Unreachable, s.Members...)
+	}
+	w.opening = spare.ID // Its copies never end.
+	w.setUp(false, only(1))
+	w.run(2 * time.Minute)
+	w.expect(t, "after two minutes", spare.ID, 0)
+}

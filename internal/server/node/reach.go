@@ -25,13 +25,14 @@ type reach struct {
 	downSince map[shardmap.NodeID]time.Time
 }
 
-// unreachable lists the fellow members to which the node cannot connect.
+// unreachable lists the members and learners of its shards to which the node cannot connect.
 func (n *Node) unreachable() (peers []shardmap.NodeID) {
 	down := map[shardmap.NodeID]time.Time{}
 	for _, d := range n.replicas.All() {
 		a := n.replicas.Assignment()
-		for _, id := range a.Entry(d.Shard).Members {
-			if id != a.Self && !n.urgent.Link(wire.NodeTarget(a.Map, id)).Up() {
+		shard := a.Entry(d.Shard)
+		for _, id := range append([]shardmap.NodeID{shard.Learner}, shard.Members...) {
+			if id != 0 && id != a.Self && !n.urgent.Link(wire.NodeTarget(a.Map, id)).Up() {
 				down[id] = time.Now()
 			}
 		}

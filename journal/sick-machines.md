@@ -35,7 +35,8 @@ Only the last was built.
 | how late its timers fire | Misses the network, which was the probable fault |
 | **an echo that needs no worker, timed from when it was due** | Sees processors, delay and loss, with or without searches, for 20 small messages a second |
 
-- **The third slowest of 40** shows a loss of about a tenth of round trips, and ignores one pause.
+- **The third slowest of 40** shows a loss of about a tenth of round trips, and ignores one pause. But the fault tool then saw a gateway refuse reads 2 s after a cut of 0.8 s had healed.
+  So the delay is also no more than the slowest of the last 12.
 - **All gateways ask the same node at the same time,** and leave out their slowest node. With random nodes, a cluster in which one in ten is slow would give one gateway a high figure and the next a low one.
 - **Control decides,** since a cap on how many are out needs one decider. Its verdict lapses in 5 s, so with control down all serve.
 - **A gateway that is slow from its own load** looks well once it is out, and its load may slow the next. So it returns at once if the others get as slow as it was, and otherwise after a wait that doubles.

@@ -11,7 +11,7 @@ import (
 
 const (
 	// suspectFor spans three heartbeats. By then the other gateways have reported whatever has slowed them all.
-	suspectFor = 2500 * time.Millisecond
+	suspectFor = 1500 * time.Millisecond
 	// delaysKept is how many of a gateway's reports another is compared with. The highest counts.
 	delaysKept = 3
 	// A slow gateway must keep up for minProbation before it serves again. It may keep up only because it is
@@ -28,8 +28,8 @@ type gatewayPace struct {
 	delays []time.Duration // the latest last
 	heard  time.Duration
 	slow   bool
-	// keptUpAt and behindAt are when it was last no slower than the others, and last far slower.
-	keptUpAt, behindAt time.Duration
+	// behindSince and behindAt are the first and the last of the latest run of reports in which it was far slower than the others.
+	behindSince, behindAt time.Duration
 	// worst is its highest delay since it was judged slow.
 	worst      time.Duration
 	probation  time.Duration
@@ -44,19 +44,20 @@ func (all slowGateways) hear(key string, delay, now time.Duration) bool {
 		delete(all, key)
 		return false
 	}
-	g := cmp.Or(all[key], &gatewayPace{keptUpAt: now})
+	g := cmp.Or(all[key], &gatewayPace{behindSince: now})
 	all[key] = g
+	if g.behindAt != g.heard {
+		g.behindSince = now
+	}
 	g.delays, g.heard = append(g.delays[max(0, len(g.delays)+1-delaysKept):], delay), now
 
 	usual, spared := all.othersOf(g, now)
 	behind := spared && failover.FarSlower(delay, usual)
 	if behind {
 		g.behindAt = now
-	} else {
-		g.keptUpAt = now
 	}
 	switch {
-	case !g.slow && now-g.keptUpAt >= suspectFor:
+	case !g.slow && behind && now-g.behindSince >= suspectFor:
 		g.takeOut(now)
 	case g.slow && (!spared || !failover.FarSlower(g.worst, usual) || now-g.behindAt >= g.probation):
 		g.slow, g.returnedAt = false, now // The others need its help, or it has recovered.

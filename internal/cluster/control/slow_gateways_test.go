@@ -35,6 +35,7 @@ func TestWhichGatewaysAreJudgedSlow(t *testing.T) {
 	for name, steps := range map[string][]step{
 		"one, and it returns":    {{3, []int{2, 300, 2}, []int{1}}, {60, []int{2, 300, 2}, []int{1}}, {4, []int{2, 2, 2}, nil}},
 		"a moment's delay":       {{2, []int{2, 900}, nil}},
+		"one pause":              {{1, []int{2, 2}, nil}, {5, []int{2}, nil}, {1, []int{2, 5000}, nil}},
 		"a lone one":             {{60, []int{900}, nil}},
 		"a slow cluster":         {{1, []int{900, 2, 2}, nil}, {60, []int{900, 400, 500}, nil}},
 		"most":                   {{60, []int{900, 900, 2}, nil}},

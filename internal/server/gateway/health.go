@@ -22,7 +22,9 @@ import (
 const (
 	// The delay is the delayRank'th slowest of the last echoesKept echoes. One pause does not move it, and a lossy link does.
 	echoesKept, delayRank = 40, 3
-	echoTimeout           = 2 * time.Second
+	// It is no more than the slowest of the last recentEchoes, so that a short fault is soon forgotten.
+	recentEchoes = 12
+	echoTimeout  = 2 * time.Second
 	// If no echo has come back for silentAfter, the delay is at least that silence.
 	silentAfter = 3 * fanout.EchoEvery
 	// verdictLasts lets a gateway serve again when control, which knows how the others fare, has gone.
@@ -99,11 +101,13 @@ func (h *health) delay() (delay time.Duration) {
 	if len(echoes) == 0 {
 		return 0
 	}
-	slices.SortFunc(echoes, func(a, b echo) int { return cmp.Compare(b.took, a.took) })
+	slowerFirst := func(a, b echo) int { return cmp.Compare(b.took, a.took) }
+	recent := slices.MinFunc(echoes[max(0, len(echoes)-recentEchoes):], slowerFirst)
+	slices.SortFunc(echoes, slowerFirst)
 	slowest := echoes[0].node
 	echoes = slices.DeleteFunc(echoes, func(e echo) bool { return e.node == slowest })
 	if len(echoes) >= delayRank {
-		delay = echoes[delayRank-1].took
+		delay = min(echoes[delayRank-1].took, recent.took)
 	}
 	if silence >= silentAfter {
 		return max(delay, silence)

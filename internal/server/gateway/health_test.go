@@ -19,6 +19,7 @@ func TestTheDelayIsTheGatewaysOwn(t *testing.T) {
 	}{
 		"healthy":                {func(int32) bool { return false }, quick},
 		"one slow node of three": {func(n int32) bool { return n%3 == 0 }, quick},
+		"a fault that is over":   {func(n int32) bool { return n < 40 }, quick},
 		"a slow network":         {func(int32) bool { return true }, slow},
 		"a lossy network":        {func(n int32) bool { return n%5 == 0 }, slow},
 	} {

@@ -16,6 +16,9 @@ type Grant struct {
 	Overdraw bool
 	// Likely says that another grant will probably follow.
 	Likely bool
+	// LeastBytes, if set, ends the frame at the first line after Horizon that would take it past this size.
+	LeastBytes int
+	Horizon    line.Key
 }
 
 // journal/credit.md has the measurements behind these.
@@ -32,11 +35,10 @@ const (
 	// firstRoundBytes is shared by the shards' first grants.
 	firstRoundBytes = 2 << 20
 	maxWindowLines  = 1 << 14
-	aheadFrames     = 3
 
-	firstSpread  = 3 // standard deviations over the mean
-	narrowGrowth = 8
-	broadGrowth  = 2
+	firstSpread    = 3 // standard deviations over the mean
+	narrowGrowth   = 8
+	heldBackGrowth = 2
 	// leadingShards is about how many shards, at the front of a narrow merge, get all the credit that they could use.
 	leadingShards = 4
 )
@@ -81,17 +83,19 @@ func (m *Merge) Ask(dst []line.ShardID) []line.ShardID {
 	if m.Finished() {
 		return dst
 	}
+	if m.begun && !m.config.Narrow() {
+		return m.askAhead(dst)
+	}
+	m.begun = true
 	end := m.end()
 	blocker, _ := m.front()
-	share := m.memory.Share() / (2 * len(m.streams)) // one frame drains while the next is on its way
+	share := m.memory.Share() / (2 * len(m.streams)) * min(len(m.streams), 16) // few shards get a second grant
 	for i := range m.streams {
 		s := &m.streams[i]
 		if s.asked || !s.open() || !m.config.Order.Before(&s.watermark, &end) {
 			continue
 		}
 		if m.issue(s, end, share, s == blocker && s.lines == 0) {
-			s.asked = true
-			m.held += s.grant.Bytes
 			dst = append(dst, line.ShardID(i))
 		}
 	}
@@ -124,7 +128,7 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 	if !s.replied {
 		g.Bytes = m.config.firstBytes()
 		m.memory.Force(g.Bytes)
-		s.grant = g
+		m.record(s, g)
 		return true
 	}
 
@@ -135,26 +139,12 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 	window := s.window
 	spent := s.gaveLines >= s.grant.Lines || s.nextBytes > 0 || s.heldBack
 	switch {
-	case !m.config.Narrow():
-		// Where memory is ample, a shard works some frames ahead of the reader.
-		ahead := s.gaveLines
-		if share >= aheadFrames*maxFrameBytes {
-			ahead = s.gaveLines * aheadFrames
-		}
-		if s.lines > ahead && s.lines > window/8 {
-			return false
-		}
-		// A window beyond the shard's share would let it fill the pool, and starve the others.
-		if spent {
-			window = min(window*broadGrowth, maxWindowLines, max(share, minFrameBytes)/size+1)
-		}
-		g.Lines = window
 	case !spent: // a scan that paused to report progress
 		g.Lines = s.grant.Lines - s.gaveLines
 	case m.unheard > len(m.streams)/8 && !m.hurried: // too early to know who matters
 		return false
 	case s.heldBack && (s.gaveLines == 0 || m.cutoff.key() == nil): // Every shard may have guessed wrong alike.
-		window *= broadGrowth
+		window *= heldBackGrowth
 		g.Lines = window
 	default:
 		window = min(max(window, s.gaveLines)*narrowGrowth, maxWindowLines)
@@ -165,10 +155,16 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 		g.Lines = max(1, min(window, room))
 	}
 
-	if m.config.Narrow() {
-		share *= min(len(m.streams), 16) // few shards get a second grant
-	}
 	g.Bytes, g.Overdraw = max(frameBytes(g.Lines*max(size, s.nextBytes), share), s.nextBytes), blocking && s.nextBytes > 0
+	if !m.reserve(s, g, blocking) {
+		return false
+	}
+	s.window = window
+	return true
+}
+
+// reserve makes a grant the stream's next, if the account has its bytes. The stream that holds the merge back always gets some.
+func (m *Merge) reserve(s *stream, g Grant, blocking bool) bool {
 	if !m.memory.Take(g.Bytes) {
 		if !blocking {
 			return false
@@ -176,6 +172,11 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 		g.Bytes = minFrameBytes // so the account is overdrawn by at most this much a shard
 		m.memory.Force(g.Bytes)
 	}
-	s.grant, s.window = g, window
+	m.record(s, g)
 	return true
+}
+
+func (m *Merge) record(s *stream, g Grant) {
+	s.grant, s.asked = g, true
+	m.held += g.Bytes
 }

@@ -55,6 +55,8 @@ type Merge struct {
 	cutoff  cutoff
 	unheard int // open shards that have yet to send a frame
 	hurried bool
+	begun   bool // the first grants have gone out
+	ahead   readAhead
 	held    int
 	emitted int64
 	last    line.Key
@@ -132,6 +134,7 @@ func (m *Merge) Add(shard line.ShardID, f Frame) (lines int, err error) {
 	}
 	s.asked, s.replied = false, true
 	s.gaveLines, s.gaveBytes, s.nextBytes, s.heldBack = lines, len(fresh), f.NextBytes, f.HeldBack
+	m.ahead.usualBytes += (len(fresh) - m.ahead.usualBytes) / 16
 
 	for ; len(fresh) > 0; fresh = fresh[lineBytes(fresh):] {
 		if key := line.KeyFromBytes(fresh); !m.cutoff.offer(&key) {
@@ -188,6 +191,8 @@ func (m *Merge) Next() (body []byte, ok bool) {
 			break
 		}
 		body, drained := s.pop()
+		m.ahead.emittedBytes += int64(headerBytes + len(body))
+		s.emittedAt = m.ahead.emittedBytes
 		if drained.held > 0 {
 			m.give(drained.held)
 			m.retire(drained.buffer)

@@ -67,6 +67,10 @@ func (s fakeShard) answer(g Grant, order Order, most int) (f Frame) {
 		}
 		start := len(f.Data)
 		data := append(BeginLine(f.Data, k), s.body(k)...)
+		if n > 0 && g.LeastBytes > 0 && len(data) > g.LeastBytes && order.Before(&g.Horizon, &k) {
+			f.Watermark, f.HeldBack = order.Previous(k), true
+			return f
+		}
 		if tooLarge := len(data) > g.Bytes && (n > 0 || !g.Overdraw); tooLarge || n == most {
 			f.Watermark = order.Previous(k)
 			if tooLarge {

@@ -15,8 +15,10 @@ type stream struct {
 
 	front  buffered   // the frame being drained
 	behind []buffered // later frames
-	// lines counts the lines in front and behind together.
-	lines int
+	// lines and bytes count what is left in front and behind together.
+	lines, bytes int
+	// emittedAt is how many bytes the merge had emitted with the shard's latest line.
+	emittedAt int64
 
 	// asked is set while the shard has yet to answer grant.
 	asked bool
@@ -51,6 +53,7 @@ func (s *stream) push(b buffered, lines int) {
 		s.behind = append(s.behind, b)
 	}
 	s.lines += lines
+	s.bytes += len(b.data)
 }
 
 // pop removes the first line. If that was its frame's last, it returns the frame too.
@@ -58,6 +61,7 @@ func (s *stream) pop() (body []byte, drained buffered) {
 	size := lineBytes(s.front.data)
 	body, s.front.data = s.front.data[headerBytes:size:size], s.front.data[size:]
 	s.lines--
+	s.bytes -= size
 	s.front.warmAhead(size)
 	if len(s.front.data) == 0 {
 		drained, s.front = s.front, buffered{}

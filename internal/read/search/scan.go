@@ -90,7 +90,7 @@ func (s *scanner) free() {
 func (s *scanner) Request(shard line.ShardID) msg.Request {
 	g, r := s.merge.Grant(shard), &s.request
 	r.Start, r.End, r.Lines, r.Bytes, r.Overdraw, r.Keep = g.Start, g.End, g.Lines, g.Bytes, g.Overdraw, g.Likely
-	r.Limit, r.Shards = 0, 0
+	r.Limit, r.Shards, r.LeastBytes, r.Horizon = 0, 0, g.LeastBytes, g.Horizon
 	if s.reachLimit > 0 && g.Start == s.start {
 		r.Limit, r.Shards = s.reachLimit, s.call.Shards
 		r.Bytes = max(g.Bytes, min(reachBytes/s.call.Shards, maxShardReachBytes))

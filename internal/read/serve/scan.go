@@ -193,6 +193,11 @@ func (j *scanJob) add(key line.Key) (full bool, err error) {
 		}
 		data = j.renderer.Append(data, m.Shard, j.session.snapshot.Datasets().Name(dataset), key.ID, &j.record)
 	}
+	if start > 0 && m.LeastBytes > 0 && len(data) > m.LeastBytes && scan.order.Before(&m.Horizon, &key) {
+		j.reply.Data, j.reply.HeldBack = data[:start], true
+		scan.stopBefore(key)
+		return true, nil
+	}
 	if len(data) > m.Bytes && (start > 0 || !m.Overdraw) {
 		j.reply.Data, j.reply.NextBytes = data[:start], len(data)-start
 		scan.stopBefore(key)

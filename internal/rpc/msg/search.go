@@ -145,6 +145,9 @@ type Scan struct {
 	Limit, Shards int
 	// Compress allows the reply to be Compressed.
 	Compress bool
+	// LeastBytes, if set, ends the reply at the first line after Horizon that would take it past this size.
+	LeastBytes int
+	Horizon    line.Key
 }
 
 func (*Scan) Kind() Kind { return 40 }
@@ -162,6 +165,10 @@ func (m *Scan) Walk(c *pb.Codec) {
 	pb.Uint(c, 17, &m.Limit)
 	pb.Uint(c, 18, &m.Shards)
 	pb.Bool(c, 19, &m.Compress)
+	pb.Uint(c, 30, &m.LeastBytes)
+	if m.LeastBytes > 0 {
+		pb.Key(c, 31, &m.Horizon)
+	}
 }
 
 // Lines answers a Scan.
@@ -178,7 +185,7 @@ type Lines struct {
 	Watermark line.Key
 	// NextBytes is the size of a line that did not fit the credit, or 0.
 	NextBytes int
-	// HeldBack says that the scan left credit unused, since its next line is unlikely to be within the Limit.
+	// HeldBack says that the scan left credit unused, since its next line is past the Horizon, or unlikely to be within the Limit.
 	HeldBack bool
 	// Buffer is not sent. In a message that was received, it is the memory that
 	// Data lies in, which the one user of Data may give to scratch.Free.

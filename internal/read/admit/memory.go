@@ -3,9 +3,9 @@ package admit
 import "sync/atomic"
 
 const (
-	// maxShareBytes is all that one search can put to use.
+	// maxShareBytes is all that an interactive search can put to use.
 	maxShareBytes = 64 << 20
-	maxBulk       = 256
+	maxBulk       = 512
 )
 
 // pool is the memory of all searches. Bulk ones share three fifths of it, so that
@@ -101,13 +101,16 @@ func (l *Lease) Force(n int) {
 // Give returns n bytes.
 func (l *Lease) Give(n int) { l.Force(-n) }
 
-// Share returns how much the search should try to stay within.
+// Share returns how much the search should try to stay within. Tails and slow readers leave most
+// of their equal parts unused, so a bulk search may go past its own while it leaves half as much free.
 func (l *Lease) Share() int {
-	share := l.pool.size / 8
+	p := l.pool
+	share := min(p.size/8, maxShareBytes)
 	if l.bulk {
-		share = l.pool.bulkSize() / l.pool.bulkLeases.Load()
+		leftByOthers := p.bulkSize() - p.bulkUsed.Load() + l.charged()
+		share = max(p.bulkSize()/p.bulkLeases.Load(), leftByOthers/3*2)
 	}
-	return int(max(min(share, maxShareBytes), l.least))
+	return int(max(share, l.least))
 }
 
 func (l *Lease) charged() int64 { return max(l.used, l.least) }

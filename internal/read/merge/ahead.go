@@ -40,8 +40,13 @@ type readAhead struct {
 	emittedBytes, grewAt int64
 	// usualBytes is a moving average of the frames' sizes.
 	usualBytes int
+	// burstBytes is as given to LimitBurst, or 0.
+	burstBytes int
 	waiting    []entrant
 }
+
+// LimitBurst has each Ask stop once it has given out so much credit.
+func (m *Merge) LimitBurst(bytes int) { m.ahead.burstBytes = bytes }
 
 // askAhead is Ask, once every shard has had its first grant.
 func (m *Merge) askAhead(dst []line.ShardID) []line.ShardID {
@@ -60,9 +65,10 @@ func (m *Merge) askAhead(dst []line.ShardID) []line.ShardID {
 	}
 
 	first, horizon, waiting := len(dst), m.config.End, m.byWatermark()
+	heldBefore := m.held
 	for i, e := range waiting {
 		s := &m.streams[e.stream]
-		if !m.issueAhead(s, s == blocker) {
+		if a.burstBytes > 0 && m.held-heldBefore >= a.burstBytes || !m.issueAhead(s, s == blocker) {
 			horizon = m.streams[waiting[min(i+horizonShards, len(waiting)-1)].stream].watermark
 			break
 		}

@@ -166,9 +166,6 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	if err := c.awaitProcessor(ctx); err != nil {
 		return err
 	}
-	if !bulk {
-		c.service.yielding.sawNarrow(fanout.Now())
-	}
 	c.Fanout = c.service.cluster.Start(ctx, c.Datasets, c.Shards, c.Budget, c.trace)
 	c.Fanout.Expect(c.permit.search.Expected)
 	c.Fanout.Record(c.path, "")
@@ -227,12 +224,16 @@ func (c *Call) Wait(until scatter.Time) error {
 }
 
 func (c *Call) close() {
+	_ = c.stopWritingBehind() // Only a call that has failed already has anything left to send.
 	c.auditQuestion()
 	if c.Fanout != nil {
 		c.Fanout.Close()
 	}
 	if c.permit != nil {
 		c.permit.leave()
+		if !c.permit.search.Flow.Bulk && c.path != nil {
+			c.service.yielding.waited(timeWaiting(c.path), fanout.Now())
+		}
 	}
 	c.out.release()
 }

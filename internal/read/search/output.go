@@ -51,6 +51,8 @@ type output struct {
 	// late is set once a write has ended inside the summary's reserve.
 	late bool
 	text bytes.Buffer
+	// behind, while it is set, has the use of the sink.
+	behind *writeBehind
 }
 
 var outputBuffers = sync.Pool{New: func() any { return new([outputBytes]byte) }}
@@ -79,7 +81,7 @@ func (c *Call) Write(p []byte) (int, error) {
 		o.buf = o.pooled[:0]
 	}
 	if len(o.buf)+len(p) > outputBytes && len(o.buf) > 0 && !o.last {
-		if err := c.Flush(); err != nil {
+		if err := c.flushFull(); err != nil {
 			return 0, err
 		}
 	}
@@ -93,6 +95,9 @@ func (c *Call) Write(p []byte) (int, error) {
 // Flush sends what has been written.
 func (c *Call) Flush() error {
 	o, start := &c.out, fanout.Now()
+	if err := c.stopWritingBehind(); err != nil {
+		return err
+	}
 	if !o.started {
 		o.started = true
 		o.head.MediaType, o.head.Bytes = cmp.Or(o.head.MediaType, api.ContentTypeLines), -1
@@ -112,12 +117,17 @@ func (c *Call) Flush() error {
 	if o.pooled != nil {
 		o.buf = o.pooled[:0]
 	}
+	c.noteWrite(start)
+	return err
+}
+
+// noteWrite accounts for the time since a write started.
+func (c *Call) noteWrite(start scatter.Time) {
 	end := fanout.Now()
 	c.path.Spent(critpath.Merging, start)
 	c.path.Spent(critpath.Writing, end)
-	o.late = end >= c.Budget.Stop()
+	c.out.late = end >= c.Budget.Stop()
 	if end-start > time.Millisecond && c.Fanout != nil {
 		c.Fanout.Suspended(end - start)
 	}
-	return err
 }

@@ -43,6 +43,8 @@ type scanner struct {
 	asks    []line.ShardID
 	began   scatter.Time
 	askAt   scatter.Time // a stream that yields gets no credit before this
+	// unusedBytes is the credit that a stream was charged for, and that has come back.
+	unusedBytes int
 	// These three are the Page's.
 	export, resumed bool
 	start           line.Key
@@ -70,7 +72,7 @@ func (g *Group) newScanner(plan query.Encoded, config merge.Config) *scanner {
 	s.reachLimit, s.began = 0, fanout.Now()
 	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order), Compress: s.narrow && c.Shards >= compressFromShards}
 	s.merge.Reset(config, c.permit)
-	s.export, s.writeTime = false, 0
+	s.export, s.writeTime, s.unusedBytes = false, 0, 0
 	s.stoppedFor = append(s.stoppedFor[:0], make([]critpath.Reason, c.Shards)...)
 	s.group, s.part = g, g.add(s)
 	g.scanners = append(g.scanners, s)
@@ -107,6 +109,9 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 	if err := m.Expand(); err != nil {
 		return fmt.Errorf("the replica's lines cannot be read: %w", err)
 	}
+	if s.request.Broad {
+		s.unusedBytes += max(s.merge.Grant(shard).Bytes-len(m.Data), 0)
+	}
 	lines, err := s.merge.Add(shard, merge.Frame{Data: m.Data, Done: m.Done, Watermark: m.Watermark, NextBytes: m.NextBytes, HeldBack: m.HeldBack, Buffer: m.Buffer})
 	s.call.Fanout.Received(shard, lines, bytes)
 	switch {
@@ -137,7 +142,7 @@ func (s *scanner) run(emit func(body []byte) error) (cut bool, err error) {
 		// A stream looks for replies between runs of lines, so that the shards
 		// work on while it writes.
 		var until scatter.Time
-		for pause := lines + max(runLines, 4*c.Shards); !c.out.late && (lines < pause || s.narrow || cut); lines++ {
+		for pause := lines + max(runLines, c.Shards); !c.out.late && (lines < pause || s.narrow || cut); lines++ {
 			if lines%runLines == runLines-1 && s.mustWrite() {
 				return true, nil
 			}
@@ -226,6 +231,9 @@ func (s *scanner) ask() bool {
 	if now >= s.hurryAt() {
 		s.merge.Hurry()
 	}
+	if s.request.Broad {
+		s.merge.LimitBurst(s.call.service.yielding.burstBytes(now))
+	}
 	s.asks = s.merge.Ask(s.asks[:0])
 	for _, shard := range s.asks {
 		s.group.want(s.part, shard)
@@ -235,7 +243,9 @@ func (s *scanner) ask() bool {
 		for _, shard := range s.asks {
 			bytes += s.merge.Grant(shard).Bytes
 		}
-		s.askAt = s.call.service.yielding.charge(len(s.asks), bytes, now)
+		unused := min(s.unusedBytes, bytes)
+		s.unusedBytes -= unused
+		s.askAt = s.call.service.yielding.charge(len(s.asks), bytes-unused, now)
 	}
 	return true
 }

@@ -24,7 +24,7 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultMemoryBytes = 160 << 20
+	DefaultMemoryBytes = 320 << 20
 	DefaultSlowAfter   = time.Second
 )
 

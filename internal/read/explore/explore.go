@@ -40,15 +40,18 @@
 // batch that takes longer than that by itself becomes a slowMatch, which the node keeps for the next round.
 //
 // All of this is in the cursor, so a gateway keeps nothing between connections.
+//
+// A gateway's tails share a poller, which has marks of its own, and asks each shard about all of their queries at once. From its
+// reply each tail works out the one that it would have got by asking. Where it cannot, it does ask. So a poll only saves requests.
 package explore
 
 import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/read/serve"
@@ -59,7 +62,7 @@ import (
 
 // Routes adds the endpoints to a gateway's mux.
 func Routes(mux *http.ServeMux, s *search.Service) {
-	var tails atomic.Int64
+	tails := pollers{service: s, byDatasets: map[line.DatasetList]*poller{}}
 	tail := func(c *search.Call) error { return serveTail(c, &tails) }
 	var known knownNames
 	fields := func(c *search.Call) error { return serveFields(c, &known) }
@@ -78,6 +81,8 @@ func Job(request msg.Request, snapshot *store.Snapshot, logs replica.LogMapping,
 	switch m := request.(type) {
 	case *msg.Tail:
 		return &tailJob{request: m, log: snapshot, logs: logs, peers: logs.Peers, pause: pause, parked: &parked, now: time.Now}
+	case *msg.Poll:
+		return &pollJob{request: m, log: snapshot, logs: logs, peers: logs.Peers, pause: pause, now: time.Now}
 	case *msg.FindPassed:
 		return &findPassedJob{request: m, log: snapshot, logs: logs}
 	case *msg.ListFields:

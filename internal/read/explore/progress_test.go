@@ -92,6 +92,9 @@ type world struct {
 	strays shardmap.Strays
 	// away has the replicas that answer no inquiry.
 	away map[*fakeReplica]bool
+	// pollMarks are those of a poller, and polled counts the batches for which its replies could stand in.
+	pollMarks [2][]msg.Cursor
+	polled    int
 	// takeLines, if set, replaces the check that each batch shows once, with one line.
 	takeLines func([]byte)
 }
@@ -210,6 +213,7 @@ func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort
 		job.peers = append(job.peers, msg.Cursor{Incarnation: incarnation, Pos: pos})
 	}
 	w.last, err = run(job)
+	w.checkPoll(job, err)
 	if err != nil {
 		return false, err
 	}
@@ -335,6 +339,9 @@ func TestTailAcrossReplicas(t *testing.T) {
 			w.drain(line.ShardID(shard), w.shards[shard][0])
 		}
 		gaps += len(w.gaps)
+		if w.polled == 0 {
+			t.Fatalf("seed %d: no poll was of use", seed)
+		}
 		if healthy && w.gaps != nil || w.gaps == nil && !maps.Equal(w.shown, want) {
 			t.Fatalf("seed %d: showed %d batches of %d, with gaps %q", seed, len(w.shown), len(want), w.gaps)
 		}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -22,11 +21,6 @@ import (
 const (
 	defaultTailTimeout = time.Minute
 
-	// A gateway's tails share 3,000 shard requests a second, so that a few are
-	// prompt, and each of many costs a large cluster about one search a second.
-	minPoll, pollPerShard, maxPoll = 50 * time.Millisecond, time.Second / 3000, 900 * time.Millisecond
-	// They also ask any one shard at most 300 times a second, until each polls only every slowestPoll.
-	pollPerTail, slowestPoll = time.Second / 300, 400 * time.Millisecond
 	// A round has roundTimeout, so that a dead shard cannot hold up a checkpoint.
 	// None starts with less than minRoundTimeout of the tail's own time left.
 	roundTimeout, minRoundTimeout = 900 * time.Millisecond, 250 * time.Millisecond
@@ -47,9 +41,11 @@ const (
 
 // tail is a gateway's side of one connection of a live tail.
 type tail struct {
-	call *search.Call
-	// open counts all of the gateway's tails.
-	open     *atomic.Int64
+	call    *search.Call
+	pollers *pollers
+	// poller is nil until the first round has ended. polledAt is when the last poll that was taken began.
+	poller   *poller
+	polledAt scatter.Time
 	request  msg.Tail
 	progress *progress
 	shards   []tailShard
@@ -74,6 +70,7 @@ type tailShard struct {
 	owed      bool // this round has yet to hear from it
 	behind    bool
 	nextBytes int
+	heardAt   scatter.Time
 	missing   string // why it did not answer the last time that it was asked
 	// gap is the reason for the shard's first gap in this connection.
 	gap string
@@ -84,8 +81,8 @@ type tailShard struct {
 }
 
 // serveTail serves /api/v1/tail.
-func serveTail(c *search.Call, open *atomic.Int64) (err error) {
-	t := &tail{call: c, open: open, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
+func serveTail(c *search.Call, all *pollers) (err error) {
+	t := &tail{call: c, pollers: all, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
 	t.request.Plan, err = c.PlanWithNoRange("a tail")
 	if err != nil {
 		return err
@@ -115,35 +112,18 @@ func serveTail(c *search.Call, open *atomic.Int64) (err error) {
 	return c.Finish(&summary)
 }
 
-// follow polls until the timeout. Between polls it drains the shards that are behind.
+// follow takes the gateway's polls until the timeout. Between polls it drains the shards that are behind.
 func (t *tail) follow() error {
-	c := t.call
-	t.open.Add(1)
-	defer t.open.Add(-1)
-	var pollAt scatter.Time
-	for now := fanout.Now(); pollAt == 0 || c.Budget.Stop()-now >= minRoundTimeout; now = fanout.Now() {
-		var err error
-		switch {
-		case now >= pollAt:
-			pollAt = now + pollInterval(t.open.Load(), c.Shards)
-			err = t.round(true)
-		case t.shardsBehind() > 0:
-			err = t.round(false)
-		default:
-			t.renew(c.Budget)
-			err = t.wait(pollAt)
-		}
-		if err != nil && !errors.Is(err, fanout.ErrDeadline) {
-			return err
+	defer t.leavePoller()
+	err := t.round(&poll{began: fanout.Now()}) // It has no replies, so every shard is asked.
+	for err == nil && t.call.Budget.Stop()-fanout.Now() >= minRoundTimeout {
+		if next, ended := t.nextPoll(); next != nil || t.shardsBehind() > 0 {
+			err = t.round(next)
+		} else {
+			err = t.awaitPoll(ended)
 		}
 	}
-	return nil
-}
-
-func pollInterval(tails int64, shards int) time.Duration {
-	forGateway := time.Duration(tails*int64(shards)) * pollPerShard
-	forShard := min(time.Duration(tails)*pollPerTail, slowestPoll)
-	return min(max(minPoll, forGateway, forShard), maxPoll)
+	return err
 }
 
 // renew starts a new fan-out, in which no shard is excluded and every replica
@@ -157,18 +137,24 @@ func (t *tail) renew(budget scatter.Budget) {
 	t.call.Fanout.Use(t)
 }
 
-// round asks the shards that are behind, and in a poll the others too.
-func (t *tail) round(poll bool) error {
+// round asks the shards that are behind. After a poll, which may be nil, it also asks those that the poll cannot speak for.
+func (t *tail) round(p *poll) error {
 	c := t.call
-	c.AddNewDatasets()
 	t.renew(t.roundBudget())
+	for i := range t.shards {
+		t.shards[i].owed = p != nil
+	}
+	if p != nil {
+		borrowed := t.takePoll(p)
+		defer c.Repay(borrowed)
+	}
 	t.now = c.Now() / millisecond
 	backlog := leastBacklogBytes
 	if t.shardsBehind() > 0 && c.Borrow(backlogBytes+pollBytes) {
 		defer c.Repay(backlogBytes + pollBytes)
 		backlog = backlogBytes
 	}
-	asked := t.grant(poll, backlog)
+	asked := t.grant(backlog)
 	if err := t.ask(asked); err != nil {
 		return err
 	}
@@ -195,6 +181,9 @@ func (t *tail) roundBudget() scatter.Budget {
 // ask runs the fan-out until those shards have answered, or its time is up.
 func (t *tail) ask(shards []line.ShardID) error {
 	c := t.call
+	if len(shards) == 0 {
+		return nil
+	}
 	c.Fanout.Ask(shards...)
 	for c.Fanout.Open() > 0 {
 		if err := t.wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
@@ -244,12 +233,17 @@ func (t *tail) wait(until scatter.Time) error {
 	if t.lastSent == 0 { // The first checkpoint says where every shard begins.
 		return t.call.Wait(until)
 	}
-	if fanout.Now() >= t.lastSent+maxQuiet {
-		if err := t.writeRound(); err != nil {
-			return err
-		}
+	if err := t.writeIfQuiet(); err != nil {
+		return err
 	}
 	return t.call.Wait(min(until, t.lastSent+maxQuiet))
+}
+
+func (t *tail) writeIfQuiet() error {
+	if fanout.Now() < t.lastSent+maxQuiet {
+		return nil
+	}
+	return t.writeRound()
 }
 
 // writeRound sends the lines that have come, and the checkpoint that follows them.
@@ -271,12 +265,20 @@ func (t *tail) shardsBehind() (behind int) {
 }
 
 // grant shares out a round's credit, of which backlog is for the shards that are behind. It returns the shards to ask.
-func (t *tail) grant(poll bool, backlog int) (asked []line.ShardID) {
-	behind := t.shardsBehind()
+func (t *tail) grant(backlog int) (asked []line.ShardID) {
+	behind, owed := t.shardsBehind(), 0
+	for i := range t.shards {
+		if t.shards[i].owed {
+			owed++
+		}
+	}
 	left, first := backlog, t.nextUp
 	for k := range t.shards {
 		i := (first + k) % len(t.shards)
 		s := &t.shards[i]
+		if s.behind && slices.ContainsFunc(t.doubtful, func(r shardReply) bool { return int(r.shard) == i }) {
+			continue // Its reply to the poll awaits the inquiry.
+		}
 		if s.behind {
 			s.credit = max(backlog/behind, s.nextBytes)
 			s.owed = s.credit <= left || left == backlog
@@ -286,7 +288,7 @@ func (t *tail) grant(poll bool, backlog int) (asked []line.ShardID) {
 				left = 0 // so that it is first in the next round
 			}
 		} else {
-			s.credit, s.owed = pollBytes/len(t.shards), poll
+			s.credit = pollBytes / max(owed, 1)
 		}
 		if s.owed {
 			asked = append(asked, line.ShardID(i))
@@ -308,6 +310,13 @@ func (t *tail) Reply(shard line.ShardID, reply msg.Reply) error {
 	if !ok || len(m.Marks) == 0 {
 		return fmt.Errorf("a tail was answered with a bad %T", reply)
 	}
+	t.hear(shard, m, fanout.Now())
+	return nil
+}
+
+// hear takes a reply that had come by some time, or keeps it for an inquiry.
+func (t *tail) hear(shard line.ShardID, m *msg.Tailed, by scatter.Time) {
+	t.shards[shard].heardAt = by
 	t.told = max(t.told, m.Shards)
 	t.progress.extend(t.told, t.begun)
 	if t.progress.needsInquiry(shardReply{shard, m}) {
@@ -317,7 +326,6 @@ func (t *tail) Reply(shard line.ShardID, reply msg.Reply) error {
 	} else {
 		t.take(shard, m, nil)
 	}
-	return nil
 }
 
 // take moves the tail past a reply.

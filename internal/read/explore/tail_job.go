@@ -16,9 +16,10 @@ import (
 
 const (
 	// maxBacklogLines is how far behind a tail may be on one shard before it
-	// jumps to the end: about a quarter of an hour at 2,000 lines a second.
-	maxBacklogLines = 2_000_000
-	// A step reads about stepLines, and a reply covers about replyLines.
+	// jumps to the end: about a quarter of an hour at 2,000 lines a second. It reads
+	// on even so while it finds no match, and passes catchUpLines in each reply.
+	maxBacklogLines, catchUpLines = 2_000_000, 128 << 10
+	// A step reads about stepLines, or up to replyLines after steps with no match. A reply covers about replyLines, not counting such steps.
 	stepLines, replyLines = 4096, 64 << 10
 	// A step lists up to listedAtOnce batches, or more if that many are too few lines.
 	listedAtOnce = 256
@@ -60,6 +61,26 @@ func holding(log *store.Snapshot, logs logMapping, prefix msg.Cursor) (by line.P
 	return by, known
 }
 
+// resumeAt returns how much of a log some marks have passed.
+func resumeAt(logs logMapping, marks []msg.Cursor, end line.Pos) (at line.Pos) {
+	for _, mark := range marks {
+		at = max(at, min(logs.Resume(mark), end))
+	}
+	return at
+}
+
+// indexOfLog returns the index of the mark that is in the same log as another, or -1.
+func indexOfLog(marks []msg.Cursor, other msg.Cursor) int {
+	return slices.IndexFunc(marks, func(m msg.Cursor) bool { return m.Incarnation == other.Incarnation })
+}
+
+// marksAtEnd returns the marks of a reader that has passed all of a log, and so the prefixes of its peers' that it holds.
+func marksAtEnd(logs logMapping, end line.Pos, peers []msg.Cursor) []msg.Cursor {
+	marks := append([]msg.Cursor{{Incarnation: logs.Incarnation(), Pos: end}}, peers...)
+	slices.SortFunc(marks[1:], func(a, b msg.Cursor) int { return cmp.Compare(b.Incarnation, a.Incarnation) })
+	return marks
+}
+
 // tailJob reads one replica's log onwards from a tail's mark.
 type tailJob struct {
 	request *msg.Tail
@@ -84,6 +105,10 @@ type tailJob struct {
 	worked bool
 	// stepBatches is the most batches that a step matches, and pauses counts the present step's.
 	stepBatches, pauses int
+	// barrenLines counts the lines of the steps that were quick and found no match, and stride those since the last other step.
+	barrenLines, stride int
+	// farBehind means that the job began more than maxBacklogLines from the end.
+	farBehind bool
 	// slow, if set, is the match of the next batch that is wanted.
 	slow *slowMatch
 	// namesAll means that a jump has no time to tell which batches match.
@@ -111,9 +136,12 @@ func (j *tailJob) Step() (msg.Reply, error) {
 		return nil, err
 	}
 	j.reply.More = j.at < j.log.End()
-	hasRoom := !j.cut && j.reply.NextBytes == 0 && j.lines < replyLines
+	hasRoom := !j.cut && j.reply.NextBytes == 0 && j.lines-j.barrenLines < replyLines
 	if j.reply.More && (j.reply.Jumped || hasRoom && (!j.worked || !j.overdue())) {
 		return nil, nil
+	}
+	if j.farBehind && j.reply.More && j.lines < catchUpLines {
+		return nil, j.stopCatchingUp()
 	}
 	j.reply.Matching = j.slow != nil && !j.slow.finished && j.lines == 0
 	j.park() // before the reply, which the next round follows closely
@@ -151,22 +179,27 @@ func (j *tailJob) begin() error {
 	if len(m.Marks) == 0 {
 		return j.jump()
 	}
-	for _, mark := range m.Marks {
-		j.at = max(j.at, min(j.logs.Resume(mark), j.log.End()))
-	}
+	j.at = resumeAt(j.logs, m.Marks, j.log.End())
 	if j.at < j.log.End() {
 		j.shown = make(map[uint64]bool, len(m.Shown))
 		for _, tag := range m.Shown {
 			j.shown[tag] = true
 		}
 	}
-	farBehind, err := j.log.SurelyHasAfter(j.at, maxBacklogLines)
-	switch {
-	case err != nil || !farBehind:
-		return err
-	case m.Marks[0].Incarnation != j.logs.Incarnation() && !m.LastResort:
+	j.farBehind, err = j.log.SurelyHasAfter(j.at, maxBacklogLines)
+	if err == nil && j.farBehind && m.Marks[0].Incarnation != j.logs.Incarnation() && !m.LastResort {
 		return errStale
 	}
+	return err
+}
+
+// stopCatchingUp jumps, unless the tail is no longer far behind.
+func (j *tailJob) stopCatchingUp() error {
+	j.farBehind = false
+	if still, err := j.log.SurelyHasAfter(j.at, maxBacklogLines); err != nil || !still {
+		return err
+	}
+	j.park()
 	j.reply.Gap = gapBehind
 	return j.jump()
 }
@@ -195,6 +228,13 @@ func (j *tailJob) read() error {
 		return err
 	}
 	matched, done, err := j.matchSome(wanted)
+	barren := done && len(matched) == 0 && j.pauses <= stepPauses/4
+	if err == nil && j.farBehind && (!done || len(matched) > 0) {
+		return j.stopCatchingUp()
+	}
+	if !barren {
+		j.stride = 0
+	}
 	if err != nil || !done {
 		return err
 	}
@@ -210,6 +250,10 @@ func (j *tailJob) read() error {
 		}
 		j.at, j.reply.Reached = e.Pos, e.Arrival/millisecond
 		j.lines += int(e.Lines)
+		if barren {
+			j.barrenLines += int(e.Lines)
+			j.stride += int(e.Lines)
+		}
 		if j.slow != nil && j.slow.key.batch == e.BatchRef {
 			j.park()
 		}
@@ -230,7 +274,7 @@ func (j *tailJob) list() (entries, wanted []segment.Entry, upTo line.Pos, err er
 		if j.log.Datasets().Has(entries[i].Dataset) && !j.isListed(&entries[i]) {
 			wanted, lines = append(wanted, entries[i]), lines+int(entries[i].Lines)
 		}
-		if lines >= stepLines {
+		if lines >= min(stepLines+3*j.stride, replyLines) {
 			entries, upTo = entries[:i+1], entries[i].Pos
 		}
 	}
@@ -306,11 +350,17 @@ func (j *tailJob) matchSlowly(e *segment.Entry) (matched []msg.TailedBatch, done
 	return matched, true, nil
 }
 
-// named returns a batch without its lines.
+// named returns the next part of a batch, without its lines.
 func (j *tailJob) named(e *segment.Entry) msg.TailedBatch {
+	b := withoutLines(e)
+	b.From = nextPart(j.request.Begun, e.ID)
+	return b
+}
+
+func withoutLines(e *segment.Entry) msg.TailedBatch {
 	return msg.TailedBatch{
 		BatchRef: e.BatchRef, Pos: e.Pos, Time: e.MinTime / millisecond, Arrival: e.Arrival / millisecond,
-		Diverted: e.Diverted, Home: e.Home, From: nextPart(j.request.Begun, e.ID),
+		Diverted: e.Diverted, Home: e.Home,
 	}
 }
 
@@ -420,12 +470,11 @@ func (j *tailJob) mayBeForgotten(b *msg.TailedBatch, first line.Pos) (unsure, pl
 func (j *tailJob) marks() []msg.Cursor {
 	marks := []msg.Cursor{{Incarnation: j.logs.Incarnation(), Pos: j.at}}
 	if !j.reply.More {
-		marks = append(marks, j.peers...)
-		slices.SortFunc(marks[1:], func(a, b msg.Cursor) int { return cmp.Compare(b.Incarnation, a.Incarnation) })
+		marks = marksAtEnd(j.logs, j.at, j.peers)
 	}
 	current := len(marks)
 	for _, old := range j.request.Marks {
-		i := slices.IndexFunc(marks, func(m msg.Cursor) bool { return m.Incarnation == old.Incarnation })
+		i := indexOfLog(marks, old)
 		switch {
 		case i > 0:
 			marks[i].Pos = max(marks[i].Pos, old.Pos)

@@ -121,3 +121,26 @@ func TestLagIsCountedInLinesNotBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestAStormIsAGapOnlyForATailThatMatchesIt(t *testing.T) {
+	w := newWorld(t)
+	a := w.shards[0][0]
+	w.drain(0, a)
+	before := w.progress.cursor(worldQuery)
+	const batchLines = 50_000
+	payload := segment.EncodeBatch(slices.Repeat([]line.Record{{Time: w.now.UnixNano(), Message: "storm"}}, batchLines))
+	for range maxBacklogLines/batchLines + 1 {
+		b := w.batch("storm", 0)
+		b.Lines, b.Payload = batchLines, payload
+		w.write(b, a)
+	}
+	w.write(w.batch("error", 0), a)
+	if rounds, _ := w.drainInRounds(a); rounds != 1 || len(w.shown) != 1 || w.gaps != nil {
+		t.Fatalf("%d rounds showed %d batches, with gaps %q", rounds, len(w.shown), w.gaps)
+	}
+	w.query = "storm"
+	w.progress, _ = parseCursor(before, worldQuery)
+	if w.drain(0, a); !slices.Equal(w.gaps, []string{gapBehind}) {
+		t.Fatalf("gaps %q", w.gaps)
+	}
+}

@@ -112,7 +112,7 @@ func (r *request) open(st *store.Store, verdict replica.Verdict) *session {
 	}
 	s.adopt(verdict)
 	switch r.message.(type) {
-	case *msg.Tail:
+	case *msg.Tail, *msg.Poll:
 		r.logs = verdict.LogMapping()
 	case *msg.FindPassed:
 		r.logs = verdict.LogMappingAlone()

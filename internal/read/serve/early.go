@@ -30,7 +30,11 @@ type earlyStart struct {
 
 // startEarly gives the request a snapshot before its verdict, and reports whether it has.
 func (r *request) startEarly(st *store.Store) bool {
-	if _, needsLogs := r.message.(*msg.Tail); needsLogs || r.mayGoAlone() {
+	switch r.message.(type) {
+	case *msg.Tail, *msg.Poll: // They need the verdict's LogMapping.
+		return false
+	}
+	if r.mayGoAlone() {
 		return false
 	}
 	s, err := r.newSession(st)

@@ -32,8 +32,10 @@ func (n *nameList) Walk(c *pb.Codec) {
 type nameWriter struct {
 	// intervalOf has the interval of each row.
 	intervalOf []uint32
-	names      intern.Table
-	intervals  []uint64
+	// allIntervals has a bit for each interval.
+	allIntervals uint64
+	names        intern.Table
+	intervals    []uint64
 }
 
 func (w *nameWriter) add(name string, intervals uint64) {
@@ -47,8 +49,8 @@ func (w *nameWriter) add(name string, intervals uint64) {
 // addColumn notes a field that has these codes, by row.
 func (w *nameWriter) addColumn(name string, codes []uint32) {
 	var intervals uint64
-	for row, code := range codes {
-		intervals |= uint64(min(code, 1)) << (w.intervalOf[row] & 63)
+	for row := 0; row < len(codes) && intervals != w.allIntervals; row++ {
+		intervals |= uint64(min(codes[row], 1)) << (w.intervalOf[row] & 63)
 	}
 	w.add(name, intervals)
 }

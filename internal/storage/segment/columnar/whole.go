@@ -35,7 +35,7 @@ func (c *cursor) eachPart(column int, onGroup func(s *pattern.Speller, group int
 			c.file.Meter.Spend(8 + len(value)/4)
 			list.Append(value)
 			if list.Len() == atOnce || i == runs[0].count-1 {
-				values = list.AppendAll(values[:0])
+				values = list.Strings(values[:0])
 				onText(values)
 				list.Reset()
 			}

@@ -68,7 +68,7 @@ const pieceItems = 2048
 func (b *builder) pieces(n int) iter.Seq2[int, int] {
 	return func(yield func(from, to int) bool) {
 		for from := 0; from < n && yield(from, min(from+pieceItems, n)); from += pieceItems {
-			b.meter.Spend(2 * pieceItems)
+			b.meter.Spend(2 * min(pieceItems, n-from))
 		}
 	}
 }
@@ -180,6 +180,7 @@ func (b *builder) writeLines() {
 	b.ranks = packed.Write(b.out, ranks)
 	b.nameWriter.intervalOf = packed.PickInto(ranks, intervalByRank, ranks, b.meter)
 	intern.Free(b.arena, intervalByRank)
+	b.nameWriter.allIntervals = rowset.Below(len(b.intervals))
 	b.intervalOf = packed.Write(b.out, b.nameWriter.intervalOf)
 	if diverted != nil {
 		b.diverted = packed.Write(b.out, b.pick(diverted, b.byRow))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
@@ -40,30 +41,40 @@ func (b *builder) wholeValues(column int) *intern.List {
 	return holder.EntryList(column)
 }
 
-// readSplit calls visit with the split forms of the entries of an input's column, as Cursor.Entries does with the entries.
-func (b *builder) readSplit(in *input, column int, splitter *pattern.Splitter, visit func(values []string)) {
-	split := func(values []string) {
-		b.few.Reset()
-		splitter.Split(&b.few, values)
-		b.fewValues = b.few.AppendAll(b.fewValues[:0])
-		visit(b.fewValues)
+// readSplit appends the split forms of the entries of an input's column to a list. It calls added after every few.
+func (b *builder) readSplit(in *input, column int, splitter *pattern.Splitter, list *intern.List, added func()) {
+	onText := func(values []string) {
+		splitter.Split(list, values)
+		added()
 	}
-	if file, ok := in.Cursor.(*cursor); ok {
-		file.eachPart(column, func(s *pattern.Speller, group int) int { return s.Split(group, splitter, visit) }, split)
-	} else {
-		in.Entries(column, split)
+	file, ok := in.Cursor.(*cursor)
+	if !ok {
+		in.Entries(column, onText)
+		return
 	}
+	onSplit := func(values []string) {
+		list.AppendEach(values)
+		added()
+	}
+	file.eachPart(column, func(s *pattern.Speller, group int) int { return s.Split(group, splitter, onSplit) }, onText)
 }
 
 // reserveSplit returns room for the split forms of one column's values, which have up to so many bytes.
 func (b *builder) reserveSplit(bytes int64) []byte {
-	return intern.Reserve[byte](b.arena, int(bytes)+b.lines*pattern.MaxSplitGrowth)
+	return intern.Reserve[byte](b.arena, int(bytes)+b.lines*pattern.MaxSplitGrowth+lex.SplitRoom)
 }
 
 // noteEntry counts one entry of the column that is being written.
 func (b *builder) noteEntry(bytes int) {
 	b.info.TextBytes += int64(bytes)
 	b.lengths.add(bytes)
+}
+
+// noteEntries is noteEntry for some values, each of which has so many bytes more than it has in the list.
+func (b *builder) noteEntries(list *intern.List, numbers []uint32, omitted int) {
+	for _, number := range numbers {
+		b.noteEntry(list.Size(int(number)) + omitted)
+	}
 }
 
 // placesOf returns the place of each pattern in the order of their text. Text of one pattern, or of similar ones, compresses well together.
@@ -93,9 +104,8 @@ func (b *builder) writeEntries(col *column, values splitValues, numbers, pattern
 	for from, to := range b.stretches(patternOf) {
 		p, same := values.splitter.Patterns.At(int(patternOf[from])), numbers[from:to]
 		omitted := pattern.Omitted(p)
-		for _, number := range same {
-			b.meter.Spend(1)
-			b.noteEntry(values.Size(int(number)) + omitted)
+		for from, to := range b.pieces(len(same)) {
+			b.noteEntries(values.List, same[from:to], omitted)
 		}
 		if !makesGroup(p, len(same)) {
 			others = append(others, same...)
@@ -167,17 +177,13 @@ func (b *builder) writeDictionary(col *column, f *field, codes []uint32) []uint3
 	defer b.lengths.endColumn()
 	rare := f.splitter == nil
 	// Values that seldom repeat go in the order of their rows, so that codes ascend and pack tightly.
-	b.numbers, b.stored = intern.Resize(b.arena, b.numbers, f.values.Len()), intern.Resize(b.arena, b.stored, f.values.Len()+1)
+	b.numbers, b.stored = intern.Resize(b.arena, b.numbers, f.values.Len()+1), intern.Resize(b.arena, b.stored, f.values.Len()+1)
 	numbers, stored, rows := b.numbers[:0], b.stored, 0
 	clear(stored)
 	for from, to := range b.pieces(len(codes)) {
-		for _, code := range codes[from:to] {
-			rows += int(min(code, 1))
-			if stored[code] == 0 && code != 0 {
-				stored[code] = 1
-				numbers = append(numbers, code-1)
-			}
-		}
+		var present int
+		numbers, present = appendUnseen(numbers, stored, codes[from:to])
+		rows += present
 	}
 	col.Rows, col.groups.First = rows, b.groupWriter.Len()
 	if rare && 2*len(numbers) > rows && b.repeatsAreShort(&f.values.List, codes) {
@@ -193,6 +199,20 @@ func (b *builder) writeDictionary(col *column, f *field, codes []uint32) []uint3
 		stored[number+1] = uint32(entry + 1)
 	}
 	return packed.PickInto(codes, stored, codes, b.meter)
+}
+
+// appendUnseen appends the entry of each code that seen has a 0 for, and sets that to 1. It also counts the codes that are not 0.
+// numbers must have room for one more. New and repeated codes alternate at random, so this has no branch on that.
+func appendUnseen(numbers, seen, codes []uint32) (_ []uint32, present int) {
+	count, room := len(numbers), numbers[:cap(numbers)]
+	for _, code := range codes {
+		isPresent := min(code, 1)
+		room[count] = code - 1
+		count += int(isPresent - seen[code])
+		seen[code] = isPresent
+		present += int(isPresent)
+	}
+	return room[:count], present
 }
 
 // repeatsAreShort reports whether writing each row's value would add little to writing each value once.
@@ -271,14 +291,20 @@ func (b *builder) writeCodes(list []uint32) (stored codes) {
 	if firstPresent < 0 {
 		return codes{}
 	}
-	entry := list[firstPresent] - 1
-	if slices.Contains(list, 0) {
-		stored.present = packed.WriteEach(b.out, len(list), func(from int, present []uint64) {
-			for i, code := range list[from:][:len(present)] {
-				present[i] = uint64(min(code, 1))
+	if !slices.Contains(list, 0) {
+		stored.entries = packed.WriteEach(b.out, len(list), func(from int, entries []uint64) {
+			for i, code := range list[from:][:len(entries)] {
+				entries[i] = uint64(code - 1)
 			}
 		})
+		return stored
 	}
+	stored.present = packed.WriteEach(b.out, len(list), func(from int, present []uint64) {
+		for i, code := range list[from:][:len(present)] {
+			present[i] = uint64(min(code, 1))
+		}
+	})
+	entry := list[firstPresent] - 1
 	stored.entries = packed.WriteEach(b.out, len(list), func(from int, entries []uint64) {
 		last := entry
 		for i, code := range list[from:][:len(entries)] {

@@ -44,40 +44,46 @@ type lineValue struct {
 func (b *builder) readValues(f *field, in *input, column int) (recoded []uint32) {
 	b.stored = intern.Resize(b.arena, b.stored, in.Columns()[column].Entries+1)
 	recoded = append(b.stored[:0], 0)
-	add := func(values []string) {
-		b.meter.Spend(24 * len(values))
-		numbers := recoded[len(recoded):][:len(values)]
-		f.add(values, numbers)
-		for _, number := range numbers {
-			recoded = append(recoded, number+1)
+	read := &b.few
+	if f.distinct {
+		read, f.whole = &f.values.List, b.wholeValues(column)
+	}
+	b.few.Reset()
+	number := func() { recoded = b.appendCodes(recoded, f) }
+	if f.splitter != nil {
+		b.readSplit(in, column, f.splitter, read, number)
+		return recoded
+	}
+	in.Entries(column, func(values []string) {
+		read.AppendEach(values)
+		number()
+	})
+	return recoded
+}
+
+// appendCodes appends the codes of the values that have just been read: into f if they are distinct, and otherwise into b.few.
+func (b *builder) appendCodes(codes []uint32, f *field) []uint32 {
+	first := len(codes)
+	if f.distinct {
+		for len(codes) <= f.values.Len() {
+			codes = append(codes, uint32(len(codes)))
+		}
+	} else {
+		b.fewValues, codes = b.few.Strings(b.fewValues[:0]), codes[:first+b.few.Len()]
+		f.values.AddAll(b.fewValues, codes[first:])
+		b.few.Reset()
+		for i := range codes[first:] {
+			codes[first+i]++
 		}
 	}
-	if f.distinct {
-		f.whole = b.wholeValues(column)
-	}
-	if f.splitter == nil {
-		in.Entries(column, add)
-	} else {
-		b.readSplit(in, column, f.splitter, add)
-	}
-	return recoded
+	b.meter.Spend(24 * (len(codes) - first))
+	return codes
 }
 
 // readInto sets the codes of an input's lines in f to those of one of its columns.
 func (b *builder) readInto(f *field, in *input, column int) {
 	codes := in.part(f.codes)
 	packed.PickInto(codes, b.readValues(f, in, column), in.AllCodes(column, codes), b.meter)
-}
-
-// add sets numbers[i] to the number of values[i].
-func (f *field) add(values []string, numbers []uint32) {
-	if !f.distinct {
-		f.values.AddAll(values, numbers)
-		return
-	}
-	for i, v := range values {
-		numbers[i] = uint32(f.values.Append(v))
-	}
 }
 
 // newField returns a field with room for any column's values, and as much again up to spare bytes. Only as much of that takes memory as they fill.

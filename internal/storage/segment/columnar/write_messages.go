@@ -32,10 +32,9 @@ func (b *builder) writeMessages(order []uint32, fields *fieldPlan) {
 	messages := intern.List{Text: b.reserveSplit(size), Ends: b.newList()[:0]}
 	patternOf := b.newList()[:0]
 	for i := range b.inputs {
-		b.readSplit(&b.inputs[i], table.Message, splitter, func(values []string) {
-			for _, split := range values {
-				messages.Append(split)
-				patternOf = append(patternOf, pattern.NumberOf(split))
+		b.readSplit(&b.inputs[i], table.Message, splitter, &messages, func() {
+			for len(patternOf) < messages.Len() {
+				patternOf = append(patternOf, pattern.NumberOf(messages.At(len(patternOf))))
 			}
 		})
 	}

@@ -5,8 +5,18 @@ import (
 	"unsafe"
 )
 
-// AppendAll appends every string, without copying any.
-func (l *List) AppendAll(dst []string) []string {
+// AppendEach copies some strings to the end of the list.
+func (l *List) AppendEach(values []string) {
+	text, ends := l.Text, Grow(l.Ends, len(values))
+	for _, v := range values {
+		text = append(Grow(text, len(v)), v...)
+		ends = append(ends, uint32(len(text)))
+	}
+	l.Text, l.Ends = text, ends
+}
+
+// Strings appends every string to dst, without copying any.
+func (l *List) Strings(dst []string) []string {
 	var start uint32
 	for _, end := range l.Ends {
 		dst, start = append(dst, String(l.Text[start:end])), end

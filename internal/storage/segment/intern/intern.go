@@ -111,9 +111,7 @@ func (t *Table) FindAll(values []string, found []uint32) {
 	}
 	var touched uint64
 	for _, hash := range found {
-		if likely := uint32(t.Touch(hash)); likely > 0 && t.Ends[likely-1] > 0 {
-			touched += uint64(t.Text[t.Ends[likely-1]-1])
-		}
+		touched += t.TouchString(hash)
 	}
 	Keep(touched)
 	mask := uint64(len(t.slots) - 1)
@@ -133,6 +131,15 @@ func (t *Table) Touch(hash uint32) uint64 {
 		return 0
 	}
 	return t.slots[int(hash)&(len(t.slots)-1)]
+}
+
+// TouchString is Touch, and also reads the end of the string that the hash is probably of.
+func (t *Table) TouchString(hash uint32) uint64 {
+	slot := t.Touch(hash)
+	if slot == 0 || uint32(slot>>32) != hash || t.Ends[uint32(slot)-1] == 0 {
+		return 0
+	}
+	return uint64(t.Text[t.Ends[uint32(slot)-1]-1])
 }
 
 // AddAll sets numbers[i] to the number of values[i]. On a large table it is

@@ -140,7 +140,7 @@ func (t *Table) isFrequent(name string, lines uint32) bool {
 	return int(t.rareLines[number]) >= max(promoteAfter, len(t.rows.times)/table.RareBelow)
 }
 
-// addValues puts each of the batch's values in its column's dictionary. It waits for the memory of all their slots at once.
+// addValues puts each of the batch's values in its column's dictionary. It waits for the memory of all their slots at once, and then for that of the entries.
 func (t *Table) addValues(a *appender, b *payload.Batch) {
 	a.cells, a.hashes = resized(a.cells, len(b.Pairs)), resized(a.hashes, len(b.Pairs))
 	for i, p := range b.Pairs {
@@ -153,6 +153,11 @@ func (t *Table) addValues(a *appender, b *payload.Batch) {
 	for i, c := range a.cells {
 		if c.column != table.Rare {
 			touched += t.columns[c.column].values.Touch(a.hashes[i])
+		}
+	}
+	for i, c := range a.cells {
+		if c.column != table.Rare {
+			touched += t.columns[c.column].values.TouchString(a.hashes[i])
 		}
 	}
 	intern.Keep(touched)

@@ -169,12 +169,14 @@ func putText(text []byte, ends []int, part string) {
 
 func putNumbers(text []byte, ends []int, numbers []uint64, digits int) {
 	const zeros = 0x3030303030303030
-	for i, at := range ends {
-		x := numbers[i]
-		if x >= 1e8 || digits > 8 {
-			ends[i] = len(appendNumber(text[:at], x, digits))
-			continue
+	if _, greatest := packed.Bounds(numbers); greatest >= 1e8 || digits > 8 {
+		for i, at := range ends {
+			ends[i] = len(appendNumber(text[:at], numbers[i], digits))
 		}
+		return
+	}
+	for i, x := range numbers[:len(ends)] {
+		at := ends[i]
 		eight, size := eightDecimalDigits(x), digits
 		if digits == 0 {
 			size = 8 - bits.TrailingZeros64(eight|1<<56)/8

@@ -23,7 +23,8 @@ type Splitter struct {
 	Patterns intern.Table
 
 	scanner lex.Scanner
-	// These are memory for one call of Split.
+	// These are memory for one call of Split. places has the index of each value's pattern, which neighbours often share.
+	places   []uint32
 	text     []byte
 	patterns []string
 	numbers  []uint32
@@ -59,7 +60,8 @@ func Omitted(pattern string) int {
 // Split adds the split forms of a few values to a list.
 func (s *Splitter) Split(list *intern.List, values []string) {
 	text, patterns, first := s.text[:0], s.patterns[:0], list.Len()
-	for _, v := range values {
+	s.places = intern.Grow(s.places[:0], len(values))[:len(values)]
+	for i, v := range values {
 		s.Patterns.Meter.Spend(32 + len(v)/3)
 		plain, start, wordsStart := s.scanner.Scan(v), len(text), len(list.Text)+numberBytes
 		list.Text = intern.Grow(list.Text, numberBytes+len(v)+lex.SplitRoom)[:wordsStart]
@@ -68,12 +70,15 @@ func (s *Splitter) Split(list *intern.List, values []string) {
 			text, list.Text = append(text[:min(len(text), start+sortedBytes)], wholeMark...), append(list.Text[:wordsStart], v...)
 		}
 		list.End()
-		patterns = append(patterns, intern.String(text[start:]))
+		if pattern := intern.String(text[start:]); len(patterns) == 0 || pattern != patterns[len(patterns)-1] {
+			patterns = append(patterns, pattern)
+		}
+		s.places[i] = uint32(len(patterns) - 1)
 	}
-	s.text, s.patterns, s.numbers = text, patterns, intern.Grow(s.numbers[:0], len(values))[:len(values)]
+	s.text, s.patterns, s.numbers = text, patterns, intern.Grow(s.numbers[:0], len(patterns))[:len(patterns)]
 	s.Patterns.AddAll(patterns, s.numbers)
-	for i, number := range s.numbers {
-		binary.LittleEndian.PutUint32(list.Text[list.Start(first+i):], number)
+	for i, place := range s.places {
+		binary.LittleEndian.PutUint32(list.Text[list.Start(first+i):], s.numbers[place])
 	}
 }
 

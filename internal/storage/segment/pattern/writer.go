@@ -5,12 +5,15 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/idfilter"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/text"
 )
 
@@ -35,6 +38,7 @@ type Writer struct {
 	cells     []uint64
 	limbs     []baseLimb
 	block     []byte
+	seen      rowset.Set
 }
 
 type baseLimb struct {
@@ -133,50 +137,62 @@ const wordsAtOnce = 1024
 
 // addCells adds a cell for each word. That of a hexadecimal ID is some of its digits.
 func (w *Writer) addCells(words []lex.Word, k kind, firstDigit, digits int) {
-	cells, source := intern.Grow(w.cells, len(words)), w.source
-	for some := range slices.Chunk(words, wordsAtOnce) {
+	first := len(w.cells)
+	w.cells = intern.Grow(w.cells, len(words))[:first+len(words)]
+	for from := 0; from < len(words); from += wordsAtOnce {
+		some, cells := words[from:min(from+wordsAtOnce, len(words))], w.cells[first+from:]
 		switch k {
 		case kindNumber:
-			for _, word := range some {
-				cells = append(cells, paddedDecimalValue(source[word.Start:], int(word.End-word.Start)))
-			}
+			parseDecimals(cells, w.source, some)
 		case kindWord:
-			number := 0
-			for i, word := range some {
-				if i == 0 || w.spell(word) != w.spell(some[i-1]) {
-					number, _ = w.words.Add(w.spell(word))
-				}
-				cells = append(cells, uint64(number))
-			}
-			w.meter.Spend(8 * len(some))
+			w.numberWords(cells, some)
 		default:
-			for _, word := range some {
-				cells = append(cells, paddedHexValue(source[int(word.Start)+firstDigit:], digits))
-			}
+			parseHex(cells, w.source[firstDigit:], some, digits)
 		}
 		w.meter.Spend(2 * len(some))
 	}
-	w.cells = cells
 }
 
-// paddedDecimalValue is decimalValue for the first digits of a text that has at least eight bytes.
-func paddedDecimalValue(text []byte, digits int) uint64 {
-	if digits > 8 {
-		return decimalValue(intern.String(text[:digits]))
+func parseDecimals(cells []uint64, source []byte, words []lex.Word) {
+	for i := range cells[:len(words)] {
+		start, end := words[i].Start, words[i].End
+		if end-start > 8 {
+			cells[i] = decimalValue(intern.String(source[start:end]))
+		} else {
+			cells[i] = eightDigitValue(binary.LittleEndian.Uint64(source[start:start+8]) << ((64 - 8*(end-start)) & 63))
+		}
 	}
-	x := binary.LittleEndian.Uint64(text) << ((64 - 8*digits) & 63) & 0x0f0f0f0f0f0f0f0f
+}
+
+func parseHex(cells []uint64, source []byte, words []lex.Word, digits int) {
+	mask := ^uint64(0) >> ((64 - 4*digits) & 63)
+	for i := range cells[:len(words)] {
+		text := source[words[i].Start : words[i].Start+16]
+		x := lex.EightHexDigits(binary.LittleEndian.Uint64(text))
+		if digits > 8 {
+			x |= lex.EightHexDigits(binary.LittleEndian.Uint64(text[8:])) << 32
+		}
+		cells[i] = x & mask
+	}
+}
+
+func (w *Writer) numberWords(cells []uint64, words []lex.Word) {
+	number := 0
+	for i, word := range words {
+		if i == 0 || w.spell(word) != w.spell(words[i-1]) {
+			number, _ = w.words.Add(w.spell(word))
+		}
+		cells[i] = uint64(number)
+	}
+	w.meter.Spend(8 * len(words))
+}
+
+// eightDigitValue is decimalValue for the bytes of x, the first lowest. A byte of 0 counts as the digit.
+func eightDigitValue(x uint64) uint64 {
+	x &= 0x0f0f0f0f0f0f0f0f
 	x = (x*10 + x>>8) & 0x00ff00ff00ff00ff
 	x = (x*100 + x>>16) & 0x0000ffff0000ffff
 	return (x*10000 + x>>32) & 0xffffffff
-}
-
-// paddedHexValue is hexValue for the first digits of a text that has at least sixteen bytes.
-func paddedHexValue(text []byte, digits int) uint64 {
-	x := lex.EightHexDigits(binary.LittleEndian.Uint64(text))
-	if digits > 8 {
-		x |= lex.EightHexDigits(binary.LittleEndian.Uint64(text[8:])) << 32
-	}
-	return x & (^uint64(0) >> ((64 - 4*digits) & 63))
 }
 
 func (w *Writer) chooseKind(words []lex.Word) slot {
@@ -219,11 +235,17 @@ func (w *Writer) mostlyRepeats(words []lex.Word) bool {
 	if len(w.spell(words[0])) < minSplitDigits {
 		few = 2
 	}
-	var seen intern.Table
+	// This counts the bits that the IDs' hashes set, which is a few percent short at most.
+	size := 64 * (few + 1)
+	w.seen = append(w.seen[:0], make(rowset.Set, size/64)...)
+	distinct := 0
 	for _, word := range words {
-		w.meter.Spend(8)
-		seen.Add(w.spell(word))
-		if seen.Len() > few {
+		w.meter.Spend(4)
+		if bit := int(xxh3.HashString(w.spell(word)) >> 32 * uint64(size) >> 32); !w.seen.Has(bit) {
+			w.seen.Add(bit)
+			distinct++
+		}
+		if distinct > few {
 			return false
 		}
 	}

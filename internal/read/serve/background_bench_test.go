@@ -5,11 +5,14 @@ import (
 	"encoding/binary"
 	"flag"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -22,7 +25,7 @@ var backgroundLines = flag.Int("background-lines", 60_000, "the lines a second t
 // The jobs arrive at random and all cost the same, so a long wait is the background's doing. That is
 // made far more frequent than on a node in use, so that half a minute meets all of its stages.
 //
-//	taskset -c 0,1 go test ./internal/read/serve -run '^$' -bench Background -benchtime 30s -history-length 34m -history-rate 100
+//	taskset -c 0,1 go test ./internal/read/serve -run '^$' -bench Background -benchtime 30s -history-length 34m -history-rate 500
 func BenchmarkBackground(b *testing.B) {
 	n := newHistoryNode(b)
 	b.Run("none", func(b *testing.B) { n.benchmarkBeside(b, func(context.Context) {}) })
@@ -66,7 +69,7 @@ func writeSteadily(ctx context.Context, st *store.Store, batches []line.Batch) (
 
 func (n *historyNode) benchmarkBeside(b *testing.B, background func(context.Context)) {
 	job := func(text string) { n.job(text, 30*time.Minute, time.Minute) }
-	const text = "level:error timeout"
+	const text = "level:error 490-6724"
 	for range 200 {
 		job(n.renew(text))
 	}
@@ -75,10 +78,12 @@ func (n *historyNode) benchmarkBeside(b *testing.B, background func(context.Cont
 	var mu sync.Mutex
 	var waits []time.Duration
 	running.Go(func() { background(ctx) })
+	timer := os.NewFile(uintptr(must(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK))), "timer")
+	defer timer.Close()
 	for due := time.Now(); b.Loop(); {
 		due = due.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(*historyRate)))
 		start, text := due, n.renew(text)
-		time.Sleep(time.Until(start))
+		awaitAsASocketWould(timer, start)
 		running.Go(func() {
 			job(text)
 			mu.Lock()
@@ -89,6 +94,13 @@ func (n *historyNode) benchmarkBeside(b *testing.B, background func(context.Cont
 	stop()
 	running.Wait()
 	reportTail(b, "", waits)
+}
+
+// awaitAsASocketWould sleeps on one of the system's timers. The runtime notices its own at other moments than it does a request.
+func awaitAsASocketWould(timer *os.File, until time.Time) {
+	wait := unix.ItimerSpec{Value: unix.NsecToTimespec(max(1, int64(time.Until(until))))}
+	must(0, must(timer.SyscallConn()).Control(func(fd uintptr) { must(0, unix.TimerfdSettime(int(fd), 0, &wait, nil)) }))
+	must(timer.Read(make([]byte, 8)))
 }
 
 func reportTail(b *testing.B, prefix string, waits []time.Duration) {

@@ -15,11 +15,11 @@ const reviewEvery = 100 * time.Millisecond
 //
 // The runtime's own limit would collect without end once live data came near it. So
 // this one moves up to stay a quarter above what is in use, though never past that limit.
-func KeepWithin(ctx context.Context, budgetBytes int64) {
+func KeepWithin(ctx context.Context, budgetBytes func() int64) {
 	ceiling := debug.SetMemoryLimit(-1)
 	defer debug.SetMemoryLimit(ceiling)
 	for set := ceiling; sleep.For(ctx, reviewEvery); {
-		limit := min(limitFor(budgetBytes, bytesInUse()), ceiling)
+		limit := min(limitFor(budgetBytes(), bytesInUse()), ceiling)
 		if limit != set { // Each change stops the world.
 			debug.SetMemoryLimit(limit)
 			set = limit

@@ -22,7 +22,7 @@ func TestTheCollectorKeepsToTheBudgetUntilLiveDataOutgrowsIt(t *testing.T) {
 	} {
 		ctx, cancel := context.WithCancel(t.Context())
 		var keeping sync.WaitGroup
-		keeping.Go(func() { KeepWithin(ctx, c.budget) })
+		keeping.Go(func() { KeepWithin(ctx, func() int64 { return c.budget }) })
 		goal := func() int64 { return int64(counter("/gc/heap/goal:bytes")) }
 		for end := time.Now().Add(time.Minute); (goal() > c.most || goal() < c.least) && time.Now().Before(end); {
 			time.Sleep(reviewEvery)

@@ -20,12 +20,12 @@ var paceOnce sync.Once
 // A node has more headroom, since its searches make garbage fast. It has a smaller
 // percentage, since its heap is large only during a merge, and has few pointers then.
 func (r Role) pace(limit int64) (headroomBytes, percent int64) {
-	const least, most = 24 << 20, 128 << 20
+	const least, most = 24 << 20, 384 << 20
 	switch r {
 	case Gateway:
 		return 64 << 20, 50
 	case Node:
-		return min(max(limit/24, least), most), 25
+		return min(max(limit/8, least), most), 25
 	}
 	return least, 50
 }

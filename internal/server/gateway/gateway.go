@@ -174,7 +174,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	})
 	group.Go(maps.Wait)
 	group.Go(func() error {
-		gosched.KeepWithin(ctx, config.budgetBytes())
+		gosched.KeepWithin(ctx, config.budgetBytes)
 		return nil
 	})
 	group.Go(func() error {

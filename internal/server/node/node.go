@@ -48,9 +48,6 @@ type Config struct {
 	RunDir string
 }
 
-// budgetBytes is what the collector holds the heap to, if it can. The rest of a GiB is for a merge's lists, which lie outside the heap.
-const budgetBytes = 512 << 20
-
 // Node is a running storage node.
 type Node struct {
 	env     *member.Env
@@ -134,7 +131,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	group.Go(n.agent.Wait)
 	group.Go(func() error {
-		gosched.KeepWithin(ctx, budgetBytes)
+		gosched.KeepWithin(ctx, func() int64 { return heapBudget(n.stores.CachedBytes()) })
 		return nil
 	})
 	group.Go(func() error { return n.watchErasure(ctx) })

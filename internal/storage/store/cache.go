@@ -8,3 +8,11 @@ func CacheBytes() int {
 	const share, most = 12, 1 << 30
 	return int(min(debug.SetMemoryLimit(-1)/share, most))
 }
+
+// CachedBytes returns how much the cache holds now.
+func (h *Shared) CachedBytes() int {
+	if h.cache == nil {
+		return 0
+	}
+	return h.cache.Bytes()
+}

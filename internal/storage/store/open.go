@@ -36,7 +36,7 @@ func (h *Shared) Open(dir string, onDamage func()) (*Store, error) {
 		defer s.mu.Unlock()
 		s.closing = true
 		if s.view != nil {
-			s.view.release()
+			closeFiles(s.view.release())
 		}
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
@@ -270,5 +270,6 @@ func (s *Store) salvage(numbers []uint64) (kept []*file, err error) {
 func closeFiles(files []*file) {
 	for _, f := range files {
 		_ = f.handle.Close() // it was only read
+		f.uncache()
 	}
 }

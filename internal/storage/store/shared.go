@@ -61,7 +61,8 @@ type Shared struct {
 
 	sealSlots, mergeSlots chan struct{}
 	done                  chan struct{}
-	scrubber              sync.WaitGroup
+	unused                chan []*file // for closeUnused
+	goroutines            sync.WaitGroup
 	searched, behind      event
 	sealed                atomic.Pointer[time.Time] // the last moment of work on a table
 	scrubbed              atomic.Pointer[time.Time] // the start of the last scrub that read every file
@@ -80,6 +81,7 @@ func NewShared(c SharedConfig) *Shared {
 		sealSlots:  make(chan struct{}, max(1, cores/2)),
 		mergeSlots: make(chan struct{}, maxMerges),
 		done:       make(chan struct{}),
+		unused:     make(chan []*file),
 		stores:     map[*Store]struct{}{},
 		metrics:    newMetrics(),
 	}
@@ -94,7 +96,8 @@ func NewShared(c SharedConfig) *Shared {
 		h.registerMetrics(c.Metrics)
 	}
 	if !c.Manual {
-		h.scrubber.Go(h.scrubForever)
+		h.goroutines.Go(h.scrubForever)
+		h.goroutines.Go(h.closeUnused)
 	}
 	return h
 }
@@ -102,7 +105,7 @@ func NewShared(c SharedConfig) *Shared {
 // Close stops the scrub.
 func (h *Shared) Close() {
 	close(h.done)
-	h.scrubber.Wait()
+	h.goroutines.Wait()
 	h.warmer.goroutine.Wait()
 }
 

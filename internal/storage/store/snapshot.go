@@ -35,7 +35,7 @@ func (s *Store) snapshot() (*Snapshot, error) {
 
 // Release must be called exactly once, after closing scanners and counters.
 func (n *Snapshot) Release() {
-	n.view.release()
+	n.store.shared.closeSoon(n.view.release())
 	n.view = nil
 }
 

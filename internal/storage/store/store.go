@@ -335,7 +335,7 @@ func (s *Store) Close() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.view.release()
+	closeFiles(s.view.release())
 	s.view = nil
 	return err
 }

@@ -103,16 +103,17 @@ type view struct {
 	refs      atomic.Int32
 }
 
-func (v *view) release() {
+// release returns the files that no view holds any longer, which the caller closes.
+func (v *view) release() (unused []*file) {
 	if v.refs.Add(-1) > 0 {
-		return
+		return nil
 	}
 	for _, f := range v.files {
 		if f.refs.Add(-1) == 0 {
-			_ = f.handle.Close() // it was only read
-			f.uncache()
+			unused = append(unused, f)
 		}
 	}
+	return unused
 }
 
 // setView publishes a new view. The caller holds mu.
@@ -124,7 +125,7 @@ func (s *Store) setView(files []*file, frozen []table) {
 		f.refs.Add(1)
 	}
 	if s.view != nil {
-		s.view.release()
+		closeFiles(s.view.release())
 	}
 	s.view = v
 }

@@ -1,7 +1,11 @@
 package node
 
-// heapBudget returns what the collector holds the heap to, if it can.
+// heapBudget returns what the collector holds the heap to, if it can, given the memory of the cache and that
+// which seals and merges have outside the heap. It leaves them enough of a GiB, and the rest of a machine to the page cache.
 //
-// A node that only takes writes gets half a GiB, which leaves as much for a merge's lists outside the heap. One that is
-// searched also gets its cache, and as much again for garbage, since each collection has to go through all that is cached.
-func heapBudget(cachedBytes int) int64 { return 512<<20 + 2*int64(cachedBytes) }
+// The cache comes on top of the budget while they do not need the room. Otherwise it would leave so little for garbage that a busy node collected every second.
+func heapBudget(cachedBytes, buildingBytes int) int64 {
+	const least, mostExtra, step = 512 << 20, 288 << 20, 32 << 20
+	extra := max(0, min(cachedBytes+step, mostExtra)-buildingBytes)
+	return least + int64(extra/step*step) // Each change stops the world.
+}

@@ -35,6 +35,7 @@ import (
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
@@ -131,7 +132,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	group.Go(n.agent.Wait)
 	group.Go(func() error {
-		gosched.KeepWithin(ctx, func() int64 { return heapBudget(n.stores.CachedBytes()) })
+		gosched.KeepWithin(ctx, func() int64 { return heapBudget(n.stores.CachedBytes(), segment.BuildingBytes()) })
 		return nil
 	})
 	group.Go(func() error { return n.watchErasure(ctx) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/columnar"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	v1 "github.com/shardlight/shardlight/internal/storage/segment/v1"
@@ -116,6 +117,9 @@ func Write(w io.Writer, pause query.Pause, sources ...Source) error {
 	}
 	return columnar.Write(w, pause, tables...)
 }
+
+// BuildingBytes returns the most memory that the calls of Write and Digest now under way have outside the heap.
+func BuildingBytes() int { return intern.ArenaBytes() }
 
 func tablesOf(sources []Source) (tables []table.Table, err error) {
 	for _, s := range sources {

@@ -2,6 +2,7 @@ package intern
 
 import (
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -63,7 +64,7 @@ func (a *Arena) take(size int) (_ []byte, used bool) {
 	if memory == nil {
 		return nil, false
 	}
-	a.mapped = append(a.mapped, memory)
+	a.hold(memory)
 	return memory[:size], used
 }
 
@@ -88,7 +89,7 @@ func Free[T any](a *Arena, list []T) {
 	}
 	a.forget(memory)
 	unwanted := spares.put(memory)
-	a.mapped = append(a.mapped, unwanted...) // Close sees to them if the Meter stops the work.
+	a.hold(unwanted...) // Close sees to them if the Meter stops the work.
 	for _, memory := range unwanted {
 		for some := range slices.Chunk(memory, bytesAtOnce) {
 			dropPages(some)
@@ -99,7 +100,20 @@ func Free[T any](a *Arena, list []T) {
 	}
 }
 
+var arenaBytes atomic.Int64
+
+// ArenaBytes returns the size of the lists of all Arenas, with their room to grow.
+func ArenaBytes() int { return int(arenaBytes.Load()) }
+
+func (a *Arena) hold(mapped ...[]byte) {
+	for _, memory := range mapped {
+		arenaBytes.Add(int64(len(memory)))
+	}
+	a.mapped = append(a.mapped, mapped...)
+}
+
 func (a *Arena) forget(memory []byte) {
+	arenaBytes.Add(-int64(len(memory)))
 	a.mapped = slices.DeleteFunc(a.mapped, func(other []byte) bool { return &other[0] == &memory[0] })
 }
 
@@ -122,6 +136,7 @@ func (a *Arena) FreeAll() {
 // Close gives back every list at once. It does not use the Meter, so it may be deferred.
 func (a *Arena) Close() {
 	for _, memory := range a.mapped {
+		arenaBytes.Add(-int64(len(memory)))
 		for _, unwanted := range spares.put(memory) {
 			unmapMemory(unwanted)
 		}

@@ -113,3 +113,20 @@ func TestMatchesInEveryBlockAreFoundWithoutReadingTheText(t *testing.T) {
 		}
 	}
 }
+
+// One frequent word has a new context nearly each time, until the index takes no more.
+func TestAWordWithEndlessContextsIsStillFound(t *testing.T) {
+	r := querytest.NewRandom(1)
+	records := make([]line.Record, 3000)
+	for i := range records {
+		var message strings.Builder
+		for range 200 {
+			message.WriteString("go" + r.Letters("!$&*+,-./:;<=>?@", 5))
+		}
+		records[i].Message = message.String()
+	}
+	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
+	for range race.Trials(40) {
+		checkCountIn(t, sources, records, query.Quote(records[r.IntN(len(records))].Message[7*r.IntN(199):][:9]))
+	}
+}

@@ -32,8 +32,8 @@ const (
 	costOfBlock       cost = 2500
 	// A search for a prefix reads the postings of all the keys in its chunks. One for a piece reads
 	// the chunks that the grams leave, and few postings unless the piece is short.
-	costOfPrefixChunk cost = 100 * chunkKeys
-	costOfPieceChunk  cost = 25 * chunkKeys
+	costOfPrefixChunk cost = 200 * chunkKeys
+	costOfPieceChunk  cost = 50 * chunkKeys
 	tellingPieceBytes      = 3
 )
 
@@ -140,7 +140,8 @@ func (c *Cursor) Candidates(search *Search, wanted int, sets *rowset.Arena) Cand
 	if search.leaf != nil && search.leaf.MatchesByLine() && c.addRefrained(found, search.leaf, testing) {
 		testing = c.costOfTesting(found, wanted, sets)
 	}
-	for ; len(sources) > 0 && sources[0].cost < testing; sources = sources[1:] {
+	// A further source seldom spares more than half of the tests.
+	for ; len(sources) > 0 && 2*sources[0].cost < testing; sources = sources[1:] {
 		narrow(sources[0])
 	}
 	search.release(r.prover)

@@ -40,21 +40,28 @@ func (v *Vocabulary) Walk(c *pb.Codec) {
 
 // indexWriter gathers each key's postings.
 type indexWriter struct {
-	words       wordQueue
-	ids         idIndex
-	room        [keptBytes + 4]byte
+	words wordIndex
+	ids   idIndex
+	room  [keptBytes + 4]byte
+
+	batch       batch
 	frequencies *frequencies
+	// keys wait to go to words, before the batch does. numbers has the string of each.
+	keys    []wordKey
+	numbers []uint32
 }
 
-// isID reports whether a word or a name belongs in the idIndex, and not in the wordIndex.
-func isID(size int, hasDigit bool) bool {
+// oneIfID tells whether a word or a name belongs in the idIndex, and not in the wordIndex.
+func oneIfID(size uint32, hasDigit bool) uint32 {
 	const minIDBytes, maxWordBytes = 5, 24
-	return size > maxWordBytes || hasDigit && size >= minIDBytes
+	return one(size > maxWordBytes) | one(hasDigit)&one(size >= minIDBytes)
 }
+
+func isID(word []byte) bool { return oneIfID(uint32(len(word)), hasDigit(intern.String(word))) == 1 }
 
 // addWord lists a string under a folded word.
 func (x *indexWriter) addWord(word []byte, number uint32) {
-	if !isID(len(word), hasDigit(intern.String(word))) {
+	if !isID(word) {
 		x.addShort(word, number)
 		return
 	}
@@ -64,7 +71,7 @@ func (x *indexWriter) addWord(word []byte, number uint32) {
 
 // addName lists a string under the key of a name.
 func (x *indexWriter) addName(key []byte, number uint32) {
-	if isID(len(key), hasDigit(intern.String(key))) {
+	if isID(key) {
 		x.ids.add(nameMark, key[len(nameMark):], number)
 	} else {
 		x.addShort(key, number)
@@ -72,23 +79,35 @@ func (x *indexWriter) addName(key []byte, number uint32) {
 }
 
 // addShort lists a string under a word or a marked key, of up to maxKeyText bytes.
-func (x *indexWriter) addShort(key []byte, number uint32) { *x.words.nextKey(number) = keyOfWord(key) }
-
-// addScanned is addWord for v.words[i] from start on, with its context if it is frequent.
-func (x *indexWriter) addScanned(v *scanned, i int, start uint32, class lex.Class, number uint32) {
-	switch word := v.folded[start:v.words[i].End]; {
-	case !isID(len(word), class&lex.Digit != 0):
-		x.frequencies.setKey(x.words.nextKey(number), v, i, start)
-	case class&lex.OtherLetter == 0 && len(word) <= maxKeyBytes:
-		x.ids.add(hexMark, word, number)
-	default:
-		x.addWord(word, number)
+func (x *indexWriter) addShort(key []byte, number uint32) {
+	x.keys, x.numbers = append(x.keys, keyOfWord(key)), append(x.numbers, number)
+	if len(x.keys) == batchTokens {
+		x.flush()
 	}
+}
+
+// flush lists all that waits.
+func (x *indexWriter) flush() {
+	x.words.addAll(x.keys, x.numbers)
+	x.keys, x.numbers = x.keys[:0], x.numbers[:0]
+	b := &x.batch
+	b.sortTokens()
+	for _, at := range b.ids {
+		t := &b.tokens[at]
+		if word := b.folded[t.start:t.end]; t.class&lex.OtherLetter == 0 && len(word) <= maxKeyBytes {
+			x.ids.addHex(word, t.number)
+		} else {
+			x.addWord(word, t.number)
+		}
+	}
+	b.setKeys(x.frequencies)
+	x.words.addAll(b.keys, b.numbers)
+	b.folded, b.source, b.tokens = b.folded[:0], b.source[:0], b.tokens[:0]
 }
 
 // write merges the two kinds of key, and no key is of both.
 func (x *indexWriter) write(out *page.Writer, meter *query.Meter) Vocabulary {
-	x.words.flush()
+	x.flush()
 	v := vocabularyWriter{out: out}
 	words := x.words.finish()
 	order := NewSorter(meter).Order(&words.keys)

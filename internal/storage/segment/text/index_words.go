@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -28,6 +29,8 @@ type wordIndex struct {
 	// closed has the postings of the runs that have ended, in the order that they did.
 	closed intern.Chunked[posting]
 	meter  *query.Meter
+	// hashes and likely are memory for addAll.
+	hashes, likely []uint32
 }
 
 const (
@@ -109,11 +112,6 @@ func (k *wordKey) word() wordKey {
 	return keyOfWord(word[:size])
 }
 
-// fixedHash is good only in its high bits.
-func (k *wordKey) fixedHash() uint64 {
-	return k[0]*0x9e3779b97f4a7c15 + k[1]*0xc2b2ae3d27d4eb4f + k[2]*0xa0761d6478bd642f + k[3]*0xe7037ed1a0b428db
-}
-
 func (x *wordIndex) hash(k *wordKey) uint32 {
 	a, b := bits.Mul64(k[0]^x.seed[0], k[1]^x.seed[1])
 	c, d := bits.Mul64(k[2]^x.seed[2], k[3]^x.seed[3])
@@ -145,8 +143,73 @@ func (x *wordIndex) entry(number uint32) *wordEntry {
 	return &x.entries[number/pageEntries][number%pageEntries]
 }
 
+// addAll lists each of some strings under a key. A third of the keys find neither their slot nor their entry in the processor's
+// cache. So it asks for the slots of some keys while it finds the entries of those before, and lists the ones before those.
+func (x *wordIndex) addAll(keys []wordKey, numbers []uint32) {
+	x.hashes, x.likely = resized(x.hashes, len(keys)), resized(x.likely, len(keys))
+	bound := func(at int) int { return min(max(at, 0), len(keys)) }
+	for at := 0; at < len(keys)+2*keysAtOnce; at += keysAtOnce {
+		hashed, probed, listed := bound(at), bound(at-keysAtOnce), bound(at-2*keysAtOnce)
+		x.hashAll(keys[hashed:bound(at+keysAtOnce)], x.hashes[hashed:])
+		x.probeAll(x.hashes[probed:hashed], x.likely[probed:])
+		x.listAll(keys[listed:probed], numbers[listed:], x.likely[listed:])
+	}
+}
+
+const keysAtOnce = 32
+
+func (x *wordIndex) hashAll(keys []wordKey, hashes []uint32) {
+	var wanted [keysAtOnce]uintptr
+	for i := range keys {
+		hashes[i] = x.hash(&keys[i])
+		wanted[i%keysAtOnce] = uintptr(unsafe.Pointer(&x.slots[int(hashes[i])&(len(x.slots)-1)]))
+	}
+	intern.PrefetchAll(wanted[:len(keys)])
+}
+
+// probeAll guesses each hash's entry from its first two slots.
+func (x *wordIndex) probeAll(hashes, likely []uint32) {
+	var wanted [2 * keysAtOnce]uintptr
+	slots, mask := x.slots, uint32(len(x.slots)-1)
+	for i, hash := range hashes {
+		likely[i] = uint32(slots[(hash+one(uint32(slots[hash&mask]>>32) != hash))&mask])
+		start := uintptr(unsafe.Pointer(x.entry(likely[i])))
+		wanted[2*i], wanted[2*i+1] = start, start+unsafe.Sizeof(wordEntry{})-1
+	}
+	intern.PrefetchAll(wanted[:2*len(hashes)])
+}
+
+// listAll lists the strings. Half of them start a new run, so it notes every run as ended, and keeps those that have.
+func (x *wordIndex) listAll(keys []wordKey, numbers, likely []uint32) {
+	var ended [keysAtOnce]struct {
+		run
+		entry uint32
+	}
+	var count uint32
+	for i := range keys {
+		at, number := likely[i], numbers[i]
+		e := x.entry(at)
+		if !e.key.equals(&keys[i]) {
+			at = x.entryOf(&keys[i])
+			e = x.entry(at)
+		}
+		open := e.open
+		ends := one(open.to < number)
+		ended[count%keysAtOnce].run, ended[count%keysAtOnce].entry = open, at
+		e.open.from, e.open.to = open.from+(number-open.from)&-ends, number+1
+		count += ends & one(open.to != 0)
+	}
+	var room [2 * keysAtOnce]posting
+	postings := room[:0]
+	for i := range ended[:count] {
+		postings = x.appendPostings(postings, ended[i].entry, ended[i].run)
+	}
+	x.closed.AppendAll(postings)
+}
+
 // entryOf returns the number of a key's entry, which it makes if need be.
-func (x *wordIndex) entryOf(k *wordKey, hash uint32) uint32 {
+func (x *wordIndex) entryOf(k *wordKey) uint32 {
+	hash := x.hash(k)
 	at := int(hash) & (len(x.slots) - 1)
 	for ; x.slots[at] != 0; at = (at + 1) & (len(x.slots) - 1) {
 		if slot := x.slots[at]; uint32(slot>>32) == hash && x.entry(uint32(slot)).key.equals(k) {
@@ -176,19 +239,15 @@ func (x *wordIndex) entryOf(k *wordKey, hash uint32) uint32 {
 
 func (x *wordIndex) entryOfWordIn(context *wordKey) uint32 {
 	word := context.word()
-	return x.entryOf(&word, x.hash(&word))
+	return x.entryOf(&word)
 }
 
-func (x *wordIndex) closeRun(e *wordEntry, number uint32) {
-	if e.open.to == 0 {
-		return
-	}
-	step, length, long := e.open.values(e.closedTo)
-	x.closed.Append(posting{number, step})
-	if long {
-		x.closed.Append(posting{number, length})
-	}
-	e.closedTo = e.open.to
+// appendPostings appends those of an entry's run that has ended. dst must have room for two.
+func (x *wordIndex) appendPostings(dst []posting, entry uint32, r run) []posting {
+	e, long, two := x.entry(entry), one(r.to-r.from > 1), dst[len(dst):][:2]
+	two[0], two[1] = posting{entry, 2*(r.from-e.closedTo) + long}, posting{entry, r.to - r.from - 2}
+	e.closedTo = r.to
+	return dst[:len(dst)+1+int(long)]
 }
 
 // bytes is the index's memory, and that of sorting its words at the end.
@@ -243,7 +302,9 @@ func (x *wordIndex) finish() *finishedWords {
 	for number := uint32(1); int(number) < x.count; number++ {
 		x.meter.Spend(8)
 		e := x.entry(number)
-		x.closeRun(e, number)
+		if e.open.to != 0 {
+			x.closed.AppendAll(x.appendPostings(make([]posting, 0, 2), number, e.open))
+		}
 		if e.key.isContext() {
 			continue
 		}

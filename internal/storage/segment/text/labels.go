@@ -21,23 +21,18 @@ const (
 	labelKeyBytes  = 8
 )
 
-// setLabel sets the key of the label v.words[i].
-func (v *scanned) setLabel(k *wordKey, i int) {
-	end, next := v.words[i].End, v.words[i+1].Start
-	var third byte
-	if end > 2 && isLetter(v.folded[end-3]) {
-		third = v.folded[end-3]
-	}
-	*k = wordKey{
-		uint64(labelMark[0]) | uint64(v.folded[end])<<8 | uint64(byte(next-end))<<16 | uint64(v.folded[end-1])<<24 |
-			uint64(v.folded[end-2])<<32 | uint64(third)<<40 | uint64(v.folded[next])<<48 | uint64(v.leadingDigits(v.words[i+1]))<<56,
-		3: labelKeyBytes << 48,
-	}
+// setLabel sets the key of a label.
+func (b *batch) setLabel(k *wordKey, t *token) {
+	next, last := &b.tokens[t.next], (*[4]byte)(b.folded[t.end-3:])
+	third := uint64(last[0]) * uint64(one(isLetter(last[0])))
+	k[0] = uint64(labelMark[0]) | uint64(last[3])<<8 | uint64(byte(next.start-t.end))<<16 | uint64(last[2])<<24 |
+		uint64(last[1])<<32 | third<<40 | uint64(b.folded[next.start])<<48 | uint64(b.leadingDigits(next))<<56
+	k[1], k[2], k[3] = 0, 0, labelKeyBytes<<48
 }
 
-// isLabel reports whether the word that ends at one offset of a folded text is a label of the next, which starts at another.
-func isLabel[T string | []byte](text T, end, next int) bool {
-	return isDigit(text[next]) && end >= 2 && isLetter(text[end-1]) && isLetter(text[end-2])
+// oneIfLabel tells whether a word is a label, from its last two bytes and the first of the next word.
+func oneIfLabel(secondLast, last, next byte) uint32 {
+	return one(isLetter(secondLast)) & one(isLetter(last)) & one(isDigit(next))
 }
 
 // wantedLabel is what a phrase knows of the key of one of its labels.
@@ -59,7 +54,7 @@ func labelsOf(phrases []query.Term) (labels []wantedLabel) {
 			if !isLetterOrDigit(text[at]) {
 				continue
 			}
-			if end < at && isLabel(text, end, at) {
+			if 2 <= end && end < at && oneIfLabel(text[end-2], text[end-1], text[at]) == 1 {
 				labels = append(labels, newWantedLabel(p, text, end, at))
 			}
 			end = at + 1
@@ -68,7 +63,7 @@ func labelsOf(phrases []query.Term) (labels []wantedLabel) {
 	return labels
 }
 
-// newWantedLabel takes the arguments of isLabel. The text is the phrase's, and a 0 for each digit that follows it.
+// newWantedLabel takes the end of a label and the start of its number. The text is the phrase's, and a 0 for each digit that follows it.
 func newWantedLabel(p query.Term, text string, end, next int) (l wantedLabel) {
 	start := append([]byte(labelMark), text[end], byte(next-end), text[end-1], text[end-2])
 	switch {

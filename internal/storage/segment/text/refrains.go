@@ -39,13 +39,13 @@ const (
 // refrainWriter finds the refrains.
 type refrainWriter struct {
 	// seen counts lines by their hashes. A line wears down another's count before it takes that one's place.
-	seen  []sighting
+	seen  []lineCount
 	lines intern.Table
 	// strings is by the line's number.
 	strings [][]uint32
 }
 
-type sighting struct{ hash, count uint16 }
+type lineCount struct{ hash, count uint16 }
 
 // add takes a value of the numbered string.
 func (w *refrainWriter) add(v string, number uint32) {
@@ -54,7 +54,7 @@ func (w *refrainWriter) add(v string, number uint32) {
 		return
 	}
 	if w.seen == nil {
-		w.seen = make([]sighting, 1<<16)
+		w.seen = make([]lineCount, 1<<16)
 	}
 	for line := range strings.SplitSeq(v, "\n") {
 		if len(line) < minRefrainBytes || len(line) > maxRefrainBytes {
@@ -66,7 +66,7 @@ func (w *refrainWriter) add(v string, number uint32) {
 		case s.hash != uint16(hash) && s.count > 1:
 			s.count--
 		case s.hash != uint16(hash):
-			*s = sighting{uint16(hash), 1}
+			*s = lineCount{uint16(hash), 1}
 		case s.count < minRepeats:
 			s.count++
 		case w.lines.Len() < maxRefrains:

@@ -9,8 +9,6 @@
 package text
 
 import (
-	"slices"
-
 	"github.com/minio/minlz"
 
 	"github.com/shardlight/shardlight/internal/base/find"
@@ -73,16 +71,14 @@ type Writer struct {
 	firsts            []uint32
 	places            []byte
 	index             indexWriter
-	value             scanned
-	padded            []byte
+	parts             []wordPart
 	refrains          refrainWriter
 	scanner           lex.Scanner
 }
 
 // NewWriter returns a Writer of no strings.
 func NewWriter(out *page.Writer, meter *query.Meter) *Writer {
-	words := wordQueue{newWordIndex(meter), new(keyBatch), new(keyBatch), new(keyBatch)}
-	index := indexWriter{words: words, frequencies: new(frequencies)}
+	index := indexWriter{words: newWordIndex(meter), frequencies: new(frequencies)}
 	return &Writer{closeAt: minBlockBytes, out: out, meter: meter, index: index}
 }
 
@@ -108,32 +104,22 @@ func (w *Writer) Add(s string) {
 // To make the last string a candidate for every leaf that matches a value, index the value's
 // kind and lines. Then index it as scanned if it is plain, and otherwise as odd.
 
-// IndexWord lists the last string under a folded word.
-func (w *Writer) IndexWord(word []byte) { w.index.addWord(word, uint32(w.count-1)) }
-
-// IndexScanned lists the last string under each word of v, which is plain and was just scanned.
-func (w *Writer) IndexScanned(s *lex.Scanner, v string) {
-	w.take(s, v)
-	for i, word := range w.value.words {
-		w.index.addScanned(&w.value, i, word.Start, word.Class, uint32(w.count-1))
+// IndexWord lists the last string under a folded word, with no context.
+func (w *Writer) IndexWord(word []byte) {
+	if len(w.index.batch.tokens) > 0 { // Those may have the same word, in earlier strings.
+		w.index.flush()
 	}
+	w.index.addWord(word, uint32(w.count-1))
 }
 
-// take sets w.value to what was just scanned, and lists its labels. shown is the same text in its own letter case, or else empty.
-func (w *Writer) take(s *lex.Scanner, shown string) {
-	v := &w.value
-	v.folded, v.words, v.source, v.flags, v.sampled = s.Folded, s.Words(), s.Folded, foldedFlag, 0
-	if shown != "" {
-		w.padded = append(slices.Grow(w.padded[:0], len(shown)+lex.Padding), shown...)
-		v.source, v.flags = w.padded, 0
-	}
-	if w.count%sampledStrings == 0 {
-		v.sampled = 1
-	}
-	for i := 0; i+1 < len(v.words); i++ {
-		if isLabel(v.folded, int(v.words[i].End), int(v.words[i+1].Start)) {
-			v.setLabel(w.index.words.nextKey(uint32(w.count-1)), i)
-		}
+// IndexScanned lists the last string under each word of v, which is plain and was just scanned.
+func (w *Writer) IndexScanned(s *lex.Scanner, v string) { w.addToBatch(s, v, s.Words(), nil) }
+
+func (w *Writer) addToBatch(s *lex.Scanner, shown string, runs []lex.Word, parts []wordPart) {
+	b := &w.index.batch
+	b.add(s.Folded, shown, runs, parts, uint32(w.count-1))
+	if len(b.tokens) >= batchTokens || len(b.folded) >= maxBlockBytes {
+		w.index.flush()
 	}
 }
 
@@ -163,8 +149,9 @@ func (w *Writer) IndexOdd(s *lex.Scanner, v string, word func([]byte), text func
 
 // indexASCII is IndexScanned for a text in which words may also start after written-out escapes.
 func (w *Writer) indexASCII(s *lex.Scanner, shown string, visit func(word []byte)) {
-	w.IndexScanned(s, shown)
-	for i, word := range w.value.words {
+	runs := s.Words()
+	w.parts = w.parts[:0]
+	for i, word := range runs {
 		if word.Class&lex.Digit != 0 {
 			visit(s.Folded[word.Start:word.End])
 		}
@@ -173,37 +160,46 @@ func (w *Writer) indexASCII(s *lex.Scanner, shown string, visit func(word []byte
 		}
 		query.FoldedWords(s.Folded[word.Start-1:word.End], func(part []byte) {
 			if len(part) < int(word.End-word.Start) {
-				w.indexEndOf(i, part)
+				w.addPart(runs, i, part)
 				visit(part)
 			}
 		})
 	}
+	w.addToBatch(s, shown, runs, w.parts)
 }
 
 // indexUnicode takes any folded text. Only its words in ASCII can have contexts.
 func (w *Writer) indexUnicode(s *lex.Scanner, visit func(word []byte)) {
-	w.take(s, "")
-	i := 0
+	runs, i := s.Words(), 0
+	w.parts = w.parts[:0]
 	query.FoldedWords(s.Folded, func(word []byte) {
 		visit(word)
-		if !query.IsASCII(intern.String(word)) {
+		if isShortened(intern.String(word)) { // A word of the batch may have the same key.
 			w.IndexWord(word)
 			return
 		}
-		for end := cap(s.Folded) - cap(word) + len(word); int(w.value.words[i].End) < end; {
+		if !query.IsASCII(intern.String(word)) {
+			w.index.addWord(word, uint32(w.count-1))
+			return
+		}
+		for end := cap(s.Folded) - cap(word) + len(word); int(runs[i].End) < end; {
 			i++
 		}
-		w.indexEndOf(i, word)
+		w.addPart(runs, i, word)
 	})
+	for i := range runs {
+		runs[i].Class = unlisted
+	}
+	w.addToBatch(s, "", runs, w.parts)
 }
 
-// indexEndOf lists the last string under a word that is the end, or all, of w.value.words[i].
-func (w *Writer) indexEndOf(i int, word []byte) {
+// addPart notes a word that is the end, or all, of runs[i].
+func (w *Writer) addPart(runs []lex.Word, i int, word []byte) {
 	class := lex.OtherLetter
 	if hasDigit(intern.String(word)) {
 		class |= lex.Digit
 	}
-	w.index.addScanned(&w.value, i, w.value.words[i].End-uint32(len(word)), class, uint32(w.count-1))
+	w.parts = append(w.parts, wordPart{lex.Word{Start: runs[i].End - uint32(len(word)), End: runs[i].End, Class: class}, uint32(i)})
 }
 
 // IndexLines notes the lines of a value, if it has several.

@@ -119,6 +119,9 @@ func (r *request) step() (ended bool) {
 }
 
 func (r *request) answer(reply msg.Reply, now time.Time) {
+	if r.over.Load() { // A cancel may have swallowed the word to start over, so nothing of the session may be kept.
+		return
+	}
 	answer, session := reply.Answering(), r.session
 	answer.Unproven, answer.Loss, answer.Shards = session.unproven, session.loss, session.shards
 	answer.Times = r.times(now)

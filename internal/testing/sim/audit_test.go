@@ -88,11 +88,14 @@ func survivors(files *vfs.Mem, shard line.ShardID) holdings {
 	return held
 }
 
-func batchesIn(s *store.Store) (holdings, error) {
+func batchesIn(s *store.Store) (holdings, error) { return batchesThrough(s, s.End()) }
+
+// batchesThrough returns what a store held when its log ended at a position.
+func batchesThrough(s *store.Store, end line.Pos) (holdings, error) {
 	entries, _, err := s.Refs(0, 1<<20)
 	held := make(holdings, len(entries))
 	for _, e := range entries {
-		if !e.Masked {
+		if e.Pos <= end && (!e.Masked || end < s.End()) {
 			held[e.ID] = e.Arrival
 		}
 	}
@@ -101,7 +104,7 @@ func batchesIn(s *store.Store) (holdings, error) {
 
 // probe runs a barrier on any node that has files of the shard, as a gateway
 // with any map might ask it to. If that passes, the node must hold every batch
-// saved before it began.
+// saved before it began. If the verdict says so, it must have held them then.
 func (w *world) probe(n *node, shard line.ShardID) {
 	if !n.running() || n.paused || n.run.replicas.Get(shard) == nil {
 		return
@@ -109,11 +112,15 @@ func (w *world) probe(n *node, shard line.ShardID) {
 	w.probed++
 	s, owed := n.run.replicas.Get(shard), w.acks
 	s.Event(func() {
+		end := s.Store.End()
 		s.Core.Read(nil, time.Second, func(v replica.Verdict) {
 			if v.Refusal != 0 || v.Loss.Reason != "" {
 				return
 			}
-			held, err := batchesIn(s.Store)
+			if !v.HadAll {
+				end = s.Store.End()
+			}
+			held, err := batchesThrough(s.Store, end)
 			for _, a := range owed {
 				if w.atRisk(a) || w.beyondTheCut(a, s.Core.Shard().Epoch) {
 					continue

@@ -91,6 +91,11 @@ type dictionaryUse struct {
 	// values is as of the count's start, and spelled has those that shards have sent since.
 	values  []string
 	spelled map[string]bool
+	// sums has the packed counts of the replies in summed, by shard. They are added as they come, so that little is left for the end.
+	sums   []uint64
+	summed []*msg.Counts
+	// replaced says that sums also has replies that later ones have replaced.
+	replaced bool
 }
 
 func (u *dictionaryUse) request(shard line.ShardID) msg.Dictionary {
@@ -121,6 +126,7 @@ func (u *dictionaryUse) note(shard line.ShardID, m *msg.Counts, scratch *[]msg.C
 	case !m.UsesDictionary:
 		u.dictionary.taught[shard].Store(math.MaxInt32)
 	default:
+		u.add(int(shard), m)
 		u.dictionary.taught[shard].Store(int32(min(max(m.DictionaryLength, 0), math.MaxInt32)))
 		_ = m.Table.Rows(scratch, func(value []byte, present bool, _ []msg.Cell) {
 			if present && len(value) <= maxDictionaryValueBytes && len(u.spelled) <= msg.MaxDictionaryValues && !u.spelled[string(value)] {
@@ -149,20 +155,36 @@ func (u *dictionaryUse) learn() {
 	}
 }
 
+func (u *dictionaryUse) add(shard int, m *msg.Counts) {
+	if m == nil || len(m.Packed) == 0 {
+		return
+	}
+	if u.sums == nil {
+		u.sums, u.summed = make([]uint64, u.places()), make([]*msg.Counts, len(u.dictionary.taught))
+	}
+	m.Packed.AddTo(u.sums)
+	u.summed[shard], u.replaced = m, u.replaced || u.summed[shard] != nil
+}
+
 // sum returns a table of the packed counts in the shards' latest replies.
 func (u *dictionaryUse) sum(shards []countShard) (table msg.Table) {
-	if u == nil {
+	if u == nil || u.sums == nil {
 		return nil
 	}
-	sums := make([]uint64, u.places())
 	for i := range shards {
-		if reply := shards[i].reply; reply != nil {
-			reply.Packed.AddTo(sums)
+		u.replaced = u.replaced || u.summed[i] != nil && u.summed[i] != shards[i].reply
+	}
+	if u.replaced {
+		clear(u.sums)
+		clear(u.summed)
+		u.replaced = false
+		for i := range shards {
+			u.add(i, shards[i].reply)
 		}
 	}
 	for i, value := range u.values {
-		if sums[i] > 0 {
-			table = table.AppendRow(value, true, []msg.Cell{{Count: sums[i]}})
+		if u.sums[i] > 0 {
+			table = table.AppendRow(value, true, []msg.Cell{{Count: u.sums[i]}})
 		}
 	}
 	return table

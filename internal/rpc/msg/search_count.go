@@ -277,9 +277,12 @@ func (t Table) Rows(scratch *[]Cell, fn func(value []byte, present bool, cells [
 		var step int64
 		for ; n > 0 && at <= len(t); n-- {
 			var zigzag, count uint64
-			if at+1 < len(t) && t[at]|t[at+1] < 0x80 {
+			switch {
+			case at+1 < len(t) && t[at]|t[at+1] < 0x80:
 				zigzag, count, at = uint64(t[at]), uint64(t[at+1]), at+2
-			} else {
+			case at+2 < len(t) && t[at]|t[at+2] < 0x80:
+				zigzag, count, at = uint64(t[at]), uint64(t[at+1]&0x7f)|uint64(t[at+2])<<7, at+3
+			default:
 				zigzag, at = t.number(at)
 				count, at = t.number(at)
 			}

@@ -22,7 +22,7 @@ const kindSeveral, kindSeveralReplies = 56, 57
 func (*Several) Kind() Kind { return kindSeveral }
 func (m *Several) Walk(c *pb.Codec) {
 	m.WalkAsk(c)
-	pb.List(c, 8, &m.Parts, walkPart)
+	walkParts(c, &m.Parts)
 }
 
 // SeveralReplies answers a Several.
@@ -36,7 +36,15 @@ type SeveralReplies struct {
 func (*SeveralReplies) Kind() Kind { return kindSeveralReplies }
 func (m *SeveralReplies) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)
-	pb.List(c, 8, &m.Parts, walkPart)
+	walkParts(c, &m.Parts)
+}
+
+func walkParts[T Message](c *pb.Codec, parts *[]T) {
+	if c.Decoding() {
+		const pageParts = 5
+		*parts = make([]T, 0, pageParts)
+	}
+	pb.List(c, 8, parts, walkPart)
 }
 
 // walkPart lists a message with its kind. Parts do not nest.

@@ -104,6 +104,8 @@ var mutants = []mutant{
 		"counts[place], rest[number] = uint32(rest[number]), 0", "counts[place] = uint32(rest[number])"),
 	plant("a node takes a dictionary's values twice", "read/serve/values_packed.go",
 		"range m.More[known:]", "range m.More"),
+	plant("a reply that was replaced stays in the packed sum", "read/search/dictionaries.go",
+		"\tif u.replaced {", "\tif false {"),
 	plant("a later page forgets a gap", "read/search/search.go",
 		"&& at.hasGap(shard) {", "&& false {"),
 	plant("a count drops a diverted batch whose home falls silent", "read/search/count_diverted.go",

@@ -270,12 +270,15 @@ func (l *Leaf) MatchEntry(column int, name, value string, meter *query.Meter) bo
 // WhenToCache weighs what it takes to match the leaf against all of so many rows, where the search needs only the live ones.
 func (l *Leaf) WhenToCache(live rowset.Set, lines int) page.When {
 	oneWord := l.IsOneTerm() && l.Words[0].Whole()
-	switch {
-	case oneWord && l.Variables() == 0: // The patterns and the index settle it.
+	if oneWord && l.Variables() == 0 { // The patterns and the index settle it.
 		return page.Soon
-	case 2*live.Count() >= lines:
+	}
+	switch count := live.Count(); {
+	case 2*count >= lines:
 		return page.Soon
 	case oneWord: // It is compared with every slot, but no text is read.
+		return page.Late
+	case l.Op == query.Text && 64*count >= lines:
 		return page.Late
 	}
 	return page.Never

@@ -51,13 +51,19 @@ func tally(c table.Cursor, sets *rowset.Arena, rows rowset.Set, count int, steps
 	countAs := func(code uint32, rows rowset.Set) {
 		steps.Count(rows, func(step int, lines uint32) { t.add(step, uint64(code), lines) })
 	}
+	defer sets.Release(sets.Mark())
+	var section rowset.Set
 	countSection := func(from, to int, code uint32) {
-		if rows.AnyIn(from, to) {
-			defer sets.Release(sets.Mark())
-			section := sets.New(to)
-			section.OrRange(rows, from, to)
-			countAs(code, section)
+		from = rows.Next(from, to)
+		if from == to {
+			return
 		}
+		if section == nil {
+			section = sets.New(64 * len(rows))
+		}
+		section.OrRange(rows, from, to)
+		countAs(code, section[:rowset.Words(to)])
+		clear(section[from/64 : rowset.Words(to)])
 	}
 	switch {
 	case column == noColumn:

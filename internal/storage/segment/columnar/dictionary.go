@@ -22,6 +22,11 @@ func (c *cursor) Dictionary(column int) *table.Dictionary {
 	}
 	list, _ := page.Derived(&c.file, page.Dictionary, column, usualEntryBytes*col.Entries, func() (*table.Dictionary, int) {
 		list := &table.Dictionary{List: intern.List{Ends: make([]uint32, 0, col.Entries)}, Hashes: make([]uint64, col.Entries)}
+		bytes := c.guessBytes(col)
+		if bytes > maxKeptBytes {
+			return nil, 0
+		}
+		list.Text = make([]byte, 0, bytes+bytes/16+usualEntryBytes)
 		for entry := range col.Entries {
 			list.Text = c.appendEntry(list.Text, col, entry)
 			list.End()
@@ -31,8 +36,22 @@ func (c *cursor) Dictionary(column int) *table.Dictionary {
 				return nil, 0
 			}
 		}
-		list.Text = slices.Clone(list.Text)
+		if cap(list.Text) > len(list.Text)+len(list.Text)/4 {
+			list.Text = slices.Clone(list.Text)
+		}
 		return list, cap(list.Text) + 12*col.Entries
 	})
 	return list
+}
+
+// guessBytes returns about the size of a column's entries, from a few of them.
+func (c *cursor) guessBytes(col *column) int {
+	samples, bytes := min(col.Entries, 16), 0
+	var entry []byte
+	for i := range samples {
+		entry = c.appendEntry(entry[:0], col, i*col.Entries/samples)
+		bytes += len(entry)
+		c.file.Meter.Spend(1 + len(entry)/2)
+	}
+	return bytes * col.Entries / max(samples, 1)
 }

@@ -162,7 +162,8 @@ func (c *cursor) Values(column int, codes []uint32, out []string, _ *[]byte) {
 			out[i] = c.columns[column].values.At(int(code - 1))
 		}
 	}
-	if len(codes) <= entriesAtOnce {
+	const pageLines = 512
+	if len(codes) <= pageLines {
 		for _, code := range codes {
 			if code != 0 {
 				c.columns[column].prefetch(int(code - 1))

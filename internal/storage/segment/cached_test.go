@@ -70,7 +70,7 @@ func TestWhatQueriesShareChangesNoAnswer(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(seed)
-			const queries = 120
+			const queries = 160
 			for i := range queries {
 				source := sharedQuery(w, m)
 				parsed := syntax.MustParse(source)

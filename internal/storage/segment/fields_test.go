@@ -71,3 +71,33 @@ func TestCachedNamesAreThoseOfTheRange(t *testing.T) {
 		}
 	}
 }
+
+// The cache keeps the names of the memory tables too, until a batch comes. Each list must be that of a search with no cache.
+func TestCachedNamesFollowAGrowingTable(t *testing.T) {
+	w := newWorld(3)
+	record := func(int) line.Record {
+		return line.Record{Fields: []line.Field{{Name: w.Letters("abcd", 4), Value: "x"}}}
+	}
+	sealed := segmentOf(t, tableOf(t, 20, record))
+	for _, limit := range []int{1, 10, 30, 1000} {
+		var cache NameCache
+		memory := NewMemtable(1)
+		for number := range uint64(40) {
+			if err := memory.Add(line.Pos(number+1), newBatch(number, []line.Record{record(0)})); err != nil {
+				t.Fatal(err)
+			}
+			u, plain := Union{Sources: []Source{sealed, memory.Snapshot()}}, nameset.New(limit, "")
+			if err := finish(u.Fields(0, 1, Visible{}, nil, plain)); err != nil {
+				t.Fatal(err)
+			}
+			want, wantTruncated := plain.List()
+			for range 1 + w.IntN(3) {
+				names := nameset.New(limit, "")
+				err := finish(cache.Fields(u, 0, 1, Visible{}, nil, names))
+				if got, truncated := names.List(); err != nil || !slices.Equal(got, want) || truncated != wantTruncated {
+					t.Fatalf("the names are %q, truncated %v (%v), want %q, %v", got, truncated, err, want, wantTruncated)
+				}
+			}
+		}
+	}
+}

@@ -37,7 +37,7 @@ func (c *cursor) withInverted(column int, set, live, out rowset.Set) bool {
 	const largeGain = 8
 	when, bytes := page.Never, 4*(values+rows)
 	if largeGain*byList < byPass && 2*byPass > len(live)*costOfLane {
-		when = page.Late
+		when = page.VeryLate
 	}
 	list, ok := page.DerivedWhen(&c.file, page.Inverted, column, bytes, when, func() (*inverted, int) { return c.invert(column, values), bytes })
 	if !ok {

@@ -112,9 +112,6 @@ func (c *cursor) FewDuring(span table.Span, out rowset.Set) bool {
 	return true
 }
 
-// The ranks of fewMatches, or of one row in fewRows, are quicker to read than a window is to find.
-const fewMatches = 1024
-
 // Order looks for matches in a window of ranks at the starting end. It sizes the
 // window as if the matches were spread evenly, and corrects that by what it finds.
 func (c *cursor) Order(matches rowset.Set, keys table.Range, descending bool, want int) (rows []uint32, all bool) {
@@ -123,14 +120,15 @@ func (c *cursor) Order(matches rowset.Set, keys table.Range, descending bool, wa
 	if from >= to {
 		return nil, true
 	}
+	// Each window costs a pass, so the first aims for more rows than a page wants of one shard.
+	const leastRows = 128
+	want = max(want, leastRows)
 	total := matches.Count()
-	if total <= max(fewMatches, c.lines/fewRows) {
+	// The ranks of scattered matches are quicker to look up than a window is to find, unless they must be read from the file.
+	if total <= 2*want || total <= c.lines/fewRows && c.ranks.SeemsCached() {
 		return c.inOrder(matches, from, to, descending), true
 	}
 	found := c.sets.New(c.lines)
-	// Each try costs a pass, so the first aims for more rows than a page wants of one shard.
-	const leastRows = 128
-	want = max(want, leastRows)
 	width := want * c.lines / total
 	for count := 0; count == 0 || count > 8*want; {
 		if from >= to {

@@ -86,7 +86,7 @@ func (c *cursor) edgesAt(from, to int) (first, last edge, ok bool) {
 // edgeAt returns the edge that has a rank, or nil if that is not cached.
 func (c *cursor) edgeAt(rank int) *edge {
 	from := rank - rank%edgeRanks
-	found, _ := page.DerivedWhen(&c.file, page.Edge, from, 4*edgeRanks+c.lines/4, page.Late, func() (*edge, int) {
+	found, _ := page.DerivedWhen(&c.file, page.Edge, from, 4*edgeRanks+c.lines/4, page.VeryLate, func() (*edge, int) {
 		defer c.sets.Release(c.sets.Mark())
 		to := min(from+edgeRanks, c.lines)
 		before, within, after := c.sets.New(c.lines), c.sets.New(c.lines), c.sets.Full(c.lines)

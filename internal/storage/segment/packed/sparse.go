@@ -31,6 +31,11 @@ func (c *Cursor) prefetch(lanes []uint32) {
 	}
 }
 
+// SeemsCached reports whether the cache has the middle of the array.
+func (c *Cursor) SeemsCached() bool {
+	return c.lanes.Prefetch((c.array.Lanes+c.array.Headers)/2, 1) != nil
+}
+
 // isSparse reports whether a set has so few indexes that they are best read a lane at a time.
 func isSparse(live rowset.Set) bool { return live.Count() <= len(live)/2 }
 

@@ -40,8 +40,10 @@ type When int
 const (
 	// Soon is for an item that takes little more to make than a miss does.
 	Soon When = iota
-	// Late is for one that takes many times as long.
+	// Late is for one that may take ten times as long.
 	Late
+	// VeryLate is for one that takes as long as it saves in some tens of uses.
+	VeryLate
 	// Never is for a miss that should not count.
 	Never
 )
@@ -49,11 +51,14 @@ const (
 // misses returns how many pieces of work must miss an item. A search misses the like item in
 // each of its segments. So the number varies, lest one search make all those of a costly kind.
 func (w When) misses(hash uint64) int {
-	const spread = 8
-	if w == Late {
-		return 2*admitAfter + int(hash>>32%spread)
+	switch w {
+	case Late:
+		return 6 + int(hash>>32%8)
+	case VeryLate:
+		return 24 + int(hash>>32%32)
+	default:
+		return admitAfter
 	}
-	return admitAfter
 }
 
 // key names some pages of a file, or, if pages is negative, something that is derived from the file.

@@ -30,7 +30,7 @@ func (m *Matcher) zonesFor(groups Range, needle query.Term) uint64 {
 	}
 	const bytes = 8 * len(zoneFilters{})
 	name := rangeName(make([]byte, 0, 8), groups)
-	filters, ok := page.DerivedByName(m.file, page.PatternWords, intern.String(name), bytes, page.Late, func() (*zoneFilters, int) { return m.filtersOf(groups), bytes })
+	filters, ok := page.DerivedByName(m.file, page.PatternWords, intern.String(name), bytes, page.VeryLate, func() (*zoneFilters, int) { return m.filtersOf(groups), bytes })
 	if ok {
 		filters.eachPlace([]byte(needle.Word), func(place *uint64) { passed &= *place })
 	}

@@ -56,31 +56,53 @@ type EncodedCell struct {
 	States []byte
 }
 
+// CellReader reads encoded cells.
+type CellReader struct {
+	plan *Plan
+	rest []byte
+	cell EncodedCell
+}
+
+// NewCellReader returns a reader at the first of some cells.
+func (p *Plan) NewCellReader(encoded []byte) *CellReader { return &CellReader{plan: p, rest: encoded} }
+
 // EachCell visits encoded cells, until that fails.
-func (p *Plan) EachCell(encoded []byte, visit func(EncodedCell) error) (err error) {
-	var c EncodedCell
-	for len(encoded) > 0 && err == nil {
-		hasKey := encoded[0] != 0
-		encoded = encoded[1:]
-		if hasKey {
-			var key []byte
-			key, encoded, _ = cutSized(encoded) // If that fails, there is no step.
-			c.Key = scan.String(key)
-		}
-		distance, n := binary.Varint(encoded)
-		if n <= 0 {
-			return ErrMalformed
-		}
-		lines, m := binary.Uvarint(encoded[n:])
-		if m <= 0 {
-			return ErrMalformed
-		}
-		c.Step, c.Lines = c.Step+distance, lines
-		c.States, encoded, err = p.cutStates(encoded[n+m:])
+func (p *Plan) EachCell(encoded []byte, visit func(EncodedCell) error) error {
+	return p.NewCellReader(encoded).ReadUntil(0, visit)
+}
+
+// ReadUntil visits cells until at most so many bytes are left. After a failure none are.
+func (r *CellReader) ReadUntil(left int, visit func(EncodedCell) error) error {
+	for len(r.rest) > left {
+		err := r.next()
 		if err == nil {
-			err = visit(c)
+			err = visit(r.cell)
+		}
+		if err != nil {
+			r.rest = nil
+			return err
 		}
 	}
+	return nil
+}
+
+func (r *CellReader) next() (err error) {
+	c, encoded := &r.cell, r.rest[1:]
+	if r.rest[0] != 0 {
+		var key []byte
+		key, encoded, _ = cutSized(encoded) // If that fails, there is no step.
+		c.Key = scan.String(key)
+	}
+	distance, n := binary.Varint(encoded)
+	if n <= 0 {
+		return ErrMalformed
+	}
+	lines, m := binary.Uvarint(encoded[n:])
+	if m <= 0 {
+		return ErrMalformed
+	}
+	c.Step, c.Lines = c.Step+distance, lines
+	c.States, r.rest, err = r.plan.cutStates(encoded[n+m:])
 	return err
 }
 

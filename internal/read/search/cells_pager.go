@@ -208,35 +208,50 @@ func sameSet(a, b []int) bool {
 	return slices.Equal(a, b) || slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
 }
 
-// mergeSome merges about one full page's worth, so that the rounds never wait long.
+// mergeSome merges up to a third of the credit, so that the shards go on working, and the rounds never wait long.
 func (p *pager) mergeSome() error {
-	for bytes := 0; len(p.arrived) > 0 && bytes < maxPageBytes; {
-		page := p.arrived[0]
-		p.arrived[0], p.arrived, bytes = shardCells{}, p.arrived[1:], bytes+len(page.cells)
-		if err := p.merge(page); err != nil {
+	pages, most := 0, (p.shareBytes()-p.tableBytes())/3
+	for bytes := 0; pages < len(p.arrived) && bytes < most; pages++ {
+		bytes += len(p.arrived[pages].cells)
+	}
+	err := p.merge(p.arrived[:pages]...)
+	p.arrived = slices.Delete(p.arrived, 0, pages)
+	return err
+}
+
+// merge takes a little of each page in turn. Pages that come together have mostly the same groups
+// in the same order, so the part of the table that they need stays in the processor's cache.
+func (p *pager) merge(pages ...shardCells) error {
+	const turns = 64
+	readers := make([]*agg.CellReader, len(pages))
+	for i, page := range pages {
+		readers[i] = p.plan.NewCellReader(page.cells)
+	}
+	for left := turns - 1; left >= 0; left-- {
+		for i, page := range pages {
+			switch err := readers[i].ReadUntil(len(page.cells)*left/turns, p.mergeCell); {
+			case errors.Is(err, errOverdue):
+				return err
+			case err != nil:
+				p.shards[page.shard].short = true
+				p.call.Fanout.Exclude("the replica's cells cannot be read: "+err.Error(), page.shard)
+			}
+		}
+		if err := p.fit(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *pager) merge(page shardCells) error {
-	err := p.plan.EachCell(page.cells, func(cell agg.EncodedCell) error {
-		if p.stepOf != nil {
-			cell.Step = p.stepOf(cell.Step)
-		}
-		if p.call.overdue(valueWork/4 + len(cell.States)/bytesPerWork) {
-			return errOverdue
-		}
-		return p.table.Merge(cell)
-	})
-	if errors.Is(err, errOverdue) {
-		return err
-	} else if err != nil {
-		p.shards[page.shard].short = true
-		p.call.Fanout.Exclude("the replica's cells cannot be read: "+err.Error(), page.shard)
+func (p *pager) mergeCell(cell agg.EncodedCell) error {
+	if p.stepOf != nil {
+		cell.Step = p.stepOf(cell.Step)
 	}
-	return p.fit()
+	if p.call.overdue(valueWork/4 + len(cell.States)/bytesPerWork) {
+		return errOverdue
+	}
+	return p.table.Merge(cell)
 }
 
 // fit narrows the range until the table is within its memory, and has the pool charged.

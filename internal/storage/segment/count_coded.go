@@ -92,7 +92,7 @@ func (g *rowGroups) divideBySteps(rows rowset.Set, steps table.Steps) bool {
 }
 
 // divideByColumn splits the groups by a column's codes, and reports whether that makes few enough.
-func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) bool {
+func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column, maxValues int) bool {
 	if column == noColumn {
 		for i := range g.groups {
 			g.groups[i].codes = append(g.groups[i].codes, 0)
@@ -100,14 +100,15 @@ func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) 
 		return true
 	}
 	width := 1 + c.Columns()[column].Entries
-	if len(g.groups)*width > maxDivisionGrid || min(width, rows.Count()) > math.MaxUint16 {
+	if len(g.groups)*width > maxDivisionGrid || min(width, rows.Count()) > maxValues {
 		return false
 	}
 	if g.of == nil {
 		g.of = make([]uint16, 64*len(rows))
 	}
 	places := make([]uint32, len(g.groups)*width) // each is a new group plus one
-	var divided []rowGroup
+	divided := make([]rowGroup, 0, min(len(places), rows.Count(), math.MaxUint16))
+	allCodes := make([]uint32, 0, cap(divided))
 	var codes packed.Values
 	for lane, mask := range rows {
 		if mask == 0 {
@@ -128,7 +129,9 @@ func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) 
 			}
 			place := &places[int(old)*width+int(code)]
 			if *place == 0 {
-				divided = append(divided, rowGroup{time: g.groups[old].time, codes: append(slices.Clip(g.groups[old].codes), uint32(code))})
+				first := len(allCodes)
+				allCodes = append(append(allCodes, g.groups[old].codes...), uint32(code))
+				divided = append(divided, rowGroup{time: g.groups[old].time, codes: allCodes[first:]})
 				*place = uint32(len(divided))
 			}
 			for i, group := from, uint16(*place-1); i < end; i++ {
@@ -178,9 +181,14 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 	if stats.NeedsKeys || stats.Query.Ranking != nil || !g.divideBySteps(rows, c.Steps(n.span, n.counts.Step)) {
 		return nil
 	}
+	maxValues := math.MaxUint16
+	if leading := n.counts.Cells.Leading.Groups; leading > 0 { // Going by rows then skips most groups, each of which costs as much as many rows.
+		const rowsEach = 64
+		maxValues = min(max(rows.Count()/rowsEach, leading), maxValues)
+	}
 	for k, by := range stats.By {
 		s.by = append(s.by, columnOrNone(c, by.Field))
-		if stats.IsBinned(k) || !g.divideByColumn(c, rows, s.by[k]) {
+		if stats.IsBinned(k) || !g.divideByColumn(c, rows, s.by[k], maxValues) {
 			return nil
 		}
 	}

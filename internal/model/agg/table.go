@@ -35,6 +35,8 @@ type Table struct {
 	trimmed int
 	// gathered is the memory of the last result of States.
 	gathered States
+	// fetched only keeps the compiler from dropping the reads of fetch.
+	fetched byte
 }
 
 type tableCell struct {

@@ -19,6 +19,9 @@ func (t *Table) AppendCells(dst []byte, cells []int32, maxBytes int, atLeastOne 
 	fitting := len(dst)
 	for i, number := range cells {
 		t.spend()
+		if i%fetchAtOnce == 0 {
+			t.fetch(cells[i:min(i+fetchAtOnce, len(cells))])
+		}
 		cell := int(number)
 		if i > 0 && t.Key(cell) == key {
 			dst = append(dst, 0)
@@ -36,6 +39,24 @@ func (t *Table) AppendCells(dst []byte, cells []int32, maxBytes int, atLeastOne 
 		}
 	}
 	return dst[:fitting], taken
+}
+
+const fetchAtOnce = 32
+
+// fetch reads the memory of some cells, which lie far apart. Reads that do not depend on each other wait for it side by side.
+func (t *Table) fetch(cells []int32) {
+	var keys [fetchAtOnce]keyRef
+	for i, cell := range cells {
+		keys[i] = t.cells.at(int(cell)).key
+	}
+	for _, list := range t.states {
+		list.fetch(cells)
+	}
+	for _, ref := range keys[:len(cells)] {
+		if key := t.keys.at(ref); key != "" {
+			t.fetched += key[0] + key[len(key)-1]
+		}
+	}
 }
 
 // Encode returns all the cells.

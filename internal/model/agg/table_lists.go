@@ -37,6 +37,7 @@ type stateList interface {
 	add() State
 	state(cell int) State
 	move(from, to int)
+	fetch(cells []int32)
 	truncate(length int)
 }
 
@@ -48,7 +49,7 @@ type statePointer[T any] interface {
 // listOf is a stateList whose states lie side by side. Each starts as a copy of blank.
 type listOf[T any, P statePointer[T]] struct {
 	chunked[T]
-	blank T
+	blank, fetched T
 }
 
 func newList[T any, P statePointer[T]]() stateList { return new(listOf[T, P]) }
@@ -60,6 +61,12 @@ func (l *listOf[T, P]) add() State {
 
 func (l *listOf[T, P]) state(cell int) State { return P(l.at(cell)) }
 func (l *listOf[T, P]) move(from, to int)    { *l.at(to) = *l.at(from) }
+
+func (l *listOf[T, P]) fetch(cells []int32) {
+	for _, cell := range cells {
+		l.fetched = *l.at(int(cell))
+	}
+}
 
 // keyStore has keys end to end in blocks, which never change once written.
 type keyStore struct {

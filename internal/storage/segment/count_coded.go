@@ -92,7 +92,7 @@ func (g *rowGroups) divideBySteps(rows rowset.Set, steps table.Steps) bool {
 }
 
 // divideByColumn splits the groups by a column's codes, and reports whether that makes few enough.
-func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column, maxValues int) bool {
+func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) bool {
 	if column == noColumn {
 		for i := range g.groups {
 			g.groups[i].codes = append(g.groups[i].codes, 0)
@@ -100,7 +100,7 @@ func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column, maxV
 		return true
 	}
 	width := 1 + c.Columns()[column].Entries
-	if len(g.groups)*width > maxDivisionGrid || min(width, rows.Count()) > maxValues {
+	if len(g.groups)*width > maxDivisionGrid {
 		return false
 	}
 	if g.of == nil {
@@ -178,7 +178,7 @@ func columnOrNone(c table.Cursor, name string) int {
 func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set) *codedStats {
 	stats, s := n.counts.Stats, new(codedStats)
 	var g rowGroups
-	if stats.NeedsKeys || stats.Query.Ranking != nil || !g.divideBySteps(rows, c.Steps(n.span, n.counts.Step)) {
+	if stats.NeedsKeys || stats.Query.Ranking != nil {
 		return nil
 	}
 	maxValues := math.MaxUint16
@@ -188,11 +188,25 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 	}
 	for k, by := range stats.By {
 		s.by = append(s.by, columnOrNone(c, by.Field))
-		if stats.IsBinned(k) || !g.divideByColumn(c, rows, s.by[k], maxValues) {
+		if stats.IsBinned(k) || s.by[k] != noColumn && min(c.Columns()[s.by[k]].Entries, rows.Count()) > maxValues {
+			return nil
+		}
+	}
+	rows, bare := n.splitBare(c, sets, rows)
+	if !g.divideBySteps(rows, c.Steps(n.span, n.counts.Step)) {
+		return nil
+	}
+	for _, column := range s.by {
+		if !g.divideByColumn(c, rows, column) {
 			return nil
 		}
 	}
 	s.groups = g.groups
+	if bare != nil {
+		for _, cell := range tally(c, sets, bare, bare.Count(), c.Steps(n.span, 0), s.by[0]) {
+			s.groups = append(s.groups, rowGroup{codes: []uint32{cell.code}, lines: cell.lines})
+		}
+	}
 	for slot, in := range stats.Inputs {
 		column, taken := noColumn, rows
 		if in.Field != agg.None {
@@ -219,6 +233,39 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 		s.fields = append(s.fields, codedField{in, column, cells})
 	}
 	return s
+}
+
+// splitBare sets apart the rows that give no state a value, if those are most of the table's, and one tally can count them by group. Otherwise bare is nil.
+func (n *counter) splitBare(c table.Cursor, sets *rowset.Arena, rows rowset.Set) (valued, bare rowset.Set) {
+	stats, lines := n.counts.Stats, int(n.table.Info().Lines)
+	if len(stats.By) != 1 || n.counts.Step != 0 {
+		return rows, nil
+	}
+	var columns []int
+	for _, in := range stats.Inputs {
+		if in.Field == agg.None {
+			return rows, nil
+		}
+		switch column := columnOrNone(c, stats.Fields[in.Field]); {
+		case column == noColumn || slices.Contains(columns, column):
+		case column == table.Message || c.Columns()[column].Rows > lines/2:
+			return rows, nil
+		default:
+			columns = append(columns, column)
+		}
+	}
+	valued = sets.New(lines)
+	var codes packed.Values
+	for _, column := range columns {
+		for lane, mask := range rows {
+			if mask != 0 && (!c.LaneCodes(column, lane, mask, &codes) || codes[0] != 0) {
+				valued[lane] = mask // Whole lanes are close enough.
+			}
+		}
+	}
+	bare = sets.Clone(rows)
+	bare.AndNot(valued)
+	return valued, bare
 }
 
 // addCoded adds some of what is left of the tallies to the count.

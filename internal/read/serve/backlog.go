@@ -26,11 +26,15 @@ func (q *queue) full(ask *msg.Ask) bool {
 }
 
 // estimateBacklog brings the backlog up to date, and returns it. Costs have a long tail, so what is left of a search is taken
-// to be all that was expected, or as much again as it has had. The costliest is left out, since one search is no queue.
+// to be all that was expected, or as much again as it has had. The costliest is left out with all its shards, since one search is no queue.
 func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 	// overrun is the work of searches that cost more than their tier allows for.
 	var sum, most, overrun msg.Backlog
 	var waited time.Duration
+	if q.bySearch == nil {
+		q.bySearch = map[sessionID]msg.Backlog{}
+	}
+	defer clear(q.bySearch)
 	for i := range q.tasks {
 		if !q.tasks[i].promised() {
 			continue
@@ -40,6 +44,7 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 			waited = max(waited, now.Sub(s.queued))
 		}
 		worked, admitted := s.worked(), msg.TierOf(s.expected)
+		own := q.bySearch[s.searchID()]
 		left := max(q.pace.scale(s.expected), worked)
 		for tier := range msg.Tiers {
 			if tier < admitted && s.bulk.Load() { // It goes after these from the start.
@@ -47,10 +52,14 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 			}
 			cost := msg.TierCosts[tier]
 			ahead := max(min(left, cost-worked), 0)
-			sum[tier], most[tier] = sum[tier]+ahead, max(most[tier], ahead)
+			own[tier] += ahead
+			sum[tier], most[tier] = sum[tier]+ahead, max(most[tier], own[tier])
 			if tier >= admitted {
 				overrun[tier] += min(left, 2*cost) - ahead
 			}
+		}
+		if s.request != nil {
+			q.bySearch[s.searchID()] = own
 		}
 	}
 	permits := time.Duration(max(q.permits, 1))
@@ -63,6 +72,14 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 	}
 	q.waitedNanos.Store(int64(waited))
 	return q.backlog()
+}
+
+// searchID is the ID of a session that has a request, without its shard.
+func (s *session) searchID() sessionID {
+	if s.request == nil {
+		return sessionID{}
+	}
+	return sessionID{conn: s.request.id.conn, search: s.request.id.search}
 }
 
 // promised reports whether admission has to leave time for the task. Streams and the very costliest searches take what is left.

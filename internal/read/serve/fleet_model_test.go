@@ -55,6 +55,7 @@ type modelGateway struct {
 type modelSearch struct {
 	scatter.Scatter
 	serial     admit.Search[*modelSearch]
+	id         uint64
 	gateway    *modelGateway
 	budget     scatter.Budget
 	cost       time.Duration
@@ -83,6 +84,7 @@ type model struct {
 	gateways []*modelGateway
 	// The callers take turns.
 	callers, arrivals int
+	lastID            uint64
 }
 
 // newModel makes groups of three nodes, which hold three shards. The slowest nodes take twice as long as the quickest.
@@ -130,7 +132,8 @@ func (m *model) vary(mean time.Duration, spread float64) time.Duration {
 
 // arrive offers a search to a gateway.
 func (m *model) arrive(g *modelGateway, cost time.Duration, long bool, tally *modelTally) {
-	s := &modelSearch{gateway: g, cost: cost, long: long, tally: tally, budget: scatter.Budget{Arrival: m.now, Timeout: modelTimeout}}
+	m.lastID++
+	s := &modelSearch{id: m.lastID, gateway: g, cost: cost, long: long, tally: tally, budget: scatter.Budget{Arrival: m.now, Timeout: modelTimeout}}
 	s.serial.Owner = s
 	s.serial.Request = admit.Request{
 		Flow: fair.Flow{Caller: strconv.Itoa(m.arrivals % m.callers)}, Shards: len(m.nodes), LeastBytes: 1 << 20, Arrival: m.now, Patience: s.budget.Admit() - m.now, Timeout: modelTimeout,
@@ -270,7 +273,7 @@ func (m *model) send(s *modelSearch, a scatter.Action) {
 			r.reportAt = m.now + earlyProgress
 		}
 		node.requests[&r.session] = r
-		r.session.serve(&request{message: &msg.Scan{Ask: ask}}, m.clock())
+		r.session.serve(&request{id: requestID{sessionID: sessionID{search: s.id}}, message: &msg.Scan{Ask: ask}}, m.clock())
 		r.session.bulk.Store(s.long)
 		node.queue.push(task{session: &r.session})
 		m.work(node)

@@ -70,7 +70,9 @@ type queue struct {
 	tasks   []task // in the order that they came
 	turns   int
 	permits int
-	pace    pace
+	// bySearch is scratch space for estimateBacklog.
+	bySearch map[sessionID]msg.Backlog
+	pace     pace
 	// These are as of the last pop, and may be read without the workers' mutex.
 	aheadNanos  [msg.Tiers]atomic.Int64
 	waitedNanos atomic.Int64

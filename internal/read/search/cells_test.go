@@ -10,9 +10,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -237,4 +239,50 @@ func TestWhatTableStagesHoldComesFromThePool(t *testing.T) {
 		}
 		setOverdrawing(0)
 	}
+}
+
+func TestManyQuestionsByAnIDShareTheMemory(t *testing.T) {
+	t.Parallel()
+	const pool, questions, groups = 64 << 20, 6, 100_000
+	var gateway atomic.Pointer[Service]
+	config := rigConfig{shards: 1, config: Config{MemoryBytes: pool}, cellBytes: 64 << 20, wrap: onPages(func(*msg.Count) {
+		if used := gateway.Load().Load().MemoryBytes; used > pool {
+			t.Errorf("the gateway uses %d bytes", used)
+		}
+	})}
+	onFakeClock(t, config, func(t *testing.T, r *rig) {
+		gateway.Store(r.service)
+		for batch := range groups / 4000 {
+			values := make([]string, 4000)
+			for i := range values {
+				values[i] = fmt.Sprintf("%060d", 4000*batch+i)
+			}
+			r.saveValues(0, values)
+		}
+		var asking sync.WaitGroup
+		answers := make([]api.Statistics, questions)
+		for i := range answers {
+			asking.Go(func() { answers[i] = r.stats("q", "* | stats sum(v) by v | top 1") })
+		}
+		asking.Wait()
+		for _, s := range answers {
+			if expectEveryRow(t, s, 1, "sum(v)", groups-1); s.Summary.Status != api.Complete {
+				t.Errorf("%+v", s.Summary)
+			}
+		}
+		eventually(t, "the memory is free", func() bool { return r.service.Load().MemoryBytes == 0 && r.service.pagers.sharing.Load() == 0 })
+	})
+}
+
+func TestASumThatRunsOutOfTimeGivesWholeGroupsAsPartial(t *testing.T) {
+	t.Parallel()
+	config := rigConfig{shards: 3, pagerBytes: 8 << 10, stall: serve.Stall{Probability: 1, For: 20 * time.Millisecond}}
+	config.wrap = onPages(func(m *msg.Count) { m.Page.Bytes = 500 })
+	onFakeClock(t, config, func(t *testing.T, r *rig) {
+		saveGroups(r, 2000, 2)
+		s := r.stats("q", "* | stats sum(n) by id | top 5", "timeout", "1s")
+		if expectEveryRow(t, s, 5, "sum(n)", 3); !s.Truncated || len(s.Summary.Missing) != 3 || s.Summary.Stats.ElapsedMS > 1000 {
+			t.Errorf("%+v", s.Summary)
+		}
+	})
 }

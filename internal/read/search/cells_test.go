@@ -183,7 +183,8 @@ func TestRankingsThatFindTheirGroupsFirst(t *testing.T) {
 		ask := func(between string) api.Statistics {
 			return r.stats("q", "* | "+c.stats+between+" | "+c.ranking, "step", c.step, "from", rfc(at(0)), "to", rfc(at(3000)))
 		}
-		got, want := ask(""), api.Statistics{}
+		got := ask("")
+		var want api.Statistics
 		if c.step == "" {
 			want = ask(" | where id:*")
 		} else {

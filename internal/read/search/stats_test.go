@@ -303,3 +303,11 @@ func TestAResultBeyondAFloatMakesTheAnswerPartial(t *testing.T) {
 		t.Errorf("a scrape: %d %s", status, body)
 	}
 }
+
+func TestStatsByAFieldThatATableLacks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 2})
+	r.save(groupRecords(5, 100), 0, 0)
+	r.save([]line.Record{{Time: at(1), Fields: fieldsOf("other", "x", "n", "4950")}}, 1, 1)
+	expectEveryRow(t, r.stats("q", "* | stats sum(n) by id, other"), 6, "sum(n)", 4950)
+}

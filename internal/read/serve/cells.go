@@ -102,9 +102,9 @@ func (j *cellsJob) page() (msg.Reply, error) {
 	indexOf := func(p agg.Place) int {
 		return sort.Search(len(order), func(i int) bool { return !table.Place(int(order[i])).Before(p) })
 	}
-	first, taken := indexOf(page.From), 0
-	reply.States, taken = table.AppendCells(nil, order[first:max(first, indexOf(page.To))], page.Bytes, page.Later)
-	reply.Next = table.To
+	first := indexOf(page.From)
+	cells, taken := table.AppendCells(nil, order[first:max(first, indexOf(page.To))], page.Bytes, page.Later)
+	reply.States, reply.Next = cells, table.To
 	if first+taken < len(order) {
 		reply.Next = table.Place(int(order[first+taken]))
 	}

@@ -131,7 +131,7 @@ func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) 
 			if *place == 0 {
 				first := len(allCodes)
 				allCodes = append(append(allCodes, g.groups[old].codes...), uint32(code))
-				divided = append(divided, rowGroup{time: g.groups[old].time, codes: allCodes[first:]})
+				divided = append(divided, rowGroup{time: g.groups[old].time, codes: slices.Clip(allCodes[first:])})
 				*place = uint32(len(divided))
 			}
 			for i, group := from, uint16(*place-1); i < end; i++ {

@@ -50,6 +50,29 @@ type distinct struct {
 
 func (d *distinct) Add(v *Value, _ uint32) { d.addHash(v.Hash()) }
 
+// TakesOnlyHashes reports whether an input has one state, for which the hashes of the stored values will do.
+func (p *Plan) TakesOnlyHashes(in Input) bool {
+	for slot := range p.slots {
+		if p.Inputs[slot] == in && p.slots[slot].state != "distinct" {
+			return false
+		}
+	}
+	return !FoldsCase(p.Fields[in.Field])
+}
+
+// AddHashes gives such a state of a cell the Hash of some values.
+func (t *Table) AddHashes(cell, slot int, hashes []uint64) {
+	t.Change(cell, slot, func(state State) {
+		d := state.(*distinct)
+		for ; len(hashes) > 0 && d.sketch == nil; hashes = hashes[1:] {
+			d.addHash(hashes[0])
+		}
+		for _, hash := range hashes {
+			d.sketch.add(hash)
+		}
+	})
+}
+
 func (d *distinct) addHash(hash uint64) {
 	if d.sketch != nil {
 		d.sketch.add(hash)

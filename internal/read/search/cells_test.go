@@ -287,3 +287,38 @@ func TestASumThatRunsOutOfTimeGivesWholeGroupsAsPartial(t *testing.T) {
 		}
 	})
 }
+
+// Merged segments have enough values to be taken in the order of their codes, and later questions find their hashes in the cache.
+func TestStatsOfWideColumnsAgreeWithMaps(t *testing.T) {
+	t.Parallel()
+	seed := rand.Uint64()
+	t.Log("seed", seed)
+	rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, rigConfig{shards: 1, cacheBytes: 64 << 20, cellBytes: 2 << 20})
+	sums, ids := map[string]float64{}, map[string]map[string]bool{}
+	for range 50 {
+		records := make([]line.Record, 2000)
+		for i := range records {
+			id, host, n := fmt.Sprintf("%x", rng.IntN(9000)), fmt.Sprint("h", rng.IntN(40)), rng.IntN(1e6)
+			records[i] = line.Record{Time: at(rng.IntN(3000)), Message: id, Fields: fieldsOf("id", id, "host", host, "n", fmt.Sprint(n))}
+			if ids[host] == nil {
+				ids[host] = map[string]bool{}
+			}
+			sums[id], ids[host][id] = sums[id]+float64(n), true
+		}
+		r.save(records, 0, 0)
+	}
+	for _, field := range []string{"id", "message", "id", "message", "id"} {
+		got := map[string]float64{}
+		for _, row := range r.stats("q", "* | stats sum(n) by "+field).Rows {
+			got[row.By[field]] = *row.Values["sum(n)"]
+		}
+		if !reflect.DeepEqual(got, sums) {
+			t.Errorf("the sums by %s differ", field)
+		}
+		rows := r.stats("q", "* | stats distinct("+field+") as d by host").Rows
+		isWrong := func(row api.Row) bool { return int(*row.Values["d"]) != len(ids[row.By["host"]]) }
+		if len(rows) != len(ids) || slices.ContainsFunc(rows, isWrong) {
+			t.Errorf("the distinct values of %s differ", field)
+		}
+	}
+}

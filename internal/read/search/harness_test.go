@@ -93,6 +93,7 @@ type rigConfig struct {
 	wrap       func(wire.Handler) wire.Handler
 	jobs       func(msg.Request, *store.Snapshot, replica.LogMapping, query.Pause) serve.Job
 	editMap    func(*shardmap.Map)
+	cacheBytes int
 	// cellBytes and pagerBytes, if set, bound the memory of statistics on a node and on the gateway.
 	cellBytes, pagerBytes int
 	bubble                *bubble // set by onFakeClock
@@ -106,7 +107,9 @@ func newRig(t fatal, c rigConfig) *rig {
 		security.Fake, r.onStores = c.bubble.network, c.bubble.outside
 	}
 	var host *store.Shared
-	r.onStores(func() { host = store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: 2000}) })
+	r.onStores(func() {
+		host = store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: 2000, CacheBytes: c.cacheBytes})
+	})
 	t.Cleanup(host.Close)
 	m := &shardmap.Map{Version: 1}
 	for i := range c.shards {

@@ -26,7 +26,7 @@ func TestPipelinesAgreeWithTheNaiveEvaluator(t *testing.T) {
 		shards, questions int
 		cramped           bool
 	}{{1, 120, false}, {7, 80, false}, {600, 10, false}, {1, 40, true}, {7, 60, true}, {600, 10, true}} {
-		questions, config := c.questions, rigConfig{shards: c.shards, stall: serve.Stall{Probability: 0.02, For: 5 * time.Millisecond}}
+		questions, config := c.questions, rigConfig{shards: c.shards, cacheBytes: 16 << 20, stall: serve.Stall{Probability: 0.02, For: 5 * time.Millisecond}}
 		if c.cramped {
 			config = cramped(config)
 		}

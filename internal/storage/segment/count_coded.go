@@ -114,11 +114,7 @@ func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) 
 		if mask == 0 {
 			continue
 		}
-		if c.LaneCodes(column, lane, mask, &codes) {
-			for i := range codes {
-				codes[i] = codes[0]
-			}
-		}
+		laneCodes(c, column, lane, mask, &codes)
 		of := (*[64]uint16)(g.of[64*lane:])
 		for mask != 0 {
 			// The rows of a run have the same group and code.
@@ -151,8 +147,9 @@ func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) 
 // codedStats is what a table's tallies have yet to add to the statistics.
 type codedStats struct {
 	// by lists the columns that divide the rows into groups.
-	by     []int
-	groups []rowGroup
+	by      []int
+	groups  []rowGroup
+	groupOf []uint16 // as in rowGroups
 	// keys and numbers have the keys and cells of the first groups, whose lines have been added. The numbers are those of one generation.
 	keys       intern.List
 	numbers    []int
@@ -165,6 +162,10 @@ type codedField struct {
 	input  agg.Input
 	column int
 	cells  []cell
+	// If the input's only state needs just the hashes of its values, and those are at hand, rows takes the place of cells. Those before lane have been added.
+	hashes []uint64
+	rows   rowset.Set
+	lane   int
 }
 
 func columnOrNone(c table.Cursor, name string) int {
@@ -201,7 +202,7 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 			return nil
 		}
 	}
-	s.groups = g.groups
+	s.groups, s.groupOf = g.groups, g.of
 	if bare != nil {
 		for _, cell := range tally(c, sets, bare, bare.Count(), c.Steps(n.span, 0), s.by[0]) {
 			s.groups = append(s.groups, rowGroup{codes: []uint32{cell.code}, lines: cell.lines})
@@ -221,6 +222,12 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 				taken[i] &= n.met[in.Condition][i]
 			}
 		}
+		if column != noColumn && stats.TakesOnlyHashes(in) {
+			if hashes := keptHashes(c, column, taken.Count()); hashes != nil {
+				s.fields = append(s.fields, codedField{input: in, column: column, hashes: hashes, rows: slices.Clone(taken)})
+				continue
+			}
+		}
 		var cells []cell
 		if count := taken.Count(); column != noColumn && len(g.groups) > 1 && len(g.groups)*c.Columns()[column].Entries > min(2*count, maxCachedGrid) {
 			cells = n.cellsByCode(c, taken, &g, column)
@@ -230,7 +237,7 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 		for column != noColumn && len(cells) > 0 && cells[0].code == 0 {
 			cells = cells[1:]
 		}
-		s.fields = append(s.fields, codedField{in, column, cells})
+		s.fields = append(s.fields, codedField{input: in, column: column, cells: cells})
 	}
 	return s
 }
@@ -282,6 +289,10 @@ func (n *counter) addCoded(c table.Cursor) {
 	switch {
 	case len(s.numbers) < len(s.groups):
 		n.addGroups(c, s.groups[len(s.numbers):min(len(s.numbers)+most, len(s.groups))])
+	case len(s.fields) > 0 && s.fields[0].hashes != nil:
+		if done := n.addHashes(c, &s.fields[0]); done {
+			s.fields = s.fields[1:]
+		}
 	case len(s.fields) > 0:
 		f := &s.fields[0]
 		some := f.cells[:min(len(f.cells), most)]
@@ -354,6 +365,48 @@ func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
 				counts.Cells.Add(number, slot, &value, cell.lines)
 				census.Note(&value)
 			}
+		}
+	}
+}
+
+// addHashes gives the states the hashes of some of a field's rows, and reports whether those were the last.
+func (n *counter) addHashes(c table.Cursor, f *codedField) (done bool) {
+	s, slot := n.tallies, slices.Index(n.counts.Stats.Inputs, f.input)
+	var codes packed.Values
+	// run has the hashes of neighbouring rows, which are all of one group.
+	run, group := make([]uint64, 0, maxStepValues), uint16(0)
+	flush := func() {
+		if len(run) > 0 && s.numbers[group] != agg.None {
+			n.counts.Cells.AddHashes(s.numbers[group], slot, run)
+		}
+		run = run[:0]
+	}
+	for rows := 0; f.lane < len(f.rows) && rows < maxStepValues; f.lane++ {
+		mask := f.rows[f.lane]
+		if mask == 0 {
+			continue
+		}
+		rows += bits.OnesCount64(mask)
+		for laneCodes(c, f.column, f.lane, mask, &codes); mask != 0; mask &= mask - 1 {
+			bit := bits.TrailingZeros64(mask) & 63
+			if s.groupOf != nil && s.groupOf[64*f.lane+bit] != group {
+				flush()
+				group = s.groupOf[64*f.lane+bit]
+			}
+			if codes[bit] != 0 {
+				run = append(run, f.hashes[codes[bit]-1])
+			}
+		}
+	}
+	flush()
+	return f.lane == len(f.rows)
+}
+
+// laneCodes is the Cursor's LaneCodes, but sets every code of the mask.
+func laneCodes(c table.Cursor, column, lane int, mask uint64, codes *packed.Values) {
+	if same := c.LaneCodes(column, lane, mask, codes); same {
+		for i := range codes {
+			codes[i] = codes[0]
 		}
 	}
 }

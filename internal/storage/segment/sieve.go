@@ -97,7 +97,7 @@ func (n *counter) siftedCells(c table.Cursor, sets *rowset.Arena, rows rowset.Se
 		c.Tally(n.column, rows, lines)
 	}
 	for i, hash := range hashesOf(c, n.column, lines[1:], rows.Count()) {
-		if own := lines[i+1]; own > 0 && !counts.Sieve.passes(hash, own) {
+		if own := lines[i+1]; own > 0 && !counts.Sieve.passes(uint32(hash), own) {
 			counts.Sifted += uint64(own)
 			lines[i+1] = 0
 		}
@@ -118,11 +118,17 @@ func (n *counter) siftedCells(c table.Cursor, sets *rowset.Arena, rows rowset.Se
 }
 
 // hashesOf returns the hash of at least each entry that has lines. The caller must not change them.
-func hashesOf(c table.Cursor, column int, lines []uint32, rows int) []uint32 {
-	if keeper, ok := c.(table.Hashes); ok && rows > len(lines)/4 {
-		if hashes := keeper.Hashes(column); hashes != nil {
-			return hashes
-		}
+func hashesOf(c table.Cursor, column int, lines []uint32, rows int) []uint64 {
+	if hashes := keptHashes(c, column, rows); hashes != nil {
+		return hashes
 	}
 	return table.HashEntries(c, column, func(entry int) bool { return lines[entry] > 0 })
+}
+
+// keptHashes returns the hashes of all of a column's entries, if so many rows make them worth keeping, and the cache does. Otherwise it returns nil.
+func keptHashes(c table.Cursor, column, rows int) []uint64 {
+	if keeper, ok := c.(table.Hashes); ok && rows > c.Columns()[column].Entries/8 {
+		return keeper.Hashes(column)
+	}
+	return nil
 }

@@ -6,9 +6,9 @@ import (
 )
 
 // Hashes implements table.Hashes, for a column that counts have come back to.
-func (c *cursor) Hashes(column int) []uint32 {
-	bytes := 4 * c.segment.columns[column].Entries
-	hashes, _ := page.Derived(&c.file, page.Hashes, column, bytes, func() ([]uint32, int) {
+func (c *cursor) Hashes(column int) []uint64 {
+	bytes := 8 * c.segment.columns[column].Entries
+	hashes, _ := page.Derived(&c.file, page.Hashes, column, bytes, func() ([]uint64, int) {
 		return table.HashEntries(c, column, func(int) bool { return true }), bytes
 	})
 	return hashes

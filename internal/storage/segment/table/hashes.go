@@ -5,16 +5,16 @@ import "github.com/zeebo/xxh3"
 // Hashes is a Cursor that may have the hashes of a column's entries at hand.
 type Hashes interface {
 	// Hashes returns them, or nil. The caller must not change them.
-	Hashes(column int) []uint32
+	Hashes(column int) []uint64
 }
 
 // HashValue returns a value's hash.
 func HashValue(value string) uint32 { return uint32(xxh3.HashString(value)) }
 
-// HashEntries returns the hash of each entry of a column, or 0 for one that is not wanted.
-func HashEntries(c Cursor, column int, wanted func(entry int) bool) []uint32 {
+// HashEntries returns the hash of each entry of a column, or 0 for one that is not wanted. HashValue is its lower half.
+func HashEntries(c Cursor, column int, wanted func(entry int) bool) []uint64 {
 	const atOnce = 32
-	hashes, codes := make([]uint32, c.Columns()[column].Entries), make([]uint32, 0, atOnce)
+	hashes, codes := make([]uint64, c.Columns()[column].Entries), make([]uint32, 0, atOnce)
 	var values [atOnce]string
 	var text []byte
 	for entry := range hashes {
@@ -27,7 +27,7 @@ func HashEntries(c Cursor, column int, wanted func(entry int) bool) []uint32 {
 		text = text[:0]
 		c.Values(column, codes, values[:len(codes)], &text)
 		for i, code := range codes {
-			hashes[code-1] = HashValue(values[i])
+			hashes[code-1] = xxh3.HashString(values[i])
 		}
 		codes = codes[:0]
 	}

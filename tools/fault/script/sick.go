@@ -97,7 +97,7 @@ func (d *Director) sickenGateway(h harm) {
 func (d *Director) sickenNode(h harm) {
 	victim := oneNode.pick(d)[0]
 	d.sicken(h, victim, 0, func() {
-		if !slices.ContainsFunc(d.nodes(), func(m *rig.Member) bool { return m != victim && m.Zone == victim.Zone }) {
+		if !slices.ContainsFunc(d.nodes(), func(m *rig.Member) bool { return m.Machine != victim.Machine && m.Zone == victim.Zone }) {
 			d.sleep(20 * time.Second) // Its replicas have nowhere to go.
 			return
 		}

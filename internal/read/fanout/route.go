@@ -98,7 +98,7 @@ func (s *sector) elect(now scatter.Time) *term {
 	var candidates []candidate
 	for i := range s.nodes { // The start varies, so that ties fall differently each time.
 		n := s.nodes[(uint64(i)+draw>>8)%uint64(len(s.nodes))]
-		if routeTo(n).fit(now) && !n.Silent(now) {
+		if routeTo(n).fit(now) && !n.Silent(now) && !n.Slow(now) {
 			candidates = append(candidates, candidate{n, n.Cost(now)})
 		}
 	}

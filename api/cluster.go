@@ -23,6 +23,8 @@ type Cluster struct {
 	Deletions *Deletions `json:"deletions,omitempty"`
 	// Horizon is the arrival time before which those may have been deleted.
 	Horizon time.Time `json:"horizon,omitzero"`
+	// Archive is set for an administrator, if the cluster has one.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
 	// Datasets are those that the caller may read.
 	Datasets []DatasetStatus `json:"datasets,omitempty"`
 	Problems []Problem       `json:"problems"`
@@ -30,6 +32,16 @@ type Cluster struct {
 	Gateways []GatewayStatus `json:"gateways"`
 	Nodes    []NodeStatus    `json:"nodes"`
 	Shards   []ShardStatus   `json:"shards"`
+}
+
+// ArchiveStatus is what the nodes that are up report of the archive.
+type ArchiveStatus struct {
+	URL string `json:"url"`
+	// Lines includes those that have been deleted, and earlier copies of those that were sent again.
+	Lines uint64 `json:"lines"`
+	Bytes uint64 `json:"bytes"`
+	// LagSeconds is the age of the oldest saved line that is not there yet.
+	LagSeconds uint64 `json:"lag_seconds"`
 }
 
 // Problem is one thing that is wrong, in plain words.

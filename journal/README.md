@@ -106,6 +106,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [One kind of setting, and one cluster version](settings.md)
 - [A dataset is a property of the batch](datasets.md)
 - [Rules at ingest, and retries that cross a change](ingest-rules.md)
+- [An archive that the replicas do not adopt](archive.md)
 
 ## The page and the audit
 

@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is far slower than the other gateways, and leaves searches to them"
           runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightgatewayslow
+      - alert: ShardlightArchiveBehind
+        expr: max(shardlight_archive_lag_seconds) > 900
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Lines that were saved over 15 minutes ago are not in the archive"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightarchivebehind
       - alert: ShardlightQueryInDoubt
         # A busy gateway may withhold a hint, so one scrape without it does not end the alert.
         expr: max_over_time(shardlight_query_hints[5m]) > 0

@@ -17,13 +17,14 @@ import (
 
 func init() { commands = append(commands, newAdminCommand) }
 
-const adminTimeout = 30 * time.Second
+const adminTimeout, flushTimeout = 30 * time.Second, time.Hour
 
 // adminCommand is one subcommand, which posts one request.
 type adminCommand struct {
 	*cobra.Command
 	connection clientFlags
 	request    api.AdminRequest
+	timeout    time.Duration
 }
 
 func newAdminCommand() *cobra.Command {
@@ -32,7 +33,7 @@ func newAdminCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	add := func(operation, use, short string, args cobra.PositionalArgs, fill func(*adminCommand, []string) error) *adminCommand {
-		c := &adminCommand{Command: &cobra.Command{Use: use, Short: short, Args: args}}
+		c := &adminCommand{Command: &cobra.Command{Use: use, Short: short, Args: args}, timeout: adminTimeout}
 		c.RunE = func(_ *cobra.Command, args []string) error {
 			if fill != nil {
 				if err := fill(c, args); err != nil {
@@ -98,6 +99,7 @@ func newAdminCommand() *cobra.Command {
 		return nil
 	})
 
+	add("flush", "flush", "Wait until every line that has been saved is in the archive", cobra.NoArgs, nil).timeout = flushTimeout
 	add("sign-out", "sign-out NAME", "End every sign-in of an engineer, named as in the audit", cobra.ExactArgs(1), names)
 
 	recovery := add("end-recovery", "end-recovery", "Stop waiting for nodes that have not reported since control lost its state", cobra.NoArgs, nil)
@@ -111,7 +113,7 @@ func (c *adminCommand) post(operation string) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), adminTimeout)
+	ctx, cancel := context.WithTimeout(c.Context(), c.timeout)
 	defer cancel()
 	var reply api.AdminReply
 	if err := client.Call(ctx, http.MethodPost, "/api/v1/admin/"+operation, c.request, &reply); err != nil {

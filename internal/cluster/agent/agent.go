@@ -81,6 +81,8 @@ type Config struct {
 	Holdings func() []msg.Holding
 	// ScrubbedAt, which a node may set, is as in api.NodeStatus.
 	ScrubbedAt func() time.Time
+	// Archiving, which a node may set, is for its heartbeats.
+	Archiving func() msg.Archiving
 }
 
 // Agent speaks for one member. It is a shardmap.Source.

@@ -138,6 +138,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 		}
 		beat.SlowDisk = c.SlowDisk != nil && c.SlowDisk()
 	}
+	if c.Archiving != nil {
+		beat.Archiving = c.Archiving()
+	}
 	if c.ScrubbedAt != nil {
 		beat.ScrubbedAt = max(0, c.ScrubbedAt().Unix())
 	}

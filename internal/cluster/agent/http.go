@@ -57,6 +57,9 @@ func visibleTo(access settings.Access, cluster api.Cluster) api.Cluster {
 	if len(cluster.Datasets) < all { // Deletes are counted for all datasets together.
 		cluster.Deletions = nil
 	}
+	if !access.All {
+		cluster.Archive = nil
+	}
 	if !access.MayRead(settings.DefaultDataset) {
 		cluster.Retention, cluster.Horizon = "", time.Time{}
 	}

@@ -1,9 +1,13 @@
 package control
 
 import (
+	"context"
+	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -14,6 +18,9 @@ const applyOperation = "apply"
 func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 	file, err := settings.ParseFile(request.Settings)
 	if err != nil {
+		return errorReply(badRequest{err})
+	}
+	if err := c.claimArchive(file, request.Confirm); err != nil {
 		return errorReply(badRequest{err})
 	}
 	var before, after settings.Set
@@ -55,4 +62,31 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 		reply.Deletes = append(reply.Deletes, expiring.lines()...)
 	}
 	return jsonReply(http.StatusOK, reply)
+}
+
+// claimArchive refuses a file that names a new archive which the cluster cannot have. One
+// that it has already may be down, and must not then stop a change of the other settings.
+func (c *controller) claimArchive(file *settings.File, confirm bool) error {
+	const patience = 5 * time.Second
+	c.mu.Lock()
+	m := c.current
+	c.mu.Unlock()
+	if m == nil {
+		return nil
+	}
+	after, err := file.Apply(m.Settings, 0)
+	if err != nil {
+		return err
+	}
+	old, statedBefore := m.Settings.Archive()
+	next, stated := after.Archive()
+	if next.URL == "" || stated == statedBefore {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.member.ctx, patience)
+	defer cancel()
+	if err := archive.Claim(ctx, next, m.Cluster, confirm); err != nil && next.URL != old.URL {
+		return fmt.Errorf("cannot use the archive %s: %w", next.URL, err)
+	}
+	return nil
 }

@@ -65,6 +65,7 @@ func Describe(f Facts) api.Cluster {
 		d.out.ClusterVersion, d.out.Horizon = int(m.ClusterVersion), timeOf(m.Horizon)
 		d.index()
 		d.describeNodes()
+		d.describeArchive()
 		d.describeShards()
 		d.describeDeletions()
 		d.describeDatasets()

@@ -31,6 +31,7 @@ func Print(w io.Writer, c *api.Cluster, all bool) error {
 	var text strings.Builder
 	printSummary(&text, c)
 	printConversion(&text, c)
+	printArchive(&text, c)
 	for _, p := range c.Problems {
 		fmt.Fprintf(&text, "\n%s: %s\n", p.Severity, p.Message)
 		if p.Action != "" {

@@ -22,7 +22,7 @@ type File struct {
 }
 
 // notBuilt are the keys that are reserved for features which this release lacks.
-var notBuilt = []string{"archive", "alerts", "notify", "hot"}
+var notBuilt = []string{"alerts", "notify", "hot"}
 
 // ParseFile reads a settings file. An error names its line.
 func ParseFile(text string) (*File, error) {

@@ -60,6 +60,7 @@ type Heartbeat struct {
 	Unconverted uint64
 	// ScrubbedAt is when the node's last whole scrub began, in Unix seconds, or 0.
 	ScrubbedAt int64
+	Archiving  Archiving
 	// Unreachable are the peers to which the node cannot connect.
 	Unreachable []shardmap.NodeID
 	// Reaches lists those of the map's Witnesses to which the node is connected.
@@ -137,6 +138,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Structs(c, 90, &m.Holdings)
 	pb.Structs(c, 91, &m.Intake)
 	pb.Structs(c, 92, &m.Misdirected)
+	pb.Struct(c, 110, &m.Archiving)
 }
 
 // ReplicaSize is the bytes in one replica's files.

@@ -13,7 +13,9 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
+	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/deletion"
@@ -32,6 +34,7 @@ var (
 
 // deleter serves deletePath. It finds the lines with a search, and commits their IDs and the query.
 type deleter struct {
+	archives  archive.Gateway
 	searches  *search.Service
 	committer deletes.Committer
 	keys      deletes.KeySource
@@ -145,7 +148,25 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	if err != nil {
 		return nil, failure{http.StatusServiceUnavailable, err}
 	}
+	if err := d.tellArchive(r.Context(), record.ID()); err != nil {
+		return nil, failure{http.StatusServiceUnavailable, fmt.Errorf("the lines are deleted, but the archive has yet to be told, and keeps them until it has been (%w)", err)}
+	}
 	return reply, nil
+}
+
+// tellArchive returns once a cluster that recovers from the archive, if there is one, would have the delete.
+func (d *deleter) tellArchive(ctx context.Context, id deletion.ID) error {
+	const patience, recheck = 5 * time.Second, 10 * time.Millisecond
+	for began := time.Now(); ; {
+		switch m := d.committer.Control.Current(); {
+		case !m.Settings.HasArchive():
+			return nil
+		case m.HasDeletion(id):
+			return d.archives.Record(ctx, m)
+		case time.Since(began) > patience || !sleep.For(ctx, recheck):
+			return errors.New("this gateway has yet to get the new map")
+		}
+	}
 }
 
 // arrivedBefore returns a time before which every line so far has arrived.

@@ -8,6 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/auth/signin"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
+	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/member"
@@ -50,8 +51,9 @@ func apiRoutes(maps *agent.Agent, searches *search.Service) *http.ServeMux {
 func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches *search.Service, signIns *signin.Service, trail *audit.Log) *http.ServeMux {
 	small := member.LetInWhole(http.MaxBytesHandler(api, maxFormBytes))
 
+	archives := archive.Gateway{Security: env.Security}
 	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control}, Control: maps}
-	deleting := member.LetInWhole(http.MaxBytesHandler(&deleter{searches: searches, committer: committer, keys: env.Credentials}, maxFormBytes))
+	deleting := member.LetInWhole(http.MaxBytesHandler(&deleter{archives: archives, searches: searches, committer: committer, keys: env.Credentials}, maxFormBytes))
 	records := &deletes.Cache{Sources: committer.Sources, Keys: env.Credentials}
 	backups := backup.Gateway{Deletes: committer, Records: records, Maps: maps, Security: env.Security, Now: searches.ArrivalTime}
 
@@ -63,6 +65,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	scoped.Handle(backup.Prefix, trail.Wrap(env.Guard.Wrap(creds.Admin, member.LetIn(backups.Handler()))))
 	scoped.Handle("/api/v1/admin/", trail.Wrap(env.Guard.Wrap(creds.Admin, small)))
 	scoped.Handle("POST "+deletePath, trail.Wrap(env.Guard.Wrap(creds.Admin, deleting)))
+	scoped.Handle("POST /api/v1/admin/flush", trail.Wrap(env.Guard.Wrap(creds.Admin, member.LetInWhole(serveFlush(archives, maps.Current)))))
 	searching := env.Guard.Wrap(creds.Search, small)
 	scoped.Handle("/api/", trail.Wrap(searching))
 	// The page asks for these two all the time, and they read no lines.

@@ -30,7 +30,7 @@ func (n *Node) watchErasure(ctx context.Context) error {
 	return nil
 }
 
-// countErased returns how many of the map's deletes have left the node's disk: all of them, or none.
+// countErased returns how many of the map's deletes have left the node's disk, and its shards' archive: all of them, or none.
 func (n *Node) countErased(a *host.Assignment) int {
 	erased, drivers := len(a.Deletions), n.replicas.All()
 	for _, d := range drivers {
@@ -46,7 +46,7 @@ func (n *Node) countErased(a *host.Assignment) int {
 		isReplica := e.IsDir() && '0' <= e.Name()[0] && e.Name()[0] <= '9'
 		return isReplica && !slices.ContainsFunc(drivers, func(d *driver) bool { return fmt.Sprint(d.Shard) == e.Name() })
 	}
-	if err != nil && !os.IsNotExist(err) || slices.ContainsFunc(entries, isClosed) {
+	if err != nil && !os.IsNotExist(err) || slices.ContainsFunc(entries, isClosed) || !n.archive.Erased(a) {
 		return 0
 	}
 	return erased

@@ -22,6 +22,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/machine"
 	"github.com/shardlight/shardlight/internal/base/throttle"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
+	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/member"
@@ -67,6 +68,7 @@ type Node struct {
 	receipts     receipts
 	contacts     *backup.Contacts
 
+	archive   *archive.Node
 	deletions *deletes.Keeper
 	erased    atomic.Int64 // as in msg.Heartbeat
 
@@ -103,13 +105,14 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		return err
 	}
 	n.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control}, env.Credentials, env.Log)
+	n.archive = n.newArchive()
 	group, ctx := errgroup.WithContext(ctx)
 	n.agent, err = agent.Start(ctx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control, Release: member.Version(),
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
 		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Holdings: n.holdings, Unreachable: n.unreachable, Reaches: n.reaches,
 		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load, Records: n.records,
-		ScrubbedAt: n.stores.ScrubbedAt,
+		ScrubbedAt: n.stores.ScrubbedAt, Archiving: n.archive.Report,
 	})
 	if err != nil {
 		return err
@@ -126,13 +129,21 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall, Warming: n.stores.Warming,
 	})
 	defer searches.Close()
+<<<<<<< HEAD
 	n.backpressure.headroom = newHeadroom(runtime.GOMAXPROCS(0), searches.Searched, machine.ProcessCPU)
 	backups := backup.NewSource(backupReplicas{n}, n.contacts, env.Credentials, n.deletions.Handler(n.withLineage(n.agent.Handler())))
+=======
+	backups := backup.NewSource(backupReplicas{n}, n.contacts, env.Credentials, n.deletions.Handler(n.withLineage(n.archive.Handler(ctx, n.agent.Handler()))))
+>>>>>>> 9b9191c6 (Upload every shard's lines to an archive in object storage)
 	defer backups.Close()
 
 	group.Go(n.agent.Wait)
 	group.Go(func() error {
 		gosched.KeepWithin(ctx, func() int64 { return heapBudget(n.stores.CachedBytes(), segment.BuildingBytes()) })
+		return nil
+	})
+	group.Go(func() error {
+		n.archive.Run(ctx)
 		return nil
 	})
 	group.Go(func() error { return n.watchErasure(ctx) })

@@ -1,0 +1,272 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/replication/host"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/objstore"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+const (
+	// A replica looks at the catalog every calmPass, or every urgentPass while somebody waits for it.
+	calmPass, urgentPass = 30 * time.Second, 200 * time.Millisecond
+	// retryPass follows a failure.
+	retryPass = 3 * time.Second
+	// Each replica that is ahead in line gets calmTurn or urgentTurn to do some work, from when that is due or it last did any.
+	calmTurn, urgentTurn = time.Minute, 15 * time.Second
+)
+
+// Host is the node of a replica. It is safe for concurrent use.
+type Host interface {
+	Assignment() *host.Assignment
+	// InBackground runs work that takes as much memory as a merge, and has it give way to searches.
+	InBackground(ctx context.Context, work func(query.Pause) error) error
+}
+
+// archiver is one replica's part in archiving its shard.
+type archiver struct {
+	host    Host
+	objects objstore.Store
+	shard   line.ShardID
+	store   *store.Store
+	proven  func() bool
+	// progressPath is the file that has the progress.
+	progressPath  string
+	wake, stopped chan struct{}
+
+	// These are run's own.
+	log *catalog.Log // nil until the charter has been read
+	backlog
+	upkeep
+	// dueSince is when each piece of work was found due, since the edition last changed.
+	dueSince     map[string]time.Time
+	dueInEdition uint64
+
+	mu          sync.Mutex
+	status      Status
+	publishedAt time.Time
+	// flushTo is a position up to which somebody waits, and covered the one up to which the store has every batch.
+	flushTo, covered line.Pos
+	passed           chan struct{} // closed and replaced after each pass
+}
+
+// Status is how archiving stands for one replica.
+type Status struct {
+	// WaitingSince is when the oldest batch came that is not known to be in the store. It is zero if there is none.
+	WaitingSince time.Time
+	Err          error
+	// Erased lists the deletes whose lines have left the store.
+	Erased []deletion.ID
+	// Disputed counts the segments that differ from a replica's copies, and that no second replica agrees with.
+	Disputed     int
+	Lines, Bytes int64
+}
+
+func newArchiver(h Host, objects objstore.Store, shard line.ShardID, s *store.Store, progressPath string) *archiver {
+	a := &archiver{host: h, objects: objects, shard: shard, store: s, progressPath: progressPath, wake: make(chan struct{}, 1), passed: make(chan struct{}), stopped: make(chan struct{})}
+	a.checkAt = map[string]time.Time{}
+	a.noteEnd()
+	a.status.WaitingSince, a.publishedAt = a.waitingSince(), time.Now()
+	return a
+}
+
+func (a *archiver) run(ctx context.Context) {
+	defer close(a.stopped)
+	for ctx.Err() == nil {
+		worked, err := a.pass(ctx)
+		if errors.Is(err, catalog.ErrOvertaken) {
+			worked, err = true, nil
+		}
+		a.publish(err)
+		wait := calmPass
+		switch {
+		case err != nil:
+			wait = retryPass
+		case worked:
+			continue
+		case a.urgent():
+			wait = urgentPass
+		}
+		select {
+		case <-time.After(wait):
+		case <-a.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// pass does at most one piece of each kind of work, so that none starves another, and one that fails stops no other.
+func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
+	defer func() { // Lines that meet a bug must not stop every replica.
+		if p := recover(); p != nil {
+			err = fmt.Errorf("internal error: %v", p)
+		}
+	}()
+	a.noteEnd()
+	if a.log == nil {
+		c, err := readCharter(ctx, a.objects, a.host.Assignment().Cluster)
+		if err != nil {
+			return false, err
+		}
+		a.log = catalog.NewLog(a.objects, a.shard, c.Owner)
+		a.loadProgress(c.ID)
+	}
+	if err := a.log.Follow(ctx); err != nil {
+		return false, err
+	}
+	for _, work := range []func(context.Context) (bool, error){a.upload, a.check, a.erase, a.expire, a.sweep} {
+		did, failure := work(ctx)
+		worked = worked || did
+		if err == nil || errors.Is(err, catalog.ErrOvertaken) && failure != nil {
+			err = failure
+		}
+	}
+	return worked, err
+}
+
+func (a *archiver) publish(err error) {
+	status := Status{WaitingSince: a.waitingSince(), Err: err, Erased: a.swept}
+	if a.log != nil {
+		for _, s := range a.log.Segments {
+			status.Bytes += s.Bytes
+			for _, share := range s.Shares {
+				status.Lines += share.Lines
+			}
+			if _, different := s.Tally(); different > 0 && !s.Checked() {
+				status.Disputed++
+			}
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.status, a.covered, a.publishedAt = status, a.progress.Pos, time.Now()
+	close(a.passed)
+	a.passed = make(chan struct{})
+}
+
+func (a *archiver) current() Status {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	status := a.status
+	if status.WaitingSince.IsZero() && a.store.End() > a.covered { // So the lag grows even if a pass hangs.
+		status.WaitingSince = a.publishedAt
+	}
+	return status
+}
+
+func (a *archiver) flushing(pos line.Pos) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.flushTo >= pos
+}
+
+func (a *archiver) urgent() bool {
+	return a.flushing(a.progress.Pos+1) || len(unerased(a.store.Deleted(), a.swept)) > 0 && a.place() >= 0
+}
+
+func (a *archiver) rouse() {
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
+}
+
+// flush returns once the store has every batch up to a position, or a pass has failed meanwhile.
+func (a *archiver) flush(ctx context.Context, through line.Pos) error {
+	for passes := 0; ; passes++ {
+		a.mu.Lock()
+		a.flushTo = max(a.flushTo, through)
+		done, err, passed := a.covered >= through, a.status.Err, a.passed
+		a.mu.Unlock()
+		if done {
+			return nil
+		} else if err != nil && passes > 0 {
+			return err
+		} else if passes == 0 {
+			a.rouse()
+		}
+		select {
+		case <-passed:
+		case <-a.stopped:
+			return errors.New("its replica or its archive has changed")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// members returns the names of the shard's, in the order in which they do its work. That differs between shards, to spread the work.
+func (a *archiver) members() (names []string) {
+	m := a.host.Assignment()
+	ids := slices.Sorted(slices.Values(m.Entry(a.shard).Members))
+	for i := range ids {
+		names = append(names, m.Name(ids[(i+int(a.shard))%len(ids)]))
+	}
+	return names
+}
+
+func (a *archiver) self() string {
+	m := a.host.Assignment()
+	return m.Name(m.Self)
+}
+
+// place returns how many replicas are ahead of this one, or -1 if it is to do no work.
+func (a *archiver) place() int { return a.placeAmong(a.members()) }
+
+func (a *archiver) placeAmong(names []string) int {
+	if !a.proven() {
+		return -1
+	}
+	return slices.Index(names, a.self())
+}
+
+// hasTurn is for work that is due. Only progress rests on it: two replicas that do the same work merely waste some.
+func (a *archiver) hasTurn(work string, place int) bool {
+	if a.dueSince == nil || a.dueInEdition != a.log.Edition {
+		a.dueSince, a.dueInEdition = map[string]time.Time{}, a.log.Edition
+	}
+	if a.dueSince[work].IsZero() {
+		a.dueSince[work] = time.Now()
+	}
+	turn := calmTurn
+	if a.urgent() {
+		turn = urgentTurn
+	}
+	return place >= 0 && time.Since(a.dueSince[work]) >= time.Duration(place)*turn
+}
+
+// commit uploads some segments, and adds them with the rest of a change.
+func (a *archiver) commit(ctx context.Context, change catalog.Change, segments ...built) error {
+	if c, err := readCharter(ctx, a.objects, a.host.Assignment().Cluster); err != nil {
+		return err
+	} else if c.ID != a.progress.Archive {
+		return errors.New("the archive has been begun anew: apply the settings again")
+	}
+	sweptAt := a.sweptAt
+	a.sweptAt = time.Time{} // A failure from here on may leave garbage.
+	for _, s := range segments {
+		if err := a.log.Upload(ctx, s.Segment, s.data); err != nil {
+			return err
+		}
+		change.Add = append(change.Add, s.Segment)
+	}
+	if err := a.log.Commit(ctx, change); err != nil {
+		return err
+	}
+	a.dueInEdition = a.log.Edition // Having stepped in, it goes on for as long as there is work.
+	if err := a.log.Discard(ctx, change.Remove); err != nil {
+		return err
+	}
+	a.sweptAt = sweptAt
+	return nil
+}

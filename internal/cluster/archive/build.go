@@ -1,0 +1,173 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// batchReader is a store's snapshot, or a segment.
+type batchReader interface {
+	Batches(positions []line.Pos) ([]*line.Batch, error)
+}
+
+// readBatches returns the batches of a prefix of some entries, at least one.
+func readBatches(from batchReader, entries []segment.Entry) ([]*line.Batch, error) {
+	const linesAtOnce = 1024 // It takes a few milliseconds, and cannot pause.
+	var positions []line.Pos
+	for lines := 0; len(positions) < len(entries) && lines < linesAtOnce; {
+		e := &entries[len(positions)]
+		positions, lines = append(positions, e.Pos), lines+int(e.Lines)
+	}
+	return from.Batches(positions)
+}
+
+// built is a segment that has yet to be uploaded.
+type built struct {
+	*catalog.Segment
+	data []byte
+}
+
+// builder makes segments in memory. It seals each table as that fills, and merges them at the end, so it holds little more than its result.
+type builder struct {
+	deleted deletion.Set
+	pause   query.Pause
+
+	last   line.Pos
+	table  *segment.Memtable
+	sealed []sealedTable
+	bytes  int
+}
+
+type sealedTable struct {
+	source segment.Source
+	digest uint64 // of the table that it was made from
+}
+
+// build makes segments of a prefix of some entries, stopping once they take maxBytes. Each has been read back and found right.
+func (b *builder) build(from batchReader, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
+	for taken < len(entries) && b.bytes < maxBytes {
+		batches, err := readBatches(from, entries[taken:])
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, batch := range batches {
+			if err := b.add(batch); err != nil {
+				return nil, 0, err
+			}
+		}
+		taken += len(batches)
+	}
+	if err := b.seal(); err != nil || len(b.sealed) == 0 {
+		return nil, 0, err
+	}
+	segments, err = b.merge(b.sealed)
+	return segments, taken, err
+}
+
+func (b *builder) add(batch *line.Batch) error {
+	batch, err := segment.Blanked(batch, b.deleted)
+	if err != nil {
+		return err
+	}
+	b.last++
+	if b.table == nil {
+		b.table = segment.NewMemtable(b.last)
+	}
+	if err := b.table.Add(b.last, batch); err != nil {
+		return err
+	}
+	if b.table.Full() {
+		return b.seal()
+	}
+	return b.pause()
+}
+
+func (b *builder) seal() error {
+	if b.table == nil {
+		return nil
+	}
+	table := b.table.Snapshot()
+	b.table.Close()
+	b.table = nil
+	digest, err := segment.Digest(b.pause, table)
+	if err != nil {
+		return err
+	}
+	source, data, err := inMemory(func(w io.Writer) error { return segment.Write(w, b.pause, table) })
+	b.sealed, b.bytes = append(b.sealed, sealedTable{source, digest}), b.bytes+len(data)
+	return err
+}
+
+// merge makes one segment of the tables, or else of each half of them.
+func (b *builder) merge(tables []sealedTable) ([]built, error) {
+	whole, err := b.mergeWhole(tables)
+	if !errors.Is(err, segment.ErrTooLarge) || len(tables) == 1 {
+		return []built{whole}, err
+	}
+	first, err := b.merge(tables[:len(tables)/2])
+	if err != nil {
+		return nil, err
+	}
+	second, err := b.merge(tables[len(tables)/2:])
+	return append(first, second...), err
+}
+
+func (b *builder) mergeWhole(tables []sealedTable) (built, error) {
+	var sources []segment.Source
+	var want uint64
+	var lines, textBytes int64
+	for _, t := range tables {
+		sources, want = append(sources, t.source), want+t.digest
+		lines, textBytes = lines+t.source.Info().Lines, textBytes+t.source.Info().TextBytes
+	}
+	if len(tables) > 1 && (lines > segment.MaxLines || textBytes > segment.MaxTextBytes) {
+		return built{}, segment.ErrTooLarge
+	}
+	merged, _, err := inMemory(func(w io.Writer) error { return segment.Write(w, b.pause, sources...) })
+	if err != nil {
+		return built{}, err
+	}
+	dense, data, err := inMemory(func(w io.Writer) error { return segment.WriteDense(w, b.pause, merged) })
+	if err != nil {
+		return built{}, err
+	}
+	if got, err := segment.Digest(b.pause, dense); err != nil {
+		return built{}, err
+	} else if got != want {
+		return built{}, fmt.Errorf("a new segment's lines differ from those of its source: %w", segment.ErrUnreadable)
+	}
+	description, err := describe(dense)
+	return built{description, data}, err
+}
+
+func inMemory(write func(io.Writer) error) (segment.Segment, []byte, error) {
+	var file bytes.Buffer
+	if err := write(&file); err != nil {
+		return nil, nil, err
+	}
+	source, err := segment.Open(bytes.NewReader(file.Bytes()), int64(file.Len()))
+	return source, file.Bytes(), err
+}
+
+func describe(source segment.Source) (*catalog.Segment, error) {
+	s := &catalog.Segment{Spans: slices.Clone(source.Info().Spans.All()), Diverted: source.Info().Diverted}
+	entries, err := s.Entries(source)
+	for _, e := range entries {
+		i := slices.IndexFunc(s.Shares, func(share catalog.Share) bool { return share.Dataset == e.Dataset })
+		if i < 0 {
+			i, s.Shares = len(s.Shares), append(s.Shares, catalog.Share{Dataset: e.Dataset, MinArrival: e.Arrival})
+		}
+		share := &s.Shares[i]
+		share.Lines, share.MinArrival, share.MaxArrival = share.Lines+int64(e.Lines), min(share.MinArrival, e.Arrival), max(share.MaxArrival, e.Arrival)
+	}
+	return s, err
+}

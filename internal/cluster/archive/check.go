@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// One replica with bad memory must not spoil the only copy that will be left. So a second one downloads each segment, and compares
+// every line with its own. If they differ the third decides, and if it differs too it builds the segment again from its own copies.
+
+// recheckAfter is how long a segment is left alone, once this replica has failed to read it or lacked one of its batches.
+const recheckAfter = 5 * time.Minute
+
+func (a *archiver) check(ctx context.Context) (worked bool, err error) {
+	members := a.members()
+	for _, s := range slices.Backward(a.log.Segments) {
+		if s.Checked() {
+			delete(a.checkAt, s.Name)
+			continue
+		}
+		place := a.placeAmong(slices.DeleteFunc(slices.Clone(members), func(name string) bool { _, voted := s.Votes[name]; return voted }))
+		if a.checkAt[s.Name].IsZero() {
+			a.checkAt[s.Name] = time.Now()
+		}
+		if place >= 0 && time.Since(a.checkAt[s.Name]) >= time.Duration(place)*recheckAfter {
+			a.checkAt[s.Name] = time.Now().Add(recheckAfter)
+			return true, a.vote(ctx, s)
+		}
+	}
+	return false, nil
+}
+
+func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
+	snap, err := a.store.Snapshot()
+	if err != nil {
+		return err
+	}
+	defer snap.Release()
+	theirs, err := a.indexOf(ctx, s)
+	if err != nil {
+		return err
+	}
+	theirs = slices.DeleteFunc(slices.Clone(theirs), func(e segment.Entry) bool { return s.Masks(e) || !a.keeps(&e.Batch) })
+	ours := make([]segment.Entry, len(theirs))
+	for i, e := range theirs {
+		ours[i], err = snap.Lookup(e.BatchRef)
+		if ours[i].Pos == 0 {
+			return err
+		}
+	}
+	source, err := a.log.Load(ctx, s)
+	if err != nil {
+		return err
+	}
+	var equal bool
+	err = a.host.InBackground(ctx, func(pause query.Pause) (err error) {
+		equal, err = sameBatches(source, theirs, snap, ours, pause)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if _, different := s.Tally(); equal || different == 0 || s.Rebuilt {
+		return a.log.Commit(ctx, catalog.Change{Vote: &catalog.Vote{Segment: s.Name, Node: a.self(), Equal: equal}})
+	}
+	segments, _, err := a.build(ctx, arrivingAs{snap, theirs}, ours, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	for _, rebuilt := range segments {
+		rebuilt.Rebuilt = true
+	}
+	return a.commit(ctx, catalog.Change{Remove: []string{s.Name}}, segments...)
+}
+
+// arrivingAs gives batches the arrivals of some entries, if those are later. Replicas have passed over the batches on the strength of them.
+type arrivingAs struct {
+	batchReader
+	entries []segment.Entry
+}
+
+func (r arrivingAs) Batches(positions []line.Pos) ([]*line.Batch, error) {
+	batches, err := r.batchReader.Batches(positions)
+	for _, b := range batches {
+		i := slices.IndexFunc(r.entries, func(e segment.Entry) bool { return e.BatchRef == b.BatchRef })
+		b.Arrival = max(b.Arrival, r.entries[i].Arrival)
+	}
+	return batches, err
+}
+
+func sameBatches(source batchReader, theirs []segment.Entry, snap *store.Snapshot, ours []segment.Entry, pause query.Pause) (bool, error) {
+	for len(theirs) > 0 {
+		archived, err := readBatches(source, theirs)
+		if err != nil {
+			return false, err
+		}
+		own, err := readBatches(snap, ours[:len(archived)])
+		if err != nil {
+			return false, err
+		}
+		for i := range own {
+			if same, err := sameLines(archived[i], own[i], snap.Deleted()); !same || err != nil {
+				return false, err
+			}
+			if err := pause(); err != nil {
+				return false, err
+			}
+		}
+		theirs, ours = theirs[len(own):], ours[len(own):]
+	}
+	return true, nil
+}
+
+// sameLines allows for a deleted line that only one of two copies has had erased.
+func sameLines(a, b *line.Batch, deleted deletion.Set) (bool, error) {
+	var lines [2][]line.Record
+	for i, batch := range []*line.Batch{a, b} {
+		records, err := segment.DecodeBatch(batch.Payload)
+		if err != nil {
+			return false, err
+		}
+		lines[i] = records
+	}
+	mayBeErased := deleted.MayHaveErased(a)
+	return a.Dataset == b.Dataset && slices.EqualFunc(lines[0], lines[1], func(x, y line.Record) bool {
+		if mayBeErased && (deletion.IsBlank(&x) || deletion.IsBlank(&y)) {
+			return x.Time == y.Time
+		}
+		return x.Time == y.Time && x.Message == y.Message && sameFields(x.Fields, y.Fields)
+	}), nil
+}
+
+func sameFields(a, b []line.Field) bool {
+	sorted := func(fields []line.Field) []line.Field {
+		return slices.SortedFunc(slices.Values(fields), func(x, y line.Field) int { return cmp.Compare(x.Name, y.Name) })
+	}
+	return slices.Equal(a, b) || slices.Equal(sorted(a), sorted(b))
+}

@@ -1,0 +1,160 @@
+package archive
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+const (
+	// sweepEvery finds what a replica that died has left in the store.
+	sweepEvery = 24 * time.Hour
+	// examinedAtOnce is how many segments one pass searches for deleted lines.
+	examinedAtOnce = 64
+	// trimAfter is how long a segment may outlive its oldest batch before it is written again. Only a change of retention, or a restore, brings that about.
+	trimAfter = 6 * time.Hour
+)
+
+// upkeep is the work on segments that are in the store.
+type upkeep struct {
+	// checkAt is when each unchecked segment was first seen, or is to be tried again.
+	checkAt map[string]time.Time
+	// clean names the segments that have no line of the deletes in cleanOf.
+	clean   map[string]bool
+	cleanOf deletion.Set
+	// swept is the catalog's Erased, as of the last sweep.
+	swept   []deletion.ID
+	sweptAt time.Time
+	// sweepIn, unless 0, is the edition that decides on a segment which the last sweep had to leave.
+	sweepIn uint64
+}
+
+func unerased(deleted deletion.Set, erased []deletion.ID) deletion.Set {
+	return slices.DeleteFunc(slices.Clone(deleted), func(r *deletion.Record) bool { return slices.Contains(erased, r.ID()) })
+}
+
+// erase writes again each segment that has deleted lines, and then says so in the catalog.
+func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
+	deleted := unerased(a.store.Deleted(), a.log.Erased)
+	if len(deleted) == 0 {
+		delete(a.dueSince, "erase")
+		a.clean, a.cleanOf = nil, nil
+		return false, nil
+	}
+	if !a.hasTurn("erase", a.place()) {
+		return false, nil
+	}
+	if !deleted.Equal(a.cleanOf) {
+		a.clean, a.cleanOf = map[string]bool{}, deleted
+	}
+	examined := 0
+	for _, s := range a.log.Segments {
+		if a.clean[s.Name] || !mayTouch(deleted, s) {
+			continue
+		}
+		source, err := a.log.Open(ctx, s)
+		if err != nil {
+			return false, err
+		}
+		if found, err := segment.Hide(deleted, nil).HasText(source, ctx.Err); err != nil {
+			return false, err
+		} else if found {
+			return true, a.rewrite(ctx, s)
+		}
+		a.clean[s.Name] = true
+		examined++
+		if examined == examinedAtOnce {
+			return true, nil
+		}
+	}
+	var change catalog.Change
+	for _, r := range deleted {
+		change.Erased = append(change.Erased, r.ID())
+	}
+	return true, a.commit(ctx, change)
+}
+
+func mayTouch(deleted deletion.Set, s *catalog.Segment) bool {
+	first, last := s.Spans[0].First, s.Spans[len(s.Spans)-1].Last
+	return len(deleted.During(first, last)) > 0 ||
+		slices.ContainsFunc(deleted, func(r *deletion.Record) bool { return r.Scope().Overlaps(first, last) }) ||
+		slices.ContainsFunc(s.Shares, func(share catalog.Share) bool { return share.MinArrival < deleted.Horizon() })
+}
+
+// rewrite replaces a segment by one with nothing that is masked, expired or deleted.
+func (a *archiver) rewrite(ctx context.Context, s *catalog.Segment) error {
+	source, err := a.log.Load(ctx, s)
+	if err != nil {
+		return err
+	}
+	entries, err := s.Entries(source)
+	if err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(e segment.Entry) bool { return !a.keeps(&e.Batch) })
+	segments, _, err := a.build(ctx, source, entries, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	for _, rewritten := range segments {
+		rewritten.Votes, rewritten.Rebuilt = s.Votes, s.Rebuilt
+	}
+	return a.commit(ctx, catalog.Change{Remove: []string{s.Name}}, segments...)
+}
+
+// expire removes the segments that are wholly behind their datasets' horizons.
+func (a *archiver) expire(ctx context.Context) (worked bool, err error) {
+	var change catalog.Change
+	var toTrim *catalog.Segment
+	for _, s := range a.log.Segments {
+		gone, overdue := true, false
+		for _, share := range s.Shares {
+			horizon := a.store.HorizonOf(share.Dataset)
+			gone = gone && share.MaxArrival < horizon
+			overdue = overdue || share.MinArrival < horizon-int64(trimAfter) || share.MaxArrival < horizon && a.outlives(s, share)
+		}
+		if gone {
+			change.Remove = append(change.Remove, s.Name)
+		} else if overdue {
+			toTrim = s
+		}
+	}
+	switch {
+	case change.Remove == nil && toTrim == nil:
+		delete(a.dueSince, "expire")
+		return false, nil
+	case !a.hasTurn("expire", a.place()):
+		return false, nil
+	case change.Remove == nil:
+		return true, a.rewrite(ctx, toTrim)
+	}
+	return true, a.commit(ctx, change)
+}
+
+// outlives reports whether a segment has a dataset that is now kept otherwise than one of its shares.
+func (a *archiver) outlives(s *catalog.Segment, share catalog.Share) bool {
+	m := a.host.Assignment()
+	_, exists := m.Settings.NumberedDataset(share.Dataset)
+	return !exists || slices.ContainsFunc(s.Shares, func(other catalog.Share) bool { return m.RetentionOf(other.Dataset) != m.RetentionOf(share.Dataset) })
+}
+
+// sweep removes garbage, which may have deleted lines.
+func (a *archiver) sweep(ctx context.Context) (worked bool, err error) {
+	if time.Since(a.sweptAt) < sweepEvery && len(a.swept) == len(a.log.Erased) && (a.sweepIn == 0 || a.log.Edition < a.sweepIn) {
+		return false, nil
+	}
+	undecided, err := a.log.Sweep(ctx)
+	if err != nil {
+		return false, err
+	}
+	a.swept, a.sweptAt, a.sweepIn = a.log.Erased, time.Now(), 0
+	if undecided {
+		a.sweepIn = a.log.Edition + 1
+	}
+	return false, nil
+}

@@ -1,0 +1,104 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+const (
+	// uploadAfter is how long a batch waits for others to fill its segment.
+	uploadAfter = 10 * time.Minute
+	// maxUploadBytes bounds a segment of long lines, which is held in memory about three times.
+	maxUploadBytes = 64 << 20
+	// farAhead is how far past its arrival a batch is dated, if its sender's clock is wrong.
+	farAhead = 24 * time.Hour
+)
+
+// class is what the batches of one segment have in common. So a small dataset that is kept long keeps no
+// other's bytes, and one wrong clock does not make every old segment overlap the present.
+type class struct {
+	retention time.Duration
+	farAhead  bool
+}
+
+func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
+	snap, err := a.store.Snapshot()
+	if err != nil {
+		return false, err
+	}
+	defer snap.Release()
+	list, more, err := a.findPending(ctx, snap)
+	if err != nil {
+		return false, err
+	}
+	list, full := a.firstSegment(list)
+	if len(list) == 0 || !full && !more && !a.flushing(a.progress.Pos+1) && time.Since(a.waitingSince()) < uploadAfter {
+		delete(a.dueSince, "upload")
+		return more, nil
+	}
+	if !a.hasTurn("upload", a.place()) {
+		return false, nil
+	}
+	entries := make([]segment.Entry, len(list))
+	for i, p := range list {
+		entries[i] = p.Entry
+	}
+	segments, taken, err := a.build(ctx, snap, entries, maxUploadBytes)
+	if err != nil {
+		return false, err
+	}
+	change := catalog.Change{Mask: map[string][]line.Pos{}}
+	for _, p := range list[:taken] {
+		if p.older != "" {
+			change.Mask[p.older] = append(change.Mask[p.older], p.olderPos)
+		}
+	}
+	return true, a.commit(ctx, change, segments...)
+}
+
+// firstSegment returns the first of the batches, and those of its class that fit in a segment with it.
+func (a *archiver) firstSegment(list []pending) (chosen []pending, full bool) {
+	m, lines := a.host.Assignment(), 0
+	classOf := func(p pending) class { return class{m.RetentionOf(p.Dataset), p.MaxTime > p.Arrival+int64(farAhead)} }
+	for _, p := range list {
+		if classOf(p) != classOf(list[0]) {
+			continue
+		}
+		lines += int(p.Lines)
+		if lines > segment.MaxLines {
+			return chosen, true
+		}
+		chosen = append(chosen, p)
+	}
+	return chosen, false
+}
+
+// build is builder.build, with every delete applied, and with this replica's vote.
+func (a *archiver) build(ctx context.Context, from batchReader, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
+	deleted := a.store.Deleted()
+	for _, id := range a.log.Erased {
+		if !slices.ContainsFunc(deleted, func(r *deletion.Record) bool { return r.ID() == id }) {
+			return nil, 0, errors.New("this node lacks the record of a delete that the archive has had")
+		}
+	}
+	err = a.host.InBackground(ctx, func(pause query.Pause) (err error) {
+		b := builder{deleted: deleted, pause: pause}
+		segments, taken, err = b.build(from, entries, maxBytes)
+		return err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, s := range segments {
+		s.Votes = map[string]bool{a.self(): true}
+	}
+	return segments, taken, nil
+}

@@ -1,0 +1,65 @@
+package diagnose
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// maxArchiveLag is how soon a saved line should be in the archive.
+const maxArchiveLag = 15 * time.Minute
+
+func (d *description) describeArchive() {
+	archive, _ := d.Map.Settings.Archive()
+	if archive.URL == "" {
+		return
+	}
+	// Any replica's word that its batches are in the store will do.
+	best := map[line.ShardID]msg.Archived{}
+	var failing []*msg.Heartbeat
+	for _, id := range slices.Sorted(maps.Keys(d.heard)) {
+		beat := d.heard[id]
+		if beat.Archiving.Error != "" {
+			failing = append(failing, beat)
+		}
+		for _, s := range beat.Archiving.Shards {
+			if other, ok := best[s.Shard]; !ok || s.LagSeconds < other.LagSeconds || s.LagSeconds == other.LagSeconds && s.Lines > other.Lines {
+				best[s.Shard] = s
+			}
+		}
+	}
+	status, disputed := &api.ArchiveStatus{URL: archive.URL}, 0
+	for _, s := range best {
+		status.Lines, status.Bytes, status.LagSeconds = status.Lines+s.Lines, status.Bytes+s.Bytes, max(status.LagSeconds, s.LagSeconds)
+		disputed += s.Disputed
+	}
+	d.out.Archive = status
+	warn := func(action, format string, args ...any) {
+		d.out.Problems = append(d.out.Problems, api.Problem{Severity: Warning, Message: fmt.Sprintf(format, args...), Action: action})
+	}
+	if len(failing) > 0 {
+		warn("Check the store, and the nodes' keys for it.", "The archive fails on %d of the nodes. %s says: %s.", len(failing), failing[0].Name, failing[0].Archiving.Error)
+	}
+	if lag := lagOf(status); lag > maxArchiveLag {
+		warn("", "The archive is %v behind.", lag)
+	}
+	if disputed > 0 {
+		warn("If that lasts, test those shards' machines for bad memory.", "%d of the archive's segments differ from a replica's lines.", disputed)
+	}
+}
+
+func lagOf(a *api.ArchiveStatus) time.Duration { return time.Duration(a.LagSeconds) * time.Second }
+
+func printArchive(w io.Writer, c *api.Cluster) {
+	if a := c.Archive; a != nil {
+		fmt.Fprintf(w, "Archive: %s has %d lines in %s, and is %v behind.\n", a.URL, a.Lines, humanize.Bytes(a.Bytes), lagOf(a))
+	}
+}

@@ -1,0 +1,61 @@
+package msg
+
+import (
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
+
+func init() { register(func() Message { return new(Flush) }) }
+
+// Flush asks a node to bring the archive up to date, and comes back as the reply once it has.
+type Flush struct {
+	// Charter asks for the settings and the deletes to be stored, and no lines.
+	Charter bool
+	Shard   line.ShardID
+	// The node refuses until it has Settings of that revision, and that many Deletes.
+	Settings settings.Revision
+	Deletes  int
+}
+
+// Kind implements Message.
+func (*Flush) Kind() Kind { return 170 }
+
+// Walk implements Message.
+func (m *Flush) Walk(c *pb.Codec) {
+	pb.Bool(c, 1, &m.Charter)
+	pb.Uint(c, 2, &m.Shard)
+	pb.Uint(c, 3, &m.Settings.Era)
+	pb.Int(c, 4, &m.Settings.At)
+	pb.Uint(c, 5, &m.Deletes)
+}
+
+// Archiving is what a node's heartbeat says of the archive.
+type Archiving struct {
+	Error  string
+	Shards []Archived
+}
+
+// Walk implements pb.Walker.
+func (a *Archiving) Walk(c *pb.Codec) {
+	pb.String(c, 1, &a.Error)
+	pb.Structs(c, 2, &a.Shards)
+}
+
+// Archived is one replica's view of its shard's part of the archive.
+type Archived struct {
+	Shard        line.ShardID
+	Lines, Bytes uint64
+	// LagSeconds is how long it has had a batch that is not known to be there.
+	LagSeconds uint64
+	Disputed   int
+}
+
+// Walk implements pb.Walker.
+func (a *Archived) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &a.Shard)
+	pb.Uint(c, 2, &a.Lines)
+	pb.Uint(c, 3, &a.Bytes)
+	pb.Uint(c, 4, &a.LagSeconds)
+	pb.Uint(c, 5, &a.Disputed)
+}

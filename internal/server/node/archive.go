@@ -1,0 +1,57 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardlight/shardlight/internal/cluster/archive"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/replication/host"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// archiveHost implements archive.Host.
+type archiveHost struct {
+	*host.Set[*driver]
+	*store.Shared
+}
+
+func (n *Node) newArchive() *archive.Node {
+	a := &archive.Node{Host: archiveHost{&n.replicas, n.stores}, Dir: n.env.Dir, Barrier: n.savedEnd, Replicas: func() (all []*host.Replica) {
+		for _, d := range n.replicas.All() {
+			all = append(all, d.Hosted())
+		}
+		return all
+	}}
+	gauge := func(name, help string, read func() float64) {
+		promauto.With(n.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlight_archive_" + name, Help: help}, read)
+	}
+	gauge("lag_seconds", "How long the node has had a line that is not known to be in the archive.", func() (lag float64) {
+		for _, s := range a.Report().Shards {
+			lag = max(lag, float64(s.LagSeconds))
+		}
+		return lag
+	})
+	gauge("failing", "1 if the node's last work on the archive failed.", func() float64 { return float64(min(1, len(a.Report().Error))) })
+	return a
+}
+
+// savedEnd passes a shard's barrier, and returns where its log then ends.
+func (n *Node) savedEnd(shard line.ShardID) (end line.Pos, err error) {
+	const budget = 5 * time.Second
+	done := make(chan struct{})
+	n.Read(shard, nil, budget, nil, func(s *store.Store, v replica.Verdict) {
+		defer close(done)
+		if v.Refusal != 0 {
+			err = errors.New(v.Refusal.String())
+		} else {
+			end = s.End()
+		}
+	})
+	<-done
+	return end, err
+}

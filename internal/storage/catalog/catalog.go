@@ -1,0 +1,116 @@
+// Package catalog says which segments in an object store hold one shard's lines. docs/formats/archive.md has the objects.
+//
+// A shard has no leader, so the store settles who goes first. The catalog is a series of commits, numbered from 1,
+// each made by creating its object. A replica that loses that race reads the winner's commit, and thinks again.
+// In every version, a batch is unmasked in at most one segment.
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
+
+// Segment describes one segment in the store. It is immutable.
+type Segment struct {
+	Name  string `json:"name"`
+	Bytes int64  `json:"bytes"`
+	// Spans cover the time of every line.
+	Spans    []table.Span `json:"spans"`
+	Shares   []Share      `json:"shares"`
+	Diverted int          `json:"diverted,omitempty"`
+	// Masked lists the batches of which a later segment has a later copy.
+	Masked []line.Pos `json:"masked,omitempty"`
+	// Votes has, by a node's name, whether the segment equals that node's own copies. Its builder votes first.
+	Votes map[string]bool `json:"votes"`
+	// Rebuilt marks one that took the place of a disputed segment.
+	Rebuilt bool `json:"rebuilt,omitempty"`
+}
+
+// Share is one dataset's part of a segment, masked batches included.
+type Share struct {
+	Dataset    line.Dataset `json:"dataset"`
+	Lines      int64        `json:"lines"`
+	MinArrival int64        `json:"min_arrival"`
+	MaxArrival int64        `json:"max_arrival"`
+}
+
+// Overlaps reports whether the segment may have a line with first <= time <= last.
+func (s *Segment) Overlaps(first, last int64) bool {
+	return slices.ContainsFunc(s.Spans, func(span table.Span) bool { return span.First <= last && first <= span.Last })
+}
+
+// Tally counts the votes.
+func (s *Segment) Tally() (equal, different int) {
+	for _, vote := range s.Votes {
+		if vote {
+			equal++
+		}
+	}
+	return equal, len(s.Votes) - equal
+}
+
+// Checked reports whether a second replica has found the segment equal to its own copies.
+func (s *Segment) Checked() bool {
+	equal, _ := s.Tally()
+	return equal >= 2
+}
+
+// State is one version of a catalog. It is immutable, and the zero value is version 0.
+type State struct {
+	Version uint64 `json:"version"`
+	// Edition counts the commits that did more than vote. A segment is named after the only edition that can add it.
+	Edition uint64 `json:"edition"`
+	// Owner numbers the clusters that have had the archive. It never falls.
+	Owner    uint64     `json:"owner"`
+	Segments []*Segment `json:"segments"`
+	// Erased lists the deletes whose lines are in no segment. Whoever adds a segment must have applied them all.
+	Erased []deletion.ID `json:"erased,omitempty"`
+}
+
+// Change is what one commit does.
+type Change struct {
+	Add    []*Segment            `json:"add,omitempty"`
+	Remove []string              `json:"remove,omitempty"`
+	Mask   map[string][]line.Pos `json:"mask,omitempty"`
+	Erased []deletion.ID         `json:"erased,omitempty"`
+	// Vote, if it is set, is all that the change does.
+	Vote *Vote `json:"vote,omitempty"`
+}
+
+// Vote is one of a Segment's Votes.
+type Vote struct {
+	Segment string `json:"segment"`
+	Node    string `json:"node"`
+	Equal   bool   `json:"equal"`
+}
+
+func (s *State) after(owner uint64, c Change) *State {
+	next := &State{Version: s.Version + 1, Edition: s.Edition, Owner: owner, Erased: slices.Concat(s.Erased, c.Erased)}
+	if c.Vote == nil {
+		next.Edition++
+	}
+	removed := map[string]bool{}
+	for _, name := range c.Remove {
+		removed[name] = true
+	}
+	for _, segment := range s.Segments {
+		if masked := c.Mask[segment.Name]; masked != nil {
+			segment = new(*segment)
+			segment.Masked = slices.Sorted(slices.Values(slices.Concat(segment.Masked, masked)))
+		}
+		if c.Vote != nil && c.Vote.Segment == segment.Name {
+			segment = new(*segment)
+			segment.Votes = maps.Collect(maps.All(segment.Votes))
+			segment.Votes[c.Vote.Node] = c.Vote.Equal
+		}
+		if !removed[segment.Name] {
+			next.Segments = append(next.Segments, segment)
+		}
+	}
+	next.Segments = append(next.Segments, c.Add...)
+	return next
+}

@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/objstore"
+)
+
+const (
+	format = 1
+	// snapshotEvery commits, the whole state is stored. Commits are never removed, since a paused replica could then create one again.
+	snapshotEvery = 256
+)
+
+var (
+	// ErrOvertaken means that another replica changed the catalog first. The Log has read that change.
+	ErrOvertaken = errors.New("another replica has changed the catalog")
+	// ErrTaken means that the archive is no longer this cluster's.
+	ErrTaken = errors.New("another cluster has taken over the archive")
+)
+
+// record is a commit, or with State a snapshot.
+type record struct {
+	Format int    `json:"format"`
+	Owner  uint64 `json:"owner"`
+	// Nonce tells a commit's maker that it is its own, after a lost reply.
+	Nonce  string `json:"nonce,omitempty"`
+	Change Change `json:"change,omitzero"`
+	State  *State `json:"state,omitempty"`
+}
+
+// Log follows and extends one shard's catalog. It is for one goroutine.
+type Log struct {
+	// State is the latest version that has been read.
+	*State
+	Files
+	owner     uint64
+	lastNonce string
+}
+
+// NewLog returns a Log at version 0. owner is that of the caller's cluster.
+func NewLog(store objstore.Store, shard line.ShardID, owner uint64) *Log {
+	return &Log{State: new(State), Files: Files{store, fmt.Sprint("shards/", shard)}, owner: owner}
+}
+
+func (l *Log) commits() string   { return l.folder + "/commits" }
+func (l *Log) snapshots() string { return l.folder + "/snapshots" }
+
+func (l *Log) read(ctx context.Context, folder string, number uint64) (r record, err error) {
+	err = objstore.ReadRecord(ctx, l.store, folder, number, &r)
+	if err == nil && r.Format != format {
+		err = fmt.Errorf("%s has format %d, and this release reads %d", objstore.RecordName(folder, number), r.Format, format)
+	}
+	return r, err
+}
+
+// Follow reads every commit that was made before the call.
+func (l *Log) Follow(ctx context.Context) error {
+	if l.Version == 0 {
+		if err := l.readSnapshot(ctx); err != nil {
+			return err
+		}
+	}
+	for l.Owner <= l.owner {
+		if err := l.readNext(ctx); errors.Is(err, objstore.ErrAbsent) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return ErrTaken
+}
+
+func (l *Log) readSnapshot(ctx context.Context) error {
+	numbers, err := objstore.RecordNumbers(ctx, l.store, l.snapshots())
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	// The commits serve in place of one that cannot be read.
+	if r, err := l.read(ctx, l.snapshots(), numbers[len(numbers)-1]); err == nil && r.State != nil {
+		l.State = r.State
+	}
+	return nil
+}
+
+func (l *Log) readNext(ctx context.Context) error {
+	r, err := l.read(ctx, l.commits(), l.Version+1)
+	if err == nil {
+		l.State, l.lastNonce = l.after(r.Owner, r.Change), r.Nonce
+	}
+	return err
+}
+
+// Commit makes a change that was worked out from the present edition. After another error than ErrOvertaken or ErrTaken, it may have been made.
+func (l *Log) Commit(ctx context.Context, change Change) error {
+	r := record{Format: format, Owner: l.owner, Nonce: rand.Text(), Change: change}
+	for edition := l.Edition; l.lastNonce != r.Nonce; {
+		if l.Owner > l.owner {
+			return ErrTaken
+		} else if l.Edition != edition && change.Vote == nil {
+			return ErrOvertaken
+		}
+		err := objstore.CreateRecord(ctx, l.store, l.commits(), l.Version+1, r)
+		if err == nil {
+			l.State, l.lastNonce = l.after(r.Owner, change), r.Nonce
+		} else if errors.Is(err, objstore.ErrExists) {
+			err = l.readNext(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if l.Version%snapshotEvery == 0 {
+		l.storeSnapshot(ctx)
+	}
+	return nil
+}
+
+// storeSnapshot may fail, which only makes a start slower until the next.
+func (l *Log) storeSnapshot(ctx context.Context) {
+	if objstore.CreateRecord(ctx, l.store, l.snapshots(), l.Version, record{Format: format, State: l.State}) != nil {
+		return
+	}
+	numbers, _ := objstore.RecordNumbers(ctx, l.store, l.snapshots())
+	for _, number := range numbers {
+		if number < l.Version {
+			_ = l.store.Remove(ctx, objstore.RecordName(l.snapshots(), number))
+		}
+	}
+}
+
+// Upload stores a segment that the next edition is to add, and sets its Name and Bytes.
+func (l *Log) Upload(ctx context.Context, s *Segment, data []byte) error {
+	s.Name, s.Bytes = fmt.Sprintf("%012d-%s", l.Edition+1, rand.Text()), int64(len(data))
+	if err := l.store.Create(ctx, l.path(s.Name), data); !errors.Is(err, objstore.ErrExists) { // Only a lost reply gives that.
+		return err
+	}
+	return nil
+}
+
+// Sweep removes the segments that no version from this one on can have. undecided says that it left some that a later edition may add.
+func (l *Log) Sweep(ctx context.Context) (undecided bool, err error) {
+	names, err := objstore.ListWithUnfinished(ctx, l.store, l.segments())
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return editionOf(name) > l.Edition }), l.Discard(ctx, names)
+}
+
+// editionOf returns 0 for a name that is no segment's.
+func editionOf(name string) uint64 {
+	digits, _, _ := strings.Cut(name, "-")
+	edition, _ := strconv.ParseUint(digits, 10, 64)
+	return edition
+}
+
+// Discard is Sweep for the given segments alone.
+func (l *Log) Discard(ctx context.Context, names []string) error {
+	listed := map[string]bool{}
+	for _, s := range l.Segments {
+		listed[s.Name] = true
+	}
+	for _, name := range names {
+		if edition := editionOf(name); edition == 0 || edition > l.Edition || listed[name] {
+			continue
+		}
+		if err := l.store.Remove(ctx, l.path(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package objstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// A request may take requestTime, and a second more for each slowestBytes that it moves. A Read of an unknown length is allowed wholeBytes.
+const (
+	requestTime  = 20 * time.Second
+	slowestBytes = 1 << 20
+	wholeBytes   = 16 << 20
+	tries        = 3
+)
+
+// bucket is a Store with the S3 API.
+type bucket struct {
+	client       *minio.Core
+	name, prefix string
+}
+
+func openBucket(name, prefix string) (Store, error) {
+	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("AWS_ENDPOINT_URL must be like https://HOST:PORT")
+	}
+	if os.Getenv("AWS_ACCESS_KEY_ID") == "" || os.Getenv("AWS_SECRET_ACCESS_KEY") == "" {
+		return nil, errors.New("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be in every member's environment")
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", MaxRetries: tries,
+		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &bucket{client, name, prefix}, nil
+}
+
+func allow(ctx context.Context, bytes int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, requestTime+time.Duration(bytes/slowestBytes)*time.Second)
+}
+
+func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := allow(ctx, int64(len(data)))
+	defer cancel()
+	// The parts of an interrupted upload would outlast a delete, where no listing shows them.
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	options.SetMatchETagExcept("*")
+	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
+		return ErrExists
+	}
+	return err
+}
+
+func (b *bucket) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	expected := length
+	if length == Whole {
+		expected = wholeBytes
+	}
+	if length != Whole {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	} else if offset > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+	}
+	ctx, cancel := allow(ctx, expected)
+	defer cancel()
+	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, ErrAbsent
+	} else if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	if length == Whole {
+		return io.ReadAll(body)
+	}
+	data := make([]byte, length)
+	_, err = io.ReadFull(body, data)
+	return data, err
+}
+
+func (b *bucket) List(ctx context.Context, folder string) (names []string, err error) {
+	ctx, cancel := allow(ctx, wholeBytes)
+	defer cancel()
+	prefix := path.Join(b.prefix, folder) + "/"
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		if name := strings.Trim(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names, ctx.Err() // A listing that is cut short may end with no error.
+}
+
+func (b *bucket) Remove(ctx context.Context, name string) error {
+	ctx, cancel := allow(ctx, 0)
+	defer cancel()
+	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+}

@@ -1,0 +1,113 @@
+package objstore
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+)
+
+// partialMark follows an object's name in that of its unfinished file.
+const partialMark = ".partial-"
+
+// Directory is a Store in a file system that has hard links.
+type Directory string
+
+func (d Directory) path(name string) string {
+	return filepath.Join(string(d), filepath.FromSlash(name))
+}
+
+// Create implements Store.
+func (d Directory) Create(_ context.Context, name string, data []byte) error {
+	dir, base := filepath.Split(d.path(name))
+	if err := makeDurably(filepath.Clean(dir)); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, base+partialMark)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), d.path(name)); errors.Is(err, fs.ErrExist) {
+		return ErrExists
+	} else if err != nil {
+		return err
+	}
+	return vfs.OS.SyncDir(dir)
+}
+
+func makeDurably(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeDurably(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return vfs.OS.SyncDir(filepath.Dir(dir))
+}
+
+// Read implements Store.
+func (d Directory) Read(_ context.Context, name string, offset, length int64) ([]byte, error) {
+	file, err := vfs.OS.Open(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrAbsent
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if length == Whole {
+		size, err := file.Size()
+		if err != nil {
+			return nil, err
+		}
+		length = max(0, size-offset)
+	}
+	data := make([]byte, length)
+	_, err = file.ReadAt(data, offset)
+	return data, err
+}
+
+// List implements Store. It leaves out unfinished files.
+func (d Directory) List(_ context.Context, folder string) ([]string, error) {
+	names, err := d.files(folder)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, partialMark) }), err
+}
+
+func (d Directory) files(folder string) ([]string, error) {
+	names, err := vfs.OS.List(d.path(folder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+// Remove implements Store.
+func (d Directory) Remove(_ context.Context, name string) error {
+	if err := os.Remove(d.path(name)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return vfs.OS.SyncDir(filepath.Dir(d.path(name)))
+}
+
+// ListWithUnfinished is List, with what interrupted calls of Create have left. Such a name starts with its object's, and Remove takes it.
+func ListWithUnfinished(ctx context.Context, s Store, folder string) ([]string, error) {
+	if d, ok := s.(Directory); ok {
+		return d.files(folder)
+	}
+	return s.List(ctx, folder)
+}

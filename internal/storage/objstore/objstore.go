@@ -1,0 +1,40 @@
+// Package objstore reaches an object store: a bucket with the S3 API, or a directory.
+package objstore
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"strings"
+)
+
+var (
+	// ErrExists is Create's error for a name that is taken. The object may be the caller's own, if a reply was lost.
+	ErrExists = errors.New("the object exists")
+	// ErrAbsent is Read's error for a name that is free.
+	ErrAbsent = errors.New("there is no such object")
+)
+
+// Whole, as a length, reads to an object's end.
+const Whole = -1
+
+// Store holds immutable objects, whose names are paths with slashes. It is safe for concurrent use.
+// After any other error than those above, a change may have been made or not.
+type Store interface {
+	// Create durably stores an object, whole or not at all. Of any two calls with one name, at most one does so.
+	Create(ctx context.Context, name string, data []byte) error
+	// Read returns exactly length bytes, or fails.
+	Read(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// List returns the last parts of the names of a folder's objects, sorted.
+	List(ctx context.Context, folder string) ([]string, error)
+	// Remove returns nil for an object that is absent too.
+	Remove(ctx context.Context, name string) error
+}
+
+// Open returns the store at s3://BUCKET/PREFIX or file:///PATH. It does no I/O.
+func Open(location *url.URL) (Store, error) {
+	if location.Scheme == "file" {
+		return Directory(location.Path), nil
+	}
+	return openBucket(location.Host, strings.Trim(location.Path, "/"))
+}

@@ -406,7 +406,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: {type: string, enum: [create, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/lock, restore/unlock, tokens/revoke, sign-out, end-recovery]}
+          schema: {type: string, enum: [create, flush, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/lock, restore/unlock, tokens/revoke, sign-out, end-recovery]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}
@@ -795,6 +795,15 @@ components:
         sample: {type: array, items: {$ref: "#/components/schemas/Line"}, description: "The newest few lines, unless they were deleted."}
         obstacle: {type: string, description: "Why these lines cannot be deleted now, if they cannot."}
         hints: {type: array, items: {$ref: "#/components/schemas/Hint"}}
+    ArchiveStatus:
+      type: object
+      description: Only an administrator is told.
+      required: [url, lines, bytes, lag_seconds]
+      properties:
+        url: {type: string}
+        lines: {type: integer}
+        bytes: {type: integer}
+        lag_seconds: {type: integer, description: The age of the oldest saved line that is not there yet.}
     Deletions:
       type: object
       required: [count, lines, latest, erased, erasing]
@@ -822,6 +831,7 @@ components:
         controller: {type: string, description: The elected control member; empty when control cannot be reached.}
         retention: {type: string, description: How long lines are kept; absent for ever.}
         deletions: {$ref: "#/components/schemas/Deletions"}
+        archive: {$ref: "#/components/schemas/ArchiveStatus"}
         horizon: {type: string, format: date-time, description: Lines that arrived before this may have been deleted.}
         datasets: {type: array, items: {$ref: "#/components/schemas/DatasetStatus"}, description: Those that the caller may read.}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}

@@ -40,3 +40,12 @@ tests:
         eval_time: 95m
         exp_samples: [{labels: '{alertname="ShardlightDiskTrouble"}', value: 1}]
       - {expr: 'count(ALERTS{severity="ticket"})', eval_time: 160m, exp_samples: []}
+  - name: the store is down
+    interval: 1m
+    input_series:
+      - {series: 'shardlight_archive_lag_seconds{instance="a"}', values: "0+60x40"}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{severity="ticket"})', eval_time: 12m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{severity="ticket",alertstate="firing"})'
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="ShardlightArchiveBehind"}', value: 1}]

@@ -252,6 +252,7 @@ func (tr *trial) heal() {
 	}
 	pass(time.Hour)
 	tr.saved = append(tr.saved, tr.newBatch("last", 0)) // Its commit decides on any segment that was left.
+	tr.save(tr.saved[len(tr.saved)-1], tr.replicas...)
 	if !tr.flush(tr.replicas[0]) {
 		tr.t.Fatalf("a flush fails: %v", tr.replicas[0].current().Err)
 	}

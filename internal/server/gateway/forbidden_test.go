@@ -70,6 +70,7 @@ var otherRoutes = map[string]int{
 	"/api/v1/admin/":                   403,
 	"/api/v1/admin/backup/":            403,
 	"POST /api/v1/admin/delete":        403,
+	"POST /api/v1/admin/flush":         403,
 	"GET /api/v1/admin/settings":       403,
 	"GET /api/v1/admin/tokens/revoked": 403,
 

@@ -129,12 +129,8 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall, Warming: n.stores.Warming,
 	})
 	defer searches.Close()
-<<<<<<< HEAD
 	n.backpressure.headroom = newHeadroom(runtime.GOMAXPROCS(0), searches.Searched, machine.ProcessCPU)
-	backups := backup.NewSource(backupReplicas{n}, n.contacts, env.Credentials, n.deletions.Handler(n.withLineage(n.agent.Handler())))
-=======
 	backups := backup.NewSource(backupReplicas{n}, n.contacts, env.Credentials, n.deletions.Handler(n.withLineage(n.archive.Handler(ctx, n.agent.Handler()))))
->>>>>>> 9b9191c6 (Upload every shard's lines to an archive in object storage)
 	defer backups.Close()
 
 	group.Go(n.agent.Wait)

@@ -44,7 +44,7 @@ func (n *Node) newArchive() *archive.Node {
 func (n *Node) savedEnd(shard line.ShardID) (end line.Pos, err error) {
 	const budget = 5 * time.Second
 	done := make(chan struct{})
-	n.Read(shard, nil, budget, nil, func(s *store.Store, v replica.Verdict) {
+	n.Read(shard, nil, budget, func(*store.Store) {}, func(s *store.Store, v replica.Verdict) {
 		defer close(done)
 		if v.Refusal != 0 {
 			err = errors.New(v.Refusal.String())

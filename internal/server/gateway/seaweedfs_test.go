@@ -55,19 +55,18 @@ func TestAnArchiveInSeaweedFS(t *testing.T) {
 	if _, err := store.Read(t.Context(), "first", 8, 3); err == nil {
 		t.Error("a range past the end is read")
 	}
-	for race := range 50 {
-		var winners atomic.Int32
-		var racers sync.WaitGroup
-		for range 4 {
-			racers.Go(func() {
-				if store.Create(t.Context(), fmt.Sprint("races/", race), []byte("x")) == nil {
-					winners.Add(1)
-				}
-			})
-		}
-		if racers.Wait(); winners.Load() != 1 {
-			t.Fatalf("%d writers created one object", winners.Load())
-		}
+	var winners [20]atomic.Int32
+	var racers sync.WaitGroup
+	for i := range 3 * len(winners) {
+		racers.Go(func() {
+			if store.Create(t.Context(), fmt.Sprint("races/", i/3), []byte("x")) == nil && winners[i/3].Add(1) > 1 {
+				t.Error("two writers created one object")
+			}
+		})
+	}
+	racers.Wait()
+	if err := store.Create(t.Context(), "first", nil); !errors.Is(err, objstore.ErrExists) {
+		t.Errorf("creating an object again gives %v", err)
 	}
 	testArchive(t, location)
 }

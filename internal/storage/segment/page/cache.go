@@ -8,7 +8,7 @@ import (
 // Cache keeps the checked bytes that searches come back to, and small things that are worked out from them.
 // A hit saves a system call, a copy and a checksum. Nothing depends on it: a miss is an ordinary read.
 //
-// An item is admitted at its third miss, and only in place of items that have not been used since its
+// Most items are admitted at their third miss, and only in place of items that have not been used since their
 // first. So one pass over a day copies nothing into the cache, and passes that are repeated
 // displace nothing that is used more often. An item never changes, so a reader may go on using one that is evicted.
 //
@@ -178,15 +178,24 @@ func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found 
 		found.link(slot)
 		return found, false
 	}
-	return nil, when != Never && bytes <= s.room/4 && s.noteMiss(hash, bytes, when.misses(hash), now)
+	return nil, when != Never && bytes <= s.room/4 && s.noteMiss(hash, bytes, when, now)
+}
+
+// missOf returns the place for an item's misses. Those that must be remembered for long have places of their own.
+func (s *cacheShard) missOf(hash uint64, when When) *miss {
+	places := 1 + s.room/bytesPerMiss
+	if s.misses == nil {
+		s.misses = make([]miss, places+1+places/8)
+	}
+	if when == VeryLate {
+		return &s.misses[places+int(hash/cacheShards%uint64(1+places/8))]
+	}
+	return &s.misses[hash/cacheShards%uint64(places)]
 }
 
 // noteMiss reports whether this miss earns the item a place.
-func (s *cacheShard) noteMiss(hash uint64, bytes, needed int, now uint64) bool {
-	if s.misses == nil {
-		s.misses = make([]miss, 1+s.room/bytesPerMiss)
-	}
-	m := &s.misses[hash/cacheShards%uint64(len(s.misses))]
+func (s *cacheShard) noteMiss(hash uint64, bytes int, when When, now uint64) bool {
+	m, needed := s.missOf(hash, when), when.misses(hash)
 	if m.hash != hash {
 		*m = miss{hash: hash, first: now}
 	}
@@ -201,7 +210,8 @@ func (s *cacheShard) noteMiss(hash uint64, bytes, needed int, now uint64) bool {
 	if m.count < needed || s.credit <= 0 {
 		return false
 	}
-	since := m.first
+	// An item that has had to wait for more misses is judged by the time that admitAfter of them took.
+	since := now - (now-min(m.first, now))*(admitAfter-1)/uint64(needed-1)
 	*m = miss{}
 	for s.bytes+bytes > s.room {
 		victim := s.victim()
@@ -209,6 +219,9 @@ func (s *cacheShard) noteMiss(hash uint64, bytes, needed int, now uint64) bool {
 			return false
 		}
 		s.remove(victim)
+		if when == VeryLate { // It may displace hundreds, of which some will have been used. So the first speaks for all.
+			break
+		}
 	}
 	s.credit -= bytes
 	return true

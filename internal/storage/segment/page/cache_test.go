@@ -105,3 +105,24 @@ func TestDamageIsNeverCached(t *testing.T) {
 		}
 	}
 }
+
+// The cache is full of chunks that are each used now and then, and a costly thing is wanted more often than any of them.
+func TestACostlyThingDisplacesChunksThatAreUsedLess(t *testing.T) {
+	const chunks, thingBytes = 300, 100 << 10
+	f := newTestFile(t, chunks*chunkPages, 4<<20)
+	for i := range 20 * chunks {
+		f.mustWork(t, i%chunks*chunkPages*Payload, 8)
+	}
+	for i := range 20 * chunks {
+		f.mustWork(t, i%chunks*chunkPages*Payload, 8)
+		if i%30 != 0 {
+			continue
+		}
+		var file File
+		file.UseCache(f.cache, 1)
+		if _, ok := DerivedWhen(&file, Inverted, 0, thingBytes, VeryLate, func() (int, int) { return 0, thingBytes }); ok {
+			return
+		}
+	}
+	t.Error("the thing was never built")
+}

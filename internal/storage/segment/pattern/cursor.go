@@ -3,6 +3,7 @@ package pattern
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sort"
 	"strconv"
 
@@ -81,9 +82,9 @@ func (c *Cursor) enter(g group) {
 	c.pattern = append(c.pattern[:0], c.textWindow.At(c.store.Text+int64(g.text), g.textSize)...)
 	count := bytes.Count(c.pattern, []byte{slotMark})
 	rows := c.slotWindow.At(c.store.Slots+int64(g.firstSlot)*slotBytes, count*slotBytes)
-	c.slots = c.slots[:0]
-	for ; len(rows) > 0; rows = rows[slotBytes:] {
-		c.slots = append(c.slots, readSlot(rows))
+	c.slots = slices.Grow(c.slots[:0], count)[:count]
+	for i := range c.slots {
+		c.slots[i].read((*[slotBytes]byte)(rows[i*slotBytes:]))
 	}
 	c.file.Meter.Spend(g.textSize + count)
 }

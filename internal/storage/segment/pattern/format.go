@@ -140,11 +140,9 @@ func (s *slot) appendTo(dst []byte) []byte {
 	return binary.LittleEndian.AppendUint32(dst, uint32(s.bit[near]|s.bit[far]<<16))
 }
 
-func readSlot(row []byte) slot {
-	return slot{
-		base: binary.LittleEndian.Uint64(row), kind: kind(row[8]), digits: int(row[9]), width: int(row[10]),
-		bit: [areas]int{int(binary.LittleEndian.Uint16(row[12:])), int(binary.LittleEndian.Uint16(row[14:]))},
-	}
+func (s *slot) read(row *[slotBytes]byte) {
+	s.base, s.kind, s.digits, s.width = binary.LittleEndian.Uint64(row[:]), kind(row[8]), int(row[9]), int(row[10])
+	s.bit[near], s.bit[far] = int(binary.LittleEndian.Uint16(row[12:])), int(binary.LittleEndian.Uint16(row[14:]))
 }
 
 func (s *slot) isHex() bool { return s.kind >= kindLowerHex }

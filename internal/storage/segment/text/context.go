@@ -7,8 +7,9 @@ package text
 //	seen often       text                context of the first word
 //	nothing          took 512ms          none
 //	the word         took 512ms          "took 5", two more digits, then a letter
-//	                 ('Lyon', 'Oslo')    "('Lyon', 'O"
-//	the two words    not the one         "not the "
+//	                 ('Lyon', 'Paris')   "('Lyon', 'P"
+//	                 not the one         "not the", then a gap
+//	the two words    like Gecko) Safari  "like Gecko) "
 //	several words    HTTP/1.1" 200       "HTTP/1.1" "
 //
 // Whatever a context says is true, so a reader relies on none of these choices.
@@ -56,6 +57,8 @@ const (
 	often, sampledStrings = 64, 8
 	// A longer gap is cut.
 	maxGapBytes = 5
+	// The commonest words are short, and short words are few. So a next word of up to maxSpelledLetters is spelled out.
+	maxSpelledLetters = 4
 )
 
 // sighting is one occurrence of a word or a phrase: twice the place of its counter, plus 1 if it is to be counted.

@@ -217,7 +217,7 @@ var gapBytes = func() (gaps [256]uint8) {
 	return gaps
 }()
 
-// setShortContext sets the key of the context that has the gap after a word, and the first byte of the next.
+// setShortContext sets the key of the context that has the gap after a word, and the first byte of the next, or all of a short one.
 func (b *batch) setShortContext(p *phrase) {
 	t, k := &b.tokens[p.token], &b.keys[p.key]
 	next := &b.tokens[t.next]
@@ -227,6 +227,8 @@ func (b *batch) setShortContext(p *phrase) {
 		to, then = t.limit, thenEnd
 	case isDigit(b.folded[next.start]):
 		then = b.tailOfNumber(next)
+	case next.end-next.start <= maxSpelledLetters && next.class&lex.Digit == 0 && next.end < t.limit:
+		to, then = next.end, thenGap
 	}
 	if most := min(t.end+maxGapBytes+1, from+maxKeyText); to > most {
 		to, then = most, thenAnything

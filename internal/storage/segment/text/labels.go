@@ -18,15 +18,19 @@ import (
 const (
 	// maxLabelDigits is the most digits that a label's key counts.
 	maxLabelDigits = 16
-	labelKeyBytes  = 8
+	// endsValue is added to that count if nothing follows the digits.
+	endsValue     = 32
+	labelKeyBytes = 8
 )
 
 // setLabel sets the key of a label.
 func (b *batch) setLabel(k *wordKey, t *token) {
 	next, last := &b.tokens[t.next], (*[4]byte)(b.folded[t.end-3:])
 	third := uint64(last[0]) * uint64(one(isLetter(last[0])))
+	digits := b.leadingDigits(next)
+	digits += endsValue * one(next.start+digits == t.limit)
 	k[0] = uint64(labelMark[0]) | uint64(last[3])<<8 | uint64(byte(next.start-t.end))<<16 | uint64(last[2])<<24 |
-		uint64(last[1])<<32 | third<<40 | uint64(b.folded[next.start])<<48 | uint64(b.leadingDigits(next))<<56
+		uint64(last[1])<<32 | third<<40 | uint64(b.folded[next.start])<<48 | uint64(digits)<<56
 	k[1], k[2], k[3] = 0, 0, labelKeyBytes<<48
 }
 
@@ -41,8 +45,8 @@ type wantedLabel struct {
 	start       string
 	allowsFirst func(digit byte) bool
 	digits      int
-	// noMoreDigits is as a query.Term's.
-	noMoreDigits bool
+	// noMoreDigits and goesOn are as a query.Term's.
+	noMoreDigits, goesOn bool
 }
 
 // labelsOf returns the first few labels of some phrases.
@@ -81,6 +85,7 @@ func newWantedLabel(p query.Term, text string, end, next int) (l wantedLabel) {
 	}
 	rest := strings.TrimLeft(text[next:], "0123456789")
 	l.start, l.digits, l.noMoreDigits = string(start), min(len(text)-next-len(rest), maxLabelDigits), rest != "" || p.Ends || p.NoMoreDigits
+	l.goesOn = rest != "" || p.GoesOn
 	return l
 }
 
@@ -92,8 +97,8 @@ func (c *Cursor) labelSource(l wantedLabel) source {
 		if len(key) != labelKeyBytes || !strings.HasPrefix(key, l.start) {
 			return false
 		}
-		first, digits := key[labelKeyBytes-2], int(key[labelKeyBytes-1])
-		if l.allowsFirst(first) && (digits == l.digits || digits > l.digits && !l.noMoreDigits) {
+		first, digits, ends := key[labelKeyBytes-2], int(key[labelKeyBytes-1]%endsValue), key[labelKeyBytes-1] >= endsValue
+		if l.allowsFirst(first) && (digits == l.digits || digits > l.digits && !l.noMoreDigits) && (!ends || !l.goesOn) {
 			lists, bytes = append(lists, p), bytes+p.size
 		}
 		return true

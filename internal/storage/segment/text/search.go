@@ -48,8 +48,8 @@ func NewSearch(leaf *query.Node, terms []query.Term) *Search {
 func placeIn(phrases []query.Term, t query.Term) wantedTerm {
 	for _, p := range phrases {
 		text := p.Word
-		for start, end := 0, 0; start < len(text); start = end + 1 {
-			for end = start; end < len(text) && (isLetterOrDigit(text[end]) || text[end] >= utf8.RuneSelf); {
+		for start, end := 0, 0; start < len(text); start, end = end+1, end+1 {
+			for end < len(text) && (isLetterOrDigit(text[end]) || text[end] >= utf8.RuneSelf) {
 				end++
 			}
 			if text[start:end] != t.Word || t.Starts != (p.Starts || start > 0) || t.Ends != (p.Ends || end < len(text)) {

@@ -15,6 +15,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A bulk load is built once, and a batch's repeats are found once](ingest-cpu.md)
 - [Pieces of words are found in the vocabulary, and expressions by an automaton over patterns](matching.md)
 - [Phrases are found by a filter of joints, and stack frames by their own postings](joints.md)
+- [A frequent word's postings are divided by the text around it](contexts.md)
 - [Field names are merged as sorted lists, cached by the half minute, and sent only when they change](field-names.md)
 - [Day-old segments are compressed, not rebuilt](dense.md)
 - [Old segments are converted a full piece at a time, and searched in small parts until then](converting.md)

@@ -4,6 +4,8 @@
 many stack traces repeat. Text that compresses badly goes in blocks of 2 KiB. MinLZ stays. Together these cost 14% more disk on the newest
 day of untidy lines, and 5% on real ones. They took the slowest pasted phrases from 200 CPU-ms to between 10 and 50.
 
+[Contexts and labels](contexts.md) have since replaced the filter of joints.
+
 ## The problem
 
 A phrase was checked in every string that had its words, and one string costs a whole block. Of 400 pasted queries over half an hour of

@@ -100,7 +100,7 @@ func Write(w io.Writer, pause query.Pause, tables ...table.Table) (err error) {
 	b.arena = &intern.Arena{Meter: b.meter}
 	defer b.arena.Close()
 	b.out.Meter, b.sorter.Meter, b.sorter.Arena = b.meter, b.meter, b.arena
-	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, &b.idWriter, b.meter), text.NewWriter(b.out, b.meter)
+	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, &b.idWriter, b.arena, b.meter), text.NewWriter(b.out, b.meter)
 	b.info = table.Info{First: tables[0].Info().First, Last: tables[0].Info().First - 1}
 	var sets rowset.Arena
 	for _, t := range tables {

@@ -25,6 +25,7 @@ type Writer struct {
 	out   *page.Writer
 	meter *query.Meter
 	ids   *idfilter.Builder
+	arena *intern.Arena
 
 	groups, slots, text []byte
 	words               intern.Table
@@ -46,9 +47,9 @@ type baseLimb struct {
 	base uint64
 }
 
-// NewWriter returns a Writer of no groups. It will tell ids of the words that it stores.
-func NewWriter(out *page.Writer, ids *idfilter.Builder, meter *query.Meter) *Writer {
-	return &Writer{out: out, ids: ids, meter: meter, words: intern.Table{Meter: meter}}
+// NewWriter returns a Writer of no groups. It will tell ids of the words that it stores. Add takes its memory from the arena.
+func NewWriter(out *page.Writer, ids *idfilter.Builder, arena *intern.Arena, meter *query.Meter) *Writer {
+	return &Writer{out: out, ids: ids, arena: arena, meter: meter, words: intern.Table{Meter: meter}}
 }
 
 // Len returns the number that the next group will get.
@@ -62,7 +63,8 @@ func (w *Writer) Add(pattern string, values *intern.List, numbers []uint32, firs
 		w.takeWords(slots, values, some)
 		g := group{text: len(w.text), textSize: len(pattern), firstSlot: len(w.slots) / slotBytes, first: first, entries: len(some)}
 		w.text = append(append(w.text, pattern...), endMark)
-		w.cells, w.limbs = w.cells[:0], w.limbs[:0]
+		mostCells := 2*len(w.slotWords) + len(w.source)/16 // An ID has a near limb, and a far one for every 16 digits.
+		w.cells, w.limbs = intern.Resize(w.arena, w.cells, mostCells)[:0], w.limbs[:0]
 		for words := range slices.Chunk(w.slotWords, len(some)) {
 			s := w.addSlot(&g, words)
 			w.slots = s.appendTo(w.slots)
@@ -73,19 +75,24 @@ func (w *Writer) Add(pattern string, values *intern.List, numbers []uint32, firs
 	}
 }
 
-// copiedAtOnce is how many bytes are moved for a short word, and how many pad the source.
+// copiedAtOnce is how many bytes are read or written for a short word, and so how many pad a buffer.
 const copiedAtOnce = 16
 
 // takeWords copies the values' variable words, so that the work on each slot finds them close together.
 func (w *Writer) takeWords(slots int, values *intern.List, numbers []uint32) {
-	w.slotWords = slices.Grow(w.slotWords[:0], slots*len(numbers))[:slots*len(numbers)]
+	w.slotWords = intern.Resize(w.arena, w.slotWords, slots*len(numbers))
 	if slots == 0 {
 		return
 	}
 	const bytesAtOnce = 4 << 10
-	source, scanned, entry := w.source[:0], 0, 0
+	size := copiedAtOnce
+	for _, number := range numbers {
+		size += values.Size(int(number)) - numberBytes
+	}
+	w.meter.Spend(len(numbers))
+	source, scanned, entry := intern.Resize(w.arena, w.source, size)[:0], 0, 0
 	for split := range values.Each(numbers) {
-		source = append(intern.Grow(source, len(split)), split[numberBytes:]...)
+		source = append(source, split[numberBytes:]...)
 		if len(source)-scanned >= bytesAtOnce {
 			entry, scanned = w.findWords(source, scanned, entry, slots), len(source)
 		}
@@ -138,7 +145,7 @@ const wordsAtOnce = 1024
 // addCells adds a cell for each word. That of a hexadecimal ID is some of its digits.
 func (w *Writer) addCells(words []lex.Word, k kind, firstDigit, digits int) {
 	first := len(w.cells)
-	w.cells = intern.Grow(w.cells, len(words))[:first+len(words)]
+	w.cells = w.cells[:first+len(words)]
 	for from := 0; from < len(words); from += wordsAtOnce {
 		some, cells := words[from:min(from+wordsAtOnce, len(words))], w.cells[first+from:]
 		switch k {

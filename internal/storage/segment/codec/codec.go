@@ -173,6 +173,15 @@ func (r *Reader) Bytes(n int) []byte {
 	return b
 }
 
+// Sized takes a size, and then that many bytes, as Bytes does.
+func (r *Reader) Sized() []byte {
+	if b := r.b; len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) {
+		r.b = b[1+b[0]:]
+		return b[1 : 1+b[0]]
+	}
+	return r.Bytes(r.Count())
+}
+
 // Zigzag maps numbers near zero, of either sign, to small ones.
 func Zigzag(v int64) uint64 { return uint64(v<<1) ^ uint64(v>>63) }
 

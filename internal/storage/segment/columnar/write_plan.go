@@ -74,9 +74,11 @@ func (b *builder) planColumns(names []string, rare *field, limit int) *fieldPlan
 	losesField := make([]bool, rare.values.Len()+1)
 	for entry := range rare.values.Len() {
 		for f := range table.RareFields(rare.values.At(entry)).All {
-			_, promoted := plan.promoted[f.Name]
-			losesField[entry+1] = losesField[entry+1] || promoted
 			b.meter.Spend(len(f.Name))
+			if _, promoted := plan.promoted[f.Name]; promoted {
+				losesField[entry+1] = true
+				break
+			}
 		}
 	}
 	demoted := b.demote(plan)

@@ -108,7 +108,7 @@ const maxPlainBytes = 128 << 20
 func (d *Decoder) decompress(blocks []byte) (ok bool) {
 	d.plain = d.plain[:0]
 	for r := codec.NewReader(blocks); r.Len() > 0; {
-		block := r.Bytes(r.Count())
+		block := r.Sized()
 		size, err := minlz.DecodedLen(block)
 		start := len(d.plain)
 		if err != nil || start+size > maxPlainBytes {
@@ -168,4 +168,4 @@ func (b *Batch) readFields(r *codec.Reader, used int) int {
 	return used
 }
 
-func readText(r *codec.Reader) string { return intern.String(r.Bytes(r.Count())) }
+func readText(r *codec.Reader) string { return intern.String(r.Sized()) }

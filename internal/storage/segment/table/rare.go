@@ -1,8 +1,6 @@
 package table
 
 import (
-	"unsafe"
-
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -20,10 +18,10 @@ func AppendRare(dst []byte, f line.Field) []byte {
 
 // All yields the fields, which share the value's memory.
 func (v RareFields) All(yield func(line.Field) bool) {
-	r := codec.NewReader(unsafe.Slice(unsafe.StringData(string(v)), len(v)))
+	r := codec.NewReader(intern.Bytes(string(v)))
 	for r.Len() > 0 {
-		name := intern.String(r.Bytes(r.Count()))
-		if !yield(line.Field{Name: name, Value: intern.String(r.Bytes(r.Count()))}) {
+		name := intern.String(r.Sized())
+		if !yield(line.Field{Name: name, Value: intern.String(r.Sized())}) {
 			return
 		}
 	}

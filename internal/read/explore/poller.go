@@ -74,6 +74,8 @@ type poll struct {
 	// marks and replies have an element for each shard. The reply of one that did not answer is nil.
 	marks   [][]msg.Cursor
 	replies []*msg.Polled
+	// late has the reason for each shard that ran out of time. Any other failure may be due to one of the plans.
+	late map[line.ShardID]string
 }
 
 // join adds a tail, which must leave.
@@ -153,7 +155,12 @@ func (p *poller) poll(ctx context.Context, marks [][]msg.Cursor) *poll {
 			break
 		}
 	}
-	next.ended = fanout.Now()
+	next.ended, next.late = fanout.Now(), map[line.ShardID]string{}
+	for shard := range line.ShardID(f.Shards()) {
+		if reason := f.Unfinished(shard); next.replies[shard] == nil && (reason == scatter.ReasonSilent || reason == fanout.ReasonDeadline) {
+			next.late[shard] = reason
+		}
+	}
 	return next
 }
 

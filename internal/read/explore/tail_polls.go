@@ -2,6 +2,7 @@ package explore
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,11 +50,13 @@ func (t *tail) takePoll(p *poll) (borrowed int) {
 	}
 	for i, m := range p.replies[:min(len(p.replies), len(t.shards))] {
 		shard, s := line.ShardID(i), &t.shards[i]
-		if m == nil { // The tail need not wait a second time for a shard that it knows to be missing.
-			s.owed = s.missing == ""
+		if p.began < s.heardAt { // A shard's replies must be taken in the order of their barriers.
+			s.owed = false
 			continue
 		}
-		if p.began < s.heardAt { // A shard's replies must be taken in the order of their barriers.
+		if m == nil { // If every tail asked a shard that was too slow for the poll, it would stay so.
+			s.missing = cmp.Or(p.late[shard], s.missing)
+			s.owed = s.missing == ""
 			continue
 		}
 		found := matchesOf(m, plan)

@@ -99,16 +99,13 @@ func (a *asker) search(ctx context.Context, request client.SearchRequest) error 
 		return err
 	}
 	defer stream.Close()
-	for stream.Next() {
-		err := a.printer.Line(stream.Raw())
-		if err == nil && stream.Waiting() {
-			err = a.printer.Flush()
-		}
-		if err != nil {
-			return err
-		}
+	out := a.printer.Parallel()
+	for stream.Next() && out.Line(stream.Raw(), !stream.Waiting()) == nil {
 		lines.Add(1)
 		bytes.Add(int64(len(stream.Raw())))
+	}
+	if err := out.Close(); err != nil {
+		return err
 	}
 	stopProgress()
 	summary, err := stream.Summary()

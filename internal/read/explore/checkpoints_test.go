@@ -20,7 +20,9 @@ import (
 type fakeNode struct {
 	shards int
 	answer func(msg.Request) msg.Reply
-	mu     sync.Mutex // one message is delivered at a time
+	// answersPolls gives those to answer too. Otherwise their replies are of no use, so the tail asks for itself after each.
+	answersPolls bool
+	mu           sync.Mutex // one message is delivered at a time
 }
 
 func (n *fakeNode) Current() *shardmap.Map {
@@ -42,7 +44,7 @@ func (n *fakeNode) Watch(l *wire.Link) {
 			if !ok {
 				return
 			}
-			if reply := n.answer(request); reply != nil {
+			if reply := n.replyTo(request); reply != nil {
 				reply.Answering().Attempt = request.Asking().Attempt
 				go func() {
 					n.mu.Lock()
@@ -52,6 +54,13 @@ func (n *fakeNode) Watch(l *wire.Link) {
 			}
 		})
 	}()
+}
+
+func (n *fakeNode) replyTo(m msg.Request) msg.Reply {
+	if _, isPoll := m.(*msg.Poll); isPoll && !n.answersPolls {
+		return &msg.Polled{Marks: []msg.Cursor{{Incarnation: 99}}}
+	}
+	return n.answer(m)
 }
 
 // timedRecorder notes the longest pause between writes.
@@ -79,11 +88,14 @@ func (n *fakeNode) tail(t *testing.T, parameters string) *timedRecorder {
 }
 
 func TestCheckpointsComeEverySecondWheneverAShardStalls(t *testing.T) {
-	for stall := time.Second; stall < 2*time.Second; stall += 100 * time.Millisecond {
+	for stall := time.Second; stall < 2*time.Second; stall += 50 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Second - fanout.Now()) // A bubble begins long before the fan-outs' clock does.
 			stallsAt := time.Now().Add(stall)
-			node := &fakeNode{shards: 1, answer: func(m msg.Request) msg.Reply {
+			node := &fakeNode{shards: 1, answersPolls: stall%(100*time.Millisecond) != 0, answer: func(m msg.Request) msg.Reply {
+				if _, ok := m.(*msg.Poll); ok && time.Now().Before(stallsAt) {
+					return &msg.Polled{Marks: []msg.Cursor{{Incarnation: 1}}}
+				}
 				if _, ok := m.(*msg.Tail); ok && time.Now().Before(stallsAt) {
 					return &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 1}}}
 				}

@@ -62,7 +62,7 @@ import (
 
 // Routes adds the endpoints to a gateway's mux.
 func Routes(mux *http.ServeMux, s *search.Service) {
-	tails := pollers{service: s, byDatasets: map[line.DatasetList]*poller{}}
+	tails := pollers{service: s, wideRounds: make(chan struct{}, maxWideRounds), byDatasets: map[line.DatasetList]*poller{}}
 	tail := func(c *search.Call) error { return serveTail(c, &tails) }
 	var known knownNames
 	fields := func(c *search.Call) error { return serveFields(c, &known) }

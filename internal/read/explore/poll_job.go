@@ -47,9 +47,10 @@ type pollJob struct {
 	plans     *map[preparedKey]*segment.Plan
 	// next is the index of the next plan to be matched, and bytes is the credit that is spent.
 	next, bytes int
-	replyAt     time.Time
-	reply       msg.Polled
-	renderer    serve.Renderer
+	// worked leaves out the waits between steps, or a busy node would send every tail to ask for itself.
+	worked   time.Duration
+	reply    msg.Polled
+	renderer serve.Renderer
 }
 
 func (j *pollJob) Close() {
@@ -64,14 +65,14 @@ func (j *pollJob) Step() (msg.Reply, error) {
 		if err := j.begin(); err != nil {
 			return nil, err
 		}
-		j.replyAt = start.Add(min(replyAfter, j.request.Budget/4))
 	}
 	for now := start; len(j.entries) > 0 && j.next < len(j.request.Plans); now = j.now() {
 		if now.Sub(start) >= time.Millisecond {
+			j.worked += now.Sub(start)
 			return nil, nil
 		}
 		found := msg.PolledMatches{Outcome: msg.PollSkipped}
-		if now.Before(j.replyAt) {
+		if j.worked < min(replyAfter, j.request.Budget/4) {
 			var err error
 			found, err = j.match(query.Encoded(j.request.Plans[j.next]))
 			if err != nil {

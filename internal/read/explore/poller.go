@@ -40,6 +40,8 @@ func pollInterval(tails, shards int) time.Duration {
 // pollers has a poller for each list of datasets that a gateway's tails read, so no tail is handed a line of another dataset.
 type pollers struct {
 	service *search.Service
+	// wideRounds is a semaphore, with an element for each wide round under way.
+	wideRounds chan struct{}
 
 	mu         sync.Mutex
 	byDatasets map[line.DatasetList]*poller

@@ -44,14 +44,15 @@ type tail struct {
 	call    *search.Call
 	pollers *pollers
 	// poller is nil until the first round has ended. polledAt is when the last poll that was taken began.
-	poller   *poller
-	polledAt scatter.Time
-	request  msg.Tail
-	progress *progress
-	shards   []tailShard
-	nextUp   int // the shard that is first in line for the backlog's credit
-	begun    bool
-	told     int // the most shards that a replica has said that there are
+	poller      *poller
+	polledAt    scatter.Time
+	request     msg.Tail
+	progress    *progress
+	shards      []tailShard
+	nextUp      int // the shard that is first in line for the backlog's credit
+	begun       bool
+	inWideRound bool
+	told        int // the most shards that a replica has said that there are
 
 	now     int64             // when this round began, in the cluster's Unix milliseconds
 	batches []msg.TailedBatch // of this round
@@ -148,13 +149,19 @@ func (t *tail) round(p *poll) error {
 		borrowed := t.takePoll(p)
 		defer c.Repay(borrowed)
 	}
-	t.now = c.Now() / millisecond
 	backlog := leastBacklogBytes
 	if t.shardsBehind() > 0 && c.Borrow(backlogBytes+pollBytes) {
 		defer c.Repay(backlogBytes + pollBytes)
 		backlog = backlogBytes
 	}
 	asked := t.grant(backlog)
+	if t.isWide(len(asked)) {
+		if err := t.awaitWideRound(); err != nil {
+			return err
+		}
+		t.renew(t.roundBudget())
+	}
+	t.now = c.Now() / millisecond
 	if err := t.ask(asked); err != nil {
 		return err
 	}
@@ -185,7 +192,11 @@ func (t *tail) ask(shards []line.ShardID) error {
 		return nil
 	}
 	c.Fanout.Ask(shards...)
+	defer t.endWideRound()
 	for c.Fanout.Open() > 0 {
+		if !t.isWide(c.Fanout.Open()) {
+			t.endWideRound()
+		}
 		if err := t.wait(c.Budget.Deadline()); err != nil && !errors.Is(err, fanout.ErrDeadline) {
 			return err
 		}
@@ -248,6 +259,7 @@ func (t *tail) writeIfQuiet() error {
 
 // writeRound sends the lines that have come, and the checkpoint that follows them.
 func (t *tail) writeRound() error {
+	t.endWideRound()
 	t.progress.trim(t.now)
 	if err := t.writeLines(); err != nil {
 		return err

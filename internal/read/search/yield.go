@@ -11,15 +11,15 @@ import (
 )
 
 // Streams would take every processor and link that they can get. So a gateway's streams share a rate of credit, which
-// falls as its other searches spend more time waiting for those. If one or more is waiting all the time, it is the least rate.
-// If they wait for a tenth of the time, it is a hundred times that. journal/exports.md has the measurements.
+// falls as its other searches spend more time waiting for those. From mostWaiting of the time on, it is the least rate.
+// If they wait half as much, it is eight times that. journal/exports.md has the measurements.
 const (
 	// leastBytesPerCore, a second, takes about a tenth of a gateway's core.
 	leastBytesPerCore = 24 << 20
 	// roundBytes is what a round costs beside its lines.
 	roundBytes = 16 << 10
 	// Waits are averaged over about waitsFor. Under leastWaiting of that time, they count as none.
-	waitsFor, leastWaiting = time.Second, 0.05
+	waitsFor, leastWaiting, mostWaiting = time.Second, 0.05, 0.7
 	// A stream gives out the credit of up to burstTime at once.
 	burstTime = 20 * time.Millisecond
 )
@@ -46,11 +46,12 @@ func (y *yielding) meanWaiting(now scatter.Time) float64 {
 
 // rate is in bytes a second, and may be infinite.
 func (y *yielding) rate(now scatter.Time) float64 {
-	waiting := min(y.meanWaiting(now), 1)
+	waiting := min(y.meanWaiting(now), mostWaiting)
 	if waiting < leastWaiting {
 		return math.Inf(1)
 	}
-	return float64(leastBytesPerCore*runtime.GOMAXPROCS(0)) / (waiting * waiting)
+	part := waiting / mostWaiting
+	return float64(leastBytesPerCore*runtime.GOMAXPROCS(0)) / (part * part * part)
 }
 
 // burstBytes returns how much credit a stream may give out at once.

@@ -50,6 +50,12 @@ and `/healthz` now reports the gateway's delay. Without that, a gateway that is 
 At first each read looked at the result only at 50, 100, 200 and 400 ms, and a gateway reported a silence from 250 ms. The p99 beside a cut-off gateway was then 444 ms.
 Telling all waiting reads at once, and reporting from 150 ms, made it 207.
 
+Beside a gateway that ran for 30 ms in each 430, `ship` sent a million lines in 3.0 s, where it took 12.6, and stored each once. The median `count` took 157 ms, where it took 289.
+With 30 spinning processes on the core of one gateway in three, the load tool's p99 was 87 ms with all complete, where it was 945 with 99.8%. Each is one run, and other changes lay between the two programs.
+
+**What that last run also showed.** Linux runs an idle process promptly, even among spinning ones. So once its clients had left, the gateway's delay fell from 249 to about 10 ms, and it was never judged slow.
+A client that neither leaves nor heeds `/ready` kept it loaded. It was then judged slow twice in 14 s, and refused 17% of all jobs as busy.
+
 **Limit.** A packet lost between the client and a gateway stalls one read while the probes pass. Control cannot see that link either.
 
 ## What shows that a node is slow
@@ -77,6 +83,13 @@ it always gave some nodes two shards: 2.9 of 30 and 63 of 600 on average. That m
 Augmenting paths give every node exactly one, in 3 ms for 2,000 shards.
 
 A dropped member now keeps its place in that order, so no other shard changes its replica. Searches alternate between its two survivors.
+With one node of three killed, at 40 jobs a second and with a core each, their processor times were these, in two runs.
+
+| the dead node's searches go | the survivors' hundredths of a second | p99 ms |
+| --- | --- | --- |
+| to one survivor | 233 and 148; 287 and 168 | 32; 36 |
+| **to each in turn** | 195 and 194; 234 and 231 | 33; 40 |
+| by a hash of the query, for its caches | 250 and 247; 261 and 252 | 31; 40 |
 
 **Shedding by speed was tried, and not kept.** A node gave a share of its searches to a fellow, rising with how much slower it was. The model had 30 machines that differ by up to two times. These are p99s in ms, one run each.
 

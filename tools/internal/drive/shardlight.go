@@ -199,6 +199,9 @@ func (s *shardlight) readSummary(a *oracle.Answer, summary *api.Summary) {
 	if len(summary.Missing) > 0 {
 		want = oracle.Partial
 	}
+	if a.Status == oracle.Busy && (a.Top > 0 || a.Names) && len(summary.Answered) == 0 {
+		want = oracle.Busy // A busy cluster leaves an overview's field lists out.
+	}
 	if !eachOnce {
 		a.Flaw = cmp.Or(a.Flaw, "the summary does not name each shard once")
 	} else if a.Status != want {

@@ -40,6 +40,8 @@ var deleteMutants = []mutant{
 	plant("delete: a tombstone shows", "storage/segment/rules.go", "tombstones.mayMatch(c)", "false"),
 	plant("delete: a replica answers without the record", "read/serve/barrier.go",
 		"return max(verdict.Deletions, r.message.Asking().Deletions)", "return 0"),
+	plant("delete: work that began before the barrier needs no record", "read/serve/early.go",
+		" || e.deletions < r.deletionsToHide(verdict)", ""),
 	plant("delete: no epoch demands it", "replication/replica/verdict.go",
 		"Deletions: r.config.Deletions, ", ""),
 	plant("delete: a retry is stored with its text", "storage/store/store.go",

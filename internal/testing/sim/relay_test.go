@@ -17,7 +17,7 @@ func init() {
 		plant("later attempts trust a relay", "read/fanout/send.go",
 			"sh.direct || !a.First || broad", "broad",
 			"sh.relayed.open(a.Node, now)", "sh.relayed.relay != nil",
-			"return sh.relayed\n", "return path{a.Node, sh.relayed.relay, sh.relayed.conn}\n"),
+			"return sh.relayed\n", "return path{a.Node, sh.relayed.relay, sh.relayed.conn, sh.relayed.heard}\n"),
 	)
 }
 

@@ -35,6 +35,8 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Rounds, watermarks and the fan-out](merge.md)
 - [The first credit, and how it grows](credit.md)
 - [One request a shard, sized from the shard's own histogram](overview.md)
+- [One round, and a quarter of the bytes](first-round-bytes.md)
+- [Fewer trips in a row](early-start.md)
 - [When to hedge](hedging.md)
 - [Hedges that cannot win, and slow machines](slow-groups.md)
 - [Sick machines: slow gateways, quarantined nodes, and which replica is asked first](sick-machines.md)

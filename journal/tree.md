@@ -3,6 +3,8 @@
 **Decision.** From 30 nodes up, a gateway reaches each *sector* of about 1.25√N nodes through one of them. A sector lies in one zone.
 The relay decodes nothing and decides nothing, and holds a reply for 4 ms at most. A small cluster's sectors have one node each, so there is one path.
 
+Nodes on separate machines now use relays only [from 96 up](early-start.md).
+
 ## The problem
 
 [The first relays](relay.md) served only nodes that shared a machine. With one node to a machine, 600 nodes had a p50 of 106 ms and a p99 of 490.

@@ -77,7 +77,8 @@ func usual(batches []*line.Batch, value func(*line.Batch) float64) float64 {
 		left += 2 * int(b.Lines)
 	}
 	for _, b := range sorted {
-		if left -= 3 * int(b.Lines); left <= 0 {
+		left -= 3 * int(b.Lines)
+		if left <= 0 {
 			return value(b)
 		}
 	}

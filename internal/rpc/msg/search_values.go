@@ -63,7 +63,8 @@ func PackCounts(p PackedCounts, counts []uint32) PackedCounts {
 		end, pending, filled := len(p)+width, uint64(0), 0
 		for _, count := range g {
 			pending |= uint64(count) << filled
-			if filled += width; filled >= 32 {
+			filled += width
+			if filled >= 32 {
 				p, pending, filled = binary.LittleEndian.AppendUint32(p, uint32(pending)), pending>>32, filled-32
 			}
 		}

@@ -47,9 +47,9 @@ const (
 	// In the queue a search counts for its expected cost, but for leastCost at the least, or bulkCost if it is bulk.
 	// A caller that has been quiet may put burstCost ahead of the others.
 	leastCost, bulkCost, burstCost = unknownCost, 8 * leastCost, 8 * leastCost
-	// These are values of the gate's fullness. From nodesLimitFrom, a wait is put down to the nodes. From pastCapacityFrom,
-	// a search saves what it can while others are being refused. A caller with nothing running starts up to overdrawnAt.
-	nodesLimitFrom, pastCapacityFrom, overdrawnAt = 0.125, 0.75, 1.5
+	// These are values of the gate's fullness. From nodesLimitFrom, a wait is put down to the nodes.
+	// A caller with nothing running may start a search up to overdrawnAt.
+	nodesLimitFrom, overdrawnAt = 0.125, 1.5
 	// A search that awaits wholeFrom shards or more counts as if it awaited all. The
 	// slowest nodes are the limit, and they have yet to do its work.
 	wholeFrom = 12
@@ -313,10 +313,12 @@ func (c *Controller[T]) start(now Time, s *Search[T]) {
 }
 
 // pastCapacity reports whether a search that starts now has nearly been refused, or others like it are being refused.
+// In a severe overload no saving would make room for most of those, so the few that run are left whole.
 func (c *Controller[T]) pastCapacity(now Time, s *Search[T]) bool {
-	const someRefused = 0.1
-	fullness := c.fullness(s)
-	return fullness >= nodesLimitFrom && now-s.Arrival > s.Patience*3/4 || fullness >= pastCapacityFrom && s.excess.at(now) > someRefused
+	if c.fullness(s) < nodesLimitFrom || s.excess.severe(now) {
+		return false
+	}
+	return now-s.Arrival > s.Patience*3/4 || s.excess.at(now) > 0
 }
 
 // stopAsking takes a search out of the gate, and learns its cost. Of one that was cut short, that is only a lower bound.

@@ -178,12 +178,17 @@ func TestAFloodWithAZoneDownIsServedWholeOrRefusedAtOnce(t *testing.T) {
 		c.load, c.cutZone = 2, true
 		t.Run(c.name, func(t *testing.T) {
 			c.check(t, func(r *sceneResult) bool {
-				complete, meanRefusal := len(r.flood.waits), r.flood.refusing/time.Duration(r.flood.refused)
-				return float64(complete) >= 0.9*r.capacityOfTwoZones && 1000*r.flood.partial < complete && meanRefusal < 100*time.Millisecond &&
-					2*r.flood.pastCapacity > complete && r.after.pastCapacity == 0
+				whole, meanRefusal := len(r.flood.waits)-r.flood.pastCapacity, r.flood.refusing/time.Duration(r.flood.refused)
+				return float64(whole) >= 0.9*r.capacityOfTwoZones && 1000*r.flood.partial < whole && meanRefusal < 100*time.Millisecond && r.after.pastCapacity == 0
 			})
 		})
 	}
+}
+
+func TestJustPastCapacityListsAreLeftOutBeforeSearchesAreRefused(t *testing.T) {
+	scene{nodes: 3, gateways: 1, cost: cheapCost, load: 1.1}.check(t, func(r *sceneResult) bool {
+		return r.served() > 1.05 && r.flood.partial == 0 && r.flood.pastCapacity > 5*r.flood.refused
+	})
 }
 
 func TestNothingIsRefusedOrLeftOutBelowCapacity(t *testing.T) {

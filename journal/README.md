@@ -49,6 +49,8 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Following a shard that has no single log](tail.md)
 - [Tails search new batches where they are stored](many-tails.md)
 - [One design for admission](admission.md)
+- [Admit by cost](admit-by-cost.md)
+- [Warm a restarted node by reading in order](warming.md)
 
 ## Queries
 

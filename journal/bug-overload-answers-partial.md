@@ -7,10 +7,15 @@ State: open
 **How it showed.** At 300 jobs a second on 600 one-core machines, 27% were complete, 65% busy and the rest partial. A flood of writes, a crowd of
 costly expressions or one slow group of replicas has the same effect. Every such answer names its missing shards.
 
-**Cause.** A gateway admits a search before it knows its cost, and nodes run cheap ones first, so costly ones that were admitted run out of time.
-Admission ignores one slow group on purpose.
+**Cause.** A gateway admitted a search before it knew its cost, and nodes run cheap ones first, so costly ones that were admitted ran out of time.
+Admission ignored one slow group on purpose. In a flood of writes, seals stopped giving way to searches.
 
-**What a fix needs.** Admission by a search's expected cost. It has not been built.
+**What is fixed.** [Admission by cost](admit-by-cost.md) leaves under 0.1% of ordinary searches partial at three times the capacity, with a zone down too. Senders are slowed.
+
+**What remains.** Where the usual search takes 20 ms or more on the slowest nodes, 1 to 7% of those admitted in overload are still partial in the model.
+That is a crowd of costly searches, which spoils only its own, or nodes that are several times too slow. Most of them cost several times the mean of their kind.
+
+**What a fix needs.** A search's own cost before it runs, as from the size of its candidates in a few segments. Or limits so low that the nodes would often be idle.
 
 **What failed or was guessed wrong.** [Nodes' reports of their queues](fleet-overload.md) cut the partial share of admitted searches from 26% to 10%
 in the model. A longer hold in congestion was tried and left out.
@@ -40,7 +45,7 @@ began, and the nodes were confined to three cores.
 | the next 4 s | 384, 0, 0 | 291, 56, **24** |
 
 Work left over from the load, such as sealing, is a guess at the cause. It was not profiled. Later in those runs, 300 and 600 jobs a second gave no partial answer in either build.
-No fix was tried after these runs.
+These runs came before admission by cost.
 
-**Test.** `TestOverloadIsRefusedAndNotAnsweredInPart` in `internal/read/serve`. It runs the real admission, scatter and queue in virtual time. Slower
-nodes stand for a flood of writes.
+**Test.** `TestSlowNodesRefuseAndDoNotAnswerInPart` in `internal/read/serve` shows what remains, and `TestOverloadIsRefusedAndNotAnsweredInPart` what is fixed.
+They run the real admission, scatter and queue in virtual time.

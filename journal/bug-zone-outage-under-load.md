@@ -12,9 +12,9 @@ machine was also faulty in that run.
 
 A second cause showed in the model. A request that had gone to a node just cut off was never moved, if the other shards were slow: that passed for overload.
 
-**Fix.** Admission goes by the slowest shard's backlog, on the replicas that answer. So the excess is refused, from the first reports after the cut.
+**Fix.** [Admission](admit-by-cost.md) goes by the slowest shard's backlog, on the replicas that answer. So the excess is refused, from the first reports after the cut.
 A silent node now counts as gone whenever another replica of the shard still speaks. In the model, a cut at half of the capacity gives no partial answer,
-and 1 to 3% are refused. It has not been run on 600 machines.
+about 1% are refused, and 4% lose their field lists. It has not been run on 600 machines.
 
 **What failed or was guessed wrong.** [Three causes of the earlier collapse](fleet-overload.md) were removed. The model's test of a cut failed at half
 of the capacity, and its load was lowered to 0.4. This test has the load that failed.

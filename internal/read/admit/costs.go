@@ -16,7 +16,9 @@ const (
 	// With maxKinds known, all are forgotten, and learned again.
 	maxKinds = 4096
 	// A kind's cost is about the mean of its last costSamples searches.
-	costSamples = 16
+	costSamples = 32
+	// One search counts for no more than maxOutlier times that, so that it cannot make its whole kind seem costly.
+	maxOutlier = 8
 	// unknownCost is expected of a kind's first search.
 	unknownCost = 4 * time.Millisecond
 )
@@ -39,6 +41,9 @@ func (c costs) expected(kind Kind) time.Duration {
 // observe takes the cost of a search that has ended.
 func (c costs) observe(kind Kind, worked time.Duration) {
 	known := c[kind]
+	if known.samples > 0 {
+		worked = min(worked, maxOutlier*max(known.mean, unknownCost))
+	}
 	known.samples = min(known.samples+1, costSamples)
 	known.mean += (worked - known.mean) / time.Duration(known.samples)
 	c.set(kind, known)

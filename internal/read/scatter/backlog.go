@@ -15,30 +15,43 @@ import (
 // A node counts as busy for busyFor after it has reported a backlog of busyFrom. journal/fleet-overload.md has the measurements.
 const busyFrom, busyFor = 5 * time.Millisecond, 400 * time.Millisecond
 
+// A node counts as slow for slowPaceFor after it has said so. Once overloaded it ends only cheap searches, and so seems quicker.
+const slowPaceFor = 30 * time.Second
+
+// No report counts for more than maxBacklog. Its work may be cancelled, and no newer report comes while all are refused.
+const maxBacklog = time.Second
+
 // backlog is what a node has reported lately.
 type backlog struct {
 	// gone is when each element of the last report will have been worked off.
-	gone      [msg.Tiers]atomic.Int64
-	busyUntil atomic.Int64
+	gone [msg.Tiers]atomic.Int64
+	// sentGone is the same for the requests that have been sent since.
+	sentGone             atomic.Int64
+	busyUntil, slowUntil atomic.Int64
 	// refusing is set from a refusal until the next answer. Such a node is idle, and of no use.
 	refusing atomic.Bool
 }
 
 func (b *backlog) observe(report msg.Backlog, now Time) {
 	for i, d := range report {
-		b.gone[i].Store(int64(now + d))
+		b.gone[i].Store(int64(now + min(d, maxBacklog)))
 	}
+	b.sentGone.Store(0)
 	if report[0] >= busyFrom || report[msg.Tiers-1] >= msg.TierCosts[0] {
 		b.busyUntil.Store(int64(now + busyFor))
 	}
 }
 
-// add counts a costly request that has just been sent, until the next report. Otherwise all of a node's shards would move at once.
+// add counts a request that has just been sent, until the next report. Otherwise all of a group's shards would move to
+// one replica at once. A cheap request to a node that is not busy is left out, so that it moves nothing off a warm replica.
 func (b *backlog) add(expected time.Duration, now Time) {
-	for tier := msg.TierOf(expected); 0 < tier && tier < msg.Tiers; tier++ {
-		b.gone[tier].Store(int64(now + b.left(tier, now) + min(expected, msg.TierCosts[1])))
+	if msg.TierOf(expected) == 0 && !b.busy(now) {
+		return
 	}
+	b.sentGone.Store(int64(now + min(b.sent(now)+expected, maxBacklog)))
 }
+
+func (b *backlog) sent(now Time) time.Duration { return max(Time(b.sentGone.Load())-now, 0) }
 
 // left returns an element of the last report, less the time since, as if no more work had come.
 func (b *backlog) left(tier msg.Tier, now Time) time.Duration {
@@ -50,28 +63,52 @@ func (b *backlog) at(now Time) time.Duration { return b.left(0, now) }
 
 func (b *backlog) busy(now Time) bool { return now < Time(b.busyUntil.Load()) }
 
-// SlowestBacklog returns the longest of the shards' backlogs, given their replicas. A shard's is that of its least busy
-// replica that answers. So one slow node limits nothing, and a lost zone counts at once. Nor does a shard that nobody answers for limit the others.
-func SlowestBacklog(shards [][]*Node, now Time) (slowest msg.Backlog) {
+func (b *backlog) slow(now Time) bool { return now < Time(b.slowUntil.Load()) }
+
+// SlowestBacklog returns the longest of the shards' backlogs, given their replicas. A shard's is that of its
+// least busy replica that answers. So one slow node limits nothing, and a lost zone counts at once.
+//
+// A shard that nobody answers for does not limit the others. Nor do a few whose replicas are all
+// many times too slow: answers that lack those shards are of more use than refusals of nearly all.
+func SlowestBacklog(shards [][]*Node, now Time) msg.Backlog {
+	var ofAll, ofSound msg.Backlog
+	faulty := 0
 	for _, replicas := range shards {
-		var least msg.Backlog
-		found := false
-		for _, n := range replicas {
-			if !n.up.Load() || n.backlog.refusing.Load() || n.Silent(now) {
-				continue
+		least, slow := shardBacklog(replicas, now)
+		for tier, d := range least {
+			ofAll[tier] = max(ofAll[tier], d)
+			if !slow {
+				ofSound[tier] = max(ofSound[tier], d)
 			}
-			for i := range msg.Tiers {
-				if left := n.backlog.left(i, now); !found || left < least[i] {
-					least[i] = left
-				}
-			}
-			found = true
 		}
-		for i := range slowest {
-			slowest[i] = max(slowest[i], least[i])
+		if slow {
+			faulty++
 		}
 	}
-	return slowest
+	if faulty > maxFaulty(len(shards)) {
+		return ofAll
+	}
+	return ofSound
+}
+
+// maxFaulty is how many shards may be left to their slow replicas: a group of three among 60, or more among more.
+func maxFaulty(shards int) int { return shards / 20 }
+
+// shardBacklog also reports whether all the replicas that answer are slow.
+func shardBacklog(replicas []*Node, now Time) (least msg.Backlog, slow bool) {
+	found := false
+	for _, n := range replicas {
+		if !n.up.Load() || n.backlog.refusing.Load() || n.Silent(now) {
+			continue
+		}
+		for tier := range msg.Tiers {
+			if left := n.backlog.left(tier, now); !found || left < least[tier] {
+				least[tier] = left
+			}
+		}
+		found, slow = true, (slow || !found) && n.backlog.slow(now)
+	}
+	return least, slow
 }
 
 // Expect says how long the search is likely to hold a worker, on each shard.
@@ -80,18 +117,26 @@ func (s *Scatter) Expect(cost time.Duration) { s.expected = cost }
 // Expected returns what Expect was given.
 func (s *Scatter) Expected() time.Duration { return s.expected }
 
-// costlyWait adds to a node's Cost the work that only a costly search waits for.
-// It counts for a quarter, since such a search loses more by leaving the replica whose caches are warm.
-func (s *Scatter) costlyWait(node *Node, now Time) time.Duration {
-	return (node.backlog.left(msg.TierOf(s.expected), now) - node.backlog.at(now)) / 4
+// extraWait adds to a node's Cost the requests on their way to it, and the work that only a costly search waits for.
+// A costly search counts a quarter of that, since it loses more by leaving the replica whose caches are warm.
+func (s *Scatter) extraWait(node *Node, now Time) time.Duration {
+	b, tier := &node.backlog, msg.TierOf(s.expected)
+	if tier == 0 {
+		return b.sent(now)
+	}
+	return (b.sent(now) + b.left(tier, now) - b.at(now)) / 4
 }
 
 // refusable reports whether a node may turn down a request that is sent now. Later, a search has cost too much to be refused.
-func (s *Scatter) refusable(sh *shard, now Time) bool {
+// A slow node may not, for the reason that SlowestBacklog gives.
+func (s *Scatter) refusable(sh *shard, node *Node, now Time) bool {
+	if maxFaulty(len(s.shards)) > 0 && node.backlog.slow(now) {
+		return false
+	}
 	return s.expected > 0 && sh.rounds == 1 && now-s.began < s.config.Budget.Timeout/8
 }
 
-// Full is Refused, by a node that has no time for a refusable request. The shard moves only to a replica that is clearly less busy.
+// Full is Refused, by a node that has no time for a refusable request.
 func (s *Scatter) Full(id line.ShardID, serial uint32, reason string, now Time) {
 	sh, a := s.running(id, serial)
 	if a == nil {
@@ -102,8 +147,8 @@ func (s *Scatter) Full(id line.ShardID, serial uint32, reason string, now Time) 
 	if sh.inFlight() > 0 {
 		return
 	}
-	tier, other := msg.TierOf(s.expected), s.choose(sh, false, now)
-	if other == nil || other.Silent(now) || other.backlog.left(tier, now) > a.node.backlog.left(tier, now)*3/4 {
+	other := s.choose(sh, false, now)
+	if other == nil || other.Silent(now) {
 		s.noRoom = true
 		sh.retryAt = now + retry.Max // in case the driver goes on
 		return
@@ -121,6 +166,9 @@ func (s *Scatter) Load(id line.ShardID, serial uint32, load msg.Load, now Time) 
 		return
 	}
 	a.node.backlog.observe(load.Backlog, now)
+	if load.Slow {
+		a.node.backlog.slowUntil.Store(int64(now + slowPaceFor))
+	}
 	if load.Warming {
 		a.node.coldUntil.Store(int64(now + avoidForWarming))
 	}

@@ -121,7 +121,7 @@ func (s *Scatter) choose(sh *shard, repeat bool, now Time) (best *Node) {
 		if failed || tried > 0 && !repeat || !node.up.Load() {
 			continue
 		}
-		cost := node.Cost(now) + s.costlyWait(node, now) + time.Duration(tried)*costTried
+		cost := node.Cost(now) + s.extraWait(node, now) + time.Duration(tried)*costTried
 		switch {
 		case node == sh.home:
 			cost -= costReopen
@@ -156,7 +156,7 @@ func (s *Scatter) launch(sh *shard, node *Node, now Time) {
 	node.asked(now)
 	node.backlog.add(s.expected, now)
 	s.actions = append(s.actions, Action{
-		Verb: Send, Shard: sh.id, Serial: s.serial, Node: node, LastResort: sh.lastResort, First: first, Refusable: s.refusable(sh, now),
+		Verb: Send, Shard: sh.id, Serial: s.serial, Node: node, LastResort: sh.lastResort, First: first, Refusable: s.refusable(sh, node, now),
 	})
 }
 

@@ -1,17 +1,23 @@
 package serve
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-// backlog is the work that is waiting, and the longest wait for a first turn, which shows what else slows the node.
+// backlog is the work that is waiting, or the longest wait for a first turn if that is more. The wait shows what else slows the node.
 func (q *queue) backlog() (backlog msg.Backlog) {
 	for tier := range msg.Tiers {
-		backlog[tier] = time.Duration(q.aheadNanos[tier].Load() + q.waitedNanos.Load())
+		backlog[tier] = time.Duration(max(q.aheadNanos[tier].Load(), q.waitedNanos.Load()))
 	}
 	return backlog
+}
+
+// load returns what a reply tells of the queue, for a search that has worked for so long.
+func (q *queue) load(worked time.Duration) msg.Load {
+	return msg.Load{Worked: worked, Slow: q.pace.slow.Load(), Backlog: q.backlog()}
 }
 
 // full reports whether a new search would wait for so much work that it might not end in time. Gateways keep
@@ -22,14 +28,15 @@ func (q *queue) full(ask *msg.Ask) bool {
 	if tier > 0 { // Cheap searches that have yet to come will go first too.
 		limit = limit * 2 / 3
 	}
-	return ask.Refusable && time.Duration(q.aheadNanos[tier].Load()) > limit
+	// A long wait with little work behind it was only a pause of the process.
+	ahead, waited := q.aheadNanos[tier].Load(), q.waitedNanos.Load()
+	return ask.Refusable && time.Duration(max(ahead, min(waited, 3*ahead))) > limit
 }
 
 // estimateBacklog brings the backlog up to date, and returns it. Costs have a long tail, so what is left of a search is taken
 // to be all that was expected, or as much again as it has had. The costliest is left out with all its shards, since one search is no queue.
 func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
-	// overrun is the work of searches that cost more than their tier allows for.
-	var sum, most, overrun msg.Backlog
+	var sum, most msg.Backlog
 	var waited time.Duration
 	if q.bySearch == nil {
 		q.bySearch = map[sessionID]msg.Backlog{}
@@ -43,20 +50,16 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 		if s.opening {
 			waited = max(waited, now.Sub(s.queued))
 		}
-		worked, admitted := s.worked(), msg.TierOf(s.expected)
+		worked, admitted := s.worked(), s.tier()
 		own := q.bySearch[s.searchID()]
 		left := max(q.pace.scale(s.expected), worked)
 		for tier := range msg.Tiers {
 			if tier < admitted && s.bulk.Load() { // It goes after these from the start.
 				continue
 			}
-			cost := msg.TierCosts[tier]
-			ahead := max(min(left, cost-worked), 0)
+			ahead := max(min(left, msg.TierCosts[tier]-worked), 0)
 			own[tier] += ahead
 			sum[tier], most[tier] = sum[tier]+ahead, max(most[tier], own[tier])
-			if tier >= admitted {
-				overrun[tier] += min(left, 2*cost) - ahead
-			}
 		}
 		if s.request != nil {
 			q.bySearch[s.searchID()] = own
@@ -64,11 +67,7 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 	}
 	permits := time.Duration(max(q.permits, 1))
 	for tier := range msg.Tiers {
-		ahead := (sum[tier] - most[tier]) / permits
-		if ahead >= standingFrom { // Only then do overruns take turns from the others.
-			ahead += overrun[tier] / permits
-		}
-		q.aheadNanos[tier].Store(int64(ahead))
+		q.aheadNanos[tier].Store(int64((sum[tier] - most[tier]) / permits))
 	}
 	q.waitedNanos.Store(int64(waited))
 	return q.backlog()
@@ -82,22 +81,43 @@ func (s *session) searchID() sessionID {
 	return sessionID{conn: s.request.id.conn, search: s.request.id.search}
 }
 
+// tier is the one that the search was admitted to, until it has cost four times what that allows for.
+func (s *session) tier() msg.Tier {
+	tier := msg.TierOf(s.expected)
+	if tier < msg.Tiers-1 && s.worked() > 4*msg.TierCosts[tier] {
+		tier++
+	}
+	return tier
+}
+
 // promised reports whether admission has to leave time for the task. Streams and the very costliest searches take what is left.
 func (t *task) promised() bool {
 	s := t.session
-	return t.help == nil && !s.broad && !s.unwanted.Load() && s.worked() < msg.TierCosts[msg.Tiers-1]
+	return t.help == nil && s.expected > 0 && !s.unwanted.Load() && s.worked() < msg.TierCosts[msg.Tiers-1]
 }
 
 // pace is how this node's work compares with what gateways expect of the mean node, over the last few dozen searches.
-type pace struct{ ratios, samples float64 }
+type pace struct {
+	ratios, samples float64
+	// overShare is the share of the last searches that took several times what was expected.
+	overShare float64
+	// slow is as in msg.Load, and may be read without the workers' mutex.
+	slow atomic.Bool
+}
 
 // observe takes a search that has just been answered.
 func (p *pace) observe(s *session) {
-	const kept, maxRatio = 1 - 1.0/32, 16
-	if s.expected > 0 {
-		p.ratios = p.ratios*kept + min(float64(s.worked())/float64(s.expected), maxRatio)
-		p.samples = p.samples*kept + 1
+	const kept, maxRatio, overRatio = 1 - 1.0/64, 16, 3
+	if s.expected == 0 {
+		return
 	}
+	ratio := float64(s.worked()) / float64(s.expected)
+	p.ratios, p.samples = p.ratios*kept+min(ratio, maxRatio), p.samples*kept+1
+	p.overShare -= p.overShare / 10
+	if ratio > overRatio {
+		p.overShare += 0.1
+	}
+	p.slow.Store(p.overShare > 0.6)
 }
 
 func (p *pace) scale(expected time.Duration) time.Duration {

@@ -338,7 +338,7 @@ func (m *model) reply(r *modelRequest, final bool, deliver func()) {
 		return
 	}
 	node.overhead += modelPacket
-	load := msg.Load{Worked: r.session.worked(), Backlog: node.queue.backlog()}
+	load := node.queue.load(r.session.worked())
 	m.after(m.hop(), func() {
 		r.Node.Heard(m.now, final)
 		r.search.Load(r.Shard, r.Serial, load, m.now)

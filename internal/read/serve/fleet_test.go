@@ -20,7 +20,9 @@ type scene struct {
 	load            float64       // as a share of what the slowest healthy group can serve
 	cutZone         bool          // during the flood
 	// longLoad is a further load, of searches that cost longCost times as much and are known to be long. They are not counted.
-	longLoad  float64
+	longLoad float64
+	// surprises searches of 2 s each come at once, every 5 s. Nothing tells them from the others, and they are not counted.
+	surprises int
 	sickGroup float64 // how many times as long the first three nodes take, if set
 }
 
@@ -75,6 +77,11 @@ func (c scene) run(seed uint64) (r *sceneResult) {
 		cost := m.vary(longCost*c.cost, searchSpread/2)
 		m.after(at, func() { m.arrive(m.gateways[i%c.gateways], cost, true, &r.long) })
 		at += time.Duration(m.rng.ExpFloat64() * longCost * perSearch / c.longLoad)
+	}
+	for at := time.Second; at < sceneFlood; at += 5 * time.Second {
+		for i := range c.surprises {
+			m.after(at, func() { m.arrive(m.gateways[i%c.gateways], 2*time.Second, false, &r.long) })
+		}
 	}
 	m.run()
 	return r
@@ -189,6 +196,25 @@ func TestJustPastCapacityListsAreLeftOutBeforeSearchesAreRefused(t *testing.T) {
 	scene{nodes: 3, gateways: 1, cost: cheapCost, load: 1.1}.check(t, func(r *sceneResult) bool {
 		return r.served() > 1.05 && r.flood.partial == 0 && r.flood.pastCapacity > 5*r.flood.refused
 	})
+}
+
+func TestAGroupThatIsManyTimesTooSlowCostsOnlyItsOwnShards(t *testing.T) {
+	race.Skip(t, race.LongModel)
+	for _, slowness := range []float64{15, 100} {
+		r := scene{nodes: 90, gateways: 9, cost: cheapCost, load: calmLoad, sickGroup: slowness}.run(1)
+		if r.after.refused > 0 || 10*r.flood.refused > len(r.flood.waits)+r.flood.partial {
+			t.Error(slowness, r)
+		}
+	}
+}
+
+func TestAFewUnexpectedlyCostlySearchesSpoilNoOthers(t *testing.T) {
+	for _, c := range []scene{{name: "a fleet", nodes: 30, gateways: 9}, {name: "three nodes", nodes: 3, gateways: 1}} {
+		c.cost, c.load, c.surprises = cheapCost, 0.3, 4
+		t.Run(c.name, func(t *testing.T) {
+			c.check(t, func(r *sceneResult) bool { return r.flood.partial+r.flood.refused+r.flood.pastCapacity == 0 })
+		})
+	}
 }
 
 func TestNothingIsRefusedOrLeftOutBelowCapacity(t *testing.T) {

@@ -19,6 +19,7 @@ const (
 	firstDrop  = 4 * time.Millisecond
 	dropFactor = 4
 	// A search that is known to be long starts in bulkClass, as if it had worked for 64 ms.
+	// One that may be a stream, and so has no expected cost, goes there at its first drop.
 	bulkClass = 3
 	// One turn in fairEvery goes to the task that has waited longest, so that none starves.
 	fairEvery = 8
@@ -34,7 +35,7 @@ func (s *session) class() int {
 	for limit := firstDrop; s.worked() > limit; limit *= dropFactor {
 		class++
 	}
-	if s.bulk.Load() {
+	if s.bulk.Load() || s.expected == 0 && class > 0 {
 		return max(class, bulkClass)
 	}
 	return class
@@ -114,7 +115,7 @@ func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {
 
 // promoteLate returns the index of the late task that takes this turn from the one at index first, or else first.
 func (q *queue) promoteLate(now time.Time, first int) int {
-	costliest := msg.TierOf(q.tasks[first].session.expected)
+	costliest := q.tasks[first].session.tier()
 	switch q.turns % 4 {
 	case 0:
 		return first
@@ -123,7 +124,7 @@ func (q *queue) promoteLate(now time.Time, first int) int {
 	}
 	best, since := first, now
 	for i := range q.tasks {
-		if t := &q.tasks[i]; t.promised() && t.session.lateAt.Before(since) && msg.TierOf(t.session.expected) <= costliest {
+		if t := &q.tasks[i]; t.promised() && t.session.lateAt.Before(since) && t.session.tier() <= costliest {
 			best, since = i, t.session.lateAt
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestQuickWorkGoesFirstButStarvesNothing(t *testing.T) {
 	now := time.Now()
-	broad, costly, quick := new(session), new(session), new(session)
+	broad, costly, quick := new(session), &session{expected: time.Millisecond}, &session{expected: time.Millisecond}
 	broad.serve(&request{message: &msg.Scan{Ask: msg.Ask{Broad: true}}}, now)
 	costly.workedNanos.Store(int64(10 * time.Millisecond))
 	var q queue
@@ -47,11 +47,26 @@ func TestTheBacklogLeavesOutLongSearchesAndALoneOne(t *testing.T) {
 	const ms = time.Millisecond
 	q, now := queue{permits: 2}, time.Now()
 	for _, c := range []struct{ worked, want time.Duration }{{32 * ms, 0}, {time.Second, 0}, {30 * ms, 15 * ms}} {
-		s := new(session)
+		s := &session{expected: ms}
 		s.workedNanos.Store(int64(c.worked))
 		q.push(task{session: s})
 		if got := q.estimateBacklog(now)[0]; got != c.want {
 			t.Errorf("with a search that has worked for %v, the backlog is %v", c.worked, got)
 		}
+	}
+}
+
+func TestStreamsThatBeginTogetherAreNoBacklog(t *testing.T) {
+	var q queue
+	for range 20 {
+		stream := new(session)
+		stream.workedNanos.Store(int64(2 * firstDrop))
+		q.push(task{session: stream})
+	}
+	job := &session{expected: time.Millisecond}
+	job.workedNanos.Store(int64(10 * firstDrop))
+	q.push(task{session: job})
+	if next, _ := q.pop(true, time.Now()); next.session != job || q.backlog() != (msg.Backlog{}) {
+		t.Errorf("a stream went first, or the backlog is %v", q.backlog())
 	}
 }

@@ -258,7 +258,7 @@ func (r *request) finish(how outcome, reply msg.Reply) {
 func (r *request) hold(reply msg.Reply) {
 	answer := reply.Answering()
 	answer.Attempt = r.message.Asking().Attempt
-	answer.Load = msg.Load{Worked: time.Duration(r.workedNanos.Load()), Backlog: r.server.workers.queue.backlog()}
+	answer.Load = r.server.workers.queue.load(time.Duration(r.workedNanos.Load()))
 	answer.Load.Warming = r.server.config.Warming != nil && r.server.config.Warming()
 	_ = r.id.conn.Hold(r.id.search, reply) // the gateway sees a closed connection
 }

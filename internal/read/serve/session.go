@@ -40,8 +40,7 @@ type session struct {
 	// first turn, unless it is broad. That turn is in class 0, since a costly search's later rounds mostly want only a few lines.
 	queued  time.Time
 	opening bool
-	// broad and expected are as in the round's msg.Ask. lateAt is when the round becomes late.
-	broad    bool
+	// expected is as in the round's msg.Ask. lateAt is when the round becomes late.
 	expected time.Duration
 	lateAt   time.Time
 
@@ -58,8 +57,8 @@ func (s *session) serve(r *request, now time.Time) {
 	r.served.Store(s)
 	ask := r.message.Asking()
 	s.queued, s.opening = now, !ask.Broad && r.job == nil
-	s.broad, s.expected, s.lateAt = ask.Broad, ask.Expected, now.Add(ask.Budget/lateAfter)
-	if s.broad {
+	s.expected, s.lateAt = ask.Expected, now.Add(ask.Budget/lateAfter)
+	if ask.Broad {
 		s.bulk.Store(true)
 	}
 }

@@ -35,13 +35,16 @@ type Load struct {
 	Worked time.Duration
 	// Warming asks for searches to go to other replicas, if those can answer. The node has just started, and its caches are empty.
 	Warming bool
+	// Slow says that searches take the node many times as long as they take the mean node.
+	Slow    bool
 	Backlog Backlog
 }
 
 func (l *Load) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &l.Worked)
 	pb.Bool(c, 2, &l.Warming)
+	pb.Bool(c, 3, &l.Slow)
 	for i := range l.Backlog {
-		pb.Uint(c, pb.Number(3+i), &l.Backlog[i])
+		pb.Uint(c, pb.Number(4+i), &l.Backlog[i])
 	}
 }

@@ -49,7 +49,7 @@ type Ask struct {
 	Datasets line.DatasetList
 	// Broad work yields to narrow work.
 	Broad bool
-	// Expected is how long the whole search is likely to hold a worker. It counts towards the node's Backlog.
+	// Expected is how long the whole search is likely to hold a worker, for the node's Backlog. It is 0 for what may be a stream.
 	Expected time.Duration
 	// Refusable says that the search has only begun, and can still be refused as busy if the node has no time for it.
 	Refusable bool

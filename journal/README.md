@@ -11,6 +11,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Cache the checked pages that searches come back to](page-cache.md)
 - [What a search costs a node: vector passes, and remembering a query](search-cost.md)
 - [Count a field's values by number, once for a job](value-numbers.md)
+- [Share work between different queries, and keep the format](shared-work.md)
 - [A segment is built with one scan of each value, and no table of IDs](building.md)
 - [A bulk load is built once, and a batch's repeats are found once](ingest-cpu.md)
 - [Pieces of words are found in the vocabulary, and expressions by an automaton over patterns](matching.md)

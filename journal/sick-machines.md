@@ -56,6 +56,8 @@ With 30 spinning processes on the core of one gateway in three, the load tool's 
 **What that last run also showed.** Linux runs an idle process promptly, even among spinning ones. So once its clients had left, the gateway's delay fell from 249 to about 10 ms, and it was never judged slow.
 A client that neither leaves nor heeds `/ready` kept it loaded. It was then judged slow twice in 14 s, and refused 17% of all jobs as busy.
 
+In an overload of 900 jobs a second, of which 9% were refused, no gateway was judged slow, and each of three got 6,020 requests, give or take one.
+
 **Limit.** A packet lost between the client and a gateway stalls one read while the probes pass. Control cannot see that link either.
 
 ## What shows that a node is slow

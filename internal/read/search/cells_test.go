@@ -288,14 +288,14 @@ func TestASumThatRunsOutOfTimeGivesWholeGroupsAsPartial(t *testing.T) {
 	})
 }
 
-// Merged segments have enough values to be taken in the order of their codes, and later questions find their hashes in the cache.
+// The tables have enough values to be taken in the order of their codes, and later questions find their hashes in the cache.
 func TestStatsOfWideColumnsAgreeWithMaps(t *testing.T) {
 	t.Parallel()
 	seed := rand.Uint64()
 	t.Log("seed", seed)
-	rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, rigConfig{shards: 1, cacheBytes: 64 << 20, cellBytes: 2 << 20})
+	rng, r := rand.New(rand.NewPCG(seed, 0)), newRig(t, rigConfig{shards: 1, cacheBytes: 64 << 20, cellBytes: 2 << 20, sealLines: 50_000})
 	sums, ids := map[string]float64{}, map[string]map[string]bool{}
-	for range 50 {
+	for range 40 {
 		records := make([]line.Record, 2000)
 		for i := range records {
 			id, host, n := fmt.Sprintf("%x", rng.IntN(9000)), fmt.Sprint("h", rng.IntN(40)), rng.IntN(1e6)
@@ -309,11 +309,15 @@ func TestStatsOfWideColumnsAgreeWithMaps(t *testing.T) {
 	}
 	for _, field := range []string{"id", "message", "id", "message", "id"} {
 		got := map[string]float64{}
-		for _, row := range r.stats("q", "* | stats sum(n) by "+field).Rows {
+		for _, row := range r.stats("q", "* | stats sum(n), max(time) by "+field).Rows { // With a time, each row is looked at.
 			got[row.By[field]] = *row.Values["sum(n)"]
 		}
 		if !reflect.DeepEqual(got, sums) {
 			t.Errorf("the sums by %s differ", field)
+		}
+		ranked := "* | stats max(n), sum(n) by " + field
+		if top := r.stats("q", ranked+" | top 9").Rows; len(top) != 9 || !reflect.DeepEqual(top, r.stats("q", ranked).Rows[:9]) {
+			t.Errorf("the top by %s differs", field)
 		}
 		rows := r.stats("q", "* | stats distinct("+field+") as d by host").Rows
 		isWrong := func(row api.Row) bool { return int(*row.Values["d"]) != len(ids[row.By["host"]]) }

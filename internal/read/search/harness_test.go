@@ -94,6 +94,7 @@ type rigConfig struct {
 	jobs       func(msg.Request, *store.Snapshot, replica.LogMapping, query.Pause) serve.Job
 	editMap    func(*shardmap.Map)
 	cacheBytes int
+	sealLines  int64
 	// cellBytes and pagerBytes, if set, bound the memory of statistics on a node and on the gateway.
 	cellBytes, pagerBytes int
 	bubble                *bubble // set by onFakeClock
@@ -108,7 +109,7 @@ func newRig(t fatal, c rigConfig) *rig {
 	}
 	var host *store.Shared
 	r.onStores(func() {
-		host = store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: 2000, CacheBytes: c.cacheBytes})
+		host = store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: cmp.Or(c.sealLines, 2000), CacheBytes: c.cacheBytes})
 	})
 	t.Cleanup(host.Close)
 	m := &shardmap.Map{Version: 1}

@@ -125,6 +125,9 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		}
 	}
 	if n.counts.Stats != nil {
+		if n.counts.Cells.Only != nil {
+			rows = n.mayBeWanted(c, sets, rows)
+		}
 		n.tallies = n.tallyStats(c, sets, rows)
 		if n.tallies == nil {
 			n.coded = listRows(rows)

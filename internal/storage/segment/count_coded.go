@@ -230,7 +230,7 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 		}
 		var cells []cell
 		if count := taken.Count(); column != noColumn && len(g.groups) > 1 && len(g.groups)*c.Columns()[column].Entries > min(2*count, maxCachedGrid) {
-			cells = n.cellsByCode(c, taken, &g, column)
+			cells = n.listCells(c, taken, &g, column)
 		} else {
 			cells = tally(c, sets, taken, count, &g, column)
 		}
@@ -343,27 +343,27 @@ func (n *counter) addGroups(c table.Cursor, groups []rowGroup) {
 
 func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
 	counts := n.counts
-	codes, texts := make([]uint32, len(cells)), make([]string, len(cells))
-	for i := range cells {
-		codes[i] = cells[i].code
-	}
-	var text []byte
+	var read fieldValues
 	if f.column != noColumn {
-		c.Values(f.column, codes, texts, &text)
+		codes := make([]uint32, len(cells))
+		for i := range cells {
+			codes[i] = cells[i].code
+		}
+		read = n.columns[f.input.Field].read(c, codes)
 	}
 	for slot, in := range counts.Stats.Inputs {
 		if in != f.input {
 			continue
 		}
-		var value agg.Value
+		var value *agg.Value
 		census := counts.censusOf(slot)
 		for i, cell := range cells {
-			if f.column != noColumn && (i == 0 || cell.code != cells[i-1].code) {
-				value = agg.Value{Text: counts.Stats.Text(f.input.Field, texts[i])}
+			if f.column != noColumn {
+				value = read.values[read.numbers[i]]
 			}
 			if number := n.tallies.numbers[cell.time]; number != agg.None {
-				counts.Cells.Add(number, slot, &value, cell.lines)
-				census.Note(&value)
+				counts.Cells.Add(number, slot, value, cell.lines)
+				census.Note(value)
 			}
 		}
 	}

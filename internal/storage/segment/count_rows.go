@@ -22,9 +22,6 @@ const manyKeys, maxOrderedCodes = maxStepValues, 2 << 20
 
 // addCodedRows takes some of the rows that have each field in its own column, if at all.
 func (n *counter) addCodedRows(c table.Cursor) {
-	for len(n.columns) < len(n.counts.Stats.Fields) {
-		n.columns = append(n.columns, newCodedColumn(c, n.counts.Stats, len(n.columns)))
-	}
 	if len(n.read.rows) == 0 {
 		n.readCodes(c)
 	}
@@ -99,6 +96,39 @@ func (n *counter) mayLead(c table.Cursor, rows []uint32) []uint32 {
 	return kept
 }
 
+// mayBeWanted leaves out most rows of the groups that a table with Only does not take, by the hashes of a field with many values.
+func (n *counter) mayBeWanted(c table.Cursor, sets *rowset.Arena, rows rowset.Set) rowset.Set {
+	stats := n.counts.Stats
+	for k, by := range stats.By {
+		column := columnOrNone(c, by.Field)
+		if column == noColumn || column == table.Message || c.Columns()[column].Entries <= manyKeys || stats.IsBinned(k) || agg.FoldsCase(by.Field) {
+			continue
+		}
+		var values []string
+		for key := range n.counts.Cells.Only {
+			fields, _ := stats.SplitKey(key) // A malformed key is that of no row.
+			values = append(values, fields[by.Name])
+		}
+		sieve, lines := NewSieveOf(values), make([]uint32, 1+c.Columns()[column].Entries)
+		c.Tally(column, rows, lines)
+		wanted, kept := rowset.New(len(lines)), sets.New(64*len(rows))
+		wanted.Add(0)
+		for entry, hash := range hashesOf(c, column, lines[1:], rows.Count()) {
+			if sieve.passes(uint32(hash), 0) {
+				wanted.Add(entry + 1)
+			}
+		}
+		listed := listRows(rows)
+		for i, code := range n.codesOf(c, column, listed) {
+			if wanted.Has(int(code)) {
+				kept.Add(int(listed[i]))
+			}
+		}
+		return kept
+	}
+	return rows
+}
+
 // inTurns calls work with consecutive ranges of so many items, and pauses between them.
 func (n *counter) inTurns(items int, work func(from, to int)) {
 	const atOnce, workEach = 8 << 10, 8
@@ -154,10 +184,11 @@ func (n *counter) orderOf(codes []uint32, entries int) []uint32 {
 	return order
 }
 
-// cellsByCode is tally for groups and codes that make too large a grid. It leaves out the rows with no value, and may give a cell more than once.
-func (n *counter) cellsByCode(c table.Cursor, taken rowset.Set, g *rowGroups, column int) []cell {
+// listCells is tally for groups and codes that make too large a grid. It leaves out the rows with no value, and may give a cell more than once.
+// If the values are few enough to be remembered, the cells come by group, so that each state is fetched once. Otherwise they come by code.
+func (n *counter) listCells(c table.Cursor, taken rowset.Set, g *rowGroups, column int) []cell {
 	most := min(taken.Count(), c.Columns()[column].Rows)
-	codes, groups := make([]uint32, 0, most), make([]uint16, 0, most)
+	codes, groups := make([]uint32, 0, most), make([]uint32, 0, most)
 	var lane packed.Values
 	for i, mask := range taken {
 		if mask == 0 {
@@ -169,11 +200,15 @@ func (n *counter) cellsByCode(c table.Cursor, taken rowset.Set, g *rowGroups, co
 				code = lane[bit]
 			}
 			if code != 0 {
-				codes, groups = append(codes, uint32(code)), append(groups, g.of[64*i+bit])
+				codes, groups = append(codes, uint32(code)), append(groups, uint32(g.of[64*i+bit]))
 			}
 		}
 	}
-	order, cells := n.orderOf(codes, c.Columns()[column].Entries), make([]cell, 0, len(codes))
+	keys, highest := codes, c.Columns()[column].Entries
+	if highest <= maxKnownValues {
+		keys, highest = groups, len(g.groups)
+	}
+	order, cells := n.orderOf(keys, highest), make([]cell, 0, len(codes))
 	n.inTurns(len(order), func(from, to int) {
 		for _, i := range order[from:to] {
 			if last := len(cells) - 1; last >= 0 && cells[last].code == codes[i] && cells[last].time == int64(groups[i]) {

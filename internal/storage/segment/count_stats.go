@@ -17,6 +17,9 @@ type fieldValues struct {
 
 // addStats takes some of the rows that are left, and adds them to their cells.
 func (n *counter) addStats(c table.Cursor) {
+	for len(n.columns) < len(n.counts.Stats.Fields) {
+		n.columns = append(n.columns, newCodedColumn(c, n.counts.Stats, len(n.columns)))
+	}
 	switch {
 	case n.tallies != nil:
 		n.addCoded(c)

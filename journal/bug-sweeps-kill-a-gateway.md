@@ -12,4 +12,6 @@ State: fixed
 
 **Cost.** Two long sweeps make other such questions partial meanwhile.
 
-**Test.** `TestASweepWaitsForItsTurn` in `internal/read/search`. Only the tester's script shows the lost first answer.
+[Pages](statistics-pages.md) have since replaced the sweep. What they keep is charged to the pool, and no question waits for another.
+
+**Test.** `TestManyQuestionsByAnIDShareTheMemory` and `TestASumThatRunsOutOfTimeGivesWholeGroupsAsPartial` in `internal/read/search`.

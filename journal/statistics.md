@@ -4,6 +4,8 @@
 diverted batches serve both, and a function is one file in `internal/model/agg`. The states travel in a second byte string beside the
 table, so a count without them is encoded and summed as before.
 
+[Pages](statistics-pages.md) have since replaced its credits and second pass, and the kept replies.
+
 ## The problem
 
 The p99 by path needed an export and awk, and "how many customers are hit?" gave a list of 10,000 where the truth was 173,029. A new

@@ -133,6 +133,9 @@ func TestACopyThatReachesItsHomeBetweenPagesCountsOnce(t *testing.T) {
 	})})
 	saveGroups(r, 500, 2)
 	batch := r.save(groupRecords(500, 2), 0, 1)
+	for range shortDiversions { // That replica must then ask for the list of diverted batches.
+		r.save(groupRecords(5, 1), 0, 1)
+	}
 	expectEveryRow(t, r.stats("q", "* | stats sum(n) by id"), 500, "sum(n)", 3)
 	copyHome.Store(new(sync.OnceFunc(func() { r.store(batch, 0) })))
 	s := r.stats("q", "* | stats sum(n) by id")

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/failover"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 )
@@ -36,16 +36,18 @@ const (
 // and not with the cost of queries or the nodes' queues. See journal/sick-machines.md.
 type health struct {
 	log *slog.Logger
-	// judgedSlow is when control last said that the gateway is slow. It is nil if control has since said otherwise.
-	judgedSlow atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
 	echoes   []echo // the oldest first
 	lastEcho time.Time
+	// firstJudged and lastJudged span control's latest run of verdicts that the gateway is slow. refusing says that it has acted on them.
+	firstJudged, lastJudged time.Time
+	refusing                bool
 }
 
 type echo struct {
 	node shardmap.NodeID
+	due  time.Time
 	took time.Duration
 }
 
@@ -80,7 +82,7 @@ func (h *health) measure(ctx context.Context, send func(context.Context) shardma
 				ctx, cancel := context.WithTimeout(ctx, echoTimeout)
 				defer cancel()
 				if node := send(ctx); node != 0 {
-					h.add(echo{node, time.Since(due)})
+					h.add(echo{node, due, time.Since(due)})
 				}
 			})
 		}
@@ -117,21 +119,52 @@ func (h *health) delay() (delay time.Duration) {
 
 // hear takes control's verdict.
 func (h *health) hear(slow bool) {
-	var judged *time.Time
-	if slow {
-		judged = new(time.Now())
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch now := time.Now(); {
+	case !slow:
+		h.lastJudged = time.Time{}
+	case now.Sub(h.lastJudged) < verdictLasts:
+		h.lastJudged = now
+	default:
+		h.firstJudged, h.lastJudged = now, now
 	}
-	switch wasSlow := h.judgedSlow.Swap(judged) != nil; {
-	case slow && !wasSlow:
-		h.log.Warn("this gateway is far slower than the others, so it refuses reads: check its processors and its network", "delay", h.delay())
-	case wasSlow && !slow:
+	h.decide()
+}
+
+// slow reports whether the gateway refuses reads.
+func (h *health) slow() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.decide()
+	return h.refusing
+}
+
+// decide acts on the verdict. That rests on earlier echoes, and may come just after a fault has ended, so refusals begin only on later evidence.
+func (h *health) decide() {
+	switch judged := time.Since(h.lastJudged) < verdictLasts; {
+	case judged && !h.refusing && h.laggedSince(h.firstJudged):
+		h.refusing = true
+		h.log.Warn("this gateway is far slower than the others, so it refuses reads: check its processors and its network")
+	case !judged && h.refusing:
+		h.refusing = false
 		h.log.Info("this gateway serves reads again")
 	}
 }
 
-func (h *health) slow() bool {
-	judged := h.judgedSlow.Load()
-	return judged != nil && time.Since(*judged) < verdictLasts
+// laggedSince reports whether the echoes that were due from some time on have been late from two nodes, or have stopped coming.
+func (h *health) laggedSince(start time.Time) bool {
+	var late shardmap.NodeID
+	for _, e := range h.echoes {
+		if e.due.Before(start) || !failover.FarSlower(e.took, 0) {
+			continue
+		}
+		if late != 0 && late != e.node {
+			return true
+		}
+		late = e.node
+	}
+	return min(time.Since(start), time.Since(h.lastEcho)) >= silentAfter
 }
 
 // announce adds the headers by which clients choose a gateway.

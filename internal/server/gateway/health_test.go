@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -40,6 +41,51 @@ func TestTheDelayIsTheGatewaysOwn(t *testing.T) {
 			}
 			if time.Sleep(time.Second); h.delay() < time.Second {
 				t.Errorf("%s: after a second's silence the delay is %v", name, h.delay())
+			}
+		})
+	}
+}
+
+func TestAVerdictCountsOnlyIfTheFaultOutlastsIt(t *testing.T) {
+	const quick, slow, never = 2 * time.Millisecond, 200 * time.Millisecond, time.Hour
+	for name, test := range map[string]struct {
+		// after has each node's round trip from the verdict on. Until then all are slow.
+		after [3]time.Duration
+		want  bool
+	}{
+		"healed":                  {[3]time.Duration{quick, quick, quick}, false},
+		"healed but for one node": {[3]time.Duration{quick, slow, quick}, false},
+		"still slow":              {[3]time.Duration{slow, slow, slow}, true},
+		"cut off":                 {[3]time.Duration{never, never, never}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h, verdict := health{log: slog.New(slog.DiscardHandler)}, time.Now().Add(2*time.Second)
+			var sent atomic.Int32
+			go h.measure(t.Context(), func(ctx context.Context) shardmap.NodeID {
+				node, took := sent.Add(1)%3, slow
+				if !time.Now().Before(verdict) {
+					took = test.after[node]
+				}
+				if !sleep.For(ctx, took) {
+					return 0
+				}
+				return shardmap.NodeID(1 + node)
+			})
+			time.Sleep(time.Until(verdict))
+			h.hear(true)
+			refused := false
+			for range 50 {
+				refused = refused || h.slow()
+				time.Sleep(10 * time.Millisecond)
+			}
+			if refused != test.want {
+				t.Errorf("%s: refused is %v", name, refused)
+			}
+			if h.hear(true); h.slow() != test.want {
+				t.Errorf("%s: a second verdict changes that", name)
+			}
+			if time.Sleep(verdictLasts); h.slow() {
+				t.Errorf("%s: the verdict outlasts control", name)
 			}
 		})
 	}

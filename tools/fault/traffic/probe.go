@@ -5,13 +5,11 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/base/failover"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
@@ -67,15 +65,7 @@ func (t *Traffic) Metric(url, name string) (sum float64) {
 
 // Serving reports whether every gateway saves a line, and answers completely
 // about the present moment. The requests are recorded like any others.
-// A gateway that still reports a far longer delay than another may yet be judged slow, and so has not recovered.
 func (t *Traffic) Serving() bool {
-	var delays []time.Duration
-	for _, url := range t.gateways.urls {
-		delays = append(delays, time.Duration(t.Metric(url, "shardlight_gateway_delay_seconds")*float64(time.Second)))
-	}
-	if failover.FarSlower(slices.Max(delays), slices.Min(delays)) {
-		return false
-	}
 	for gateway := range t.gateways.urls {
 		now := t.Wall(t.Now())
 		q := history.Question{Since: now, Until: now + int64(time.Second), Timeout: usualTimeout}

@@ -199,7 +199,8 @@ func (s *shardlight) readSummary(a *oracle.Answer, summary *api.Summary) {
 	if len(summary.Missing) > 0 {
 		want = oracle.Partial
 	}
-	if a.Status == oracle.Busy && (a.Top > 0 || a.Names) && len(summary.Answered) == 0 {
+	emptyList := (a.Top > 0 || a.Names) && a.Lines == 0 && len(a.Listed)+len(a.Buckets) == 0
+	if a.Status == oracle.Busy && emptyList && len(summary.Answered) == 0 {
 		want = oracle.Busy // A busy cluster leaves an overview's field lists out.
 	}
 	if !eachOnce {

@@ -95,6 +95,14 @@ On 30 nodes behind a 2 ms round trip, with 1% of requests stalling, at 30 jobs a
 | **lines come with their keys** | 272, 291, 270 | 17, 17, 16 | 43, 40, 37 |
 | only the winners | 186, 178, 171 | 25, 29, 22 | 66, 97, 72 |
 
+## Names
+
+A shard sent its whole list of field names unless the gateway had exactly that list. Where names hold IDs, as in untidy lines, the list changes with most batches, so a page for a rare ID was mostly names.
+A node now keeps the lists that it has sent, in 8 MiB, and sends the changes from one that the gateway has. On 24 shards, with 2,000 untidy lines and 8 such jobs a second, a job's lines, tables and names fell from 67 kB to 6.
+That is one run each, of about 80 jobs, and includes the first job, which moves every list. It leaves out the places of dropped names, of up to 2 bytes each.
+
+Asking only for names before the end of the last merged list was not built. It saves nothing where all shards have much the same names, and needs a second round when names leave.
+
 ## Not kept
 
 Reading only as many lines as a limited scan expects, in place of eight, saved a node about 15 µs a job, which is within the noise.

@@ -37,6 +37,8 @@ Only the last was built.
 
 - **The third slowest of 40** shows a loss of about a tenth of round trips, and ignores one pause. But the fault tool then saw a gateway refuse reads 2 s after a cut of 0.8 s had healed.
   So the delay is also no more than the slowest of the last 12.
+- **A verdict can still land just after a fault has healed.** The fault tool at first excused that, by waiting for the gateway's own delay to fall, but `available` does not.
+  So a gateway begins to refuse only once echoes that were due after the verdict are 50 ms late from two nodes, or stop for 150 ms. `status` may still name it for 3 s. The table above is from before this rule.
 - **All gateways ask the same node at the same time,** and leave out their slowest node. With random nodes, a cluster in which one in ten is slow would give one gateway a high figure and the next a low one.
 - **Control decides,** since a cap on how many are out needs one decider. Its verdict lapses in 5 s, so with control down all serve.
 - **A gateway that is slow from its own load** looks well once it is out, and its load may slow the next. So it returns at once if the others get as slow as it was, and otherwise after a wait that doubles.

@@ -116,21 +116,19 @@ func (a *nameAsker) Reply(shard line.ShardID, reply msg.Reply) error {
 	if !ok {
 		return fmt.Errorf("a request for field names was answered with a %T", reply)
 	}
-	offered := a.offered[shard]
-	switch {
-	case m.Same < 0 || m.Same > len(offered):
-		return fmt.Errorf("a shard's field names are said to be list %d of %d", m.Same, len(offered))
-	case m.Same > 0:
-		if list := offered[m.Same-1]; a.lastAdded == nil || list.digest != a.lastAdded.digest { // Most shards have the same.
-			a.names.AddList(list.names, list.truncated)
-			a.lastAdded = list
-		}
-	default:
-		for _, name := range m.Names {
-			a.fanout.Received(shard, 0, len(name))
-		}
-		a.names.AddList(m.Names, m.Truncated)
-		a.known.remember(shard, len(a.offered), m)
+	list, err := listIn(m, a.offered[shard])
+	if err != nil {
+		return err
+	}
+	for _, name := range m.Names {
+		a.fanout.Received(shard, 0, len(name))
+	}
+	if !slices.Contains(a.offered[shard], list) {
+		a.known.remember(shard, len(a.offered), list)
+	}
+	if a.lastAdded == nil || list.digest != a.lastAdded.digest { // Most shards have the same.
+		a.names.AddList(list.names, list.truncated)
+		a.lastAdded = list
 	}
 	a.answered[shard] = true
 	return nil

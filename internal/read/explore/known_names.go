@@ -7,11 +7,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-// knownNames has the lists of names that each shard last sent a gateway. A shard whose list is
-// one of those says just which. From 600 shards, a thousand names each would be 15 MB for every page.
+// knownNames has the lists of names that each shard last sent a gateway. A shard says only how
+// its list differs from one of those. From 600 shards, a thousand names each would be 15 MB for every page.
 // It is safe for concurrent use, and the zero value is ready to use.
 type knownNames struct {
 	mu sync.Mutex
@@ -30,6 +29,19 @@ type nameList struct {
 	digest    uint64
 	names     []string
 	truncated bool
+}
+
+func newNameList(names []string, truncated bool) *nameList {
+	return &nameList{digestOf(names, truncated), names, truncated}
+}
+
+func (l *nameList) bytes() int {
+	const stringBytes = 16
+	bytes := 0
+	for _, name := range l.names {
+		bytes += stringBytes + len(name)
+	}
+	return bytes
 }
 
 // digestOf returns a hash of a list of names.
@@ -51,16 +63,10 @@ func (k *knownNames) of(shard line.ShardID) []*nameList {
 }
 
 // remember keeps the list that one of so many shards has sent, unless it is too large.
-func (k *knownNames) remember(shard line.ShardID, shards int, m *msg.FieldNames) {
-	const stringBytes = 16
-	bytes := 0
-	for _, name := range m.Names {
-		bytes += stringBytes + len(name)
-	}
-	if bytes > maxKnownBytes/(listsPerShard*shards) {
+func (k *knownNames) remember(shard line.ShardID, shards int, list *nameList) {
+	if list.bytes() > maxKnownBytes/(listsPerShard*shards) {
 		return
 	}
-	list := &nameList{digestOf(m.Names, m.Truncated), m.Names, m.Truncated}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.byShard == nil {

@@ -1,8 +1,6 @@
 package explore
 
 import (
-	"slices"
-
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -28,9 +26,5 @@ func (j *fieldsJob) Step() (msg.Reply, error) {
 		return nil, err
 	}
 	names, truncated := j.names.List()
-	at := slices.Index(j.known, digestOf(names, truncated))
-	if at >= 0 {
-		return &msg.FieldNames{Same: at + 1}, nil
-	}
-	return &msg.FieldNames{Names: names, Truncated: truncated}, nil
+	return namesSent.reply(newNameList(names, truncated), j.known), nil
 }

@@ -183,7 +183,7 @@ func (s *benchShard) runAndShow(b *testing.B, job shardJob, show func(msg.Reques
 					next, secondRound = append(next, askAgain(b, parts[i].(*msg.Count), reply)), true
 				}
 			case *msg.FieldNames:
-				if reply.Same == 0 {
+				if reply.Base == 0 {
 					s.knownNames = []uint64{explore.DigestOfNames(reply.Names, reply.Truncated)}
 				}
 			case *msg.ReadRefused: // It was put off for the sake of the lines.

@@ -253,8 +253,9 @@ type FieldNames struct {
 	Answer
 	Names     []string
 	Truncated bool
-	// Same, unless it is 0, says in place of the rest that the list is that of Known[Same-1].
-	Same int
+	// Base, unless it is 0, says that the list is that of Known[Base-1], without the names at the ascending places in Dropped, and with Names.
+	Base    int
+	Dropped []int
 }
 
 func (*FieldNames) Kind() Kind { return 63 }
@@ -262,5 +263,6 @@ func (m *FieldNames) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)
 	pb.Strings(c, 8, &m.Names)
 	pb.Bool(c, 9, &m.Truncated)
-	pb.Uint(c, 10, &m.Same)
+	pb.Uint(c, 10, &m.Base)
+	pb.Uints(c, 11, &m.Dropped)
 }

@@ -31,7 +31,7 @@ A node held its heap to 512 MiB, or a quarter over what was live. With a full ca
 | plus twice the cache | 48 | 1.25 | 1,141 to 1,149 |
 
 The second breaks the promise of 1 GiB under overload once the cache is full, and took a node to 853 MiB in `overload-ingest-gateways`. So the budget stops at 800 MiB, and falls back
-while a merge runs. That leaves about 320 MB for garbage where there was 115, so we expect a third of the collections. That rule was not run under the same load.
+while a merge runs. That leaves about 320 MB for garbage where there was 115, so we expect a third of the collections. That rule was not run under the same load. In the scene, a node took 747 MiB.
 A node that only takes writes now peaks at about 660 MB, not 550.
 
 ## Closing files

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -156,10 +155,10 @@ func (n *historyNode) query(queries *gen.Queries, kind string) string {
 	return queries.OfKind(kind, historyEnd.Add(-min(*historyKept, *historyWindow)), historyEnd).Filter.String()
 }
 
-// renew pads a query, so that it is new to the node, which remembers the matches of recent ones.
+// renew adds a term that rules out no line, so that the query is new to the node, which remembers the matches of recent ones.
 func (n *historyNode) renew(text string) string {
 	n.renewed++
-	return text + strings.NewReplacer("0", " ", "1", "\t").Replace(fmt.Sprintf("%b", n.renewed))
+	return fmt.Sprintf("%s NOT absent%d:*", text, n.renewed)
 }
 
 func (n *historyNode) benchmarkOpen(b *testing.B) {

@@ -94,6 +94,22 @@ The first 150 jobs take 3.9 ms each, against 4.7. The first 60 pasted ones take 
 There one shard returns all 500 lines. In a profile, finding and reading those was 38%, about half of it small reads of the file. Matching and the histogram were 20%, and 39% lay outside the shard's work.
 To halve that figure, a line's fields would have to lie together, and the processes' wake-ups would have to cost less.
 
+## Hours and a day
+
+`BenchmarkHistory` on two cores, with the files in memory: 500 lines and a histogram, one job at a time, 30 of each kind. Cells are the median and the worst, in ms, of one run.
+Each query's terms had been asked once before. These answers were not checked, and the old build was not compared.
+
+| | pasted | expression | substring | the worst of any other kind | the p99 of 30-minute jobs beside one in five of these |
+| --- | --- | --- | --- | --- | --- |
+| container, 6 hours | 15, 59 | 18, 55 | 11, 29 | 31 | 46 |
+| real, 6 hours | 14, 114 | 18, 144 | 9, **299** | 53 | 39 |
+| untidy, 3 hours | 11, 45 | 9, 75 | 10, 130 | 47 | 44 |
+| plain, a day | 26, 194 | 51, 191 | 16, 678 | 83 | 38 |
+
+The goals are 250 ms for six hours, and 35 for the last column. More untidy lines, or a day of container lines, did not fit in the space at hand.
+
+The first runs gave a day in 3 ms. The benchmark made a query new by adding spaces, which has changed nothing since nodes are sent plans. It now adds a term.
+
 ## Not kept
 
 | idea | result |

@@ -37,6 +37,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 
 - [Rounds, watermarks and the fan-out](merge.md)
 - [The first credit, and how it grows](credit.md)
+- [An export asks the shards whose lines come next](exports.md)
 - [One request a shard, sized from the shard's own histogram](overview.md)
 - [One round, and a quarter of the bytes](first-round-bytes.md)
 - [Fewer trips in a row](early-start.md)
@@ -51,6 +52,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [End an export where a shard stops](partial-exports.md)
 - [Following a shard that has no single log](tail.md)
 - [Tails search new batches where they are stored](many-tails.md)
+- [A gateway's tails share one poll](shared-polls.md)
 - [One design for admission](admission.md)
 - [Admit by cost](admit-by-cost.md)
 - [Warm a restarted node by reading in order](warming.md)

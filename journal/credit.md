@@ -52,6 +52,8 @@ is about 2% of a node's time, so there is little to win. It remains for pages ov
 
 ## Streams
 
+The credit and the yielding below have since been [replaced](exports.md).
+
 A stream's credit doubles while it is drained, up to its share of the pool. A sorted export from 3 shards:
 
 | step | lines a second |

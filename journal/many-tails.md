@@ -37,6 +37,6 @@ by two seconds' worth. Large batches leave them as they were. The benchmark, in 
 ## Only reasoned about
 
 - A cache of decoded batches on each node. It would share the decoding, but needs a limit, and the memory table is already that cache.
-- One poll for all of a gateway's tails. It would save requests, but ties slow readers to quick ones. Polls now cost too little for that.
+- One poll for all of a gateway's tails. It would save requests, but ties slow readers to quick ones. On 3 shards polls cost too little for that. On 600 they did not, and it [was built](shared-polls.md).
 - Listing each batch's size, so that lag is counted in lines. It is exact, but lengthens every listing.
 - Raising the limits for every batch. A barrier could then fetch gigabytes.

@@ -46,7 +46,8 @@ func bitIf(set bool, bit uint64) uint64 {
 }
 
 func (p *progress) cursor(query string) string {
-	var b []byte
+	const usualShardBytes = 48
+	b := make([]byte, 0, len(p.shards)*usualShardBytes)
 	put := func(numbers ...uint64) {
 		for _, n := range numbers {
 			b = binary.AppendUvarint(b, n)

@@ -53,3 +53,13 @@ func (p *progress) ownReply(shard line.ShardID, m *msg.Polled, found msg.PolledM
 	}
 	return reply
 }
+
+// passEmpty moves only the tail's marks past a poll, if that has no line for it, so that it can use the next poll. It reports whether it did.
+func (p *progress) passEmpty(shard line.ShardID, m *msg.Polled, found msg.PolledMatches) bool {
+	s, reply := &p.shards[shard], p.ownReply(shard, m, found)
+	if reply == nil || len(reply.Batches) > 0 || m.Loss.Epoch != s.lossEpoch {
+		return false
+	}
+	s.marks = reply.Marks
+	return true
+}

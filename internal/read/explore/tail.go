@@ -61,6 +61,7 @@ type tail struct {
 	doubtful []shardReply
 
 	lastCursor string
+	advanced   bool // A reply has been taken since lastCursor was made.
 	lastSent   scatter.Time
 	lines      int64
 	stats      api.Stats
@@ -142,9 +143,7 @@ func (t *tail) renew(budget scatter.Budget) {
 func (t *tail) round(p *poll) error {
 	c := t.call
 	t.renew(t.roundBudget())
-	for i := range t.shards {
-		t.shards[i].owed = p != nil
-	}
+	t.oweAll(p != nil)
 	if p != nil {
 		borrowed := t.takePoll(p)
 		defer c.Repay(borrowed)
@@ -156,8 +155,13 @@ func (t *tail) round(p *poll) error {
 	}
 	asked := t.grant(backlog)
 	if t.isWide(len(asked)) {
+		queued := fanout.Now()
 		if err := t.awaitWideRound(); err != nil {
 			return err
+		}
+		if fanout.Now()-queued > maxPoll { // It has missed polls, so the other shards would need the next wide round.
+			t.oweAll(true)
+			asked = t.grant(backlog)
 		}
 		t.renew(t.roundBudget())
 	}
@@ -178,6 +182,12 @@ func (t *tail) round(p *poll) error {
 		return nil
 	}
 	return t.writeRound()
+}
+
+func (t *tail) oweAll(owed bool) {
+	for i := range t.shards {
+		t.shards[i].owed = owed
+	}
 }
 
 func (t *tail) roundBudget() scatter.Budget {
@@ -346,6 +356,7 @@ func (t *tail) take(shard line.ShardID, m *msg.Tailed, q *inquiry) {
 	late := t.begun && len(t.progress.shards[shard].marks) == 0
 	show, gap, more := t.progress.advance(shard, m, t.now, q)
 	s.owed, s.missing, s.behind, s.nextBytes = false, "", more, m.NextBytes
+	t.advanced = true
 	s.moved = s.moved || !more || len(m.Batches) > 0
 	if m.Matching {
 		s.missing = missingMatching
@@ -391,8 +402,11 @@ func (t *tail) writeLines() error {
 
 func (t *tail) writeCheckpoint() error {
 	checkpoint := api.Checkpoint{Gaps: t.gaps, Behind: t.shardsBehind() > 0}
-	if cursor := t.progress.cursor(t.call.CursorSubject(t.call.Form.Get("q"))); cursor != t.lastCursor {
-		checkpoint.Cursor, t.lastCursor = cursor, cursor
+	if t.advanced || t.lastCursor == "" {
+		if cursor := t.progress.cursor(t.call.CursorSubject(t.call.Form.Get("q"))); cursor != t.lastCursor {
+			checkpoint.Cursor, t.lastCursor = cursor, cursor
+		}
+		t.advanced = false
 	}
 	for i := range t.shards {
 		if reason := t.shards[i].missing; reason != "" {

@@ -51,6 +51,9 @@ func (t *tail) takePoll(p *poll) (borrowed int) {
 	for i, m := range p.replies[:min(len(p.replies), len(t.shards))] {
 		shard, s := line.ShardID(i), &t.shards[i]
 		if p.began < s.heardAt { // A shard's replies must be taken in the order of their barriers.
+			if m != nil && !s.behind && t.progress.passEmpty(shard, m, matchesOf(m, plan)) {
+				t.advanced = true
+			}
 			s.owed = false
 			continue
 		}

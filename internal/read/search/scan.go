@@ -15,9 +15,9 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-// broadAfterLines is when a scan with no small limit has shown itself to be
-// broad. Until then it may yet be the search for one rare ID.
-const broadAfterLines = 10_000
+// A scan with no small limit has shown itself to be broad after so many lines, or so many
+// replies that used up their credit. Until then it may yet be the search for one rare ID.
+const broadAfterLines, broadAfterFullReplies = 10_000, 100
 
 // firstRoundPatience is how long second grants may wait for the last of the first replies, from the start of the scan.
 const firstRoundPatience = 100 * time.Millisecond
@@ -45,6 +45,7 @@ type scanner struct {
 	askAt   scatter.Time // a stream that yields gets no credit before this
 	// unusedBytes is the credit that a stream was charged for, and that has come back.
 	unusedBytes int
+	fullReplies int
 	// These three are the Page's.
 	export, resumed bool
 	start           line.Key
@@ -72,7 +73,7 @@ func (g *Group) newScanner(plan query.Encoded, config merge.Config) *scanner {
 	s.reachLimit, s.began = 0, fanout.Now()
 	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order), Compress: s.narrow && c.Shards >= compressFromShards}
 	s.merge.Reset(config, c.permit)
-	s.export, s.writeTime, s.unusedBytes = false, 0, 0
+	s.export, s.writeTime, s.unusedBytes, s.fullReplies = false, 0, 0, 0
 	s.stoppedFor = append(s.stoppedFor[:0], make([]critpath.Reason, c.Shards)...)
 	s.group, s.part = g, g.add(s)
 	g.scanners = append(g.scanners, s)
@@ -122,6 +123,9 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 	default:
 		s.stoppedFor[shard] = critpath.Paused
 	}
+	if s.stoppedFor[shard] != critpath.Paused {
+		s.fullReplies++
+	}
 	return err
 }
 
@@ -161,7 +165,7 @@ func (s *scanner) run(emit func(body []byte) error) (cut bool, err error) {
 		if cut || c.out.late || s.mustWrite() {
 			return true, nil
 		}
-		s.request.Broad = !s.narrow && lines > broadAfterLines
+		s.request.Broad = !s.narrow && (lines > broadAfterLines || s.fullReplies > broadAfterFullReplies)
 		if !s.ask() {
 			until = min(until, s.askAt)
 		}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/tools/internal/drive"
@@ -36,7 +37,7 @@ type MeanPath struct {
 	LaterRounds map[string]float64 `json:"later_rounds"`
 }
 
-// jobPath is a job's wait, and the path of the answer that came last.
+// jobPath is a job's real wait, even if it was not complete, and the path of the answer that came last.
 type jobPath struct {
 	waitMS float64
 	*api.Path
@@ -49,7 +50,7 @@ func pathOf(job *drive.Job) (_ jobPath, ok bool) {
 			last = &job.Answers[i]
 		}
 	}
-	return jobPath{job.Wait().Seconds() * 1000, last.Path}, last.Path != nil
+	return jobPath{time.Duration(last.Done-job.Due).Seconds() * 1000, last.Path}, last.Path != nil
 }
 
 // newPaths returns nil if there are no jobs.

@@ -19,7 +19,8 @@ func TestTheMedianAndTheSlowestJobsAreDividedApart(t *testing.T) {
 	add := func(jobs int, wait time.Duration, path *api.Path) {
 		for range jobs {
 			lines := oracle.Answer{Done: due + 1e6, Status: oracle.Complete, Path: &api.Path{Parts: []api.PathPart{{Name: "barrier", MS: 1}}}}
-			last := oracle.Answer{Done: due + int64(wait), Status: oracle.Complete, Path: path}
+			last := oracle.Answer{Done: due + int64(wait), Status: oracle.Busy, Path: path}
+			last.Timeout = time.Minute // It counts in the percentiles, but nobody waited for it.
 			record.Jobs = append(record.Jobs, &drive.Job{Kind: "host", Due: due, Answers: []oracle.Answer{lines, last}})
 		}
 	}

@@ -30,6 +30,7 @@ type backlog struct {
 	busyUntil, slowUntil atomic.Int64
 	// refusing is set from a refusal until the next answer. Such a node is idle, and of no use.
 	refusing atomic.Bool
+	pressure pressure
 }
 
 func (b *backlog) observe(report msg.Backlog, now Time) {
@@ -37,6 +38,7 @@ func (b *backlog) observe(report msg.Backlog, now Time) {
 		b.gone[i].Store(int64(now + min(d, maxBacklog)))
 	}
 	b.sentGone.Store(0)
+	b.pressure.observe(min(report[0], maxBacklog), now)
 	if report[0] >= busyFrom || report[msg.Tiers-1] >= msg.TierCosts[0] {
 		b.busyUntil.Store(int64(now + busyFor))
 	}
@@ -98,7 +100,7 @@ func maxFaulty(shards int) int { return shards / 20 }
 func shardBacklog(replicas []*Node, now Time) (least msg.Backlog, slow bool) {
 	found := false
 	for _, n := range replicas {
-		if !n.up.Load() || n.backlog.refusing.Load() || n.Silent(now) {
+		if !n.answers(now) {
 			continue
 		}
 		for tier := range msg.Tiers {

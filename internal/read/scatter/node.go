@@ -103,6 +103,14 @@ func (n *Node) lost(now Time) {
 
 func (n *Node) refused(now Time) { n.avoidUntil.Store(int64(now + avoidForRefusing)) }
 
+func (n *Node) avoided(now Time) bool {
+	return now < Time(max(n.avoidUntil.Load(), n.coldUntil.Load()))
+}
+
+func (n *Node) answers(now Time) bool {
+	return n.up.Load() && !n.backlog.refusing.Load() && !n.Silent(now)
+}
+
 // Replicas are compared by cost, which is a guess at the extra wait.
 const (
 	costPerRequest = 500 * time.Microsecond
@@ -119,13 +127,16 @@ const (
 )
 
 // Cost is a guess at how much longer than a healthy node this one would take.
-func (n *Node) Cost(now Time) time.Duration {
-	cost := n.Silence(now) + n.backlog.at(now) + time.Duration(n.inFlight.Load())*costPerRequest
+func (n *Node) Cost(now Time) time.Duration { return n.faultCost(now) + n.backlog.at(now) }
+
+// faultCost is Cost without the backlog that the node has reported.
+func (n *Node) faultCost(now Time) time.Duration {
+	cost := n.Silence(now) + time.Duration(n.inFlight.Load())*costPerRequest
 	cost += time.Duration(n.slowness.at(now) * float64(costPerDoubling))
 	if n.away.Load() && n.up.Load() && n.away.Swap(false) {
 		n.coldUntil.Store(int64(now + avoidForReturning))
 	}
-	if now < Time(max(n.avoidUntil.Load(), n.coldUntil.Load())) {
+	if n.avoided(now) {
 		cost += costAvoided
 	}
 	return cost

@@ -112,23 +112,22 @@ func (s *Scatter) running(id line.ShardID, serial uint32) (*shard, *attempt) {
 // round, or nil. It may be one that is already being asked, if repeat is set.
 func (s *Scatter) choose(sh *shard, repeat bool, now Time) (best *Node) {
 	var least time.Duration
-	second := 1 // Hedges keep to one replica.
-	if sh.inFlight() == 0 {
-		second = s.standIn
-	}
-	for rank, node := range s.config.Replicas(sh.id) {
+	replicas := s.config.Replicas(sh.id)
+	first, second := s.ranks(sh, replicas, now)
+	for rank, node := range replicas {
 		tried, failed := sh.history(node)
 		if failed || tried > 0 && !repeat || !node.up.Load() {
 			continue
 		}
-		cost := node.Cost(now) + s.extraWait(node, now) + time.Duration(tried)*costTried
+		queue := node.queueCost(now)
+		cost := node.faultCost(now) + queue + s.extraWait(node, now) + time.Duration(tried)*costTried
 		switch {
 		case node == sh.home:
 			cost -= costReopen
-		case rank == second:
-			cost += costCold
-		case rank > 0:
-			cost += costCold + costColder
+		case rank == second: // The longer the queues, the more they differ by chance.
+			cost += costCold + queue
+		case rank != first:
+			cost += costCold + costColder + queue
 		}
 		if best == nil || cost < least {
 			best, least = node, cost

@@ -96,11 +96,11 @@ type Scatter struct {
 	// same silent node raise it meanwhile, and that is no sign of overload.
 	typical time.Duration
 	warned  bool
-	// standIn is the rank of the replica that this search asks where the first is down or passed over. Searches alternate.
-	standIn int
-	serial  uint32
-	stats   Stats
-	actions []Action
+	// position, from 0 to 1, says which replica's share of a shard the search is in.
+	position float64
+	serial   uint32
+	stats    Stats
+	actions  []Action
 }
 
 // Reset starts a search, reusing s's memory.
@@ -115,7 +115,7 @@ func (s *Scatter) Reset(config Config) {
 	*s = Scatter{
 		config: config, shards: shards, actions: s.actions[:0],
 		records: config.Fleet.recordsOf(config.Shards), typical: time.Duration(config.Fleet.typical.Load()),
-		standIn: 2 - int(config.Fleet.searches.Add(1)%2),
+		position: config.Fleet.nextPosition(),
 	}
 }
 

@@ -37,6 +37,7 @@ type modelNode struct {
 	slowness  float64
 	overhead  time.Duration // for packets, to be added to the next step
 	busy, cut bool
+	caches    [3]modelCache // by shard
 }
 
 type modelRequest struct {
@@ -76,6 +77,7 @@ type modelTally struct {
 	refusing         time.Duration // the refused ones' waits
 	work             time.Duration // the complete ones' costs
 	requests, hedges int
+	moved            int // requests that were not hedges, and went past a first replica that was up
 }
 
 type model struct {
@@ -87,6 +89,8 @@ type model struct {
 	// The callers take turns.
 	callers, arrivals int
 	lastID            uint64
+	// coldCost is the extra work on a replica whose cache is empty, as a share of the usual.
+	coldCost float64
 }
 
 // newModel makes groups of three nodes, which hold three shards. The slowest nodes take twice as long as the quickest.
@@ -258,6 +262,9 @@ func (m *model) tick(s *modelSearch) {
 func (m *model) send(s *modelSearch, a scatter.Action) {
 	r, node := &modelRequest{search: s, Action: a}, a.Node.Link.(*modelNode)
 	s.requests[a.Serial] = r
+	if first := m.nodes[a.Shard]; a.First && node != first && !first.cut {
+		s.tally.moved++
+	}
 	delay, ask := m.hop(), msg.Ask{Budget: s.budget.Stop() - m.now, Expected: s.serial.Expected, Refusable: a.Refusable}
 	if m.rng.Float64() < modelStalls {
 		delay += modelStall
@@ -270,7 +277,8 @@ func (m *model) send(s *modelSearch, a scatter.Action) {
 			m.reply(r, true, func() { s.Full(r.Shard, r.Serial, "full", m.now) })
 			return
 		}
-		r.left, r.reportAt = m.vary(time.Duration(float64(s.cost)*node.slowness), shardSpread), m.now+firstProgress
+		slowness := node.slowness * (1 + m.coldCost*node.caches[a.Shard%3].use(m.now))
+		r.left, r.reportAt = m.vary(time.Duration(float64(s.cost)*slowness), shardSpread), m.now+firstProgress
 		node.overhead += modelPacket
 		if msg.TierOf(ask.Expected) > 0 {
 			r.reportAt = m.now + earlyProgress

@@ -93,6 +93,7 @@ func (o *options) searchFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&s.Window, "window", 30*time.Minute, "how far back a search looks")
 	flags.Float64Var(&s.LongShare, "long-share", 0.2, "the share of jobs that cover all of --history, if it is longer than --window")
 	flags.BoolVar(&s.Fields, "fields", true, "also list field names and values in each job, as the page does")
+	flags.IntVar(&s.Newest, "newest", 500, "lines a job; with 12, each of three shards sends about what it would among 600")
 	flags.DurationVar(&s.Timeout, "timeout", 2*time.Second, "each request's deadline")
 	flags.Float64Var(&s.Detail, "detail", 1, "the share of 500-line answers that record each line's fingerprint")
 	flags.IntVar(&floods.Fast, "floods", 0, "readers that export old lines again and again")

@@ -20,6 +20,8 @@ type Traffic struct {
 	// Fields adds the page's lists of field names and values to each job.
 	Fields  bool
 	Timeout time.Duration
+	// Newest is how many lines a job asks for. 0 means the page's number.
+	Newest int
 }
 
 // Mix draws jobs. The same plan, traffic and calls give the same jobs.
@@ -61,5 +63,5 @@ func (m *Mix) Next(at time.Time) Job {
 		Filter: query.Filter, From: from.Add(-m.logs.Shape.Spread()).UnixNano(), To: at.UnixNano(),
 		Timeout: m.Timeout, Only: m.logs.Shape.OnlyFields(),
 	}
-	return Job{Kind: query.Kind, New: query.New, Long: long, Answers: pageQuestions(about, m.Fields)}
+	return Job{Kind: query.Kind, New: query.New, Long: long, Answers: m.pageQuestions(about)}
 }

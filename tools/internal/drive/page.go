@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -28,13 +29,13 @@ const (
 var openFields = []string{"service", "host"}
 
 // pageQuestions returns a job's questions about one filter and range, in answers that are yet to be filled in.
-func pageQuestions(about oracle.Question, withFields bool) []oracle.Answer {
+func (t Traffic) pageQuestions(about oracle.Question) []oracle.Answer {
 	lines, histogram := about, about
-	lines.Newest, lines.Descending = newestLines, true
+	lines.Newest, lines.Descending = cmp.Or(t.Newest, newestLines), true
 	histogram.Count, histogram.By = true, "level"
 	histogram.Step = max(time.Second, (time.Duration(about.To-about.From) / histogramBuckets).Round(time.Second))
 	answers := []oracle.Answer{{Question: lines}, {Question: histogram}}
-	if !withFields {
+	if !t.Fields {
 		return answers
 	}
 	names := about

@@ -23,6 +23,9 @@ func frequentRecords(seed uint64) []line.Record {
 		return int((seed >> 48) * (seed >> 32 & 0xffff) * (seed >> 16 & 0xffff) * uint64(2*n) >> 48 % uint64(n))
 	}
 	words := strings.Fields("not the 15 id Not a 503 1 traceID 7ms knot 20id 123456 12345678901234567 abcdef aVeryLongWordOfManyBytes x1 é")
+	if seed > 1 {
+		words[2], words[4] = "123456", "sha256"
+	}
 	gaps := []string{" ", "=", ", ", ".", "%20", "_", "': '", `":"`, `\n`, "\n", " ------ ", "\x00", "#012", " é ", "\u0301 ", "\x1b[31m ", "\x1b[0m", "\ufe0f", "\u212a"}
 	value := func() string {
 		v := []string{"", "(", " '", `["`}[below(4)] + words[below(len(words))]

@@ -33,7 +33,7 @@ const (
 	// A search for a prefix reads the postings of all the keys in its chunks. One for a piece reads
 	// the chunks that the grams leave, and few postings unless the piece is short.
 	costOfPrefixChunk cost = 200 * chunkKeys
-	costOfPieceChunk  cost = 50 * chunkKeys
+	costOfPieceChunk  cost = 25 * chunkKeys
 	tellingPieceBytes      = 3
 )
 

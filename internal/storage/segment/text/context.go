@@ -47,7 +47,7 @@ func (t tail) then() tail  { return t % oneDigit }
 
 // frequencies estimates how often each word, and each few words in a row, have been seen. Those whose hashes
 // collide share a count. The hashes have no seed, so that the same strings always make the same file.
-type frequencies struct{ words, phrases counters }
+type frequencies struct{ words, ids, phrases counters }
 
 type counters [1 << frequencyBits]uint8
 

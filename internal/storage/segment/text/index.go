@@ -51,9 +51,12 @@ type indexWriter struct {
 	numbers []uint32
 }
 
-// oneIfID tells whether a word or a name belongs in the idIndex, and not in the wordIndex.
+// maxWordBytes leaves room in a wordKey for a context.
+const maxWordBytes = 24
+
+// oneIfID tells whether a word or a name, when it has no context, belongs in the idIndex and not in the wordIndex.
 func oneIfID(size uint32, hasDigit bool) uint32 {
-	const minIDBytes, maxWordBytes = 5, 24
+	const minIDBytes = 5
 	return one(size > maxWordBytes) | one(hasDigit)&one(size >= minIDBytes)
 }
 
@@ -92,6 +95,9 @@ func (x *indexWriter) flush() {
 	x.keys, x.numbers = x.keys[:0], x.numbers[:0]
 	b := &x.batch
 	b.sortTokens()
+	if x.words.contexts+len(b.tokens) <= maxContexts { // So each is sure to keep its context.
+		b.takeFrequentIDs(x.frequencies)
+	}
 	for _, at := range b.ids {
 		t := &b.tokens[at]
 		if word := b.folded[t.start:t.end]; t.class&lex.OtherLetter == 0 && len(word) <= maxKeyBytes {
@@ -105,29 +111,33 @@ func (x *indexWriter) flush() {
 	b.folded, b.source, b.tokens = b.folded[:0], b.source[:0], b.tokens[:0]
 }
 
-// write merges the two kinds of key, and no key is of both.
+// write merges the two kinds of key, and joins the two parts of a frequent ID.
 func (x *indexWriter) write(out *page.Writer, meter *query.Meter) Vocabulary {
 	x.flush()
 	v := vocabularyWriter{out: out}
 	words := x.words.finish()
 	order := NewSorter(meter).Order(&words.keys)
-	addWord := func() {
+	addWord := func(asID []byte) {
 		const keysAtOnce = 64
 		if len(order)%keysAtOnce == 0 {
 			words.touch(order[:keysAtOnce])
 		}
-		postings, divided := words.postingsOf(int(order[0]))
+		postings, divided := words.postingsOf(int(order[0]), asID)
 		v.add(words.keys.At(int(order[0])), postings, divided, meter)
 		order = order[1:]
 	}
 	x.ids.each(meter, func(key, postings []byte) {
 		for len(order) > 0 && words.keys.At(int(order[0])) < intern.String(key) {
-			addWord()
+			addWord(nil)
+		}
+		if len(order) > 0 && words.keys.At(int(order[0])) == intern.String(key) {
+			addWord(postings)
+			return
 		}
 		v.add(intern.String(key), postings, false, meter)
 	})
 	for len(order) > 0 {
-		addWord()
+		addWord(nil)
 	}
 	return v.finish()
 }

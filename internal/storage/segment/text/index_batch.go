@@ -22,6 +22,8 @@ type batch struct {
 	words, ids, labels, numbers, ends []uint32
 	keys                              []wordKey
 	sightings                         []sighting
+	// The last frequentIDs of words are IDs.
+	frequentIDs int
 	// rare has places in words.
 	rare            []uint32
 	frequent, spare []phrase
@@ -99,7 +101,7 @@ func (b *batch) sortTokens() {
 		wordCount, idCount = wordCount+listed&^id, idCount+listed&id
 		labelCount += one(next < t.limit) & oneIfLabel(folded[t.end-2], folded[t.end-1], folded[next])
 	}
-	b.words, b.ids, b.labels = words[:wordCount], ids[:idCount], labels[:labelCount]
+	b.words, b.ids, b.labels, b.frequentIDs = words[:wordCount], ids[:idCount], labels[:labelCount], 0
 }
 
 // setKeys sets keys and numbers to those of the words, and then of the labels. It counts the words and their phrases.
@@ -136,22 +138,44 @@ type phrase struct {
 	from, to uint32
 }
 
+func (b *batch) sightingOf(t *token) sighting {
+	window, mask := (*[16]byte)(b.folded[t.start:]), &keyMasks[(t.end-t.start)%32]
+	return sightingOf(fixedHash(binary.LittleEndian.Uint64(window[:])&mask[0], binary.LittleEndian.Uint64(window[8:])&mask[1], 0, 0), t.number)
+}
+
+// takeFrequentIDs counts the IDs, and moves those that are frequent to the end of words.
+func (b *batch) takeFrequentIDs(f *frequencies) {
+	b.sightings = resized(b.sightings, len(b.ids))
+	for i, at := range b.ids {
+		b.sightings[i] = b.sightingOf(&b.tokens[at])
+	}
+	rare := b.ids[:0]
+	for i, at := range b.ids {
+		if t := &b.tokens[at]; f.ids.oneIfFrequent(b.sightings[i]) == 1 && t.end-t.start <= maxWordBytes {
+			b.words, b.frequentIDs = append(b.words, at), b.frequentIDs+1
+		} else {
+			rare = append(rare, at)
+		}
+	}
+	f.ids.count(b.sightings)
+	b.ids = rare
+}
+
 // sortByFrequency fills rare, frequent and the words' numbers.
 func (b *batch) sortByFrequency(f *frequencies) {
 	rare, frequent := resized(b.rare, len(b.words)), resized(b.frequent, len(b.words))
 	b.sightings = resized(b.sightings, len(b.words))
 	for i, at := range b.words {
 		t := &b.tokens[at]
-		window, mask := (*[16]byte)(b.folded[t.start:]), &keyMasks[(t.end-t.start)%32]
-		hash := fixedHash(binary.LittleEndian.Uint64(window[:])&mask[0], binary.LittleEndian.Uint64(window[8:])&mask[1], 0, 0)
-		b.sightings[i], b.numbers[i] = sightingOf(hash, t.number), t.number
+		b.sightings[i], b.numbers[i] = b.sightingOf(t), t.number
 	}
 	var count uint32
+	firstID := len(b.words) - b.frequentIDs
 	for i, s := range b.sightings {
 		rare[uint32(i)-count], frequent[count].key = uint32(i), uint32(i)
-		count += f.words.oneIfFrequent(s)
+		count += f.words.oneIfFrequent(s) | one(i >= firstID)
 	}
-	f.words.count(b.sightings)
+	f.words.count(b.sightings[:firstID])
 	b.rare, b.frequent = rare[:len(b.words)-int(count)], frequent[:count]
 	for i := range b.frequent {
 		p := &b.frequent[i]

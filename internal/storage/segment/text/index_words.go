@@ -382,8 +382,8 @@ func (f *finishedWords) touch(keys []uint32) {
 	intern.Keep(touched)
 }
 
-// postingsOf returns the postings of one of the keys, which are valid until the next call.
-func (f *finishedWords) postingsOf(key int) (postings []byte, divided bool) {
+// postingsOf returns the postings of one of the keys, which are valid until the next call. If the key is an ID, asID has those with no context.
+func (f *finishedWords) postingsOf(key int, asID []byte) (postings []byte, divided bool) {
 	entries := f.grouped[f.bounds[key]:f.bounds[key+1]]
 	own := intern.Bytes(f.lists.At(int(entries[len(entries)-1])))
 	f.parts, f.spelled = f.parts[:0], f.spelled[:0]
@@ -407,6 +407,6 @@ func (f *finishedWords) postingsOf(key int) (postings []byte, divided bool) {
 	for _, p := range f.parts {
 		f.joined = append(f.joined, p.postings...)
 	}
-	f.joined = append(f.joined, own...)
+	f.joined = append(append(f.joined, own...), asID...)
 	return f.joined, true
 }

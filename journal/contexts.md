@@ -2,11 +2,11 @@
 
 **Decision.** In version 3 of the segment, a word that a segment has over about 500 times gets one list of postings for each *context*: a few bytes around it.
 A phrase or an expression takes or leaves whole lists, and reads no text for them. A word's end before a number, a *label*, gets a key of its own.
-The [filter of joints](joints.md) is no longer written. On untidy lines the costliest 0.1% of jobs fell from over 220 CPU-ms a shard to under 50, for 2% more disk and a dearer build.
+The [filter of joints](joints.md) is no longer written. On untidy lines the costliest 0.1% of jobs fell from over 220 CPU-ms a shard to about 25, for 3% more disk and builds that take up to a quarter longer.
 
 ## The problem
 
-Of 3,000 jobs on one shard of 3.6M untidy lines, the 79 that took over 12 ms were nearly half of the CPU. Most were of three kinds.
+Of 3,000 jobs on one shard of 3.6M untidy lines, the 80 or so that took over 12 ms were nearly half of the CPU. Most were of three kinds.
 
 | kind | example | CPU-ms | why |
 | --- | --- | --- | --- |
@@ -36,6 +36,7 @@ whatever stands before and after. Otherwise its strings are tested.
 | --- | --- | --- | --- | --- | --- | --- |
 | untidy | 2 | 2.88, 2.41, 2.78 | 0.88, 0.71, 0.74 | 38, 25, 32 | 264, 223, 286 | 703 |
 | | 3 | 1.63, 1.62, 1.56 | 0.77, 0.75, 0.68 | 15, 16, 15 | 43, 39, 46 | 716 |
+| | 3, with the last three steps below, run later and alone | 1.66, 1.42, 1.46 | 0.83, 0.69, 0.69 | 14, 12, 13 | 27, 23, 28 | 722 |
 | real | 2 | 1.88, 1.50, 1.63 | 0.67, 0.55, 0.53 | 25, 22, 23 | 63, 52, 53 | 92 |
 | | 3 | 1.42, 1.33, 1.38 | 0.65, 0.64, 0.60 | 16, 12, 16 | 24, 24, 25 | 95 |
 | container | 2 | 1.43, 1.28, 1.36 | 0.88, 0.72, 0.82 | 11, 11, 10 | 30, 38, 20 | 211 |
@@ -43,7 +44,8 @@ whatever stands before and after. Otherwise its strings are tested.
 | plain | 2 | 0.96, 0.88, 0.82 | 0.59, 0.54, 0.51 | 7.9, 6.6, 6.1 | 15, 15, 14 | 109 |
 | | 3 | 0.71, 0.92, 0.63 | 0.45, 0.59, 0.40 | 4.9, 6.6, 4.5 | 9.4, 10, 8.4 | 110 |
 
-Container and plain lines have little text, and the gain in their means is within the noise.
+Container and plain lines have little text, and the gain in their means is within the noise. A later run gave container lines a p99.9 of 30, 26 and 24.
+The costliest untidy job of each seed still takes 40 to 68.
 
 ## What each step gained
 
@@ -58,6 +60,21 @@ These are single runs on untidy lines, in the order built, with other work landi
 | | expressions' share of the mean, µs | 790 | 220 |
 | Frequent phrases of up to 30 bytes, and not three words | `"10.0.218.165"` | 53 | 36 |
 | Knowing that `\D` needs a character | `/ids=1\d\d\d\d\d\D/` | 63 | 42 |
+| A label's key says that its number ends the value | the same | 48 | 20 |
+| A next word of up to four letters is spelled out | `"to the"` | 56 | 32 to 37 |
+| Contexts for frequent IDs | `"115838 from"` | 63 to 90 | under 20 |
+
+## On three nodes
+
+Each had two cores, and a replica of three shards of 3.6M untidy lines, with live ingest and 1% of requests stalling. These are single runs of 8 to 12 s on a busy machine, before the last step.
+A job asked for 6 lines, so that a shard sends about as many as it would among 600. Each cell is jobs a second, the share that was complete, and the p99.
+
+| | all complete | the next rate tried |
+| --- | --- | --- |
+| calm | 550, 68 ms | 750, 96% |
+| one node dead | 300, 53 ms | 400, 90% |
+
+With all 500 lines from three shards, finding and rendering those is a third of a node's CPU, and matching a quarter. Half of the jobs were then complete at 500 calm, and all at 200 with a node dead.
 
 ## Wrong guesses
 
@@ -68,7 +85,7 @@ These are single runs on untidy lines, in the order built, with other work landi
 
 ## The cost in building
 
-A line of untidy text lists 34 keys. Each row ran beside the writer of version 2 in `BenchmarkWrite`, the last two on one shared core. Runs of one pair differ by 10 points.
+A line of untidy text lists 34 keys. Each row ran beside the writer of version 2 in `BenchmarkWrite`, the last three on one shared core. Runs of one pair differ by 10 points.
 
 | against version 2 | seal | merge |
 | --- | --- | --- |
@@ -76,9 +93,11 @@ A line of untidy text lists 34 keys. Each row ran beside the writer of version 2
 | thresholds of 500, counts in one string of eight, and slots and entries fetched ahead | 0 to +6% | +15 to +21% |
 | and short hexadecimal IDs sorted as numbers | +13% | +14% |
 | and longer phrases, with the words taken in batches through passes that do not branch | +14% | +13% |
+| and short next words, and contexts for IDs: what stands | +25% | +25% |
 
-So untidy text takes about 0.6 µs a line longer at each build, which misses the aim of no cost. A merge's heap is up to 160 MiB, against 125.
-Nearly all that is left is misses in the cache: the table of contexts, the counts, and sorting the postings.
+So an untidy line takes about 1.1 µs longer at each build, which misses the aim of no cost. Sealing a real line takes 1.66 µs against 1.26, and a container line the same as before.
+An untidy merge's heap is up to 160 MiB, against 125.
+Most of the rest is misses in the cache: the table of contexts, the counts, and sorting the postings.
 Two things were not tried. A merge could carry its sources' postings over, if it kept their order. And the words of a refrain could be listed only under the refrain, which is about a quarter of all keys.
 
 ## What is left
@@ -86,7 +105,7 @@ Two things were not tried. A merge could carry its sources' postings over, if it
 - **Digits inside IDs**, such as `*196945*`, take 35 to 47 ms on container lines and 20 to 30 on untidy and real ones. They are one job in 1,500 on container lines, and read about 100 MB of random digits.
   Over half of that is copying and checking pages. An index of six-digit pieces would be several times larger than the IDs.
 - **A number of four digits** may be the middle of any UUID, and takes about 20 ms there.
-- **The first 500 occurrences** of each word, and then of each phrase, are read in every segment. That sets the cost of `"to the"` and of a busy address.
-- **A phrase of over 30 bytes** that most lines have, such as a browser's name, is still read in each: 25 to 35 ms on real lines.
-- **Words of over 24 bytes, words beyond ASCII, and words of five bytes or more with a digit** have no contexts. A phrase of only such words no longer has the joints' help, but for its labels.
+- **The first 500 occurrences** of each word, and then of each phrase, are read in every segment. That is probably why `"to the"` takes 35 ms, and a busy address 40 to 70.
+- **A phrase of over 30 bytes** that most lines have, such as a browser's name, is still read in each: 25 to 38 ms on real lines.
+- **Words of over 24 bytes, and words beyond ASCII,** have no contexts. A phrase of only such words no longer has the joints' help, but for its labels.
 - **A new substring** scans the vocabulary, for 15 to 30 ms on untidy lines if many words have it. Substrings are an eighth of the mean.

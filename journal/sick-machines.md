@@ -39,6 +39,8 @@ Only the last was built.
   So the delay is also no more than the slowest of the last 12.
 - **A verdict can still land just after a fault has healed.** The fault tool at first excused that, by waiting for the gateway's own delay to fall, but `available` does not.
   So a gateway begins to refuse only once echoes that were due after the verdict are 50 ms late from two nodes, or stop for 150 ms. `status` may still name it for 3 s. The table above is from before this rule.
+- **Silence counts from a gateway's start, and up to 2 s.** At first one that had never reached a node had no delay, so it stayed ready and won its clients' races.
+  Without the cap, a gateway that restarted while all nodes were down would make the others look slow.
 - **All gateways ask the same node at the same time,** and leave out their slowest node. With random nodes, a cluster in which one in ten is slow would give one gateway a high figure and the next a low one.
 - **Control decides,** since a cap on how many are out needs one decider. Its verdict lapses in 5 s, so with control down all serve.
 - **A gateway that is slow from its own load** looks well once it is out, and its load may slow the next. So it returns at once if the others get as slow as it was, and otherwise after a wait that doubles.

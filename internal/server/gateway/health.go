@@ -39,7 +39,7 @@ type health struct {
 
 	mu       sync.Mutex
 	echoes   []echo // the oldest first
-	lastEcho time.Time
+	lastEcho time.Time // or when the echoes began
 	// firstJudged and lastJudged span control's latest run of verdicts that the gateway is slow. refusing says that it has acted on them.
 	firstJudged, lastJudged time.Time
 	refusing                bool
@@ -70,6 +70,9 @@ func newHealth(log *slog.Logger, metrics prometheus.Registerer) *health {
 
 // measure sends echoes until ctx ends.
 func (h *health) measure(ctx context.Context, send func(context.Context) shardmap.NodeID) {
+	h.mu.Lock()
+	h.lastEcho = time.Now()
+	h.mu.Unlock()
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	ticks := time.Tick(fanout.EchoEvery)
@@ -99,7 +102,11 @@ func (h *health) add(e echo) {
 func (h *health) delay() (delay time.Duration) {
 	h.mu.Lock()
 	echoes, silence := slices.Clone(h.echoes), time.Since(h.lastEcho)
+	cutOff := !h.lastEcho.IsZero() && silence >= echoTimeout
 	h.mu.Unlock()
+	if cutOff { // All such gateways are equally bad, however long it has lasted.
+		return echoTimeout
+	}
 	if len(echoes) == 0 {
 		return 0
 	}

@@ -90,3 +90,19 @@ func TestAVerdictCountsOnlyIfTheFaultOutlastsIt(t *testing.T) {
 		})
 	}
 }
+
+// A new gateway may be behind a firewall. But while all nodes are down, it is no better and no worse than an old one.
+func TestAGatewayThatNeverReachedANodeHasTheDelayOfOneThatLostThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var old, fresh health
+		old.add(echo{node: 1, took: time.Millisecond})
+		time.Sleep(time.Minute)
+		go fresh.measure(t.Context(), func(context.Context) shardmap.NodeID { return 0 })
+		if time.Sleep(time.Second); fresh.delay() != 0 {
+			t.Errorf("while it connects, its delay is %v", fresh.delay())
+		}
+		if time.Sleep(2 * time.Second); fresh.delay() < time.Second || fresh.delay() != old.delay() {
+			t.Errorf("its delay is %v, and the old one's %v", fresh.delay(), old.delay())
+		}
+	})
+}

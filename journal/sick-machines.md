@@ -81,6 +81,7 @@ Both paths were already simulated, and neither can lose a saved line.
 
 An empty node has no symptom. So an isolated one and all the others dial each other, and it returns when every pair connects. A sample of them would let a node that is cut from only its fellows return, and its copies hang.
 A slow one has no such test, and is tried again after an hour, or when it restarts. A machine that stays slow thus costs a few copies an hour.
+The map has the run that was slow. While only the controller knew it, a reboot that took the controller too went unnoticed. A new controller still starts the hour again.
 
 ## Which replica is asked first
 

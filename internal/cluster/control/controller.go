@@ -198,7 +198,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		}
 		c.roster.updateNodes(draft, c.member.config.Policy.ShrinkAfter)
 		for id, quarantine := range c.quarantiner.Plan(view, c.roster.calm) {
-			draft.edit().Nodes[id-1].Quarantine = quarantine
+			draft.edit().Nodes[id-1].SetQuarantine(quarantine, view.Nodes[id].Run)
 		}
 		c.followRecovery(draft)
 		c.checkNodes(draft)

@@ -26,7 +26,6 @@ type Quarantiner struct {
 type pendingChange struct {
 	to    shardmap.Quarantine
 	since time.Duration
-	run   uint64 // the node's, then
 }
 
 // NewQuarantiner returns one that has seen nothing yet.
@@ -44,11 +43,11 @@ func (q *Quarantiner) Plan(v View, now time.Duration) map[shardmap.NodeID]shardm
 			continue
 		}
 		change, ok := q.pending[n.ID]
-		if !ok || change.to != to || change.run == 0 && run != 0 {
-			change = pendingChange{to, now, run}
+		if !ok || change.to != to {
+			change = pendingChange{to, now}
 			q.pending[n.ID] = change
 		}
-		restarted := n.Quarantine == shardmap.SlowSearches && run != 0 && run != change.run
+		restarted := n.Quarantine == shardmap.SlowSearches && run != 0 && run != n.SlowRun
 		due := restarted || now-change.since >= q.wait(n.Quarantine, to)
 		if due && (to == shardmap.NoQuarantine || e.quarantined[to] < e.limit) {
 			changes[n.ID] = to

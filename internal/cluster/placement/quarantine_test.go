@@ -25,7 +25,7 @@ func (w *sickWorld) run(d time.Duration) {
 			w.Nodes[n.ID].Reaches = slices.DeleteFunc(w.Map.Witnesses(n.ID), func(to nodeID) bool { return w.reaches != nil && !w.reaches(n.ID, to) })
 		}
 		for id, quarantine := range w.quarantiner.Plan(w.View, w.now) {
-			w.Map.Node(id).Quarantine = quarantine
+			w.Map.Node(id).SetQuarantine(quarantine, w.Nodes[id].Run)
 		}
 	}
 }
@@ -114,6 +114,19 @@ func TestASlowNodeIsEmptiedUntilItRestartsOrAnHourHasPassed(t *testing.T) {
 		w.run(time.Minute)
 		w.expect(t, "in the end", slow, 3)
 	}
+}
+
+// A reboot of the slow machine does that, if the controller is on it.
+func TestASlowNodeThatRestartsBetweenTwoControllersReturns(t *testing.T) {
+	const slow = 4
+	w := sickWorldOf(9, 3)
+	w.Nodes[slow].Run, w.Nodes[slow].Late = 1, true
+	w.run(time.Minute)
+	w.expect(t, "while it is slow", slow, 0)
+	w.Nodes[slow].Run, w.Nodes[slow].Late = 2, false
+	w.elect()
+	w.run(time.Minute)
+	w.expect(t, "after the reboot", slow, 3)
 }
 
 func TestLatenessWithAnotherCauseMovesNothing(t *testing.T) {

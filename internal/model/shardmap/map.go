@@ -56,6 +56,8 @@ type Node struct {
 	Unchecked uint64
 	// Quarantine is set while control keeps replicas off the node.
 	Quarantine Quarantine
+	// SlowRun is the run of the node that was found slow, while its Quarantine is SlowSearches.
+	SlowRun uint64
 }
 
 // Map is one version of the cluster's layout. It is immutable once published.

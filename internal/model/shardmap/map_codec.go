@@ -40,6 +40,7 @@ func (n *Node) Walk(c *pb.Codec) {
 	pb.Bool(c, 8, &n.Unheard)
 	pb.Uint(c, 9, &n.Unchecked)
 	pb.Uint(c, 10, &n.Quarantine)
+	pb.Uint(c, 11, &n.SlowRun)
 }
 
 // Walk implements pb.Walker. Maps of earlier formats also have the fields in oldSettings, and 50 and 51.

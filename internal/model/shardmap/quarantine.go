@@ -17,6 +17,14 @@ func (q Quarantine) String() string {
 	return map[Quarantine]string{NoQuarantine: "none", Isolated: "isolated", SlowSearches: "slow"}[q]
 }
 
+// SetQuarantine takes the node's present run, so that any controller can tell when a slow node has restarted.
+func (n *Node) SetQuarantine(q Quarantine, run uint64) {
+	n.Quarantine, n.SlowRun = q, 0
+	if q == SlowSearches {
+		n.SlowRun = run
+	}
+}
+
 // Witnesses returns the nodes to which a node must try to connect, to show when an isolation has ended.
 // For an isolated node they are all the others, and for any other node the isolated ones.
 func (m *Map) Witnesses(self NodeID) (ids []NodeID) {

@@ -26,8 +26,8 @@ type backlog struct {
 	// gone is when each element of the last report will have been worked off.
 	gone [msg.Tiers]atomic.Int64
 	// sentGone is the same for the requests that have been sent since.
-	sentGone             atomic.Int64
-	busyUntil, slowUntil atomic.Int64
+	sentGone                           atomic.Int64
+	busyUntil, slowUntil, excusedUntil atomic.Int64
 	// refusing is set from a refusal until the next answer. Such a node is idle, and of no use.
 	refusing atomic.Bool
 	pressure pressure
@@ -72,9 +72,10 @@ func (b *backlog) slow(now Time) bool { return now < Time(b.slowUntil.Load()) }
 //
 // A shard that nobody answers for does not limit the others. Nor do a few whose replicas are all
 // many times too slow: answers that lack those shards are of more use than refusals of nearly all.
+// Their nodes are marked as excused.
 func SlowestBacklog(shards [][]*Node, now Time) msg.Backlog {
 	var ofAll, ofSound msg.Backlog
-	faulty := 0
+	var faulty [][]*Node
 	for _, replicas := range shards {
 		least, slow := shardBacklog(replicas, now)
 		for tier, d := range least {
@@ -84,11 +85,14 @@ func SlowestBacklog(shards [][]*Node, now Time) msg.Backlog {
 			}
 		}
 		if slow {
-			faulty++
+			faulty = append(faulty, replicas)
 		}
 	}
-	if faulty > maxFaulty(len(shards)) {
+	if len(faulty) > maxFaulty(len(shards)) {
 		return ofAll
+	}
+	for _, n := range slices.Concat(faulty...) {
+		n.backlog.excusedUntil.Store(int64(now + time.Second))
 	}
 	return ofSound
 }
@@ -130,9 +134,9 @@ func (s *Scatter) extraWait(node *Node, now Time) time.Duration {
 }
 
 // refusable reports whether a node may turn down a request that is sent now. Later, a search has cost too much to be refused.
-// A slow node may not, for the reason that SlowestBacklog gives.
+// A node that SlowestBacklog has excused may not.
 func (s *Scatter) refusable(sh *shard, node *Node, now Time) bool {
-	if maxFaulty(len(s.shards)) > 0 && node.backlog.slow(now) {
+	if now < Time(node.backlog.excusedUntil.Load()) {
 		return false
 	}
 	return s.expected > 0 && sh.rounds == 1 && now-s.began < s.config.Budget.Timeout/8

@@ -47,6 +47,7 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 			continue
 		}
 		s := q.tasks[i].session
+		q.pace.judge(s, false)
 		if s.opening {
 			waited = max(waited, now.Sub(s.queued))
 		}
@@ -107,17 +108,29 @@ type pace struct {
 
 // observe takes a search that has just been answered.
 func (p *pace) observe(s *session) {
-	const kept, maxRatio, overRatio = 1 - 1.0/64, 16, 3
+	const kept, maxRatio = 1 - 1.0/64, 16
 	if s.expected == 0 {
 		return
 	}
 	ratio := float64(s.worked()) / float64(s.expected)
 	p.ratios, p.samples = p.ratios*kept+min(ratio, maxRatio), p.samples*kept+1
-	p.overShare -= p.overShare / 10
-	if ratio > overRatio {
-		p.overShare += 0.1
+	p.judge(s, true)
+}
+
+// judge counts each search once: as soon as it has taken several times what was expected, or else when it ends.
+// To wait for every end would be slow, and on an overloaded node only the cheapest searches reach theirs.
+func (p *pace) judge(s *session, ended bool) {
+	const overRatio, weight, slowFrom = 3, 0.1, 0.6
+	over := s.worked() > overRatio*s.expected
+	if s.judged || !over && !ended {
+		return
 	}
-	p.slow.Store(p.overShare > 0.6)
+	s.judged = true
+	p.overShare *= 1 - weight
+	if over {
+		p.overShare += weight
+	}
+	p.slow.Store(p.overShare > slowFrom)
 }
 
 func (p *pace) scale(expected time.Duration) time.Duration {

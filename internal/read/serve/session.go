@@ -43,6 +43,8 @@ type session struct {
 	// expected is as in the round's msg.Ask. lateAt is when the round becomes late.
 	expected time.Duration
 	lateAt   time.Time
+	// judged is set once the queue's pace has counted the search.
+	judged bool
 
 	// Helpers and the queue read these too.
 	workedNanos atomic.Int64

@@ -29,11 +29,28 @@ The *crowd* is searches of 100 ms at three times the capacity, through nine gate
 
 | step | effect in the model |
 | --- | --- |
-| a gate on the slowest backlog, with late searches first | at 3 times the capacity, partial fell from 10% of those admitted to none, and useful work rose from 54% to 95% |
+| a gate on the slowest backlog, with late searches first | at 3 times the capacity, partial fell to none, and useful work was 95%. The [earlier entry](fleet-overload.md) had 10% and 54% |
 | late costly searches take only one turn in four from cheap ones | cheap searches' p99 beside the crowd fell from 1.5 s to 0.5 or 0.7 |
 | costly searches choose a replica by their own tier's backlog, and report at their first turn | they had piled on one replica, and were raced while they waited unheard |
 | a full node turns a search down | the crowd's own partial share fell from 33% to 5%. Nine gateways had each taken the same room |
 | a silent node is gone if another replica speaks | a cut in overload had left up to 8 shards of a search waiting on the cut nodes, since all were slow |
+
+The last form, in the model of 600 nodes and nine gateways, with one seed:
+
+| load | served, of capacity | without lists | partial | refused |
+| --- | --- | --- | --- | --- |
+| 3 times the capacity | 96% | 134 of 2,426 | 0 | 5,172 |
+| a zone cut, and 2.3 times what the other two can serve, from 200 callers | 104% | 195 of 1,756 | 0 | 2,064 |
+| cheap searches beside the crowd | all | 2 of 759 | 0 | 0 |
+| the crowd itself | | | **16 of 88** | 217 |
+
+On real nodes, at 50 jobs a second:
+
+| beside the jobs | their p99, ms |
+| --- | --- |
+| nothing | 35; 28 |
+| 20 exports that begin together | 76 over 12 s; in another run, 131 in the first 2 s and 38 after |
+| one job in five over 6 hours, on one shard of 43 million plain lines and two cores | 26; 15. The long ones' was 64; 52 |
 
 ### What failed, or was guessed wrong
 
@@ -51,6 +68,7 @@ The *crowd* is searches of 100 ms at three times the capacity, through nine gate
 
 If the slowest group always set the limit, three sick machines would get most of a fleet's searches refused, where three dead ones cost only their shards.
 So a node says when most searches take it over three times what was expected, which needs it to be about eight times as slow. A few such shards set no limit.
+A search counts as soon as it overruns. Going by those that had ended got a fifth of a fleet's searches refused, against 0 to 3%.
 Between about three and eight times, the group does set the limit, and [a few answers are still partial](bug-overload-answers-partial.md).
 
 ## Senders
@@ -63,6 +81,8 @@ Between about three and eight times, the group does set the limit, and [a few an
 | admission by cost alone | 149,000 | 102, 456, 40 | 222, 1,546 | 728, 27 |
 | and seals give way even when tables queue | 131,000 | 595, 3, 0 | 150, 658 | 143, 0 |
 | **and replies are held above 70% busy** | 46,000 | 598, 0, 0 | 18, 101 | 76, 0 |
+
+A later run, with cheaper ingest, saved 87,000 lines a second. All 651 jobs were complete, with a p99 of 87 ms against a calm 52.
 
 Giving way cost the senders nothing, but left searches only 32% of the core, since appends do not yield. Holding replies costs a replay two thirds of its speed on one core,
 for as long as somebody searches every second. A node that nobody searches takes lines as fast as before. Other shares than 70% were not tried.

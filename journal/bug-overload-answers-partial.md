@@ -12,7 +12,7 @@ Admission ignored one slow group on purpose. In a flood of writes, seals stopped
 
 **What is fixed.** [Admission by cost](admit-by-cost.md) leaves under 0.1% of ordinary searches partial at three times the capacity, with a zone down too. Senders are slowed.
 
-**What remains.** Where the usual search takes 20 ms or more on the slowest nodes, 1 to 7% of those admitted in overload are still partial in the model.
+**What remains.** Where the usual search takes 20 ms or more on the slowest nodes, 1 to 7% of those admitted in overload are still partial in the model of 30 nodes, and up to 18% in that of 600.
 That is a crowd of costly searches, which spoils only its own, or nodes that are several times too slow. Most of them cost several times the mean of their kind.
 
 **What a fix needs.** A search's own cost before it runs, as from the size of its candidates in a few segments. Or limits so low that the nodes would often be idle.

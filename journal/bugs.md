@@ -146,6 +146,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The test of expiring tokens fails by chance if the tail is slow to start](bug-expiry-test-races-its-token.md)
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
+- [An expression with two numbers that start alike misses lines](bug-expression-with-two-like-numbers.md)
 - [A replica whose disk has failed says that it is busy, and writes are not diverted](bug-failing-laggard-says-busy.md)
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)

@@ -133,3 +133,16 @@ func TestAWordWithEndlessContextsIsStillFound(t *testing.T) {
 		checkCountIn(t, sources, records, query.Quote(records[r.IntN(len(records))].Message[7*r.IntN(199):][:9]))
 	}
 }
+
+// What an expression asks of one number's digits must not be joined to the text before another that starts alike.
+func TestAnExpressionWithTwoNumbersThatStartAlike(t *testing.T) {
+	r := querytest.NewRandom(1)
+	records := make([]line.Record, 3000)
+	for i := range records {
+		records[i].Message = r.Letters("ghijklmnop", 30) + " status=503 in 52 ms (5 tries)"
+	}
+	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
+	for _, source := range []string{`/status=5\d\d in 5\d ms/`, `/=5\d\d .. 5\d\D/`, `/ 5\d\D.*\(5\b/`, `/=5\d+.*\(5\D/`} {
+		checkCountIn(t, sources, records, source)
+	}
+}

@@ -55,10 +55,15 @@ func placeIn(phrases []query.Term, t query.Term) wantedTerm {
 			if text[start:end] != t.Word || t.Starts != (p.Starts || start > 0) || t.Ends != (p.Ends || end < len(text)) {
 				continue
 			}
-			if end == len(text) {
+			if end < len(text) {
+				return wantedTerm{t, text[:start], text[end:], p}
+			}
+			// Two phrases may end with the same word and ask for different digits after it, as in /=5\d\d 5\d/.
+			last := p
+			last.Word, last.Starts = t.Word, t.Starts
+			if last == t {
 				return wantedTerm{Term: t, before: text[:start]}
 			}
-			return wantedTerm{t, text[:start], text[end:], p}
 		}
 	}
 	return wantedTerm{Term: t}

@@ -299,6 +299,9 @@ func (c *Controller[T]) expireHolds(now Time) {
 
 func (c *Controller[T]) start(now Time, s *Search[T]) {
 	s.PastCapacity = c.pastCapacity(now, s)
+	if c.queuedForNodes(now, s) {
+		s.excess.strained(now)
+	}
 	s.excess.started(s.Expected)
 	s.asking = true
 	c.gate.count(s.tier, 1)
@@ -312,13 +315,18 @@ func (c *Controller[T]) start(now Time, s *Search[T]) {
 	c.decisions = append(c.decisions, Decision[T]{Search: s, Start: true})
 }
 
-// pastCapacity reports whether a search that starts now has nearly been refused, or others like it are being refused.
+// pastCapacity reports whether a search that starts now has nearly been refused, has met a lasting queue, or others like it are being refused.
 // In a severe overload no saving would make room for most of those, so the few that run are left whole.
 func (c *Controller[T]) pastCapacity(now Time, s *Search[T]) bool {
 	if c.fullness(s) < nodesLimitFrom || s.excess.severe(now) {
 		return false
 	}
-	return now-s.Arrival > s.Patience*3/4 || s.excess.at(now) > 0
+	return now-s.Arrival > s.Patience*3/4 || s.excess.at(now) > 0 || s.excess.lasting(now) && c.queuedForNodes(now, s)
+}
+
+// queuedForNodes reports whether a search that starts now has waited for longer than a queue should stand.
+func (c *Controller[T]) queuedForNodes(now Time, s *Search[T]) bool {
+	return now-s.Arrival > s.Patience/5 && c.fullness(s) >= nodesLimitFrom
 }
 
 // stopAsking takes a search out of the gate, and learns its cost. Of one that was cut short, that is only a lower bound.

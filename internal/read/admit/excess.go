@@ -5,10 +5,12 @@ import "time"
 const (
 	// The share is a moving average over about excessSamples cheap searches, or fewer costly ones.
 	excessSamples = 32
-	// An overload ends when the share falls under endsAt, or excessLasts after its last refusal.
+	// A share under endsAt counts as none. An overload ends excessLasts after a search was last strained.
 	endsAt, excessLasts = 0.02, 2 * time.Second
-	// Once one has gone on for lastingFrom, patience shrinks with the share. From quickFrom, only leastPatience of it is left.
-	lastingFrom, quickFrom, leastPatience = 750 * time.Millisecond, 0.25, 0.05
+	// Once an overload has gone on for lastingFrom, a search has lastingPatience of its patience.
+	// While others are refused it has refusingPatience, or leastPatience from a share of quickFrom.
+	lastingFrom, quickFrom                           = 750 * time.Millisecond, 0.25
+	lastingPatience, refusingPatience, leastPatience = 0.5, 0.2, 0.05
 	// An overload is severe from when the share reaches severeFrom, until it has stayed below that for excessLasts.
 	severeFrom = 0.5
 )
@@ -17,7 +19,7 @@ const (
 // through a passing queue, but not through a lasting one. So the larger the share, the sooner a search is refused.
 type excess struct {
 	share float64
-	// These are times of refusals in the present overload.
+	// These are times of strained searches in the present overload.
 	first, last, lastSevere Time
 }
 
@@ -32,20 +34,33 @@ func (e *excess) started(cost time.Duration) { e.share -= e.share * weightOf(cos
 
 func (e *excess) refused(now Time, cost time.Duration) {
 	share := e.at(now)
-	if share == 0 {
-		e.first = now
-	}
-	e.share, e.last = share+(1-share)*weightOf(cost), now
-	if e.share >= severeFrom && e.lasting() {
+	e.strained(now)
+	e.share = share + (1-share)*weightOf(cost)
+	if e.share >= severeFrom && e.lasting(now) {
 		e.lastSevere = now
 	}
+}
+
+// strained notes that a search was refused, or waited long for the nodes.
+func (e *excess) strained(now Time) {
+	longestGap := lastingFrom / 2
+	if e.lasting(now) {
+		longestGap = excessLasts
+	}
+	e.share = e.at(now)
+	if e.share == 0 && now-e.last > longestGap {
+		e.first = now
+	}
+	e.last = now
 }
 
 func weightOf(cost time.Duration) float64 {
 	return min(float64(max(cost, leastCost))/float64(excessSamples*leastCost), quickFrom)
 }
 
-func (e *excess) lasting() bool { return e.last-e.first >= lastingFrom }
+func (e *excess) lasting(now Time) bool {
+	return e.last-e.first >= lastingFrom && now-e.last <= excessLasts
+}
 
 func (e *excess) severe(now Time) bool { return e.lastSevere != 0 && now-e.lastSevere < excessLasts }
 
@@ -54,8 +69,10 @@ func (e *excess) shorten(patience time.Duration, now Time) time.Duration {
 	switch {
 	case e.severe(now):
 		left = leastPatience
-	case e.lasting():
-		left = max(1-e.at(now)/quickFrom, leastPatience)
+	case e.lasting(now) && e.at(now) > 0:
+		left = min(max(1-e.at(now)/quickFrom, leastPatience), refusingPatience)
+	case e.lasting(now):
+		left = lastingPatience
 	}
 	return time.Duration(float64(patience) * left)
 }

@@ -9,7 +9,7 @@ import (
 
 // backlogLimits are long enough to keep the nodes busy, and short enough for a search to
 // end within the usual 2 s. They are times, so they hold whatever a search costs or a node can do.
-var backlogLimits = msg.Backlog{160 * time.Millisecond, 250 * time.Millisecond, 300 * time.Millisecond}
+var backlogLimits = msg.Backlog{120 * time.Millisecond, 250 * time.Millisecond, 300 * time.Millisecond}
 
 const (
 	// The backlog is read afresh every readEvery.
@@ -21,8 +21,8 @@ const (
 // gate lets a search start if the slowest shard's backlog leaves it the time to end.
 //
 // A report is a little old, and other gateways act on it too. So each scales it by how its own running searches
-// have changed since, as if all had done the same. With a backlog of 120 ms, and 5 searches usually running here,
-// a seventh would make it 120 × 7/6 = 140 ms, and may start. An eighth would make 160, and waits.
+// have changed since, as if all had done the same. With a backlog of 90 ms, and 5 searches usually running here,
+// a seventh would make it 90 × 7/6 = 105 ms, and may start. An eighth would make 120, and waits.
 // No gateway needs to know how many others there are.
 type gate struct {
 	read    func(Time) msg.Backlog
@@ -61,8 +61,8 @@ func (g *gate) fullness(of msg.Tier, expected, timeout time.Duration) (most floa
 		switch {
 		case t > 0: // Even on idle nodes, a burst of costly searches must wait to be reported.
 			forecast += float64(min(expected, msg.TierCosts[t])) * max(g.running[t]-g.usual[t], 0)
-		case of > 0: // Costly searches leave half of the room to cheap ones.
-			forecast *= 2
+		case of > 0: // Costly searches leave a third of the room to cheap ones.
+			forecast *= 1.5
 		}
 		most = max(most, forecast/float64(limits[t]))
 	}

@@ -18,14 +18,14 @@ func TestTheGatesExample(t *testing.T) {
 		s.arrive(0, "", scriptFlow, 1)
 	}
 	s.Decisions()
-	s.report(120*ms, 120*ms, 120*ms)
+	s.report(90*ms, 90*ms, 90*ms)
 	for _, name := range []string{"sixth", "seventh", "eighth"} {
 		s.arrive(time.Second, name, scriptFlow, 1)
 	}
 	s.expect("sixth", "seventh")
 	s.arrive(time.Second, "engineer", engineerFlow, 1)
 	s.expect("engineer")
-	s.report(100*ms, 100*ms, 100*ms)
+	s.report(75*ms, 75*ms, 75*ms)
 	s.Tick(s.NextTick())
 	s.expect("eighth")
 }

@@ -27,6 +27,8 @@ func (q *queue) full(ask *msg.Ask) bool {
 	tier, limit := msg.TierOf(ask.Expected), max(ask.Budget/4, leastLimit)
 	if tier > 0 { // Cheap searches that have yet to come will go first too.
 		limit = limit * 2 / 3
+	} else {
+		limit = limit * 3 / 4
 	}
 	// A long wait with little work behind it was only a pause of the process.
 	ahead, waited := q.aheadNanos[tier].Load(), q.waitedNanos.Load()

@@ -55,6 +55,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A gateway's tails share one poll](shared-polls.md)
 - [One design for admission](admission.md)
 - [Admit by cost](admit-by-cost.md)
+- [Dividing a shard's searches among uneven machines](balance.md)
 - [Warm a restarted node by reading in order](warming.md)
 
 ## Queries

@@ -106,4 +106,4 @@ With one node of three killed, at 40 jobs a second and with a core each, their p
 | 35% | 309, 251 | 310, 372 |
 | 50% | 1,007, 987 | 1,389, 1,085; but 97.4 and 96.1% complete |
 
-A cold replica does [cost 2 to 3 times as much](../docs/performance.md). So load still leaves a machine only when it is over twice as slow as the median, or has 30 ms more backlog.
+A cold replica does [cost 2 to 3 times as much](../docs/performance.md). Load now leaves a machine [by its usual backlog](balance.md).

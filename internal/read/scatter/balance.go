@@ -62,7 +62,9 @@ func (p *pressure) usualBacklog(now Time) time.Duration {
 }
 
 // nextPosition returns 0, 1/2, 1/4, 3/4 and so on. Even a few searches then divide in nearly the right shares.
-func (f *Fleet) nextPosition() float64 { return float64(bits.Reverse32(f.searches.Add(1)-1)) / (1 << 32) }
+func (f *Fleet) nextPosition() float64 {
+	return float64(bits.Reverse32(f.searches.Add(1)-1)) / (1 << 32)
+}
 
 // ranks returns the index of the replica that this search prefers, and of the one to ask if that is down or passed over.
 // The second replica's share is the lowest positions, and the third's the highest.

@@ -54,6 +54,8 @@ var (
 
 // sumCells hands on the sums of all shards' cells, one range of groups at a time.
 func (c *Call) sumCells(q cellQuestion) (sum cellSum, err error) {
+	turn := &sumTurn{call: c}
+	defer turn.release()
 	for try := 1; try == 1 || errors.Is(err, errStartOver); try++ {
 		// The first try takes it that no diverted batch will turn up. The second waits for that, but not for a dead shard.
 		mergeFrom := c.Budget.Deadline()
@@ -64,7 +66,7 @@ func (c *Call) sumCells(q cellQuestion) (sum cellSum, err error) {
 			mergeFrom = now + (c.Budget.Stop()-now)/4
 		}
 		p := c.newPager(q, mergeFrom)
-		p.lastTry = try == maxCountTries
+		p.turn, p.lastTry = turn, try == maxCountTries
 		sum, err = p.run(q.begin())
 		p.close()
 	}

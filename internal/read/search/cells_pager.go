@@ -38,6 +38,7 @@ type pager struct {
 	call  *Call
 	group *Group
 	part  int
+	turn  *sumTurn
 	// firsts gathers the first pages. Until it has settled, none is merged before mergeFrom.
 	firsts    *counter
 	mergeFrom scatter.Time
@@ -104,13 +105,21 @@ func (p *pager) sumRange() error {
 		if err := p.joinFirstPages(); err != nil {
 			return err
 		}
-		p.ask()
+		queued := p.turn.isAwaited()
+		if !queued {
+			p.ask()
+		}
 		now, until := fanout.Now(), c.Budget.Deadline()
 		switch {
 		case c.sumUntil != 0 && now >= c.sumUntil:
 			return errOverdue
 		case len(p.arrived) > 0:
 			until = now
+		case p.firsts.settled && g.owed[p.part] == 0 && queued:
+			if err := p.turn.await(); err != nil {
+				return err
+			}
+			continue
 		case p.firsts.settled && g.owed[p.part] == 0:
 			return p.endRange()
 		case !p.firsts.settled && now < p.mergeFrom:
@@ -145,6 +154,7 @@ func (p *pager) joinFirstPages() error {
 			continue
 		}
 		s.first, s.joined, s.next = reply, true, p.table.From
+		p.turn.wanted = p.turn.wanted || isOfLargeSum(reply)
 		if s.next.Before(reply.Next) {
 			s.next, p.arrived = reply.Next, append(p.arrived, shardCells{line.ShardID(i), reply.States})
 		}

@@ -69,7 +69,9 @@ type Service struct {
 	slowLog *throttle.Limiter
 	// largeTallies is a semaphore, with an element for each large count under way.
 	largeTallies chan struct{}
-	pagers       pagers
+	// largeSums is a semaphore, with an element for each sumTurn that is held.
+	largeSums chan struct{}
+	pagers    pagers
 	// probers is a semaphore, with an element for each answer that is probing the shards for hints.
 	probers    chan struct{}
 	sightings  sightingsByList
@@ -98,6 +100,7 @@ func New(config Config) *Service {
 		refusals:     newRefusalLimiter(),
 		slowLog:      throttle.New(2, 20),
 		largeTallies: make(chan struct{}, maxLargeTallies),
+		largeSums:    make(chan struct{}, maxLargeSums),
 		probers:      make(chan struct{}, maxProbers),
 	}
 	s.admission = newAdmission(config.MemoryBytes, s.cluster.Backlog)

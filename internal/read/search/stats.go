@@ -107,12 +107,15 @@ func (j *statsJob) summedTable(page msg.CellPage, optional bool) (*statsTable, e
 	return t, err
 }
 
-// orAllGroups reads every group, if a counted table may lack higher rows. That table stands unless this succeeds.
+// orAllGroups reads every group, if a counted table may lack higher rows. That table stands unless this succeeds or is refused.
 func (j *statsJob) orAllGroups(counted *statsTable, err error) (*statsTable, error) {
 	if err != nil || !counted.mayLackHigherRows() || j.call.gaveUp {
 		return counted, err
 	}
-	if all, err := j.summedTable(msg.CellPage{}, true); err == nil && j.call.isAsWholeAs(all.cellSum, counted.missing) {
+	switch all, err := j.summedTable(msg.CellPage{}, true); {
+	case errors.Is(err, ErrBusy):
+		return nil, err
+	case err == nil && j.call.isAsWholeAs(all.cellSum, counted.missing):
 		return all, nil
 	}
 	return counted, j.call.ctx.Err()

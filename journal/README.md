@@ -65,6 +65,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Hints from stored lines come from probes after the answer](hints-from-data.md)
 - [Statistics ride on the count](statistics.md)
 - [Statistics work once for many lines](statistics-speed.md)
+- [Statistics are merged page by page](statistics-pages.md)
 - [A line's template is its own, and the gateway folds templates into patterns](patterns.md)
 - [A plan on the wire](query-plan.md)
 - [Stages that finish a question](stages.md)

@@ -65,6 +65,22 @@ Each later change by itself, in CPU. Runs differ by up to a third.
 
 Percentiles and distinct counts have their own stores now. The libraries' took several allocations for each cell, and for each merge. That was not timed alone.
 
+## Large sums take turns
+
+Equal shares cost throughput: together, sums by trace took twice as long as one after another, and half of eight ended partial. The likely cause, which was not profiled, is that
+smaller tables and cells dropped between pages both search the range again. A first page's range of hashes tells how large the shard's answer is. Past 8 MiB, a sum needs one of the gateway's two turns
+before it asks for more. Smaller sums do not wait, which is what was wrong with the first build's permits. Where one group fills a first page the estimate is rough, and a smaller sum may take a turn too.
+
+Refusing on the nodes was rejected by reasoning: each would pick different questions, and all would fail. Refusing with no wait would fail a dashboard's third panel, which has the time to finish.
+
+Each is one run, on 3 shards with 1.5 million groups, with all members on 3 cores. One sum takes 1.1 to 2.1 s.
+
+| sums at once, with 20 s | equal shares | turns |
+| --- | --- | --- |
+| 4 | complete in 6.6 to 8.8 s | complete in 3.4 to 5.9 s |
+| 8 | 2 complete, 4 partial, 2 busy | 5 complete, 3 busy |
+| 8, through two gateways | 4 complete, 4 partial | 4 complete, 4 busy |
+
 ## What went wrong
 
 - Dividing rows by a column's sections gained nothing, since `service` has none. It was removed.
@@ -76,9 +92,10 @@ Percentiles and distinct counts have their own stores now. The libraries' took s
 
 - Half of ClickHouse's CPU is met only for some queries: see [the figures](../docs/stages.md#speed). A sum by an ID hashes and moves every group twice, on the node and on the gateway.
   An `extract` spends two fifths of its time spelling messages.
-- Equal shares are fair, but cost throughput. Four sums by trace at once took 5 s. Of eight, with 20 s, two were complete, two busy and four partial, probably since smaller tables search the range more often. Nodes peaked at 790 MiB under 32.
+- Turns are a gateway's, so many gateways can still crowd a node. A sum is known to be large only after its first search of the range. Without turns, nodes peaked at 790 MiB under 32 sums.
+- A sum of several ranges waits for a dead shard in the first, and may then lack the time for the others. It is partial either way, but then names every shard.
 - One goroutine merges a question's pages, at about 150 ns a cell. Stages other than a first `where` take 1.5 µs a row.
 - A histogram's tally and the patterns' table still sum by themselves. Both take only what the first credits allow.
 - Nothing was measured on several machines. The simulation asks no statistics.
 
-**Tests.** `cells_test.go` and `TestPipelinesAgreeWithTheNaiveEvaluator` in `internal/read/search`, the latter also with tiny pages and tables, and `table_test.go` in `internal/model/agg`.
+**Tests.** `cells_test.go`, `cells_turn_test.go` and `TestPipelinesAgreeWithTheNaiveEvaluator` in `internal/read/search`, the latter also with tiny pages and tables, and `table_test.go` in `internal/model/agg`.

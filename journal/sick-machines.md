@@ -62,6 +62,10 @@ A client that neither leaves nor heeds `/ready` kept it loaded. It was then judg
 
 In an overload of 900 jobs a second, of which 9% were refused, no gateway was judged slow, and each of three got 6,020 requests, give or take one.
 
+With six nodes, and all the traffic on one gateway of two, none was taken out by a bulk load, six exports, a rolling restart or a stop of every node. Nor by 400 jobs a second, while the gateways had a core apart from the nodes.
+But where it shared three saturated cores with the nodes and the load tool, at 250 jobs a second, its delay reached 206 ms against the other's 21. It then stayed out,
+since its heavy clients had one URL and were served as a last resort. Plain HTTP readers of that address got 429 for 94% of their counts.
+
 **Limit.** A packet lost between the client and a gateway stalls one read while the probes pass. Control cannot see that link either.
 
 ## What shows that a node is slow

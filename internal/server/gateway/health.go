@@ -38,7 +38,7 @@ type health struct {
 	log *slog.Logger
 
 	mu       sync.Mutex
-	echoes   []echo // the oldest first
+	echoes   []echo    // the oldest first
 	lastEcho time.Time // or when the echoes began
 	// firstJudged and lastJudged span control's latest run of verdicts that the gateway is slow. refusing says that it has acted on them.
 	firstJudged, lastJudged time.Time

@@ -41,8 +41,8 @@ On 200 groups at 80%, one run went from 119 and 622 ms to 85 and 492, with none 
 - **Choosing the share by a hash of the query** was built first. But one popular query would then move as a whole, and [a hash had gained nothing](sick-machines.md) for a dead node's searches.
   A fixed sequence of positions replaced it, without a comparison. Moving the kinds of job that lose least was not tried.
 
-**The model may overstate a cold cache.** On three real nodes that took no lines, even an equal spread cost no more for each job once all had seen 4,000.
-Their first jobs cost nearly twice as much. With new segments arriving, each further replica should pay some of that again, which we did not measure.
+**The model may overstate a cold cache.** On three real nodes that were taking lines, a job cost 13.4, 17.0 and 15.1 ms of processor time when shards kept to their first replicas,
+and 14.6 and 15.6 when they were spread equally, in alternate runs of 25 s. So a lasting share costs less than the noise, while three replicas fit in memory. A node's first jobs did cost nearly twice as much.
 
 ## Past capacity
 
@@ -60,3 +60,20 @@ The price is lists: on 3 nodes 34% of searches lost theirs, against 26%. Beside 
 - A lower limit alone, even 70 ms, left a p50 of over 300 ms. A larger target for the window changed nothing.
 - Cutting patience to a fifth at once refused 225 searches on 3 nodes, which leaving out lists would have served.
 - Before the node's limit was lowered, the test of a flood with a zone down failed, with 3 partial answers. Over 20 seeds there were 3 in 38,000 before and 2 after, so that risk remains. The p50 fell from 421 to 385 ms.
+
+## On real processes
+
+Three nodes of one core, two gateways, 3.6 million container lines a shard, 1% of stalls, no ingest and no TLS. A spinning process took half of one node's core.
+Each cell has two runs of 5 to 7 s, with the same jobs before and after. The first run after lacked the node's lower limit. The machine's speed drifted by a fifth.
+
+| jobs a second | before: p99 ms | after | before: refused | after |
+| --- | --- | --- | --- | --- |
+| 50, with no spinner | 53, 45 | 45, 35 | 0 | 0 |
+| 130 | 118, 95 | 113, 125 | 0 | 0 |
+| 170 | 397, 386 | 315, 278 | 0 | 0 |
+| 260, of those served | 983, 1,003 | 654, 661 | 27, 27% | 14, 15% |
+| 330, of those served | 967, 945 | 623, 637 | 35, 33% | 19, 33% |
+| 130, with a node dead and no spinner | 412, 333 | 152, 375 | 0 | 0 |
+
+Three more pairs compared the shares and hedges alone. At 260 they refused 0, 0 and 22%, against 14, 11 and 27%. At 170 their p99 was 329, 290 and 246, against 190, 389 and 397.
+At 130 it was worse: 164, 143 and 326, against 146, 109 and 118. So the gain is near capacity and past it, and none has been shown well below it. Separate machines have not been run since.

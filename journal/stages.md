@@ -66,6 +66,9 @@ So the stages add little to reading the groups, and a conditional function costs
 - The naive evaluator's first run found that `rename` gave a line its neighbour's value. One assignment both read and deleted from a slice, and Go leaves that order open.
 - A `zone` over all time hung the gateway. `Time.ZoneBounds` ends a leap year a day early where a rule gives the changes, and then does not move on. A test of 2026 alone could not see that.
 - A subquery was to get 400 as soon as its shards held back any group. That would refuse exactly 10,000 values when memory is short, so it now waits until it has seen more.
+- `stats values(host) as hosts by service | where hosts:web-9` dropped a service whose list was cut before `web-9`, and the answer was complete. Reading a cut list now gets 400.
+  A partial answer would have said that asking again may help.
+- A subquery that ended in a list, or in a field with arrays, gave the JSON text as one value, and so matched nothing. It now gives the elements.
 
 ## What is left
 

@@ -52,6 +52,7 @@ type regrouping struct {
 	census  *[]Census
 
 	next  query.RowSink
+	reads query.Fields
 	table *Table
 	// steps lists those of the rows, and stepOf has the index of each by its start.
 	steps  []rowStep
@@ -72,11 +73,16 @@ type rowStep struct {
 func (r regrouping) Feed(next query.RowSink) query.RowSink {
 	r.next, r.table, r.stepOf = next, r.Plan.NewTable(), map[time.Time]int64{}
 	r.errors, r.values = make([]float64, len(r.Plan.Fields)), make([]*Value, len(r.Plan.Fields))
+	r.reads = (&query.Node{Op: query.And, Children: r.Plan.Conditions}).Fields()
+	r.reads.Names = append(r.reads.Names, r.Plan.Fields...)
 	*r.census = make([]Census, len(r.Plan.Fields))
 	return &r
 }
 
 func (r *regrouping) Add(row *query.Row) error {
+	if err := row.RefuseCutLists(r.reads); err != nil {
+		return err
+	}
 	p, values := r.Plan, r.values
 	clear(values)
 	for i, name := range p.Fields {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -25,6 +26,22 @@ const (
 // NewSubquery returns the leaf for a field whose value is one that a plan gives. The plan has an OnlyField.
 // The leaf matches no line, and cannot be encoded.
 func NewSubquery(field string, sub *Plan) *Node { return &Node{Op: In, Field: field, Subquery: sub} }
+
+// Members returns the different values that a subquery's results stand for: an array stands for its elements. It fails past MaxMembers.
+func Members(results []string) (values []string, ok bool) {
+	set := map[string]bool{}
+	overflows := func(value string) bool {
+		set[value] = true
+		return len(set) > MaxMembers
+	}
+	tooMany := slices.ContainsFunc(results, func(result string) bool {
+		if isArray(result) {
+			return anyElement(result, "", overflows)
+		}
+		return overflows(result)
+	})
+	return slices.Sorted(maps.Keys(set)), !tooMany
+}
 
 // NewIn returns the node for a field that has one of some values, whole and exactly, or as an element. A level is in any letter case.
 func NewIn(field string, values []string) *Node {

@@ -39,6 +39,9 @@ func TimeResult(unixNano int64) Result {
 	return TextResult(time.Unix(0, unixNano).UTC().Format("2006-01-02T15:04:05.000000000Z"))
 }
 
+// IsCut reports whether the result is a list that lacks some values.
+func (r Result) IsCut() bool { return r.Texts != nil && r.Texts.More }
+
 // Text spells a result as a field would hold it. A list is a JSON array.
 func (r Result) Text() (text string, ok bool) {
 	switch {

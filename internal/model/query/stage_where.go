@@ -27,11 +27,22 @@ func (s *Where) WithLeaves(change func(*Node) *Node) TableStage {
 }
 
 func (s *Where) Feed(next RowSink) RowSink {
-	var record line.Record
-	return EachRow(next, func(r *Row) bool {
-		r.AsLine(&record)
-		return s.Filter.Match(&record)
-	})
+	return &whereSink{RowSink: next, filter: s.Filter, reads: s.Reads()}
+}
+
+type whereSink struct {
+	RowSink
+	filter *Node
+	reads  Fields
+	record line.Record // scratch space
+}
+
+func (s *whereSink) Add(r *Row) error {
+	r.AsLine(&s.record)
+	if err := r.RefuseCutLists(s.reads); err != nil || !s.filter.Match(&s.record) {
+		return err
+	}
+	return s.RowSink.Add(r)
 }
 
 // AsLine sets a record to one with the row's columns as its fields, for a filter to test.

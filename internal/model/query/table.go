@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -59,6 +60,16 @@ func (r *Row) Text(column string) (text string, ok bool) {
 		return text, true
 	}
 	return r.Values[column].Text()
+}
+
+// RefuseCutLists fails if a stage that reads some columns would get only a part of a list, and so might answer wrongly.
+func (r *Row) RefuseCutLists(reads Fields) error {
+	for name, result := range r.Values {
+		if result.IsCut() && reads.DependOn(name) {
+			return fmt.Errorf("the list %s was cut at %d values, so no later stage can use it: to test for a value write count() if (QUERY), and for all values go by the field", name, len(result.Texts.Values))
+		}
+	}
+	return nil
 }
 
 // eachValues calls change with Values, and with Before if there is one.

@@ -15,7 +15,10 @@ import (
 
 // This file is the naive evaluator of stages. It holds every line and row in a list, and shares no code with the product.
 
-// item is a line or a row. A value is a float64, a string or a []string, and one that is lacking has no entry.
+// cutList has the first of more values.
+type cutList []string
+
+// item is a line or a row. A value is a float64, a string, a []string or a cutList, and one that is lacking has no entry.
 type item struct {
 	line.Key
 	values map[string]any
@@ -31,7 +34,7 @@ func naiveText(v any) string {
 	switch v := v.(type) {
 	case float64:
 		return strconv.FormatFloat(v, 'f', -1, 64)
-	case []string:
+	case []string, cutList:
 		text, _ := json.Marshal(v)
 		return string(text)
 	}
@@ -168,8 +171,10 @@ func naiveFunction(name, field string, items []item, seconds float64) any {
 		return total
 	case name == "distinct":
 		return float64(len(distinct))
+	case name == "values" && len(distinct) > 100:
+		return cutList(distinct[:100])
 	case name == "values":
-		return append([]string{}, distinct[:min(len(distinct), 100)]...)
+		return append([]string{}, distinct...)
 	case len(texts) == 0:
 	case name == "first" || name == "min" && field == "time":
 		return texts[0]

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -63,6 +64,14 @@ type drawer struct {
 	// fields are those that the lines may have after the stages so far.
 	fields []string
 	names  int
+	// readCut says that a stage has read a cutList, so the question must be refused.
+	readCut bool
+}
+
+func (d *drawer) read(values map[string]any, name string) any {
+	_, cut := values[name].(cutList)
+	d.readCut = d.readCut || cut
+	return values[name]
 }
 
 func pick[T any](d *drawer, choices ...T) T { return choices[d.IntN(len(choices))] }
@@ -117,7 +126,7 @@ func (d *drawer) filter(names []string) (string, func(map[string]any) bool) {
 	name, bound := pick(d, names...), pick(d, 0.5, 3, 20)
 	switch d.IntN(4) {
 	case 0:
-		return name + ":*", func(v map[string]any) bool { return v[name] != nil }
+		return name + ":*", func(v map[string]any) bool { return d.read(v, name) != nil }
 	case 1:
 		text, test := d.filter(names)
 		return "NOT (" + text + ")", func(v map[string]any) bool { return !test(v) }
@@ -127,7 +136,7 @@ func (d *drawer) filter(names []string) (string, func(map[string]any) bool) {
 	}
 	return fmt.Sprint(name, ":>", bound), func(v map[string]any) bool {
 		var list []string // A filter tests each element of a list, or of a group's text that spells one.
-		if v[name] != nil && json.Unmarshal([]byte(naiveText(v[name])), &list) == nil {
+		if d.read(v, name) != nil && json.Unmarshal([]byte(naiveText(v[name])), &list) == nil {
 			return slices.ContainsFunc(list, func(element string) bool { return above(element) })
 		}
 		return above(v[name])
@@ -276,6 +285,8 @@ type statsStage struct {
 	groups  []naiveGroup
 	// names has those of the groups, and then the columns' labels.
 	names []string
+	// reads has the fields of both.
+	reads []string
 }
 
 func (d *drawer) stats(names []string, functions ...string) (s statsStage) {
@@ -287,6 +298,7 @@ func (d *drawer) stats(names []string, functions ...string) (s statsStage) {
 			g.width, _ = new(big.Rat).SetString(width)
 			text = fmt.Sprintf("bin(%s, %s) as %s", g.field, width, g.name)
 		}
+		s.reads = append(s.reads, g.field)
 		s.groups, s.names, by = append(s.groups, g), append(s.names, g.name), append(by, text)
 	}
 	for range 1 + d.IntN(4) {
@@ -300,6 +312,7 @@ func (d *drawer) stats(names []string, functions ...string) (s statsStage) {
 			text, c.test = d.filter(names)
 			call += " if (" + text + ")"
 		}
+		s.reads = append(s.reads, c.field)
 		s.columns, s.names, calls = append(s.columns, c), append(s.names, c.label), append(calls, call+" as "+c.label)
 	}
 	if s.text = "stats " + strings.Join(calls, ", "); by != nil {
@@ -353,7 +366,13 @@ func (d *drawer) checkRows() {
 		first.shift = shift
 		rows := first.stats(all[0].columns, all[0].groups, runAll(lines, d.during(span.from-shift, span.to-shift)))
 		if len(all) > 1 {
-			rows = span.stats(last.columns, last.groups, runAll(between, rows))
+			rows = runAll(between, rows)
+			for _, row := range rows {
+				for _, name := range last.reads {
+					d.read(row.values, name)
+				}
+			}
+			rows = span.stats(last.columns, last.groups, rows)
 		}
 		return rows
 	}
@@ -385,6 +404,10 @@ func (d *drawer) checkRows() {
 
 	duration := func(d time.Duration) string { return strings.TrimPrefix(d.String(), "0s") }
 	params := []any{"q", q, "from", rfc(span.from), "to", rfc(span.to), "step", duration(time.Duration(span.step)), "compare", duration(compare)}
+	if d.readCut {
+		d.expectRefusalOfCutList(params)
+		return
+	}
 	reply := d.rig.stats(params...)
 	for _, row := range reply.Rows {
 		var start int64
@@ -408,6 +431,13 @@ func (d *drawer) checkRows() {
 		if got[i] != want[i] {
 			d.rig.t.Fatalf("%q: row %d is\n%s\nwant\n%s", params, i, got[i], want[i])
 		}
+	}
+}
+
+func (d *drawer) expectRefusalOfCutList(params []any) {
+	d.readCut = false
+	if status, body := d.rig.get("stats", params...); status != http.StatusBadRequest || !strings.Contains(string(body), "was cut") {
+		d.rig.t.Fatalf("%q: %d %.300s", params, status, body)
 	}
 }
 

@@ -105,6 +105,9 @@ func (t *statsTable) failsWhere(row statsRow) bool {
 	t.record = line.Record{Fields: t.record.Fields[:0]}
 	err := t.plan.EachOfKey(row.key, func(name, value string) { query.AddColumn(&t.record, name, value) })
 	for i, result := range row.results {
+		if result.IsCut() {
+			return false // The stage itself may refuse that.
+		}
 		t.run.watch(result)
 		if text, ok := result.Text(); ok {
 			query.AddColumn(&t.record, t.plan.Functions[i].Label, text)

@@ -116,6 +116,10 @@ func (c *Call) valuesOf(sub *query.Plan) (values []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	values, ok := query.Members(values)
+	if !ok {
+		return nil, errTooManyMembers
+	}
 	now := fanout.Now()
 	if c.Budget.Stop()-now < c.Budget.Timeout/20 {
 		missing = allMissing(missing, fanout.ReasonDeadline)
@@ -162,9 +166,6 @@ func (c innerCall) valuesOfRows(sub *query.Plan) (values []string, missing func(
 		if value, ok := row.By[field]; ok {
 			values = append(values, value)
 		}
-	}
-	if len(values) > query.MaxMembers {
-		return nil, nil, errTooManyMembers
 	}
 	return values, answer.missing, nil
 }

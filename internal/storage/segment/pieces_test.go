@@ -87,3 +87,20 @@ func TestARarePieceIsFoundWithoutReadingTheText(t *testing.T) {
 		}
 	}
 }
+
+// With about one new word a line, the vocabulary is many times quicker to search than the text, however short the piece.
+func TestAShortPieceIsFoundWithoutReadingTheText(t *testing.T) {
+	r := querytest.NewRandom(1)
+	const lines = 30_000
+	file := fileOf(t, tableOf(t, lines, func(i int) line.Record {
+		return line.Record{Message: r.Letters("pqrstuvwxyz", 6) + r.Letters("!$&*+,-./:;<=>?@", 40) + []string{" took", " spent"}[i%2]}
+	}))
+	reader := &countingReader{ReaderAt: bytes.NewReader(file)}
+	s, err := Open(reader, int64(len(file)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := countOf(t, s, "*ok*"); got != lines/2 || reader.bytes > len(file)/3 {
+		t.Errorf("it found %d lines, and read %d bytes of %d", got, reader.bytes, len(file))
+	}
+}

@@ -32,9 +32,10 @@ const (
 	costOfBlock       cost = 2500
 	// A search for a prefix reads the postings of all the keys in its chunks. One for a piece reads
 	// the chunks that the grams leave, and few postings unless the piece is short.
-	costOfPrefixChunk cost = 200 * chunkKeys
-	costOfPieceChunk  cost = 25 * chunkKeys
-	tellingPieceBytes      = 3
+	costOfPrefixChunk     cost = 200 * chunkKeys
+	costOfPieceChunk      cost = 25 * chunkKeys
+	costOfShortPieceChunk cost = 100 * chunkKeys
+	tellingPieceBytes          = 3
 )
 
 // costOfTesting returns what it takes to read and test those of the candidates that are wanted, if so many of all strings are.
@@ -87,7 +88,7 @@ func (c *Cursor) sourceOf(t *wantedTerm) source {
 	default:
 		perChunk := costOfPieceChunk
 		if len(t.Word) < tellingPieceBytes {
-			perChunk = costOfPrefixChunk
+			perChunk = costOfShortPieceChunk
 		}
 		s.chunks = c.chunksFor(t.Term)
 		for _, r := range s.chunks {

@@ -100,6 +100,22 @@ An untidy merge's heap is up to 160 MiB, against 125.
 Most of the rest is misses in the cache: the table of contexts, the counts, and sorting the postings.
 Two things were not tried. A merge could carry its sources' postings over, if it kept their order. And the words of a refrain could be listed only under the refrain, which is about a quarter of all keys.
 
+## Two estimates that cost more than they saved
+
+The estimates of cost were tuned on the mix, which has few short substrings and few wildcards. Then 443 new queries of all kinds were put to one segment
+of 600,000 lines, of real samples and free text, beside the program of e820556 on one core. Each cell is from one run.
+
+| | e820556 | with contexts | and the first change | and the second |
+| --- | --- | --- | --- | --- |
+| all 443, against e820556 | 1 | 2.0 | 0.97 | 0.89 |
+| the same on a dense file | 1 | 1.56 | 0.94 | 0.87 |
+| `message:*com*sta*`, CPU-ms | 11 | 50 | 50 | 17 |
+
+1. A piece of one or two bytes shared the estimate for a prefix, which had been doubled. So `*ok` read all the text: 140 ms, against 3. It now has its former estimate. Half of that gained nothing more.
+2. A further term was read only if it cost under half of the tests. That suits the words of one phrase, which mostly come together, but not the separate pieces of a wildcard.
+
+A phrase of two frequent words of over 24 bytes that matches nothing takes 0.8 ms there, against 0.1. The search that builds an inverted list takes 3 to 7 ms more.
+
 ## What is left
 
 - **Digits inside IDs**, such as `*196945*`, take 35 to 47 ms on container lines and 20 to 30 on untidy and real ones. They are one job in 1,500 on container lines, and read about 100 MB of random digits.

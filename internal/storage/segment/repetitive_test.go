@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"regexp"
@@ -58,7 +59,8 @@ func repetitiveValues(w *world) func() string {
 		}
 		v := strings.ReplaceAll(strings.ReplaceAll(strings.Join(parts, ""), slotMark, slot()), noiseMark, w.Letters("ghjklmpqvwyz", 4))
 		if w.IntN(4) < arrays {
-			return `["` + v + `"]`
+			element, _ := json.Marshal(v) // Every string can be encoded.
+			return []string{`["` + v + `"]`, "[" + string(element) + "]", `[15,{"id":` + string(element) + `},"took"]`}[w.IntN(3)]
 		}
 		return v
 	}

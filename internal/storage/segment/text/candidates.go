@@ -141,8 +141,12 @@ func (c *Cursor) Candidates(search *Search, wanted int, sets *rowset.Arena) Cand
 	if search.leaf != nil && search.leaf.MatchesByLine() && c.addRefrained(found, search.leaf, testing) {
 		testing = c.costOfTesting(found, wanted, sets)
 	}
-	// A further source seldom spares more than half of the tests.
-	for ; len(sources) > 0 && 2*sources[0].cost < testing; sources = sources[1:] {
+	// A further word of one phrase seldom spares more than half of the tests. Another piece of a wildcard may spare nearly all.
+	margin := cost(2)
+	if search.leaf != nil && len(search.leaf.Phrases) > 1 {
+		margin = 1
+	}
+	for ; len(sources) > 0 && margin*sources[0].cost < testing; sources = sources[1:] {
 		narrow(sources[0])
 	}
 	search.release(r.prover)

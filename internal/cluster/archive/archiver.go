@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,7 @@ type archiver struct {
 	shard   line.ShardID
 	store   *store.Store
 	proven  func() bool
+	logger  *slog.Logger
 	// progressPath is the file that has the progress.
 	progressPath  string
 	wake, stopped chan struct{}
@@ -57,6 +59,8 @@ type archiver struct {
 	publishedAt time.Time
 	// flushTo is a position up to which somebody waits, and covered the one up to which the store has every batch.
 	flushTo, covered line.Pos
+	// flushes counts the calls of flush, and audited those that came before the last pass which found the store in order.
+	flushes, audited int
 	passed           chan struct{} // closed and replaced after each pass
 }
 
@@ -74,7 +78,7 @@ type Status struct {
 
 func newArchiver(h Host, objects objstore.Store, shard line.ShardID, s *store.Store, progressPath string) *archiver {
 	a := &archiver{host: h, objects: objects, shard: shard, store: s, progressPath: progressPath, wake: make(chan struct{}, 1), passed: make(chan struct{}), stopped: make(chan struct{})}
-	a.checkAt = map[string]time.Time{}
+	a.checkAt, a.suspects = map[string]time.Time{}, map[string]error{}
 	a.noteEnd()
 	a.status.WaitingSince, a.publishedAt = a.waitingSince(), time.Now()
 	return a
@@ -83,11 +87,15 @@ func newArchiver(h Host, objects objstore.Store, shard line.ShardID, s *store.St
 func (a *archiver) run(ctx context.Context) {
 	defer close(a.stopped)
 	for ctx.Err() == nil {
+		flushes := a.sweepIfFlushed()
 		worked, err := a.pass(ctx)
+		if err != nil || len(a.suspects) > 0 {
+			flushes = 0
+		}
 		if errors.Is(err, catalog.ErrOvertaken) {
 			worked, err = true, nil
 		}
-		a.publish(err)
+		a.publish(err, flushes)
 		wait := calmPass
 		switch {
 		case err != nil:
@@ -103,6 +111,16 @@ func (a *archiver) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// sweepIfFlushed has the next pass look for missing objects, if a flush waits for that. It returns the number of flushes so far.
+func (a *archiver) sweepIfFlushed() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.flushes > a.audited {
+		a.sweptAt = time.Time{}
+	}
+	return a.flushes
 }
 
 // pass does at most one piece of each kind of work, so that none starves another, and one that fails stops no other.
@@ -124,7 +142,12 @@ func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
 	if err := a.log.Follow(ctx); err != nil {
 		return false, err
 	}
-	for _, work := range []func(context.Context) (bool, error){a.upload, a.check, a.erase, a.expire, a.sweep} {
+	if time.Since(a.sweptAt) >= sweepEvery {
+		if err := a.checkCatalog(ctx); err != nil {
+			return false, err
+		}
+	}
+	for _, work := range []func(context.Context) (bool, error){a.sweep, a.repair, a.upload, a.check, a.erase, a.expire} {
 		did, failure := work(ctx)
 		worked = worked || did
 		if err == nil || errors.Is(err, catalog.ErrOvertaken) && failure != nil {
@@ -134,7 +157,7 @@ func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
 	return worked, err
 }
 
-func (a *archiver) publish(err error) {
+func (a *archiver) publish(err error, audited int) {
 	status := Status{WaitingSince: a.waitingSince(), Err: err, Erased: a.swept}
 	if a.log != nil {
 		for _, s := range a.log.Segments {
@@ -150,6 +173,7 @@ func (a *archiver) publish(err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.status, a.covered, a.publishedAt = status, a.progress.Pos, time.Now()
+	a.audited = max(a.audited, audited)
 	close(a.passed)
 	a.passed = make(chan struct{})
 }
@@ -183,10 +207,13 @@ func (a *archiver) rouse() {
 
 // flush returns once the store has every batch up to a position, or a pass has failed meanwhile.
 func (a *archiver) flush(ctx context.Context, through line.Pos) error {
+	a.mu.Lock()
+	a.flushTo, a.flushes = max(a.flushTo, through), a.flushes+1
+	number := a.flushes
+	a.mu.Unlock()
 	for passes := 0; ; passes++ {
 		a.mu.Lock()
-		a.flushTo = max(a.flushTo, through)
-		done, err, passed := a.covered >= through, a.status.Err, a.passed
+		done, err, passed := a.covered >= through && a.audited >= number, a.status.Err, a.passed
 		a.mu.Unlock()
 		if done {
 			return nil
@@ -245,12 +272,27 @@ func (a *archiver) hasTurn(work string, place int) bool {
 	return place >= 0 && time.Since(a.dueSince[work]) >= time.Duration(place)*turn
 }
 
-// commit uploads some segments, and adds them with the rest of a change.
-func (a *archiver) commit(ctx context.Context, change catalog.Change, segments ...built) error {
+func (a *archiver) checkCharter(ctx context.Context) error {
 	if c, err := readCharter(ctx, a.objects, a.host.Assignment().Cluster); err != nil {
 		return err
 	} else if c.ID != a.progress.Archive {
 		return errors.New("the archive has been begun anew: apply the settings again")
+	}
+	return nil
+}
+
+// checkCatalog fails if a new cluster would not find the catalog that this replica has read.
+func (a *archiver) checkCatalog(ctx context.Context) error {
+	if err := a.checkCharter(ctx); err != nil {
+		return err
+	}
+	return a.log.CheckCommits(ctx)
+}
+
+// commit uploads some segments, and adds them with the rest of a change.
+func (a *archiver) commit(ctx context.Context, change catalog.Change, segments ...built) error {
+	if err := a.checkCharter(ctx); err != nil {
+		return err
 	}
 	sweptAt := a.sweptAt
 	a.sweptAt = time.Time{} // A failure from here on may leave garbage.

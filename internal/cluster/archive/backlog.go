@@ -36,6 +36,8 @@ type backlog struct {
 // progress says that an archive has every batch of a log, up to Pos.
 type progress struct {
 	Archive string
+	// Version and Losses are those of the catalog that showed it.
+	Version, Losses uint64
 	// Pos is not stored, since it counts only once the Anchor has been found in the log.
 	Pos line.Pos `json:"-"`
 	// Anchor is the last batch up to there. It tells the log from an old copy, or from one that was built anew.
@@ -100,6 +102,11 @@ func (a *archiver) waitingSince() time.Time {
 
 // findPending returns the first batches that the store lacks, and moves the progress up to them. more says that it did not reach the log's end.
 func (a *archiver) findPending(ctx context.Context, snap *store.Snapshot) (list []pending, more bool, err error) {
+	if a.progress.Losses != a.log.Losses || a.progress.Version > a.log.Version {
+		a.progress, a.ends = progress{Archive: a.progress.Archive, Losses: a.log.Losses}, nil
+		a.noteEnd()
+		a.saveProgress()
+	}
 	entries, upTo, err := a.window(snap)
 	if err != nil {
 		return nil, false, err
@@ -132,6 +139,7 @@ func (a *archiver) findPending(ctx context.Context, snap *store.Snapshot) (list 
 		a.progress.Pos = upTo
 	}
 	if a.progress != before {
+		a.progress.Version = a.log.Version
 		a.saveProgress()
 	}
 	return list, upTo < min(snap.End(), a.store.Durable()) && len(entries) > 0, nil
@@ -145,7 +153,7 @@ func (a *archiver) window(snap *store.Snapshot) (entries []segment.Entry, upTo l
 			return nil, 0, err
 		}
 		if anchorOf(at) != a.progress.Anchor {
-			a.progress = progress{Archive: a.progress.Archive}
+			a.progress.Anchor = anchor{}
 		}
 	}
 	const atOnce = 1024
@@ -215,7 +223,8 @@ func (a *archiver) indexOf(ctx context.Context, s *catalog.Segment) ([]segment.E
 	}
 	source, err := a.log.Open(ctx, s)
 	if err != nil {
-		return nil, err
+		return nil, a.suspect(s, err)
 	}
-	return s.Entries(source)
+	entries, err := s.Entries(source)
+	return entries, a.suspect(s, err)
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -46,21 +47,15 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 		return err
 	}
 	defer snap.Release()
-	theirs, err := a.indexOf(ctx, s)
-	if err != nil {
+	theirs, ours, err := a.bothCopies(ctx, s, snap)
+	if errors.Is(err, errNoOwnCopy) {
+		return nil
+	} else if err != nil {
 		return err
-	}
-	theirs = slices.DeleteFunc(slices.Clone(theirs), func(e segment.Entry) bool { return s.Masks(e) || !a.keeps(&e.Batch) })
-	ours := make([]segment.Entry, len(theirs))
-	for i, e := range theirs {
-		ours[i], err = snap.Lookup(e.BatchRef)
-		if ours[i].Pos == 0 {
-			return err
-		}
 	}
 	source, err := a.log.Load(ctx, s)
 	if err != nil {
-		return err
+		return a.suspect(s, err)
 	}
 	var equal bool
 	err = a.host.InBackground(ctx, func(pause query.Pause) (err error) {
@@ -81,6 +76,25 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 		rebuilt.Rebuilt = true
 	}
 	return a.commit(ctx, catalog.Change{Remove: []string{s.Name}}, segments...)
+}
+
+var errNoOwnCopy = errors.New("this node lacks some of the segment's lines")
+
+// bothCopies lists the batches that a segment must keep, there and in a snapshot.
+func (a *archiver) bothCopies(ctx context.Context, s *catalog.Segment, snap *store.Snapshot) (theirs, ours []segment.Entry, err error) {
+	theirs, err = a.indexOf(ctx, s)
+	if err != nil {
+		return nil, nil, err
+	}
+	theirs = slices.DeleteFunc(slices.Clone(theirs), func(e segment.Entry) bool { return s.Masks(e) || !a.keeps(&e.Batch) })
+	ours = make([]segment.Entry, len(theirs))
+	for i, e := range theirs {
+		ours[i], err = snap.Lookup(e.BatchRef)
+		if ours[i].Pos == 0 {
+			return nil, nil, cmp.Or(err, errNoOwnCopy)
+		}
+	}
+	return theirs, ours, nil
 }
 
 // arrivingAs gives batches the arrivals of some entries, if those are later. Replicas have passed over the batches on the strength of them.

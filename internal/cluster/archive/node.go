@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -26,6 +27,7 @@ const followEvery = 200 * time.Millisecond
 type Node struct {
 	Host     Host
 	Dir      string
+	Log      *slog.Logger
 	Replicas func() []*host.Replica
 	// Barrier returns where a replica's log ends, once that has every saved batch.
 	Barrier func(line.ShardID) (line.Pos, error)
@@ -80,7 +82,7 @@ func (n *Node) follow(ctx context.Context, m *host.Assignment) {
 			continue
 		}
 		a := newArchiver(n.Host, n.objects, replica.Shard, replica.Store, filepath.Join(n.Dir, "archived", fmt.Sprint(replica.Shard)))
-		a.proven = func() bool { return replica.Report().Proven }
+		a.logger, a.proven = n.Log, func() bool { return replica.Report().Proven }
 		ctx, stop := context.WithCancel(ctx)
 		n.archivers[replica.Shard] = running{a, stop}
 		go a.run(ctx)

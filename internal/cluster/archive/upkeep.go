@@ -8,11 +8,12 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
 const (
-	// sweepEvery finds what a replica that died has left in the store.
+	// sweepEvery finds what a replica that died has left in the store, and what the store has lost.
 	sweepEvery = 24 * time.Hour
 	// examinedAtOnce is how many segments one pass searches for deleted lines.
 	examinedAtOnce = 64
@@ -24,6 +25,8 @@ const (
 type upkeep struct {
 	// checkAt is when each unchecked segment was first seen, or is to be tried again.
 	checkAt map[string]time.Time
+	// suspects has the segments that could not be read, each with its damage once that is certain.
+	suspects map[string]error
 	// clean names the segments that have no line of the deletes in cleanOf.
 	clean   map[string]bool
 	cleanOf deletion.Set
@@ -59,10 +62,10 @@ func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
 		}
 		source, err := a.log.Open(ctx, s)
 		if err != nil {
-			return false, err
+			return false, a.suspect(s, err)
 		}
 		if found, err := segment.Hide(deleted, nil).HasText(source, ctx.Err); err != nil {
-			return false, err
+			return false, a.suspect(s, err)
 		} else if found {
 			return true, a.rewrite(ctx, s)
 		}
@@ -90,7 +93,7 @@ func mayTouch(deleted deletion.Set, s *catalog.Segment) bool {
 func (a *archiver) rewrite(ctx context.Context, s *catalog.Segment) error {
 	source, err := a.log.Load(ctx, s)
 	if err != nil {
-		return err
+		return a.suspect(s, err)
 	}
 	entries, err := s.Entries(source)
 	if err != nil {
@@ -143,12 +146,15 @@ func (a *archiver) outlives(s *catalog.Segment, share catalog.Share) bool {
 	return !exists || slices.ContainsFunc(s.Shares, func(other catalog.Share) bool { return m.RetentionOf(other.Dataset) != m.RetentionOf(share.Dataset) })
 }
 
-// sweep removes garbage, which may have deleted lines.
+// sweep removes garbage, which may have deleted lines, and notes the segments that are missing.
 func (a *archiver) sweep(ctx context.Context) (worked bool, err error) {
 	if time.Since(a.sweptAt) < sweepEvery && len(a.swept) == len(a.log.Erased) && (a.sweepIn == 0 || a.log.Edition < a.sweepIn) {
 		return false, nil
 	}
-	undecided, err := a.log.Sweep(ctx)
+	missing, undecided, err := a.log.Sweep(ctx)
+	for _, s := range missing {
+		_ = a.suspect(s, objstore.ErrAbsent) // It is for repair to report.
+	}
 	if err != nil {
 		return false, err
 	}

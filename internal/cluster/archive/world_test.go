@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -97,7 +98,7 @@ func (r *testReplica) start() {
 	}}
 	ctx, stop := context.WithCancel(r.w.t.Context())
 	r.running = running{newArchiver(r, objects, 0, r.store, filepath.Join(r.dir, "progress")), stop}
-	r.proven = func() bool { return true }
+	r.logger, r.proven = slog.New(slog.DiscardHandler), func() bool { return true }
 	go r.run(ctx)
 }
 

@@ -52,8 +52,10 @@ func TestAnArchiveInSeaweedFS(t *testing.T) {
 	if data, err := store.Read(t.Context(), "first", 2, 3); string(data) != "234" {
 		t.Errorf("a range gives %q, %v", data, err)
 	}
-	if _, err := store.Read(t.Context(), "first", 8, 3); err == nil {
-		t.Error("a range past the end is read")
+	for _, offset := range []int64{8, 20} {
+		if _, err := store.Read(t.Context(), "first", offset, 3); !errors.Is(err, objstore.ErrShort) {
+			t.Errorf("a range from %d, past the end, gives %v", offset, err)
+		}
 	}
 	var winners [20]atomic.Int32
 	var racers sync.WaitGroup

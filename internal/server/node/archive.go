@@ -21,7 +21,7 @@ type archiveHost struct {
 }
 
 func (n *Node) newArchive() *archive.Node {
-	a := &archive.Node{Host: archiveHost{&n.replicas, n.stores}, Dir: n.env.Dir, Barrier: n.savedEnd, Replicas: func() (all []*host.Replica) {
+	a := &archive.Node{Host: archiveHost{&n.replicas, n.stores}, Dir: n.env.Dir, Log: n.env.Log, Barrier: n.savedEnd, Replicas: func() (all []*host.Replica) {
 		for _, d := range n.replicas.All() {
 			all = append(all, d.Hosted())
 		}

@@ -69,6 +69,8 @@ type State struct {
 	Segments []*Segment `json:"segments"`
 	// Erased lists the deletes whose lines are in no segment. Whoever adds a segment must have applied them all.
 	Erased []deletion.ID `json:"erased,omitempty"`
+	// Losses counts the changes that had Lost. After each, the catalog may lack any batch that it had before.
+	Losses uint64 `json:"losses,omitempty"`
 }
 
 // Change is what one commit does.
@@ -77,6 +79,8 @@ type Change struct {
 	Remove []string              `json:"remove,omitempty"`
 	Mask   map[string][]line.Pos `json:"mask,omitempty"`
 	Erased []deletion.ID         `json:"erased,omitempty"`
+	// Lost says that the removed segments were missing or damaged.
+	Lost bool `json:"lost,omitempty"`
 	// Vote, if it is set, is all that the change does.
 	Vote *Vote `json:"vote,omitempty"`
 }
@@ -89,7 +93,10 @@ type Vote struct {
 }
 
 func (s *State) after(owner uint64, c Change) *State {
-	next := &State{Version: s.Version + 1, Edition: s.Edition, Owner: owner, Erased: slices.Concat(s.Erased, c.Erased)}
+	next := &State{Version: s.Version + 1, Edition: s.Edition, Owner: owner, Erased: slices.Concat(s.Erased, c.Erased), Losses: s.Losses}
+	if c.Lost {
+		next.Losses++
+	}
 	if c.Vote == nil {
 		next.Edition++
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -24,6 +25,11 @@ type Files struct {
 
 func (f Files) segments() string        { return f.folder + "/segments" }
 func (f Files) path(name string) string { return f.segments() + "/" + name }
+
+// IsDamage reports whether an error from reading a segment says that its bytes are wrong or gone.
+func IsDamage(err error) bool {
+	return errors.Is(err, objstore.ErrAbsent) || errors.Is(err, objstore.ErrShort) || errors.Is(err, segment.ErrCorrupt)
+}
 
 // Load downloads a whole segment, and checks every byte.
 func (f Files) Load(ctx context.Context, s *Segment) (source segment.Segment, err error) {

@@ -78,6 +78,24 @@ func (l *Log) Follow(ctx context.Context) error {
 	return ErrTaken
 }
 
+// CheckCommits fails if the store has lost a commit since the last snapshot. Follow would take that gap for the end.
+func (l *Log) CheckCommits(ctx context.Context) error {
+	numbers, err := objstore.RecordNumbers(ctx, l.store, l.commits())
+	if err != nil {
+		return err
+	}
+	last := l.Version
+	if len(numbers) > 0 {
+		last = max(last, numbers[len(numbers)-1])
+	}
+	for number := max(1, l.Version-l.Version%snapshotEvery); number <= last; number++ {
+		if _, listed := slices.BinarySearch(numbers, number); !listed {
+			return fmt.Errorf("%s is missing. Put it back, or apply settings that name an empty archive", objstore.RecordName(l.commits(), number))
+		}
+	}
+	return nil
+}
+
 func (l *Log) readSnapshot(ctx context.Context) error {
 	numbers, err := objstore.RecordNumbers(ctx, l.store, l.snapshots())
 	if err != nil || len(numbers) == 0 {
@@ -146,12 +164,18 @@ func (l *Log) Upload(ctx context.Context, s *Segment, data []byte) error {
 }
 
 // Sweep removes the segments that no version from this one on can have. undecided says that it left some that a later edition may add.
-func (l *Log) Sweep(ctx context.Context) (undecided bool, err error) {
+// missing are those of this version that the store does not list.
+func (l *Log) Sweep(ctx context.Context) (missing []*Segment, undecided bool, err error) {
 	names, err := objstore.ListWithUnfinished(ctx, l.store, l.segments())
 	if err != nil {
-		return false, err
+		return nil, false, err
 	}
-	return slices.ContainsFunc(names, func(name string) bool { return editionOf(name) > l.Edition }), l.Discard(ctx, names)
+	for _, s := range l.Segments {
+		if _, listed := slices.BinarySearch(names, s.Name); !listed {
+			missing = append(missing, s)
+		}
+	}
+	return missing, slices.ContainsFunc(names, func(name string) bool { return editionOf(name) > l.Edition }), l.Discard(ctx, names)
 }
 
 // editionOf returns 0 for a name that is no segment's.

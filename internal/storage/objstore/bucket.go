@@ -81,15 +81,19 @@ func (b *bucket) Read(ctx context.Context, name string, offset, length int64) ([
 	}
 	ctx, cancel := allow(ctx, expected)
 	defer cancel()
-	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	body, info, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, ErrAbsent
+	} else if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return nil, ErrShort
 	} else if err != nil {
 		return nil, err
 	}
 	defer body.Close()
 	if length == Whole {
 		return io.ReadAll(body)
+	} else if info.Size >= 0 && info.Size < length {
+		return nil, ErrShort
 	}
 	data := make([]byte, length)
 	_, err = io.ReadFull(body, data)

@@ -3,6 +3,7 @@ package objstore
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -76,6 +77,9 @@ func (d Directory) Read(_ context.Context, name string, offset, length int64) ([
 	}
 	data := make([]byte, length)
 	_, err = file.ReadAt(data, offset)
+	if errors.Is(err, io.EOF) {
+		return nil, ErrShort
+	}
 	return data, err
 }
 

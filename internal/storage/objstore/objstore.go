@@ -13,6 +13,8 @@ var (
 	ErrExists = errors.New("the object exists")
 	// ErrAbsent is Read's error for a name that is free.
 	ErrAbsent = errors.New("there is no such object")
+	// ErrShort is Read's error for a range that passes the object's end.
+	ErrShort = errors.New("the object is too short")
 )
 
 // Whole, as a length, reads to an object's end.

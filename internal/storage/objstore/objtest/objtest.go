@@ -4,7 +4,6 @@ package objtest
 import (
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -92,7 +91,7 @@ func (s Store) Read(ctx context.Context, name string, offset, length int64) (dat
 		if !ok {
 			return objstore.ErrAbsent
 		} else if offset+length > int64(len(whole)) {
-			return io.ErrUnexpectedEOF
+			return objstore.ErrShort
 		}
 		data = slices.Clone(whole[offset:][:length])
 		if outcome == Garbles && length > 0 {

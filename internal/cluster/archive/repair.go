@@ -1,0 +1,83 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+)
+
+// A segment that the store has lost or damaged may no longer say which batches it had. So it is taken out of the catalog as a loss.
+// Every replica then goes through its log from the start, and uploads whatever the store lacks, in the usual way.
+
+// downloadsToCondemn is how many downloads in a row must show damage, since one may have been garbled on its way.
+const downloadsToCondemn = 4
+
+// suspect has repair look at a segment, if reading it gave an error. It returns that error.
+func (a *archiver) suspect(s *catalog.Segment, err error) error {
+	if _, noted := a.suspects[s.Name]; err != nil && !noted {
+		a.suspects[s.Name] = nil
+	}
+	return err
+}
+
+// repair takes the suspects that prove damaged out of the catalog.
+func (a *archiver) repair(ctx context.Context) (worked bool, err error) {
+	if len(a.suspects) == 0 || a.place() < 0 {
+		return false, nil
+	}
+	left, lost := map[string]error{}, map[string]error{}
+	for _, s := range a.log.Segments {
+		damage, suspected := a.suspects[s.Name]
+		if !suspected {
+			continue
+		}
+		damage, failure := a.examine(ctx, s, damage)
+		if damage != nil || failure != nil {
+			left[s.Name] = damage
+		}
+		if damage != nil && failure == nil {
+			lost[s.Name] = damage
+		}
+		err = cmp.Or(err, failure)
+	}
+	a.suspects = left
+	if len(lost) == 0 {
+		return false, err
+	}
+	names := slices.Sorted(maps.Keys(lost))
+	if err := a.commit(ctx, catalog.Change{Remove: names, Lost: true}); err != nil {
+		return false, err
+	}
+	a.logger.Warn("the archive has lost segments, so their lines will be uploaded again", "shard", a.shard, "segments", len(names), "error", lost[names[0]])
+	return true, err
+}
+
+// examine returns a segment's damage, if it has any, which may be known already. After an error the segment must stay.
+func (a *archiver) examine(ctx context.Context, s *catalog.Segment, known error) (damage, err error) {
+	damage = known
+	for i := 0; known == nil && i < downloadsToCondemn; i++ {
+		_, damage = a.log.Load(ctx, s)
+		if !catalog.IsDamage(damage) {
+			return nil, damage
+		}
+	}
+	snap, err := a.store.Snapshot()
+	if err != nil {
+		return damage, err
+	}
+	defer snap.Release()
+	delete(a.indexes, s.Name)
+	_, _, err = a.bothCopies(ctx, s, snap)
+	switch {
+	case errors.Is(err, errNoOwnCopy):
+		return damage, fmt.Errorf("%w, and %w. To give those up, remove that object", damage, err)
+	case catalog.IsDamage(err):
+		return damage, nil
+	}
+	return damage, err
+}

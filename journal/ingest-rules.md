@@ -21,17 +21,20 @@ Only the last was built.
 The question costs a round trip. It is asked only if an earlier list divides the chunk otherwise, and the chunk's latest time is within 15 minutes of that list's end, or before.
 A cluster's first rules change every ID, since IDs then take the secret. So for 15 minutes every keyed request asks, and a backfill of earlier dates always does.
 
-**A wrong guess** was that lines which the first try dropped could stay dropped. But the likeliest reason to send a log again is a rule that dropped too much. Those lines now form a chunk of their own, which goes through the same steps.
+**A wrong guess** was that lines which the first try dropped could stay dropped. But the likeliest reason to send a log again is a rule that dropped too much. Those lines now form a chunk of their own, which goes through the same steps. So do those of each dataset that has been removed since.
 
 ## A gateway without the rules
 
 Waiting for control at a gateway's start would miss one that was paused or cut off, and would stop ingest while control is down. So each write names its rules' revision, and a node that has a later one refuses it.
 `apply` is confirmed once most nodes have the change. The gateway then makes the chunk again, by the same path as a retry, so its sender sees only a delay.
+A chunk that is dropped whole makes no write, so at first a stale gateway went on dropping by a rule that had been removed. It now asks two nodes for their revision, which costs less than the write would have.
 
 ## Masks
 
 - The file that a waiting RELP connection is read into held raw text. It is now encrypted, with a key that is only in memory.
 - `\b\d{16}\b` misses a number after a colour code or JSON's `\n`, which end in a letter. So a text with escapes is also tried with them blanked.
+- Fields are read before the masks run, so `password=\S+` at first left the secret in the field `password`. A match now carries over to a field whose name and value stand there in the message.
+  The value alone would not do: `password=2` would mask `retries=2`. Nor would reading the masked message again, since nothing says which fields came from it.
 - The secret is used whenever there are rules, and not only where a mask hit. An ID is a hash of the whole request, so a clean chunk's ID would give away its neighbour's number.
 
 ## Cost

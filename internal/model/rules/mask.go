@@ -105,10 +105,12 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 	if !k.suspect {
 		return false
 	}
-	found = k.replace(m, &r.Message)
+	inMessage := m.spans(r.Message, nil)
+	inPairs := spansOfPairs(r, inMessage)
+	found = k.replace(m, &r.Message, inMessage)
 	for i := range r.Fields {
-		found = k.replace(m, &r.Fields[i].Value) || found
-		if name := r.Fields[i].Name; k.replace(m, &name) {
+		found = k.replace(m, &r.Fields[i].Value, m.spans(r.Fields[i].Value, inPairs[i])) || found
+		if name := r.Fields[i].Name; k.replace(m, &name, m.spans(name, nil)) {
 			r.Fields[i].Name = ""
 			r.Fields[i].Name, found = freeName(r, name), true
 		}
@@ -124,31 +126,45 @@ func (run *Run) suspects(r *line.Record) bool {
 	})
 }
 
-func (k *masking) replace(m *mask, text *string) (found bool) {
-	if !finds(m.expression, *text) {
+// span is the bytes of a text from start up to end.
+type span struct{ start, end int }
+
+// spans returns the mask's matches in a text, together with some others. They are in order, and none overlap.
+func (m *mask) spans(text string, others []span) (joined []span) {
+	if finds(m.expression, text) {
+		for _, match := range slices.Concat(m.expression.RawSpans(text), m.expression.RawSpans(withBlankEscapes(text))) {
+			others = append(others, span{match[0], match[1]})
+		}
+	}
+	slices.SortFunc(others, func(a, b span) int { return a.start - b.start })
+	for _, s := range others {
+		if last := len(joined) - 1; last >= 0 && s.start < joined[last].end {
+			joined[last].end = max(joined[last].end, s.end)
+		} else if s.start < s.end {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
+
+func (k *masking) replace(m *mask, text *string, spans []span) (found bool) {
+	if len(spans) == 0 {
 		return false
 	}
-	spans := slices.Concat(m.expression.RawSpans(*text), m.expression.RawSpans(withBlankEscapes(*text)))
-	slices.SortFunc(spans, slices.Compare)
 	var masked strings.Builder
 	end := 0
-	for _, span := range spans {
-		if span[0] == span[1] {
-			continue
+	for _, s := range spans {
+		with := m.with
+		if len(with)-(s.end-s.start) > k.room {
+			with = shortestWith
 		}
-		if span[0] >= end {
-			with := m.with
-			if len(with)-(span[1]-span[0]) > k.room {
-				with = shortestWith
-			}
-			k.room -= len(with) - (span[1] - span[0])
-			masked.WriteString((*text)[end:span[0]])
-			masked.WriteString(with)
-		}
-		end = max(end, span[1])
+		k.room -= len(with) - (s.end - s.start)
+		masked.WriteString((*text)[end:s.start])
+		masked.WriteString(with)
+		end = s.end
 	}
 	*text = masked.String() + (*text)[end:]
-	return end > 0
+	return true
 }
 
 // freeName numbers a name that r has already, or that no field may have.

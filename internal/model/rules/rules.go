@@ -4,6 +4,7 @@ package rules
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -83,7 +84,7 @@ func compile(rule Rule, budget *query.Budget) (s step, err error) {
 		return s, errors.New("it needs exactly one of drop: true, mask and dataset")
 	case rule.With != nil && rule.Mask == "":
 		return s, errors.New("only a mask takes with")
-	case rule.Match == "" && rule.Mask == "":
+	case strings.TrimSpace(rule.Match) == "" && rule.Mask == "":
 		return s, errors.New(`it needs a match; for every line, write match: "*"`)
 	}
 	s.Rule = rule

@@ -46,6 +46,25 @@ func TestMasks(t *testing.T) {
 	}
 }
 
+func TestAMaskReachesTheFieldsThatWereReadFromItsMatch(t *testing.T) {
+	run := runOf(t, Rule{Mask: `password=\S+|token=\w+|"ssn": ?"[^"]*"|10\.0\.0\.\d+`, With: new("#")})
+	for name, c := range map[string][2]line.Record{
+		"a pair":          {record("n=2 password=2", "n", "2", "password", "2"), record("n=2 #", "n", "2", "password", "#")},
+		"part of a value": {record("api_token=abc.d", "api_token", "abc.d"), record("api_#.d", "api_token", "#.d")},
+		"nested JSON":     {record(`{"a":{"ssn": "12"}}`, "a.ssn", "12"), record(`{"a":{#}}`, "a.ssn", "#")},
+		"an escape":       {record(`{"ssn":"1\u00262"}`, "ssn", "1&2"), record(`{#}`, "ssn", "#")},
+		"a first escape":  {record(`{"ssn":"\u00262"}`, "ssn", "&2"), record(`{#}`, "ssn", "#")},
+		"a repeat":        {record("token=a token=b", "token", `["a","b"]`), record("# #", "token", "#")},
+		"found both ways": {record("ip=10.0.0.1:80", "ip", "10.0.0.1:80"), record("ip=#:80", "ip", "#:80")},
+		"a namesake":      {record("host: 10.0.0.1", "host", "web"), record("host: #", "host", "web")},
+	} {
+		got := c[0]
+		if run.Apply(&got); !reflect.DeepEqual(got, c[1]) {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
 func TestRulesRunInOrder(t *testing.T) {
 	run := runOf(t,
 		Rule{Match: "path:=/healthz", Drop: true},
@@ -113,6 +132,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"exactly one":     {Match: "a", Drop: true, Dataset: "d"},
 		"needs exactly":   {Match: "a"},
 		"needs a match":   {Drop: true},
+		"for every line":  {Match: " ", Drop: true},
 		"only a mask":     {Match: "a", Drop: true, With: new("x")},
 		"no stage stats":  {Match: "a | stats count()", Drop: true},
 		"no subquery":     {Match: "a:in(b | fields a)", Drop: true},

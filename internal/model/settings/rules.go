@@ -34,18 +34,13 @@ type EarlierRules struct {
 }
 
 func checkRules(all Set, _ string, list []rules.Rule) error {
-	_, err := all.CompileRules(list)
-	return err
-}
-
-// CompileRules is rules.Compile, and also refuses a dataset that s lacks.
-func (s Set) CompileRules(list []rules.Rule) (*rules.Program, error) {
 	for i, rule := range list {
-		if _, ok := Datasets.Get(s, rule.Dataset); !ok && rule.Dataset != "" {
-			return nil, fmt.Errorf("rule %d names the unknown dataset %q", i+1, rule.Dataset)
+		if _, ok := Datasets.Get(all, rule.Dataset); !ok && rule.Dataset != "" {
+			return fmt.Errorf("rule %d names the unknown dataset %q", i+1, rule.Dataset)
 		}
 	}
-	return rules.Compile(list)
+	_, err := rules.Compile(list)
+	return err
 }
 
 // Rules returns those that apply to lines as they are taken in.

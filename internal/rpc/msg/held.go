@@ -3,6 +3,7 @@ package msg
 import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 func init() {
@@ -30,6 +31,8 @@ type Held struct {
 	Any bool
 	// Proven means that the replica was, and could read its index. Two such replicas hold every saved batch between them.
 	Proven bool
+	// Rules is the revision of the node's rules at ingest.
+	Rules settings.Revision
 }
 
 // Kind implements Message.
@@ -39,4 +42,6 @@ func (*Held) Kind() Kind { return 31 }
 func (m *Held) Walk(c *pb.Codec) {
 	pb.Bool(c, 1, &m.Any)
 	pb.Bool(c, 2, &m.Proven)
+	pb.Uint(c, 3, &m.Rules.Era)
+	pb.Int(c, 4, &m.Rules.At)
 }

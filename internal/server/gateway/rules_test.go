@@ -41,8 +41,13 @@ func startRuled(t *testing.T) ruled {
 
 func (c ruled) apply(rules ...string) string {
 	c.t.Helper()
+	return c.applyFile("datasets: {payments: {retention: 1d}}\nrules: [" + strings.Join(rules, ", ") + "]")
+}
+
+func (c ruled) applyFile(text string) string {
+	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), "settings.yaml")
-	if err := os.WriteFile(path, []byte("datasets: {payments: {retention: 1d}}\nrules: ["+strings.Join(rules, ", ")+"]"), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		c.t.Fatal(err)
 	}
 	result := c.Run("admin", "apply", path, "--yes")
@@ -213,4 +218,34 @@ func TestAGatewayThatMissedTheRulesStoresNothingWithoutThem(t *testing.T) {
 		t.Errorf("there are %d lines", got)
 	}
 	c.expectNoCardOnDisk()
+}
+
+func TestAGatewayThatMissedTheEndOfARuleDropsNothing(t *testing.T) {
+	c, json := startRuled(t), intaketest.Protocols[0]
+	c.apply(`{match: paid, drop: true}`)
+	c.send(1, json, "", json.Encode(checkout("dropped", false)))
+	c.Gateways[1].Stop()
+	c.apply()
+	clustertest.KillAll(c.Controls)
+	c.Gateways[1].Start()
+	if reply := c.send(1, json, "", json.Encode(checkout("a", false))); len(c.lines()) != 12 {
+		t.Errorf("the reply is %s", reply)
+	}
+}
+
+func TestARetryAcrossTheRemovalOfADatasetIsStoredOnce(t *testing.T) {
+	c, json := startRuled(t), intaketest.Protocols[0]
+	body := json.Encode(checkout("a", false))
+	c.apply(dropRule, routeRule)
+	c.send(0, json, "k", body)
+	c.apply()
+	c.send(1, json, "k", body)
+	c.applyFile("datasets: {default: {}}")
+	clustertest.Eventually(t, "the lines of payments are stored anew", func() error {
+		c.send(0, json, "k", body)
+		if lines := c.lines(); len(lines) != 12 || lines["a-0"].Dataset != "default" {
+			return fmt.Errorf("there are %d lines", len(lines))
+		}
+		return nil
+	})
 }

@@ -38,7 +38,7 @@ func (h ingestHandler) held(m *msg.AskHeld) *msg.Held {
 	if d == nil {
 		return new(msg.Held)
 	}
-	answer := &msg.Held{Proven: d.Report().Proven}
+	answer := &msg.Held{Proven: d.Report().Proven, Rules: h.replicas.Assignment().Settings.RulesRevision()}
 	for _, ref := range m.Refs {
 		entry, err := d.Store.Lookup(ref)
 		answer.Any, answer.Proven = answer.Any || entry.Pos != 0, answer.Proven && err == nil

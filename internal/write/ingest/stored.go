@@ -2,8 +2,12 @@ package ingest
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -32,14 +36,7 @@ func (w *Writer) Stored(ctx context.Context, req Request) (bool, error) {
 	defer cancel()
 	found := make(chan bool, len(refs))
 	for home, refs := range refs {
-		var members []*wire.Link
-		w.mu.Lock()
-		for _, node := range layout.Shards[home].Sources() {
-			if w.links.Alive(node) {
-				members = append(members, w.links.of(node))
-			}
-		}
-		w.mu.Unlock()
+		members := w.liveLinks(layout.Shards[home].Sources())
 		go func() { found <- anyHolds(ctx, members, &msg.AskHeld{Shard: home, Refs: refs}) }()
 	}
 	for range refs {
@@ -53,12 +50,54 @@ func (w *Writer) Stored(ctx context.Context, req Request) (bool, error) {
 	return false, nil
 }
 
-// anyHolds returns false once every member has said no or fallen silent, or soon after two proven ones have said no.
-func anyHolds(ctx context.Context, members []*wire.Link, question *msg.AskHeld) bool {
+func (w *Writer) liveLinks(nodes []shardmap.NodeID) (live []*wire.Link) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, node := range nodes {
+		if w.links.Alive(node) {
+			live = append(live, w.links.of(node))
+		}
+	}
+	return live
+}
+
+// checkRules takes the place of a write whose lines the rules have all dropped. It returns nil once two nodes know of no later rules.
+func (w *Writer) checkRules(ctx context.Context, rules settings.Revision) error {
+	for ; ctx.Err() == nil; sleep.For(ctx, TickEvery) {
+		layout := w.layout.Load()
+		if layout == nil || layout.Written() == 0 {
+			continue
+		}
+		shard := layout.Shards[rand.N(layout.Written())]
+		members := w.liveLinks(shard.Members)
+		answers, agreed := askEach(ctx, members, &msg.AskHeld{Shard: shard.ID}), 0
+		for range members {
+			answer := <-answers
+			if answer == (msg.Held{}) {
+				continue
+			} else if answer.Rules.Compare(rules) > 0 {
+				return Unsent{ErrMissedRules}
+			}
+			agreed++
+			if agreed == 2 {
+				return nil
+			}
+		}
+	}
+	return Unsent{ErrUnavailable}
+}
+
+func askEach(ctx context.Context, members []*wire.Link, question *msg.AskHeld) <-chan msg.Held {
 	answers := make(chan msg.Held, len(members))
 	for _, link := range members {
 		go func() { answers <- ask(ctx, link, question) }()
 	}
+	return answers
+}
+
+// anyHolds returns false once every member has said no or fallen silent, or soon after two proven ones have said no.
+func anyHolds(ctx context.Context, members []*wire.Link, question *msg.AskHeld) bool {
+	answers := askEach(ctx, members, question)
 	var enough <-chan time.Time
 	proven := 0
 	for range members {

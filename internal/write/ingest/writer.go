@@ -133,6 +133,11 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	case <-ctx.Done():
 		return Unsent{ErrUnavailable}
 	}
+	if req.Rules != nil && len(req.Records)+len(req.Parts) == 0 {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		return w.checkRules(ctx, *req.Rules)
+	}
 	arrival, err := w.now(ctx)
 	if err != nil {
 		return Unsent{ErrUnavailable}

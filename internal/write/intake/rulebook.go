@@ -17,6 +17,7 @@ import (
 // rulebook is the rules of one version of the settings, ready to run. A nil program stands for no rules.
 type rulebook struct {
 	sum      uint64 // of the settings
+	removed map[string]bool // the datasets that only earlier lists can name
 	revision settings.Revision
 	secret   []byte
 	present  *rules.Program
@@ -45,22 +46,26 @@ func (s *Service) rulebook() (*rulebook, error) {
 
 func newRulebook(all settings.Set) *rulebook {
 	history := all.RuleHistory()
-	book := &rulebook{sum: all.Sum(), revision: all.RulesRevision(), secret: []byte(history.Secret)}
-	book.present, book.err = compileRules(all, all.Rules())
+	book := &rulebook{sum: all.Sum(), removed: map[string]bool{}, revision: all.RulesRevision(), secret: []byte(history.Secret)}
+	book.present, book.err = compileRules(all.Rules())
 	for _, earlier := range history.Earlier {
-		// If one of its datasets has been removed, a retry is stored anew.
-		if program, err := compileRules(all, earlier.Rules); err == nil {
+		for _, rule := range earlier.Rules {
+			if _, exists := settings.Datasets.Get(all, rule.Dataset); !exists && rule.Dataset != "" {
+				book.removed[rule.Dataset] = true
+			}
+		}
+		if program, err := compileRules(earlier.Rules); err == nil {
 			book.earlier = append(book.earlier, earlierProgram{program, earlier.Until})
 		}
 	}
 	return book
 }
 
-func compileRules(all settings.Set, list []rules.Rule) (*rules.Program, error) {
+func compileRules(list []rules.Rule) (*rules.Program, error) {
 	if len(list) == 0 {
 		return nil, nil
 	}
-	program, err := all.CompileRules(list)
+	program, err := rules.Compile(list)
 	if err != nil {
 		return nil, fmt.Errorf("this gateway cannot run the cluster's rules (%w)", err)
 	}
@@ -91,8 +96,8 @@ func (f *fates) add(other fates) {
 type division struct {
 	fates
 	request ingest.Request
-	// left has the lines that were dropped, as they came.
-	left ingest.Part
+	// left has the lines that are in no part, as they came, by the removed dataset that they went to. Under "" are those that were dropped.
+	left map[string]ingest.Part
 	// name is a hash of each line's fate. It is zero with no rules, since the IDs then have no secret either.
 	name [sha256.Size]byte
 	// earlier says that the list is no longer in force.
@@ -105,7 +110,7 @@ func (b *rulebook) divide(program *rules.Program, request ingest.Request) divisi
 	if program == nil || len(request.Records) == 0 {
 		return division{request: request}
 	}
-	d, run := division{request: b.concealed(request)}, program.NewRun()
+	d, run := division{request: b.concealed(request), left: map[string]ingest.Part{}}, program.NewRun()
 	d.request.Records, d.request.Sizes = nil, nil
 	const droppedLine = 0
 	var eachFate []byte
@@ -113,21 +118,26 @@ func (b *rulebook) divide(program *rules.Program, request ingest.Request) divisi
 		fate, dataset := run.Apply(&r), request.Dataset
 		if fate.Dropped {
 			d.dropped++
-			d.left.Records, d.left.Sizes = append(d.left.Records, request.Records[i]), append(d.left.Sizes, request.SizeOf(i))
+			d.leave("", &request, i)
 			eachFate = append(eachFate, droppedLine)
 			continue
 		}
-		if fate.Dataset != "" && line.DatasetNamed(fate.Dataset) != dataset {
+		if fate.Dataset != "" {
 			dataset = line.DatasetNamed(fate.Dataset)
-			d.route(fate.Dataset, 1)
 		}
 		eachFate = binary.AppendUvarint(eachFate, uint64(dataset)+1)
+		if b.removed[fate.Dataset] {
+			d.leave(fate.Dataset, &request, i)
+			continue
+		} else if dataset != request.Dataset {
+			d.route(fate.Dataset, 1)
+		}
 		part := d.partFor(dataset)
 		part.Records, part.Sizes = append(part.Records, r), append(part.Sizes, request.SizeOf(i))
 	}
 	d.name = sha256.Sum256(eachFate)
 	for i := range d.request.Parts {
-		salt := sha256.Sum256(binary.AppendUvarint(d.name[:], uint64(i)))
+		salt := sha256.Sum256(binary.AppendUvarint(d.name[:], uint64(d.request.Parts[i].Dataset)))
 		d.request.Parts[i].Salt = [8]byte(salt[:])
 	}
 	return d
@@ -141,14 +151,20 @@ func (d *division) partFor(dataset line.Dataset) *ingest.Part {
 	return &d.request.Parts[i]
 }
 
-// remainder returns the lines that d dropped from a chunk, as a chunk with IDs of its own.
-func (d division) remainder(chunk ingest.Request) ingest.Request {
-	chunk.Records, chunk.Sizes = d.left.Records, d.left.Sizes
+func (d *division) leave(dataset string, chunk *ingest.Request, i int) {
+	part := d.left[dataset]
+	d.left[dataset] = ingest.Part{Records: append(part.Records, chunk.Records[i]), Sizes: append(part.Sizes, chunk.SizeOf(i))}
+}
+
+// remainder returns one entry of d.left, as a chunk with IDs of its own.
+func (d division) remainder(chunk ingest.Request, dataset string) ingest.Request {
+	chunk.Records, chunk.Sizes = d.left[dataset].Records, d.left[dataset].Sizes
+	name := sha256.Sum256(append(d.name[:], dataset...))
 	if chunk.Digest != nil {
-		chunk.Digest = chunkDigest(*chunk.Digest, 0, d.name[:])
+		chunk.Digest = chunkDigest(*chunk.Digest, 0, name[:])
 	} else {
 		chunk.Attempt = new(*chunk.Attempt)
-		subtle.XORBytes(chunk.Attempt.ID[:], chunk.Attempt.ID[:], d.name[:])
+		subtle.XORBytes(chunk.Attempt.ID[:], chunk.Attempt.ID[:], name[:])
 	}
 	return chunk
 }

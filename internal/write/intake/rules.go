@@ -18,7 +18,7 @@ import (
 //	first try   no rules                          lines 1 2 3 in batch X, which is saved. The reply is lost
 //	retry       line 2 now goes to payments       the replicas hold X, so it is written as X again, with today's masks
 //
-// The lines that the earlier list dropped then meet the rules afresh. So sending a log again makes up for a rule that dropped too much.
+// The lines that the earlier list dropped, or sent to a dataset that is gone, then meet the rules afresh. So sending a log again makes up for a rule that dropped too much.
 
 const (
 	// clockAhead is how far ahead a sender's clock is allowed for, in judging whether a chunk is from before a change of the rules.
@@ -75,19 +75,19 @@ func (s *Service) writeBy(ctx context.Context, book *rulebook, request ingest.Re
 	if err != nil {
 		return ingest.Unsent{Err: err}
 	}
-	if chosen.dropped < len(request.Records) {
+	if len(request.Records) > 0 { // With none left, the writer only checks that the rules are the latest.
 		if err := s.config.Writer.Write(ctx, chosen.request); err != nil {
 			return err
 		}
 	}
-	if !chosen.earlier || chosen.dropped == 0 {
-		fates.add(chosen.fates)
-		return nil
+	if chosen.earlier {
+		for dataset := range chosen.left {
+			if err := s.writeBy(ctx, book, chosen.remainder(request, dataset), fates); err != nil {
+				return maybeSent(err)
+			}
+		}
+		chosen.dropped = 0
 	}
-	if err := s.writeBy(ctx, book, chosen.remainder(request), fates); err != nil {
-		return maybeSent(err)
-	}
-	chosen.dropped = 0
 	fates.add(chosen.fates)
 	return nil
 }

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -80,7 +83,7 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 
 var errNoOwnCopy = errors.New("this node lacks some of the segment's lines")
 
-// bothCopies lists the batches that a segment must keep, there and in a snapshot.
+// bothCopies lists the batches that a segment must keep, there and in a snapshot, each in its own order.
 func (a *archiver) bothCopies(ctx context.Context, s *catalog.Segment, snap *store.Snapshot) (theirs, ours []segment.Entry, err error) {
 	theirs, err = a.indexOf(ctx, s)
 	if err != nil {
@@ -94,6 +97,7 @@ func (a *archiver) bothCopies(ctx context.Context, s *catalog.Segment, snap *sto
 			return nil, nil, cmp.Or(err, errNoOwnCopy)
 		}
 	}
+	slices.SortFunc(ours, func(a, b segment.Entry) int { return cmp.Compare(a.Pos, b.Pos) })
 	return theirs, ours, nil
 }
 
@@ -112,51 +116,45 @@ func (r arrivingAs) Batches(positions []line.Pos) ([]*line.Batch, error) {
 	return batches, err
 }
 
-func sameBatches(source batchReader, theirs []segment.Entry, snap *store.Snapshot, ours []segment.Entry, pause query.Pause) (bool, error) {
-	for len(theirs) > 0 {
-		archived, err := readBatches(source, theirs)
-		if err != nil {
-			return false, err
-		}
-		own, err := readBatches(snap, ours[:len(archived)])
-		if err != nil {
-			return false, err
-		}
-		for i := range own {
-			if same, err := sameLines(archived[i], own[i], snap.Deleted()); !same || err != nil {
-				return false, err
-			}
-			if err := pause(); err != nil {
-				return false, err
-			}
-		}
-		theirs, ours = theirs[len(own):], ours[len(own):]
+// sameBatches compares hashes, so that each copy is read once, in the order in which it is stored.
+func sameBatches(source segment.Source, theirs []segment.Entry, snap *store.Snapshot, ours []segment.Entry, pause query.Pause) (bool, error) {
+	archived, positions, visit := summing(theirs, snap.Deleted())
+	if err := segment.EachLine(source, positions, pause, visit); err != nil {
+		return false, err
 	}
-	return true, nil
+	own, positions, visit := summing(ours, snap.Deleted())
+	err := snap.EachLine(positions, pause, visit)
+	return maps.EqualFunc(archived, own, func(a, b []lineSum) bool { return slices.EqualFunc(a, b, lineSum.agrees) }), err
 }
 
-// sameLines allows for a deleted line that only one of two copies has had erased.
-func sameLines(a, b *line.Batch, deleted deletion.Set) (bool, error) {
-	var lines [2][]line.Record
-	for i, batch := range []*line.Batch{a, b} {
-		records, err := segment.DecodeBatch(batch.Payload)
-		if err != nil {
-			return false, err
-		}
-		lines[i] = records
-	}
-	mayBeErased := deleted.MayHaveErased(a)
-	return a.Dataset == b.Dataset && slices.EqualFunc(lines[0], lines[1], func(x, y line.Record) bool {
-		if mayBeErased && (deletion.IsBlank(&x) || deletion.IsBlank(&y)) {
-			return x.Time == y.Time
-		}
-		return x.Time == y.Time && x.Message == y.Message && sameFields(x.Fields, y.Fields)
-	}), nil
+// lineSum stands for a line in a comparison.
+type lineSum struct {
+	time int64
+	hash uint64 // 0 for a line that has been erased
 }
 
-func sameFields(a, b []line.Field) bool {
-	sorted := func(fields []line.Field) []line.Field {
-		return slices.SortedFunc(slices.Values(fields), func(x, y line.Field) int { return cmp.Compare(x.Name, y.Name) })
+// agrees allows for a deleted line that only one of two copies has had erased.
+func (a lineSum) agrees(b lineSum) bool {
+	return a.time == b.time && (a.hash == b.hash || a.hash == 0 || b.hash == 0)
+}
+
+// summing returns the sums of some batches' lines, which its visitor fills in.
+func summing(entries []segment.Entry, deleted deletion.Set) (map[line.BatchRef][]lineSum, []line.Pos, segment.LineVisitor) {
+	sums := map[line.BatchRef][]lineSum{}
+	var positions []line.Pos
+	for _, e := range entries {
+		sums[e.BatchRef], positions = make([]lineSum, e.Lines), append(positions, e.Pos)
 	}
-	return slices.Equal(a, b) || slices.Equal(sorted(a), sorted(b))
+	return sums, positions, func(pos line.Pos, index int, r *line.Record) {
+		i, _ := slices.BinarySearch(positions, pos)
+		b := &entries[i].Batch
+		sum := lineSum{r.Time, xxh3.HashStringSeed(r.Message, uint64(b.Dataset))}
+		for _, f := range r.Fields { // Their order does not count.
+			sum.hash += xxh3.HashStringSeed(f.Value, xxh3.HashString(f.Name))
+		}
+		if deletion.IsBlank(r) && deleted.MayHaveErased(b) {
+			sum.hash = 0
+		}
+		sums[b.BatchRef][index] = sum
+	}
 }

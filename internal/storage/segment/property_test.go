@@ -302,12 +302,26 @@ func checkBatches(t *testing.T, name string, s Source, m *model, w *world) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	unvisited := map[[2]int]line.Record{}
 	for i, pos := range positions {
 		got, err := DecodeBatch(batches[i].Payload)
 		want, _ := DecodeBatch(m.batches[pos-info.First].Payload)
+		for index, r := range want {
+			unvisited[[2]int{int(pos), index}] = r
+		}
 		if err != nil || !slices.EqualFunc(got, want, func(a, b line.Record) bool { return sameRecord(canonical(a), canonical(b)) }) {
 			t.Fatalf("%s: the batch at %d came back changed: %v", name, pos, err)
 		}
+	}
+	err = EachLine(s, positions, nil, func(pos line.Pos, index int, r *line.Record) {
+		place := [2]int{int(pos), index}
+		if want, ok := unvisited[place]; !ok || !sameRecord(canonical(*r), canonical(want)) {
+			t.Fatalf("%s: the line at %v is visited as %+v", name, place, r)
+		}
+		delete(unvisited, place)
+	})
+	if err != nil || len(unvisited) > 0 {
+		t.Fatalf("%s: %d lines were not visited: %v", name, len(unvisited), err)
 	}
 
 	keys := w.keys(m)

@@ -33,9 +33,6 @@ var (
 
 var errInvalidBatch = errors.New("two replicas found the batch malformed")
 
-// outOfDate has the refusals after which a batch must be made again.
-var outOfDate = map[msg.Reason]error{msg.ReasonDeletes: ErrMissedDelete, msg.ReasonRules: ErrMissedRules}
-
 // Network is a Router's view of the nodes.
 type Network interface {
 	// Alive reports whether the node is connected and has been heard lately.
@@ -87,6 +84,8 @@ type flight struct {
 	attempts []attempt
 	sent     bool // to any node of any shard
 	down     bool // the shard lacked a quorum at the last look
+	// missedRules ends the flight once the other nodes have replied. The batch that is made in its place depends on whether any has stored this one.
+	missedRules bool
 }
 
 // attempt is a flight's standing with one node.
@@ -167,10 +166,11 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 			f.attempt(node).backOff(now)
 		}
 	case *msg.Refuse:
-		if err := outOfDate[m.Reason]; err != nil {
-			r.finish(f, err)
+		if m.Reason == msg.ReasonDeletes {
+			r.finish(f, ErrMissedDelete)
 			return
 		}
+		f.missedRules = f.missedRules || m.Reason == msg.ReasonRules
 		a.invalid = m.Reason == msg.ReasonInvalid
 		if a.invalid && slices.ContainsFunc(f.attempts, func(o attempt) bool { return o.invalid && o.node != from }) {
 			r.finish(f, errInvalidBatch)
@@ -279,6 +279,12 @@ func (r *Router) finish(f *flight, err error) {
 // advance sends the batch to each member that is owed it, on another shard if
 // need be.
 func (r *Router) advance(now time.Duration, f *flight) {
+	if f.missedRules {
+		if !slices.ContainsFunc(f.attempts, func(a attempt) bool { return a.waiting && r.net.Alive(a.node) }) {
+			r.finish(f, ErrMissedRules)
+		}
+		return
+	}
 	if !r.findHome(f) || !r.begin(now, f) {
 		return
 	}

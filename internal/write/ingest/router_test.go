@@ -238,3 +238,13 @@ func TestAFailureSaysWhetherAnyNodeWasSentTheBatch(t *testing.T) {
 		t.Errorf("the batch that was sent gives %#v, and the other %#v", s.outcome, second)
 	}
 }
+
+func TestMissedRulesAreReportedOnceNoLiveNodeMayStillStoreTheBatch(t *testing.T) {
+	s := newScene(t)
+	s.reply(1, &msg.Refuse{Reason: msg.ReasonRules})
+	s.dead[3] = true
+	s.wait(time.Second)
+	s.expect(errPending)
+	s.confirm(2, 1, 1, 1)
+	s.expect(ErrMissedRules)
+}

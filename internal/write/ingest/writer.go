@@ -145,11 +145,13 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 
 	// The fields below are guarded by w.mu. The request itself counts as one.
 	pending, outcome := 1, make(chan error, 1)
+	var failure error
 	done := func(err error) {
-		pending--
-		if err != nil || pending == 0 {
+		pending, failure = pending-1, cmp.Or(failure, err)
+		// Before the request is divided by the new rules, each of its batches must have been stored or refused.
+		if err != nil && !errors.Is(err, ErrMissedRules) || pending == 0 {
 			select {
-			case outcome <- err:
+			case outcome <- failure:
 			default:
 			}
 		}

@@ -29,3 +29,28 @@ Timers decide only who goes first. Two builders at once waste an upload, since o
 - **A flush returned too early.** A replica with a new log loaded the position that the old one had reached. If its first pass failed, that position was believed. It now counts only once its batch and tag have been found in the log.
 - **Deleted text stayed.** Segments were passed over by the times of a delete's listed lines, which leaves out what only its query covers.
 - **Garbage stayed for a day.** A failed commit's segment cannot be removed until the next edition, and nothing looked again then.
+
+## Objects that the store loses
+
+A bad segment blocked erasure and overlapping uploads for good. And with `shards/` removed, a flush vouched for 212,870 lines that were not there.
+
+A bad segment may not say which batches it had, so no replica can tell that its replacement is whole. It is therefore removed as a loss, and every replica goes through its log again.
+Damage must show in four downloads running, since a garbled one would otherwise take flushed lines out of the store for a while. A segment whose index lists batches that the replica lacks is kept, and reported.
+A flush now lists each shard's segments and commits. Nothing reads a checked segment again just to look for damage.
+
+## Cost
+
+One shard of a million container lines, on three nodes that share three cores with SeaweedFS, from naming the archive to the end of the check. There were three runs, with tests running beside them.
+
+| | builder | checker | third replica |
+| --- | --- | --- | --- |
+| CPU-µs a line | 25 to 29 | 67 to 68 | 1 |
+| anonymous MiB before, and at the peak | 477 to 574; 637 | 448 to 563; 638 | 479 to 523; 532 |
+
+The flush took 25 to 30 s, and made one segment of 44 MB. There were 13 to 15 PUTs, 255 to 272 GETs, 226 to 250 listings and one DELETE. Most are the polling of replicas that wait for a flush.
+
+The checker's figure includes a wasted build and upload, since a flush gives the first replica only 15 s. That leaves about 42 µs for the check, which reads whole lines. `Digest` reads by column, and may show a cheaper way.
+
+The first check rebuilt batches, and had not finished after 190 CPU-seconds: each 16 MiB of them takes a pass over the dense segment.
+Reading each copy in its own order did not cure that, nor did asking for 8,192 lines at once. `segment.EachLine` makes one pass.
+A builder still rebuilds batches, so expect that cost where its source is large and dense: old history, or a segment that is rewritten for a delete. Neither was measured.

@@ -27,6 +27,7 @@ A cluster's first rules change every ID, since IDs then take the secret. So for 
 
 Waiting for control at a gateway's start would miss one that was paused or cut off, and would stop ingest while control is down. So each write names its rules' revision, and a node that has a later one refuses it.
 `apply` is confirmed once most nodes have the change. The gateway then makes the chunk again, by the same path as a retry, so its sender sees only a delay.
+The gateway first waits for every live node's reply. When it went on at the first refusal, a node with the old rules could store the batch just after saying that it had not.
 A chunk that is dropped whole makes no write, so at first a stale gateway went on dropping by a rule that had been removed. It now asks two nodes for their revision, which costs less than the write would have.
 
 ## Masks

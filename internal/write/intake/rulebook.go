@@ -16,8 +16,8 @@ import (
 
 // rulebook is the rules of one version of the settings, ready to run. A nil program stands for no rules.
 type rulebook struct {
-	sum      uint64 // of the settings
-	removed map[string]bool // the datasets that only earlier lists can name
+	sum      uint64          // of the settings
+	removed  map[string]bool // the datasets that only earlier lists can name
 	revision settings.Revision
 	secret   []byte
 	present  *rules.Program

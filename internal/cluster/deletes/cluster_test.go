@@ -151,7 +151,7 @@ func TestABadDeleteIsRefusedAndDeletesNothing(t *testing.T) {
 		"give a query":     {"--from", "1d"},
 		"no default":       {"order"},
 		"from is after to": {"order", "--from", "2027-01-02", "--to", "2027-01-01"},
-		"gives a table":    {"* | stats count()", "--from", "1d"},
+		"has no stage stats":    {"* | stats count()", "--from", "1d"},
 		"^":                {"(order", "--from", "1d"},
 	} {
 		r := c.Run(append([]string{"admin", "delete", "--yes"}, args...)...)

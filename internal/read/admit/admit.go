@@ -97,6 +97,8 @@ type Search[T any] struct {
 	answered Time // how long after its start a shard last answered, or 0
 	// measured is set while the window has yet to learn the search's running time.
 	measured bool
+	// paced is set for a stream that waits for a turn to begin.
+	paced bool
 }
 
 // Started returns when the search was admitted.
@@ -130,6 +132,8 @@ type Controller[T any] struct {
 	holders                 list.List           // of *Search[T], oldest first
 	running                 map[string]*account // by caller
 	decisions               []Decision[T]
+	// pacedOpen is the part of the window that paced streams take.
+	pacedOpen int
 }
 
 // New returns a Controller whose searches share so much memory. backlog returns that of the slowest shard.
@@ -171,6 +175,9 @@ func (c *Controller[T]) estimate(s *Search[T]) {
 		s.tier = msg.TierOf(s.Expected)
 		s.entry.Cost, s.entry.Flow.Bulk = int64(max(s.Expected, leastCost)), s.tier > 0
 	}
+	if s.Flow.Bulk && s.Patience >= pacedFrom { // In a flow of their own, they hold up no other search.
+		s.paced, s.entry.Flow.Caller = true, s.Flow.Caller+"\x00paced"
+	}
 	s.excess = &c.excess[s.tier]
 	if c.running[s.Flow.Caller] == nil {
 		s.excess = &c.overdraftExcess[s.tier]
@@ -205,9 +212,9 @@ func (c *Controller[T]) Progress(now Time, s *Search[T], open int) {
 		if open < s.open && !s.fewLeft() {
 			s.answered = max(now-s.started, 1)
 		}
-		c.window.open -= s.weight()
+		c.countOpen(s, -1)
 		s.open = open
-		c.window.open += s.weight()
+		c.countOpen(s, 1)
 	}
 	c.Tick(now)
 }
@@ -265,7 +272,7 @@ func (c *Controller[T]) Tick(now Time) {
 	c.gate.advance(now)
 	c.expireHolds(now)
 	for c.queue.Len() > 0 && c.window.hasRoom(true) {
-		next := c.queue.Peek(c.fits)
+		next := c.queue.Peek(func(s *Search[T]) bool { return c.fits(s) && (!s.paced || c.hasTurn(now, s)) })
 		if next == nil {
 			return
 		}
@@ -307,7 +314,7 @@ func (c *Controller[T]) start(now Time, s *Search[T]) {
 	c.gate.count(s.tier, 1)
 	s.running, s.started, s.measured = true, now, !s.Flow.Bulk
 	s.holder, s.open = c.holders.PushBack(s), s.Shards
-	c.window.open += s.weight()
+	c.countOpen(s, 1)
 	caller := cmp.Or(c.running[s.Flow.Caller], new(account))
 	caller.searches++
 	c.running[s.Flow.Caller] = caller
@@ -359,11 +366,19 @@ func (c *Controller[T]) observe(now Time, s *Search[T], ran time.Duration) {
 	}
 }
 
+// countOpen adds a search's requests to the window, or with -1 takes them away.
+func (c *Controller[T]) countOpen(s *Search[T], sign int) {
+	c.window.open += sign * s.weight()
+	if s.paced {
+		c.pacedOpen += sign * s.weight()
+	}
+}
+
 // release takes a search's requests out of the window.
 func (c *Controller[T]) release(s *Search[T]) {
 	if s.holder != nil {
 		c.holders.Remove(s.holder)
-		c.window.open -= s.weight()
+		c.countOpen(s, -1)
 		s.holder = nil
 	}
 }

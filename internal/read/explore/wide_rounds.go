@@ -15,6 +15,7 @@ func (t *tail) isWide(asked int) bool { return asked > max(wideShards, len(t.sha
 
 // awaitWideRound waits for the tail's turn. It goes ahead without one rather than leave no time for the round.
 func (t *tail) awaitWideRound() error {
+	t.call.LeaveWindow()
 	latest := time.NewTimer(t.call.Budget.Stop() - roundTimeout - fanout.Now())
 	defer latest.Stop()
 	for {

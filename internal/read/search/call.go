@@ -200,6 +200,9 @@ func (c *Call) Renew(budget scatter.Budget) {
 	c.Fanout = c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, false)
 }
 
+// LeaveWindow lets other searches take the call's room in the window, before it waits for something other than the shards.
+func (c *Call) LeaveWindow() { c.permit.mayBlock(true) }
+
 // Strays is the present map's StraysToTail.
 func (c *Call) Strays() shardmap.Strays { return c.service.cluster.Map().StraysToTail() }
 

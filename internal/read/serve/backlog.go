@@ -50,6 +50,10 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 		}
 		s := q.tasks[i].session
 		q.pace.judge(s, false)
+		if s.longOnNode() { // Its other shards need no first turn to show that.
+			s.bulk.Store(true)
+			s.opening = s.opening && s.worked() > 0
+		}
 		if s.opening {
 			waited = max(waited, now.Sub(s.queued))
 		}
@@ -84,10 +88,10 @@ func (s *session) searchID() sessionID {
 	return sessionID{conn: s.request.id.conn, search: s.request.id.search}
 }
 
-// tier is the one that the search was admitted to, until it has cost four times what that allows for.
+// tier is the one that the search was admitted to, until it has cost four times what that allows for, or is long.
 func (s *session) tier() msg.Tier {
 	tier := msg.TierOf(s.expected)
-	if tier < msg.Tiers-1 && s.worked() > 4*msg.TierCosts[tier] {
+	if tier < msg.Tiers-1 && s.worked() > 4*msg.TierCosts[tier] || tier == 0 && s.longOnNode() {
 		tier++
 	}
 	return tier

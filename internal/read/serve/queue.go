@@ -21,6 +21,8 @@ const (
 	// A search that is known to be long starts in bulkClass, as if it had worked for 64 ms.
 	// One that may be a stream, and so has no expected cost, goes there at its first drop.
 	bulkClass = 3
+	// A search with patientFrom of time is long once its work on all of a node's shards makes it so, however little each has had.
+	patientFrom = 10 * time.Second
 	// One turn in fairEvery goes to the task that has waited longest, so that none starves.
 	fairEvery = 8
 	// A round is late once it has been here for one part in lateAfter of its budget. Cheaper searches might leave it no time,
@@ -79,7 +81,22 @@ type queue struct {
 	waitedNanos atomic.Int64
 }
 
-func (q *queue) push(t task) { q.tasks = append(q.tasks, t) }
+func (q *queue) push(t task) {
+	if s, r := t.session, t.request; r != nil && s.opening && s.expected > 0 && s.patient && s.searchNanos.Load() == nil {
+		s.searchNanos.Store(q.searchNanos(s.searchID()))
+	}
+	q.tasks = append(q.tasks, t)
+}
+
+// searchNanos returns the counter that a search's waiting sessions share, or a new one.
+func (q *queue) searchNanos(search sessionID) *atomic.Int64 {
+	for _, t := range slices.Backward(q.tasks) {
+		if sum := t.session.searchNanos.Load(); sum != nil && t.help == nil && t.session.searchID() == search {
+			return sum
+		}
+	}
+	return new(atomic.Int64)
+}
 
 // pop removes the task whose turn it is, if there is one. It passes over offers unless mayHelp is set.
 func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {

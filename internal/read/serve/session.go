@@ -43,6 +43,8 @@ type session struct {
 	// expected is as in the round's msg.Ask. lateAt is when the round becomes late.
 	expected time.Duration
 	lateAt   time.Time
+	// patient is set if the round has patientFrom of time.
+	patient bool
 	// judged is set once the queue's pace has counted the search.
 	judged bool
 
@@ -51,6 +53,8 @@ type session struct {
 	cpuNanos    atomic.Int64 // the processor time that no answer has reported yet
 	bulk        atomic.Bool  // The search is known to be long.
 	unwanted    atomic.Bool  // The search will get no more replies.
+	// searchNanos is the work of the search on all of this node's shards. It is nil unless the session is patient.
+	searchNanos atomic.Pointer[atomic.Int64]
 }
 
 // serve makes r the session's current round.
@@ -60,6 +64,7 @@ func (s *session) serve(r *request, now time.Time) {
 	ask := r.message.Asking()
 	s.queued, s.opening = now, !ask.Broad && r.job == nil
 	s.expected, s.lateAt = ask.Expected, now.Add(ask.Budget/lateAfter)
+	s.patient = ask.Budget >= patientFrom
 	if ask.Broad {
 		s.bulk.Store(true)
 	}
@@ -67,6 +72,19 @@ func (s *session) serve(r *request, now time.Time) {
 
 // worked is how long the search has held permits, in all its rounds and helpers.
 func (s *session) worked() time.Duration { return time.Duration(s.workedNanos.Load()) }
+
+func (s *session) addWork(d time.Duration) {
+	s.workedNanos.Add(int64(d))
+	if sum := s.searchNanos.Load(); sum != nil {
+		sum.Add(int64(d))
+	}
+}
+
+// longOnNode reports whether a search that can wait has had more work, on all of this node's shards, than a cheap one may.
+func (s *session) longOnNode() bool {
+	sum := s.searchNanos.Load()
+	return sum != nil && time.Duration(sum.Load()) > msg.TierCosts[0]
+}
 
 // stopwatch returns a function that gives the work from now on, as of the end of the last turn.
 func (s *session) stopwatch() func() time.Duration {
@@ -77,7 +95,7 @@ func (s *session) stopwatch() func() time.Duration {
 // charge counts a turn that ends now.
 func (s *session) charge(t turn) time.Time {
 	now, cpu := t.end()
-	s.workedNanos.Add(int64(now.Sub(t.began)))
+	s.addWork(now.Sub(t.began))
 	s.cpuNanos.Add(int64(cpu))
 	return now
 }

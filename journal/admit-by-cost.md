@@ -64,6 +64,12 @@ On real nodes, at 50 jobs a second:
 - **One backlog for all costs** was only reasoned about. Eight long statistics would shut out a search over six hours, though the node would run that first.
 - **The window stays.** The nodes' backlogs say nothing of a gateway's processors or of the network. It lost its rule for congestion.
 
+### Many shards on a node
+
+Classes and tiers go by the work on one shard. With 96 shards on three nodes, a long statistic looked cheap on each, and eight of them got 8 of 10 overviews refused.
+A search with 10 s or more left is now long once it has had 64 ms on all of a node's shards together. In two such bursts, 1 overview of 15 was refused.
+Searches with less time are still judged by shard. Otherwise ordinary ones would count as long on such nodes, and in an overload would starve once admitted.
+
 ### A group that is far too slow
 
 If the slowest group always set the limit, three sick machines would get most of a fleet's searches refused, where three dead ones cost only their shards.

@@ -43,6 +43,10 @@ a search waits would pin it to the least, since a search of 600 shards always wa
 The new credit at first made the start of 40 exports spoil 44 of 78 searches. An export counted as a narrow search for its first 10,000 lines, which in frames of 4 KiB are thousands of requests.
 It is now broad after 100 full replies, and 8 of 79 were spoiled. The old code spoiled none, but refused 13 of the exports.
 
+What remained was the first round, which asks every shard and cannot yield. 32 of those filled the window. So streams that can wait now take turns, with 1,200 requests open between them.
+On 30 nodes that shared three cores, with 600 shards and 3 million container lines, 40 exports had spoiled 22, 20 and 2 of the next 72 searches. With turns they spoiled none in three runs, and no export was refused.
+Searches are still slow for about 6 s, with a p50 of 220 to 570 ms. One turn at a time was not tried, since one costly search would then hold up every terminal for half a second.
+
 ## Numbers
 
 `go test ./internal/read/search -run '^$' -bench Export`, in thousands of lines a second. The gateway, the client and the fake nodes share three cores of a busy machine.

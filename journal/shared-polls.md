@@ -36,6 +36,9 @@ different IDs, phrases and substrings. Searches are for the newest 500. One run 
 
 With 200 tails the gateway took 0.4 of a core in all, and 500 MiB. In the last row the three cores were half used before any tail began.
 
+After the last fix, 200 tails ran beside 300 senders of shorter lines, on 15 nodes with 600 shards, and all reconnected at once. No line was missed or repeated, and no search was incomplete.
+Searches' p50 was 22 to 36 ms, and up to 170 while the tails connected. The last tail had its first checkpoint after 5.7 s.
+
 ## What went wrong
 
 The fallback was the danger. When a poll fails, every tail asks for itself, which makes the next poll fail. We found four ways into that by reading the

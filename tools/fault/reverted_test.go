@@ -20,7 +20,7 @@ import (
 // certain file exists, a replica that starts goes on as the run that its disk last held, still proven.
 var resumeAsBefore = []rig.Patch{
 	{File: "internal/replication/replica/replica.go", Old: "package replica\n", New: "package replica; import \"os\"\n"},
-	{File: "internal/replication/replica/replica.go", Old: "\tr.reincarnate(0)\n\tr.Configure(c.Shard)\n", New: `
+	{File: "internal/replication/replica/replica.go", Old: "\tr.start()\n\tr.Configure(c.Shard)\n", New: `
 	if _, err := os.Stat(os.Getenv("REVERTED_IF_EXISTS")); err == nil {
 		r.proven = true
 		r.changed()

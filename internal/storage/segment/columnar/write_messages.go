@@ -28,11 +28,18 @@ func (b *builder) writeMessages(order []uint32, fields *fieldPlan) {
 		size += in.info.MessageBytes
 	}
 	splitter := &pattern.Splitter{Patterns: intern.Table{Meter: b.meter, Arena: b.arena}}
-	splitter.Patterns.Text = intern.Reserve[byte](b.arena, int(size)+b.lines)
+	// Patterns can take as much as the messages, but seldom do. Room counts against a limit on address space, used or not.
+	const usualPatternBytes = 16 << 20
+	mostPatternBytes := int(size) + b.lines
+	splitter.Patterns.Text = intern.Reserve[byte](b.arena, min(mostPatternBytes, usualPatternBytes))
 	messages := intern.List{Text: b.reserveSplit(size), Ends: b.newList()[:0]}
 	patternOf := b.newList()[:0]
 	for i := range b.inputs {
 		b.readSplit(&b.inputs[i], table.Message, splitter, &messages, func() {
+			if text := splitter.Patterns.Text; len(text) > usualPatternBytes/2 && cap(text) < mostPatternBytes {
+				splitter.Patterns.Text = append(intern.Reserve[byte](b.arena, mostPatternBytes), text...)
+				intern.Free(b.arena, text)
+			}
 			for len(patternOf) < messages.Len() {
 				patternOf = append(patternOf, pattern.NumberOf(messages.At(len(patternOf))))
 			}

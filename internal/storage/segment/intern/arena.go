@@ -58,8 +58,10 @@ func (a *Arena) take(size int) (_ []byte, used bool) {
 	}
 	memory := spares.take(size)
 	used = memory != nil
-	if !used {
-		memory = mapMemory(size + size/8) // The next table may be a little larger.
+	if !used && size <= maxSpareBytes/2 {
+		memory = mapMemory(size + size/8) // It may be kept, and the next table be a little larger.
+	} else if !used {
+		memory = mapMemory(size)
 	}
 	if memory == nil {
 		return nil, false

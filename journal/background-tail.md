@@ -52,3 +52,16 @@ The p99.9 beside ingest was 7.4, 6.5 and 8.7 ms with it, and 4.2, 6.5 and 10 wit
 ## Not measured
 
 A merged segment starts with nothing in the node's cache. In one live run, the seconds in which three merges ended had p99s of 45 to 109 ms, like their neighbours, but that run was too noisy to show less.
+
+## The headroom was then halved
+
+With 384 MiB, all three nodes died in `TestNoisyCallerStarvesNobody`, whose limit of 1,536 MiB counts memory whether or not it is touched. Their resident memory was only 560 MiB.
+
+| the most that a node mapped, MiB | nodes watched | |
+| --- | --- | --- |
+| 128 MiB of headroom, before this work | 3 | 1,216 |
+| 384 | 1 | over the limit |
+| and a merge reserves room for its patterns only once they pass 8 MiB | 9 | 1,465 |
+| and 192 | 6 | 1,238 |
+
+What the smaller headroom costs in CPU was not measured.

@@ -20,7 +20,7 @@ var paceOnce sync.Once
 // A node has more headroom, since its searches make garbage fast. It has a smaller
 // percentage, since its heap is large only during a merge, and has few pointers then.
 func (r Role) pace(limit int64) (headroomBytes, percent int64) {
-	const least, most = 24 << 20, 384 << 20
+	const least, most = 24 << 20, 192 << 20
 	switch r {
 	case Gateway:
 		return 64 << 20, 50

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
 // stallingRecorder takes no write between two times.
@@ -35,6 +37,9 @@ func (r stallingRecorder) Write(p []byte) (int, error) {
 
 // Each shard gets a batch every second, which only the tails of "hit" match. One of those has a reader that stalls, and another plan is costly.
 func TestTailsShareRequestsAndKeepTheirOwnPace(t *testing.T) {
+	if race.Enabled { // On several processors the detector itself crashes, among this bubble's timers.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
 	synctest.Test(t, func(t *testing.T) {
 		const shards, tails, batches = 40, 20, 20
 		time.Sleep(time.Second - fanout.Now())

@@ -148,11 +148,11 @@ func TestABadDeleteIsRefusedAndDeletesNothing(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	sendAll(c)
 	for want, args := range map[string][]string{
-		"give a query":     {"--from", "1d"},
-		"no default":       {"order"},
-		"from is after to": {"order", "--from", "2027-01-02", "--to", "2027-01-01"},
-		"has no stage stats":    {"* | stats count()", "--from", "1d"},
-		"^":                {"(order", "--from", "1d"},
+		"give a query":       {"--from", "1d"},
+		"no default":         {"order"},
+		"from is after to":   {"order", "--from", "2027-01-02", "--to", "2027-01-01"},
+		"has no stage stats": {"* | stats count()", "--from", "1d"},
+		"^":                  {"(order", "--from", "1d"},
 	} {
 		r := c.Run(append([]string{"admin", "delete", "--yes"}, args...)...)
 		if r.Code != 1 || !strings.Contains(r.Stderr, want) {

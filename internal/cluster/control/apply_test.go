@@ -102,7 +102,15 @@ func TestAConfirmedFileOutlivesControlAtOnce(t *testing.T) {
 		}
 		return nil
 	})
-	mustSay(t, mustRun(t, c, 1, "admin", "rate", "late", "1MB/s"), "is not confirmed", "n0, n1")
+	var late string
+	clustertest.Eventually(t, "control to take changes", func() error {
+		late = mustRun(t, c, 1, "admin", "rate", "late", "1MB/s")
+		if strings.Contains(late, "try again in a few seconds") {
+			return fmt.Errorf("%s", late)
+		}
+		return nil
+	})
+	mustSay(t, late, "is not confirmed", "n0, n1")
 	mustSay(t, mustRun(t, c, 1, "admin", "retention", "7d"), "may know of a longer retention")
 
 	c.Nodes[0].Start()

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -26,14 +27,14 @@ func TestAnUpgradeRollsAndThenShutsOutTheEarlierRelease(t *testing.T) {
 	l.underLoad(func() {
 		restartWith(later, slices.Concat(c.Controls, c.Nodes[:2])...)
 		time.Sleep(10 * time.Second) // for the last controller to have heard every member
-		if s := c.Status(); s.ClusterVersion != first || !hasProblem(s, "Member n2 holds the cluster version at 1, by running an earlier release") {
+		if s := c.Status(); s.ClusterVersion != first || !hasProblem(s, fmt.Sprintf("Member n2 holds the cluster version at %d, by running an earlier release", first)) {
 			t.Fatalf("with one node to go, the cluster version is %d, with %+v", s.ClusterVersion, s.Problems)
 		}
 		restartWith(earlier, c.Nodes[0]) // There is still a way back.
 		restartWith(later, c.Nodes[0], c.Nodes[2])
 		c.WaitFor("the version to rise", func(s *api.Cluster) bool { return s.ClusterVersion == first+1 && !hasProblem(s, "cluster version") })
 	})
-	if status := mustRun(t, c, 0, "status"); !strings.Contains(status, "cluster version 2\n") {
+	if status := mustRun(t, c, 0, "status"); !strings.Contains(status, fmt.Sprintln("cluster version", first+1)) {
 		t.Errorf("status says:\n%s", status)
 	}
 	awaitVersion(t, slices.Concat(c.Nodes, c.Gateways), c.Status().Version)
@@ -44,7 +45,7 @@ func TestAnUpgradeRollsAndThenShutsOutTheEarlierRelease(t *testing.T) {
 		m.Argv[0] = earlier
 		m.Start()
 		m.WaitExit()
-		if said := m.Output()[before:]; !strings.Contains(said, "too old for the cluster: the cluster version is 2, and it supports up to 1") {
+		if said := m.Output()[before:]; !strings.Contains(said, fmt.Sprintf("too old for the cluster: the cluster version is %d, and it supports up to %d", first+1, first)) {
 			t.Errorf("%s said:\n%s", m.Name, said)
 		}
 	}

@@ -359,6 +359,7 @@ func TestTheClusterVersionRisesWithTheLastMemberAndNeverFalls(t *testing.T) {
 				t.Errorf("on an old disk control has version %d, and tells an old node %q", w.c.current.ClusterVersion, cmp.Or(w.nodes[0].refusal, "nothing"))
 			}
 			w.elect(nil)
+			w.c.supports = first
 			w.run(time.Second)
 			if w.c.tooOld == nil || w.c.current != nil {
 				t.Error("an old controller goes on")

@@ -13,11 +13,15 @@ import (
 // use the new form only while Map.ClusterVersion is at least that. The upgrade can then roll.
 type ClusterVersion uint32
 
-// FirstClusterVersion is that of release 0.3.0, and of a map that was stored before it.
-const FirstClusterVersion ClusterVersion = 1
+const (
+	// FirstClusterVersion is also that of a map that was stored without one.
+	FirstClusterVersion ClusterVersion = 1
+	// SecondClusterVersion allows what docs/formats/map.md lists for it.
+	SecondClusterVersion ClusterVersion = 2
+)
 
 // SupportedClusterVersion is the highest that this program supports. It supports every earlier one too.
-var SupportedClusterVersion = max(FirstClusterVersion, linkedClusterVersion())
+var SupportedClusterVersion = max(SecondClusterVersion, linkedClusterVersion())
 
 // laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.
 var laterClusterVersion string

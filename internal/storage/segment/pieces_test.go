@@ -104,3 +104,36 @@ func TestAShortPieceIsFoundWithoutReadingTheText(t *testing.T) {
 		t.Errorf("it found %d lines, and read %d bytes of %d", got, reader.bytes, len(file))
 	}
 }
+
+// Each kind of slot has its own search for a piece. Numbers made of few digits lie close to the bounds of a piece's fractions.
+func TestPiecesOfNumbersAndIDsOfEveryLength(t *testing.T) {
+	r := querytest.NewRandom(2)
+	var words, messages []string
+	for size := 1; size <= 66; size += 1 + size/20*6 {
+		for _, alphabet := range []string{"09", "0149", "0123456789", "09af", "09AF"} {
+			padded, unpadded := r.Letters("ghijklmn", 8), r.Letters("ghijklmn", 8)
+			for range 70 + r.IntN(70) {
+				word := r.Letters(alphabet, size)
+				words = append(words, word)
+				messages = append(messages, padded+" "+word+" 17", unpadded+" "+strings.TrimLeft(word[:size-1], "0")+word[size-1:])
+			}
+		}
+	}
+	sealed := segmentOf(t, tableOf(t, len(messages), func(i int) line.Record { return line.Record{Message: messages[i]} }))
+	for range 600 {
+		word := words[r.IntN(len(words))]
+		piece := word[r.IntN(len(word)):]
+		piece = piece[:1+r.IntN(len(piece))]
+		source := fmt.Sprintf([]string{`*"%s"*`, `*"%s"*`, `*"%s"`, `"%s"*`, `*"%s 1"*`, `/%s\d/`}[r.IntN(6)], piece)
+		var want uint64
+		leaf := syntax.MustParse(source).Filter
+		for _, message := range messages {
+			if leaf.Match(&line.Record{Message: message}) {
+				want++
+			}
+		}
+		if got := countOf(t, sealed, source); got != want {
+			t.Errorf("%s: %d lines, want %d", source, got, want)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package packed
 
 import (
 	"bytes"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -27,30 +28,86 @@ func TestSpacedLanesAreNarrowed(t *testing.T) { bothWays(t, testSpacedLanesAreNa
 
 func TestPiecesAreFound(t *testing.T) { bothWays(t, testPiecesAreFound) }
 
+func TestFractionsFindRemainders(t *testing.T) { bothWays(t, testFractionsFindRemainders) }
+
+// spacedLanes returns random values, and their lanes with other bytes between.
+func spacedLanes(random *rand.Rand, count, width int) ([]uint64, Lanes) {
+	values, lanes := make([]uint64, count*LaneValues), Lanes{Width: width, Stride: 8 * (width + random.IntN(3))}
+	for i := range values {
+		values[i] = random.Uint64() & random.Uint64() & rowset.Below(width)
+	}
+	for i := range count {
+		lanes.Data = append(lanes.Data, bytes.Repeat([]byte{0xff}, i*lanes.Stride-len(lanes.Data))...)
+		lanes.Data = AppendLane(lanes.Data, values[i*LaneValues:][:LaneValues], 0, width)
+	}
+	return values, lanes
+}
+
+func randomMasks(random *rand.Rand) rowset.Set {
+	masks := make(rowset.Set, 1+random.IntN(4))
+	for i := range masks {
+		masks[i] = []uint64{0, random.Uint64(), ^uint64(0)}[random.IntN(3)]
+	}
+	return masks
+}
+
 func testPiecesAreFound(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 8))
-	for range 1000 {
-		digits := 1 + random.IntN(16)
-		size := 1 + random.IntN(digits)
-		var values Values
-		for i := range values {
-			values[i] = random.Uint64() & random.Uint64() & rowset.Below(DigitBits*digits)
-		}
-		piece := values[0] >> (DigitBits * random.IntN(digits-size+1)) & rowset.Below(DigitBits*size)
-		var run []uint64
-		for b := range DigitBits * size {
-			run = append(run, -(piece >> b & 1))
-		}
-		found := Lane(AppendLane(nil, values[:], 0, DigitBits*digits)).FindRun(run)
-		scale, low, span := random.Uint64(), random.Uint64(), random.Uint64()>>4
-		within := values.ScaledWithin(scale, low, span)
-		for i, v := range values {
-			has := false
-			for place := range digits - size + 1 {
-				has = has || v>>(DigitBits*place)&rowset.Below(DigitBits*size) == piece
+	for range 3000 {
+		live, headDigits, tailDigits := randomMasks(random), 1+random.IntN(16), random.IntN(6)
+		heads, head := spacedLanes(random, len(live), DigitBits*headDigits)
+		tails, tail := spacedLanes(random, len(live), DigitBits*tailDigits)
+		spell := func(i int) (id []byte) {
+			for k := range headDigits {
+				id = append(id, byte(heads[i]>>(DigitBits*k)&15))
 			}
-			if has != (found>>i&1 == 1) || v*scale-low <= span && within>>i&1 == 0 {
-				t.Fatalf("%x is misjudged about the piece %x", v, piece)
+			for k := range tailDigits {
+				id = append(id, byte(tails[i]>>(DigitBits*k)&15))
+			}
+			return id
+		}
+		size := 1 + random.IntN(headDigits+tailDigits)
+		places := headDigits + tailDigits - size + 1
+		at := random.IntN(places)
+		piece, from, to := spell(random.IntN(len(heads)))[at:at+size], random.IntN(at+1), at+1+random.IntN(places-at)
+		var digits []Digit
+		for _, value := range piece {
+			digits = append(digits, DigitOf(uint64(value)))
+		}
+		kept := slices.Clone(live)
+		(&IDs{head, tail}).KeepWith(digits, from, to, kept)
+		for i := range heads {
+			if kept.Has(i) != (live.Has(i) && bytes.Contains(spell(i)[from:to-1+size], piece)) {
+				t.Fatalf("%x is misjudged about the piece %x at the places from %d to %d", spell(i), piece, from, to)
+			}
+		}
+	}
+}
+
+func testFractionsFindRemainders(t *testing.T) {
+	random := rand.New(rand.NewPCG(9, 10))
+	for range 2000 {
+		live, base := randomMasks(random), random.Uint64()>>random.IntN(65)
+		values, lanes := spacedLanes(random, len(live), random.IntN(65))
+		f, moduli := Fractions{Low: random.Uint64(), Span: random.Uint64() >> random.IntN(6)}, make([]uint64, 1+random.IntN(4))
+		for i := range moduli {
+			moduli[i] = max(2, random.Uint64()>>random.IntN(64))
+			f.Reciprocals = append(f.Reciprocals, ReciprocalOf(moduli[i]))
+		}
+		kept := slices.Clone(live)
+		lanes.KeepFractions(&f, base, kept)
+		for i, value := range values {
+			x, passes := base+value, false
+			for k, m := range moduli {
+				exact, _ := bits.Div64(x%m, 0, m)
+				got := f.Reciprocals[k].Fraction(x)
+				if exact-got > FractionError*3/4 {
+					t.Fatalf("the fraction of %d by %d is %d, want about %d", x, m, got, exact)
+				}
+				passes = passes || got-f.Low <= f.Span
+			}
+			if kept.Has(i) != (live.Has(i) && passes) {
+				t.Fatalf("%d is misjudged about %+v", x, f)
 			}
 		}
 	}

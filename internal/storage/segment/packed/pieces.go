@@ -1,42 +1,107 @@
 package packed
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // This file has the inner loops of searches for a piece of a number.
 
-// ScaledWithin returns at least the mask of the values for which value*scale - low is at most span. That arithmetic wraps.
-func (v *Values) ScaledWithin(scale, low, span uint64) (mask uint64) {
-	if hasVectors {
-		return scaledWithin(v, scale, low, span)
+// Reciprocal is the first 96 bits of the binary fraction 1/m. It finds remainders without dividing.
+type Reciprocal struct{ first64, next32 uint64 }
+
+// ReciprocalOf returns the reciprocal of m, which must be above 1.
+func ReciprocalOf(m uint64) Reciprocal {
+	first, rest := bits.Div64(1, 0, m)
+	next, _ := bits.Div64(rest, 0, m)
+	return Reciprocal{first, next >> 32}
+}
+
+// FractionError is well above what Fraction can be short by.
+const FractionError = 1 << 34
+
+// Fraction returns (x mod m) / m, times 2^64. It may be a little short, and then wraps around at 0.
+func (r Reciprocal) Fraction(x uint64) uint64 { return x*r.first64 + x>>32*r.next32 }
+
+// Fractions asks that a number's Fraction lie from Low to Low+Span, which may wrap, for one of some reciprocals.
+type Fractions struct {
+	Reciprocals []Reciprocal
+	Low, Span   uint64
+}
+
+// KeepFractions keeps the values that pass once base is added. There must be at least one reciprocal.
+func (l Lanes) KeepFractions(f *Fractions, base uint64, masks []uint64) {
+	if hasVectors && l.Width > 0 {
+		_ = f.Reciprocals[0]
+		keepFractions(l.first(len(masks)), l.Width, l.Stride, &masks[0], len(masks), base, f)
+		return
 	}
-	for i := 0; i < len(v); i += 4 {
-		four := v[i : i+4 : i+4]
-		if min(four[0]*scale-low, four[1]*scale-low, four[2]*scale-low, four[3]*scale-low) <= span {
-			mask |= 0b1111 << i
+	var values Values
+	for i, mask := range masks {
+		if mask != 0 {
+			l.At(i).Unpack(base, &values)
+			masks[i] &= f.passing(&values)
 		}
 	}
-	return mask
+}
+
+func (f *Fractions) passing(values *Values) (passed uint64) {
+	low, span := f.Low, f.Span
+	for _, r := range f.Reciprocals {
+		for i, x := range values {
+			if r.Fraction(x)-low <= span {
+				passed |= 1 << i
+			}
+		}
+	}
+	return passed
 }
 
 // DigitBits is the width of a hexadecimal digit.
 const DigitBits = 4
 
-// FindRun returns the mask of the values that have a run of hexadecimal digits, starting at any digit.
-// The lane may be of any width. run has a word for each bit of the digits, which is all ones or all zeros.
-func (l Lane) FindRun(run []uint64) (found uint64) {
-	places := (l.Width()-len(run))/DigitBits + 1
-	if l.Width() < len(run) {
-		return 0
+// Digit is a lane of 64 equal hexadecimal digits.
+type Digit [DigitBits]uint64
+
+// DigitOf returns the Digit with a value below 16.
+func DigitOf(value uint64) Digit {
+	return Digit{-(value & 1), -(value >> 1 & 1), -(value >> 2 & 1), -(value >> 3 & 1)}
+}
+
+// IDs is lanes of hexadecimal IDs, whose first digits are in Head and whose others, if any, are in Tail. Those may be of any width.
+type IDs struct{ Head, Tail Lanes }
+
+// KeepWith keeps the IDs in which some digits start at a place with from <= place < to. They must have room at each.
+func (ids *IDs) KeepWith(digits []Digit, from, to int, masks []uint64) {
+	if from < 0 || from >= to || DigitBits*(to-1+len(digits)) > ids.Head.Width+ids.Tail.Width {
+		panic("packed: the digits do not fit the IDs")
 	}
 	if hasVectors {
-		return findRun(&l[0], places, &run[0], len(run))
+		ids.Head.first(len(masks))
+		if ids.Tail.Width > 0 {
+			ids.Tail.first(len(masks))
+		}
+		keepWithDigits(ids, &digits[0], len(digits), from, to, &masks[0], len(masks))
+		return
 	}
+	for i, mask := range masks {
+		if mask != 0 {
+			masks[i] &= withDigits(ids.Head.At(i), ids.Tail.At(i), digits, from, to)
+		}
+	}
+}
+
+func withDigits(head, tail Lane, digits []Digit, from, to int) (found uint64) {
 	// Three digits nearly always rule out all 64 values, so the branch after them is well predicted.
-	const sureBits = 3 * DigitBits
-	for ; places > 0; places, l = places-1, l[8*DigitBits:] {
+	const sureDigits, digitBytes = 3, 8 * DigitBits
+	for place := from; place < to; place++ {
 		var differ uint64
-		for b := 0; b < len(run) && (b < sureBits || differ != ^uint64(0)); b += DigitBits {
-			w, want, order := (*[8 * DigitBits]byte)(l[8*b:]), (*[DigitBits]uint64)(run[b:]), binary.LittleEndian
+		for k := 0; k < len(digits) && (k < sureDigits || differ != ^uint64(0)); k++ {
+			part, at := head, digitBytes*(place+k)
+			if at >= len(head) {
+				part, at = tail, at-len(head)
+			}
+			w, want, order := (*[digitBytes]byte)(part[at:]), &digits[k], binary.LittleEndian
 			differ |= (order.Uint64(w[:]) ^ want[0]) | (order.Uint64(w[8:]) ^ want[1]) | (order.Uint64(w[16:]) ^ want[2]) | (order.Uint64(w[24:]) ^ want[3])
 		}
 		found |= ^differ

@@ -52,12 +52,12 @@ func passList(p *pass) (taken int)
 //go:noescape
 func unpackWide(data *byte, width int, base uint64, out *Values)
 
-// scaledWithin is Values.ScaledWithin.
+// keepFractions is Lanes.KeepFractions, for at least one lane of 1 to 64 bits.
 //
 //go:noescape
-func scaledWithin(values *Values, scale, low, span uint64) uint64
+func keepFractions(data *byte, width, stride int, masks *uint64, lanes int, base uint64, f *Fractions)
 
-// findRun is Lane.FindRun, for at least one place and one word of the run.
+// keepWithDigits is IDs.KeepWith, for at least one lane and one digit.
 //
 //go:noescape
-func findRun(data *byte, places int, run *uint64, words int) uint64
+func keepWithDigits(ids *IDs, digits *Digit, count, from, to int, masks *uint64, lanes int)

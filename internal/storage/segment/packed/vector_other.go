@@ -13,5 +13,6 @@ func passBetween(*pass) int                                            { return 
 func passIn(*pass) int                                                 { return 0 }
 func passList(*pass) int                                               { return 0 }
 func unpackWide(*byte, int, uint64, *Values)                           {}
-func scaledWithin(_ *Values, _, _, _ uint64) uint64                    { return 0 }
-func findRun(*byte, int, *uint64, int) uint64                          { return 0 }
+func keepWithDigits(_ *IDs, _ *Digit, _, _, _ int, _ *uint64, _ int)   {}
+
+func keepFractions(_ *byte, _, _ int, _ *uint64, _ int, _ uint64, _ *Fractions) {}

@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // vector_amd64.s explains how bits are transposed. Here the squares are in their own order.
@@ -13,124 +14,251 @@ DATA squares<>+48(SB)/8, $0x060e161e262e363e
 DATA squares<>+56(SB)/8, $0x070f171f272f373f
 GLOBL squares<>(SB), RODATA|NOPTR, $64
 
-// SPREAD adds to eight values the bytes of one word of Z16, shifted left by X18.
-#define SPREAD(offset, values) \
-	VPMOVZXBQ offset(SP), Z17; \
-	VPSLLQ    X18, Z17, Z17;   \
-	VPADDQ    Z17, values, values
+// Each byte of word i is i.
+DATA places<>+0(SB)/8, $0x0000000000000000
+DATA places<>+8(SB)/8, $0x0101010101010101
+DATA places<>+16(SB)/8, $0x0202020202020202
+DATA places<>+24(SB)/8, $0x0303030303030303
+DATA places<>+32(SB)/8, $0x0404040404040404
+DATA places<>+40(SB)/8, $0x0505050505050505
+DATA places<>+48(SB)/8, $0x0606060606060606
+DATA places<>+56(SB)/8, $0x0707070707070707
+GLOBL places<>(SB), RODATA|NOPTR, $64
+
+// LOAD_CONSTANTS also sets Z0 to Z7, which each pick the bytes of eight values.
+#define LOAD_CONSTANTS \
+	VMOVDQU64    squares<>(SB), Z30;      \
+	MOVQ         $0x8040201008040201, AX; \
+	VPBROADCASTQ AX, Z31;                 \
+	MOVL         $8, AX;                  \
+	VPBROADCASTB AX, Z16;                 \
+	VMOVDQU64    places<>(SB), Z0;        \
+	VPADDB       Z16, Z16, Z17;           \
+	VPADDB       Z16, Z0, Z1;             \
+	VPADDB       Z17, Z0, Z2;             \
+	VPADDB       Z17, Z1, Z3;             \
+	VPADDB       Z17, Z2, Z4;             \
+	VPADDB       Z17, Z3, Z5;             \
+	VPADDB       Z17, Z4, Z6;             \
+	VPADDB       Z17, Z5, Z7
+
+// EACH_EIGHT applies a macro to each register of values, with its picker and its number.
+#define EACH_EIGHT(DO) \
+	DO(Z20, Z0, 0); \
+	DO(Z21, Z1, 1); \
+	DO(Z22, Z2, 2); \
+	DO(Z23, Z3, 3); \
+	DO(Z24, Z4, 4); \
+	DO(Z25, Z5, 5); \
+	DO(Z26, Z6, 6); \
+	DO(Z27, Z7, 7)
+
+#define CLEAR(values, picker, n) VPXORQ values, values, values
+#define SET_BYTE(values, picker, n) VPERMB Z16, picker, K2, values
+#define ADD_BASE(values, picker, n) VPADDQ Z29, values, values
+#define STORE(values, picker, n) VMOVDQU64 values, (64*n)(DI)
+
+// UNPACK sets Z20 to Z27 to Z29 plus the values of the lane at SI, a byte of each at a time. R9 has a bit for each word of the lane.
+#define UNPACK \
+	EACH_EIGHT(CLEAR);             \
+	MOVQ  $0x0101010101010101, AX; \
+	KMOVQ AX, K2;                  \
+	MOVQ  SI, AX;                  \
+	MOVQ  R9, DX;                  \
+nextByte: \
+	KMOVB          DX, K1;            \
+	VMOVDQU64.Z    (AX), K1, Z16;     \
+	VPERMB         Z16, Z30, Z16;     \
+	VGF2P8AFFINEQB $0, Z16, Z31, Z16; \
+	EACH_EIGHT(SET_BYTE);             \
+	KSHIFTLQ       $1, K2, K2;        \
+	ADDQ           $64, AX;           \
+	SHRQ           $8, DX;            \
+	JNZ            nextByte;          \
+	EACH_EIGHT(ADD_BASE)
 
 // func unpackWide(data *byte, width int, base uint64, out *Values)
-TEXT ·unpackWide(SB), NOSPLIT, $64-32
+TEXT ·unpackWide(SB), NOSPLIT, $0-32
 	MOVQ         data+0(FP), SI
 	MOVQ         width+8(FP), AX
 	MOVQ         out+24(FP), DI
-	MOVQ         $-1, DX
-	BZHIQ        AX, DX, DX
-	VMOVDQU64    squares<>(SB), Z30
-	MOVQ         $0x8040201008040201, AX
-	VPBROADCASTQ AX, Z31
-	MOVQ         base+16(FP), AX
-	VPBROADCASTQ AX, Z20
-	VPBROADCASTQ AX, Z21
-	VPBROADCASTQ AX, Z22
-	VPBROADCASTQ AX, Z23
-	VPBROADCASTQ AX, Z24
-	VPBROADCASTQ AX, Z25
-	VPBROADCASTQ AX, Z26
-	VPBROADCASTQ AX, Z27
-	XORQ         CX, CX
+	MOVQ         $-1, R9
+	BZHIQ        AX, R9, R9
+	VPBROADCASTQ base+16(FP), Z29
+	LOAD_CONSTANTS
+	UNPACK
+	EACH_EIGHT(STORE)
+	VZEROUPPER
+	RET
+
+// LEAST lowers each of eight numbers to its value's fraction less Z28, if that is less. Z16 and Z17 have the reciprocal.
+#define LEAST(values, least) \
+	VPSRLQ   $32, values, Z18; \
+	VPMULUDQ Z17, Z18, Z18;    \
+	VPSUBQ   Z28, Z18, Z18;    \
+	VPMULLQ  Z16, values, Z19; \
+	VPADDQ   Z19, Z18, Z18;    \
+	VPMINUQ  Z18, least, least
+
+// WITHIN sets a mask to those of sixteen numbers that are at most Z16.
+#define WITHIN(low, high, mask) \
+	VPCMPUQ  $2, Z16, low, K1;  \
+	VPCMPUQ  $2, Z16, high, K2; \
+	KUNPCKBW K1, K2, mask
+
+// func keepFractions(data *byte, width, stride int, masks *uint64, lanes int, base uint64, f *Fractions)
+TEXT ·keepFractions(SB), NOSPLIT, $0-56
+	MOVQ         data+0(FP), SI
+	MOVQ         width+8(FP), AX
+	MOVQ         masks+24(FP), DI
+	MOVQ         lanes+32(FP), CX
+	MOVQ         f+48(FP), R10
+	MOVQ         $-1, R9
+	BZHIQ        AX, R9, R9
+	VPBROADCASTQ base+40(FP), Z29
+	VPBROADCASTQ Fractions_Low(R10), Z28
+	LOAD_CONSTANTS
 
 next:
-	KMOVB          DX, K1
-	VMOVDQU64.Z    (SI), K1, Z16
-	VPERMB         Z16, Z30, Z16
-	VGF2P8AFFINEQB $0, Z16, Z31, Z16
-	VMOVDQU64      Z16, (SP)
-	VMOVQ          CX, X18
-	SPREAD(0, Z20)
-	SPREAD(8, Z21)
-	SPREAD(16, Z22)
-	SPREAD(24, Z23)
-	SPREAD(32, Z24)
-	SPREAD(40, Z25)
-	SPREAD(48, Z26)
-	SPREAD(56, Z27)
-	ADDQ $64, SI
-	ADDQ $8, CX
-	SHRQ $8, DX
+	CMPQ (DI), $0
+	JEQ  skip
+	UNPACK
+	MOVQ         $-1, AX
+	VPBROADCASTQ AX, Z8
+	VMOVDQA64    Z8, Z9
+	VMOVDQA64    Z8, Z10
+	VMOVDQA64    Z8, Z11
+	VMOVDQA64    Z8, Z12
+	VMOVDQA64    Z8, Z13
+	VMOVDQA64    Z8, Z14
+	VMOVDQA64    Z8, Z15
+	MOVQ         Fractions_Reciprocals(R10), AX
+	MOVQ         (Fractions_Reciprocals+8)(R10), DX
+
+reciprocal:
+	VPBROADCASTQ Reciprocal_first64(AX), Z16
+	VPBROADCASTQ Reciprocal_next32(AX), Z17
+	LEAST(Z20, Z8)
+	LEAST(Z21, Z9)
+	LEAST(Z22, Z10)
+	LEAST(Z23, Z11)
+	LEAST(Z24, Z12)
+	LEAST(Z25, Z13)
+	LEAST(Z26, Z14)
+	LEAST(Z27, Z15)
+	ADDQ $Reciprocal__size, AX
+	DECQ DX
+	JNZ  reciprocal
+
+	VPBROADCASTQ Fractions_Span(R10), Z16
+	WITHIN(Z8, Z9, K3)
+	WITHIN(Z10, Z11, K4)
+	WITHIN(Z12, Z13, K5)
+	WITHIN(Z14, Z15, K6)
+	KUNPCKWD K3, K4, K3
+	KUNPCKWD K5, K6, K5
+	KUNPCKDQ K3, K5, K3
+	KMOVQ    K3, AX
+	ANDQ     AX, (DI)
+
+skip:
+	ADDQ stride+16(FP), SI
+	ADDQ $8, DI
+	DECQ CX
 	JNZ  next
-
-	VMOVDQU64 Z20, 0(DI)
-	VMOVDQU64 Z21, 64(DI)
-	VMOVDQU64 Z22, 128(DI)
-	VMOVDQU64 Z23, 192(DI)
-	VMOVDQU64 Z24, 256(DI)
-	VMOVDQU64 Z25, 320(DI)
-	VMOVDQU64 Z26, 384(DI)
-	VMOVDQU64 Z27, 448(DI)
+	VZEROUPPER
 	RET
 
-// func scaledWithin(values *Values, scale, low, span uint64) uint64
-TEXT ·scaledWithin(SB), NOSPLIT, $0-40
-	MOVQ         values+0(FP), SI
-	VPBROADCASTQ scale+8(FP), Z16
-	VPBROADCASTQ low+16(FP), Z17
-	VPBROADCASTQ span+24(FP), Z18
-	XORQ         AX, AX
-	MOVQ         $448, CX
+// GATHER_DIFFERENCES takes, in each half of Z16, a word for each bit of a digit. It keeps in Z19 the values that differ in one.
+#define GATHER_DIFFERENCES(halves) \
+	VPERMQ     $0xb1, Z16, Z17; \
+	VPORQ      Z17, Z16, Z16;   \
+	VPERMQ     $0x4e, Z16, Z17; \
+	VPTERNLOGQ $0xe0, Z17, Z16, halves, Z19
 
-next:
-	VPMULLQ (SI)(CX*1), Z16, Z19
-	VPSUBQ  Z17, Z19, Z19
-	VPCMPUQ $2, Z18, Z19, K1
-	KMOVB   K1, BX
-	SHLQ    $8, AX
-	ORQ     BX, AX
-	SUBQ    $64, CX
-	JNS     next
-	MOVQ    AX, ret+32(FP)
-	RET
-
-// func findRun(data *byte, places int, run *uint64, words int) uint64
+// func keepWithDigits(ids *IDs, digits *Digit, count, from, to int, masks *uint64, lanes int)
 //
-// It takes two places at a time. Z16 gathers the bits that differ, and Z19 the values that have differed at every place.
-TEXT ·findRun(SB), NOSPLIT, $0-40
-	MOVQ       data+0(FP), SI
-	MOVQ       places+8(FP), CX
-	MOVQ       run+16(FP), DI
-	MOVQ       words+24(FP), R8
-	SHLQ       $3, R8
-	VPTERNLOGQ $0xff, Z19, Z19, Z19
-	KXNORB     K1, K1, K1
+// Z16 gathers the bits that differ at one place or two, and Z19 the values that have differed at every place.
+// All places and sizes are in bytes: BX is the place, R8 the size of the digits, and R9 that of the head.
+// SI is the head, and R10 the tail less R9. Two places are taken at a time below R12, and then one below R11.
+TEXT ·keepWithDigits(SB), NOSPLIT, $0-56
+	MOVQ     ids+0(FP), AX
+	MOVQ     (IDs_Head+Lanes_Data)(AX), SI
+	MOVQ     (IDs_Head+Lanes_Width)(AX), R9
+	SHLQ     $3, R9
+	MOVQ     (IDs_Tail+Lanes_Data)(AX), R10
+	SUBQ     R9, R10
+	MOVQ     digits+8(FP), R13
+	MOVQ     count+16(FP), R8
+	SHLQ     $5, R8
+	MOVQ     to+32(FP), R11
+	SHLQ     $5, R11
+	LEAQ     -32(R11), AX
+	MOVQ     R9, R12
+	SUBQ     R8, R12
+	CMPQ     AX, R12
+	CMOVQLT  AX, R12
+	MOVQ     masks+40(FP), DI
+	MOVQ     lanes+48(FP), CX
+	KXNORB   K2, K2, K2
+	KSHIFTRB $4, K2, K1
 
 next:
-	CMPQ     CX, $1
-	JA       both
-	KSHIFTRB $4, K1, K1
+	CMPQ       (DI), $0
+	JEQ        skip
+	VPTERNLOGQ $0xff, Z19, Z19, Z19
+	MOVQ       from+24(FP), BX
+	SHLQ       $5, BX
 
-both:
+twoPlaces:
+	CMPQ   BX, R12
+	JGE    onePlace
 	VPXORQ Z16, Z16, Z16
-	XORQ   AX, AX
+	LEAQ   (SI)(BX*1), DX
+	XORL   AX, AX
 
-digit:
-	VBROADCASTI64X4 (DI)(AX*1), Z17
-	VPTERNLOGQ      $0xf6, (SI)(AX*1), Z17, K1, Z16
+twoDigits:
+	VBROADCASTI64X4 (R13)(AX*1), Z17
+	VPTERNLOGQ      $0xf6, (DX)(AX*1), Z17, Z16
 	ADDQ            $32, AX
 	CMPQ            AX, R8
-	JB              digit
+	JB              twoDigits
+	GATHER_DIFFERENCES(K2)
+	ADDQ            $64, BX
+	JMP             twoPlaces
 
-	VPERMQ $0xb1, Z16, Z17
-	VPORQ  Z17, Z16, Z16
-	VPERMQ $0x4e, Z16, Z17
-	VPORQ  Z17, Z16, Z16
-	VPANDQ Z16, Z19, K1, Z19
-	ADDQ   $64, SI
-	SUBQ   $2, CX
-	JG     next
+onePlace:
+	CMPQ   BX, R11
+	JGE    keep
+	VPXORQ Z16, Z16, Z16
+	XORL   AX, AX
 
+oneDigit:
+	LEAQ       (BX)(AX*1), DX
+	MOVQ       SI, R14
+	CMPQ       DX, R9
+	CMOVQGE    R10, R14
+	VMOVDQU64  (R13)(AX*1), Y17
+	VPTERNLOGQ $0xf6, (R14)(DX*1), Y17, Y16
+	ADDQ       $32, AX
+	CMPQ       AX, R8
+	JB         oneDigit
+	GATHER_DIFFERENCES(K1)
+	ADDQ       $32, BX
+	JMP        onePlace
+
+keep:
 	VEXTRACTI64X4 $1, Z19, Y17
 	VPANDQ        Y17, Y19, Y19
 	VMOVQ         X19, AX
 	NOTQ          AX
-	MOVQ          AX, ret+32(FP)
+	ANDQ          AX, (DI)
+
+skip:
+	MOVQ ids+0(FP), AX
+	ADDQ (IDs_Head+Lanes_Stride)(AX), SI
+	ADDQ (IDs_Tail+Lanes_Stride)(AX), R10
+	ADDQ $8, DI
+	DECQ CX
+	JNZ  next
 	RET

@@ -116,8 +116,8 @@ func (m *Matcher) lookUpWord(word string) (numbers []uint64) {
 
 // compareRun is compare for a run of blocks. It goes a comparison at a time, which is far quicker.
 func (m *Matcher) compareRun(comparisons []comparison, first int, masks []uint64) {
-	var passedRoom runMasks
-	left, passed := m.left[:len(masks)], rowset.Set(passedRoom[:len(masks)])
+	left, passed := m.left[:len(masks)], rowset.Set(m.part[:len(masks)])
+	clear(passed)
 	copy(left, masks)
 	for i := range comparisons {
 		c := &comparisons[i]

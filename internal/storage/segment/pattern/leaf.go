@@ -18,6 +18,8 @@ type Leaf struct {
 	// Search looks for the Words in the index of the text.
 	Search *text.Search
 
+	// pieces has each of the Words again, unless pattern is set.
+	pieces []piece
 	// impossible says that no plain value matches as text.
 	impossible bool
 	// pattern and variables are the leaf's text, split as a value is. They are
@@ -66,6 +68,10 @@ func NewLeaf(node *query.Node) *Leaf {
 				l.variables = append(l.variables, whole[start:end])
 			}
 		}
+		return l
+	}
+	for _, t := range l.Words {
+		l.pieces = append(l.pieces, newPiece(t))
 	}
 	return l
 }

@@ -33,10 +33,13 @@ type Matcher struct {
 	wanted func() rowset.Set
 	found  rowset.Set
 
+	// tests are those of the current group. Their lists lie in holders and comparisons.
+	tests       []termTest
+	holders     []*slot
 	comparisons []comparison
-	value, ids  []byte
-	// masks is memory for eachRun, and left for compareRun.
-	masks, left runMasks
+	value       []byte
+	// masks is memory for eachRun, and left and part for one test of a run.
+	masks, left, part runMasks
 
 	// runner is nil until it is needed, and if the leaf has no automaton.
 	runner *runner

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
@@ -13,36 +12,66 @@ import (
 
 // This file finds a piece of a word, as in *4123*, in the slots of the current group.
 
-// pieceTest returns the test of whether some slot of an entry has a word that fits the term.
-func (m *Matcher) pieceTest(t query.Term) (test blockTest, possible bool) {
+// piece is a term that may be part of a word, prepared for each kind of slot.
+type piece struct {
+	query.Term
+	// hexDigits is nil unless a hexadecimal ID can have the piece.
+	hexDigits []packed.Digit
+	// value is the piece as a number, if isNumber.
+	value    uint64
+	isNumber bool
+	// hasDigit says that no pattern has the piece.
+	hasDigit bool
+}
+
+func newPiece(t query.Term) piece {
 	class := ClassOf(t.Word)
-	var slots []slot
-	for _, s := range m.slots {
-		if m.mayHold(&s, t, class) {
-			slots = append(slots, s)
+	p := piece{Term: t, isNumber: class.IsNumber() && len(t.Word) <= maxNumberDigits, hasDigit: class.HasDigit()}
+	if p.isNumber {
+		p.value = decimalValue(t.Word)
+	}
+	if !t.Whole() && class&otherLetter == 0 && len(t.Word) <= maxHexDigits {
+		p.hexDigits = make([]packed.Digit, len(t.Word))
+		for i := range p.hexDigits {
+			p.hexDigits[i] = packed.DigitOf(hexValue(t.Word[i : i+1]))
 		}
 	}
-	if len(slots) == 0 {
-		return nil, false
-	}
-	var run []uint64
-	if slices.ContainsFunc(slots, func(s slot) bool { return s.isHex() }) {
-		run = runOf(t.Word)
-	}
-	return func(block int, mask uint64) (passed uint64) {
-		for i := 0; i < len(slots) && passed != mask; i++ {
-			m.file.Meter.Spend(packed.LaneValues)
-			switch s := &slots[i]; s.kind {
-			case kindNumber:
-				passed |= m.numbersWith(s, t, block, mask&^passed)
-			case kindWord:
-				passed |= m.wordsWith(s, m.wordsFitting(t), block, mask&^passed)
-			default:
-				passed |= m.idsWith(s, t, run, block) & mask
-			}
+	return p
+}
+
+// addHolders adds to holders the slots in which some words may have the piece. It reports whether all of one slot's do.
+func (m *Matcher) addHolders(p *piece) (always bool) {
+	for i := range m.slots {
+		s := &m.slots[i]
+		switch {
+		case !m.mayHold(s, p):
+		case s.width > 0 || s.isHex():
+			m.holders = append(m.holders, s)
+		case s.kind == kindWord || s.hasPiece(s.base, p):
+			return true
 		}
-		return passed
-	}, true
+	}
+	return false
+}
+
+// keepWithPiece keeps in the masks of a run of blocks the entries that have the piece in one of some slots.
+func (m *Matcher) keepWithPiece(p *piece, holders []*slot, first int, masks rowset.Set) {
+	left, part := rowset.Set(m.left[:len(masks)]), rowset.Set(m.part[:len(masks)])
+	copy(left, masks)
+	for _, s := range holders {
+		m.file.Meter.Spend(len(masks) * packed.LaneValues / 4)
+		copy(part, left)
+		switch s.kind {
+		case kindNumber:
+			m.keepNumbersWith(p, s, first, part)
+		case kindWord:
+			m.sift(&sieve{limb: limb{near, s.bit[near], s.width}, base: s.base, set: m.wordsFitting(p.Term)}, first, part)
+		default:
+			m.keepIDsWith(p, s, first, part)
+		}
+		left.AndNot(part)
+	}
+	masks.AndNot(left)
 }
 
 func (s *slot) greatest() uint64 {
@@ -52,17 +81,20 @@ func (s *slot) greatest() uint64 {
 
 // longest returns the most digits that a slot of numbers can have.
 func (s *slot) longest() int {
-	return cmp.Or(s.digits, min(decimalDigits(s.greatest()), maxNumberDigits))
+	if s.digits != 0 {
+		return s.digits
+	}
+	return min(decimalDigits(s.greatest()), maxNumberDigits)
 }
 
-func (m *Matcher) mayHold(s *slot, t query.Term, class Class) bool {
+func (m *Matcher) mayHold(s *slot, p *piece) bool {
 	switch s.kind {
 	case kindNumber:
-		return class.IsNumber() && len(t.Word) <= s.longest()
+		return p.isNumber && p.value <= s.greatest() && len(p.Word) <= s.longest()
 	case kindWord:
-		return m.wordsFitting(t).AnyIn(int(s.base), min(int(s.greatest())+1, m.store.Words))
+		return m.wordsFitting(p.Term).AnyIn(int(s.base), min(int(s.greatest())+1, m.store.Words))
 	}
-	return class&otherLetter == 0 && len(t.Word) <= s.digits
+	return p.hexDigits != nil && len(p.Word) <= s.digits
 }
 
 type fittingWords struct {
@@ -77,24 +109,13 @@ func (m *Matcher) wordsFitting(t query.Term) rowset.Set {
 			return m.pieces[i].words
 		}
 	}
-	set := m.texts.Fitting(m.store.FirstWord, m.store.FirstWord+m.store.Words, t, m.sets)
+	set := packed.Padded(m.texts.Fitting(m.store.FirstWord, m.store.FirstWord+m.store.Words, t, m.sets))
 	m.pieces = append(m.pieces, fittingWords{t, set})
 	return set
 }
 
 func (m *Matcher) unpack(s *slot, block int, out *packed.Values) {
 	m.lane(limb{near, s.bit[near], s.width}, block).Unpack(s.base, out)
-}
-
-func (m *Matcher) wordsWith(s *slot, fitting rowset.Set, block int, mask uint64) (passed uint64) {
-	var numbers packed.Values
-	m.unpack(s, block, &numbers)
-	for ; mask != 0; mask &= mask - 1 {
-		if fitting.Has(int(numbers[bits.TrailingZeros64(mask)&63])) {
-			passed |= mask & -mask
-		}
-	}
-	return passed
 }
 
 var powersOfTen = func() (powers [maxNumberDigits + 1]uint64) {
@@ -105,68 +126,58 @@ var powersOfTen = func() (powers [maxNumberDigits + 1]uint64) {
 	return powers
 }()
 
-// numbersWith returns the numbers that have the piece, without spelling them.
-func (m *Matcher) numbersWith(s *slot, t query.Term, block int, mask uint64) (passed uint64) {
-	size, piece := len(t.Word), decimalValue(t.Word)
-	longest := s.longest()
-	padded := size > 1 && t.Word[0] == '0'
-	if size == longest {
-		if padded && s.digits == 0 || piece < s.base || piece > s.greatest() {
-			return 0
-		}
-		return m.lane(limb{near, s.bit[near], s.width}, block).Equal(piece-s.base, mask)
+// tenths has the reciprocal of each power of ten but the first.
+var tenths = func() (reciprocals [maxNumberDigits + 1]packed.Reciprocal) {
+	for i := 1; i < len(reciprocals); i++ {
+		reciprocals[i] = packed.ReciprocalOf(powersOfTen[i])
 	}
-	var numbers packed.Values
-	m.unpack(s, block, &numbers)
-	places := longest - size + 1
-	if t.Ends {
-		places = 1
-	}
-	likely := mayHavePieceIn(&numbers, s.greatest(), piece, size, places)
-	for i := range bitsOf(mask & likely) {
-		passed |= bit(s.hasPiece(numbers[i], &t, piece)) << i
-	}
-	return passed
-}
+	return reciprocals
+}()
 
-// mayHavePieceIn returns at least the numbers that have a piece at one of their last few places.
-func mayHavePieceIn(numbers *packed.Values, greatest, piece uint64, size, places int) (likely uint64) {
-	// mayHavePiece would pass most numbers of over 16 digits, so those are tried without their first three and then without their last.
-	const sureLimit, cutDigits, cut = 1e16, 3, 1000
-	if greatest > sureLimit && powersOfTen[size] < sureLimit/cut {
-		var low, high packed.Values
-		for i, x := range numbers {
-			low[i], high[i] = x%sureLimit, x/cut
-		}
-		return mayHavePieceIn(&low, sureLimit, piece, size, min(places, cutDigits)) | mayHavePieceIn(&high, sureLimit, piece, size, places-cutDigits)
-	}
-	for dropped := range places {
-		likely |= mayHavePiece(numbers, greatest, piece, size, dropped)
-	}
-	return likely
-}
-
-// mayHavePiece returns at least the numbers that, without their last few digits, end with a piece of this size.
+// keepNumbersWith keeps the numbers that have the piece, without spelling them.
 //
-// It does not divide. With m = 10^(size+dropped), the low 64 bits of x * ceil(2^64/m)
-// are the fraction (x mod m) / m, too large by less than x. The piece is one range of that fraction.
-func mayHavePiece(numbers *packed.Values, greatest, piece uint64, size, dropped int) uint64 {
-	scale := math.MaxUint64/powersOfTen[size+dropped] + 1
-	step := powersOfTen[dropped] * scale
-	low := piece * step
-	width, carry := bits.Add64(step, greatest, 0)
-	width |= -carry
-	return numbers.ScaledWithin(scale, low, width)
+// A number has 41 if moving its decimal point to the left can make a fraction from .41 up to .42, as 7.4123 has.
+func (m *Matcher) keepNumbersWith(p *piece, s *slot, first int, masks rowset.Set) {
+	// The fractions of numbers of up to exactDigits differ by more than their error.
+	const exactDigits = 9
+	size, longest := len(p.Word), s.longest()
+	if p.Ends {
+		longest = size
+	}
+	low, _ := bits.Div64(p.value, 0, powersOfTen[size])
+	f := packed.Fractions{Reciprocals: tenths[size : longest+1], Low: low - packed.FractionError, Span: math.MaxUint64 / powersOfTen[size]}
+	if longest > exactDigits {
+		f.Span += 2 * packed.FractionError
+	}
+	// A fraction does not show where its number starts.
+	exact := longest <= exactDigits && !p.Starts && (p.Word[0] != '0' || s.digits != 0)
+	m.narrow(limb{near, s.bit[near], s.width}, first, masks, func(lanes packed.Lanes, masks []uint64) {
+		lanes.KeepFractions(&f, s.base, masks)
+		if !exact && !rowset.Set(masks).Empty() {
+			s.keepHaving(p, lanes, masks)
+		}
+	})
 }
 
-// hasPiece slides the piece, whose value is given, along a number from its last digit.
-func (s *slot) hasPiece(x uint64, t *query.Term, piece uint64) bool {
-	modulus := powersOfTen[len(t.Word)]
-	for before := cmp.Or(s.digits, decimalDigits(x)) - len(t.Word); before >= 0; before-- {
-		if (before == 0 || !t.Starts) && x%modulus == piece {
+// keepHaving tries some of the slot's numbers one by one.
+func (s *slot) keepHaving(p *piece, lanes packed.Lanes, masks []uint64) {
+	var numbers packed.Values
+	for k, mask := range masks {
+		lanes.At(k).Some(mask, s.base, &numbers)
+		for i := range bitsOf(mask) {
+			masks[k] &^= bit(!s.hasPiece(numbers[i], p)) << i
+		}
+	}
+}
+
+// hasPiece slides the piece along a number from its last digit.
+func (s *slot) hasPiece(x uint64, p *piece) bool {
+	modulus := powersOfTen[len(p.Word)]
+	for before := cmp.Or(s.digits, decimalDigits(x)) - len(p.Word); before >= 0; before-- {
+		if (before == 0 || !p.Starts) && x%modulus == p.value {
 			return true
 		}
-		if t.Ends {
+		if p.Ends {
 			break
 		}
 		x /= 10
@@ -183,30 +194,22 @@ func decimalDigits(x uint64) int {
 	return digits
 }
 
-// idsWith compares a piece, whose bits are given, with 64 IDs at a time, at each offset in turn.
-func (m *Matcher) idsWith(s *slot, t query.Term, run []uint64, block int) uint64 {
-	ids := m.lane(limb{far, s.bit[far], 4 * s.farDigits()}, block)
-	if s.width > 0 {
-		m.ids = append(m.ids[:0], ids...)
-		m.ids = append(m.ids, m.lane(limb{near, s.bit[near], s.width}, block)...)
-		ids = m.ids
+// keepIDsWith compares the piece with 64 IDs at a time, at each place in turn.
+func (m *Matcher) keepIDsWith(p *piece, s *slot, first int, masks rowset.Set) {
+	from, to := 0, s.digits-len(p.Word)+1
+	if p.Ends {
+		from = to - 1
+	} else if p.Starts {
+		to = 1
 	}
-	if t.Ends {
-		ids = ids[len(ids)-8*len(run):]
-	} else if t.Starts {
-		ids = ids[:8*len(run)]
-	}
-	return ids.FindRun(run)
-}
-
-// runOf returns a word for each bit of some hexadecimal digits, as Lane.FindRun takes them.
-func runOf(digits string) []uint64 {
-	run := make([]uint64, 0, packed.DigitBits*len(digits))
-	for i := range len(digits) {
-		value := hexValue(digits[i : i+1])
-		for b := range packed.DigitBits {
-			run = append(run, -(value >> b & 1))
+	for i := masks.NextWord(0); i < len(masks); {
+		head, heads := m.lanesFrom(limb{far, s.bit[far], packed.DigitBits * s.farDigits()}, first+i)
+		ids, end := packed.IDs{Head: head}, min(len(masks), i+heads)
+		if s.width > 0 {
+			tail, tails := m.lanesFrom(limb{near, s.bit[near], s.width}, first+i)
+			ids.Tail, end = tail, min(end, i+tails)
 		}
+		ids.KeepWith(p.hexDigits, from, to, masks[i:end])
+		i = masks.NextWord(end)
 	}
-	return run
 }

@@ -13,8 +13,8 @@ type runMasks [64]uint64
 func (m *Matcher) eachRun(read [areas]bool, test func(first int, masks []uint64)) {
 	g, wanted := &m.group, m.wanted()
 	end := g.first + g.entries
-	m.areas[near].Scanning = true
-	defer func() { m.areas[near].Scanning = false }()
+	m.areas[near].Scanning, m.areas[far].Scanning = true, read[far]
+	defer func() { m.areas[near].Scanning, m.areas[far].Scanning = false, false }()
 	for next := wanted.Next(g.first, end); next < end; {
 		first := (next - g.first) / packed.LaneValues
 		blocks := min(len(m.masks), g.blocks()-first)
@@ -44,13 +44,18 @@ func (c *Cursor) blocksFrom(area, block int) []byte {
 	return c.areas[area].From(c.group.blockOffset(area, block), 8*c.group.width[area])
 }
 
+// lanesFrom returns a limb's lanes from a block on, and how many are at hand. They are valid as the bytes of blocksFrom are.
+func (c *Cursor) lanesFrom(l limb, block int) (_ packed.Lanes, count int) {
+	data, stride := c.blocksFrom(l.area, block), 8*c.group.width[l.area]
+	return packed.Lanes{Data: data[8*l.bit:], Width: l.width, Stride: stride}, len(data) / stride
+}
+
 // narrow calls keep with a limb's lanes and their masks, for at least the blocks of a run whose masks are not empty.
 func (c *Cursor) narrow(l limb, first int, masks rowset.Set, keep func(lanes packed.Lanes, masks []uint64)) {
-	stride := 8 * c.group.width[l.area]
 	for i := masks.NextWord(0); i < len(masks); {
-		data := c.blocksFrom(l.area, first+i)
-		end := min(len(masks), i+len(data)/stride)
-		keep(packed.Lanes{Data: data[8*l.bit:], Width: l.width, Stride: stride}, masks[i:end])
+		lanes, count := c.lanesFrom(l, first+i)
+		end := min(len(masks), i+count)
+		keep(lanes, masks[i:end])
 		i = masks.NextWord(end)
 	}
 }

@@ -26,18 +26,6 @@ const (
 	minForkedEntries = 2 * packed.LaneValues
 )
 
-// followAll adds to found the wanted entries of the current group that pass the test and then the walk.
-func (m *Matcher) followAll(w walk, test blockTest) {
-	m.eachRun([areas]bool{near: m.group.width[near] > 0}, func(first int, masks []uint64) {
-		for i := 0; i < len(masks); i++ {
-			if masks[i] != 0 {
-				masks[i] = test(first+i, masks[i])
-			}
-		}
-		m.followRun(w, first, masks)
-	})
-}
-
 // followRun keeps in the masks of a run of blocks the entries that match.
 func (m *Matcher) followRun(w walk, first int, masks rowset.Set) {
 	w = w.pastFixed()

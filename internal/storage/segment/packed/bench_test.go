@@ -42,3 +42,32 @@ func BenchmarkPasses(b *testing.B) {
 	run("in", func(c *Cursor) { c.In(set, live, out) })
 	run("tally", func(c *Cursor) { c.Tally(live, make([]uint32, limit)) })
 }
+
+// BenchmarkPieces looks for six digits in 64 lanes: of ten-digit numbers, and of IDs with 32 digits.
+func BenchmarkPieces(b *testing.B) {
+	random, masks := rand.New(rand.NewPCG(1, 2)), rowset.New(64*LaneValues)
+	lanesOf := func(width int) Lanes {
+		data := make([]byte, len(masks)*8*width)
+		for i := range data {
+			data[i] = byte(random.Uint32())
+		}
+		return Lanes{data, width, 8 * width}
+	}
+	b.Run("numbers", func(b *testing.B) {
+		numbers, f := lanesOf(32), Fractions{}
+		for m := uint64(1e6); m <= 1e10; m *= 10 {
+			f.Reciprocals = append(f.Reciprocals, ReciprocalOf(m))
+		}
+		for b.Loop() {
+			masks.AddRange(0, 64*LaneValues)
+			numbers.KeepFractions(&f, 0, masks)
+		}
+	})
+	b.Run("ids", func(b *testing.B) {
+		ids, digits := IDs{lanesOf(28 * DigitBits), lanesOf(4 * DigitBits)}, make([]Digit, 6)
+		for b.Loop() {
+			masks.AddRange(0, 64*LaneValues)
+			ids.KeepWith(digits, 0, 27, masks)
+		}
+	})
+}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/httpcoding"
 )
 
 // A long search and a slowed ingest are rightly quiet, so quiet alone says
@@ -182,6 +183,7 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spares []int, 
 	if req.repeatable && httpReq.Header.Get("Idempotency-Key") == "" {
 		httpReq.Header["Idempotency-Key"] = nil // not sent: lets net/http retry on a stale idle connection
 	}
+	httpReq.Header.Set("Accept-Encoding", httpcoding.Zstd)
 	if req.lastResort {
 		httpReq.Header.Set(api.LastResortHeader, "true")
 	}
@@ -208,13 +210,14 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spares []int, 
 		return connected.Load(), err
 	}
 	body.body, resp.Body = resp.Body, body
+	httpcoding.Decompress(resp)
 	if resp.Header.Get(api.SlowHeader) != "" {
 		c.moveOnFrom(i)
 	}
 	if resp.StatusCode/100 != 2 {
 		return true, readRefusal(c.gateways[i], resp)
 	}
-	return true, accept(body)
+	return true, accept(resp.Body)
 }
 
 // fallsSilent probes the gateway until it fails to reply or ctx ends.

@@ -41,6 +41,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [One request a shard, sized from the shard's own histogram](overview.md)
 - [One round, and a quarter of the bytes](first-round-bytes.md)
 - [Fewer trips in a row](early-start.md)
+- [Replies are compressed as zstd or gzip](compressed-replies.md)
 - [When to hedge](hedging.md)
 - [Hedges that cannot win, and slow machines](slow-groups.md)
 - [Sick machines: slow gateways, quarantined nodes, and which replica is asked first](sick-machines.md)

@@ -39,6 +39,7 @@ func (o *options) commonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.tokenFile, "token-file", "", "a file holding the token (default $SHARDLIGHT_TOKEN)")
 	flags.StringVar(&o.access.CAFile, "ca-file", "", "the authority that signed the gateways' certificates")
 	flags.BoolVar(&o.access.Compress, "compress", false, "send lines as zstd")
+	flags.StringVar(&o.access.AcceptEncoding, "accept-encoding", "zstd", `for replies: "identity" is never compressed, and "zstd,identity;q=0" over loopback too`)
 	flags.StringVar(&o.out, "out", "", "the directory for records")
 
 	logs := &o.plan.Logs

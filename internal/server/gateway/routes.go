@@ -49,7 +49,7 @@ func apiRoutes(maps *agent.Agent, searches *search.Service) *http.ServeMux {
 // scopedRoutes is the one place that says which scope each path needs, and which paths are audited.
 // A new path under /api/ needs the search scope, and is audited. It must keep to the datasets of guard.Access.
 func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches *search.Service, signIns *signin.Service, trail *audit.Log) *http.ServeMux {
-	small := member.LetInWhole(http.MaxBytesHandler(api, maxFormBytes))
+	small := member.LetInWhole(http.MaxBytesHandler(compressed(api), maxFormBytes))
 
 	archives := archive.Gateway{Security: env.Security}
 	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control}, Control: maps}

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/httpcoding"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
 
@@ -42,7 +44,7 @@ func (s *HTTPStore) get(ctx context.Context, path string, a *oracle.Answer) (*ht
 	gateway := s.firstGateway(ctx)
 	for ; ; gateway = s.nextGateway() {
 		a.Gateway = s.URLs[gateway]
-		header, last := http.Header{}, a.Moves+1 == len(s.URLs)
+		header, last := s.readHeader(), a.Moves+1 == len(s.URLs)
 		if last {
 			header.Set(api.LastResortHeader, "true")
 		}
@@ -58,6 +60,14 @@ func (s *HTTPStore) get(ctx context.Context, path string, a *oracle.Answer) (*ht
 		}
 		a.Moves++
 	}
+}
+
+// readHeader asks Shardlight for compressed replies, as its clients do. Other stores would compress over loopback too, to their cost.
+func (s *HTTPStore) readHeader() http.Header {
+	if _, ours := s.dialect.(*shardlight); !ours {
+		return http.Header{}
+	}
+	return http.Header{"Accept-Encoding": {cmp.Or(s.AcceptEncoding, httpcoding.Zstd)}}
 }
 
 // getUnlessSlow makes one attempt. The reply's body lasts until ctx ends.

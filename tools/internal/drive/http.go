@@ -22,6 +22,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/shardlight/shardlight/internal/base/failover"
+	"github.com/shardlight/shardlight/internal/base/httpcoding"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 )
@@ -40,6 +41,8 @@ type Access struct {
 	Token, CAFile string
 	// Compress sends ingest bodies as zstd.
 	Compress bool
+	// AcceptEncoding is that header, for reads. It may name zstd, which is the default, and identity.
+	AcceptEncoding string
 }
 
 // dialect is one store's way to say and answer things.
@@ -148,6 +151,7 @@ func (s *HTTPStore) ask(ctx context.Context, d dialect, a *oracle.Answer, bytesP
 	} else if err != nil {
 		return err
 	}
+	httpcoding.Decompress(response)
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusTooManyRequests {
 		a.Status = oracle.Busy

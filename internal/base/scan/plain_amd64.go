@@ -30,3 +30,14 @@ func markSpecials(marks []byte, text string) {
 //
 //go:noescape
 func markVectors(marks *byte, text string)
+
+// CountUnusual returns how many bytes of a text are not plain, or not ASCII.
+func CountUnusual(text []byte) int {
+	whole := len(text) &^ 15
+	return countVectors(text[:whole]) + countUnusualBytes(text[whole:])
+}
+
+// countVectors is CountUnusual for a multiple of 16 bytes.
+//
+//go:noescape
+func countVectors(text []byte) int

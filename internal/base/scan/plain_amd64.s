@@ -93,3 +93,39 @@ next:
 	SHRQ CX, AX
 	MOVL AX, (R8)
 	RET
+
+// func countVectors(text []byte) int
+TEXT ·countVectors(SB), NOSPLIT, $0-32
+	MOVQ    text_base+0(FP), SI
+	MOVQ    text_len+8(FP), DX
+	MOVOU   vectors<>+0(SB), X4
+	MOVOU   vectors<>+16(SB), X5
+	MOVOU   vectors<>+32(SB), X6
+	PXOR    X3, X3
+	PXOR    X7, X7
+	LEAQ    (SI)(DX*1), CX
+	JMP     more
+
+next:
+	// The comparison is SPECIAL's, but signed, so the bytes from 0x80 on fail it too. X3 sums those that pass.
+	MOVOU   (SI), X0
+	MOVO    X0, X1
+	PXOR    X4, X0
+	PCMPEQB X6, X1
+	PCMPGTB X5, X0
+	PANDN   X0, X1
+	PXOR    X2, X2
+	PSUBB   X1, X2
+	PSADBW  X7, X2
+	PADDQ   X2, X3
+	ADDQ    $16, SI
+
+more:
+	CMPQ    SI, CX
+	JB      next
+	PSHUFD  $0xee, X3, X0
+	PADDQ   X0, X3
+	MOVQ    X3, AX
+	SUBQ    AX, DX
+	MOVQ    DX, ret+24(FP)
+	RET

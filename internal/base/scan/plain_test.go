@@ -88,3 +88,19 @@ func TestPlainMembersReadAsOthersDo(t *testing.T) {
 		}
 	}
 }
+
+func TestCountUnusualCountsEachByte(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 5000 {
+		text, want := make([]byte, random.IntN(1<<random.IntN(14))), 0
+		for i := range text {
+			text[i] = byte(random.IntN(256))
+			if c := text[i]; c < ' ' || c == '"' || c == '\\' || c > 0x7f {
+				want++
+			}
+		}
+		if got := CountUnusual(text); got != want {
+			t.Fatalf("%q: got %d, want %d", text, got, want)
+		}
+	}
+}

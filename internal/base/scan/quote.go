@@ -206,3 +206,20 @@ func AppendQuoted(dst []byte, s string) []byte {
 		from = i + 1
 	}
 }
+
+// unusual is 1 for the bytes that CountUnusual counts.
+var unusual = func() (table [256]uint8) {
+	for c := range table {
+		if c < ' ' || c >= 0x80 || c == '"' || c == '\\' {
+			table[c] = 1
+		}
+	}
+	return table
+}()
+
+func countUnusualBytes(text []byte) (count int) {
+	for _, c := range text {
+		count += int(unusual[c])
+	}
+	return count
+}

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 	"unsafe"
 
+	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
@@ -44,6 +45,9 @@ func (r *Renderer) Append(dst []byte, shard line.ShardID, dataset string, id lin
 }
 
 func appendFields(dst []byte, fields []line.Field) (_ []byte, namesValid, valuesValid bool) {
+	if verbatim, ok := appendVerbatim(dst, fields); ok {
+		return verbatim, true, true
+	}
 	dst, namesValid, valuesValid = append(dst, '{'), true, true
 	for i := range fields {
 		if i > 0 {
@@ -57,6 +61,20 @@ func appendFields(dst []byte, fields []line.Field) (_ []byte, namesValid, values
 		dst = append(dst, '"')
 	}
 	return append(dst, '}'), namesValid, valuesValid
+}
+
+// appendVerbatim appends the fields with no escapes, and reports whether that is right, as it mostly is.
+// The values lie far apart. Copying them all before looking at any lets the processor wait for them together.
+func appendVerbatim(dst []byte, fields []line.Field) (_ []byte, ok bool) {
+	const quotesPerField = 4
+	start, separator := len(dst), byte('{')
+	for i := range fields {
+		dst = append(append(dst, separator, '"'), fields[i].Name...)
+		dst = append(append(dst, '"', ':', '"'), fields[i].Value...)
+		dst, separator = append(dst, '"'), ','
+	}
+	ok = len(fields) > 0 && scan.CountUnusual(dst[start:]) == quotesPerField*len(fields)
+	return append(dst, '}'), ok
 }
 
 // appendTime always writes nine decimals, so that times also sort as text.

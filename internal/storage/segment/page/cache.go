@@ -17,6 +17,8 @@ type Cache struct {
 	// clock counts pieces of work.
 	clock  atomic.Uint64
 	shards [cacheShards]cacheShard
+	// shortcuts has derived items that were found lately, so that the next use needs no lock and no map.
+	shortcuts [1 << 13]atomic.Pointer[item]
 }
 
 const (
@@ -74,12 +76,15 @@ func (k key) hash() uint64 {
 }
 
 type item struct {
-	key     key
-	data    []byte
+	key key
+	// used is what the cache's clock read when the item was last looked up.
+	used atomic.Uint64
+	// derived points to the thing, if the item is not pages.
 	derived any
+	data    []byte
 	bytes   int
-	// used is what the cache's clock read when the item was last looked up. It is under the shard's mu.
-	used uint64
+	// shortcut, if set, is the place among the cache's shortcuts that may have the item. It is under the shard's mu.
+	shortcut *atomic.Pointer[item]
 	// slot, if set, is the item's place in a file's index. It is under the shard's mu.
 	slot *slot
 }
@@ -104,9 +109,9 @@ func (i *item) link(to *slot) {
 // lastUsed returns what the cache's clock read when the item was last used.
 func (i *item) lastUsed() uint64 {
 	if i.slot == nil {
-		return i.used
+		return i.used.Load()
 	}
-	return max(i.used, i.slot.used.Load())
+	return max(i.used.Load(), i.slot.used.Load())
 }
 
 // miss has when an item was first and last missed, and by how many pieces of work.
@@ -165,6 +170,30 @@ func (c *Cache) Forget(file uint64) {
 	}
 }
 
+// shortcutFor puts the things of one file and kind side by side, since a line needs one for each column.
+func (c *Cache) shortcutFor(k key) *atomic.Pointer[item] {
+	return &c.shortcuts[(key{k.file, 0, k.pages}.hash()+uint64(k.first))%uint64(len(c.shortcuts))]
+}
+
+// getDerived is get for a derived item.
+func (c *Cache) getDerived(k key, bytes int, when When, now uint64) (found *item, admit bool) {
+	found = c.shortcutFor(k).Load()
+	if found == nil || found.key != k {
+		return c.get(k, bytes, when, now, nil)
+	}
+	markUsed(&found.used, now)
+	return found, false
+}
+
+// markUsed notes a use, and counts it for the next few pieces of work too. An atomic store waits
+// for all earlier loads, so one at every use would keep the processor from overlapping them.
+func markUsed(used *atomic.Uint64, now uint64) {
+	const lasts = 64
+	if used.Load() < now {
+		used.Store(now + lasts)
+	}
+}
+
 // get returns an item, and makes slot, which may be nil, point to it until it is evicted.
 // If there is none, it reports whether the caller should put one of about this size.
 func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found *item, admit bool) {
@@ -174,8 +203,12 @@ func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found 
 	defer s.mu.Unlock()
 	found = s.byKey[k]
 	if found != nil {
-		found.used = now
+		found.used.Store(now)
 		found.link(slot)
+		if found.derived != nil {
+			found.shortcut = c.shortcutFor(k)
+			found.shortcut.Store(found)
+		}
 		return found, false
 	}
 	return nil, when != Never && bytes <= s.room/4 && s.noteMiss(hash, bytes, when, now)
@@ -228,7 +261,7 @@ func (s *cacheShard) noteMiss(hash uint64, bytes int, when When, now uint64) boo
 }
 
 func (c *Cache) put(added *item, now uint64) {
-	added.used = now
+	added.used.Store(now)
 	s := &c.shards[added.key.hash()%cacheShards]
 	added.bytes += itemOverhead
 	s.mu.Lock()
@@ -259,6 +292,9 @@ func (s *cacheShard) victim() int {
 func (s *cacheShard) remove(at int) {
 	last := len(s.items) - 1
 	s.items[at].link(nil)
+	if shortcut := s.items[at].shortcut; shortcut != nil {
+		shortcut.CompareAndSwap(s.items[at], nil)
+	}
 	s.bytes -= s.items[at].bytes
 	delete(s.byKey, s.items[at].key)
 	s.items[at], s.items[last] = s.items[last], nil

@@ -82,9 +82,7 @@ func (f *File) seekIndex() {
 func (f *File) find(k key, size int, slot *slot) []byte {
 	if slot != nil {
 		if data := slot.data.Load(); data != nil {
-			if slot.used.Load() < f.now {
-				slot.used.Store(f.now)
-			}
+			markUsed(&slot.used, f.now)
 			return data[:]
 		}
 	}
@@ -157,14 +155,18 @@ func DerivedWhen[T any](f *File, kind Kind, number, bytes int, when When, build 
 		return none, false
 	}
 	k := key{f.id, int64(number), -int64(kind)}
-	found, admit := f.cache.get(k, bytes, when, f.now, nil)
+	found, admit := f.cache.getDerived(k, bytes, when, f.now)
 	if admit {
-		found = &item{key: k}
-		found.derived, found.bytes = build()
+		both := new(struct { // They lie together, to be loaded together.
+			item
+			thing T
+		})
+		found, both.key, both.derived = &both.item, k, &both.thing
+		both.thing, both.bytes = build()
 		f.cache.put(found, f.now)
 	}
 	if found == nil {
 		return none, false
 	}
-	return found.derived.(T), true
+	return *found.derived.(*T), true
 }

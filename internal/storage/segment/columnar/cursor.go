@@ -240,10 +240,13 @@ func (c *cursor) Values(column int, codes []uint32, out []string, text *[]byte) 
 		packed.SortBy(order, codes)
 	}
 	col := &c.segment.columns[column]
-	c.groups.Prefetch(col.groups, codes)
 	var previous uint32
 	var value string
-	for _, i := range order {
+	for k, i := range order {
+		if k%pattern.PrefetchedEntries == 0 {
+			var next [pattern.PrefetchedEntries]uint32
+			c.groups.Prefetch(col.groups, packed.PickInto(next[:], codes, order[k:min(k+len(next), len(order))], nil))
+		}
 		if codes[i] != previous {
 			previous = codes[i]
 			*text = withRoom(*text)

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"sort"
 	"strconv"
 
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/text"
@@ -23,6 +23,9 @@ type Cursor struct {
 
 	groupWindow, slotWindow, textWindow page.Window
 	areas                               [areas]page.Window
+	// words has all those that slots refer to, if they have been sought and the cache has them.
+	words       *intern.List
+	wordsSought bool
 
 	// The rest describes the current group.
 	group group
@@ -99,9 +102,8 @@ func (c *Cursor) lane(l limb, block int) packed.Lane {
 
 // AppendEntry appends the value of an entry, which must be in one of the groups. Ascending entries are the cheapest.
 func (c *Cursor) AppendEntry(dst []byte, groups Range, entry int) []byte {
-	if c.dictionary != groups || uint(entry-c.group.first) >= uint(c.group.entries) {
-		table := c.groups(groups)
-		c.enter(table.at(sort.Search(table.len(), func(i int) bool { return table.first(i) > entry }) - 1))
+	if c.dictionary != groups || !c.group.holds(entry) {
+		c.enter(c.groups(groups).lastFrom(entry))
 		c.dictionary = groups
 	}
 	return c.appendValue(dst, entry-c.group.first)
@@ -117,12 +119,29 @@ func (c *Cursor) appendValue(dst []byte, i int) []byte {
 		case kindNumber:
 			dst, cells = appendNumber(dst, s.base+cells[0], s.digits), cells[1:]
 		case kindWord:
-			dst, cells = append(dst, c.texts.Get(c.store.FirstWord+int(s.base+cells[0]))...), cells[1:]
+			dst, cells = append(dst, c.word(int(s.base+cells[0]))...), cells[1:]
 		default:
 			s.limbs(func(l limb, _ int) { dst, cells = appendHex(dst, cells[0], l.width/4, s.kind), cells[1:] })
 		}
 	}
 	return append(dst, pattern...)
+}
+
+// word returns a word that slots refer to. It is valid until the next call.
+func (c *Cursor) word(number int) string {
+	if !c.wordsSought {
+		// The list saves a block's decoding for each word, and takes that of all their blocks to make.
+		const fewWords = 4 << 10
+		when := page.VeryLate
+		if c.store.Words <= fewWords {
+			when = page.Soon
+		}
+		c.words, c.wordsSought = c.texts.CachedList(c.store.FirstWord, c.store.FirstWord+c.store.Words, when), true
+	}
+	if c.words == nil {
+		return c.texts.Get(c.store.FirstWord + number)
+	}
+	return c.words.At(number)
 }
 
 // cellsOf returns the value of each limb for entry i of the current group.

@@ -2,6 +2,7 @@ package pattern
 
 import (
 	"encoding/binary"
+	"sort"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
@@ -88,6 +89,13 @@ func (t groupTable) at(i int) group {
 		width: [areas]int{widths & 0xffff, widths >> 16}, offset: int64(binary.LittleEndian.Uint64(t[i*groupBytes+24:])),
 	}
 }
+
+// lastFrom returns the last group that starts at or before an entry, or else the first.
+func (t groupTable) lastFrom(entry int) group {
+	return t.at(max(sort.Search(t.len(), func(i int) bool { return t.first(i) > entry })-1, 0))
+}
+
+func (g *group) holds(entry int) bool { return uint(entry-g.first) < uint(g.entries) }
 
 func (g *group) blocks() int { return (g.entries + 63) / 64 }
 

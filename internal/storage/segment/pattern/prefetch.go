@@ -1,39 +1,48 @@
 package pattern
 
 import (
-	"sort"
-
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 )
 
-// Prefetch has the processor start to load the slots of a page's few entries, which lie far apart. Each code is an entry plus one, or 0.
+// PrefetchedEntries is about how many scattered entries a processor can have on their way.
+const PrefetchedEntries = 32
+
+// Prefetch has the processor start to load what AppendEntry needs for a few entries. Each code is an entry plus one, or 0. Ascending ones are the cheapest.
 func (c *Cursor) Prefetch(groups Range, codes []uint32) {
-	const fewEntries, maxBytes = 32, 1 << 10
-	if len(codes) > fewEntries || groups.Count == 0 {
-		return
-	}
-	var table groupTable
+	const maxBytes = 2 << 10
+	var g group
+	lastBlock := -1
 	for _, code := range codes {
-		if code == 0 {
+		if code == 0 || groups.Count == 0 {
 			continue
 		}
-		if table == nil {
-			table = c.groups(groups)
-		}
 		entry := int(code - 1)
-		g := table.at(max(sort.Search(table.len(), func(i int) bool { return table.first(i) > entry })-1, 0))
-		if uint(entry-g.first) >= uint(g.entries) {
-			continue // It is a string of the text.
+		if !g.holds(entry) {
+			g, lastBlock = c.groups(groups).lastFrom(entry), -1
+			if !g.holds(entry) {
+				continue // It is a string of the text.
+			}
+			c.prefetchDescription(&g)
 		}
-		for area, width := range g.width {
-			c.areas[area].Prefetch(g.blockOffset(area, (entry-g.first)/packed.LaneValues), min(8*width, maxBytes))
+		if block := (entry - g.first) / packed.LaneValues; block != lastBlock {
+			lastBlock = block
+			for area, width := range g.width {
+				c.areas[area].Prefetch(g.blockOffset(area, block), min(8*width, maxBytes))
+			}
 		}
 	}
 }
 
+// prefetchDescription has the processor start to load a group's pattern and slots.
+func (c *Cursor) prefetchDescription(g *group) {
+	const usualBytes = 128
+	c.textWindow.Prefetch(c.store.Text+int64(g.text), min(g.textSize, usualBytes))
+	c.slotWindow.Prefetch(c.store.Slots+int64(g.firstSlot)*slotBytes, usualBytes/2)
+}
+
 // prefetchLocated has the processor start to load what describes the first of the located groups among these.
 func (m *Matcher) prefetchLocated(groups Range) {
-	const mostGroups, usualBytes = 256, 128
+	const mostGroups = 256
 	if groups.Count <= fewGroups {
 		return
 	}
@@ -48,7 +57,6 @@ func (m *Matcher) prefetchLocated(groups Range) {
 	}
 	for i := 0; i < len(rows) && !m.settled; i++ {
 		g := groupTable(rows[i][:]).at(0)
-		m.textWindow.Prefetch(m.store.Text+int64(g.text), min(g.textSize, usualBytes))
-		m.slotWindow.Prefetch(m.store.Slots+int64(g.firstSlot)*slotBytes, usualBytes/2)
+		m.prefetchDescription(&g)
 	}
 }

@@ -63,7 +63,7 @@ const (
 // reach returns at least every state that a word of the slot can lead to. If they are too many, one is Overflowed.
 func (m *Matcher) reach(from query.State, s *slot) []query.State {
 	if s.kind == kindWord && s.width == 0 {
-		return []query.State{m.runner.Run(from, m.texts.Get(m.store.FirstWord+int(s.base)))}
+		return []query.State{m.runner.Run(from, m.word(int(s.base)))}
 	}
 	key := keyOf(from, s)
 	reached, known := m.runner.reached[key]
@@ -147,7 +147,7 @@ func (m *Matcher) overWord(s query.State, word int) query.State {
 	}
 	m.wordSteps = append(m.wordSteps, make([][]query.State, m.runner.Len()-len(m.wordSteps))...)
 	run := func(word int) query.State {
-		text := m.texts.Get(m.store.FirstWord + word)
+		text := m.word(word)
 		m.file.Meter.Spend(len(text))
 		return m.runner.Run(s, text)
 	}

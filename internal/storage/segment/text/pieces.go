@@ -147,8 +147,7 @@ var headMasks = func() (masks [17][2]uint64) {
 func (c *Cursor) Fitting(from, to int, t query.Term, sets *rowset.Arena) rowset.Set {
 	fitting := sets.New(to - from)
 	add := func(number int) { fitting.Add(number - from) }
-	words, cached := page.Derived(c.file, page.SlotWords, from, (to-from)*usualWordBytes, func() (*intern.List, int) { return c.list(from, to) })
-	if cached {
+	if words := c.CachedList(from, to, page.Soon); words != nil {
 		c.file.Meter.Spend(len(words.Text) / 32)
 		findFitting(words, t, fitting.Add)
 		return fitting
@@ -169,7 +168,12 @@ func (c *Cursor) Fitting(from, to int, t query.Term, sets *rowset.Arena) rowset.
 	return fitting
 }
 
-const usualWordBytes = 20
+// CachedList returns the strings with from <= number < to, which are the words that slots refer to, or nil if the cache lacks them.
+func (c *Cursor) CachedList(from, to int, when page.When) *intern.List {
+	const usualWordBytes = 20
+	words, _ := page.DerivedWhen(c.file, page.SlotWords, from, (to-from)*usualWordBytes, when, func() (*intern.List, int) { return c.list(from, to) })
+	return words
+}
 
 // list returns the strings with from <= number < to, and their memory.
 func (c *Cursor) list(from, to int) (_ *intern.List, bytes int) {

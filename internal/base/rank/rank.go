@@ -33,3 +33,22 @@ func sink[T any](heap []T, i int, compare func(a, b *T) int) {
 		heap[i], heap[child] = heap[child], heap[i]
 	}
 }
+
+// Least moves the n least of the items to the front, in no order, and returns them.
+func Least[T any](items []T, n int, compare func(a, b T) int) []T {
+	if n <= 0 || n >= len(items) {
+		return items[:min(max(n, 0), len(items))]
+	}
+	// The heap has the greatest on top.
+	heap, reversed := items[:n], func(a, b *T) int { return compare(*b, *a) }
+	for i := n/2 - 1; i >= 0; i-- {
+		sink(heap, i, reversed)
+	}
+	for i := n; i < len(items); i++ {
+		if compare(items[i], heap[0]) < 0 {
+			heap[0], items[i] = items[i], heap[0]
+			sink(heap, 0, reversed)
+		}
+	}
+	return heap
+}

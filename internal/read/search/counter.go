@@ -262,7 +262,7 @@ func (n *counter) planSecondPass() (err error) {
 		}
 	}
 	need += need / n.heard * (len(n.shards) - n.heard)
-	first, err := n.tally()
+	first, err := n.tally(msg.MaxDictionaryValues)
 	if err != nil {
 		return err
 	}
@@ -348,7 +348,7 @@ func (n *counter) list(result *Counted) error {
 		return n.err
 	}
 	defer n.shrink()
-	sum, err := n.tally()
+	sum, err := n.tally(n.limits.Values + 1)
 	if err != nil {
 		return err
 	}
@@ -384,8 +384,8 @@ func (n *counter) shrink() {
 	}
 }
 
-// tally sums the latest replies, with each diverted batch once.
-func (n *counter) tally() (*tally, error) {
+// tally sums the latest replies, with each diverted batch once. It may leave out values that are not among so many of the largest.
+func (n *counter) tally(largest int) (*tally, error) {
 	t := newTally(n.only, n.grow, n.call.overdue)
 	t.expectSteps(n.request.From, n.request.To, n.request.Step)
 	err := n.eachPart(func(part countPart) error {
@@ -397,7 +397,7 @@ func (n *counter) tally() (*tally, error) {
 		return err
 	})
 	if err == nil {
-		_, err = t.add(n.dictionary.sum(n.shards))
+		_, err = t.add(n.dictionary.sum(n.shards, t.values, largest))
 	}
 	if err != nil {
 		return nil, err

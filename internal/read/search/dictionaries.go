@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/rank"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -166,8 +167,9 @@ func (u *dictionaryUse) add(shard int, m *msg.Counts) {
 	u.summed[shard], u.replaced = m, u.replaced || u.summed[shard] != nil
 }
 
-// sum returns a table of the packed counts in the shards' latest replies.
-func (u *dictionaryUse) sum(shards []countShard) (table msg.Table) {
+// sum returns a table of the packed counts in the shards' latest replies. It has the values that
+// other tables have spelled, and only so many of the largest of the rest, whose counts are complete.
+func (u *dictionaryUse) sum(shards []countShard, spelled map[string]*series, largest int) (table msg.Table) {
 	if u == nil || u.sums == nil {
 		return nil
 	}
@@ -182,10 +184,19 @@ func (u *dictionaryUse) sum(shards []countShard) (table msg.Table) {
 			u.add(i, shards[i].reply)
 		}
 	}
+	add := func(i int32) { table = table.AppendRow(u.values[i], true, []msg.Cell{{Count: u.sums[i]}}) }
+	rest := make([]int32, 0, len(u.values))
 	for i, value := range u.values {
-		if u.sums[i] > 0 {
-			table = table.AppendRow(value, true, []msg.Cell{{Count: u.sums[i]}})
+		switch {
+		case u.sums[i] == 0:
+		case spelled[value] != nil:
+			add(int32(i))
+		default:
+			rest = append(rest, int32(i))
 		}
+	}
+	for _, i := range rank.Least(rest, largest, func(a, b int32) int { return compareTotals(u.sums[a], u.sums[b], &u.values[a], &u.values[b]) }) {
+		add(i)
 	}
 	return table
 }

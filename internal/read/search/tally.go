@@ -132,11 +132,14 @@ func (s *series) addStep(c msg.Cell) {
 
 func (s *series) buckets() int { return len(s.steps) + int(min(s.zero, 1)) }
 
-func compareSeries(a, b *series) int {
-	if a.total != b.total {
-		return cmp.Compare(b.total, a.total)
+func compareSeries(a, b *series) int { return compareTotals(a.total, b.total, &a.value, &b.value) }
+
+// compareTotals puts the larger total first, and equal ones in the order of their values.
+func compareTotals(a, b uint64, aValue, bValue *string) int {
+	if a != b {
+		return cmp.Compare(b, a)
 	}
-	return strings.Compare(a.value, b.value)
+	return strings.Compare(*aValue, *bValue)
 }
 
 // largest returns up to n values, the largest first.

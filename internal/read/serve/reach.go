@@ -31,16 +31,25 @@ func present(clock, to int64, recent []*line.Batch) int64 {
 // Batches are spread evenly over the shards, so a shard's own histogram tells it roughly
 // where the lines of all shards reach the limit. journal/overview.md has the measurements.
 type reach struct {
-	// Lines with times from first to last are given, and there are about so many.
+	// Lines with times from first to last are given.
 	first, last int64
-	lines       int
 	// Lines from before oldest are held back, whatever the credit, unless the first is from before stale.
 	// Those since oldest get more credit, unless the first is later than fresh, and so from a quicker sender than most.
 	oldest, stale, fresh int64
+	// Whatever their times, no lines are given beyond both the credit and the share.
+	share share
 }
 
-// holdsBack reports whether a scan that has given so many lines ends before one with this time. It is called for each line in turn.
-func (r *reach) holdsBack(time int64, given, credit int) bool {
+// holdsBack reports whether a scan that has given so many lines ends before one with this key. It is called for each line in turn.
+func (r *reach) holdsBack(key line.Key, given, credit int) bool {
+	if r.isTooFar(key.Time, given, credit) || given >= credit && r.share.exceeded() {
+		return true
+	}
+	r.share.add(key.ID.Batch)
+	return false
+}
+
+func (r *reach) isTooFar(time int64, given, credit int) bool {
 	if given == 0 && time < r.stale {
 		r.oldest, r.fresh = math.MinInt64, math.MinInt64
 	}
@@ -86,13 +95,13 @@ func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock i
 	// The fewer lines are a shard's share, the less its own rate says, and the wider the margin.
 	margin := 1 + math.Sqrt(float64(scan.Shards))/3.5
 	lines := margin * float64(scan.Limit) / float64(scan.Shards)
-	r := &reach{first: math.MinInt64, last: math.MaxInt64, lines: int(lines), oldest: math.MinInt64, fresh: math.MinInt64}
+	r := &reach{first: math.MinInt64, last: math.MaxInt64, oldest: math.MinInt64, fresh: math.MinInt64}
+	r.share = share{limit: float64(scan.Limit), shards: float64(scan.Shards)}
 	if scan.Descending {
 		r.limit(scan, steadyRateOf(whole, count.Step), count.To, clock, recent)
 	}
 	switch distance := lines / rate; {
 	case distance >= min(span, math.MaxInt64/2) || math.Abs(float64(edge)) >= math.MaxInt64/2:
-		r.lines = min(r.lines, int(counts.Total))
 	case scan.Descending:
 		r.first = edge - int64(distance)
 	default:

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -23,16 +24,24 @@ type reachScene struct {
 	flush, lag, ownLag float64
 	// to is the end of the range.
 	to float64
+	// shards is 600 if it is 0. ignoresShare leaves that rule out.
+	shards       int
+	ignoresShare bool
 }
 
 const (
-	sceneShards, sceneLimit, sceneCredit = 600, 501, 5
-	sceneRange, sceneStep                = 1800, 30
+	sceneLimit            = 501
+	sceneRange, sceneStep = 1800, 30
 )
 
+type sceneLine struct {
+	age   float64
+	batch line.BatchID
+}
+
 type sceneShard struct {
-	ages  []float64 // of the newest matches
-	steps map[int64]uint64
+	newest []sceneLine
+	steps  map[int64]uint64
 }
 
 func poisson(rng *rand.Rand, mean float64) (n int) {
@@ -47,29 +56,33 @@ func poisson(rng *rand.Rand, mean float64) (n int) {
 
 // deal makes the newest batches one by one, and only the counts of the older ones.
 func (c reachScene) deal(rng *rand.Rand, at func(age float64) int64) []sceneShard {
-	shards := make([]sceneShard, sceneShards)
+	shards := make([]sceneShard, c.shards)
 	for i := range shards {
 		shards[i].steps = map[int64]uint64{}
 	}
 	newest, oldest := max(c.to, c.ended), min(c.to+sceneRange, cmp.Or(c.began, math.MaxInt32))
-	horizon := min(newest+c.lag+c.ownLag+c.flush+max(12_000/c.rate, 3*sceneShards*c.flush/float64(c.hosts)), oldest)
+	horizon := min(newest+c.lag+c.ownLag+c.flush+max(12_000/c.rate, 3*float64(c.shards)*c.flush/float64(c.hosts)), oldest)
 	batchLines, stepOf := c.rate/float64(c.hosts)*c.flush, func(age float64) int64 { return at(age) / (sceneStep * 1e9) }
+	var batches uint64
 	for range c.hosts {
 		for end := c.lag + c.ownLag + c.flush*(rng.Float64()+math.Floor(max(0, newest-c.lag-c.ownLag-c.flush)/c.flush)); end < horizon; end += c.flush {
-			s := &shards[rng.IntN(sceneShards)]
+			s := &shards[rng.IntN(c.shards)]
+			var batch line.BatchID
+			batches++
+			binary.LittleEndian.PutUint64(batch[:], batches)
 			for range poisson(rng, batchLines) {
 				if age := end + c.flush*rng.Float64(); newest <= age && age < horizon {
-					s.ages = append(s.ages, age)
+					s.newest = append(s.newest, sceneLine{age, batch})
 					s.steps[stepOf(age)]++
 				}
 			}
 		}
 	}
 	for i := range shards {
-		slices.Sort(shards[i].ages)
+		slices.SortFunc(shards[i].newest, func(a, b sceneLine) int { return cmp.Compare(a.age, b.age) })
 		for age := horizon; age < oldest; {
 			length := min(float64(at(age)%(sceneStep*1e9))/1e9+1e-3, oldest-age)
-			batches := poisson(rng, float64(c.hosts)/c.flush*length/sceneShards)
+			batches := poisson(rng, float64(c.hosts)/c.flush*length/float64(c.shards))
 			shards[i].steps[stepOf(age)] += uint64(poisson(rng, float64(batches)*batchLines))
 			age += length
 		}
@@ -83,16 +96,22 @@ type firstRound struct{ lines, enough float64 }
 // run plays searches, with and without the limit on the reach.
 func (c reachScene) run(searches int) (limited, unlimited firstRound) {
 	c.flush, c.lag = cmp.Or(c.flush, 1), cmp.Or(c.lag, 0.005)
+	c.shards = cmp.Or(c.shards, 600)
+	mean := sceneLimit / float64(c.shards)
+	credit := int(math.Ceil(mean+3*math.Sqrt(mean))) + 1 // as a merge grants it
 	rng := rand.New(rand.NewPCG(1, 2))
 	for range searches {
 		clock := int64(1e6*time.Second) + rng.Int64N(sceneStep*1e9)
 		at := func(age float64) int64 { return clock - int64(age*1e9) }
+		keyOf := func(l sceneLine) line.Key { return line.Key{Time: at(l.age), ID: line.ID{Batch: l.batch}} }
 		count := &msg.Count{From: at(c.to + sceneRange), To: at(c.to), Step: sceneStep * 1e9}
-		scan := &msg.Scan{Descending: true, Limit: sceneLimit, Shards: sceneShards}
+		scan := &msg.Scan{Descending: true, Limit: sceneLimit, Shards: c.shards}
 		recent := slices.Repeat([]*line.Batch{{Lines: 300, Arrival: clock, MaxTime: at(c.lag), BatchRef: line.BatchRef{MinTime: at(c.lag + c.flush)}}}, leastBatches)
 		shards, all := c.deal(rng, at), []float64{math.MaxInt32}
 		for _, s := range shards {
-			all = append(all, s.ages...)
+			for _, l := range s.newest {
+				all = append(all, l.age)
+			}
 		}
 		slices.Sort(all)
 		cutoff := all[min(sceneLimit, len(all))-1]
@@ -108,10 +127,13 @@ func (c reachScene) run(searches int) (limited, unlimited firstRound) {
 				if round == &unlimited {
 					r.oldest, r.fresh = math.MinInt64, math.MinInt64
 				}
-				for given < min(len(s.ages), sceneLimit) && !r.holdsBack(at(s.ages[given]), given, sceneCredit) {
+				if c.ignoresShare {
+					r.share.shards = 1
+				}
+				for given < min(len(s.newest), sceneLimit) && !r.holdsBack(keyOf(s.newest[given]), given, credit) {
 					given++
 				}
-				if given < len(s.ages) && s.ages[given] <= cutoff {
+				if given < len(s.newest) && s.newest[given].age <= cutoff {
 					enough = 0
 				}
 				round.lines += float64(given) / float64(searches)
@@ -136,6 +158,39 @@ func TestBurstsAreNotTakenForSteadyMatches(t *testing.T) {
 	for _, c := range []reachScene{{hosts: 100, rate: 300, began: 700, ended: 600}, {hosts: 100, rate: 300, began: 40}, {hosts: 4000, rate: 100, began: 1000, ended: 180}} {
 		if limited, unlimited := c.run(2); limited != unlimited {
 			t.Errorf("%+v: %+v, and %+v without the limit", c, limited, unlimited)
+		}
+	}
+}
+
+func TestFewShardsStopAtTheirShareAndStillTakeOneRound(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		reachScene
+		mostLines float64
+	}{{reachScene{shards: 3, hosts: 100, rate: 1}, 630}, {reachScene{shards: 3, hosts: 20, rate: 6000}, 1300}, {reachScene{shards: 30, hosts: 100, rate: 1}, 1050}} {
+		got, _ := c.run(20)
+		c.ignoresShare = true
+		if without, _ := c.run(20); got.lines > c.mostLines || got.enough < without.enough-0.051 {
+			t.Errorf("%+v: %+v, and %+v without the rule", c, got, without)
+		}
+	}
+}
+
+// BenchmarkShare is BenchmarkReach for the rule of a shard's share.
+func BenchmarkShare(b *testing.B) {
+	for _, shards := range []int{3, 30, 600} {
+		for _, c := range []reachScene{{rate: 1}, {rate: 10}, {rate: 300}, {rate: 6000}, {name: "-begun", rate: 300, began: 100}, {name: "-over", rate: 300, began: 700, ended: 600}, {name: "-slow", rate: 3000, flush: 5}} {
+			b.Run(fmt.Sprintf("%d-shards-%.0f%s", shards, c.rate, c.name), func(b *testing.B) {
+				c.shards, c.hosts = shards, 40
+				with, _ := c.run(min(200, 12_000/shards))
+				c.ignoresShare = true
+				without, _ := c.run(min(200, 12_000/shards))
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(with.lines, "lines")
+				b.ReportMetric(100*with.enough, "one-round-%")
+				b.ReportMetric(without.lines, "without-lines")
+				b.ReportMetric(100*without.enough, "without-one-round-%")
+			})
 		}
 	}
 }

@@ -167,7 +167,7 @@ func (j *scanJob) expected() int {
 	lineBytes := (len(j.reply.Data) + usualLineBytes) / (j.lines + 1)
 	lines := j.request.Lines
 	if j.reach != nil {
-		lines = max(lines, j.reach.lines, j.lines+j.lines/4) + 1
+		lines = max(lines, j.lines+j.lines/3) + 1
 	}
 	return min(lines-j.lines, 1+(j.request.Bytes-len(j.reply.Data))/lineBytes)
 }
@@ -176,7 +176,7 @@ func (j *scanJob) expected() int {
 // credit is spent.
 func (j *scanJob) add(key line.Key) (full bool, err error) {
 	scan, m := j.session.scan, j.request
-	if j.reach != nil && j.reach.holdsBack(key.Time, j.lines, m.Lines) {
+	if j.reach != nil && j.reach.holdsBack(key, j.lines, m.Lines) {
 		j.reply.HeldBack = j.lines < m.Lines
 		scan.stopBefore(key)
 		return true, nil

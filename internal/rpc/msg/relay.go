@@ -64,17 +64,14 @@ func GiveBuffer(m Message, buffer []byte) {
 	if relayed, ok := m.(*Relayed); ok {
 		m = relayed.Message
 	}
-	if opaque, ok := m.(*Opaque); ok {
-		opaque.Buffer = buffer
-	} else if lines := LinesIn(m); lines != nil {
-		lines.Buffer = buffer
+	switch m := m.(type) {
+	case *Opaque:
+		m.Buffer = buffer
+	case *Lines:
+		m.Buffer = buffer
+	case *SeveralReplies:
+		m.giveBuffer(buffer)
 	}
-}
-
-// LinesIn returns the Lines that m is or carries, or nil.
-func LinesIn(m Message) *Lines {
-	lines, _ := m.(*Lines)
-	return lines
 }
 
 // RelayLost tells a gateway that the relay has no connection to a node. What

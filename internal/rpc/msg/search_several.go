@@ -1,6 +1,10 @@
 package msg
 
-import "github.com/shardlight/shardlight/internal/model/pb"
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
 
 func init() {
 	register(
@@ -37,6 +41,31 @@ func (*SeveralReplies) Kind() Kind { return kindSeveralReplies }
 func (m *SeveralReplies) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)
 	walkParts(c, &m.Parts)
+}
+
+// LargeRepliesBytes is the size from which it pays to reuse the memory of a SeveralReplies.
+const LargeRepliesBytes = 32 << 10
+
+// giveBuffer passes a large buffer on to the part with lines, if those fill most of it. The other parts get memory of their own.
+func (m *SeveralReplies) giveBuffer(buffer []byte) {
+	owner := slices.IndexFunc(m.Parts, func(part Reply) bool {
+		lines, ok := part.(*Lines)
+		return ok && len(buffer) >= LargeRepliesBytes && len(lines.Data) > len(buffer)*3/4
+	})
+	if owner < 0 {
+		return
+	}
+	for i, part := range m.Parts {
+		if i == owner {
+			continue
+		}
+		moved, err := Decode(part.Kind(), pb.Append(nil, part))
+		if err != nil {
+			return
+		}
+		m.Parts[i] = moved.(Reply)
+	}
+	m.Parts[owner].(*Lines).Buffer = buffer
 }
 
 func walkParts[T Message](c *pb.Codec, parts *[]T) {

@@ -79,7 +79,8 @@ func (f *frameReader) next() (id uint64, m msg.Message, err error) {
 
 // newBody reuses the buffers of lines, which would be most of a gateway's garbage.
 func newBody(kind msg.Kind, size int) []byte {
-	if kind == (*msg.Lines)(nil).Kind() || kind == (*msg.Relayed)(nil).Kind() {
+	isPage := kind == (*msg.SeveralReplies)(nil).Kind() && size >= msg.LargeRepliesBytes
+	if isPage || kind == (*msg.Lines)(nil).Kind() || kind == (*msg.Relayed)(nil).Kind() {
 		return scratch.Bytes(size)
 	}
 	return make([]byte, size)

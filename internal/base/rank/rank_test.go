@@ -33,3 +33,15 @@ func BenchmarkFirstThousand(b *testing.B) {
 		}
 	}
 }
+
+func TestLeastAgreesWithASort(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, n := rapid.SliceOf(rapid.IntRange(0, 20)).Draw(t, "s"), rapid.IntRange(0, 12).Draw(t, "n")
+		want := slices.Sorted(slices.Values(s))[:min(n, len(s))]
+		got := Least(s, n, func(a, b int) int { return a - b })
+		slices.Sort(got)
+		if !slices.Equal(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	})
+}

@@ -137,3 +137,30 @@ func TestADictionaryIsDroppedAfterADeleteOrAnOverflow(t *testing.T) {
 		t.Error("a dictionary that overflows should be unused for a while")
 	}
 }
+
+func TestLeavingOutPackedValuesKeepsTheLargest(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	for range 500 {
+		u, n := new(dictionaryUse), 1+rng.IntN(12)
+		var spelled msg.Table
+		for _, i := range rng.Perm(40) {
+			u.values, u.sums = append(u.values, fmt.Sprint(i)), append(u.sums, rng.Uint64N(4))
+			if rng.IntN(4) == 0 {
+				spelled = spelled.AppendRow(fmt.Sprint(i+5), true, []msg.Cell{{Count: 1 + rng.Uint64N(3)}})
+			}
+		}
+		largestOf := func(packed int) []*series {
+			sum := newTally(nil, nil, func(int) bool { return false })
+			_, err1 := sum.add(spelled)
+			_, err2 := sum.add(u.sum(nil, sum.values, packed))
+			largest, err3 := sum.largest(n)
+			if err := cmp.Or(err1, err2, err3); err != nil {
+				t.Fatal(err)
+			}
+			return largest
+		}
+		if slices.CompareFunc(largestOf(n), largestOf(len(u.values)), compareSeries) != 0 {
+			t.Fatalf("the largest %d differ, of %v with the counts %v", n, u.values, u.sums)
+		}
+	}
+}

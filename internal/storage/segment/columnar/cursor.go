@@ -232,6 +232,9 @@ func (c *cursor) Values(column int, codes []uint32, out []string, text *[]byte) 
 				out[i] = dictionary.At(int(code - 1))
 			}
 		}
+		if len(dictionary.Text) > 64*len(codes) { // Most of the values then lie by themselves.
+			touch(out[:len(codes)])
+		}
 		c.file.Meter.Spend(len(codes))
 		return
 	}
@@ -257,6 +260,17 @@ func (c *cursor) Values(column int, codes []uint32, out []string, text *[]byte) 
 		}
 		out[i] = value
 	}
+}
+
+// touch has the processor load some short strings side by side.
+func touch(values []string) {
+	var sum byte
+	for _, v := range values {
+		if v != "" {
+			sum += v[0] + v[len(v)-1]
+		}
+	}
+	intern.Keep(uint64(sum))
 }
 
 // withRoom replaces a large buffer that is nearly full with an empty one of twice the size.

@@ -17,7 +17,7 @@ func (c *cursor) rankAfter(time int64) int {
 	s := c.segment
 	next := sort.Search(len(s.intervals), func(i int) bool { return s.intervals[i].Last > time })
 	if next < len(s.intervals) && s.intervals[next].First <= time {
-		return c.times.Search(uint64(time-s.timeBase)/s.timeUnit + 1)
+		return c.times.SearchBetween(uint64(time-s.timeBase)/s.timeUnit+1, s.firstRank(next), s.intervals[next].end)
 	}
 	return s.firstRank(next)
 }

@@ -165,9 +165,12 @@ func (c *Cursor) Values(number int, mask uint64, out *Values) {
 const searchBytes = 12 << 10
 
 // Search returns the first index whose value is at least x, or else Len. The array must be sorted.
-func (c *Cursor) Search(x uint64) int {
+func (c *Cursor) Search(x uint64) int { return c.SearchBetween(x, 0, c.array.Len) }
+
+// SearchBetween is Search for a result that is known to lie from one index to another, both included.
+func (c *Cursor) SearchBetween(x uint64, from, to int) int {
 	// A sorted block's base is its first value. Find the last block that starts below x.
-	low, high := 0, (c.array.Len+blockValues-1)/blockValues
+	low, high := from/blockValues, (to+blockValues-1)/blockValues
 	for low < high {
 		if (high-low)*headerBytes <= searchBytes {
 			c.headers.At(c.array.Headers+int64(low)*headerBytes, (high-low)*headerBytes)

@@ -15,9 +15,9 @@ import (
 // Renderer writes lines as the JSON that clients get, so that a gateway only
 // has to copy bytes. Its zero value is ready. It is for one goroutine at a time.
 type Renderer struct {
-	// Neighbouring lines mostly share their second.
-	second     int64
-	secondText []byte
+	// Neighbouring lines mostly share their minute.
+	minute     int64
+	minuteText []byte
 }
 
 // Append appends an api.Line and a newline. Invalid UTF-8 becomes U+FFFD.
@@ -80,10 +80,12 @@ func appendVerbatim(dst []byte, fields []line.Field) (_ []byte, ok bool) {
 // appendTime always writes nine decimals, so that times also sort as text.
 func (r *Renderer) appendTime(dst []byte, unixNano int64) []byte {
 	t := time.Unix(0, unixNano)
-	if t.Unix() != r.second || r.secondText == nil {
-		r.second, r.secondText = t.Unix(), t.UTC().AppendFormat(r.secondText[:0], "2006-01-02T15:04:05.")
+	second := t.UTC().Second()
+	if minute := t.Unix() - int64(second); minute != r.minute || r.minuteText == nil {
+		r.minute, r.minuteText = minute, t.UTC().AppendFormat(r.minuteText[:0], "2006-01-02T15:04:")
 	}
-	dst = append(append(dst, r.secondText...), "000000000Z"...)
+	dst = append(append(dst, r.minuteText...), '0'+byte(second/10), '0'+byte(second%10))
+	dst = append(dst, ".000000000Z"...)
 	for i, n := len(dst)-2, uint32(t.Nanosecond()); n > 0; i, n = i-1, n/10 {
 		dst[i] = '0' + byte(n%10)
 	}

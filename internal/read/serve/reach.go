@@ -45,7 +45,9 @@ func (r *reach) holdsBack(key line.Key, given, credit int) bool {
 	if r.isTooFar(key.Time, given, credit) || given >= credit && r.share.exceeded() {
 		return true
 	}
-	r.share.add(key.ID.Batch)
+	if r.share.shards > 1 {
+		r.share.add(key.ID.Batch)
+	}
 	return false
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
@@ -125,4 +127,40 @@ func TestACostlyThingDisplacesChunksThatAreUsedLess(t *testing.T) {
 		}
 	}
 	t.Error("the thing was never built")
+}
+
+// Numbers a multiple of the table's size apart share a shortcut.
+func TestShortcutsGiveTheRightThingAndKeepNothingEvicted(t *testing.T) {
+	cache := NewCache(2 << 20)
+	var readers sync.WaitGroup
+	var hits atomic.Int64
+	for seed := range uint64(4) {
+		readers.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range 20_000 {
+				var file File
+				id, number := random.Uint64N(3), random.IntN(100)+random.IntN(2)*len(cache.shortcuts)
+				file.UseCache(cache, id)
+				want := key{file: id, first: int64(number)}
+				got, ok := Derived(&file, Dictionary, number, 4<<10, func() (key, int) { return want, 4 << 10 })
+				if ok && got != want {
+					t.Errorf("got %v, want %v", got, want)
+				} else if ok {
+					hits.Add(1)
+				}
+			}
+		})
+	}
+	readers.Wait()
+	for id := range uint64(3) {
+		cache.Forget(id)
+	}
+	for i := range cache.shortcuts {
+		if left := cache.shortcuts[i].Load(); left != nil {
+			t.Fatalf("%v outlived its file", left.key)
+		}
+	}
+	if hits.Load() == 0 {
+		t.Error("nothing was cached")
+	}
 }

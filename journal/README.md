@@ -40,6 +40,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [An export asks the shards whose lines come next](exports.md)
 - [One request a shard, sized from the shard's own histogram](overview.md)
 - [One round, and a quarter of the bytes](first-round-bytes.md)
+- [Build fewer of a page's lines, and wait for them together](page-lines.md)
 - [Fewer trips in a row](early-start.md)
 - [Replies are compressed as zstd or gzip](compressed-replies.md)
 - [When to hedge](hedging.md)

@@ -23,7 +23,7 @@ Cells are CPU-ms a job, from `perf`, without seals and merges, one for each node
 | pages of 12 lines, 150 a second: a node | 3.4, 3.3, 3.1, 3.1 | 3.4, 2.8, 3.4, 2.9, 3.0 |
 | the gateway | 3.0, 3.0, 3.3 | 2.6, 2.5, 2.6 |
 
-The price is memory. A busy node peaked at 905 to 942 MiB, against 782 to 816. Disk and ingest are as they were.
+The price is memory. A busy node peaked at 905 to 942 MiB, against 782 to 816. Both builds had 384 MiB of headroom for garbage, which has [since been halved](background-tail.md). Disk and ingest are as they were.
 
 ## What each change gained
 

@@ -1,7 +1,8 @@
 # Build fewer of a page's lines, and wait for them together
 
-**Decision.** A shard stops its first lines once it has given more of the page than chance could plausibly deal it. It loads a line's scattered parts side by side, and has a cache half as large again.
+**Decision.** A shard stops its first lines once it has given more of the page than chance could plausibly deal it. It loads a line's scattered parts side by side.
 On three shards that halves the cost of a page's lines, and takes a quarter off a node's job. A shard among 600 sends few lines, and gains about 4%, which is within the noise. The format is unchanged.
+The figures below include a cache half as large again, which gave about 0.3 of the 2 ms saved, and [was not kept](#the-larger-cache).
 
 ## The problem
 
@@ -24,6 +25,12 @@ Cells are CPU-ms a job, from `perf`, without seals and merges, one for each node
 | the gateway | 3.0, 3.0, 3.3 | 2.6, 2.5, 2.6 |
 
 The price is memory. A busy node peaked at 905 to 942 MiB, against 782 to 816. Both builds had 384 MiB of headroom for garbage, which has [since been halved](background-tail.md). Disk and ingest are as they were.
+
+### The larger cache
+
+With it, and 192 MiB of headroom, a node on untidy lines reached 1,036 MiB at 500 jobs a second beside one ordinary merge. The old build, in the same cluster, had 873.
+With 15 times the ingest as well, they reached 1,285 to 1,303 MiB, and 1,180. A member should stay under 1 GiB, so the cache is a twelfth of the memory limit again.
+In that run a job of 12 lines cost 2.53 and 2.74 ms, and 2.66 on the old build, so untidy lines have lost nothing.
 
 ## What each change gained
 

@@ -5,7 +5,7 @@ package node
 //
 // The cache comes on top of the budget while they do not need the room. Otherwise it would leave so little for garbage that a busy node collected every second.
 func heapBudget(cachedBytes, buildingBytes int) int64 {
-	const least, mostExtra, step = 512 << 20, 416 << 20, 32 << 20
+	const least, mostExtra, step = 512 << 20, 288 << 20, 32 << 20
 	extra := max(0, min(cachedBytes+step, mostExtra)-buildingBytes)
 	return least + int64(extra/step*step) // Each change stops the world.
 }

@@ -3,9 +3,9 @@ package store
 import "runtime/debug"
 
 // CacheBytes returns a SharedConfig.CacheBytes that suits the process's memory limit. A node of 4 GB gets
-// 384 MiB. Searches use about 256 for each busy shard, and a node serves one and a half while a zone is down.
+// 256 MiB, which holds what searches use of the last half hour of three busy replicas.
 func CacheBytes() int {
-	const share, most = 8, 1 << 30
+	const share, most = 12, 1 << 30
 	return int(min(debug.SetMemoryLimit(-1)/share, most))
 }
 

@@ -49,7 +49,8 @@ func (b *decodedBody) Read(p []byte) (n int, _ error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	if n, b.err = b.decoder.Read(p); b.err != nil {
+	n, b.err = b.decoder.Read(p)
+	if b.err != nil {
 		_ = b.decoder.Reset(nil) // fails only once closed
 		decoders.Put(b.decoder)
 	}

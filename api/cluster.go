@@ -171,6 +171,8 @@ type AdminRequest struct {
 	Settings string `json:"settings,omitempty"`
 	// Tokens, for apply, are those to name if they would stop seeing lines. The gateway adds those that it has been shown.
 	Tokens []Token `json:"tokens,omitempty"`
+	// Search is what a gateway passes on from /api/v1/searches.
+	Search *SavedSearch `json:"search,omitempty"`
 	// Confirm must be true for accept-loss, acknowledge, restore, shards, end-recovery, and a new or
 	// shorter retention. Without it the reply is 409, and says what would happen.
 	// Without it, apply only says what would change, with 200.

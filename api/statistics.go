@@ -24,6 +24,8 @@ type Statistics struct {
 type Row struct {
 	// Time is the start of the step, and zero if the request gave no step.
 	Time time.Time
+	// End is where the step or the range ends. It is set only with a zone, in which steps differ in length.
+	End time.Time
 	// By has the lines' value for each field that the stage goes by, unless they lack that field.
 	By map[string]string
 	// Quoted spells for a query each of those values that is not UTF-8.
@@ -48,6 +50,7 @@ type Results struct {
 // RowJSON is a Row as it is sent. Each of its values is a float64, a string, a list of strings, or nil.
 type RowJSON struct {
 	Time       time.Time         `json:"time,omitzero"`
+	End        time.Time         `json:"end,omitzero"`
 	By         map[string]string `json:"by"`
 	Quoted     map[string]string `json:"quoted,omitempty"`
 	Values     map[string]any    `json:"values"`
@@ -58,7 +61,7 @@ type RowJSON struct {
 
 // MarshalJSON writes a RowJSON.
 func (r Row) MarshalJSON() ([]byte, error) {
-	sent := RowJSON{Time: r.Time, By: r.By, Quoted: r.Quoted, Values: r.joined(), More: r.More}
+	sent := RowJSON{Time: r.Time, End: r.End, By: r.By, Quoted: r.Quoted, Values: r.joined(), More: r.More}
 	if r.Before != nil {
 		sent.Before, sent.MoreBefore = r.Before.joined(), r.Before.More
 	}
@@ -75,7 +78,7 @@ func (r *Row) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &sent); err != nil {
 		return err
 	}
-	*r = Row{Time: sent.Time, By: sent.By, Quoted: sent.Quoted, Results: splitResults(sent.Values, sent.More)}
+	*r = Row{Time: sent.Time, End: sent.End, By: sent.By, Quoted: sent.Quoted, Results: splitResults(sent.Values, sent.More)}
 	if sent.Before != nil {
 		r.Before = new(splitResults(sent.Before, sent.MoreBefore))
 	}

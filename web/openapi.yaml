@@ -261,6 +261,8 @@ paths:
         - $ref: "#/components/parameters/q"
         - {name: and, in: query, schema: {type: string}, description: A filter to add to the query.}
         - {name: making, in: query, schema: {type: string}, description: A field's name.}
+        - {name: row, in: query, schema: {type: string}, description: "A row of the query's statistics, as JSON."}
+        - {name: column, in: query, schema: {type: string}, description: "With row: a function, whose condition the lines must meet too."}
       responses: &parse
         "200":
           description: The query is sound.
@@ -271,7 +273,10 @@ paths:
                 required: [terms]
                 properties:
                   terms: {type: array, items: {$ref: "#/components/schemas/Term"}}
-                  query: {type: string, description: "With and: a query for the lines that match both."}
+                  query: {type: string, description: "With and: a query for the lines that match both. With row: one for that row's lines."}
+                  caveat: {type: string, description: "With row: how that query's lines may differ from the row's."}
+                  kept: {type: array, items: {type: string}, description: The names in a last fields stage on lines.}
+                  sorted_by: {type: array, items: {type: string}, description: The fields by which lines are sorted.}
                   stats: {type: boolean, description: The query has a stats stage.}
                   lines: {type: string, description: "With a stats stage: the query without it. With a sort or a limit on lines: the query without those."}
                   ordered: {type: boolean, description: "The query sorts or limits its lines, so only a search takes it."}
@@ -293,6 +298,38 @@ paths:
         "200":
           description: The cluster as control sees it, or as this gateway does if control is down.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /api/v1/searches:
+    get:
+      operationId: listSearches
+      summary: List the saved searches of the caller's roles
+      responses:
+        "200":
+          description: They come from this gateway's settings, so control may be down.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedSearches"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: saveSearch
+      summary: Save a search, or replace or rename the one that has its version
+      description: The reply is 409 if the name is taken, or no search has that version any more. A request is safe to repeat.
+      requestBody: &savedSearch
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SavedSearch"}}}
+      responses:
+        "200":
+          description: The search, with its new version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedSearch"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /api/v1/searches/delete:
+    post:
+      operationId: deleteSearch
+      summary: Delete the saved search that has a role and a version
+      requestBody: *savedSearch
+      responses:
+        "200":
+          description: It is deleted.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AdminReply"}}}
         default: {$ref: "#/components/responses/Refused"}
 
   /api/v1/me:
@@ -617,6 +654,7 @@ components:
       type: object
       required: [by, values]
       properties:
+        end: {type: string, format: date-time, description: "With step and zone: where the step or the range ends."}
         time: {type: string, format: date-time, description: The start of the step.}
         by: {type: object, additionalProperties: {type: string}, description: "A field that the row's lines lack is left out."}
         quoted: {type: object, additionalProperties: {type: string}, description: "Each value that is not UTF-8, as a query spells it."}
@@ -727,9 +765,33 @@ components:
       type: object
       required: [token]
       properties: {token: {type: string}}
+    SavedSearch:
+      type: object
+      required: [name]
+      properties:
+        role: {type: string, description: "The role that shares it. An admin, or a caller with one role that reads, may leave it out."}
+        name: {type: string, description: One line of up to 100 bytes.}
+        query: {type: string}
+        from: {type: string, description: "As in a search. A duration counts back from when it is opened."}
+        to: {type: string}
+        datasets: {type: array, items: {type: string}, description: "The role must be able to read them. Absent for all that the reader may read."}
+        step: {type: string}
+        compare: {type: string}
+        zone: {type: string}
+        version: {type: string, description: "New after each change. A request gives that of the search which it changes, and none for a new one."}
+        saved_by: {type: string, description: Who made the last change.}
+        saved_at: {type: string, format: date-time}
+    SavedSearches:
+      type: object
+      required: [searches, roles]
+      properties:
+        searches: {type: array, items: {$ref: "#/components/schemas/SavedSearch"}}
+        roles: {type: array, items: {type: string}, description: Those with which the caller can share a search.}
+        warning: {type: string, description: Why the list may be out of date.}
     AdminRequest:
       type: object
       properties:
+        search: {$ref: "#/components/schemas/SavedSearch"}
         names: {type: array, items: {type: string}, description: "The members to drain, undrain or remove. For sign-out, one engineer."}
         id: {type: string, description: "The token to revoke, or the one sign-in to end."}
         shards: {type: integer, description: "The shard count, for create. The default is one for each node. For shards, the new count."}

@@ -68,7 +68,7 @@ func TestSchemasMatchTheGoTypes(t *testing.T) {
 	for _, value := range []any{
 		api.Line{}, api.Trailer{}, api.Count{}, api.Statistics{}, api.Patterns{}, api.Fields{}, api.Error{}, api.Accepted{}, api.IngestInfo{},
 		api.Cluster{}, api.AdminRequest{}, api.AdminReply{}, api.Settings{}, api.ApplyReply{}, api.DeleteRequest{}, highlight.Term{},
-		api.Me{}, api.SignInOffer{}, api.SignInProof{}, api.SignInToken{},
+		api.Me{}, api.SignInOffer{}, api.SignInProof{}, api.SignInToken{}, api.SavedSearches{},
 	} {
 		typ := reflect.TypeOf(value)
 		compare(typ, doc.Components.Schemas[typ.Name()].Value)
@@ -168,6 +168,10 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.check(bad, http.MethodPost, "/api/v1/ingest?sequence=1", api.ContentTypeLines, "{}")
 	c.check(ok, http.MethodGet, "/api/v1/ingest", "", "")
 	c.check(ok, http.MethodGet, "/api/v1/cluster", "", "")
+	saved := c.check(ok, http.MethodPost, "/api/v1/searches", "application/json", `{"name":"all","from":"1h","datasets":["default"]}`)
+	c.check(ok, http.MethodGet, "/api/v1/searches", "", "")
+	c.check(ok, http.MethodPost, "/api/v1/searches/delete", "application/json", string(saved))
+	c.check(http.StatusConflict, http.MethodPost, "/api/v1/searches", "application/json", string(saved))
 	c.check(ok, http.MethodGet, "/api/v1/me", "", "")
 	c.check(ok, http.MethodGet, "/api/v1/signin/offer", "", "")
 	c.check(http.StatusNotFound, http.MethodGet, "/api/v1/signin?port=1024&challenge=a", "", "")
@@ -199,7 +203,7 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.read(ok, "search", "q="+url.QueryEscape("* | sort by n | limit 1"))
 	c.read(ok, "patterns", "q=*&from=1h&to=now&compare=1h&step=1m&limit=1&timeout=1m&trace=true")
 	c.read(bad, "patterns", "limit=1001")
-	c.read(ok, "parse", "q="+url.QueryEscape("* | stats count()"))
+	c.read(ok, "parse", "q="+url.QueryEscape("* | stats count()")+"&row=%7B%7D&column=n")
 	c.read(ok, "tail", "q=*&timeout=1s&cursor="+tailed.Next)
 	c.read(ok, "fields", "from=1h&to=now&timeout=1m")
 	c.read(ok, "fields", "field=host&q=*&prefix=WEB&limit=1")

@@ -3,10 +3,14 @@ package web
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
+	"strconv"
+	"strings"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/display/highlight"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/search"
 )
@@ -19,7 +23,7 @@ type group struct {
 
 // serveParse checks a query without running it and lists what to highlight,
 // so that the page needs no parser of its own. It also adds the term in "and",
-// and gives the stages that may make the field in "making".
+// and gives the stages that may make the field in "making", and the query for the lines of the row in "row".
 func serveParse(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	r.Body = http.MaxBytesReader(w, r.Body, 7*syntax.MaxLength) // a form may spell a byte with three
@@ -31,6 +35,11 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	var narrowed string
 	if err == nil && r.Form.Has("and") {
 		narrowed, err = q.Narrow(r.Form.Get("and"))
+	}
+	var ofRow syntax.RowLines
+	if err == nil && r.Form.Has("row") {
+		ofRow, err = linesOfRow(q, r.Form.Get("row"), r.Form.Get("column"))
+		narrowed = ofRow.Query
 	}
 	if err != nil {
 		refusal := api.Error{Error: err.Error()}
@@ -66,5 +75,32 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 		Groups   []group          `json:"groups,omitempty"`
 		Making   string           `json:"making,omitempty"`
 		Hints    []api.Hint       `json:"hints,omitempty"`
-	}{highlight.Terms(q.Plan), narrowed, q.Aggregate != nil, ordered, q.Aggregate != nil && !q.GoesByFields(), lines, groups, making, q.Hints()})
+		Caveat   string           `json:"caveat,omitempty"`
+		Kept     []string         `json:"kept,omitempty"`
+		SortedBy []string         `json:"sorted_by,omitempty"`
+	}{highlight.Terms(q.Plan), narrowed, q.Aggregate != nil, ordered, q.Aggregate != nil && !q.GoesByFields(), lines, groups, making, q.Hints(), ofRow.Caveat, q.KeptFields(), sortFields(q)})
+}
+
+// linesOfRow takes a row of the query's answer, as JSON.
+func linesOfRow(q *syntax.Query, text, column string) (syntax.RowLines, error) {
+	var row api.Row
+	if err := json.Unmarshal([]byte(text), &row); err != nil {
+		return syntax.RowLines{}, fmt.Errorf("row is not a row of statistics: %w", err)
+	}
+	for name := range row.By {
+		if value, err := strconv.Unquote(strings.TrimPrefix(row.Quoted[name], "$")); err == nil {
+			row.By[name] = value
+		}
+	}
+	return q.LinesOfRow(row.By, column, !row.Time.IsZero())
+}
+
+// sortFields lists the fields by which a query sorts its lines.
+func sortFields(q *syntax.Query) (names []string) {
+	for _, stage := range q.Stages {
+		if sort, ok := stage.(*query.Sort); ok {
+			names = append(names, sort.Reads().Names...)
+		}
+	}
+	return names
 }

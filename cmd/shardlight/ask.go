@@ -64,6 +64,7 @@ type askFlags struct {
 
 func (f *askFlags) register(cmd *cobra.Command) {
 	f.clientFlags.register(cmd)
+	cmd.ValidArgsFunction = completeStages
 	cmd.Flags().Var((*commaList)(&f.dataset), "dataset", "cover only the datasets with these `NAMES` (default: all that you may read)")
 	f.output = term.Text
 	cmd.Flags().VarP(&f.output, "output", "o", "write text, json (the API's own lines) or csv")

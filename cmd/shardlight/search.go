@@ -24,9 +24,10 @@ const (
 	exportTimeout = time.Hour
 )
 
-func newSearchCommand() *cobra.Command {
+func newSearchCommand() *cobra.Command { return searchCommandWith(new(askFlags)) }
+
+func searchCommandWith(shared *askFlags) *cobra.Command {
 	var (
-		shared  askFlags
 		request client.SearchRequest
 		around  contextFlags
 		table   client.StatsRequest

@@ -32,9 +32,12 @@ const (
 
 var errNoController = errors.New("control cannot be reached; `shardlight status` says more")
 
-// Routes adds /api/v1/cluster and /api/v1/admin/... to a gateway.
+// Routes adds /api/v1/cluster, /api/v1/searches and /api/v1/admin/... to a gateway.
 func (a *Agent) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /api/v1/cluster", a.serveCluster)
+	mux.HandleFunc("GET /api/v1/searches", a.serveSearches)
+	mux.HandleFunc("POST /api/v1/searches", a.serveSaveSearch)
+	mux.HandleFunc("POST /api/v1/searches/delete", a.serveDeleteSearch)
 	mux.HandleFunc("GET /api/v1/admin/settings", a.serveSettings)
 	mux.HandleFunc("POST /api/v1/admin/{operation...}", a.serveAdmin)
 }
@@ -81,22 +84,27 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 			body, _ = json.Marshal(request) // It is plain data.
 		}
 	}
+	relay(w, a.administer(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body}))
+}
+
+// administer puts a request to the controller, and returns its reply once any change is in force at this gateway.
+func (a *Agent) administer(ctx context.Context, request *msg.Admin) *msg.AdminReply {
 	for deadline := time.Now().Add(replyTimeout); a.controller.Load() == nil && time.Now().Before(deadline); {
 		sleep.For(a.ctx, retryDelays.Min) // an election may be about to end
 	}
-	reply, err := a.askController(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body}, adminTimeout)
+	reply, err := a.askController(ctx, request, adminTimeout)
 	if err != nil {
-		writeJSON(w, http.StatusServiceUnavailable, api.Error{Error: errNoController.Error()})
-		return
+		body, _ := json.Marshal(api.Error{Error: errNoController.Error()}) // It is plain data.
+		return &msg.AdminReply{Status: http.StatusServiceUnavailable, Body: body}
 	}
 	// The new map came ahead of the reply. Once it is in force, a token revoked
 	// through this gateway is refused by it from the very next request.
-	for wanted := versionOf(a.received.Load()); versionOf(a.Current()) < wanted && r.Context().Err() == nil && a.ctx.Err() == nil; {
+	for wanted := versionOf(a.received.Load()); versionOf(a.Current()) < wanted && ctx.Err() == nil && a.ctx.Err() == nil; {
 		sleep.For(a.ctx, time.Millisecond)
 	}
 	a.publishing.Lock()
 	a.publishing.Unlock() //nolint:staticcheck // waits for the subscribers
-	relay(w, reply)
+	return reply
 }
 
 // AskController puts an operator's request to the controller, once.

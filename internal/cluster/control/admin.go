@@ -38,6 +38,9 @@ var operations = map[string]operation{
 
 	"restore/lock":   lockRestores,
 	"restore/unlock": unlockRestores,
+
+	"searches/save":   saveSearch,
+	"searches/delete": deleteSearch,
 }
 
 // badRequest is a mistake in a request, as against a state that forbids it.

@@ -33,6 +33,14 @@ func CheckWidth(width string) error {
 	return err
 }
 
+// Exactly returns a number, or a duration's seconds, as bins read it. It is nil for any other value.
+func (v *Value) Exactly() *big.Rat {
+	if _, ok := v.Number(); !ok {
+		return nil
+	}
+	return v.exactly()
+}
+
 // exactly returns nil for a number that is too long to work with.
 func (v *Value) exactly() *big.Rat {
 	if v.short {

@@ -20,6 +20,10 @@ const besideSuffix = "_extracted"
 
 // Pipeline runs a plan's Stages on one line after another. It is for one goroutine at a time.
 type Pipeline struct {
+	// Dataset names that of the next line. See NeedsDataset.
+	Dataset      string
+	needsDataset bool
+
 	stages []func(r *line.Record) bool
 	meter  Meter
 	arena  scan.Arena
@@ -36,7 +40,7 @@ type Pipeline struct {
 
 // NewPipeline returns a Pipeline whose long work calls pause. Unless that is nil, its user must defer Catch.
 func (p *Plan) NewPipeline(pause Pause) *Pipeline {
-	pipeline := &Pipeline{meter: Meter{Pause: pause}}
+	pipeline := &Pipeline{Dataset: line.DefaultDataset, meter: Meter{Pause: pause}}
 	for _, s := range p.Stages {
 		pipeline.stages = append(pipeline.stages, s.start(pipeline))
 	}

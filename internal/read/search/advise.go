@@ -187,6 +187,9 @@ func (a *advisor) addNameHints(field syntax.Field) {
 		}
 	}
 	fact := "No line in this range has the field " + query.Quote(field.Name) + "."
+	if field.Name == query.DatasetField {
+		fact += " To search some datasets only, choose them in the page, or give --dataset or the parameter dataset."
+	}
 	guess := a.suggest(field, names)
 	if guess.advice != "" {
 		a.hints = append(a.hints, api.Hint{Message: fact + " " + guess.advice, Query: guess.query})
@@ -223,7 +226,7 @@ func (a *advisor) checkValues(comparison *query.Node) {
 // checkOperand is checkValues for a field that math or bin reads.
 func (a *advisor) checkOperand(field string) {
 	name := query.Quote(field)
-	probe := name + `:/\d/ -` + name + ":(>=0 OR <0 OR >=0s OR <0s)"
+	probe := name + `:/\d/ -` + name + ":" + syntax.AnyAmount
 	isUnreadable := func(value string) bool { return !query.IsAmount(value) }
 	if example := a.example(subject{field, query.Untyped, unreadableValues}, probe, isUnreadable); example != "" {
 		a.hints = append(a.hints, api.Hint{Message: fmt.Sprintf(

@@ -35,6 +35,9 @@ func (c *Call) planFor(rangeless string) (query.Encoded, error) {
 	if err := c.parsed.RefuseSubqueries(rangeless); err != nil && rangeless != "" {
 		return "", err
 	}
+	if c.name == "count" && c.Form.Get("by") == query.DatasetField {
+		plan.NameDatasets()
+	}
 	return c.encodeResolved(plan)
 }
 

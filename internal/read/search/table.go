@@ -60,6 +60,11 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 	c.permit.Force(len(answer.rows) * len(columns.Values) * resultBytes)
 	reply := replyOf(columns, answer.rows)
 	reply.Truncated = answer.truncated
+	if c.Form.Get("zone") != "" && q.steps.length > 0 {
+		for i, row := range answer.rows {
+			reply.Rows[i].End = slices.MaxFunc([]time.Time{row.Time, q.steps.from}, time.Time.Compare).Add(row.Span).UTC()
+		}
+	}
 	return reply, answer.missing, nil
 }
 

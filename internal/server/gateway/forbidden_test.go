@@ -39,6 +39,7 @@ var questions = map[string][]string{
 	"/api/v1/stats": {
 		"q=* | stats count(), distinct(host), max(n), p50(n) by level", "q=* | stats count() by host | top 2&step=20s", "q=* | stats sum(amount)",
 		"q=* | stats count() if (MARK) as some, values(host), last(host), max(time)&compare=30s", "q=level:in(MARK | fields level) | stats count()",
+		"q=* | stats count() by dataset",
 	},
 	"/api/v1/probe":    {"q=*", "q=* | stats count() by host", "q=only_MARKK:x"},
 	"/api/v1/patterns": {"q=*", "q=*&compare=30s&step=10s", "q=MARK"},
@@ -57,6 +58,9 @@ var otherRoutes = map[string]int{
 	"POST /api/v1/parse":               200,
 	"/api/v1/parse":                    200,
 	"GET /api/v1/me":                   200,
+	"GET /api/v1/searches":             200, // searches_test.go tries these three with each role.
+	"POST /api/v1/searches":            400,
+	"POST /api/v1/searches/delete":     400,
 	"GET /healthz":                     200,
 	"GET /ready":                       200,
 	"GET /api/v1/signin/offer":         200,

@@ -94,6 +94,9 @@ func (p *Plan) visitMatches(t table.Table, c table.Cursor, sets *rowset.Arena, p
 			o := origins[place]
 			record.Time, record.Fields = o.Time, record.Fields[:0]
 			lines.Get(i, &record)
+			if pipeline.NeedsDataset() {
+				pipeline.Dataset = p.datasets.Name(c.Batch(o.Batch).Dataset)
+			}
 			if pipeline.Run(&record) && !visit(c.Position(o.Batch), o.Index, &record) {
 				return false
 			}

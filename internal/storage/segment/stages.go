@@ -35,7 +35,15 @@ func (p *Plan) runStagesAt(c table.Cursor, wanted query.Fields, rows []uint32, o
 	lines.Read(c, rows)
 	pipeline := p.query.NewPipeline(p.pause)
 	var record line.Record
+	var datasets []line.Dataset
+	if pipeline.NeedsDataset() {
+		datasets = make([]line.Dataset, len(rows))
+		c.DatasetsOf(rows, datasets)
+	}
 	for i := range rows {
+		if datasets != nil {
+			pipeline.Dataset = p.datasets.Name(datasets[i])
+		}
 		record.Fields = record.Fields[:0]
 		lines.Get(i, &record)
 		if origins != nil {
@@ -70,6 +78,13 @@ func (s *scanner) addStageFields(r *line.Record) (err error) {
 	defer query.Catch(&err)
 	if s.pipeline == nil {
 		s.pipeline = s.plan.query.NewPipeline(s.plan.pause)
+	}
+	if s.pipeline.NeedsDataset() {
+		dataset, err := s.Dataset()
+		if err != nil {
+			return err
+		}
+		s.pipeline.Dataset = s.plan.datasets.Name(dataset)
 	}
 	s.pipeline.Run(r)
 	return nil

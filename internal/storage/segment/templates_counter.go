@@ -198,9 +198,11 @@ func (n *templateCounter) sample(c table.Cursor, stretches []stretch) {
 		records.Read(c, rows)
 		record := line.Record{Time: origin[0].Time}
 		records.Get(0, &record)
-		n.plan.query.NewPipeline(n.plan.pause).Run(&record)
 		var dataset [1]line.Dataset
 		c.DatasetsOf(rows, dataset[:])
+		pipeline := n.plan.query.NewPipeline(n.plan.pause)
+		pipeline.Dataset = n.plan.datasets.Name(dataset[0])
+		pipeline.Run(&record)
 		sampler.Take(key, dataset[0], line.ID{Batch: c.BatchID(origin[0].Batch), Index: origin[0].Index}, &record)
 	}
 }

@@ -27,7 +27,7 @@ const syntax = [
 const keys = [
   ['/', 'Edit the query'], ['Tab', 'Complete a field, value or stage'], ['r', 'Search again'], ['t', 'Choose the time range'],
   ['[ ]', 'Earlier, later'], ['z', 'Zoom out'], ['j k', 'Next, previous line'], ['c', 'Lines around the open line'], ['w', 'Its whole trace'],
-  ['g', 'Group the lines by pattern'], ['d', 'What is different in this range'],
+  ['g', 'Group the lines by pattern'], ['d', 'What is different in this range'], ['s', 'Save a search, or open one'],
   ['l', 'Start or stop live tail'], ['p', 'Pause or resume it'], ['f', 'Show the fan-out'], ['Esc', 'Close'],
 ];
 

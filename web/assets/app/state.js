@@ -16,18 +16,22 @@ import { recall, remember } from '../lib/stored.js';
  * @property {string} live "1" during a live tail
  * @property {string} show what stands in place of the lines: "patterns", "changes" or nothing
  * @property {string} step of a query with stats: a duration, "auto", or nothing for totals
+ * @property {string} compare how long before the range lies the one that statistics are compared with
+ * @property {string} zone the place to whose days steps are aligned; empty is the top bar's
+ * @property {string} sort the column that a table is sorted by, after "+", or "-" for the highest first
  * @property {string} line the open line, as time_id
  * @property {string} around the field shared by the lines shown around it; "*" for any line
  */
 
 /** @type {State} */
 const defaults = {
-  view: 'search', q: '', dataset: '', from: '30m', to: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '', step: '', line: '', around: '',
+  view: 'search', q: '', dataset: '', from: '30m', to: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '',
+  step: '', compare: '', zone: '', sort: '', line: '', around: '',
 };
 const names = /** @type {(keyof State)[]} */ (Object.keys(defaults));
 
 /** Changes to these replace the browser's history entry, so that Back goes to the last search. */
-const minor = new Set(['line', 'around', 'columns']);
+const minor = new Set(['line', 'around', 'columns', 'sort']);
 
 /** Proxies refuse long addresses, so a longer state goes after the "#", which is never sent. */
 const maxSearchLength = 2000;

@@ -32,15 +32,17 @@ export const session = new EventTarget();
  * @param {string} endpoint
  * @param {Params | null} params null makes a GET
  * @param {AbortSignal} [signal]
+ * @param {object} [json] is sent in place of the parameters
  */
-async function send(endpoint, params, signal) {
+async function send(endpoint, params, signal, json) {
   const given = Object.entries({ ...everyRead, ...params }).filter(([, value]) => value !== undefined && value !== '');
   // A gateway answers by the deadline. One that does not is frozen or cut off.
   const patience = AbortSignal.timeout(Math.ceil(parseDuration(String(params?.timeout ?? '2s'))) + graceMS);
   const token = currentToken();
   const response = await fetch(`api/v1/${endpoint}`, {
     method: params ? 'POST' : 'GET',
-    body: params && new URLSearchParams(given.flatMap(([name, values]) => [values].flat().map((value) => [name, String(value)]))),
+    body: json ? new Blob([JSON.stringify(json)], { type: 'application/json' })
+      : params && new URLSearchParams(given.flatMap(([name, values]) => [values].flat().map((value) => [name, String(value)]))),
     // Only the gateway's own page can send the first header, which shows it behind a proxy too.
     // The page has no other gateway to go to, so a slow answer is better than none.
     headers: { 'X-Requested-With': 'shardlight', 'Shardlight-Last-Resort': 'true', ...(token && { Authorization: `Bearer ${token}` }) },
@@ -88,6 +90,13 @@ export async function ask(endpoint, params, signal) {
   noteClockDifference(reply.summary, params, asked);
   return reply;
 }
+
+/**
+ * Sends one object, and returns the reply.
+ * @param {string} endpoint
+ * @param {object} body
+ */
+export const tell = async (endpoint, body) => (await send(endpoint, { timeout: '10s' }, undefined, body)).json();
 
 /**
  * Makes a request whose reply is a stream. It hands on the lines as they come, and yields the other records.

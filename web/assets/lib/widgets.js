@@ -15,6 +15,7 @@ const iconPaths = {
   check: 'M3 8.5l3.2 3.2L13 4.5',
   alert: 'M8 2 1.5 13.5h13zM8 6.5v3M8 11.5v.1',
   bell: 'M4 11V7a4 4 0 0 1 8 0v4l1.2 1.2H2.8zM6.8 14h2.4',
+  bookmark: 'M4 2.5h8v11l-4-3-4 3z',
   column: 'M2.5 3h11v10h-11zM6.2 3v10M9.8 3v10',
   link: 'M6.5 9.5l3-3M7.5 4.5l1-1a2.8 2.8 0 0 1 4 4l-1 1M8.5 11.5l-1 1a2.8 2.8 0 0 1-4-4l1-1',
   copy: 'M5.5 5.5h8v8h-8zM10.5 3V2.5h-8v8H3',

@@ -6,7 +6,7 @@ import { equals, spellName } from '../lib/filters.js';
 import { compact } from '../lib/format.js';
 import { recall, remember } from '../lib/stored.js';
 import { rangeParams } from '../lib/time.js';
-import { extractedNames, suggestStages } from './stages.js';
+import { extractedNames, subquery, suggestStages } from './stages.js';
 
 /** @import {Fields} from '../lib/types.js' */
 
@@ -44,6 +44,7 @@ export function suggestAtOnce(before, after, stored) {
   const stages = inQuotes(before) ? undefined : suggestStages(before, after, names);
   if (stages) return [...stages, ...earlier];
 
+  if (/[\w"]:in$/.test(before) && !inQuotes(before) && !/^\S/.test(after)) earlier.unshift(subquery(before, after));
   const word = /(?:^|[\s(])-?([\p{L}\p{N}_@.-]*)$/u.exec(before)?.[1];
   if (word === undefined || inQuotes(before) || (word === '' && typed !== '') || /^\S/.test(after)) return earlier;
   const rank = (/** @type {string} */ name) => name.toLowerCase().indexOf(word.toLowerCase());

@@ -1,11 +1,12 @@
-// Draws one function of a stats stage over time, with a line for each group.
+// Draws one function of a stats stage over time, with a line for each group. A click opens the nearest point.
 
 import { fill, h, styled, svg } from '../lib/dom.js';
 import { statistic } from '../lib/format.js';
 import { stamp } from '../lib/time.js';
 import { timeTicks } from './chart.js';
 
-/** @typedef {{name: string, colour: number, values: Map<number, number>}} Series Its values are by the start of their step. */
+/** @typedef {{start: number, end: number, value: number, open: () => void}} Point One step's value. open shows its lines. */
+/** @typedef {{name: string, colour: number, earlier: boolean, points: Point[]}} Series One of the earlier range is dashed. Its points are in order. */
 /** @typedef {{start: number, end: number, step: number}} Axis In milliseconds. */
 
 /** As many as there are colours. */
@@ -36,8 +37,13 @@ export class SeriesChart {
   constructor(series, axis) {
     this.series = series;
     this.axis = axis;
+    this.points = series.flatMap(({ points }) => points);
+    this.low = roundOut(this.points.reduce((least, { value }) => Math.min(least, value), 0));
+    this.high = roundOut(this.points.reduce((most, { value }) => Math.max(most, value), 0)) || (this.low < 0 ? 0 : 1);
     new ResizeObserver(() => this.#draw()).observe(this.element);
-    this.element.addEventListener('pointermove', (event) => this.#hover(event.clientX - this.element.getBoundingClientRect().left));
+    if (this.points.length === 0) return;
+    this.element.addEventListener('pointermove', (event) => this.#hover(this.#nearest(event)));
+    this.element.addEventListener('click', (event) => this.#nearest(event).open());
     this.element.addEventListener('pointerleave', () => (this.#rule.hidden = this.#tip.hidden = true));
   }
 
@@ -51,32 +57,56 @@ export class SeriesChart {
     return margin.left + Math.min(Math.max((time - start) / (end - start), 0), 1) * this.#width;
   }
 
+  /** @param {Point} point */
+  #middle({ start, end }) {
+    return (this.#x(start) + this.#x(end)) / 2;
+  }
+
+  /** @param {number} value */
+  #y(value) {
+    const floor = this.element.clientHeight - margin.bottom;
+    return floor - ((value - this.low) / (this.high - this.low)) * (floor - margin.top);
+  }
+
   #draw() {
     if (this.#width <= 0) return;
-    const all = this.series.flatMap(({ values }) => [...values.values()]);
-    const low = roundOut(all.reduce((a, b) => Math.min(a, b), 0)), high = roundOut(all.reduce((a, b) => Math.max(a, b), 0)) || (low < 0 ? 0 : 1);
-    const floor = this.element.clientHeight - margin.bottom, { start, end, step } = this.axis;
-    const y = (/** @type {number} */ value) => floor - ((value - low) / (high - low)) * (floor - margin.top);
+    const { low, high } = this, floor = this.element.clientHeight - margin.bottom, { start, end } = this.axis;
+    const y = (/** @type {number} */ value) => this.#y(value);
     // A step with no value breaks the line. A point by itself is a line of no length, whose round ends show.
-    const path = (/** @type {Map<number, number>} */ values) => [...values].sort(([a], [b]) => a - b)
-      .map(([time, value]) => `${values.has(time - step) ? 'L' : 'M'}${this.#x(time + step / 2)} ${y(value)}h0`).join('');
+    const path = (/** @type {Point[]} */ points) => points
+      .map((point, i) => `${points[i - 1]?.end === point.start ? 'L' : 'M'}${this.#middle(point)} ${y(point.value)}h0`).join('');
     fill(this.#plot,
       [low, (low + high) / 2, high].flatMap((n) => [
         svg('line', { x1: margin.left, x2: margin.left + this.#width, y1: y(n) + 0.5, y2: y(n) + 0.5 }),
         svg('text', { x: margin.left - 6, y: y(n) + 4, 'text-anchor': 'end' }, short.format(n)),
       ]),
-      this.series.map(({ colour, values }) => svg('path', { class: `series-${colour}`, d: path(values) })).reverse(),
+      this.series.map(({ colour, earlier, points }) => points.length > 0 && svg('path', { class: `series-${colour} ${earlier ? 'earlier' : ''}`, d: path(points) })).reverse(),
       timeTicks(start, end, margin.left, this.#width, floor + 15));
   }
 
-  /** @param {number} x */
-  #hover(x) {
-    const { start, end, step } = this.axis;
-    const time = Math.floor((start + Math.min(Math.max((x - margin.left) / this.#width, 0), 0.9999) * (end - start)) / step) * step;
-    fill(this.#tip, h('strong', {}, stamp(time).slice(5, step < 1000 ? 23 : 19)),
-      this.series.map(({ name, colour, values }) =>
-        values.has(time) && h('div', `series-${colour}`, h('span', 'swatch'), name, h('span', {}, statistic(values.get(time))))));
-    styled(this.#rule, { left: `${this.#x(time)}px`, width: `${this.#x(time + step) - this.#x(time)}px` });
+  /**
+   * The point that is nearest to the pointer: first by its step, and then by its height.
+   * @param {MouseEvent} event
+   */
+  #nearest({ clientX, clientY }) {
+    const { left, top } = this.element.getBoundingClientRect(), x = clientX - left;
+    const { start, end } = this.axis, time = start + ((x - margin.left) / this.#width) * (end - start);
+    const value = this.low + ((clientY - top - this.#y(this.low)) / (this.#y(this.high) - this.#y(this.low))) * (this.high - this.low);
+    const offTime = (/** @type {Point} */ point) => Math.max(point.start - time, time - point.end, 0);
+    const offValue = (/** @type {Point} */ point) => Math.abs(point.value - value);
+    return this.points.reduce((best, point) => ((offTime(point) - offTime(best) || offValue(point) - offValue(best)) < 0 ? point : best));
+  }
+
+  /** @param {Point} chosen */
+  #hover(chosen) {
+    const x = this.#middle(chosen);
+    fill(this.#tip, h('strong', {}, stamp(chosen.start).slice(5, this.axis.step < 1000 ? 23 : 19)),
+      this.series.map(({ name, colour, earlier, points }) => {
+        const point = points.find(({ start }) => start === chosen.start);
+        return point && h('div', `series-${colour} ${point === chosen ? 'chosen' : ''}`,
+          h('span', earlier ? 'dashes' : 'swatch'), earlier ? `${name} before` : name, h('span', {}, statistic(point.value)));
+      }), h('small', {}, 'Click for its lines'));
+    styled(this.#rule, { left: `${this.#x(chosen.start)}px`, width: `${this.#x(chosen.end) - this.#x(chosen.start)}px` });
     styled(this.#tip, { left: `${x}px`, translate: x > this.#width / 2 ? 'calc(-100% - 16px)' : '16px' });
     this.#rule.hidden = this.#tip.hidden = false;
   }

@@ -16,6 +16,7 @@ export const stages = [
   {"name":"fields","form":"fields host, took","note":"keep only these fields or columns","typed":"fields ","on_lines":true,"on_rows":true},
   {"name":"rename","form":"rename took as latency","note":"rename fields or columns","typed":"rename ","on_lines":true,"on_rows":true},
   {"name":"size","form":"size","note":"make the field line_bytes","typed":"size ","on_lines":true},
+  {"name":"dataset","form":"dataset","note":"make the field dataset","typed":"dataset ","on_lines":true},
 ];
 
 /** @type {Help[]} */

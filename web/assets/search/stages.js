@@ -27,6 +27,17 @@ const givenNames = (text) => [...new Set([...text.matchAll(/\b(?:as\s+([\p{L}\w.
 export const extractedNames = (text) => [...text.matchAll(/\(\?P?<(\w+)>/g)].map(([, name]) => name);
 
 /**
+ * The suggestion of a subquery, for a query that ends with "in" at the caret.
+ * @param {string} before
+ * @param {string} after
+ * @returns {Suggestion}
+ */
+export function subquery(before, after) {
+  const [[label, note, typed, closing]] = clause('in');
+  return { kind: 'stage', label, note, before: before.replace(/in$/, typed), after: closing + after };
+}
+
+/**
  * @param {string} before the query up to the caret
  * @param {string} after
  * @param {string[]} names of fields
@@ -48,6 +59,7 @@ export function suggestStages(before, after, names) {
 
   if (stage === '') return offer(fitting(stages));
   if (/^(?:json|logfmt)\s+$|^extract\s.*\sfrom\s+$|^(?:sort\s+by|fields|rename)\s+(?:.*,\s*)?$|^math\s(?:.*[-+*/(,])?\s*$/.test(stage)) return fields('');
+  if (/^sort\s+by\s+(?:.*,\s*)?[^\s,]+\s+$/.test(stage)) return offer([['desc', 'the highest first', 'desc']]);
   if (/^where\s/.test(stage)) return onRows ? (/[\s(]$/.test(stage) ? fields(':') : []) : undefined;
   if (!/^stats\s/.test(stage)) return stages.some(({ name }) => stage.startsWith(`${name} `)) ? [] : undefined;
   if (/\sif\s*\([^)]*$/i.test(stage)) return onRows ? [] : undefined;

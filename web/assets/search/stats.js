@@ -2,29 +2,29 @@
 
 import { go, link, state } from '../app/state.js';
 import { ask, collect, Latest, messageOf, Refusal } from '../lib/api.js';
-import { fill, h } from '../lib/dom.js';
-import { spellName } from '../lib/filters.js';
-import { counted, groupBy, grouped, statistic } from '../lib/format.js';
+import { fill, h, keepingFocus } from '../lib/dom.js';
+import { counted, groupBy, grouped } from '../lib/format.js';
 import { brief } from '../lib/text.js';
-import { between, parseDuration, rangeParams, resolve, spellBound } from '../lib/time.js';
-import { button, copy, iconButton, segments } from '../lib/widgets.js';
-import { mention, termFor } from '../lines/actions.js';
+import { rangeParams } from '../lib/time.js';
+import { button, copy, segments } from '../lib/widgets.js';
+import { lineRef } from '../lines/row.js';
 import { alertButton } from './alert.js';
-import { niceStep } from './chart.js';
 import { clockWarning, searchedLabel } from './clock.js';
 import { addToHistory } from './completion.js';
-import { csvRow, fileName, save } from './export.js';
 import { countTimeout } from './histogram.js';
 import { fixedRange } from './range.js';
+import { endOf, numberOf, own, showLines, textOf } from './rows.js';
 import { maxSeries, SeriesChart } from './series.js';
+import { stepMenus, stepMS, zoneOfStep } from './steps.js';
+import { exportRows, maxShownRows, sortColumn, table } from './table.js';
 import { badge, banner, hintList, missingList, verdictOf } from './verdict.js';
 
 /** @import {Summary} from '../lib/types.js' */
-/** @typedef {{time?: string, by: Record<string, string>, quoted?: Record<string, string>, values: Record<string, number | string | string[] | null>, more?: string[]}} Row */
-/** @typedef {{stats?: boolean, ordered?: boolean, reshaped?: boolean}} Shape What the parser says of a query's answer. */
-/** @typedef {{rows: Row[], by?: string[], functions?: string[], error?: Record<string, number>, truncated?: boolean, summary: Summary}} Statistics */
+/** @import {Period, Row, Statistics} from './rows.js' */
+/** @typedef {{stats?: boolean, ordered?: boolean, kept?: string[], sorted_by?: string[]}} Shape What the parser says of a query's answer. */
 
-const maxShownRows = 1000, autoSteps = 90;
+/** @type {Period[]} */
+const periods = ['values', 'before'];
 
 /**
  * Asks whether a query's answer is a table. A mistake is left for the search to point out.
@@ -35,46 +35,18 @@ const maxShownRows = 1000, autoSteps = 90;
 export const tableShape = (q, signal) => ask('parse', { q }, signal).then((reply) => (reply.stats || reply.ordered ? reply : null), () => null);
 
 /**
- * Searches for sorted or limited lines, and gives each as a row.
+ * Searches for sorted or limited lines, and gives each as a row. The fields that the query names come first.
  * @param {import('../lib/api.js').Params} params
+ * @param {Shape} shape
  * @param {AbortSignal} signal
  * @returns {Promise<Statistics>}
  */
-async function linesAsRows(params, signal) {
+async function linesAsRows(params, { kept, sorted_by = [] }, signal) {
   const { lines, summary } = await collect('search', params, signal);
   const names = [...new Set(lines.flatMap((line) => Object.keys(line.fields)))].sort();
-  return { rows: lines.map(({ time, message, fields }) => ({ by: { ...fields, time, message }, values: {} })), by: ['time', ...names, 'message'], summary };
-}
-
-/**
- * Spells a result that is text or a list, or returns undefined for any other.
- * @param {Row} row
- * @param {string} name
- */
-function textOf({ values, more = [] }, name) {
-  const value = values[name];
-  if (Array.isArray(value)) return [...value, ...(more.includes(name) ? ['…'] : [])].join(', ');
-  return typeof value === 'string' ? value : undefined;
-}
-
-/** @type {(row: Row, name: string) => number | null} */
-const numberOf = (row, name) => {
-  const value = row.values[name];
-  return typeof value === 'number' ? value : null;
-};
-
-/**
- * Reads a member whose name may be one that every object inherits, such as "constructor".
- * @template T
- * @param {Record<string, T>} object
- * @param {string} name
- */
-const own = (object, name) => (Object.hasOwn(object, name) ? object[name] : undefined);
-
-/** The step to ask for, in milliseconds, or 0 for totals. */
-function stepMS() {
-  const { start, end } = resolve(state);
-  return state.step === '' ? 0 : Math.ceil(parseDuration(state.step)) || niceStep((end - start) / autoSteps);
+  const named = kept ?? [...sorted_by, 'level'].filter((name) => names.includes(name));
+  const rows = lines.map((line) => ({ by: { ...line.fields, time: line.time, message: line.message }, values: {}, line: lineRef(line) }));
+  return { rows, by: [...new Set(['time', ...named, 'message', ...names])], summary };
 }
 
 export class StatsTable {
@@ -104,14 +76,14 @@ export class StatsTable {
   async load(shape) {
     this.stop();
     this.#shape = shape;
-    this.#views.element.hidden = !shape.stats;
     const signal = this.#request.next();
     const q = state.q.trim(), step = shape.stats ? stepMS() : 0;
     this.#views.mark(step ? 'auto' : '');
-    fill(this.element, h('div', 'stats-status', this.#views.element, badge('', 'Searching')));
+    this.#fill(h('div', 'stats-status', this.#choices(step), badge('', 'Searching')));
     try {
       const params = { q, ...rangeParams(state), timeout: countTimeout(false) };
-      const statistics = await (shape.stats ? ask('stats', { ...params, step: step ? `${step}ms` : '' }, signal) : linesAsRows(params, signal));
+      const times = { step: step ? `${step}ms` : '', compare: state.compare, zone: zoneOfStep(step) };
+      const statistics = await (shape.stats ? ask('stats', { ...params, ...times }, signal) : linesAsRows(params, shape, signal));
       this.summary = statistics.summary;
       this.redraw = () => this.#show(statistics, step);
       this.redraw();
@@ -122,9 +94,19 @@ export class StatsTable {
         this.onMistake(error.message, error.position);
         fill(this.element, h('div', 'stats-status', badge('bad', 'Not searched', 'the query has a mistake')));
       } else {
-        fill(this.element, h('div', 'stats-status', this.#views.element, badge('bad', 'Failed')), banner('bad', [messageOf(error)], this.#retry()));
+        this.#fill(h('div', 'stats-status', this.#choices(step), badge('bad', 'Failed')), banner('bad', [messageOf(error)], this.#retry()));
       }
     }
+  }
+
+  /** @param {...(import('../lib/dom.js').Child | import('../lib/dom.js').Child[])} content */
+  #fill(...content) {
+    keepingFocus(this.element, () => fill(this.element, ...content));
+  }
+
+  /** @param {number} step */
+  #choices(step) {
+    return this.#shape.stats ? [this.#views.element, ...stepMenus(step)] : [];
   }
 
   #retry() {
@@ -137,21 +119,23 @@ export class StatsTable {
    */
   #show(statistics, step) {
     const { rows, truncated, summary } = statistics;
-    const extent = rows.length > maxShownRows ? `${step ? 'Newest' : 'First'} ${grouped(maxShownRows)} of ${counted(rows.length, 'row')}` : counted(rows.length, 'row');
+    const sorted = sortColumn(statistics, step) !== undefined, all = counted(rows.length, this.#shape.stats ? 'row' : 'line');
+    const extent = rows.length > maxShownRows ? `${step && !sorted ? 'Newest' : 'First'} ${grouped(maxShownRows)} of ${all}` : all;
     const busy = summary.status === 'busy';
-    fill(this.element,
-      h('div', 'stats-status', this.#views.element, verdictOf(summary), !busy && h('span', {}, extent, summary.more && ', and more lines match'), searchedLabel(summary),
+    this.#fill(
+      h('div', 'stats-status', this.#choices(step), verdictOf(summary), !busy && h('span', {}, extent, summary.more && ', and more lines match'), searchedLabel(summary),
         h('div', 'inline tools-end',
           !busy && button('Export', () => exportRows(statistics, step), { icon: 'download', class: 'quiet collapses', title: 'Export every row, as CSV' }),
           this.#shape.stats && alertButton(),
-          button('Copy link', () => copy(link(fixedRange(summary)), 'a link to this view'), { icon: 'link', class: 'quiet collapses', title: 'Copy a link, with the time range fixed' }))),
+          button('Copy link', () => copy(link({ ...fixedRange(summary), zone: zoneOfStep(step) }), 'a link to this view'), { icon: 'link', class: 'quiet collapses', title: 'Copy a link, with the time range fixed' }))),
       clockWarning(summary),
       busy && banner('bad', ['The cluster had no room for this query, so nothing was searched.'], this.#retry()),
       summary.status === 'partial' && banner('caution', [h('strong', {}, this.#shape.stats ? 'These numbers may lack some lines.' : 'Some lines may be missing.'), missingList(summary.missing)], this.#retry()),
       truncated && banner('caution', ['There are too many groups, so some rows are left out.']),
+      sorted && (truncated || summary.more) && banner('caution', ['A click on a heading sorts only what has come. To sort everything, put it in the query: | sort by …']),
       hintList(summary.hints ?? []),
       !busy && step > 0 && rows.length > 0 && charts(statistics, step),
-      !busy && table(statistics, step, this.#shape.stats === true && !this.#shape.reshaped));
+      !busy && table(statistics, step));
   }
 }
 
@@ -160,83 +144,33 @@ export class StatsTable {
  * @param {Statistics} statistics
  * @param {number} step
  */
-function charts({ rows, by = [], functions = [], summary }, step) {
+function charts(statistics, step) {
+  const { rows, by = [], functions = [], summary } = statistics;
   const groups = [...groupBy(rows, (row) => JSON.stringify(by.map((name) => own(row.by, name)))).values()];
   const axis = { start: Date.parse(summary.from ?? ''), end: Date.parse(summary.to ?? ''), step };
   /** The group that each colour had in the chart above. @type {Row[][]} */
   let coloured = [];
   return functions.filter((label) => rows.every((row) => textOf(row, label) === undefined)).map((label) => {
-    const peakOf = (/** @type {Row[]} */ group) => group.map((row) => numberOf(row, label)).reduce((/** @type {number} */ most, value) => (value === null ? most : Math.max(most, Math.abs(value))), -1);
+    const peakOf = (/** @type {Row[]} */ group) => group.flatMap((row) => periods.map((period) => numberOf(row, label, period)))
+      .reduce((/** @type {number} */ most, value) => (value === undefined ? most : Math.max(most, Math.abs(value))), -1);
     const ranked = groups.map((group) => ({ group, peak: peakOf(group) })).filter(({ peak }) => peak >= 0).sort((a, b) => b.peak - a.peak);
     const shown = ranked.slice(0, maxSeries).map(({ group }) => group);
     const fresh = shown.filter((group) => !coloured.includes(group));
     coloured = Array.from({ length: maxSeries }, (_, colour) => (shown.includes(coloured[colour]) ? coloured[colour] : fresh.shift() ?? coloured[colour]));
-    const series = shown.map((group) => ({
+    const series = shown.flatMap((group) => periods.map((period) => ({
       name: by.map((name) => brief(own(group[0].by, name) ?? '(none)', 40) || '""').join(', '),
       colour: coloured.indexOf(group),
-      values: new Map(group.flatMap(({ time = '', values: { [label]: value } }) => (typeof value !== 'number' ? [] : [[Date.parse(time), value]]))),
-    }));
+      earlier: period === 'before',
+      points: group.flatMap((row) => {
+        const value = numberOf(row, label, period);
+        return value === undefined ? [] : { start: Date.parse(row.time ?? ''), end: endOf(row, step), value, open: () => showLines(row, statistics, step, label, period) };
+      }).sort((a, b) => a.start - b.start),
+    })));
     return h('figure', {},
       h('figcaption', {}, h('strong', {}, label),
-        by.length > 0 && series.map(({ name, colour }) => h('span', `inline series-${colour}`, h('span', 'swatch'), name)),
+        by.length > 0 && series.map(({ name, colour, earlier }) => !earlier && h('span', `inline series-${colour}`, h('span', 'swatch'), name)),
+        rows[0].before && h('span', 'inline muted', h('span', 'dashes'), `${state.compare} earlier`),
         ranked.length > maxSeries && h('span', 'muted', `and ${grouped(ranked.length - maxSeries)} more with lower peaks, not drawn`)),
       new SeriesChart(series, axis).element);
   });
-}
-
-/**
- * Saves every row, however few the table shows.
- * @param {Statistics} statistics
- * @param {number} step
- */
-function exportRows({ rows, by = [], functions = [], truncated, summary }, step) {
-  const cells = (/** @type {Row} */ row) => [...by.map((name) => own(row.by, name) ?? ''), ...functions.map((name) => textOf(row, name) ?? String(row.values[name] ?? ''))];
-  const text = [[...(step ? ['time'] : []), ...by, ...functions], ...rows.map((row) => [...(row.time ? [row.time] : []), ...cells(row)])].map(csvRow);
-  save(new Blob(['\ufeff', ...text]), fileName(summary, summary.status === 'complete' && !truncated, 'csv'));
-}
-
-/**
- * Searches for the lines of a row.
- * @param {Row} row
- * @param {Statistics} statistics
- * @param {number} step
- */
-async function showLines(row, { by = [], summary }, step) {
-  const asked = state.q, searched = fixedRange(summary) ?? rangeParams(state);
-  const start = Date.parse(row.time ?? ''), { start: first, end: last } = resolve(searched);
-  const range = row.time ? { from: start > first ? row.time : searched.from, to: start + step < last ? between(start, start + step).to : searched.to } : searched;
-  const terms = by.map((name) => {
-    const value = own(row.by, name);
-    if (value === undefined) return `-${spellName(name)}:*`;
-    return termFor(name, value, own(row.quoted ?? {}, name));
-  });
-  try {
-    const { lines } = await ask('parse', { q: asked });
-    const q = terms.length === 0 ? lines : (await ask('parse', { q: lines, and: terms.join(' ') })).query;
-    if (state.q === asked) go({ q, ...range, step: '', show: '', live: '' });
-  } catch (error) {
-    mention(messageOf(error));
-  }
-}
-
-/**
- * @param {Statistics} statistics
- * @param {number} step
- * @param {boolean} leadsToLines whether a row's groups are all that it takes to search for its lines
- */
-function table(statistics, step, leadsToLines) {
-  const { rows, by = [], functions = [], error = {} } = statistics;
-  /** @param {string} name */
-  const heading = (name) => {
-    const share = own(error, name);
-    return h('th', { class: 'number', scope: 'col' }, name, share !== undefined && h('small', {}, ` ±${100 * share}%`));
-  };
-  /** @param {string | undefined} value */
-  const group = (value) => h('th', { scope: 'row' }, value === undefined ? h('em', {}, '(none)') : brief(value, 300) || '""');
-  return h('table', {},
-    h('thead', {}, h('tr', {}, step > 0 && h('th', { scope: 'col' }, 'time'), by.map((name) => h('th', { scope: 'col' }, name)), functions.map(heading), h('td'))),
-    h('tbody', {}, (step > 0 ? rows.slice(-maxShownRows) : rows.slice(0, maxShownRows)).map((row) =>
-      h('tr', {}, row.time && h('th', { scope: 'row' }, spellBound(row.time)),
-        by.map((name) => group(own(row.by, name))), functions.map((name) => h('td', 'number', brief(textOf(row, name) ?? statistic(numberOf(row, name)), 300))),
-        h('td', 'to-lines', leadsToLines && iconButton('search', 'Show the lines of this row', () => showLines(row, statistics, step)))))));
 }

@@ -19,6 +19,7 @@ import { PatternsView } from './patterns.js';
 import { QueryBox } from './querybox.js';
 import { fixedRange, withoutLinesInFlight } from './range.js';
 import { Results } from './results.js';
+import { savedButton } from './saved.js';
 import { StatsTable, tableShape } from './stats.js';
 import { Tail } from './tail.js';
 import { TimePicker } from './timepicker.js';
@@ -32,7 +33,7 @@ import { badge, lacksShards } from './verdict.js';
 const liveChartMS = 5000;
 
 /** The parts of the state that decide the answer. */
-const question = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.first, state.size, state.timeout, state.live, state.step]);
+const question = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.first, state.size, state.timeout, state.live, state.step, state.compare, state.zone]);
 
 /** @param {string} q */
 const oneLine = (q) => q.replace(/[\r\n]/g, ' ');
@@ -61,6 +62,7 @@ export class SearchView {
   #box = new QueryBox(() => this.fields.names, () => this.#submit());
   #picker = new TimePicker(() => this.searchedRange(), (range) => this.#submit({ ...range, live: range.to ? '' : state.live }));
   #live = button('Live', () => this.#toggleLive(), { icon: 'play', class: 'collapses live-toggle', title: 'Live tail (l)' });
+  #saved = savedButton();
   /** @type {Toolbar} */
   #toolbar = new Toolbar(this);
   /** @type {ContextDialog | null} */
@@ -76,7 +78,7 @@ export class SearchView {
 
   element = h('div', 'search',
     h('div', { class: 'search-bar', role: 'search' },
-      this.#box.element, this.datasets.element, this.#picker.element, this.#live, button('Search', () => this.#submit(), { class: 'primary submit' })),
+      this.#box.element, this.datasets.element, this.#picker.element, this.#live, this.#saved, button('Search', () => this.#submit(), { class: 'primary submit' })),
     h('div', 'panes',
       this.fields.element,
       h('div', 'answer', this.#histogram.element, this.#toolbar.element, this.list.element, this.#patterns.element, this.#table.element),
@@ -94,6 +96,7 @@ export class SearchView {
     if (!changed || this.#asked !== question()) this.#search(state.live ? '' : placeLeft() || (changed && !changed.has('line') ? '' : state.line));
     else if (changed.has('show')) this.#showPatterns();
     if (changed?.has('columns')) this.redraw();
+    if (changed?.has('sort')) this.#table.redraw();
     if (!changed || changed.has('line') || changed.has('around') || changed.has('view')) this.#showLine();
   }
 
@@ -145,6 +148,7 @@ export class SearchView {
       '/': () => this.#box.input.focus(),
       r: () => this.#again(),
       t: () => this.#picker.opener.click(),
+      s: () => this.#saved.click(),
       '[': () => this.#picker.move(-0.5, -0.5),
       ']': () => this.#picker.move(0.5, 0.5),
       z: () => this.#picker.move(-0.5, 0.5),
@@ -175,7 +179,7 @@ export class SearchView {
     this.#box.close();
     const q = this.#typed();
     // A new question, as against a narrower one, starts from the newest lines again.
-    go({ q, line: '', ...(q.includes(state.q) ? {} : { first: 'newest', timeout: '2' }), ...changes });
+    go({ q, line: '', sort: q === state.q ? state.sort : '', ...(q.includes(state.q) ? {} : { first: 'newest', timeout: '2' }), ...changes });
     if (question() === before) this.#search();
   }
 

@@ -28,6 +28,7 @@ var Stages = []Help{
 	{"fields", "fields host, took", "keep only these fields or columns", "fields ", "", true, true},
 	{"rename", "rename took as latency", "rename fields or columns", "rename ", "", true, true},
 	{"size", "size", "make the field line_bytes", "size ", "", true, false},
+	{"dataset", "dataset", "make the field dataset", "dataset ", "", true, false},
 }
 
 // Functions lists what a stats stage computes.

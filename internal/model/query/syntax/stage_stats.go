@@ -48,6 +48,7 @@ func (p *parser) parseStats(q *Query, start int) error {
 	}
 	if q.Aggregate == nil {
 		q.Aggregate, q.statsAt = stats, start
+		p.implyDataset(q, start)
 		return nil
 	}
 	regroup, err := agg.NewRegroup(stats)

@@ -15,15 +15,48 @@ type Use struct {
 	// Required says that every matching line has the field, or says name:value in its place.
 	// Negated says that a term with the field is under a NOT.
 	Required, Negated bool
-	// Comparison is one of the Compare leaves on the field, or nil.
+	// Comparison is one of the Compare leaves on the stored field, in any filter on lines, or nil.
+	// A filter that compares the field with several kinds of value allows for them, and is passed over.
 	Comparison *query.Node
+
+	comparisons []*query.Node
 }
 
 // Use returns how the query tests the named field.
 func (q *Query) Use(name string) Use {
 	var use Use
 	use.Required = use.gather(q, q.Filter, name, false)
+	use.chooseComparison(use.comparisons)
+	for _, filter := range q.laterFilters(name) {
+		var later Use
+		later.gather(q, filter, name, false)
+		use.chooseComparison(later.comparisons)
+	}
 	return use
+}
+
+// chooseComparison takes those of one filter. It prefers a bare number, which may lack its unit.
+func (u *Use) chooseComparison(leaves []*query.Node) {
+	isMixed := slices.ContainsFunc(leaves, func(n *query.Node) bool { return n.Kind != leaves[0].Kind })
+	if len(leaves) > 0 && !isMixed && (u.Comparison == nil || u.Comparison.Kind != query.Number) {
+		u.Comparison = leaves[len(leaves)-1]
+	}
+}
+
+// laterFilters returns those of where stages on lines, and of the first stats' functions, unless a stage may change the named field.
+func (q *Query) laterFilters(name string) []*query.Node {
+	if q.MayMake(name) {
+		return nil
+	}
+	filters := q.Conditions()[1:]
+	if q.Aggregate != nil {
+		for _, f := range q.Aggregate.Functions {
+			if f.If != nil {
+				filters = append(filters, f.If)
+			}
+		}
+	}
+	return filters
 }
 
 // gather notes the field's leaves under n, and reports whether n requires the field.
@@ -31,7 +64,7 @@ func (u *Use) gather(q *Query, n *query.Node, name string, negated bool) bool {
 	if n.IsLeaf() && n.Field == name {
 		u.Negated = u.Negated || negated
 		if n.Op == query.Compare {
-			u.Comparison = n
+			u.comparisons = append(u.comparisons, n)
 		}
 		return true
 	}
@@ -47,6 +80,9 @@ func (u *Use) gather(q *Query, n *query.Node, name string, negated bool) bool {
 	}
 	return n.Op == query.And && requiring > 0 || n.Op == query.Or && requiring == children
 }
+
+// AnyAmount, after a field's name and a colon, matches every number and duration.
+const AnyAmount = "(>=0 OR <0 OR >=0s OR <0s)"
 
 // Readable returns the query for the lines with a value that a Compare leaf can read.
 // An address of the other family counts as one that it cannot.

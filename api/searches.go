@@ -1,0 +1,35 @@
+package api
+
+import "time"
+
+// SavedSearch is a question that the holders of one role share.
+type SavedSearch struct {
+	// Role may be left out of a request by an admin, or by a caller who has only one that reads.
+	Role  string `json:"role,omitempty"`
+	Name  string `json:"name"`
+	Query string `json:"query,omitempty"`
+	// From and To are as in a search, so a duration is counted back from when the search is opened.
+	From string `json:"from,omitempty"`
+	To   string `json:"to,omitempty"`
+	// Datasets is empty for all that the reader may read.
+	Datasets []string `json:"datasets,omitempty"`
+	// Step, Compare and Zone are as for statistics.
+	Step    string `json:"step,omitempty"`
+	Compare string `json:"compare,omitempty"`
+	Zone    string `json:"zone,omitempty"`
+	// Version is new after each change. A request gives that of the search which it replaces, renames or deletes, and none for a new one.
+	Version string `json:"version,omitempty"`
+	// SavedBy and SavedAt are of the last change. The gateway sets them.
+	SavedBy string    `json:"saved_by,omitempty"`
+	SavedAt time.Time `json:"saved_at,omitzero"`
+}
+
+// SavedSearches is the reply of GET /api/v1/searches.
+type SavedSearches struct {
+	// Searches are in order of role, and then of name.
+	Searches []SavedSearch `json:"searches"`
+	// Roles are those with which the caller can share a search.
+	Roles []string `json:"roles"`
+	// Warning says why the list may be out of date.
+	Warning string `json:"warning,omitempty"`
+}

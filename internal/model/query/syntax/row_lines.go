@@ -1,0 +1,192 @@
+package syntax
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// A row's groups are followed back through the stages, to tests of its lines' fields. Where a second stats
+// takes only some rows of the first, a subquery finds those. So the one row of
+//
+//	* | stats count() as n by host | where n:<10 | stats count()
+//
+// has the lines of host:in(* | stats count() as n by host | where n:<10 | fields host).
+
+// RowLines is a query for the lines behind a row of statistics.
+type RowLines struct {
+	Query string
+	// Caveat, unless it is empty, says how the query's lines may differ from the row's.
+	Caveat string
+}
+
+const caveatWider = "No query finds just this row's lines, so others may be among these."
+
+// LinesOfRow returns the query for the row that has these groups. If column names a function with a condition, the lines meet that too.
+// stepped says that the row is of one step, to which the caller narrows the range.
+func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (RowLines, error) {
+	if q.Aggregate == nil {
+		return RowLines{}, errors.New("only a query with stats has rows")
+	}
+	var tests []groupTest
+	for _, name := range q.Columns().By {
+		tests = append(tests, newGroupTest(name, by))
+	}
+	var found RowLines
+	second, last := q.laterStats()
+	tests, whole := testsBefore(q.Table[second:], tests)
+	if !whole || slices.ContainsFunc(q.Table[second:last], dropsRows) || q.hidesGroups() || slices.ContainsFunc(tests, groupTest.isCut) {
+		found.Caveat = caveatWider
+	}
+	ofGroups, whole := testsBefore(q.Table[:second], tests)
+	ofFields, allGroups := testsOfInput(q.Aggregate, ofGroups)
+	terms := spellTests(ofFields)
+	lines, err := q.aggregated()
+	if err != nil {
+		return found, err
+	}
+	if second == len(q.Table) {
+		terms = append(terms, q.conditionOf(column)...)
+	} else if !whole || !allGroups || slices.ContainsFunc(q.Table[:second], dropsRows) {
+		term, caveat := q.takenGroups(second, tests, ofGroups, stepped)
+		if _, err := lines.Narrow(term); err != nil { // It has too many subqueries, say, or a fields stage has dropped the group.
+			term, caveat = "", caveatWider
+		}
+		terms = append(terms, term)
+		if found.Caveat != caveat {
+			found.Caveat = strings.TrimSpace(found.Caveat + " " + caveat)
+		}
+	}
+	found.Query = lines.Source
+	if filter := strings.TrimSpace(strings.Join(terms, " ")); filter != "" {
+		found.Query, err = lines.Narrow(filter)
+	}
+	return found, err
+}
+
+// aggregated returns the query for the lines that the first stats takes, with any stage that this implies.
+func (q *Query) aggregated() (*Query, error) {
+	lines, err := Parse(q.LinesSource())
+	if err == nil && len(lines.Stages) < len(q.Stages) {
+		return Parse(lines.Source + " | " + q.Stages[len(q.Stages)-1].String())
+	}
+	return lines, err
+}
+
+// laterStats returns the places in Table of the first and the last stats there. Both are its length if there is none.
+func (q *Query) laterStats() (first, last int) {
+	first, last = len(q.Table), len(q.Table)
+	for i, stage := range q.Table {
+		if _, ok := stage.(*agg.Regroup); ok {
+			first, last = min(first, i), i
+		}
+	}
+	return first, last
+}
+
+// hidesGroups reports whether the answer lacks a group of the last stats.
+func (q *Query) hidesGroups() bool {
+	stats := q.Aggregate
+	if _, last := q.laterStats(); last < len(q.Table) {
+		stats = q.Table[last].(*agg.Regroup).Plan.Stats
+	}
+	return len(q.Columns().By) < len(stats.By)
+}
+
+func dropsRows(stage query.TableStage) bool {
+	_, filters := stage.(*query.Where)
+	return filters || ranksRows(stage)
+}
+
+func ranksRows(stage query.TableStage) bool {
+	switch stage.(type) {
+	case *query.Limit, *query.Top:
+		return true
+	}
+	return false
+}
+
+// testsBefore turns tests of the rows that some stages give into tests of those that they take. whole says that none was lost.
+func testsBefore(stages []query.TableStage, tests []groupTest) (_ []groupTest, whole bool) {
+	count := len(tests)
+	tests = slices.Clone(tests)
+	for _, stage := range slices.Backward(stages) {
+		switch stage := stage.(type) {
+		case *agg.Regroup:
+			tests, _ = testsOfInput(stage.Plan.Stats, tests)
+		case *query.Rename:
+			for _, pair := range slices.Backward(stage.Pairs) {
+				for i := range tests {
+					if tests[i].name == pair.To {
+						tests[i].name = pair.From
+					}
+				}
+			}
+		case *query.Math:
+			tests = slices.DeleteFunc(tests, func(t groupTest) bool { return slices.Contains(stage.Makes().Names, t.name) })
+		}
+	}
+	return tests, len(tests) == count
+}
+
+// testsOfInput is testsBefore for one stats. A test of a function's result is lost.
+func testsOfInput(stats *query.Stats, tests []groupTest) (before []groupTest, whole bool) {
+	for _, t := range tests {
+		if at := slices.Index(stats.Columns().By, t.name); at >= 0 {
+			before = append(before, t.before(stats.By[at]))
+		}
+	}
+	return before, len(before) == len(tests)
+}
+
+// conditionOf spells the condition of the function whose results a column has, if there is one.
+func (q *Query) conditionOf(column string) []string {
+	origin, _ := testsBefore(q.Table, []groupTest{{name: column}})
+	for _, f := range q.Aggregate.Functions {
+		if len(origin) > 0 && f.Label == origin[0].name && f.If != nil {
+			return []string{f.If.String()}
+		}
+	}
+	return nil
+}
+
+// takenGroups returns a term for the groups of the first stats that reach the second, at that place in Table, and pass some tests there.
+// settled are the tests of the first stats' own rows.
+func (q *Query) takenGroups(second int, tests, settled []groupTest, stepped bool) (term, caveat string) {
+	open := slices.DeleteFunc(slices.Clone(q.Aggregate.By), func(g query.Group) bool {
+		return slices.ContainsFunc(settled, func(t groupTest) bool { return t.name == g.Name && t.isOneGroup() })
+	})
+	if len(open) == 0 {
+		return "", ""
+	}
+	at := slices.IndexFunc(open, func(g query.Group) bool { return g.Width == "" })
+	if at < 0 || stepped && slices.ContainsFunc(q.Table[:second], ranksRows) { // One step would be ranked otherwise than the whole range.
+		return "", caveatWider
+	}
+	field := open[at].Field
+	if len(open) > 1 {
+		caveat = caveatWider
+	}
+	if field != query.MessageField && field != query.DatasetField && (q.MayMake(field) || !q.Use(field).Required) {
+		caveat = strings.TrimSpace(caveat + " Any of the row's lines that lack " + spellName(field) + " are left out.")
+	}
+	column := query.Columns{By: []string{field}}
+	for _, stage := range q.Table[:second] {
+		column = stage.Columns(column)
+	}
+	typed := slices.IndexFunc(q.typed, func(s typedStage) bool { return s.word == "stats" && s.at > q.statsAt })
+	if len(column.By) == 0 {
+		return "", caveatWider
+	}
+	rows := strings.TrimSpace(q.Source[:q.typed[typed].at])
+	if strings.HasPrefix(rows, "|") {
+		rows = "* " + rows
+	}
+	if len(tests) > 0 {
+		rows += " | where " + strings.Join(spellTests(tests), " ")
+	}
+	return spellName(field) + ":in(" + rows + " | fields " + spellName(column.By[0]) + ")", caveat
+}

@@ -1,0 +1,23 @@
+package syntax
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+func init() {
+	stages["dataset"] = stageSyntax{shape: regexp.MustCompile(`^dataset` + stageEnd), parse: func(_ *parser, q *Query, _ int) error {
+		q.Stages = append(q.Stages, new(query.Dataset))
+		return nil
+	}}
+}
+
+// implyDataset puts a dataset stage before a first stats that takes that field. start is where the stats begins.
+func (p *parser) implyDataset(q *Query, start int) {
+	if slices.Contains(q.Aggregate.Reads().Names, query.DatasetField) {
+		q.NameDatasets()
+		p.mentions = slices.DeleteFunc(p.mentions, func(m mention) bool { return m.Name == query.DatasetField && m.Start > start })
+	}
+}

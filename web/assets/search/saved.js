@@ -1,0 +1,128 @@
+// The searches that the reader's roles have saved: saving, opening, renaming and deleting them.
+
+import { follower, link, onShow, state } from '../app/state.js';
+import { ask, messageOf, tell } from '../lib/api.js';
+import { fill, h, keepingFocus } from '../lib/dom.js';
+import { brief } from '../lib/text.js';
+import { describeRange, spellBound } from '../lib/time.js';
+import { button, dialog } from '../lib/widgets.js';
+import { stepMS, zoneOfStep } from './steps.js';
+
+/**
+ * @typedef {{role?: string, name: string, query?: string, from?: string, to?: string, datasets?: string[],
+ *   step?: string, compare?: string, zone?: string, version?: string, saved_by?: string, saved_at?: string}} SavedSearch
+ */
+
+export const savedButton = () => button('Saved', () => new SavedDialog(), { icon: 'bookmark', class: 'collapses', title: 'Save this search, or open one (s)' });
+
+/** What is in the box, with the view's range and datasets. */
+async function question() {
+  const query = onShow.query() || '*', { stats } = await ask('parse', { q: query }), step = stats ? stepMS() : 0;
+  const table = stats && { step: step ? (state.step === 'auto' ? `${step / 1000}s` : state.step) : '', compare: state.compare, zone: zoneOfStep(step) };
+  return { query, from: state.from, to: state.to, datasets: state.dataset.split(',').filter(Boolean), ...table };
+}
+
+/** @param {SavedSearch} search */
+const viewOf = ({ query = '', from = '30m', to = '', datasets = [], step = '', compare = '', zone = '' }) => (
+  { q: query, from, to: to === 'now' ? '' : to, dataset: datasets.join(','), step, compare, zone, sort: '', first: 'newest', show: '', live: '', line: '', around: '' });
+
+class SavedDialog {
+  #name = h('input', { name: 'name', required: true, 'aria-label': 'Name', placeholder: 'Name this search, or find one', autocomplete: 'off', oninput: () => this.#draw() });
+  #role = h('select', { name: 'role' });
+  #sharing = h('label', { class: 'inline muted', hidden: true }, 'Share with', this.#role);
+  #problem = h('p', { class: 'problem-text', role: 'alert' });
+  #warning = h('p', { class: 'caveat', hidden: true });
+  #list = h('ul');
+  /** @type {SavedSearch[]} */
+  #searches = [];
+
+  constructor() {
+    const add = () => this.#change(async () => {
+      await tell('searches', { ...await question(), role: this.#role.value, name: this.#name.value.trim() });
+      this.#name.value = '';
+    });
+    this.element = dialog('Saved searches', 'saved stack-body', form(add, 'Save', this.#name, this.#sharing), this.#problem, this.#warning, this.#list);
+    this.#name.focus();
+    this.#load();
+  }
+
+  async #load() {
+    try {
+      /** @type {{searches: SavedSearch[], roles: string[], warning?: string}} */
+      const { searches, roles, warning } = await ask('searches', null);
+      const chosen = this.#role.value;
+      this.#searches = searches;
+      fill(this.#role, roles.map((role) => h('option', { selected: role === chosen }, role)));
+      this.#sharing.hidden = roles.length < 2;
+      fill(this.#warning, `This list may be out of date: ${warning}.`).hidden = !warning;
+      this.#draw();
+    } catch (error) {
+      fill(this.#problem, messageOf(error));
+    }
+  }
+
+  /**
+   * Makes a change, and then shows the list as it is, since a refusal may be due to somebody else's change.
+   * @param {() => Promise<unknown>} request
+   */
+  async #change(request) {
+    if (this.element.ariaBusy) return;
+    this.element.ariaBusy = 'true';
+    fill(this.#problem);
+    await request().catch((error) => fill(this.#problem, brief(messageOf(error), 600).replace(/^./, (c) => c.toUpperCase())).scrollIntoView({ block: 'nearest' }));
+    await this.#load();
+    this.element.ariaBusy = null;
+  }
+
+  #draw() {
+    const typed = this.#name.value.trim().toLowerCase();
+    const found = this.#searches.filter(({ name, query }) => `${name} ${query}`.toLowerCase().includes(typed));
+    const none = this.#searches.length > 0 ? 'No saved search has that text.' : 'None yet. A saved search keeps the query, range and datasets, for everybody with your role.';
+    keepingFocus(this.#list, () => fill(this.#list, found.map((search) => this.#item(search)), found.length === 0 && h('li', 'muted', none)));
+  }
+
+  /** @param {SavedSearch} search */
+  #item(search) {
+    const { role, name, version } = search, view = viewOf(search);
+    const open = (/** @type {MouseEvent} */ event) => {
+      follower(view)(event);
+      if (event.defaultPrevented) this.element.close();
+    };
+    const actions = h('div', 'inline');
+    /**
+     * A button that asks before it acts, since the search is not the reader's alone.
+     * @type {(label: string, prompt: HTMLElement, request: () => Promise<unknown>) => HTMLElement}
+     */
+    const action = (label, prompt, request) => {
+      const key = `${label} ${role}/${name}`;
+      return button(label, () => {
+        fill(actions, form(() => this.#change(request), label, prompt), button('Cancel', () => this.#draw(), { class: 'quiet', key }));
+        /** @type {HTMLElement} */ (actions.querySelector('input, button')).focus();
+      }, { class: 'quiet small', key });
+    };
+    const newName = h('input', { name: 'new-name', required: true, 'aria-label': 'New name', value: name, onfocus: (event) => event.target.select() });
+    fill(actions,
+      action('Rename', newName, () => tell('searches', { ...search, name: newName.value.trim() })),
+      action('Replace', h('span', {}, 'With the search on show?'), async () => tell('searches', { ...await question(), role, name, version })),
+      action('Delete', h('span', {}, 'For everybody?'), () => tell('searches/delete', search)));
+    const facts = [
+      describeRange(view), view.dataset && `in ${view.dataset}`, view.step && `by ${view.step}`, view.compare && `beside ${view.compare} earlier`,
+      !this.#sharing.hidden && `for ${role}`, `saved ${search.saved_by ? `by ${search.saved_by}, ` : ''}${spellBound(search.saved_at ?? '')}`,
+    ];
+    return h('li', {}, h('a', { href: link(view), onclick: open },
+      h('strong', {}, brief(name, 100)), h('code', {}, brief(view.q, 300)), h('small', 'muted', facts.filter(Boolean).join(' · '))), actions);
+  }
+}
+
+/**
+ * @param {() => void} submit
+ * @param {string} label of its button
+ * @param {...HTMLElement} content
+ */
+function form(submit, label, ...content) {
+  const onsubmit = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    submit();
+  };
+  return h('form', { class: 'inline', onsubmit }, content, h('button', 'button primary', label));
+}

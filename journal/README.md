@@ -71,6 +71,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A line's template is its own, and the gateway folds templates into patterns](patterns.md)
 - [A plan on the wire](query-plan.md)
 - [Stages that finish a question](stages.md)
+- [From a row to its lines, datasets as groups, and saved searches](tables-and-saved-searches.md)
 
 ## Taking lines in
 

@@ -134,7 +134,7 @@ func TestStatisticsByDataset(t *testing.T) {
 
 func TestAConditionOnDurationsGetsAHint(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{})
-	c.Save(clustertest.Record{"message": "one", "took": "1500ms"})
+	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "one", "took": "1500ms"})
 	for q, want := range map[string]string{
 		"* | stats count() if (took>1000)":                            "* | stats count() if (took>1000ms)",
 		"* | size | where took>1000":                                  "* | size | where took>1000ms",

@@ -4,6 +4,7 @@ package web_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp/kb"
 
@@ -12,7 +13,7 @@ import (
 
 func TestSavedSearchesInThePage(t *testing.T) {
 	c := startWithPayments(t)
-	c.Save(clustertest.Record{"message": "declined", "host": "web-1"})
+	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "declined", "host": "web-1"})
 	ana := openBrowser(t, c.URL()+patient+"&from=2h&dataset=default&compare=1d")
 	ana.typeOver("#query", "declined | stats count() by host")
 	ana.click(".search-bar button", "Saved")

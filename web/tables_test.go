@@ -62,6 +62,20 @@ func TestTables(t *testing.T) {
 		b.until("dashed lines", `document.querySelectorAll('.series path.earlier').length === 3`)
 	})
 
+	t.Run("patterns take the earlier range too", func(t *testing.T) {
+		b := openBrowser(t, page+"&show=changes")
+		b.choose("compare", "1d")
+		b.expect(".patterns h2", "Against 2025-11-02 09:40:00 – 09:45:00")
+	})
+
+	t.Run("completion", func(t *testing.T) {
+		b := openBrowser(t, page)
+		b.typeOver("#query", "host:in\t")
+		b.until("a subquery", `document.querySelector('#query').value === 'host:in( | fields )'`)
+		b.typeOver("#query", "* | data\t| so\ttook d\t")
+		b.until("two stages", `document.querySelector('#query').value === '* | dataset | sort by took desc'`)
+	})
+
 	t.Run("a point leads to its lines", func(t *testing.T) {
 		b := openBrowser(t, page+url.QueryEscape("* | stats max(took) by host")+"&step=1m")
 		b.click(".chart.series", "")

@@ -169,6 +169,9 @@ func newSavedOpenCommand() *cobra.Command {
 		}
 		defer c.Close()
 		saved, err := savedCall{c, cmd, *role}.find(args[0])
+		if cmd.Flags().Changed("from") { // The saved end may lie before it.
+			saved.To = ""
+		}
 		for _, flag := range flagsOf(saved) {
 			if !cmd.Flags().Changed(flag.name) {
 				err = errors.Join(err, cmd.Flags().Set(flag.name, flag.value))

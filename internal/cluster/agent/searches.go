@@ -116,8 +116,12 @@ func chooseRole(s *api.SavedSearch, known settings.Set, who guard.Principal) err
 // prepareSearch refuses a search that could not be opened. It notes the author, and gives the datasets their own names.
 func prepareSearch(s *api.SavedSearch, known settings.Set, who guard.Principal) error {
 	s.Query, s.SavedBy, s.SavedAt = cmp.Or(strings.TrimSpace(s.Query), "*"), who.Name, time.Now().UTC().Truncate(time.Second)
-	if _, err := syntax.Parse(s.Query); err != nil {
+	q, err := syntax.Parse(s.Query)
+	if err != nil {
 		return err
+	}
+	if q.Aggregate == nil && s.Step+s.Compare+s.Zone != "" {
+		return errors.New("step, compare and zone need a query with stats")
 	}
 	for i, asked := range s.Datasets {
 		name, exists := known.FindDataset(asked)

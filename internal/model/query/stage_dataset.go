@@ -35,8 +35,10 @@ func (*Dataset) start(p *Pipeline) func(*line.Record) bool {
 func (p *Pipeline) NeedsDataset() bool { return p.needsDataset }
 
 // NameDatasets adds a Dataset stage, unless a stage names that field already.
-func (p *Plan) NameDatasets() {
-	if !slices.ContainsFunc(p.Stages, func(s LineStage) bool { return slices.Contains(s.Makes().Names, DatasetField) }) {
-		p.Stages = append(p.Stages, new(Dataset))
+func (p *Plan) NameDatasets() (added bool) {
+	if slices.ContainsFunc(p.Stages, func(s LineStage) bool { return slices.Contains(s.Makes().Names, DatasetField) }) {
+		return false
 	}
+	p.Stages = append(slices.Clip(p.Stages), new(Dataset))
+	return true
 }

@@ -1,8 +1,9 @@
 // Judges which patterns are new or surging where the logs do not reach back through the whole of the earlier range.
 
+import { state } from '../app/state.js';
 import { ask, collect } from '../lib/api.js';
 import { isRise } from '../lib/rise.js';
-import { allTime, between, resolve } from '../lib/time.js';
+import { allTime, between, parseDuration, resolve } from '../lib/time.js';
 
 /** @import {Range} from '../lib/time.js' */
 /** @import {Pattern} from '../lib/types.js' */
@@ -17,13 +18,21 @@ import { allTime, between, resolve } from '../lib/time.js';
 const whole = 0.9;
 
 /**
- * The range of the same length just before, if there can be timestamps in it.
+ * How long before a range lies the one to compare it with, in milliseconds. Unless the reader has chosen, that is its own length.
+ * @param {Range} range
+ */
+export function shiftOf(range) {
+  const { start, end } = resolve(range);
+  return Math.max(Math.round(parseDuration(state.compare) || end - start), 1);
+}
+
+/**
+ * The range to compare with, if there can be timestamps in it.
  * @param {Range} range
  */
 export function rangeBefore(range) {
-  const { start, end } = resolve(range);
-  const from = start - Math.max(Math.round(end - start), 1);
-  return from >= Date.parse(allTime.from) ? between(from, start) : undefined;
+  const { start, end } = resolve(range), shift = shiftOf(range);
+  return start - shift >= Date.parse(allTime.from) ? between(start - shift, Math.max(end, start + 1) - shift) : undefined;
 }
 
 /**

@@ -12,8 +12,9 @@ import { button, iconButton } from '../lib/widgets.js';
 import { narrow } from '../lines/actions.js';
 import { niceStep } from './chart.js';
 import { countTimeout } from './histogram.js';
-import { historyOf, markedByRates, rangeBefore } from './history.js';
+import { historyOf, markedByRates, rangeBefore, shiftOf } from './history.js';
 import { StandingOut } from './standout.js';
+import { compareMenu } from './steps.js';
 import { badge, banner, missingList, verdictOf } from './verdict.js';
 
 /** @import {Range} from '../lib/time.js' */
@@ -60,7 +61,7 @@ export class PatternsView {
     try {
       /** @type {[Patterns, History]} */
       const [reply, history] = await Promise.all([
-        ask('patterns', { q, ...range, compare: rangeBefore(range) && `${length}ms`, step: `${step}ms`, limit: maxPatterns, timeout }, signal),
+        ask('patterns', { q, ...range, compare: rangeBefore(range) && `${shiftOf(range)}ms`, step: `${step}ms`, limit: maxPatterns, timeout }, signal),
         historyOf(range, timeout, signal)]);
       signal.throwIfAborted();
       this.status = statusOf(reply, retry);
@@ -68,7 +69,8 @@ export class PatternsView {
       const firstStep = Math.max(Math.floor((history.begin - Date.parse(reply.trend_from ?? '')) / step) || 0, 0);
       const patterns = history.covered === 1 ? reply.patterns : markedByRates(reply.patterns, history.covered, firstStep);
       const changes = state.show === 'changes', { earlier, covered } = history;
-      this.redraw = () => fill(this.element, changes ? [changesIn(patterns, history), earlier && this.#values.element] : allOf(patterns, history));
+      this.redraw = () => fill(this.element, h('div', 'note', compareMenu('just before')),
+        changes ? [changesIn(patterns, history), earlier && this.#values.element] : allOf(patterns, history));
       this.redraw();
       if (changes && earlier) this.#values.load({ q, timeout }, range, { earlier, covered }, fieldNames(), signal);
     } catch (error) {

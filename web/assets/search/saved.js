@@ -1,6 +1,6 @@
 // The searches that the reader's roles have saved: saving, opening, renaming and deleting them.
 
-import { follower, link, onShow, state } from '../app/state.js';
+import { link, onShow, state } from '../app/state.js';
 import { ask, messageOf, tell } from '../lib/api.js';
 import { fill, h, keepingFocus } from '../lib/dom.js';
 import { brief } from '../lib/text.js';
@@ -13,7 +13,10 @@ import { stepMS, zoneOfStep } from './steps.js';
  *   step?: string, compare?: string, zone?: string, version?: string, saved_by?: string, saved_at?: string}} SavedSearch
  */
 
-export const savedButton = () => button('Saved', () => new SavedDialog(), { icon: 'bookmark', class: 'collapses', title: 'Save this search, or open one (s)' });
+/** @typedef {(view: Partial<import('../app/state.js').State>) => void} Opener */
+
+/** @param {Opener} onOpen */
+export const savedButton = (onOpen) => button('Saved', () => new SavedDialog(onOpen), { icon: 'bookmark', class: 'collapses', title: 'Save this search, or open one (s)' });
 
 /** What is in the box, with the view's range and datasets. */
 async function question() {
@@ -36,7 +39,9 @@ class SavedDialog {
   /** @type {SavedSearch[]} */
   #searches = [];
 
-  constructor() {
+  /** @param {Opener} onOpen */
+  constructor(onOpen) {
+    this.onOpen = onOpen;
     const add = () => this.#change(async () => {
       await tell('searches', { ...await question(), role: this.#role.value, name: this.#name.value.trim() });
       this.#name.value = '';
@@ -85,8 +90,10 @@ class SavedDialog {
   #item(search) {
     const { role, name, version } = search, view = viewOf(search);
     const open = (/** @type {MouseEvent} */ event) => {
-      follower(view)(event);
-      if (event.defaultPrevented) this.element.close();
+      if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+      event.preventDefault();
+      this.element.close();
+      this.onOpen(view);
     };
     const actions = h('div', 'inline');
     /**

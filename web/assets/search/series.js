@@ -24,6 +24,9 @@ function roundOut(n) {
   return n && Math.sign(n) * Math.ceil(Math.abs(n) / unit) * unit;
 }
 
+/** Whether a point has no neighbour to draw a line to. @type {(point: Point, i: number, points: Point[]) => boolean} */
+const isAlone = ({ start, end }, i, points) => points[i - 1]?.end !== start && points[i + 1]?.start !== end;
+
 export class SeriesChart {
   #plot = svg('svg', { 'aria-hidden': true });
   #rule = h('div', { class: 'band', hidden: true });
@@ -72,15 +75,17 @@ export class SeriesChart {
     if (this.#width <= 0) return;
     const { low, high } = this, floor = this.element.clientHeight - margin.bottom, { start, end } = this.axis;
     const y = (/** @type {number} */ value) => this.#y(value);
-    // A step with no value breaks the line. A point by itself is a line of no length, whose round ends show.
+    // A step with no value breaks the line.
     const path = (/** @type {Point[]} */ points) => points
-      .map((point, i) => `${points[i - 1]?.end === point.start ? 'L' : 'M'}${this.#middle(point)} ${y(point.value)}h0`).join('');
+      .map((point, i) => `${points[i - 1]?.end === point.start ? 'L' : 'M'}${this.#middle(point)} ${y(point.value)}`).join('');
     fill(this.#plot,
       [low, (low + high) / 2, high].flatMap((n) => [
         svg('line', { x1: margin.left, x2: margin.left + this.#width, y1: y(n) + 0.5, y2: y(n) + 0.5 }),
         svg('text', { x: margin.left - 6, y: y(n) + 4, 'text-anchor': 'end' }, short.format(n)),
       ]),
       this.series.map(({ colour, earlier, points }) => points.length > 0 && svg('path', { class: `series-${colour} ${earlier ? 'earlier' : ''}`, d: path(points) })).reverse(),
+      this.series.flatMap(({ colour, earlier, points }) => points.filter(isAlone)
+        .map((point) => svg('circle', { class: `series-${colour} ${earlier ? 'earlier' : ''}`, cx: this.#middle(point), cy: y(point.value), r: 2.5 }))),
       timeTicks(start, end, margin.left, this.#width, floor + 15));
   }
 

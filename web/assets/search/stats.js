@@ -92,7 +92,7 @@ export class StatsTable {
       if (signal.aborted) return;
       if (error instanceof Refusal && error.position !== undefined) {
         this.onMistake(error.message, error.position);
-        fill(this.element, h('div', 'stats-status', badge('bad', 'Not searched', 'the query has a mistake')));
+        this.#fill(h('div', 'stats-status', this.#choices(step), badge('bad', 'Not searched', 'the query has a mistake')));
       } else {
         this.#fill(h('div', 'stats-status', this.#choices(step), badge('bad', 'Failed')), banner('bad', [messageOf(error)], this.#retry()));
       }

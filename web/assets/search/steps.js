@@ -46,9 +46,12 @@ function chooser(label, name, choices) {
     all.map(([value, text = value]) => h('option', { value, selected: value === state[name] }, text))));
 }
 
+/** @param {string} usual what is done if no earlier range is chosen */
+export const compareMenu = (usual) => chooser('Compare', 'compare', [['', usual], ['1h', 'an hour earlier'], ['1d', 'a day earlier'], ['7d', 'a week earlier']]);
+
 /** @param {number} step */
 export const stepMenus = (step) => [
   step > 0 && chooser('Step', 'step', [['auto'], ['10s'], ['1m'], ['5m'], ['1h'], ['1d']]),
   zoneOfStep(step) !== '' && chooser('Days of', 'zone', [['', shownZone()], ...['UTC', ...Intl.supportedValuesOf('timeZone')].map((zone) => [zone])]),
-  chooser('Compare', 'compare', [['', 'off'], ['1h', 'an hour earlier'], ['1d', 'a day earlier'], ['7d', 'a week earlier']]),
+  compareMenu('off'),
 ];

@@ -31,6 +31,8 @@ import { badge, lacksShards } from './verdict.js';
 /** @typedef {{verdict: Node, extent?: string, banner?: Node, hints?: Hint[], footer?: Node | string}} Status What to say around the list. */
 
 const liveChartMS = 5000;
+/** A query with more characters gets a row to itself. */
+const longQuery = 70;
 
 /** The parts of the state that decide the answer. */
 const question = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.first, state.size, state.timeout, state.live, state.step, state.compare, state.zone]);
@@ -62,7 +64,7 @@ export class SearchView {
   #box = new QueryBox(() => this.fields.names, () => this.#submit());
   #picker = new TimePicker(() => this.searchedRange(), (range) => this.#submit({ ...range, live: range.to ? '' : state.live }));
   #live = button('Live', () => this.#toggleLive(), { icon: 'play', class: 'collapses live-toggle', title: 'Live tail (l)' });
-  #saved = savedButton();
+  #saved = savedButton((view) => this.#submit(view));
   /** @type {Toolbar} */
   #toolbar = new Toolbar(this);
   /** @type {ContextDialog | null} */
@@ -78,7 +80,7 @@ export class SearchView {
 
   element = h('div', 'search',
     h('div', { class: 'search-bar', role: 'search' },
-      this.#box.element, this.datasets.element, this.#picker.element, this.#live, this.#saved, button('Search', () => this.#submit(), { class: 'primary submit' })),
+      this.#box.element, this.datasets.element, this.#picker.element, this.#live, this.#saved, button('Search', () => this.#submit(), { icon: 'search', class: 'primary submit collapses' })),
     h('div', 'panes',
       this.fields.element,
       h('div', 'answer', this.#histogram.element, this.#toolbar.element, this.list.element, this.#patterns.element, this.#table.element),
@@ -212,6 +214,7 @@ export class SearchView {
     this.list.seek(place);
     this.#asked = question();
     this.#box.input.value = oneLine(state.q);
+    this.#box.element.classList.toggle('long', state.q.length > longQuery);
     this.#box.clearMistake();
     this.#picker.update();
     this.#live.ariaPressed = String(state.live !== '');

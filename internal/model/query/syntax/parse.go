@@ -43,6 +43,8 @@ type Query struct {
 	// staged says that the text has a stage, even one that became a part of the Filter.
 	staged bool
 	typed  []typedStage
+	// implied spells, with its bar, any stage on lines that the first stats needs and the text lacks.
+	implied string
 	// These say where the "|" of the first stats is, and that of the first top that follows another
 	// stage on rows, and where a subquery starts. The last two are 0 if there is none.
 	statsAt, lateTopAt, subqueryAt int

@@ -44,7 +44,7 @@ func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (R
 	ofGroups, whole := testsBefore(q.Table[:second], tests)
 	ofFields, allGroups := testsOfInput(q.Aggregate, ofGroups)
 	terms := spellTests(ofFields)
-	lines, err := q.aggregated()
+	lines, err := Parse(q.LinesSource())
 	if err != nil {
 		return found, err
 	}
@@ -65,15 +65,6 @@ func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (R
 		found.Query, err = lines.Narrow(filter)
 	}
 	return found, err
-}
-
-// aggregated returns the query for the lines that the first stats takes, with any stage that this implies.
-func (q *Query) aggregated() (*Query, error) {
-	lines, err := Parse(q.LinesSource())
-	if err == nil && len(lines.Stages) < len(q.Stages) {
-		return Parse(lines.Source + " | " + q.Stages[len(q.Stages)-1].String())
-	}
-	return lines, err
 }
 
 // laterStats returns the places in Table of the first and the last stats there. Both are its length if there is none.

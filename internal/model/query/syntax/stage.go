@@ -140,7 +140,7 @@ func (p *parser) parseName() (name string, err error) {
 // HasStages reports whether the query's text has a stage of any kind.
 func (q *Query) HasStages() bool { return q.staged }
 
-// LinesSource returns the query as it was typed, up to its stats stage, and with no sort or limit.
+// LinesSource returns the query as it was typed, up to its stats stage, and with no sort or limit. It ends with any stage that the stats implies.
 func (q *Query) LinesSource() string {
 	var left []edit
 	for i, s := range q.typed {
@@ -152,7 +152,7 @@ func (q *Query) LinesSource() string {
 			left = append(left, edit{Span: query.Span{Start: s.at, End: end}})
 		}
 	}
-	return cmp.Or(strings.TrimSpace(applyEdits(q.Source, left)), "*")
+	return cmp.Or(strings.TrimSpace(applyEdits(q.Source, left)), "*") + q.implied
 }
 
 // GoesByFields reports whether the By of each row of the answer has just the values that its lines have in the fields of those names.

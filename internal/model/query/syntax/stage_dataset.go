@@ -16,8 +16,8 @@ func init() {
 
 // implyDataset puts a dataset stage before a first stats that takes that field. start is where the stats begins.
 func (p *parser) implyDataset(q *Query, start int) {
-	if slices.Contains(q.Aggregate.Reads().Names, query.DatasetField) {
-		q.NameDatasets()
+	if slices.Contains(q.Aggregate.Reads().Names, query.DatasetField) && q.NameDatasets() {
+		q.implied = " | dataset"
 		p.mentions = slices.DeleteFunc(p.mentions, func(m mention) bool { return m.Name == query.DatasetField && m.Start > start })
 	}
 }

@@ -24,7 +24,16 @@ It gave one row, "(none)", since a dataset belongs to a batch and is no field.
 | --- | --- |
 | The gateway asks once for each dataset | It keeps the quick paths, but takes up to 256 fan-outs, and `top`, `compare` and subqueries would each need a case |
 | A column that every table pretends to have | The quickest, but it touches each way of counting |
-| **A stage on lines, which `stats` implies** | It works with every other stage, and a row's lines have a query. It visits each matching line, as `json` does |
+| **A stage on lines, which `stats` implies** | It works with every other stage, and a row's lines have a query |
+
+At first the stage ran on each line, which is too slow for the plainest question. Where it is the only stage, a table now counts each of its datasets in turn by the usual quick paths (`segment/count_datasets.go`).
+These are three runs each, in ms, on 506,000 lines in two datasets and three shards, on 3 crowded cores:
+
+| `count()` by | | | |
+| --- | --- | --- | --- |
+| `dataset`, visiting each line (with the stage twice, which forces that) | 80 | 53 | 44 |
+| `dataset`, each in turn | 3.7 | 1.6 | 1.4 |
+| `service` | 3.0 | 2.4 | 1.6 |
 
 A line's own field `dataset` wins, since queries already went by it. So such a line is not counted under its dataset.
 

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/go-cmp/cmp"
+
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
@@ -70,6 +72,9 @@ func TestARowLeadsToItsLines(t *testing.T) {
 			}
 			delete(record, pick(r, "host", "level", "took", "size", ""))
 			record["message"] = pick(r, "paid", "left", "other")
+			if r.IntN(40) == 0 {
+				record["dataset"] = "own"
+			}
 			text, _ := json.Marshal(record)
 			body = append(append(body, text...), '\n')
 		}
@@ -89,6 +94,12 @@ func TestARowLeadsToItsLines(t *testing.T) {
 			t.Fatal(q, row.By, err)
 		}
 		return found, *stats(found.Query).Rows[0].Values["count()"]
+	}
+	for _, rest := range []string{"count() by dataset", "sum(size), count() if (paid) by host, dataset", "last(host) by dataset", "max(size) by dataset | top 2"} {
+		// Any other stage makes a count visit each line.
+		if diff := cmp.Diff(stats("* | size | stats "+rest).Rows, stats("* | stats "+rest).Rows); diff != "" {
+			t.Errorf("%s: %s", rest, diff)
+		}
 	}
 	exact := []string{
 		"* | stats count() as n by bin(took, 250ms) as b | rename b as c | math n / 2 as half",

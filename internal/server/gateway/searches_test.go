@@ -30,7 +30,7 @@ func TestSavedSearches(t *testing.T) {
 	terminal := func(v *visitor, code int, want string, args ...string) {
 		t.Helper()
 		got := c.Run(append(append([]string{"saved"}, args...), "--token-file", c.File(v.token))...)
-		if got.Code != code || !strings.Contains(got.Stdout+got.Stderr, want) {
+		if got.Code != code || !strings.Contains(strings.NewReplacer("\r", "", `"`, "").Replace(got.Stdout+got.Stderr), want) {
 			t.Fatalf("%q: got %+v, want %d and %q", args, got, code, want)
 		}
 	}

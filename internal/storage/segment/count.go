@@ -21,6 +21,8 @@ type counter struct {
 	plan   *Plan
 	span   table.Span
 	counts *Counts
+	// dataset, unless it is empty, is that of every match. See count_datasets.go.
+	dataset string
 
 	tallied bool
 	column  int
@@ -47,6 +49,9 @@ func (s source) Count(p *Plan, from, to int64, c *Counts) Counter {
 	}
 	n := &counter{table: s.table, plan: p, span: table.Span{First: from, Last: to - 1}, counts: c}
 	n.tallied = from >= to || s.Info().Lines == 0 || !s.Info().Spans.Overlaps(from, to-1)
+	if !n.tallied && p.onlyGoesByDataset(c) {
+		return n.byDataset()
+	}
 	return n
 }
 
@@ -115,7 +120,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 	}
 	n.column = noColumn
 	fields := n.counts.fields()
-	if slices.ContainsFunc(fields, n.plan.query.MayMake) || n.counts.Stats != nil && slices.Contains(n.plan.conditions, nil) {
+	if n.dataset == "" && slices.ContainsFunc(fields, n.plan.query.MayMake) || n.counts.Stats != nil && slices.Contains(n.plan.conditions, nil) {
 		n.rare = listRows(rows)
 		return
 	}
@@ -174,7 +179,7 @@ func (n *counter) addCells(c table.Cursor) {
 			c.Values(n.column, distinct, values[:len(distinct)], &text)
 		}
 		for i, code := range distinct {
-			b := Bucket{Absent: code == 0 && n.counts.By != ""}
+			b := Bucket{Value: n.dataset, Absent: code == 0 && n.counts.By != "" && n.dataset == ""}
 			if code != 0 {
 				b.Value = n.counts.own(agg.GroupOf(n.counts.By, values[i]))
 			}
@@ -191,7 +196,7 @@ func (n *counter) addCells(c table.Cursor) {
 // addCellsByDictionary is addCells for a count with no steps, if the column's values are at hand. It reports whether that is so.
 func (n *counter) addCellsByDictionary(c table.Cursor) bool {
 	dictionaries, ok := c.(table.Dictionaries)
-	if !ok || n.column == noColumn || n.counts.Step != 0 || agg.FoldsCase(n.counts.By) {
+	if !ok || n.column == noColumn || n.counts.Step != 0 || n.dataset != "" || agg.FoldsCase(n.counts.By) {
 		return false
 	}
 	values := dictionaries.Dictionary(n.column)

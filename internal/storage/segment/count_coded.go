@@ -324,7 +324,7 @@ func (n *counter) addGroups(c table.Cursor, groups []rowGroup) {
 		key = key[:0]
 		for k, code := range g.codes {
 			if code == 0 {
-				key = agg.AppendKey(key, nil)
+				key = agg.AppendKey(key, n.columns[k].values[0])
 			} else {
 				key = agg.AppendKey(key, &agg.Value{Text: counts.Stats.Text(k, texts[k][i])})
 			}

@@ -17,7 +17,7 @@ type codedColumn struct {
 	field   int
 	column  int // or noColumn
 	entries int
-	// values has those that have been read, after a nil.
+	// values has those that have been read, after that of a row with none, which is nil unless it names a dataset.
 	values []*agg.Value
 	bytes  int
 	// known has their numbers by code. It is nil if there are too many codes, and values then last for one read.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
@@ -18,7 +19,11 @@ type fieldValues struct {
 // addStats takes some of the rows that are left, and adds them to their cells.
 func (n *counter) addStats(c table.Cursor) {
 	for len(n.columns) < len(n.counts.Stats.Fields) {
-		n.columns = append(n.columns, newCodedColumn(c, n.counts.Stats, len(n.columns)))
+		column := newCodedColumn(c, n.counts.Stats, len(n.columns))
+		if n.dataset != "" && n.counts.Stats.Fields[column.field] == query.DatasetField {
+			column.values[0] = &agg.Value{Text: n.dataset}
+		}
+		n.columns = append(n.columns, column)
 	}
 	switch {
 	case n.tallies != nil:

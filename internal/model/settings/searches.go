@@ -20,15 +20,15 @@ const (
 	maxSearchTombstones = 500
 )
 
-// searches are named ROLE/NAME.
-var searches = register(Kind[api.SavedSearch]{Name: "searches", Shape: Unlisted, Max: 2000, Check: checkSearch})
+// searches are named ROLE/NAME. SaveSearch checks the one that it saves, and not those that it puts back, whose roles may have gone.
+var searches = register(Kind[api.SavedSearch]{Name: "searches", Shape: Unlisted, Max: 2000})
 
 // ErrSearchConflict refuses a change that would undo another, which its author has not seen.
 var ErrSearchConflict = errors.New("nothing was changed")
 
 func searchKey(s api.SavedSearch) string { return s.Role + "/" + s.Name }
 
-func checkSearch(all Set, _ string, s api.SavedSearch) error {
+func checkSearch(all Set, s api.SavedSearch) error {
 	if s.Name == "" || len(s.Name) > maxSearchNameBytes || s.Name != strings.TrimSpace(s.Name) || strings.ContainsFunc(s.Name, unicode.IsControl) {
 		return fmt.Errorf("a saved search's name is one line of 1 to %d bytes, with no space at either end", maxSearchNameBytes)
 	}
@@ -60,6 +60,9 @@ func SavedSearches(s Set, wanted func(role string) bool) []api.SavedSearch {
 
 // SaveSearch returns the change that saves a search, in place of the one of its role that has the version replaced, unless that is empty.
 func SaveSearch(s Set, search api.SavedSearch, replaced string) ([]Entry, error) {
+	if err := checkSearch(s, search); err != nil {
+		return nil, err
+	}
 	old, err := searchAt(s, search.Role, search.Name, replaced)
 	named, taken := searches.Get(s, searchKey(search))
 	switch {

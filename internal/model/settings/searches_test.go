@@ -76,3 +76,18 @@ func TestARoleThatIsFullLeavesRoomForOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovedRolesSearchDoesNotBlockOthers(t *testing.T) {
+	entries := []Entry{searches.Put("gone/a", api.SavedSearch{Role: "gone", Name: "a", Version: "1"})}
+	for i := range maxSearchTombstones {
+		entries = append(entries, searches.Remove(fmt.Sprint("search/", i)))
+	}
+	s := Set{}.With(1, entries...)
+	change, err := SaveSearch(s, api.SavedSearch{Role: SearchRole, Name: "b", Version: "2"}, "")
+	if err == nil {
+		s, err = s.Change(2, change...)
+	}
+	if got := SavedSearches(s, anyRole); err != nil || len(got) != 2 {
+		t.Error(got, err)
+	}
+}

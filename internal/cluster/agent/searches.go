@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/strictjson"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -71,6 +72,10 @@ func (a *Agent) changeSearch(
 ) (search api.SavedSearch, message string, ok bool) {
 	known, _, ok := a.settingsOrRefuse(w)
 	if !ok {
+		return search, "", false
+	}
+	if a.Current().ClusterVersion < shardmap.SecondClusterVersion {
+		writeJSON(w, http.StatusServiceUnavailable, api.Error{Error: "saved searches " + shardmap.ErrAwaitsUpgrade.Error()})
 		return search, "", false
 	}
 	who := guard.PrincipalOf(r.Context())
@@ -139,10 +144,18 @@ func checkTimes(s *api.SavedSearch) error {
 		d, ok := api.ParseDuration(text)
 		return text == "" || ok && d >= 0
 	}
-	for _, bound := range []string{s.From, s.To} {
-		if _, err := time.Parse(time.RFC3339, bound); err != nil && bound != "now" && !isDuration(bound) {
+	var bounds []time.Time
+	for _, bound := range []string{cmp.Or(s.From, "30m"), cmp.Or(s.To, "now")} {
+		at, err := time.Parse(time.RFC3339, bound)
+		if ago, _ := api.ParseDuration(bound); bound == "now" || isDuration(bound) {
+			at = s.SavedAt.Add(-ago)
+		} else if err != nil {
 			return fmt.Errorf("from and to are RFC 3339 times, or durations before now such as 30m, and %.80q is neither", bound)
 		}
+		bounds = append(bounds, at)
+	}
+	if s.To != "" && bounds[0].After(bounds[1]) {
+		return errors.New("from, which is 30m unless you give it, is after to")
 	}
 	if !isDuration(s.Compare) || !isDuration(s.Step) {
 		return errors.New("step and compare are durations, such as 1m or 1d")

@@ -31,6 +31,12 @@ func (*Dataset) start(p *Pipeline) func(*line.Record) bool {
 	}
 }
 
+// IsDatasetStage reports whether a stage is a Dataset.
+func IsDatasetStage(s LineStage) bool {
+	_, ok := s.(*Dataset)
+	return ok
+}
+
 // NeedsDataset reports whether Dataset must be set before each Run.
 func (p *Pipeline) NeedsDataset() bool { return p.needsDataset }
 

@@ -41,3 +41,6 @@ func (v ClusterVersion) SupportedBy(highest ClusterVersion) error {
 	}
 	return fmt.Errorf("%w: the cluster version is %d, and it supports up to %d; install the release that the other members run", ErrTooOld, v, highest)
 }
+
+// ErrAwaitsUpgrade refuses something that needs a higher cluster version. Its text follows that thing's name.
+var ErrAwaitsUpgrade = errors.New("cannot be used until every member has been upgraded; `shardlight status` names those that have not")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 )
 
@@ -35,7 +37,7 @@ func (c *Call) planFor(rangeless string) (query.Encoded, error) {
 	if err := c.parsed.RefuseSubqueries(rangeless); err != nil && rangeless != "" {
 		return "", err
 	}
-	if c.name == "count" && c.Form.Get("by") == query.DatasetField {
+	if c.name == "count" && c.Form.Get("by") == query.DatasetField && c.nodesNameDatasets() {
 		plan.NameDatasets()
 	}
 	return c.encodeResolved(plan)
@@ -55,9 +57,20 @@ func (c *Call) parse() (*query.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !c.nodesNameDatasets() {
+		parsed.DropImpliedStage() // The field is then only a stored one, as at the other gateways.
+		if slices.ContainsFunc(parsed.Stages, query.IsDatasetStage) {
+			return nil, fmt.Errorf("the stage dataset %w", shardmap.ErrAwaitsUpgrade)
+		}
+	}
 	plan, levelHints := parsed.WithStoredLevels()
 	c.parsed, c.Hints = parsed, append(parsed.Hints(), levelHints...)
 	return plan, nil
+}
+
+// nodesNameDatasets reports whether every node knows the stage dataset.
+func (c *Call) nodesNameDatasets() bool {
+	return c.service.cluster.Map().ClusterVersion >= shardmap.SecondClusterVersion
 }
 
 // Encode returns a plan for the call's requests, and has Admit reserve memory for their copies of it.

@@ -62,7 +62,7 @@ func TestSavedSearches(t *testing.T) {
 	terminal(both, 1, "payments, personnel", "add", "new", "a")
 	terminal(both, 1, "may not read the dataset payments", "add", "new", "a", "--role=personnel", "--dataset=payments")
 	terminal(both, 0, "zephyr", "delete", "walrus/all", "--role=personnel")
-	for _, bad := range []string{`{}`, `{"name":"a\nb"}`, `{"name":"a","query":"("}`, `{"name":"a","from":"soon"}`, `{"name":"a","zone":"Mars"}`, `{"name":"a","q":"b"}`} {
+	for _, bad := range []string{`{}`, `{"name":"a\nb"}`, `{"name":"a","query":"("}`, `{"name":"a","from":"soon"}`, `{"name":"a","from":"1h","to":"2h"}`, `{"name":"a","zone":"Mars"}`, `{"name":"a","q":"b"}`} {
 		ana.expect(400, post, c.URLs[0]+path, bad)
 	}
 

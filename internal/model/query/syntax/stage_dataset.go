@@ -21,3 +21,10 @@ func (p *parser) implyDataset(q *Query, start int) {
 		p.mentions = slices.DeleteFunc(p.mentions, func(m mention) bool { return m.Name == query.DatasetField && m.Start > start })
 	}
 }
+
+// DropImpliedStage removes a dataset stage that the query's text lacks.
+func (q *Query) DropImpliedStage() {
+	if q.implied != "" {
+		q.Stages, q.implied = slices.DeleteFunc(q.Stages, query.IsDatasetStage), ""
+	}
+}

@@ -111,7 +111,7 @@ func (w *Window) move(offset int64, n int) []byte {
 	if data != nil {
 		w.data, w.start = data, start*Payload
 		if w.Scanning {
-			Prefetch(data[offset-w.start : min(len(data), chunkPages*Payload)])
+			w.prefetchScan(offset)
 		}
 		return w.data[offset-w.start:][:n]
 	}
@@ -136,6 +136,16 @@ func (w *Window) move(offset int64, n int) []byte {
 	}
 	w.start = first * Payload
 	return w.data[offset-w.start:][:n]
+}
+
+// prefetchScan has the processor load the rest of the chunk that the Window has moved to. Chunks lie scattered
+// in memory, and a third of a scan's time would go to finding their memory pages. So it also touches those of the next.
+func (w *Window) prefetchScan(offset int64) {
+	const stride, memoryPage = chunkPages * Payload, 4 << 10
+	for at := 0; at < stride+memoryPage; at += memoryPage {
+		w.Prefetch(w.start+stride+int64(min(at, stride-1)), 1)
+	}
+	Prefetch(w.data[offset-w.start : min(len(w.data), stride)])
 }
 
 func (w *Window) room(size int) []byte {

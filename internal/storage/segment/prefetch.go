@@ -10,8 +10,8 @@ import (
 const (
 	// A search of longSources or more is long, and gets helpers at once. Half an hour of a busy shard has up to 20.
 	longSources = 32
-	// Any other count gets them once it has taken costlyTime.
-	costlyTime = 5 * time.Millisecond
+	// Any other count gets them once it has taken costlyTime, which most never do. Waking one takes a few percent of that.
+	costlyTime = time.Millisecond
 	// maxPrefetch is how many sources the helpers may be ahead, and so how many
 	// reads one search can have waiting for the disk.
 	maxPrefetch = 32

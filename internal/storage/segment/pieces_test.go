@@ -112,8 +112,9 @@ func TestPiecesOfNumbersAndIDsOfEveryLength(t *testing.T) {
 	for size := 1; size <= 66; size += 1 + size/20*6 {
 		for _, alphabet := range []string{"09", "0149", "0123456789", "09af", "09AF"} {
 			padded, unpadded := r.Letters("ghijklmn", 8), r.Letters("ghijklmn", 8)
+			common := r.Letters(alphabet, r.IntN(2)*r.IntN(size))
 			for range 70 + r.IntN(70) {
-				word := r.Letters(alphabet, size)
+				word := common + r.Letters(alphabet, size-len(common))
 				words = append(words, word)
 				messages = append(messages, padded+" "+word+" 17", unpadded+" "+strings.TrimLeft(word[:size-1], "0")+word[size-1:])
 			}

@@ -20,12 +20,27 @@ type comparison struct {
 	last   bool
 }
 
+// addEverySlot is addAlternative for one word, at each slot in turn.
+func (m *Matcher) addEverySlot(word []piece) (always bool) {
+	w := &word[0]
+	for i := range m.slots {
+		// Most slots are ruled out here, without a call.
+		if s := &m.slots[i]; (s.kind != kindNumber || s.spans(w.value)) && m.addAlternative(i, word) {
+			return true
+		}
+	}
+	return false
+}
+
+// spans reports whether a slot's base and width allow a value.
+func (s *slot) spans(x uint64) bool { return x >= s.base && bits.Len64(x-s.base) <= s.width }
+
 // addAlternative adds the comparisons for the slots from first on to be these
 // folded words, unless no entry can pass them. It reports whether every entry does.
-func (m *Matcher) addAlternative(first int, words []string) (always bool) {
+func (m *Matcher) addAlternative(first int, words []piece) (always bool) {
 	start := len(m.comparisons)
-	for i, word := range words {
-		if !m.addComparisons(&m.slots[first+i], word) {
+	for i := range words {
+		if !m.addComparisons(&m.slots[first+i], &words[i]) {
 			m.comparisons = m.comparisons[:start]
 			return false
 		}
@@ -42,20 +57,18 @@ func (m *Matcher) addAlternative(first int, words []string) (always bool) {
 }
 
 // addComparisons adds what it takes for a slot to be a folded word, and reports whether it can be.
-func (m *Matcher) addComparisons(s *slot, word string) bool {
+func (m *Matcher) addComparisons(s *slot, w *piece) bool {
+	word := w.Word
 	switch s.kind {
 	case kindNumber:
-		if len(word) > maxNumberDigits || !ClassOf(word).IsNumber() {
+		if !w.isNumber || len(word) != s.digits && (s.digits != 0 || len(word) > 1 && word[0] == '0') {
 			return false
 		}
-		if len(word) != s.digits && (s.digits != 0 || len(word) > 1 && word[0] == '0') {
-			return false
-		}
-		return m.addOneOf(s, []uint64{decimalValue(word)})
+		return m.addOneOf(s, []uint64{w.value})
 	case kindWord:
-		return m.addOneOf(s, m.wordNumbers(word))
+		return m.addOneOf(s, m.wordNumbers(w))
 	}
-	if len(word) != s.digits || ClassOf(word)&otherLetter != 0 {
+	if len(word) != s.digits || !w.isHex {
 		return false
 	}
 	s.limbs(func(l limb, from int) {
@@ -64,26 +77,32 @@ func (m *Matcher) addComparisons(s *slot, word string) bool {
 	return true
 }
 
-func (m *Matcher) addOneOf(s *slot, values []uint64) bool {
-	c := comparison{limb: limb{near, s.bit[near], s.width}}
-	possible := false
+func (m *Matcher) addOneOf(s *slot, values []uint64) (possible bool) {
 	for _, x := range values {
 		switch {
-		case x < s.base || bits.Len64(x-s.base) > s.width:
+		case !s.spans(x):
+		case s.width == 0:
+			return true
 		case possible:
+			c := &m.comparisons[len(m.comparisons)-1]
 			c.others = append(c.others, x-s.base)
 		default:
-			c.value, possible = x-s.base, true
+			m.comparisons = append(m.comparisons, comparison{limb: limb{near, s.bit[near], s.width}, value: x - s.base})
+			possible = true
 		}
-	}
-	if possible && s.width > 0 {
-		m.comparisons = append(m.comparisons, c)
 	}
 	return possible
 }
 
-// wordNumbers returns the numbers of the slot words that fold to word.
-func (m *Matcher) wordNumbers(word string) []uint64 {
+// wordNumbers returns the numbers of the slot words that fold to a word.
+func (m *Matcher) wordNumbers(w *piece) []uint64 {
+	if m.lastWord != w {
+		m.lastWord, m.lastNumbers = w, m.findWordNumbers(w.Word)
+	}
+	return m.lastNumbers
+}
+
+func (m *Matcher) findWordNumbers(word string) []uint64 {
 	numbers, known := m.words[word]
 	if known {
 		return numbers

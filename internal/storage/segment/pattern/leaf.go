@@ -25,11 +25,11 @@ type Leaf struct {
 	// pattern and variables are the leaf's text, split as a value is. They are
 	// set for a leaf whose text is made of whole words.
 	pattern   string
-	variables []string
+	variables []piece
 	// literal is the longest text that the pattern of every matching value has, if there is one.
 	literal string
 	// outlines has those of each phrase that has any.
-	outlines [][]string
+	outlines [][]outline
 	// runners has idle automata of the leaf.
 	runners sync.Pool
 }
@@ -65,7 +65,7 @@ func NewLeaf(node *query.Node) *Leaf {
 		l.pattern = string(Append(nil, whole))
 		for start, end, class := NextWord(whole, 0); start < end; start, end, class = NextWord(whole, end) {
 			if isVariable(end-start, class) {
-				l.variables = append(l.variables, whole[start:end])
+				l.variables = append(l.variables, newPiece(query.Term{Word: whole[start:end], Starts: true, Ends: true}))
 			}
 		}
 		return l

@@ -23,13 +23,11 @@ type wordShape struct {
 	words []uint64
 }
 
-func (m *Matcher) shapeOf(word string) wordShape {
-	class := ClassOf(word)
-	w := wordShape{size: len(word), isNumber: class.IsNumber() && len(word) <= maxNumberDigits, isHex: class&otherLetter == 0, words: m.wordNumbers(word)}
-	if w.isNumber {
-		w.low, w.high, w.unpadded = decimalValue(word), decimalValue(word), word[0] != '0'
+func (m *Matcher) shapeOf(w *piece) wordShape {
+	return wordShape{
+		size: len(w.Word), low: w.value, high: w.value,
+		isNumber: w.isNumber, unpadded: w.isNumber && w.Word[0] != '0', isHex: w.isHex, words: m.wordNumbers(w),
 	}
-	return w
 }
 
 // fitsAny reports whether one of some rows of the table of slots can hold the word.
@@ -62,11 +60,11 @@ func (m *Matcher) narrowBySlots(groups Range) {
 	if m.leaf.Kind != query.Untyped || len(m.leaf.variables) == 0 || m.located.Count() <= 4*fewGroups {
 		return
 	}
-	word := slices.MaxFunc(m.leaf.variables, func(a, b string) int { return len(a) - len(b) })
-	if len(word) <= tellingBytes {
+	word := slices.MaxFunc(m.leaf.variables, func(a, b piece) int { return len(a.Word) - len(b.Word) })
+	if len(word.Word) <= tellingBytes {
 		return
 	}
-	shape := m.shapeOf(word)
+	shape := m.shapeOf(&word)
 	if like, ok := m.groupsForLike(shape, groups); ok {
 		m.located.And(like)
 	}

@@ -25,6 +25,9 @@ type Matcher struct {
 	// words and pieces remember which of the segment's slot words fit each of the leaf's terms.
 	words  map[string][]uint64
 	pieces []fittingWords
+	// lastNumbers is what words has for lastWord.
+	lastWord    *piece
+	lastNumbers []uint64
 
 	// located has the groups whose patterns may fit. If settled is set, all their entries match.
 	located rowset.Set
@@ -84,8 +87,11 @@ func (m *Matcher) MayMatch(groups Range) bool {
 func (m *Matcher) Match(groups Range, wanted func() rowset.Set, found rowset.Set) {
 	m.wanted, m.found = wanted, found
 	end := groups.First + groups.Count
-	m.prefetchLocated(groups)
+	prefetched := groups.First
 	for i := m.located.Next(groups.First, end); i < end; i = m.located.Next(i+1, end) {
+		if i >= prefetched && groups.Count > fewGroups {
+			prefetched = m.prefetchLocated(i, end)
+		}
 		g := m.groups(Range{i, 1}).at(0)
 		if m.settled {
 			found.AddRange(g.first, g.first+g.entries)
@@ -108,9 +114,9 @@ func (m *Matcher) needle() query.Term {
 	case l.literal != "":
 		return query.Term{Word: l.literal, Starts: true, Ends: true}
 	}
-	for _, t := range l.Words {
-		if !t.Whole() && len(t.Word) >= tellingBytes && ClassOf(t.Word)&otherLetter != 0 && m.wordsFitting(t).Empty() {
-			return t
+	for i := range l.pieces {
+		if p := &l.pieces[i]; !p.Whole() && len(p.Word) >= tellingBytes && !p.isHex && m.wordsFitting(p) == nil {
+			return p.Term
 		}
 	}
 	return query.Term{}
@@ -198,9 +204,7 @@ func (m *Matcher) matchWholeWords() {
 	m.comparisons = m.comparisons[:0]
 	slot, counted, always := 0, 0, false
 	if l.pattern == oneSlot { // It stands at every slot.
-		for ; slot < len(m.slots) && !always; slot++ {
-			always = m.addAlternative(slot, l.variables)
-		}
+		always = m.addEverySlot(l.variables)
 	} else {
 		m.occurrences(l.pattern, true, true, func(at int) bool {
 			slot += bytes.Count(m.pattern[counted:at], []byte{slotMark})

@@ -12,10 +12,11 @@ import (
 
 // This file finds a piece of a word, as in *4123*, in the slots of the current group.
 
-// piece is a term that may be part of a word, prepared for each kind of slot.
+// piece is a folded word or a part of one, prepared for each kind of slot.
 type piece struct {
 	query.Term
-	// hexDigits is nil unless a hexadecimal ID can have the piece.
+	// isHex says that a hexadecimal ID can have the piece. hexDigits is then set, unless the piece is a whole word.
+	isHex     bool
 	hexDigits []packed.Digit
 	// value is the piece as a number, if isNumber.
 	value    uint64
@@ -30,7 +31,8 @@ func newPiece(t query.Term) piece {
 	if p.isNumber {
 		p.value = decimalValue(t.Word)
 	}
-	if !t.Whole() && class&otherLetter == 0 && len(t.Word) <= maxHexDigits {
+	p.isHex = class&otherLetter == 0 && len(t.Word) <= maxHexDigits
+	if p.isHex && !t.Whole() {
 		p.hexDigits = make([]packed.Digit, len(t.Word))
 		for i := range p.hexDigits {
 			p.hexDigits[i] = packed.DigitOf(hexValue(t.Word[i : i+1]))
@@ -65,7 +67,7 @@ func (m *Matcher) keepWithPiece(p *piece, holders []*slot, first int, masks rows
 		case kindNumber:
 			m.keepNumbersWith(p, s, first, part)
 		case kindWord:
-			m.sift(&sieve{limb: limb{near, s.bit[near], s.width}, base: s.base, set: m.wordsFitting(p.Term)}, first, part)
+			m.sift(&sieve{limb: limb{near, s.bit[near], s.width}, base: s.base, set: m.wordsFitting(p)}, first, part)
 		default:
 			m.keepIDsWith(p, s, first, part)
 		}
@@ -92,25 +94,29 @@ func (m *Matcher) mayHold(s *slot, p *piece) bool {
 	case kindNumber:
 		return p.isNumber && p.value <= s.greatest() && len(p.Word) <= s.longest()
 	case kindWord:
-		return m.wordsFitting(p.Term).AnyIn(int(s.base), min(int(s.greatest())+1, m.store.Words))
+		words := m.wordsFitting(p)
+		return words != nil && words.AnyIn(int(s.base), min(int(s.greatest())+1, m.store.Words))
 	}
-	return p.hexDigits != nil && len(p.Word) <= s.digits
+	return p.isHex && len(p.Word) <= s.digits
 }
 
 type fittingWords struct {
-	term  query.Term
+	piece *piece
 	words rowset.Set
 }
 
-// wordsFitting returns the set of the segment's slot words that fit a term.
-func (m *Matcher) wordsFitting(t query.Term) rowset.Set {
-	for i := range m.pieces {
-		if m.pieces[i].term == t {
-			return m.pieces[i].words
+// wordsFitting returns the set of the segment's slot words that have a piece, or nil if none does.
+func (m *Matcher) wordsFitting(p *piece) rowset.Set {
+	for _, known := range m.pieces {
+		if known.piece == p || known.piece.Term == p.Term {
+			return known.words
 		}
 	}
-	set := packed.Padded(m.texts.Fitting(m.store.FirstWord, m.store.FirstWord+m.store.Words, t, m.sets))
-	m.pieces = append(m.pieces, fittingWords{t, set})
+	var set rowset.Set
+	if found := m.texts.Fitting(m.store.FirstWord, m.store.FirstWord+m.store.Words, p.Term, m.sets); !found.Empty() {
+		set = packed.Padded(found)
+	}
+	m.pieces = append(m.pieces, fittingWords{p, set})
 	return set
 }
 
@@ -138,11 +144,18 @@ var tenths = func() (reciprocals [maxNumberDigits + 1]packed.Reciprocal) {
 //
 // A number has 41 if moving its decimal point to the left can make a fraction from .41 up to .42, as 7.4123 has.
 func (m *Matcher) keepNumbersWith(p *piece, s *slot, first int, masks rowset.Set) {
-	// The fractions of numbers of up to exactDigits differ by more than their error.
+	// Fractions of up to exactDigits differ by more than their error.
 	const exactDigits = 9
 	size, longest := len(p.Word), s.longest()
 	if p.Ends {
 		longest = size
+	}
+	for longest >= size && !s.mayHaveBefore(p, longest-size) {
+		longest--
+	}
+	if longest < size {
+		clear(masks)
+		return
 	}
 	low, _ := bits.Div64(p.value, 0, powersOfTen[size])
 	f := packed.Fractions{Reciprocals: tenths[size : longest+1], Low: low - packed.FractionError, Span: math.MaxUint64 / powersOfTen[size]}
@@ -157,6 +170,13 @@ func (m *Matcher) keepNumbersWith(p *piece, s *slot, first int, masks rowset.Set
 			s.keepHaving(p, lanes, masks)
 		}
 	})
+}
+
+// mayHaveBefore reports whether some number within the slot's bounds has the piece just before its last few digits.
+func (s *slot) mayHaveBefore(p *piece, digits int) bool {
+	least, greatest, modulus := s.base/powersOfTen[digits], s.greatest()/powersOfTen[digits], powersOfTen[len(p.Word)]
+	distance, borrow := bits.Sub64(p.value, least%modulus, 0)
+	return distance+borrow*modulus <= greatest-least
 }
 
 // keepHaving tries some of the slot's numbers one by one.

@@ -40,18 +40,16 @@ func (c *Cursor) prefetchDescription(g *group) {
 	c.slotWindow.Prefetch(c.store.Slots+int64(g.firstSlot)*slotBytes, usualBytes/2)
 }
 
-// prefetchLocated has the processor start to load what describes the first of the located groups among these.
-func (m *Matcher) prefetchLocated(groups Range) {
-	const mostGroups = 256
-	if groups.Count <= fewGroups {
-		return
-	}
+// prefetchLocated has the processor start to load what describes the first few of the located groups
+// with from <= number < to. It returns the group after those.
+func (m *Matcher) prefetchLocated(from, to int) (next int) {
+	const mostGroups = 128
 	var room [mostGroups]*[groupBytes]byte
-	rows, end := room[:0], groups.First+groups.Count
-	for i := m.located.Next(groups.First, end); i < end && len(rows) < mostGroups; i = m.located.Next(i+1, end) {
-		row := m.groupWindow.Prefetch(m.store.Groups+int64(i)*groupBytes, groupBytes)
+	rows := room[:0]
+	for next = from; next < to && len(rows) < mostGroups; next = m.located.Next(next+1, to) {
+		row := m.groupWindow.Prefetch(m.store.Groups+int64(next)*groupBytes, groupBytes)
 		if row == nil {
-			break
+			return to
 		}
 		rows = append(rows, (*[groupBytes]byte)(row))
 	}
@@ -59,4 +57,5 @@ func (m *Matcher) prefetchLocated(groups Range) {
 		g := groupTable(rows[i][:]).at(0)
 		m.prefetchDescription(&g)
 	}
+	return next
 }

@@ -24,7 +24,7 @@ func (m *Matcher) matchByTerms() {
 		if walks && !p.Whole() && len(p.Word) < tellingBytes || !p.hasDigit && m.patternHas(p.Word, p.Starts, p.Ends) {
 			continue
 		}
-		test, always := m.testOf(p)
+		test, always := m.testOf(i)
 		switch {
 		case always:
 		case len(test.holders)+len(test.comparisons) == 0:
@@ -55,7 +55,8 @@ func (m *Matcher) matchByTerms() {
 }
 
 // testOf returns the test of a term in the current group, unless every entry passes it. No entry passes an empty one.
-func (m *Matcher) testOf(p *piece) (test termTest, always bool) {
+func (m *Matcher) testOf(term int) (test termTest, always bool) {
+	p := &m.leaf.pieces[term]
 	if !p.Whole() {
 		first := len(m.holders)
 		always = m.addHolders(p)
@@ -65,9 +66,7 @@ func (m *Matcher) testOf(p *piece) (test termTest, always bool) {
 		return termTest{}, false
 	}
 	first := len(m.comparisons)
-	for slot := 0; slot < len(m.slots) && !always; slot++ {
-		always = m.addAlternative(slot, []string{p.Word})
-	}
+	always = m.addEverySlot(m.leaf.pieces[term : term+1])
 	return termTest{comparisons: m.comparisons[first:]}, always
 }
 

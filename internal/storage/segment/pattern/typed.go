@@ -55,8 +55,8 @@ func (m *Matcher) matchTyped() {
 
 // hasPaddedNumber reports whether one of the leaf's variable words is not a plain integer, as 007 and 1e3 are not.
 func (l *Leaf) hasPaddedNumber() bool {
-	for _, word := range l.variables {
-		if !ClassOf(word).IsNumber() || len(word) > 1 && word[0] == '0' {
+	for _, v := range l.variables {
+		if word := v.Word; !ClassOf(word).IsNumber() || len(word) > 1 && word[0] == '0' {
 			return true
 		}
 	}

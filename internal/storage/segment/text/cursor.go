@@ -98,7 +98,7 @@ func (c *Cursor) decode(number int, b *block) {
 	b.text = c.decompress(b.text, number)
 	r := codec.NewReader(b.text)
 	for r.Len() > 0 {
-		size := len(r.Bytes(r.Count()))
+		size := len(r.Sized())
 		end := len(b.text) - r.Len()
 		b.bounds = append(b.bounds, run{uint32(end - size), uint32(end)})
 	}

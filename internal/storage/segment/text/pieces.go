@@ -61,7 +61,7 @@ func isShortenedKey(key string) bool { return len(key) == keptBytes+4 && key[kep
 // eachChunk calls visit with each chunk of some runs.
 func (c *Cursor) eachChunk(runs []run, visit func(chunk []byte)) {
 	// Some chunks are read at once, which takes fewer system calls than the window's own guesses.
-	const bytesAtOnce = 48 << 10
+	const bytesAtOnce, prefetchedBytes = 48 << 10, 2 * page.Payload
 	var offsets packed.Values
 	lane := -1
 	offsetOf := func(chunk uint32) int64 {
@@ -71,7 +71,11 @@ func (c *Cursor) eachChunk(runs []run, visit func(chunk []byte)) {
 		}
 		return int64(offsets[chunk%packed.LaneValues])
 	}
-	for _, r := range runs {
+	for i, r := range runs {
+		if i+1 < len(runs) {
+			next := int64(c.offsets.Get(int(runs[i+1].from)))
+			c.chunks.Prefetch(next, int(min(c.offsets.Get(int(runs[i+1].to))-uint64(next), prefetchedBytes)))
+		}
 		start := offsetOf(r.from)
 		c.chunks.At(start, min(int(int64(c.offsets.Get(int(r.to)))-start), bytesAtOnce))
 		for chunk := r.from; chunk < r.to; chunk++ {

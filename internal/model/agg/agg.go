@@ -202,7 +202,12 @@ func (p *Plan) conditionFor(filter *query.Node) int {
 func (p *Plan) IsNumeric(state int) bool { return p.slots[state].takes == numbers }
 
 // Text returns a value of one of Fields as the statistics take it.
-func (p *Plan) Text(field int, value string) string { return GroupOf(p.Fields[field], value) }
+func (p *Plan) Text(field int, value string) string {
+	if p.KeepsCase {
+		return value
+	}
+	return GroupOf(p.Fields[field], value)
+}
 
 // NewStates returns the states of a cell with no lines.
 func (p *Plan) NewStates() States {

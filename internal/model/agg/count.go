@@ -56,7 +56,7 @@ func (p *Plan) RanksByLines() bool {
 
 // IsPlainCount reports whether a count by at most one field says all that the stage asks.
 func (p *Plan) IsPlainCount() bool {
-	return len(p.slots) == 0 && (len(p.By) == 0 || len(p.By) == 1 && !p.IsBinned(0))
+	return len(p.slots) == 0 && (len(p.By) == 0 || len(p.By) == 1 && !p.IsBinned(0) && !p.KeepsCase) && p.Phase == 0
 }
 
 // FoldsCase reports whether counts and statistics take a field's values in lower case, so that ERROR and error are one.

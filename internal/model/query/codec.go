@@ -179,6 +179,8 @@ func (c *codec) nodeFields(n **Node) {
 	built, err := w.build(&c.budget)
 	if err != nil {
 		c.refuse("%w", err)
+	} else if w.flags&flagVerbatim != 0 {
+		built = built.Verbatim()
 	}
 	*n = built
 }

@@ -15,7 +15,7 @@ type wireNode struct {
 	pieces       []Piece
 }
 
-// The flags of a wireNode. The last four are those of a Literal.
+// The flags of a wireNode. Those from flagLiteral to flagEndsWord are a Literal's.
 const (
 	flagSpelled = 1 << iota
 	flagWhole
@@ -23,6 +23,7 @@ const (
 	flagAnyCase
 	flagStartsToken
 	flagEndsWord
+	flagVerbatim
 )
 
 func flagIf(set bool, flag uint8) uint8 {
@@ -43,6 +44,7 @@ func wireNodeOf(n *Node) wireNode {
 		l := n.literal
 		w.value, w.flags = l.Text, flagLiteral|flagIf(l.AnyCase, flagAnyCase)|flagIf(l.StartsToken, flagStartsToken)|flagIf(l.EndsWord, flagEndsWord)
 	}
+	w.flags |= flagIf(n.verbatim, flagVerbatim)
 	return w
 }
 

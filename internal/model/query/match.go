@@ -65,7 +65,7 @@ func (n *Node) MatchField(stored, v string, meter *Meter) bool {
 	if n.Field == "" || n.Field == stored {
 		return n.MatchMetered(v, meter)
 	}
-	if !n.Reaches(stored) {
+	if n.verbatim || !n.Reaches(stored) {
 		return false
 	}
 	meter.Spend(1 + len(v))
@@ -79,6 +79,9 @@ func (n *Node) MatchValue(v string) bool { return n.MatchMetered(v, nil) }
 // MatchMetered is MatchValue with its work counted, so that it can be paused.
 func (n *Node) MatchMetered(v string, meter *Meter) bool {
 	meter.Spend(1 + len(v))
+	if n.verbatim {
+		return n.matchVerbatim(v, meter)
+	}
 	if n.Op == In {
 		return n.hasMember(v) || isArray(v) && n.matchElements(v, "", meter)
 	}

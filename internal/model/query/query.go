@@ -67,6 +67,9 @@ type Node struct {
 	// Subquery is that of an In leaf whose values are not yet known.
 	Subquery *Plan
 
+	// verbatim is set by Verbatim.
+	verbatim bool
+
 	members    string     // of an In leaf: the hashes of its values, in order
 	spelled    bool       // a value of the leaf's Kind must also be spelled as Value is, letter case aside
 	ascii      bool       // Folded, or an Exact leaf's Value, is ASCII

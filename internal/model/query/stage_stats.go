@@ -18,6 +18,10 @@ const (
 type Stats struct {
 	Functions []Function
 	By        []Group
+	// KeepsCase takes a level as it is stored, so that ERROR and error are two groups.
+	KeepsCase bool
+	// Phase is how many nanoseconds after a multiple of its length each step starts.
+	Phase int64
 }
 
 // Group is one of the things that a stats stage goes by.
@@ -49,6 +53,8 @@ func (s *Stats) walk(c *codec) {
 		}
 	})
 	s.walkGroups(c)
+	pb.Bool(c.Codec, 4, &s.KeepsCase)
+	pb.Uint(c.Codec, 5, &s.Phase)
 	if len(s.Functions) == 0 || len(s.Functions) > MaxFunctions || len(s.By) > MaxByFields {
 		c.refuse("stats takes 1 to %d functions, and at most %d fields to go by", MaxFunctions, MaxByFields)
 	}
@@ -105,7 +111,7 @@ func (s *Stats) Columns() (c Columns) {
 
 // MapLeaves returns a new stage, in whose conditions each leaf is replaced.
 func (s *Stats) MapLeaves(change func(leaf *Node) *Node) *Stats {
-	mapped := &Stats{Functions: slices.Clone(s.Functions), By: s.By}
+	mapped := &Stats{Functions: slices.Clone(s.Functions), By: s.By, KeepsCase: s.KeepsCase, Phase: s.Phase}
 	for i, f := range s.Functions {
 		if f.If != nil {
 			mapped.Functions[i].If = f.If.mapLeaves(change)

@@ -60,8 +60,11 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
+// Calls serve the endpoints that other protocols build on.
+type Calls struct{ Tail, Fields func(*search.Call) error }
+
 // Routes adds the endpoints to a gateway's mux.
-func Routes(mux *http.ServeMux, s *search.Service) {
+func Routes(mux *http.ServeMux, s *search.Service) Calls {
 	tails := pollers{service: s, wideRounds: make(chan struct{}, maxWideRounds), byDatasets: map[line.DatasetList]*poller{}}
 	tail := func(c *search.Call) error { return serveTail(c, &tails) }
 	var known knownNames
@@ -71,6 +74,7 @@ func Routes(mux *http.ServeMux, s *search.Service) {
 		mux.Handle("GET /api/v1/"+name, s.Endpoint(name, handler))
 		mux.Handle("POST /api/v1/"+name, s.Endpoint(name, handler))
 	}
+	return Calls{Tail: tail, Fields: fields}
 }
 
 // parked serves all of the process's stores.

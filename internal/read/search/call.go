@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/fair"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/admit"
@@ -89,7 +90,9 @@ type Call struct {
 	// sumUntil, if set, is when a sum of cells must be given up, so that there is time to answer without the rest.
 	sumUntil scatter.Time
 
-	// parsed is the q parameter, unless the call has a plan from elsewhere. planBytes is the size of its plan.
+	// given, unless it is nil, is a plan from another language, which takes the place of the q parameter.
+	given *query.Plan
+	// parsed is the call's query, unless it is an inner one. planBytes is the size of its plan.
 	parsed    *syntax.Query
 	planBytes int
 	// wantsAdvice asks for the hints that depend on stored lines. matched then counts the answer's lines.

@@ -31,8 +31,8 @@ func (s *Service) Routes(mux *http.ServeMux) {
 // Endpoint makes a handler that Runs serve. A refusal is a 400, or a 429 for ErrBusy.
 func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		budget := s.newBudget(r)
-		if err := readForm(w, r); err != nil {
+		budget := s.NewBudget(r)
+		if err := ReadForm(w, r); err != nil {
 			s.metrics.count(name, "invalid")
 			refuse(w, name, &Refusal{Err: err})
 			return
@@ -49,15 +49,15 @@ func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
 
 // Select returns the selection for a request that r carried.
 func (s *Service) Select(r *http.Request, request api.DeleteRequest) *Selection {
-	return s.newSelection(r.Context(), func() scatter.Budget { return s.newBudget(r) }, request)
+	return s.newSelection(r.Context(), func() scatter.Budget { return s.NewBudget(r) }, request)
 }
 
 // usualRoundTrip is left out of a client's round trip, since delayed acknowledgements alone can make it that long.
 const usualRoundTrip = 50 * time.Millisecond
 
-// newBudget starts a request's time from when the machine received it, and allows for the way
+// NewBudget starts a request's time from when the machine received it, and allows for the way
 // there and back. On a gateway that is flooded with work or packets, each can be most of a second.
-func (s *Service) newBudget(r *http.Request) scatter.Budget {
+func (s *Service) NewBudget(r *http.Request) scatter.Budget {
 	var unread, roundTrip time.Duration
 	if s.config.Delays != nil {
 		unread, roundTrip = s.config.Delays(r)
@@ -66,7 +66,8 @@ func (s *Service) newBudget(r *http.Request) scatter.Budget {
 	return scatter.Budget{Arrival: fanout.Now() - unread, Lag: s.cluster.Lag() + max(roundTrip-usualRoundTrip, 0)/2}
 }
 
-func readForm(w http.ResponseWriter, r *http.Request) error {
+// ReadForm fills in a request's Form, from its URL and its body.
+func ReadForm(w http.ResponseWriter, r *http.Request) error {
 	if r.ContentLength > maxFormBytes { // A client that awaits "100 Continue" is then spared sending it.
 		return &http.MaxBytesError{Limit: maxFormBytes}
 	}
@@ -85,20 +86,29 @@ func readForm(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// StatusOf returns the HTTP status for the error of a Refusal.
+func StatusOf(err error) int {
+	switch {
+	case errors.Is(err, ErrForbidden):
+		return http.StatusForbidden
+	case errors.Is(err, errNoMap):
+		return http.StatusServiceUnavailable
+	case errors.Is(err, ErrBusy):
+		return http.StatusTooManyRequests
+	}
+	return http.StatusBadRequest
+}
+
 func refuse(w http.ResponseWriter, name string, refusal *Refusal) {
 	err := refusal.Err
-	status, body := http.StatusBadRequest, any(api.Error{Error: err.Error()})
+	status, body := StatusOf(err), any(api.Error{Error: err.Error()})
 	switch mistake, inQuery := errors.AsType[*syntax.Error](err); {
 	case inQuery:
 		body = api.Error{Error: err.Error(), Position: &mistake.Offset}
-	case errors.Is(err, ErrForbidden):
-		status = http.StatusForbidden
-	case errors.Is(err, errNoMap):
-		status = http.StatusServiceUnavailable
 	case refusal.Busy != nil && name == scrapeName:
 		status, body = http.StatusServiceUnavailable, refusal.Busy // as for any other answer that is not complete
 	case refusal.Busy != nil:
-		status, body = http.StatusTooManyRequests, refusal.Busy
+		body = refusal.Busy
 	}
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		w.Header().Set("Retry-After", "1")

@@ -51,8 +51,12 @@ func (c *Call) encodeResolved(plan *query.Plan) (query.Encoded, error) {
 	return c.Encode(plan)
 }
 
-// parse returns the plan for the q parameter, and notes its hints.
+// parse returns the call's given plan, or else that for the q parameter, whose hints it notes.
 func (c *Call) parse() (*query.Plan, error) {
+	if c.given != nil {
+		c.parsed = &syntax.Query{Plan: c.given, Source: "*"}
+		return c.given, nil
+	}
 	parsed, err := syntax.Parse(c.Form.Get("q"))
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -17,9 +18,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/read/loki"
 	"github.com/shardlight/shardlight/internal/server/gateway"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 	"github.com/shardlight/shardlight/internal/testing/provider"
@@ -46,37 +49,52 @@ var questions = map[string][]string{
 	"/api/v1/fields":   {"", "prefix=only", "limit=3", "field=host", "field=only_MARK", "field=host&prefix=MARK"},
 	"/api/v1/overview": {"q=*&newest=3&step=10s&by=level&names=50&field=host&field=only_MARK"},
 	"/api/v1/context":  {"ANCHOR&before=5&after=5&window=1m", "ANCHOR&before=0&after=0"},
+
+	"/loki/api/v1/query":                        {`query=sum by (host, only_MARK) (count_over_time({}[1m]))`, `query=max_over_time({} | unwrap n [1m]) by ()`},
+	"/loki/api/v1/query_range":                  {`query={}`, `query={}&limit=3`, `query={} |= "MARK" | logfmt`, `query={only_MARK=~".+"}`, `query=rate({}[20s])&step=10s`},
+	"/loki/api/v1/labels":                       {"", `query={only_MARK!=""}`},
+	"/loki/api/v1/label/{name}/values":          {""},
+	"/loki/api/v1/series":                       {"", `match[]={host=~"MARK.*"}`},
+	"/loki/api/v1/index/stats":                  {`query={}`},
+	"/loki/api/v1/index/volume":                 {`query={host=~".+"}`},
+	"/loki/api/v1/detected_labels":              {""},
+	"/loki/api/v1/detected_fields":              {`query={}`},
+	"/loki/api/v1/detected_field/{name}/values": {`query={}`},
+	"/loki/api/v1/patterns":                     {`query={}&step=10s`},
 }
 
 // otherRoutes say what a role that is no admin gets from each of the other routes.
 var otherRoutes = map[string]int{
-	"GET /api/v1/tail":                 0, // See checkTails.
-	"POST /api/v1/tail":                0,
-	"GET /api/v1/cluster":              200,
-	"/api/v1/cluster":                  200,
-	"GET /api/v1/parse":                200,
-	"POST /api/v1/parse":               200,
-	"/api/v1/parse":                    200,
-	"GET /api/v1/me":                   200,
-	"GET /api/v1/searches":             200, // searches_test.go tries these three with each role.
-	"POST /api/v1/searches":            400,
-	"POST /api/v1/searches/delete":     400,
-	"GET /healthz":                     200,
-	"GET /ready":                       200,
-	"GET /api/v1/signin/offer":         200,
-	"GET /api/v1/signin":               0, // These three take no token, and signing out would end the test's.
-	"GET /api/v1/signin/callback":      0,
-	"POST /api/v1/signin/token":        0,
-	"POST /api/v1/signout":             0,
-	"/":                                200,
-	"/api/":                            404,
-	"GET /metrics":                     403,
-	"/api/v1/admin/":                   403,
-	"/api/v1/admin/backup/":            403,
-	"POST /api/v1/admin/delete":        403,
-	"POST /api/v1/admin/flush":         403,
-	"GET /api/v1/admin/settings":       403,
-	"GET /api/v1/admin/tokens/revoked": 403,
+	"GET /api/v1/tail":                  0, // See checkTails.
+	"POST /api/v1/tail":                 0,
+	"GET /api/v1/cluster":               200,
+	"/api/v1/cluster":                   200,
+	"GET /api/v1/parse":                 200,
+	"POST /api/v1/parse":                200,
+	"/api/v1/parse":                     200,
+	"GET /api/v1/me":                    200,
+	"GET /api/v1/searches":              200, // searches_test.go tries these three with each role.
+	"POST /api/v1/searches":             400,
+	"POST /api/v1/searches/delete":      400,
+	"GET /healthz":                      200,
+	"GET /ready":                        200,
+	"GET /api/v1/signin/offer":          200,
+	"GET /api/v1/signin":                0, // These three take no token, and signing out would end the test's.
+	"GET /api/v1/signin/callback":       0,
+	"POST /api/v1/signin/token":         0,
+	"POST /api/v1/signout":              0,
+	"/":                                 200,
+	"/api/":                             404,
+	"GET /metrics":                      403,
+	"/api/v1/admin/":                    403,
+	"/api/v1/admin/backup/":             403,
+	"POST /api/v1/admin/delete":         403,
+	"POST /api/v1/admin/flush":          403,
+	"GET /api/v1/admin/settings":        403,
+	"GET /api/v1/admin/tokens/revoked":  403,
+	"GET /loki/api/v1/tail":             0,
+	"GET /loki/api/v1/drilldown-limits": 200,
+	"/loki/api/v1/":                     404,
 
 	"POST /api/v1/admin/{operation...}": 403,
 }
@@ -119,6 +137,7 @@ type forbidding struct {
 // ask returns the reply to a read, and a function that gives its body. Only a proxy's token makes anything of the user's name.
 func (v *visitor) ask(method, address string, params url.Values) (*http.Response, func() string) {
 	v.t.Helper()
+	address = strings.Replace(address, "{name}", "host", 1)
 	r, _ := http.NewRequest(method, address+"?"+params.Encode(), nil)
 	if method == http.MethodPost {
 		r, _ = http.NewRequest(method, address, strings.NewReader(params.Encode()))
@@ -192,7 +211,11 @@ func (f *forbidding) answers(r reader, start time.Time, anchors map[string]strin
 				if err != nil {
 					f.t.Fatal(err)
 				}
-				if !params.Has("id") {
+				if strings.HasPrefix(path, loki.Prefix) {
+					params.Set("start", start.Format(time.RFC3339))
+					params.Set("end", start.Add(time.Minute).Format(time.RFC3339))
+					params.Set("time", params.Get("end"))
+				} else if !params.Has("id") {
 					params.Set("from", start.Format(time.RFC3339))
 					params.Set("to", start.Add(time.Minute).Format(time.RFC3339))
 				}
@@ -309,7 +332,7 @@ func TestNothingOfAForbiddenDatasetShows(t *testing.T) {
 		f.checkTails(r)
 	}
 	for _, v := range []*visitor{f.sender, with("--scope=ingest"), with("--scope=metrics"), with("--role=unknown")} {
-		for _, path := range append(slices.Collect(maps.Keys(questions)), "/api/v1/tail", "/api/v1/cluster") {
+		for _, path := range append(slices.Collect(maps.Keys(questions)), "/api/v1/tail", "/loki/api/v1/tail", "/api/v1/cluster") {
 			v.expect(403, http.MethodGet, f.URLs[0]+path, "")
 		}
 	}
@@ -325,6 +348,9 @@ func TestNothingOfAForbiddenDatasetShows(t *testing.T) {
 	}
 	awaitLog(t, f.Gateways[0], `"action":"count"`, `"who":"ana@example.com"`, `"datasets":"personnel"`)
 	awaitLog(t, f.Gateways[0], `"action":"count"`, `"who":"ana@example.com"`, `"verdict":"denied"`, "dataset=till")
+	awaitLog(t, f.Gateways[0], `"action":"/loki/api/v1/query_range"`, `"who":"ana@example.com"`, `"datasets":"personnel"`, `"q":"{}"`, `"verdict":"complete"`, `"lines":48`)
+	awaitLog(t, f.Gateways[0], `"action":"/loki/api/v1/series"`, `"who":"ana@example.com"`, `"verdict":"denied"`)
+	awaitLog(t, f.Gateways[0], `"action":"/loki/api/v1/tail"`, `"who":"ana@example.com"`, `"datasets":"personnel"`)
 }
 
 var (
@@ -374,7 +400,11 @@ func (f *forbidding) checkWhatAnAdminHandsOver(r reader, start time.Time) {
 func (f *forbidding) checkRefusals(r reader) {
 	for _, path := range append(slices.Collect(maps.Keys(questions)), "/api/v1/tail") {
 		ask := func(datasets ...string) string {
-			return r.read(http.MethodPost, f.URLs[0]+path, url.Values{"dataset": datasets, "timeout": {"1s"}})
+			params := url.Values{"dataset": datasets, "timeout": {"1s"}}
+			if strings.HasPrefix(path, loki.Prefix+"query") {
+				params.Set("query", "rate({}[1m])")
+			}
+			return r.read(http.MethodPost, f.URLs[0]+path, params)
 		}
 		for name, dataset := range map[string]string{"default": "default", "payments": "payments", "till": "payments", "personnel": "personnel"} {
 			if slices.Contains(r.may, dataset) {
@@ -423,6 +453,7 @@ func (f *forbidding) checkTails(r reader) {
 	closer.Close()
 	live, closer := follow(r.visitor, http.MethodGet, nil)
 	defer closer.Close()
+	defer f.followLoki(r)()
 	for dataset := range marks {
 		if !slices.Contains(r.may, dataset) {
 			f.load(dataset, time.Now())
@@ -448,6 +479,35 @@ func (f *forbidding) checkTails(r reader) {
 			}
 			if !records.Scan() {
 				f.t.Fatalf("a tail ended after %d lines", lines)
+			}
+		}
+	}
+}
+
+// RoundTrip lets a visitor open a WebSocket.
+func (v *visitor) RoundTrip(r *http.Request) (*http.Response, error) { return v.do(r), nil }
+
+// followLoki opens Loki's tail, which starts with stored lines. Its result sends a last line, and reads on until that.
+func (f *forbidding) followLoki(r reader) (check func()) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), clustertest.Patience)
+	conn, _, err := websocket.Dial(ctx, f.URLs[0]+loki.Prefix+"tail?since=6h", &websocket.DialOptions{HTTPClient: &http.Client{Transport: r.visitor}}) //nolint:bodyclose // Dial does
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	conn.SetReadLimit(-1)
+	return func() {
+		defer cancel()
+		defer conn.CloseNow() //nolint:errcheck // it may be closed already
+		last := rand.Text()
+		f.sender.expect(200, http.MethodPost, f.URLs[0]+"/api/v1/ingest?dataset="+r.may[0], last)
+		for {
+			_, message, err := conn.Read(ctx)
+			if err != nil {
+				f.t.Fatal(err)
+			}
+			r.checkNoMark("Loki's tail", string(message))
+			if strings.Contains(string(message), last) {
+				return
 			}
 		}
 	}

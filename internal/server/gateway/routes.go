@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/member"
 	"github.com/shardlight/shardlight/internal/read/explore"
+	"github.com/shardlight/shardlight/internal/read/loki"
 	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/web"
@@ -39,7 +40,7 @@ func routes(env *member.Env, maps *agent.Agent, searches *search.Service, sender
 func apiRoutes(maps *agent.Agent, searches *search.Service) *http.ServeMux {
 	api := http.NewServeMux()
 	searches.Routes(api)
-	explore.Routes(api, searches)
+	loki.Routes(api, searches, explore.Routes(api, searches), settingsOf(maps))
 	maps.Routes(api)
 	web.Routes(api)
 	api.Handle("GET /api/v1/admin/tokens/revoked", listRevoked(settingsOf(maps)))
@@ -68,6 +69,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	scoped.Handle("POST /api/v1/admin/flush", trail.Wrap(env.Guard.Wrap(creds.Admin, member.LetInWhole(serveFlush(archives, maps.Current)))))
 	searching := env.Guard.Wrap(creds.Search, small)
 	scoped.Handle("/api/", trail.Wrap(searching))
+	scoped.Handle(loki.Prefix, trail.Wrap(searching))
 	// The page asks for these two all the time, and they read no lines.
 	scoped.Handle("/api/v1/parse", searching)
 	scoped.Handle("/api/v1/cluster", searching)

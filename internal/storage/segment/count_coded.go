@@ -194,7 +194,7 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 		}
 	}
 	rows, bare := n.splitBare(c, sets, rows)
-	if !g.divideBySteps(rows, c.Steps(n.span, n.counts.Step)) {
+	if !g.divideBySteps(rows, c.Steps(n.span, n.counts.Step, n.counts.phase())) {
 		return nil
 	}
 	for _, column := range s.by {
@@ -204,7 +204,7 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 	}
 	s.groups, s.groupOf = g.groups, g.of
 	if bare != nil {
-		for _, cell := range tally(c, sets, bare, bare.Count(), c.Steps(n.span, 0), s.by[0]) {
+		for _, cell := range tally(c, sets, bare, bare.Count(), c.Steps(n.span, 0, 0), s.by[0]) {
 			s.groups = append(s.groups, rowGroup{codes: []uint32{cell.code}, lines: cell.lines})
 		}
 	}

@@ -50,7 +50,7 @@ func (n *counter) valuesByText(c table.Cursor, rows []uint32) []fieldValues {
 		fields[i].numbers = make([]uint32, len(rows))
 	}
 	n.plan.readFields(c, names, rows, func(i, field int, text string) {
-		number, _ := texts[field].Add(agg.GroupOf(names[field], text))
+		number, _ := texts[field].Add(n.counts.text(field, text))
 		fields[field].numbers[i] = uint32(number + 1)
 	})
 	for i := range fields {
@@ -103,7 +103,7 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 		c.Origins(rows, origins)
 	}
 	if counts.Step != 0 {
-		groups.divideBy(func(i int) int64 { return table.StepStart(origins[i].Time, counts.Step) })
+		groups.divideBy(func(i int) int64 { return table.ShiftedStepStart(origins[i].Time, counts.Step, counts.phase()) })
 	}
 	if diverted {
 		groups.divideBy(func(i int) int64 { return int64(origins[i].Batch) })
@@ -119,7 +119,7 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 			key = agg.AppendKey(key, f.values[f.numbers[first]])
 		}
 		if counts.Step != 0 {
-			step = counts.StepOf(table.StepStart(origins[first].Time, counts.Step))
+			step = counts.StepOf(table.ShiftedStepStart(origins[first].Time, counts.Step, counts.phase()))
 		}
 		if diverted {
 			into = n.divertedCounts(c, origins[first].Batch).Cells

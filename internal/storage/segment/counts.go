@@ -64,6 +64,17 @@ func (c *Counts) fields() []string {
 	return nil
 }
 
+// text returns a value of one of those fields as the count takes it.
+func (c *Counts) text(field int, value string) string {
+	if c.Stats != nil {
+		return c.Stats.Text(field, value)
+	}
+	return agg.GroupOf(c.By, value)
+}
+
+// phase is that of the steps of Stats, and is less than a step.
+func (c *Counts) phase() int64 { return max(min(c.Stats.Phase, c.Step-1), 0) }
+
 // A value of up to shortValue bytes takes less memory than the rest of its bucket.
 const shortValue = 64
 

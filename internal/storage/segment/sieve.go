@@ -106,7 +106,7 @@ func (n *counter) siftedCells(c table.Cursor, sets *rowset.Arena, rows rowset.Se
 	case counts.Sieve.filling:
 		return nil
 	case counts.Step > 0:
-		cells = tally(c, sets, rows, rows.Count(), c.Steps(n.span, counts.Step), n.column)
+		cells = tally(c, sets, rows, rows.Count(), c.Steps(n.span, counts.Step, 0), n.column)
 		return slices.DeleteFunc(cells, func(cell cell) bool { return lines[cell.code] == 0 })
 	}
 	for code, own := range lines {

@@ -66,7 +66,7 @@ func (p *Plan) tally(t table.Table, c table.Cursor, sets *rowset.Arena, rows row
 		}
 		cells = cellsOfStreams(streams, column, c.Columns()[column].Entries, found.streams)
 	} else {
-		cells = tally(c, sets, rows, count, c.Steps(span, key.step), column)
+		cells = tally(c, sets, rows, count, c.Steps(span, key.step, 0), column)
 	}
 	if whole && len(cells) <= maxStoredCells {
 		kept := found.tallies[max(0, len(found.tallies)+1-maxStoredTallies):]

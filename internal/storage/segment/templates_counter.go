@@ -59,7 +59,7 @@ func (n *templateCounter) Next() (done bool, err error) {
 				continue
 			}
 			if cells == nil {
-				cells = &cellFinder{counter: n, steps: c.Steps(n.span, n.step), lane: -1}
+				cells = &cellFinder{counter: n, steps: c.Steps(n.span, n.step, 0), lane: -1}
 			}
 			n.count(stretches, cells)
 			n.countDiverted(c, stretches)

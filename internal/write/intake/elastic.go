@@ -25,7 +25,7 @@ var ownPaths = []string{"/metrics", "/healthz", "/ready"}
 // part such as _bulk or _doc early in the path, or else check or create an index.
 func isElastic(r *http.Request) bool {
 	path := r.URL.Path
-	if strings.HasPrefix(path, "/api/") || slices.Contains(ownPaths, path) {
+	if strings.HasPrefix(path, "/api/") || strings.HasPrefix(path, "/loki/api/") || slices.Contains(ownPaths, path) {
 		return strings.HasSuffix(path, "/_bulk") || strings.HasSuffix(path, "/_doc")
 	}
 	return strings.Contains(path, "/_") || (r.Method == http.MethodHead || r.Method == http.MethodPut) && isIndexPath(r)

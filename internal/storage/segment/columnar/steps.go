@@ -15,7 +15,7 @@ type steps struct {
 	starts []int64
 }
 
-func (c *cursor) Steps(span table.Span, length int64) table.Steps {
+func (c *cursor) Steps(span table.Span, length, phase int64) table.Steps {
 	from, to := c.ranksDuring(span)
 	usual := len(c.segment.intervals) + 1
 	s := &steps{cursor: c, bounds: append(make([]uint64, 0, usual), uint64(from)), starts: make([]int64, 0, usual)}
@@ -25,8 +25,8 @@ func (c *cursor) Steps(span table.Span, length int64) table.Steps {
 		if rank > c.segment.firstRank(interval) {
 			time = c.segment.timeOf(c.times.Get(rank))
 		}
-		rank = min(to, c.rankAfter(table.StepOf(time, length).Last))
-		s.starts, s.bounds = append(s.starts, table.StepStart(time, length)), append(s.bounds, uint64(rank))
+		rank = min(to, c.rankAfter(table.ShiftedStepOf(time, length, phase).Last))
+		s.starts, s.bounds = append(s.starts, table.ShiftedStepStart(time, length, phase)), append(s.bounds, uint64(rank))
 		c.file.Meter.Spend(packed.LaneValues)
 	}
 	return s

@@ -64,6 +64,7 @@ func (c *cursor) FewDuring(span table.Span, out rowset.Set) bool {
 type steps struct {
 	*cursor
 	length  int64
+	phase   int64
 	starts  []int64
 	numbers map[int64]int
 	// latest is the number of the step that was met last, and span its times.
@@ -71,8 +72,8 @@ type steps struct {
 	span   table.Span
 }
 
-func (c *cursor) Steps(_ table.Span, length int64) table.Steps {
-	s := &steps{cursor: c, length: length, numbers: map[int64]int{}}
+func (c *cursor) Steps(_ table.Span, length, phase int64) table.Steps {
+	s := &steps{cursor: c, length: length, phase: phase, numbers: map[int64]int{}}
 	if s.Single() {
 		s.enter(0)
 	}
@@ -88,13 +89,13 @@ func (s *steps) enter(time int64) {
 	if len(s.starts) > 0 && s.span.First <= time && time <= s.span.Last {
 		return
 	}
-	start := table.StepStart(time, s.length)
+	start := table.ShiftedStepStart(time, s.length, s.phase)
 	number, known := s.numbers[start]
 	if !known {
 		number = len(s.starts)
 		s.numbers[start], s.starts = number, append(s.starts, start)
 	}
-	s.latest, s.span = number, table.StepOf(time, s.length)
+	s.latest, s.span = number, table.ShiftedStepOf(time, s.length, s.phase)
 }
 
 func (s *steps) Count(rows rowset.Set, add func(step int, lines uint32)) {

@@ -129,7 +129,8 @@ type Cursor interface {
 	FewDuring(span Span, out rowset.Set) bool
 	// Steps divides rows, whose times must lie in the span, into steps of this
 	// length, which are aligned to the Unix epoch. With a length of 0 they are all one step.
-	Steps(span Span, length int64) Steps
+	// The steps are as in ShiftedStepOf.
+	Steps(span Span, length, phase int64) Steps
 	// Order returns some of the matches that lie in keys, in key order or in reverse, with none
 	// skipped from that end. It aims for want. It returns at least one, unless it reports that they are all.
 	Order(matches rowset.Set, keys Range, descending bool, want int) (rows []uint32, all bool)
@@ -195,12 +196,19 @@ func CountBySplitting(s Steps, rows rowset.Set, add func(step int, lines uint32)
 
 // StepOf returns the step of the given length that holds a time. The first
 // and last steps that an int64 can express are cut short. With a length of 0 it is all time.
-func StepOf(time, length int64) Span {
+func StepOf(time, length int64) Span { return ShiftedStepOf(time, length, 0) }
+
+// ShiftedStepOf is StepOf for steps that start later by a phase, which is less than their length.
+func ShiftedStepOf(time, length, phase int64) Span {
 	all := Span{line.MinKey.Time, line.MaxKey.Time}
 	if length == 0 {
 		return all
 	}
 	past := time % length
+	if past < 0 {
+		past += length
+	}
+	past -= phase
 	if past < 0 {
 		past += length
 	}
@@ -215,11 +223,14 @@ func StepOf(time, length int64) Span {
 }
 
 // StepStart returns the time by which a count names the step that holds a time.
-func StepStart(time, length int64) int64 {
+func StepStart(time, length int64) int64 { return ShiftedStepStart(time, length, 0) }
+
+// ShiftedStepStart is StepStart for the steps of ShiftedStepOf.
+func ShiftedStepStart(time, length, phase int64) int64 {
 	if length == 0 {
 		return 0
 	}
-	return StepOf(time, length).First
+	return ShiftedStepOf(time, length, phase).First
 }
 
 // Leaf is one leaf of a query, prepared for any table. It is immutable.

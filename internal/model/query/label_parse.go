@@ -1,0 +1,284 @@
+package query
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
+
+func init() {
+	registerLineStage(func() LineStage { return new(JSONLabels) })
+	registerLineStage(func() LineStage { return new(LogfmtLabels) })
+	registerLineStage(func() LineStage { return new(RegexpLabels) })
+	registerLineStage(func() LineStage { return new(PatternLabels) })
+}
+
+// labelParser is embedded in the stages that make labels from the message.
+type labelParser struct{ labelStage }
+
+func (labelParser) Reads() Fields { return Fields{Names: []string{MessageField}} }
+
+// addParsed gives a line a label from its text. Ingest has often stored the same already. Another value goes beside that.
+func (p *Pipeline) addParsed(r *line.Record, label, value string) {
+	own := p.label(r, label)
+	if own != "" {
+		label += besideSuffix
+	}
+	if own != value && len(r.Fields) < 2*maxStageFields && p.fits(label, value) {
+		p.setLabel(r, label, value)
+	}
+}
+
+// Pick names a label, and the keys or array indexes that lead to its value.
+type Pick struct {
+	Label string
+	Path  []string
+}
+
+func walkPicks(c *codec, picks *[]Pick) {
+	pb.List(c.Codec, 2, picks, func(_ *pb.Codec, pick *Pick) {
+		pb.String(c.Codec, 1, &pick.Label)
+		pb.Strings(c.Codec, 2, &pick.Path)
+		if len(pick.Path) == 0 || len(*picks) > MaxNames {
+			c.refuse("a parser may name %d labels, each with a key", MaxNames)
+		}
+	})
+}
+
+// JSONLabels makes labels of the members of a message that is a JSON object: all but arrays, or else the Picks.
+//
+// Ingest takes most objects apart, and keeps one member as the message. So a message
+// that does not start with a brace is no error, and the line's fields stand for its members.
+type JSONLabels struct {
+	labelParser
+	Picks []Pick
+	// MessageKeys are the members that such a message stands for.
+	MessageKeys []string
+}
+
+func (*JSONLabels) kind() string     { return "json_labels" }
+func (s *JSONLabels) String() string { return s.kind() }
+func (s *JSONLabels) walk(c *codec) {
+	walkPicks(c, &s.Picks)
+	pb.Strings(c.Codec, 3, &s.MessageKeys)
+}
+
+func (s *JSONLabels) start(p *Pipeline) func(*line.Record) bool {
+	return p.reading(MessageField, func(r *line.Record, text string) {
+		j := scan.NewJSON(text, &p.arena)
+		if j.Peek() != '{' {
+			s.readStored(p, r)
+			return
+		}
+		j.Raw()
+		if !j.Done() {
+			p.failLine(r, "JSONParserErr", "the line is not valid JSON")
+			return
+		}
+		if len(s.Picks) == 0 {
+			j = scan.NewJSON(text, &p.arena)
+			p.addMembers(r, &j, "")
+		}
+		for _, pick := range s.Picks {
+			p.meter.Spend(len(text))
+			j = scan.NewJSON(text, &p.arena)
+			p.addParsed(r, pick.Label, valueAt(&j, pick.Path))
+		}
+	})
+}
+
+func (s *JSONLabels) readStored(p *Pipeline, r *line.Record) {
+	if len(s.Picks) == 0 {
+		for _, key := range s.MessageKeys {
+			p.addParsed(r, key, r.Message)
+		}
+	}
+	for _, pick := range s.Picks {
+		for keys := len(pick.Path); keys > 0; keys-- { // An array is stored as its text.
+			name := LabelName(strings.Join(pick.Path[:keys], "_"))
+			value := p.label(r, name)
+			if value == "" && slices.Contains(s.MessageKeys, name) {
+				value = r.Message
+			}
+			if keys < len(pick.Path) {
+				p.meter.Spend(len(value))
+				j := scan.NewJSON(value, &p.arena)
+				value = valueAt(&j, pick.Path[keys:])
+			}
+			if value != "" {
+				p.addParsed(r, pick.Label, value)
+				break
+			}
+		}
+	}
+}
+
+func (p *Pipeline) addMembers(r *line.Record, j *scan.JSON, prefix string) {
+	for ok := j.Enter('{'); ok; ok = j.More('}') {
+		switch name := prefix + j.Key(); {
+		case j.Peek() == '[' || len(name) > maxStageNameBytes:
+			j.Raw()
+		case j.Peek() == '{':
+			p.addMembers(r, j, name+"_")
+		default:
+			p.addParsed(r, LabelName(name), j.Text())
+		}
+	}
+}
+
+// valueAt returns the text at the end of a path, or "".
+func valueAt(j *scan.JSON, path []string) string {
+	switch {
+	case len(path) == 0:
+		return j.Text()
+	case j.Peek() == '{':
+		for ok := j.Enter('{'); ok; ok = j.More('}') {
+			if j.Key() == path[0] {
+				return valueAt(j, path[1:])
+			}
+			j.Raw()
+		}
+	case j.Peek() == '[':
+		for i, ok := 0, j.Enter('['); ok; i, ok = i+1, j.More(']') {
+			if strconv.Itoa(i) == path[0] {
+				return valueAt(j, path[1:])
+			}
+			j.Raw()
+		}
+	}
+	return ""
+}
+
+// LogfmtLabels makes labels of the key=value pairs of the message: all, or else the Picks. Of a repeated key, the first value counts.
+type LogfmtLabels struct {
+	labelParser
+	Picks []Pick
+	// Strict stops with an error at a malformed pair, which is otherwise passed over.
+	Strict bool
+}
+
+func (*LogfmtLabels) kind() string     { return "logfmt_labels" }
+func (s *LogfmtLabels) String() string { return s.kind() }
+func (s *LogfmtLabels) walk(c *codec) {
+	walkPicks(c, &s.Picks)
+	pb.Bool(c.Codec, 3, &s.Strict)
+}
+
+func (s *LogfmtLabels) start(p *Pipeline) func(*line.Record) bool {
+	var seen []string
+	return p.reading(MessageField, func(r *line.Record, text string) {
+		for seen = seen[:0]; text != "" && len(seen) < maxStageFields; {
+			key, value, rest, ok := cutLogfmtPair(text)
+			text = rest
+			if !ok && s.Strict {
+				p.failLine(r, "LogfmtParserErr", "the line is not valid logfmt")
+				return
+			}
+			p.meter.Spend(len(seen))
+			if !ok || value == "" || slices.Contains(seen, key) {
+				continue
+			}
+			seen = append(seen, key)
+			if len(s.Picks) == 0 {
+				p.addParsed(r, LabelName(key), value)
+			}
+			for _, pick := range s.Picks {
+				if pick.Path[0] == key {
+					p.addParsed(r, pick.Label, value)
+				}
+			}
+		}
+	})
+}
+
+// cutLogfmtPair reads a key, and its value if it has one.
+func cutLogfmtPair(text string) (key, value, rest string, ok bool) {
+	isSpace := func(r rune) bool { return r <= ' ' }
+	text = strings.TrimLeftFunc(text, isSpace)
+	end := strings.IndexFunc(text, isSpace)
+	if end < 0 {
+		end = len(text)
+	}
+	key, value, paired := strings.Cut(text[:end], "=")
+	ok = (key != "" || !paired) && !strings.Contains(key, `"`)
+	if !ok || !strings.HasPrefix(value, `"`) {
+		return key, value, text[end:], ok && !strings.ContainsAny(value, `="`)
+	}
+	for end = len(key) + 2; end < len(text) && text[end] != '"'; end++ {
+		if text[end] == '\\' {
+			end++
+		}
+	}
+	end = min(end+1, len(text))
+	value, err := strconv.Unquote(text[len(key)+1 : end])
+	return key, value, text[end:], err == nil
+}
+
+// RegexpLabels makes a label of each named group, in the first match of a Regexp leaf in the message, colour codes and all.
+type RegexpLabels struct {
+	labelParser
+	Leaf *Node
+}
+
+func (*RegexpLabels) kind() string     { return "regexp_labels" }
+func (s *RegexpLabels) String() string { return s.kind() }
+func (s *RegexpLabels) walk(c *codec) {
+	c.node(2, &s.Leaf)
+	if s.Leaf != nil && s.Leaf.Op != Regexp {
+		c.refuse("regexp takes an expression")
+	}
+}
+
+func (s *RegexpLabels) start(p *Pipeline) func(*line.Record) bool {
+	finder := groupFinder{expression: s.Leaf.expression}
+	return p.reading(MessageField, func(r *line.Record, text string) {
+		var places []int
+		if strings.IndexByte(text, escape) < 0 {
+			text, places = finder.find(text, &p.meter)
+		} else {
+			places = finder.re.FindReaderSubmatchIndex(&meteredReader{text, finder.cost, &p.meter})
+		}
+		for i, name := range finder.re.SubexpNames() {
+			if name != "" && places != nil && places[2*i] >= 0 {
+				p.addParsed(r, LabelName(name), text[places[2*i]:places[2*i+1]])
+			}
+		}
+	})
+}
+
+// PatternLabels reads a message that starts with Prefix. Each capture runs up to the first occurrence of its text, or else takes all the rest.
+type PatternLabels struct {
+	labelParser
+	Prefix   string
+	Captures []Capture
+}
+
+// Capture is a part of a pattern, and the text that ends it. It makes no label if Label is empty.
+type Capture struct{ Label, Until string }
+
+func (*PatternLabels) kind() string     { return "pattern_labels" }
+func (s *PatternLabels) String() string { return s.kind() }
+func (s *PatternLabels) walk(c *codec) {
+	pb.String(c.Codec, 2, &s.Prefix)
+	pb.List(c.Codec, 3, &s.Captures, func(_ *pb.Codec, capture *Capture) {
+		pb.String(c.Codec, 1, &capture.Label)
+		pb.String(c.Codec, 2, &capture.Until)
+	})
+}
+
+func (s *PatternLabels) start(p *Pipeline) func(*line.Record) bool {
+	return p.reading(MessageField, func(r *line.Record, text string) {
+		text, found := strings.CutPrefix(text, s.Prefix)
+		for i := 0; found && i < len(s.Captures); i++ {
+			value := text
+			if until := s.Captures[i].Until; until != "" {
+				value, text, found = strings.Cut(text, until)
+			}
+			p.addParsed(r, s.Captures[i].Label, value)
+		}
+	})
+}

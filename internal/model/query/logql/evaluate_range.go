@@ -1,0 +1,120 @@
+package logql
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/big"
+	"slices"
+	"sort"
+	"strconv"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// A window has its end and not its start, and the nodes' steps have their start and not their end. So those
+// begin a nanosecond late. Their length divides both the window and the step, so that none lies across a window's edge:
+//
+//	windows of 3, every 2    (-----]
+//	                             (-----]
+//	the nodes' steps of 1    (-](-](-](-](-]
+
+// storedSeries has the parts of one series, in order of time.
+type storedSeries struct {
+	key   string
+	parts []part
+	// failure is the error that its lines have, if any.
+	failure string
+}
+
+func (v *Evaluator) prepareRange(r *Range) (metric, error) {
+	all, err := v.fetch(r)
+	f, absent := overTime[r.function], r.Logs.selectedLabels()
+	return func(t int64) (samples []sample, err error) {
+		end := t - int64(r.offset)
+		for _, s := range all {
+			parts := s.parts[s.firstAfter(end-int64(r.window)):s.firstAfter(end)]
+			if len(parts) == 0 {
+				continue
+			}
+			if s.failure != "" {
+				return nil, fmt.Errorf(`pipeline error: %.100q for some lines: to leave those out, add | __error__=""`, s.failure)
+			}
+			value := f.reduce(parts, r.quantile)
+			if f.perSecond {
+				value /= r.window.Seconds()
+			}
+			samples = append(samples, sample{s.key, value})
+		}
+		switch {
+		case r.function != absentOverTime:
+			return samples, nil
+		case len(samples) > 0:
+			return nil, nil
+		}
+		return []sample{{absent, 1}}, nil
+	}, err
+}
+
+func (s storedSeries) firstAfter(t int64) int {
+	return sort.Search(len(s.parts), func(i int) bool { return s.parts[i].time > t })
+}
+
+// selectedLabels returns the key of the labels that the selector gives one value, and names only once.
+func (l *Logs) selectedLabels() string {
+	labels := map[string]string{}
+	for _, s := range l.stages[:l.matchers] {
+		m := s.labels.matcher
+		if _, repeated := labels[m.label]; repeated || m.op != "=" {
+			labels[m.label] = ""
+		} else {
+			labels[m.label] = m.value
+		}
+	}
+	return keyOf(labels)
+}
+
+func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
+	last := v.End - (v.End-v.Start)%int64(v.Step)
+	from, to := v.Start-int64(r.offset+r.window)+1, last-int64(r.offset)+1
+	plan, err := r.plan(v.SchemaOf(from, to))
+	if err != nil {
+		return nil, err
+	}
+	var length int64
+	if last > v.Start {
+		length = new(big.Int).GCD(nil, nil, big.NewInt(int64(v.Step)), big.NewInt(int64(r.window))).Int64()
+		plan.Aggregate.Phase = (from%length + length) % length
+	}
+	rows, err := v.Rows(plan.Plan, from, to, time.Duration(length))
+	if err != nil {
+		return nil, err
+	}
+	parts := map[string][]part{}
+	for _, row := range rows {
+		p, key := r.partOf(row), plan.seriesOf(row.By)
+		p.time = from
+		if length > 0 {
+			p.time = row.Time.UnixNano() + plan.Aggregate.Phase
+		}
+		if p.lines > 0 {
+			parts[key] = append(parts[key], p)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(parts)) {
+		slices.SortFunc(parts[key], func(a, b part) int { return cmp.Or(cmp.Compare(a.time, b.time), lowestFirst(a, b)) })
+		all = append(all, storedSeries{key, parts[key], query.SplitSeries(key)[query.ErrorLabel]})
+	}
+	return all, nil
+}
+
+func (r *Range) partOf(row *query.Row) part {
+	p := part{lines: row.Values[linesColumn].Number}
+	p.value = p.lines
+	if r.hasValues() {
+		text, _ := row.Values[valueColumn].Text()
+		p.value, _ = strconv.ParseFloat(cmp.Or(row.By[query.SampleField], text), 64)
+	}
+	return p
+}

@@ -1,0 +1,153 @@
+package loki
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/logql"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/read/search"
+)
+
+// defaultTimeout lets a 503 reach Grafana, which waits 30 s.
+const defaultTimeout = 20 * time.Second
+
+// request is one HTTP request. All its calls share one deadline.
+type request struct {
+	*http.Request
+	*service
+	writer   http.ResponseWriter
+	budget   scatter.Budget
+	datasets []string
+	// stream has the labels that make a line's stream, sorted.
+	stream []string
+	held   int64
+}
+
+// span is the times from one up to another, in Unix nanoseconds.
+type span struct{ from, to int64 }
+
+func (r *request) open() (err error) {
+	r.budget = r.searches.NewBudget(r.Request)
+	if err := search.ReadForm(r.writer, r.Request); err != nil {
+		return err
+	}
+	others := maps.Clone(r.Form)
+	delete(others, "query")
+	r.auditEntry().Query, r.auditEntry().Request = r.Form.Get("query"), others.Encode()
+
+	known := r.settings()
+	r.stream, r.datasets = known.StreamLabels(), r.Form["dataset"]
+	if tenants := r.Header.Get("X-Scope-OrgID"); r.datasets == nil && known.HasOtherDatasets() {
+		r.datasets = strings.Split(tenants, "|")
+	}
+	r.budget.Timeout, err = r.duration("timeout", defaultTimeout)
+	r.budget.Timeout = min(r.budget.Timeout, search.MaxTimeout)
+	return err
+}
+
+func (r *request) auditEntry() *audit.Entry { return audit.EntryOf(r.Context()) }
+
+// run makes a call that has so much time, and adds what that read to the request's audit.
+func (r *request) run(ctx context.Context, name string, form url.Values, timeout time.Duration, sink search.Sink, serve func(*search.Call) error) error {
+	form["dataset"] = r.datasets
+	form.Set("q", r.Form.Get("query")) // for the log of slow searches
+	form.Set("timeout", fmt.Sprint(max(timeout.Milliseconds(), 1), "ms"))
+	ctx = audit.Unrecorded(ctx)
+	budget := scatter.Budget{Arrival: fanout.Now(), Lag: r.budget.Lag}
+	refusal := r.searches.Run(ctx, search.Request{Name: name, Form: form, Budget: budget}, sink, serve)
+
+	entry, own := r.auditEntry(), audit.EntryOf(ctx)
+	entry.Datasets, entry.Verdict, entry.Lines = own.Datasets, own.Verdict, entry.Lines+own.Lines
+	if entry.To.IsZero() || !own.To.IsZero() && own.From.Before(entry.From) {
+		entry.From = own.From
+	}
+	if own.To.After(entry.To) {
+		entry.To = own.To
+	}
+	if refusal != nil {
+		return refusal.Err
+	}
+	return ctx.Err()
+}
+
+// answer gathers what a call sends.
+type answer struct {
+	request *request
+	text    []byte
+	err     error
+}
+
+func (*answer) Begin(search.Head) {}
+
+func (a *answer) Send(part []byte, _ bool) error {
+	const copies = 2 // this one, and the reply that is made from it
+	a.err = a.request.hold(copies * len(part))
+	if a.err == nil {
+		a.text = append(a.text, part...)
+	}
+	return a.err
+}
+
+// ask makes a call about a span, which must be complete. It decodes the answer's last record into last, unless that is nil, and returns those before it.
+func (r *request) ask(name string, during span, form url.Values, last any, serve func(*search.Call) error) ([]byte, error) {
+	form.Set("from", time.Unix(0, during.from).UTC().Format(time.RFC3339Nano))
+	form.Set("to", time.Unix(0, during.to).UTC().Format(time.RFC3339Nano))
+	a := &answer{request: r}
+	if err := r.run(r.Context(), name, form, r.timeLeft(), a, serve); err != nil || a.err != nil {
+		return nil, cmp.Or(a.err, err)
+	}
+	end := bytes.LastIndexByte(bytes.TrimSpace(a.text), '\n') + 1
+	var trailer api.Trailer
+	switch err := json.Unmarshal(a.text[end:], &trailer); {
+	case err == nil && trailer.Summary != nil && len(trailer.Summary.Missing) > 0:
+		return nil, partialError(trailer.Summary.Missing)
+	case err != nil || trailer.Summary == nil || trailer.Summary.Status != api.Complete:
+		return nil, fmt.Errorf("the answer broke off: %w", context.DeadlineExceeded)
+	case last != nil:
+		return a.text[:end], json.Unmarshal(a.text[end:], last)
+	}
+	return a.text[:end], nil
+}
+
+func (r *request) timeLeft() time.Duration { return r.budget.Arrival + r.budget.Timeout - fanout.Now() }
+
+// maxRows bounds the sums, by series and time, that one selector of a metric needs.
+const maxRows = 200_000
+
+var errManyRows = fmt.Errorf("maximum number of series reached: the query needs over %d sums. Go by fewer labels, or use a longer step that divides the range", maxRows)
+
+// evaluate works out a metric at the start of a span, and at each step up to and including its end.
+func (r *request) evaluate(e logql.Expr, during span, step time.Duration) ([]logql.Series, error) {
+	v := logql.Evaluator{Start: during.from, End: during.to, Step: step, Rows: r.rows}
+	v.SchemaOf = func(from, to int64) logql.Schema { return r.schemaOf(span{from, to}) }
+	ctx, cancel := context.WithTimeout(r.Context(), r.timeLeft())
+	defer cancel()
+	all, err := v.Evaluate(ctx, e)
+	const pointBytes = 56 // with its text
+	for _, s := range all {
+		err = cmp.Or(err, r.hold(len(s.Points)*pointBytes))
+	}
+	return all, err
+}
+
+func (r *request) rows(plan *query.Plan, from, to int64, step time.Duration) (rows []*query.Row, err error) {
+	serve := search.Rows(step, maxRows, errManyRows, func(all []*query.Row) { rows = all })
+	if _, err := r.ask("stats", span{from, to}, url.Values{}, nil, search.WithPlan(plan, serve)); err != nil {
+		return nil, err
+	}
+	const sumBytes = 64 // once the evaluator has put it in its series
+	return rows, r.hold(len(rows) * sumBytes)
+}

@@ -1,0 +1,180 @@
+package loki
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/search"
+)
+
+// keepAliveEvery is how often a quiet tail sends an empty message, since proxies close an idle connection.
+const keepAliveEvery = 20 * time.Second
+
+// tail passes one of our own tails on to a WebSocket, as a search.Sink.
+//
+// It starts with the newest stored lines. Those are fetched after the first checkpoint,
+// so that no line falls between the two, and one that comes both ways is shown once.
+type tail struct {
+	*request
+	plan    *query.Plan
+	reader  *lineReader
+	streams *streams
+	// earlier and limit select the stored lines, and shown has their IDs.
+	earlier span
+	limit   int
+	shown   map[string]bool
+
+	ctx  context.Context
+	stop context.CancelFunc
+	// conn is nil until the first checkpoint. answered says that the handshake has had its reply, even a refusal.
+	conn     *websocket.Conn
+	answered bool
+	sentAt   time.Time
+	// unread is what has come since the last checkpoint.
+	unread  []byte
+	cursor  string
+	missing []api.Missing
+	err     error
+}
+
+func serveTail(r *request) (any, error) {
+	logs, earlier, err := r.selection(querySpan)
+	limit, limitErr := r.number("limit", defaultLines, maxLines)
+	if err := cmp.Or(err, limitErr); err != nil {
+		return nil, err
+	}
+	if !strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
+		return nil, errors.New("a tail is a WebSocket")
+	}
+	plan, err := logs.Plan(r.schemaOf(span{min(earlier.from, earlier.to-int64(labelsSpan)), earlier.to}))
+	if err != nil {
+		return nil, err
+	}
+	t := &tail{request: r, plan: plan, reader: newLineReader(plan), streams: r.newStreams(plan), earlier: earlier, limit: limit, shown: map[string]bool{}}
+	t.ctx, t.stop = context.WithCancel(r.Context())
+	defer t.stop()
+	for err == nil {
+		t.unread = nil
+		err = r.run(t.ctx, "tail", url.Values{"cursor": {t.cursor}}, search.MaxTimeout, t, search.WithPlan(plan, r.explore.Tail))
+		err = cmp.Or(t.err, err)
+	}
+	if !t.answered {
+		return nil, err
+	}
+	if t.conn != nil {
+		_ = t.conn.Close(websocket.StatusTryAgainLater, fmt.Sprintf("%.30s", err)) // the client may be gone
+	}
+	return nil, nil
+}
+
+func (*tail) Begin(search.Head) {}
+
+func (t *tail) Send(part []byte, _ bool) error {
+	for record := range bytes.Lines(part) {
+		start := bytes.LastIndexByte(t.unread, '\n') + 1
+		t.unread = append(t.unread, record...)
+		record = t.unread[start:]
+		if bytes.HasSuffix(record, []byte("\n")) && idOf(record) == "" {
+			t.err = t.endRound(t.unread[:start], record)
+			if t.err != nil {
+				return t.err
+			}
+			t.unread = t.unread[:0]
+		}
+	}
+	return nil
+}
+
+// idOf returns the ID in a record, or "" if that is no log line.
+func idOf(record []byte) string {
+	rest, isLine := bytes.CutPrefix(record, []byte(`{"id":"`))
+	if id, _, _ := bytes.Cut(rest, []byte(`"`)); isLine {
+		return string(id)
+	}
+	return ""
+}
+
+// endRound sends the lines before a checkpoint.
+func (t *tail) endRound(lines, last []byte) error {
+	var trailer api.Trailer
+	if err := json.Unmarshal(last, &trailer); err != nil || trailer.Checkpoint == nil {
+		return err
+	}
+	if t.conn == nil {
+		if err := t.accept(); err != nil {
+			return err
+		}
+	}
+	for record := range bytes.Lines(lines) {
+		if !t.shown[idOf(record)] {
+			if err := t.reader.each(record, t.streams.add); err != nil {
+				return err
+			}
+		}
+	}
+	t.takeCheckpoint(trailer.Checkpoint)
+	if len(t.streams.all) == 0 && time.Since(t.sentAt) < keepAliveEvery {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, writeTimeout)
+	defer cancel()
+	t.sentAt = time.Now()
+	return t.conn.Write(ctx, websocket.MessageText, append(t.streams.appendTo([]byte("{"+t.streams.flags()+`"streams":`)), '}'))
+}
+
+// accept fetches the stored lines, and opens the WebSocket.
+func (t *tail) accept() error {
+	t.earlier.to = max(t.earlier.to, t.searches.Now())
+	t.budget.Timeout -= max(t.timeLeft()-search.DefaultTimeout, 0) // New lines wait meanwhile.
+	stored, err := t.lines(t.plan, t.earlier, "newest", t.limit)
+	if err != nil {
+		t.notify("the lines from before this tail began are left out: " + err.Error())
+	}
+	for _, record := range slices.Backward(slices.Collect(bytes.Lines(stored))) {
+		t.shown[idOf(record)] = true
+		if err := t.reader.each(record, t.streams.add); err != nil {
+			return err
+		}
+	}
+	t.release()
+
+	control := http.NewResponseController(t.writer)
+	_ = errors.Join(control.SetReadDeadline(time.Time{}), control.SetWriteDeadline(time.Time{})) // Accept fails on such a writer too.
+	t.answered, t.sentAt = true, time.Now()
+	t.conn, err = websocket.Accept(t.writer, t.Request, &websocket.AcceptOptions{InsecureSkipVerify: true}) // The guard has checked the origin, and knows of proxies.
+	if err == nil {
+		context.AfterFunc(t.conn.CloseRead(t.ctx), t.stop)
+	}
+	return err
+}
+
+func (t *tail) takeCheckpoint(c *api.Checkpoint) {
+	t.cursor = cmp.Or(c.Cursor, t.cursor)
+	for _, gap := range c.Gaps {
+		t.notify(fmt.Sprintf("a gap: lines of shard %d may be left out: %s", gap.Shard, gap.Reason))
+	}
+	if len(c.Missing) > 0 && !slices.EqualFunc(c.Missing, t.missing, func(a, b api.Missing) bool { return a.Shard == b.Shard }) {
+		t.notify(partialError(c.Missing).describe() + ". Their lines will come late, or else a gap is reported")
+	}
+	t.missing = c.Missing
+}
+
+// notify adds a line of our own, since a tail's messages have no other place for a warning.
+func (t *tail) notify(text string) {
+	labels := []line.Field{{Name: query.DetectedLevelLabel, Value: "warn"}, {Name: query.ServiceLabel, Value: "shardlight"}}
+	t.streams.add(&line.Record{Time: t.searches.Now(), Message: "shardlight: " + text, Fields: labels})
+}

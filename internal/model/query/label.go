@@ -104,6 +104,7 @@ func (s *AsLabels) String() string { return s.kind() }
 
 func (s *AsLabels) start(p *Pipeline) func(*line.Record) bool {
 	derived := make([]string, len(DerivedLabels))
+	names := map[string]string{}
 	only := map[string]bool{}
 	for _, label := range s.Only {
 		only[FieldOfLabel(label)] = true
@@ -112,7 +113,7 @@ func (s *AsLabels) start(p *Pipeline) func(*line.Record) bool {
 		for i, source := range DerivedLabels {
 			derived[i] = source.Value(r.Field)
 		}
-		p.renameAsLabels(r)
+		p.renameAsLabels(r, names)
 		for i, source := range DerivedLabels {
 			p.setLabel(r, source.Label, derived[i])
 		}
@@ -123,11 +124,21 @@ func (s *AsLabels) start(p *Pipeline) func(*line.Record) bool {
 	}
 }
 
-func (p *Pipeline) renameAsLabels(r *line.Record) {
+// renameAsLabels remembers some of the new names.
+func (p *Pipeline) renameAsLabels(r *line.Record, names map[string]string) {
+	if len(names) > maxStageFields {
+		clear(names)
+	}
 	p.found = p.found[:0]
 	kept := r.Fields[:0]
 	for _, f := range r.Fields {
-		if LabelName(f.Name) == f.Name {
+		label, known := names[f.Name]
+		if !known {
+			name := strings.Clone(f.Name)
+			label = LabelName(name)
+			names[name] = label
+		}
+		if label == f.Name {
 			kept = append(kept, f)
 		} else {
 			p.found = append(p.found, f)
@@ -136,7 +147,7 @@ func (p *Pipeline) renameAsLabels(r *line.Record) {
 	r.Fields = kept
 	slices.SortFunc(p.found, byName)
 	for _, f := range p.found {
-		f.Name = LabelName(f.Name)
+		f.Name = names[f.Name]
 		if p.find(r, f.Name) < 0 {
 			r.Fields = append(r.Fields, f)
 		}

@@ -30,6 +30,7 @@ func BenchmarkExplore(b *testing.B) {
 		{"word", "timeout", `{service_name=~".+"} |= "timeout"`},
 		{"both", "service:=payments failed", `{service_name="payments"} |= "failed"`},
 		{"any_case", "timeout", `{service_name=~".+"} |~ "(?i)timeout"`},
+		{"substring", "*88-NEW*", `{service_name=~".+"} |= "88-NEW"`},
 		{"rare", "88-NEW", `{service_name=~".+"} |= "88-NEW"`},
 	} {
 		for _, size := range []struct{ lines, step string }{{"500", "30s"}, {"1000", "2s"}} {

@@ -9,11 +9,13 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/logql"
 	"github.com/shardlight/shardlight/internal/read/fanout"
@@ -92,10 +94,13 @@ type answer struct {
 
 func (*answer) Begin(search.Head) {}
 
-func (a *answer) Send(part []byte, _ bool) error {
+func (a *answer) Send(part []byte, last bool) error {
 	const copies = 2 // this one, and the reply that is made from it
 	a.err = a.request.hold(copies * len(part))
 	if a.err == nil {
+		if !last && len(a.text)+len(part) > cap(a.text) {
+			a.text = slices.Grow(a.text, len(a.text)+4*len(part)) // append would copy it at nearly every part
+		}
 		a.text = append(a.text, part...)
 	}
 	return a.err
@@ -124,14 +129,14 @@ func (r *request) ask(name string, during span, form url.Values, last any, serve
 
 func (r *request) timeLeft() time.Duration { return r.budget.Arrival + r.budget.Timeout - fanout.Now() }
 
-// maxRows bounds the sums, by series and time, that one selector of a metric needs.
-const maxRows = 200_000
+// maxSums bounds the sums, by series and time, that one selector of a metric needs.
+const maxSums = 200_000
 
-var errManyRows = fmt.Errorf("maximum number of series reached: the query needs over %d sums. Go by fewer labels, or use a longer step that divides the range", maxRows)
+var errManySums = fmt.Errorf("maximum number of series reached: the query needs over %d sums. Go by fewer labels, or use a longer step that divides the range", maxSums)
 
 // evaluate works out a metric at the start of a span, and at each step up to and including its end.
 func (r *request) evaluate(e logql.Expr, during span, step time.Duration) ([]logql.Series, error) {
-	v := logql.Evaluator{Start: during.from, End: during.to, Step: step, Rows: r.rows}
+	v := logql.Evaluator{Start: during.from, End: during.to, Step: step, Sums: r.sums}
 	v.SchemaOf = func(from, to int64) logql.Schema { return r.schemaOf(span{from, to}) }
 	ctx, cancel := context.WithTimeout(r.Context(), r.timeLeft())
 	defer cancel()
@@ -143,11 +148,17 @@ func (r *request) evaluate(e logql.Expr, during span, step time.Duration) ([]log
 	return all, err
 }
 
-func (r *request) rows(plan *query.Plan, from, to int64, step time.Duration) (rows []*query.Row, err error) {
-	serve := search.Rows(step, maxRows, errManyRows, func(all []*query.Row) { rows = all })
-	if _, err := r.ask("stats", span{from, to}, url.Values{}, nil, search.WithPlan(plan, serve)); err != nil {
+func (r *request) sums(plan *query.Plan, from, to int64, step time.Duration) (all []agg.Timeline, err error) {
+	if _, err := r.ask("stats", span{from, to}, url.Values{}, nil, search.WithPlan(plan, search.Timelines(step, maxSums, errManySums, &all))); err != nil {
 		return nil, err
 	}
 	const sumBytes = 64 // once the evaluator has put it in its series
-	return rows, r.hold(len(rows) * sumBytes)
+	size := 0
+	for _, group := range all {
+		size += len(group.Steps) * sumBytes
+		for _, value := range group.By {
+			size += len(value)
+		}
+	}
+	return all, r.hold(size)
 }

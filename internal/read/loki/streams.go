@@ -1,6 +1,7 @@
 package loki
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,32 +14,30 @@ const categorizeLabels = "categorize-labels"
 
 // streams divides lines by their labels, and encodes them.
 type streams struct {
-	// category is empty if every label goes in the stream. Otherwise only those of isStream do, and each entry has the others under this name.
+	// category is empty if every label goes in the stream. Otherwise only the reader's leading ones do, and each entry has the others under this name.
 	category string
-	isStream map[string]bool
+	reader   *lineReader
 
 	all      []*stream
 	byLabels map[string]*stream
+	text     []byte
 	key      []byte // scratch space
 }
 
-// stream has its labels as a JSON object, and its entries as JSON arrays, each after a comma.
+// stream has its labels as a JSON object, and where each of its entries starts and ends in the text.
 type stream struct {
 	labels  string
-	entries []byte
+	entries [][2]int
 }
 
 func (r *request) newStreams(plan *query.Plan) *streams {
-	s := &streams{byLabels: map[string]*stream{}, isStream: map[string]bool{}}
-	for _, label := range r.stream {
-		s.isStream[label] = true
-	}
+	s := &streams{byLabels: map[string]*stream{}, reader: newLineReader(plan)}
 	switch {
 	case !strings.Contains(r.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeLabels):
 	case len(plan.Stages) > 0: // Grafana then puts a filter on such a label after the stages, where any label can be tested.
-		s.category = "parsed"
+		s.category, s.reader.leading = "parsed", r.stream
 	default:
-		s.category = "structuredMetadata"
+		s.category, s.reader.leading = "structuredMetadata", r.stream
 	}
 	return s
 }
@@ -51,31 +50,38 @@ func (s *streams) flags() string {
 	return `"encodingFlags":["` + categorizeLabels + `"],`
 }
 
-func (s *streams) add(r *line.Record) {
-	s.key = s.appendLabels(s.key[:0], r.Fields, true)
+// addAll takes the records of a search.
+func (s *streams) addAll(records []byte) error {
+	s.text = slices.Grow(s.text, len(records))
+	return s.reader.each(records, func(r *line.Record) { s.add(r, s.reader.led) })
+}
+
+// add takes a line, of whose labels so many are those of its stream.
+func (s *streams) add(r *line.Record, ofStream int) {
+	if s.category == "" {
+		ofStream = len(r.Fields)
+	}
+	s.key = appendLabels(s.key[:0], r.Fields[:ofStream])
 	own := s.byLabels[string(s.key)]
 	if own == nil {
 		own = &stream{labels: string(s.key)}
 		s.byLabels[own.labels], s.all = own, append(s.all, own)
 	}
-	entry := strconv.AppendInt(append(s.key[:0], `,["`...), r.Time, 10)
-	entry = scan.AppendQuoted(append(entry, `",`...), r.Message)
+	text := strconv.AppendInt(append(s.text, `["`...), r.Time, 10)
+	text = scan.AppendQuoted(append(text, `",`...), r.Message)
 	if s.category != "" {
-		entry = append(append(append(entry, `,{"`...), s.category...), `":`...)
-		entry = append(s.appendLabels(entry, r.Fields, false), '}')
+		text = append(append(append(text, `,{"`...), s.category...), `":`...)
+		text = append(appendLabels(text, r.Fields[ofStream:]), '}')
 	}
-	s.key = append(entry, ']')
-	own.entries = append(own.entries, s.key...)
+	text = append(text, ']')
+	own.entries = append(own.entries, [2]int{len(s.text), len(text)})
+	s.text = text
 }
 
-func (s *streams) appendLabels(text []byte, labels []line.Field, ofStream bool) []byte {
+func appendLabels(text []byte, labels []line.Field) []byte {
 	text = append(text, '{')
-	start := len(text)
-	for _, l := range labels {
-		if (s.category == "" || s.isStream[l.Name]) != ofStream {
-			continue
-		}
-		if len(text) > start {
+	for i, l := range labels {
+		if i > 0 {
 			text = append(text, ',')
 		}
 		text = append(append(append(text, '"'), l.Name...), `":`...) // A label's name needs no escapes.
@@ -86,11 +92,12 @@ func (s *streams) appendLabels(text []byte, labels []line.Field, ofStream bool) 
 
 // appendTo encodes the streams, and forgets them.
 func (s *streams) appendTo(text []byte) []byte {
+	appendEntry := func(text []byte, at [2]int) []byte { return append(text, s.text[at[0]:at[1]]...) }
 	text = appendList(text, s.all, func(text []byte, own *stream) []byte {
-		text = append(append(append(text, `{"stream":`...), own.labels...), `,"values":[`...)
-		return append(append(text, own.entries[1:]...), "]}"...)
+		text = append(append(append(text, `{"stream":`...), own.labels...), `,"values":`...)
+		return append(appendList(text, own.entries, appendEntry), '}')
 	})
-	s.all = nil
+	s.all, s.text = nil, nil
 	clear(s.byLabels)
 	return text
 }

@@ -31,7 +31,6 @@ const keepAliveEvery = 20 * time.Second
 type tail struct {
 	*request
 	plan    *query.Plan
-	reader  *lineReader
 	streams *streams
 	// earlier and limit select the stored lines, and shown has their IDs.
 	earlier span
@@ -64,7 +63,7 @@ func serveTail(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &tail{request: r, plan: plan, reader: newLineReader(plan), streams: r.newStreams(plan), earlier: earlier, limit: limit, shown: map[string]bool{}}
+	t := &tail{request: r, plan: plan, streams: r.newStreams(plan), earlier: earlier, limit: limit, shown: map[string]bool{}}
 	t.ctx, t.stop = context.WithCancel(r.Context())
 	defer t.stop()
 	for err == nil {
@@ -121,7 +120,7 @@ func (t *tail) endRound(lines, last []byte) error {
 	}
 	for record := range bytes.Lines(lines) {
 		if !t.shown[idOf(record)] {
-			if err := t.reader.each(record, t.streams.add); err != nil {
+			if err := t.streams.addAll(record); err != nil {
 				return err
 			}
 		}
@@ -146,7 +145,7 @@ func (t *tail) accept() error {
 	}
 	for _, record := range slices.Backward(slices.Collect(bytes.Lines(stored))) {
 		t.shown[idOf(record)] = true
-		if err := t.reader.each(record, t.streams.add); err != nil {
+		if err := t.streams.addAll(record); err != nil {
 			return err
 		}
 	}
@@ -176,5 +175,5 @@ func (t *tail) takeCheckpoint(c *api.Checkpoint) {
 // notify adds a line of our own, since a tail's messages have no other place for a warning.
 func (t *tail) notify(text string) {
 	labels := []line.Field{{Name: query.DetectedLevelLabel, Value: "warn"}, {Name: query.ServiceLabel, Value: "shardlight"}}
-	t.streams.add(&line.Record{Time: t.searches.Now(), Message: "shardlight: " + text, Fields: labels})
+	t.streams.add(&line.Record{Time: t.searches.Now(), Message: "shardlight: " + text, Fields: labels}, len(labels))
 }

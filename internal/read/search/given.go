@@ -1,9 +1,10 @@
 package search
 
 import (
-	"errors"
+	"cmp"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -20,24 +21,69 @@ func WithPlan(plan *query.Plan, serve func(*Call) error) func(*Call) error {
 	}
 }
 
-// Rows serves a call that gives take every row of its plan's aggregate, and writes only a summary. With more than most rows, it returns tooMany.
-func Rows(step time.Duration, most int, tooMany error, take func([]*query.Row)) func(*Call) error {
+// Timelines serves a call that gathers every group of its plan's aggregate, and writes only
+// a summary. It returns tooMany if they have more than most steps in all. It takes no rate().
+func Timelines(step time.Duration, most int, tooMany error, all *[]agg.Timeline) func(*Call) error {
 	return func(c *Call) error {
 		plan, err := c.parse()
-		if err := errors.Join(err, c.Range()); err != nil {
+		if err := cmp.Or(err, c.Range()); err != nil {
 			return err
 		}
-		span := steps{from: time.Unix(0, c.From), to: time.Unix(0, c.To), length: step}
-		answer, err := c.table(tableQuestion{plan: plan, steps: span, rows: most, whole: true})
-		if errors.Is(err, errManyRows) {
-			return tooMany
-		} else if err != nil {
+		job, err := c.newStatsJob(tableQuestion{plan: plan, steps: steps{length: step}})
+		if err != nil {
 			return err
 		}
-		if c.gaveUp || answer.truncated {
-			answer.missing = allMissing(answer.missing, reasonOverdue)
+		if err := c.admitCount(job.request); err != nil {
+			return err
 		}
-		take(answer.rows)
-		return c.Finish(new(c.Fanout.Summary(c.From, answer.missing)))
+		t := &timelines{plan: job.plan, tooMany: tooMany, memory: reservation{call: c}}
+		defer t.memory.release()
+		begin := func() func(*agg.Table) error {
+			t.all, t.room, t.bytes = nil, most, 0
+			return t.add
+		}
+		sum, err := c.sumCells(cellQuestion{plan: job.plan, request: job.request, begin: begin})
+		if err != nil {
+			return err
+		}
+		if c.gaveUp || sum.lacksGroups {
+			sum.missing = allMissing(sum.missing, reasonOverdue)
+		}
+		*all = t.all
+		return c.Finish(new(c.Fanout.Summary(c.From, sum.missing)))
 	}
+}
+
+// timelines is one try at the answer of Timelines.
+type timelines struct {
+	plan    *agg.Plan
+	all     []agg.Timeline
+	room    int
+	tooMany error
+	bytes   int
+	memory  reservation
+}
+
+func (t *timelines) add(table *agg.Table) error {
+	const groupBytes, stepBytes = 400, 128
+	for cells := range table.Groups {
+		t.room -= len(cells)
+		if t.room < 0 {
+			return t.tooMany
+		}
+		key := table.Key(int(cells[0]))
+		by, err := t.plan.SplitKey(key)
+		if err != nil {
+			return err
+		}
+		own := agg.Timeline{By: by, Steps: make([]agg.StepResults, len(cells))}
+		for i, cell := range cells {
+			own.Steps[i] = agg.StepResults{Step: table.Step(int(cell)), Results: table.Results(0, cell)}
+		}
+		t.all, t.bytes = append(t.all, own), t.bytes+groupBytes+len(key)+len(cells)*stepBytes
+	}
+	if t.bytes > query.MaxHeldBytes {
+		return t.tooMany
+	}
+	return t.memory.grow(t.bytes)
 }

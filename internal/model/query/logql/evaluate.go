@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -25,8 +26,8 @@ type Evaluator struct {
 	Step       time.Duration
 	// SchemaOf describes the lines from one time up to another.
 	SchemaOf func(from, to int64) Schema
-	// Rows runs a plan on the lines from one time up to another, in steps of a length unless that is 0.
-	Rows func(plan *query.Plan, from, to int64, step time.Duration) ([]*query.Row, error)
+	// Sums runs a plan on the lines from one time up to another, in steps of a length unless that is 0.
+	Sums func(plan *query.Plan, from, to int64, step time.Duration) ([]agg.Timeline, error)
 }
 
 // Series is one of a metric's results.

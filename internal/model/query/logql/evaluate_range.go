@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -87,20 +88,23 @@ func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
 		length = new(big.Int).GCD(nil, nil, big.NewInt(int64(v.Step)), big.NewInt(int64(r.window))).Int64()
 		plan.Aggregate.Phase = (from%length + length) % length
 	}
-	rows, err := v.Rows(plan.Plan, from, to, time.Duration(length))
+	groups, err := v.Sums(plan.Plan, from, to, time.Duration(length))
 	if err != nil {
 		return nil, err
 	}
 	parts := map[string][]part{}
-	for _, row := range rows {
-		p, key := r.partOf(row), plan.seriesOf(row.By)
-		p.time = from
-		if length > 0 {
-			p.time = row.Time.UnixNano() + plan.Aggregate.Phase
+	for _, group := range groups {
+		key := plan.seriesOf(group.By)
+		own := slices.Grow(parts[key], len(group.Steps))
+		for _, step := range group.Steps {
+			p := r.partOf(group.By, step.Results)
+			p.time = from
+			if length > 0 {
+				p.time = step.Step*length + plan.Aggregate.Phase
+			}
+			own = append(own, p)
 		}
-		if p.lines > 0 {
-			parts[key] = append(parts[key], p)
-		}
+		parts[key] = own
 	}
 	for _, key := range slices.Sorted(maps.Keys(parts)) {
 		slices.SortFunc(parts[key], func(a, b part) int { return cmp.Or(cmp.Compare(a.time, b.time), lowestFirst(a, b)) })
@@ -109,12 +113,12 @@ func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
 	return all, nil
 }
 
-func (r *Range) partOf(row *query.Row) part {
-	p := part{lines: row.Values[linesColumn].Number}
-	p.value = p.lines
+// partOf takes the number of lines, and then the result of the function's state if it has one.
+func (r *Range) partOf(by map[string]string, results []agg.Result) part {
+	p := part{lines: results[0].Number, value: results[0].Number}
 	if r.hasValues() {
-		text, _ := row.Values[valueColumn].Text()
-		p.value, _ = strconv.ParseFloat(cmp.Or(row.By[query.SampleField], text), 64)
+		text, _ := results[len(results)-1].Text()
+		p.value, _ = strconv.ParseFloat(cmp.Or(by[query.SampleField], text), 64)
 	}
 	return p
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/logql"
@@ -27,7 +28,7 @@ var schema = logql.Schema{Stream: []string{"app"}, Respelled: func(string) ([]st
 
 // plansOf returns the plans that a query sends, as the nodes get them.
 func plansOf(t *testing.T, text string) (plans []*query.Plan, err error) {
-	send := func(plan *query.Plan, _, _ int64, _ time.Duration) ([]*query.Row, error) {
+	send := func(plan *query.Plan, _, _ int64, _ time.Duration) ([]agg.Timeline, error) {
 		encoded, err := plan.Encode()
 		if err != nil {
 			return nil, err
@@ -50,7 +51,7 @@ func plansOf(t *testing.T, text string) (plans []*query.Plan, err error) {
 		}
 		return plans, err
 	}
-	v := logql.Evaluator{End: int64(time.Minute), Step: time.Minute, Rows: send, SchemaOf: func(_, _ int64) logql.Schema { return schema }}
+	v := logql.Evaluator{End: int64(time.Minute), Step: time.Minute, Sums: send, SchemaOf: func(_, _ int64) logql.Schema { return schema }}
 	_, err = v.Evaluate(t.Context(), e)
 	return plans, err
 }

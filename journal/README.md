@@ -72,6 +72,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A plan on the wire](query-plan.md)
 - [Stages that finish a question](stages.md)
 - [From a row to its lines, datasets as groups, and saved searches](tables-and-saved-searches.md)
+- [LogQL on our own plans](logql.md)
 
 ## Taking lines in
 

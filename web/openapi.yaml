@@ -15,7 +15,7 @@ info:
     stream that ends without one has failed.
 
     Gateways also take logs at /v1/logs (OTLP), /_bulk (Elasticsearch) and
-    /loki/api/v1/push, which those projects specify.
+    /loki/api/v1/, which those projects specify.
 servers:
   - url: /
 security:

@@ -67,6 +67,7 @@ func TestEachCall(t *testing.T) {
 		`query_range?query={app="db"} | line_format "a=\"b c\" d==e f=1" | logfmt --strict | keep a, f`:                        `"__error__":"LogfmtParserErr","__error_details__":"the line is not valid logfmt","a":"b c"}`,
 		`query_range?query={app="db"} | line_format "{{repeat 99999999999 .app}}"`:                                             `"TemplateFormatErr"`,
 		`query_range?query={app="db"} | label_format message=app | message="db" | keep message`:                                `{"message":"db"},"values":[["1700000403000000000","slow"]]`,
+		`query_range?query={app="db"} | line_format "" | keep app`:                                                             `{"app":"db"},"values":[["1700000403000000000",""]]`,
 
 		`labels`:                                  `["app","k8s_pod_name","service_name"]`,
 		`labels?query={app="web"}`:                `["app","service_name"]`,
@@ -104,6 +105,20 @@ func TestEachCall(t *testing.T) {
 	c.header.Set("X-Loki-Response-Encoding-Flags", "categorize-labels")
 	c.expect(`query_range?query={trace="t2"}`, http.StatusOK, `"encodingFlags":["categorize-labels"],"result":[{"stream":{"app":"web","service_name":"web"},`+
 		`"values":[["1700000402000000000","paid 7",{"structuredMetadata":{"detected_level":"info","level":"info","trace":"t2"}}]]}]`)
+
+	if status, text := c.do(http.MethodPost, "/api/v1/admin/apply", []byte(`{"settings": "{loki: {labels: [trace]}, datasets: {other: {}}}", "confirm": true}`)); status != http.StatusOK {
+		t.Fatal(text)
+	}
+	clustertest.Eventually(t, "the new labels", func() error {
+		if _, text := c.ask("labels"); !strings.Contains(text, `["service_name","trace"]`) {
+			return fmt.Errorf("got %s", text)
+		}
+		return nil
+	})
+	c.header.Set("X-Scope-OrgID", "other")
+	c.expect("label/app/values", http.StatusOK, `"data":[]`)
+	c.header.Set("X-Scope-OrgID", "other|default")
+	c.expect("label/app/values", http.StatusOK, `["db","web"]`)
 
 	defer c.PauseShard(1)()
 	for _, path := range []string{"query_range", "labels", "label/app/values", "series", "index/stats", "index/volume", "detected_labels", "detected_fields", "detected_field/a/values", "patterns"} {
@@ -217,4 +232,6 @@ func TestTail(t *testing.T) {
 	if strings.Count(all, `"seen `) != 3 || strings.Contains(all, "capitals") {
 		t.Error("want each of three lines once, and got", all)
 	}
+	conn.CloseRead(ctx)
+	c.Gateways[0].Stop() // An open tail must not keep it running.
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -38,10 +37,11 @@ func serveLines(r *request, logs *logql.Logs, during span) (any, error) {
 		return nil, err
 	}
 	streams := r.newStreams(plan)
+	streams.text = r.buffer(len(records))
 	if err := streams.addAll(records); err != nil {
 		return nil, err
 	}
-	return closeResult(streams.appendTo(slices.Grow(openResult("streams", streams.flags()), len(records)))), nil
+	return closeResult(streams.appendTo(append(r.buffer(len(records)), openResult("streams", streams.flags())...))), nil
 }
 
 // lines returns a search's records of the newest or the oldest lines, from that end on.

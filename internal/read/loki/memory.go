@@ -2,6 +2,7 @@ package loki
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/read/search"
@@ -30,4 +31,24 @@ func (r *request) hold(bytes int) error {
 func (r *request) release() {
 	r.memory.Add(-r.held)
 	r.held = 0
+	for _, b := range r.buffers {
+		buffers.Put(b)
+	}
+	r.buffers = nil
+}
+
+// bufferBytes holds Grafana's usual thousand lines. A page of lines needs maxBuffers: as it came, by entry, and by stream.
+const bufferBytes, maxBuffers = 2 << 20, 3
+
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+
+// buffer returns room for at least so many bytes, which is good until release. Fresh memory for each page would take a fifth of the gateway's time.
+func (r *request) buffer(bytes int) []byte {
+	if bytes < bufferBytes/16 || bytes > bufferBytes || len(r.buffers) == maxBuffers || r.memory.Load() > maxHeldBytes/2 {
+		return make([]byte, 0, bytes)
+	}
+	_ = r.hold(bufferBytes) // There is room.
+	b := buffers.Get().(*[bufferBytes]byte)
+	r.buffers = append(r.buffers, b)
+	return b[:0]
 }

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
@@ -34,8 +33,9 @@ type request struct {
 	budget   scatter.Budget
 	datasets []string
 	// stream has the labels that make a line's stream, sorted.
-	stream []string
-	held   int64
+	stream  []string
+	held    int64
+	buffers []*[bufferBytes]byte
 }
 
 // span is the times from one up to another, in Unix nanoseconds.
@@ -94,12 +94,12 @@ type answer struct {
 
 func (*answer) Begin(search.Head) {}
 
-func (a *answer) Send(part []byte, last bool) error {
+func (a *answer) Send(part []byte, _ bool) error {
 	const copies = 2 // this one, and the reply that is made from it
 	a.err = a.request.hold(copies * len(part))
 	if a.err == nil {
-		if !last && len(a.text)+len(part) > cap(a.text) {
-			a.text = slices.Grow(a.text, len(a.text)+4*len(part)) // append would copy it at nearly every part
+		if a.text == nil {
+			a.text = a.request.buffer(len(part))
 		}
 		a.text = append(a.text, part...)
 	}

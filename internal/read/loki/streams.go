@@ -1,7 +1,6 @@
 package loki
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 
@@ -52,7 +51,6 @@ func (s *streams) flags() string {
 
 // addAll takes the records of a search.
 func (s *streams) addAll(records []byte) error {
-	s.text = slices.Grow(s.text, len(records))
 	return s.reader.each(records, func(r *line.Record) { s.add(r, s.reader.led) })
 }
 

@@ -92,7 +92,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 	if found.Count() == 0 {
 		return
 	}
-	asked := tallyKey{n.counts.Step, n.counts.By}
+	asked := tallyKey{step: n.counts.Step, by: n.counts.By}
 	if stored, ok := n.plan.storedTally(n.table, n.span, found.Count(), asked); ok && n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table, c) {
 		n.column, n.cells = stored.column, stored.cells
 		return

@@ -193,6 +193,9 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 			return nil
 		}
 	}
+	if n.tallyAsHistogram(c, sets, rows, s) {
+		return s
+	}
 	rows, bare := n.splitBare(c, sets, rows)
 	if !g.divideBySteps(rows, c.Steps(n.span, n.counts.Step, n.counts.phase())) {
 		return nil
@@ -240,6 +243,24 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 		s.fields = append(s.fields, codedField{input: in, column: column, cells: cells})
 	}
 	return s
+}
+
+// tallyAsHistogram fills in the groups, if the statistics only count lines by step and by one of this table's columns. A plan remembers such a tally.
+func (n *counter) tallyAsHistogram(c table.Cursor, sets *rowset.Arena, rows rowset.Set, s *codedStats) bool {
+	stats, exists := n.counts.Stats, func(column int) bool { return column != noColumn }
+	k := slices.IndexFunc(s.by, exists)
+	if len(stats.Inputs) > 0 || n.counts.Step == 0 || k < 0 || s.by[k] == table.Message || slices.ContainsFunc(s.by[k+1:], exists) {
+		return false
+	}
+	cells := n.plan.tally(n.table, c, sets, rows, n.span, tallyKey{n.counts.Step, stats.By[k].Field, n.counts.phase()}, s.by[k])
+	s.groups = make([]rowGroup, len(cells))
+	allCodes := make([]uint32, len(cells)*len(s.by))
+	for i, cell := range cells {
+		codes := allCodes[i*len(s.by):][:len(s.by)]
+		codes[k] = cell.code
+		s.groups[i] = rowGroup{time: cell.time, codes: codes, lines: cell.lines}
+	}
+	return true
 }
 
 // splitBare sets apart the rows that give no state a value, if those are most of the table's, and one tally can count them by group. Otherwise bare is nil.

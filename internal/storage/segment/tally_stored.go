@@ -10,8 +10,9 @@ import (
 
 // tallyKey is a way to count.
 type tallyKey struct {
-	step int64
-	by   string
+	step  int64
+	by    string
+	phase int64
 }
 
 // storedTally is the cells of one way to count, and the column that their codes are of.
@@ -66,11 +67,11 @@ func (p *Plan) tally(t table.Table, c table.Cursor, sets *rowset.Arena, rows row
 		}
 		cells = cellsOfStreams(streams, column, c.Columns()[column].Entries, found.streams)
 	} else {
-		cells = tally(c, sets, rows, count, c.Steps(span, key.step, 0), column)
+		cells = tally(c, sets, rows, count, c.Steps(span, key.step, key.phase), column)
 	}
 	if whole && len(cells) <= maxStoredCells {
 		kept := found.tallies[max(0, len(found.tallies)+1-maxStoredTallies):]
-		found.tallies = append(slices.Clip(kept), storedTally{tallyKey{key.step, strings.Clone(key.by)}, column, cells})
+		found.tallies = append(slices.Clip(kept), storedTally{tallyKey{key.step, strings.Clone(key.by), key.phase}, column, cells})
 		p.memo.put(t.ID(), found)
 	}
 	return cells

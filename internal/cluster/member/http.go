@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/auth/guard"
@@ -32,6 +33,7 @@ const (
 // for the memory that its request takes. The caller closes the server. The
 // channel gives the reason that it stopped.
 func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.Handler) (*http.Server, <-chan error) {
+	running, stop := context.WithCancel(context.Background())
 	server := &http.Server{
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
@@ -65,9 +67,16 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 				defer stream.stop()
 				w = stream
 			}
+			if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") { // The server never closes a WebSocket.
+				ctx, cancel := context.WithCancel(r.Context())
+				defer cancel()
+				defer context.AfterFunc(running, cancel)()
+				r = r.WithContext(ctx)
+			}
 			handler.ServeHTTP(w, r)
 		}),
 	}
+	server.RegisterOnShutdown(stop)
 	listener = connlimit.ForRequests(e.PaceAccepts(listener), maxConnections)
 	stopped := make(chan error, 1)
 	go func() {

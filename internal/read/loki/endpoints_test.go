@@ -233,5 +233,8 @@ func TestTail(t *testing.T) {
 		t.Error("want each of three lines once, and got", all)
 	}
 	conn.CloseRead(ctx)
-	c.Gateways[0].Stop() // An open tail must not keep it running.
+	c.Gateways[0].Stop()
+	if log := c.Gateways[0].Output(); !strings.Contains(log, `"status":101`) {
+		t.Error("the gateway stopped before its open tail had ended, and been audited:", log)
+	}
 }

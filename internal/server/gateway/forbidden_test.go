@@ -484,13 +484,14 @@ func (f *forbidding) checkTails(r reader) {
 	}
 }
 
-// RoundTrip lets a visitor open a WebSocket.
-func (v *visitor) RoundTrip(r *http.Request) (*http.Response, error) { return v.do(r), nil }
-
 // followLoki opens Loki's tail, which starts with stored lines. Its result sends a last line, and reads on until that.
 func (f *forbidding) followLoki(r reader) (check func()) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), clustertest.Patience)
-	conn, _, err := websocket.Dial(ctx, f.URLs[0]+loki.Prefix+"tail?since=6h", &websocket.DialOptions{HTTPClient: &http.Client{Transport: r.visitor}}) //nolint:bodyclose // Dial does
+	options := &websocket.DialOptions{HTTPClient: r.http}
+	if r.token != "" {
+		options.HTTPHeader = http.Header{"Authorization": {"Bearer " + r.token}}
+	}
+	conn, _, err := websocket.Dial(ctx, f.URLs[0]+loki.Prefix+"tail?since=6h", options) //nolint:bodyclose // Dial does
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -1,0 +1,62 @@
+# LogQL on our own plans
+
+**Decision.** A parser of our own builds plans. LogQL has its own stages on the nodes. A gateway works out windows and operators from sums that the nodes make.
+The parser was written from the documented language. Neither Loki nor Grafana was run.
+
+## The problem
+
+Teams read logs in Grafana. Its Loki data source needs no plugin, but LogQL's words resemble ours and mean something else. A dashboard that quietly counts other lines is worse than one that fails.
+
+## Filters
+
+| option | outcome |
+| --- | --- |
+| Our `Exact` and `Regexp` leaves | Rejected by reasoning. `app="web"` would match `["web"]`, both spellings of é, and text across a colour code |
+| Those, and then a stage that checks each line | Rejected by reasoning. A volume chart would read every line |
+| **A flag on those leaves, `Verbatim`** | Chosen. For plain ASCII the meanings are the same, and storage already asks the leaf about any other value. So the index needed no change |
+
+The index has text without its colour codes. So `|= "31m"` misses a code, and finding it would cost every filter a scan.
+A derived label such as `service_name` becomes an OR over its fields. A matcher after a parser still narrows by the index, since a line that is stored with another value cannot pass.
+
+## Stages
+
+Our `json` keeps dots and arrays, rewrites levels, and has no `__error__`. So LogQL has stages of its own, in `query/label*.go`. Its templates are Go's, without loops or calls,
+and each function pays for its text first: `{{range 99999999999}}` would otherwise hold a worker on every node.
+
+**What cannot be the same.** Ingest takes `{"msg":"paid","user":"ann"}` apart, and does not keep the text. Nothing then tells that line from plain `paid` with a label.
+
+| option | outcome |
+| --- | --- |
+| `json` fails on any line that is no JSON | Rejected. `json \| __error__=""` would drop every structured line, with no sign |
+| Guess from the line's fields | Rejected. `{"level":"info","msg":"up"}` and `INFO up` have the same |
+| Keep the text of pushed lines | Not tried. It is the only exact way, and would let `\|=` see members. It stores such lines twice, or changes their messages, and helps no other protocol |
+| **Only a line that starts with a brace can fail** | Chosen. It errs by showing too many lines, and the guide says so |
+
+Nor does a line record which fields were sent as its stream's labels. A setting lists them. With every field in its key, `rate({app="web"}[5m])` would have a series for each line.
+
+## Windows
+
+A window has its end and not its start, and may end at any nanosecond. Our steps are the reverse, and start at multiples of their length. Shorter steps cannot make up for that: the common divisor is one nanosecond, and
+logs with whole seconds lie on the edges. So an aggregate has a `Phase`. `sum by` of a count or a sum runs on the nodes. Quantiles go by value, so they are exact or refused, where our sketch is within 1%.
+
+## Speed
+
+Explore's two queries in ms, for one service, on 1.8 million container lines and 3 cores of a crowded machine. Each is the median of one run of 30 or 40. The page's request took 5 to 8 ms.
+
+| build | 500 lines, 60 steps | 1,000 lines, 900 steps |
+| --- | --- | --- |
+| First: sums as rows of a table, and each line's fields renamed and sorted | 15.1 | 26.2 |
+| Sums straight from the cells; one layout for lines with the same names | 10.7 | 15.4 |
+| The histogram's remembered tally on the nodes; pooled buffers | 7.8 | 12.3 |
+
+The changes of one row were not timed apart. The goal of 1.5 times the page is met for as many lines and steps as the page has, though one run for a level gave 1.57. It is missed for twice the lines and fifteen times the steps,
+and for a rare ID, which as a substring takes 12 to 19 ms where the word takes 3. Next would be to have the nodes render entries, so that a gateway only copies them.
+
+## What the tests found
+
+- A sum on the nodes kept the unwrapped label, which the same sum on the gateway dropped.
+- `detected_level=~"[^e].*"` was refused: `regexp/syntax` misprints a class whose ranges touch.
+- `net/http` forgets a WebSocket, so an open tail held up a gateway that was told to stop.
+- Grafana's grammar refuses two forms that we take: filters joined by a space, and `offset` after `unwrap`.
+
+**Tests.** `TestRandomQueriesAgreeWithTheNaiveEvaluator`, `TestAnswersEqualThoseOfOurOwnAPI` and `external_test.go` in `internal/read/loki`, and `FuzzQuery` in `internal/model/query/logql`.

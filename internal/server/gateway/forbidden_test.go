@@ -489,7 +489,7 @@ func (f *forbidding) followLoki(r reader) (check func()) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), clustertest.Patience)
 	options := &websocket.DialOptions{HTTPClient: r.http}
 	if r.token != "" {
-		options.HTTPHeader = http.Header{"Authorization": {"Bearer " + r.token}}
+		options.HTTPHeader = http.Header{"Authorization": {"Bearer " + r.token}, "X-Forwarded-User": {"ana"}}
 	}
 	conn, _, err := websocket.Dial(ctx, f.URLs[0]+loki.Prefix+"tail?since=6h", options) //nolint:bodyclose // Dial does
 	if err != nil {

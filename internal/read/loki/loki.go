@@ -30,7 +30,6 @@ type service struct {
 	searches *search.Service
 	explore  explore.Calls
 	settings func() settings.Set
-	memory   memory
 }
 
 // Routes adds the endpoints to a gateway's mux.
@@ -54,7 +53,10 @@ func Routes(mux *http.ServeMux, searches *search.Service, calls explore.Calls, c
 	}
 	mux.Handle("GET "+Prefix+"drilldown-limits", s.endpoint(serveLimits))
 	mux.Handle("GET "+Prefix+"tail", s.endpoint(serveTail))
+	mux.Handle(Prefix, s.endpoint(func(*request) (any, error) { return nil, errNoEndpoint }))
 }
+
+var errNoEndpoint = errors.New("this endpoint of Loki's API is not supported")
 
 // object is a JSON object in a reply, and encoded a whole reply that is JSON already.
 type (
@@ -88,6 +90,8 @@ func (r *request) refuse(err error) {
 	entry.Verdict, entry.Lines = "", 0
 	if partial, ok := errors.AsType[partialError](err); ok {
 		status, reply["missing"], entry.Verdict = http.StatusServiceUnavailable, []api.Missing(partial), string(api.Partial)
+	} else if errors.Is(err, errNoEndpoint) {
+		status = http.StatusNotFound
 	} else if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		status = http.StatusServiceUnavailable
 	}

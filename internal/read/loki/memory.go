@@ -3,34 +3,35 @@ package loki
 import (
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/read/search"
 )
 
-// A reply is held whole, after its calls have given back their memory. One request may hold maxRequestBytes, and all of a gateway's maxHeldBytes.
-const maxRequestBytes, maxHeldBytes = 64 << 20, 128 << 20
+// maxRequestBytes is the most that one request may hold, if that is no more than half of the search memory.
+const maxRequestBytes = 64 << 20
 
-var errTooLarge = fmt.Errorf("the answer takes over %d MiB: use a smaller limit, fewer labels or a longer step", maxRequestBytes>>20)
-
-// memory counts the bytes that requests hold.
-type memory = atomic.Int64
-
-// hold counts some bytes until the request ends. It fails if they are too many.
+// hold takes some bytes from the search memory until the request ends, since a reply is held whole after its calls have given back theirs.
 func (r *request) hold(bytes int) error {
-	r.held += int64(bytes)
-	switch all := r.memory.Add(int64(bytes)); {
-	case r.held > maxRequestBytes:
-		return errTooLarge
-	case all > maxHeldBytes:
+	if most := r.mostBytes(); r.heldBytes+bytes > most {
+		return fmt.Errorf("the answer takes over %d MiB: use a smaller limit, fewer labels or a longer step", most>>20)
+	}
+	if r.held == nil {
+		r.held = r.searches.Hold(r.Context())
+	}
+	if !r.held.Take(bytes) {
 		return search.ErrBusy
 	}
+	r.heldBytes += bytes
 	return nil
 }
 
+func (r *request) mostBytes() int { return min(maxRequestBytes, r.searches.MemoryBytes()/2) }
+
 func (r *request) release() {
-	r.memory.Add(-r.held)
-	r.held = 0
+	if r.held != nil {
+		r.held.Release()
+	}
+	r.held, r.heldBytes = nil, 0
 	for _, b := range r.buffers {
 		buffers.Put(b)
 	}
@@ -44,11 +45,15 @@ var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 
 // buffer returns room for at least so many bytes, which is good until release. Fresh memory for each page would take a fifth of the gateway's time.
 func (r *request) buffer(bytes int) []byte {
-	if bytes < bufferBytes/16 || bytes > bufferBytes || len(r.buffers) == maxBuffers || r.memory.Load() > maxHeldBytes/2 {
+	if bytes < bufferBytes/16 || bytes > bufferBytes || len(r.buffers) == maxBuffers || !r.hasSpareMemory() || r.hold(bufferBytes) != nil {
 		return make([]byte, 0, bytes)
 	}
-	_ = r.hold(bufferBytes) // There is room.
 	b := buffers.Get().(*[bufferBytes]byte)
 	r.buffers = append(r.buffers, b)
 	return b[:0]
+}
+
+func (r *request) hasSpareMemory() bool {
+	load := r.searches.Load()
+	return load.MemoryLimit-load.MemoryBytes > max(load.MemoryLimit/2, maxRequestBytes)
 }

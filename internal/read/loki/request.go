@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -33,9 +34,10 @@ type request struct {
 	budget   scatter.Budget
 	datasets []string
 	// stream has the labels that make a line's stream, sorted.
-	stream  []string
-	held    int64
-	buffers []*[bufferBytes]byte
+	stream    []string
+	held      *search.Held
+	heldBytes int
+	buffers   []*[bufferBytes]byte
 }
 
 // span is the times from one up to another, in Unix nanoseconds.
@@ -52,7 +54,10 @@ func (r *request) open() (err error) {
 
 	known := r.settings()
 	r.stream, r.datasets = known.StreamLabels(), r.Form["dataset"]
-	if tenants := r.Header.Get("X-Scope-OrgID"); r.datasets == nil && known.HasOtherDatasets() {
+	if tenants := r.Header.Get("X-Scope-OrgID"); tenants != "" && known.HasOtherDatasets() {
+		if r.datasets != nil { // A proxy may have set the header, to keep its client to one tenant.
+			return errors.New("give either X-Scope-OrgID or the parameter dataset, and not both")
+		}
 		r.datasets = strings.Split(tenants, "|")
 	}
 	r.budget.Timeout, err = r.duration("timeout", defaultTimeout)
@@ -136,16 +141,11 @@ var errManySums = fmt.Errorf("maximum number of series reached: the query needs 
 
 // evaluate works out a metric at the start of a span, and at each step up to and including its end.
 func (r *request) evaluate(e logql.Expr, during span, step time.Duration) ([]logql.Series, error) {
-	v := logql.Evaluator{Start: during.from, End: during.to, Step: step, Sums: r.sums}
+	v := logql.Evaluator{Start: during.from, End: during.to, Step: step, Sums: r.sums, Hold: r.hold}
 	v.SchemaOf = func(from, to int64) logql.Schema { return r.schemaOf(span{from, to}) }
 	ctx, cancel := context.WithTimeout(r.Context(), r.timeLeft())
 	defer cancel()
-	all, err := v.Evaluate(ctx, e)
-	const pointBytes = 56 // with its text
-	for _, s := range all {
-		err = cmp.Or(err, r.hold(len(s.Points)*pointBytes))
-	}
-	return all, err
+	return v.Evaluate(ctx, e)
 }
 
 func (r *request) sums(plan *query.Plan, from, to int64, step time.Duration) (all []agg.Timeline, err error) {

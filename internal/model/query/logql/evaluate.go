@@ -28,7 +28,12 @@ type Evaluator struct {
 	SchemaOf func(from, to int64) Schema
 	// Sums runs a plan on the lines from one time up to another, in steps of a length unless that is 0.
 	Sums func(plan *query.Plan, from, to int64, step time.Duration) ([]agg.Timeline, error)
+	// Hold asks for more memory, for the results and their text. Its error ends the evaluation.
+	Hold func(bytes int) error
 }
+
+// The memory of a result, beside the text of its labels.
+const seriesBytes, pointBytes = 400, 56
 
 // Series is one of a metric's results.
 type Series struct {
@@ -66,10 +71,11 @@ func (v *Evaluator) Evaluate(ctx context.Context, e Expr) ([]Series, error) {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
+		bytes := len(samples) * pointBytes
 		for _, s := range samples {
 			place, known := places[s.series]
 			if !known {
-				place = len(all)
+				place, bytes = len(all), bytes+seriesBytes+len(s.series)
 				places[s.series], all = place, append(all, Series{Labels: query.SplitSeries(s.series)})
 			}
 			own := &all[place]
@@ -81,6 +87,9 @@ func (v *Evaluator) Evaluate(ctx context.Context, e Expr) ([]Series, error) {
 		points += len(samples)
 		if len(all) > maxSeries || points > maxPoints {
 			return nil, fmt.Errorf("maximum number of series (%d) or points (%d) reached: go by fewer labels, or use a longer step", maxSeries, maxPoints)
+		}
+		if err := v.Hold(bytes); err != nil {
+			return nil, err
 		}
 	}
 	return all, nil

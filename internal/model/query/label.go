@@ -52,7 +52,7 @@ func IsStoredLabel(name string) bool {
 	return !IsReserved(name) && name != unpack.LevelOriginal && name != ErrorLabel && name != ErrorDetailsLabel
 }
 
-// LabelSource says where a stored line has a label: in the first of some fields that it has.
+// LabelSource says where a stored line has a label: in the first of some fields that has a value.
 type LabelSource struct {
 	Label  string
 	Fields []string
@@ -72,9 +72,9 @@ var DerivedLabels = []LabelSource{
 // Value returns the label, given a way to look up a line's fields.
 func (s LabelSource) Value(field func(name string) (string, bool)) string {
 	for _, name := range s.Fields {
-		if value, ok := field(name); ok && s.Lower {
+		if value, _ := field(name); value != "" && s.Lower {
 			return strings.ToLower(value)
-		} else if ok {
+		} else if value != "" {
 			return value
 		}
 	}
@@ -118,7 +118,7 @@ func (s *AsLabels) start(p *Pipeline) func(*line.Record) bool {
 			p.setLabel(r, source.Label, derived[i])
 		}
 		r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool {
-			return f.Value == "" || !IsStoredLabel(f.Name) || len(only) > 0 && !only[f.Name]
+			return !IsStoredLabel(f.Name) || len(only) > 0 && !only[f.Name]
 		})
 		return true
 	}
@@ -132,6 +132,9 @@ func (p *Pipeline) renameAsLabels(r *line.Record, names map[string]string) {
 	p.found = p.found[:0]
 	kept := r.Fields[:0]
 	for _, f := range r.Fields {
+		if f.Value == "" {
+			continue
+		}
 		label, known := names[f.Name]
 		if !known {
 			name := strings.Clone(f.Name)

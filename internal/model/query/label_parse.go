@@ -22,13 +22,21 @@ type labelParser struct{ labelStage }
 
 func (labelParser) Reads() Fields { return Fields{Names: []string{MessageField}} }
 
+// standInMark, before a label's name, is a field that says that the message only stands in for that label. A later parser's value replaces it.
+const standInMark = scratchMark + "for "
+
 // addParsed gives a line a label from its text. Ingest has often stored the same already. Another value goes beside that.
 func (p *Pipeline) addParsed(r *line.Record, label, value string) {
 	own := p.label(r, label)
-	if own != "" {
-		label += besideSuffix
+	if own == value || value == "" {
+		return
 	}
-	if own != value && len(r.Fields) < 2*maxStageFields && p.fits(label, value) {
+	if own != "" {
+		if _, stoodIn := p.unset(r, standInMark+label); !stoodIn {
+			label += besideSuffix
+		}
+	}
+	if len(r.Fields) < 2*maxStageFields && p.fits(label, value) {
 		p.setLabel(r, label, value)
 	}
 }
@@ -38,6 +46,9 @@ type Pick struct {
 	Label string
 	Path  []string
 }
+
+// StoredLabel returns the label that ingest makes of the member at the first keys of the path.
+func (p Pick) StoredLabel(keys int) string { return LabelName(strings.Join(p.Path[:keys], "_")) }
 
 func walkPicks(c *codec, picks *[]Pick) {
 	pb.List(c.Codec, 2, picks, func(_ *pb.Codec, pick *Pick) {
@@ -94,12 +105,15 @@ func (s *JSONLabels) start(p *Pipeline) func(*line.Record) bool {
 func (s *JSONLabels) readStored(p *Pipeline, r *line.Record) {
 	if len(s.Picks) == 0 {
 		for _, key := range s.MessageKeys {
-			p.addParsed(r, key, r.Message)
+			if p.label(r, key) == "" {
+				p.addParsed(r, key, r.Message)
+				p.setLabel(r, standInMark+key, "true")
+			}
 		}
 	}
 	for _, pick := range s.Picks {
 		for keys := len(pick.Path); keys > 0; keys-- { // An array is stored as its text.
-			name := LabelName(strings.Join(pick.Path[:keys], "_"))
+			name := pick.StoredLabel(keys)
 			value := p.label(r, name)
 			if value == "" && slices.Contains(s.MessageKeys, name) {
 				value = r.Message

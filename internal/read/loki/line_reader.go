@@ -61,9 +61,7 @@ func (l *lineReader) each(records []byte, visit func(*line.Record)) error {
 			if s.lower {
 				value = strings.ToLower(value)
 			}
-			if value != "" {
-				l.labels = append(l.labels, line.Field{Name: s.label, Value: value})
-			}
+			l.labels = append(l.labels, line.Field{Name: s.label, Value: value})
 			if s.leads {
 				l.led = len(l.labels)
 			}
@@ -138,7 +136,9 @@ func (l *lineReader) decode(text string) error {
 				if !plain {
 					name, value = j.Key(), j.String()
 				}
-				l.record.Fields = append(l.record.Fields, line.Field{Name: name, Value: value})
+				if value != "" {
+					l.record.Fields = append(l.record.Fields, line.Field{Name: name, Value: value})
+				}
 			}
 		default:
 			j.Raw()

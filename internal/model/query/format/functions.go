@@ -42,13 +42,13 @@ func (t *Template) newFunctions() template.FuncMap {
 		"printf":     t.printf,
 		"alignLeft":  t.alignLeft,
 		"alignRight": t.alignRight,
-		"int":        func(a any) int { return int(number(a)) },
+		"int":        func(a any) int { return int(whole(a)) },
 		"float64":    number,
-		"add":        func(a, b any) int64 { return int64(number(a)) + int64(number(b)) },
-		"sub":        func(a, b any) int64 { return int64(number(a)) - int64(number(b)) },
-		"mul":        func(a, b any) int64 { return int64(number(a)) * int64(number(b)) },
-		"div":        func(a, b any) int64 { return int64(number(a)) / int64(number(b)) },
-		"mod":        func(a, b any) int64 { return int64(number(a)) % int64(number(b)) },
+		"add":        func(a, b any) int64 { return whole(a) + whole(b) },
+		"sub":        func(a, b any) int64 { return whole(a) - whole(b) },
+		"mul":        func(a, b any) int64 { return whole(a) * whole(b) },
+		"div":        func(a, b any) int64 { return whole(a) / whole(b) },
+		"mod":        func(a, b any) int64 { return whole(a) % whole(b) },
 	}
 }
 
@@ -64,6 +64,14 @@ func textLast[T any](t *Template, f func(s, operand string) T) func(operand, s s
 func number(a any) float64 {
 	n, _ := strconv.ParseFloat(fmt.Sprint(a), 64)
 	return n
+}
+
+// whole keeps the digits that a float64 would lose, as those of a time in nanoseconds.
+func whole(a any) int64 {
+	if n, err := strconv.ParseInt(fmt.Sprint(a), 10, 64); err == nil {
+		return n
+	}
+	return int64(number(a))
 }
 
 func trunc(n int, s string) string {

@@ -27,6 +27,10 @@ type builder struct {
 	// changedText and changedLabels say whether a stage so far may have changed those, so that the index cannot serve a filter on them.
 	changedText   bool
 	changedLabels []query.LineStage
+	// made has the labels that a stage so far sets by name.
+	made []string
+	// clashes has the stored fields that renameClashes reads.
+	clashes []string
 }
 
 // Plan returns the plan for the lines. If that has no stages, they come with their stored fields, and not yet as labels.
@@ -47,6 +51,7 @@ func (l *Logs) build(schema Schema) *builder {
 		case s.labels != nil:
 			b.addLabelFilter(s.labels)
 		default:
+			b.dropStored(s.change)
 			b.addChange(s.change, l.named)
 		}
 	}
@@ -77,6 +82,9 @@ func (b *builder) addChange(change query.LineStage, named []string) {
 	case *query.JSONLabels:
 		keys := slices.DeleteFunc(slices.Clone(messageKeys), func(key string) bool { return !slices.Contains(named, key) })
 		change = &query.JSONLabels{Picks: s.Picks, MessageKeys: keys}
+		if len(s.Picks) == 0 {
+			b.renameClashes(named)
+		}
 	case *query.Decolorize:
 		b.changedText = true
 	case *query.Format:
@@ -110,7 +118,7 @@ func onlyAdds(change query.LineStage, label string) bool {
 	return !mayChange(change, label)
 }
 
-const extractedSuffix = "_extracted"
+const extractedSuffix, clashSuffix = "_extracted", "_2"
 
 func (b *builder) addLabelFilter(f *labelFilter) {
 	isText := func(f *labelFilter) bool { return f.matcher != nil }
@@ -180,22 +188,29 @@ func (b *builder) ofLabel(m *matcher) *query.Node {
 }
 
 func (b *builder) filter(m *matcher, source query.LabelSource) *query.Node {
-	var cases, lacksEarlier []*query.Node
-	for _, field := range source.Fields {
-		cases = append(cases, query.AllOf(b.leaf(m, field, source.Lower, &b.budget), query.AllOf(lacksEarlier...)))
-		lacksEarlier = append(lacksEarlier, query.Negate(query.NewPresent(field)))
+	if m.op == "=~" && (m.value == ".*" || m.value == ".+" && source.Default != "") {
+		return query.Everything()
 	}
-	byDefault := b.leaf(m, query.MessageField, false, new(query.Budget))
+	onText := b.leaf(m, query.MessageField, false, new(query.Budget))
 	if b.err != nil {
 		return query.Everything()
 	}
-	if byDefault.Match(&line.Record{Message: source.Default}) {
-		cases = append(cases, query.AllOf(lacksEarlier...))
+	fitsEmpty := onText.Match(new(line.Record))
+	var matches *query.Node // for a line that has none of the earlier fields, or nil if none does
+	if onText.Match(&line.Record{Message: source.Default}) {
+		matches = query.Everything()
 	}
-	matches := nothing()
-	if len(cases) > 0 {
-		matches = query.AnyOf(cases...)
+	for _, field := range slices.Backward(source.Fields) {
+		own, empty := b.leaf(m, field, source.Lower, &b.budget), query.NewExact(field, "").Verbatim()
+		if fitsEmpty {
+			own = query.AllOf(own, query.Negate(empty))
+		}
+		if matches != nil {
+			own = query.AnyOf(own, query.AllOf(matches, query.AnyOf(query.Negate(query.NewPresent(field)), empty)))
+		}
+		matches = own
 	}
+	matches = cmp.Or(matches, nothing())
 	if m.op[0] == '!' {
 		return query.Negate(matches)
 	}
@@ -257,7 +272,7 @@ func (b *builder) fieldsOf(labels []string) (fields []string) {
 	for _, label := range withUnextracted(labels) {
 		fields = append(fields, b.sourceOf(label).Fields...)
 	}
-	return sortedSet(fields)
+	return sortedSet(append(fields, b.clashes...))
 }
 
 // withUnextracted adds NAME for each NAME_extracted.

@@ -69,13 +69,19 @@ type JSONLabels struct {
 	Picks []Pick
 	// MessageKeys are the members that such a message stands for.
 	MessageKeys []string
+	// Clashes are labels that such a line may have had a member of the same name for, which becomes NAME_extracted.
+	Clashes []string
 }
+
+// ClashSuffix ends the name under which ingest stores a member that clashes with a label.
+const ClashSuffix = "_2"
 
 func (*JSONLabels) kind() string     { return "json_labels" }
 func (s *JSONLabels) String() string { return s.kind() }
 func (s *JSONLabels) walk(c *codec) {
 	walkPicks(c, &s.Picks)
 	pb.Strings(c.Codec, 3, &s.MessageKeys)
+	pb.Strings(c.Codec, 4, &s.Clashes)
 }
 
 func (s *JSONLabels) start(p *Pipeline) func(*line.Record) bool {
@@ -104,6 +110,10 @@ func (s *JSONLabels) start(p *Pipeline) func(*line.Record) bool {
 
 func (s *JSONLabels) readStored(p *Pipeline, r *line.Record) {
 	if len(s.Picks) == 0 {
+		for _, label := range s.Clashes {
+			value, _ := p.unset(r, label+ClashSuffix)
+			p.addParsed(r, label, value)
+		}
 		for _, key := range s.MessageKeys {
 			if p.label(r, key) == "" {
 				p.addParsed(r, key, r.Message)

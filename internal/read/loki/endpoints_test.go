@@ -117,6 +117,8 @@ func TestEachCall(t *testing.T) {
 	})
 	c.header.Set("X-Scope-OrgID", "other")
 	c.expect("label/app/values", http.StatusOK, `"data":[]`)
+	c.expect("label/app/values?dataset=default", http.StatusBadRequest, "not both")
+	c.expect("index/volume_range", http.StatusNotFound, "not supported")
 	c.header.Set("X-Scope-OrgID", "other|default")
 	c.expect("label/app/values", http.StatusOK, `["db","web"]`)
 

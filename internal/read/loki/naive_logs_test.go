@@ -224,13 +224,31 @@ func (s step) then(next step) step {
 func (d dice) logs() step {
 	q := d.matcher(d.label())
 	q.text = "{" + q.text + "}"
+	made := map[string]bool{}
 	for range d.IntN(4) {
 		filter := d.labelFilter()
 		filter.text = "| " + filter.text
 		changing := change(pick(d, slices.Sorted(maps.Keys(changes))...))
-		q = q.then(pick(d, filter, d.lineFilter(), changing, changing))
+		q = q.then(pick(d, filter, d.lineFilter(), changing, changing).owningLabels(made))
 	}
 	return q
+}
+
+var labelInStage = regexp.MustCompile(`<(n|o_w)>|label_format (n)=`)
+
+// owningLabels has a parser first drop the labels that it names, but for those that an earlier stage has named.
+func (s step) owningLabels(made map[string]bool) step {
+	var dropped []string
+	for _, found := range labelInStage.FindAllStringSubmatch(s.text, -1) {
+		if !made[found[1]] {
+			dropped = append(dropped, found[1])
+		}
+		made[found[1]+found[2]] = true
+	}
+	return step{s.text, func(e *entry) bool {
+		e.labels = only(e.labels, true, dropped...)
+		return s.run(e)
+	}}
 }
 
 func (s step) apply(pushed []entry) (kept []entry) {

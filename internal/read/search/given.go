@@ -2,10 +2,12 @@ package search
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // A protocol with a language of its own passes these functions to Run.
@@ -13,9 +15,15 @@ import (
 // Search and Patterns serve the endpoints of their names.
 var Search, Patterns = search, patterns
 
+var errUpgrading = errors.New("this API is served once every member of the cluster has been upgraded: `shardlight status` names those that have not")
+
 // WithPlan has serve take a plan in place of the q parameter. The plan has no subqueries.
+// It waits for the second cluster version, since an earlier node refuses what such a plan may have.
 func WithPlan(plan *query.Plan, serve func(*Call) error) func(*Call) error {
 	return func(c *Call) error {
+		if c.service.cluster.Map().ClusterVersion < shardmap.SecondClusterVersion {
+			return errUpgrading
+		}
 		c.given = plan
 		return serve(c)
 	}

@@ -91,7 +91,7 @@ func StatusOf(err error) int {
 	switch {
 	case errors.Is(err, ErrForbidden):
 		return http.StatusForbidden
-	case errors.Is(err, errNoMap):
+	case errors.Is(err, errNoMap), errors.Is(err, errUpgrading):
 		return http.StatusServiceUnavailable
 	case errors.Is(err, ErrBusy):
 		return http.StatusTooManyRequests

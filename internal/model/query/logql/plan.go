@@ -29,8 +29,6 @@ type builder struct {
 	changedLabels []query.LineStage
 	// made has the labels that a stage so far sets by name.
 	made []string
-	// clashes has the stored fields that renameClashes reads.
-	clashes []string
 }
 
 // Plan returns the plan for the lines. If that has no stages, they come with their stored fields, and not yet as labels.
@@ -81,10 +79,7 @@ func (b *builder) addChange(change query.LineStage, named []string) {
 		}
 	case *query.JSONLabels:
 		keys := slices.DeleteFunc(slices.Clone(messageKeys), func(key string) bool { return !slices.Contains(named, key) })
-		change = &query.JSONLabels{Picks: s.Picks, MessageKeys: keys}
-		if len(s.Picks) == 0 {
-			b.renameClashes(named)
-		}
+		change = &query.JSONLabels{Picks: s.Picks, MessageKeys: keys, Clashes: clashesAmong(named)}
 	case *query.Decolorize:
 		b.changedText = true
 	case *query.Format:
@@ -118,7 +113,7 @@ func onlyAdds(change query.LineStage, label string) bool {
 	return !mayChange(change, label)
 }
 
-const extractedSuffix, clashSuffix = "_extracted", "_2"
+const extractedSuffix = "_extracted"
 
 func (b *builder) addLabelFilter(f *labelFilter) {
 	isText := func(f *labelFilter) bool { return f.matcher != nil }
@@ -272,7 +267,10 @@ func (b *builder) fieldsOf(labels []string) (fields []string) {
 	for _, label := range withUnextracted(labels) {
 		fields = append(fields, b.sourceOf(label).Fields...)
 	}
-	return sortedSet(append(fields, b.clashes...))
+	for _, label := range clashesAmong(labels) {
+		fields = append(fields, label+query.ClashSuffix)
+	}
+	return sortedSet(fields)
 }
 
 // withUnextracted adds NAME for each NAME_extracted.

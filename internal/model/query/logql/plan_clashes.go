@@ -65,16 +65,12 @@ func readsStored(change query.LineStage, label string) bool {
 	return false
 }
 
-// renameClashes gives each NAME_extracted that a query names. Ingest stores a member that clashes with a label as NAME_2.
-func (b *builder) renameClashes(named []string) {
-	var rename query.Format
+// clashesAmong returns the labels whose NAME_extracted a query names.
+func clashesAmong(named []string) (labels []string) {
 	for _, label := range sortedSet(named) {
 		if name, ok := strings.CutSuffix(label, extractedSuffix); ok {
-			rename.Rewrites = append(rename.Rewrites, query.Rewrite{Label: label, From: name + clashSuffix})
-			b.clashes = append(b.clashes, name+clashSuffix)
+			labels = append(labels, name)
 		}
 	}
-	if rename.Rewrites != nil {
-		b.addChange(&rename, nil)
-	}
+	return labels
 }

@@ -86,6 +86,9 @@ func (s *service) endpoint(serve func(*request) (any, error)) http.Handler {
 
 func (r *request) refuse(err error) {
 	status, entry := search.StatusOf(err), r.auditEntry()
+	if errors.Is(err, search.ErrBusy) {
+		err = fmt.Errorf("the gateway is %w: try again shortly", err)
+	}
 	reply := object{"status": "error", "message": err.Error(), "error": err.Error()}
 	entry.Verdict, entry.Lines = "", 0
 	if partial, ok := errors.AsType[partialError](err); ok {

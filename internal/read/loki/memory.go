@@ -7,12 +7,10 @@ import (
 	"github.com/shardlight/shardlight/internal/read/search"
 )
 
-// maxRequestBytes is the most that one request may hold, if that is no more than half of the search memory.
-const maxRequestBytes = 64 << 20
-
 // hold takes some bytes from the search memory until the request ends, since a reply is held whole after its calls have given back theirs.
 func (r *request) hold(bytes int) error {
-	if most := r.mostBytes(); r.heldBytes+bytes > most {
+	// Its own search may have three fifths, and a request must not be busy by itself.
+	if most := r.searches.MemoryBytes() / 5; r.heldBytes+bytes > most {
 		return fmt.Errorf("the answer takes over %d MiB: use a smaller limit, fewer labels or a longer step", most>>20)
 	}
 	if r.held == nil {
@@ -24,8 +22,6 @@ func (r *request) hold(bytes int) error {
 	r.heldBytes += bytes
 	return nil
 }
-
-func (r *request) mostBytes() int { return min(maxRequestBytes, r.searches.MemoryBytes()/2) }
 
 func (r *request) release() {
 	if r.held != nil {
@@ -54,6 +50,7 @@ func (r *request) buffer(bytes int) []byte {
 }
 
 func (r *request) hasSpareMemory() bool {
+	const leastBytes = 128 << 20
 	load := r.searches.Load()
-	return load.MemoryLimit-load.MemoryBytes > max(load.MemoryLimit/2, maxRequestBytes)
+	return load.MemoryLimit-load.MemoryBytes > max(load.MemoryLimit/2, leastBytes)
 }

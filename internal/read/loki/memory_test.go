@@ -34,7 +34,7 @@ func TestAReplyIsPartOfTheSearchMemoryUntilItIsRead(t *testing.T) {
 	awaitMemory("its memory to be free", func(bytes float64) bool { return bytes == 0 })
 
 	gateway.Stop()
-	gateway.Argv = append(gateway.Argv, "--search-memory-mib=32")
+	gateway.Argv = append(gateway.Argv, "--search-memory-mib=80")
 	gateway.Start()
 	c.WaitHealthy()
 	c.expect("query_range?query={}&limit=1000", http.StatusBadRequest, "over 16 MiB")

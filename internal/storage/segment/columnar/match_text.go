@@ -35,27 +35,27 @@ func (m *leafMatch) wantedInRun(column int, r textRun, candidates text.Candidate
 }
 
 func (m *leafMatch) matchRun(column int, r textRun, candidates text.Candidates, wanted, found rowset.Set) {
-	name := m.segment.columns[column].Name
+	defer m.sets.Release(m.sets.Mark())
+	name, unsure := m.segment.columns[column].Name, candidates.Set
+	if candidates.Sure != nil && candidates.Sure.AnyIn(r.text, r.text+r.count) {
+		found.OrMoved(r.entry, candidates.Sure, r.text, r.text+r.count)
+		unsure = m.sets.Clone(unsure)
+		unsure.AndNot(candidates.Sure)
+	}
 	for i := 0; i < r.count; i += packed.LaneValues {
 		mask := ^uint64(0)
 		if !candidates.All {
-			i = candidates.Set.Next(r.text+i, r.text+r.count) - r.text
+			i = unsure.Next(r.text+i, r.text+r.count) - r.text
 			if i == r.count {
 				return
 			}
-			mask = candidates.Set.WordAt(r.text + i)
+			mask = unsure.WordAt(r.text + i)
 		}
-		mask &= wanted.WordAt(r.entry+i) & rowset.Below(min(packed.LaneValues, r.count-i))
-		unsure := mask
-		if candidates.Sure != nil {
-			unsure &^= candidates.Sure.WordAt(r.text + i)
-		}
-		for ; unsure != 0; unsure &= unsure - 1 {
-			if !m.leaf.MatchEntry(column, name, m.texts.Get(r.text+i+bits.TrailingZeros64(unsure)), m.file.Meter) {
-				mask &^= unsure & -unsure
+		for mask &= wanted.WordAt(r.entry+i) & rowset.Below(min(packed.LaneValues, r.count-i)); mask != 0; mask &= mask - 1 {
+			if at := i + bits.TrailingZeros64(mask); m.leaf.MatchEntry(column, name, m.texts.Get(r.text+at), m.file.Meter) {
+				found.Add(r.entry + at)
 			}
 		}
-		found.AddWordAt(r.entry+i, mask)
 	}
 }
 

@@ -71,6 +71,25 @@ func (s Set) OrRange(other Set, from, to int) {
 	s[last] |= other[last] & tail
 }
 
+// OrMoved adds those numbers of other with from <= i < to, moved so that from becomes start.
+func (s Set) OrMoved(start int, other Set, from, to int) {
+	if from >= to {
+		return
+	}
+	head := min(64-start&63, to-from)
+	s[start>>6] |= other.WordAt(from) & Below(head) << (start & 63)
+	from += head
+	// The last whole word is left for later, since no word of other need follow it.
+	words := s[start>>6+1:][:max(0, (to-from)/64-1)]
+	source, shift := other[from>>6:], uint(from&63)
+	for i := range words {
+		words[i] |= source[i]>>shift | source[i+1]<<1<<(63-shift)
+	}
+	for at := 64 * len(words); from+at < to; at += 64 {
+		s[(start+head+at)>>6] |= other.WordAt(from+at) & Below(min(64, to-from-at))
+	}
+}
+
 // Empty reports whether the set has no number.
 func (s Set) Empty() bool { return s.Next(0, 64*len(s)) == 64*len(s) }
 

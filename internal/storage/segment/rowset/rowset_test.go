@@ -45,6 +45,11 @@ func TestSetsAgreeWithBooleans(t *testing.T) {
 		check("Narrow", func(s, other Set) { Freeze(other).Narrow(s) }, func(i int) bool { return inA[i] && inB[i] })
 		check("AddTo", func(s, other Set) { Freeze(other).AddTo(s) }, func(i int) bool { return inA[i] || inB[i] })
 		check("RemoveFrom", func(s, other Set) { Freeze(other).RemoveFrom(s) }, func(i int) bool { return inA[i] && !inB[i] })
+		start, from := random.IntN(n), random.IntN(n)
+		count := min(n-max(start, from), random.IntN(n))
+		check("OrMoved", func(s, other Set) { s.OrMoved(start, other, from, from+count) }, func(i int) bool {
+			return inA[i] || start <= i && i < start+count && inB[from+i-start]
+		})
 		check("And", Set.And, func(i int) bool { return inA[i] && inB[i] })
 		check("Or", Set.Or, func(i int) bool { return inA[i] || inB[i] })
 		check("AndNot", Set.AndNot, func(i int) bool { return inA[i] && !inB[i] })

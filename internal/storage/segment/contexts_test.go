@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -144,5 +145,61 @@ func TestAnExpressionWithTwoNumbersThatStartAlike(t *testing.T) {
 	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
 	for _, source := range []string{`/status=5\d\d in 5\d ms/`, `/=5\d\d .. 5\d\D/`, `/ 5\d\D.*\(5\b/`, `/=5\d+.*\(5\D/`} {
 		checkCountIn(t, sources, records, source)
+	}
+}
+
+// Each value is made of parts of a few long phrases. So it often has all the contexts of one, but not side by side.
+func TestLongPhrasesOfFrequentWords(t *testing.T) {
+	for seed := range uint64(3) {
+		r := querytest.NewRandom(seed)
+		words := strings.Fields("0 36 537 like Like Gecko geckos Macintosh x86 1234567 aVeryLongWordOfManyBytes 20like")
+		gaps := []string{" ", " ", "/", ".", "; ", ") (", "%20", `\n`}
+		var phrases [2][]string
+		for i := range phrases {
+			for range 12 {
+				phrases[i] = append(phrases[i], words[r.IntN(len(words))]+gaps[r.IntN(len(gaps))])
+			}
+		}
+		value := func() string {
+			parts := slices.Clone(phrases[r.IntN(len(phrases))])
+			switch at := r.IntN(len(parts)); r.IntN(8) {
+			case 0, 1:
+				parts = slices.Concat(parts[:at], []string{"other "}, parts[max(0, at-r.IntN(6)):])
+			case 2:
+				parts[at] = []string{"x", "é", "\x1b[0m", "%20", " "}[r.IntN(5)] + parts[at]
+			case 3:
+				parts[at] = strings.TrimRight(parts[at], " /.;()") + []string{"s ", "\u0301 ", "7 "}[r.IntN(3)]
+			case 4:
+				return strings.TrimRight(strings.Join(parts[:at+1], ""), " /.;()")
+			}
+			return strings.Join(parts, "")
+		}
+		records := make([]line.Record, 6000)
+		for i := range records {
+			field := line.Field{Name: fmt.Sprint("r", i%500), Value: fmt.Sprintf([]string{"%s", `["%s"]`}[i%7/6], value())}
+			records[i] = line.Record{Message: r.Letters("ghijklmnop", 6) + " " + value(), Fields: []line.Field{field, {Name: field.Name + "x", Value: value()}}}
+		}
+		sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
+		for range race.Trials(120) {
+			parts := phrases[r.IntN(len(phrases))][r.IntN(9):]
+			phrase := strings.Join(parts[:2+r.IntN(len(parts)-1)], "")
+			checkCountIn(t, sources, records, query.Quote(phrase[:len(phrase)-r.IntN(4)]))
+		}
+	}
+}
+
+func TestALongFrequentPhraseIsFoundWithoutReadingTheText(t *testing.T) {
+	r := querytest.NewRandom(1)
+	const lines, phrase = 30_000, "AppleWebKit/537.36 (KHTML, like Gecko) Chrome/32.0.1700.107 Safari/537.36"
+	file := fileOf(t, tableOf(t, lines, func(int) line.Record {
+		return line.Record{Message: r.Letters("ghijklmnopqrstuvwxyz", 100) + " " + phrase}
+	}))
+	reader := &countingReader{ReaderAt: bytes.NewReader(file)}
+	s, err := Open(reader, int64(len(file)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := countOf(t, s, query.Quote(phrase)); got != lines || reader.bytes > len(file)/10 {
+		t.Errorf("it found %d lines, and read %d bytes of %d", got, reader.bytes, len(file))
 	}
 }

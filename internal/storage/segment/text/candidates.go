@@ -27,6 +27,7 @@ type cost int
 
 const (
 	costOfPostingByte cost = 3
+	costOfContext     cost = 30
 	costOfRead        cost = 1000
 	costOfString      cost = 100
 	costOfBlock       cost = 2500
@@ -139,6 +140,10 @@ func (c *Cursor) Candidates(search *Search, wanted int, sets *rowset.Arena) Cand
 		narrow(sources[0])
 	}
 	if search.leaf != nil && search.leaf.MatchesByLine() && c.addRefrained(found, search.leaf, testing) {
+		testing = c.costOfTesting(found, wanted, sets)
+	}
+	const worthAChain = 64 * costOfRead
+	if search.chain != nil && testing > worthAChain && c.addChained(found.Sure, search.chain, testing/2, sets) {
 		testing = c.costOfTesting(found, wanted, sets)
 	}
 	// A further word of one phrase seldom spares more than half of the tests. Another piece of a wildcard may spare nearly all.

@@ -17,6 +17,8 @@ type Search struct {
 	// oneTerm says that a string matches exactly when one of its words fits the one term.
 	oneTerm bool
 	joints  func() joints
+	// chain is nil unless the leaf is a phrase that a chain of contexts may prove.
+	chain *chain
 	// provers has idle ones.
 	provers sync.Pool
 }
@@ -36,7 +38,7 @@ func NewSearch(leaf *query.Node, terms []query.Term) *Search {
 	if leaf != nil {
 		phrases, s.oneTerm = leaf.Phrases, leaf.IsOneTerm() && leaf.Kind == query.Untyped
 	}
-	s.labels = labelsOf(phrases)
+	s.labels, s.chain = labelsOf(phrases), chainOf(leaf)
 	s.joints = sync.OnceValue(func() joints { return jointsOf(phrases) })
 	for i, t := range terms {
 		s.terms[i] = placeIn(phrases, t)

@@ -18,8 +18,8 @@ type modelCache struct {
 }
 
 // use returns the share of a search's reads that miss.
-func (c *modelCache) use(now scatter.Time) (missed float64) {
-	const outdatedAfter, halfFullAfter = 10 * time.Second, 100
+func (c *modelCache) use(now scatter.Time, halfFullAfter float64) (missed float64) {
+	const outdatedAfter = 10 * time.Second
 	c.uses, c.used = c.uses*math.Exp(-float64(now-c.used)/float64(outdatedAfter))+1, now
 	return halfFullAfter / (halfFullAfter + c.uses)
 }
@@ -32,6 +32,8 @@ type unevenScene struct {
 	load float64
 	// change alters a group at unevenStart, and returns the least that the sum of its speeds will be.
 	change func(m *model, group []*modelNode) float64
+	// measured takes the round trips and the cost of a moved search from journal/busy-groups.md.
+	measured bool
 }
 
 // Searches are counted from unevenStart, which is also when the machines change.
@@ -76,6 +78,11 @@ func (c unevenScene) run(seed uint64) *unevenResult {
 	const cost = 2 * time.Millisecond
 	m := newModel(c.nodes, c.gateways, seed)
 	m.coldCost = 1
+	spread := searchSpread
+	if c.measured {
+		spread = 0.85
+		m.coldCost, m.halfWarmAfter, m.leastHop = 2, 200, time.Millisecond
+	}
 	for i, node := range m.nodes {
 		node.caches[i%3] = modelCache{uses: 2000, used: m.now}
 	}
@@ -90,7 +97,7 @@ func (c unevenScene) run(seed uint64) *unevenResult {
 		if at < unevenStart {
 			tally = new(modelTally)
 		}
-		gateway, cost := m.gateways[m.rng.IntN(c.gateways)], m.vary(cost, searchSpread)
+		gateway, cost := m.gateways[m.rng.IntN(c.gateways)], m.vary(cost, spread)
 		m.after(at, func() { m.arrive(gateway, cost, false, tally) })
 	}
 	m.run()
@@ -128,6 +135,18 @@ func TestAGroupServesTheSumOfItsMachinesSpeeds(t *testing.T) {
 	}
 }
 
+// The costliest jobs are the slowest, and they would wait longest behind cheaper ones.
+func TestABusyGroupKeepsItsTailShort(t *testing.T) {
+	race.Skip(t, race.LongModel)
+	var all modelTally
+	for seed := range uint64(4) {
+		all.waits = append(all.waits, unevenScene{nodes: 30, gateways: 2, load: 0.65, change: unchanged, measured: true}.run(seed).waits...)
+	}
+	if p99 := all.wait(0.99); p99 > 250*time.Millisecond {
+		t.Errorf("the p99 is %v", p99)
+	}
+}
+
 func TestNoQueueStandsAtAGatewayJustPastCapacity(t *testing.T) {
 	for _, c := range []scene{{name: "a fleet", nodes: 30, gateways: 2}, {name: "three nodes", nodes: 3, gateways: 1}} {
 		c.cost, c.load = cheapCost, 1.1
@@ -135,4 +154,13 @@ func TestNoQueueStandsAtAGatewayJustPastCapacity(t *testing.T) {
 			c.check(t, func(r *sceneResult) bool { return r.served() > 1 && r.flood.wait(0.5) < 350*time.Millisecond })
 		})
 	}
+}
+
+// oneStumbles has another guest take half of one machine for a second and a half, now and then.
+func oneStumbles(m *model, group []*modelNode) float64 {
+	const lasts, every = 1500 * time.Millisecond, 20 * time.Second
+	at := unevenStart + time.Duration(m.rng.Float64()*float64(every))
+	m.after(at, func() { group[0].slowness *= 2 })
+	m.after(at+lasts, func() { group[0].slowness /= 2 })
+	return speed(group)
 }

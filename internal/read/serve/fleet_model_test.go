@@ -91,11 +91,14 @@ type model struct {
 	lastID            uint64
 	// coldCost is the extra work on a replica whose cache is empty, as a share of the usual.
 	coldCost float64
+	// halfWarmAfter is how many recent searches fill half of a replica's cache.
+	halfWarmAfter float64
+	leastHop      time.Duration
 }
 
 // newModel makes groups of three nodes, which hold three shards. The slowest nodes take twice as long as the quickest.
 func newModel(nodes, gateways int, seed uint64) *model {
-	m := &model{rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second, callers: 1}
+	m := &model{rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second, callers: 1, halfWarmAfter: 100, leastHop: modelHop}
 	for range nodes {
 		m.nodes = append(m.nodes, &modelNode{slowness: 1 + math.Pow(m.rng.Float64(), 2), requests: map[*session]*modelRequest{}})
 	}
@@ -128,7 +131,7 @@ func (m *model) run() {
 }
 
 func (m *model) hop() time.Duration {
-	return modelHop + time.Duration(m.rng.ExpFloat64()*float64(modelHop)*0.6)
+	return m.leastHop + time.Duration(m.rng.ExpFloat64()*float64(m.leastHop)*0.6)
 }
 
 // vary draws a time with that mean.
@@ -277,7 +280,7 @@ func (m *model) send(s *modelSearch, a scatter.Action) {
 			m.reply(r, true, func() { s.Full(r.Shard, r.Serial, "full", m.now) })
 			return
 		}
-		slowness := node.slowness * (1 + m.coldCost*node.caches[a.Shard%3].use(m.now))
+		slowness := node.slowness * (1 + m.coldCost*node.caches[a.Shard%3].use(m.now, m.halfWarmAfter))
 		r.left, r.reportAt = m.vary(time.Duration(float64(s.cost)*slowness), shardSpread), m.now+firstProgress
 		node.overhead += modelPacket
 		if msg.TierOf(ask.Expected) > 0 {

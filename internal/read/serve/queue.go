@@ -28,6 +28,8 @@ const (
 	// A round is late once it has been here for one part in lateAfter of its budget. Cheaper searches might leave it no time,
 	// so the round that was late first takes three turns in four from those of its own tier, and one in four from those
 	// of a cheaper tier. It takes none from quick searches until they have a backlog of standingFrom.
+	// In one of those turns, a cheap search is late from its start. Otherwise one that has dropped a class would wait
+	// for a whole busy spell, and those are the slowest jobs. See journal/busy-groups.md.
 	lateAfter    = 6
 	standingFrom = 20 * time.Millisecond
 )
@@ -132,17 +134,24 @@ func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {
 
 // promoteLate returns the index of the late task that takes this turn from the one at index first, or else first.
 func (q *queue) promoteLate(now time.Time, first int) int {
-	costliest := q.tasks[first].session.tier()
+	costliest, cheapAreLate := q.tasks[first].session.tier(), false
 	switch q.turns % 4 {
 	case 0:
 		return first
 	case 1:
 		costliest = msg.Tiers
+	case 2:
+		cheapAreLate = true
 	}
 	best, since := first, now
 	for i := range q.tasks {
-		if t := &q.tasks[i]; t.promised() && t.session.lateAt.Before(since) && t.session.tier() <= costliest {
-			best, since = i, t.session.lateAt
+		s := q.tasks[i].session
+		lateAt := s.lateAt
+		if cheapAreLate && s.tier() == 0 && s.class() < bulkClass {
+			lateAt = s.queued
+		}
+		if lateAt.Before(since) && q.tasks[i].promised() && s.tier() <= costliest {
+			best, since = i, lateAt
 		}
 	}
 	return best

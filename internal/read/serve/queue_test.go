@@ -43,6 +43,34 @@ func TestTheEarliestRequestOfAClassRunsToItsEnd(t *testing.T) {
 	}
 }
 
+func TestOnlyACheapSearchThatOverrunsGetsTurnsInAStandingQueue(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		expected, worked time.Duration
+		turns            int
+	}{{ms, 5 * ms, 2}, {ms, 60 * ms, 2}, {ms, 70 * ms, 0}, {100 * ms, 5 * ms, 0}, {0, 5 * ms, 0}} {
+		start := time.Now()
+		early := &session{queued: start, expected: c.expected, lateAt: start.Add(time.Second)}
+		early.addWork(c.worked)
+		var q queue
+		q.push(task{session: early})
+		for range 30 {
+			q.push(task{session: &session{queued: start.Add(ms), expected: ms, lateAt: early.lateAt}})
+		}
+		turns := 0
+		for range fairEvery - 1 {
+			next, _ := q.pop(true, start.Add(2*ms))
+			if next.session == early {
+				turns++
+			}
+			q.push(next)
+		}
+		if turns != c.turns {
+			t.Errorf("%+v: it got %d turns", c, turns)
+		}
+	}
+}
+
 func TestTheBacklogLeavesOutLongSearchesAndALoneOne(t *testing.T) {
 	const ms = time.Millisecond
 	q, now := queue{permits: 2}, time.Now()

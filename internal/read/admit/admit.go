@@ -55,6 +55,22 @@ const (
 	wholeFrom = 12
 )
 
+// Reason says why a search was refused.
+type Reason int
+
+const (
+	// LongBacklog, FullWindow and FullPool are what it waited for in vain.
+	LongBacklog Reason = iota
+	FullWindow
+	FullPool
+	// FullQueue left it no place to wait.
+	FullQueue
+	// FullNodes turned it down after it had started.
+	FullNodes
+	// Reasons is the number of reasons.
+	Reasons
+)
+
 // Request describes a search that wants to run.
 type Request struct {
 	// Flow.Bulk says that the search may run long or move many lines.
@@ -128,12 +144,14 @@ type Controller[T any] struct {
 	costs  costs
 	// Searches that face different limits are refused at different rates.
 	excess, overdraftExcess [msg.Tiers]excess
+	severity                [msg.Tiers]severity
 	queue                   fair.Queue[*Search[T]]
 	holders                 list.List           // of *Search[T], oldest first
 	running                 map[string]*account // by caller
 	decisions               []Decision[T]
 	// pacedOpen is the part of the window that paced streams take.
 	pacedOpen int
+	refused   [Reasons]uint64
 }
 
 // New returns a Controller whose searches share so much memory. backlog returns that of the slowest shard.
@@ -155,10 +173,10 @@ func (c *Controller[T]) Decisions() []Decision[T] {
 // Arrive takes a new search. If no Decision follows at once, the driver calls Overdue when its patience ends.
 func (c *Controller[T]) Arrive(now Time, s *Search[T]) {
 	c.estimate(s)
-	s.Patience = s.excess.shorten(s.Patience, now)
+	s.Patience = s.excess.shorten(s.Patience, c.severity[s.tier].severe(), now)
 	waiting := c.queue.Len()
 	if waiting >= MaxWaiting || waiting >= MaxWaiting/4*3 && c.backlogged(s) {
-		c.decisions = append(c.decisions, Decision[T]{Search: s})
+		c.refuse(s, FullQueue)
 		return
 	}
 	c.window.shards = s.Shards
@@ -193,13 +211,32 @@ func (c *Controller[T]) Overdue(now Time, s *Search[T]) (again Time) {
 	c.gate.advance(now)
 	if c.fullness(s) >= nodesLimitFrom {
 		s.excess.refused(now, s.Expected)
+		c.severity[s.tier].count(now, true)
 	} else if last := s.Arrival + 2*s.Patience; now < last && c.backlogged(s) {
 		return last
 	}
 	c.queue.Remove(&s.entry)
-	c.decisions = append(c.decisions, Decision[T]{Search: s})
+	c.refuse(s, c.awaited(s))
 	c.Tick(now)
 	return 0
+}
+
+func (c *Controller[T]) refuse(s *Search[T], why Reason) {
+	c.refused[why]++
+	c.decisions = append(c.decisions, Decision[T]{Search: s})
+}
+
+// awaited returns what a search is waiting for. Only the backlog changes between events, so it is the answer if nothing is short now.
+func (c *Controller[T]) awaited(s *Search[T]) Reason {
+	switch caller := c.running[s.Flow.Caller]; {
+	case c.fullness(s) >= 1:
+		return LongBacklog
+	case !c.window.hasRoom(caller == nil):
+		return FullWindow
+	case !c.pool.fits(s.LeastBytes, s.Flow.Bulk, caller):
+		return FullPool
+	}
+	return LongBacklog
 }
 
 // Progress says how many of a running search's shard requests now await a reply.
@@ -230,6 +267,8 @@ func (c *Controller[T]) Worked(s *Search[T], cost time.Duration) {
 // TurnedDown says that a search which had started is refused after all, since a shard had no time for it.
 func (c *Controller[T]) TurnedDown(now Time, s *Search[T]) {
 	s.excess.refused(now, s.Expected)
+	c.severity[s.tier].count(now, true)
+	c.refused[FullNodes]++
 	c.gate.readAt = now
 }
 
@@ -310,6 +349,7 @@ func (c *Controller[T]) start(now Time, s *Search[T]) {
 		s.excess.strained(now)
 	}
 	s.excess.started(s.Expected)
+	c.severity[s.tier].count(now, false)
 	s.asking = true
 	c.gate.count(s.tier, 1)
 	s.running, s.started, s.measured = true, now, !s.Flow.Bulk
@@ -325,7 +365,7 @@ func (c *Controller[T]) start(now Time, s *Search[T]) {
 // pastCapacity reports whether a search that starts now has nearly been refused, has met a lasting queue, or others like it are being refused.
 // In a severe overload no saving would make room for most of those, so the few that run are left whole.
 func (c *Controller[T]) pastCapacity(now Time, s *Search[T]) bool {
-	if c.fullness(s) < nodesLimitFrom || s.excess.severe(now) {
+	if c.fullness(s) < nodesLimitFrom || c.severity[s.tier].severe() {
 		return false
 	}
 	return now-s.Arrival > s.Patience*3/4 || s.excess.at(now) > 0 || s.excess.lasting(now) && c.queuedForNodes(now, s)
@@ -404,12 +444,14 @@ type Stats struct {
 	OpenRequests             int
 	WindowSearches           float64
 	MemoryBytes, MemoryLimit int64
+	// Refused counts all refusals so far.
+	Refused [Reasons]uint64
 }
 
 // Stats returns the present state.
 func (c *Controller[T]) Stats() Stats {
 	return Stats{
 		Waiting: c.queue.Len(), Bulk: int(c.pool.bulkLeases.Load()), OpenRequests: c.window.open,
-		WindowSearches: c.window.searches, MemoryBytes: c.pool.used.Load(), MemoryLimit: c.pool.size,
+		WindowSearches: c.window.searches, MemoryBytes: c.pool.used.Load(), MemoryLimit: c.pool.size, Refused: c.refused,
 	}
 }

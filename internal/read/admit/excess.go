@@ -11,8 +11,6 @@ const (
 	// While others are refused it has refusingPatience, or leastPatience from a share of quickFrom.
 	lastingFrom, quickFrom                           = 750 * time.Millisecond, 0.25
 	lastingPatience, refusingPatience, leastPatience = 0.5, 0.2, 0.05
-	// An overload is severe from when the share reaches severeFrom, until it has stayed below that for excessLasts.
-	severeFrom = 0.5
 )
 
 // excess is the share of searches that have lately been refused because the nodes were full. Waiting gets a search
@@ -20,7 +18,7 @@ const (
 type excess struct {
 	share float64
 	// These are times of strained searches in the present overload.
-	first, last, lastSevere Time
+	first, last Time
 }
 
 func (e *excess) at(now Time) float64 {
@@ -36,9 +34,6 @@ func (e *excess) refused(now Time, cost time.Duration) {
 	share := e.at(now)
 	e.strained(now)
 	e.share = share + (1-share)*weightOf(cost)
-	if e.share >= severeFrom && e.lasting(now) {
-		e.lastSevere = now
-	}
 }
 
 // strained notes that a search was refused, or waited long for the nodes.
@@ -62,12 +57,10 @@ func (e *excess) lasting(now Time) bool {
 	return e.last-e.first >= lastingFrom && now-e.last <= excessLasts
 }
 
-func (e *excess) severe(now Time) bool { return e.lastSevere != 0 && now-e.lastSevere < excessLasts }
-
-func (e *excess) shorten(patience time.Duration, now Time) time.Duration {
+func (e *excess) shorten(patience time.Duration, severe bool, now Time) time.Duration {
 	left := 1.0
 	switch {
-	case e.severe(now):
+	case severe && e.lasting(now):
 		left = leastPatience
 	case e.lasting(now) && e.at(now) > 0:
 		left = min(max(1-e.at(now)/quickFrom, leastPatience), refusingPatience)

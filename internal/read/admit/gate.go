@@ -11,6 +11,9 @@ import (
 // end within the usual 2 s. They are times, so they hold whatever a search costs or a node can do.
 var backlogLimits = msg.Backlog{120 * time.Millisecond, 250 * time.Millisecond, 300 * time.Millisecond}
 
+// CheapBacklogLimit returns the backlog from which even a cheap search waits.
+func CheapBacklogLimit() time.Duration { return backlogLimits[0] }
+
 const (
 	// The backlog is read afresh every readEvery.
 	readEvery = 4 * time.Millisecond

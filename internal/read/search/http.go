@@ -38,7 +38,8 @@ func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
 			return
 		}
 		serve := serve
-		if leftToOthers(name, w.Header(), r) {
+		if s.leftToOthers(name, r) {
+			s.metrics.leftToOthers.Inc()
 			serve = refuseAsBusy
 		}
 		if refusal := s.Run(r.Context(), Request{name, r.Form, budget}, httpSink{w}, serve); refusal != nil {

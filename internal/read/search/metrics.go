@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/read/admit"
 	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 )
@@ -17,7 +18,11 @@ type metrics struct {
 	parts       [len(api.PathParts)]prometheus.Observer
 	laterRounds *prometheus.HistogramVec
 
-	requests, hedges, failovers, missing, bytes, lines, listsLeftOut prometheus.Counter
+	requests, hedges, failovers, missing, bytes, lines, listsLeftOut, leftToOthers prometheus.Counter
+}
+
+var reasonNames = [admit.Reasons]string{
+	admit.LongBacklog: "backlog", admit.FullWindow: "window", admit.FullPool: "memory", admit.FullQueue: "queue", admit.FullNodes: "nodes_full",
 }
 
 func newMetrics(r prometheus.Registerer, s *Service) *metrics {
@@ -36,7 +41,16 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 	gauge("seats", "How many searches' shard requests may be open at once, at present.", func() float64 { return a.stats().WindowSearches })
 	gauge("open_shard_requests", "Shard requests that await a reply, and count against that limit.", func() float64 { return float64(a.stats().OpenRequests) })
 	gauge("backlog_seconds", "Work that a cheap search would find waiting on the slowest shard.", func() float64 { return s.cluster.Backlog(fanout.Now())[0].Seconds() })
+	gauge("backlog_limit_seconds", "The backlog from which cheap searches wait.", admit.CheapBacklogLimit().Seconds)
 	gauge("clock_skew_seconds", "How far this gateway's clock is ahead of the nodes'.", func() float64 { return s.cluster.Skew().Seconds() })
+	refusals := func(reason string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{
+			Name: "shardlight_search_refusals_total", Help: "Searches that were not admitted, by the limit that they met.", ConstLabels: prometheus.Labels{"reason": reason},
+		}
+	}
+	for reason, name := range reasonNames {
+		with.NewCounterFunc(refusals(name), func() float64 { return float64(a.stats().Refused[reason]) })
+	}
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 15)
 	m := &metrics{
 		laterRounds: with.NewHistogramVec(prometheus.HistogramOpts{
@@ -59,6 +73,7 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 		missing:      counter("missing_shards_total", "Shards listed as missing, over all partial answers."),
 		bytes:        counter("shard_bytes_total", "Bytes of lines and counts received from shards."),
 		listsLeftOut: counter("field_lists_left_out_total", "Field lists that overviews left out, since the cluster was past its capacity."),
+		leftToOthers: with.NewCounter(refusals("slow_gateway")),
 		lines:        counter("lines_total", "Lines delivered to clients."),
 	}
 	parts := with.NewHistogramVec(prometheus.HistogramOpts{

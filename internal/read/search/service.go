@@ -49,6 +49,8 @@ type Config struct {
 	Access func(context.Context) settings.Access
 	// Delays, which may be nil, tells how long a request lay unread, and the round trip to its client.
 	Delays func(*http.Request) (unread, roundTrip time.Duration)
+	// LeftToOthers, which may be nil, reports whether a read is to be refused, so that it goes to a quicker gateway.
+	LeftToOthers func(*http.Request) bool
 	// Pacer paces the start of searches. It may be nil.
 	Pacer *gosched.Pacer
 	// PlainName, for hints, returns the name under which ingest stores a sender's field, or "" if it has no role.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
@@ -18,9 +17,9 @@ func (s *Service) SlowNodes() (slow []shardmap.NodeID, searching bool) { return 
 // Echo is fanout.Cluster.Echo.
 func (s *Service) Echo(ctx context.Context) shardmap.NodeID { return s.cluster.Echo(ctx) }
 
-// leftToOthers reports whether a read is refused, since its reply says that this gateway is slow. A scrape has only one target.
-func leftToOthers(name string, reply http.Header, r *http.Request) bool {
-	return reply.Get(api.SlowHeader) != "" && r.Header.Get(api.LastResortHeader) == "" && name != scrapeName
+// leftToOthers reports whether a read is refused, since this gateway is slow. A scrape has only one target.
+func (s *Service) leftToOthers(name string, r *http.Request) bool {
+	return name != scrapeName && s.config.LeftToOthers != nil && s.config.LeftToOthers(r)
 }
 
 func refuseAsBusy(*Call) error { return ErrBusy }

@@ -97,6 +97,7 @@ func (s *session) charge(t turn) time.Time {
 	now, cpu := t.end()
 	s.addWork(now.Sub(t.began))
 	s.cpuNanos.Add(int64(cpu))
+	s.server.metrics.worked.Add(now.Sub(t.began).Seconds())
 	return now
 }
 

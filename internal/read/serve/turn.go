@@ -31,12 +31,14 @@ func (t turn) end() (now time.Time, cpu time.Duration) {
 	return now, cpu
 }
 
-// times returns the account of a request that is answered now. What was neither barrier nor work was a wait for a worker.
+// times closes the account of a request that is answered now. What was neither barrier nor work was a wait for a worker.
 func (r *request) times(now time.Time) msg.NodeTimes {
-	return msg.NodeTimes{
+	times := msg.NodeTimes{
 		Barrier: r.barrierTime, Work: r.workTime, Queue: now.Sub(r.arrival) - r.barrierTime - r.workTime,
 		CPU: time.Duration(r.session.cpuNanos.Swap(0)),
 	}
+	r.server.metrics.observeTimes(r.id.shard, times)
+	return times
 }
 
 // withoutPermit is the session's, for a wait that is part of the request's work.

@@ -119,7 +119,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller, Informed: maps.Informed,
 		PlainName: normal.PlainName, Access: guard.Access,
 		MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
-		PartialWhenCutOff: config.PartialWhenCutOff,
+		PartialWhenCutOff: config.PartialWhenCutOff, LeftToOthers: health.leavesToOthers,
 	})
 	defer searches.Close()
 	serving.Store(searches)

@@ -29,6 +29,10 @@ const (
 	silentAfter = 3 * fanout.EchoEvery
 	// verdictLasts lets a gateway serve again when control, which knows how the others fare, has gone.
 	verdictLasts = 5 * time.Second
+	// After healedAfter quick echoes in a row, a gateway that is out refuses nothing, though control has yet to take it back.
+	healedAfter = 5
+	// A gateway is crowded for a second after it has had over crowdReads a second from clients that have no other.
+	crowdReads = 10
 )
 
 // health measures what this gateway adds to a search, and keeps control's verdict on that. The measure is an echo from
@@ -40,9 +44,12 @@ type health struct {
 	mu       sync.Mutex
 	echoes   []echo    // the oldest first
 	lastEcho time.Time // or when the echoes began
-	// firstJudged and lastJudged span control's latest run of verdicts that the gateway is slow. refusing says that it has acted on them.
+	// firstJudged and lastJudged span control's latest run of verdicts that the gateway is slow. out says that it has acted on them.
 	firstJudged, lastJudged time.Time
-	refusing                bool
+	out                     bool
+	// lastResorts counts such reads since countedFrom.
+	lastResorts            int
+	countedFrom, crowdedAt time.Time
 }
 
 type echo struct {
@@ -50,6 +57,8 @@ type echo struct {
 	due  time.Time
 	took time.Duration
 }
+
+func (e echo) late() bool { return failover.FarSlower(e.took, 0) }
 
 func newHealth(log *slog.Logger, metrics prometheus.Registerer) *health {
 	h := &health{log: log}
@@ -139,22 +148,56 @@ func (h *health) hear(slow bool) {
 	h.decide()
 }
 
-// slow reports whether the gateway refuses reads.
+// slow reports whether the gateway tells clients and load balancers to use another.
 func (h *health) slow() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.decide()
-	return h.refusing
+	return h.out
+}
+
+// leavesToOthers reports whether a read is refused. That is of use only while another gateway would answer sooner.
+// If the load is from clients that have no other, refusals would not lessen it, and only let those go first.
+func (h *health) leavesToOthers(r *http.Request) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.decide()
+	switch {
+	case !h.out:
+		return false
+	case r.Header.Get(api.LastResortHeader) != "":
+		h.countLastResort()
+		return false
+	case time.Since(h.lastEcho) >= echoTimeout/2:
+		return true
+	}
+	return !h.healed() && time.Since(h.crowdedAt) > time.Second
+}
+
+func (h *health) countLastResort() {
+	now := time.Now()
+	if now.Sub(h.countedFrom) >= time.Second {
+		h.lastResorts, h.countedFrom = 0, now
+	}
+	h.lastResorts++
+	if h.lastResorts > crowdReads {
+		h.crowdedAt = now
+	}
+}
+
+func (h *health) healed() bool {
+	latest := h.echoes[max(0, len(h.echoes)-healedAfter):]
+	return time.Since(h.lastEcho) < silentAfter && len(latest) > 0 && !slices.ContainsFunc(latest, echo.late)
 }
 
 // decide acts on the verdict. That rests on earlier echoes, and may come just after a fault has ended, so refusals begin only on later evidence.
 func (h *health) decide() {
 	switch judged := time.Since(h.lastJudged) < verdictLasts; {
-	case judged && !h.refusing && h.laggedSince(h.firstJudged):
-		h.refusing = true
+	case judged && !h.out && h.laggedSince(h.firstJudged):
+		h.out = true
 		h.log.Warn("this gateway is far slower than the others, so it refuses reads: check its processors and its network")
-	case !judged && h.refusing:
-		h.refusing = false
+	case !judged && h.out:
+		h.out = false
 		h.log.Info("this gateway serves reads again")
 	}
 }
@@ -163,7 +206,7 @@ func (h *health) decide() {
 func (h *health) laggedSince(start time.Time) bool {
 	var late shardmap.NodeID
 	for _, e := range h.echoes {
-		if e.due.Before(start) || !failover.FarSlower(e.took, 0) {
+		if e.due.Before(start) || !e.late() {
 			continue
 		}
 		if late != 0 && late != e.node {

@@ -3,11 +3,13 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
@@ -103,6 +105,47 @@ func TestAGatewayThatNeverReachedANodeHasTheDelayOfOneThatLostThem(t *testing.T)
 		}
 		if time.Sleep(2 * time.Second); fresh.delay() < time.Second || fresh.delay() != old.delay() {
 			t.Errorf("its delay is %v, and the old one's %v", fresh.delay(), old.delay())
+		}
+	})
+}
+
+func TestAGatewayThatIsOutRefusesOnlyWhileThatHelps(t *testing.T) {
+	const quick, slow, never = 2 * time.Millisecond, 200 * time.Millisecond, time.Hour
+	plain, lastResort := &http.Request{}, &http.Request{Header: http.Header{api.LastResortHeader: {"true"}}}
+	synctest.Test(t, func(t *testing.T) {
+		h := health{log: slog.New(slog.DiscardHandler)}
+		var sent, roundTrip atomic.Int64
+		go h.measure(t.Context(), func(ctx context.Context) shardmap.NodeID {
+			if !sleep.For(ctx, time.Duration(roundTrip.Load())) {
+				return 0
+			}
+			return shardmap.NodeID(1 + sent.Add(1)%3)
+		})
+		for _, step := range []struct {
+			name             string
+			roundTrip, lasts time.Duration
+			lastResortEvery  time.Duration
+			refused          bool
+		}{
+			{"slow", slow, 2 * time.Second, 200 * time.Millisecond, true},
+			{"healed", quick, 500 * time.Millisecond, 500 * time.Millisecond, false},
+			{"slow again", slow, 300 * time.Millisecond, 300 * time.Millisecond, true},
+			{"crowded", slow, 3 * time.Second, 20 * time.Millisecond, false},
+			{"crowded and cut off", never, 2 * time.Second, 20 * time.Millisecond, true},
+			{"cut off", never, 2 * time.Second, time.Second, true},
+			{"joined again", quick, 100 * time.Millisecond, 100 * time.Millisecond, false},
+		} {
+			roundTrip.Store(int64(step.roundTrip))
+			for range step.lasts / step.lastResortEvery {
+				h.hear(true)
+				if h.leavesToOthers(lastResort) {
+					t.Errorf("%s: a last resort was refused", step.name)
+				}
+				time.Sleep(step.lastResortEvery)
+			}
+			if refused := h.leavesToOthers(plain); refused != step.refused || !h.slow() {
+				t.Errorf("%s: refused is %v, and slow %v", step.name, refused, h.slow())
+			}
 		}
 	})
 }

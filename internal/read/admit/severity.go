@@ -1,0 +1,27 @@
+package admit
+
+import (
+	"math"
+	"time"
+)
+
+// An overload is severe while over severeFrom of the searches of about the last severityWindow were refused.
+// That is more than leaving out the field lists makes room for. journal/busy-groups.md has the measurements.
+const severeFrom, severityWindow = 0.15, 2 * time.Second
+
+// severity tells a large overload from a small one. Type excess cannot, since even a small one refuses dozens of searches in a row.
+type severity struct {
+	all, refused float64
+	counted      Time
+}
+
+// count takes a search that starts, or that is refused because the nodes are full.
+func (s *severity) count(now Time, refused bool) {
+	kept := math.Exp(-float64(now-s.counted) / float64(severityWindow))
+	s.all, s.refused, s.counted = s.all*kept+1, s.refused*kept, now
+	if refused {
+		s.refused++
+	}
+}
+
+func (s *severity) severe() bool { return s.refused > severeFrom*s.all }

@@ -58,6 +58,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [One design for admission](admission.md)
 - [Admit by cost](admit-by-cost.md)
 - [Dividing a shard's searches among uneven machines](balance.md)
+- [Why jobs were refused beside idle machines](busy-groups.md)
 - [Warm a restarted node by reading in order](warming.md)
 
 ## Queries

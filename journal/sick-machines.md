@@ -66,6 +66,9 @@ With six nodes, and all the traffic on one gateway of two, none was taken out by
 But where it shared three saturated cores with the nodes and the load tool, at 250 jobs a second, its delay reached 206 ms against the other's 21. It then stayed out,
 since its heavy clients had one URL and were served as a last resort. Plain HTTP readers of that address got 429 for 94% of their counts.
 
+So being out and refusing are now apart. Control's verdict still fails `/ready` and sets the header. But a gateway refuses nothing once five echoes in a row have been quick, so a healed one no longer waits out its probation.
+Nor does it while it serves over 10 last resorts a second, unless it is cut off: that load will not leave, and admission shares the gateway fairly.
+
 **Limit.** A packet lost between the client and a gateway stalls one read while the probes pass. Control cannot see that link either.
 
 ## What shows that a node is slow

@@ -26,7 +26,7 @@ This was before the last changes to matching, and before [replicas shared their 
 1. **The calm tail is work, and no longer hedges.** The slowest 1% spent 92 of 126 ms working in the first run, and 40 of 103 in the second. Substrings and expressions were the slowest kinds. On one machine the guess had been the wait for hedges.
 2. **Capacity is the slowest group's.** In the first run the median machine used 1.2 cores while three were saturated. That looked like a failure to move load, but the three were one group.
    In the second, all used 1.1 to 1.7, and about 330 jobs a second were whole. A job costs these nodes about 3 ms, with TLS and a thirtieth of the page's lines. Rebuilding and rendering those lines is 23% of it.
-3. **Jobs are refused while the median machine is 70% busy.** Why was not found. Sealing and merging on the slowest group is a guess.
+3. **Jobs are refused while the median machine is 70% busy.** [One group at a time was full](busy-groups.md).
 4. **One load machine could not take 350 pages a second,** which is about 150 MB/s. Its jobs waited seconds outside the gateways, and it moved 2,012 times between them. With the searchers on the gateways' machines that wait was 2 ms.
    Its tunnel is the likely limit. Replies are not compressed.
 5. **`max(F) by trace_id | top 20` is partial after 9 s if no line has F.** With a real field it takes 0.2 s.

@@ -168,7 +168,7 @@ func (h *health) leavesToOthers(r *http.Request) bool {
 	case r.Header.Get(api.LastResortHeader) != "":
 		h.countLastResort()
 		return false
-	case time.Since(h.lastEcho) >= echoTimeout/2:
+	case time.Since(h.lastEcho) >= echoTimeout/2: // It is cut off from the nodes.
 		return true
 	}
 	return !h.healed() && time.Since(h.crowdedAt) > time.Second

@@ -13,9 +13,6 @@ import (
 	"github.com/shardlight/shardlight/internal/read/fanout"
 )
 
-// maxShards is the most that a history's cluster grows to.
-const maxShards = 16
-
 const growthUnblocked = "an operator lets a growth go on without an unheard node"
 
 var alwaysGrow = flag.Bool("grow", false, "add shards in every history, and not in one of five")

@@ -17,8 +17,14 @@ const (
 	backWithin = 5 * time.Second
 )
 
-// live runs a history: a start, clients and faults together, and then recovery.
+// live runs a history.
 func (w *world) live() {
+	w.liveAndRecover()
+	w.endure()
+}
+
+// liveAndRecover runs a start, clients and faults together, and then recovery.
+func (w *world) liveAndRecover() {
 	if !w.plan.early {
 		w.awaitHealthy("the start")
 	}
@@ -52,7 +58,6 @@ func (w *world) live() {
 		w.run(w.plan.length)
 	}
 	w.recover()
-	w.endure()
 }
 
 // faultOnce gives a healthy cluster one fault, and waits until it is healthy again.

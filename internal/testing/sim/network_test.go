@@ -15,7 +15,6 @@ const (
 	linkTimeout          = 5 * time.Second
 	maxRetransmitAfter   = 5 * time.Second
 	retransmitAfter      = 200 * time.Millisecond
-	maxSites             = 12
 )
 
 // laneHeartbeats follow packages fanout, ingest and node.

@@ -251,10 +251,6 @@ func (f *Fanout) handle(e *event, taken *answers) {
 		f.pathBroke(*e.broken, e.at)
 		return
 	}
-	if e.summed != nil {
-		f.handleSummed(e.summed, taken)
-		return
-	}
 	a := e.reply.Answering()
 	f.scatter.Load(a.Shard, a.Serial, a.Load, e.at)
 	switch reply := e.reply.(type) {
@@ -287,23 +283,6 @@ func (f *Fanout) handle(e *event, taken *answers) {
 		}
 		if err := f.asker.Reply(a.Shard, reply); err != nil {
 			f.scatter.Exclude(a.Shard, err.Error(), e.at)
-		}
-	}
-}
-
-// handleSummed drops a whole sum if another replica has answered for one of its shards.
-func (f *Fanout) handleSummed(events []event, taken *answers) {
-	usable := true
-	for _, e := range events {
-		a := e.reply.Answering()
-		node, _ := f.scatter.Running(a.Shard, a.Serial)
-		usable = usable && node != nil
-	}
-	for i, e := range events {
-		if a := e.reply.Answering(); usable {
-			f.handle(&events[i], taken)
-		} else {
-			f.scatter.Lost(a.Shard, a.Serial, e.at)
 		}
 	}
 }

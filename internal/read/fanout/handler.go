@@ -63,23 +63,12 @@ func (h handler) unwrap(c *wire.Conn, relay *scatter.Node, id uint64, m *msg.Rel
 		heard.(*atomic.Int64).Store(int64(Now()))
 	}
 	if _, wanted := h.inboxes.Load(id); !wanted {
-		routeTo(relay).summed = nil
 		noteReply(node, opaque, Now())
 		scratch.Free(opaque.Buffer)
 		return
 	}
 	opened, _ := opaque.Open()
-	if reply, ok := opened.(msg.Reply); ok && m.Summed > 0 {
-		r, now := routeTo(relay), Now()
-		noteReply(node, reply, now)
-		r.summed = append(r.summed, event{reply: reply, at: now, relay: relay, relayTimes: m.Times})
-		if m.Summed == 1 {
-			if in, ok := h.inboxes.Load(id); ok {
-				in.(*inbox).put(id, event{summed: r.summed}, true)
-			}
-			r.summed = nil
-		}
-	} else if ok {
+	if reply, ok := opened.(msg.Reply); ok {
 		h.deliver(node, id, event{reply: reply, relay: relay, relayTimes: m.Times})
 	} else {
 		c.Close() // as for a malformed frame

@@ -11,8 +11,6 @@ import (
 type event struct {
 	reply  msg.Reply
 	broken *path
-	// summed replies count all together, or not at all.
-	summed []event
 	at     scatter.Time
 	// relay is set if the reply came through one.
 	relay      *scatter.Node

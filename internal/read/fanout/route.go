@@ -32,7 +32,6 @@ type route struct {
 	echoing     atomic.Bool // an Echo awaits its answer
 
 	// These describe the node as a relay.
-	summed     []event
 	carried    sync.Map     // a path's heard, for each node that it has relayed to. Their requests end with its connection.
 	quietSince atomic.Int64 // when it was given a request, if it has said nothing since; or 0
 }

@@ -127,7 +127,6 @@ func (g *gateway) hold(from *wire.Conn, search uint64, m msg.Message) {
 // sendReplies sends those that are held, in the order that they came.
 func (g *gateway) sendReplies() {
 	g.heldMu.Lock()
-	combine(g.held)
 	now := time.Now()
 	for i := range g.held {
 		reply := &g.held[i]

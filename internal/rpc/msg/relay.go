@@ -40,8 +40,6 @@ type Relayed struct {
 	Message Message
 	// Times comes with a Reply.
 	Times RelayTimes
-	// Summed counts down to 1 through a run of replies whose counts have been summed.
-	Summed int
 }
 
 func (*Relayed) Kind() Kind { return 48 }
@@ -59,7 +57,6 @@ func (m *Relayed) Walk(c *pb.Codec) {
 	pb.Uint(c, 4, &m.Times.In)
 	pb.Uint(c, 5, &m.Times.RoundTrip)
 	pb.Uint(c, 6, &m.Times.Held)
-	pb.Uint(c, 7, &m.Summed)
 }
 
 // GiveBuffer tells a received message what memory it lies in, if it can reuse that.

@@ -22,8 +22,12 @@ until a planned move has undone it. Control cannot tell a zone that is gone for 
 Complete searches come first, so the wait stays.
 
 With four zones a copy can keep the spread. The short wait was tried there on the planner alone, with 120 nodes. All shards were healthy within a minute and kept three zones, but every surviving node took part in a copy at once,
-while already carrying a third more searches. [Such outages already leave answers partial](bug-zone-outage-under-load.md), and most zones return, so it was not kept. With five equal zones or more there is no wait, since no more than a fifth of the nodes are down.
+while already carrying a third more searches. [Such outages already leave answers partial](bug-zone-outage-under-load.md), and most zones return, so it was not kept.
 
-**What a fix needs.** For three zones there is none. For four, copies that yield to searches.
+**Four zones are fixed.** A copy now starts after 30 s if it goes to a zone in which the shard has had no member, but only one for every ten nodes runs at a time.
+In the same model all 90 shards are healthy a minute after the death, plus the time to copy, with 12 copies at once. It has not been run under load. With five equal zones or more there is no wait, since no more than a fifth of the nodes are down.
 
-**Test.** `TestShardsAreHealthyAMinuteAfterAZoneDies` in `internal/cluster/placement`. `TestZonesThatFailInTurnLeaveEveryShardAvailable` there shows what the wait protects.
+**What a fix needs.** For three zones there is none. A learner that copies early, and joins only after the wait, would keep the spread. It was not built: the shard would still need both members,
+and a replica of 14 days takes longer to copy than the wait lasts, all of it at the searches' cost.
+
+**Test.** `TestShardsAreHealthyAMinuteAfterAZoneDies` in `internal/cluster/placement`. `TestZonesThatFailInTurnLeaveEveryShardAvailable` there shows what the wait protects, and `outage_test.go` covers four zones.

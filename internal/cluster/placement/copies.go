@@ -68,6 +68,7 @@ type copier struct {
 	*round
 	copies  []int    // under way, by node ID
 	inbound []uint64 // the bytes of those, by the learner's machine, whose nodes may share a disk
+	total   int      // copies under way
 	moves   int      // those of them that are planned moves
 	nodes   int      // that have not been removed
 }
@@ -126,6 +127,7 @@ func (r *round) finishingMove(s *shardmap.Shard) bool {
 
 func (c *copier) note(s *shardmap.Shard) {
 	c.copied[placed{int(s.ID), s.Learner}] = c.now
+	c.total++
 	c.copies[s.Learner]++
 	c.inbound[c.intended().nodes[s.Learner].machine] += c.sizeOf(int(s.ID))
 	for _, n := range s.Members {
@@ -144,9 +146,11 @@ func (c *copier) free(shard, limit int) bool {
 	return !changed
 }
 
+func (c *copier) maxMoves() int { return max(2, c.nodes/nodesPerMove) }
+
 // movable reports whether the shard may start a planned move.
 func (c *copier) movable(shard int) bool {
-	return c.moves < max(2, c.nodes/nodesPerMove) && c.free(shard, movesPerNode) &&
+	return c.moves < c.maxMoves() && c.free(shard, movesPerNode) &&
 		len(c.Map.Shards[shard].Retired) == 0 && c.Map.Shards[shard].Healthy(c.Reports[shard])
 }
 
@@ -216,7 +220,10 @@ func (c *copier) repair() {
 			// A shard that takes no writes waits for nobody.
 			expected := func(n nodeID) bool { return !c.draining(n) && (c.Outage() || !c.avoided(n)) }
 			awaited := members == 2 && s.Writable(c.Reports[i]) && slices.ContainsFunc(s.Retired, expected)
-			if awaited && c.now-w.graceStart() < grace {
+			if waited := c.now - w.graceStart(); awaited && waited < grace {
+				if waited >= c.policy.ReplaceAfter {
+					c.repairInSpareZone(i)
+				}
 				continue
 			}
 			if to := c.target(i, 0, repairsPerNode); to != 0 {

@@ -29,11 +29,12 @@ type nodeID = shardmap.NodeID
 
 // layout is a placement being worked on: where each shard is or is headed.
 type layout struct {
-	nodes   []site     // by node ID; 0 is unused
-	usable  []nodeID   // those that may take a replica
-	sets    [][]nodeID // by shard
-	zones   int        // among the usable nodes
-	maxLoad int
+	nodes    []site     // by node ID; 0 is unused
+	usable   []nodeID   // those that may take a replica
+	sets     [][]nodeID // by shard
+	zones    int        // among the usable nodes
+	allZones int        // among all nodes
+	maxLoad  int
 	// machines holds each machine's totals, by its number.
 	machines []struct{ usable, load int }
 }
@@ -57,7 +58,7 @@ func newLayout(nodes []shardmap.Node, shards int, usable func(nodeID) bool) *lay
 			usableZones[l.nodes[n.ID].zone] = true
 		}
 	}
-	l.zones = len(usableZones)
+	l.zones, l.allZones = len(usableZones), len(zones)
 	if count := len(l.usable); count > 0 {
 		l.maxLoad = 2 * ((shardmap.Copies*shards + count - 1) / count)
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -30,6 +31,19 @@ func (o *outage) observe(v View, now, patience time.Duration) {
 
 // Outage reports whether copies are held back, since many nodes went down together.
 func (p *Planner) Outage() bool { return p.outage.on }
+
+// repairInSpareZone starts a copy during an outage, if it can go to a zone in which the shard has had no member.
+// Such a copy need not be undone when the others return. They go at the pace of planned moves, since the survivors are already busy.
+func (c *copier) repairInSpareZone(shard int) {
+	s, l := &c.Map.Shards[shard], c.intended()
+	if l.allZones <= shardmap.Copies || c.total >= c.maxMoves() || !c.free(shard, movesPerNode) {
+		return
+	}
+	to := c.target(shard, 0, movesPerNode)
+	if _, clashes := l.clashes(to, slices.Concat(s.Members, s.Retired)); to != 0 && clashes == 0 {
+		c.start(shard, 0, to)
+	}
+}
 
 // holdersDown counts the nodes that hold replicas, and the active ones of them
 // that are down.

@@ -73,6 +73,13 @@ With two nodes killed and one paused, an export gave every line once and in orde
 
 The terminal takes about 1 µs for a container line as JSON, and 11 to 15 as text or CSV. It now formats on all cores. Beside the cluster on three, text went from 83,000 lines a second to 112,000.
 
+Later it stopped building a map for each line, kept the order of names that repeat, and copied printable text in runs. Its output is the same, byte for byte. The best of 100 passes over 500 lines, on one core:
+
+| µs a line | container | plain | untidy errors |
+| --- | --- | --- | --- |
+| text: before, now | 5.9, 3.0 | 2.5, 0.7 | 7.5, 1.9 |
+| CSV | 10.4, 4.3 | 1.8, 1.0 | 14.1, 2.4 |
+
 ## What is left
 
 A shard has one round open, so it gives at most 1.5 MiB in a round trip. A node parks 64 scans, so with many shards and many exports it reopens them: 12 µs a line against 5.

@@ -2,12 +2,10 @@ package term
 
 import (
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
 
-	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/scan"
 )
 
@@ -23,18 +21,19 @@ func (p *Printer) csvColumns() []string {
 
 // column returns a line's value in the named column. A name means the same for
 // every line: a line without the field "id" has an empty cell there.
-func column(line *api.Line, name string) string {
+func column(line *logLine, name string) string {
 	switch name {
 	case "time":
-		return line.Time.UTC().Format(time.RFC3339Nano)
+		return line.time.UTC().Format(time.RFC3339Nano)
 	case "message":
-		return line.Message
+		return line.message
 	case "_line_id":
-		return line.ID
+		return line.id
 	case "_shard":
-		return strconv.Itoa(line.Shard)
+		return line.shard
 	}
-	return line.Fields[name]
+	value, _ := line.field(name)
+	return value
 }
 
 func (p *Printer) csvHeader(columns []string) {
@@ -44,12 +43,12 @@ func (p *Printer) csvHeader(columns []string) {
 	}
 }
 
-func (p *Printer) csvLine(line *api.Line) error {
+func (p *Printer) csvLine(line *logLine) error {
 	columns := p.csvColumns()
 	p.csvHeader(columns)
-	cells := make([]string, len(columns))
-	for i, name := range columns {
-		cells[i] = column(line, name)
+	cells := make([]string, 0, 8)
+	for _, name := range columns {
+		cells = append(cells, column(line, name))
 	}
 	if len(p.Fields) == 0 {
 		cells[len(cells)-1] = p.fieldsJSON(line)
@@ -57,15 +56,17 @@ func (p *Printer) csvLine(line *api.Line) error {
 	return p.csvRow(cells)
 }
 
-func (p *Printer) fieldsJSON(line *api.Line) string {
-	object := append(make([]byte, 0, 256), '{')
-	for i, name := range p.sortedNames(line) {
+// fieldsJSON is good until its next call.
+func (p *Printer) fieldsJSON(line *logLine) string {
+	object := append(p.object[:0], '{')
+	for i, at := range line.byName() {
 		if i > 0 {
 			object = append(object, ',')
 		}
-		object = scan.AppendQuoted(append(scan.AppendQuoted(object, name), ':'), line.Fields[name])
+		object = scan.AppendQuoted(append(scan.AppendQuoted(object, line.fields[at].name), ':'), line.fields[at].value)
 	}
-	return string(safeJSON(append(object, '}')))
+	p.object = append(object, '}')
+	return scan.String(safeJSON(p.object))
 }
 
 // csvRow quotes every cell, since some spreadsheets also split at semicolons
@@ -75,9 +76,21 @@ func (p *Printer) csvRow(cells []string) error {
 		if i > 0 {
 			p.put(",")
 		}
-		p.put(`"`, strings.ReplaceAll(defuse(SafeLines(cell)), `"`, `""`), `"`)
+		p.row = appendCell(p.row, defuse(SafeLines(cell)))
 	}
 	return p.write("\n")
+}
+
+// appendCell puts text in quotes, and doubles those within it.
+func appendCell(row []byte, text string) []byte {
+	for {
+		row = append(row, '"')
+		quote := strings.IndexByte(text, '"')
+		if quote < 0 {
+			return append(append(row, text...), '"')
+		}
+		row, text = append(row, text[:quote+1]...), text[quote+1:]
+	}
 }
 
 var signedNumber = regexp.MustCompile(`^[-+]\d+(\.\d+)?$`)

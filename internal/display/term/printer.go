@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/display/highlight"
 )
@@ -53,8 +51,10 @@ type Printer struct {
 	Options
 	screen  Screen
 	out     *bufio.Writer
-	started bool     // the CSV header is out
-	names   []string // reused for each line
+	started bool // the CSV header is out
+	// These are reused for each line.
+	parsed      logLine
+	row, object []byte
 }
 
 // NewPrinter returns a Printer that writes to screen.
@@ -77,15 +77,14 @@ func (p *Printer) line(raw []byte, margin string) error {
 	if p.Format == JSON {
 		return p.Record(raw)
 	}
-	line, err := api.ParseLine(raw)
-	if err != nil {
+	if err := p.parsed.parse(raw); err != nil {
 		return err
 	}
 	if p.Format == CSV {
-		return p.csvLine(&line)
+		return p.csvLine(&p.parsed)
 	}
 	p.put(margin)
-	p.textLine(&line)
+	p.textLine(&p.parsed)
 	return p.write("\n")
 }
 
@@ -123,24 +122,18 @@ func (p *Printer) Flush() error {
 	return p.out.Flush()
 }
 
-// sortedNames is good until its next call.
-func (p *Printer) sortedNames(line *api.Line) []string {
-	p.names = p.names[:0]
-	for name := range line.Fields {
-		p.names = append(p.names, name)
-	}
-	slices.Sort(p.names)
-	return p.names
-}
-
-// put leaves any error to the write that ends the line.
+// put adds to a line, which a write must end.
 func (p *Printer) put(parts ...string) {
+	row := p.row
 	for _, part := range parts {
-		_ = p.write(part)
+		row = append(row, part...)
 	}
+	p.row = row
 }
 
 func (p *Printer) write(s string) error {
-	_, err := p.out.WriteString(s)
+	p.put(s)
+	_, err := p.out.Write(p.row)
+	p.row = p.row[:0]
 	return err
 }

@@ -33,7 +33,13 @@ func clean(s, keep string) string {
 		return s
 	}
 	var b strings.Builder
+	b.Grow(len(s) + len(s)/16)
 	for s != "" {
+		if n := printableLen(s); n > 0 {
+			b.WriteString(s[:n])
+			s = s[n:]
+			continue
+		}
 		if n := query.EscapeLen(s); n > 0 && s[n-1] == 'm' {
 			s = s[n:]
 			continue
@@ -58,21 +64,22 @@ func clean(s, keep string) string {
 	return b.String()
 }
 
-// isPrintableASCII is true of most log text, and tests eight bytes at a time.
-func isPrintableASCII(s string) bool {
+// isPrintableASCII is true of most log text.
+func isPrintableASCII(s string) bool { return printableLen(s) == len(s) }
+
+// printableLen returns how many of the first bytes are printable ASCII. It tests eight at a time.
+func printableLen(s string) int {
 	const ones, highs = 0x0101010101010101, 0x8080808080808080
 	b := scan.Bytes(s)
 	for ; len(b) >= 8; b = b[8:] {
 		if w := binary.LittleEndian.Uint64(b); (w|(w-ones*' ')|(w+ones))&highs != 0 {
-			return false
+			break
 		}
 	}
-	for _, c := range b {
-		if c < ' ' || c > '~' {
-			return false
-		}
+	for len(b) > 0 && b[0] >= ' ' && b[0] <= '~' {
+		b = b[1:]
 	}
-	return true
+	return len(s) - len(b)
 }
 
 // safeJSON returns one line of JSON with the same meaning as raw. JSON already

@@ -2,8 +2,6 @@ package term
 
 import (
 	"strings"
-
-	"github.com/shardlight/shardlight/api"
 )
 
 const textTimeLayout = "2006-01-02T15:04:05.000Z07:00"
@@ -11,34 +9,32 @@ const textTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 // textLine spells a line as "time level message name=value ...". A terminal
 // gets the rest of a long message, such as a stack trace, indented below. A
 // pipe gets one line for each line.
-func (p *Printer) textLine(line *api.Line) {
+func (p *Printer) textLine(line *logLine) {
 	if len(p.Fields) > 0 {
 		p.chosenText(line)
 		return
 	}
-	level, hasLevel := line.Fields["level"]
+	level, hasLevel := line.field("level")
 	level = Safe(level)
 	if !hasLevel {
 		level = "-"
 	}
-	message := Safe(line.Message)
+	message := Safe(line.message)
 	if p.screen.Terminal {
-		message = strings.TrimRight(SafeLines(line.Message), "\n")
+		message = strings.TrimRight(SafeLines(line.message), "\n")
 	}
 	first, rest, _ := strings.Cut(message, "\n")
 	padding := "      "[min(len(level), 5):]
 	p.put(p.textTime(line), " ", p.screen.paint(levelStyle(level), level), padding, p.markMatches("message", first, plain))
 
 	separator := "  "
-	for _, name := range p.sortedNames(line) {
+	for _, i := range line.byName() {
+		name, value := line.fields[i].name, line.fields[i].value
 		if name == "level" {
 			continue
 		}
-		value, quote := Safe(line.Fields[name]), ""
-		if value == "" || strings.Contains(value, " ") || strings.Contains(value, `"`) {
-			quote, value = `"`, strings.ReplaceAll(value, `"`, `\"`)
-		}
-		p.put(separator, p.screen.paint(dim, Safe(name)+"="), quote, p.markMatches(name, value, cyan), quote)
+		p.row = append(p.row, separator...)
+		p.textField(name, Safe(value))
 		separator = " "
 	}
 	for more := range strings.Lines(rest) {
@@ -46,8 +42,21 @@ func (p *Printer) textLine(line *api.Line) {
 	}
 }
 
+func (p *Printer) textField(name, value string) {
+	if p.screen.Colour {
+		p.put(p.screen.paint(dim, Safe(name)+"="))
+	} else {
+		p.row = append(append(p.row, Safe(name)...), '=')
+	}
+	if value == "" || strings.IndexByte(value, ' ') >= 0 || strings.IndexByte(value, '"') >= 0 {
+		p.put(`"`, p.markMatches(name, strings.ReplaceAll(value, `"`, `\"`), cyan), `"`)
+	} else {
+		p.put(p.markMatches(name, value, cyan))
+	}
+}
+
 // chosenText spells only the chosen values, with tabs between them.
-func (p *Printer) chosenText(line *api.Line) {
+func (p *Printer) chosenText(line *logLine) {
 	for i, name := range p.Fields {
 		if i > 0 {
 			p.put("\t")
@@ -60,11 +69,10 @@ func (p *Printer) chosenText(line *api.Line) {
 	}
 }
 
-func (p *Printer) textTime(line *api.Line) string {
-	return p.screen.paint(dim, line.Time.In(p.Zone).Format(textTimeLayout))
+func (p *Printer) textTime(line *logLine) string {
+	return p.screen.paint(dim, line.time.In(p.Zone).Format(textTimeLayout))
 }
 
-// column returns a chosen value. A field named id or shard wins over the line's own.
 // markMatches paints text that is already safe.
 func (p *Printer) markMatches(field, text string, rest style) string {
 	if !p.screen.Colour {

@@ -60,6 +60,8 @@ type Answer struct {
 
 	ShardRequests, Hedges int
 	BytesFromShards       int64
+	// SecondRound says that some shard was asked again, other than by a hedge or a failover.
+	SecondRound bool
 	// Path is nil unless the store told what the answer waited for.
 	Path *api.Path
 }

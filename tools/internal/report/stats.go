@@ -43,6 +43,8 @@ type Jobs struct {
 	ShardRequests   int   `json:"shard_requests"`
 	Hedges          int   `json:"hedges"`
 	BytesFromShards int64 `json:"bytes_from_shards"`
+	// SecondRounds counts the jobs that asked some shard again.
+	SecondRounds int `json:"second_rounds"`
 }
 
 func (s *Jobs) add(job *drive.Job) {
@@ -56,6 +58,9 @@ func (s *Jobs) add(job *drive.Job) {
 	}
 	if job.LacksOnlyLists() {
 		s.NoLists++
+	}
+	if slices.ContainsFunc(job.Answers, func(a oracle.Answer) bool { return a.SecondRound }) {
+		s.SecondRounds++
 	}
 	for i := range job.Answers {
 		a := &job.Answers[i]

@@ -33,12 +33,13 @@ func (r *Report) Print(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	row := func(name string, j *Jobs) {
 		if j != nil && j.Jobs > 0 {
-			fmt.Fprintf(table, "%s\t%d\t%.2f%%\t%d\t%.1f\t%.1f\t%.1f\t%.2f%%\t%.0f\t%.0f\t\n", name, j.Jobs, 100*ratio(j.Complete, j.Jobs), j.Busy,
-				j.P50, j.P99, j.Worst, 100*ratio(j.Hedges, j.ShardRequests), ratio(j.BytesFromShards, j.Jobs)/1000, ratio(j.Lines, j.Jobs))
+			fmt.Fprintf(table, "%s\t%d\t%.2f%%\t%d\t%.1f\t%.1f\t%.1f\t%.2f%%\t%.1f%%\t%.0f\t%.0f\t\n", name, j.Jobs, 100*ratio(j.Complete, j.Jobs), j.Busy,
+				j.P50, j.P99, j.Worst, 100*ratio(j.Hedges, j.ShardRequests), 100*ratio(j.SecondRounds, j.Jobs),
+				ratio(j.BytesFromShards, j.Jobs)/1000, ratio(j.Lines, j.Jobs))
 		}
 	}
 	if len(r.Kinds) > 0 {
-		fmt.Fprint(table, "searches\tjobs\tcomplete\tbusy\tp50 ms\tp99 ms\tworst ms\thedges\tshard kB a job\tlines a job\t\n")
+		fmt.Fprint(table, "searches\tjobs\tcomplete\tbusy\tp50 ms\tp99 ms\tworst ms\thedges\tsecond round\tshard kB a job\tlines a job\t\n")
 		for _, p := range periods {
 			row(p.Name, &p.Jobs)
 		}

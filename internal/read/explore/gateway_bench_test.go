@@ -64,7 +64,7 @@ func BenchmarkGateway(b *testing.B) {
 		}
 		stats := last.Fields.Summary.Stats
 		moved += float64(stats.BytesFromShards)
-		if stats.ShardRequests-stats.Hedges > fleetShards {
+		if stats.ShardRequests-stats.Hedges > *fleetShards {
 			secondRounds++
 		}
 	}
@@ -102,7 +102,7 @@ func (f *replayingFleet) listen() *shardmap.Map {
 		served.Go(func() { _ = wire.Serve(ctx, listener, wire.Security{}, map[wire.Lane]wire.Handler{wire.Search: f}) })
 		m.Nodes = append(m.Nodes, shardmap.Node{ID: id + 1, Name: fmt.Sprint("n", id), Address: listener.Addr().String()})
 	}
-	for id := range line.ShardID(fleetShards) {
+	for id := range line.ShardID(*fleetShards) {
 		first := shardmap.NodeID(id%nodes/3*3 + 1)
 		m.Shards = append(m.Shards, shardmap.Shard{ID: id, Epoch: 1, Members: []shardmap.NodeID{first, first + 1, first + 2}})
 	}
@@ -131,11 +131,11 @@ func (f *replayingFleet) replyTo(attempt msg.Attempt, parts ...msg.Request) msg.
 	own, known := f.replies.Load(replayed{attempt.Shard, len(parts), to})
 	if !known {
 		f.mu.Lock()
-		first, known := f.replies.Load(replayed{fleetShards, len(parts), to})
+		first, known := f.replies.Load(replayed{line.ShardID(*fleetShards), len(parts), to})
 		if !known {
 			f.shard.lastID, f.shard.encoded = f.shard.lastID+1, nil
 			first = f.shard.round(f.b, f.shard.lastID, parts...)
-			f.replies.Store(replayed{fleetShards, len(parts), to}, first)
+			f.replies.Store(replayed{line.ShardID(*fleetShards), len(parts), to}, first)
 		}
 		f.mu.Unlock()
 		own = f.vary(slices.Clone(first.([]msg.Reply)), attempt.Shard)

@@ -29,13 +29,14 @@ var (
 	shardSlow    = flag.Duration("shard-slow", time.Hour, "log each job that takes more CPU than this")
 	shardProfile = flag.String("shard-profile", "", "write a CPU profile of the timed jobs alone to this name, with the shape and .prof added")
 	shardApart   = flag.Duration("shard-apart", 2*time.Millisecond, "the time between two jobs")
+	fleetShards  = flag.Int("shard-fleet", 600, "the shard is one of so many, which sets its share of the page's lines")
 	shardFields  = flag.String("shard-fields", "service host", "list the values of these fields; with none, the difference is what values cost")
 )
 
-// The main job, and the fleet that it is asked of.
+// The main job.
 const (
-	fleetShards, jobLines, jobSteps, jobValues = 600, 500, 60, 50
-	jobRange                                   = 30 * time.Minute
+	jobLines, jobSteps, jobValues = 500, 60, 50
+	jobRange                      = 30 * time.Minute
 )
 
 // BenchmarkShard measures all that one shard of 600 does for the main job, from its requests to its encoded
@@ -54,6 +55,7 @@ func BenchmarkShard(b *testing.B) {
 
 func benchmarkShard(b *testing.B, shape gen.Shape) {
 	s := openShard(b, shape)
+	s.teachValues(b)
 	for _, job := range s.drawJobs(^*shardSeed, *shardWarm) {
 		s.run(b, job)
 	}
@@ -111,6 +113,8 @@ type shardJob struct {
 	kind, text string
 	plan       query.Encoded
 	from, to   int64
+	// spelled says that the replies are neither packed nor compressed.
+	spelled bool
 	// arrivals are appended before the job.
 	arrivals []line.Batch
 }
@@ -130,27 +134,55 @@ func (s *benchShard) drawJobs(seed uint64, n int) (jobs []shardJob) {
 	return jobs
 }
 
-// firstRound returns what a gateway asks each of 600 shards: the histogram, the names, the values and the lines.
+// firstRound returns what a gateway asks each shard: the histogram, the names, the values and the lines.
 func (s *benchShard) firstRound(job shardJob) []msg.Request {
-	const firstLines, reachBytes = 5, 64 << 20
+	const reachBytes = 64 << 20
+	mean := float64(jobLines) / float64(*fleetShards)
+	firstLines := int(math.Ceil(mean+3*math.Sqrt(mean))) + 1
 	parts := []msg.Request{
-		&msg.Count{Plan: job.plan, From: job.from, To: job.to, Step: int64(jobRange / jobSteps), By: "level", Bytes: search.FullLimits(0).FirstBytes / fleetShards},
+		&msg.Count{Plan: job.plan, From: job.from, To: job.to, Step: int64(jobRange / jobSteps), By: "level", Bytes: search.FullLimits(0).FirstBytes / *fleetShards},
 		&msg.ListFields{From: job.from, To: job.to, Limit: api.DefaultFieldsLimit, Known: s.knownNames},
 	}
 	for _, field := range strings.Fields(*shardFields) {
-		parts = append(parts, &msg.Count{Plan: job.plan, From: job.from, To: job.to, By: field, Bytes: search.BriefLimits(jobValues).FirstBytes / fleetShards})
+		count := &msg.Count{Plan: job.plan, From: job.from, To: job.to, By: field, Bytes: search.BriefLimits(jobValues).FirstBytes / *fleetShards}
+		if !job.spelled {
+			count.Dictionary = s.dictionaries[field]
+		}
+		parts = append(parts, count)
 	}
 	return append(parts, &msg.Scan{
 		Plan: job.plan, Start: line.FirstKey(job.to), End: line.FirstKey(job.from), Descending: true,
-		Lines: firstLines, Bytes: reachBytes / fleetShards, Limit: jobLines + 1, Shards: fleetShards,
+		Lines: firstLines, Bytes: reachBytes / *fleetShards, Limit: jobLines + 1, Shards: *fleetShards, Compress: !job.spelled,
 	})
+}
+
+// teachValues gives the node a dictionary of each field's values, as a gateway's first searches do.
+func (s *benchShard) teachValues(b *testing.B) {
+	const packedBytes = 64 << 10
+	job := newShardJob("*", shardEnd)
+	s.dictionaries = map[string]msg.Dictionary{}
+	for i, field := range strings.Fields(*shardFields) {
+		count := msg.Count{Plan: job.plan, From: job.from, To: job.to, By: field, Bytes: math.MaxInt32}
+		d := msg.Dictionary{ID: uint64(i + 1), Bytes: packedBytes}
+		s.lastID += 2
+		must(b, s.round(b, s.lastID-1, new(count))[0].(*msg.Counts).Table.Rows(new([]msg.Cell), func(value []byte, present bool, _ []msg.Cell) {
+			if present && d.Length < msg.MaxDictionaryValues {
+				d.More, d.Length = append(d.More, string(value)), d.Length+1
+			}
+		}))
+		slices.Sort(d.More)
+		count.Dictionary = d
+		s.round(b, s.lastID, &count)
+		d.From, d.More = d.Length, nil
+		s.dictionaries[field] = d
+	}
 }
 
 // askAgain returns the second request for a count that was cut short, as if every shard had replied alike.
 func askAgain(b *testing.B, first *msg.Count, reply *msg.Counts) *msg.Count {
 	again, limits := *first, search.BriefLimits(jobValues)
 	again.Bytes = math.MaxInt32
-	if reply.NeedBytes > 0 && reply.NeedBytes*fleetShards <= limits.SecondBytes {
+	if reply.NeedBytes > 0 && reply.NeedBytes**fleetShards <= limits.SecondBytes {
 		return &again
 	}
 	// Any of the listed values cost a shard about as much as the fleet's leaders would.

@@ -48,7 +48,9 @@ func (s *benchShard) checkPlainly(b *testing.B) {
 	}
 	answers := s.plainAnswers(b, texts)
 	for _, text := range slices.Repeat(texts, 2) {
-		s.runAndShow(b, newShardJob(text, shardEnd), func(request msg.Request, reply msg.Reply) {
+		job := newShardJob(text, shardEnd)
+		job.spelled = true
+		s.runAndShow(b, job, func(request msg.Request, reply msg.Reply) {
 			switch reply := reply.(type) {
 			case *msg.Counts:
 				if count := request.(*msg.Count); slices.Contains(plainFields, count.By) {
@@ -59,7 +61,7 @@ func (s *benchShard) checkPlainly(b *testing.B) {
 			}
 		})
 		// A scan by itself holds back no line.
-		parts := s.firstRound(newShardJob(text, shardEnd))
+		parts := s.firstRound(job)
 		s.lastID++
 		answers[text].checkLines(b, text, s.round(b, s.lastID, parts[len(parts)-1])[0].(*msg.Lines))
 	}

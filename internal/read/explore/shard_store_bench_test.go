@@ -42,6 +42,8 @@ type benchShard struct {
 	lastID    uint64
 	// knownNames has the digests of the lists of names that the gateway has.
 	knownNames []uint64
+	// dictionaries has, by field, those that the node has been taught.
+	dictionaries map[string]msg.Dictionary
 }
 
 func openShard(b *testing.B, shape gen.Shape) *benchShard {
@@ -106,7 +108,7 @@ func (s *benchShard) append(b *testing.B, batch line.Batch) {
 
 func (s *benchShard) Read(_ line.ShardID, _ []*msg.Ask, _ time.Duration, _ func(*store.Store), done func(*store.Store, replica.Verdict)) {
 	verdict := replica.Verdict{}
-	verdict.Fence.Shards = fleetShards
+	verdict.Fence.Shards = *fleetShards
 	done(s.store, verdict)
 }
 

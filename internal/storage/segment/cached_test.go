@@ -79,9 +79,9 @@ func TestWhatQueriesShareChangesNoAnswer(t *testing.T) {
 				growing := snapshots[min(i*len(snapshots)/queries+w.IntN(6), len(snapshots)-1)]
 				for _, s := range []Source{sealed, growing} {
 					matches := slices.DeleteFunc(slices.Clone(all), func(l modelLine) bool { return l.batch.Arrival >= int64(s.Info().Batches()) })
-					for range 1 + 2*(i%4/3) {
-						from := int64([]time.Duration{-time.Minute, 50 * time.Second, 90 * time.Second}[seed]) + w.Int64N(1e9)
-						to := int64([]time.Duration{time.Hour, 70 * time.Second, 1 << 60}[seed]) + w.Int64N(1e9)
+					for range 1 + 4*(i%4/3) {
+						from := int64([]time.Duration{-time.Minute, 50 * time.Second, 90 * time.Second}[seed]) + w.Int64N(1e9)>>(i%8)
+						to := int64([]time.Duration{time.Hour, 70 * time.Second, 1 << 60}[seed]) + w.Int64N(1e9)>>(i%8)
 						checkPage(t, source, s, plan, matches, from, to)
 					}
 				}
@@ -126,6 +126,10 @@ func checkPage(t *testing.T, about string, s Source, p *Plan, all []modelLine, f
 			t.Fatalf("%s: after %d of %d lines the scan gives %v, %v (%v)", about, found, len(matches), step, scanner.Key(), err)
 		case step == Found:
 			found++
+			var r line.Record
+			if err := scanner.Record(&r); err != nil || !sameRecord(canonical(r), matches[len(matches)-found].Record) {
+				t.Fatalf("%s: line %d is %v (%v), want %v", about, found, r, err, matches[len(matches)-found].Record)
+			}
 		}
 	}
 }

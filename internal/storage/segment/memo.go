@@ -27,9 +27,14 @@ type memoEntry struct {
 	// counted is set once the table's values have been counted. values is nil until they have been again.
 	counted bool
 	values  *rememberedValues
+	// scanned and firstLines are the same for a scan.
+	scanned    bool
+	firstLines *rememberedLines
 }
 
-func (e *memoEntry) bytes() int64 { return e.findings.bytes() + int64(e.values.bytes()) }
+func (e *memoEntry) bytes() int64 {
+	return e.findings.bytes() + int64(e.values.bytes()+e.firstLines.bytes())
+}
 
 // findings are about a table's first lines. A copy may be changed, but not what it points to.
 type findings struct {
@@ -105,6 +110,27 @@ func (m *memo) putValues(id table.ID, values *rememberedValues) {
 	defer m.mu.Unlock()
 	if m.tables[id] != nil {
 		m.change(id, func(e *memoEntry) { e.values = values })
+	}
+}
+
+// takeUpLines is takeUpValues for a scan.
+func (m *memo) takeUpLines(id table.ID) (earlier *rememberedLines, repeated bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	e := m.tables[id]
+	if e == nil {
+		return nil, false
+	}
+	repeated, e.scanned = e.scanned, true
+	return e.firstLines, repeated
+}
+
+// putLines keeps the lines only if they displace no matches, which may have cost far more.
+func (m *memo) putLines(id table.ID, lines *rememberedLines) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if e := m.tables[id]; e != nil && m.bytes.Load()+int64(lines.bytes()-e.firstLines.bytes()) <= maxMemoBytes*3/4 {
+		m.change(id, func(e *memoEntry) { e.firstLines = lines })
 	}
 }
 

@@ -53,6 +53,8 @@ type scanner struct {
 	// stream is nil if there are no helpers. readWhole counts the lines that Record has given.
 	stream    *stream
 	readWhole int
+	// remembered is what an earlier scan has read, and remembering what this one has. Either may be nil.
+	remembered, remembering *rememberedLines
 }
 
 var recordBuffers = sync.Pool{New: func() any { return new(table.Records) }}
@@ -181,8 +183,28 @@ func (s *scanner) takeChunk(c table.Cursor, sets *rowset.Arena) {
 	}
 	size = min(size, s.largestChunk(), len(s.window))
 	if size > 0 {
-		s.chunkKeys = keysOf(c, s.window[:size], s.chunkKeys)
+		s.findKeys(c, s.window[:size])
 		s.leaveWindow(size)
+	}
+}
+
+// findKeys fills in chunkKeys.
+func (s *scanner) findKeys(c table.Cursor, rows []uint32) {
+	if s.read == 0 {
+		s.takeUpLines(len(rows))
+	}
+	known := s.remembered.keysOf(rows)
+	if known != nil {
+		s.chunkKeys = append(s.chunkKeys[:0], known...)
+	} else {
+		s.chunkKeys = keysOf(c, rows, s.chunkKeys)
+	}
+	switch {
+	case s.read > 0 || s.remembering == nil:
+	case known != nil:
+		s.remembering.chunk, s.remembering.keys = s.remembered.chunk, s.remembered.keys
+	default:
+		s.remembering.chunk, s.remembering.keys = slices.Clone(rows), slices.Clone(s.chunkKeys)
 	}
 }
 
@@ -214,21 +236,40 @@ func keysOf(c table.Cursor, rows []uint32, keys []line.Key) []line.Key {
 }
 
 func (s *scanner) Record(r *line.Record) error {
-	if s.records == nil || s.at >= s.endRecord {
-		if err := s.readRecords(); err != nil {
-			return err
-		}
+	r.Time, r.Fields = s.key.Time, r.Fields[:0]
+	if err := s.storedRecord(r); err != nil {
+		return err
 	}
 	s.readWhole++
-	r.Time, r.Fields = s.key.Time, r.Fields[:0]
-	s.records.Get(s.at-s.firstRecord, r)
 	if len(s.plan.query.Stages) > 0 {
 		return s.addStageFields(r)
 	}
 	return nil
 }
 
-// readRecords reads the chunk's lines from the current one on.
+// storedRecord is Record without the time, and without the fields of stages.
+func (s *scanner) storedRecord(r *line.Record) error {
+	row := s.chunk[s.at]
+	if known := s.remembered.find(row); known != nil {
+		known.get(r)
+		if s.remembering.hasRoom() {
+			s.remembering.add(*known)
+		}
+		return nil
+	}
+	if s.records == nil || s.at >= s.endRecord {
+		if err := s.readRecords(); err != nil {
+			return err
+		}
+	}
+	s.records.Get(s.at-s.firstRecord, r)
+	if s.remembering.hasRoom() {
+		s.remembering.add(rememberLine(row, r))
+	}
+	return nil
+}
+
+// readRecords reads the chunk's lines from the current one up to the next that is remembered.
 func (s *scanner) readRecords() error {
 	s.dropRecords()
 	var records *table.Records
@@ -237,6 +278,9 @@ func (s *scanner) readRecords() error {
 		records = recordBuffers.Get().(*table.Records)
 	} else { // A used buffer may be far larger than needed.
 		records, end = new(table.Records), min(end, s.at+s.mostRows)
+	}
+	if next := slices.IndexFunc(s.chunk[s.at:end], func(row uint32) bool { return s.remembered.find(row) != nil }); next >= 0 {
+		end = s.at + next
 	}
 	err := table.Use(s.table, s.plan.pause, func(c table.Cursor, _ *rowset.Arena) { records.Read(c, s.chunk[s.at:end]) })
 	if err == nil {
@@ -282,6 +326,7 @@ func (s *scanner) dropChunk() {
 
 func (s *scanner) Close() {
 	s.dropChunk()
+	s.leaveLines()
 	s.window, s.spans = nil, nil
 	if s.stream != nil {
 		s.stream.end()

@@ -9,6 +9,3 @@ func heapBudget(cachedBytes, buildingBytes int) int64 {
 	extra := max(0, min(cachedBytes+step, mostExtra)-buildingBytes)
 	return least + int64(extra/step*step) // Each change stops the world.
 }
-
-// A node whose cache holds hugePagesFromBytes is searched enough to gain from huge pages.
-const hugePagesFromBytes = 64 << 20

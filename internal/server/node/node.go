@@ -139,10 +139,6 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
-		gosched.KeepInHugePages(ctx, func() bool { return n.stores.CachedBytes() >= hugePagesFromBytes })
-		return nil
-	})
-	group.Go(func() error {
 		n.archive.Run(ctx)
 		return nil
 	})

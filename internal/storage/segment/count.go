@@ -93,8 +93,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		return
 	}
 	asked := tallyKey{step: n.counts.Step, by: n.counts.By}
-	if stored, ok := n.plan.storedTally(n.table, n.span, found.Count(), asked); ok && n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table, c) {
-		n.column, n.cells = stored.column, stored.cells
+	if n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table, c) && n.tallyFrozen(c, found, asked) {
 		return
 	}
 	lines := int(n.table.Info().Lines)
@@ -150,6 +149,16 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		return
 	}
 	n.cells = n.plan.tally(n.table, c, sets, rows, n.span, asked, n.column)
+}
+
+// tallyFrozen is tally for matches of which none is set aside, if those need not be thawed for it. It reports whether that is so.
+func (n *counter) tallyFrozen(c table.Cursor, found rowset.Frozen, key tallyKey) bool {
+	if stored, ok := n.plan.storedTally(n.table, n.span, found.Count(), key); ok {
+		n.column, n.cells = stored.column, stored.cells
+	} else if key.by != "" && !n.plan.query.MayMake(key.by) {
+		n.column, n.cells = n.plan.tallyListed(n.table, c, found.Listed(), n.span, key)
+	}
+	return n.cells != nil
 }
 
 // addCells spells the codes of some cells, and adds those cells to the count.

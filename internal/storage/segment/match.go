@@ -36,6 +36,8 @@ func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, sp
 		} else {
 			found.exact = matches{rowset.Freeze(rows), span}
 		}
+	case exact && found.holdDuring(c, span):
+		found.exact.span = span
 	case exact:
 		found.divide(c, sets, found.all(sets), span)
 	default:
@@ -45,9 +47,51 @@ func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, sp
 	return found.exact.Frozen
 }
 
+// holdDuring reports whether the exact matches are surely also those of a span that has moved a little.
+func (f *findings) holdDuring(c table.Cursor, span table.Span) bool {
+	const mostCrossing = 512
+	trimmer, ok := c.(table.Trimmer)
+	if !ok || !f.hasExact {
+		return false
+	}
+	crossing, ok := trimmer.Crossing(f.exact.span, span)
+	if !ok || len(crossing[0])+len(crossing[1]) > mostCrossing {
+		return false
+	}
+	for end, grown := range [2]bool{span.First < f.exact.span.First, span.Last > f.exact.span.Last} {
+		rows := crossing[end]
+		if !grown && f.exact.HasAny(rows) || grown && f.others.HasAny(rows) {
+			return false
+		}
+		if grown && len(rows) > 0 && len(f.trimmed) > 0 { // Those are in no order.
+			return false
+		}
+	}
+	return true
+}
+
+// listerOf returns c as a Lister, if it is one, and if so many of the table's rows are few enough for that.
+func listerOf(c table.Cursor, rows, lines int) table.Lister {
+	const fewRows, oneIn = 256, 128
+	lister, _ := c.(table.Lister)
+	if rows == 0 || rows > fewRows+lines/oneIn {
+		return nil
+	}
+	return lister
+}
+
 // divide makes the exact matches those of a span, given all the matches, which it may change.
 func (f *findings) divide(c table.Cursor, sets *rowset.Arena, all rowset.Set, span table.Span) {
 	next := findings{lines: f.lines, covered: f.covered, hasExact: true}
+	if count := all.Count(); listerOf(c, count, f.lines) != nil {
+		rows := all.AppendTo(make([]uint32, 0, count))
+		others := c.(table.Lister).ListOutside(span, rows)
+		if !f.moveTo(span, count-len(others)) {
+			next.exact, next.others = matches{rowset.FreezeList(without(rows, others)), span}, rowset.FreezeList(others)
+			*f = next
+		}
+		return
+	}
 	during, trimmed := all, false
 	if trimmer, ok := c.(table.Trimmer); ok {
 		next.trimmed, trimmed = trimmer.Trim(span, all)
@@ -56,10 +100,7 @@ func (f *findings) divide(c table.Cursor, sets *rowset.Arena, all rowset.Set, sp
 		during = sets.New(f.lines)
 		c.During(span, all, during)
 	}
-	// A range that has moved a little has often lost or gained no match, and then the tallies hold too.
-	nested := f.hasExact && (f.exact.span.Contains(span) || span.Contains(f.exact.span))
-	if nested && during.Count() == f.exact.Count() {
-		f.exact.span = span
+	if f.hasExact && f.moveTo(span, during.Count()) {
 		return
 	}
 	if !trimmed {
@@ -68,6 +109,32 @@ func (f *findings) divide(c table.Cursor, sets *rowset.Arena, all rowset.Set, sp
 	}
 	next.exact = matches{rowset.Freeze(during), span}
 	*f = next
+}
+
+// moveTo gives the exact matches a span that has so many, and reports true, if that shows them to be the same.
+// A range that has moved a little has often lost or gained no match, and then the tallies hold too.
+func (f *findings) moveTo(span table.Span, count int) bool {
+	same := f.hasExact && (f.exact.span.Contains(span) || span.Contains(f.exact.span)) && count == f.exact.Count()
+	if same {
+		f.exact.span = span
+	}
+	return same
+}
+
+// without removes some of a list's rows from it. Both are in ascending order.
+func without(rows, some []uint32) []uint32 {
+	if len(some) == 0 {
+		return rows
+	}
+	kept := rows[:0]
+	for _, row := range rows {
+		if len(some) > 0 && some[0] == row {
+			some = some[1:]
+		} else {
+			kept = append(kept, row)
+		}
+	}
+	return kept
 }
 
 // allTime is the span of a search that has looked at every row.

@@ -139,7 +139,12 @@ func (s *scanner) takeWindow(c table.Cursor, sets *rowset.Arena) {
 	all := true
 	if s.matches.Count() > 0 {
 		s.windowRows = min(max(minWindow, 4*s.windowRows, s.expected), maxWindow)
-		s.window, all = c.Order(s.matches.Thaw(sets, int(s.table.Info().Lines)), s.spanKeys(), s.descending, s.windowRows)
+		listed, lines := s.matches.Listed(), int(s.table.Info().Lines)
+		if lister := listerOf(c, len(listed), lines); lister != nil {
+			s.window, all = lister.OrderListed(listed, s.spanKeys(), s.descending, s.windowRows)
+		} else {
+			s.window, all = c.Order(s.matches.Thaw(sets, lines), s.spanKeys(), s.descending, s.windowRows)
+		}
 	}
 	if all {
 		s.spans, s.announced, s.matched, s.matches = s.spans[1:], false, false, rowset.Frozen{}

@@ -38,16 +38,48 @@ func (t *tallier) release() {
 	}
 }
 
-// tally returns the cells of these rows, of which there are at most count, in order of code.
-func tally(c table.Cursor, sets *rowset.Arena, rows rowset.Set, count int, steps table.Steps, column int) []cell {
+// newTallier returns a tallier for up to so many rows. The caller releases it.
+func newTallier(c table.Cursor, rows, column int) *tallier {
 	t := talliers.Get().(*tallier)
-	defer t.release()
 	t.codes = 1
 	if column != noColumn {
 		t.codes += c.Columns()[column].Entries
 	}
 	// The grid may be a few times larger than a list of the lines would be.
-	t.gridSteps = (4*count + 4096) / t.codes
+	t.gridSteps = (4*rows + 4096) / t.codes
+	return t
+}
+
+// eachSection calls visit with those of some ascending rows that lie in each section of a column, unless they are none. It reports whether the column has sections.
+func eachSection(c table.Cursor, column int, rows []uint32, visit func(rows []uint32, code uint32)) bool {
+	return c.Sections(column, func(_, to int, code uint32) {
+		if count, _ := slices.BinarySearch(rows, uint32(to)); count > 0 {
+			visit(rows[:count], code)
+			rows = rows[count:]
+		}
+	})
+}
+
+// tallySections is tally for a list of rows, and a column that has sections.
+func tallySections(c table.Cursor, lister table.Lister, rows []uint32, steps table.Steps, column int) []cell {
+	t := newTallier(c, len(rows), column)
+	defer t.release()
+	eachSection(c, column, rows, func(rows []uint32, code uint32) {
+		lister.CountListed(steps, rows, func(step int, lines uint32) { t.add(step, uint64(code), lines) })
+	})
+	return t.cells(steps)
+}
+
+// isInSections reports whether a column has sections, and a value for each of the rows.
+func isInSections(c table.Cursor, column int, rows []uint32) bool {
+	lacking := false
+	return eachSection(c, column, rows, func(_ []uint32, code uint32) { lacking = lacking || code == 0 }) && !lacking
+}
+
+// tally returns the cells of these rows, of which there are at most count, in order of code.
+func tally(c table.Cursor, sets *rowset.Arena, rows rowset.Set, count int, steps table.Steps, column int) []cell {
+	t := newTallier(c, count, column)
+	defer t.release()
 	countAs := func(code uint32, rows rowset.Set) {
 		steps.Count(rows, func(step int, lines uint32) { t.add(step, uint64(code), lines) })
 	}

@@ -69,12 +69,35 @@ func (p *Plan) tally(t table.Table, c table.Cursor, sets *rowset.Arena, rows row
 	} else {
 		cells = tally(c, sets, rows, count, c.Steps(span, key.step, key.phase), column)
 	}
-	if whole && len(cells) <= maxStoredCells {
+	if whole {
+		p.storeTally(t, found, key, column, cells)
+	}
+	return cells
+}
+
+// tallyListed is tally for the rows that match has returned, if those are a short list, and all have a value in the key's column. Otherwise cells is nil.
+func (p *Plan) tallyListed(t table.Table, c table.Cursor, rows []uint32, span table.Span, key tallyKey) (column int, cells []cell) {
+	lister := listerOf(c, len(rows), int(t.Info().Lines))
+	if lister == nil || key.step == 0 {
+		return noColumn, nil
+	}
+	column, ok := table.ColumnOf(c, key.by)
+	if !ok || !isInSections(c, column, rows) {
+		return noColumn, nil
+	}
+	cells = tallySections(c, lister, rows, c.Steps(span, key.step, key.phase), column)
+	if found, whole := p.findingsOf(t, span, len(rows)); whole {
+		p.storeTally(t, found, key, column, cells)
+	}
+	return column, cells
+}
+
+func (p *Plan) storeTally(t table.Table, found findings, key tallyKey, column int, cells []cell) {
+	if len(cells) <= maxStoredCells {
 		kept := found.tallies[max(0, len(found.tallies)+1-maxStoredTallies):]
 		found.tallies = append(slices.Clip(kept), storedTally{tallyKey{key.step, strings.Clone(key.by), key.phase}, column, cells})
 		p.memo.put(t.ID(), found)
 	}
-	return cells
 }
 
 // cellsOfStreams sums the streams' rows by their codes in a column.

@@ -59,7 +59,16 @@ func (s *steps) Count(rows rowset.Set, add func(step int, lines uint32)) {
 	}
 	var lines [maxIntervals]uint32
 	s.intervalOf.Tally(rows, lines[:])
-	var cut uint64
+	if cut := s.addIntervals(&lines, add); cut != 0 {
+		defer s.sets.Release(s.sets.Mark())
+		rest := s.sets.New(s.lines)
+		s.intervalOf.In(rowset.Set{cut}, rows, rest)
+		table.CountBySplitting(s, rest, add)
+	}
+}
+
+// addIntervals adds the lines of each interval that lies within one step, and returns a bit for each other one that has lines.
+func (s *steps) addIntervals(lines *[maxIntervals]uint32, add func(step int, lines uint32)) (cut uint64) {
 	for number, i := range s.segment.intervals {
 		if lines[number] == 0 {
 			continue
@@ -71,12 +80,7 @@ func (s *steps) Count(rows rowset.Set, add func(step int, lines uint32)) {
 			cut |= 1 << number
 		}
 	}
-	if cut != 0 {
-		defer s.sets.Release(s.sets.Mark())
-		rest := s.sets.New(s.lines)
-		s.intervalOf.In(rowset.Set{cut}, rows, rest)
-		table.CountBySplitting(s, rest, add)
-	}
+	return cut
 }
 
 func (s *steps) Split(dst []table.Part, lane int, mask uint64) []table.Part {

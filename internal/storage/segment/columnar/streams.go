@@ -17,7 +17,15 @@ var streamCounts = sync.Pool{New: func() any { return new([maxStreams]uint32) }}
 
 // AppendStreams looks up few rows one by one, which spares a pass over all the streams.
 func (c *cursor) AppendStreams(dst []table.StreamCount, rows rowset.Frozen) []table.StreamCount {
-	if listed := rows.Listed(); listed != nil && len(listed) < c.segment.streamCount/4 {
+	if listed := rows.Listed(); listed != nil && len(listed) < c.segment.streamCount/2 {
+		if plain := unpacked[uint16](c, page.RowStreams, &c.streams, 2); plain != nil {
+			dst = slices.Grow(dst, len(listed))
+			added := dst[len(dst):][:len(listed)]
+			for i, row := range listed {
+				added[i] = table.StreamCount{Stream: uint32(plain[row]), Rows: 1}
+			}
+			return dst[:len(dst)+len(added)]
+		}
 		var streams [256]uint32
 		for some := range slices.Chunk(listed, len(streams)) {
 			packed.Gather(&c.streams, some, streams[:])

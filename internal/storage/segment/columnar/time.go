@@ -22,6 +22,14 @@ func (c *cursor) rankAfter(time int64) int {
 	return s.firstRank(next)
 }
 
+// rankOf returns how many lines are from before a time.
+func (c *cursor) rankOf(time int64) int {
+	if time <= c.segment.timeBase {
+		return 0
+	}
+	return c.rankAfter(time - 1)
+}
+
 // firstRank returns the rank at which an interval starts.
 func (d *directory) firstRank(interval int) int {
 	if interval == 0 {
@@ -37,14 +45,18 @@ func (d *directory) intervalAt(rank int) int {
 
 // ranksDuring returns the ranks, from <= rank < to, of the lines whose times lie in the span.
 func (c *cursor) ranksDuring(span table.Span) (from, to int) {
-	if span.First > c.segment.timeBase {
-		from = c.rankAfter(span.First - 1)
-	}
+	from = c.rankOf(span.First)
 	return from, max(from, c.rankAfter(span.Last))
 }
 
 // linesBefore returns how many lines have a key below this one, or at most this one if orAt is set.
 func (c *cursor) linesBefore(key line.Key, orAt bool) int {
+	switch key { // No line has such a key.
+	case line.FirstKey(key.Time):
+		return c.rankOf(key.Time)
+	case line.LastKey(key.Time):
+		return c.rankAfter(key.Time)
+	}
 	from, to := c.ranksDuring(table.Span{First: key.Time, Last: key.Time})
 	if from == to {
 		return from
@@ -126,7 +138,7 @@ func (c *cursor) Order(matches rowset.Set, keys table.Range, descending bool, wa
 	total := matches.Count()
 	// The ranks of scattered matches are quicker to look up than a window is to find, unless they must be read from the file.
 	if total <= 2*want || total <= c.lines/fewRows && c.ranks.SeemsCached() {
-		return c.inOrder(matches, from, to, descending), true
+		return c.inOrder(matches.AppendTo(make([]uint32, 0, total)), from, to, descending), true
 	}
 	found := c.sets.New(c.lines)
 	width := want * c.lines / total
@@ -151,15 +163,12 @@ func (c *cursor) Order(matches rowset.Set, keys table.Range, descending bool, wa
 			from, width = end, 8*width
 		}
 	}
-	return c.inOrder(found, from, to, descending), all
+	return c.inOrder(found.AppendTo(make([]uint32, 0, found.Count())), from, to, descending), all
 }
 
-// inOrder returns, in order of rank or in reverse, the matches with from <= rank < to.
-func (c *cursor) inOrder(matches rowset.Set, from, to int, descending bool) []uint32 {
-	count := matches.Count()
-	rows, ranks := matches.AppendTo(make([]uint32, 0, count)), make([]uint32, count)
-	packed.Gather(&c.ranks, rows, ranks)
-	kept := 0
+// inOrder returns, in order of rank or in reverse, those of some ascending rows with from <= rank < to. It overwrites the list.
+func (c *cursor) inOrder(rows []uint32, from, to int, descending bool) []uint32 {
+	ranks, kept := c.ranksOf(rows), 0
 	for i, rank := range ranks {
 		if from <= int(rank) && int(rank) < to {
 			rows[kept], ranks[kept] = rows[i], rank

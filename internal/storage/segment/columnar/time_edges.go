@@ -65,6 +65,32 @@ func (c *cursor) Trim(span table.Span, live rowset.Set) (removed []uint32, ok bo
 	return append(removed, found...), true
 }
 
+// Crossing implements table.Trimmer.
+func (c *cursor) Crossing(a, b table.Span) (rows [2][]uint32, ok bool) {
+	between := func(x, y int) []uint32 {
+		if x == y {
+			return nil
+		}
+		var e *edge
+		if x/edgeRanks == y/edgeRanks {
+			e = c.edgeAt(min(x, y))
+		}
+		if e == nil {
+			ok = false
+			return nil
+		}
+		return e.rows[min(x, y)%edgeRanks : max(x, y)%edgeRanks]
+	}
+	ok = true
+	if a.First != b.First {
+		rows[0] = between(c.rankOf(a.First), c.rankOf(b.First))
+	}
+	if a.Last != b.Last {
+		rows[1] = between(c.rankAfter(a.Last), c.rankAfter(b.Last))
+	}
+	return rows, ok
+}
+
 // edgesAt returns the edges at both ends of some ranks, each with only those of its own rows that lie outside. ok is false unless both are cached.
 func (c *cursor) edgesAt(from, to int) (first, last edge, ok bool) {
 	var start, end *edge

@@ -127,6 +127,10 @@ const (
 	SlotWordNumbers
 	// Inverted is the rows of each entry of a column, by its number, or of each stream.
 	Inverted
+	// RowIntervals is each row's interval.
+	RowIntervals
+	// RowStreams is each row's stream.
+	RowStreams
 )
 
 // Derived returns something that is worked out from the file, and that nobody may change. ok is

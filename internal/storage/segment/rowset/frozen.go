@@ -61,6 +61,34 @@ func Freeze(s Set) Frozen {
 	return f
 }
 
+// FreezeList takes over a list of ascending numbers.
+func FreezeList(numbers []uint32) Frozen { return Frozen{sparse: numbers, count: len(numbers)} }
+
+// HasAny reports whether the set has any of some numbers, for which the one that was frozen had room.
+func (f Frozen) HasAny(numbers []uint32) bool { return slices.ContainsFunc(numbers, f.has) }
+
+func (f *Frozen) has(i uint32) bool {
+	if f.words == nil && f.stretches == nil {
+		_, found := slices.BinarySearch(f.sparse, i)
+		return found
+	}
+	if f.stretches == nil {
+		return f.words.Has(int(i))
+	}
+	word, before := int32(i>>6), int32(0)
+	for _, t := range f.stretches {
+		switch {
+		case word < t.from:
+			return false
+		case word < t.to:
+			return t.full || f.words[before+word-t.from]>>(i&63)&1 != 0
+		case !t.full:
+			before += t.to - t.from
+		}
+	}
+	return false
+}
+
 // Count returns how many numbers the set has.
 func (f Frozen) Count() int { return f.count }
 

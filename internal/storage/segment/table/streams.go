@@ -37,4 +37,17 @@ type Dictionary struct {
 type Trimmer interface {
 	// Trim removes from live the rows outside the span, and returns them in any order. If it has no list, it changes nothing.
 	Trim(span Span, live rowset.Set) (removed []uint32, ok bool)
+	// Crossing returns the rows that lie between the starts of two spans, and those between their ends, if it has lists of them.
+	Crossing(a, b Span) (rows [2][]uint32, ok bool)
+}
+
+// Lister is a Cursor that deals with a list of few rows more quickly than with a set, which has room for all.
+// The lists are in ascending order, and it does not change them.
+type Lister interface {
+	// ListOutside returns those of the rows whose times lie outside the span.
+	ListOutside(span Span, rows []uint32) []uint32
+	// CountListed is Count on the cursor's own Steps.
+	CountListed(steps Steps, rows []uint32, add func(step int, lines uint32))
+	// OrderListed is Order.
+	OrderListed(matches []uint32, keys Range, descending bool, want int) (rows []uint32, all bool)
 }

@@ -24,6 +24,8 @@ import (
 
 var shardDir = flag.String("shard-dir", "", "keep the shard's stores and plain counts here, and reuse them; by default they are temporary")
 
+var shardCache = flag.Int("shard-cache", 256, "the MiB of cache. A node of 4 GB has 256, and a shard gets about half of that while a zone is down")
+
 // The shard holds shardHistory of the workload, up to shardEnd.
 const shardHistory = 35 * time.Minute
 
@@ -47,13 +49,12 @@ type benchShard struct {
 }
 
 func openShard(b *testing.B, shape gen.Shape) *benchShard {
-	const cacheBytes = 256 << 20 // as on a node of 4 GB
 	lines, err := gen.Shard(shape)
 	if err != nil {
 		b.Skip(err)
 	}
 	s := &benchShard{dir: filepath.Join(cmp.Or(*shardDir, b.TempDir()), string(shape)), lines: lines, replies: make(chan msg.Reply, 1)}
-	shared := store.NewShared(store.SharedConfig{Manual: true, CacheBytes: cacheBytes})
+	shared := store.NewShared(store.SharedConfig{Manual: true, CacheBytes: *shardCache << 20})
 	s.store, err = shared.Open(s.storeDir(b), nil)
 	must(b, err)
 	if s.store.End() == 0 {

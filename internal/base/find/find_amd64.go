@@ -34,3 +34,10 @@ func nextByVectors(text *byte, offsets int, p *Probe) int
 //
 //go:noescape
 func bareByVectors(text *byte, size int) int
+
+var hasWideVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
+
+// skipByVectors is Classes.Skip, if hasWideVectors.
+//
+//go:noescape
+func skipByVectors(text *byte, size int, c *Classes) int

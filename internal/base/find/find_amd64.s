@@ -89,3 +89,62 @@ done:
 	VZEROUPPER
 	MOVQ AX, ret+16(FP)
 	RET
+
+// NEXT_CLASS keeps in DX the offsets whose byte has the next lower class, and whose next byte's offset was in DX.
+#define NEXT_CLASS \
+	VPADDB   Z16, Z16, Z16; \
+	VPMOVB2M Z16, K1;       \
+	KMOVQ    K1, BX;        \
+	SHRQ     $1, DX;        \
+	ANDQ     BX, DX
+
+// func skipByVectors(text *byte, size int, c *Classes) int
+//
+// It loads 64 bytes, and judges the first 57 offsets.
+TEXT ·skipByVectors(SB), NOSPLIT, $0-32
+	MOVQ       text+0(FP), SI
+	MOVQ       size+8(FP), CX
+	MOVQ       c+16(FP), DI
+	VMOVDQU64  (DI), Z20
+	VMOVDQU64  64(DI), Z21
+	VPTERNLOGQ $0xff, Z22, Z22, Z22
+	MOVQ       $-1, R8
+	XORQ       AX, AX
+
+next:
+	BZHIQ      CX, R8, DX
+	CMPQ       CX, $64
+	CMOVQGE    R8, DX
+	KMOVQ      DX, K1
+	VMOVDQA64  Z22, Z16
+	VMOVDQU8   (SI)(AX*1), K1, Z16
+	VPMOVB2M   Z16, K1
+	VPERMI2B   Z21, Z20, Z16
+
+	// Every byte from the first that is missing or beyond ASCII gets all classes.
+	KMOVQ    K1, BX
+	MOVQ     BX, DX
+	NEGQ     DX
+	ORQ      BX, DX
+	KMOVQ    DX, K1
+	VMOVDQU8 Z22, K1, Z16
+
+	VPMOVB2M Z16, K1
+	KMOVQ    K1, DX
+	NEXT_CLASS
+	NEXT_CLASS
+	NEXT_CLASS
+	NEXT_CLASS
+	NEXT_CLASS
+	NEXT_CLASS
+	NEXT_CLASS
+	JNZ      found
+	ADDQ     $57, AX
+	SUBQ     $57, CX
+	JMP      next
+
+found:
+	TZCNTQ DX, DX
+	ADDQ   DX, AX
+	MOVQ   AX, ret+24(FP)
+	RET

@@ -7,3 +7,7 @@ func (p *Probe) Next(text []byte) int { return p.nextByWords(text) }
 
 // BareASCII returns how many bytes come before the first ESC or byte above 127.
 func BareASCII(text []byte) int { return bareByWords(text) }
+
+const hasWideVectors = false
+
+func skipByVectors(*byte, int, *Classes) int { return 0 }

@@ -49,6 +49,12 @@ type Automaton struct {
 	anchored bool
 	limit    int // of states
 
+	// The states from Initial to lastIdle wait for a match to start.
+	lastIdle State
+	// classes is nil until it is needed. skipGain is how many steps its skips have saved of late.
+	classes  *find.Classes
+	skipGain int
+
 	states  []threads
 	numbers map[string]State
 	ascii   [][utf8.RuneSelf]State
@@ -61,6 +67,7 @@ type Automaton struct {
 	// The rest is memory for advance.
 	seen        []bool
 	stack, next []uint32
+	readers     []*syntax.Inst
 	key         []byte
 }
 
@@ -122,6 +129,10 @@ func newAutomaton(program *syntax.Prog) *Automaton {
 	a.limit = min(maxStates, statesPerInstruction*len(program.Inst))
 	a.states, a.ascii = make([]threads, Initial+1, 16), make([][utf8.RuneSelf]State, Initial+1, 16)
 	a.states[Initial].previous = -1
+	a.lastIdle, a.skipGain = Initial-1, -firstSkipDebt
+	if !a.anchored {
+		a.lastIdle = slices.Max(a.Anywhere())
+	}
 	return a
 }
 
@@ -173,6 +184,9 @@ func (a *Automaton) End(s State) State {
 
 // Run returns the state after some text.
 func (a *Automaton) Run(s State, text string) State {
+	if len(text) >= trialBytes {
+		return a.runSkipping(s, text)
+	}
 	for text != "" && s >= Initial {
 		var taken int
 		s, taken = a.runUntil(Initial-1, s, text)
@@ -183,12 +197,12 @@ func (a *Automaton) Run(s State, text string) State {
 
 // match returns the final state of a whole value.
 func (a *Automaton) match(v string) State {
-	s, last := Initial, Initial
-	if a.prefix == "" {
-		last = Initial - 1
+	if len(a.prefix) < minProbedPrefix {
+		return a.End(a.Run(Initial, v))
 	}
+	s := Initial
 	for v != "" && s >= Initial {
-		if s == last {
+		if s == Initial {
 			at := a.probe.Next(asBytes(v))
 			if at < 0 {
 				return Rejected
@@ -196,7 +210,7 @@ func (a *Automaton) match(v string) State {
 			v = v[at:]
 		}
 		var taken int
-		s, taken = a.runUntil(last, s, v)
+		s, taken = a.runUntil(Initial, s, v)
 		v = v[taken:]
 		a.Meter.Spend(taken)
 	}
@@ -221,37 +235,18 @@ func (a *Automaton) runUntil(last, s State, text string) (_ State, taken int) {
 
 // advance works out the state after a character, or after the end of the value if r is -1.
 func (a *Automaton) advance(s State, r rune) State {
-	a.Meter.Spend(len(a.program.Inst))
-	context := syntax.EmptyOpContext(a.states[s].previous, r)
-	a.seen = append(a.seen[:0], make([]bool, len(a.program.Inst))...)
 	a.stack, a.next = append(a.stack[:0], uint32(a.program.Start)), a.next[:0]
 	for gaps, pc := a.states[s].gaps, uint32(0); len(gaps) > 0; {
 		gap, size := binary.Uvarint(gaps)
 		gaps, pc = gaps[size:], pc+uint32(gap)
 		a.stack = append(a.stack, pc)
 	}
-	for len(a.stack) > 0 {
-		pc := a.stack[len(a.stack)-1]
-		a.stack = a.stack[:len(a.stack)-1]
-		if a.seen[pc] {
-			continue
-		}
-		a.seen[pc] = true
-		switch inst := &a.program.Inst[pc]; inst.Op {
-		case syntax.InstMatch:
-			return Accepted
-		case syntax.InstAlt, syntax.InstAltMatch:
-			a.stack = append(a.stack, inst.Out, inst.Arg)
-		case syntax.InstCapture, syntax.InstNop:
-			a.stack = append(a.stack, inst.Out)
-		case syntax.InstEmptyWidth:
-			if syntax.EmptyOp(inst.Arg)&^context == 0 {
-				a.stack = append(a.stack, inst.Out)
-			}
-		case syntax.InstRune, syntax.InstRune1, syntax.InstRuneAny, syntax.InstRuneAnyNotNL:
-			if r >= 0 && inst.MatchRune(r) {
-				a.next = append(a.next, inst.Out)
-			}
+	if a.findReaders(syntax.EmptyOpContext(a.states[s].previous, r)) {
+		return Accepted
+	}
+	for _, inst := range a.readers {
+		if r >= 0 && inst.MatchRune(r) {
+			a.next = append(a.next, inst.Out)
 		}
 	}
 	switch {
@@ -262,6 +257,35 @@ func (a *Automaton) advance(s State, r rune) State {
 		return Initial
 	}
 	return a.stateOf(a.next, r)
+}
+
+// findReaders follows the instructions on the stack, and sets readers to those that take the next character, unless a match ends here.
+func (a *Automaton) findReaders(context syntax.EmptyOp) (matches bool) {
+	a.Meter.Spend(len(a.program.Inst))
+	a.seen, a.readers = append(a.seen[:0], make([]bool, len(a.program.Inst))...), a.readers[:0]
+	for len(a.stack) > 0 {
+		pc := a.stack[len(a.stack)-1]
+		a.stack = a.stack[:len(a.stack)-1]
+		if a.seen[pc] {
+			continue
+		}
+		a.seen[pc] = true
+		switch inst := &a.program.Inst[pc]; inst.Op {
+		case syntax.InstMatch:
+			return true
+		case syntax.InstAlt, syntax.InstAltMatch:
+			a.stack = append(a.stack, inst.Out, inst.Arg)
+		case syntax.InstCapture, syntax.InstNop:
+			a.stack = append(a.stack, inst.Out)
+		case syntax.InstEmptyWidth:
+			if syntax.EmptyOp(inst.Arg)&^context == 0 {
+				a.stack = append(a.stack, inst.Out)
+			}
+		case syntax.InstRune, syntax.InstRune1, syntax.InstRuneAny, syntax.InstRuneAnyNotNL:
+			a.readers = append(a.readers, inst)
+		}
+	}
+	return false
 }
 
 func (a *Automaton) stateOf(instructions []uint32, previous rune) State {

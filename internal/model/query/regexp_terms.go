@@ -62,7 +62,7 @@ func separates(re *syntax.Regexp) bool {
 // requireLiterals notes the literal text in a sequence.
 func (n *Node) requireLiterals(parts []*syntax.Regexp) {
 	for i, part := range parts {
-		if part == nil || part.Op != syntax.OpLiteral {
+		if !isLiteral(part) {
 			continue
 		}
 		starts := i > 0 && separates(parts[i-1])
@@ -141,15 +141,19 @@ func rulesOutDigit(re *syntax.Regexp) bool {
 // branches has a longer word than the expression is otherwise known to need.
 func (n *Node) requireChoice(parts []*syntax.Regexp) {
 	best := longestWord(n.Terms)
-	for _, part := range parts {
-		if part == nil || part.Op != syntax.OpAlternate || len(part.Sub) > maxChoices {
+	for i, part := range parts {
+		if !isChoice(part) {
 			continue
+		}
+		first := i
+		if i > 0 && isLiteral(parts[i-1]) && !slices.ContainsFunc(parts[i-1].Rune, unicode.IsSpace) {
+			first--
 		}
 		var choices [][]Term
 		worst := math.MaxInt
-		for _, sub := range part.Sub {
+		for _, sequence := range branchesOf(parts[first : i+1]) {
 			var branch Node
-			branch.requireLiterals(sequenceOf(nil, sub))
+			branch.requireLiterals(joinLiterals(sequence))
 			choices = append(choices, branch.Terms)
 			worst = min(worst, longestWord(branch.Terms))
 		}
@@ -157,6 +161,41 @@ func (n *Node) requireChoice(parts []*syntax.Regexp) {
 			n.Choices, best = choices, worst
 		}
 	}
+}
+
+func isLiteral(re *syntax.Regexp) bool { return re != nil && re.Op == syntax.OpLiteral }
+
+func isChoice(re *syntax.Regexp) bool {
+	return re != nil && re.Op == syntax.OpAlternate && len(re.Sub) <= maxChoices
+}
+
+// branchesOf writes out a sequence's alternations, as far as maxChoices sequences allow.
+// That undoes the work of the parser, which turns refused|reset into re(?:fused|set).
+func branchesOf(parts []*syntax.Regexp) (branches [][]*syntax.Regexp) {
+	for pending := [][]*syntax.Regexp{parts}; len(pending) > 0; {
+		parts, pending = pending[0], pending[1:]
+		at := slices.IndexFunc(parts, isChoice)
+		if at < 0 || len(branches)+len(pending)+len(parts[at].Sub) > maxChoices {
+			branches = append(branches, parts)
+			continue
+		}
+		for _, sub := range parts[at].Sub {
+			pending = append(pending, slices.Concat(parts[:at], sequenceOf(nil, sub), parts[at+1:]))
+		}
+	}
+	return branches
+}
+
+// joinLiterals returns a sequence with each run of literals as one.
+func joinLiterals(parts []*syntax.Regexp) (joined []*syntax.Regexp) {
+	for _, part := range parts {
+		if last := len(joined) - 1; last >= 0 && isLiteral(joined[last]) && isLiteral(part) {
+			joined[last] = &syntax.Regexp{Op: syntax.OpLiteral, Rune: slices.Concat(joined[last].Rune, part.Rune)}
+		} else {
+			joined = append(joined, part)
+		}
+	}
+	return joined
 }
 
 func longestWord(terms []Term) (bytes int) {

@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
 func countOf(t *testing.T, s Source, source string) uint64 {
@@ -121,7 +123,7 @@ func TestPiecesOfNumbersAndIDsOfEveryLength(t *testing.T) {
 		}
 	}
 	sealed := segmentOf(t, tableOf(t, len(messages), func(i int) line.Record { return line.Record{Message: messages[i]} }))
-	for range 600 {
+	for range race.Trials(600) {
 		word := words[r.IntN(len(words))]
 		piece := word[r.IntN(len(word)):]
 		piece = piece[:1+r.IntN(len(piece))]
@@ -135,6 +137,36 @@ func TestPiecesOfNumbersAndIDsOfEveryLength(t *testing.T) {
 		}
 		if got := countOf(t, sealed, source); got != want {
 			t.Errorf("%s: %d lines, want %d", source, got, want)
+		}
+	}
+}
+
+// Large groups take an expression over 64 IDs or numbers at a time, unless it has too many states.
+func TestExpressionsOverManyIDs(t *testing.T) {
+	r := querytest.NewRandom(3)
+	records := make([]line.Record, 3000)
+	for i := range records {
+		id := func(size int) string { return "7" + r.Letters([]string{"0123456789abcdef", "019AF"}[i%2], size-1) }
+		records[i].Message = []string{"lower ", "upper "}[i%2] + []string{
+			id(32), id(8) + "-" + id(4) + "-" + id(12) + " refused", fmt.Sprintf("%s reset after %d ms", id(64), r.Uint64N(1<<40)),
+		}[i%3]
+	}
+	sealed := segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))
+	parts := strings.Fields(`\d \d{3} \d{9} \d+ [a-f] [a-f]{3} (?i:af) A 19 019 7 - \b \s $ . .{5} .* \D 1? (190|191a|f00) (refused|reset|9\d9) (re|0)(set|19) \x20ms`)
+	for range race.Trials(500) {
+		expression := ""
+		for range 1 + r.IntN(5) {
+			expression += parts[r.IntN(len(parts))]
+		}
+		var want uint64
+		plain := regexp.MustCompile(expression)
+		for i := range records {
+			if plain.MatchString(records[i].Message) {
+				want++
+			}
+		}
+		if got := countOf(t, sealed, "/("+expression+")/"); got != want {
+			t.Errorf("/%s/: %d lines, want %d", expression, got, want)
 		}
 	}
 }

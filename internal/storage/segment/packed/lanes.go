@@ -97,6 +97,9 @@ func (l Lanes) KeepIn(set rowset.Set, base uint64, masks []uint64) {
 			return
 		}
 	}
+	if rowset.Set(masks).Empty() {
+		return
+	}
 	var values Values
 	for i, mask := range masks {
 		if mask != 0 {

@@ -76,7 +76,27 @@ func testPiecesAreFound(t *testing.T) {
 		}
 		kept := slices.Clone(live)
 		(&IDs{head, tail}).KeepWith(digits, from, to, kept)
+		var machine Machine
+		next, accepts := make([][16]int, 1+random.IntN(MaxMachineStates)), random.Uint64()
+		for state := range next {
+			for digit := range next[state] {
+				next[state][digit] = random.IntN(len(next))
+				machine.SetNext(state, digit, next[state][digit])
+			}
+			if accepts>>state&1 != 0 {
+				machine.Accept(state)
+			}
+		}
+		accepted := slices.Clone(live)
+		(&IDs{head, tail}).KeepAccepted(&machine, accepted)
 		for i := range heads {
+			state := 0
+			for _, digit := range spell(i) {
+				state = next[state][digit]
+			}
+			if accepted.Has(i) != (live.Has(i) && accepts>>state&1 != 0) {
+				t.Fatalf("%x is misjudged by a machine of %d states", spell(i), len(next))
+			}
 			if kept.Has(i) != (live.Has(i) && bytes.Contains(spell(i)[from:to-1+size], piece)) {
 				t.Fatalf("%x is misjudged about the piece %x at the places from %d to %d", spell(i), piece, from, to)
 			}
@@ -203,6 +223,9 @@ func testArraysAgreeWithSlices(t *testing.T) {
 			slices.Sort(values)
 		}
 		c, live, set := stored(t, values), randomSet(len(values)), randomSet(limit)
+		for range random.IntN(4) {
+			set.And(randomSet(limit))
+		}
 		low, high := random.Uint64N(uint64(limit)), random.Uint64N(uint64(limit))
 		low, high = min(low, high), max(low, high)
 		between, in, counts := rowset.New(len(values)), rowset.New(len(values)), make([]uint32, limit)

@@ -71,16 +71,21 @@ func DigitOf(value uint64) Digit {
 // IDs is lanes of hexadecimal IDs, whose first digits are in Head and whose others, if any, are in Tail. Those may be of any width.
 type IDs struct{ Head, Tail Lanes }
 
+// check panics unless there are so many lanes.
+func (ids *IDs) check(lanes int) {
+	ids.Head.first(lanes)
+	if ids.Tail.Width > 0 {
+		ids.Tail.first(lanes)
+	}
+}
+
 // KeepWith keeps the IDs in which some digits start at a place with from <= place < to. They must have room at each.
 func (ids *IDs) KeepWith(digits []Digit, from, to int, masks []uint64) {
 	if from < 0 || from >= to || DigitBits*(to-1+len(digits)) > ids.Head.Width+ids.Tail.Width {
 		panic("packed: the digits do not fit the IDs")
 	}
 	if hasVectors {
-		ids.Head.first(len(masks))
-		if ids.Tail.Width > 0 {
-			ids.Tail.first(len(masks))
-		}
+		ids.check(len(masks))
 		keepWithDigits(ids, &digits[0], len(digits), from, to, &masks[0], len(masks))
 		return
 	}

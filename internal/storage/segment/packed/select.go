@@ -88,15 +88,19 @@ func (c *Cursor) In(set, live, out rowset.Set) {
 	runs, whole := runsOf(set), run{uint64(set.Next(0, 64*len(set))), uint64(set.Last())}
 	// A pass that compares takes about as long as looking in this many of the set's pages.
 	const pagesPerPass = 3
-	if len(runs) == 1 || hasVectors && runs != nil && len(runs)*pagesPerPass <= min(len(set)/pageWords, maxPages) {
+	byVectors := hasVectors && len(set) <= maxPages*pageWords
+	if len(runs) == 1 || byVectors && runs != nil && len(runs)*pagesPerPass <= len(set)/pageWords {
 		for _, r := range runs {
 			c.Between(r.low, r.high, live, out)
 		}
 		return
 	}
-	byVectors := hasVectors && len(set) <= maxPages*pageWords
 	if byVectors {
 		set, runs = Padded(set), nil
+	}
+	folded := fold(set)
+	if folded.width > 0 {
+		runs = nil
 	}
 	work := workOf(runs)
 	var masks Masks
@@ -114,7 +118,9 @@ func (c *Cursor) In(set, live, out rowset.Set) {
 				addMasks(out, number, &within)
 			}
 		default:
-			Lanes{c.current(), c.width, 8 * c.width}.KeepIn(set, c.base, masks[:])
+			lanes := Lanes{c.current(), c.width, 8 * c.width}
+			folded.keep(lanes, c.base, masks[:])
+			lanes.KeepIn(set, c.base, masks[:])
 			addMasks(out, number, &masks)
 		}
 		if byVectors && c.prepare(&p, number+1, live, out) {

@@ -61,3 +61,8 @@ func keepFractions(data *byte, width, stride int, masks *uint64, lanes int, base
 //
 //go:noescape
 func keepWithDigits(ids *IDs, digits *Digit, count, from, to int, masks *uint64, lanes int)
+
+// keepAccepted is IDs.KeepAccepted, for at least one lane.
+//
+//go:noescape
+func keepAccepted(ids *IDs, m *Machine, masks *uint64, lanes int)

@@ -16,3 +16,5 @@ func unpackWide(*byte, int, uint64, *Values)                           {}
 func keepWithDigits(_ *IDs, _ *Digit, _, _, _ int, _ *uint64, _ int)   {}
 
 func keepFractions(_ *byte, _, _ int, _ *uint64, _ int, _ uint64, _ *Fractions) {}
+
+func keepAccepted(*IDs, *Machine, *uint64, int) {}

@@ -262,3 +262,78 @@ skip:
 	DECQ CX
 	JNZ  next
 	RET
+
+// func keepAccepted(ids *IDs, m *Machine, masks *uint64, lanes int)
+//
+// Z16 has the code of each ID's state. SI, R9, R10 and BX are as above, and R11 is the size of both parts.
+TEXT ·keepAccepted(SB), NOSPLIT, $0-32
+	MOVQ         ids+0(FP), R12
+	MOVQ         (IDs_Head+Lanes_Data)(R12), SI
+	MOVQ         (IDs_Head+Lanes_Width)(R12), R9
+	SHLQ         $3, R9
+	MOVQ         (IDs_Tail+Lanes_Data)(R12), R10
+	SUBQ         R9, R10
+	MOVQ         (IDs_Tail+Lanes_Width)(R12), R11
+	LEAQ         (R9)(R11*8), R11
+	MOVQ         m+8(FP), R13
+	MOVQ         masks+16(FP), DI
+	MOVQ         lanes+24(FP), CX
+	MOVL         $1, AX
+	VPBROADCASTB AX, Z24
+	VPADDB       Z24, Z24, Z25
+	VPADDB       Z25, Z25, Z26
+	VPADDB       Z26, Z26, Z27
+	MOVL         $0x70, AX
+	VPBROADCASTB AX, Z28
+
+next:
+	CMPQ   (DI), $0
+	JEQ    skip
+	VPXORQ Z16, Z16, Z16
+	XORL   BX, BX
+
+digit:
+	MOVQ       SI, DX
+	CMPQ       BX, R9
+	CMOVQGE    R10, DX
+	KMOVQ      (DX)(BX*1), K1
+	KMOVQ      8(DX)(BX*1), K2
+	KMOVQ      16(DX)(BX*1), K3
+	KMOVQ      24(DX)(BX*1), K4
+	VMOVDQU8.Z Z24, K1, Z17
+	VPADDB     Z25, Z17, K2, Z17
+	VPADDB     Z26, Z17, K3, Z17
+	VPADDB     Z27, Z17, K4, Z17
+
+	// Z18 gets each state's page, and Z16 its place there with the digit. That is replaced in the turn of its page, Z19.
+	VPANDNQ    Z16, Z28, Z18
+	VPTERNLOGQ $0xea, Z17, Z28, Z16
+	VPXORQ     Z19, Z19, Z19
+	LEAQ       Machine_next(R13), DX
+	MOVQ       Machine_lastPage(R13), AX
+
+page:
+	VPCMPEQB  Z18, Z19, K1
+	VMOVDQU64 (DX), Z20
+	VPERMI2B  64(DX), Z20, K1, Z16
+	VPADDB    Z24, Z19, Z19
+	ADDQ      $128, DX
+	DECQ      AX
+	JNS       page
+	ADDQ      $32, BX
+	CMPQ      BX, R11
+	JB        digit
+
+	VMOVDQU64 Machine_accepts(R13), Z20
+	VPERMI2B  (Machine_accepts+64)(R13), Z20, Z16
+	VPMOVB2M  Z16, K1
+	KMOVQ     K1, AX
+	ANDQ      AX, (DI)
+
+skip:
+	ADDQ (IDs_Head+Lanes_Stride)(R12), SI
+	ADDQ (IDs_Tail+Lanes_Stride)(R12), R10
+	ADDQ $8, DI
+	DECQ CX
+	JNZ  next
+	RET

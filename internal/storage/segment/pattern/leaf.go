@@ -20,6 +20,10 @@ type Leaf struct {
 
 	// pieces has each of the Words again, unless pattern is set.
 	pieces []piece
+	// shortest is the size of the shortest of those that is worth looking for before a walk.
+	shortest int
+	// choices, if there are any, has pieces of which a plain value that matches has at least one.
+	choices []piece
 	// impossible says that no plain value matches as text.
 	impossible bool
 	// pattern and variables are the leaf's text, split as a value is. They are
@@ -72,8 +76,22 @@ func NewLeaf(node *query.Node) *Leaf {
 	}
 	for _, t := range l.Words {
 		l.pieces = append(l.pieces, newPiece(t))
+		l.shortest = min(max(l.shortest, len(t.Word), 2), tellingBytes)
 	}
+	l.choices = choicesOf(node)
 	return l
+}
+
+// choicesOf returns the longest piece of each of a leaf's choices, or nil if one tells nothing.
+func choicesOf(node *query.Node) (choices []piece) {
+	for _, terms := range node.Choices {
+		t := slices.MaxFunc(terms, func(a, b query.Term) int { return len(a.Word) - len(b.Word) })
+		if len(t.Word) < tellingBytes || !query.IsASCII(t.Word) {
+			return nil
+		}
+		choices = append(choices, newPiece(query.Term{Word: t.Word, Ends: t.Ends}))
+	}
+	return choices
 }
 
 // Telling returns the most telling few of some terms, each once and in that order.

@@ -38,7 +38,7 @@ type Matcher struct {
 
 	// tests are those of the current group. Their lists lie in holders and comparisons.
 	tests       []termTest
-	holders     []*slot
+	holders     []holder
 	comparisons []comparison
 	value       []byte
 	// masks is memory for eachRun, and left and part for one test of a run.

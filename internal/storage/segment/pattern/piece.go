@@ -41,6 +41,12 @@ func newPiece(t query.Term) piece {
 	return p
 }
 
+// holder is a slot in which some words may have a piece.
+type holder struct {
+	slot  *slot
+	piece *piece
+}
+
 // addHolders adds to holders the slots in which some words may have the piece. It reports whether all of one slot's do.
 func (m *Matcher) addHolders(p *piece) (always bool) {
 	for i := range m.slots {
@@ -48,7 +54,7 @@ func (m *Matcher) addHolders(p *piece) (always bool) {
 		switch {
 		case !m.mayHold(s, p):
 		case s.width > 0 || s.isHex():
-			m.holders = append(m.holders, s)
+			m.holders = append(m.holders, holder{s, p})
 		case s.kind == kindWord || s.hasPiece(s.base, p):
 			return true
 		}
@@ -56,11 +62,12 @@ func (m *Matcher) addHolders(p *piece) (always bool) {
 	return false
 }
 
-// keepWithPiece keeps in the masks of a run of blocks the entries that have the piece in one of some slots.
-func (m *Matcher) keepWithPiece(p *piece, holders []*slot, first int, masks rowset.Set) {
+// keepWithPiece keeps in the masks of a run of blocks the entries in which one of some slots has its piece.
+func (m *Matcher) keepWithPiece(holders []holder, first int, masks rowset.Set) {
 	left, part := rowset.Set(m.left[:len(masks)]), rowset.Set(m.part[:len(masks)])
 	copy(left, masks)
-	for _, s := range holders {
+	for _, h := range holders {
+		s, p := h.slot, h.piece
 		m.file.Meter.Spend(len(masks) * packed.LaneValues / 4)
 		copy(part, left)
 		switch s.kind {
@@ -222,14 +229,5 @@ func (m *Matcher) keepIDsWith(p *piece, s *slot, first int, masks rowset.Set) {
 	} else if p.Starts {
 		to = 1
 	}
-	for i := masks.NextWord(0); i < len(masks); {
-		head, heads := m.lanesFrom(limb{far, s.bit[far], packed.DigitBits * s.farDigits()}, first+i)
-		ids, end := packed.IDs{Head: head}, min(len(masks), i+heads)
-		if s.width > 0 {
-			tail, tails := m.lanesFrom(limb{near, s.bit[near], s.width}, first+i)
-			ids.Tail, end = tail, min(end, i+tails)
-		}
-		ids.KeepWith(p.hexDigits, from, to, masks[i:end])
-		i = masks.NextWord(end)
-	}
+	m.narrowIDs(s, first, masks, func(ids packed.IDs, masks []uint64) { ids.KeepWith(p.hexDigits, from, to, masks) })
 }

@@ -21,13 +21,13 @@ type runner struct {
 
 // bytes is about the memory of what has been worked out.
 func (r *runner) bytes() int {
-	const reachBytes, listBytes, rangeBytes, numbersBytes = 96, 128, 16, 2304
+	const reachBytes, listBytes, rangeBytes, machineBytes, numbersBytes = 96, 128, 16, 1280, 2304
 	bytes := 0
 	for _, reached := range r.reached {
 		bytes += reachBytes + 2*cap(reached)
 	}
 	for _, list := range r.lists {
-		bytes += listBytes + rangeBytes*len(list.ranges) + 8*len(list.set)
+		bytes += listBytes + rangeBytes*len(list.ranges) + 8*len(list.set) + machineBytes*int(bit(list.machine != nil))
 	}
 	for _, numbers := range r.numbers {
 		if numbers != nil {

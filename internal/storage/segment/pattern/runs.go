@@ -59,3 +59,17 @@ func (c *Cursor) narrow(l limb, first int, masks rowset.Set, keep func(lanes pac
 		i = masks.NextWord(end)
 	}
 }
+
+// narrowIDs is narrow for all the digits of a slot of IDs.
+func (c *Cursor) narrowIDs(s *slot, first int, masks rowset.Set, keep func(ids packed.IDs, masks []uint64)) {
+	for i := masks.NextWord(0); i < len(masks); {
+		head, heads := c.lanesFrom(limb{far, s.bit[far], packed.DigitBits * s.farDigits()}, first+i)
+		ids, end := packed.IDs{Head: head}, min(len(masks), i+heads)
+		if s.width > 0 {
+			tail, tails := c.lanesFrom(limb{near, s.bit[near], s.width}, first+i)
+			ids.Tail, end = tail, min(end, i+tails)
+		}
+		keep(ids, masks[i:end])
+		i = masks.NextWord(end)
+	}
+}

@@ -14,6 +14,9 @@ type sieve struct {
 	base   uint64
 	set    rowset.Set
 	ranges []numberRange
+	// If machine is set, the sieve instead keeps the IDs of a slot that it accepts.
+	machine *packed.Machine
+	ids     *slot
 	// to is the state that those entries go to.
 	to query.State
 }
@@ -23,6 +26,11 @@ type numberRange struct{ low, high uint64 }
 
 // sift keeps in the masks of a run of blocks the entries that pass a sieve.
 func (m *Matcher) sift(s *sieve, first int, masks []uint64) {
+	if s.machine != nil {
+		m.file.Meter.Spend(len(masks) * s.ids.digits)
+		m.narrowIDs(s.ids, first, masks, func(ids packed.IDs, masks []uint64) { ids.KeepAccepted(s.machine, masks) })
+		return
+	}
 	m.narrow(s.limb, first, masks, func(lanes packed.Lanes, masks []uint64) {
 		if s.set != nil {
 			lanes.KeepIn(s.set, s.base, masks)
@@ -43,8 +51,18 @@ func (m *Matcher) sift(s *sieve, first int, masks []uint64) {
 type listKey struct {
 	reachKey
 	padded bool
+	form   listForm
 	wanted string
 }
+
+// listForm says which part of a wordList is filled.
+type listForm uint8
+
+const (
+	asRanges listForm = iota
+	asPrefixes
+	asMachine
+)
 
 // wordList has those words, as numbers in ascending order. tooMany says that they were not all listed.
 type wordList struct {
@@ -52,6 +70,8 @@ type wordList struct {
 	tooMany bool
 	// set has those below setNumbers, once it is needed.
 	set rowset.Set
+	// machine accepts them, if they are IDs.
+	machine *packed.Machine
 }
 
 const (
@@ -64,14 +84,14 @@ const (
 )
 
 // listOf returns the words of a hop that lead from one state to one of those that are wanted. It calls fill unless it knows them.
-func (m *Matcher) listOf(h *hop, from query.State, wanted func(query.State) bool, fill func(*lister, reachKey)) *wordList {
+func (m *Matcher) listOf(h *hop, from query.State, form listForm, wanted func(query.State) bool, fill func(*lister, reachKey)) *wordList {
 	l := lister{runner: m.runner, alphabet: alphabets[h.slot.kind], wanted: map[query.State]bool{}}
 	reached := m.reach(from, h.slot)
 	flags := make([]byte, len(reached))
 	for i, state := range reached {
 		flags[i] = byte(bit(wanted(h.after[state])))
 	}
-	key := listKey{keyOf(from, h.slot), h.slot.digits != 0, string(flags)}
+	key := listKey{keyOf(from, h.slot), h.slot.digits != 0, form, string(flags)}
 	if known := m.runner.lists[key]; known != nil {
 		return known
 	}
@@ -83,7 +103,7 @@ func (m *Matcher) listOf(h *hop, from query.State, wanted func(query.State) bool
 	if m.runner.lists == nil || len(m.runner.lists) >= maxLists {
 		m.runner.lists = map[listKey]*wordList{}
 	}
-	list := &wordList{slices.Clip(l.ranges), l.tooMany, l.set}
+	list := &wordList{slices.Clip(l.ranges), l.tooMany, l.set, l.machine}
 	m.runner.lists[key] = list
 	return list
 }
@@ -91,7 +111,7 @@ func (m *Matcher) listOf(h *hop, from query.State, wanted func(query.State) bool
 // numberSieve returns the sieve of the numbers that take a hop from one state to another, unless they are too scattered.
 func (m *Matcher) numberSieve(h *hop, from, to query.State) (sieve, bool) {
 	s := h.slot
-	numbers := m.listOf(h, from, func(after query.State) bool { return after == to }, func(l *lister, key reachKey) {
+	numbers := m.listOf(h, from, asRanges, func(after query.State) bool { return after == to }, func(l *lister, key reachKey) {
 		for digits := int(key.shortest); digits <= int(key.longest); digits++ {
 			least := uint64(0)
 			if s.digits == 0 && digits > 1 {
@@ -122,21 +142,29 @@ func (n *wordList) asSet() rowset.Set {
 	return n.set
 }
 
-// prefixSieves returns the sieve of the IDs whose first digits do not doom them, or none if it would keep most.
-func (m *Matcher) prefixSieves(h *hop, from query.State) []sieve {
+// idSieve returns the sieve of the IDs that take a hop from one state to another, unless they lead through too many.
+func (m *Matcher) idSieve(h *hop, from, to query.State) (sieve, bool) {
+	ids := m.listOf(h, from, asMachine, func(after query.State) bool { return after == to }, func(l *lister, _ reachKey) {
+		l.machine = l.machineOf(from, h.slot.digits)
+	})
+	return sieve{machine: ids.machine, ids: h.slot, to: to}, ids.machine != nil
+}
+
+// prefixSieve returns the sieve of the IDs whose first digits do not doom them, or nil if it would keep most.
+func (m *Matcher) prefixSieve(h *hop, from query.State) *sieve {
 	const prefixes = 1 << (4 * prefixDigits)
 	s := h.slot
 	if s.farDigits() < prefixDigits {
 		return nil
 	}
-	list := m.listOf(h, from, func(after query.State) bool { return after != query.Rejected }, func(l *lister, _ reachKey) {
+	list := m.listOf(h, from, asPrefixes, func(after query.State) bool { return after != query.Rejected }, func(l *lister, _ reachKey) {
 		l.set = rowset.New(prefixes)
 		l.listPrefixes(from, 0, 0, s.digits)
 	})
 	if list.tooMany || list.set.Count() > prefixes/2 {
 		return nil
 	}
-	return []sieve{{limb: limb{far, s.bit[far], 4 * prefixDigits}, set: list.set}}
+	return &sieve{limb: limb{far, s.bit[far], 4 * prefixDigits}, set: list.set}
 }
 
 // fates says whether some words lead to a state that is wanted, and whether some do not.
@@ -180,6 +208,32 @@ func (l *lister) listPrefixes(s query.State, prefix, taken, digits int) {
 			l.listPrefixes(l.Step(s, c), prefix|digit<<(4*taken), taken+1, digits)
 		}
 	}
+}
+
+// machineOf returns the part of the automaton that so many digits can reach from a state, or nil if that is too large.
+func (l *lister) machineOf(from query.State, digits int) *packed.Machine {
+	machine, states := new(packed.Machine), []query.State{from}
+	for done := 0; digits > 0; digits-- {
+		for end := len(states); done < end; done++ {
+			l.Meter.Spend(maxSpread)
+			for digit, c := range l.alphabet {
+				next := l.Step(states[done], c)
+				if !slices.Contains(states, next) {
+					states = append(states, next)
+				}
+				if len(states) > packed.MaxMachineStates || next == query.Overflowed {
+					return nil
+				}
+				machine.SetNext(done, digit, slices.Index(states, next))
+			}
+		}
+	}
+	for number, s := range states {
+		if l.wanted[s] {
+			machine.Accept(number)
+		}
+	}
+	return machine
 }
 
 func (l *lister) fatesOf(s query.State, digits int) fates {

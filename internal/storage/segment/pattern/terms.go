@@ -4,34 +4,22 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
 // This file matches the leaves whose text is not made of whole words.
 
 // termTest asks that some slot of an entry fit a term. A piece has its holders, and a whole word its comparisons.
 type termTest struct {
-	piece       *piece
-	holders     []*slot
+	holders     []holder
 	comparisons []comparison
 }
 
 // matchByTerms finds the entries that have a word for each of the leaf's terms, and checks those.
 func (m *Matcher) matchByTerms() {
 	walks := !m.leaf.IsOneTerm() && m.hasRunner()
-	m.tests, m.holders, m.comparisons = m.tests[:0], m.holders[:0], m.comparisons[:0]
-	for i := range m.leaf.pieces {
-		p := &m.leaf.pieces[i]
-		if walks && !p.Whole() && len(p.Word) < tellingBytes || !p.hasDigit && m.patternHas(p.Word, p.Starts, p.Ends) {
-			continue
-		}
-		test, always := m.testOf(i)
-		switch {
-		case always:
-		case len(test.holders)+len(test.comparisons) == 0:
-			return
-		case !walks || p.Whole(): // A walk is quicker than a search for a piece in every slot.
-			m.tests = append(m.tests, test)
-		}
+	if !m.setTests(walks) {
+		return
 	}
 	w := walk{start: query.Overflowed}
 	if walks {
@@ -42,48 +30,66 @@ func (m *Matcher) matchByTerms() {
 	case w.start == query.Accepted:
 		m.found.AddRange(m.group.first, m.group.first+m.group.entries)
 	case w.start != query.Overflowed:
-		m.eachPassingRun(func(first int, masks []uint64) { m.followRun(w, first, masks) })
-	case m.leaf.IsOneTerm():
-		m.eachPassingRun(func(int, []uint64) {})
+		// A walk's sieves are quicker than a search for a piece in every slot, so it asks for that only where it has none.
+		m.eachPassingRun(w.hops[0].slot.isHex(), func(first int, masks []uint64) { m.followRun(w, first, masks) })
 	default:
-		m.eachPassingRun(func(first int, masks []uint64) {
-			for i, mask := range masks {
-				masks[i] = m.check(first+i, mask)
+		readsIDs := slices.ContainsFunc(m.holders, func(h holder) bool { return h.slot.isHex() })
+		m.eachPassingRun(readsIDs, func(first int, masks []uint64) {
+			m.keepWithPieces(first, masks)
+			for i := 0; i < len(masks) && !m.leaf.IsOneTerm(); i++ {
+				masks[i] = m.check(first+i, masks[i])
 			}
 		})
 	}
 }
 
-// testOf returns the test of a term in the current group, unless every entry passes it. No entry passes an empty one.
-func (m *Matcher) testOf(term int) (test termTest, always bool) {
-	p := &m.leaf.pieces[term]
-	if !p.Whole() {
-		first := len(m.holders)
-		always = m.addHolders(p)
-		return termTest{piece: p, holders: m.holders[first:]}, always
+// setTests sets the tests of the current group, and reports whether some entry may pass them.
+func (m *Matcher) setTests(walks bool) (possible bool) {
+	m.tests, m.holders, m.comparisons = m.tests[:0], m.holders[:0], m.comparisons[:0]
+	for i := range m.leaf.pieces {
+		if p := &m.leaf.pieces[i]; (!walks || p.Whole() || len(p.Word) >= m.leaf.shortest) && !m.addTest(m.leaf.pieces[i:i+1]) {
+			return false
+		}
 	}
-	if !couldBeVariable(p.Term) {
-		return termTest{}, false
-	}
-	first := len(m.comparisons)
-	always = m.addEverySlot(m.leaf.pieces[term : term+1])
-	return termTest{comparisons: m.comparisons[first:]}, always
+	return m.leaf.choices == nil || m.addTest(m.leaf.choices)
 }
 
-// eachPassingRun is eachRun for the entries that pass all the terms' tests.
-func (m *Matcher) eachPassingRun(then func(first int, masks []uint64)) {
-	read := [areas]bool{near: m.group.width[near] > 0}
-	for i := range m.tests {
-		read[far] = read[far] || slices.ContainsFunc(m.tests[i].holders, (*slot).isHex)
+// addTest adds the test for one whole word, or for any of some pieces, unless every entry passes it. It reports whether some may.
+func (m *Matcher) addTest(pieces []piece) (possible bool) {
+	holders, comparisons := len(m.holders), len(m.comparisons)
+	for i := range pieces {
+		p := &pieces[i]
+		switch {
+		case !p.hasDigit && m.patternHas(p.Word, p.Starts, p.Ends):
+			return true
+		case !p.Whole() && m.addHolders(p):
+			return true
+		case p.Whole() && couldBeVariable(p.Term) && m.addEverySlot(pieces):
+			return true
+		}
 	}
-	m.eachRun(read, func(first int, masks []uint64) {
-		for i := range m.tests {
-			if t := &m.tests[i]; t.piece != nil {
-				m.keepWithPiece(t.piece, t.holders, first, masks)
-			} else {
+	test := termTest{m.holders[holders:], m.comparisons[comparisons:]}
+	m.tests = append(m.tests, test)
+	return len(test.holders)+len(test.comparisons) > 0
+}
+
+// eachPassingRun is eachRun for the entries that pass the tests for whole words.
+func (m *Matcher) eachPassingRun(readsIDs bool, then func(first int, masks []uint64)) {
+	m.eachRun([areas]bool{near: m.group.width[near] > 0, far: readsIDs}, func(first int, masks []uint64) {
+		for _, t := range m.tests {
+			if len(t.comparisons) > 0 {
 				m.compareRun(t.comparisons, first, masks)
 			}
 		}
 		then(first, masks)
 	})
+}
+
+// keepWithPieces keeps in the masks of a run of blocks the entries that pass the tests for pieces.
+func (m *Matcher) keepWithPieces(first int, masks rowset.Set) {
+	for _, t := range m.tests {
+		if len(t.holders) > 0 {
+			m.keepWithPiece(t.holders, first, masks)
+		}
+	}
 }

@@ -13,7 +13,9 @@ import (
 
 // fork divides the entries that come to a hop in one state. Those that pass none of its sieves go to rest.
 type fork struct {
-	// byEntry says that the entries must be followed one by one. Those that fail the sieve, if there is one, need not be.
+	// Entries that fail the filter, if there is one, are rejected first.
+	filter *sieve
+	// byEntry says that the others must be followed one by one.
 	byEntry bool
 	sieves  []sieve
 	rest    query.State
@@ -36,10 +38,11 @@ func (m *Matcher) followRun(w walk, first int, masks rowset.Set) {
 		return
 	}
 	f := m.forkOf(&w.hops[0], w.start)
+	if f.filter != nil {
+		m.sift(f.filter, first, masks)
+	}
 	if f.byEntry {
-		for i := range f.sieves {
-			m.sift(&f.sieves[i], first, masks)
-		}
+		m.keepWithPieces(first, masks)
 		for i, mask := range masks {
 			masks[i] = m.follow(w, first+i, mask)
 		}
@@ -78,11 +81,9 @@ var entryByEntry = fork{byEntry: true}
 
 func (m *Matcher) newFork(h *hop, from query.State) *fork {
 	switch {
-	case h.slot.isHex():
-		return &fork{byEntry: true, sieves: m.prefixSieves(h, from)}
 	case h.slot.kind == kindWord:
 		return m.wordFork(h, from)
-	case h.slot.width == 0:
+	case h.slot.kind == kindNumber && h.slot.width == 0:
 		digits := max(h.slot.digits, decimalDigits(h.slot.base))
 		return &fork{rest: h.after[m.runner.overNumber(from, h.slot.base, digits)]}
 	}
@@ -91,15 +92,14 @@ func (m *Matcher) newFork(h *hop, from query.State) *fork {
 		branches = append(branches, h.after[s])
 	}
 	branches = rejectedFirst(branches)
-	if len(branches) > maxBranches {
-		return &entryByEntry
+	f, sieveOf := &fork{rest: branches[0]}, m.numberSieve
+	if h.slot.isHex() {
+		f.filter, sieveOf = m.prefixSieve(h, from), m.idSieve
 	}
-	f := &fork{rest: branches[0]}
-	for _, to := range branches[1:] {
-		s, ok := m.numberSieve(h, from, to)
-		if !ok {
-			return &entryByEntry
-		}
+	f.byEntry = len(branches) > maxBranches
+	for i := 1; i < len(branches) && !f.byEntry; i++ {
+		s, ok := sieveOf(h, from, branches[i])
+		f.byEntry = !ok
 		f.sieves = append(f.sieves, s)
 	}
 	return f

@@ -13,21 +13,19 @@ import (
 // runner is an automaton, and what has been worked out about it. It serves one segment after another.
 type runner struct {
 	*query.Automaton
-	reached map[reachKey][]query.State
-	lists   map[listKey]*wordList
+	reached   map[reachKey][]query.State
+	lists     map[listKey]*wordList
+	listBytes int
 	// numbers has, for each state, the state after each string of one, two or three digits.
 	numbers []*[10 + 100 + 1000]query.State
 }
 
 // bytes is about the memory of what has been worked out.
 func (r *runner) bytes() int {
-	const reachBytes, listBytes, rangeBytes, machineBytes, numbersBytes = 96, 128, 16, 1280, 2304
-	bytes := 0
+	const reachBytes, numbersBytes = 96, 2304
+	bytes := r.listBytes
 	for _, reached := range r.reached {
 		bytes += reachBytes + 2*cap(reached)
-	}
-	for _, list := range r.lists {
-		bytes += listBytes + rangeBytes*len(list.ranges) + 8*len(list.set) + machineBytes*int(bit(list.machine != nil))
 	}
 	for _, numbers := range r.numbers {
 		if numbers != nil {

@@ -77,8 +77,10 @@ type wordList struct {
 const (
 	// Up to fewRanges are compared one by one. For more, the slot's numbers must be below setNumbers.
 	fewRanges, setNumbers = 4, 1 << 16
-	// maxLists and maxListRanges bound what is remembered, to about a megabyte.
-	maxLists, maxListRanges = 48, 1024
+	// A list has up to maxListRanges if its numbers may fit a set, and otherwise maxWideRanges.
+	maxListRanges, maxWideRanges = 1024, 64
+	// maxListBytes bounds the lists that are remembered.
+	maxListBytes = 1 << 20
 	// prefixDigits is how many of an ID's first digits are sieved.
 	prefixDigits = 3
 )
@@ -100,11 +102,12 @@ func (m *Matcher) listOf(h *hop, from query.State, form listForm, wanted func(qu
 	}
 	l.fates = map[reachKey]fates{}
 	fill(&l, key.reachKey)
-	if m.runner.lists == nil || len(m.runner.lists) >= maxLists {
-		m.runner.lists = map[listKey]*wordList{}
+	if m.runner.lists == nil || m.runner.listBytes >= maxListBytes {
+		m.runner.lists, m.runner.listBytes = map[listKey]*wordList{}, 0
 	}
 	list := &wordList{slices.Clip(l.ranges), l.tooMany, l.set, l.machine}
 	m.runner.lists[key] = list
+	m.runner.listBytes += len(flags) + list.bytes()
 	return list
 }
 
@@ -120,6 +123,9 @@ func (m *Matcher) numberSieve(h *hop, from, to query.State) (sieve, bool) {
 			l.listNumbers(from, 0, digits, least)
 		}
 	})
+	if numbers.tooMany {
+		return sieve{}, false
+	}
 	found := sieve{limb: limb{near, s.bit[near], s.width}, base: s.base, to: to}
 	for _, r := range numbers.ranges {
 		if r.high >= s.base && r.low <= s.greatest() && len(found.ranges) <= fewRanges {
@@ -127,9 +133,17 @@ func (m *Matcher) numberSieve(h *hop, from, to query.State) (sieve, bool) {
 		}
 	}
 	if len(found.ranges) > fewRanges {
+		m.runner.listBytes -= numbers.bytes()
 		found.set = numbers.asSet()
+		m.runner.listBytes += numbers.bytes()
 	}
-	return found, !numbers.tooMany && (found.set == nil || s.greatest() < setNumbers)
+	return found, found.set == nil || s.greatest() < setNumbers
+}
+
+// bytes is about the list's memory.
+func (n *wordList) bytes() int {
+	const listBytes, rangeBytes, machineBytes = 128, 16, 1280
+	return listBytes + rangeBytes*len(n.ranges) + 8*len(n.set) + machineBytes*int(bit(n.machine != nil))
 }
 
 func (n *wordList) asSet() rowset.Set {
@@ -263,5 +277,5 @@ func (l *lister) add(r numberRange) {
 		return
 	}
 	l.ranges = append(l.ranges, r)
-	l.tooMany = l.tooMany || len(l.ranges) > maxListRanges
+	l.tooMany = l.tooMany || len(l.ranges) > maxListRanges || r.low >= 10*setNumbers && len(l.ranges) > maxWideRanges
 }

@@ -40,6 +40,7 @@ func (o *options) commonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.access.CAFile, "ca-file", "", "the authority that signed the gateways' certificates")
 	flags.BoolVar(&o.access.Compress, "compress", false, "send lines as zstd")
 	flags.StringVar(&o.access.AcceptEncoding, "accept-encoding", "zstd", `for replies: "identity" is never compressed, and "zstd,identity;q=0" over loopback too`)
+	flags.IntVar(&o.access.Datasets, "datasets", 0, "deal the connections that send among this many datasets, named d0, d1 and so on")
 	flags.StringVar(&o.out, "out", "", "the directory for records")
 
 	logs := &o.plan.Logs

@@ -43,6 +43,8 @@ type Access struct {
 	Compress bool
 	// AcceptEncoding is that header, for reads. It may name zstd, which is the default, and identity.
 	AcceptEncoding string
+	// Datasets, if not 0, deals the connections that send among the datasets d0, d1 and so on.
+	Datasets int
 }
 
 // dialect is one store's way to say and answer things.
@@ -193,11 +195,16 @@ type httpSender struct {
 	store   *HTTPStore
 	client  *http.Client
 	gateway int
+	dataset string
 }
 
 // Sender spreads connections evenly over the gateways.
 func (s *HTTPStore) Sender(n int) Sender {
-	return &httpSender{s, s.newClient(4 << 10), n % len(s.URLs)}
+	sender := &httpSender{store: s, client: s.newClient(4 << 10), gateway: n % len(s.URLs)}
+	if s.Datasets > 0 {
+		sender.dataset = fmt.Sprint("d", n%s.Datasets)
+	}
+	return sender
 }
 
 func (s *httpSender) Close() { s.client.CloseIdleConnections() }
@@ -209,6 +216,9 @@ var compressor = sync.OnceValue(func() *zstd.Encoder {
 
 func (s *httpSender) Send(ctx context.Context, key string, body []byte, lines int) (retries int, err error) {
 	header := http.Header{"Content-Type": {"application/x-ndjson"}, "Idempotency-Key": {key}}
+	if s.dataset != "" {
+		header.Set("X-Scope-OrgID", s.dataset)
+	}
 	body = s.store.dialect.reshape(body)
 	if s.store.Compress {
 		body = compressor().EncodeAll(body, make([]byte, 0, len(body)/4))

@@ -46,6 +46,18 @@ The datasets then have the same fields, which is the easier case for a list of n
 | --- | --- | --- | --- |
 | 2.67 to 2.78 | 2.63 to 2.64 | 2.37. It was 5.6 while the memory table's columns were tallied for the names | 1.59 |
 
+`tools/load/pinned` then ran the whole job on three nodes of two cores, with TLS, 3.6 million lines a shard and 60 senders. One side had only `default`, and the other
+`teams.yaml`: 50 datasets, a role that lists them all, and 20 rules. Each ran three times, by turns. Every job was complete, and a sample of 0.5% was right. These are medians, with the worst run in brackets.
+
+| lines | p99 ms at 50 jobs/s | p99 ms at 300 | a node's CPU ms a job at 300 |
+| --- | --- | --- | --- |
+| plain | 20.5 (20.6) to 20.0 (24.2) | 31 (40) to 28 (28) | 2.07 to 2.10 |
+| container | 30.5 (32.6) to 28.1 (32.2) | 43 (46) to 52 (55) | 2.77 to 3.10 |
+| untidy | 29.6 (32.6) to 31.6 (31.7) | 42 (53) to 44 (50) | 3.25 to 3.11 |
+
+The ordinary load is within 10%, and container lines at 300 a second are not. Their extra CPU is about 0.08 of a core at both rates, so it is ingest and not the searches.
+The likely cause is that a container host has many services, and the twelve routes cut each of its requests into that many batches.
+
 In `TestASmallDatasetThatIsKeptLongKeepsOnlyItsOwnBytes`, an eleventh of 4,000 batches outlives the rest, and ends in 73 kB and 15 segments. Stored by itself, it takes 78 kB and 10.
 
 With `-datasets`, no seed of the simulation failed of 400 each from 900,001,000, from 900,005,000 with `-rollbacks`, and from 900,009,000 with `-delete`.

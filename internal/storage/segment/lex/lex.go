@@ -26,6 +26,10 @@ const (
 	LowerHex
 	UpperHex
 	OtherLetter
+	// EndsInLetters, which only Columns have, is for a word whose last two bytes are letters.
+	EndsInLetters
+
+	classBits = iota
 )
 
 // MinHexLetters is how long a word of only hexadecimal letters must be to be variable.
@@ -54,6 +58,7 @@ type Scanner struct {
 	chunks   []chunk
 	words    []Word
 	partings []parting
+	edges    []edges
 }
 
 // Scan reads a value, and reports whether it is query.Plain.

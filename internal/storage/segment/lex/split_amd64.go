@@ -10,3 +10,8 @@ var hasCompress = hasWideVectors && cpu.X86.HasAVX512VBMI2
 //
 //go:noescape
 func compress(partings []parting, text string, pattern, words *byte) (patternBytes, wordBytes int)
+
+// expandByVectors is expandByBits. It may spoil 32 items after the words, in each list.
+//
+//go:noescape
+func expandByVectors(c *Columns, all []edges, base uint32, tag uint64)

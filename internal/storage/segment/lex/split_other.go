@@ -5,3 +5,5 @@ package lex
 const hasCompress = false
 
 func compress([]parting, string, *byte, *byte) (patternBytes, wordBytes int) { panic("no vectors") }
+
+func expandByVectors(*Columns, []edges, uint32, uint64) { panic("no vectors") }

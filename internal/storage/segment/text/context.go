@@ -47,9 +47,11 @@ func (t tail) then() tail  { return t % oneDigit }
 
 // frequencies estimates how often each word, and each few words in a row, have been seen. Those whose hashes
 // collide share a count. The hashes have no seed, so that the same strings always make the same file.
-type frequencies struct{ words, ids, phrases counters }
+// Words, IDs and phrases each have their own counters. Three more bytes let the last be read as a uint32.
+type frequencies [3<<frequencyBits + 3]uint8
 
-type counters [1 << frequencyBits]uint8
+// The first counter of each kind.
+const wordCounters, idCounters, phraseCounters = 0, 1 << frequencyBits, 2 << frequencyBits
 
 const (
 	frequencyBits = 16
@@ -61,30 +63,13 @@ const (
 	maxSpelledLetters = 4
 )
 
-// sighting is one occurrence of a word or a phrase: twice the place of its counter, plus 1 if it is to be counted.
-type sighting uint32
-
-func sightingOf(hash uint64, number uint32) sighting {
-	return sighting(uint32(hash>>(64-frequencyBits))<<1 | one(number%sampledStrings == 0))
-}
-
-func (c *counters) of(s sighting) *uint8 { return &c[s>>1%(1<<frequencyBits)] }
-
-func (c *counters) oneIfFrequent(s sighting) uint32 { return uint32(*c.of(s) / often) }
-
-// count counts some sightings, and spoils their list.
-func (c *counters) count(sightings []sighting) {
-	counted := 0
-	for _, s := range sightings {
-		sightings[counted] = s
-		counted += int(s & 1)
-	}
-	for _, s := range sightings[:counted] {
-		*c.of(s) += uint8(1 - c.oneIfFrequent(s))
+func (f *frequencies) count(counters []uint32) {
+	for _, c := range counters {
+		f[c] += 1 - f[c]/often
 	}
 }
+
+const factor0, factor1, factor2, factor3 = 0x9e3779b97f4a7c15, 0xc2b2ae3d27d4eb4f, 0xa0761d6478bd642f, 0xe7037ed1a0b428db
 
 // fixedHash is good only in its high bits.
-func fixedHash(a, b, c, d uint64) uint64 {
-	return a*0x9e3779b97f4a7c15 + b*0xc2b2ae3d27d4eb4f + c*0xa0761d6478bd642f + d*0xe7037ed1a0b428db
-}
+func fixedHash(a, b, c, d uint64) uint64 { return a*factor0 + b*factor1 + c*factor2 + d*factor3 }

@@ -54,9 +54,11 @@ type indexWriter struct {
 // maxWordBytes leaves room in a wordKey for a context.
 const maxWordBytes = 24
 
+// A word that has a digit is an ID from minIDBytes on.
+const minIDBytes = 5
+
 // oneIfID tells whether a word or a name, when it has no context, belongs in the idIndex and not in the wordIndex.
 func oneIfID(size uint32, hasDigit bool) uint32 {
-	const minIDBytes = 5
 	return one(size > maxWordBytes) | one(hasDigit)&one(size >= minIDBytes)
 }
 
@@ -68,6 +70,10 @@ func (x *indexWriter) addWord(word []byte, number uint32) {
 		x.addShort(word, number)
 		return
 	}
+	x.addID(word, number)
+}
+
+func (x *indexWriter) addID(word []byte, number uint32) {
 	mark, rest := keyOf(word, &x.room)
 	x.ids.add(mark, rest, number)
 }
@@ -94,21 +100,20 @@ func (x *indexWriter) flush() {
 	x.words.addAll(x.keys, x.numbers)
 	x.keys, x.numbers = x.keys[:0], x.numbers[:0]
 	b := &x.batch
-	b.sortTokens()
-	if x.words.contexts+len(b.tokens) <= maxContexts { // So each is sure to keep its context.
-		b.takeFrequentIDs(x.frequencies)
-	}
-	for _, at := range b.ids {
-		t := &b.tokens[at]
-		if word := b.folded[t.start:t.end]; t.class&lex.OtherLetter == 0 && len(word) <= maxKeyBytes {
-			x.ids.addHex(word, t.number)
+	roomForIDs := x.words.contexts+b.tokens.Len <= maxContexts // So each is sure to keep its context.
+	b.choose(x.frequencies, maxWordBytes*one(roomForIDs), hasVectors)
+	x.frequencies.count(b.sightings)
+	t := &b.tokens
+	for _, token := range b.ids {
+		word, number := b.folded[t.Starts[token]:t.Ends[token]], valueTag(t.Tags[token]).number()
+		if lex.Class(t.Classes[token])&lex.OtherLetter == 0 && len(word) <= maxKeyBytes {
+			x.ids.addHex(word, number)
 		} else {
-			x.addWord(word, t.number)
+			x.addID(word, number)
 		}
 	}
-	b.setKeys(x.frequencies)
 	x.words.addAll(b.keys, b.numbers)
-	b.folded, b.source, b.tokens = b.folded[:0], b.source[:0], b.tokens[:0]
+	b.reset()
 }
 
 // write merges the two kinds of key, and joins the two parts of a frequent ID.

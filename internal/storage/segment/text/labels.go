@@ -24,13 +24,14 @@ const (
 )
 
 // setLabel sets the key of a label.
-func (b *batch) setLabel(k *wordKey, t *token) {
-	next, last := &b.tokens[t.next], (*[4]byte)(b.folded[t.end-3:])
+func (b *batch) setLabel(k *wordKey, token uint32) {
+	end, next := b.tokens.Ends[token], b.tokens.Starts[token+1]
+	last := (*[4]byte)(b.folded[end-3:])
 	third := uint64(last[0]) * uint64(one(isLetter(last[0])))
-	digits := b.leadingDigits(next)
-	digits += endsValue * one(next.start+digits == t.limit)
-	k[0] = uint64(labelMark[0]) | uint64(last[3])<<8 | uint64(byte(next.start-t.end))<<16 | uint64(last[2])<<24 |
-		uint64(last[1])<<32 | third<<40 | uint64(b.folded[next.start])<<48 | uint64(digits)<<56
+	digits := b.leadingDigits(int(token + 1))
+	digits += endsValue * one(next+digits == valueTag(b.tokens.Tags[token]).limit())
+	k[0] = uint64(labelMark[0]) | uint64(last[3])<<8 | uint64(byte(next-end))<<16 | uint64(last[2])<<24 |
+		uint64(last[1])<<32 | third<<40 | uint64(b.folded[next])<<48 | uint64(digits)<<56
 	k[1], k[2], k[3] = 0, 0, labelKeyBytes<<48
 }
 

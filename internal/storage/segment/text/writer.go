@@ -106,19 +106,20 @@ func (w *Writer) Add(s string) {
 
 // IndexWord lists the last string under a folded word, with no context.
 func (w *Writer) IndexWord(word []byte) {
-	if len(w.index.batch.tokens) > 0 { // Those may have the same word, in earlier strings.
+	if w.index.batch.tokens.Len > 0 { // Those may have the same word, in earlier strings.
 		w.index.flush()
 	}
 	w.index.addWord(word, uint32(w.count-1))
 }
 
 // IndexScanned lists the last string under each word of v, which is plain and was just scanned.
-func (w *Writer) IndexScanned(s *lex.Scanner, v string) { w.addToBatch(s, v, s.Words(), nil) }
+func (w *Writer) IndexScanned(s *lex.Scanner, v string) {
+	w.index.batch.add(s, v, nil, uint32(w.count-1))
+	w.flushIfFull()
+}
 
-func (w *Writer) addToBatch(s *lex.Scanner, shown string, runs []lex.Word, parts []wordPart) {
-	b := &w.index.batch
-	b.add(s.Folded, shown, runs, parts, uint32(w.count-1))
-	if len(b.tokens) >= batchTokens || len(b.folded) >= maxBlockBytes {
+func (w *Writer) flushIfFull() {
+	if b := &w.index.batch; b.tokens.Len >= batchTokens || len(b.folded) >= maxBlockBytes {
 		w.index.flush()
 	}
 }
@@ -165,7 +166,8 @@ func (w *Writer) indexASCII(s *lex.Scanner, shown string, visit func(word []byte
 			}
 		})
 	}
-	w.addToBatch(s, shown, runs, w.parts)
+	w.index.batch.add(s, shown, w.parts, uint32(w.count-1))
+	w.flushIfFull()
 }
 
 // indexUnicode takes any folded text. Only its words in ASCII can have contexts.
@@ -187,10 +189,11 @@ func (w *Writer) indexUnicode(s *lex.Scanner, visit func(word []byte)) {
 		}
 		w.addPart(runs, i, word)
 	})
-	for i := range runs {
-		runs[i].Class = unlisted
+	classes := w.index.batch.add(s, "", w.parts, uint32(w.count-1))
+	for i := range classes {
+		classes[i] |= unlisted
 	}
-	w.addToBatch(s, "", runs, w.parts)
+	w.flushIfFull()
 }
 
 // addPart notes a word that is the end, or all, of runs[i].

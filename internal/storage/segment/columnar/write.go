@@ -12,7 +12,6 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/idfilter"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
-	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
@@ -44,7 +43,6 @@ type builder struct {
 	byRow []uint32
 
 	// The rest is memory for reuse.
-	scanner lex.Scanner
 	sorter  packed.Sorter[uint32]
 	scratch []byte
 	// numbers and stored are writeDictionary's.
@@ -100,7 +98,7 @@ func Write(w io.Writer, pause query.Pause, tables ...table.Table) (err error) {
 	b.arena = &intern.Arena{Meter: b.meter}
 	defer b.arena.Close()
 	b.out.Meter, b.sorter.Meter, b.sorter.Arena = b.meter, b.meter, b.arena
-	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, &b.idWriter, b.arena, b.meter), text.NewWriter(b.out, b.meter)
+	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, &b.idWriter, b.arena, b.meter), text.NewWriter(b.out, &b.idWriter, b.meter)
 	b.info = table.Info{First: tables[0].Info().First, Last: tables[0].Info().First - 1}
 	var sets rowset.Arena
 	for _, t := range tables {
@@ -112,6 +110,7 @@ func Write(w io.Writer, pause query.Pause, tables ...table.Table) (err error) {
 	}
 	b.writeLines()
 	b.arena.FreeAll()
+	b.textWriter.Flush()
 	b.ids = b.idWriter.Write(b.out, b.meter)
 	b.groups = b.groupWriter.Finish(b.textWriter)
 	// Sorting the vocabulary takes the most memory, so everything else is let go first.

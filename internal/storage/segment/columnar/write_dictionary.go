@@ -119,7 +119,7 @@ func (b *builder) writeEntries(col *column, values splitValues, numbers, pattern
 	col.groups.Count = b.groupWriter.Len() - col.groups.First
 	write := func(v string) {
 		b.textWriter.Add(v)
-		b.indexWithIDs(v)
+		b.textWriter.IndexValue(v)
 	}
 	if values.whole != nil {
 		b.writeRun(col, values.whole, others, write)
@@ -132,28 +132,6 @@ func (b *builder) writeEntries(col *column, values splitValues, numbers, pattern
 
 func makesGroup(p string, entries int) bool {
 	return entries >= max(minGroup, len(p)/patternBytesPerEntry) && pattern.MayGroup(p)
-}
-
-// indexWithIDs is indexValue, and notes the IDs of any value.
-func (b *builder) indexWithIDs(v string) {
-	b.meter.Spend(64 + len(v))
-	if b.indexValue(v) {
-		b.idWriter.AddPlain(b.scanner.Folded, b.scanner.Variables())
-	}
-}
-
-// indexValue makes the last string of the text a candidate for every leaf that matches v.
-// If v is plain it stays in the scanner. Otherwise its IDs are noted too.
-func (b *builder) indexValue(v string) (plain bool) {
-	plain = b.scanner.Scan(v)
-	b.textWriter.IndexKind(v, plain)
-	b.textWriter.IndexLines(v)
-	if plain {
-		b.textWriter.IndexScanned(&b.scanner, v)
-		return true
-	}
-	b.textWriter.IndexOdd(&b.scanner, v, b.idWriter.AddWord, func() { b.idWriter.AddPairs(b.scanner.Folded, b.scanner.Variables()) })
-	return false
 }
 
 // writeRun adds the values with the given numbers to a column's dictionary, as text. write stores and indexes one.
@@ -281,7 +259,7 @@ func (b *builder) writeRare(v string) {
 	b.textWriter.Add(v)
 	for f := range table.RareFields(v).All {
 		b.textWriter.IndexName(f.Name)
-		b.indexWithIDs(f.Value)
+		b.textWriter.IndexValue(f.Value)
 	}
 }
 

@@ -64,19 +64,35 @@ type Builder struct {
 	keys intern.Chunked[uint64]
 	// recent keeps most repeats out of keys.
 	recent [1 << 12]uint64
+
+	// The rest is memory for reuse.
+	spans spans
+	fresh []uint64
+	pair  lex.Columns
 }
 
-func (b *Builder) add(key uint64) {
-	seen := &b.recent[key%uint64(len(b.recent))]
-	if *seen != key || key == 0 {
-		*seen = key
-		b.keys.Append(key)
+// add overwrites the keys. New and repeated ones alternate at random, so it has no branch on that.
+func (b *Builder) add(keys ...uint64) {
+	count := 0
+	for _, key := range keys {
+		seen, fresh := &b.recent[key%uint64(len(b.recent))], 0
+		if *seen != key|1 { // The place tells the lowest bit, and no key is taken for an empty place.
+			fresh = 1
+		}
+		keys[count], *seen = key, key|1
+		count += fresh
 	}
+	b.keys.AppendAll(keys[:count])
 }
 
-// AddPlain notes the keys of a plain value, from its folded text and its variable words.
-func (b *Builder) AddPlain(folded []byte, variables []lex.Word) {
-	plainKeys(folded, variables, func(key uint64, _ bool) { b.add(key) })
+// AddPlain notes the keys of a folded text, given its words. For plain values those are all the keys.
+func (b *Builder) AddPlain(folded []byte, words *lex.Columns) {
+	count := b.spans.find(words, hasVectors)
+	b.fresh = slices.Grow(b.fresh[:0], count)[:count]
+	for i := range b.fresh {
+		b.fresh[i] = xxh3.Hash(folded[b.spans.starts[i]:b.spans.ends[i]])
+	}
+	b.add(b.fresh...)
 }
 
 // AddWord notes the key of one of the query.IndexWords of a value that is not plain.
@@ -86,19 +102,21 @@ func (b *Builder) AddWord(word []byte) {
 	}
 }
 
-// AddPairs notes the pairs of numbers in one of the query.IndexTexts of a value that is not plain, given its variable words.
-func (b *Builder) AddPairs(folded []byte, variables []lex.Word) {
+// AddEscaped notes the pairs whose first number starts after a written-out escape, as in %2088-4123.
+// It takes one of the query.IndexTexts of a value that is not plain, and its variable words.
+func (b *Builder) AddEscaped(folded []byte, variables []lex.Word) {
 	const maxEscapeBytes = len("012")
-	b.AddPlain(folded, variables)
 	for i := 1; i < len(variables); i++ {
 		first := variables[i-1]
-		if first.Start == 0 || !lex.StartsEscape(folded[first.Start-1]) {
+		if first.Start == 0 || !lex.StartsEscape(folded[first.Start-1]) || !lex.IsJoiner(folded[first.End]) {
 			continue
 		}
-		// The first number may start after a written-out escape, as in %2088-4123.
 		for start := first.Start + 1; start < first.End && int(start-first.Start) <= maxEscapeBytes; start++ {
 			if countDigits(intern.String(folded[start:first.End])) == int(first.End-start) {
-				b.AddPlain(folded, []lex.Word{{Start: start, End: first.End, Class: lex.Digit}, variables[i]})
+				b.pair.Len = 0
+				b.pair.Append(lex.Word{Start: start, End: first.End, Class: lex.Digit | lex.Joined}, 0)
+				b.pair.Append(variables[i], 0)
+				b.AddPlain(folded, &b.pair)
 			}
 		}
 	}
@@ -154,14 +172,17 @@ func NewTest(leaf *query.Node) Test {
 	if leaf.Op == query.Exact && query.Plain(leaf.Value) {
 		text = leaf.Value
 	}
-	if leaf.Kind == query.Untyped && (leaf.Op == query.Text || leaf.Op == query.Exact) && query.Plain(text) {
+	if leaf.Kind == query.Untyped && (leaf.Op == query.Text || leaf.Op == query.Exact) && slices.ContainsFunc(intern.Bytes(text), lex.IsJoiner) && query.Plain(text) {
 		var s lex.Scanner
+		var words lex.Columns
+		var found spans
 		s.Scan(text)
-		plainKeys(s.Folded, s.Variables(), func(key uint64, isPair bool) {
-			if isPair {
-				test = append(test, key)
+		s.AppendWords(&words, 0, 0)
+		for i := range found.find(&words, false) {
+			if span := s.Folded[found.starts[i]:found.ends[i]]; slices.ContainsFunc(span, lex.IsJoiner) {
+				test = append(test, xxh3.Hash(span))
 			}
-		})
+		}
 	}
 	return test[:min(len(test), maxKeys)]
 }

@@ -1,10 +1,6 @@
 package idfilter
 
-import (
-	"github.com/zeebo/xxh3"
-
-	"github.com/shardlight/shardlight/internal/storage/segment/lex"
-)
+import "github.com/shardlight/shardlight/internal/storage/segment/lex"
 
 // A word has a key if it is a number of minNumberBytes, or has a digit and minWordBytes.
 // Two numbers that are joined by "-", "_" or "/" have one if together they have minPairDigits.
@@ -27,26 +23,36 @@ func countDigits(word string) (digits int) {
 	return digits
 }
 
-// plainKeys yields the keys of a plain value, from its folded text and its variable
-// words.
-func plainKeys(folded []byte, variables []lex.Word, yield func(key uint64, isPair bool)) {
-	var number lex.Word // the last word that was one
-	for _, w := range variables {
-		word := folded[w.Start:w.End]
-		if w.Class != lex.Digit {
-			if w.Class&lex.Digit != 0 && len(word) >= minWordBytes {
-				yield(xxh3.Hash(word), false)
-			}
-			continue
-		}
-		if len(word) >= minNumberBytes {
-			yield(xxh3.Hash(word), false)
-		}
-		if number.End > 0 && w.Start == number.End+1 && isJoiner(folded[number.End]) && w.End-number.Start > minPairDigits {
-			yield(xxh3.Hash(folded[number.Start:w.End]), true)
-		}
-		number = w
+// spans says where a text has the words, and the pairs of numbers, that have keys.
+type spans struct{ starts, ends []uint32 }
+
+// find lists the spans among some words, in no order, and returns how many there are.
+func (s *spans) find(words *lex.Columns, byVectors bool) (count int) {
+	const vectorItems = 16
+	if room := 2*words.Len + vectorItems; room > len(s.starts) {
+		s.starts, s.ends = make([]uint32, 2*room), make([]uint32, 2*room)
 	}
+	if !byVectors || words.Len == 0 {
+		return s.findByWords(words)
+	}
+	words.Reserve(vectorItems)
+	return findByVectors(s, &words.Starts[0], &words.Ends[0], &words.Classes[0], words.Len)
 }
 
-func isJoiner(c byte) bool { return c == '-' || c == '_' || c == '/' }
+func (s *spans) findByWords(words *lex.Columns) (count int) {
+	var before lex.Word
+	for i := range words.Len {
+		w := lex.Word{Start: words.Starts[i], End: words.Ends[i], Class: lex.Class(words.Classes[i])}
+		size, isNumber := w.End-w.Start, w.Class&lex.Characters == lex.Digit
+		if size >= minNumberBytes && (isNumber || w.Class&lex.Digit != 0 && size >= minWordBytes) {
+			s.starts[count], s.ends[count] = w.Start, w.End
+			count++
+		}
+		if isNumber && before.Class&(lex.Characters|lex.Joined) == lex.Digit|lex.Joined && w.Start == before.End+1 && w.End-before.Start > minPairDigits {
+			s.starts[count], s.ends[count] = before.Start, w.End
+			count++
+		}
+		before = w
+	}
+	return count
+}

@@ -43,8 +43,8 @@ func (c *Columns) Append(w Word, tag uint64) {
 // edges has a bit for each byte of a chunk. Each word has one in starts, in ends and in digitEnds, though maybe in different chunks.
 type edges struct {
 	starts, ends, digitEnds uint64
-	// classes has, for each bit of a Class, the ends of the words that have it.
-	classes [classBits]uint64
+	// classes has, for each bit of a Class but Joined, the ends of the words that have it.
+	classes [classBits - 1]uint64
 }
 
 // AppendWords adds every word of the value to c. Their places count from base.
@@ -52,9 +52,9 @@ func (s *Scanner) AppendWords(c *Columns, base uint32, tag uint64) {
 	const mostWords = chunkBytes / 2
 	c.Reserve((len(s.chunks) + 1) * mostWords)
 	if hasCompress {
-		expandByVectors(c, s.findEdges(), base, tag)
+		expandByVectors(c, s.findEdges(), &s.Folded[:1][0], base, tag)
 	} else {
-		expandByBits(c, s.findEdges(), base, tag)
+		expandByBits(c, s.findEdges(), s.Folded, base, tag)
 	}
 }
 
@@ -79,7 +79,17 @@ func (s *Scanner) findEdges() []edges {
 	return all
 }
 
-func expandByBits(c *Columns, all []edges, base uint32, tag uint64) {
+// joined has Joined for each joiner.
+var joined = func() (classes [256]Class) {
+	for c := range classes {
+		if IsJoiner(byte(c)) {
+			classes[c] = Joined
+		}
+	}
+	return classes
+}()
+
+func expandByBits(c *Columns, all []edges, text []byte, base uint32, tag uint64) {
 	put := func(list []uint32, places uint64) []uint32 {
 		n := 0
 		for ; places != 0; places &= places - 1 {
@@ -88,6 +98,7 @@ func expandByBits(c *Columns, all []edges, base uint32, tag uint64) {
 		}
 		return list[n:]
 	}
+	text = text[:len(text)+1] // with a zero of its padding
 	starts, digitEnds, n := c.Starts[c.Len:], c.DigitEnds[c.Len:], c.Len
 	for i := range all {
 		e := &all[i]
@@ -95,6 +106,7 @@ func expandByBits(c *Columns, all []edges, base uint32, tag uint64) {
 		for ends := e.ends; ends != 0; ends &= ends - 1 {
 			at := bits.TrailingZeros64(ends) & 63
 			class := e.classes[0]>>at&1 | e.classes[1]>>at&1<<1 | e.classes[2]>>at&1<<2 | e.classes[3]>>at&1<<3 | e.classes[4]>>at&1<<4
+			class |= uint64(joined[text[i*chunkBytes+at]])
 			c.Ends[n], c.Classes[n], c.Tags[n] = base+uint32(at), uint32(class), tag
 			n++
 		}

@@ -13,6 +13,8 @@ DATA places<>+48(SB)/8, $0x3736353433323130
 DATA places<>+56(SB)/8, $0x3f3e3d3c3b3a3938
 GLOBL places<>(SB), RODATA|NOPTR, $64
 
+#define UNEQUAL 4
+
 // PUT appends to a list the bytes that one of the edges' masks picks, each widened and added to base. It leaves their count in AX.
 #define PUT(mask, bytes, base, list) \
 	KMOVQ         mask(BX), K1    \
@@ -34,11 +36,12 @@ GLOBL places<>(SB), RODATA|NOPTR, $64
 	VPADDB Z19, Z19, Z19                 \
 	VPSUBB Z25, Z19, K2, Z19
 
-// func expandByVectors(c *Columns, all []edges, base uint32, tag uint64)
-TEXT ·expandByVectors(SB), NOSPLIT, $0-48
+// func expandByVectors(c *Columns, all []edges, text *byte, base uint32, tag uint64)
+TEXT ·expandByVectors(SB), NOSPLIT, $0-56
 	MOVQ c+0(FP), DI
 	MOVQ all_base+8(FP), BX
 	MOVQ all_len+16(FP), CX
+	MOVQ text+32(FP), SI
 	MOVQ Columns_Len(DI), DX
 	MOVQ Columns_Starts(DI), R8
 	MOVQ Columns_Ends(DI), R9
@@ -51,16 +54,26 @@ TEXT ·expandByVectors(SB), NOSPLIT, $0-48
 	LEAQ (R11)(DX*4), R11
 
 	VMOVDQU64    places<>(SB), Z20
-	MOVL         base+32(FP), AX
+	MOVL         base+40(FP), AX
 	VPBROADCASTD AX, Z21
 	MOVL         $const_chunkBytes, AX
 	VPBROADCASTD AX, Z22
-	VPBROADCASTQ tag+40(FP), Z23
+	VPBROADCASTQ tag+48(FP), Z23
 	VPXORQ       Z24, Z24, Z24
 	VPTERNLOGD   $0xff, Z24, Z24, Z25
+	MOVL         $'-', AX
+	VPBROADCASTB AX, Z26
+	MOVL         $'_', AX
+	VPBROADCASTB AX, Z27
+	MOVL         $'/', AX
+	VPBROADCASTB AX, Z28
 
 next:
-	VPXORQ X19, X19, X19
+	VPCMPB   $UNEQUAL, (SI), Z26, K2
+	VPCMPB   $UNEQUAL, (SI), Z27, K2, K2
+	VPCMPB   $UNEQUAL, (SI), Z28, K2, K2
+	KNOTQ    K2, K2
+	VPABSB.Z Z25, K2, Z19
 	CLASS(4)
 	CLASS(3)
 	CLASS(2)
@@ -76,6 +89,7 @@ next:
 	VMOVDQU64 Z23, 192(R12)(DX*8)
 	ADDQ      AX, DX
 	VPADDD    Z22, Z21, Z21
+	ADDQ      $const_chunkBytes, SI
 	ADDQ      $edges__size, BX
 	DECQ      CX
 	JNZ       next

@@ -9,7 +9,7 @@ import (
 func TestColumnsHaveTheWordsOfAnExpression(t *testing.T) {
 	words := regexp.MustCompile(`([0-9]*)[0-9a-zA-Z]*`)
 	var classes []*regexp.Regexp
-	for _, class := range [classBits]string{`[0-9]`, `[a-f]`, `[A-F]`, `[g-zG-Z]`, `[a-zA-Z]{2}$`} {
+	for _, class := range []string{`[0-9]`, `[a-f]`, `[A-F]`, `[g-zG-Z]`, `[a-zA-Z]{2}$`} {
 		classes = append(classes, regexp.MustCompile(class))
 	}
 	r := rand.New(rand.NewPCG(3, 4))
@@ -20,7 +20,7 @@ func TestColumnsHaveTheWordsOfAnExpression(t *testing.T) {
 		s.Scan(text)
 		s.AppendWords(&usual, base, tag)
 		byBits.Reserve(len(text))
-		expandByBits(&byBits, s.findEdges(), base, tag)
+		expandByBits(&byBits, s.findEdges(), s.Folded, base, tag)
 		for _, at := range words.FindAllStringSubmatchIndex(text, -1) {
 			if at[0] == at[1] {
 				continue
@@ -30,6 +30,9 @@ func TestColumnsHaveTheWordsOfAnExpression(t *testing.T) {
 				if class.MatchString(text[at[0]:at[1]]) {
 					want[3] |= 1 << bit
 				}
+			}
+			if at[1] < len(text) && IsJoiner(text[at[1]]) {
+				want[3] |= uint32(Joined)
 			}
 			for _, c := range []*Columns{&usual, &byBits} {
 				if got := [4]uint32{c.Starts[n], c.Ends[n], c.DigitEnds[n], c.Classes[n]}; got != want || c.Tags[n] != tag {

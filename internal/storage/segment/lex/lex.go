@@ -26,11 +26,17 @@ const (
 	LowerHex
 	UpperHex
 	OtherLetter
-	// EndsInLetters, which only Columns have, is for a word whose last two bytes are letters.
+	// Only Columns have the rest. EndsInLetters is for a word whose last two bytes are letters, and Joined for one that a joiner follows.
 	EndsInLetters
+	Joined
 
 	classBits = iota
+	// Characters is the part of a Class that tells what a word is made of.
+	Characters = Digit | LowerHex | UpperHex | OtherLetter
 )
+
+// IsJoiner reports whether c makes one ID of two numbers, as in 88-4123.
+func IsJoiner(c byte) bool { return c == '-' || c == '_' || c == '/' }
 
 // MinHexLetters is how long a word of only hexadecimal letters must be to be variable.
 const MinHexLetters = 4

@@ -14,4 +14,4 @@ func compress(partings []parting, text string, pattern, words *byte) (patternByt
 // expandByVectors is expandByBits. It may spoil 32 items after the words, in each list.
 //
 //go:noescape
-func expandByVectors(c *Columns, all []edges, base uint32, tag uint64)
+func expandByVectors(c *Columns, all []edges, text *byte, base uint32, tag uint64)

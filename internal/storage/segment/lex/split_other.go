@@ -6,4 +6,4 @@ const hasCompress = false
 
 func compress([]parting, string, *byte, *byte) (patternBytes, wordBytes int) { panic("no vectors") }
 
-func expandByVectors(*Columns, []edges, uint32, uint64) { panic("no vectors") }
+func expandByVectors(*Columns, []edges, *byte, uint32, uint64) { panic("no vectors") }

@@ -31,6 +31,7 @@ type Writer struct {
 	words               intern.Table
 
 	scanner lex.Scanner
+	scanned lex.Columns
 
 	// The rest is memory for one group. slotWords has its words slot by slot, as places in
 	// source, which has a copy of each and then padding. cells has the values of its limbs, limb by limb.
@@ -105,14 +106,17 @@ func (w *Writer) takeWords(slots int, values *intern.List, numbers []uint32) {
 func (w *Writer) findWords(source []byte, from, entry, slots int) (next int) {
 	w.meter.Spend(len(source) - from)
 	w.scanner.Scan(intern.String(source[from:]))
-	words := w.scanner.Variables()
+	words := &w.scanned
+	words.Len = 0
+	w.scanner.AppendWords(words, 0, 0)
 	w.ids.AddPlain(w.scanner.Folded, words)
-	entries := len(words) / slots
+	entries := words.Len / slots
+	starts, ends, classes := words.Starts, words.Ends[:len(words.Starts)], words.Classes[:len(words.Starts)]
 	for k := range slots {
 		own := w.slotWords[k*(len(w.slotWords)/slots)+entry:][:entries]
 		for i := range own {
-			word := &words[i*slots+k]
-			own[i] = lex.Word{Start: uint32(from) + word.Start, End: uint32(from) + word.End, Class: word.Class}
+			at := i*slots + k
+			own[i] = lex.Word{Start: uint32(from) + starts[at], End: uint32(from) + ends[at], Class: lex.Class(classes[at]) & lex.Characters}
 		}
 	}
 	return entry + entries

@@ -4,6 +4,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
+	"github.com/shardlight/shardlight/internal/storage/segment/idfilter"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
@@ -44,6 +45,8 @@ type indexWriter struct {
 	ids   idIndex
 	room  [keptBytes + 4]byte
 
+	// filter is told of the words of each batch.
+	filter      *idfilter.Builder
 	batch       batch
 	frequencies *frequencies
 	// keys wait to go to words, before the batch does. numbers has the string of each.
@@ -100,6 +103,7 @@ func (x *indexWriter) flush() {
 	x.words.addAll(x.keys, x.numbers)
 	x.keys, x.numbers = x.keys[:0], x.numbers[:0]
 	b := &x.batch
+	x.filter.AddPlain(b.folded, &b.tokens)
 	roomForIDs := x.words.contexts+b.tokens.Len <= maxContexts // So each is sure to keep its context.
 	b.choose(x.frequencies, maxWordBytes*one(roomForIDs), hasVectors)
 	x.frequencies.count(b.sightings)

@@ -95,7 +95,7 @@ func (w *Writer) writeRefrains() Refrains {
 		}
 		w.Add(line)
 		w.scanner.Scan(line)
-		w.IndexScanned(&w.scanner, line)
+		w.indexScanned(line)
 		w.meter.Spend(len(numbers))
 		runs = runs[:0]
 		for _, number := range numbers {

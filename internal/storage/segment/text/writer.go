@@ -15,6 +15,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
+	"github.com/shardlight/shardlight/internal/storage/segment/idfilter"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
@@ -76,9 +77,9 @@ type Writer struct {
 	scanner           lex.Scanner
 }
 
-// NewWriter returns a Writer of no strings.
-func NewWriter(out *page.Writer, meter *query.Meter) *Writer {
-	index := indexWriter{words: newWordIndex(meter), frequencies: new(frequencies)}
+// NewWriter returns a Writer of no strings. It will tell ids of the values that it indexes, by the next Flush.
+func NewWriter(out *page.Writer, ids *idfilter.Builder, meter *query.Meter) *Writer {
+	index := indexWriter{words: newWordIndex(meter), filter: ids, frequencies: new(frequencies)}
 	return &Writer{closeAt: minBlockBytes, out: out, meter: meter, index: index}
 }
 
@@ -101,8 +102,21 @@ func (w *Writer) Add(s string) {
 	}
 }
 
-// To make the last string a candidate for every leaf that matches a value, index the value's
-// kind and lines. Then index it as scanned if it is plain, and otherwise as odd.
+// IndexValue makes the last string a candidate for every leaf that matches v.
+func (w *Writer) IndexValue(v string) {
+	w.meter.Spend(64 + len(v))
+	plain := w.scanner.Scan(v)
+	w.indexKind(v, plain)
+	w.refrains.add(v, uint32(w.count-1))
+	if plain {
+		w.indexScanned(v)
+	} else {
+		w.indexOdd(v)
+	}
+}
+
+// Flush ends the work on the values that have been indexed.
+func (w *Writer) Flush() { w.index.flush() }
 
 // IndexWord lists the last string under a folded word, with no context.
 func (w *Writer) IndexWord(word []byte) {
@@ -112,9 +126,9 @@ func (w *Writer) IndexWord(word []byte) {
 	w.index.addWord(word, uint32(w.count-1))
 }
 
-// IndexScanned lists the last string under each word of v, which is plain and was just scanned.
-func (w *Writer) IndexScanned(s *lex.Scanner, v string) {
-	w.index.batch.add(s, v, nil, uint32(w.count-1))
+// indexScanned lists the last string under each word of v, which is plain and was just scanned.
+func (w *Writer) indexScanned(v string) {
+	w.index.batch.add(&w.scanner, v, nil, uint32(w.count-1))
 	w.flushIfFull()
 }
 
@@ -124,12 +138,12 @@ func (w *Writer) flushIfFull() {
 	}
 }
 
-// IndexOdd is IndexScanned for a value that is not plain. It calls word at least with each of the value's
-// query.IndexWords that has a digit, and text while the scanner holds each of its query.IndexTexts.
-func (w *Writer) IndexOdd(s *lex.Scanner, v string, word func([]byte), text func()) {
+// indexOdd is indexScanned for a value that is not plain.
+func (w *Writer) indexOdd(v string) {
+	s, filter := &w.scanner, w.index.filter
 	if lex.SpellsItsWords(v) {
-		w.indexASCII(s, v, word)
-		text()
+		w.indexASCII(s, v)
+		filter.AddEscaped(s.Folded, s.Variables())
 		return
 	}
 	shown := query.Shown(v)
@@ -139,30 +153,27 @@ func (w *Writer) IndexOdd(s *lex.Scanner, v string, word func([]byte), text func
 	query.IndexTexts(v, &w.folded, func(folded []byte) {
 		s.Scan(intern.String(folded))
 		if query.IsASCII(intern.String(folded)) {
-			w.indexASCII(s, shown, word)
+			w.indexASCII(s, shown)
 		} else {
-			w.indexUnicode(s, word)
+			w.indexUnicode(s)
 		}
-		text()
+		filter.AddEscaped(s.Folded, s.Variables())
 		shown = "" // The other texts are an array's elements.
 	})
 }
 
-// indexASCII is IndexScanned for a text in which words may also start after written-out escapes.
-func (w *Writer) indexASCII(s *lex.Scanner, shown string, visit func(word []byte)) {
+// indexASCII is indexScanned for a text in which words may also start after written-out escapes.
+func (w *Writer) indexASCII(s *lex.Scanner, shown string) {
 	runs := s.Words()
 	w.parts = w.parts[:0]
 	for i, word := range runs {
-		if word.Class&lex.Digit != 0 {
-			visit(s.Folded[word.Start:word.End])
-		}
 		if word.Start == 0 || !lex.StartsEscape(s.Folded[word.Start-1]) {
 			continue
 		}
 		query.FoldedWords(s.Folded[word.Start-1:word.End], func(part []byte) {
 			if len(part) < int(word.End-word.Start) {
 				w.addPart(runs, i, part)
-				visit(part)
+				w.index.filter.AddWord(part)
 			}
 		})
 	}
@@ -171,11 +182,11 @@ func (w *Writer) indexASCII(s *lex.Scanner, shown string, visit func(word []byte
 }
 
 // indexUnicode takes any folded text. Only its words in ASCII can have contexts.
-func (w *Writer) indexUnicode(s *lex.Scanner, visit func(word []byte)) {
+func (w *Writer) indexUnicode(s *lex.Scanner) {
 	runs, i := s.Words(), 0
 	w.parts = w.parts[:0]
 	query.FoldedWords(s.Folded, func(word []byte) {
-		visit(word)
+		w.index.filter.AddWord(word)
 		if isShortened(intern.String(word)) { // A word of the batch may have the same key.
 			w.IndexWord(word)
 			return
@@ -205,11 +216,8 @@ func (w *Writer) addPart(runs []lex.Word, i int, word []byte) {
 	w.parts = append(w.parts, wordPart{lex.Word{Start: runs[i].End - uint32(len(word)), End: runs[i].End, Class: class}, uint32(i)})
 }
 
-// IndexLines notes the lines of a value, if it has several.
-func (w *Writer) IndexLines(v string) { w.refrains.add(v, uint32(w.count-1)) }
-
-// IndexKind lists the last string as an array, as typed or as having a variation selector, if v may be so. plain must be query.Plain(v).
-func (w *Writer) IndexKind(v string, plain bool) {
+// indexKind lists the last string as an array, as typed or as having a variation selector, if v may be so. plain must be query.Plain(v).
+func (w *Writer) indexKind(v string, plain bool) {
 	if !plain && query.HasSelector(v) {
 		w.index.addShort([]byte(selectorsKey), uint32(w.count-1))
 	}

@@ -19,6 +19,8 @@ type lineReader struct {
 	// leading are the labels to put first, and led is how many of them the present line has.
 	leading []string
 	led     int
+	// plain says that the present line came with no escapes.
+	plain bool
 	// layouts are by the names of a line's fields. Most lines share theirs with many others.
 	layouts map[string][]slot
 
@@ -118,6 +120,7 @@ func (l *lineReader) newLayout() []slot {
 // decode reads an api.Line, several times faster than package json does.
 func (l *lineReader) decode(text string) error {
 	l.arena.Reset()
+	l.plain = !strings.Contains(text, `\`)
 	l.record = line.Record{Fields: l.record.Fields[:0]}
 	j := scan.NewJSON(text, &l.arena)
 	for ok := j.Enter('{'); ok; ok = j.More('}') {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -63,7 +65,12 @@ func openResult(resultType, members string) []byte {
 func closeResult(text []byte) encoded { return append(text, "}}"...) }
 
 func seriesResult(resultType string, all []logql.Series, appendPoints func([]byte, []logql.Point) []byte) encoded {
-	return closeResult(appendList(openResult(resultType, ""), all, func(text []byte, s logql.Series) []byte {
+	const usualLabelsBytes, usualPointBytes = 128, 20
+	size := 0
+	for _, s := range all {
+		size += usualLabelsBytes + len(s.Points)*usualPointBytes
+	}
+	return closeResult(appendList(slices.Grow(openResult(resultType, ""), size), all, func(text []byte, s logql.Series) []byte {
 		labels, _ := json.Marshal(s.Labels)
 		text = append(append(append(text, `{"metric":`...), labels...), ',')
 		return append(appendPoints(text, s.Points), '}')
@@ -82,6 +89,14 @@ func appendList[T any](text []byte, items []T, appendItem func([]byte, T) []byte
 }
 
 func appendPoint(text []byte, p logql.Point) []byte {
-	text = strconv.AppendFloat(append(text, '['), float64(p.Time/int64(time.Millisecond))/1000, 'f', -1, 64)
-	return append(strconv.AppendFloat(append(text, `,"`...), p.Value, 'f', -1, 64), `"]`...)
+	text = appendNumber(append(text, '['), float64(p.Time/int64(time.Millisecond))/1000)
+	return append(appendNumber(append(text, `,"`...), p.Value), `"]`...)
+}
+
+// appendNumber is quicker for whole numbers, which most times and counts are.
+func appendNumber(text []byte, number float64) []byte {
+	if number >= 1 && number < 1<<53 && number == math.Trunc(number) {
+		return strconv.AppendInt(text, int64(number), 10)
+	}
+	return strconv.AppendFloat(text, number, 'f', -1, 64)
 }

@@ -51,41 +51,48 @@ func (s *streams) flags() string {
 
 // addAll takes the records of a search.
 func (s *streams) addAll(records []byte) error {
-	return s.reader.each(records, func(r *line.Record) { s.add(r, s.reader.led) })
+	return s.reader.each(records, func(r *line.Record) { s.add(r, s.reader.led, s.reader.plain) })
 }
 
-// add takes a line, of whose labels so many are those of its stream.
-func (s *streams) add(r *line.Record, ofStream int) {
+// add takes a line, of whose labels so many are those of its stream. plain says that none of its text needs escapes.
+func (s *streams) add(r *line.Record, ofStream int, plain bool) {
 	if s.category == "" {
 		ofStream = len(r.Fields)
 	}
-	s.key = appendLabels(s.key[:0], r.Fields[:ofStream])
+	s.key = appendLabels(s.key[:0], r.Fields[:ofStream], plain)
 	own := s.byLabels[string(s.key)]
 	if own == nil {
 		own = &stream{labels: string(s.key)}
 		s.byLabels[own.labels], s.all = own, append(s.all, own)
 	}
 	text := strconv.AppendInt(append(s.text, `["`...), r.Time, 10)
-	text = scan.AppendQuoted(append(text, `",`...), r.Message)
+	text = appendQuoted(append(text, `",`...), r.Message, plain)
 	if s.category != "" {
 		text = append(append(append(text, `,{"`...), s.category...), `":`...)
-		text = append(appendLabels(text, r.Fields[ofStream:]), '}')
+		text = append(appendLabels(text, r.Fields[ofStream:], plain), '}')
 	}
 	text = append(text, ']')
 	own.entries = append(own.entries, [2]int{len(s.text), len(text)})
 	s.text = text
 }
 
-func appendLabels(text []byte, labels []line.Field) []byte {
+func appendLabels(text []byte, labels []line.Field, plain bool) []byte {
 	text = append(text, '{')
 	for i, l := range labels {
 		if i > 0 {
 			text = append(text, ',')
 		}
 		text = append(append(append(text, '"'), l.Name...), `":`...) // A label's name needs no escapes.
-		text = scan.AppendQuoted(text, l.Value)
+		text = appendQuoted(text, l.Value, plain)
 	}
 	return append(text, '}')
+}
+
+func appendQuoted(text []byte, value string, plain bool) []byte {
+	if plain {
+		return append(append(append(text, '"'), value...), '"')
+	}
+	return scan.AppendQuoted(text, value)
 }
 
 // appendTo encodes the streams, and forgets them.

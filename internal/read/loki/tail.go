@@ -175,5 +175,5 @@ func (t *tail) takeCheckpoint(c *api.Checkpoint) {
 // notify adds a line of our own, since a tail's messages have no other place for a warning.
 func (t *tail) notify(text string) {
 	labels := []line.Field{{Name: query.DetectedLevelLabel, Value: "warn"}, {Name: query.ServiceLabel, Value: "shardlight"}}
-	t.streams.add(&line.Record{Time: t.searches.Now(), Message: "shardlight: " + text, Fields: labels}, len(labels))
+	t.streams.add(&line.Record{Time: t.searches.Now(), Message: "shardlight: " + text, Fields: labels}, len(labels), false)
 }

@@ -53,7 +53,7 @@ type sample struct {
 	value  float64
 }
 
-// metric returns an expression's samples at a time. The caller may change them.
+// metric returns an expression's samples at a time, which is later with each call. The caller may change them, and keep them until the next.
 type metric func(time int64) ([]sample, error)
 
 // Evaluate returns the series of an expression that is no *Logs.

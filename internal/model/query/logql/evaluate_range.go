@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/big"
 	"slices"
-	"sort"
 	"strconv"
 	"time"
 
@@ -25,6 +24,8 @@ import (
 type storedSeries struct {
 	key   string
 	parts []part
+	// first and past bound the parts that were in the last window.
+	first, past int
 	// failure is the error that its lines have, if any.
 	failure string
 }
@@ -32,10 +33,13 @@ type storedSeries struct {
 func (v *Evaluator) prepareRange(r *Range) (metric, error) {
 	all, err := v.fetch(r)
 	f, absent := overTime[r.function], r.Logs.selectedLabels()
-	return func(t int64) (samples []sample, err error) {
+	var samples []sample
+	return func(t int64) ([]sample, error) {
 		end := t - int64(r.offset)
-		for _, s := range all {
-			parts := s.parts[s.firstAfter(end-int64(r.window)):s.firstAfter(end)]
+		samples = samples[:0]
+		for i := range all {
+			s := &all[i]
+			parts := s.advance(end-int64(r.window), end)
 			if len(parts) == 0 {
 				continue
 			}
@@ -58,8 +62,15 @@ func (v *Evaluator) prepareRange(r *Range) (metric, error) {
 	}, err
 }
 
-func (s storedSeries) firstAfter(t int64) int {
-	return sort.Search(len(s.parts), func(i int) bool { return s.parts[i].time > t })
+// advance returns the parts in a window, which is no earlier than the last.
+func (s *storedSeries) advance(start, end int64) []part {
+	for s.past < len(s.parts) && s.parts[s.past].time <= end {
+		s.past++
+	}
+	for s.first < s.past && s.parts[s.first].time <= start {
+		s.first++
+	}
+	return s.parts[s.first:s.past]
 }
 
 // selectedLabels returns the key of the labels that the selector gives one value, and names only once.
@@ -108,7 +119,7 @@ func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
 	}
 	for _, key := range slices.Sorted(maps.Keys(parts)) {
 		slices.SortFunc(parts[key], func(a, b part) int { return cmp.Or(cmp.Compare(a.time, b.time), lowestFirst(a, b)) })
-		all = append(all, storedSeries{key, parts[key], query.SplitSeries(key)[query.ErrorLabel]})
+		all = append(all, storedSeries{key: key, parts: parts[key], failure: query.SplitSeries(key)[query.ErrorLabel]})
 	}
 	return all, nil
 }

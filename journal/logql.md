@@ -34,6 +34,21 @@ and each function pays for its text first: `{{range 99999999999}}` would otherwi
 
 Nor does a line record which fields were sent as its stream's labels. A setting lists them. With every field in its key, `rate({app="web"}[5m])` would have a series for each line.
 
+**Whose value wins.** Ingest has read a line before a query's parser does. At first its fields counted as the stream's labels, so `sum by (path)` after `regexp "(?P<path>/api/\w+)"` went by
+the access log's whole path, and the capture became `path_extracted`. The naive evaluator had the same rule. A second one, which knew only the pushed text, disagreed on 114 of 400 random queries. That
+count includes an empty `service` hiding `app` from `service_name`. With both mended, it agreed on 2,700 of 2,700.
+
+| option | outcome |
+| --- | --- |
+| Every parser replaces what is stored | Rejected by reasoning. The index could no longer serve `json \| user="ann"`, and a bare parser nearly always finds what ingest did |
+| A named label is replaced only where the parser matches | Rejected by reasoning. `path!=""` would keep the lines that do not match |
+| **A parser that names a label drops the stored one first**, unless it is a stream's | Chosen. A filter on that label then reads each line |
+
+## Memory
+
+A reply is made whole after its calls have left. It had an allowance of 128 MiB outside the gateway's budget, which one caller could fill. It now takes from the search pool, in its caller's part.
+A limit of half the pool failed: the request's own search may hold three fifths, so a lone request was refused as busy. A fifth always fits.
+
 ## Windows
 
 A window has its end and not its start, and may end at any nanosecond. Our steps are the reverse, and start at multiples of their length. Shorter steps cannot make up for that: the common divisor is one nanosecond, and
@@ -50,7 +65,12 @@ Explore's two queries in ms, for one service, on 1.8 million container lines and
 | The histogram's remembered tally on the nodes; pooled buffers | 7.8 | 12.3 |
 
 The changes of one row were not timed apart. The goal of 1.5 times the page is met for as many lines and steps as the page has, though one run for a level gave 1.57. It is missed for twice the lines and fifteen times the steps,
-and for a rare ID, which as a substring takes 12 to 19 ms where the word takes 3. Next would be to have the nodes render entries, so that a gateway only copies them.
+and for a rare ID, which as a substring takes 12 to 19 ms where the word takes 3.
+
+Most of the first miss is the size of the answer. On 2 cores the page took 5.1 ms, our own search for 1,000 lines 7.1, Loki's 8.6, and the page itself with 1,000 lines and 900 steps 11.6.
+So having the nodes render entries would gain about 1.5 ms. In three alternating runs the ratio was 2.25, 2.31 and 2.31. Moving windows in place of searching for them, with whole numbers
+printed as such, gave 2.29, 2.26 and 2.33, which is no gain. Not checking a line for escapes twice then gave 2.13, 2.22 and 2.23.
+For the rare ID, 83% of the nodes' time is matching the substring, once for each of the two queries. `|=` must find it inside a longer word, so the index of words cannot serve it.
 
 ## What the tests found
 

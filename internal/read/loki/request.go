@@ -152,10 +152,10 @@ func (r *request) sums(plan *query.Plan, from, to int64, step time.Duration) (al
 	if _, err := r.ask("stats", span{from, to}, url.Values{}, nil, search.WithPlan(plan, search.Timelines(step, maxSums, errManySums, &all))); err != nil {
 		return nil, err
 	}
-	const sumBytes = 64 // once the evaluator has put it in its series
+	const groupBytes, sumBytes = 400, 64 // A sum takes that once the evaluator has put it in its series.
 	size := 0
 	for _, group := range all {
-		size += len(group.Steps) * sumBytes
+		size += groupBytes + len(group.Steps)*sumBytes
 		for _, value := range group.By {
 			size += len(value)
 		}

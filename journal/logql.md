@@ -49,6 +49,8 @@ count includes an empty `service` hiding `app` from `service_name`. With both me
 A reply is made whole after its calls have left. It had an allowance of 128 MiB outside the gateway's budget, which one caller could fill. It now takes from the search pool, in its caller's part.
 A limit of half the pool failed: the request's own search may hold three fifths, so a lone request was refused as busy. A fifth always fits.
 
+A tail gathered each round into one message, of up to 1.3 MB, outside any pool. With 99 tails that nobody read, during a backfill, a gateway's live heap reached 474 MB. With messages of 32 KiB it reached 281. Each is one run.
+
 ## Windows
 
 A window has its end and not its start, and may end at any nanosecond. Our steps are the reverse, and start at multiples of their length. Shorter steps cannot make up for that: the common divisor is one nanosecond, and

@@ -234,6 +234,13 @@ func TestTail(t *testing.T) {
 	if strings.Count(all, `"seen `) != 3 || strings.Contains(all, "capitals") {
 		t.Error("want each of three lines once, and got", all)
 	}
+	conn.SetReadLimit(64 << 10) // A gateway must not gather a burst into one message.
+	burst := slices.Repeat([]entry{{time.Now().UnixNano(), strings.Repeat("unseen", 100) + " in a burst", web}}, 1000)
+	c.push(burst...)
+	for all = ""; strings.Count(all, "in a burst") < len(burst); {
+		all = strings.ReplaceAll(all, "unseen", "")
+		await("unseen")
+	}
 	conn.CloseRead(ctx)
 	c.Gateways[0].Stop()
 	if log := c.Gateways[0].Output(); !strings.Contains(log, `"status":101`) {

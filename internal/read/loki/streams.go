@@ -17,10 +17,11 @@ type streams struct {
 	category string
 	reader   *lineReader
 
-	all      []*stream
-	byLabels map[string]*stream
-	text     []byte
-	key      []byte // scratch space
+	all        []*stream
+	byLabels   map[string]*stream
+	text       []byte
+	labelBytes int
+	key        []byte // scratch space
 }
 
 // stream has its labels as a JSON object, and where each of its entries starts and ends in the text.
@@ -64,6 +65,7 @@ func (s *streams) add(r *line.Record, ofStream int, plain bool) {
 	if own == nil {
 		own = &stream{labels: string(s.key)}
 		s.byLabels[own.labels], s.all = own, append(s.all, own)
+		s.labelBytes += len(own.labels)
 	}
 	text := strconv.AppendInt(append(s.text, `["`...), r.Time, 10)
 	text = appendQuoted(append(text, `",`...), r.Message, plain)
@@ -95,6 +97,9 @@ func appendQuoted(text []byte, value string, plain bool) []byte {
 	return scan.AppendQuoted(text, value)
 }
 
+// size is about what appendTo would add.
+func (s *streams) size() int { return len(s.text) + s.labelBytes }
+
 // appendTo encodes the streams, and forgets them.
 func (s *streams) appendTo(text []byte) []byte {
 	appendEntry := func(text []byte, at [2]int) []byte { return append(text, s.text[at[0]:at[1]]...) }
@@ -102,7 +107,7 @@ func (s *streams) appendTo(text []byte) []byte {
 		text = append(append(append(text, `{"stream":`...), own.labels...), `,"values":`...)
 		return append(appendList(text, own.entries, appendEntry), '}')
 	})
-	s.all, s.text = nil, nil
+	s.all, s.text, s.labelBytes = nil, nil, 0
 	clear(s.byLabels)
 	return text
 }

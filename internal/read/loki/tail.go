@@ -24,6 +24,9 @@ import (
 // keepAliveEvery is how often a quiet tail sends an empty message, since proxies close an idle connection.
 const keepAliveEvery = 20 * time.Second
 
+// messageBytes is about the most in one message of new lines, and so what a slow reader holds beside its call.
+const messageBytes = 32 << 10
+
 // tail passes one of our own tails on to a WebSocket, as a search.Sink.
 //
 // It starts with the newest stored lines. Those are fetched after the first checkpoint,
@@ -43,7 +46,7 @@ type tail struct {
 	conn     *websocket.Conn
 	answered bool
 	sentAt   time.Time
-	// unread is what has come since the last checkpoint.
+	// unread is the start of a record whose end has not come.
 	unread  []byte
 	cursor  string
 	missing []api.Missing
@@ -84,15 +87,15 @@ func (*tail) Begin(search.Head) {}
 
 func (t *tail) Send(part []byte, _ bool) error {
 	for record := range bytes.Lines(part) {
-		start := bytes.LastIndexByte(t.unread, '\n') + 1
-		t.unread = append(t.unread, record...)
-		record = t.unread[start:]
-		if bytes.HasSuffix(record, []byte("\n")) && idOf(record) == "" {
-			t.err = t.endRound(t.unread[:start], record)
-			if t.err != nil {
-				return t.err
-			}
-			t.unread = t.unread[:0]
+		if t.unread != nil || !bytes.HasSuffix(record, []byte("\n")) {
+			t.unread = append(t.unread, record...)
+			record = t.unread
+		}
+		if bytes.HasSuffix(record, []byte("\n")) {
+			t.unread, t.err = nil, t.take(record)
+		}
+		if t.err != nil {
+			return t.err
 		}
 	}
 	return nil
@@ -107,28 +110,38 @@ func idOf(record []byte) string {
 	return ""
 }
 
-// endRound sends the lines before a checkpoint.
-func (t *tail) endRound(lines, last []byte) error {
+// take handles one whole record. It sends a message when that is full, and at a checkpoint.
+func (t *tail) take(record []byte) error {
+	id := idOf(record)
 	var trailer api.Trailer
-	if err := json.Unmarshal(last, &trailer); err != nil || trailer.Checkpoint == nil {
-		return err
+	if id == "" {
+		if err := json.Unmarshal(record, &trailer); err != nil || trailer.Checkpoint == nil {
+			return err
+		}
 	}
 	if t.conn == nil {
 		if err := t.accept(); err != nil {
 			return err
 		}
 	}
-	for record := range bytes.Lines(lines) {
-		if !t.shown[idOf(record)] {
-			if err := t.streams.addAll(record); err != nil {
-				return err
-			}
+	switch {
+	case id == "":
+		t.takeCheckpoint(trailer.Checkpoint)
+		if len(t.streams.all) == 0 && time.Since(t.sentAt) < keepAliveEvery {
+			return nil
+		}
+	case t.shown[id]:
+		return nil
+	default:
+		if err := t.streams.addAll(record); err != nil || t.streams.size() < messageBytes {
+			return err
 		}
 	}
-	t.takeCheckpoint(trailer.Checkpoint)
-	if len(t.streams.all) == 0 && time.Since(t.sentAt) < keepAliveEvery {
-		return nil
-	}
+	return t.flush()
+}
+
+func (t *tail) flush() error {
+	defer t.release() // The first message has the stored lines.
 	ctx, cancel := context.WithTimeout(t.ctx, writeTimeout)
 	defer cancel()
 	t.sentAt = time.Now()
@@ -149,7 +162,6 @@ func (t *tail) accept() error {
 			return err
 		}
 	}
-	t.release()
 
 	control := http.NewResponseController(t.writer)
 	_ = errors.Join(control.SetReadDeadline(time.Time{}), control.SetWriteDeadline(time.Time{})) // Accept fails on such a writer too.

@@ -88,6 +88,11 @@ func (m *Matcher) Match(groups Range, wanted func() rowset.Set, found rowset.Set
 	m.wanted, m.found = wanted, found
 	end := groups.First + groups.Count
 	prefetched := groups.First
+	if groups.Count > 8*fewGroups && m.located.Count() > groups.Count/2 {
+		m.scanDescriptions(true)
+		defer m.scanDescriptions(false)
+		prefetched = end
+	}
 	for i := m.located.Next(groups.First, end); i < end; i = m.located.Next(i+1, end) {
 		if i >= prefetched && groups.Count > fewGroups {
 			prefetched = m.prefetchLocated(i, end)

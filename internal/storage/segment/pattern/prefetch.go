@@ -59,3 +59,8 @@ func (m *Matcher) prefetchLocated(from, to int) (next int) {
 	}
 	return next
 }
+
+// scanDescriptions says whether most groups will be entered, in order.
+func (c *Cursor) scanDescriptions(scanning bool) {
+	c.groupWindow.Scanning, c.textWindow.Scanning, c.slotWindow.Scanning = scanning, scanning, scanning
+}

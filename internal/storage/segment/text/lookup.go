@@ -156,17 +156,8 @@ func (c *Cursor) eachRun(p Postings, set rowset.Set, visit func(from, to int)) {
 }
 
 // addShortRuns adds runs to a set for as long as each lies within one word of that. It takes and returns an offset
-// in the postings, and the end of the run before.
+// in the postings, and the end of the run before. It has no branch on the size of a varint or the length of a run.
 func addShortRuns(set rowset.Set, list []byte, at, end int) (_, _ int) {
-	const fewBytes = 8
-	if hasVectors && len(list)-at > fewBytes && max(64*len(set), end) < 1<<30 {
-		return addRunsByVectors(set, list, at, end)
-	}
-	return addRunsOneByOne(set, list, at, end)
-}
-
-// addRunsOneByOne has no branch on the size of a varint or the length of a run.
-func addRunsOneByOne(set rowset.Set, list []byte, at, end int) (_, _ int) {
 	// Bytes past the list are loaded, but never used.
 	for padded := list[:cap(list)]; at < len(list) && at+4 <= len(padded); {
 		four := uint64(binary.LittleEndian.Uint32(padded[at:]))
@@ -176,10 +167,10 @@ func addRunsOneByOne(set rowset.Set, list []byte, at, end int) (_, _ int) {
 		size, long := 1+second+third, four&1
 		length := 1 + long + four>>(8*size&63)&0xff&-long
 		from, next := uint64(end)+step>>1, at+int(size+long)
-		if step >= 1<<21 || from%64+length > 64 || from/64 >= uint64(len(set)) || next > len(list) {
+		if step >= 1<<21 || from%64+length > 63 || from/64 >= uint64(len(set)) || next > len(list) {
 			break
 		}
-		set[from/64] |= ^uint64(0) >> (-length & 63) << (from % 64)
+		set[from/64] |= (1<<(length&63) - 1) << (from % 64)
 		at, end = next, int(from+length)
 	}
 	return at, end

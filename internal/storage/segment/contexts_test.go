@@ -107,14 +107,7 @@ func TestMatchesInEveryBlockAreFoundWithoutReadingTheText(t *testing.T) {
 		return line.Record{Message: r.Letters("ghijklmnopqrstuvwxyz", 100) + []string{"?ids=123,45 ('Lyon', x", "?ids=45,123 'Lyon')", " ids 1234 Lyon"}[i%3]}
 	}))
 	for _, source := range []string{`/ids=1\d\d\D/`, `/ids \d{4}/`, `"Lyon',"`, `"('lyon"`, `/ids=[3-5]\d\b/`} {
-		reader := &countingReader{ReaderAt: bytes.NewReader(file)}
-		s, err := Open(reader, int64(len(file)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if got := countOf(t, s, source); got != lines/3 || reader.bytes > len(file)/20 {
-			t.Errorf("%s found %d lines, and read %d bytes of %d", source, got, reader.bytes, len(file))
-		}
+		checkFoundByIndex(t, file, source, lines/3, len(file)/20)
 	}
 }
 
@@ -194,12 +187,37 @@ func TestALongFrequentPhraseIsFoundWithoutReadingTheText(t *testing.T) {
 	file := fileOf(t, tableOf(t, lines, func(int) line.Record {
 		return line.Record{Message: r.Letters("ghijklmnopqrstuvwxyz", 100) + " " + phrase}
 	}))
+	checkFoundByIndex(t, file, query.Quote(phrase), lines, len(file)/10)
+}
+
+func TestAlternationsOfFrequentWords(t *testing.T) {
+	records, r := frequentRecords(3), querytest.NewRandom(3)
+	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
+	branches := strings.Fields(`not Not knot the then traceID trace sha256 123456 abcdef 20id not=\d (?i:THE) \bnot absent`)
+	for range race.Trials(200) {
+		r.Shuffle(len(branches), func(i, j int) { branches[i], branches[j] = branches[j], branches[i] })
+		form := []string{`/(%s)/`, `/(%s)/`, `a:/(%s)/`, `r1:/(%s)/`, `/(?i)(%s)\b/`, `/^(%s)/`, `/(%s)$/`, `/(%s).*id/`, `/ (%s)\W/`}[r.IntN(9)]
+		checkCountIn(t, sources, records, fmt.Sprintf(form, strings.Join(branches[:2+r.IntN(2)], "|")))
+	}
+}
+
+func TestAnAlternationIsFoundWithoutReadingTheText(t *testing.T) {
+	r := querytest.NewRandom(1)
+	const lines = 30_000
+	file := fileOf(t, tableOf(t, lines, func(i int) line.Record {
+		return line.Record{Message: r.Letters("!$&*+,-./:;<=>?@", 200) + []string{" refused 404 ;", " reset 503 ;", " replied 200 ;"}[i%3]}
+	}))
+	checkFoundByIndex(t, file, `/timeout|refused|reset/`, 2*lines/3, len(file)/10)
+}
+
+// checkFoundByIndex checks a query's count in a file, and that it reads no more than so many bytes.
+func checkFoundByIndex(t *testing.T, file []byte, source string, want uint64, mostBytes int) {
 	reader := &countingReader{ReaderAt: bytes.NewReader(file)}
 	s, err := Open(reader, int64(len(file)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := countOf(t, s, query.Quote(phrase)); got != lines || reader.bytes > len(file)/10 {
-		t.Errorf("it found %d lines, and read %d bytes of %d", got, reader.bytes, len(file))
+	if got := countOf(t, s, source); got != want || reader.bytes > mostBytes {
+		t.Errorf("%s found %d lines, and read %d bytes of %d", source, got, reader.bytes, len(file))
 	}
 }

@@ -58,7 +58,8 @@ type leafMatch struct {
 	counted int
 	// candidates, once looked up, are the strings of the text that may match.
 	candidates *text.Candidates
-	arrays     rowset.Set
+	// arrays and named are nil until they are needed.
+	arrays, named rowset.Set
 }
 
 // match is Match without the cache.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
-	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	"github.com/shardlight/shardlight/internal/storage/segment/text"
@@ -78,6 +77,8 @@ func (m *leafMatch) wantedTexts() (count int) {
 			switch {
 			case column == table.Message:
 				count += m.live[r.entry/64 : rowset.Words(r.entry+r.count)].Count()
+			case column == table.Rare && m.leaf.Field != "":
+				count += min(m.namedTexts().Count(), m.liveRows())
 			case col.byStream:
 				count += r.count
 			default:
@@ -122,16 +123,20 @@ func (m *leafMatch) narrowByChoices(found text.Candidates, wanted int) text.Cand
 		wanted = min(wanted, found.Set.Count())
 	}
 	chosen := m.sets.New(m.texts.Len())
+	if found.Sure == nil {
+		found.Sure = m.sets.New(m.texts.Len())
+	}
 	mark := m.sets.Mark()
 	defer m.sets.Release(mark)
-	for _, terms := range m.leaf.Choices {
+	for _, search := range m.leaf.ChoiceSearches {
 		m.sets.Release(mark)
-		some := m.texts.Candidates(text.NewSearch(nil, pattern.Telling(terms)), wanted/len(m.leaf.Choices), m.sets)
+		some := m.texts.Candidates(search, wanted/len(m.leaf.Choices), m.sets)
 		if some.All {
 			return found
 		}
 		if some.Set != nil {
 			chosen.Or(some.Set)
+			found.Sure.Or(some.Sure)
 		}
 	}
 	if !found.All {
@@ -140,16 +145,28 @@ func (m *leafMatch) narrowByChoices(found text.Candidates, wanted int) text.Cand
 	return text.Candidates{Set: chosen, Sure: found.Sure}
 }
 
+// namedTexts returns the values of the column Rare that have the leaf's field. The set has no room if there is none.
+func (m *leafMatch) namedTexts() rowset.Set {
+	if m.named != nil {
+		return m.named
+	}
+	lists := m.rareNamesOf(m.leaf.Field)
+	m.named = rowset.Set{}
+	if len(lists) > 0 {
+		m.named = m.sets.New(m.texts.Len())
+	}
+	for _, postings := range lists {
+		m.texts.AddTo(m.named, postings)
+	}
+	return m.named
+}
+
 // rareCandidates returns the values of the column Rare that have the leaf's field, and may match.
 func (m *leafMatch) rareCandidates() text.Candidates {
-	lists := m.rareNamesOf(m.leaf.Field)
-	if len(lists) == 0 {
+	if len(m.namedTexts()) == 0 {
 		return text.Candidates{}
 	}
-	named := m.sets.New(m.texts.Len())
-	for _, postings := range lists {
-		m.texts.AddTo(named, postings)
-	}
+	named := m.sets.Clone(m.namedTexts())
 	words := m.textCandidates()
 	switch {
 	case words.Set != nil:

@@ -17,6 +17,8 @@ type Leaf struct {
 	Words []query.Term
 	// Search looks for the Words in the index of the text.
 	Search *text.Search
+	// ChoiceSearches has one for each of the leaf's Choices.
+	ChoiceSearches []*text.Search
 
 	// pieces has each of the Words again, unless pattern is set.
 	pieces []piece
@@ -45,6 +47,9 @@ const maxWords = 8
 func NewLeaf(node *query.Node) *Leaf {
 	l := &Leaf{Node: node, Words: Telling(node.TextTerms)}
 	l.Search = text.NewSearch(node, l.Words)
+	for _, terms := range node.Choices {
+		l.ChoiceSearches = append(l.ChoiceSearches, text.NewChoiceSearch(node, Telling(terms)))
+	}
 	for _, t := range l.Words {
 		l.impossible = l.impossible || !query.IsASCII(t.Word)
 		if !couldBeVariable(t) && len(t.Word) > len(l.literal) {

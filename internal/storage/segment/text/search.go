@@ -46,6 +46,13 @@ func NewSearch(leaf *query.Node, terms []query.Term) *Search {
 	return s
 }
 
+// NewChoiceSearch prepares to look for the terms of one of a leaf's Choices. The strings that it is sure of match the whole leaf.
+func NewChoiceSearch(leaf *query.Node, terms []query.Term) *Search {
+	s := NewSearch(nil, terms)
+	s.leaf = leaf
+	return s
+}
+
 // placeIn returns a term with what stands around it in the first of the phrases that has it.
 func placeIn(phrases []query.Term, t query.Term) wantedTerm {
 	for _, p := range phrases {

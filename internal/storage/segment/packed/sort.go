@@ -42,22 +42,58 @@ func (s *Sorter[T]) Sort(items []uint32, keys []T) {
 			varying |= uint64(keys[item] ^ firstKey)
 		}
 	}
-	const shortList, longList = 48, 1 << 12
-	digitBits := 8
-	if len(items) >= longList {
-		digitBits = maxDigitBits
+	if len(items) >= shortList && varying != 0 {
+		s.to = intern.Resize(s.Arena, s.to, len(items))
 	}
-	if len(items) < shortList {
-		insertionSort(s.from)
-		varying = 0
-	}
-	for varying != 0 {
-		shift := bits.TrailingZeros64(varying)
-		s.sortByDigit(shift, 1<<digitBits-1)
-		varying &^= (1<<digitBits - 1) << shift
+	if s.sort(s.from, s.to, varying) {
+		s.from, s.to = s.to, s.from
 	}
 	for i := range s.from {
 		items[i] = s.from[i].item
+	}
+}
+
+const shortList, longList = 32, 1 << 11
+
+// sort sorts a list whose keys differ only in the varying bits, and reports whether it has left the result in spare.
+//
+// From the lowest digit up, it takes a pass for each. If the keys have far more digits than it takes to tell so many
+// items apart, as random IDs do, it divides the list by the highest digit instead, and soon has only short lists.
+func (s *Sorter[T]) sort(list, spare []keyed[T], varying uint64) (inSpare bool) {
+	if len(list) < shortList {
+		insertionSort(list)
+		return false
+	}
+	digitBits := 8
+	if len(list) >= longList {
+		digitBits = maxDigitBits
+	}
+	const mostPasses = 3
+	if bits.Len64(varying)-bits.TrailingZeros64(varying) > mostPasses*digitBits {
+		s.divide(list, spare, bits.Len64(varying)-digitBits, 1<<digitBits-1)
+		return true
+	}
+	for varying != 0 {
+		shift := bits.TrailingZeros64(varying)
+		s.sortByDigit(list, spare, shift, 1<<digitBits-1)
+		list, spare, inSpare = spare, list, !inSpare
+		varying &^= (1<<digitBits - 1) << shift
+	}
+	return inSpare
+}
+
+// divide sorts a list into another: by its highest digit, and then each stretch that shares that.
+func (s *Sorter[T]) divide(list, sorted []keyed[T], shift int, mask uint64) {
+	s.sortByDigit(list, sorted, shift, mask)
+	for from, to := 0, 0; from < len(sorted); from = to {
+		first, varying := sorted[from].key, T(0)
+		for ; to < len(sorted) && (sorted[to].key^first)>>shift == 0; to++ {
+			varying |= sorted[to].key ^ first
+		}
+		s.Meter.Spend(2 * (to - from))
+		if varying != 0 && s.sort(sorted[from:to], list[from:to], uint64(varying)) {
+			copy(sorted[from:to], list[from:to])
+		}
 	}
 }
 
@@ -73,10 +109,8 @@ func (s *Sorter[T]) Key(i int) T { return s.from[i].key }
 
 const maxDigitBits = 11
 
-func (s *Sorter[T]) sortByDigit(shift int, mask uint64) {
+func (s *Sorter[T]) sortByDigit(from, to []keyed[T], shift int, mask uint64) {
 	const digits = 1 << maxDigitBits
-	s.to = intern.Resize(s.Arena, s.to, len(s.from))
-	from, to := s.from, s.to
 	var next [digits]uint32
 	for i := range from {
 		next[uint64(from[i].key)>>(shift&63)&mask%digits]++
@@ -96,7 +130,6 @@ func (s *Sorter[T]) sortByDigit(shift int, mask uint64) {
 			next[d]++
 		}
 	}
-	s.from, s.to = to, from
 }
 
 func insertionSort[T uint32 | uint64](list []keyed[T]) {

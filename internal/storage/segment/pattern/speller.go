@@ -22,7 +22,7 @@ type Speller struct {
 	words intern.List
 	// recent has short slot words by their numbers. Those that repeat lie all over the text's blocks.
 	recent []recentWord
-	// Value i is text[starts[i]:ends[i]]. After each there is room for the rest of it, and copiedAtOnce more.
+	// Value i is text[starts[i]:ends[i]]. After each there is room for the rest of it, and spoiledBytes more.
 	text         []byte
 	starts, ends [packed.LaneValues]int
 	values       [packed.LaneValues]string
@@ -73,7 +73,7 @@ func (s *Speller) enter(group int) (pattern string) {
 
 func (s *Speller) spellGroup(visit func(values []string)) (entries int) {
 	const longestNumber = 20
-	room := len(s.parts.Text) + copiedAtOnce
+	room := len(s.parts.Text) + spoiledBytes
 	for k := range s.c.slots {
 		room += max(s.c.slots[k].digits, longestNumber)
 	}
@@ -134,8 +134,9 @@ func (s *Speller) word(number uint32) string {
 
 func (s *Speller) spellSome(block, from int, ends []int) {
 	text, cells, word := s.text, s.cells[from:][:len(ends)], 0
+	putText(text, ends, s.parts.At(0))
 	for k := range s.c.slots {
-		putText(text, ends, s.parts.At(k))
+		after := s.parts.At(k + 1)
 		switch slot := &s.c.slots[k]; slot.kind {
 		case kindWord:
 			for i, at := range ends {
@@ -144,22 +145,33 @@ func (s *Speller) spellSome(block, from int, ends []int) {
 			word += len(ends)
 		case kindNumber:
 			s.c.lane(limb{near, slot.bit[near], slot.width}, block).Unpack(slot.base, &s.cells)
-			putNumbers(text, ends, cells, slot.digits)
+			after = putNumbers(text, ends, cells, slot.digits, after)
 		default:
 			slot.limbs(func(l limb, _ int) {
 				s.c.lane(l, block).Unpack(0, &s.cells)
 				putHex(text, ends, cells, l.width/4, slot.kind)
 			})
 		}
+		putText(text, ends, after)
 	}
-	putText(text, ends, s.parts.At(len(s.c.slots)))
 }
 
-// putText writes a part at each of the ends, and moves them on. Like putNumbers and putHex, it may spoil copiedAtOnce bytes after each.
+// putText, putNumbers and putHex may overwrite spoiledBytes after what they write.
+const spoiledBytes = 48
+
+// putText writes a part at each of the ends, and moves them on.
 func putText(text []byte, ends []int, part string) {
-	for ; part != ""; part = part[min(len(part), copiedAtOnce):] {
-		var piece [copiedAtOnce]byte
+	for len(part) > copiedAtOnce {
+		var piece [spoiledBytes]byte
 		size := copy(piece[:], part)
+		for i, at := range ends {
+			*(*[spoiledBytes]byte)(text[at : at+spoiledBytes]) = piece
+			ends[i] = at + size
+		}
+		part = part[size:]
+	}
+	var piece [copiedAtOnce]byte
+	if size := copy(piece[:], part); size > 0 {
 		for i, at := range ends {
 			*(*[copiedAtOnce]byte)(text[at : at+copiedAtOnce]) = piece
 			ends[i] = at + size
@@ -167,21 +179,67 @@ func putText(text []byte, ends []int, part string) {
 	}
 }
 
-func putNumbers(text []byte, ends []int, numbers []uint64, digits int) {
-	const zeros = 0x3030303030303030
-	if _, greatest := packed.Bounds(numbers); greatest >= 1e8 || digits > 8 {
+const eightZeros = 0x3030303030303030
+
+// fourDigits has each number's digits, with leading zeros, and the first one lowest.
+var fourDigits = func() (spelled [1e4]uint32) {
+	for x := range spelled {
+		spelled[x] = uint32((eightDecimalDigits(uint64(x)) | eightZeros) >> 32)
+	}
+	return spelled
+}()
+
+// putNumbers is putText for numbers. It may write the start of the part after them too, and returns the rest.
+func putNumbers(text []byte, ends []int, numbers []uint64, digits int, after string) (rest string) {
+	switch least, greatest := packed.Bounds(numbers); {
+	case greatest < 1e4 && digits <= 4:
+		if digits == 0 && shortSize(fourDigits[least]) == shortSize(fourDigits[greatest]) {
+			digits = shortSize(fourDigits[least])
+		}
+		var start [4]byte
+		size := copy(start[:], after)
+		putShortNumbers(text, ends, numbers, digits, binary.LittleEndian.Uint32(start[:]), size)
+		return after[size:]
+	case greatest < 1e8 && digits <= 8:
+		putLongNumbers(text, ends, numbers, digits)
+	case greatest < 1e16 && digits <= 16 && (least >= 1e8 || digits > 8):
+		var high, low packed.Values
+		for i, x := range numbers {
+			high[i], low[i] = x/1e8, x%1e8
+		}
+		putLongNumbers(text, ends, high[:], max(0, digits-8))
+		putLongNumbers(text, ends, low[:], 8)
+	default:
 		for i, at := range ends {
 			ends[i] = len(appendNumber(text[:at], numbers[i], digits))
 		}
-		return
 	}
+	return after
+}
+
+// shortSize returns how many of fourDigits are left without the leading zeros.
+func shortSize(four uint32) int { return 4 - bits.TrailingZeros32(four&0x0f0f0f|1<<24)>>3 }
+
+// putShortNumbers writes each number of up to four digits, and up to four bytes after it, with one store.
+func putShortNumbers(text []byte, ends []int, numbers []uint64, digits int, after uint32, afterBytes int) {
+	for i, x := range numbers[:len(ends)] {
+		at, four, size := ends[i], fourDigits[x], digits
+		if digits == 0 {
+			size = shortSize(four)
+		}
+		binary.LittleEndian.PutUint64(text[at:at+8], (uint64(after)<<32|uint64(four))>>((32-8*size)&63))
+		ends[i] = at + size + afterBytes
+	}
+}
+
+func putLongNumbers(text []byte, ends []int, numbers []uint64, digits int) {
 	for i, x := range numbers[:len(ends)] {
 		at := ends[i]
 		eight, size := eightDecimalDigits(x), digits
 		if digits == 0 {
 			size = 8 - bits.TrailingZeros64(eight|1<<56)/8
 		}
-		binary.LittleEndian.PutUint64(text[at:at+8], (eight|zeros)>>((64-8*size)&63))
+		binary.LittleEndian.PutUint64(text[at:at+8], (eight|eightZeros)>>((64-8*size)&63))
 		ends[i] = at + size
 	}
 }

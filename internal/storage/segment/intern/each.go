@@ -1,9 +1,6 @@
 package intern
 
-import (
-	"iter"
-	"unsafe"
-)
+import "iter"
 
 // AppendEach copies some strings to the end of the list.
 func (l *List) AppendEach(values []string) {
@@ -28,21 +25,39 @@ func (l *List) Strings(dst []string) []string {
 // than At, since it fetches each string's memory a while before its turn.
 func (l *List) Each(numbers []uint32) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		const atOnce, ahead = 64, 8
-		var room [atOnce + ahead]string
-		for first := 0; first < len(numbers); first += atOnce {
-			some := room[:min(len(room), len(numbers)-first)]
-			for i := range some {
-				some[i] = l.At(int(numbers[first+i]))
-			}
-			for i, s := range some[:min(atOnce, len(some))] {
-				if i+ahead < len(some) {
-					Prefetch(unsafe.StringData(some[i+ahead]))
-				}
+		var strings [2][stringsAtOnce]string
+		bound := func(at int) int { return min(max(at, 0), len(numbers)) }
+		for first := -2 * stringsAtOnce; first < len(numbers); first += stringsAtOnce {
+			l.fetchBounds(numbers[bound(first+2*stringsAtOnce):bound(first+3*stringsAtOnce)])
+			turn := first / stringsAtOnce & 1
+			l.fetch(numbers[bound(first+stringsAtOnce):bound(first+2*stringsAtOnce)], strings[1-turn][:])
+			for _, s := range strings[turn][:bound(first+stringsAtOnce)-bound(first)] {
 				if !yield(s) {
 					return
 				}
 			}
 		}
 	}
+}
+
+const stringsAtOnce = 16
+
+func (l *List) fetchBounds(numbers []uint32) {
+	var wanted [stringsAtOnce]uintptr
+	for i, number := range numbers {
+		wanted[i] = addressOf(l.Ends, int(number))
+	}
+	PrefetchAll(wanted[:len(numbers)])
+}
+
+// fetch sets strings to those with the numbers, and asks for the start of each.
+func (l *List) fetch(numbers []uint32, strings []string) {
+	const lineBytes = 64
+	var wanted [3 * stringsAtOnce]uintptr
+	for i, number := range numbers {
+		strings[i] = l.At(int(number))
+		start, size := addressOf(Bytes(strings[i]), 0), uint64(len(strings[i]))
+		wanted[3*i], wanted[3*i+1], wanted[3*i+2] = start, start+uintptr(least(size, lineBytes)), start+uintptr(least(size, 2*lineBytes))
+	}
+	PrefetchAll(wanted[:3*len(numbers)])
 }

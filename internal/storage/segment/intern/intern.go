@@ -106,14 +106,7 @@ func (t *Table) FindAll(values []string, found []uint32) {
 		clear(found)
 		return
 	}
-	for i, s := range values {
-		found[i] = Hash(s)
-	}
-	var touched uint64
-	for _, hash := range found {
-		touched += t.TouchString(hash)
-	}
-	Keep(touched)
+	t.hashAndFetch(values, found)
 	mask := uint64(len(t.slots) - 1)
 	for i, s := range values {
 		hash := uint64(found[i])
@@ -125,35 +118,11 @@ func (t *Table) FindAll(values []string, found []uint32) {
 	}
 }
 
-// Touch reads the slot of a hash, and returns something to Keep.
-func (t *Table) Touch(hash uint32) uint64 {
-	if len(t.slots) == 0 {
-		return 0
-	}
-	return t.slots[int(hash)&(len(t.slots)-1)]
-}
-
-// TouchString is Touch, and also reads the end of the string that the hash is probably of.
-func (t *Table) TouchString(hash uint32) uint64 {
-	slot := t.Touch(hash)
-	if slot == 0 || uint32(slot>>32) != hash || t.Ends[uint32(slot)-1] == 0 {
-		return 0
-	}
-	return uint64(t.Text[t.Ends[uint32(slot)-1]-1])
-}
-
 // AddAll sets numbers[i] to the number of values[i]. On a large table it is
-// quicker than Add, since it waits for the memory of all their slots at once.
+// quicker than Add, since it waits for the memory of them all at once.
 func (t *Table) AddAll(values []string, numbers []uint32) {
 	t.Reserve(len(values))
-	for i, s := range values {
-		numbers[i] = Hash(s)
-	}
-	var touched uint64
-	for _, hash := range numbers[:len(values)] {
-		touched += t.Touch(hash)
-	}
-	Keep(touched)
+	t.hashAndFetch(values, numbers)
 	for i, s := range values {
 		number, _ := t.add(s, uint64(numbers[i]))
 		numbers[i] = uint32(number)

@@ -24,14 +24,15 @@ type appender struct {
 	columnOf []int
 	// rareUntil is also by name: the row after the last in which the field was rare.
 	rareUntil []int
-	// cells and hashes are by the batch's pairs.
-	cells  []cell
-	hashes []uint32
+	// cells is by the batch's pairs.
+	cells []cell
 	// codes has the codes of the batch's rows in one column, then in the next, and so on.
 	codes []uint32
 
-	rare    intern.List
-	scratch []byte
+	rare       intern.List
+	rareValues []string
+	entries    []uint32
+	scratch    []byte
 }
 
 // cell is a value's column, and its code there.
@@ -140,38 +141,39 @@ func (t *Table) isFrequent(name string, lines uint32) bool {
 	return int(t.rareLines[number]) >= max(promoteAfter, len(t.rows.times)/table.RareBelow)
 }
 
-// addValues puts each of the batch's values in its column's dictionary. It waits for the memory of all their slots at once, and then for that of the entries.
+// addValues puts each of the batch's values in its column's dictionary.
 func (t *Table) addValues(a *appender, b *payload.Batch) {
-	a.cells, a.hashes = resized(a.cells, len(b.Pairs)), resized(a.hashes, len(b.Pairs))
-	for i, p := range b.Pairs {
-		a.cells[i] = cell{column: uint32(a.columnOf[p.Name])}
-		if a.cells[i].column != table.Rare {
-			a.hashes[i] = intern.Hash(p.Value)
+	a.cells = resized(a.cells, len(b.Pairs))
+	for first := 0; first < len(b.Pairs); first += valuesAtOnce {
+		t.addSomeValues(a, b.Pairs[first:min(first+valuesAtOnce, len(b.Pairs))], a.cells[first:])
+	}
+}
+
+// valuesAtOnce is how many values have their memory fetched together.
+const valuesAtOnce = 128
+
+func (t *Table) addSomeValues(a *appender, pairs []payload.Pair, cells []cell) {
+	var room [valuesAtOnce]intern.Lookup
+	lookups := room[:0]
+	for i, p := range pairs {
+		cells[i] = cell{column: uint32(a.columnOf[p.Name])}
+		if cells[i].column != table.Rare {
+			lookups = append(lookups, intern.Lookup{Table: &t.columns[cells[i].column].values, Hash: intern.Hash(p.Value)})
 		}
 	}
-	var touched uint64
-	for i, c := range a.cells {
-		if c.column != table.Rare {
-			touched += t.columns[c.column].values.Touch(a.hashes[i])
-		}
-	}
-	for i, c := range a.cells {
-		if c.column != table.Rare {
-			touched += t.columns[c.column].values.TouchString(a.hashes[i])
-		}
-	}
-	intern.Keep(touched)
-	for i, p := range b.Pairs {
-		if a.cells[i].column == table.Rare {
+	intern.Fetch(lookups)
+	for i, p := range pairs {
+		if cells[i].column == table.Rare {
 			continue
 		}
-		column := t.columns[a.cells[i].column]
-		entry, fresh := column.values.AddHashed(p.Value, a.hashes[i])
+		column := t.columns[cells[i].column]
+		entry, fresh := column.values.AddHashed(p.Value, lookups[0].Hash)
+		lookups = lookups[1:]
 		if fresh && !lex.Plain(p.Value) {
 			column.addOddWords(p.Value, &a.scratch)
 			column.endOdd(entry)
 		}
-		a.cells[i].code = uint32(entry + 1)
+		cells[i].code = uint32(entry + 1)
 	}
 }
 
@@ -228,24 +230,17 @@ func (a *appender) listRare(b *payload.Batch) {
 // addRare sets the code of each row's value in the column Rare.
 func (t *Table) addRare(a *appender, codes []uint32) {
 	column := t.columns[table.Rare]
-	a.hashes = resized(a.hashes, len(codes))
-	for row := range codes {
-		a.hashes[row] = intern.Hash(a.rare.At(row))
+	a.rareValues = slices.DeleteFunc(a.rare.Strings(a.rareValues[:0]), func(value string) bool { return value == "" })
+	a.entries = resized(a.entries, len(a.rareValues))
+	known := column.values.Len()
+	column.values.AddAll(a.rareValues, a.entries)
+	for entry := known; entry < column.values.Len(); entry++ {
+		column.noteRare(entry, &a.scratch)
 	}
-	var touched uint64
-	for _, hash := range a.hashes {
-		touched += column.values.Touch(hash)
-	}
-	intern.Keep(touched)
+	entries := a.entries
 	for row := range codes {
-		value := a.rare.At(row)
-		if value == "" {
-			continue
+		if a.rare.Size(row) > 0 {
+			codes[row], entries = entries[0]+1, entries[1:]
 		}
-		entry, fresh := column.values.AddHashed(value, a.hashes[row])
-		if fresh {
-			column.noteRare(entry, &a.scratch)
-		}
-		codes[row] = uint32(entry + 1)
 	}
 }

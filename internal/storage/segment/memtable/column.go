@@ -34,7 +34,7 @@ func withRoom[T any](n int) []T { return make([]T, 0, n+n/8) }
 func newColumn(name string, size columnSize) *columnWriter {
 	c := &columnWriter{name: name, codes: withRoom[uint32](size.codes)}
 	c.values.List = intern.List{Text: withRoom[byte](size.textBytes), Ends: withRoom[uint32](size.entries)}
-	c.values.Reserve(size.entries)
+	c.values.Reserve(max(1, size.entries))
 	return c
 }
 

@@ -24,11 +24,13 @@ type wordIndex struct {
 	slots []uint64
 	seed  wordKey
 	// entries are numbered from 1. They lie in pages, so that none is ever moved.
-	entries         [][]wordEntry
+	entries         []*[pageEntries]wordEntry
 	count, contexts int
 	// closed has the postings of the runs that have ended, in the order that they did.
 	closed intern.Chunked[posting]
 	meter  *query.Meter
+	// unlinked has the contexts whose words have yet to be found.
+	unlinked []uint32
 	// hashes and likely are memory for addAll.
 	hashes, likely []uint32
 }
@@ -135,7 +137,7 @@ func (r run) values(end uint32) (step, length uint32, long bool) {
 func newWordIndex(meter *query.Meter) wordIndex {
 	return wordIndex{
 		meter: meter, slots: make([]uint64, 1<<8), seed: wordKey{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()},
-		entries: [][]wordEntry{make([]wordEntry, pageEntries)}, count: 1,
+		entries: []*[pageEntries]wordEntry{{}}, count: 1,
 	}
 }
 
@@ -154,6 +156,7 @@ func (x *wordIndex) addAll(keys []wordKey, numbers []uint32) {
 		x.probeAll(x.hashes[probed:hashed], x.likely[probed:])
 		x.listAll(keys[listed:probed], numbers[listed:], x.likely[listed:])
 	}
+	x.linkContexts()
 }
 
 const keysAtOnce = 32
@@ -217,11 +220,12 @@ func (x *wordIndex) entryOf(k *wordKey) uint32 {
 		}
 	}
 	if k.isContext() && x.contexts == maxContexts {
-		return x.entryOfWordIn(k)
+		word := k.word()
+		return x.entryOf(&word)
 	}
 	number := uint32(x.count)
 	if x.count%pageEntries == 0 {
-		x.entries = append(x.entries, make([]wordEntry, pageEntries))
+		x.entries = append(x.entries, new([pageEntries]wordEntry))
 	}
 	x.count++
 	x.slots[at], x.entry(number).key = uint64(hash)<<32|uint64(number), *k
@@ -229,17 +233,29 @@ func (x *wordIndex) entryOf(k *wordKey) uint32 {
 		x.grow()
 	}
 	if k.isContext() {
-		word := x.entryOfWordIn(k)
-		x.entry(number).word = word
-		x.entry(word).word++
+		x.unlinked = append(x.unlinked, number)
 		x.contexts++
 	}
 	return number
 }
 
-func (x *wordIndex) entryOfWordIn(context *wordKey) uint32 {
-	word := context.word()
-	return x.entryOf(&word)
+// linkContexts gives each new context its word. It waits for the memory of several at once.
+func (x *wordIndex) linkContexts() {
+	for contexts := range slices.Chunk(x.unlinked, keysAtOnce) {
+		var words [keysAtOnce]wordKey
+		var hashes, likely [keysAtOnce]uint32
+		for i, number := range contexts {
+			words[i] = x.entry(number).key.word()
+		}
+		x.hashAll(words[:len(contexts)], hashes[:])
+		x.probeAll(hashes[:len(contexts)], likely[:])
+		for i, number := range contexts {
+			word := x.entryOf(&words[i])
+			x.entry(number).word = word
+			x.entry(word).word++
+		}
+	}
+	x.unlinked = x.unlinked[:0]
 }
 
 // appendPostings appends those of an entry's run that has ended. dst must have room for two.

@@ -13,8 +13,10 @@ type ApplyReply struct {
 	Changes []SettingChange `json:"changes"`
 	// Deletes says, in words, which lines the changes delete.
 	Deletes []string `json:"deletes,omitempty"`
-	// Hides says, in words, which tokens, groups and roles stop seeing which lines.
+	// Hides says, in words, which tokens, groups, roles and alerts stop seeing which lines.
 	Hides []string `json:"hides,omitempty"`
+	// Notes say, in words, what becomes of the alert rules that teams have made in the page.
+	Notes []string `json:"notes,omitempty"`
 	// Warning, in a preview, says why the changes may delete more than Deletes says.
 	Warning string `json:"warning,omitempty"`
 	// Applied is false if the request had no Confirm, and so changed nothing.

@@ -105,8 +105,12 @@ func readSettingsFile(path string, in io.Reader) ([]byte, error) {
 }
 
 func describeChanges(reply *api.ApplyReply) string {
+	var notes string
+	if len(reply.Notes) > 0 {
+		notes = strings.Join(reply.Notes, ".\n") + ".\n"
+	}
 	if len(reply.Changes) == 0 {
-		return "No change: the cluster has these settings already.\n"
+		return notes + "No change: the cluster has these settings already.\n"
 	}
 	var text strings.Builder
 	for _, c := range reply.Changes {
@@ -119,6 +123,7 @@ func describeChanges(reply *api.ApplyReply) string {
 			fmt.Fprintf(&text, "change  %s: %s -> %s\n", c.Setting, c.Before, c.After)
 		}
 	}
+	text.WriteString(notes)
 	hides, deletes, outcome := "That would hide", "That would at once delete", "Nothing was changed. To go ahead, add --yes."
 	if reply.Applied {
 		hides, deletes, outcome = "That hides", "That deletes", "Applied."

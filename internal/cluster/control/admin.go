@@ -89,6 +89,12 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	if m.Operation == msg.AwaitDeletesOperation {
 		return c.awaitDeletes()
 	}
+	if m.Operation == msg.ExchangeAlertsOperation {
+		return c.alerts.exchange(m.Request)
+	}
+	if m.Operation == msg.ChangeAlertOperation {
+		return c.changeAlert(m.Request)
+	}
 	call := &adminCall{name: m.Operation, run: operations[m.Operation], committed: make(chan struct{})}
 	if err := strictjson.Decode(bytes.NewReader(m.Request), &call.request); err != nil && len(m.Request) > 0 {
 		return jsonReply(http.StatusBadRequest, api.Error{Error: "the request is not the expected JSON object: " + err.Error()})

@@ -49,6 +49,7 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 
 	reply := api.ApplyReply{Changes: []api.SettingChange{}, Warning: warning, Applied: request.Confirm}
 	reply.Hides = hiddenBy(before, after, request.Tokens)
+	reply.Notes = file.TeamAlertNotes(before, after)
 	for _, d := range settings.Diff(before, after) {
 		reply.Changes = append(reply.Changes, api.SettingChange{Setting: d.Path, Before: d.Before, After: d.After})
 	}

@@ -29,6 +29,7 @@ const (
 
 // controller runs on the control member that leads etcd.
 type controller struct {
+	alerts alertBoard
 	member *Member
 	etcd   *etcd
 	done   chan struct{}

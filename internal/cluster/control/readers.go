@@ -17,7 +17,7 @@ type reader struct {
 	before, after []string
 }
 
-// readersOf returns the given tokens that work, every group, and every role. A cluster has no list of
+// readersOf returns the given tokens that work, and every group, role and alert. A cluster has no list of
 // its tokens, so a role stands for those that the request does not know of.
 func readersOf(before, after settings.Set, tokens []api.Token) (readers []reader) {
 	revoked := settings.Revoked.Names(before)
@@ -32,6 +32,17 @@ func readersOf(before, after settings.Set, tokens []api.Token) (readers []reader
 	}
 	for _, role := range append(settings.Roles.Names(before), settings.SearchRole, settings.ProxyRole) {
 		readers = append(readers, reader{"role " + role, []string{role}, []string{role}})
+	}
+	remaining := map[string]bool{}
+	for _, a := range after.Alerts() {
+		remaining[a.Key()] = true
+	}
+	for _, a := range before.Alerts() {
+		if remaining[a.Key()] {
+			readers = append(readers, reader{"alert " + a.Key(), []string{a.Role}, []string{a.Role}})
+		} else if moved, ok := after.FileAlert(a.Name); ok && before.AlertInFile(a) {
+			readers = append(readers, reader{"alert " + moved.Key(), []string{a.Role}, []string{moved.Role}})
+		}
 	}
 	return readers
 }

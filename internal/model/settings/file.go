@@ -22,7 +22,7 @@ type File struct {
 }
 
 // notBuilt are the keys that are reserved for features which this release lacks.
-var notBuilt = []string{"alerts", "notify", "hot"}
+var notBuilt = []string{"hot"}
 
 // ParseFile reads a settings file. An error names its line.
 func ParseFile(text string) (*File, error) {
@@ -82,7 +82,11 @@ func (f *File) addSection(k *kind, section pair) error {
 	if k.shape == Whole {
 		return f.addEntry(k, section)
 	}
-	entries, err := pairsOf(section.value, k.name)
+	entriesOf := pairsOf
+	if k.shape == NamedList {
+		entriesOf = namedItemsOf
+	}
+	entries, err := entriesOf(section.value, k.name)
 	for _, entry := range entries {
 		if err := f.addEntry(k, entry); err != nil {
 			return err
@@ -117,6 +121,7 @@ func (f *File) Apply(s Set, now int64) (Set, error) {
 	if list, stated := f.Rules(); stated {
 		change = append(change, s.historyBefore(list, now))
 	}
+	change = append(change, s.With(now, change...).displacedAlerts()...)
 	next := s.With(now, change...)
 	for i, e := range f.entries {
 		if err := kindNamed(e.Kind).check(next, e); err != nil {
@@ -144,14 +149,18 @@ func Print(s Set) string {
 	for _, k := range kinds {
 		section := &yaml.Node{Kind: yaml.MappingNode}
 		names := k.names(s)
-		if k.shape == Unlisted || k.shape == Whole && len(names) == 0 {
+		if k.shape == Unlisted || k.shape != ByName && len(names) == 0 {
 			continue
 		}
 		for _, name := range names {
 			value := nodeOf(k.value(s, name))
-			section.Content = append(section.Content, nodeOf(name), value)
-			if k.shape == Whole {
+			switch k.shape {
+			case Whole:
 				section = value
+			case NamedList:
+				section.Kind, section.Content = yaml.SequenceNode, append(section.Content, value)
+			default:
+				section.Content = append(section.Content, nodeOf(name), value)
 			}
 		}
 		root.Content = append(root.Content, nodeOf(k.name), section)

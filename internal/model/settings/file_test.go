@@ -65,7 +65,7 @@ func TestAMistakeIsRefusedWithItsLine(t *testing.T) {
 		"rates:\n  a: [1MB/s]":    "line 2: a single value",
 		"rates:\n  '': 1MB/s":     "line 2: an entry of rates has no name",
 		"rates:\n  a b: 1MB/s":    "line 2: a token's name",
-		"rates: {}\n\nalerts: {}": `line 3: this release does not support "alerts"`,
+		"rates: {}\n\nalerts: {}": `line 3: alerts must be a list`,
 		"datasets: {default: 1d}": "line 1: this entry must be keys",
 
 		"rates:\n  a: 1MB/s\n  'a': 2MB/s":                 "line 3: ",

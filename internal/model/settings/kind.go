@@ -23,6 +23,8 @@ const (
 	ByName Shape = iota
 	// Whole is a section that is one value, such as an ordered list. It is one entry, named as the kind is.
 	Whole
+	// NamedList is a section that lists values, each with a key "name". Each is an entry.
+	NamedList
 	// Unlisted entries are not in the file, and have commands of their own.
 	Unlisted
 )
@@ -84,6 +86,15 @@ func (k *Kind[T]) Get(s Set, name string) (value T, ok bool) {
 
 // Names returns the names that have values, sorted.
 func (k *Kind[T]) Names(s Set) []string { return kindNamed(k.Name).names(s) }
+
+// values returns the kind's values, in order of name.
+func (k *Kind[T]) values(s Set) (values []T) {
+	for _, name := range k.Names(s) {
+		value, _ := k.Get(s, name)
+		values = append(values, value)
+	}
+	return values
+}
 
 // Put returns an entry for Set.With.
 func (k *Kind[T]) Put(name string, value T) Entry { return newEntry(k.Name, name, value) }
@@ -152,5 +163,5 @@ func checkLimits(old, next Set) error {
 			return fmt.Errorf("%s can take at most %d KiB, with the names of its removed entries", k.name, maxKindBytes>>10)
 		}
 	}
-	return nil
+	return checkAlertLoad("a cluster", old.Alerts(), next.Alerts(), maxAlerts, maxAlertRuns)
 }

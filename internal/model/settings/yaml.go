@@ -88,6 +88,30 @@ func pairsOf(node *yaml.Node, what string) (pairs []pair, err error) {
 	return pairs, nil
 }
 
+// namedItemsOf returns the items of a list, each under the value of its key "name".
+func namedItemsOf(node *yaml.Node, what string) (items []pair, _ error) {
+	if node.Kind != yaml.SequenceNode {
+		return nil, errorAt(node.Line, "%s must be a list, or [] for none", what)
+	}
+	seen := map[string]bool{}
+	for _, item := range node.Content {
+		pairs, err := pairsOf(item, "an item of "+what)
+		if err != nil {
+			return nil, err
+		}
+		i := slices.IndexFunc(pairs, func(p pair) bool { return p.key.Value == "name" })
+		if i < 0 {
+			return nil, errorAt(item.Line, "an entry of %s has no name", what)
+		}
+		name := pairs[i].value
+		if seen[name.Value] {
+			return nil, errorAt(name.Line, "the name %q is repeated", name.Value)
+		}
+		items, seen[name.Value] = append(items, pair{name, item}), true
+	}
+	return items, nil
+}
+
 // checkShape refuses what decoding into typ would pass over in silence: an unknown key, or a key with no value.
 func checkShape(node *yaml.Node, typ reflect.Type, what string) error {
 	node = resolve(node)

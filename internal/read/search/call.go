@@ -237,7 +237,7 @@ func (c *Call) close() {
 	}
 	if c.permit != nil {
 		c.permit.leave()
-		if !c.permit.search.Flow.Bulk && c.path != nil {
+		if !c.permit.search.Flow.Bulk && c.path != nil && c.name != alertName {
 			c.service.yielding.waited(timeWaiting(c.path), fanout.Now())
 		}
 	}

@@ -3,14 +3,12 @@ package search
 import (
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
@@ -37,32 +35,39 @@ func scrape(c *Call) error {
 	if c.Form.Get("compare") != "" {
 		return errors.New("a probe takes no compare: Prometheus has the earlier values, by offset")
 	}
-	reply, missing, err := c.statistics()
+	reply, err := c.unwatchedStatistics()
 	if err != nil {
 		return err
 	}
 	if err := refuseAsSeries(reply); err != nil {
 		return err
 	}
-	if c.gaveUp {
-		missing = func(line.ShardID) string { return reasonOverdue }
-	}
-	summary := c.Fanout.Summary(c.From, missing)
-	c.release(&summary)
-	c.wantsAdvice, summary.Hints = true, nil // Those so far are about the cluster, and not the query.
-	c.rareWithin = rareFieldAge
-	c.complete(&summary)
-
+	summary := reply.Summary
 	text, whole := exposition(reply)
 	switch {
 	case !whole:
 		return c.sendScrape([]byte(tooMany), true, &summary)
 	case summary.Status != api.Complete:
-		first := summary.Missing[0]
-		text = fmt.Appendf(nil, "the answer is partial: %d of %d shards are missing; shard %d: %s\n", len(summary.Missing), len(summary.Answered)+len(summary.Missing), first.Shard, first.Reason)
-		return c.sendScrape(text, true, &summary)
+		return c.sendScrape([]byte(alert.Incomplete(summary)+"\n"), true, &summary)
 	}
 	return c.sendScrape(appendHints(text, summary.Hints), false, &summary)
+}
+
+// unwatchedStatistics is statistics with its summary, for an answer that no person reads. Its only hints are about the query.
+func (c *Call) unwatchedStatistics() (*api.Statistics, error) {
+	reply, missing, err := c.statistics()
+	if err != nil {
+		return nil, err
+	}
+	if c.gaveUp {
+		missing = func(line.ShardID) string { return reasonOverdue }
+	}
+	reply.Summary = c.Fanout.Summary(c.From, missing)
+	c.release(&reply.Summary)
+	c.wantsAdvice, reply.Summary.Hints = true, nil // Those so far are about the cluster, and not the query.
+	c.rareWithin = rareFieldAge
+	c.complete(&reply.Summary)
+	return reply, nil
 }
 
 func (c *Call) sendScrape(text []byte, failed bool, summary *api.Summary) error {
@@ -100,24 +105,14 @@ func refuseSlip(q string) error {
 	if err != nil {
 		return err
 	}
-	if hints := parsed.Hints(); len(hints) > 0 {
-		return fmt.Errorf("a probe refuses a query that may not mean what it seems to; to search for text as it is, put it in quotes. %s", spellHint(hints[0]))
-	}
-	return nil
-}
-
-func spellHint(hint api.Hint) string {
-	if hint.Query == "" {
-		return hint.Message
-	}
-	return hint.Message + " Try: " + hint.Query
+	return parsed.RefuseSlip("a probe")
 }
 
 // appendHints adds the number of hints. Their text may have values from the logs, so it goes in comments, which Prometheus does not store.
 func appendHints(text []byte, hints []api.Hint) []byte {
 	text = fmt.Appendf(text, "%sshardlight_query_hints %d\n", hintsHead, len(hints))
 	for _, hint := range hints {
-		text = fmt.Appendf(text, "# hint: %q\n", spellHint(hint))
+		text = fmt.Appendf(text, "# hint: %q\n", syntax.SpellHint(hint))
 	}
 	return text
 }
@@ -156,8 +151,9 @@ func rowLabels(row api.Row, fields, names []string) (labels []byte) {
 		if !ok {
 			continue
 		}
-		if value == "" || !utf8.ValidString(value) {
-			value, quoted = query.Quote(value), append(quoted, names[i])
+		value, isQuoted := alert.LabelValue(value)
+		if isQuoted {
+			quoted = append(quoted, names[i])
 		}
 		labels = appendLabel(append(labels, ','), names[i], value)
 	}
@@ -176,21 +172,7 @@ func appendLabel(dst []byte, name, value string) []byte {
 	return append(dst, name+`="`+labelEscapes.Replace(value)+`"`...)
 }
 
-var notInLabelName = regexp.MustCompile(`[^a-zA-Z0-9_]`)
-
-// LabelNames returns a different valid label name for each field.
+// LabelNames returns the label of each field in a probe's series.
 func LabelNames(fields []string) []string {
-	names := []string{"function", "quoted", "time"}
-	own := len(names)
-	for _, field := range fields {
-		name := notInLabelName.ReplaceAllString(field, "_")
-		if name[0] <= '9' || name == "_" || strings.HasPrefix(name, "__") {
-			name = "field_" + name
-		}
-		for slices.Contains(names, name) {
-			name += "_"
-		}
-		names = append(names, name)
-	}
-	return names[own:]
+	return alert.LabelNames(fields, "function", "quoted", "time")
 }

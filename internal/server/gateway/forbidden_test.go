@@ -97,6 +97,12 @@ var otherRoutes = map[string]int{
 	"/loki/api/v1/":                     404,
 
 	"POST /api/v1/admin/{operation...}": 403,
+
+	// See TestARoleHasItsOwnAlerts.
+	"GET /api/v1/alerts":          200,
+	"POST /api/v1/alerts":         400,
+	"POST /api/v1/alerts/preview": 400,
+	"POST /api/v1/alerts/remove":  400,
 }
 
 func TestEveryRouteIsTriedWithEachRole(t *testing.T) {

@@ -167,7 +167,12 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	trail := audit.NewLog(env.Log.Handler())
 	defer trail.Close()
-	server, stopped := env.ServeHTTP(env.Listener, maxConnections, health.announce(routes(env, maps, searches, senders, signIns, trail)))
+	alerts := newAlerting(env, maps, searches)
+	server, stopped := env.ServeHTTP(env.Listener, maxConnections, health.announce(routes(env, maps, searches, senders, alerts, signIns, trail)))
+	group.Go(func() error {
+		alerts.Run(ctx)
+		return nil
+	})
 	group.Go(func() error {
 		health.measure(agentCtx, searches.Echo)
 		return nil

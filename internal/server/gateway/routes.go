@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/read/alerting"
 	"github.com/shardlight/shardlight/internal/read/explore"
 	"github.com/shardlight/shardlight/internal/read/loki"
 	"github.com/shardlight/shardlight/internal/read/search"
@@ -23,8 +24,8 @@ import (
 const maxFormBytes = 1 << 20
 
 // routes serves a gateway's HTTP port.
-func routes(env *member.Env, maps *agent.Agent, searches *search.Service, senders *intake.Service, signIns *signin.Service, trail *audit.Log) http.Handler {
-	scoped := scopedRoutes(env, apiRoutes(maps, searches), maps, searches, signIns, trail)
+func routes(env *member.Env, maps *agent.Agent, searches *search.Service, senders *intake.Service, alerts *alerting.Service, signIns *signin.Service, trail *audit.Log) http.Handler {
+	scoped := scopedRoutes(env, apiRoutes(maps, searches, alerts), maps, searches, signIns, trail)
 	ingesting := env.Guard.WrapAndReport(creds.Ingest, member.LetIn(senders), senders.Denied)
 
 	return env.Guard.Wrap(guard.Anyone, web.Public(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -37,10 +38,11 @@ func routes(env *member.Env, maps *agent.Agent, searches *search.Service, sender
 }
 
 // apiRoutes are not yet guarded.
-func apiRoutes(maps *agent.Agent, searches *search.Service) *http.ServeMux {
+func apiRoutes(maps *agent.Agent, searches *search.Service, alerts *alerting.Service) *http.ServeMux {
 	api := http.NewServeMux()
 	searches.Routes(api)
 	loki.Routes(api, searches, explore.Routes(api, searches), settingsOf(maps))
+	alerts.Routes(api)
 	maps.Routes(api)
 	web.Routes(api)
 	api.Handle("GET /api/v1/admin/tokens/revoked", listRevoked(settingsOf(maps)))

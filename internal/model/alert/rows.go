@@ -1,0 +1,170 @@
+package alert
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
+
+const (
+	nameLabel, roleLabel = "alertname", "role"
+	// SummaryAnnotation and LinesAnnotation are in each notice, beside the row's values.
+	SummaryAnnotation, LinesAnnotation = "summary", "lines"
+	// maxTextBytes bounds a label or a value. A longer one is cut.
+	maxTextBytes = 512
+)
+
+var notInLabelName = regexp.MustCompile(`[^a-zA-Z0-9_]`)
+
+// LabelNames returns a different valid label name for each field, and none that is taken.
+func LabelNames(fields []string, taken ...string) []string {
+	names := slices.Clone(taken)
+	for _, field := range fields {
+		name := notInLabelName.ReplaceAllString(field, "_")
+		if name == "" || name[0] <= '9' || name == "_" || strings.HasPrefix(name, "__") {
+			name = "field_" + name
+		}
+		for slices.Contains(names, name) {
+			name += "_"
+		}
+		names = append(names, name)
+	}
+	return names[len(taken):]
+}
+
+// AnswerOf turns the reply to a rule's run into alerts' rows. A reply that is not complete is an error, since
+// a missing shard can take a row away, and can as well make one: of a count that is too low.
+func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer, error) {
+	answer := Answer{At: at, Truncated: reply.Truncated, Datasets: reply.Summary.Datasets, Hints: reply.Summary.Hints}
+	if summary := reply.Summary; summary.Status != api.Complete {
+		return answer, errors.New(Incomplete(summary))
+	}
+	q, err := syntax.Parse(rule.Query)
+	if err != nil {
+		return answer, err
+	}
+	lines, err := syntax.Parse(q.LinesSource())
+	if err != nil {
+		return answer, err
+	}
+	var columns, fields []string
+	for _, function := range reply.Functions {
+		columns = append(columns, strings.TrimRight(function, "()"))
+	}
+	if q.Aggregate != nil && q.GoesByFields() {
+		fields = reply.By
+	}
+	labelNames, valueNames := LabelNames(reply.By, nameLabel, roleLabel, "quoted"), LabelNames(columns, SummaryAnnotation, LinesAnnotation)
+	seen := map[string]bool{}
+	for _, row := range reply.Rows {
+		labels, values := labelsOf(row, reply.By, labelNames), valuesOf(row, reply.Functions, valueNames)
+		if q.Aggregate == nil && values[valueNames[0]] == "0" { // A query with no stats fires if any line matches.
+			continue
+		}
+		group := fingerprint(labels)
+		if seen[group] {
+			return answer, errors.New("two rows are of one group: keep every field that the rows go by")
+		}
+		seen[group] = true
+		labels[nameLabel], labels[roleLabel] = rule.Name, rule.Role
+		link := url.Values{
+			"q": {linesOf(lines, row, fields)}, "dataset": {strings.Join(answer.Datasets, ",")},
+			"from": {at.Add(-time.Duration(rule.Over)).Format(time.RFC3339Nano)}, "to": {at.Format(time.RFC3339Nano)},
+		}
+		answer.Rows = append(answer.Rows, api.Alert{Labels: labels, Values: values, Link: "?" + link.Encode()})
+	}
+	return answer, nil
+}
+
+// Incomplete says what an answer that is not complete lacks.
+func Incomplete(s api.Summary) string {
+	text := fmt.Sprintf("the answer is %s: %d of %d shards are missing", s.Status, len(s.Missing), len(s.Answered)+len(s.Missing))
+	if len(s.Missing) > 0 {
+		text += fmt.Sprintf("; shard %d: %s", s.Missing[0].Shard, s.Missing[0].Reason)
+	}
+	return text
+}
+
+// LabelValue spells a value as in a query if it cannot be a label's as it is: an empty one counts as absent, and all must be UTF-8.
+func LabelValue(value string) (_ string, quoted bool) {
+	if value == "" || !utf8.ValidString(value) {
+		return query.Quote(value), true
+	}
+	return value, false
+}
+
+func labelsOf(row api.Row, fields, names []string) map[string]string {
+	labels := map[string]string{}
+	for i, field := range fields {
+		value, ok := row.By[field]
+		if !ok {
+			continue
+		}
+		value, quoted := LabelValue(value)
+		if quoted {
+			labels["quoted"] = strings.TrimPrefix(labels["quoted"]+","+names[i], ",")
+		}
+		labels[names[i]] = clip(value)
+		if len(value) > maxTextBytes { // Two long values that start alike are still two groups.
+			labels[names[i]] += strconv.FormatUint(xxh3.HashString(value), 16)
+		}
+	}
+	return labels
+}
+
+func valuesOf(row api.Row, functions, names []string) map[string]string {
+	values := map[string]string{}
+	for i, function := range functions {
+		if number := row.Values[function]; number != nil {
+			values[names[i]] = strconv.FormatFloat(*number, 'f', -1, 64)
+		} else if text := row.Texts[function] + strings.Join(row.Lists[function], ", "); text != "" {
+			values[names[i]] = clip(text)
+		}
+	}
+	return values
+}
+
+// clip returns UTF-8 that shares no memory with the text.
+func clip(text string) string {
+	if len(text) > maxTextBytes {
+		return strings.ToValidUTF8(text[:maxTextBytes], "") + "…"
+	}
+	return strings.Clone(strings.ToValidUTF8(text, "\uFFFD"))
+}
+
+// linesOf returns the query for the lines of a row's group. It leaves out a field whose value is too long for a link.
+func linesOf(lines *syntax.Query, row api.Row, fields []string) string {
+	var terms []string
+	for _, field := range fields {
+		name := field
+		if notInLabelName.MatchString(field) || strings.HasPrefix(field, "_") || field < "A" {
+			name = query.Quote(field)
+		}
+		switch value, ok := row.By[field]; {
+		case !ok:
+			terms = append(terms, "-"+name+":*")
+		case len(value) > maxTextBytes:
+		case field == "level": // Levels are grouped in any letter case.
+			terms = append(terms, "level="+query.Quote(value))
+		default:
+			terms = append(terms, name+":="+query.Quote(value))
+		}
+	}
+	if narrowed, err := lines.Narrow(strings.Join(terms, " ")); err == nil && len(terms) > 0 {
+		return narrowed
+	}
+	return lines.Source
+}

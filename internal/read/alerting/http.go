@@ -1,0 +1,144 @@
+package alerting
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+// Routes adds /api/v1/alerts to a mux that is guarded for searching.
+func (s *Service) Routes(mux *http.ServeMux) {
+	mux.Handle("GET /api/v1/alerts", endpoint(func(r *http.Request) (any, *guard.Refusal) { return s.list(guard.PrincipalOf(r.Context())), nil }))
+	mux.Handle("POST /api/v1/alerts", endpoint(s.serveSave))
+	mux.Handle("POST /api/v1/alerts/remove", endpoint(s.serveRemove))
+	mux.Handle("POST /api/v1/alerts/preview", endpoint(s.servePreview))
+}
+
+type endpoint func(*http.Request) (any, *guard.Refusal)
+
+func (serve endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	reply, refused := serve(r)
+	if refused != nil {
+		guard.Refuse(w, r, refused)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(w).Encode(reply) // The client may be gone.
+}
+
+func refusal(status int, format string, args ...any) *guard.Refusal {
+	return &guard.Refusal{Status: status, Text: fmt.Sprintf(format, args...)}
+}
+
+// readRule reads a rule of one of the caller's roles from a form, which may also have some other parameters.
+func (s *Service) readRule(r *http.Request, others ...string) (rule settings.Alert, _ *guard.Refusal) {
+	if err := r.ParseForm(); err != nil || len(r.Form) == 0 {
+		return rule, refusal(http.StatusBadRequest, "give the rule as a form, with Content-Type: application/x-www-form-urlencoded")
+	}
+	audit.EntryOf(r.Context()).Request = r.Form.Encode()
+	known := append([]string{"name", "query", "over", "every", "for", "role"}, others...)
+	for name := range r.Form {
+		if !slices.Contains(known, name) {
+			return rule, refusal(http.StatusBadRequest, "unknown parameter %.40q; the parameters here are: %s", name, strings.Join(known, ", "))
+		}
+	}
+	rule = settings.Alert{Name: r.Form.Get("name"), Query: r.Form.Get("query"), Role: r.Form.Get("role")}
+	for name, span := range map[string]*settings.Span{"over": &rule.Over, "every": &rule.Every, "for": &rule.For} {
+		var err error
+		*span, err = settings.ParseSpan(cmp.Or(r.Form.Get(name), "0"))
+		if err != nil {
+			return rule, refusal(http.StatusBadRequest, "%s: %v", name, err)
+		}
+	}
+	who := guard.PrincipalOf(r.Context())
+	switch {
+	case rule.Role == "" && len(who.Roles) == 1:
+		rule.Role = who.Roles[0]
+	case rule.Role == "":
+		return rule, refusal(http.StatusBadRequest, "say which role owns the rule: %s", strings.Join(who.Roles, ", "))
+	case !owns(who, rule.Role):
+		return rule, refusal(http.StatusForbidden, "you do not have the role %.80q", rule.Role)
+	}
+	return rule.WithDefaults(), nil
+}
+
+func (s *Service) serveSave(r *http.Request) (any, *guard.Refusal) {
+	rule, refused := s.readRule(r, "replace")
+	if refused != nil {
+		return nil, refused
+	}
+	switch r.Form.Get("replace") {
+	case "true":
+		return s.change(r, settings.AlertChange{Action: settings.ReplaceAlert, Rule: rule})
+	case "false", "":
+		return s.change(r, settings.AlertChange{Action: settings.AddAlert, Rule: rule})
+	}
+	return nil, refusal(http.StatusBadRequest, "replace must be true or false")
+}
+
+func (s *Service) serveRemove(r *http.Request) (any, *guard.Refusal) {
+	rule, refused := s.readRule(r)
+	if refused != nil {
+		return nil, refused
+	}
+	return s.change(r, settings.AlertChange{Action: settings.RemoveAlert, Rule: rule})
+}
+
+func (s *Service) change(r *http.Request, change settings.AlertChange) (any, *guard.Refusal) {
+	if change.Action != settings.RemoveAlert { // Control checks it too, but JSON would first mend a query that is not UTF-8.
+		if err := s.config.Settings().CheckAlert(change.Rule); err != nil {
+			return nil, refusal(http.StatusBadRequest, "the rule cannot run: %v", err)
+		}
+	}
+	reply, err := s.config.Control(r.Context(), &msg.Admin{Operation: msg.ChangeAlertOperation, Request: encode(change)})
+	if err != nil {
+		return nil, refusal(http.StatusServiceUnavailable, "control cannot be reached, so the change may not have been made; it is safe to repeat")
+	}
+	if reply.Status != http.StatusOK {
+		var failure api.Error
+		_ = json.Unmarshal(reply.Body, &failure) // The status says enough.
+		return nil, refusal(reply.Status, "%s", failure.Error)
+	}
+	return json.RawMessage(reply.Body), nil
+}
+
+func (s *Service) servePreview(r *http.Request) (any, *guard.Refusal) {
+	rule, refused := s.readRule(r, "from", "timeout")
+	if refused != nil {
+		return nil, refused
+	}
+	past, pastOK := api.ParseDuration(cmp.Or(r.Form.Get("from"), "1d"))
+	timeout, timeoutOK := api.ParseDuration(cmp.Or(r.Form.Get("timeout"), "30s"))
+	if !pastOK || !timeoutOK || timeout == 0 || timeout > maxPreviewTime {
+		return nil, refusal(http.StatusBadRequest, "from must be a duration before now, such as 6h, and timeout one of at most %v", maxPreviewTime)
+	}
+	if err := s.config.Settings().CheckAlert(rule); err != nil {
+		return nil, refusal(http.StatusBadRequest, "the rule cannot run: %v", err)
+	}
+	select {
+	case s.previews <- struct{}{}:
+		defer func() { <-s.previews }()
+	default:
+		return nil, refusal(http.StatusServiceUnavailable, "the gateway is making %d other previews; try again shortly", maxPreviews)
+	}
+	ctx, cancel := context.WithTimeout(audit.Unrecorded(r.Context()), timeout)
+	defer cancel()
+	reply, err := s.preview(ctx, rule, past)
+	if err != nil {
+		return nil, refusal(http.StatusServiceUnavailable, "the rule cannot be evaluated: %v", err)
+	}
+	entry := audit.EntryOf(r.Context())
+	entry.Query, entry.From, entry.To = rule.Query, reply.From, reply.To
+	return reply, nil
+}

@@ -1,0 +1,89 @@
+package alerting
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/model/alert"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
+
+// owns reports whether somebody may see and change a role's rules.
+func owns(who guard.Principal, role string) bool { return who.All || slices.Contains(who.Roles, role) }
+
+// rolesOf returns the roles that somebody may make rules for, their own first.
+func rolesOf(who guard.Principal, all settings.Set) []string {
+	roles := []string{}
+	for _, role := range slices.Concat(who.Roles, []string{settings.SearchRole}, settings.Roles.Names(all)) {
+		if !owns(who, role) || slices.Contains(roles, role) {
+			continue
+		}
+		if access := settings.AccessOf(all, role); access.All || len(access.Read) > 0 {
+			roles = append(roles, role)
+		}
+	}
+	return roles
+}
+
+// list answers from the gateway's own copies, so it works while control is down.
+func (s *Service) list(who guard.Principal) api.Alerts {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readSettings()
+	reply := api.Alerts{Rules: []api.AlertStatus{}, Roles: rolesOf(who, s.settings)}
+	for _, key := range slices.Sorted(maps.Keys(s.rules)) {
+		if rule := s.rules[key]; owns(who, rule.Role) {
+			reply.Rules = append(reply.Rules, s.statusOf(*rule, who.Access))
+		}
+	}
+	if notify := s.settings.Notify(); notify.Alertmanager == "" && notify.Webhook == "" {
+		reply.Warnings = append(reply.Warnings, "Nobody is told of alerts, since the settings have no receiver under notify.")
+	}
+	if s.cutOff() {
+		reply.Warnings = append(reply.Warnings, "Control cannot be reached. Rules go on running, but cannot be changed, and the states of other gateways' rules may be old.")
+	}
+	return reply
+}
+
+func (s *Service) statusOf(rule settings.Alert, access settings.Access) api.AlertStatus {
+	state := &s.entries[rule.Key()].state
+	status := api.AlertStatus{
+		AlertRule: api.AlertRule{Name: rule.Name, Query: rule.Query, Over: rule.Over.String(), Every: rule.Every.String(), For: rule.For.String(), Role: rule.Role},
+		InFile:    s.settings.AlertInFile(rule), Alerts: []api.Alert{},
+		Evaluated: state.Evaluated, Error: state.Error, NotifyError: cmp.Or(state.NotifyErrors[:]...),
+	}
+	if len(s.gateways) > 0 {
+		status.Gateway, _, _ = strings.Cut(alert.Ranked(s.gateways, rule.Key())[0], " ")
+	}
+	// The role may have lost a dataset since the last answer.
+	readable := len(settings.Without(state.Datasets, access.MayRead)) == 0
+	if readable {
+		status.Hints = state.Hints
+	}
+	has := map[api.AlertState]bool{}
+	for _, a := range state.Alerts {
+		if !a.IsFailure() {
+			has[a.State] = true
+		}
+		if a.State != api.AlertResolved && (readable || a.IsFailure()) {
+			status.Alerts = append(status.Alerts, a.Alert)
+		}
+	}
+	switch {
+	case has[api.AlertFiring]:
+		status.State = api.AlertFiring
+	case state.Failing():
+		status.State = api.AlertFailing
+	case has[api.AlertPending]:
+		status.State = api.AlertPending
+	case state.Evaluated.IsZero():
+		status.State = api.AlertNew
+	default:
+		status.State = api.AlertInactive
+	}
+	return status
+}

@@ -1,0 +1,249 @@
+// Package alerting runs a cluster's alert rules on its gateways.
+//
+// Every gateway has a copy of every rule's state, which it exchanges with the controller each second (sync.go).
+// The reply lists the gateways that are doing so. Each rule is run by one of them, chosen by a hash, which also sends
+// its notices (run.go, notify.go). When that gateway goes, the next carries on from its copy.
+//
+// A gateway that cannot reach the controller cannot tell who else is alive. It then also runs the rules for which it is next
+// in line. Notices may so come twice, and the states are merged afterwards. journal/alert-rules.md has the reasons.
+package alerting
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/alert"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const tickInterval = 200 * time.Millisecond
+
+// Config connects a Service to its gateway.
+type Config struct {
+	// Name and URL are the gateway's.
+	Name, URL string
+	Settings  func() settings.Set
+	// Now returns the cluster's time, in Unix nanoseconds.
+	Now func() int64
+	// Query answers a query with a role's access.
+	Query func(ctx context.Context, role, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error)
+	// Strain says how much other searches are waiting, from 0 to 1.
+	Strain func() float64
+	// Control puts a request to the controller.
+	Control func(context.Context, *msg.Admin) (*msg.AdminReply, error)
+	// Post sends a notice. It is the function Post, but in tests.
+	Post    func(ctx context.Context, address string, body []byte) error
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Service is one gateway's part in alerting.
+type Service struct {
+	config        Config
+	runs, notices *prometheus.CounterVec
+	previews      chan struct{}
+	wake          chan struct{}
+	tasks         sync.WaitGroup
+
+	mu sync.Mutex
+	// rules are those of settings. They and entries are by settings.Alert.Key.
+	settings settings.Set
+	rules    map[string]*settings.Alert
+	entries  map[string]*entry
+	// gateways is the controller's last list, and synced when it came, or else when the service started.
+	gateways []string
+	synced   time.Time
+	cursor   alert.Cursor
+	ticked   time.Time
+	// running has the role of each run that holds a slot.
+	running []string
+	sending [alert.Receivers]int
+}
+
+// entry is a gateway's copy of one rule's state, and its own work on it.
+type entry struct {
+	state alert.State
+	// base is the version that the board last had. The board lacks the edits after the first shared ones.
+	base          uint64
+	edits, shared int
+	changedAt     time.Time
+	// rank is the gateway's place in line for the rule, from 0. It is -1 if there is no list of gateways.
+	rank int
+
+	// soundAt is when the rule last ran well, or became this gateway's to run. It is zero while it is another's.
+	soundAt    time.Time
+	run        attempt
+	deliveries [alert.Receivers]attempt
+}
+
+// attempt is the progress of something that is tried until it works, one try at a time.
+type attempt struct {
+	underWay       bool
+	began, retryAt time.Time
+	failures       int
+}
+
+func (a *attempt) mayBegin() bool { return !a.underWay && !time.Now().Before(a.retryAt) }
+
+func (a *attempt) begin() { a.underWay, a.began = true, time.Now() }
+
+// end makes the next try wait for 1 to 16 s, if this one failed.
+func (a *attempt) end(err error) {
+	a.underWay = false
+	if err == nil {
+		a.failures = 0
+		return
+	}
+	a.retryAt = time.Now().Add(time.Second << min(a.failures, 4))
+	a.failures++
+}
+
+func (e *entry) edited() {
+	e.edits++
+	e.changedAt = time.Now()
+}
+
+// New returns a service that does nothing until Run.
+func New(config Config) *Service {
+	metrics := promauto.With(config.Metrics)
+	s := &Service{
+		config: config, entries: map[string]*entry{}, synced: time.Now(), ticked: time.Now(),
+		wake: make(chan struct{}, 1), previews: make(chan struct{}, maxPreviews),
+		runs: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlight_alert_runs_total", Help: "Runs of alert rules at this gateway, by outcome: done or failed.",
+		}, []string{"outcome"}),
+		notices: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlight_alert_notices_total", Help: "Tries at sending alerts to a receiver, by outcome: done or failed.",
+		}, []string{"receiver", "outcome"}),
+	}
+	for _, outcome := range []string{done, failed} {
+		s.runs.WithLabelValues(outcome)
+		for to := range alert.Receivers {
+			s.notices.WithLabelValues(to.String(), outcome)
+		}
+	}
+	return s
+}
+
+const done, failed = "done", "failed"
+
+func outcomeOf(err error) string {
+	if err != nil {
+		return failed
+	}
+	return done
+}
+
+// Run works until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	defer noticeClient.CloseIdleConnections()
+	defer s.tasks.Wait()
+	s.tasks.Go(func() { s.keepInSync(ctx) })
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		s.tick(ctx)
+		select {
+		case <-ticker.C:
+		case <-s.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// update makes a change under the lock, and has a tick follow.
+func (s *Service) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Service) now() time.Time { return time.Unix(0, s.config.Now()).UTC() }
+
+// id tells the gateway from others, which may have its name.
+func (s *Service) id() string { return s.config.Name + " " + s.config.URL }
+
+// cutOff reports whether the controller has been out of reach for longer than an election takes.
+func (s *Service) cutOff() bool { return time.Since(s.synced) > alert.Absence }
+
+// tick starts whatever is due.
+func (s *Service) tick(ctx context.Context) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readSettings()
+	if time.Since(s.ticked) > alert.Absence {
+		// The process has been paused, and others have run its rules. Like a new one, it first tries to learn what they found.
+		s.synced = time.Now()
+		s.setGateways(nil)
+	}
+	s.ticked = time.Now()
+	if len(s.entries) == 0 {
+		return
+	}
+	now, revision, notify, cutOff := s.now(), s.settings.Latest(), s.settings.Notify(), s.cutOff()
+	var due []*entry
+	for key, e := range s.entries {
+		if s.rules[key] == nil && time.Since(e.changedAt) > alert.Memory {
+			delete(s.entries, key)
+			continue
+		}
+		if ours := e.rank == 0 || cutOff && e.rank <= 1; !ours {
+			e.soundAt = time.Time{}
+			continue
+		}
+		if e.soundAt.IsZero() {
+			e.soundAt = time.Now()
+		}
+		if e.state.Follow(s.rules[key], revision, now) {
+			e.soundAt, e.run.retryAt = time.Now(), time.Time{}
+			e.edited()
+		}
+		if time.Since(e.soundAt) > e.state.Patience() && e.state.Fail(now) {
+			s.config.Log.Warn("an alert rule cannot be evaluated", "rule", key, "error", e.state.Error)
+			e.edited()
+		}
+		if e.state.Forget(notify) {
+			e.edited()
+		}
+		s.startDeliveries(ctx, e, notify)
+		if _, isDue := e.state.Due(now); isDue && e.run.mayBegin() {
+			due = append(due, e)
+		}
+	}
+	s.startRuns(ctx, due, now)
+}
+
+// readSettings gives each rule an entry.
+func (s *Service) readSettings() {
+	current := s.config.Settings()
+	if current.Equal(s.settings) {
+		return
+	}
+	s.settings, s.rules = current, map[string]*settings.Alert{}
+	revision := current.Latest()
+	for _, rule := range current.Alerts() {
+		s.rules[rule.Key()] = &rule
+		if s.entries[rule.Key()] == nil {
+			s.addEntry(rule.Key()).state = alert.State{Rule: rule, Revision: revision}
+		}
+	}
+}
+
+func (s *Service) addEntry(key string) *entry {
+	s.entries[key] = &entry{rank: s.rankFor(key), changedAt: time.Now()}
+	return s.entries[key]
+}
+
+func (s *Service) rankFor(key string) int { return slices.Index(alert.Ranked(s.gateways, key), s.id()) }

@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/cluster/agent"
+	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/read/alerting"
+	"github.com/shardlight/shardlight/internal/read/search"
+)
+
+// alertCaller gives all rules and previews one share of the searches between them, which is what one engineer has.
+const alertCaller = "alert rules"
+
+func newAlerting(env *member.Env, maps *agent.Agent, searches *search.Service) *alerting.Service {
+	current := settingsOf(maps)
+	return alerting.New(alerting.Config{
+		Name: env.Name, URL: publicURL(env), Log: env.Log, Metrics: env.Metrics,
+		Settings: current, Now: searches.Now, Strain: searches.Strain, Control: maps.AskController, Post: alerting.Post,
+		Query: func(ctx context.Context, role, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error) {
+			return searches.Evaluate(guard.AsRole(ctx, current(), role, alertCaller), query, from, to, timeout)
+		},
+	})
+}

@@ -2,18 +2,6 @@ package api
 
 import "time"
 
-// AlertRule is a query that the cluster runs again and again. It fires an alert for each row. The durations are as ParseDuration reads them.
-type AlertRule struct {
-	Name  string `json:"name"`
-	Query string `json:"query"`
-	// Over is the range of each run, Every the time between runs, and For how long a row must last before it fires.
-	Over  string `json:"over"`
-	Every string `json:"every"`
-	For   string `json:"for"`
-	// Role owns the rule, which reads that role's datasets.
-	Role string `json:"role"`
-}
-
 // AlertState is that of a rule, or of one of its alerts.
 type AlertState string
 
@@ -46,9 +34,16 @@ type Alert struct {
 	Link string `json:"link"`
 }
 
-// AlertStatus is a rule, and what it last found.
-type AlertStatus struct {
-	AlertRule
+// AlertRule is a query that the cluster runs again and again. It fires an alert for each row. The durations are as ParseDuration reads them.
+type AlertRule struct {
+	Name  string `json:"name"`
+	Query string `json:"query"`
+	// Over is the range of each run, Every the time between runs, and For how long a row must last before it fires.
+	Over  string `json:"over"`
+	Every string `json:"every"`
+	For   string `json:"for"`
+	// Role owns the rule, which reads that role's datasets.
+	Role string `json:"role"`
 	// InFile says that the rule is in the settings file, and can be changed only there.
 	InFile bool       `json:"in_file"`
 	State  AlertState `json:"state"`
@@ -64,7 +59,7 @@ type AlertStatus struct {
 
 // Alerts is the reply of GET /api/v1/alerts.
 type Alerts struct {
-	Rules []AlertStatus `json:"rules"`
+	Rules []AlertRule `json:"rules"`
 	// Roles are those for which the caller may make rules.
 	Roles    []string `json:"roles"`
 	Warnings []string `json:"warnings,omitempty"`

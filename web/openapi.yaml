@@ -332,6 +332,82 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/AdminReply"}}}
         default: {$ref: "#/components/responses/Refused"}
 
+  /api/v1/alerts:
+    get:
+      operationId: alerts
+      summary: List the alert rules of the caller's roles, with their states
+      responses:
+        "200":
+          description: The rules, by role and name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Alerts"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: saveAlert
+      summary: Make or change a role's own alert rule
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              required: [name, query]
+              properties:
+                name: {type: string}
+                query: {type: string}
+                over: {type: string, default: 5m}
+                every: {type: string, description: "By default 1m, or over if that is less."}
+                for: {type: string, default: 0s}
+                role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
+                replace: {type: boolean, default: false, description: "Without it, a different rule of that name gets 409."}
+      responses:
+        "200":
+          description: The rule is saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AdminReply"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /api/v1/alerts/remove:
+    post:
+      operationId: removeAlert
+      summary: Remove a role's own alert rule, and resolve its alerts
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string}
+                role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
+      responses:
+        "200":
+          description: The rule is removed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AdminReply"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /api/v1/alerts/preview:
+    post:
+      operationId: previewAlert
+      summary: Say when a rule would have fired
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema:
+              type: object
+              required: [query]
+              properties:
+                name: {type: string}
+                query: {type: string}
+                over: {type: string, default: 5m}
+                every: {type: string, description: "By default 1m, or over if that is less."}
+                for: {type: string, default: 0s}
+                role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
+                from: {type: string, default: 1d, description: How far back to go.}
+                timeout: {type: string, default: 30s, description: At most 1m. The preview goes as far back as it can in this time.}
+      responses:
+        "200":
+          description: The alerts, latest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlertPreview"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /api/v1/me:
     get:
       operationId: me
@@ -824,9 +900,56 @@ components:
       properties:
         changes: {type: array, items: {$ref: "#/components/schemas/SettingChange"}}
         deletes: {type: array, items: {type: string}, description: "Which lines the changes delete, in words."}
-        hides: {type: array, items: {type: string}, description: "Which tokens, groups and roles stop seeing which lines, in words."}
+        hides: {type: array, items: {type: string}, description: "Which tokens, groups, roles and alerts stop seeing which lines, in words."}
+        notes: {type: array, items: {type: string}, description: "What becomes of the alert rules that were made in the page, in words."}
         warning: {type: string, description: "In a preview, why the changes may delete more, if they may."}
         applied: {type: boolean, description: "False if the request had no confirm, and so changed nothing."}
+    Alerts:
+      type: object
+      required: [rules, roles]
+      properties:
+        rules: {type: array, items: {$ref: "#/components/schemas/AlertRule"}}
+        roles: {type: array, items: {type: string}, description: Those for which the caller may make rules.}
+        warnings: {type: array, items: {type: string}}
+    AlertRule:
+      type: object
+      required: [name, query, over, every, for, role, in_file, state, alerts]
+      properties:
+        name: {type: string}
+        query: {type: string}
+        over: {type: string}
+        every: {type: string}
+        for: {type: string}
+        role: {type: string}
+        in_file: {type: boolean, description: "The rule is in the settings file, and can be changed only there."}
+        state: {type: string, enum: [new, inactive, pending, firing, failing]}
+        alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
+        evaluated: {type: string, format: date-time, description: The end of the last range that had a complete answer.}
+        gateway: {type: string, description: Where the rule runs.}
+        error: {type: string, description: Why the last run failed.}
+        notify_error: {type: string, description: Why a notice is still to be delivered.}
+        hints: {type: array, items: {$ref: "#/components/schemas/Hint"}}
+    Alert:
+      type: object
+      required: [state, labels, since, link]
+      properties:
+        state: {type: string, enum: [pending, firing, resolved]}
+        labels: {type: object, additionalProperties: {type: string}, description: "The rule's name and role, and the row's group."}
+        values: {type: object, additionalProperties: {type: string}, description: "The row's other columns, when it was last seen."}
+        since: {type: string, format: date-time, description: When the row appeared.}
+        fired: {type: string, format: date-time}
+        resolved: {type: string, format: date-time}
+        link: {type: string, description: "The row's lines, relative to the web page."}
+    AlertPreview:
+      type: object
+      required: [alerts, from, to, step]
+      properties:
+        alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        step: {type: string, description: The time between the runs.}
+        warnings: {type: array, items: {type: string}, description: How the preview falls short of what was asked.}
+        hints: {type: array, items: {$ref: "#/components/schemas/Hint"}}
     SettingChange:
       type: object
       required: [setting]

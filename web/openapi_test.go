@@ -69,6 +69,7 @@ func TestSchemasMatchTheGoTypes(t *testing.T) {
 		api.Line{}, api.Trailer{}, api.Count{}, api.Statistics{}, api.Patterns{}, api.Fields{}, api.Error{}, api.Accepted{}, api.IngestInfo{},
 		api.Cluster{}, api.AdminRequest{}, api.AdminReply{}, api.Settings{}, api.ApplyReply{}, api.DeleteRequest{}, highlight.Term{},
 		api.Me{}, api.SignInOffer{}, api.SignInProof{}, api.SignInToken{}, api.SavedSearches{},
+		api.Alerts{}, api.AlertPreview{},
 	} {
 		typ := reflect.TypeOf(value)
 		compare(typ, doc.Components.Schemas[typ.Name()].Value)
@@ -186,6 +187,13 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 
 	c.check(ok, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*","from":"1h"}`)
 	c.check(bad, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*"}`)
+
+	const form = "application/x-www-form-urlencoded"
+	c.check(ok, http.MethodPost, "/api/v1/alerts", form, "name=Any&query=one")
+	c.check(bad, http.MethodPost, "/api/v1/alerts", form, "name=Any&query=(")
+	c.check(ok, http.MethodPost, "/api/v1/alerts/preview", form, "query=one&from=5m")
+	c.check(ok, http.MethodGet, "/api/v1/alerts", "", "")
+	c.check(ok, http.MethodPost, "/api/v1/alerts/remove", form, "name=Any")
 
 	page := c.read(ok, "search", "q=*&from=1h&to=now&newest=1&order=desc&timeout=1m&trace=true")
 	c.read(ok, "search", "q=*&newest=1&order=desc&cursor="+page.Next)

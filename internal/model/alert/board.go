@@ -26,6 +26,14 @@ type Record struct {
 	// Version is a hash of State. Base, in an offer, is the version that the gateway last had from the board.
 	Version uint64 `json:"version"`
 	Base    uint64 `json:"base,omitempty"`
+	// Generation counts the versions that led to this one, on any board.
+	Generation uint64 `json:"generation"`
+	// Restored marks an unchanged copy from an earlier board. It may be stale, so any later generation replaces it with no Merge.
+	Restored bool `json:"restored,omitempty"`
+}
+
+func (r Record) replaces(old Record) bool {
+	return old.Version == r.Base || old.Version == r.Version || old.Restored && old.Generation < r.Generation
 }
 
 // Offer is a gateway's side of an exchange: the states that it has changed.
@@ -43,7 +51,7 @@ type Cursor struct {
 
 // Update is the board's side of an exchange.
 type Update struct {
-	// Gateways are those that run rules, sorted.
+	// Gateways are those that run rules, sorted. A new board lists none until all have had time to find it.
 	Gateways []string `json:"gateways"`
 	// Accepted has the keys of the offered records that the board took.
 	Accepted []string `json:"accepted,omitempty"`
@@ -56,6 +64,7 @@ type Update struct {
 // Board passes states between gateways, by compare-and-swap. It is only in the controller's memory: a new one is filled by the gateways.
 type Board struct {
 	cursor   Cursor
+	began    time.Time
 	records  map[string]*posted
 	gateways map[string]time.Time // when each last made an exchange
 }
@@ -67,8 +76,8 @@ type posted struct {
 }
 
 // NewBoard takes a number that no other board has had.
-func NewBoard(id uint64) *Board {
-	return &Board{cursor: Cursor{Board: id}, records: map[string]*posted{}, gateways: map[string]time.Time{}}
+func NewBoard(id uint64, now time.Time) *Board {
+	return &Board{cursor: Cursor{Board: id}, began: now, records: map[string]*posted{}, gateways: map[string]time.Time{}}
 }
 
 // Exchange takes each offered record that follows from the board's own. For any other, the gateway gets the board's, to Merge.
@@ -81,13 +90,16 @@ func (b *Board) Exchange(offer Offer, now time.Time) Update {
 	}
 	accepted := map[string]bool{}
 	for _, r := range offer.Records {
-		if old := b.records[r.Key]; old == nil || old.Version == r.Base || old.Version == r.Version {
+		if old := b.records[r.Key]; old == nil || r.replaces(old.Record) {
 			b.records[r.Key], accepted[r.Key] = &posted{Record: r, at: now}, true
 		}
 		b.cursor.Position++
 		b.records[r.Key].position = b.cursor.Position
 	}
-	update := Update{Gateways: slices.Sorted(maps.Keys(b.gateways)), Accepted: slices.Sorted(maps.Keys(accepted)), Cursor: b.cursor}
+	update := Update{Accepted: slices.Sorted(maps.Keys(accepted)), Cursor: b.cursor}
+	if now.Sub(b.began) >= Absence {
+		update.Gateways = slices.Sorted(maps.Keys(b.gateways))
+	}
 	var unread []*posted
 	for key, p := range b.records {
 		if p.position > offer.Cursor.Position && !accepted[key] {

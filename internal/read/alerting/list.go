@@ -34,7 +34,7 @@ func (s *Service) list(who guard.Principal) api.Alerts {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.readSettings()
-	reply := api.Alerts{Rules: []api.AlertStatus{}, Roles: rolesOf(who, s.settings)}
+	reply := api.Alerts{Rules: []api.AlertRule{}, Roles: rolesOf(who, s.settings)}
 	for _, key := range slices.Sorted(maps.Keys(s.rules)) {
 		if rule := s.rules[key]; owns(who, rule.Role) {
 			reply.Rules = append(reply.Rules, s.statusOf(*rule, who.Access))
@@ -49,11 +49,11 @@ func (s *Service) list(who guard.Principal) api.Alerts {
 	return reply
 }
 
-func (s *Service) statusOf(rule settings.Alert, access settings.Access) api.AlertStatus {
+func (s *Service) statusOf(rule settings.Alert, access settings.Access) api.AlertRule {
 	state := &s.entries[rule.Key()].state
-	status := api.AlertStatus{
-		AlertRule: api.AlertRule{Name: rule.Name, Query: rule.Query, Over: rule.Over.String(), Every: rule.Every.String(), For: rule.For.String(), Role: rule.Role},
-		InFile:    s.settings.AlertInFile(rule), Alerts: []api.Alert{},
+	status := api.AlertRule{
+		Name: rule.Name, Query: rule.Query, Over: rule.Over.String(), Every: rule.Every.String(), For: rule.For.String(), Role: rule.Role,
+		InFile: s.settings.AlertInFile(rule), Alerts: []api.Alert{},
 		Evaluated: state.Evaluated, Error: state.Error, NotifyError: cmp.Or(state.NotifyErrors[:]...),
 	}
 	if len(s.gateways) > 0 {

@@ -71,15 +71,17 @@ type Service struct {
 // entry is a gateway's copy of one rule's state, and its own work on it.
 type entry struct {
 	state alert.State
-	// base is the version that the board last had. The board lacks the edits after the first shared ones.
-	base          uint64
-	edits, shared int
-	changedAt     time.Time
+	// base and generation are those of the record that a board last had. It lacks the edits after the first shared ones.
+	board, base, generation uint64
+	edits, shared           int
+	changedAt               time.Time
 	// rank is the gateway's place in line for the rule, from 0. It is -1 if there is no list of gateways.
 	rank int
 
 	// soundAt is when the rule last ran well, or became this gateway's to run. It is zero while it is another's.
-	soundAt    time.Time
+	soundAt time.Time
+	// firstRun is the time of the latest run that was due when it became so.
+	firstRun   time.Time
 	run        attempt
 	deliveries [alert.Receivers]attempt
 }
@@ -204,7 +206,7 @@ func (s *Service) tick(ctx context.Context) {
 			continue
 		}
 		if e.soundAt.IsZero() {
-			e.soundAt = time.Now()
+			e.soundAt, e.firstRun = time.Now(), alert.LatestRun(e.state.Rule, now)
 		}
 		if e.state.Follow(s.rules[key], revision, now) {
 			e.soundAt, e.run.retryAt = time.Now(), time.Time{}
@@ -217,8 +219,12 @@ func (s *Service) tick(ctx context.Context) {
 		if e.state.Forget(notify) {
 			e.edited()
 		}
-		s.startDeliveries(ctx, e, notify)
-		if _, isDue := e.state.Due(now); isDue && e.run.mayBegin() {
+		_, isDue := e.state.Due(now)
+		// A copy that has just been taken over may still have an alert which the last gateway has resolved. To repeat that would page again.
+		if stale := isDue && e.state.Error == "" && e.state.Evaluated.Before(e.firstRun); !stale {
+			s.startDeliveries(ctx, e, notify)
+		}
+		if isDue && e.run.mayBegin() {
 			due = append(due, e)
 		}
 	}

@@ -41,23 +41,18 @@ func (s *Service) exchange(ctx context.Context) (more bool) {
 		return false
 	}
 	s.update(func() {
-		if update.Cursor.Board != s.cursor.Board { // A new controller knows nothing.
-			for _, e := range s.entries {
-				if e.base != 0 {
-					e.edits++
-				}
-			}
-		}
+		s.cursor, s.synced = update.Cursor, time.Now()
 		for i, r := range offer.Records {
-			if _, accepted := slices.BinarySearch(update.Accepted, r.Key); accepted && s.entries[r.Key] != nil {
-				s.entries[r.Key].base, s.entries[r.Key].shared = r.Version, edits[i]
+			_, accepted := slices.BinarySearch(update.Accepted, r.Key)
+			if e := s.entries[r.Key]; accepted && e != nil {
+				e.board, e.base, e.generation, e.shared = s.cursor.Board, r.Version, r.Generation, edits[i]
 			}
 		}
 		for _, r := range update.Records {
 			s.take(r)
 		}
-		s.cursor, s.synced = update.Cursor, time.Now()
-		if !update.More || s.gateways != nil { // A new gateway runs no rule before it has all the states.
+		// A new gateway runs no rule before it has all the states.
+		if len(update.Gateways) > 0 && (!update.More || s.gateways != nil) {
 			s.setGateways(update.Gateways)
 		}
 	})
@@ -71,7 +66,7 @@ func (s *Service) offer() (offer alert.Offer, edits []int, more bool) {
 	offer = alert.Offer{Gateway: s.id(), Cursor: s.cursor}
 	size := 0
 	for key, e := range s.entries {
-		if e.edits == e.shared {
+		if e.edits == e.shared && (e.board == s.cursor.Board || e.generation == 0) {
 			continue
 		}
 		if size >= alert.ExchangeBytes {
@@ -79,7 +74,11 @@ func (s *Service) offer() (offer alert.Offer, edits []int, more bool) {
 		}
 		state := encode(e.state)
 		size += len(state)
-		offer.Records = append(offer.Records, alert.Record{Key: key, State: state, Version: xxh3.Hash(state), Base: e.base})
+		r := alert.Record{Key: key, State: state, Version: xxh3.Hash(state), Base: e.base, Generation: e.generation + 1}
+		if e.edits == e.shared {
+			r.Version, r.Generation, r.Restored = e.base, e.generation, true
+		}
+		offer.Records = append(offer.Records, r)
 		edits = append(edits, e.edits)
 	}
 	return offer, edits, false
@@ -97,6 +96,9 @@ func (s *Service) take(r alert.Record) {
 	case e == nil:
 		e = s.addEntry(r.Key)
 	case e.base == r.Version:
+		e.board = s.cursor.Board
+		return
+	case r.Restored && r.Generation < e.generation:
 		return
 	case e.edits != e.shared:
 		state = alert.Merge(e.state, state)
@@ -104,7 +106,8 @@ func (s *Service) take(r alert.Record) {
 	if state.Error == "" && state.Evaluated.After(e.state.Evaluated) {
 		e.soundAt = time.Time{} // Another gateway has run it well.
 	}
-	e.state, e.base, e.changedAt = state, r.Version, time.Now()
+	e.state, e.changedAt = state, time.Now()
+	e.board, e.base, e.generation = s.cursor.Board, r.Version, r.Generation
 }
 
 func (s *Service) setGateways(gateways []string) {

@@ -24,7 +24,7 @@ function switchTheme() {
 
 export class Header {
   #health = h('span', 'dot');
-  #tabs = [this.#tab('search', 'Search'), this.#tab('cluster', 'Cluster')];
+  #tabs = [this.#tab('search', 'Search'), this.#tab('cluster', 'Cluster'), this.#tab('alerts', 'Alerts')];
   #zone = h('button', { type: 'button', class: 'button quiet zone' });
   #signOut = button('Sign out', leave, { icon: 'leave', class: 'quiet collapses' });
 

@@ -1,5 +1,6 @@
 // Starts the page.
 
+import { AlertsView } from '../alerts/view.js';
 import { ClusterView } from '../cluster/view.js';
 import { everyRead } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
@@ -16,26 +17,29 @@ const cluster = new ClusterView((status) => {
   header.showHealth(status);
   if (status) search.datasets.offer((status.datasets ?? []).map(({ name }) => name));
 });
-document.body.append(header.element, h('main', {}, search.element, cluster.element));
+const alerts = new AlertsView();
+document.body.append(header.element, h('main', {}, search.element, cluster.element, alerts.element));
 
 /** @param {Set<string>} [changed] absent for everything */
 function show(changed) {
-  const onCluster = state.view === 'cluster';
-  fill(/** @type {Element} */ (document.querySelector('title')), onCluster ? 'Cluster · ' : state.q && `${state.q} · `, 'Shardlight');
+  const onCluster = state.view === 'cluster', onAlerts = state.view === 'alerts';
+  fill(/** @type {Element} */ (document.querySelector('title')), onCluster ? 'Cluster · ' : onAlerts ? 'Alerts · ' : state.q && `${state.q} · `, 'Shardlight');
   header.update();
   everyRead.dataset = state.dataset;
   search.datasets.update();
-  search.element.hidden = onCluster;
+  search.element.hidden = onCluster || onAlerts;
+  alerts.element.hidden = !onAlerts;
+  alerts.watch();
   cluster.element.hidden = !onCluster;
   if (!changed || changed.has('view')) cluster.watch();
-  if (!onCluster) search.update(changed);
+  if (!search.element.hidden) search.update(changed);
 }
 
 addEventListener('keydown', (event) => {
   const typing = event.target instanceof Element && event.target.matches('input, textarea, select');
   if (typing || event.ctrlKey || event.metaKey || event.altKey || document.querySelector('dialog[open], .menu:popover-open')) return;
   if (event.key === '?') showHelp();
-  else if (state.view === 'cluster' || !search.handleKey(event)) return;
+  else if (search.element.hidden || !search.handleKey(event)) return;
   event.preventDefault();
 });
 

@@ -4,7 +4,7 @@ import { recall, remember } from '../lib/stored.js';
 
 /**
  * @typedef {object} State
- * @property {string} view "search" or "cluster"
+ * @property {string} view "search", "cluster" or "alerts"
  * @property {string} q
  * @property {string} dataset the datasets to read, with commas between; empty is all that may be read
  * @property {string} from

@@ -1,6 +1,8 @@
-// Spells the Prometheus scrape job and rules that alert on the present query.
+// Offers an alert rule for the present query, and spells the scrape job and rules with which Prometheus would do the same.
 
-import { link, state } from '../app/state.js';
+import { ruleEditor } from '../alerts/editor.js';
+import { newRule } from '../alerts/view.js';
+import { go, link, state } from '../app/state.js';
 import { ask, messageOf, Refusal } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { spellName } from '../lib/filters.js';
@@ -119,7 +121,10 @@ async function recipe(q, from) {
   const { lines = q, groups: named = [], hints = [] } = await ask('parse', { q });
   if (hints.length > 0) throw new Refusal(400, { error: `${hints[0].message} To alert on the text as it is, put it in quotes.` });
   const groups = named.map(({ field, label }) => ({ field, label: scrapedName(label) }));
+  const { roles } = await ask('alerts', null);
   return [
+    ruleEditor({ ...newRule, query: q }, roles, () => go({ view: 'alerts' })),
+    h('h2', {}, 'Or alert from Prometheus'),
     h('p', {}, 'Prometheus runs the query at each scrape. An answer that is not complete fails the scrape, so the second rule pages for missing shards. ',
       'The third warns if the query gets a hint, as of a field that no line has.'),
     block('For prometheus.yml', 'the scrape job', scrapeJob(q, from)),
@@ -129,9 +134,9 @@ async function recipe(q, from) {
 async function showAlert() {
   const asked = state.q, from = state.to === '' && parseDuration(state.from) > 0 ? state.from : usualRange;
   const content = await recipe(asked.trim() || '*', from).catch((error) => [
-    h('p', {}, h('strong', {}, error instanceof Refusal && error.status === 400 ? 'Correct the query first. A probe would refuse it.' : 'The query could not be checked.')),
+    h('p', {}, h('strong', {}, error instanceof Refusal && error.status === 400 ? 'Correct the query first. An alert would refuse it.' : 'The query could not be checked.')),
     h('p', {}, messageOf(error))]);
   if (state.q === asked && !document.querySelector('dialog.alert-recipe')) dialog('Alert on this query', 'stack-body alert-recipe', ...content);
 }
 
-export const alertButton = () => button('Alert', showAlert, { icon: 'bell', class: 'quiet collapses', title: 'Alert on this query, with Prometheus' });
+export const alertButton = () => button('Alert', showAlert, { icon: 'bell', class: 'quiet collapses', title: 'Alert on this query' });

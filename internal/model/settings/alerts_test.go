@@ -1,0 +1,89 @@
+package settings
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func withFile(s Set, text string) (Set, error) {
+	file, err := ParseFile(text)
+	if err != nil {
+		return s, err
+	}
+	return file.Apply(s, 1)
+}
+
+func TestABadAlertIsRefused(t *testing.T) {
+	var many string
+	for i := range 17 {
+		many += fmt.Sprintf("\n- {name: A%d, query: a, every: 1s}", i)
+	}
+	for text, want := range map[string]string{
+		"alerts: [{query: a}]": "has no name",
+		"alerts: [{name: A}]":  "needs a query",
+		"alerts:\n- {name: A, query: a}\n- {name: A, query: b}": `line 3: the name "A" is repeated`,
+		"alerts: [{name: a/b, query: a}]":                       "an alert's name",
+		"alerts: [{name: AlertRuleFailing, query: a}]":          "an alert's name",
+		"alerts: [{name: A, query: 'timeout or refused'}]":      "may not mean",
+		"alerts: [{name: A, query: a, role: nobody}]":           "unknown role",
+		"alerts: [{name: A, query: a, role: ingest}]":           "cannot read",
+		"alerts: [{name: A, query: a, every: 30}]":              "is not a duration",
+		"alerts: [{name: A, query: a, over: 2d}]":               "is not a duration",
+		"alerts: [{name: A, query: a, when: 1m}]":               "unknown key",
+		"alerts:" + many:                   "1000 times a minute",
+		"notify: {webhook: 'localhost:9'}": "must be a URL",
+	} {
+		if _, err := withFile(Set{}, text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestAFileLeavesATeamsAlertUnlessItStatesIt(t *testing.T) {
+	own := Alert{Name: "Own", Query: "a", Role: "team"}
+	s, err := withFile(Set{}, "roles: {team: {read: [default]}}\nalerts: [{name: B, query: b, for: 90s}]\nnotify: {webhook: 'http://localhost/a'}")
+	s, addErr := s.ChangeAlert(2, AlertChange{AddAlert, own}, true)
+	if err != nil || addErr != nil {
+		t.Fatal(err, addErr)
+	}
+	for text, want := range map[string]string{
+		Print(s): "search/B=b team/Own=a ", "alerts: []": "team/Own=a ", "roles: {}": "search/B=b ",
+		"alerts: [{name: Own, query: c}]": "search/Own=c team/Own=a ", "alerts: [{name: Own, query: c, role: team}]": "team/Own=c ",
+	} {
+		next, err := withFile(s, text)
+		var got string
+		for _, a := range next.Alerts() {
+			got += a.Key() + "=" + a.Query + " "
+		}
+		if err != nil || got != want {
+			t.Errorf("%s leaves %s, want %s: %v", text, got, want, err)
+		}
+	}
+}
+
+func TestARoleCannotUseUpTheAlerts(t *testing.T) {
+	var s Set
+	change := func(action AlertAction, name int) error {
+		next, err := s.ChangeAlert(1, AlertChange{action, Alert{Name: fmt.Sprint(name), Query: "a", Every: Span(time.Second)}}, true)
+		if err == nil {
+			s = next
+		}
+		return err
+	}
+	for i := range 5 {
+		if err := change(AddAlert, i); (err != nil) != (i == 4) {
+			t.Fatal(i, err)
+		}
+	}
+	for i := 3; i < 600; i++ {
+		if err := errors.Join(change(RemoveAlert, i), change(AddAlert, i+1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(s.Alerts()) != 4 || len(s.entries) > 200 {
+		t.Errorf("%d rules take %d entries", len(s.Alerts()), len(s.entries))
+	}
+}

@@ -1,0 +1,230 @@
+package alerting
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/model/alert"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const (
+	receivers = "notify: {alertmanager: 'http://localhost/am', webhook: 'http://localhost/hook'}\n"
+	storm     = "alerts: [{name: Storm, query: 'level:error | stats count() as n by service | where n:>100', over: 1m, every: 10s, for: 1m}]"
+)
+
+var errDown = errors.New("down")
+
+// world is some gateways, and all that is around them, on a fake clock.
+type world struct {
+	t        *testing.T
+	gateways []*Service
+	kills    []func()
+
+	mu       sync.Mutex
+	settings settings.Set
+	// board is nil while control is down.
+	board  *alert.Board
+	boards uint64
+	// storms has, for each service, the times at which its row comes and goes.
+	storms map[string][]time.Time
+	// An answer that is not complete has no true row, and one false one.
+	status   api.Status
+	took     map[string]time.Duration // by role
+	strain   float64
+	deaf     bool // the receivers are down
+	runs     map[string]int
+	running  int
+	mostRuns int
+	// heard has each receiver's notices, by service, or else by the alert's name.
+	heard  [alert.Receivers]map[string][]api.AlertState
+	leases map[string]time.Time
+}
+
+func newWorld(t *testing.T, gateways int, file string) *world {
+	w := &world{
+		t: t, gateways: make([]*Service, gateways), kills: make([]func(), gateways), status: api.Complete,
+		storms: map[string][]time.Time{}, runs: map[string]int{}, leases: map[string]time.Time{}, heard: [alert.Receivers]map[string][]api.AlertState{{}, {}},
+	}
+	w.startControl()
+	for i := range gateways {
+		w.start(i)
+		t.Cleanup(func() { w.kills[i]() })
+	}
+	time.Sleep(2 * alert.Absence)
+	w.apply(receivers + file)
+	return w
+}
+
+func (w *world) do(change func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change()
+}
+
+func (w *world) apply(text string) {
+	file, err := settings.ParseFile(text)
+	if err == nil {
+		w.do(func() { w.settings, err = file.Apply(w.settings, time.Now().UnixNano()) })
+	}
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) stopControl() { w.do(func() { w.board = nil }) }
+
+func (w *world) startControl() {
+	w.do(func() {
+		w.boards++
+		w.board = alert.NewBoard(w.boards, time.Now())
+	})
+}
+
+// toggle starts or ends a service's storm.
+func (w *world) toggle(service string) {
+	w.do(func() { w.storms[service] = append(w.storms[service], time.Now()) })
+}
+
+func (w *world) start(i int) {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := New(Config{
+		Name: fmt.Sprint(i), URL: "http://localhost", Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Now: func() int64 { return time.Now().UnixNano() }, Query: w.query, Control: w.control, Post: w.post,
+		Settings: func() (s settings.Set) {
+			w.do(func() { s = w.settings })
+			return s
+		},
+		Strain: func() (strain float64) {
+			w.do(func() { strain = w.strain })
+			return strain
+		},
+	})
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(ctx) })
+	w.gateways[i], w.kills[i] = s, func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (w *world) control(ctx context.Context, m *msg.Admin) (*msg.AdminReply, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var offer alert.Offer
+	if w.board == nil || ctx.Err() != nil || json.Unmarshal(m.Request, &offer) != nil {
+		return nil, errDown
+	}
+	return &msg.AdminReply{Status: http.StatusOK, Body: encode(w.board.Exchange(offer, time.Now()))}, nil
+}
+
+func (w *world) query(ctx context.Context, role, _ string, _, to time.Time, _ time.Duration) (*api.Statistics, error) {
+	took := 30 * time.Millisecond
+	w.do(func() {
+		w.runs[role]++
+		w.running++
+		w.mostRuns, took = max(w.mostRuns, w.running), max(took, w.took[role])
+	})
+	sleep.For(ctx, took)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.running--
+	reply := &api.Statistics{By: []string{"service"}, Functions: []string{"n"}, Summary: api.Summary{Status: w.status, Datasets: []string{"default"}}}
+	add := func(service string) {
+		reply.Rows = append(reply.Rows, api.Row{By: map[string]string{"service": service}, Results: api.Results{Values: map[string]*float64{"n": new(101.0)}}})
+	}
+	switch w.status {
+	case api.Busy:
+		return nil, errors.New("the cluster is busy")
+	case api.Partial:
+		add("false")
+	default:
+		for service, times := range w.storms {
+			if toggles, _ := slices.BinarySearchFunc(times, to, time.Time.Compare); toggles%2 == 1 {
+				add(service)
+			}
+		}
+	}
+	return reply, nil
+}
+
+func (w *world) post(ctx context.Context, address string, body []byte) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.deaf || ctx.Err() != nil {
+		return errDown
+	}
+	var message webhookMessage
+	to, into := alert.Webhook, any(&message)
+	if strings.HasSuffix(address, "/am/api/v2/alerts") {
+		to, into = alert.Alertmanager, &message.Alerts
+	}
+	if err := json.Unmarshal(body, into); err != nil {
+		return err
+	}
+	for _, n := range message.Alerts {
+		name, ok := n.Labels["service"]
+		if !ok {
+			name = n.Labels["alertname"]
+		}
+		if to == alert.Alertmanager {
+			w.expire(name)
+			n.Status = api.AlertResolved
+			delete(w.leases, name)
+			if n.EndsAt.After(time.Now()) {
+				n.Status, w.leases[name] = api.AlertFiring, n.EndsAt
+			}
+		}
+		w.heard[to][name] = append(w.heard[to][name], n.Status)
+	}
+	return nil
+}
+
+func (w *world) expire(name string) {
+	if until, ok := w.leases[name]; ok && until.Before(time.Now()) {
+		w.t.Errorf("Alertmanager has had to resolve %s by itself", name)
+	}
+}
+
+// history returns what a receiver has heard of a service, without repeats.
+func (w *world) history(to alert.Receiver, name string) (states []api.AlertState) {
+	w.do(func() {
+		w.expire(name)
+		states = slices.Compact(slices.Clone(w.heard[to][name]))
+	})
+	return states
+}
+
+// after waits, and then checks both receivers' history of a service.
+func (w *world) after(d time.Duration, name string, want ...api.AlertState) {
+	w.t.Helper()
+	time.Sleep(d)
+	for to := range alert.Receivers {
+		if got := w.history(to, name); !slices.Equal(got, want) {
+			w.t.Fatalf("the %v has heard %v of %s, want %v", to, got, name, want)
+		}
+	}
+}
+
+// firstRule is as a gateway lists it for an administrator.
+func (w *world) firstRule(gateway int) api.AlertRule {
+	return w.gateways[gateway].list(guard.Principal{Access: settings.Access{All: true}}).Rules[0]
+}
+
+// runner returns the gateway that runs the first rule, as another sees it.
+func (w *world) runner(seenBy int) int { return int(w.firstRule(seenBy).Gateway[0] - '0') }

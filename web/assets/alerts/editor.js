@@ -1,0 +1,75 @@
+// The form that makes or changes an alert rule, and shows when it would have fired.
+
+import { ask, Latest, messageOf } from '../lib/api.js';
+import { fill, h } from '../lib/dom.js';
+import { counted } from '../lib/format.js';
+import { button, segments } from '../lib/widgets.js';
+import { alertTable, cautions, toSecond } from './table.js';
+
+/** @import {Alert, Rule} from './table.js' */
+/** @import {Hint} from '../lib/types.js' */
+
+/** A rule reads all its role's datasets, whichever the page has chosen. */
+export const aboutRules = { dataset: '' };
+
+/**
+ * @param {Rule} rule a new one has no name
+ * @param {string[]} roles that it may belong to
+ * @param {() => void} onSaved
+ */
+export function ruleEditor(rule, roles, onSaved) {
+  const exists = rule.name !== '', previews = new Latest();
+  const outcome = h('div', { class: 'stack alert-preview', 'aria-live': 'polite' });
+  const failure = h('div', { role: 'alert' });
+  let past = '1h';
+  const range = segments('How far back to preview', [['1h', '1 hour'], ['6h', '6 hours'], ['1d', '1 day']], (chosen) => {
+    past = chosen;
+    preview();
+  });
+  const field = (/** @type {keyof Rule} */ name, /** @type {string} */ label) => h('label', {}, label,
+    h('input', { name, value: rule[name], required: name !== 'for', readonly: name === 'name' && exists, autocomplete: 'off' }));
+  /** @type {HTMLFormElement} */
+  const form = h('form', { class: 'stack alert-editor', onsubmit: save, oninput: forgetPreview },
+    h('label', {}, 'Query', h('textarea', { name: 'query', rows: 3, required: true, spellcheck: 'false' }, rule.query)),
+    h('p', 'muted', 'Each row fires, so end with a threshold, such as ', h('code', {}, '| stats count() as n by service | where n:>100'),
+      '. With no stats, any matching line fires. The rule reads every dataset of its role.'),
+    h('div', 'alert-fields', field('name', 'Name'),
+      h('label', {}, 'Role', h('select', { name: 'role' }, (exists ? [rule.role] : roles).map((role) => h('option', {}, role)))),
+      field('over', 'Over the last'), field('every', 'Run every'), field('for', 'Fire after')),
+    h('div', 'inline', h('span', 'inline', button('Preview', preview), range.element), h('button', 'button primary', 'Save rule')),
+    failure, outcome);
+  const typed = () => /** @type {Rule} */ (Object.fromEntries(new FormData(form)));
+  range.mark(past);
+
+  function forgetPreview() {
+    previews.cancel();
+    fill(outcome);
+    fill(failure);
+  }
+
+  async function preview() {
+    const signal = previews.next();
+    range.mark(past);
+    fill(outcome, h('p', 'muted', 'Running the rule over the past…'));
+    try {
+      /** @type {{alerts: Alert[], from: string, warnings?: string[], hints?: Hint[]}} */
+      const { alerts, from, warnings, hints } = await ask('alerts/preview', { ...aboutRules, ...typed(), from: past, timeout: '30s' }, signal);
+      const fired = alerts.filter((alert) => alert.fired).length;
+      fill(outcome, h('strong', {}, `It would ${fired ? `have fired ${counted(fired, 'time')}` : 'not have fired'} since ${toSecond(from)}.`),
+        cautions(warnings, hints), alertTable(alerts));
+    } catch (error) {
+      if (!signal.aborted) fill(outcome, cautions([messageOf(error)]));
+    }
+  }
+
+  /** @param {SubmitEvent} event */
+  function save(event) {
+    event.preventDefault();
+    ask('alerts', { ...aboutRules, ...typed(), replace: exists }).then(() => {
+      previews.cancel();
+      form.closest('dialog')?.close();
+      onSaved();
+    }, (error) => fill(failure, cautions([messageOf(error)])));
+  }
+  return form;
+}

@@ -1,0 +1,75 @@
+// The view of the alert rules that the reader's roles own.
+
+import { ask, Latest, messageOf, pause } from '../lib/api.js';
+import { fill, h, refill } from '../lib/dom.js';
+import { button, dialog } from '../lib/widgets.js';
+import { aboutRules, ruleEditor } from './editor.js';
+import { alertTable, cautions, stateMark } from './table.js';
+
+/** @import {Alert, Rule} from './table.js' */
+/** @import {Hint} from '../lib/types.js' */
+/** @typedef {Rule & {in_file: boolean, state: string, alerts: Alert[], error?: string, notify_error?: string, hints?: Hint[]}} Status */
+/** @typedef {{rules: Status[], roles: string[], warnings?: string[]}} Listing */
+
+const refreshMS = 3000;
+
+/** @type {Rule} */
+export const newRule = { name: '', query: '', over: '5m', every: '1m', for: '0s', role: '' };
+
+export class AlertsView {
+  element = h('div', { class: 'alerts', hidden: true });
+  #requests = new Latest();
+
+  /** Keeps the list fresh for as long as it is in sight. */
+  async watch() {
+    const signal = this.#requests.next();
+    while (!this.element.hidden && !signal.aborted) {
+      try {
+        if (!document.hidden) this.#draw(await ask('alerts', null, signal));
+      } catch (error) {
+        if (!signal.aborted) fill(this.element, cautions([messageOf(error)]));
+      }
+      await pause(refreshMS, signal);
+    }
+  }
+
+  /** @param {Listing} listing */
+  #draw({ rules, roles, warnings }) {
+    refill(this.element,
+      h('div', 'inline', h('h2', {}, 'Alert rules'), button('New rule', () => this.#edit(newRule, roles), { icon: 'plus', class: 'primary' })),
+      cautions(warnings),
+      rules.length === 0 && h('p', 'muted', 'Your roles have no rules yet.'),
+      rules.map((rule) => this.#card(rule)));
+  }
+
+  /** @param {Status} rule */
+  #card(rule) {
+    return h('section', 'card stack',
+      h('div', 'inline', h('h3', {}, rule.name), stateMark(rule.state),
+        rule.in_file ? h('span', 'muted', 'In the settings file')
+          : [button('Edit', () => this.#edit(rule, []), { class: 'small' }), button('Remove', () => this.#remove(rule), { class: 'small' })]),
+      h('code', {}, rule.query),
+      h('p', 'muted', `Over the last ${rule.over}, every ${rule.every}. Fires ${rule.for === '0s' ? 'at once' : `after ${rule.for}`}. Role: ${rule.role}.`),
+      cautions([rule.error && `The last run failed: ${rule.error}.`, rule.notify_error && `A notice is waiting: ${rule.notify_error}.`], rule.hints),
+      alertTable(rule.alerts.filter(({ labels }) => labels.alertname === rule.name)));
+  }
+
+  /**
+   * @param {Rule} rule
+   * @param {string[]} roles
+   */
+  #edit(rule, roles) {
+    dialog(rule.name ? 'Edit the rule' : 'New rule', 'stack-body', ruleEditor(rule, roles, () => this.watch()));
+  }
+
+  /** @param {Rule} rule */
+  #remove({ name, role }) {
+    const failure = h('div', { role: 'alert' });
+    const remove = () => ask('alerts/remove', { ...aboutRules, name, role }).then(() => {
+      question.close();
+      this.watch();
+    }, (error) => fill(failure, cautions([messageOf(error)])));
+    const question = dialog('Remove the rule', 'stack-body narrow',
+      h('p', {}, `${name} will stop running for everybody in ${role}, and its alerts will be resolved.`), button('Remove', remove, { class: 'primary' }), failure);
+  }
+}

@@ -131,6 +131,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [One range for an answer, and the gateway spells filters](page-one-range.md)
 - [The audit, and how a proxy proves itself](audit.md)
 - [Roles, and a sign-in that needs nobody once it is made](sign-in.md)
+- [Alert rules that outlive their gateway](alert-rules.md)
 
 ## Testing and measuring
 

@@ -27,7 +27,7 @@ func (b *alertBoard) exchange(request []byte) *msg.AdminReply {
 	}
 	b.mu.Lock()
 	if b.board == nil {
-		b.board = alert.NewBoard(rand.Uint64())
+		b.board = alert.NewBoard(rand.Uint64(), time.Now())
 	}
 	update := b.board.Exchange(offer, time.Now())
 	b.mu.Unlock()

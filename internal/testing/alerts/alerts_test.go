@@ -78,7 +78,7 @@ func TestAnErrorStormASlipAndAMissingShardAllPage(t *testing.T) {
 	hook := httptest.NewServer(p)
 	t.Cleanup(hook.Close)
 
-	doc, err := os.ReadFile("../../../docs/alerts.md")
+	doc, err := os.ReadFile("../../../docs/probe.md")
 	must(t, err)
 	ca, err := os.ReadFile(c.caFile)
 	must(t, err)

@@ -1,2 +1,2 @@
-// Package alerts tests the scrape job and rules of docs/alerts.md with a real Prometheus and Alertmanager, on a cluster with TLS.
+// Package alerts tests alert rules, the probe and the dashboard with a real Prometheus and Alertmanager, on a cluster with TLS.
 package alerts

@@ -3,14 +3,10 @@
 package alerts
 
 import (
-	"bytes"
-	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/auth/creds"
@@ -69,11 +65,5 @@ func (c *secured) saveErrors(service string, count int) {
 	sender, err := client.New(client.Config{URLs: []string{"https://" + c.gateway}, CAFile: c.caFile, Token: strings.TrimSpace(c.token("ingest"))})
 	must(c.t, err)
 	defer sender.Close()
-	line, err := json.Marshal(clustertest.Record{"time": time.Now(), "level": "error", "service": service, "message": "declined"})
-	must(c.t, err)
-	request := client.IngestRequest{Body: bytes.Repeat(append(line, '\n'), count), Key: rand.Text()}
-	clustertest.Eventually(c.t, "lines to be saved", func() error {
-		_, err := sender.Ingest(c.t.Context(), request)
-		return err
-	})
+	sendErrors(c.t, sender, service, count)
 }

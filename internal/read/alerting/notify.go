@@ -43,7 +43,10 @@ func (s *Service) startDeliveries(ctx context.Context, e *entry, notify settings
 		if address == "" || !delivery.mayBegin() || s.sending[to] >= maxSending {
 			continue
 		}
-		owed := e.state.Owed(to, to == alert.Alertmanager && (delivery.failures > 0 || time.Since(delivery.began) >= repeatInterval))
+		owed := e.state.Owed(to, false)
+		if to == alert.Alertmanager && (len(owed) > 0 || delivery.failures > 0 || time.Since(delivery.began) >= repeatInterval) {
+			owed = e.state.Owed(to, true)
+		}
 		if len(owed) == 0 {
 			continue
 		}

@@ -123,6 +123,17 @@ func TestAReceiverThatWasDownHearsEverything(t *testing.T) {
 	})
 }
 
+func TestAlertmanagerHearsOfALastingAlertWhileOthersComeAndGo(t *testing.T) {
+	inWorld(t, 1, storm, func(w *world) {
+		w.toggle("lasts")
+		for i := range 60 {
+			w.toggle(fmt.Sprint(i))
+			time.Sleep(10 * time.Second)
+		}
+		w.after(0, "lasts", firing)
+	})
+}
+
 func TestAnEditKeepsAlertsAndARemovalResolvesThem(t *testing.T) {
 	inWorld(t, 2, storm, func(w *world) {
 		w.toggle("pay")

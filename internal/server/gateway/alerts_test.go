@@ -54,8 +54,8 @@ func TestARoleHasItsOwnAlerts(t *testing.T) {
 	has(post(personnel, "/preview", "from=5s&"+rule), "200 ", "zephyr0")
 	has(post(personnel, "", "name=Stated&"+rule), "200 ") // Another role's name is no obstacle.
 	has(post(personnel, "", "name=Stated&query=other"), "409 ")
-	has(post(payments, "", "name=walrus&"+rule), "200 ")
-	has(post(personnel, "/remove", "name=walrus"), "409 ", "no alert of that name")
+	has(post(payments, "", "name=Theirs&"+rule), "200 ")
+	has(post(personnel, "/remove", "name=Theirs"), "409 ", "no alert of that name")
 	has(post(payments, "", "name=Stated&replace=true&"+rule), "409 ", "settings file")
 	has(post(payments, "/remove", "name=Stated"), "409 ", "settings file")
 	for _, path := range []string{"", "/preview", "/remove"} {
@@ -65,10 +65,13 @@ func TestARoleHasItsOwnAlerts(t *testing.T) {
 	}
 	awaitListed(payments, "walrus0")
 	awaitListed(personnel, "zephyr0")
+	if list := personnel.read(http.MethodGet, f.URLs[0]+"/api/v1/alerts", nil); strings.Count(list, `"query"`) != 1 {
+		t.Errorf("a role sees another's rules: %s", list)
+	}
 	awaitListed(reader{with("--scope=search"), []string{"default"}}, `"rules":[]`)
 
-	has(f.MustRun("admin", "apply", f.File("alerts: []")), "remove  alerts.Stated", "payments/walrus, made in the page, stays")
-	has(f.Apply("roles: {payments: {read: [default]}}"), "the lines of payments from: alert payments/Stated, alert payments/walrus",
+	has(f.MustRun("admin", "apply", f.File("alerts: []")), "remove  alerts.Stated", "payments/Theirs, made in the page, stays")
+	has(f.Apply("roles: {payments: {read: [default]}}"), "the lines of payments from: alert payments/Stated, alert payments/Theirs",
 		"personnel/Stated, made in the page, is removed with its role")
 	payments.may = []string{"default"}
 	awaitListed(payments, "quince0")

@@ -24,6 +24,18 @@ survive more losses, but would overload the nodes in the middle of an outage. A 
    Unchanged copies now give way to any later generation, and a new controller lists nobody for 5 s. That left 9 of 60.
 2. A gateway that took a rule over repeated its firing alerts before it had run the rule. It now runs first. That left none.
 
+## What rules cost engineers
+
+Three nodes, control, two gateways and the client shared three cores of a busy machine, with 552,000 lines. One gateway took 50 searches a second for 6 s, alternately with no rules, and just after
+1,000 new ones had all become due. Each rule had a substring filter and `distinct(message)` over every line. The rules made 40 to 50 runs a second, and every search was complete.
+
+| | p50, three runs | p99 |
+| --- | --- | --- |
+| no rules | 4.2, 3.6, 3.0 ms | 8.1, 7.5, 4.5 ms |
+| 1,000 due at once | 16.4, 14.3, 14.8 ms | 46.8, 42.5, 40.5 ms |
+
+So rules can slow a search, though they turned none away. A gateway rests only for its own searches, and nodes do not know a rule's request from an engineer's. A lower class at the nodes is the next step.
+
 ## Smaller decisions
 
 - **A partial answer fires nothing either.** `where n:>100` would be safe, but `where n:<5` and ratios are not. The rule's own alert pages instead, and missed ranges are made up.

@@ -112,6 +112,13 @@ groups:
         annotations:
           summary: "The query of the probe {{ $labels.job }} gets a hint, so it may not count what was meant"
           runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightqueryindoubt
+      - alert: ShardlightNoticesFailing
+        expr: increase(shardlight_alert_notices_total{outcome="failed"}[3m]) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver alerts to the {{ $labels.receiver }}"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightnoticesfailing
       - alert: ShardlightCertificateExpiring
         expr: min(shardlight_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}

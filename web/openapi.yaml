@@ -355,7 +355,7 @@ paths:
                 name: {type: string}
                 query: {type: string}
                 over: {type: string, default: 5m}
-                every: {type: string, description: "By default 1m, or over if that is less."}
+                every: {type: string, description: "By default 1m, or half of over if that is less."}
                 for: {type: string, default: 0s}
                 role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
                 replace: {type: boolean, default: false, description: "Without it, a different rule of that name gets 409."}
@@ -398,7 +398,7 @@ paths:
                 name: {type: string}
                 query: {type: string}
                 over: {type: string, default: 5m}
-                every: {type: string, description: "By default 1m, or over if that is less."}
+                every: {type: string, description: "By default 1m, or half of over if that is less."}
                 for: {type: string, default: 0s}
                 role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
                 from: {type: string, default: 1d, description: How far back to go.}

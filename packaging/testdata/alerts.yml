@@ -49,3 +49,12 @@ tests:
       - expr: 'count by (alertname) (ALERTS{severity="ticket",alertstate="firing"})'
         eval_time: 30m
         exp_samples: [{labels: '{alertname="ShardlightArchiveBehind"}', value: 1}]
+  - name: one receiver of alerts stays down, and one fails once
+    interval: 1m
+    input_series:
+      - {series: 'shardlight_alert_notices_total{outcome="failed",receiver="webhook"}', values: "0+4x10"}
+      - {series: 'shardlight_alert_notices_total{outcome="failed",receiver="alertmanager"}', values: "0 1x10"}
+    promql_expr_test:
+      - expr: 'count by (receiver) (ALERTS{alertname="ShardlightNoticesFailing",alertstate="firing"})'
+        eval_time: 7m
+        exp_samples: [{labels: '{receiver="webhook"}', value: 1}]

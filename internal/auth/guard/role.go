@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
@@ -11,3 +12,6 @@ func AsRole(ctx context.Context, s settings.Set, role, caller string) context.Co
 	who := Principal{Name: caller, Roles: []string{role}, Access: settings.AccessOf(s, role)}
 	return context.WithValue(context.WithValue(ctx, principalKey{}, who), callerKey{}, caller)
 }
+
+// Holds reports whether the client may see and change what a role owns. An admin holds every role, since it could give itself any.
+func (p Principal) Holds(role string) bool { return p.All || slices.Contains(p.Roles, role) }

@@ -78,7 +78,7 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	}
 	var request api.AdminRequest
 	if strictjson.Decode(bytes.NewReader(body), &request) == nil { // Any other may be a delete with a mistyped path, and hold a secret.
-		audit.EntryOf(r.Context()).Request = string(body)
+		audit.EntryOf(r.Context()).Request = settings.WithoutPasswords(string(body))
 		if r.PathValue("operation") == "apply" && a.config.Readers != nil {
 			request.Tokens = append(request.Tokens, a.config.Readers()...)
 			body, _ = json.Marshal(request) // It is plain data.

@@ -24,9 +24,6 @@ import (
 
 var errDenied = errors.New("access is denied")
 
-// holds reports whether a caller may see and change a role's searches. An admin holds every role, since it could give itself any.
-func holds(who guard.Principal, role string) bool { return who.All || slices.Contains(who.Roles, role) }
-
 // sharingRoles lists the roles with which a caller can share a search. An admin's own comes first.
 func sharingRoles(known settings.Set, who guard.Principal) []string {
 	roles := who.Roles
@@ -42,7 +39,7 @@ func sharingRoles(known settings.Set, who guard.Principal) []string {
 func (a *Agent) serveSearches(w http.ResponseWriter, r *http.Request) {
 	if known, warning, ok := a.settingsOrRefuse(w); ok {
 		who := guard.PrincipalOf(r.Context())
-		own := settings.SavedSearches(known, func(role string) bool { return holds(who, role) })
+		own := settings.SavedSearches(known, func(role string) bool { return who.Holds(role) })
 		writeJSON(w, http.StatusOK, api.SavedSearches{Searches: own, Roles: sharingRoles(known, who), Warning: warning})
 	}
 }
@@ -112,7 +109,7 @@ func chooseRole(s *api.SavedSearch, known settings.Set, who guard.Principal) err
 		s.Role = roles[0]
 	case s.Role == "":
 		return fmt.Errorf("say which role shares the search: %s", strings.Join(roles, ", "))
-	case !holds(who, s.Role):
+	case !who.Holds(s.Role):
 		return fmt.Errorf("%w: you have no role named %.80q", errDenied, s.Role)
 	}
 	return nil

@@ -3,6 +3,7 @@ package control
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -48,6 +50,9 @@ func (c *controller) changeAlert(request []byte) *msg.AdminReply {
 		case err != nil:
 			return "", badRequest{err}
 		}
+		if err := refuseEarlyAlerts(d.read().ClusterVersion, next); err != nil {
+			return "", err
+		}
 		return "", c.putSettings(d, next, false)
 	}
 	if err := c.perform(&adminCall{name: msg.ChangeAlertOperation, run: run, committed: make(chan struct{})}); err != nil {
@@ -58,4 +63,12 @@ func (c *controller) changeAlert(request []byte) *msg.AdminReply {
 		return jsonReply(http.StatusOK, api.AdminReply{Message: "Removed."})
 	}
 	return jsonReply(http.StatusOK, api.AdminReply{Message: "Saved."})
+}
+
+// refuseEarlyAlerts refuses rules and receivers while a member may still go back to a release that would leave them unrun, with no word.
+func refuseEarlyAlerts(version shardmap.ClusterVersion, next settings.Set) error {
+	if version < shardmap.SecondClusterVersion && (len(next.Alerts()) > 0 || next.Notify() != settings.Notify{}) {
+		return fmt.Errorf("alerts and notify %w", shardmap.ErrAwaitsUpgrade)
+	}
+	return nil
 }

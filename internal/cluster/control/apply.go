@@ -32,6 +32,9 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 		if err != nil {
 			return "", badRequest{err}
 		}
+		if err := refuseEarlyAlerts(d.read().ClusterVersion, after); err != nil {
+			return "", err
+		}
 		for _, stated := range after.Since(before.Latest()).EachDataset {
 			if mayShortenUnseen(d.read(), stated.Retention) && !request.Confirm {
 				warning = unseenRetention
@@ -54,7 +57,7 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 		reply.Changes = append(reply.Changes, api.SettingChange{Setting: d.Path, Before: d.Before, After: d.After})
 	}
 	if request.Confirm {
-		c.member.env.Log.Info("operator request", "operation", applyOperation, "changes", reply.Changes)
+		c.member.env.Log.Info("operator request", "operation", applyOperation, "changes", settings.WithoutPasswords(fmt.Sprintf("%+v", reply.Changes)))
 	}
 	if expiring != nil {
 		if !request.Confirm {

@@ -28,8 +28,17 @@ func TestEachGroupHasItsOwnLabelsAndLines(t *testing.T) {
 			t.Errorf("the labels are %q", row.Labels)
 		}
 	}
-	if link, _ := url.ParseQuery(answer.Rows[1].Link[1:]); link.Get("q") != `(a OR b) role:="admin" -"k8s.pod":*` {
+	if link, _ := url.ParseQuery(answer.Rows[1].Link[1:]); link.Get("q") != `(a OR b) role:=admin -k8s.pod:*` {
 		t.Errorf("the link is %v", link)
+	}
+}
+
+func TestALinkFollowsARenamedGroup(t *testing.T) {
+	rule := settings.Alert{Query: "a | stats count() by host | rename host as machine"}
+	reply := &api.Statistics{By: []string{"machine"}, Rows: []api.Row{{By: map[string]string{"machine": "h1"}}}, Summary: api.Summary{Status: api.Complete}}
+	answer, err := AnswerOf(rule, time.Now(), reply)
+	if err != nil || !strings.Contains(answer.Rows[0].Link, url.QueryEscape("a host:=h1")) {
+		t.Error(answer, err)
 	}
 }
 

@@ -41,6 +41,8 @@ type Offer struct {
 	Gateway string   `json:"gateway"`
 	Cursor  Cursor   `json:"cursor"`
 	Records []Record `json:"records,omitempty"`
+	// Strain says how much the gateway's searches are waiting, from 0 to 1.
+	Strain float64 `json:"strain,omitempty"`
 }
 
 // Cursor says how much of which board a gateway has read.
@@ -53,6 +55,8 @@ type Cursor struct {
 type Update struct {
 	// Gateways are those that run rules, sorted. A new board lists none until all have had time to find it.
 	Gateways []string `json:"gateways"`
+	// Strain is the highest that a gateway last offered. Rules take the nodes from the searches of every gateway.
+	Strain float64 `json:"strain,omitempty"`
 	// Accepted has the keys of the offered records that the board took.
 	Accepted []string `json:"accepted,omitempty"`
 	// Records are what others have changed. More says that some did not fit.
@@ -66,7 +70,13 @@ type Board struct {
 	cursor   Cursor
 	began    time.Time
 	records  map[string]*posted
-	gateways map[string]time.Time // when each last made an exchange
+	gateways map[string]visit
+}
+
+// visit is a gateway's last exchange.
+type visit struct {
+	at     time.Time
+	strain float64
 }
 
 type posted struct {
@@ -77,13 +87,13 @@ type posted struct {
 
 // NewBoard takes a number that no other board has had.
 func NewBoard(id uint64, now time.Time) *Board {
-	return &Board{cursor: Cursor{Board: id}, began: now, records: map[string]*posted{}, gateways: map[string]time.Time{}}
+	return &Board{cursor: Cursor{Board: id}, began: now, records: map[string]*posted{}, gateways: map[string]visit{}}
 }
 
 // Exchange takes each offered record that follows from the board's own. For any other, the gateway gets the board's, to Merge.
 func (b *Board) Exchange(offer Offer, now time.Time) Update {
-	b.gateways[offer.Gateway] = now
-	maps.DeleteFunc(b.gateways, func(_ string, heard time.Time) bool { return now.Sub(heard) > Absence })
+	b.gateways[offer.Gateway] = visit{now, offer.Strain}
+	maps.DeleteFunc(b.gateways, func(_ string, last visit) bool { return now.Sub(last.at) > Absence })
 	maps.DeleteFunc(b.records, func(_ string, p *posted) bool { return now.Sub(p.at) > Memory })
 	if offer.Cursor.Board != b.cursor.Board {
 		offer.Cursor.Position = 0
@@ -99,6 +109,9 @@ func (b *Board) Exchange(offer Offer, now time.Time) Update {
 	update := Update{Accepted: slices.Sorted(maps.Keys(accepted)), Cursor: b.cursor}
 	if now.Sub(b.began) >= Absence {
 		update.Gateways = slices.Sorted(maps.Keys(b.gateways))
+	}
+	for _, last := range b.gateways {
+		update.Strain = max(update.Strain, last.strain)
 	}
 	var unread []*posted
 	for key, p := range b.records {

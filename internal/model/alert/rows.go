@@ -56,16 +56,9 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 	if err != nil {
 		return answer, err
 	}
-	lines, err := syntax.Parse(q.LinesSource())
-	if err != nil {
-		return answer, err
-	}
-	var columns, fields []string
+	var columns []string
 	for _, function := range reply.Functions {
 		columns = append(columns, strings.TrimRight(function, "()"))
-	}
-	if q.Aggregate != nil && q.GoesByFields() {
-		fields = reply.By
 	}
 	labelNames, valueNames := LabelNames(reply.By, nameLabel, roleLabel, "quoted"), LabelNames(columns, SummaryAnnotation, LinesAnnotation)
 	seen := map[string]bool{}
@@ -81,7 +74,7 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 		seen[group] = true
 		labels[nameLabel], labels[roleLabel] = rule.Name, rule.Role
 		link := url.Values{
-			"q": {linesOf(lines, row, fields)}, "dataset": {strings.Join(answer.Datasets, ",")},
+			"q": {linesOf(q, row)}, "dataset": {strings.Join(answer.Datasets, ",")},
 			"from": {at.Add(-time.Duration(rule.Over)).Format(time.RFC3339Nano)}, "to": {at.Format(time.RFC3339Nano)},
 		}
 		answer.Rows = append(answer.Rows, api.Alert{Labels: labels, Values: values, Link: "?" + link.Encode()})
@@ -145,26 +138,11 @@ func clip(text string) string {
 	return strings.Clone(strings.ToValidUTF8(text, "\uFFFD"))
 }
 
-// linesOf returns the query for the lines of a row's group. It leaves out a field whose value is too long for a link.
-func linesOf(lines *syntax.Query, row api.Row, fields []string) string {
-	var terms []string
-	for _, field := range fields {
-		name := field
-		if notInLabelName.MatchString(field) || strings.HasPrefix(field, "_") || field < "A" {
-			name = query.Quote(field)
-		}
-		switch value, ok := row.By[field]; {
-		case !ok:
-			terms = append(terms, "-"+name+":*")
-		case len(value) > maxTextBytes:
-		case field == "level": // Levels are grouped in any letter case.
-			terms = append(terms, "level="+query.Quote(value))
-		default:
-			terms = append(terms, name+":="+query.Quote(value))
-		}
+// linesOf returns the query for the lines of a row's group, or for all the rule's lines if that would be too long for a link.
+func linesOf(q *syntax.Query, row api.Row) string {
+	own, err := q.LinesOfRow(row.By, "", false)
+	if err != nil || len(own.Query) > 2*len(q.Source)+2*maxTextBytes {
+		return q.LinesSource()
 	}
-	if narrowed, err := lines.Narrow(strings.Join(terms, " ")); err == nil && len(terms) > 0 {
-		return narrowed
-	}
-	return lines.Source
+	return own.Query
 }

@@ -62,7 +62,8 @@ func (s *Span) UnmarshalYAML(node *yaml.Node) error { return parseScalar(node, s
 // WithDefaults fills in what the rule leaves out.
 func (a Alert) WithDefaults() Alert {
 	a.Over = cmp.Or(a.Over, Span(5*time.Minute))
-	a.Every = cmp.Or(a.Every, min(a.Over, Span(time.Minute)))
+	// Ranges overlap, or no run would see a line that was still on its way at the end of one.
+	a.Every = cmp.Or(a.Every, min(max(a.Over/2, Span(time.Second)), Span(time.Minute)))
 	a.Role = cmp.Or(a.Role, SearchRole)
 	return a
 }

@@ -87,3 +87,18 @@ func TestARoleCannotUseUpTheAlerts(t *testing.T) {
 		t.Errorf("%d rules take %d entries", len(s.Alerts()), len(s.entries))
 	}
 }
+
+func TestTheRangesOfARuleOverlapByDefault(t *testing.T) {
+	for _, over := range []time.Duration{2 * time.Second, time.Minute, time.Hour} {
+		if rule := (Alert{Over: Span(over)}).WithDefaults(); 2*rule.Every > rule.Over {
+			t.Errorf("a rule over %v runs every %v", rule.Over, rule.Every)
+		}
+	}
+}
+
+func TestALogHasNoReceiversPassword(t *testing.T) {
+	const text = `{alertmanager: "http://localhost:9093", webhook: "https://ann:se@cret@localhost/a@b"}`
+	if got := WithoutPasswords(text); got != strings.Replace(text, "se@cret", "xxxxx", 1) {
+		t.Error(got)
+	}
+}

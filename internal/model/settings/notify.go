@@ -3,6 +3,7 @@ package settings
 import (
 	"fmt"
 	"net/url"
+	"regexp"
 )
 
 const notifyKind = "notify"
@@ -36,3 +37,8 @@ func (s Set) Notify() Notify {
 	n, _ := notify.Get(s, notifyKind)
 	return n
 }
+
+var urlPassword = regexp.MustCompile(`(://[^/:\s]*:)[^/\s]*@`)
+
+// WithoutPasswords hides the password of each URL in some text of the settings, for a log.
+func WithoutPasswords(text string) string { return urlPassword.ReplaceAllString(text, "${1}xxxxx@") }

@@ -11,8 +11,10 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -67,7 +69,7 @@ func (s *Service) readRule(r *http.Request, others ...string) (rule settings.Ale
 		rule.Role = who.Roles[0]
 	case rule.Role == "":
 		return rule, refusal(http.StatusBadRequest, "say which role owns the rule: %s", strings.Join(who.Roles, ", "))
-	case !owns(who, rule.Role):
+	case !who.Holds(rule.Role):
 		return rule, refusal(http.StatusForbidden, "you do not have the role %.80q", rule.Role)
 	}
 	return rule.WithDefaults(), nil
@@ -96,6 +98,13 @@ func (s *Service) serveRemove(r *http.Request) (any, *guard.Refusal) {
 }
 
 func (s *Service) change(r *http.Request, change settings.AlertChange) (any, *guard.Refusal) {
+	if grant := guard.PrincipalOf(r.Context()).Grant(); grant.Scope == creds.Search && change.Rule.Role == settings.SearchRole {
+		// Dashboards and scrapers are given such tokens, and must not be able to page people, or to silence a rule.
+		return nil, refusal(http.StatusForbidden, "a token with the scope search only reads; to change alert rules, sign in, or use a token that was made with --role")
+	}
+	if !s.config.Upgraded() {
+		return nil, refusal(http.StatusServiceUnavailable, "alert rules %v", shardmap.ErrAwaitsUpgrade)
+	}
 	if change.Action != settings.RemoveAlert { // Control checks it too, but JSON would first mend a query that is not UTF-8.
 		if err := s.config.Settings().CheckAlert(change.Rule); err != nil {
 			return nil, refusal(http.StatusBadRequest, "the rule cannot run: %v", err)

@@ -10,16 +10,14 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
-
-// owns reports whether somebody may see and change a role's rules.
-func owns(who guard.Principal, role string) bool { return who.All || slices.Contains(who.Roles, role) }
 
 // rolesOf returns the roles that somebody may make rules for, their own first.
 func rolesOf(who guard.Principal, all settings.Set) []string {
 	roles := []string{}
 	for _, role := range slices.Concat(who.Roles, []string{settings.SearchRole}, settings.Roles.Names(all)) {
-		if !owns(who, role) || slices.Contains(roles, role) {
+		if !who.Holds(role) || slices.Contains(roles, role) {
 			continue
 		}
 		if access := settings.AccessOf(all, role); access.All || len(access.Read) > 0 {
@@ -36,14 +34,16 @@ func (s *Service) list(who guard.Principal) api.Alerts {
 	s.readSettings()
 	reply := api.Alerts{Rules: []api.AlertRule{}, Roles: rolesOf(who, s.settings)}
 	for _, key := range slices.Sorted(maps.Keys(s.rules)) {
-		if rule := s.rules[key]; owns(who, rule.Role) {
+		if rule := s.rules[key]; who.Holds(rule.Role) {
 			reply.Rules = append(reply.Rules, s.statusOf(*rule, who.Access))
 		}
 	}
 	if notify := s.settings.Notify(); notify.Alertmanager == "" && notify.Webhook == "" {
 		reply.Warnings = append(reply.Warnings, "Nobody is told of alerts, since the settings have no receiver under notify.")
 	}
-	if s.cutOff() {
+	if !s.config.Upgraded() {
+		reply.Warnings = []string{"Alert rules " + shardmap.ErrAwaitsUpgrade.Error() + "."}
+	} else if s.cutOff() {
 		reply.Warnings = append(reply.Warnings, "Control cannot be reached. Rules go on running, but cannot be changed, and the states of other gateways' rules may be old.")
 	}
 	return reply

@@ -44,7 +44,7 @@ func (s *Service) startDeliveries(ctx context.Context, e *entry, notify settings
 			continue
 		}
 		owed := e.state.Owed(to, false)
-		if to == alert.Alertmanager && (len(owed) > 0 || delivery.failures > 0 || time.Since(delivery.began) >= repeatInterval) {
+		if to == alert.Alertmanager && (len(owed) > 0 || delivery.failures > 0 || s.ticked.Sub(delivery.began) >= repeatInterval) {
 			owed = e.state.Owed(to, true)
 		}
 		if len(owed) == 0 {

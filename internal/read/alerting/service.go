@@ -31,6 +31,8 @@ type Config struct {
 	// Name and URL are the gateway's.
 	Name, URL string
 	Settings  func() settings.Set
+	// Upgraded reports whether every member knows of alert rules.
+	Upgraded func() bool
 	// Now returns the cluster's time, in Unix nanoseconds.
 	Now func() int64
 	// Query answers a query with a role's access.
@@ -63,6 +65,11 @@ type Service struct {
 	synced   time.Time
 	cursor   alert.Cursor
 	ticked   time.Time
+	// strain is the highest of any gateway, as of synced.
+	strain float64
+	// No run starts before nextStart. paced fires then, if one is waiting.
+	nextStart time.Time
+	paced     *time.Timer
 	// running has the role of each run that holds a slot.
 	running []string
 	sending [alert.Receivers]int
@@ -118,7 +125,7 @@ func New(config Config) *Service {
 	metrics := promauto.With(config.Metrics)
 	s := &Service{
 		config: config, entries: map[string]*entry{}, synced: time.Now(), ticked: time.Now(),
-		wake: make(chan struct{}, 1), previews: make(chan struct{}, maxPreviews),
+		wake: make(chan struct{}, 1), previews: make(chan struct{}, maxPreviews), paced: time.NewTimer(0),
 		runs: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlight_alert_runs_total", Help: "Runs of alert rules at this gateway, by outcome: done or failed.",
 		}, []string{"outcome"}),
@@ -155,6 +162,7 @@ func (s *Service) Run(ctx context.Context) {
 		s.tick(ctx)
 		select {
 		case <-ticker.C:
+		case <-s.paced.C:
 		case <-s.wake:
 		case <-ctx.Done():
 		}
@@ -178,24 +186,26 @@ func (s *Service) now() time.Time { return time.Unix(0, s.config.Now()).UTC() }
 func (s *Service) id() string { return s.config.Name + " " + s.config.URL }
 
 // cutOff reports whether the controller has been out of reach for longer than an election takes.
-func (s *Service) cutOff() bool { return time.Since(s.synced) > alert.Absence }
+func (s *Service) cutOff() bool { return s.ticked.Sub(s.synced) > alert.Absence }
 
 // tick starts whatever is due.
 func (s *Service) tick(ctx context.Context) {
+	began, now := time.Now(), s.now() // All is judged as of these, since the process may be paused at any point.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.readSettings()
-	if time.Since(s.ticked) > alert.Absence {
+	if began.Sub(s.ticked) > alert.Absence {
 		// The process has been paused, and others have run its rules. Like a new one, it first tries to learn what they found.
 		s.synced = time.Now()
 		s.setGateways(nil)
 	}
-	s.ticked = time.Now()
+	s.ticked = began
 	if len(s.entries) == 0 {
 		return
 	}
-	now, revision, notify, cutOff := s.now(), s.settings.Latest(), s.settings.Notify(), s.cutOff()
+	revision, notify, cutOff := s.settings.Latest(), s.settings.Notify(), s.cutOff()
 	var due []*entry
+	var needed float64
 	for key, e := range s.entries {
 		if s.rules[key] == nil && time.Since(e.changedAt) > alert.Memory {
 			delete(s.entries, key)
@@ -212,12 +222,15 @@ func (s *Service) tick(ctx context.Context) {
 			e.soundAt, e.run.retryAt = time.Now(), time.Time{}
 			e.edited()
 		}
-		if time.Since(e.soundAt) > e.state.Patience() && e.state.Fail(now) {
+		if began.Sub(e.soundAt) > e.state.Patience() && e.state.Fail(now) {
 			s.config.Log.Warn("an alert rule cannot be evaluated", "rule", key, "error", e.state.Error)
 			e.edited()
 		}
 		if e.state.Forget(notify) {
 			e.edited()
+		}
+		if !e.state.Removed {
+			needed += 1 / time.Duration(e.state.Rule.Every).Seconds()
 		}
 		_, isDue := e.state.Due(now)
 		// A copy that has just been taken over may still have an alert which the last gateway has resolved. To repeat that would page again.
@@ -228,7 +241,7 @@ func (s *Service) tick(ctx context.Context) {
 			due = append(due, e)
 		}
 	}
-	s.startRuns(ctx, due, now)
+	s.startRuns(ctx, due, needed, now)
 }
 
 // readSettings gives each rule an entry.

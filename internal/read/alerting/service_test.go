@@ -48,7 +48,7 @@ func TestEachRowFiresOnceItHasLastedAndIsResolved(t *testing.T) {
 }
 
 func TestAnIncompleteAnswerChangesNoAlertAndRaisesItsOwn(t *testing.T) {
-	for _, status := range []api.Status{api.Partial, api.Busy} {
+	for _, status := range []api.Status{api.Partial, api.Busy, bug} {
 		inWorld(t, 2, storm, func(w *world) {
 			w.toggle("pay")
 			w.after(2*time.Minute, "pay", firing)
@@ -105,6 +105,14 @@ func TestARuleOutlivesItsGateway(t *testing.T) {
 			w.after(0, settings.FailingAlert)
 		})
 	}
+}
+
+func TestAPauseInsideATickPagesNobody(t *testing.T) {
+	inWorld(t, 1, storm, func(w *world) {
+		time.Sleep(time.Minute)
+		w.pause.Store(int64(time.Minute))
+		w.after(2*time.Minute, settings.FailingAlert)
+	})
 }
 
 func TestAReceiverThatWasDownHearsEverything(t *testing.T) {
@@ -181,6 +189,42 @@ func TestRulesLeaveRoomForSearchesAndForOtherRoles(t *testing.T) {
 		}
 		if !slices.Contains(w.history(alert.Webhook, settings.FailingAlert), firing) {
 			t.Error("the rules that had no turn said nothing")
+		}
+	})
+}
+
+func TestRulesThatAreDueTogetherAreSpreadOutAndNoneIsLate(t *testing.T) {
+	const rules = 900
+	file := "alerts:\n- {name: Quick, query: x, every: 1s, role: admin}\n"
+	for i := range rules {
+		file += fmt.Sprintf("- {name: Usual%d, query: x}\n", i)
+	}
+	inWorld(t, 1, file, func(w *world) {
+		time.Sleep(20 * time.Second)
+		w.do(func() {
+			if w.runs["search"] > rules/2 || w.runs["admin"] < 15 {
+				t.Errorf("the first 20 s had the runs %v", w.runs)
+			}
+		})
+		w.after(110*time.Second, settings.FailingAlert)
+		w.do(func() {
+			if w.runs["search"] < 2*rules {
+				t.Errorf("130 s had the runs %v", w.runs)
+			}
+		})
+	})
+}
+
+func TestRulesRestForAnotherGatewaysSearches(t *testing.T) {
+	inWorld(t, 1, "", func(w *world) {
+		w.do(func() { w.board.Exchange(alert.Offer{Gateway: "busy", Strain: 1}, time.Now()) })
+		for _, want := range []time.Duration{restFactor * time.Second, 0} { // By the second time that gateway has gone.
+			time.Sleep(2 * syncInterval)
+			began := time.Now()
+			w.gateways[0].rest(w.t.Context(), time.Second)
+			if got := time.Since(began); got != want {
+				t.Errorf("the rest took %v, want %v", got, want)
+			}
 		}
 	})
 }

@@ -41,7 +41,7 @@ func (s *Service) exchange(ctx context.Context) (more bool) {
 		return false
 	}
 	s.update(func() {
-		s.cursor, s.synced = update.Cursor, time.Now()
+		s.cursor, s.synced, s.strain = update.Cursor, time.Now(), update.Strain
 		for i, r := range offer.Records {
 			_, accepted := slices.BinarySearch(update.Accepted, r.Key)
 			if e := s.entries[r.Key]; accepted && e != nil {
@@ -63,7 +63,7 @@ func (s *Service) exchange(ctx context.Context) (more bool) {
 func (s *Service) offer() (offer alert.Offer, edits []int, more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	offer = alert.Offer{Gateway: s.id(), Cursor: s.cursor}
+	offer = alert.Offer{Gateway: s.id(), Cursor: s.cursor, Strain: s.config.Strain()}
 	size := 0
 	for key, e := range s.entries {
 		if e.edits == e.shared && (e.board == s.cursor.Board || e.generation == 0) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,9 @@ const (
 	storm     = "alerts: [{name: Storm, query: 'level:error | stats count() as n by service | where n:>100', over: 1m, every: 10s, for: 1m}]"
 )
 
+// bug, as a world's status, makes its queries panic.
+const bug api.Status = "bug"
+
 var errDown = errors.New("down")
 
 // world is some gateways, and all that is around them, on a fake clock.
@@ -35,6 +39,8 @@ type world struct {
 	t        *testing.T
 	gateways []*Service
 	kills    []func()
+	// pause is how long the next gateway to read the time then stands still.
+	pause atomic.Int64
 
 	mu       sync.Mutex
 	settings settings.Set
@@ -105,7 +111,12 @@ func (w *world) start(i int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := New(Config{
 		Name: fmt.Sprint(i), URL: "http://localhost", Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
-		Now: func() int64 { return time.Now().UnixNano() }, Query: w.query, Control: w.control, Post: w.post,
+		Now: func() int64 {
+			defer time.Sleep(time.Duration(w.pause.Swap(0)))
+			return time.Now().UnixNano()
+		},
+		Query: w.query, Control: w.control, Post: w.post,
+		Upgraded: func() bool { return true },
 		Settings: func() (s settings.Set) {
 			w.do(func() { s = w.settings })
 			return s
@@ -151,6 +162,8 @@ func (w *world) query(ctx context.Context, role, _ string, _, to time.Time, _ ti
 	switch w.status {
 	case api.Busy:
 		return nil, errors.New("the cluster is busy")
+	case bug:
+		panic(bug)
 	case api.Partial:
 		add("false")
 	default:

@@ -21,6 +21,9 @@ func (s *Service) Evaluate(ctx context.Context, query string, from, to time.Time
 	}
 	refusal := s.Run(ctx, request, nil, func(c *Call) (err error) { // It sends nothing, so it needs no sink.
 		reply, err = c.unwatchedStatistics()
+		if empty, ok := errors.AsType[*emptyAnswerError](err); ok { // Run would send it.
+			reply, err = &api.Statistics{Summary: empty.summary}, nil
+		}
 		if err == nil {
 			c.record(&reply.Summary)
 		}

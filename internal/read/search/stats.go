@@ -55,6 +55,7 @@ func (c *Call) newStatsJob(q tableQuestion) (*statsJob, error) {
 	}
 	job := &statsJob{call: c, question: q, plan: plan, stages: stages, stepper: q.steps.stepper(), streams: plan.Top == 0 && (len(stages) > 0 || q.whole)}
 	job.request = msg.Count{From: c.From, To: c.To, Step: int64(job.stepper.part), By: strings.Join(plan.Fields[:len(plan.By)], ",")}
+	job.request.Broad = c.name == alertName // Nobody is waiting for a rule.
 	if !plan.IsPlainCount() {
 		job.request.Aggregate = msg.CountStates
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/alerting"
 	"github.com/shardlight/shardlight/internal/read/search"
 )
@@ -20,6 +21,10 @@ func newAlerting(env *member.Env, maps *agent.Agent, searches *search.Service) *
 	return alerting.New(alerting.Config{
 		Name: env.Name, URL: publicURL(env), Log: env.Log, Metrics: env.Metrics,
 		Settings: current, Now: searches.Now, Strain: searches.Strain, Control: maps.AskController, Post: alerting.Post,
+		Upgraded: func() bool {
+			m := maps.Current()
+			return m == nil || m.ClusterVersion >= shardmap.SecondClusterVersion
+		},
 		Query: func(ctx context.Context, role, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error) {
 			return searches.Evaluate(guard.AsRole(ctx, current(), role, alertCaller), query, from, to, timeout)
 		},

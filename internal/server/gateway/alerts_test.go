@@ -68,7 +68,12 @@ func TestARoleHasItsOwnAlerts(t *testing.T) {
 	if list := personnel.read(http.MethodGet, f.URLs[0]+"/api/v1/alerts", nil); strings.Count(list, `"query"`) != 1 {
 		t.Errorf("a role sees another's rules: %s", list)
 	}
-	awaitListed(reader{with("--scope=search"), []string{"default"}}, `"rules":[]`)
+	dashboard := reader{with("--scope=search"), []string{"default"}}
+	has(post(dashboard, "/preview", "from=5s&"+rule), "200 ")
+	for _, path := range []string{"", "/remove"} {
+		has(post(dashboard, path, "name=Noise&"+rule), "403 ", "only reads")
+	}
+	awaitListed(dashboard, `"rules":[]`)
 
 	has(f.MustRun("admin", "apply", f.File("alerts: []")), "remove  alerts.Stated", "payments/Theirs, made in the page, stays")
 	has(f.Apply("roles: {payments: {read: [default]}}"), "the lines of payments from: alert payments/Stated, alert payments/Theirs",

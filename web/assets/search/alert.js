@@ -117,8 +117,8 @@ const scrapedName = (/** @type {string} */ label) => (label === 'job' || label =
  * @param {string} from
  */
 async function recipe(q, from) {
-  /** @type {{lines?: string, groups?: Group[], hints?: Hint[]}} */
-  const { lines = q, groups: named = [], hints = [] } = await ask('parse', { q });
+  /** @type {{lines?: string, groups?: Group[], reshaped?: boolean, hints?: Hint[]}} */
+  const { lines = q, groups: named = [], reshaped, hints = [] } = await ask('parse', { q });
   if (hints.length > 0) throw new Refusal(400, { error: `${hints[0].message} To alert on the text as it is, put it in quotes.` });
   const groups = named.map(({ field, label }) => ({ field, label: scrapedName(label) }));
   const { roles } = await ask('alerts', null);
@@ -128,7 +128,7 @@ async function recipe(q, from) {
     h('p', {}, 'Prometheus runs the query at each scrape. An answer that is not complete fails the scrape, so the second rule pages for missing shards. ',
       'The third warns if the query gets a hint, as of a field that no line has.'),
     block('For prometheus.yml', 'the scrape job', scrapeJob(q, from)),
-    block('For a rule file', 'the rules', rules(jobName(q, from), from, groups, await linkToLines(lines, from, groups)))];
+    block('For a rule file', 'the rules', rules(jobName(q, from), from, groups, await linkToLines(lines, from, reshaped ? [] : groups)))];
 }
 
 async function showAlert() {

@@ -176,7 +176,7 @@ func TestLongPhrasesOfFrequentWords(t *testing.T) {
 		for range race.Trials(120) {
 			parts := phrases[r.IntN(len(phrases))][r.IntN(9):]
 			phrase := strings.Join(parts[:2+r.IntN(len(parts)-1)], "")
-			checkCountIn(t, sources, records, query.Quote(phrase[:len(phrase)-r.IntN(4)]))
+			checkCountIn(t, sources, records, query.Quote(phrase[r.IntN(2)*strings.IndexAny(phrase, ` /.;)%\`):len(phrase)-r.IntN(3)]))
 		}
 	}
 }

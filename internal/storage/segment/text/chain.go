@@ -22,7 +22,7 @@ import (
 // chain is a folded ASCII phrase of whole words.
 type chain struct {
 	text string
-	// links has the first word, and then the other words but the last, from the longest to the shortest.
+	// links has the first word, and then the others that a gap follows, from the longest to the shortest.
 	links []run
 }
 
@@ -35,7 +35,7 @@ func chainOf(leaf *query.Node) *chain {
 		return nil
 	}
 	text := leaf.Folded
-	if text == "" || len(text) > maxChainBytes || !query.IsASCII(text) || !isLetterOrDigit(text[0]) || !isLetterOrDigit(text[len(text)-1]) {
+	if text == "" || len(text) > maxChainBytes || !query.IsASCII(text) {
 		return nil
 	}
 	var links []run
@@ -48,14 +48,14 @@ func chainOf(leaf *query.Node) *chain {
 		}
 		start = at + 1
 	}
-	if len(links) < 2 {
+	if len(links) < 2 || links[0].from > maxBeforeBytes {
 		return nil
 	}
 	slices.SortStableFunc(links[1:], func(a, b run) int { return cmp.Compare(b.to-b.from, a.to-a.from) })
 	return &chain{text, links}
 }
 
-// end is the size of the phrase, with one more for the edge after its last word.
+// end is the size of the phrase, with one more for the edge after it.
 func (ch *chain) end() int { return len(ch.text) + 1 }
 
 // reach returns how far into the phrase a context of one of its words agrees, and whether it then differs.
@@ -67,18 +67,22 @@ func (ch *chain) reach(word run, c context) (reach int, differs bool) {
 		page.Fail(codec.Unreadable("a word's contexts"))
 	}
 	reach = int(word.from)
+	if word == ch.links[0] && c.before() < reach {
+		return 0, false
+	}
 	if shared := min(c.before(), reach); !agree(c.text()[c.before()-shared:], ch.text[reach-shared:reach]) {
 		return 0, true
 	}
+	endsInGap := !isLetterOrDigit(ch.text[len(ch.text)-1])
 	for rest := c.text()[c.before():]; len(rest) > 0; rest, reach = rest[1:], reach+1 {
-		if reach == len(ch.text) && !isLetterOrDigit(rest[0]) {
+		if reach == len(ch.text) && (endsInGap || !isLetterOrDigit(rest[0])) {
 			return ch.end(), false
 		}
 		if reach == len(ch.text) || !agree(rest[:1], ch.text[reach:]) {
 			return reach, true
 		}
 	}
-	if reach == len(ch.text) && (c.tail() == thenEnd || c.tail() == thenGap) {
+	if reach == len(ch.text) && (endsInGap || c.tail() == thenEnd || c.tail() == thenGap) {
 		return ch.end(), false
 	}
 	return reach, false

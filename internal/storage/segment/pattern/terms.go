@@ -35,7 +35,7 @@ func (m *Matcher) matchByTerms() {
 	default:
 		readsIDs := slices.ContainsFunc(m.holders, func(h holder) bool { return h.slot.isHex() })
 		m.eachPassingRun(readsIDs, func(first int, masks []uint64) {
-			m.keepWithPieces(first, masks)
+			m.keepWithPieces(first, masks, len(m.holders))
 			for i := 0; i < len(masks) && !m.leaf.IsOneTerm(); i++ {
 				masks[i] = m.check(first+i, masks[i])
 			}
@@ -85,10 +85,10 @@ func (m *Matcher) eachPassingRun(readsIDs bool, then func(first int, masks []uin
 	})
 }
 
-// keepWithPieces keeps in the masks of a run of blocks the entries that pass the tests for pieces.
-func (m *Matcher) keepWithPieces(first int, masks rowset.Set) {
+// keepWithPieces keeps in the masks of a run of blocks the entries that pass the tests for pieces. It leaves out those with too many holders.
+func (m *Matcher) keepWithPieces(first int, masks rowset.Set, mostHolders int) {
 	for _, t := range m.tests {
-		if len(t.holders) > 0 {
+		if len(t.holders) > 0 && len(t.holders) <= mostHolders {
 			m.keepWithPiece(t.holders, first, masks)
 		}
 	}

@@ -65,6 +65,14 @@ func (w walk) pastFixed() walk {
 	return w
 }
 
+// slotsRead counts the hops whose words may make a difference.
+func (w walk) slotsRead() (count int) {
+	for i := range w.hops {
+		count += int(bit(!w.hops[i].blind))
+	}
+	return count
+}
+
 // followPattern lists the states that each hop can see. All that the last one leads to are final.
 func (m *Matcher) followPattern() walk {
 	var text []byte

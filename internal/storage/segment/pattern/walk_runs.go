@@ -42,7 +42,9 @@ func (m *Matcher) followRun(w walk, first int, masks rowset.Set) {
 		m.sift(f.filter, first, masks)
 	}
 	if f.byEntry {
-		m.keepWithPieces(first, masks)
+		// Looking for a piece in one slot of a block takes as long as following this many entries over one slot.
+		const entriesPerLook = 8
+		m.keepWithPieces(first, masks, w.slotsRead()*masks.Count()/(entriesPerLook*len(masks)))
 		for i, mask := range masks {
 			masks[i] = m.follow(w, first+i, mask)
 		}

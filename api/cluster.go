@@ -42,6 +42,8 @@ type ArchiveStatus struct {
 	Bytes uint64 `json:"bytes"`
 	// LagSeconds is the age of the oldest saved line that is not there yet.
 	LagSeconds uint64 `json:"lag_seconds"`
+	// Cold means that some lines have left the nodes, and are only in the archive.
+	Cold bool `json:"cold"`
 }
 
 // Problem is one thing that is wrong, in plain words.
@@ -173,7 +175,9 @@ type AdminRequest struct {
 	Tokens []Token `json:"tokens,omitempty"`
 	// Search is what a gateway passes on from /api/v1/searches.
 	Search *SavedSearch `json:"search,omitempty"`
-	// Confirm must be true for accept-loss, acknowledge, restore, shards, end-recovery, and a new or
+	// Archive, for recover, is the archive's URL.
+	Archive string `json:"archive,omitempty"`
+	// Confirm must be true for accept-loss, acknowledge, recover, restore, shards, end-recovery, and a new or
 	// shorter retention. Without it the reply is 409, and says what would happen.
 	// Without it, apply only says what would change, with 200.
 	Confirm bool `json:"confirm,omitempty"`

@@ -519,7 +519,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: {type: string, enum: [create, flush, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/lock, restore/unlock, tokens/revoke, sign-out, end-recovery]}
+          schema: {type: string, enum: [create, flush, recover, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/lock, restore/unlock, tokens/revoke, sign-out, end-recovery]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}
@@ -887,7 +887,8 @@ components:
             type: object
             required: [id, name, roles]
             properties: {id: {type: string}, name: {type: string}, roles: {type: array, items: {type: string}, description: With the token's scope.}}
-        confirm: {type: boolean, description: "Needed for accept-loss, acknowledge, restore, shards and end-recovery, and for a new or shorter retention. Without it the reply is 409, and says what would happen. Without it, apply only says what would change."}
+        archive: {type: string, description: "For recover, the URL of the archive."}
+        confirm: {type: boolean, description: "Needed for accept-loss, acknowledge, recover, restore, shards and end-recovery, and for a new or shorter retention. Without it the reply is 409, and says what would happen. Without it, apply only says what would change."}
     Settings:
       type: object
       required: [file]
@@ -989,6 +990,7 @@ components:
         lines: {type: integer}
         bytes: {type: integer}
         lag_seconds: {type: integer, description: The age of the oldest saved line that is not there yet.}
+        cold: {type: boolean, description: "Some lines have left the nodes, and are only there."}
     Deletions:
       type: object
       required: [count, lines, latest, erased, erasing]

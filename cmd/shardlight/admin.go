@@ -100,6 +100,12 @@ func newAdminCommand() *cobra.Command {
 	})
 
 	add("flush", "flush", "Wait until every line that has been saved is in the archive", cobra.NoArgs, nil).timeout = flushTimeout
+	takeOver := add("recover", "recover URL", "Make a cluster that holds no lines take over an archive", cobra.ExactArgs(1), func(c *adminCommand, args []string) error {
+		c.request.Archive = args[0]
+		return nil
+	})
+	takeOver.Flags().BoolVar(&takeOver.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
+
 	add("sign-out", "sign-out NAME", "End every sign-in of an engineer, named as in the audit", cobra.ExactArgs(1), names)
 
 	recovery := add("end-recovery", "end-recovery", "Stop waiting for nodes that have not reported since control lost its state", cobra.NoArgs, nil)

@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/replication/host"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/cold"
 	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
@@ -42,6 +43,8 @@ type archiver struct {
 	store   *store.Store
 	proven  func() bool
 	logger  *slog.Logger
+	replica recoverer
+	reader  *cold.Shard
 	// progressPath is the file that has the progress.
 	progressPath  string
 	wake, stopped chan struct{}
@@ -50,6 +53,8 @@ type archiver struct {
 	log *catalog.Log // nil until the charter has been read
 	backlog
 	upkeep
+	eviction
+	indexing
 	// dueSince is when each piece of work was found due, since the edition last changed.
 	dueSince     map[string]time.Time
 	dueInEdition uint64
@@ -96,7 +101,7 @@ func (a *archiver) run(ctx context.Context) {
 			worked, err = true, nil
 		}
 		a.publish(err, flushes)
-		wait := calmPass
+		wait := a.hurried(calmPass)
 		switch {
 		case err != nil:
 			wait = retryPass
@@ -139,15 +144,20 @@ func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
 		a.log = catalog.NewLog(a.objects, a.shard, c.Owner)
 		a.loadProgress(c.ID)
 	}
+	boundary := a.store.Boundary()
 	if err := a.log.Follow(ctx); err != nil {
 		return false, err
 	}
+	if boundary != nil && boundary.Archive == a.progress.Archive && boundary.Version > a.log.Version { // New commits would hide that.
+		return false, fmt.Errorf("shard %d has lost its commits from number %d on. Put them back", a.shard, a.log.Version+1)
+	}
+	a.adopt()
 	if time.Since(a.sweptAt) >= sweepEvery {
 		if err := a.checkCatalog(ctx); err != nil {
 			return false, err
 		}
 	}
-	for _, work := range []func(context.Context) (bool, error){a.sweep, a.repair, a.upload, a.check, a.erase, a.expire} {
+	for _, work := range []func(context.Context) (bool, error){a.recover, a.sweep, a.repair, a.upload, a.check, a.erase, a.expire, a.index, a.evict} {
 		did, failure := work(ctx)
 		worked = worked || did
 		if err == nil || errors.Is(err, catalog.ErrOvertaken) && failure != nil {
@@ -294,20 +304,35 @@ func (a *archiver) commit(ctx context.Context, change catalog.Change, segments .
 	if err := a.checkCharter(ctx); err != nil {
 		return err
 	}
+	if m := a.host.Assignment(); len(segments) > 0 { // A new cluster needs the shards, datasets and deletes that they were built with.
+		if err := record(ctx, a.objects, m.Map, m.Deleted); err != nil {
+			return err
+		}
+	}
 	sweptAt := a.sweptAt
 	a.sweptAt = time.Time{} // A failure from here on may leave garbage.
 	for _, s := range segments {
 		if err := a.log.Upload(ctx, s.Segment, s.data); err != nil {
 			return err
 		}
-		change.Add = append(change.Add, s.Segment)
+		index, err := a.uploadIndex(ctx, s)
+		if err != nil {
+			return err
+		}
+		change.Add, change.AddIndexes = append(change.Add, s.Segment), append(change.AddIndexes, index)
 	}
+	change.RemoveIndexes = append(change.RemoveIndexes, a.ownIndexes(change.Remove)...)
 	if err := a.log.Commit(ctx, change); err != nil {
 		return err
 	}
 	a.dueInEdition = a.log.Edition // Having stepped in, it goes on for as long as there is work.
 	if err := a.log.Discard(ctx, change.Remove); err != nil {
 		return err
+	}
+	if change.RemoveIndexes != nil {
+		if _, err := a.log.SweepIndexes(ctx); err != nil {
+			return err
+		}
 	}
 	a.sweptAt = sweptAt
 	return nil

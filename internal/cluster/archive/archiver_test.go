@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/storage/objstore/objtest"
@@ -27,7 +28,7 @@ func pass(d time.Duration) {
 	synctest.Wait()
 }
 
-func inWorld(t *testing.T, test func(w *world)) {
+func inWorld(t *testing.T, test func(w *world), change ...settings.Entry) {
 	t.Parallel()
 	outside := make(chan func())
 	defer close(outside)
@@ -36,7 +37,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 			work()
 		}
 	}()
-	synctest.Test(t, func(t *testing.T) { test(newWorld(t, outside)) })
+	synctest.Test(t, func(t *testing.T) { test(newWorld(t, outside, change...)) })
 }
 
 func TestALineIsUploadedOnceAndCheckedWithin15Minutes(t *testing.T) {

@@ -192,7 +192,7 @@ func (a *archiver) strikeArchived(ctx context.Context, wanted map[line.BatchRef]
 	}
 	kept, room := map[string][]segment.Entry{}, indexedBatches
 	for _, s := range slices.Backward(a.log.Segments) {
-		if len(wanted) == 0 || !slices.ContainsFunc(s.Spans, hasATime) {
+		if len(wanted) == 0 || s.Damaged || !slices.ContainsFunc(s.Spans, hasATime) {
 			continue
 		}
 		entries, err := a.indexOf(ctx, s)

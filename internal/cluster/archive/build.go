@@ -34,6 +34,9 @@ func readBatches(from batchReader, entries []segment.Entry) ([]*line.Batch, erro
 type built struct {
 	*catalog.Segment
 	data []byte
+	// first and last are its positions. A builder numbers its batches from 1.
+	first, last line.Pos
+	index       builtIndex
 }
 
 // builder makes segments in memory. It seals each table as that fills, and merges them at the end, so it holds little more than its result.
@@ -132,7 +135,15 @@ func (b *builder) mergeWhole(tables []sealedTable) (built, error) {
 	if len(tables) > 1 && (lines > segment.MaxLines || textBytes > segment.MaxTextBytes) {
 		return built{}, segment.ErrTooLarge
 	}
-	merged, _, err := inMemory(func(w io.Writer) error { return segment.Write(w, b.pause, sources...) })
+	var keys []uint64
+	merged, _, err := inMemory(func(w io.Writer) (err error) {
+		keys, err = segment.WriteWithIDs(w, b.pause, sources...)
+		return err
+	})
+	if err != nil {
+		return built{}, err
+	}
+	index, err := indexKeys(keys, b.pause)
 	if err != nil {
 		return built{}, err
 	}
@@ -146,7 +157,7 @@ func (b *builder) mergeWhole(tables []sealedTable) (built, error) {
 		return built{}, fmt.Errorf("a new segment's lines differ from those of its source: %w", segment.ErrUnreadable)
 	}
 	description, err := describe(dense)
-	return built{description, data}, err
+	return built{description, data, dense.Info().First, dense.Info().Last, index}, err
 }
 
 func inMemory(write func(io.Writer) error) (segment.Segment, []byte, error) {

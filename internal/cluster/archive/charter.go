@@ -1,8 +1,9 @@
 // Package archive keeps a copy of every line in an object store. docs/archive.md is its manual.
 //
-// Writes, barriers and searches know nothing of it. Each replica follows its shard's catalog, and so knows which of
+// Writes and searches of recent lines know nothing of it. Each replica follows its shard's catalog, and so knows which of
 // its own batches the store lacks. One replica is first in line to upload those, and another steps in if it does not.
 // A second replica compares each segment with its own copies. Deletes and retention are done in the same way.
+// Past a dataset's hot period, each replica drops the batches that it has read back, and searches find them through package cold.
 package archive
 
 import (
@@ -81,6 +82,8 @@ func Claim(ctx context.Context, a settings.Archive, cluster string, confirm bool
 func claim(ctx context.Context, store objstore.Store, cluster string, confirm bool) error {
 	if c, err := readCharter(ctx, store, cluster); errors.Is(err, catalog.ErrTaken) {
 		return fmt.Errorf("it belongs to the cluster %s", c.Cluster)
+	} else if stored, _ := shardmap.Decode(c.Map); stored != nil && stored.Cluster != cluster {
+		return errors.New("its recovery is unfinished: run `shardlight admin recover` again")
 	} else if !errors.Is(err, errUnclaimed) {
 		return err
 	}
@@ -132,8 +135,13 @@ func recordOnce(ctx context.Context, store objstore.Store, m *shardmap.Map, dele
 	stored, next := new(shardmap.Map), m
 	if c.Map != nil {
 		stored, err = shardmap.Decode(c.Map)
-		if err != nil || !addsTo(m, stored) {
+		if err != nil {
 			return err
+		}
+	}
+	if stored.Cluster == m.Cluster { // Otherwise m has inherited all of it.
+		if !addsTo(m, stored) {
+			return nil
 		}
 		next = shardmap.Merge(m, stored) // Each may know of something that the other does not.
 	}

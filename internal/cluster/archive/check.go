@@ -50,7 +50,12 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 		return err
 	}
 	defer snap.Release()
-	theirs, ours, err := a.bothCopies(ctx, s, snap)
+	mayRebuild := !s.Rebuilt && !s.Cold
+	isCold := func(b *line.Batch) bool { // No copy of such a batch is going to come.
+		mayRebuild = false
+		return a.store.Boundary().Covers(b)
+	}
+	theirs, ours, err := a.bothCopies(ctx, s, snap, isCold)
 	if errors.Is(err, errNoOwnCopy) {
 		return nil
 	} else if err != nil {
@@ -68,7 +73,7 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 	if err != nil {
 		return err
 	}
-	if _, different := s.Tally(); equal || different == 0 || s.Rebuilt {
+	if _, different := s.Tally(); equal || different == 0 || !mayRebuild {
 		return a.log.Commit(ctx, catalog.Change{Vote: &catalog.Vote{Segment: s.Name, Node: a.self(), Equal: equal}})
 	}
 	segments, _, err := a.build(ctx, arrivingAs{snap, theirs}, ours, math.MaxInt)
@@ -84,16 +89,20 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 var errNoOwnCopy = errors.New("this node lacks some of the segment's lines")
 
 // bothCopies lists the batches that a segment must keep, there and in a snapshot, each in its own order.
-func (a *archiver) bothCopies(ctx context.Context, s *catalog.Segment, snap *store.Snapshot) (theirs, ours []segment.Entry, err error) {
-	theirs, err = a.indexOf(ctx, s)
+// It leaves out any that the snapshot lacks, if mayLack agrees.
+func (a *archiver) bothCopies(ctx context.Context, s *catalog.Segment, snap *store.Snapshot, mayLack func(*line.Batch) bool) (theirs, ours []segment.Entry, err error) {
+	all, err := a.indexOf(ctx, s)
 	if err != nil {
 		return nil, nil, err
 	}
-	theirs = slices.DeleteFunc(slices.Clone(theirs), func(e segment.Entry) bool { return s.Masks(e) || !a.keeps(&e.Batch) })
-	ours = make([]segment.Entry, len(theirs))
-	for i, e := range theirs {
-		ours[i], err = snap.Lookup(e.BatchRef)
-		if ours[i].Pos == 0 {
+	for _, e := range all {
+		if s.Masks(e) || !a.keeps(&e.Batch) {
+			continue
+		}
+		own, err := snap.Lookup(e.BatchRef)
+		if own.Pos != 0 {
+			theirs, ours = append(theirs, e), append(ours, own)
+		} else if err != nil || !mayLack(&e.Batch) {
 			return nil, nil, cmp.Or(err, errNoOwnCopy)
 		}
 	}

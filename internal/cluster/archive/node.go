@@ -17,6 +17,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/replication/host"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/cold"
 	"github.com/shardlight/shardlight/internal/storage/objstore"
 )
 
@@ -28,6 +29,7 @@ type Node struct {
 	Host     Host
 	Dir      string
 	Log      *slog.Logger
+	Cache    *cold.Cache
 	Replicas func() []*host.Replica
 	// Barrier returns where a replica's log ends, once that has every saved batch.
 	Barrier func(line.ShardID) (line.Pos, error)
@@ -66,7 +68,7 @@ func (n *Node) follow(ctx context.Context, m *host.Assignment) {
 		if revision != n.revision || !slices.ContainsFunc(replicas, func(held *host.Replica) bool { return held.Store == r.store }) {
 			r.stop()
 			delete(n.archivers, shard)
-		} else if len(m.Deleted) != len(n.followed.Deleted) {
+		} else if len(m.Deleted) != len(n.followed.Deleted) || !m.Settings.Equal(n.followed.Settings) {
 			r.rouse()
 		}
 	}
@@ -78,12 +80,18 @@ func (n *Node) follow(ctx context.Context, m *host.Assignment) {
 	}
 	n.followed = m
 	for _, replica := range replicas {
-		if _, started := n.archivers[replica.Shard]; started || n.objects == nil {
+		r, started := n.archivers[replica.Shard]
+		if report := replica.Report(); started && report.Proven && report.Recovering && r.current().Err == nil {
+			r.rouse()
+		}
+		if started || n.objects == nil {
 			continue
 		}
 		a := newArchiver(n.Host, n.objects, replica.Shard, replica.Store, filepath.Join(n.Dir, "archived", fmt.Sprint(replica.Shard)))
 		a.logger, a.proven = n.Log, func() bool { return replica.Report().Proven }
 		ctx, stop := context.WithCancel(ctx)
+		a.replica = replica
+		a.openReader(ctx, n.Cache)
 		n.archivers[replica.Shard] = running{a, stop}
 		go a.run(ctx)
 	}
@@ -125,6 +133,7 @@ func (n *Node) Report() (report msg.Archiving) {
 		}
 		status := n.archivers[shard].current()
 		archived := msg.Archived{Shard: shard, Lines: uint64(status.Lines), Bytes: uint64(status.Bytes), Disputed: status.Disputed}
+		archived.Cold = n.archivers[shard].store.HasCold()
 		if !status.WaitingSince.IsZero() {
 			archived.LagSeconds = uint64(time.Since(status.WaitingSince) / time.Second)
 		}

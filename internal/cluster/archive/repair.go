@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 )
 
 // A segment that the store has lost or damaged may no longer say which batches it had. So it is taken out of the catalog as a loss.
 // Every replica then goes through its log from the start, and uploads whatever the store lacks, in the usual way.
+//
+// A cold segment may have the only copy of its lines. So it stays, to keep searches partial and in case it is put back, and is only marked as damaged.
 
 // downloadsToCondemn is how many downloads in a row must show damage, since one may have been garbled on its way.
 const downloadsToCondemn = 4
@@ -27,7 +31,7 @@ func (a *archiver) suspect(s *catalog.Segment, err error) error {
 
 // repair takes the suspects that prove damaged out of the catalog.
 func (a *archiver) repair(ctx context.Context) (worked bool, err error) {
-	if len(a.suspects) == 0 || a.place() < 0 {
+	if len(a.suspects) == 0 || a.place() < 0 || a.replica.Recovery().Before != 0 {
 		return false, nil
 	}
 	left, lost := map[string]error{}, map[string]error{}
@@ -37,6 +41,9 @@ func (a *archiver) repair(ctx context.Context) (worked bool, err error) {
 			continue
 		}
 		damage, failure := a.examine(ctx, s, damage)
+		if damage != nil && s.Cold && !s.Damaged {
+			return true, a.commit(ctx, catalog.Change{Damaged: []string{s.Name}, Lost: true})
+		}
 		if damage != nil || failure != nil {
 			left[s.Name] = damage
 		}
@@ -46,6 +53,9 @@ func (a *archiver) repair(ctx context.Context) (worked bool, err error) {
 		err = cmp.Or(err, failure)
 	}
 	a.suspects = left
+	if time.Since(a.examinedAt) > calmPass {
+		a.examinedAt = time.Now()
+	}
 	if len(lost) == 0 {
 		return false, err
 	}
@@ -59,6 +69,9 @@ func (a *archiver) repair(ctx context.Context) (worked bool, err error) {
 
 // examine returns a segment's damage, if it has any, which may be known already. After an error the segment must stay.
 func (a *archiver) examine(ctx context.Context, s *catalog.Segment, known error) (damage, err error) {
+	if s.Cold && time.Since(a.examinedAt) > calmPass {
+		known = nil
+	}
 	damage = known
 	for i := 0; known == nil && i < downloadsToCondemn; i++ {
 		_, damage = a.log.Load(ctx, s)
@@ -66,13 +79,16 @@ func (a *archiver) examine(ctx context.Context, s *catalog.Segment, known error)
 			return nil, damage
 		}
 	}
+	if s.Cold {
+		return damage, fmt.Errorf("%w, and its lines have left the nodes. Put a good copy back", damage)
+	}
 	snap, err := a.store.Snapshot()
 	if err != nil {
 		return damage, err
 	}
 	defer snap.Release()
 	delete(a.indexes, s.Name)
-	_, _, err = a.bothCopies(ctx, s, snap)
+	_, _, err = a.bothCopies(ctx, s, snap, func(*line.Batch) bool { return false })
 	switch {
 	case errors.Is(err, errNoOwnCopy):
 		return damage, fmt.Errorf("%w, and %w. To give those up, remove that object", damage, err)

@@ -27,9 +27,13 @@ type upkeep struct {
 	checkAt map[string]time.Time
 	// suspects has the segments that could not be read, each with its damage once that is certain.
 	suspects map[string]error
+	// examinedAt is when those that are cold were last downloaded.
+	examinedAt time.Time
 	// clean names the segments that have no line of the deletes in cleanOf.
 	clean   map[string]bool
 	cleanOf deletion.Set
+	// awaitsIndexes is set while only indexes have anything of those lines.
+	awaitsIndexes bool
 	// swept is the catalog's Erased, as of the last sweep.
 	swept   []deletion.ID
 	sweptAt time.Time
@@ -44,6 +48,7 @@ func unerased(deleted deletion.Set, erased []deletion.ID) deletion.Set {
 // erase writes again each segment that has deleted lines, and then says so in the catalog.
 func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
 	deleted := unerased(a.store.Deleted(), a.log.Erased)
+	a.awaitsIndexes = false
 	if len(deleted) == 0 {
 		delete(a.dueSince, "erase")
 		a.clean, a.cleanOf = nil, nil
@@ -55,9 +60,13 @@ func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
 	if !deleted.Equal(a.cleanOf) {
 		a.clean, a.cleanOf = map[string]bool{}, deleted
 	}
-	examined := 0
+	examined, blocked := 0, false
 	for _, s := range a.log.Segments {
 		if a.clean[s.Name] || !mayTouch(deleted, s) {
+			continue
+		}
+		if a.suspects[s.Name] != nil {
+			blocked = true
 			continue
 		}
 		source, err := a.log.Open(ctx, s)
@@ -75,6 +84,10 @@ func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
 			return true, nil
 		}
 	}
+	a.awaitsIndexes = !a.indexesAreClean()
+	if a.awaitsIndexes || blocked {
+		return false, nil
+	}
 	var change catalog.Change
 	for _, r := range deleted {
 		change.Erased = append(change.Erased, r.ID())
@@ -89,13 +102,14 @@ func mayTouch(deleted deletion.Set, s *catalog.Segment) bool {
 		slices.ContainsFunc(s.Shares, func(share catalog.Share) bool { return share.MinArrival < deleted.Horizon() })
 }
 
-// rewrite replaces a segment by one with nothing that is masked, expired or deleted.
+// rewrite replaces a segment by one with nothing that is expired or deleted.
+// A masked batch stays, since searches need it until its later copy is cold.
 func (a *archiver) rewrite(ctx context.Context, s *catalog.Segment) error {
 	source, err := a.log.Load(ctx, s)
 	if err != nil {
 		return a.suspect(s, err)
 	}
-	entries, err := s.Entries(source)
+	entries, err := source.Entries(nil, source.Info().First, source.Info().Batches())
 	if err != nil {
 		return err
 	}
@@ -105,7 +119,13 @@ func (a *archiver) rewrite(ctx context.Context, s *catalog.Segment) error {
 		return err
 	}
 	for _, rewritten := range segments {
-		rewritten.Votes, rewritten.Rebuilt = s.Votes, s.Rebuilt
+		rewritten.Votes, rewritten.Rebuilt, rewritten.Owner = s.Votes, s.Rebuilt, max(s.Owner, 1)
+		rewritten.Cold, rewritten.Damaged = s.Cold, s.Damaged
+		for pos := rewritten.first; pos <= rewritten.last; pos++ {
+			if s.Masks(entries[pos-1]) {
+				rewritten.Masked = append(rewritten.Masked, pos)
+			}
+		}
 	}
 	return a.commit(ctx, catalog.Change{Remove: []string{s.Name}}, segments...)
 }

@@ -25,8 +25,8 @@ const (
 // class is what the batches of one segment have in common. So a small dataset that is kept long keeps no
 // other's bytes, and one wrong clock does not make every old segment overlap the present.
 type class struct {
-	retention time.Duration
-	farAhead  bool
+	retention, hot time.Duration
+	farAhead       bool
 }
 
 func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
@@ -40,7 +40,7 @@ func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
 		return false, err
 	}
 	list, full := a.firstSegment(list)
-	if len(list) == 0 || !full && !more && !a.flushing(a.progress.Pos+1) && time.Since(a.waitingSince()) < uploadAfter {
+	if len(list) == 0 || !full && !more && !a.flushing(a.progress.Pos+1) && time.Since(a.waitingSince()) < a.hurried(uploadAfter) {
 		delete(a.dueSince, "upload")
 		return more, nil
 	}
@@ -67,7 +67,10 @@ func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
 // firstSegment returns the first of the batches, and those of its class that fit in a segment with it.
 func (a *archiver) firstSegment(list []pending) (chosen []pending, full bool) {
 	m, lines := a.host.Assignment(), 0
-	classOf := func(p pending) class { return class{m.RetentionOf(p.Dataset), p.MaxTime > p.Arrival+int64(farAhead)} }
+	hot := m.Settings.HotPeriods()
+	classOf := func(p pending) class {
+		return class{m.RetentionOf(p.Dataset), hot[p.Dataset], p.MaxTime > p.Arrival+int64(farAhead)}
+	}
 	for _, p := range list {
 		if classOf(p) != classOf(list[0]) {
 			continue
@@ -98,7 +101,7 @@ func (a *archiver) build(ctx context.Context, from batchReader, entries []segmen
 		return nil, 0, err
 	}
 	for _, s := range segments {
-		s.Votes = map[string]bool{a.self(): true}
+		s.Votes, s.Deletes = map[string]bool{a.self(): true}, len(deleted)
 	}
 	return segments, taken, nil
 }

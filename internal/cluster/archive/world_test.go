@@ -15,9 +15,13 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/replication/host"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/cold"
 	"github.com/shardlight/shardlight/internal/storage/objstore/objtest"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -27,12 +31,14 @@ import (
 
 // world is one shard's three replicas and their archive. It needs a synctest bubble.
 type world struct {
-	t        *testing.T
-	objects  objtest.Store
-	layout   *shardmap.Map
-	replicas []*testReplica
-	deleted  deletion.Set
-	batches  uint64
+	t       *testing.T
+	objects objtest.Store
+	layout  *shardmap.Map
+	// recoverBefore is as in the shard's epoch.
+	recoverBefore atomic.Int64
+	replicas      []*testReplica
+	deleted       deletion.Set
+	batches       uint64
 	// outside runs work outside the bubble, since pooled compressors have channels.
 	outside chan<- func()
 }
@@ -45,11 +51,14 @@ type testReplica struct {
 	dir     string
 	trouble atomic.Pointer[func(verb, name string) objtest.Outcome]
 	running
+	cache           *cold.Cache
+	recoveredBefore atomic.Int64
 }
 
-func newWorld(t *testing.T, outside chan<- func()) *world {
+func newWorld(t *testing.T, outside chan<- func(), change ...settings.Entry) *world {
 	w := &world{t: t, outside: outside, objects: objtest.Store{Objects: new(objtest.Objects)}}
 	w.layout = &shardmap.Map{Cluster: "ours", Shards: []shardmap.Shard{shardmap.NewShard(0, []shardmap.NodeID{1, 2, 3})}}
+	w.layout.Settings = w.layout.Settings.With(1, change...)
 	w.must(claim(t.Context(), w.objects, "ours", true))
 	for _, id := range w.layout.Shards[0].Members {
 		w.layout.Nodes = append(w.layout.Nodes, shardmap.Node{ID: id, Name: fmt.Sprint("n", id)})
@@ -69,7 +78,15 @@ func (w *world) must(err error) {
 }
 
 func (w *world) newStore() *store.Store {
-	s, err := store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: 40}).Open("shard", func() {})
+	return w.openStore(vfs.NewMem())
+}
+
+func (w *world) openStore(disk vfs.FS) (s *store.Store) {
+	var err error
+	w.outside <- func() {
+		s, err = store.NewShared(store.SharedConfig{FS: disk, Manual: true, SealLines: 40}).Open("shard", func() {})
+	}
+	w.outside <- func() {}
 	w.must(err)
 	s.Delete(w.deleted)
 	return s
@@ -99,7 +116,23 @@ func (r *testReplica) start() {
 	ctx, stop := context.WithCancel(r.w.t.Context())
 	r.running = running{newArchiver(r, objects, 0, r.store, filepath.Join(r.dir, "progress")), stop}
 	r.logger, r.proven = slog.New(slog.DiscardHandler), func() bool { return true }
+	r.replica, r.cache = r, cold.NewCache(r.dir, 40<<10, nil)
+	r.openReader(ctx, r.cache)
 	go r.run(ctx)
+}
+
+func (r *testReplica) Recovery() (due replica.Recovery) {
+	if before := r.w.recoverBefore.Load(); r.recoveredBefore.Load() < before {
+		due.Before = before
+	}
+	return due
+}
+
+func (r *testReplica) Recovered(done replica.Recovery) { r.recoveredBefore.Store(done.Before) }
+
+func (r *testReplica) Write(w *msg.Write, reply func(msg.Message)) {
+	r.w.save(&w.Batch, r)
+	reply(new(msg.Confirm))
 }
 
 func (w *world) newBatch(message string, dataset line.Dataset) *line.Batch {
@@ -120,12 +153,17 @@ func (w *world) save(b *line.Batch, to ...*testReplica) {
 	for _, r := range to {
 		_, _, err := r.store.Append(b)
 		w.must(err)
-		_, err = r.store.Sync()
-		for worked := true; worked && err == nil; {
-			worked, err = r.store.Step()
-		}
-		w.must(err)
+		w.settle(r)
 	}
+}
+
+// settle does a store's background work.
+func (w *world) settle(r *testReplica) {
+	_, err := r.store.Sync()
+	for worked := true; worked && err == nil; {
+		worked, err = r.store.Step()
+	}
+	w.must(err)
 }
 
 // newDelete returns the deletes, with one more that takes a word.

@@ -130,7 +130,7 @@ func firstToAnswer(ctx context.Context, wanted int, members []shardmap.NodeID, a
 func findIn(snapshot *store.Snapshot, refs []line.BatchRef) (*msg.Exported, error) {
 	reply := new(msg.Exported)
 	for i, ref := range refs {
-		held, err := snapshot.Lookup(ref)
+		held, err := snapshot.LookupAnywhere(ref)
 		if err != nil {
 			return nil, err
 		}

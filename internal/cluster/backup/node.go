@@ -3,7 +3,9 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -192,6 +194,15 @@ func ReadPage(snapshot *store.Snapshot, after line.Pos, since int64) (*msg.Expor
 		horizon := horizons.Of(b.Dataset)
 		return snapshot.Deleted().Removes(b) || horizon > 0 && b.Arrival < horizon
 	}
+	hasCold := snapshot.HasCold(math.MinInt64)
+	if hasCold && after >= snapshot.End() {
+		batches, upTo, err := snapshot.ColdBatches(after, since, pageBytes)
+		if err != nil {
+			return nil, err
+		}
+		reply := &msg.Exported{UpTo: upTo, Done: upTo == 0, Batches: slices.DeleteFunc(batches, gone)}
+		return reply, blankDeleted(reply, snapshot.Deleted())
+	}
 	entries, upTo, err := snapshot.Refs(snapshot.SkipOlder(after, since), refsPerPage)
 	if err != nil {
 		return nil, err
@@ -215,6 +226,6 @@ func ReadPage(snapshot *store.Snapshot, after line.Pos, since int64) (*msg.Expor
 	if len(batches) < len(refs) {
 		upTo = positions[len(batches)-1]
 	}
-	reply := &msg.Exported{UpTo: upTo, Done: upTo == snapshot.End(), Batches: batches}
+	reply := &msg.Exported{UpTo: upTo, Done: upTo == snapshot.End() && !hasCold, Batches: batches}
 	return reply, blankDeleted(reply, snapshot.Unerased(upTo))
 }

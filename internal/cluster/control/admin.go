@@ -43,6 +43,8 @@ var operations = map[string]operation{
 	"searches/delete": deleteSearch,
 }
 
+var errUncreated = errors.New("the cluster has not been created yet; `shardlight status` says more")
+
 // badRequest is a mistake in a request, as against a state that forbids it.
 type badRequest struct{ error }
 
@@ -65,7 +67,7 @@ func (call *adminCall) refuse(err error) { call.err = err }
 
 func (call *adminCall) apply(c *controller, d *draft) {
 	if d.base == nil && call.name != "create" {
-		call.refuse(errors.New("the cluster has not been created yet; `shardlight status` says more"))
+		call.refuse(errUncreated)
 		return
 	}
 	var before settings.Set
@@ -106,6 +108,8 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 		call.message, err = c.removeControl(call.request)
 	case m.Operation == applyOperation:
 		return c.applyFile(call.request)
+	case m.Operation == recoverOperation:
+		call.message, err = c.takeOver(call.request)
 	case operations[m.Operation] == nil:
 		return jsonReply(http.StatusNotFound, api.Error{Error: fmt.Sprintf("there is no operation %q", m.Operation)})
 	default:

@@ -84,11 +84,14 @@ func (c *controller) claimArchive(file *settings.File, confirm bool) error {
 	}
 	old, statedBefore := m.Settings.Archive()
 	next, stated := after.Archive()
+	ctx, cancel := context.WithTimeout(c.member.ctx, patience)
+	defer cancel()
+	if next.URL != old.URL && (m.Settings.ShortestHot() > 0 || c.hasColdLines()) && archive.Moved(ctx, next, m.Cluster) != nil {
+		return fmt.Errorf("some lines may be only in the archive %s, so only a copy of it can take its place. To give it up, remove every `hot`, and let those lines expire", old.URL)
+	}
 	if next.URL == "" || stated == statedBefore {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.member.ctx, patience)
-	defer cancel()
 	if err := archive.Claim(ctx, next, m.Cluster, confirm); err != nil && next.URL != old.URL {
 		return fmt.Errorf("cannot use the archive %s: %w", next.URL, err)
 	}

@@ -14,6 +14,10 @@ import (
 
 func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, error) {
 	doubt := c.newDoubt("an operator accepted that lines may have been lost")
+	archived, source := d.read().Settings.HasArchive(), "what the nodes that are up still hold"
+	if archived {
+		doubt.Reason, source = shardmap.RecoveryReason, "the archive, and "+source
+	}
 	// A shard that the planner has just changed may be on its way back.
 	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.roster.view(), doubt, c.mayKnowMore(d.base)...), func(s shardmap.Shard) bool {
 		return d.read().Shards[s.ID].Epoch != d.base.Shards[s.ID].Epoch
@@ -41,7 +45,7 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		effects = append(effects, diagnose.Subject("shard", whole)+" will go on from a replica that holds every saved line")
 	}
 	if len(doubted) > 0 {
-		effects = append(effects, diagnose.Subject("shard", doubted)+" will start over from what the nodes that are up still hold. "+
+		effects = append(effects, diagnose.Subject("shard", doubted)+" will start over from "+source+". "+
 			"Other lines are lost for good, unless a node returns with them. Every answer stays partial until you run `shardlight admin acknowledge`")
 	}
 	if len(left) > 0 {
@@ -52,6 +56,9 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		return "", unconfirmed("%s", strings.Join(effects, ". "))
 	}
 	for _, s := range changes {
+		if archived && s.Forming {
+			s.RecoverBefore = max(s.LastDoubt().Until, s.RecoverBefore+1)
+		}
 		d.edit().Shards[s.ID] = s
 	}
 	if len(doubted) > 0 {

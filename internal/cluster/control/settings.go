@@ -51,6 +51,9 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 		return expiring
 	}
 	d.edit().Settings = next
+	if !next.HasArchive() {
+		d.edit().EndRecoveries()
+	}
 	if expiring != nil {
 		c.expireNow(d, expiring)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -40,6 +41,7 @@ func (d *description) describeArchive() {
 	for _, s := range best {
 		status.Lines, status.Bytes, status.LagSeconds = status.Lines+s.Lines, status.Bytes+s.Bytes, max(status.LagSeconds, s.LagSeconds)
 		disputed += s.Disputed
+		status.Cold = status.Cold || s.Cold
 	}
 	d.out.Archive = status
 	warn := func(action, format string, args ...any) {
@@ -47,6 +49,15 @@ func (d *description) describeArchive() {
 	}
 	if len(failing) > 0 {
 		warn("Check the store, and the nodes' keys for it.", "The archive fails on %d of the nodes. %s says: %s.", len(failing), failing[0].Name, failing[0].Archiving.Error)
+	}
+	var recovering []string
+	for _, id := range slices.Sorted(maps.Keys(d.heard)) {
+		if slices.ContainsFunc(d.heard[id].Reports, func(r shardmap.Report) bool { return r.Proven && r.Recovering }) {
+			recovering = append(recovering, d.heard[id].Name)
+		}
+	}
+	if recovering != nil {
+		warn("", "%s: recovering from the archive, and answering no search of those shards meanwhile.", Subject("node", recovering))
 	}
 	if lag := lagOf(status); lag > maxArchiveLag {
 		warn("", "The archive is %v behind.", lag)
@@ -61,5 +72,8 @@ func lagOf(a *api.ArchiveStatus) time.Duration { return time.Duration(a.LagSecon
 func printArchive(w io.Writer, c *api.Cluster) {
 	if a := c.Archive; a != nil {
 		fmt.Fprintf(w, "Archive: %s has %d lines in %s, and is %v behind.\n", a.URL, a.Lines, humanize.Bytes(a.Bytes), lagOf(a))
+		if a.Cold {
+			fmt.Fprintln(w, "Some lines are only there.")
+		}
 	}
 }

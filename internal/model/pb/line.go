@@ -60,3 +60,20 @@ func WalkBatch(c *Codec, b *line.Batch) {
 	Uint(c, 9, &b.Tag)
 	Uint(c, 10, &b.Dataset)
 }
+
+// Boundary is a line.Boundary, or nil.
+func Boundary(c *Codec, num Number, boundary **line.Boundary) {
+	if !c.decoding && *boundary == nil {
+		return
+	}
+	Nested(c, num, func() {
+		if c.decoding {
+			*boundary = new(line.Boundary)
+		}
+		b := *boundary
+		Horizons(c, 1, &b.Before)
+		String(c, 2, &b.Archive)
+		Uint(c, 3, &b.Version)
+		Horizons(c, 4, &b.Orphaned)
+	})
+}

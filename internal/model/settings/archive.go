@@ -1,16 +1,24 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"net/url"
 	"path"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 const archiveKind = "archive"
 
-var archives = register(Kind[Archive]{Name: archiveKind, Shape: Whole, Check: func(_ Set, _ string, a Archive) (err error) {
+var archives = register(Kind[Archive]{Name: archiveKind, Shape: Whole, Check: func(all Set, _ string, a Archive) (err error) {
 	if a.URL != "" {
 		_, err = a.Location()
+	}
+	if err == nil && all.ShortestHot() > 0 {
+		err = a.mayHoldAlone()
 	}
 	return err
 }})
@@ -18,6 +26,8 @@ var archives = register(Kind[Archive]{Name: archiveKind, Shape: Whole, Check: fu
 // Archive says where a copy of every line is kept. With no URL there is none.
 type Archive struct {
 	URL string `json:"url,omitempty" yaml:"url,omitempty"`
+	// Durable is the operator's word that a directory is replicated.
+	Durable bool `json:"durable,omitempty" yaml:"durable,omitempty"`
 }
 
 // Location returns the URL, if it can be an archive's.
@@ -42,4 +52,43 @@ func (s Set) Archive() (Archive, Revision) {
 func (s Set) HasArchive() bool {
 	a, _ := s.Archive()
 	return a.URL != ""
+}
+
+// mayHoldAlone returns why the archive cannot have the only copy of a line.
+func (a Archive) mayHoldAlone() error {
+	location, err := a.Location()
+	switch {
+	case a.URL == "":
+		return errors.New("`hot` needs an archive, for the lines that leave the nodes")
+	case err == nil && location.Scheme == "file" && !a.Durable:
+		return errors.New("with `hot`, the archive has the only copy of older lines. If its directory is replicated, say so with `durable: true`")
+	}
+	return nil
+}
+
+// HotPeriods returns that of each dataset which has one.
+func (s Set) HotPeriods() map[line.Dataset]time.Duration {
+	periods := map[line.Dataset]time.Duration{}
+	for _, e := range s.ofKind(datasetsKind) {
+		if d, _ := e.decoded.(Dataset); d.Hot > 0 {
+			periods[line.DatasetNamed(e.Name)] = time.Duration(d.Hot)
+		}
+	}
+	return periods
+}
+
+// ShortestHot returns the shortest of the HotPeriods, or 0.
+func (s Set) ShortestHot() (shortest time.Duration) {
+	for _, hot := range s.HotPeriods() {
+		shortest = min(hot, cmp.Or(shortest, hot))
+	}
+	return shortest
+}
+
+// Inherit returns the set with every setting of old's in place of its own, and with old's archive at a URL. now is as for With.
+func (s Set) Inherit(old Set, url string, now int64) Set {
+	archive, _ := old.Archive()
+	archive.URL = url
+	change := slices.DeleteFunc(slices.Clone(old.entries), func(e Entry) bool { return e.Kind == archiveKind })
+	return Merge(s, old).With(now, append(change, archives.Put(archiveKind, archive))...)
 }

@@ -26,6 +26,8 @@ var Datasets = register(Kind[Dataset]{Name: datasetsKind, Max: maxDatasets, Buil
 // Dataset is how a dataset's lines are taken and kept.
 type Dataset struct {
 	Retention Retention `json:"retention,omitempty" yaml:"retention"`
+	// Hot is how long its lines stay on the nodes. After that they are only in the archive. With 0 they stay until they expire.
+	Hot Retention `json:"hot,omitempty" yaml:"hot,omitempty"`
 	// Quota is what the whole cluster takes in for it.
 	Quota Quota `json:"quota,omitzero" yaml:"quota,omitempty"`
 	// Aliases are other names by which senders and readers may call it.
@@ -41,6 +43,11 @@ var (
 func checkDataset(all Set, name string, d Dataset) error {
 	if !datasetName.MatchString(name) {
 		return fmt.Errorf("a dataset's name is 1 to 63 letters, digits or characters from _.- and starts with a letter or digit, which %q does not", name)
+	}
+	if a, _ := all.Archive(); d.Hot > 0 {
+		if err := a.mayHoldAlone(); err != nil {
+			return err
+		}
 	}
 	if len(d.Aliases) > maxAliases {
 		return fmt.Errorf("a dataset can have at most %d aliases", maxAliases)

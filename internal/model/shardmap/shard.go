@@ -60,6 +60,8 @@ type Shard struct {
 	Strayed int64
 	// Deletions is how many of the cluster's deletes a replica must hide before it answers.
 	Deletions int
+	// RecoverBefore, unless 0, is when the shard last came back from the archive, in Unix nanoseconds. Lines from before then may be only there.
+	RecoverBefore int64
 
 	// The rest changes without a new epoch, since a stale copy breaks no promise.
 
@@ -87,6 +89,8 @@ type Report struct {
 	Lost bool
 	// Failing means that the disk refuses writes.
 	Failing bool
+	// Recovering means that the replica has yet to take in the archive, as the shard's RecoverBefore demands.
+	Recovering bool
 	// Awaiting is a peer that an unproven replica has yet to pull from, or 0.
 	Awaiting NodeID
 	// Incarnation is the one in which the replica is proven, or is a learner that is ready, or 0.

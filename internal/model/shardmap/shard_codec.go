@@ -31,6 +31,7 @@ func (s *Shard) Walk(c *pb.Codec) {
 	pb.Uint(c, 30, &s.Deletions)
 	pb.Int(c, 40, &s.Refilled)
 	pb.Int(c, 41, &s.Strayed)
+	pb.Int(c, 42, &s.RecoverBefore)
 }
 
 const (
@@ -130,4 +131,5 @@ func (r *Report) Walk(c *pb.Codec) {
 	pb.Bool(c, 18, &r.Unpooled)
 	pb.Bool(c, 20, &r.Surveyed)
 	r.Ahead.Field(c, 21)
+	pb.Bool(c, 30, &r.Recovering)
 }

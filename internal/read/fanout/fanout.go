@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -76,6 +77,8 @@ type shardState struct {
 	relayedAt     scatter.Time // 0 once it has had its detour
 	direct        bool         // An attempt has gone straight to its node.
 	uninformed    bool         // A last resort was asked for while the gateway may have missed a delete.
+	// leftOut is the first LeftOut of its answers.
+	leftOut string
 }
 
 func newFanout(c *Cluster) *Fanout {
@@ -264,17 +267,21 @@ func (f *Fanout) handle(e *event, taken *answers) {
 			return
 		}
 		f.scatter.Refused(a.Shard, a.Serial, reply.Reason, e.at)
+		if reply.CouldPartly {
+			f.scatter.SettleForPart(a.Shard)
+		}
 	default:
 		if a.Unproven && f.shards[a.Shard].uninformed {
 			f.scatter.Refused(a.Shard, a.Serial, reasonUninformed, e.at)
 			return
 		}
 		node, asked := f.scatter.Running(a.Shard, a.Serial)
-		if !f.scatter.Replied(a.Shard, a.Serial, a.Unproven, e.at) {
+		if !f.scatter.Replied(a.Shard, a.Serial, a.Unproven || a.LeftOut != "", e.at) {
 			return
 		}
 		f.news, f.heard = true, e.at
 		taken.add(e, node, asked)
+		f.shards[a.Shard].leftOut = cmp.Or(f.shards[a.Shard].leftOut, a.LeftOut)
 		f.shards[a.Shard].loss = f.shards[a.Shard].loss.Join(a.Loss)
 		// Shards that are added after the first barrier hold nothing that the search owes.
 		if !f.shards[a.Shard].replied {

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -60,7 +61,7 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		report := f.scatter.Report(shard)
 		reason := missing(shard)
 		if reason == "" && report.Unproven {
-			reason = scatter.ReasonUnproven
+			reason = cmp.Or(f.shards[i].leftOut, scatter.ReasonUnproven)
 		}
 		if reason == "" && f.rangeInDoubt {
 			reason = ReasonOneClock

@@ -166,6 +166,13 @@ func (s *Scatter) Running(id line.ShardID, serial uint32) (*Node, Time) {
 	return nil, 0
 }
 
+// SettleForPart follows the refusal of a replica that could give part of an answer. If all have now refused, the next attempt is a last resort.
+func (s *Scatter) SettleForPart(id line.ShardID) {
+	if sh := &s.shards[id]; sh.open && sh.inFlight() == 0 {
+		sh.lastResort = true
+	}
+}
+
 // Working notes that an attempt is making progress.
 func (s *Scatter) Working(id line.ShardID, serial uint32, now Time) {
 	if sh, a := s.running(id, serial); a != nil {

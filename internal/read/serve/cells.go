@@ -40,7 +40,7 @@ func newCellsJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 		table := stats.NewTable()
 		table.From, table.Only, table.Leading = m.Page.From, agg.SetOf(m.Page.Only), m.Page.Leading
 		j.summed = &summedCells{table: table}
-		j.holdings = holdings{snapshot: s.snapshot, asked: m.Holds, known: known}
+		j.holdings = newHoldings(m, known, s)
 		j.counts = segment.Counts{Step: m.Step, Stats: stats, Cells: table}
 		j.counts.Folded, j.counts.Omitted = foldedAndOmitted(m, known)
 		j.counter = s.snapshot.Count(plan, m.From, m.To, &j.counts)
@@ -128,7 +128,7 @@ func (j *cellsJob) page() (msg.Reply, error) {
 // keepCells follows the barrier, and leaves the cells of a page's job for later pages. Those
 // come with their own session's verdict, so they must not find cells that no peer has vouched for.
 func (s *session) keepCells() {
-	if j := s.paged; j != nil && !s.unproven {
+	if j := s.paged; j != nil && !s.unproven && s.snapshot.LeftOut() == nil {
 		j.summed.table.Pause = nil
 		j.memory.keep(j.request, j.summed)
 	}

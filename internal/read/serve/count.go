@@ -89,7 +89,7 @@ func (j *countJob) begin() {
 	if j.stats != nil {
 		j.counts.Cells = j.stats.NewTable()
 	}
-	j.holdings = holdings{snapshot: j.session.snapshot, asked: j.request.Holds, known: j.known}
+	j.holdings = newHoldings(j.request, j.known, j.session)
 	j.counts.Folded, j.counts.Omitted = foldedAndOmitted(j.request, j.known)
 	j.counter = j.session.snapshot.Count(j.plan, j.request.From, j.request.To, &j.counts)
 }

@@ -80,10 +80,16 @@ type holdings struct {
 	// asked is the request's Holds, and known is nil if the request names no Diversions.
 	asked []line.BatchRef
 	known *diversions
+	// first is the earliest time that the count covers.
+	first int64
 	// checked counts those of asked that have been looked up. Once watched is set, candidates has those of known that are left.
 	checked    int
 	watched    bool
 	candidates []int
+}
+
+func newHoldings(m *msg.Count, known *diversions, s *session) holdings {
+	return holdings{snapshot: s.snapshot, asked: m.Holds, known: known, first: m.From - m.Compare}
 }
 
 func (h *holdings) done() bool {
@@ -98,6 +104,9 @@ func (h *holdings) step(reply *msg.Counts) (err error) {
 		h.checked++
 	case !h.watched:
 		h.candidates, h.watched, err = h.known.watch.Step(h.snapshot)
+		if h.watched && h.snapshot.HasCold(h.first) {
+			h.candidates = h.known.watch.WithCold(h.snapshot, h.candidates)
+		}
 	default:
 		reply.HeldAway, err = h.appendIfHeld(reply.HeldAway, h.known.away, h.candidates[0])
 		h.candidates = h.candidates[1:]

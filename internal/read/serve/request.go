@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/cold"
 )
 
 // A long request tells the gateway that it is alive, soon at first: that is how
@@ -92,7 +93,12 @@ func (r *request) step() (ended bool) {
 	reply, err := r.work()
 	now := r.endTurn()
 	r.endSuspending()
+	failure, unread := errors.AsType[*cold.Error](err)
 	switch {
+	case unread:
+		if r.archiveFailed(failure) {
+			return false
+		}
 	case err != nil && !errors.Is(err, errNoRoom):
 		r.session.park = false
 		r.refuse(failed, err.Error())
@@ -123,6 +129,9 @@ func (r *request) answer(reply msg.Reply, now time.Time) {
 		return
 	}
 	answer, session := reply.Answering(), r.session
+	if leftOut := session.snapshot.LeftOut(); leftOut != nil {
+		answer.LeftOut = leftOut[0].Error()
+	}
 	answer.Unproven, answer.Loss, answer.Shards = session.unproven, session.loss, session.shards
 	answer.Times = r.times(now)
 	session.keepCells()

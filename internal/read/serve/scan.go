@@ -65,7 +65,7 @@ type scanJob struct {
 	reply   msg.Lines
 	lines   int
 	reach   *reach // or nil
-	// slice is the total of the session's work at which this round must reply.
+	// slice is the total of the session's work and waits at which this round must reply.
 	slice    time.Duration
 	record   line.Record
 	renderer Renderer
@@ -77,7 +77,7 @@ var scanJobs = sync.Pool{New: func() any { return new(scanJob) }}
 func newScanJob(m *msg.Scan, plan *segment.Plan, pause query.Pause, s *session) *scanJob {
 	j := scanJobs.Get().(*scanJob)
 	j.request, j.plan, j.session = m, plan, s
-	j.slice = s.worked() + min(sliceTime+3*s.worked(), maxSliceTime)
+	j.slice = s.worked() + s.waited + min(sliceTime+3*s.worked(), maxSliceTime)
 	order := merge.Order(m.Descending)
 	if o := s.scan; o == nil || o.plan != m.Plan || o.order != order || o.at != m.Start || order.Before(&o.end, &m.End) {
 		j.open(m.Start)
@@ -153,7 +153,7 @@ func (j *scanJob) fill() (msg.Reply, error) {
 			scan.at = key
 		}
 		if time.Since(start) >= stepTime {
-			if j.session.worked() >= j.slice && scan.at != j.request.Start {
+			if j.session.worked()+j.session.waited >= j.slice && scan.at != j.request.Start {
 				return j.pause(true), nil
 			}
 			return nil, nil

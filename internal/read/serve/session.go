@@ -35,6 +35,8 @@ type session struct {
 	// park is set by a job that expects another round.
 	park bool
 	age  int // sweeps since it was parked
+	// waited is about how long its rounds have waited for the archive, or for helpers.
+	waited time.Duration
 
 	// The workers' mutex guards these. queued is when the current round joined the queue. opening is set until its
 	// first turn, unless it is broad. That turn is in class 0, since a costly search's later rounds mostly want only a few lines.
@@ -65,6 +67,7 @@ func (s *session) serve(r *request, now time.Time) {
 	s.queued, s.opening = now, !ask.Broad && r.job == nil
 	s.expected, s.lateAt = ask.Expected, now.Add(ask.Budget/lateAfter)
 	s.patient = ask.Budget >= patientFrom
+	s.snapshot.LimitDownloads(downloadBudget(ask.Budget))
 	if ask.Broad {
 		s.bulk.Store(true)
 	}

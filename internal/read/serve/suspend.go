@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -62,23 +63,27 @@ func (r *request) waitForDisk(read func()) error {
 	return r.suspend(func() bool { return r.withoutPermit(afterOthers(read)) })
 }
 
-// await waits for a helper, which may need this request's permit. The request
-// holds no buffers meanwhile, so it does not count among those that are suspended.
+// await waits for the archive, or for a helper, which may need this request's permit. The request
+// holds few buffers meanwhile, so it does not count among those that are suspended.
 func (r *request) await(done <-chan struct{}) error {
+	var tooSlow error
 	wait := func() {
 		ticker := time.NewTicker(firstProgress)
 		defer ticker.Stop()
-		for r.wanted(time.Now()) {
+		for tooSlow == nil && r.wanted(time.Now()) {
 			select {
 			case <-done:
 				return
 			case now := <-ticker.C:
+				tooSlow = r.slowArchive(now)
+				r.session.waited += firstProgress
 				r.report(now)
 				r.id.conn.FlushNow()
 			}
 		}
 	}
-	return r.suspend(func() bool { return r.withoutPermit(wait) })
+	err := r.suspend(func() bool { return r.withoutPermit(wait) })
+	return cmp.Or(err, tooSlow)
 }
 
 // suspend ends a turn, calls wait, and begins another. wait reports false if the workers have been closed.

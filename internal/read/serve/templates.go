@@ -45,7 +45,7 @@ func (j *templatesJob) begin() {
 	m := j.request
 	steps, _ := m.TrendSteps()
 	j.templates = segment.TemplateCounts{TemplateQuestion: segment.TemplateQuestion{Width: msg.FirstStepCell + int(steps), Patterns: j.patterns}}
-	j.holdings = holdings{snapshot: j.session.snapshot, asked: m.Holds, known: j.known}
+	j.holdings = newHoldings(m, j.known, j.session)
 	j.owesBefore, j.pruned = m.Compare > 0, false
 	j.beginRange(m.From, m.To, m.Step, msg.FirstStepCell)
 }

@@ -35,7 +35,7 @@ func countsValues(m *msg.Count) bool {
 // newValuesJob returns the fallback at once if the field's values have no numbers.
 func newValuesJob(m *msg.Count, plan *segment.Plan, known *diversions, s *session, newFallback func() largeJob) largeJob {
 	j := &valuesJob{request: m, question: questionOf(m), session: s, newFallback: newFallback}
-	j.holdings = holdings{snapshot: s.snapshot, asked: m.Holds, known: known}
+	j.holdings = newHoldings(m, known, s)
 	if kept := s.takeTally(j.question, m.By); kept != nil {
 		j.count.Tallies = []*segment.ValueTally{kept}
 		return j

@@ -88,6 +88,19 @@ func (r *Replica) Write(w *msg.Write, reply func(msg.Message)) {
 	})
 }
 
+// Recovery is the Core's.
+func (r *Replica) Recovery() (due replica.Recovery) {
+	if r.Report().Recovering {
+		r.driver.Event(func() { due = r.Core.Recovery() })
+	}
+	return due
+}
+
+// Recovered is the Core's.
+func (r *Replica) Recovered(done replica.Recovery) {
+	r.driver.Event(func() { r.Core.Recovered(done) })
+}
+
 // Report returns what the replica last published for control. It needs no event.
 func (r *Replica) Report() shardmap.Report {
 	if report := r.report.Load(); report != nil {

@@ -55,6 +55,8 @@ func (r *Replica) advanceReads() {
 	}
 	if refusal := r.refusal(); refusal != 0 {
 		r.settle(r.lastRead, refusal)
+	} else if r.recovering() {
+		r.settle(r.lastRead, msg.ReasonRecovering)
 	} else if r.cannotCheck() {
 		r.settle(r.lastRead, msg.ReasonDisk)
 	} else if r.missesSavedBatch() {

@@ -41,7 +41,7 @@ func (r *Replica) Take(m *msg.Write, reply func(msg.Message)) {
 // member may have lost a batch that a peer copied after its own survey.
 func (r *Replica) maySurvey() bool {
 	fence := r.config.Fence
-	return fence.SurveyFrom != 0 && fence.Epoch == r.config.Epoch && !r.stopped && (r.proven || !r.config.IsMember(r.self))
+	return fence.SurveyFrom != 0 && fence.Epoch == r.config.Epoch && !r.stopped && (r.proven && !r.recovering() || !r.config.IsMember(r.self))
 }
 
 func (r *Replica) advanceSurvey() {

@@ -25,10 +25,11 @@ type readStart struct {
 	// suspect says that a rollback was being looked into. lastDebt shows whether that has begun since.
 	suspect  bool
 	lastDebt uint64
+	boundary *line.Boundary
 }
 
 func (r *Replica) readStart() readStart {
-	return readStart{r.log.End(), r.chain.last(), r.config.Epoch, r.checking() || len(r.owed) > 0, r.lastDebt}
+	return readStart{r.log.End(), r.chain.last(), r.config.Epoch, r.checking() || len(r.owed) > 0 || r.recovering(), r.lastDebt, r.log.Boundary()}
 }
 
 // noteListed is for a listing all of whose batches are now in the log.
@@ -50,7 +51,7 @@ func (r *Replica) noteListed(m *msg.Listing) {
 func (r *Replica) hadAll(began readStart) bool {
 	now := r.readStart()
 	switch {
-	case now.incarnation != began.incarnation:
+	case now.incarnation != began.incarnation || now.boundary != began.boundary:
 		return false
 	case began.suspect || now.lastDebt != began.lastDebt || now.epoch != began.epoch:
 		return now.end == began.end

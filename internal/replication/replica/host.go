@@ -39,7 +39,7 @@ const (
 )
 
 // Log is the replica's disk. *store.Store implements it, and documents it. Only
-// End, State, Damage, Writable, Expire, the horizons, HasSetAside and Whole are called outside a job.
+// End, State, Damage, Writable, Expire, the horizons, the boundary, HasSetAside and Whole are called outside a job.
 type Log interface {
 	AppendUnlessHeld(b *line.Batch, since int64) (held store.Held, fresh bool, err error)
 	Writable() error
@@ -48,6 +48,8 @@ type Log interface {
 	Horizons() line.Horizons
 	HorizonOf(d line.Dataset) int64
 	LatestHorizon() int64
+	Boundary() *line.Boundary
+	RaiseBoundary(to *line.Boundary)
 	Sync() (line.Pos, error)
 	End() line.Pos
 	Lookup(ref line.BatchRef) (segment.Entry, error)

@@ -174,6 +174,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 		Route: q.route, Known: r.incarnations(), Marks: r.marks(), Proven: r.proven, Intact: !r.proven && r.intact(), Lost: r.lost, Horizon: r.log.Horizon(), Horizons: r.log.Horizons(),
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end}, Unstored: q.unstored, Charges: r.chargesAgainst(q.route.Asker),
 	}
+	m.Boundary = r.log.Boundary()
 	m.Marks = r.withUnlisted(q.route.Asker, m.Marks)
 	m.Unstored = m.Unstored || r.hasMoreToGive()
 	if q.queue != Urgent || cursor.Incarnation != r.chain.last() {
@@ -210,7 +211,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 			}
 		}
 		m.Through.Pos, m.Horizon, m.Horizons = min(upTo, end), r.log.Horizon(), r.log.Horizons()
-		m.Left = uint64(end - m.Through.Pos)
+		m.Left, m.Boundary = uint64(end-m.Through.Pos), r.log.Boundary()
 		return m, err
 	})
 }
@@ -222,7 +223,7 @@ func (r *Replica) serveFetch(q peerRequest, m *msg.Fetch) {
 	}
 	q.withoutLaterDeletions(m.Deletions).read(func() (msg.Message, error) {
 		batches, err := r.log.Read(m.Refs, fetchBytes)
-		bodies := &msg.Bodies{Route: q.route, Taken: len(batches), Horizon: r.log.Horizon(), Horizons: r.log.Horizons()}
+		bodies := &msg.Bodies{Route: q.route, Taken: len(batches), Boundary: r.log.Boundary(), Horizon: r.log.Horizon(), Horizons: r.log.Horizons()}
 		bodies.Batches = slices.DeleteFunc(batches, func(b *line.Batch) bool { return b == nil })
 		return bodies, err
 	})

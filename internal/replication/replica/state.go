@@ -58,6 +58,8 @@ type state struct {
 	history   milestones
 	// saves counts the times that the record has been stored.
 	saves uint64
+	// recoveredBefore is the last RecoverBefore for which the log has taken in the archive.
+	recoveredBefore int64
 }
 
 func (s *state) Walk(c *pb.Codec) {
@@ -90,6 +92,7 @@ func (s *state) Walk(c *pb.Codec) {
 	pb.Uint(c, 25, &s.damagedIn)
 	s.history.walk(c)
 	pb.Uint(c, 28, &s.saves)
+	pb.Int(c, 30, &s.recoveredBefore)
 }
 
 // CheckRecord returns why a stored record, which may be empty, cannot be read.

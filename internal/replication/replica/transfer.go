@@ -150,6 +150,7 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 		}
 	}
 	r.Expire(m.Horizon, m.Horizons...) // so that no batch counts as lost which the peer has let expire
+	r.log.RaiseBoundary(m.Boundary)
 	if r.provingWithoutRoom() {
 		r.skipListing(t, m)
 		return
@@ -255,6 +256,7 @@ func (r *Replica) onBodies(t *transfer, m *msg.Bodies) {
 		r.pace(bytes)
 	}
 	r.Expire(m.Horizon, m.Horizons...)
+	r.log.RaiseBoundary(m.Boundary)
 	batches := slices.DeleteFunc(slices.Clone(m.Batches), func(b *line.Batch) bool { return b.Arrival < r.log.HorizonOf(b.Dataset) })
 	r.appendAll(batches, ownArrival, func(_ store.Held, _ bool, err error) {
 		t.stage = toFetch

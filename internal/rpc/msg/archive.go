@@ -49,6 +49,8 @@ type Archived struct {
 	// LagSeconds is how long it has had a batch that is not known to be there.
 	LagSeconds uint64
 	Disputed   int
+	// Cold means that the replica needs the archive for some of its lines.
+	Cold bool
 }
 
 // Walk implements pb.Walker.
@@ -58,4 +60,5 @@ func (a *Archived) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &a.Bytes)
 	pb.Uint(c, 4, &a.LagSeconds)
 	pb.Uint(c, 5, &a.Disputed)
+	pb.Bool(c, 10, &a.Cold)
 }

@@ -156,6 +156,8 @@ const (
 	ReasonDeletes
 	// ReasonRules means that the batch was made by earlier rules than the node knows of.
 	ReasonRules
+	// ReasonRecovering means that the replica has yet to find its lines in the archive.
+	ReasonRecovering
 )
 
 var reasonText = [...]string{
@@ -172,6 +174,7 @@ var reasonText = [...]string{
 	ReasonStopping:   "shutting down",
 	ReasonInvalid:    "malformed batch",
 	ReasonDeletes:    "the gateway has missed a delete",
+	ReasonRecovering: "recovering from the archive",
 	ReasonRules:      "the gateway has missed a change of the rules",
 }
 

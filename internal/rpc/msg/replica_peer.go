@@ -161,6 +161,8 @@ type Listing struct {
 	Arrivals []int64
 	// Intact means that the sender has yet to be proven, but knows that its restart lost nothing.
 	Intact bool
+	// Boundary is the sender's. It accounts for the batches that have left its log for the archive.
+	Boundary *line.Boundary
 }
 
 // Kind implements Message.
@@ -188,6 +190,7 @@ func (m *Listing) Walk(c *pb.Codec) {
 	pb.Uints(c, 32, &m.Arrivals)
 	pb.Horizons(c, 33, &m.Horizons)
 	pb.Bool(c, 40, &m.Intact)
+	pb.Boundary(c, 41, &m.Boundary)
 }
 
 // Fetch asks for listed batches, from the incarnation that listed them.
@@ -211,11 +214,13 @@ func (m *Fetch) Walk(c *pb.Codec) {
 }
 
 // Bodies answers the first Taken references of a Fetch. Any of those that is
-// not in Batches has passed the retention horizon.
+// not in Batches has passed the retention horizon, or is cold.
 type Bodies struct {
 	Route
 	Taken   int
 	Batches []*line.Batch
+	// Boundary is as in Listing.
+	Boundary *line.Boundary
 	// Horizon and Horizons are the sender's, which account for any batch that has expired since it was listed.
 	Horizon  int64
 	Horizons line.Horizons
@@ -231,6 +236,7 @@ func (m *Bodies) Walk(c *pb.Codec) {
 	pb.Batches(c, 7, &m.Batches)
 	pb.Int(c, 15, &m.Horizon)
 	pb.Horizons(c, 16, &m.Horizons)
+	pb.Boundary(c, 17, &m.Boundary)
 }
 
 // PeerRefusal refuses a peer's request.

@@ -90,6 +90,8 @@ type Answer struct {
 	// Unproven means that no peer vouched for the replica, which may
 	// therefore lack saved lines.
 	Unproven bool
+	// LeftOut, if it is set, says why the answer lacks lines that are in the archive.
+	LeftOut string
 	// Loss is the replica's account of the shard's losses.
 	Loss Loss
 	// Shards is as in shardmap.Fence.
@@ -107,8 +109,11 @@ func (a *Answer) Answering() *Answer { return a }
 func (a *Answer) WalkAnswer(c *pb.Codec) {
 	a.walk(c)
 	pb.Bool(c, 3, &a.Unproven)
-	if c.Decoding() || a.Loss != (Loss{}) {
-		pb.Nested(c, 4, func() { a.Loss.walk(c) })
+	if c.Decoding() || a.Loss != (Loss{}) || a.LeftOut != "" {
+		pb.Nested(c, 4, func() {
+			a.Loss.walk(c)
+			pb.String(c, 4, &a.LeftOut)
+		})
 	}
 	if c.Decoding() || a.Load != (Load{}) {
 		pb.Struct(c, 5, &a.Load)
@@ -211,6 +216,8 @@ type ReadRefused struct {
 	Reason string
 	// Full says that the node has no time for a refusable request.
 	Full bool
+	// CouldPartly says that the node cannot read the archive, and would answer without it as a last resort.
+	CouldPartly bool
 }
 
 func (*ReadRefused) Kind() Kind { return 42 }
@@ -218,6 +225,7 @@ func (m *ReadRefused) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)
 	pb.String(c, 8, &m.Reason)
 	pb.Bool(c, 9, &m.Full)
+	pb.Bool(c, 10, &m.CouldPartly)
 }
 
 // Working is the one reply that is not final: long work is making progress.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,7 +12,9 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/replication/host"
 	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/storage/cold"
 	"github.com/shardlight/shardlight/internal/storage/store"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // archiveHost implements archive.Host.
@@ -27,6 +30,12 @@ func (n *Node) newArchive() *archive.Node {
 		}
 		return all
 	}}
+	a.Cache = cold.NewCache(n.env.Dir, archiveCacheBytes(n.env.Dir), n.stores.PageCache())
+	counter := func(name, help string, value *atomic.Int64) {
+		promauto.With(n.env.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: "shardlight_archive_" + name, Help: help}, func() float64 { return float64(value.Load()) })
+	}
+	counter("reads_total", "Requests for the archive's segments and indexes, made for searches.", &a.Cache.Requests)
+	counter("read_bytes_total", "Bytes that those requests returned.", &a.Cache.Downloaded)
 	gauge := func(name, help string, read func() float64) {
 		promauto.With(n.env.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlight_archive_" + name, Help: help}, read)
 	}
@@ -36,8 +45,16 @@ func (n *Node) newArchive() *archive.Node {
 		}
 		return lag
 	})
+	gauge("cache_bytes", "The size of the node's cache of the archive.", func() float64 { return float64(a.Cache.Bytes()) })
 	gauge("failing", "1 if the node's last work on the archive failed.", func() float64 { return float64(min(1, len(a.Report().Error))) })
 	return a
+}
+
+// archiveCacheBytes is a twentieth of the disk, and at most a quarter of what is free at the start.
+func archiveCacheBytes(dir string) int64 {
+	const least = 256 << 20
+	space, _ := vfs.OS.Space(dir) // Without it, the cache is small.
+	return max(min(space.TotalBytes/20, space.FreeBytes/4), least)
 }
 
 // savedEnd passes a shard's barrier, and returns where its log then ends.

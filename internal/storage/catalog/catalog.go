@@ -2,12 +2,13 @@
 //
 // A shard has no leader, so the store settles who goes first. The catalog is a series of commits, numbered from 1,
 // each made by creating its object. A replica that loses that race reads the winner's commit, and thinks again.
-// In every version, a batch is unmasked in at most one segment.
+// In every version, a batch is unmasked in at most one segment that is not Damaged.
 package catalog
 
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -22,10 +23,18 @@ type Segment struct {
 	Spans    []table.Span `json:"spans"`
 	Shares   []Share      `json:"shares"`
 	Diverted int          `json:"diverted,omitempty"`
+	// Owner is that of the cluster which first uploaded its batches.
+	Owner uint64 `json:"owner,omitempty"`
+	// Deletes is how many deletes its builder had applied.
+	Deletes int `json:"deletes,omitempty"`
 	// Masked lists the batches of which a later segment has a later copy.
 	Masked []line.Pos `json:"masked,omitempty"`
 	// Votes has, by a node's name, whether the segment equals that node's own copies. Its builder votes first.
 	Votes map[string]bool `json:"votes"`
+	// Cold means that replicas may lack its batches. It is then never dropped for being damaged.
+	Cold bool `json:"cold,omitempty"`
+	// Damaged marks a cold one that could once not be read. Any of its batches may be in another segment too.
+	Damaged bool `json:"damaged,omitempty"`
 	// Rebuilt marks one that took the place of a disputed segment.
 	Rebuilt bool `json:"rebuilt,omitempty"`
 }
@@ -41,6 +50,14 @@ type Share struct {
 // Overlaps reports whether the segment may have a line with first <= time <= last.
 func (s *Segment) Overlaps(first, last int64) bool {
 	return slices.ContainsFunc(s.Spans, func(span table.Span) bool { return span.First <= last && first <= span.Last })
+}
+
+// MaxTime returns the time of the segment's last line.
+func (s *Segment) MaxTime() int64 { return s.Spans[len(s.Spans)-1].Last }
+
+// IsCoveredBy reports whether every batch of the segment is surely cold.
+func (s *Segment) IsCoveredBy(boundary *line.Boundary) bool {
+	return !slices.ContainsFunc(s.Shares, func(share Share) bool { return max(share.MaxArrival, s.MaxTime()) >= boundary.Of(share.Dataset) })
 }
 
 // Tally counts the votes.
@@ -62,27 +79,39 @@ func (s *Segment) Checked() bool {
 // State is one version of a catalog. It is immutable, and the zero value is version 0.
 type State struct {
 	Version uint64 `json:"version"`
-	// Edition counts the commits that did more than vote. A segment is named after the only edition that can add it.
+	// Edition counts the commits that had neither Vote nor Cold. A segment is named after the only edition that can add it.
 	Edition uint64 `json:"edition"`
 	// Owner numbers the clusters that have had the archive. It never falls.
-	Owner    uint64     `json:"owner"`
-	Segments []*Segment `json:"segments"`
+	Owner    uint64      `json:"owner"`
+	Segments []*Segment  `json:"segments"`
+	Indexes  []*Index    `json:"indexes,omitempty"`
+	Reserved Reservation `json:"reserved,omitzero"`
+	// indexOf is nil until IndexOf has been called.
+	indexOf atomic.Pointer[map[string]*Index]
 	// Erased lists the deletes whose lines are in no segment. Whoever adds a segment must have applied them all.
 	Erased []deletion.ID `json:"erased,omitempty"`
+	// Coolings counts the changes that had Cold.
+	Coolings uint64 `json:"coolings,omitempty"`
 	// Losses counts the changes that had Lost. After each, the catalog may lack any batch that it had before.
 	Losses uint64 `json:"losses,omitempty"`
 }
 
 // Change is what one commit does.
 type Change struct {
-	Add    []*Segment            `json:"add,omitempty"`
-	Remove []string              `json:"remove,omitempty"`
-	Mask   map[string][]line.Pos `json:"mask,omitempty"`
-	Erased []deletion.ID         `json:"erased,omitempty"`
-	// Lost says that the removed segments were missing or damaged.
-	Lost bool `json:"lost,omitempty"`
-	// Vote, if it is set, is all that the change does.
-	Vote *Vote `json:"vote,omitempty"`
+	Add     []*Segment            `json:"add,omitempty"`
+	Remove  []string              `json:"remove,omitempty"`
+	Mask    map[string][]line.Pos `json:"mask,omitempty"`
+	Erased  []deletion.ID         `json:"erased,omitempty"`
+	Damaged []string              `json:"damaged,omitempty"`
+	// Lost says that those segments, or the removed ones, were missing or damaged.
+	Lost       bool     `json:"lost,omitempty"`
+	AddIndexes []*Index `json:"add_indexes,omitempty"`
+	// RemoveIndexes may name the reservation too.
+	RemoveIndexes []string    `json:"remove_indexes,omitempty"`
+	Reserve       Reservation `json:"reserve,omitzero"`
+	// Cold or Vote, if it is set, is all that the change does.
+	Cold []string `json:"cold,omitempty"`
+	Vote *Vote    `json:"vote,omitempty"`
 }
 
 // Vote is one of a Segment's Votes.
@@ -97,14 +126,24 @@ func (s *State) after(owner uint64, c Change) *State {
 	if c.Lost {
 		next.Losses++
 	}
-	if c.Vote == nil {
+	if c.Cold != nil {
+		next.Coolings++
+	} else if c.Vote == nil {
 		next.Edition++
 	}
 	removed := map[string]bool{}
 	for _, name := range c.Remove {
 		removed[name] = true
 	}
+	cold := map[string]bool{}
+	for _, name := range c.Cold {
+		cold[name] = true
+	}
 	for _, segment := range s.Segments {
+		if damaged := slices.Contains(c.Damaged, segment.Name); damaged || cold[segment.Name] {
+			segment = new(*segment)
+			segment.Cold, segment.Damaged = true, segment.Damaged || damaged
+		}
 		if masked := c.Mask[segment.Name]; masked != nil {
 			segment = new(*segment)
 			segment.Masked = slices.Sorted(slices.Values(slices.Concat(segment.Masked, masked)))
@@ -119,5 +158,6 @@ func (s *State) after(owner uint64, c Change) *State {
 		}
 	}
 	next.Segments = append(next.Segments, c.Add...)
+	s.changeIndexes(next, c)
 	return next
 }

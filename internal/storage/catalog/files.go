@@ -31,6 +31,11 @@ func IsDamage(err error) bool {
 	return errors.Is(err, objstore.ErrAbsent) || errors.Is(err, objstore.ErrShort) || errors.Is(err, segment.ErrCorrupt)
 }
 
+// Read returns a part of a segment's bytes.
+func (f Files) Read(ctx context.Context, s *Segment, offset, length int64) ([]byte, error) {
+	return f.store.Read(ctx, f.path(s.Name), offset, length)
+}
+
 // Load downloads a whole segment, and checks every byte.
 func (f Files) Load(ctx context.Context, s *Segment) (source segment.Segment, err error) {
 	data, err := f.store.Read(ctx, f.path(s.Name), 0, s.Bytes)
@@ -72,6 +77,9 @@ func (s *Segment) Entries(source segment.Source) (entries []segment.Entry, err e
 	}
 	return slices.DeleteFunc(entries, s.Masks), nil
 }
+
+// MayRepeat reports whether any of a segment's batches may be unmasked in another.
+func (s *Segment) MayRepeat() bool { return len(s.Masked) > 0 || s.Damaged }
 
 // Masks reports whether one of a segment's batches is masked.
 func (s *Segment) Masks(e segment.Entry) bool {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -119,10 +120,10 @@ func (l *Log) readNext(ctx context.Context) error {
 // Commit makes a change that was worked out from the present edition. After another error than ErrOvertaken or ErrTaken, it may have been made.
 func (l *Log) Commit(ctx context.Context, change Change) error {
 	r := record{Format: format, Owner: l.owner, Nonce: rand.Text(), Change: change}
-	for edition := l.Edition; l.lastNonce != r.Nonce; {
+	for edition, coolings := l.Edition, l.Coolings; l.lastNonce != r.Nonce; {
 		if l.Owner > l.owner {
 			return ErrTaken
-		} else if l.Edition != edition && change.Vote == nil {
+		} else if l.Edition != edition && change.Vote == nil || l.Coolings != coolings && change.Remove != nil {
 			return ErrOvertaken
 		}
 		err := objstore.CreateRecord(ctx, l.store, l.commits(), l.Version+1, r)
@@ -141,6 +142,17 @@ func (l *Log) Commit(ctx context.Context, change Change) error {
 	return nil
 }
 
+// Fence makes sure that no earlier owner can commit again.
+func (l *Log) Fence(ctx context.Context) error {
+	if l.Owner == l.owner {
+		return nil
+	}
+	return l.Commit(ctx, Change{})
+}
+
+// Inherited reports whether a segment's batches were first uploaded by an earlier owner.
+func (l *Log) Inherited(s *Segment) bool { return s.Owner < l.owner }
+
 // storeSnapshot may fail, which only makes a start slower until the next.
 func (l *Log) storeSnapshot(ctx context.Context) {
 	if objstore.CreateRecord(ctx, l.store, l.snapshots(), l.Version, record{Format: format, State: l.State}) != nil {
@@ -154,19 +166,27 @@ func (l *Log) storeSnapshot(ctx context.Context) {
 	}
 }
 
+// NewName returns one for a segment or an index that the next edition is to add, or to reserve.
+func (l *Log) NewName() string { return fmt.Sprintf("%012d-%s", l.Edition+1, rand.Text()) }
+
 // Upload stores a segment that the next edition is to add, and sets its Name and Bytes.
 func (l *Log) Upload(ctx context.Context, s *Segment, data []byte) error {
-	s.Name, s.Bytes = fmt.Sprintf("%012d-%s", l.Edition+1, rand.Text()), int64(len(data))
+	s.Name, s.Bytes = l.NewName(), int64(len(data))
+	s.Owner = cmp.Or(s.Owner, l.owner)
 	if err := l.store.Create(ctx, l.path(s.Name), data); !errors.Is(err, objstore.ErrExists) { // Only a lost reply gives that.
 		return err
 	}
 	return nil
 }
 
-// Sweep removes the segments that no version from this one on can have. undecided says that it left some that a later edition may add.
+// Sweep removes the segments and indexes that no version from this one on can have. undecided says that it left some that a later edition may add.
 // missing are those of this version that the store does not list.
 func (l *Log) Sweep(ctx context.Context) (missing []*Segment, undecided bool, err error) {
 	names, err := objstore.ListWithUnfinished(ctx, l.store, l.segments())
+	if err != nil {
+		return nil, false, err
+	}
+	undecided, err = l.SweepIndexes(ctx)
 	if err != nil {
 		return nil, false, err
 	}
@@ -175,7 +195,7 @@ func (l *Log) Sweep(ctx context.Context) (missing []*Segment, undecided bool, er
 			missing = append(missing, s)
 		}
 	}
-	return missing, slices.ContainsFunc(names, func(name string) bool { return editionOf(name) > l.Edition }), l.Discard(ctx, names)
+	return missing, undecided || slices.ContainsFunc(names, func(name string) bool { return editionOf(name) > l.Edition }), l.Discard(ctx, names)
 }
 
 // editionOf returns 0 for a name that is no segment's.

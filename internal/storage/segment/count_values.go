@@ -67,6 +67,11 @@ func (n *valueCounter) Next() (done bool, err error) {
 		t = s.table
 	case segment:
 		t = s.table
+	case foreign:
+		n.source, n.plan = s.Source, s.adapt(n.plan)
+		return n.Next()
+	case unopened:
+		return false, s.err
 	default: // A file of an earlier format is many tables, which take long to read.
 		n.count.fail()
 		return true, nil

@@ -22,6 +22,8 @@ type Hidden struct {
 	mu     sync.Mutex
 	tables map[table.ID]hiddenRows
 	bytes  int
+	// anywhere is nil until it is asked for.
+	anywhere *Hidden
 }
 
 // maxHiddenBytes holds the rows of a few million lines. Past it the tables are examined again.
@@ -59,6 +61,19 @@ func (h *Hidden) With(r *deletion.Record) *Hidden {
 		return Hide(deletion.Set{r}, nil)
 	}
 	return Hide(append(slices.Clip(h.set), r), h.progress)
+}
+
+// Anywhere returns what hides the same lines in tables that are not the log's, to which no rule may have been applied.
+func (h *Hidden) Anywhere() *Hidden {
+	if h == nil {
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.anywhere == nil {
+		h.anywhere = Hide(h.set, nil)
+	}
+	return h.anywhere
 }
 
 // Remaining returns the set, without the rules that take no line up to a position.

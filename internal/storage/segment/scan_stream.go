@@ -32,8 +32,9 @@ func allowHelpers(s Scanner, of Source, scheduler Scheduler) {
 		return
 	}
 	own.stream = &stream{scheduler: scheduler, source: source{own.table}}
-	if file, ok := of.(segment); ok { // Each helper must read it through its own Worker.
-		own.stream.source = file
+	switch of.(type) {
+	case segment, *Remote: // Each helper must read it through its own Worker.
+		own.stream.source = of
 	}
 }
 

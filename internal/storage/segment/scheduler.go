@@ -30,6 +30,9 @@ type cachedFile interface {
 
 // onWorker returns a source that tells w, which may be nil, when it waits for the disk.
 func onWorker(s Source, w Worker) Source {
+	if remote, ok := s.(*Remote); ok {
+		return remote.onWorker(w)
+	}
 	seg, ok := s.(segment)
 	if !ok || w == nil {
 		return s

@@ -52,6 +52,8 @@ type (
 	Info = table.Info
 	// Range is the keys strictly between two others.
 	Range = table.Range
+	// Span is a range of times.
+	Span = table.Span
 )
 
 // Entry is one row of a Source's batch table. Its Batch has no Payload.

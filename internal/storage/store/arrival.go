@@ -11,7 +11,7 @@ import (
 // Looking for deleted lines has a bound of its own, past which they are counted.
 func (n *Snapshot) LinesBefore(dataset line.Dataset, arrival int64) (lines int64, all bool, err error) {
 	budget, deletedBudget := 1<<16, 1<<16
-	all = true
+	all = n.store.Boundary().Of(dataset) <= n.store.HorizonOf(dataset) // Cold lines are not counted.
 	for i := range n.parts() {
 		p := n.part(i)
 		info := p.Info()

@@ -32,6 +32,8 @@ type change struct {
 	Horizon int64
 	// Horizons are left out while they are as the log has them.
 	Horizons line.Horizons
+	// Boundary is left out in the same way.
+	Boundary *line.Boundary
 	// Applied comes with the manifest.
 	Applied []deletion.Applied
 }
@@ -57,6 +59,7 @@ func (ch *change) Walk(c *pb.Codec) {
 	pb.Int(c, 15, &ch.Horizon)
 	pb.Structs(c, 16, &ch.Applied)
 	pb.Horizons(c, 17, &ch.Horizons)
+	pb.Boundary(c, 18, &ch.Boundary)
 }
 
 // What the log takes for a batch beside its payload, and for a segment in the manifest, roughly.
@@ -80,6 +83,9 @@ func (s *Store) changeSince(everything bool) *change {
 	}
 	if everything || !slices.Equal(s.horizons, s.loggedHorizons) {
 		ch.Horizons, s.loggedHorizons = s.horizons, s.horizons // If this commit fails, the next has everything.
+	}
+	if everything || s.boundary != s.loggedBoundary {
+		ch.Boundary, s.loggedBoundary = s.boundary, s.boundary
 	}
 	for _, t := range s.tables() {
 		if last := t.last(); last >= ch.First {
@@ -135,7 +141,7 @@ func (s *Store) logIsWasteful() bool {
 func (s *Store) commit() error {
 	s.mu.Lock()
 	end := s.active.last()
-	if s.wal != nil && end == s.durable && !s.stateDirty && !s.manifestDirty {
+	if s.wal != nil && end == s.durable && !s.stateDirty && !s.manifestDirty && s.boundary == s.loggedBoundary {
 		s.mu.Unlock()
 		return nil
 	}

@@ -57,20 +57,20 @@ func (s *Store) Horizons() line.Horizons {
 	return s.horizons
 }
 
-// LatestHorizon returns the arrival from which no batch has expired, or 0.
+// LatestHorizon returns the arrival from which no batch has expired or is cold, or 0.
 func (s *Store) LatestHorizon() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.latestHorizon()
+	return max(s.latestHorizon(), s.boundary.Latest())
 }
 
-// Horizon returns the latest horizon among the snapshot's datasets, or 0.
+// Horizon is LatestHorizon, for the snapshot's datasets.
 func (n *Snapshot) Horizon() (latest int64) {
 	if n.datasets == nil {
 		return n.store.LatestHorizon()
 	}
 	for _, d := range n.datasets.Numbers() {
-		latest = max(latest, n.store.HorizonOf(d))
+		latest = max(latest, n.store.HorizonOf(d), n.store.Boundary().Of(d))
 	}
 	return latest
 }
@@ -170,13 +170,7 @@ func (s *Store) expire() (worked bool, err error) {
 	s.mu.Unlock()
 
 	if old {
-		s.appendMu.Lock()
-		s.mu.Lock()
-		if s.usable() == nil {
-			s.freeze()
-		}
-		s.mu.Unlock()
-		s.appendMu.Unlock()
+		s.freezeNow()
 	}
 	if len(gone) == 0 {
 		return old, nil
@@ -193,6 +187,17 @@ func (s *Store) expire() (worked bool, err error) {
 		}
 	}
 	return true, err
+}
+
+// freezeNow is freeze for a caller that holds no lock.
+func (s *Store) freezeNow() {
+	s.appendMu.Lock()
+	defer s.appendMu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.usable() == nil {
+		s.freeze()
+	}
 }
 
 // markExpired durably leaves an empty file for a segment that is to be deleted while

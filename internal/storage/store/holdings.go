@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -40,6 +42,9 @@ func (x *Index) HasDataset(matches func(line.Dataset) bool) bool {
 				return true
 			}
 		}
+	}
+	if boundary := x.store.Boundary(); boundary != nil && slices.ContainsFunc(boundary.Before, func(h line.Horizon) bool { return matches(h.Dataset) }) {
+		return true
 	}
 	for i := len(x.view.files); i < x.parts(); i++ {
 		for share := range x.part(i).Info().Shares {

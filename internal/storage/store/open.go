@@ -107,7 +107,7 @@ func (s *Store) recover() error {
 	if saved.Horizon > 0 {
 		s.horizon = saved.Horizon
 	}
-	s.horizons = saved.Horizons
+	s.horizons, s.boundary = saved.Horizons, saved.Boundary
 	saved.Segments = s.withoutExpired(saved.Segments, names)
 	files, err := s.openListed(saved.Segments)
 	salvaging, logIsSound := err == nil && s.damage != nil, s.lostThrough != unknownExtent
@@ -196,6 +196,7 @@ func (ch *change) apply(next *change) bool {
 	ch.Masked = append(ch.Masked, next.Masked...)
 	ch.Horizon = max(ch.Horizon, next.Horizon)
 	ch.Horizons, _ = ch.Horizons.Raise(next.Horizons...)
+	ch.Boundary = cmp.Or(next.Boundary, ch.Boundary)
 	if next.HasState {
 		ch.State = next.State
 	}

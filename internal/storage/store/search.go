@@ -25,31 +25,31 @@ func (n *Snapshot) visible(p *segment.Plan) *segment.Plan {
 
 // Scan visits the matches in key order, or in reverse.
 func (n *Snapshot) Scan(p *segment.Plan, r segment.Range, descending bool) segment.Scanner {
-	return n.union(r.After.Time, r.Before.Time).Scan(n.visible(p).Masking(n.mask), r, descending)
+	return n.union(r.After.Time, r.Before.Time, coldUse{plan: p}).Scan(n.visible(p).Masking(n.mask), r, descending)
 }
 
 // Count adds to c the matches with from <= time < to.
 func (n *Snapshot) Count(p *segment.Plan, from, to int64, c *segment.Counts) segment.Counter {
-	return n.union(from, to).Count(n.visible(p).Masking(n.mask), from, to, c)
+	return n.union(from, to, coldUse{plan: p, readsAll: true}).Count(n.visible(p).Masking(n.mask), from, to, c)
 }
 
 // Shows reports whether the snapshot has a batch, and no delete has removed that copy whole.
 func (n *Snapshot) Shows(ref line.BatchRef) (bool, error) {
-	pos, err := n.Find(ref)
-	if pos == 0 || n.Deleted().Horizon() == 0 {
+	if n.Deleted().Horizon() == 0 && !n.HasCold(ref.MinTime) {
+		pos, err := n.Find(ref)
 		return pos != 0, err
 	}
-	held, err := n.At(pos)
-	return err == nil && !n.Deleted().Removes(&held.Batch), err
+	held, err := n.LookupAnywhere(ref)
+	return held.Pos != 0 && !n.Deleted().Removes(&held.Batch), err
 }
 
 // Fields is segment.Source's Fields, for all of the snapshot. It needs no mask, since a masked copy has its successor's names and times.
 func (n *Snapshot) Fields(from, to int64, pause query.Pause, names *nameset.Set) segment.Counter {
-	return n.store.names.Fields(n.union(from, to), from, to, segment.Visible{Hidden: n.hidden, Datasets: n.datasets}, pause, names)
+	return n.store.names.Fields(n.union(from, to, coldUse{readsAll: true}), from, to, segment.Visible{Hidden: n.hidden, Datasets: n.datasets}, pause, names)
 }
 
 // union returns the parts that may have lines with first <= time <= last. Damage to one stops the store.
-func (n *Snapshot) union(first, last int64) segment.Union {
+func (n *Snapshot) union(first, last int64, use coldUse) segment.Union {
 	n.store.shared.searched.note()
 	n.store.searches.Add(1)
 	const usualParts = 16
@@ -63,5 +63,8 @@ func (n *Snapshot) union(first, last int64) segment.Union {
 	slices.Reverse(u.Sources)
 	slices.Reverse(files)
 	u.Failed = func(source int, err error) error { return n.store.readFailed(files[source], err) }
+	if n.HasCold(first) {
+		n.addCold(&u, first, last, use)
+	}
 	return u
 }

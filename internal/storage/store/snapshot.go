@@ -14,6 +14,8 @@ type Snapshot struct {
 	datasets *segment.Datasets
 	// scheduler may be nil.
 	scheduler segment.Scheduler
+	// cold is nil unless the store has a boundary.
+	cold *coldView
 }
 
 // Snapshot does no I/O and never waits for any. Take it in the same step as the
@@ -30,7 +32,11 @@ func (s *Store) snapshot() (*Snapshot, error) {
 		return nil, err
 	}
 	s.view.refs.Add(1)
-	return &Snapshot{Index: *s.index(), hidden: s.hidden}, nil
+	n := &Snapshot{Index: *s.index(), hidden: s.hidden}
+	if s.boundary != nil {
+		n.cold = &coldView{own: n.Index, deletes: len(n.Deleted()), boundary: s.boundary, archive: s.archive, horizon: s.horizon, horizons: s.horizons}
+	}
+	return n, nil
 }
 
 // Release must be called exactly once, after closing scanners and counters.

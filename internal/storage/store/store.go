@@ -32,6 +32,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/cold"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store/wal"
 )
@@ -63,14 +64,15 @@ const fullPayloadBytes = 24 << 20
 
 // Store is one replica's directory. It is safe for concurrent use.
 type Store struct {
-	shared   *Shared
-	dir      string
-	log      *slog.Logger
-	onDamage func()
-	done     chan struct{}  // closed by Close
-	jobs     sync.WaitGroup // background goroutines
-	names    segment.NameCache
-	searches atomic.Int64 // counts the searches of its snapshots
+	shared    *Shared
+	dir       string
+	log       *slog.Logger
+	onDamage  func()
+	done      chan struct{}  // closed by Close
+	jobs      sync.WaitGroup // background goroutines
+	names     segment.NameCache
+	coldMasks coldMasks
+	searches  atomic.Int64 // counts the searches of its snapshots
 
 	// Locks are taken in this order. Only mu is never held across I/O.
 	appendMu sync.Mutex // the right to add to the log, or to freeze a table
@@ -91,6 +93,8 @@ type Store struct {
 	horizons line.Horizons
 	slack    map[line.Dataset]int64 // see noteSlack
 	mask     *segment.Mask          // the copies that later ones have replaced, or nil
+	boundary *line.Boundary         // or nil
+	archive  *cold.Shard            // or nil
 	nextFile uint64
 	closing  bool
 
@@ -99,6 +103,7 @@ type Store struct {
 	stateDirty     bool
 	manifestDirty  bool
 	loggedHorizons line.Horizons         // as of the last commit
+	loggedBoundary *line.Boundary        // likewise
 	unloggedMask   []segment.MaskedBatch // what the mask has gained since the last commit
 	obsolete       []string              // files to remove after the next commit
 	diskErr        error                 // why the last commit failed

@@ -35,7 +35,7 @@ func TestSummariesFollowTheSegments(t *testing.T) {
 		for i := range segments {
 			at := int64(i) * int64(time.Hour)
 			pos, err := n.Find(line.BatchRef{ID: batchID(i), MinTime: at})
-			sources := len(n.union(at+year, at+year).Sources)
+			sources := len(n.union(at+year, at+year, coldUse{}).Sources)
 			if kept := i >= first; err != nil || kept != (pos == line.Pos(i+1)) || kept != (sources == 1) {
 				t.Fatalf("%s: batch %d is at %d, and in %d sources: %v", when, i, pos, sources, err)
 			}

@@ -44,6 +44,8 @@ type file struct {
 	digest uint64
 	// firstArrival is that of the first batch, or 0 until it has been read.
 	firstArrival atomic.Int64
+	// latest is nil until latestRanges has been called.
+	latest atomic.Pointer[map[line.Dataset]latestRange]
 	// unmergeable is set once the file has proved unfit to be merged, and unwritable if it cannot be rewritten at all. Both last until it is closed.
 	unmergeable, unwritable atomic.Bool
 }

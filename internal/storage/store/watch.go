@@ -41,11 +41,11 @@ func NewWatch(refs []line.BatchRef) *Watch {
 // Store returns the store that the snapshot is of.
 func (n *Snapshot) Store() *Store { return n.store }
 
-// holes counts the positions that retention and damage have emptied. It never falls while a store is open.
-func (n *Snapshot) holes() int {
-	holes := int(n.End())
-	for i := range n.parts() {
-		holes -= n.part(i).Info().Batches()
+// holes counts the positions that retention, eviction and damage have emptied. It never falls while a store is open.
+func (x *Index) holes() int {
+	holes := int(x.End())
+	for i := range x.parts() {
+		holes -= x.part(i).Info().Batches()
 	}
 	return holes
 }
@@ -81,6 +81,14 @@ func (w *Watch) Step(n *Snapshot) (candidates []int, done bool, err error) {
 		w.progress = &next
 	}
 	return nil, false, nil
+}
+
+// WithCold returns Step's candidates, and the index of every ref that may be cold.
+func (w *Watch) WithCold(n *Snapshot, candidates []int) []int {
+	return slices.DeleteFunc(w.all(), func(i int) bool {
+		_, listed := slices.BinarySearch(candidates, i)
+		return !listed && !n.HasCold(w.refs[i].MinTime)
+	})
 }
 
 func (w *Watch) all() []int {

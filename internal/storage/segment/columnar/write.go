@@ -87,7 +87,12 @@ func (in *input) part(list []uint32) []uint32 { return list[in.first:][:in.info.
 // Write writes tables, which are in log order, as one file. w should be buffered.
 // pause, which may be nil, is called about every millisecond, and stops the work by returning an error.
 // The error may be ErrTooLarge if there are several tables.
-func Write(w io.Writer, pause query.Pause, tables ...table.Table) (err error) {
+func Write(w io.Writer, pause query.Pause, tables ...table.Table) error {
+	return WriteWithIDs(w, pause, nil, tables...)
+}
+
+// WriteWithIDs is Write. Unless keys is nil, it sets that to the keys of the file's ID filter.
+func WriteWithIDs(w io.Writer, pause query.Pause, keys *[]uint64, tables ...table.Table) (err error) {
 	if len(tables) == 0 {
 		return errors.New("a segment needs a source")
 	}
@@ -112,6 +117,9 @@ func Write(w io.Writer, pause query.Pause, tables ...table.Table) (err error) {
 	b.arena.FreeAll()
 	b.textWriter.Flush()
 	b.ids = b.idWriter.Write(b.out, b.meter)
+	if keys != nil {
+		*keys = b.idWriter.Keys()
+	}
 	b.groups = b.groupWriter.Finish(b.textWriter)
 	// Sorting the vocabulary takes the most memory, so everything else is let go first.
 	*b = builder{directory: b.directory, meter: b.meter, out: b.out, textWriter: b.textWriter}

@@ -122,6 +122,9 @@ func (b *Builder) AddEscaped(folded []byte, variables []lex.Word) {
 	}
 }
 
+// Keys returns those that have been noted, with repeats.
+func (b *Builder) Keys() []uint64 { return slices.Concat(b.keys.Chunks()...) }
+
 // Write stores the filter.
 func (b *Builder) Write(out *page.Writer, meter *query.Meter) Filter {
 	f := Filter{Buckets: 1 + b.distinct(meter)*bitsPerKey/(8*bucketBytes)}

@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/storage/objstore/objtest"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+func orderOf(day int) string { return fmt.Sprintf("88-%04d", day) }
+
+// findOrder returns how many lines a replica finds, with an empty cache.
+func (w *world) findOrder(r *testReplica, text string) (lines int, requests int64, took time.Duration) {
+	r.start()
+	pass(time.Minute)
+	snap, err := r.store.Snapshot()
+	w.must(err)
+	defer snap.Release()
+	began := time.Now()
+	scan := snap.Scan(segment.NewPlan(syntax.MustParse(text).Plan), segment.Range{After: line.MinKey, Before: line.MaxKey}, true)
+	defer scan.Close()
+	for step := segment.Advanced; step != segment.Done; w.must(err) {
+		if step, err = scan.Next(); step == segment.Found {
+			lines++
+		}
+	}
+	return lines, r.cache.Requests.Load(), time.Since(began)
+}
+
+// indexesWith counts those that have an ID, and fails the test if the store has any that the catalog lacks.
+func (w *world) indexesWith(id string) (count int) {
+	log, key := w.catalog(), segment.NewPlan(syntax.MustParse(id).Plan).NeededIDs()[0][0]
+	for _, x := range log.Indexes {
+		page, err := log.ReadPages(w.t.Context(), x, x.Layout().PageOf(key), 1)
+		w.must(err)
+		found, err := x.Layout().Find(key, page)
+		w.must(err)
+		count += len(found)
+	}
+	if objects, err := w.objects.List(w.t.Context(), "shards/0/indexes"); len(objects) != len(log.Indexes) {
+		w.t.Errorf("the store has %d objects for %d indexes (%v)", len(objects), len(log.Indexes), err)
+	}
+	return count
+}
+
+func TestARareIDIsFoundInFewRequests(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const segments = 191 // which leaves 16 indexes
+		r := w.replicas[0]
+		upload := func(from, to int) {
+			for day := from; day < to; day++ {
+				w.save(w.newBatch("order "+orderOf(day), 0), w.replicas...)
+				w.must(r.flush(w.t.Context(), r.store.End()))
+			}
+			for range 4 {
+				pass(testHot)
+				w.settle(r)
+			}
+		}
+		expect := func(text string, want int, maxRequests int64) {
+			w.t.Helper()
+			r.trouble.Store(new(func(string, string) objtest.Outcome {
+				sleep.For(w.t.Context(), 30*time.Millisecond)
+				return objtest.Works
+			}))
+			if lines, requests, took := w.findOrder(r, text); lines != want || requests == 0 || requests > maxRequests || took > time.Duration(maxRequests)*40*time.Millisecond {
+				w.t.Errorf("%s: %d lines took %d requests and %v", text, lines, requests, took)
+			}
+			r.trouble.Store(nil)
+		}
+		upload(0, segments)
+		expect(orderOf(7), 1, 17)
+		expect("order "+orderOf(190), 1, 17)
+		expect(orderOf(999), 0, 16)
+		expect(orderOf(7)+" OR "+orderOf(100), 2, 34)
+		expect(orderOf(7)+" OR ordinary", segments+1, segments)
+		expect("order NOT "+orderOf(7), segments-1, segments)
+
+		before, deleted := w.indexesWith(orderOf(7)), w.newDelete(orderOf(7))
+		for _, r := range w.replicas {
+			r.store.Delete(deleted)
+		}
+		for len(r.current().Erased) == 0 {
+			pass(time.Second)
+		}
+		if after := w.indexesWith(orderOf(7)); before != 1 || after != 0 {
+			w.t.Errorf("the ID was in %d indexes, and is in %d once it is erased", before, after)
+		}
+		expect(orderOf(8), 1, 17)
+
+		indexes := w.catalog().Indexes
+		lost := indexes[len(indexes)-1]
+		for _, x := range indexes {
+			if x == lost || len(x.Segments) < 64 {
+				w.must(w.objects.Remove(w.t.Context(), "shards/0/indexes/"+x.Name+".0"))
+			}
+		}
+		expect(orderOf(8), 1, segments+17)
+		expect(orderOf(190), 1, segments+17)
+		pass(25 * time.Hour)
+		expect(orderOf(8), 1, 17)
+	}, withHot("default")...)
+}

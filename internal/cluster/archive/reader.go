@@ -1,0 +1,59 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/cold"
+)
+
+// openReader lets the store's searches read the archive, until ctx ends.
+func (a *archiver) openReader(ctx context.Context, cache *cold.Cache) {
+	a.reader = cache.NewShard(ctx, a.followForReader)
+	a.store.UseArchive(a.reader)
+}
+
+// followForReader is a cold.Follow. A search cannot wait for the next pass, so it has a Log of its own.
+func (a *archiver) followForReader(ctx context.Context, earlier *cold.Catalog) (*cold.Catalog, error) {
+	c, err := readCharter(ctx, a.objects, a.host.Assignment().Cluster)
+	if err != nil {
+		return nil, err
+	}
+	log := catalog.NewLog(a.objects, a.shard, c.Owner)
+	if earlier != nil && earlier.Archive != c.ID {
+		return nil, errors.New("it has been begun anew")
+	} else if earlier != nil {
+		log.State = earlier.State
+	}
+	err = log.Follow(ctx)
+	return &cold.Catalog{State: log.State, Files: log.Files, Archive: c.ID}, err
+}
+
+// adopt gives searches the latest version. It comes before each sweep, so that the cache has no line that status calls erased.
+func (a *archiver) adopt() {
+	a.reader.Adopt(&cold.Catalog{State: a.log.State, Files: a.log.Files, Archive: a.progress.Archive})
+}
+
+// markCold must come before a boundary that rests on some segments.
+func (a *archiver) markCold(ctx context.Context, chosen func(*catalog.Segment) bool) error {
+	var change catalog.Change
+	for _, s := range a.log.Segments {
+		if !s.Cold && chosen(s) {
+			change.Cold = append(change.Cold, s.Name)
+		}
+	}
+	if change.Cold != nil {
+		if err := a.log.Commit(ctx, change); err != nil {
+			return err
+		}
+	}
+	a.adopt()
+	return nil
+}
+
+// boundaryAt returns a boundary that rests on the present version.
+func (a *archiver) boundaryAt(before line.Horizons) *line.Boundary {
+	return &line.Boundary{Before: before, Archive: a.progress.Archive, Version: a.log.Version}
+}

@@ -1,0 +1,134 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// A shard that has lost its lines takes the archive's for cold ones, and copies almost nothing. The exception
+// is the batches that are dated ahead: no boundary may cover those, so each replica saves them again.
+
+// warmPeriod is how much of the newest lines a replica downloads unasked, once it has recovered.
+const warmPeriod = time.Hour
+
+// recoverer is a replica's state machine, as host.Replica documents it.
+type recoverer interface {
+	Recovery() replica.Recovery
+	Recovered(replica.Recovery)
+	Write(w *msg.Write, reply func(msg.Message))
+}
+
+func (a *archiver) recover(ctx context.Context) (worked bool, err error) {
+	recovery := a.replica.Recovery()
+	if recovery.Before == 0 {
+		return false, nil
+	}
+	if err := a.log.Fence(ctx); err != nil {
+		return false, err
+	}
+	var before line.Horizons
+	var recovered []*catalog.Segment
+	for _, s := range a.log.Segments {
+		isOld := a.log.Inherited(s)
+		for _, share := range s.Shares {
+			if share.MinArrival < recovery.Before {
+				isOld = true
+				before, _ = before.Raise(line.Horizon{Dataset: share.Dataset, Arrival: min(max(share.MaxArrival, s.MaxTime()), recovery.Before-1) + 1})
+			}
+		}
+		if isOld {
+			recovered = append(recovered, s)
+		}
+	}
+	isRecovered := func(s *catalog.Segment) bool {
+		return slices.ContainsFunc(s.Shares, func(share catalog.Share) bool { return share.MinArrival < recovery.Before })
+	}
+	if err := a.markCold(ctx, isRecovered); err != nil {
+		return false, err
+	}
+	if before != nil {
+		a.store.RaiseBoundary(a.boundaryAt(before))
+	}
+	for _, s := range recovered {
+		if err := a.saveUncovered(ctx, s); err != nil {
+			return false, err
+		}
+	}
+	a.replica.Recovered(recovery)
+	if time.Since(time.Unix(0, recovery.Before)) < warmPeriod {
+		go a.reader.Warm(newest(recovered))
+	}
+	return true, nil
+}
+
+// saveUncovered gives the replica those of a segment's batches that are not cold.
+func (a *archiver) saveUncovered(ctx context.Context, s *catalog.Segment) error {
+	boundary := a.store.Boundary()
+	if s.IsCoveredBy(boundary) {
+		return nil
+	}
+	if s.Deletes > len(a.store.Deleted()) {
+		return errors.New("this node is still fetching the records of deletes")
+	}
+	source, err := a.log.Load(ctx, s)
+	if err != nil {
+		return err
+	}
+	entries, err := source.Entries(nil, source.Info().First, source.Info().Batches())
+	if err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(e segment.Entry) bool { return boundary.Covers(&e.Batch) || !a.keeps(&e.Batch) })
+	for len(entries) > 0 {
+		batches, err := readBatches(source, entries)
+		if err != nil {
+			return err
+		}
+		if err := a.save(ctx, batches); err != nil {
+			return err
+		}
+		entries = entries[len(batches):]
+	}
+	return nil
+}
+
+// save returns once the replica has the batches on its disk.
+func (a *archiver) save(ctx context.Context, batches []*line.Batch) error {
+	replies := make(chan msg.Message, len(batches))
+	for _, b := range batches {
+		a.replica.Write(&msg.Write{Shard: a.shard, Batch: *b, Since: b.Arrival}, func(reply msg.Message) { replies <- reply })
+	}
+	for range batches {
+		select {
+		case reply := <-replies:
+			if refusal, refused := reply.(*msg.Refuse); refused {
+				return fmt.Errorf("the replica cannot take the archive's lines yet: %v", refusal.Reason)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// newest returns the segments of the last warmPeriod in which lines arrived, the latest first.
+func newest(segments []*catalog.Segment) []*catalog.Segment {
+	arrival := func(s *catalog.Segment) int64 { return s.Shares[0].MaxArrival }
+	slices.SortFunc(segments, func(a, b *catalog.Segment) int { return cmp.Compare(arrival(b), arrival(a)) })
+	for i, s := range segments {
+		if arrival(s) < arrival(segments[0])-int64(warmPeriod) {
+			return segments[:i]
+		}
+	}
+	return segments
+}

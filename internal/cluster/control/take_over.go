@@ -1,0 +1,133 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/cluster/archive"
+	"github.com/shardlight/shardlight/internal/cluster/backup"
+	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+const recoverOperation = "recover"
+
+// takeOver makes a cluster that holds no lines take over an archive. Its replicas then find their lines there.
+func (c *controller) takeOver(request api.AdminRequest) (string, error) {
+	const patience = 8 * time.Second
+	ctx, cancel := context.WithTimeout(c.member.ctx, patience)
+	defer cancel()
+
+	c.mu.Lock()
+	m := c.current
+	c.mu.Unlock()
+	if m == nil {
+		return "", errUncreated
+	}
+	inheritance, err := archive.Inspect(ctx, settings.Archive{URL: request.Archive})
+	if err != nil {
+		return "", badRequest{fmt.Errorf("cannot read the archive: %w", err)}
+	}
+	old := inheritance.Map
+	if own, _ := m.Settings.Archive(); own.URL == request.Archive && inheritance.Owner() == m.Cluster {
+		return "The archive is this cluster's already. Nothing was changed.", nil
+	}
+	if err := c.mayTakeOver(ctx, m, inheritance); err != nil {
+		return "", err
+	}
+	inherit := func(confirm bool) error {
+		run := func(c *controller, d *draft, _ api.AdminRequest) (string, error) {
+			return "", c.inherit(d, old, request.Archive, confirm)
+		}
+		return c.perform(&adminCall{name: recoverOperation, run: run, committed: make(chan struct{})})
+	}
+	if err := inherit(false); err != nil {
+		return "", err
+	}
+	what := fmt.Sprintf("the archive of cluster %s, with its %d shards, its settings and its %d deletes", old.Cluster, len(old.Shards), len(old.Deletions))
+	const doubt = "Lines that were not uploaded are missing, so every answer is partial until you run `shardlight admin acknowledge`"
+	if !request.Confirm {
+		return "", unconfirmed("this takes over %s. That cluster can then no longer use it. %s", what, doubt)
+	}
+	for _, r := range inheritance.Records {
+		if err := c.member.deletions.Store(r); err != nil {
+			return "", unavailable{err}
+		}
+	}
+	if err := inheritance.Take(ctx, m.Cluster); err != nil {
+		return "", unavailable{fmt.Errorf("cannot take the archive, and it is safe to repeat the request: %w", err)}
+	}
+	if err := inherit(true); err != nil {
+		return "", err
+	}
+	c.awaitRecovery(ctx)
+	return fmt.Sprintf("Took over %s. %s.", what, doubt), nil
+}
+
+func (c *controller) mayTakeOver(ctx context.Context, m *shardmap.Map, inheritance *archive.Inheritance) error {
+	for _, r := range inheritance.Records {
+		if _, err := r.Unlock(c.member.env.Credentials.DeleteKeys()); err != nil {
+			return fmt.Errorf("this cluster needs the old one's credentials, to read its deletes: %w", err)
+		}
+	}
+	for name := range m.Settings.EachDataset {
+		lines, all := backup.LinesBefore(ctx, c.member.env.Security, m, line.Horizon{Dataset: line.DatasetNamed(name), Arrival: math.MaxInt64})
+		if lines > 0 {
+			return errors.New("this cluster holds lines; only one that holds none can take over an archive")
+		} else if !all && !m.Settings.HasArchive() { // With one, it is refused for that.
+			return unavailable{errors.New("some shard cannot say whether it holds lines; see `shardlight status`, and try again")}
+		}
+	}
+	return nil
+}
+
+// inherit changes the draft only with confirm.
+func (c *controller) inherit(d *draft, old *shardmap.Map, url string, confirm bool) (err error) {
+	m, doubt := d.read(), c.newDoubt(shardmap.RecoveryReason)
+	if err := m.MayInherit(old, doubt.Until); err != nil {
+		return err
+	}
+	var added []shardmap.Shard
+	if len(old.Shards) > len(m.Shards) {
+		view := c.roster.view()
+		view.Map = m
+		added, err = placement.Added(view, len(old.Shards))
+		if err != nil {
+			return err
+		}
+	}
+	if confirm {
+		d.edit().Inherit(old, added, m.Settings.Inherit(old.Settings, url, c.changeTime()), doubt)
+	}
+	return nil
+}
+
+// awaitRecovery returns once every shard can be searched, or ctx has ended.
+func (c *controller) awaitRecovery(ctx context.Context) {
+	for waits := true; waits && sleep.For(ctx, confirmInterval); {
+		c.mu.Lock()
+		waits = slices.ContainsFunc(c.current.Shards, func(s shardmap.Shard) bool {
+			reports := c.roster.reports[s.ID]
+			return !s.Serving() || slices.ContainsFunc(s.Members, func(n shardmap.NodeID) bool { return !s.Proven(n, reports) || reports[n].Recovering })
+		})
+		c.mu.Unlock()
+	}
+}
+
+// hasColdLines reports whether any node says that it needs the archive for some of its lines.
+func (c *controller) hasColdLines() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.roster.heard(nil), func(beat *msg.Heartbeat) bool {
+		return slices.ContainsFunc(beat.Archiving.Shards, func(s msg.Archived) bool { return s.Cold })
+	})
+}

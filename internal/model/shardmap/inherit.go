@@ -1,0 +1,68 @@
+package shardmap
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
+
+// RecoveryReason is the Reason of the doubt about a shard that has come back from the archive.
+const RecoveryReason = "recovered from the archive, which lacks the lines that had yet to be uploaded: " +
+	"those of the last 15 minutes or so, and none from before the last flush"
+
+// MayInherit returns why a cluster that holds no lines cannot take the place of the one whose map is old.
+func (m *Map) MayInherit(old *Map, now int64) error {
+	switch {
+	case m.Settings.HasArchive():
+		return errors.New("this cluster has an archive of its own")
+	case len(m.Growths) > 0 || len(m.Deletions) > 0:
+		return errors.New("this cluster has had shards added or lines deleted; start a new one")
+	}
+	for name, d := range old.Settings.EachDataset {
+		number := line.DatasetNamed(name)
+		allowed := old.HorizonOf(number)
+		if d.Retention > 0 {
+			allowed = max(allowed, HorizonAt(now, time.Duration(d.Retention)))
+		}
+		if m.HorizonOf(number) > allowed { // A horizon never goes back.
+			return fmt.Errorf("this cluster has had a shorter retention for the dataset %s, which would delete the archive's lines; start a new one, with no retention", name)
+		}
+	}
+	return nil
+}
+
+// Inherit takes over the shards, settings and deletes of the cluster whose map is old. added are the shards that m has fewer.
+// Each batch keeps its home, so any shards that m has more become a growth.
+func (m *Map) Inherit(old *Map, added []Shard, inherited settings.Set, doubt Doubt) {
+	m.Shards = slices.Concat(m.Shards, added)
+	m.mergeCommon(old)
+	m.Settings, m.Created, m.HomesFromIDs, m.OldLossNoted = inherited, old.Created, old.HomesFromIDs, old.hasAcceptedLoss()
+	m.Growths = old.Growths
+	if more := len(m.Shards) > len(old.Shards); more && old.LastGrowth().Open() {
+		m.Growths = append(slices.Clone(old.Growths), Growth{Before: len(old.Shards), After: len(m.Shards)})
+	} else if more {
+		unfinished := old.LastGrowth()
+		unfinished.After = len(m.Shards)
+		m.setGrowth(unfinished)
+	}
+	for i, former := range old.Shards {
+		s := m.Shards[i].Question(doubt)
+		s.RecoverBefore, s.Strayed = doubt.Until, max(former.Strayed, old.unsurveyedUntil(&former))
+		s.Fence = Fence{Shards: old.Searched(), Step: former.Fence.Step}
+		m.Shards[i] = s
+	}
+}
+
+// EndRecoveries is for a cluster that gives up its archive, in which its replicas could never find their lines.
+func (m *Map) EndRecoveries() {
+	for i := range m.Shards {
+		if s := &m.Shards[i]; s.RecoverBefore != 0 {
+			s.Epoch++
+			s.RecoverBefore = 0
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package serve
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/cold"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// A search that cannot read the archive is refused, since another replica may do better. Once all have refused,
+// or its time is nearly up, it starts over without what failed. Its answer then has the other lines, and is partial.
+
+var errSlowArchive = errors.New("it was not read in time")
+
+// downloadRate is the bytes a second that a shard is expected to get from the archive.
+const downloadRate = 200_000_000
+
+// downloadBudget returns the bytes that a request may set out to download. So a longer timeout is the way to allow more.
+func downloadBudget(timeLeft time.Duration) int64 {
+	return int64(max(timeLeft.Seconds(), 1) * downloadRate)
+}
+
+// withSize adds to a failure for lack of time what the search would need.
+func withSize(failure *cold.Error, unread int64) *cold.Error {
+	const margin = 2
+	if unread == 0 {
+		return failure
+	}
+	needed := time.Duration(1+margin*unread/downloadRate) * time.Second
+	advice := "Ask again, since what was read is kept"
+	if needed > 2*time.Second {
+		advice = "Narrow the range, add an ID, or give a timeout of " + api.FormatDuration(needed) + " or more"
+	}
+	return &cold.Error{Err: fmt.Errorf("%w: the search may need %s of it on this shard. %s", failure.Err, humanize.Bytes(uint64(unread)), advice)}
+}
+
+// slowArchive returns an error once a request can wait no longer for the archive, and still answer from the rest.
+func (r *request) slowArchive(now time.Time) error {
+	snapshot := r.session.snapshot
+	if !snapshot.UsesArchive() || r.timeLeft(now) > r.message.Asking().Budget/4 {
+		return nil
+	}
+	return &cold.Error{Err: errSlowArchive}
+}
+
+// archiveFailed reports whether the request goes on.
+func (r *request) archiveFailed(failure *cold.Error) bool {
+	s := r.session
+	if errors.Is(failure.Err, errSlowArchive) || errors.Is(failure.Err, store.ErrOverBudget) {
+		failure = withSize(failure, s.snapshot.Unread())
+	} else if !r.message.Asking().LastResort {
+		s.park = false
+		r.finish(refused, &msg.ReadRefused{Reason: failure.Error(), CouldPartly: !errors.Is(failure.Err, cold.ErrOutOfDate)})
+		r.id.conn.FlushNow()
+		return false
+	}
+	if r.job != nil {
+		r.job.Close()
+	}
+	r.job = nil
+	s.closeScan()
+	s.releaseTallies()
+	s.snapshot.LeaveOut(failure)
+	return true
+}

@@ -1,0 +1,132 @@
+// Package cold reads the segments of an archive for searches, through a cache on the local disk.
+//
+// No read here blocks on the object store. One that misses starts a segment.Download, and returns that as its error.
+// The caller decides how long to wait, and the download goes on without it, so that the next search finds the bytes.
+package cold
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/storage/objstore"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+const (
+	// blockBytes is the least that one request reads.
+	blockBytes = 64 << 10
+	// Opening a segment and ruling out an ID miss up to smallMisses times. Returning one line
+	// takes hundreds of reads all over the file, so the miss after those downloads all the rest.
+	smallMisses = 5
+	// That takes requests of up to partBytes. A node has maxParts of them under way, and maxSmallReads of the others.
+	partBytes, maxParts, maxSmallReads = 8 << 20, 16, 64
+	// maxFiles bounds the file descriptors, and the segments' directories in memory.
+	maxFiles = 512
+	// A request is made up to tries times, and a download takes at most maxDownload.
+	tries, maxDownload = 3, time.Minute
+)
+
+// Cache keeps the blocks of a node's cold segments that were read last. It is safe for concurrent use.
+//
+// Each segment has a sparse file with no name. So a crash leaves nothing behind, and closing the file erases it.
+type Cache struct {
+	dir               string
+	maxBytes          int64
+	pages             *segment.Cache
+	parts, smallReads chan struct{}
+
+	// Requests and Downloaded count the reads of the store, and their bytes.
+	Requests, Downloaded atomic.Int64
+
+	mu    sync.Mutex
+	files map[*file]struct{}
+	bytes atomic.Int64
+	clock atomic.Int64
+}
+
+// NewCache returns a cache of about maxBytes in a directory. A larger segment is kept alone. pages may be nil.
+func NewCache(dir string, maxBytes int64, pages *segment.Cache) *Cache {
+	return &Cache{
+		dir: dir, maxBytes: maxBytes, pages: pages, files: map[*file]struct{}{},
+		parts: make(chan struct{}, maxParts), smallReads: make(chan struct{}, maxSmallReads),
+	}
+}
+
+// Bytes returns how much the cache holds.
+func (c *Cache) Bytes() int64 { return c.bytes.Load() }
+
+// makeRoom is for a file that has grown. It empties those that were used least recently.
+func (c *Cache) makeRoom(grown *file) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.files, grown)
+	for len(c.files) > 0 && (c.bytes.Load() > c.maxBytes || len(c.files) >= maxFiles) {
+		var oldest *file
+		for f := range c.files {
+			if oldest == nil || f.used.Load() < oldest.used.Load() {
+				oldest = f
+			}
+		}
+		delete(c.files, oldest)
+		oldest.empty()
+	}
+	c.files[grown] = struct{}{}
+}
+
+// start runs work as a Download. That ends in time even if work does not, as on a shared directory that hangs.
+func start(ctx context.Context, work func(context.Context) error) *segment.Download {
+	d := &segment.Download{Done: make(chan struct{})}
+	ctx, cancel := context.WithTimeout(ctx, maxDownload)
+	outcome := make(chan error, 1)
+	go func() { outcome <- work(ctx) }()
+	go func() {
+		defer close(d.Done)
+		defer cancel()
+		select {
+		case d.Err = <-outcome:
+		case <-ctx.Done():
+			d.Err = &Error{Err: ctx.Err()}
+		}
+	}()
+	return d
+}
+
+func underWay(d *segment.Download) bool {
+	if d == nil {
+		return false
+	}
+	select {
+	case <-d.Done:
+		return false
+	default:
+		return true
+	}
+}
+
+// request makes one read of the store, of so many bytes, once it has its turn.
+func (c *Cache) request(ctx context.Context, bytes int64, read func() error) (err error) {
+	slots := c.parts
+	if bytes <= smallMisses*blockBytes {
+		slots = c.smallReads
+	}
+	select {
+	case slots <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-slots }()
+	for range tries {
+		c.Requests.Add(1)
+		err = read()
+		if err == nil {
+			c.Downloaded.Add(bytes)
+		}
+		if err == nil || errors.Is(err, objstore.ErrAbsent) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}

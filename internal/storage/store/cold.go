@@ -1,0 +1,343 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/cold"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+)
+
+// A snapshot has the store's own batches, and the archive's cold ones that it does not hold itself:
+//
+//	                         boundary
+//	the archive   a  b  c  d  |  e  f              e and f are passed over
+//	the store           c     |  e  f  g  h        its own c is the one that counts
+//
+// No cold line has a timestamp from the boundary on, so a search of later times knows nothing of the archive.
+// Nor does a write: a cold batch that is sent again is appended like a new one.
+
+// UseArchive says where the cold batches are. Until then, a search that may need them fails.
+func (s *Store) UseArchive(archive *cold.Shard) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.archive = archive
+}
+
+// Boundary returns the store's, which may be nil.
+func (s *Store) Boundary() *line.Boundary {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.boundary
+}
+
+// RaiseBoundary makes more batches cold, and removes none. It is durable after the next Sync.
+func (s *Store) RaiseBoundary(to *line.Boundary) {
+	if to == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.boundary = s.boundary.Join(to)
+}
+
+// HasCold reports whether any line that has not expired may be only in the archive.
+func (s *Store) HasCold() bool {
+	boundary := s.Boundary()
+	return boundary != nil && slices.ContainsFunc(boundary.Before, func(h line.Horizon) bool { return s.HorizonOf(h.Dataset) < h.Arrival })
+}
+
+// PageCache returns the cache that the stores' segments use, or nil.
+func (h *Shared) PageCache() *segment.Cache { return h.cache }
+
+// maxLeftOut is how many segments a search leaves out one by one. Each makes it start over.
+const maxLeftOut = 8
+
+// coldView is a snapshot's part in the archive.
+type coldView struct {
+	// own is a copy of the snapshot's, since a helper may outlast that.
+	own      Index
+	deletes  int
+	boundary *line.Boundary
+	archive  *cold.Shard // or nil
+	// horizon and horizons are the store's, as they were.
+	horizon  int64
+	horizons line.Horizons
+	// used is set once a search has turned to the archive.
+	used atomic.Bool
+	// budget, unless 0, and unread are in bytes.
+	budget, unread atomic.Int64
+
+	// catalog is the version that the first such search found.
+	catalog atomic.Pointer[cold.Catalog]
+	leftOut atomic.Pointer[[]*cold.Error]
+}
+
+// UsesArchive reports whether any search of the snapshot has turned to the archive, and has not left it all out.
+func (n *Snapshot) UsesArchive() bool {
+	return n.cold != nil && n.cold.used.Load() && !n.cold.leavesOut("")
+}
+
+// LeaveOut makes later searches do without what has just failed one of them. Their answers are then partial.
+func (n *Snapshot) LeaveOut(failure *cold.Error) {
+	n.cold.leftOut.Store(new(append(slices.Clip(n.LeftOut()), failure)))
+}
+
+// LeftOut returns what LeaveOut was given.
+func (n *Snapshot) LeftOut() []*cold.Error { return n.cold.failures() }
+
+func (v *coldView) failures() []*cold.Error {
+	if v == nil || v.leftOut.Load() == nil {
+		return nil
+	}
+	return *v.leftOut.Load()
+}
+
+// leavesOut reports whether searches do without a segment. With no name, it reports whether they do without all.
+func (v *coldView) leavesOut(name string) bool {
+	failures := v.failures()
+	return len(failures) > maxLeftOut || slices.ContainsFunc(failures, func(e *cold.Error) bool { return e.Segment == name })
+}
+
+// HasCold reports, without I/O, whether the snapshot's datasets may have a cold line whose time is first or later.
+func (n *Snapshot) HasCold(first int64) bool {
+	return n.cold != nil && n.reaches(n.cold.boundary.Before, first)
+}
+
+// reaches reports whether some dataset's time lies beyond first, and beyond what has expired.
+func (n *Snapshot) reaches(times line.Horizons, first int64) bool {
+	return slices.ContainsFunc(times, func(h line.Horizon) bool {
+		return first < h.Arrival && n.datasets.Has(h.Dataset) && n.cold.horizonOf(h.Dataset) < h.Arrival
+	})
+}
+
+func (v *coldView) horizonOf(d line.Dataset) int64 {
+	if d == 0 {
+		return v.horizon
+	}
+	return v.horizons.Of(d)
+}
+
+// isCold reports whether the boundary covers a batch that has not expired.
+func (v *coldView) isCold(b *line.Batch) bool {
+	return v.boundary.Covers(b) && b.Arrival >= v.horizonOf(b.Dataset)
+}
+
+// coldSegments returns those that may have cold lines with first <= time <= last.
+func (n *Snapshot) coldSegments(first, last int64) (segments []*catalog.Segment, err error) {
+	v := n.cold
+	if !n.HasCold(first) || v.leavesOut("") {
+		return nil, nil
+	}
+	v.used.Store(true)
+	const orphans = "of an earlier archive"
+	if n.reaches(v.boundary.Orphaned, first) && !v.leavesOut(orphans) {
+		return nil, &cold.Error{Segment: orphans, Err: errors.New("the cluster no longer has that archive")}
+	}
+	if err := v.chooseCatalog(n.scheduler); err != nil {
+		return nil, err
+	}
+	for _, s := range v.catalog.Load().Segments {
+		mayHave := func(share catalog.Share) bool {
+			before := v.boundary.Of(share.Dataset)
+			return max(first, share.MinArrival) < before && share.MaxArrival >= v.horizonOf(share.Dataset) &&
+				n.datasets.Has(share.Dataset) && s.Overlaps(first, min(last, before-1))
+		}
+		if s.Cold && slices.ContainsFunc(s.Shares, mayHave) && !v.leavesOut(s.Name) {
+			segments = append(segments, s)
+		}
+	}
+	return segments, nil
+}
+
+func (v *coldView) chooseCatalog(w segment.Worker) error {
+	if v.archive == nil {
+		return &cold.Error{Err: cold.ErrOutOfDate}
+	}
+	if v.catalog.Load() != nil {
+		return nil
+	}
+	return segment.Awaiting(w, func() error {
+		latest, err := v.archive.Catalog(v.boundary)
+		v.catalog.CompareAndSwap(nil, latest)
+		return err
+	})
+}
+
+// ErrOverBudget is in the cold.Error of a count that would download more than LimitDownloads allows.
+var ErrOverBudget = errors.New("there is too much of it")
+
+// LimitDownloads makes later counts fail at once if their segments have more than so many bytes that are not in the cache.
+// A scan may end at any line, so only time bounds it.
+func (n *Snapshot) LimitDownloads(bytes int64) {
+	if n.cold != nil {
+		n.cold.budget.Store(bytes)
+	}
+}
+
+// Unread returns that number of bytes, as the latest search found it.
+func (n *Snapshot) Unread() int64 { return n.cold.unread.Load() }
+
+// coldUse is what a search wants of the archive.
+type coldUse struct {
+	// plan is nil for a list of fields, which reads about namesBytes of each segment.
+	plan *segment.Plan
+	// readsAll is false if the search may stop early.
+	readsAll bool
+}
+
+const namesBytes = 1 << 20
+
+// segmentsFor is coldSegments, without those that lack the IDs which a search needs.
+func (n *Snapshot) segmentsFor(use coldUse, first, last int64) ([]*catalog.Segment, error) {
+	const few = 2 // Their own filters cost as few requests.
+	v := n.cold
+	segments, err := n.coldSegments(first, last)
+	if len(segments) == 0 {
+		return nil, err
+	}
+	var needed [][]uint64
+	if use.plan != nil {
+		needed = use.plan.NeededIDs()
+	}
+	for ; len(needed) > 0 && len(segments) > few && v.archive.Unread(segments) > 0; needed = needed[1:] {
+		all := segments
+		err := segment.Awaiting(n.scheduler, func() (err error) {
+			segments, err = v.archive.Narrow(v.catalog.Load(), all, needed[0])
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	unread := v.archive.Unread(segments)
+	if use.plan == nil {
+		unread = min(unread, int64(len(segments))*namesBytes)
+	}
+	v.unread.Store(unread)
+	if budget := v.budget.Load(); use.readsAll && budget != 0 && unread > budget {
+		return nil, &cold.Error{Err: ErrOverBudget}
+	}
+	return segments, nil
+}
+
+// addCold adds the archive's segments to a union of the store's own parts.
+func (n *Snapshot) addCold(u *segment.Union, first, last int64, use coldUse) {
+	v, own, ownFailed := n.cold, len(u.Sources), u.Failed
+	segments, err := n.segmentsFor(use, first, last)
+	if err != nil { // A scan that ends before the boundary never meets it.
+		failing := &segment.Remote{Open: func(segment.Worker) (segment.Segment, *segment.Mask, error) { return nil, nil, err }}
+		failing.Summary.Lines = 1
+		failing.Summary.Cover(segment.Span{First: first, Last: v.boundary.Latest() - 1})
+		u.Sources = append(u.Sources, failing)
+	}
+	slices.Reverse(segments)
+	for _, s := range segments {
+		remote := &segment.Remote{Open: func(w segment.Worker) (segment.Segment, *segment.Mask, error) { return v.openMasked(s, w) }}
+		for _, span := range s.Spans {
+			remote.Summary.Cover(span)
+		}
+		for _, share := range s.Shares {
+			remote.Summary.Lines += share.Lines
+		}
+		u.Sources = append(u.Sources, remote)
+	}
+	u.Failed = func(source int, err error) error {
+		switch {
+		case source < own:
+			return ownFailed(source, err)
+		case segments == nil:
+			return err
+		}
+		return v.failed(segments[source-own], err)
+	}
+}
+
+func (v *coldView) failed(s *catalog.Segment, err error) error {
+	if errors.Is(err, ErrDamaged) { // One of the store's own files was read for the mask.
+		return err
+	}
+	return v.archive.Failed(s, err)
+}
+
+// read calls use with a segment, and again after each download that it has had to wait for.
+func (v *coldView) read(s *catalog.Segment, w segment.Worker, use func(segment.Segment) error) error {
+	if s.Deletes > v.deletes { // It may have blanks that the snapshot would not hide.
+		return &cold.Error{Err: cold.ErrOutOfDate}
+	}
+	return v.failed(s, segment.Awaiting(w, func() error {
+		source, err := v.archive.Open(s)
+		if err != nil {
+			return err
+		}
+		return use(source)
+	}))
+}
+
+// find returns a segment's copy of a batch. Its Pos is 0 if there is none.
+func (v *coldView) find(s *catalog.Segment, ref line.BatchRef, w segment.Worker) (found segment.Entry, err error) {
+	if !s.Overlaps(ref.MinTime, ref.MinTime) {
+		return found, nil
+	}
+	err = v.read(s, w, func(source segment.Segment) error {
+		pos, err := source.Find(ref, source.Info().Last)
+		if pos == 0 {
+			return err
+		}
+		entries, err := source.Entries(nil, pos, 1)
+		if err == nil {
+			found = entries[0]
+		}
+		return err
+	})
+	return found, err
+}
+
+// coldCopy is a batch in one of the archive's segments.
+type coldCopy struct {
+	segment.Entry
+	in *catalog.Segment
+}
+
+// mayYield is false for at most one of a batch's copies.
+func (c coldCopy) mayYield() bool { return c.in.Damaged || c.in.Masks(c.Entry) }
+
+// outranks reports whether searches take c in place of another copy of its batch.
+func (c coldCopy) outranks(other coldCopy) bool {
+	if c.mayYield() != other.mayYield() {
+		return other.mayYield()
+	}
+	return cmp.Or(cmp.Compare(c.Arrival, other.Arrival), cmp.Compare(c.in.Name, other.in.Name)) > 0
+}
+
+// bestCopy returns the cold copy of a batch that outranks all others in some segments. Its Pos is 0 if there is none.
+func (v *coldView) bestCopy(among []*catalog.Segment, ref line.BatchRef, w segment.Worker) (best coldCopy, err error) {
+	for _, s := range among {
+		e, err := v.find(s, ref, w)
+		if err != nil {
+			return best, err
+		}
+		if found := (coldCopy{e, s}); e.Pos != 0 && v.isCold(&e.Batch) && (best.Pos == 0 || found.outranks(best)) {
+			best = found
+		}
+	}
+	return best, nil
+}
+
+// LookupAnywhere is Lookup, and finds cold batches too. The Pos of such a one means only that it was found.
+func (n *Snapshot) LookupAnywhere(ref line.BatchRef) (segment.Entry, error) {
+	held, err := n.Lookup(ref)
+	if held.Pos != 0 || err != nil {
+		return held, err
+	}
+	segments, err := n.coldSegments(ref.MinTime, ref.MinTime)
+	if len(segments) == 0 {
+		return held, err
+	}
+	best, err := n.cold.bestCopy(segments, ref, n.scheduler)
+	return best.Entry, err
+}

@@ -218,6 +218,7 @@ func (h *handover) search(i int) bool {
 		h.t.Fatal("a search of recent times has used the archive")
 	}
 	if _, unread := errors.AsType[*cold.Error](err); unread {
+		h.t.Log(err)
 		return false
 	}
 	h.must(err)
@@ -302,7 +303,7 @@ func (h *handover) heal() {
 		}
 		for range 10 {
 			if !h.search(i) {
-				h.t.Errorf("replica %d does not answer", i)
+				h.t.Errorf("replica %d does not answer, and says %v", i, r.current().Err)
 			}
 		}
 		if r.cache.Bytes() > 80<<10 {

@@ -277,6 +277,13 @@ func (c *Controller[T]) Blocked(now Time, s *Search[T]) {
 	c.Finish(now, s, s.holder != nil) // It has a page to write, so unless it waited long, no shard is missing.
 }
 
+// Detach says that a running search goes at the archive's pace from now on. It keeps only the memory
+// that it needs while it waits, and its running time is taken for no sign of overload.
+func (c *Controller[T]) Detach(now Time, s *Search[T]) {
+	s.measured = false
+	c.Finish(now, s, false)
+}
+
 // Finish says that a running search will ask no more, and whether every shard answered.
 func (c *Controller[T]) Finish(now Time, s *Search[T], complete bool) {
 	ran := now - s.started

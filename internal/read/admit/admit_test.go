@@ -158,3 +158,18 @@ func TestOneCallersPagesLeaveMemoryForOthers(t *testing.T) {
 	s.Leave(ms, unread)
 	s.expect("more")
 }
+
+func TestSearchesThatWaitForTheArchiveHoldUpNoOther(t *testing.T) {
+	s := newScript(t, 600, 1<<20)
+	before := s.window.searches
+	for i := range Time(200) {
+		waiting := s.arrive(i*ms, "cold", scriptFlow, 1)
+		s.expect("cold")
+		s.Detach(i*ms, waiting)
+	}
+	s.arrive(time.Minute, "hot", scriptFlow, 1)
+	s.expect("hot")
+	if s.window.searches != before {
+		t.Errorf("the window went from %v to %v", before, s.window.searches)
+	}
+}

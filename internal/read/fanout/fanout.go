@@ -43,10 +43,11 @@ type Fanout struct {
 	events   []event
 	actions  []scatter.Action
 	// held lists the connections that have requests waiting to be flushed.
-	held   []*wire.Conn
-	shards []shardState
-	trace  bool
-	news   bool // the Asker has heard something since Wait began
+	held         []*wire.Conn
+	shards       []shardState
+	trace        bool
+	news         bool // the Asker has heard something since Wait began
+	readsArchive bool
 
 	// entrusted counts the shard requests that each relay has been given.
 	entrusted map[*scatter.Node]int
@@ -147,6 +148,9 @@ func (f *Fanout) NoRoom() bool { return f.scatter.NoRoom() }
 
 // Worked is scatter.Scatter.Worked.
 func (f *Fanout) Worked() time.Duration { return f.scatter.Worked() }
+
+// ReadsArchive reports whether a shard has said that it waits for the archive.
+func (f *Fanout) ReadsArchive() bool { return f.readsArchive }
 
 // Heard returns when a shard last answered or reported progress, or 0.
 func (f *Fanout) Heard() scatter.Time { return f.heard }
@@ -260,6 +264,9 @@ func (f *Fanout) handle(e *event, taken *answers) {
 	case *msg.Working:
 		f.heard = e.at
 		f.scatter.Working(a.Shard, a.Serial, e.at)
+		if reply.Archive && !f.readsArchive {
+			f.readsArchive, f.news = true, true
+		}
 	case *msg.ReadRefused:
 		if reply.Full {
 			f.scatter.Full(a.Shard, a.Serial, reply.Reason, e.at)

@@ -127,6 +127,13 @@ func (t *permit) mayBlock(large bool) {
 	}
 }
 
+func (t *permit) detach() {
+	if !t.released {
+		t.released = true
+		t.admission.apply(func(now admit.Time) { t.admission.controller.Detach(now, &t.search) })
+	}
+}
+
 func (t *permit) finish(complete bool) {
 	if !t.released {
 		t.released = true

@@ -220,6 +220,9 @@ func (c *Call) Wait(until scatter.Time) error {
 		}
 	}
 	c.permit.work(c.Fanout.Worked())
+	if c.Fanout.ReadsArchive() {
+		c.permit.detach()
+	}
 	c.permit.progress(c.Fanout.Open())
 	err := c.Fanout.Wait(until)
 	if err == nil && c.Fanout.NoRoom() && !c.out.started {

@@ -16,7 +16,13 @@ import (
 // A search that cannot read the archive is refused, since another replica may do better. Once all have refused,
 // or its time is nearly up, it starts over without what failed. Its answer then has the other lines, and is partial.
 
-var errSlowArchive = errors.New("it was not read in time")
+var (
+	errSlowArchive = errors.New("it was not read in time")
+	errManyCold    = errors.New("too many searches are waiting for it")
+)
+
+// maxAwaitingArchive leaves nearly all of maxPending to hot searches, while the store hangs.
+const maxAwaitingArchive = 256
 
 // downloadRate is the bytes a second that a shard is expected to get from the archive.
 const downloadRate = 200_000_000
@@ -27,14 +33,14 @@ func downloadBudget(timeLeft time.Duration) int64 {
 }
 
 // withSize adds to a failure for lack of time what the search would need.
-func withSize(failure *cold.Error, unread int64) *cold.Error {
+func withSize(failure *cold.Error, unread int64, had time.Duration) *cold.Error {
 	const margin = 2
 	if unread == 0 {
 		return failure
 	}
 	needed := time.Duration(1+margin*unread/downloadRate) * time.Second
-	advice := "Ask again, since what was read is kept"
-	if needed > 2*time.Second {
+	advice := "Ask again, since what was read is kept, and see `shardlight status` if that does not help"
+	if needed > had {
 		advice = "Narrow the range, add an ID, or give a timeout of " + api.FormatDuration(needed) + " or more"
 	}
 	return &cold.Error{Err: fmt.Errorf("%w: the search may need %s of it on this shard. %s", failure.Err, humanize.Bytes(uint64(unread)), advice)}
@@ -42,8 +48,7 @@ func withSize(failure *cold.Error, unread int64) *cold.Error {
 
 // slowArchive returns an error once a request can wait no longer for the archive, and still answer from the rest.
 func (r *request) slowArchive(now time.Time) error {
-	snapshot := r.session.snapshot
-	if !snapshot.UsesArchive() || r.timeLeft(now) > r.message.Asking().Budget/4 {
+	if !r.awaitsArchive || r.timeLeft(now) > r.message.Asking().Budget/4 {
 		return nil
 	}
 	return &cold.Error{Err: errSlowArchive}
@@ -53,7 +58,7 @@ func (r *request) slowArchive(now time.Time) error {
 func (r *request) archiveFailed(failure *cold.Error) bool {
 	s := r.session
 	if errors.Is(failure.Err, errSlowArchive) || errors.Is(failure.Err, store.ErrOverBudget) {
-		failure = withSize(failure, s.snapshot.Unread())
+		failure = withSize(failure, s.snapshot.Unread(), r.message.Asking().Budget)
 	} else if !r.message.Asking().LastResort {
 		s.park = false
 		r.finish(refused, &msg.ReadRefused{Reason: failure.Error(), CouldPartly: !errors.Is(failure.Err, cold.ErrOutOfDate)})

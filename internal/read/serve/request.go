@@ -63,6 +63,8 @@ type request struct {
 	yielded time.Time
 	// maySuspend is set while the current step holds the server's semaphore of that name.
 	maySuspend bool
+	// awaitsArchive is set while the request holds the server's semaphore of that name.
+	awaitsArchive bool
 	// heldPauses counts the times that the current step should have given way, and could not.
 	heldPauses int
 }
@@ -165,7 +167,7 @@ func (r *request) report(now time.Time) {
 	age := now.Sub(r.arrival)
 	if age >= max(r.reportAt, r.firstReport()) {
 		r.reportAt = age + progressEvery
-		r.hold(new(msg.Working))
+		r.hold(&msg.Working{Archive: r.awaitsArchive})
 	}
 }
 

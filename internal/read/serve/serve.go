@@ -80,8 +80,8 @@ type Server struct {
 	mu      sync.Mutex
 	pending map[requestID]*request
 
-	largeCounts, maySuspend semaphore
-	cells                   cellMemory
+	largeCounts, maySuspend, awaitsArchive semaphore
+	cells                                  cellMemory
 	// scanBytes is the memory of the lines that open scans hold.
 	scanBytes atomic.Int64
 	// tallyBytes is the memory of the tallies that sessions keep.

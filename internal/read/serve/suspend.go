@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/storage/cold"
 )
 
 // A step can be suspended in its middle: to give way, to wait for the disk, or to wait for a helper.
@@ -66,6 +68,16 @@ func (r *request) waitForDisk(read func()) error {
 // await waits for the archive, or for a helper, which may need this request's permit. The request
 // holds few buffers meanwhile, so it does not count among those that are suspended.
 func (r *request) await(done <-chan struct{}) error {
+	if r.session.snapshot.UsesArchive() {
+		if !r.server.awaitsArchive.tryAcquire(maxAwaitingArchive) {
+			return &cold.Error{Err: errManyCold}
+		}
+		r.awaitsArchive = true
+		defer func() {
+			r.awaitsArchive = false
+			r.server.awaitsArchive.release()
+		}()
+	}
 	var tooSlow error
 	wait := func() {
 		ticker := time.NewTicker(firstProgress)

@@ -229,10 +229,17 @@ func (m *ReadRefused) Walk(c *pb.Codec) {
 }
 
 // Working is the one reply that is not final: long work is making progress.
-type Working struct{ Answer }
+type Working struct {
+	Answer
+	// Archive says that the work reads the archive, and so goes at the store's pace.
+	Archive bool
+}
 
-func (*Working) Kind() Kind         { return 43 }
-func (m *Working) Walk(c *pb.Codec) { m.WalkAnswer(c) }
+func (*Working) Kind() Kind { return 43 }
+func (m *Working) Walk(c *pb.Codec) {
+	m.WalkAnswer(c)
+	pb.Bool(c, 8, &m.Archive)
+}
 
 // Cancel makes a request that is still unanswered end in ReadRefused.
 type Cancel struct{ Attempt }

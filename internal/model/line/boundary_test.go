@@ -1,0 +1,25 @@
+package line
+
+import (
+	"reflect"
+	"testing"
+)
+
+func TestBoundariesJoin(t *testing.T) {
+	early := &Boundary{Before: Horizons{{0, 10}, {7, 30}}, Archive: "a", Version: 9}
+	late := &Boundary{Before: Horizons{{0, 20}}, Archive: "a", Version: 4}
+	anew := &Boundary{Before: Horizons{{0, 50}}, Archive: "b", Version: 2}
+	for _, c := range []struct{ a, b, want *Boundary }{
+		{nil, early, early},
+		{early, late, &Boundary{Before: Horizons{{0, 20}, {7, 30}}, Archive: "a", Version: 9}},
+		{early, anew, &Boundary{Before: Horizons{{0, 50}, {7, 30}}, Archive: "b", Version: 2, Orphaned: early.Before}},
+	} {
+		joined := c.a.Join(c.b)
+		if !reflect.DeepEqual(joined, c.want) || !reflect.DeepEqual(c.b.Join(c.a), c.want) {
+			t.Errorf("%+v and %+v give %+v", c.a, c.b, joined)
+		}
+		if joined.Join(c.a) != joined || joined.Join(c.b) != joined { // A barrier takes a new pointer for a change.
+			t.Errorf("%+v changes again", joined)
+		}
+	}
+}

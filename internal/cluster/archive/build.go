@@ -7,11 +7,14 @@ import (
 	"io"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 )
 
 // batchReader is a store's snapshot, or a segment.
@@ -157,7 +160,25 @@ func (b *builder) mergeWhole(tables []sealedTable) (built, error) {
 		return built{}, fmt.Errorf("a new segment's lines differ from those of its source: %w", segment.ErrUnreadable)
 	}
 	description, err := describe(dense)
+	if err == nil {
+		description.Names, err = hashNames(dense, b.pause)
+	}
 	return built{description, data, dense.Info().First, dense.Info().Last, index}, err
+}
+
+func hashNames(source segment.Source, pause query.Pause) (hash uint64, err error) {
+	const maxNames = 10_000
+	set := nameset.New(maxNames, "")
+	counter := source.Fields(line.MinKey.Time, line.MaxKey.Time, segment.Visible{}, pause, set)
+	defer counter.Close()
+	for done := false; !done && err == nil; {
+		done, err = counter.Next()
+	}
+	names, truncated := set.List()
+	if err != nil || truncated {
+		return 0, err
+	}
+	return xxh3.Hash(fmt.Appendf(nil, "%q", names)), nil
 }
 
 func inMemory(write func(io.Writer) error) (segment.Segment, []byte, error) {

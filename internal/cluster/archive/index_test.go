@@ -1,15 +1,20 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/storage/cold"
 	"github.com/shardlight/shardlight/internal/storage/objstore/objtest"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 func orderOf(day int) string { return fmt.Sprintf("88-%04d", day) }
@@ -48,6 +53,33 @@ func (w *world) indexesWith(id string) (count int) {
 	return count
 }
 
+func finish(c segment.Counter) (err error) {
+	defer c.Close()
+	for done := false; !done && err == nil; {
+		done, err = c.Next()
+	}
+	return err
+}
+
+// checkWideReads is for a replica with many small cold segments, all with the same fields.
+func (w *world) checkWideReads(r *testReplica, snap *store.Snapshot) {
+	count := func(text string) error {
+		return finish(snap.Count(segment.NewPlan(syntax.MustParse(text).Plan), 0, line.MaxKey.Time, new(segment.Counts)))
+	}
+	const budget = 50 << 10
+	snap.LimitDownloads(budget)
+	before := r.cache.Requests.Load()
+	if failure, _ := errors.AsType[*cold.Error](count("order")); failure == nil || !errors.Is(failure.Err, store.ErrOverBudget) || snap.Unread() <= budget {
+		w.t.Errorf("a wide count gives %v", failure)
+	}
+	names := nameset.New(10, "")
+	w.must(finish(snap.Fields(0, line.MaxKey.Time, nil, names)))
+	if list, _ := names.List(); !slices.Equal(list, []string{"k"}) || r.cache.Requests.Load() > before+1 {
+		w.t.Errorf("the names %q took %d requests", list, r.cache.Requests.Load()-before)
+	}
+	w.must(count(orderOf(9)))
+}
+
 func TestARareIDIsFoundInFewRequests(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const segments = 191 // which leaves 16 indexes
@@ -80,6 +112,11 @@ func TestARareIDIsFoundInFewRequests(t *testing.T) {
 		expect(orderOf(7)+" OR "+orderOf(100), 2, 34)
 		expect(orderOf(7)+" OR ordinary", segments+1, segments)
 		expect("order NOT "+orderOf(7), segments-1, segments)
+
+		snap, err := r.store.Snapshot()
+		w.must(err)
+		w.checkWideReads(r, snap)
+		snap.Release()
 
 		before, deleted := w.indexesWith(orderOf(7)), w.newDelete(orderOf(7))
 		for _, r := range w.replicas {

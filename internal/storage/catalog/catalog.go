@@ -23,6 +23,8 @@ type Segment struct {
 	Spans    []table.Span `json:"spans"`
 	Shares   []Share      `json:"shares"`
 	Diverted int          `json:"diverted,omitempty"`
+	// Names is a hash of the names of its fields, or 0 if they are very many.
+	Names uint64 `json:"names,omitempty"`
 	// Owner is that of the cluster which first uploaded its batches.
 	Owner uint64 `json:"owner,omitempty"`
 	// Deletes is how many deletes its builder had applied.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/cold"
@@ -203,6 +204,8 @@ func (n *Snapshot) segmentsFor(use coldUse, first, last int64) ([]*catalog.Segme
 	var needed [][]uint64
 	if use.plan != nil {
 		needed = use.plan.NeededIDs()
+	} else {
+		segments = n.withOwnNames(segments, first, last)
 	}
 	for ; len(needed) > 0 && len(segments) > few && v.archive.Unread(segments) > 0; needed = needed[1:] {
 		all := segments
@@ -223,6 +226,26 @@ func (n *Snapshot) segmentsFor(use coldUse, first, last int64) ([]*catalog.Segme
 		return nil, &cold.Error{Err: ErrOverBudget}
 	}
 	return segments, nil
+}
+
+// withOwnNames drops each segment whose fields have the names of an earlier one's, if the snapshot shows every line of that in the range.
+func (n *Snapshot) withOwnNames(segments []*catalog.Segment, first, last int64) []*catalog.Segment {
+	v, seen := n.cold, map[uint64]bool{}
+	erased := v.catalog.Load().Erased
+	if slices.ContainsFunc(n.Deleted(), func(r *deletion.Record) bool { return !slices.Contains(erased, r.ID()) }) {
+		return segments
+	}
+	isHidden := func(share catalog.Share) bool {
+		return !n.datasets.Has(share.Dataset) || share.MinArrival < v.horizonOf(share.Dataset)
+	}
+	return slices.DeleteFunc(segments, func(s *catalog.Segment) bool {
+		if seen[s.Names] {
+			return true
+		}
+		inRange := first <= s.Spans[0].First && s.MaxTime() < last
+		seen[s.Names] = s.Names != 0 && inRange && s.IsCoveredBy(v.boundary) && !slices.ContainsFunc(s.Shares, isHidden)
+		return false
+	})
 }
 
 // addCold adds the archive's segments to a union of the store's own parts.

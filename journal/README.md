@@ -124,6 +124,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A dataset is a property of the batch](datasets.md)
 - [Rules at ingest, and retries that cross a change](ingest-rules.md)
 - [An archive that the replicas do not adopt](archive.md)
+- [Cold lines: one boundary, and the replica's own copy wins](cold.md)
 
 ## The page and the audit
 

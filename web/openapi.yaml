@@ -984,7 +984,7 @@ components:
     ArchiveStatus:
       type: object
       description: Only an administrator is told.
-      required: [url, lines, bytes, lag_seconds]
+      required: [url, lines, bytes, lag_seconds, cold]
       properties:
         url: {type: string}
         lines: {type: integer}

@@ -43,7 +43,10 @@ $0`}},
 	// A delete also takes the line after each one that matches.
 	"greedy-delete": {{File: "internal/server/gateway/delete.go", Old: "record, err := deletion.New(rule, keys, d.keys.DeleteKeys())", New: "for _, key := range keys { key.ID.Index++; keys = append(keys, key) }\n$0"}},
 	// A replica takes no notice of its peers' boundaries, so one that is rebuilt knows of no cold lines.
-	"unheard-boundary": {{File: "internal/rpc/msg/replica_peer.go", Old: "\tpb.Boundary(c, 41, &m.Boundary)\n", New: ""}},
+	"unheard-boundary": {
+		{File: "internal/rpc/msg/replica_peer.go", Old: "\tpb.Boundary(c, 41, &m.Boundary)\n", New: ""},
+		{File: "internal/rpc/msg/replica_peer.go", Old: "\tpb.Boundary(c, 17, &m.Boundary)\n", New: ""},
+	},
 
 	// An accepted loss leaves no doubt.
 	"no-doubt": {{File: "internal/model/shardmap/shard_loss.go", Old: "s.Doubts = append(slices.Clone(s.Doubts), doubt)", New: "if false { $0 }"}},

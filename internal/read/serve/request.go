@@ -203,6 +203,7 @@ func (r *request) work() (reply msg.Reply, err error) {
 
 func (r *request) newJob() (Job, error) {
 	r.session.park = false
+	r.session.snapshot.LimitDownloads(downloadBudget(r.message.Asking().Budget))
 	return r.jobFor(r.message)
 }
 

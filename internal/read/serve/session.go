@@ -67,7 +67,6 @@ func (s *session) serve(r *request, now time.Time) {
 	s.queued, s.opening = now, !ask.Broad && r.job == nil
 	s.expected, s.lateAt = ask.Expected, now.Add(ask.Budget/lateAfter)
 	s.patient = ask.Budget >= patientFrom
-	s.snapshot.LimitDownloads(downloadBudget(ask.Budget))
 	if ask.Broad {
 		s.bulk.Store(true)
 	}

@@ -21,9 +21,6 @@ type File struct {
 	lines    []int // of each entry
 }
 
-// notBuilt are the keys that are reserved for features which this release lacks.
-var notBuilt = []string{"hot"}
-
 // ParseFile reads a settings file. An error names its line.
 func ParseFile(text string) (*File, error) {
 	f, err := parseFile(text)

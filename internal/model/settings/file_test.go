@@ -73,7 +73,7 @@ func TestAMistakeIsRefusedWithItsLine(t *testing.T) {
 		"datasets:\n  default:\n    retention:":            "line 3: retention has no value",
 		"datasets:\n  default:\n    retention: 14":         `line 3: retention "14" is not`,
 		"datasets:\n  default:\n    retention: 0":          `line 3: retention "0" is not`,
-		"datasets:\n  default: {<<: {warm: 1d}}":            `line 2: this release does not support "warm"`,
+		"datasets:\n  default: {<<: {warm: 1d}}":           `line 2: unknown key "warm"`,
 		"datasets:\n  default: {}\n  pay ments: {}":        `line 3: a dataset's name is`,
 	} {
 		if next, err := applied(inForce, text); err == nil || !strings.HasPrefix(err.Error(), want) || !next.Equal(inForce) {

@@ -38,9 +38,6 @@ func withFalseSpace(err error, text string) error {
 }
 
 func unknownKey(key *yaml.Node, known []string) error {
-	if slices.Contains(notBuilt, key.Value) {
-		return errorAt(key.Line, "this release does not support %q yet; the keys here are: %s", key.Value, strings.Join(known, ", "))
-	}
 	return errorAt(key.Line, "unknown key %q; the keys here are: %s", key.Value, strings.Join(known, ", "))
 }
 

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +11,9 @@ import (
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/cold"
+	"github.com/shardlight/shardlight/internal/storage/idindex"
 	"github.com/shardlight/shardlight/internal/storage/objstore/objtest"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
@@ -142,4 +145,39 @@ func TestARareIDIsFoundInFewRequests(t *testing.T) {
 		pass(25 * time.Hour)
 		expect(orderOf(8), 1, 17)
 	}, withHot("default")...)
+}
+
+func TestAnIndexOfSeveralObjectsIsMerged(t *testing.T) {
+	t.Parallel()
+	w, ctx := &world{t: t}, t.Context()
+	a := &archiver{log: catalog.NewLog(objtest.Store{Objects: new(objtest.Objects)}, 0, 1)}
+	m := &indexMerge{result: catalog.Index{Name: "merged", Segments: []string{"0", "1"}}}
+	keys := [][]uint64{make([]uint64, 5_000_000), make([]uint64, 1000)}
+	for number, own := range keys {
+		random := rand.NewPCG(uint64(number), 0)
+		for i := range own {
+			own[i] = random.Uint64()
+		}
+		index, err := indexKeys(own, ctx.Err)
+		w.must(err)
+		x, err := a.uploadIndex(ctx, built{Segment: &catalog.Segment{Name: fmt.Sprint(number)}, index: index})
+		w.must(err)
+		m.inputs = append(m.inputs, &indexReader{files: a.log.Files, index: x, numbers: map[int]int{0: number}})
+	}
+	m.layout, a.merge = idindex.NewLayout(2, 5_001_000), m
+	for m.part < m.layout.Parts() {
+		w.must(a.continueMerge(ctx))
+	}
+	if m.inputs[0].index.Layout().Parts() < 2 || m.result.Layout() != m.layout || m.result.Bytes > 4*m.result.Entries {
+		t.Fatalf("the index is %+v", m.result)
+	}
+	for number, own := range keys {
+		for _, key := range own[:500] {
+			page, err := a.log.ReadPages(ctx, &m.result, m.layout.PageOf(key), 1)
+			w.must(err)
+			if found, err := m.layout.Find(key, page); !slices.Contains(found, number) {
+				t.Fatalf("a key of segment %d is in %v, %v", number, found, err)
+			}
+		}
+	}
 }

@@ -54,6 +54,8 @@ One shard on three nodes, which shared three cores with SeaweedFS. A proxy added
 | a rare ID over 400 days, not in the cache (5 IDs) | 77 to 84 ms | 15 |
 | a count of a word over 400 days, not in the cache; and again | 1.1 s; 4 ms | 442; 0 |
 
+A hot job's CPU is unchanged within the noise. `BenchmarkShard/container` gave 1.44 to 1.47 ms before, 1.03 to 1.46 ms now, and 1.34 to 1.50 ms with a boundary, in three alternating runs.
+
 A busy shard's 70,000 segments were not tried.
 
 ## What went wrong
@@ -66,6 +68,8 @@ A busy shard's 70,000 segments were not tried.
 - **The page's list of fields opened every segment,** and went over the budget. The catalog now has a hash of each segment's names, and one of each kind is opened.
 
 ## What is left
+
+One round of the `archive-*` scenes, on three overloaded cores, had busy and late answers in its last 17 s, and no wrong one. Whether cold reads added to that overload is not known.
 
 A cold segment that is lost for good keeps its times partial, and `admin flush` failing, until it expires. No command gives it up.
 Cold lines never return to the nodes, even if `hot` is raised. A scan cannot know its size beforehand, so only its timeout bounds it.

@@ -69,6 +69,10 @@ A busy shard's 70,000 segments were not tried.
 
 ## What is left
 
+**`TestHandOver` has failed twice with no cause found,** each time after the loss of all replicas. The first time a batch was missing. The second time its lines or its look-up were wrong, and the detail was not kept.
+Neither seed failed again. Three gaps were closed afterwards, and none is known to be the cause: a raised boundary did not by itself make the log dirty,
+a recovery could use a catalog that was read before the loss, and a rewrite could lower a segment's number of deletes.
+
 One round of the `archive-*` scenes, on three overloaded cores, had busy and late answers in its last 17 s, and no wrong one. Whether cold reads added to that overload is not known.
 
 A cold segment that is lost for good keeps its times partial, and `admin flush` failing, until it expires. No command gives it up.

@@ -231,7 +231,8 @@ func (h *handover) search(i int) bool {
 		}
 		got := found[b.ID]
 		if got != want && (got != 0 || !h.expired(b.Dataset, b.Arrival)) || shown[b.ID] != (got > 0) {
-			h.t.Fatalf("replica %d, with %+v, has %d lines of %d, and shows (%v) %+v", i, r.store.Boundary(), got, want, shown[b.ID], b)
+			h.logCopies(b)
+			h.t.Fatalf("replica %d has %d lines of %d, and shows (%v) %+v, with %+v", i, got, want, shown[b.ID], b, r.store.Boundary())
 		}
 		counted -= got
 	}
@@ -243,6 +244,23 @@ func (h *handover) search(i int) bool {
 		h.answeredWithStore++
 	}
 	return true
+}
+
+// logCopies says where a batch is. A seed does not repeat the store's faults, so a failure must explain itself.
+func (h *handover) logCopies(b *line.Batch) {
+	log := h.catalog()
+	for _, s := range log.Segments {
+		if source, err := log.Load(h.t.Context(), s); err != nil {
+			h.t.Logf("%+v: %v", s, err)
+		} else if pos, _ := source.Find(b.BatchRef, source.Info().Last); pos != 0 {
+			h.t.Logf("it is at %d in %+v", pos, s)
+		}
+	}
+	for i, r := range h.replicas {
+		own, err := r.store.Lookup(b.BatchRef)
+		h.t.Logf("replica %d has %+v (%v), and says %v", i, own, err, r.current().Err)
+	}
+	h.t.Logf("version %d, recovered before %d, horizon %d", log.Version, h.recoverBefore.Load(), h.horizon)
 }
 
 func (h *handover) read(snap *store.Snapshot, from int64) (found map[line.BatchID]int, counted int, shown map[line.BatchID]bool, err error) {

@@ -33,6 +33,9 @@ func (a *archiver) recover(ctx context.Context) (worked bool, err error) {
 	if recovery.Before == 0 {
 		return false, nil
 	}
+	if err := a.log.Follow(ctx); err != nil { // The pass may have read the catalog before the loss.
+		return false, err
+	}
 	if err := a.log.Fence(ctx); err != nil {
 		return false, err
 	}

@@ -120,7 +120,7 @@ func (a *archiver) rewrite(ctx context.Context, s *catalog.Segment) error {
 	}
 	for _, rewritten := range segments {
 		rewritten.Votes, rewritten.Rebuilt, rewritten.Owner = s.Votes, s.Rebuilt, max(s.Owner, 1)
-		rewritten.Cold, rewritten.Damaged = s.Cold, s.Damaged
+		rewritten.Cold, rewritten.Damaged, rewritten.Deletes = s.Cold, s.Damaged, max(s.Deletes, rewritten.Deletes)
 		for pos := rewritten.first; pos <= rewritten.last; pos++ {
 			if s.Masks(entries[pos-1]) {
 				rewritten.Masked = append(rewritten.Masked, pos)

@@ -6,11 +6,15 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -153,7 +157,7 @@ func TestRandomFaults(t *testing.T) {
 			inWorld(t, func(w *world) {
 				tr := &trial{world: w, rand: rand.New(rand.NewPCG(uint64(seed), 0)), flushed: map[line.BatchRef]int64{}}
 				for _, r := range w.replicas {
-					r.trouble.Store(new(tr.trouble))
+					tr.trouble(r)
 				}
 				for range 150 {
 					tr.act(w.replicas[tr.rand.IntN(3)])
@@ -166,14 +170,28 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
-func (tr *trial) trouble(string, string) objtest.Outcome {
-	if rand.N(8) == 0 {
-		sleep.For(tr.t.Context(), rand.N(time.Second<<rand.N(10)))
-	}
-	if roll := objtest.Outcome(rand.N(40)); roll <= objtest.Garbles {
-		return roll
-	}
-	return objtest.Works
+// trouble delays and fails some of a replica's requests. Each kind of request has its
+// own series of faults, so that a seed repeats them however the goroutines are scheduled.
+func (tr *trial) trouble(r *testReplica) {
+	var mu sync.Mutex
+	seed, series := tr.rand.Uint64(), map[string]*rand.Rand{}
+	r.trouble.Store(new(func(verb, name string) objtest.Outcome {
+		kind := verb + path.Dir(name)
+		mu.Lock()
+		if series[kind] == nil {
+			series[kind] = rand.New(rand.NewPCG(seed, xxh3.HashString(kind)))
+		}
+		dice := series[kind]
+		isLate, delay, outcome := dice.IntN(8) == 0, dice.Int64N(int64(time.Second)<<dice.IntN(10)), objtest.Outcome(dice.IntN(40))
+		mu.Unlock()
+		if isLate {
+			sleep.For(tr.t.Context(), time.Duration(delay))
+		}
+		if outcome > objtest.Garbles {
+			return objtest.Works
+		}
+		return outcome
+	}))
 }
 
 func (tr *trial) act(r *testReplica) {

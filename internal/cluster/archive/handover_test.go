@@ -27,6 +27,8 @@ type handover struct {
 	secretOf map[line.BatchID]int
 	// lost has the objects that the store has lost.
 	lost map[string][]byte
+	// favoured are rolls for act that are common in this history, so that rare actions meet.
+	favoured [3]int
 	// plan is shared by all searches, so that they meet each other's remembered matches.
 	plan                        *segment.Plan
 	answered, answeredWithStore int
@@ -46,6 +48,10 @@ func newHandover(w *world, seed int) *handover {
 		trial: &trial{world: w, rand: rand.New(rand.NewPCG(uint64(seed), 1)), flushed: map[line.BatchRef]int64{}},
 		lost:  map[string][]byte{}, secretOf: map[line.BatchID]int{}, plan: segment.NewPlan(syntax.MustParse("*").Plan),
 	}
+	oneOfEach := []int{64, 69, 71, 74, 79, 87, 92, 95, 97, 99}
+	for i := range h.favoured {
+		h.favoured[i] = oneOfEach[h.rand.IntN(len(oneOfEach))]
+	}
 	for i := range w.replicas {
 		h.wipe(i)
 	}
@@ -59,7 +65,7 @@ func TestHandOver(t *testing.T) {
 			inWorld(t, func(w *world) {
 				h := newHandover(w, seed)
 				for _, r := range w.replicas[:seed%4] {
-					r.trouble.Store(new(h.trouble))
+					h.trouble(r)
 				}
 				for range 150 {
 					h.act(h.rand.IntN(3))
@@ -75,6 +81,9 @@ func TestHandOver(t *testing.T) {
 func (h *handover) act(i int) {
 	r, other := h.replicas[i], h.replicas[(i+1)%3]
 	roll := h.rand.IntN(100)
+	if h.rand.IntN(4) == 0 {
+		roll = h.favoured[h.rand.IntN(len(h.favoured))]
+	}
 	h.t.Logf("%v: action %d on replica %d", time.Now().Format(time.TimeOnly), roll, i)
 	switch {
 	case roll < 55 || len(h.saved) == 0:

@@ -315,11 +315,14 @@ func (a *archiver) commit(ctx context.Context, change catalog.Change, segments .
 		if err := a.log.Upload(ctx, s.Segment, s.data); err != nil {
 			return err
 		}
-		index, err := a.uploadIndex(ctx, s)
-		if err != nil {
-			return err
+		change.Add = append(change.Add, s.Segment)
+		if a.host.Assignment().AllowsColdLines() {
+			index, err := a.uploadIndex(ctx, s)
+			if err != nil {
+				return err
+			}
+			change.AddIndexes = append(change.AddIndexes, index)
 		}
-		change.Add, change.AddIndexes = append(change.Add, s.Segment), append(change.AddIndexes, index)
 	}
 	change.RemoveIndexes = append(change.RemoveIndexes, a.ownIndexes(change.Remove)...)
 	if err := a.log.Commit(ctx, change); err != nil {

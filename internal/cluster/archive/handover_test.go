@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/storage/cold"
+	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
@@ -255,9 +257,14 @@ func (h *handover) search(i int) bool {
 	return true
 }
 
-// logCopies says where a batch is. A seed does not repeat the store's faults, so a failure must explain itself.
+// logCopies says where a batch is. A seed does not repeat the order of requests that are made at one instant, so a failure must explain itself.
 func (h *handover) logCopies(b *line.Batch) {
 	log := h.catalog()
+	for version := range log.Version {
+		var commit json.RawMessage
+		h.must(objstore.ReadRecord(h.t.Context(), h.objects, "shards/0/commits", version+1, &commit))
+		h.t.Logf("commit %d: %s", version+1, commit)
+	}
 	for _, s := range log.Segments {
 		if source, err := log.Load(h.t.Context(), s); err != nil {
 			h.t.Logf("%+v: %v", s, err)

@@ -96,6 +96,9 @@ type indexMerge struct {
 }
 
 func (a *archiver) index(ctx context.Context) (worked bool, err error) {
+	if !a.host.Assignment().AllowsColdLines() {
+		return false, nil
+	}
 	if a.reserved != a.log.Reserved {
 		a.reserved, a.reservedAt = a.log.Reserved, time.Now()
 	}

@@ -57,7 +57,7 @@ type testReplica struct {
 
 func newWorld(t *testing.T, outside chan<- func(), change ...settings.Entry) *world {
 	w := &world{t: t, outside: outside, objects: objtest.Store{Objects: new(objtest.Objects)}}
-	w.layout = &shardmap.Map{Cluster: "ours", Shards: []shardmap.Shard{shardmap.NewShard(0, []shardmap.NodeID{1, 2, 3})}}
+	w.layout = &shardmap.Map{Cluster: "ours", ClusterVersion: shardmap.SupportedClusterVersion, Shards: []shardmap.Shard{shardmap.NewShard(0, []shardmap.NodeID{1, 2, 3})}}
 	w.layout.Settings = w.layout.Settings.With(1, change...)
 	w.must(claim(t.Context(), w.objects, "ours", true))
 	for _, id := range w.layout.Shards[0].Members {

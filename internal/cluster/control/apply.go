@@ -81,6 +81,8 @@ func (c *controller) claimArchive(file *settings.File, confirm bool) error {
 	after, err := file.Apply(m.Settings, 0)
 	if err != nil {
 		return err
+	} else if after.ShortestHot() > 0 && !m.AllowsColdLines() {
+		return errNoColdLines
 	}
 	old, statedBefore := m.Settings.Archive()
 	next, stated := after.Archive()

@@ -21,6 +21,8 @@ import (
 
 const recoverOperation = "recover"
 
+var errNoColdLines = errors.New("`hot` and `recover` need cluster version 2. Upgrade every member first: `shardlight status` names those that hold it back")
+
 // takeOver makes a cluster that holds no lines take over an archive. Its replicas then find their lines there.
 func (c *controller) takeOver(request api.AdminRequest) (string, error) {
 	const patience = 8 * time.Second
@@ -32,6 +34,8 @@ func (c *controller) takeOver(request api.AdminRequest) (string, error) {
 	c.mu.Unlock()
 	if m == nil {
 		return "", errUncreated
+	} else if !m.AllowsColdLines() {
+		return "", errNoColdLines
 	}
 	inheritance, err := archive.Inspect(ctx, settings.Archive{URL: request.Archive})
 	if err != nil {

@@ -14,6 +14,9 @@ import (
 const RecoveryReason = "recovered from the archive, which lacks the lines that had yet to be uploaded: " +
 	"those of the last 15 minutes or so, and none from before the last flush"
 
+// AllowsColdLines reports whether every member knows of boundaries, recoveries and the archive's indexes.
+func (m *Map) AllowsColdLines() bool { return m.ClusterVersion >= SecondClusterVersion }
+
 // MayInherit returns why a cluster that holds no lines cannot take the place of the one whose map is old.
 func (m *Map) MayInherit(old *Map, now int64) error {
 	switch {

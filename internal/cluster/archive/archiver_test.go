@@ -232,8 +232,6 @@ func (tr *trial) catchUp(r *testReplica) {
 	r.store.Expire(tr.horizon)
 	for _, i := range tr.rand.Perm(len(tr.saved)) {
 		if b := tr.saved[i]; !tr.expired(b.Dataset, b.Arrival) {
-			b = new(*b)
-			b.Tag = tr.rand.Uint32()
 			tr.save(b, r)
 		}
 	}

@@ -202,7 +202,6 @@ func (h *handover) pull(i, peer int) {
 	for _, e := range entries {
 		batches, err := snap.Batches([]line.Pos{e.Pos})
 		h.must(err)
-		batches[0].Tag = h.rand.Uint32()
 		h.save(batches[0], r)
 	}
 	h.cursors[i][peer] = upTo
@@ -350,4 +349,22 @@ func (h *handover) heal() {
 	if h.answeredWithStore == 0 {
 		h.t.Errorf("none of %d searches used the archive", h.answered)
 	}
+}
+
+// The new log has the same batch at the same position as the lost one, behind a batch that is not in the store.
+func TestProgressDoesNotOutliveItsLog(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r, recovered, fresh := w.replicas[0], w.newBatch("recovered", 0), w.newBatch("fresh", 0)
+		for _, first := range []*line.Batch{w.newBatch("old", 0), fresh} {
+			r.stop()
+			r.store = w.newStore()
+			w.save(first, r)
+			w.save(recovered, r)
+			r.start()
+			w.must(r.flush(w.t.Context(), r.store.End()))
+		}
+		if w.archived()[fresh.BatchRef] == nil {
+			w.t.Error("a flush has passed over a batch")
+		}
+	})
 }

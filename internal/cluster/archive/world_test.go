@@ -39,6 +39,7 @@ type world struct {
 	replicas      []*testReplica
 	deleted       deletion.Set
 	batches       uint64
+	tags          atomic.Uint32
 	// outside runs work outside the bubble, since pooled compressors have channels.
 	outside chan<- func()
 }
@@ -149,9 +150,12 @@ func withMessage(b *line.Batch, message string) *line.Batch {
 	return b
 }
 
+// save tags each copy, as a replica does. That is how an archiver tells its log from an earlier one.
 func (w *world) save(b *line.Batch, to ...*testReplica) {
 	for _, r := range to {
-		_, _, err := r.store.Append(b)
+		own := *b
+		own.Tag = w.tags.Add(1)
+		_, _, err := r.store.Append(&own)
 		w.must(err)
 		w.settle(r)
 	}

@@ -92,8 +92,6 @@ type State struct {
 	indexOf atomic.Pointer[map[string]*Index]
 	// Erased lists the deletes whose lines are in no segment. Whoever adds a segment must have applied them all.
 	Erased []deletion.ID `json:"erased,omitempty"`
-	// Coolings counts the changes that had Cold.
-	Coolings uint64 `json:"coolings,omitempty"`
 	// Losses counts the changes that had Lost. After each, the catalog may lack any batch that it had before.
 	Losses uint64 `json:"losses,omitempty"`
 }
@@ -128,9 +126,7 @@ func (s *State) after(owner uint64, c Change) *State {
 	if c.Lost {
 		next.Losses++
 	}
-	if c.Cold != nil {
-		next.Coolings++
-	} else if c.Vote == nil {
+	if c.Cold == nil && c.Vote == nil {
 		next.Edition++
 	}
 	removed := map[string]bool{}

@@ -117,13 +117,14 @@ func (l *Log) readNext(ctx context.Context) error {
 	return err
 }
 
-// Commit makes a change that was worked out from the present edition. After another error than ErrOvertaken or ErrTaken, it may have been made.
+// Commit makes a change that was worked out from the present edition. A removal needs the present version, since its segments may become cold.
+// After another error than ErrOvertaken or ErrTaken, it may have been made.
 func (l *Log) Commit(ctx context.Context, change Change) error {
 	r := record{Format: format, Owner: l.owner, Nonce: rand.Text(), Change: change}
-	for edition, coolings := l.Edition, l.Coolings; l.lastNonce != r.Nonce; {
+	for edition, version := l.Edition, l.Version; l.lastNonce != r.Nonce; {
 		if l.Owner > l.owner {
 			return ErrTaken
-		} else if l.Edition != edition && change.Vote == nil || l.Coolings != coolings && change.Remove != nil {
+		} else if l.Edition != edition && change.Vote == nil || l.Version != version && change.Remove != nil {
 			return ErrOvertaken
 		}
 		err := objstore.CreateRecord(ctx, l.store, l.commits(), l.Version+1, r)

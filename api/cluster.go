@@ -68,6 +68,8 @@ type DatasetStatus struct {
 	// Lines is about how many it holds, and StoredBytes about the room that all their copies take on the nodes that are up.
 	Lines       uint64 `json:"lines"`
 	StoredBytes uint64 `json:"stored_bytes"`
+	// ColdLines is about how many of the Lines are only in the archive.
+	ColdLines uint64 `json:"cold_lines,omitempty"`
 	// These are what it has taken in over the last 10 seconds, in requests' decompressed bytes. They are 0 while control is down.
 	LinesPerSecond uint64 `json:"lines_per_second"`
 	BytesPerSecond uint64 `json:"bytes_per_second"`

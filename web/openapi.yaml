@@ -1035,6 +1035,7 @@ components:
         quota: {type: string, example: 200GB/d, description: Absent if it is off.}
         horizon: {type: string, format: date-time, description: Its lines that arrived before this may have been deleted.}
         lines: {type: integer, format: int64, description: About how many it holds.}
+        cold_lines: {type: integer, format: int64, description: About how many of those are only in the archive. Absent if none are.}
         stored_bytes: {type: integer, format: int64, description: About the room that all their copies take on the nodes that are up.}
         lines_per_second: {type: integer, format: int64, description: Over the last 10 seconds.}
         bytes_per_second: {type: integer, format: int64, description: "Of requests, decompressed, over the last 10 seconds."}

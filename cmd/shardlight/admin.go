@@ -77,7 +77,7 @@ func newAdminCommand() *cobra.Command {
 	add("nodes/remove", "remove NODE...", "Remove drained or replaced nodes for good", cobra.MinimumNArgs(1), names)
 	add("controls/remove", "remove-control NAME", "Remove a control member that has been stopped", cobra.ExactArgs(1), names)
 
-	loss := add("accept-loss", "accept-loss", "Put every stranded shard back in service, giving up what is out of reach", cobra.NoArgs, nil)
+	loss := add("accept-loss", "accept-loss", "Give up what is out of reach: the lost replicas of stranded shards, or the archive's lost segments", cobra.NoArgs, nil)
 	loss.Flags().BoolVar(&loss.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
 
 	acknowledge := add("acknowledge", "acknowledge", "Make answers complete again, after an accepted loss or a restore", cobra.NoArgs, nil)

@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/replication/host"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/cold"
 	"github.com/shardlight/shardlight/internal/storage/objstore"
@@ -67,6 +68,8 @@ type archiver struct {
 	// flushes counts the calls of flush, and audited those that came before the last pass which found the store in order.
 	flushes, audited int
 	passed           chan struct{} // closed and replaced after each pass
+	// unreadable has the segments that searches have found damaged since the last repair.
+	unreadable map[*catalog.Segment]error
 }
 
 // Status is how archiving stands for one replica.
@@ -79,11 +82,15 @@ type Status struct {
 	// Disputed counts the segments that differ from a replica's copies, and that no second replica agrees with.
 	Disputed     int
 	Lines, Bytes int64
+	// LostLines are in the cold segments that are missing or damaged.
+	LostLines int64
+	// ColdLines has about how many of each dataset's lines the replica has only in the archive.
+	ColdLines []msg.Holding
 }
 
 func newArchiver(h Host, objects objstore.Store, shard line.ShardID, s *store.Store, progressPath string) *archiver {
 	a := &archiver{host: h, objects: objects, shard: shard, store: s, progressPath: progressPath, wake: make(chan struct{}, 1), passed: make(chan struct{}), stopped: make(chan struct{})}
-	a.checkAt, a.suspects = map[string]time.Time{}, map[string]error{}
+	a.checkAt, a.suspects, a.unreadable = map[string]time.Time{}, map[string]error{}, map[*catalog.Segment]error{}
 	a.noteEnd()
 	a.status.WaitingSince, a.publishedAt = a.waitingSince(), time.Now()
 	return a
@@ -168,12 +175,13 @@ func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
 }
 
 func (a *archiver) publish(err error, audited int) {
-	status := Status{WaitingSince: a.waitingSince(), Err: err, Erased: a.swept}
+	status := Status{WaitingSince: a.waitingSince(), Err: err, Erased: a.swept, ColdLines: a.coldLines}
 	if a.log != nil {
 		for _, s := range a.log.Segments {
 			status.Bytes += s.Bytes
-			for _, share := range s.Shares {
-				status.Lines += share.Lines
+			status.Lines += s.Lines()
+			if s.Cold && a.suspects[s.Name] != nil {
+				status.LostLines += s.Lines()
 			}
 			if _, different := s.Tally(); different > 0 && !s.Checked() {
 				status.Disputed++

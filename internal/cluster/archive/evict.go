@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -32,6 +33,31 @@ type eviction struct {
 	// settled is a position that the log had reached settleTime ago. It had reached settling at settlingSince.
 	settled, settling line.Pos
 	settlingSince     time.Time
+	// coldLines is as in Status.
+	coldLines []msg.Holding
+}
+
+// countColdLines needs every batch that has yet to be uploaded. The log's other lines are in the archive too, and the rest of those there are cold.
+func (a *archiver) countColdLines(unarchived []pending) {
+	boundary, lines := a.store.Boundary(), map[line.Dataset]int64{}
+	if boundary == nil {
+		return
+	}
+	for _, s := range a.log.Segments {
+		for _, share := range s.Shares {
+			lines[share.Dataset] += share.Lines
+		}
+	}
+	for _, p := range unarchived {
+		lines[p.Dataset] += int64(p.Lines)
+	}
+	held := a.store.Holdings()
+	a.coldLines = nil
+	for _, h := range boundary.Before {
+		if cold := lines[h.Dataset] - held[h.Dataset].Lines; cold > 0 && h.Arrival > a.store.HorizonOf(h.Dataset) {
+			a.coldLines = append(a.coldLines, msg.Holding{Dataset: h.Dataset, Lines: uint64(cold)})
+		}
+	}
 }
 
 // evict drops only batches of which it has just read back a checked copy, which arrived no earlier.

@@ -70,7 +70,7 @@ func (w *world) checkWideReads(r *testReplica, snap *store.Snapshot) {
 		return finish(snap.Count(segment.NewPlan(syntax.MustParse(text).Plan), 0, line.MaxKey.Time, new(segment.Counts)))
 	}
 	const budget = 50 << 10
-	snap.LimitDownloads(budget)
+	snap.LimitDownloads(budget, budget/2)
 	before := r.cache.Requests.Load()
 	if failure, _ := errors.AsType[*cold.Error](count("order")); failure == nil || !errors.Is(failure.Err, store.ErrOverBudget) || snap.Unread() <= budget {
 		w.t.Errorf("a wide count gives %v", failure)
@@ -81,6 +81,19 @@ func (w *world) checkWideReads(r *testReplica, snap *store.Snapshot) {
 		w.t.Errorf("the names %q took %d requests", list, r.cache.Requests.Load()-before)
 	}
 	w.must(count(orderOf(9)))
+
+	before, lines := r.cache.Requests.Load(), 0
+	scan := snap.Scan(segment.NewPlan(syntax.MustParse("order").Plan), segment.Range{After: line.MinKey, Before: line.MaxKey}, true)
+	defer scan.Close()
+	step, err := scan.Next()
+	for ; step != segment.Done && err == nil; step, err = scan.Next() {
+		if step == segment.Found {
+			lines++
+		}
+	}
+	if failure, _ := errors.AsType[*cold.Error](err); failure == nil || !errors.Is(failure.Err, store.ErrOverBudget) || lines < 3 || r.cache.Requests.Load() > before+30 {
+		w.t.Errorf("a wide scan gives %d lines for %d requests, and %v", lines, r.cache.Requests.Load()-before, err)
+	}
 }
 
 func TestARareIDIsFoundInFewRequests(t *testing.T) {

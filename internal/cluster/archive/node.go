@@ -133,7 +133,7 @@ func (n *Node) Report() (report msg.Archiving) {
 		}
 		status := n.archivers[shard].current()
 		archived := msg.Archived{Shard: shard, Lines: uint64(status.Lines), Bytes: uint64(status.Bytes), Disputed: status.Disputed}
-		archived.Cold = n.archivers[shard].store.HasCold()
+		archived.Cold, archived.ColdLines, archived.LostLines = n.archivers[shard].store.HasCold(), status.ColdLines, uint64(status.LostLines)
 		if !status.WaitingSince.IsZero() {
 			archived.LagSeconds = uint64(time.Since(status.WaitingSince) / time.Second)
 		}

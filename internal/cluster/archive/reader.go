@@ -11,7 +11,7 @@ import (
 
 // openReader lets the store's searches read the archive, until ctx ends.
 func (a *archiver) openReader(ctx context.Context, cache *cold.Cache) {
-	a.reader = cache.NewShard(ctx, a.followForReader)
+	a.reader = cache.NewShard(ctx, a.followForReader, a.searchFailed)
 	a.store.UseArchive(a.reader)
 }
 

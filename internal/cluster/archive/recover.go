@@ -39,22 +39,19 @@ func (a *archiver) recover(ctx context.Context) (worked bool, err error) {
 	if err := a.log.Fence(ctx); err != nil {
 		return false, err
 	}
+	isOld := func(share catalog.Share) bool { return share.MinArrival < recovery.Before }
+	isRecovered := func(s *catalog.Segment) bool { return a.log.Inherited(s) || slices.ContainsFunc(s.Shares, isOld) }
 	var before line.Horizons
 	var recovered []*catalog.Segment
 	for _, s := range a.log.Segments {
-		isOld := a.log.Inherited(s)
 		for _, share := range s.Shares {
-			if share.MinArrival < recovery.Before {
-				isOld = true
+			if isOld(share) {
 				before, _ = before.Raise(line.Horizon{Dataset: share.Dataset, Arrival: min(max(share.MaxArrival, s.MaxTime()), recovery.Before-1) + 1})
 			}
 		}
-		if isOld {
+		if isRecovered(s) {
 			recovered = append(recovered, s)
 		}
-	}
-	isRecovered := func(s *catalog.Segment) bool {
-		return slices.ContainsFunc(s.Shares, func(share catalog.Share) bool { return share.MinArrival < recovery.Before })
 	}
 	if err := a.markCold(ctx, isRecovered); err != nil {
 		return false, err
@@ -85,7 +82,7 @@ func (a *archiver) saveUncovered(ctx context.Context, s *catalog.Segment) error 
 	}
 	source, err := a.log.Load(ctx, s)
 	if err != nil {
-		return err
+		return a.suspect(s, err)
 	}
 	entries, err := source.Entries(nil, source.Info().First, source.Info().Batches())
 	if err != nil {

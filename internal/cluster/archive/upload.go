@@ -39,6 +39,9 @@ func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if !more {
+		a.countColdLines(list)
+	}
 	list, full := a.firstSegment(list)
 	if len(list) == 0 || !full && !more && !a.flushing(a.progress.Pos+1) && time.Since(a.waitingSince()) < a.hurried(uploadAfter) {
 		delete(a.dueSince, "upload")

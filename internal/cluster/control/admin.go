@@ -22,19 +22,19 @@ import (
 type operation func(c *controller, d *draft, request api.AdminRequest) (string, error)
 
 var operations = map[string]operation{
-	"create":        createCluster,
-	"nodes/drain":   drainNodes,
-	"nodes/undrain": undrainNodes,
-	"nodes/remove":  removeNodes,
-	"accept-loss":   acceptLoss,
-	"acknowledge":   acknowledge,
-	"restore":       recordRestore,
-	"shards":        addShards,
-	"rate":          setRate,
-	"retention":     setRetention,
-	"tokens/revoke": revokeToken,
-	"sign-out":      signOut,
-	"end-recovery":  endRecovery,
+	"create":            createCluster,
+	"nodes/drain":       drainNodes,
+	"nodes/undrain":     undrainNodes,
+	"nodes/remove":      removeNodes,
+	acceptLossOperation: acceptLoss,
+	"acknowledge":       acknowledge,
+	"restore":           recordRestore,
+	"shards":            addShards,
+	"rate":              setRate,
+	"retention":         setRetention,
+	"tokens/revoke":     revokeToken,
+	"sign-out":          signOut,
+	"end-recovery":      endRecovery,
 
 	"restore/lock":   lockRestores,
 	"restore/unlock": unlockRestores,
@@ -114,6 +114,9 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 		return jsonReply(http.StatusNotFound, api.Error{Error: fmt.Sprintf("there is no operation %q", m.Operation)})
 	default:
 		err = c.perform(call)
+	}
+	if err == nil && m.Operation == acceptLossOperation {
+		c.awaitGivenUpSegments()
 	}
 
 	if err == nil {

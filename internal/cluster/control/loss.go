@@ -12,6 +12,8 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
+const acceptLossOperation = "accept-loss"
+
 func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, error) {
 	doubt := c.newDoubt("an operator accepted that lines may have been lost")
 	archived, source := d.read().Settings.HasArchive() && d.read().AllowsColdLines(), "what the nodes that are up still hold"
@@ -24,6 +26,9 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 	})
 	if len(changes) == 0 {
 		if effect, err := c.giveUpRecords(d, request.Confirm); effect != "" || err != nil {
+			return effect, err
+		}
+		if effect, err := c.giveUpSegments(d, request.Confirm); effect != "" || err != nil {
 			return effect, err
 		}
 		return "No shard is waiting for that. Nothing was changed. " +

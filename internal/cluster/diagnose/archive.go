@@ -50,6 +50,13 @@ func (d *description) describeArchive() {
 	if len(failing) > 0 {
 		warn("Check the store, and the nodes' keys for it.", "The archive fails on %d of the nodes. %s says: %s.", len(failing), failing[0].Name, failing[0].Archiving.Error)
 	}
+	if shards, lines := LostColdLines(d.Heard); lines > 0 {
+		d.out.Problems = append(d.out.Problems, api.Problem{
+			Severity: Critical,
+			Message:  fmt.Sprintf("The archive has lost or damaged segments with %d cold lines, in %d of the shards. Searches of their times are partial.", lines, len(shards)),
+			Action:   "Put good copies back, or give the lines up: shardlight admin accept-loss",
+		})
+	}
 	var recovering []string
 	for _, id := range slices.Sorted(maps.Keys(d.heard)) {
 		if slices.ContainsFunc(d.heard[id].Reports, func(r shardmap.Report) bool { return r.Proven && r.Recovering }) {
@@ -67,13 +74,31 @@ func (d *description) describeArchive() {
 	}
 }
 
+// LostColdLines returns the shards whose replicas have found cold segments missing or damaged, and about how many lines those had.
+func LostColdLines(heard []*msg.Heartbeat) (shards []line.ShardID, lines uint64) {
+	byShard := map[line.ShardID]uint64{}
+	for _, beat := range heard {
+		for _, s := range beat.Archiving.Shards {
+			if s.LostLines > byShard[s.Shard] {
+				lines += s.LostLines - byShard[s.Shard]
+				byShard[s.Shard] = s.LostLines
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(byShard)), lines
+}
+
 func lagOf(a *api.ArchiveStatus) time.Duration { return time.Duration(a.LagSeconds) * time.Second }
 
 func printArchive(w io.Writer, c *api.Cluster) {
 	if a := c.Archive; a != nil {
 		fmt.Fprintf(w, "Archive: %s has %d lines in %s, and is %v behind.\n", a.URL, a.Lines, humanize.Bytes(a.Bytes), lagOf(a))
 		if a.Cold {
-			fmt.Fprintln(w, "Some lines are only there.")
+			var lines uint64
+			for _, d := range c.Datasets {
+				lines += d.ColdLines
+			}
+			fmt.Fprintf(w, "About %d lines are only there.\n", lines)
 		}
 	}
 }

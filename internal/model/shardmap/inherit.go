@@ -14,6 +14,14 @@ import (
 const RecoveryReason = "recovered from the archive, which lacks the lines that had yet to be uploaded: " +
 	"those of the last 15 minutes or so, and none from before the last flush"
 
+// LostSegmentsReason is the Reason of the doubt about a shard whose lost cold segments an operator has given up.
+const LostSegmentsReason = "an operator gave up the cold segments that the archive had lost"
+
+// GivesUpSegments reports whether the shard's replicas may take lost cold segments out of the catalog. That ends with the acknowledgement.
+func (s Shard) GivesUpSegments() bool {
+	return s.InDoubt() && s.LastDoubt().Reason == LostSegmentsReason
+}
+
 // AllowsColdLines reports whether every member knows of boundaries, recoveries and the archive's indexes.
 func (m *Map) AllowsColdLines() bool { return m.ClusterVersion >= SecondClusterVersion }
 

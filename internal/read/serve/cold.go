@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/cold"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -28,12 +29,14 @@ const maxAwaitingArchive = 256
 const downloadRate = 200_000_000
 
 // downloadBudget returns the bytes that a request may set out to download. So a longer timeout is the way to allow more.
-func downloadBudget(timeLeft time.Duration) int64 {
-	return int64(max(timeLeft.Seconds(), 1) * downloadRate)
+// A scan that could need more gets a trial, of a second's bytes or a tenth of the budget.
+func downloadBudget(timeLeft time.Duration) (budget, trial int64) {
+	budget = int64(max(timeLeft.Seconds(), 1) * downloadRate)
+	return budget, max(budget/10, downloadRate)
 }
 
-// withSize adds to a failure for lack of time what the search would need.
-func withSize(failure *cold.Error, unread int64, had time.Duration) *cold.Error {
+// withSize adds to a failure for lack of time what the search would need, and how far any scan got.
+func withSize(failure *cold.Error, unread int64, had time.Duration, scan *openScan) *cold.Error {
 	const margin = 2
 	if unread == 0 {
 		return failure
@@ -41,7 +44,10 @@ func withSize(failure *cold.Error, unread int64, had time.Duration) *cold.Error 
 	needed := time.Duration(1+margin*unread/downloadRate) * time.Second
 	advice := "Ask again, since what was read is kept, and see `shardlight status` if that does not help"
 	if needed > had {
-		advice = "Narrow the range, add an ID, or give a timeout of " + api.FormatDuration(needed) + " or more"
+		advice = "Narrow the range, add an ID, or give a longer timeout: all of that takes about " + api.FormatDuration(needed)
+	}
+	if scan != nil && scan.at.Time != line.MinKey.Time && scan.at.Time != line.MaxKey.Time {
+		advice = "It got as far as " + time.Unix(0, scan.at.Time).UTC().Format(time.RFC3339Nano) + ". " + advice
 	}
 	return &cold.Error{Err: fmt.Errorf("%w: the search may need %s of it on this shard. %s", failure.Err, humanize.Bytes(uint64(unread)), advice)}
 }
@@ -58,7 +64,7 @@ func (r *request) slowArchive(now time.Time) error {
 func (r *request) archiveFailed(failure *cold.Error) bool {
 	s := r.session
 	if errors.Is(failure.Err, errSlowArchive) || errors.Is(failure.Err, store.ErrOverBudget) {
-		failure = withSize(failure, s.snapshot.Unread(), r.message.Asking().Budget)
+		failure = withSize(failure, s.snapshot.Unread(), r.message.Asking().Budget, s.scan)
 	} else if !r.message.Asking().LastResort {
 		s.park = false
 		r.finish(refused, &msg.ReadRefused{Reason: failure.Error(), CouldPartly: !errors.Is(failure.Err, cold.ErrOutOfDate)})

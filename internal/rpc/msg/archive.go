@@ -49,8 +49,11 @@ type Archived struct {
 	// LagSeconds is how long it has had a batch that is not known to be there.
 	LagSeconds uint64
 	Disputed   int
-	// Cold means that the replica needs the archive for some of its lines.
-	Cold bool
+	// Cold means that the replica needs the archive for some of its lines. ColdLines says for about how many.
+	Cold      bool
+	ColdLines []Holding
+	// LostLines are in the cold segments that the replica has found missing or damaged.
+	LostLines uint64
 }
 
 // Walk implements pb.Walker.
@@ -61,4 +64,6 @@ func (a *Archived) Walk(c *pb.Codec) {
 	pb.Uint(c, 4, &a.LagSeconds)
 	pb.Uint(c, 5, &a.Disputed)
 	pb.Bool(c, 10, &a.Cold)
+	pb.Structs(c, 11, &a.ColdLines)
+	pb.Uint(c, 12, &a.LostLines)
 }

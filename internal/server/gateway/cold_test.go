@@ -132,7 +132,7 @@ func (a *archived) delete(word int) {
 func (a *archived) awaitHotLines(lines int) {
 	a.t.Helper()
 	a.WaitFor("the lines to leave the nodes", func(c *api.Cluster) bool {
-		return c.Archive.Cold && int(c.Archive.Lines) >= len(a.want) && int(c.Datasets[0].Lines) == lines
+		return c.Archive.Cold && int(c.Archive.Lines) >= len(a.want) && int(c.Datasets[0].Lines) == len(a.want) && int(c.Datasets[0].ColdLines) == len(a.want)-lines
 	})
 }
 
@@ -236,6 +236,40 @@ func TestAnArchiveThatCannotBeReadMakesAnswersPartial(t *testing.T) {
 			a.must(fault.end())
 			a.check()
 		}
+	}
+}
+
+func TestALostColdSegmentIsGivenUp(t *testing.T) {
+	a := startArchived(t, clustertest.Options{Shards: 1}, "{default: {retention: off}}")
+	for range 3 {
+		a.save(1, 0)
+		a.expect(0, "", "admin", "flush")
+	}
+	a.apply(0, "Applied", "datasets: {default: {retention: off, hot: 1s}}")
+	a.awaitHotLines(0)
+	a.expect(0, "Nothing was changed", "admin", "accept-loss", "--yes")
+	segments, err := filepath.Glob(filepath.Join(a.dir, "shards/0/segments/*"))
+	a.must(err)
+	// The second is lost after an acknowledgement, and only a search can notice it.
+	for i, lose := range []func(string) error{os.Remove, func(name string) error { return os.Truncate(name, 100) }} {
+		a.Stop() // That empties the caches.
+		a.must(lose(segments[i]))
+		a.Reopen()
+		a.WaitFor("the loss to be reported", func(c *api.Cluster) bool {
+			if _, summary, err := a.search("1h"); err == nil && summary.Status == api.Complete {
+				t.Fatal("an answer is complete before the loss has been accepted")
+			}
+			return strings.Contains(fmt.Sprint(c.Problems), "50 cold lines")
+		})
+		a.expect(1, "50 lines", "admin", "accept-loss")
+		a.expect(0, "lost for good", "admin", "accept-loss", "--yes")
+		if _, summary, err := a.search("1h"); err != nil || summary.Status != api.Partial {
+			t.Fatalf("before the loss is acknowledged, got %+v, %v", summary, err)
+		}
+		a.expect(0, "", "admin", "flush")
+		a.expect(0, "cold segments", "admin", "acknowledge", "--yes")
+		a.want = a.want[linesPerRequest:]
+		a.check()
 	}
 }
 

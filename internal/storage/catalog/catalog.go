@@ -54,6 +54,14 @@ func (s *Segment) Overlaps(first, last int64) bool {
 	return slices.ContainsFunc(s.Spans, func(span table.Span) bool { return span.First <= last && first <= span.Last })
 }
 
+// Lines returns the total of the Shares.
+func (s *Segment) Lines() (lines int64) {
+	for _, share := range s.Shares {
+		lines += share.Lines
+	}
+	return lines
+}
+
 // MaxTime returns the time of the segment's last line.
 func (s *Segment) MaxTime() int64 { return s.Spans[len(s.Spans)-1].Last }
 

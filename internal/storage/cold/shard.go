@@ -39,9 +39,10 @@ type Catalog struct {
 
 // Shard is one replica's reader of its shard's archive. It is safe for concurrent use.
 type Shard struct {
-	ctx    context.Context
-	cache  *Cache
-	follow Follow
+	ctx     context.Context
+	cache   *Cache
+	follow  Follow
+	damaged func(*catalog.Segment, error)
 
 	mu      sync.Mutex
 	current *Catalog // nil until one has been read
@@ -54,9 +55,9 @@ type Shard struct {
 // Follow returns the latest version of a catalog, given an earlier one or nil.
 type Follow func(context.Context, *Catalog) (*Catalog, error)
 
-// NewShard returns a reader that lasts until ctx ends.
-func (c *Cache) NewShard(ctx context.Context, follow Follow) *Shard {
-	s := &Shard{ctx: ctx, cache: c, follow: follow, files: map[string]*file{}, lookups: map[lookupKey]*lookup{}}
+// NewShard returns a reader that lasts until ctx ends. It tells damaged of each segment that it finds missing or damaged.
+func (c *Cache) NewShard(ctx context.Context, follow Follow, damaged func(*catalog.Segment, error)) *Shard {
+	s := &Shard{ctx: ctx, cache: c, follow: follow, damaged: damaged, files: map[string]*file{}, lookups: map[lookupKey]*lookup{}}
 	context.AfterFunc(ctx, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -156,6 +157,7 @@ func (s *Shard) explain(about *catalog.Segment, err error) error {
 	if !slices.ContainsFunc(latest.Segments, func(listed *catalog.Segment) bool { return listed.Name == about.Name }) {
 		return &Error{Err: ErrOutOfDate}
 	}
+	s.damaged(about, err)
 	return &Error{about.Name, err}
 }
 
@@ -186,6 +188,7 @@ func (s *Shard) Failed(about *catalog.Segment, err error) error {
 	if f != nil {
 		f.empty()
 	}
+	s.damaged(about, err)
 	return &Error{about.Name, err}
 }
 

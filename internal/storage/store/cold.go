@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
@@ -71,7 +72,7 @@ type coldView struct {
 	// used is set once a search has turned to the archive.
 	used atomic.Bool
 	// budget, unless 0, and unread are in bytes.
-	budget, unread atomic.Int64
+	budget, trialBytes, unread atomic.Int64
 
 	// catalog is the version that the first such search found.
 	catalog atomic.Pointer[cold.Catalog]
@@ -169,13 +170,14 @@ func (v *coldView) chooseCatalog(w segment.Worker) error {
 	})
 }
 
-// ErrOverBudget is in the cold.Error of a count that would download more than LimitDownloads allows.
+// ErrOverBudget is in the cold.Error of a search that would download more than LimitDownloads allows.
 var ErrOverBudget = errors.New("there is too much of it")
 
 // LimitDownloads makes later counts fail at once if their segments have more than so many bytes that are not in the cache.
-// A scan may end at any line, so only time bounds it.
-func (n *Snapshot) LimitDownloads(bytes int64) {
+// A scan may end at any line, so it fails only once it has opened segments of trialBytes.
+func (n *Snapshot) LimitDownloads(bytes, trialBytes int64) {
 	if n.cold != nil {
+		n.cold.trialBytes.Store(trialBytes)
 		n.cold.budget.Store(bytes)
 	}
 }
@@ -222,10 +224,36 @@ func (n *Snapshot) segmentsFor(use coldUse, first, last int64) ([]*catalog.Segme
 		unread = min(unread, int64(len(segments))*namesBytes)
 	}
 	v.unread.Store(unread)
-	if budget := v.budget.Load(); use.readsAll && budget != 0 && unread > budget {
+	if use.readsAll && v.isOverBudget(unread) {
 		return nil, &cold.Error{Err: ErrOverBudget}
 	}
 	return segments, nil
+}
+
+func (v *coldView) isOverBudget(unread int64) bool {
+	budget := v.budget.Load()
+	return budget != 0 && unread > budget
+}
+
+// trial is what a scan that is over the budget has opened.
+type trial struct {
+	mu       sync.Mutex
+	segments []*catalog.Segment
+	bytes    int64
+}
+
+// admits reports whether the scan may open a segment, of which so many bytes are not in the cache.
+func (t *trial) admits(s *catalog.Segment, unread, maxBytes int64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if unread == 0 || slices.Contains(t.segments, s) {
+		return true
+	}
+	if t.bytes >= maxBytes {
+		return false
+	}
+	t.segments, t.bytes = append(t.segments, s), t.bytes+unread
+	return true
 }
 
 // withOwnNames drops each segment whose fields have the names of an earlier one's, if the snapshot shows every line of that in the range.
@@ -259,14 +287,18 @@ func (n *Snapshot) addCold(u *segment.Union, first, last int64, use coldUse) {
 		u.Sources = append(u.Sources, failing)
 	}
 	slices.Reverse(segments)
+	onTrial, spent := v.isOverBudget(v.unread.Load()), new(trial)
 	for _, s := range segments {
-		remote := &segment.Remote{Open: func(w segment.Worker) (segment.Segment, *segment.Mask, error) { return v.openMasked(s, w) }}
+		remote := &segment.Remote{Open: func(w segment.Worker) (segment.Segment, *segment.Mask, error) {
+			if onTrial && !spent.admits(s, v.archive.Unread([]*catalog.Segment{s}), v.trialBytes.Load()) {
+				return nil, nil, &cold.Error{Err: ErrOverBudget}
+			}
+			return v.openMasked(s, w)
+		}}
 		for _, span := range s.Spans {
 			remote.Summary.Cover(span)
 		}
-		for _, share := range s.Shares {
-			remote.Summary.Lines += share.Lines
-		}
+		remote.Summary.Lines = s.Lines()
 		u.Sources = append(u.Sources, remote)
 	}
 	u.Failed = func(source int, err error) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -297,12 +298,33 @@ func (h *handover) read(snap *store.Snapshot, from int64) (found map[line.BatchI
 	for _, lines := range counts.Buckets {
 		counted += int(lines)
 	}
+	var refs []line.BatchRef
 	for _, b := range h.saved {
-		if b.MinTime >= from && err == nil {
-			shown[b.ID], err = snap.Shows(b.BatchRef)
+		if b.MinTime >= from {
+			refs = append(refs, b.BatchRef)
+		}
+	}
+	var candidates []int
+	if err == nil {
+		candidates, err = watched(store.NewWatch(refs), snap)
+	}
+	for _, i := range candidates {
+		if err == nil {
+			shown[refs[i].ID], err = snap.Shows(refs[i])
 		}
 	}
 	return found, counted, shown, err
+}
+
+// watched returns the candidates that a count would look up.
+func watched(watch *store.Watch, snap *store.Snapshot) ([]int, error) {
+	for {
+		if candidates, done, err := watch.Step(snap); err != nil {
+			return nil, err
+		} else if done {
+			return watch.WithCold(snap, candidates)
+		}
+	}
 }
 
 // heal requires that every replica answers, and has dropped all that it should.
@@ -334,6 +356,7 @@ func (h *handover) heal() {
 		h.must(err)
 		for _, e := range entries {
 			if e.Dataset != line.DatasetNamed("kept") && e.MaxTime <= e.Arrival && !h.expired(e.Dataset, e.Arrival) {
+				h.logCopies(&e.Batch)
 				h.t.Fatalf("replica %d still has %+v, and says %+v", i, e, r.current())
 			}
 		}
@@ -367,4 +390,23 @@ func TestProgressDoesNotOutliveItsLog(t *testing.T) {
 			w.t.Error("a flush has passed over a batch")
 		}
 	})
+}
+
+// Every count asks about each batch that was diverted from the shard.
+func TestBatchesThatTheArchiveLacksAreNotLookedUpAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r, held := w.replicas[0], w.newBatch("held", 0)
+		w.save(held, w.replicas...)
+		for range 4 {
+			pass(testHot)
+			w.settle(r)
+		}
+		snap, err := r.store.Snapshot()
+		w.must(err)
+		defer snap.Release()
+		away := line.BatchRef{ID: w.newBatch("away", 0).ID, MinTime: held.MinTime}
+		if candidates, err := watched(store.NewWatch([]line.BatchRef{away, held.BatchRef}), snap); !slices.Equal(candidates, []int{1}) || !snap.UsesArchive() {
+			w.t.Errorf("got %v, %v", candidates, err)
+		}
+	}, withHot("default")...)
 }

@@ -117,7 +117,7 @@ func (r *testReplica) start() {
 	ctx, stop := context.WithCancel(r.w.t.Context())
 	r.running = running{newArchiver(r, objects, 0, r.store, filepath.Join(r.dir, "progress")), stop}
 	r.logger, r.proven = slog.New(slog.DiscardHandler), func() bool { return true }
-	r.replica, r.cache = r, cold.NewCache(r.dir, 40<<10, segment.NewCache(16<<20))
+	r.replica, r.cache = r, cold.NewCache(r.dir, 40<<10, segment.NewDenseCache(16<<20))
 	r.openReader(ctx, r.cache)
 	go r.run(ctx)
 }

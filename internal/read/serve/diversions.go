@@ -105,7 +105,7 @@ func (h *holdings) step(reply *msg.Counts) (err error) {
 	case !h.watched:
 		h.candidates, h.watched, err = h.known.watch.Step(h.snapshot)
 		if h.watched && h.snapshot.HasCold(h.first) {
-			h.candidates = h.known.watch.WithCold(h.snapshot, h.candidates)
+			h.candidates, err = h.known.watch.WithCold(h.snapshot, h.candidates)
 		}
 	default:
 		reply.HeldAway, err = h.appendIfHeld(reply.HeldAway, h.known.away, h.candidates[0])

@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/replication/host"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/storage/cold"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
@@ -30,7 +31,8 @@ func (n *Node) newArchive() *archive.Node {
 		}
 		return all
 	}}
-	a.Cache = cold.NewCache(n.env.Dir, archiveCacheBytes(n.env.Dir), n.stores.PageCache())
+	// Cold lines have their own cache in memory, so that they displace no hot ones. It takes nothing until they are searched.
+	a.Cache = cold.NewCache(n.env.Dir, archiveCacheBytes(n.env.Dir), segment.NewDenseCache(store.CacheBytes()/2))
 	counter := func(name, help string, value *atomic.Int64) {
 		promauto.With(n.env.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: "shardlight_archive_" + name, Help: help}, func() float64 { return float64(value.Load()) })
 	}

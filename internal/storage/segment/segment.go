@@ -37,6 +37,9 @@ type Cache = page.Cache
 // NewCache returns a cache of up to about so many bytes.
 func NewCache(bytes int) *Cache { return page.NewCache(bytes) }
 
+// NewDenseCache is NewCache, for dense segments too.
+func NewDenseCache(bytes int) *Cache { return page.NewDenseCache(bytes) }
+
 // UseCache gives a segment that has just been opened a cache, which may be nil.
 // release frees what the cache then holds of the segment.
 func UseCache(s Segment, c *Cache) (release func()) {

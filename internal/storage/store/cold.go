@@ -53,9 +53,6 @@ func (s *Store) HasCold() bool {
 	return boundary != nil && slices.ContainsFunc(boundary.Before, func(h line.Horizon) bool { return s.HorizonOf(h.Dataset) < h.Arrival })
 }
 
-// PageCache returns the cache that the stores' segments use, or nil.
-func (h *Shared) PageCache() *segment.Cache { return h.cache }
-
 // maxLeftOut is how many segments a search leaves out one by one. Each makes it start over.
 const maxLeftOut = 8
 

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
 )
 
 // Watch tells which of many batches one store may hold. It looks each up once, and
@@ -15,6 +17,8 @@ type Watch struct {
 
 	mu       sync.Mutex
 	progress *watchProgress
+	// archived has the results of findIn, by the segment's name.
+	archived map[string][]int
 }
 
 // watchProgress never changes. Of the first lookedUp refs, seen has every one that
@@ -31,7 +35,7 @@ const watchLookups, watchListing = 64, 512
 
 // NewWatch returns a Watch for the snapshots of one store.
 func NewWatch(refs []line.BatchRef) *Watch {
-	w := &Watch{refs: refs, indexes: make(map[line.BatchID]int, len(refs)), progress: new(watchProgress)}
+	w := &Watch{refs: refs, indexes: make(map[line.BatchID]int, len(refs)), progress: new(watchProgress), archived: map[string][]int{}}
 	for i, ref := range refs {
 		w.indexes[ref.ID] = i
 	}
@@ -83,12 +87,51 @@ func (w *Watch) Step(n *Snapshot) (candidates []int, done bool, err error) {
 	return nil, false, nil
 }
 
-// WithCold returns Step's candidates, and the index of every ref that may be cold.
-func (w *Watch) WithCold(n *Snapshot, candidates []int) []int {
-	return slices.DeleteFunc(w.all(), func(i int) bool {
-		_, listed := slices.BinarySearch(candidates, i)
-		return !listed && !n.HasCold(w.refs[i].MinTime)
-	})
+// WithCold returns Step's candidates, and the index of every ref that a cold segment has.
+func (w *Watch) WithCold(n *Snapshot, candidates []int) ([]int, error) {
+	if len(w.refs) == 0 {
+		return candidates, nil
+	}
+	byTime := func(a, b line.BatchRef) int { return cmp.Compare(a.MinTime, b.MinTime) }
+	segments, err := n.coldSegments(slices.MinFunc(w.refs, byTime).MinTime, slices.MaxFunc(w.refs, byTime).MinTime)
+	if err != nil {
+		return nil, err
+	}
+	candidates = slices.Clone(candidates)
+	for _, s := range segments {
+		found, err := w.findIn(n, s)
+		if err != nil {
+			return nil, err
+		}
+		candidates = append(candidates, found...)
+	}
+	slices.Sort(candidates)
+	return slices.Compact(candidates), nil
+}
+
+// findIn returns the index of every ref that one of the archive's segments has. It reads each segment only once.
+func (w *Watch) findIn(n *Snapshot, s *catalog.Segment) ([]int, error) {
+	w.mu.Lock()
+	found, known := w.archived[s.Name]
+	w.mu.Unlock()
+	if known {
+		return found, nil
+	}
+	for i, ref := range w.refs {
+		e, err := n.cold.find(s, ref, n.scheduler)
+		if err == nil && i%watchLookups == 0 {
+			err = pause(n.scheduler)
+		}
+		if err != nil {
+			return nil, err
+		} else if e.Pos != 0 {
+			found = append(found, i)
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.archived[s.Name] = found
+	return found, nil
 }
 
 func (w *Watch) all() []int {

@@ -122,7 +122,13 @@ func (b *batchTable) id(ids *page.Window, number uint32) line.BatchID {
 // Find returns the number of a batch.
 func (s *Segment) Find(id line.BatchID, among int) (number int, found bool, err error) {
 	defer page.Catch(&err)
-	index, ids := s.batches.index.Open(&s.file), s.file.Window()
+	file := &s.file
+	if file.Frames.Count > 0 { // Each step of the search may unpack a frame.
+		file = new(s.file)
+		file.UseCache(s.cache, uint64(s.id))
+		s.searched.Store(true)
+	}
+	index, ids := s.batches.index.Open(file), file.Window()
 	defer index.Close()
 	defer ids.Close()
 	first := indexEntry(&id, 0)

@@ -17,6 +17,8 @@ type Cache struct {
 	// clock counts pieces of work.
 	clock  atomic.Uint64
 	shards [cacheShards]cacheShard
+	// keepsFrames is set by NewDenseCache.
+	keepsFrames bool
 	// shortcuts has derived items that were found lately, so that the next use needs no lock and no map.
 	shortcuts [1 << 13]atomic.Pointer[item]
 }
@@ -142,6 +144,13 @@ func NewCache(bytes int) *Cache {
 	for i := range c.shards {
 		c.shards[i].room, c.shards[i].byKey = bytes/cacheShards, map[key]*item{}
 	}
+	return c
+}
+
+// NewDenseCache returns one that keeps unpacked Frames too. It is for files that are often searched although they are dense.
+func NewDenseCache(bytes int) *Cache {
+	c := NewCache(bytes)
+	c.keepsFrames = true
 	return c
 }
 

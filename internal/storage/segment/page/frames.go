@@ -42,6 +42,26 @@ func (f *Frames) Walk(c *pb.Codec) {
 // Bytes returns the offset of the file's own first byte.
 func (f *Frames) Bytes() int64 { return f.Count * FrameBytes }
 
+// cachedFrames returns the frames from the one that starts at the page first to the one that has the page last.
+// It returns nil if the cache neither has them nor wants them.
+func (f *File) cachedFrames(first, last int64) []byte {
+	if f.cache == nil || !f.cache.keepsFrames {
+		return nil
+	}
+	k := key{f.id, first, (last/framePages+1)*framePages - first}
+	size := int(k.pages) * Size
+	found, admit := f.cache.get(k, size, Soon, f.now, nil)
+	if admit {
+		found = &item{key: k, data: f.readFrames(make([]byte, size), first/framePages), bytes: size}
+		f.cache.put(found, f.now)
+	}
+	if found == nil {
+		return nil
+	}
+	f.Meter.Spend(size / cachedBytesPerWork)
+	return found.data
+}
+
 // readFrames fills room with whole frames from this one on.
 func (f *File) readFrames(room []byte, first int64) []byte {
 	own := File{Reader: f.Reader, Pages: f.Pages, Meter: f.Meter}

@@ -128,6 +128,10 @@ func (w *Window) move(offset int64, n int) []byte {
 		w.data = w.file.read(w.room(int(min(end, framed+w.file.Pages)-first)*Size), first-framed)
 	case last < framed:
 		first -= first % framePages
+		w.data = w.file.cachedFrames(first, last)
+		if w.data != nil {
+			break
+		}
 		end = min(max(last+1, min(end, first+maxAhead+2)), framed)
 		frames := (end - first + framePages - 1) / framePages
 		w.data = w.file.readFrames(w.room(int(frames)*framePages*Size), first/framePages)

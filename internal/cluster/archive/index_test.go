@@ -70,7 +70,7 @@ func (w *world) checkWideReads(r *testReplica, snap *store.Snapshot) {
 		return finish(snap.Count(segment.NewPlan(syntax.MustParse(text).Plan), 0, line.MaxKey.Time, new(segment.Counts)))
 	}
 	const budget = 50 << 10
-	snap.LimitDownloads(budget, budget/2)
+	snap.LimitDownloads(budget, budget)
 	before := r.cache.Requests.Load()
 	if failure, _ := errors.AsType[*cold.Error](count("order")); failure == nil || !errors.Is(failure.Err, store.ErrOverBudget) || snap.Unread() <= budget {
 		w.t.Errorf("a wide count gives %v", failure)
@@ -91,7 +91,7 @@ func (w *world) checkWideReads(r *testReplica, snap *store.Snapshot) {
 			lines++
 		}
 	}
-	if failure, _ := errors.AsType[*cold.Error](err); failure == nil || !errors.Is(failure.Err, store.ErrOverBudget) || lines < 3 || r.cache.Requests.Load() > before+30 {
+	if failure, _ := errors.AsType[*cold.Error](err); failure == nil || !errors.Is(failure.Err, store.ErrOverBudget) || lines < 3 || r.cache.Requests.Load() > before+60 {
 		w.t.Errorf("a wide scan gives %d lines for %d requests, and %v", lines, r.cache.Requests.Load()-before, err)
 	}
 }

@@ -67,13 +67,43 @@ A busy shard's 70,000 segments were not tried.
 - **The index slowed rare IDs to a p50 of 44 ms when every segment was in the cache.** It is now skipped then.
 - **The page's list of fields opened every segment,** and went over the budget. The catalog now has a hash of each segment's names, and one of each kind is opened.
 
+## Two batches that went missing
+
+`TestHandOver` failed twice in some 350 histories, each time after the loss of all replicas, and neither seed failed again. The store's faults came from an unseeded source.
+Each kind of request now has its own seeded series, and each history favours three kinds of action. The old test then passed 450 more histories. The new one failed once in 530, and that seed failed 4 times in 10.
+
+**The cause was the test's own replica, which did not tag its batches.** An archiver's progress is anchored to a position, a batch and its tag. After the loss, a new batch took position 1,
+and recovery saved a batch that was dated ahead at position 2, where the lost log had had it. The old progress then matched, so a flush passed over the new batch, and the next loss took it.
+A real replica tags each copy with the time. `TestProgressDoesNotOutliveItsLog` has that history. The first two failures cannot be replayed, so all that ties them to it is the symptom, the setting and the rate.
+
+**Reading the code for it found a real loss with the same symptom.** A removal had to fail if the count of `cold` commits had changed, but that count was not carried from one version to the next.
+After two such commits in a row, a rewrite for a delete replaced a cold segment by a hot one, which no search reads. No random history met it.
+A removal now needs the very version that it was worked out from, and the count is gone. `TestASegmentThatHasJustBecomeColdIsNotRemoved` failed first.
+
+## Cold reads overloaded a cluster
+
+Fault seed 346536182 broke `available` late in its round. The first guesses were a busy machine, and masks that start anew with each version. Masks took under 5% of a node's time.
+Unpacking frames took 70%: the memory cache passes over dense segments, which on a node are old and seldom searched, but after a recovery even the newest lines are dense.
+Most of that came from diverted batches. After each outage, every count looked each of them up in the cold segments again.
+
+Cold segments now have a memory cache of their own, of half the usual size, which keeps unpacked frames. A list of diverted batches is looked up once in each segment. The two were not measured apart.
+
+| that seed, on four cores | breaches | a read's p90 from 155 to 165 s | nodes' CPU in the last minute |
+| --- | --- | --- | --- |
+| before | 137; 56 | 870 to 1,061 ms; 153 to 777 ms | not taken; 78 s |
+| after | 0 | 34 to 39 ms | 30 s |
+
+## Giving up a segment
+
+`accept-loss` records a doubt with a reason of its own, and replicas drop lost cold segments only until that is acknowledged. So a later loss needs the operator again, and neither the map nor the catalog has a new field.
+Names in the map could be 70,000 a shard. An edition in the map would also cover a segment that was put back and lost again.
+
+## A scan's size
+
+A scan cannot know where it will end: the newest 100 errors of 400 days are in one segment. So one whose range is over the budget gets a trial of a second's bytes, and is then told its size.
+A trial of four segments was tried first. It returned no line where more than four overlap in time.
+
 ## What is left
 
-**`TestHandOver` has failed twice with no cause found,** each time after the loss of all replicas. The first time a batch was missing. The second time its lines or its look-up were wrong, and the detail was not kept.
-Neither seed failed again. Three gaps were closed afterwards, and none is known to be the cause: a raised boundary did not by itself make the log dirty,
-a recovery could use a catalog that was read before the loss, and a rewrite could lower a segment's number of deletes.
-
-One round of the `archive-*` scenes, on three overloaded cores, had busy and late answers in its last 17 s, and no wrong one. Whether cold reads added to that overload is not known.
-
-A cold segment that is lost for good keeps its times partial, and `admin flush` failing, until it expires. No command gives it up.
-Cold lines never return to the nodes, even if `hot` is raised. A scan cannot know its size beforehand, so only its timeout bounds it.
+Cold lines never return to the nodes, even if `hot` is raised. A replaced node copies its hot lines before it answers, while its peers answer for it.
+It could raise its boundary over them instead, but listings would carry that to its peers, and hot searches would then wait for the store.

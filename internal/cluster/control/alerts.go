@@ -65,10 +65,13 @@ func (c *controller) changeAlert(request []byte) *msg.AdminReply {
 	return jsonReply(http.StatusOK, api.AdminReply{Message: "Saved."})
 }
 
-// refuseEarlyAlerts refuses rules and receivers while a member may still go back to a release that would leave them unrun, with no word.
+// refuseEarlyAlerts refuses rules, receivers and Loki's labels while a member may still go back to a release that would ignore them, with no word.
 func refuseEarlyAlerts(version shardmap.ClusterVersion, next settings.Set) error {
 	if version < shardmap.SecondClusterVersion && (len(next.Alerts()) > 0 || next.Notify() != settings.Notify{}) {
 		return fmt.Errorf("alerts and notify %w", shardmap.ErrAwaitsUpgrade)
+	}
+	if version < shardmap.SecondClusterVersion && next.Loki().Labels != nil {
+		return fmt.Errorf("the labels in loki %w", shardmap.ErrAwaitsUpgrade)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAlertsAwaitTheEndOfAnUpgrade(t *testing.T) {
-	for text, waits := range map[string]bool{"alerts: []": false, "alerts: [{name: A, query: a}]": true, "notify: {webhook: 'http://localhost'}": true} {
+	for text, waits := range map[string]bool{"alerts: []": false, "alerts: [{name: A, query: a}]": true, "notify: {webhook: 'http://localhost'}": true, "loki: {labels: [a]}": true} {
 		file, err := settings.ParseFile(text)
 		if err != nil {
 			t.Fatal(err)

@@ -35,9 +35,15 @@ var usualStreamLabels = []string{
 	"k8s_cluster_name", "k8s_container_name", "k8s_namespace_name", "k8s_pod_name", "namespace", "node", "pod", "region", "service", "source", "team", "unit", "zone",
 }
 
+// Loki returns the section as it was given.
+func (s Set) Loki() Loki {
+	l, _ := lokis.Get(s, lokiKind)
+	return l
+}
+
 // StreamLabels returns the labels that make a line's stream, sorted. service_name is always one.
 func (s Set) StreamLabels() []string {
-	l, _ := lokis.Get(s, lokiKind)
+	l := s.Loki()
 	if len(l.Labels) == 0 {
 		l.Labels = usualStreamLabels
 	}

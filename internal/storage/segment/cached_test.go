@@ -103,8 +103,8 @@ func sharedQuery(w *world, m *model) string {
 	return []string{term(), term(), term() + " " + term(), term() + " OR " + term(), term() + " NOT " + term()}[w.IntN(5)]
 }
 
-// checkPage checks a histogram by level, the lists of values, and the newest lines.
-func checkPage(t *testing.T, about string, s Source, p *Plan, all []modelLine, from, to int64) {
+// checkHistogram checks a histogram by level, and returns the matches in its range.
+func checkHistogram(t *testing.T, about string, s Source, p *Plan, all []modelLine, from, to int64) []modelLine {
 	t.Helper()
 	matches := slices.DeleteFunc(slices.Clone(all), func(l modelLine) bool { return l.Time < from || l.Time >= to })
 	got, want := Counts{Step: int64(30 * time.Second), By: "level"}, map[Bucket]uint64{}
@@ -114,6 +114,13 @@ func checkPage(t *testing.T, about string, s Source, p *Plan, all []modelLine, f
 	if err := finish(s.Count(p, from, to, &got)); err != nil || !maps.Equal(got.Buckets, want) {
 		t.Fatalf("%s: the histogram is %v (%v), want %v", about, got.Buckets, err, want)
 	}
+	return matches
+}
+
+// checkPage checks a histogram, the lists of values, and the newest lines.
+func checkPage(t *testing.T, about string, s Source, p *Plan, all []modelLine, from, to int64) {
+	t.Helper()
+	matches := checkHistogram(t, about, s, p, all, from, to)
 	checkValues(t, about, s, p, matches, from, to)
 	scanner := s.Scan(p, Range{After: line.FirstKey(from), Before: line.FirstKey(to)}, true)
 	defer scanner.Close()

@@ -47,6 +47,16 @@ func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, sp
 	return found.exact.Frozen
 }
 
+// foundNothingIn reports whether the Plan has already searched all of a source in vain. That spares opening it again.
+func (p *Plan) foundNothingIn(s Source) bool {
+	file, ok := s.(segment)
+	if !ok {
+		return false
+	}
+	found, _ := p.memo.get(file.table.ID())
+	return found.covered == allTime && found.exact.Count()+found.others.Count()+len(found.trimmed) == 0
+}
+
 // holdDuring reports whether the exact matches are surely also those of a span that has moved a little.
 func (f *findings) holdDuring(c table.Cursor, span table.Span) bool {
 	const mostCrossing = 512

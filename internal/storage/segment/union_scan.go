@@ -171,7 +171,7 @@ func (s *unionScanner) Next() (Step, error) {
 func (s *unionScanner) step(in *input) (Step, error) {
 	if in.scanner == nil {
 		empty, ok, err := s.prefetcher.take(in.order, (in.order-unhelpedSources)/2)
-		if err != nil || ok && empty {
+		if err != nil || ok && empty || s.plan.foundNothingIn(s.Sources[in.source]) {
 			return Done, err
 		}
 		in.scanner = onWorker(s.Sources[in.source], s.Scheduler).Scan(s.plan, s.keys, s.direction < 0)

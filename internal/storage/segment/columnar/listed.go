@@ -35,19 +35,23 @@ func unpacked[T uint8 | uint16](c *cursor, kind page.Kind, array *packed.Cursor,
 
 // eachInterval calls visit with some of the rows at a time, and the interval of each.
 func (c *cursor) eachInterval(rows []uint32, visit func(rows, intervals []uint32)) {
-	plain := unpacked[uint8](c, page.RowIntervals, &c.intervalOf, 1)
+	eachValue(c, &c.intervalOf, unpacked[uint8](c, page.RowIntervals, &c.intervalOf, 1), rows, visit)
+}
+
+// eachValue is eachInterval for any array. plain is that array unpacked, or nil. visit may change the values.
+func eachValue[T uint8 | uint16](c *cursor, array *packed.Cursor, plain []T, rows []uint32, visit func(rows, values []uint32)) {
 	room := listedRooms.Get().(*[listedAtOnce]uint32)
 	defer listedRooms.Put(room)
 	for some := range slices.Chunk(rows, listedAtOnce) {
-		intervals := room[:len(some)]
+		values := room[:len(some)]
 		if plain == nil {
-			packed.Gather(&c.intervalOf, some, intervals)
+			packed.Gather(array, some, values)
 		} else {
 			for i, row := range some {
-				intervals[i] = uint32(plain[row])
+				values[i] = uint32(plain[row])
 			}
 		}
-		visit(some, intervals)
+		visit(some, values)
 		c.file.Meter.Spend(len(some))
 	}
 }

@@ -17,23 +17,30 @@ var streamCounts = sync.Pool{New: func() any { return new([maxStreams]uint32) }}
 
 // AppendStreams looks up few rows one by one, which spares a pass over all the streams.
 func (c *cursor) AppendStreams(dst []table.StreamCount, rows rowset.Frozen) []table.StreamCount {
-	if listed := rows.Listed(); listed != nil && len(listed) < c.segment.streamCount/2 {
-		if plain := unpacked[uint16](c, page.RowStreams, &c.streams, 2); plain != nil {
-			dst = slices.Grow(dst, len(listed))
-			added := dst[len(dst):][:len(listed)]
-			for i, row := range listed {
-				added[i] = table.StreamCount{Stream: uint32(plain[row]), Rows: 1}
+	listed := rows.Listed()
+	var plain []uint16
+	if listed != nil {
+		plain = unpacked[uint16](c, page.RowStreams, &c.streams, 2)
+	}
+	switch {
+	case listed != nil && len(listed) < c.segment.streamCount/2:
+		dst = slices.Grow(dst, len(listed))
+		eachValue(c, &c.streams, plain, listed, func(_, streams []uint32) {
+			added := dst[len(dst):][:len(streams)]
+			for i, stream := range streams {
+				added[i] = table.StreamCount{Stream: stream, Rows: 1}
 			}
-			return dst[:len(dst)+len(added)]
-		}
-		var streams [256]uint32
-		for some := range slices.Chunk(listed, len(streams)) {
-			packed.Gather(&c.streams, some, streams[:])
-			for _, stream := range streams[:len(some)] {
-				dst = append(dst, table.StreamCount{Stream: stream, Rows: 1})
-			}
-		}
+			dst = dst[:len(dst)+len(added)]
+		})
 		return dst
+	case plain != nil:
+		return c.appendCounted(dst, func(counts []uint32) {
+			eachValue(c, &c.streams, plain, listed, func(_, streams []uint32) {
+				for _, stream := range streams {
+					counts[stream]++
+				}
+			})
+		})
 	}
 	defer c.sets.Release(c.sets.Mark())
 	return c.appendTallied(dst, rows.Thaw(c.sets, c.lines))
@@ -45,8 +52,14 @@ func (c *cursor) TallyStreams(rows rowset.Set) []table.StreamCount {
 
 // appendTallied appends each stream that has some of the rows, in ascending order.
 func (c *cursor) appendTallied(dst []table.StreamCount, rows rowset.Set) []table.StreamCount {
+	return c.appendCounted(dst, func(counts []uint32) { c.tallyStreams(rows, counts) })
+}
+
+// appendCounted is appendTallied for the rows that tally adds to their streams' counts.
+func (c *cursor) appendCounted(dst []table.StreamCount, tally func(counts []uint32)) []table.StreamCount {
 	pooled := streamCounts.Get().(*[maxStreams]uint32)
-	counts, used := c.tallyStreams(rows, pooled[:c.segment.streamCount]), len(dst)
+	counts, used := pooled[:c.segment.streamCount], len(dst)
+	tally(counts)
 	dst = slices.Grow(dst, len(counts))[:used+len(counts)]
 	for stream, n := range counts {
 		dst[used] = table.StreamCount{Stream: uint32(stream), Rows: n}

@@ -111,6 +111,7 @@ func (t *Table) chooseColumns(a *appender, b *payload.Batch) {
 		case len(t.byName) < table.MaxFields && t.isFrequent(name, a.usesOf(b, number)):
 			column = len(t.columns)
 			t.columns = append(t.columns, newColumn(strings.Clone(name), t.expected.fields[name]))
+			t.columns[column].rareBefore = t.columns[table.Rare].values.Len()
 			t.byName[t.columns[column].name] = column
 		default:
 			column = table.Rare

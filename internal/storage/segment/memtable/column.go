@@ -14,6 +14,8 @@ type columnWriter struct {
 	// codes may stop after the last row that has a value.
 	codes []uint32
 	rows  int
+	// rareBefore is how many entries the column Rare had when this one was made. No later one has its field.
+	rareBefore int
 	// A value that is not plain can match text that it does not spell. odd has the number
 	// of each such entry, and oddWords text that spells its words as a search sees them.
 	odd      []uint32

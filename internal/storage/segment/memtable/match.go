@@ -308,9 +308,16 @@ func (col *column) addRows(entries, live, out rowset.Set) {
 func (c *cursor) WithRare(name string, live, out rowset.Set) {
 	defer c.sets.Release(c.sets.Mark())
 	col := &c.columns[table.Rare]
+	end := col.values.Len()
+	if own, ok := table.ColumnOf(c, name); ok {
+		end = c.columns[own].rareBefore
+	}
+	if end == 0 {
+		return
+	}
 	entries := c.sets.New(col.values.Len())
 	// A name stands after its length, which makes even a short one rare.
 	stored := append(codec.AppendInt(nil, len(name)), name...)
-	c.scan(&col.values, 0, col.values.Len(), string(find.AppendLower(nil, stored)), entries.Add)
+	c.scan(&col.values, 0, end, string(find.AppendLower(nil, stored)), entries.Add)
 	col.addRows(entries, live, out)
 }

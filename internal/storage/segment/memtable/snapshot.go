@@ -60,6 +60,7 @@ type cursor struct {
 type column struct {
 	values, oddWords intern.List
 	codes, odd       []uint32
+	rareBefore       int
 }
 
 // Open starts a piece of work.
@@ -82,7 +83,7 @@ func (s *Snapshot) newCursor() *cursor {
 	c.about, c.columns = make([]table.Column, len(t.columns)), make([]column, len(t.columns))
 	for i, w := range t.columns {
 		c.about[i] = table.Column{Name: w.name, Rows: w.rows, Entries: w.values.Len()}
-		c.columns[i] = column{values: w.values.List, oddWords: w.oddWords, codes: w.codes[:min(len(w.codes), c.lines)], odd: w.odd}
+		c.columns[i] = column{values: w.values.List, oddWords: w.oddWords, codes: w.codes[:min(len(w.codes), c.lines)], odd: w.odd, rareBefore: w.rareBefore}
 	}
 	c.about[table.Message].Rows = c.lines
 	c.times, c.batches = c.times[:c.lines], c.batches[:s.info.Batches()]

@@ -21,8 +21,8 @@ func TestCachedPlansAreBoundedInBytes(t *testing.T) {
 			}
 		}
 	}
-	// Each takes over 2 MB, and a few may have come since the last trim.
-	if most := (maxNewBytes+maxRepeatedBytes)/(2<<20) + trimEvery; len(cache.plans) > most {
+	// Each takes over 2 MB.
+	if most := (maxNewBytes + maxRepeatedBytes) / (2 << 20); len(cache.plans) > most {
 		t.Errorf("%d plans are kept", len(cache.plans))
 	}
 }

@@ -1,9 +1,10 @@
 package serve
 
 import (
-	"cmp"
-	"slices"
+	"container/list"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,19 +18,25 @@ import (
 const (
 	maxNewPlans, maxNewBytes           = 32, 64 << 20
 	maxRepeatedPlans, maxRepeatedBytes = 192, 64 << 20
-	// The bounds are enforced at every trimEvery-th search, since that takes a pass over all the plans.
-	trimEvery = 8
+	// For searchLasts, a plan is dropped only to save bytes. On a busy node, hundreds
+	// of searches may begin between two parts of a costly one, which would then match all over again.
+	searchLasts = time.Second
 	// rememberedQueries is how many queries are known by their hashes, to tell when one comes back.
 	rememberedQueries = 4096
 )
 
 // planCache keeps plans for the sake of what they have found.
 type planCache struct {
-	mu    sync.Mutex
-	plans map[planKey]*cachedPlan
-	// clock counts searches.
-	clock  uint64
-	hashes [rememberedQueries]uint64
+	mu              sync.Mutex
+	plans           map[planKey]*cachedPlan
+	fresh, repeated planKind
+	hashes          [rememberedQueries]uint64
+}
+
+// planKind lists the plans of one kind, the least recently used first.
+type planKind struct {
+	list.List
+	bytes atomic.Int64
 }
 
 // planKey has the datasets, since what a plan has found is of those alone.
@@ -40,9 +47,12 @@ type planKey struct {
 
 type cachedPlan struct {
 	*segment.Plan
+	key planKey
 	// search is the last one that used the plan, and used is when that began.
-	search, used uint64
-	repeated     bool
+	search uint64
+	used   time.Time
+	kind   *planKind
+	place  *list.Element
 }
 
 // get returns the prepared plan that has these bytes, for the search with this ID.
@@ -56,6 +66,7 @@ func (c *planCache) get(encoded query.Encoded, datasets *segment.Datasets, searc
 	if err != nil {
 		return nil, err
 	}
+	q.Bytes() // That is worked out once, and may be too slow for the lock.
 	return c.add(key, search, segment.NewPlan(q).Within(datasets)), nil
 }
 
@@ -67,9 +78,8 @@ func (c *planCache) find(key planKey, search uint64) *segment.Plan {
 		return nil
 	}
 	if p.search != search {
-		c.clock++
-		p.search, p.used, p.repeated = search, c.clock, true
-		c.trim()
+		p.kind.Remove(p.place)
+		c.use(p, search, true)
 	}
 	return p.Plan
 }
@@ -86,38 +96,33 @@ func (c *planCache) add(key planKey, search uint64, plan *segment.Plan) *segment
 	}
 	hash := xxh3.HashString(string(key.plan))
 	remembered := &c.hashes[hash%rememberedQueries]
-	c.clock++
-	c.plans[key] = &cachedPlan{Plan: plan, search: search, used: c.clock, repeated: *remembered == hash}
+	p := &cachedPlan{Plan: plan, key: key}
+	c.plans[key] = p
+	c.use(p, search, *remembered == hash)
 	*remembered = hash
-	c.trim()
 	return plan
 }
 
-// trim drops the least recently used plans of each kind that is past its bounds.
-func (c *planCache) trim() {
-	if c.clock%trimEvery != 0 {
-		return
+// use makes a plan the latest of its kind, and drops the earliest of each kind that is past its bounds.
+func (c *planCache) use(p *cachedPlan, search uint64, repeated bool) {
+	p.search, p.used, p.kind = search, time.Now(), &c.fresh
+	if repeated {
+		p.kind = &c.repeated
 	}
-	type aged struct {
-		key planKey
-		*cachedPlan
-	}
-	all := make([]aged, 0, len(c.plans))
-	for key, p := range c.plans {
-		all = append(all, aged{key, p})
-	}
-	slices.SortFunc(all, func(a, b aged) int { return cmp.Compare(b.used, a.used) })
-	type room struct{ plans, bytes int64 }
-	fresh, repeated := room{maxNewPlans, maxNewBytes}, room{maxRepeatedPlans, maxRepeatedBytes}
-	for _, p := range all {
-		left := &fresh
-		if p.repeated {
-			left = &repeated
+	p.place = p.kind.PushBack(p)
+	p.ChargeTo(&p.kind.bytes)
+	c.trim(&c.fresh, maxNewPlans, maxNewBytes, p.used)
+	c.trim(&c.repeated, maxRepeatedPlans, maxRepeatedBytes, p.used)
+}
+
+func (c *planCache) trim(kind *planKind, maxPlans int, maxBytes int64, now time.Time) {
+	for kind.Len() > 0 {
+		p := kind.Front().Value.(*cachedPlan)
+		if kind.bytes.Load() <= maxBytes && (kind.Len() <= maxPlans || now.Sub(p.used) < searchLasts) {
+			return
 		}
-		left.plans--
-		left.bytes -= p.Bytes()
-		if left.plans < 0 || left.bytes < 0 {
-			delete(c.plans, p.key)
-		}
+		kind.Remove(p.place)
+		p.ChargeTo(nil)
+		delete(c.plans, p.key)
 	}
 }

@@ -3,17 +3,22 @@ package serve
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
-func TestRepeatedPlansOutlastNewOnes(t *testing.T) {
+func TestRepeatedPlansOutlastNewOnes(t *testing.T) { synctest.Test(t, testRepeatedPlansOutlastNewOnes) }
+
+func testRepeatedPlansOutlastNewOnes(t *testing.T) {
 	var cache planCache
 	var search uint64
 	ask := func(source string) *segment.Plan {
 		search++
+		time.Sleep(searchLasts)
 		plan, err := cache.get(syntax.MustEncode(source), segment.Only(line.DefaultDataset), search)
 		if err != nil {
 			t.Fatal(err)
@@ -40,7 +45,25 @@ func TestRepeatedPlansOutlastNewOnes(t *testing.T) {
 		ask(fmt.Sprint("c", i))
 		ask(fmt.Sprint("c", i))
 	}
-	if len(cache.plans) >= maxNewPlans+maxRepeatedPlans+trimEvery {
+	if len(cache.plans) > maxNewPlans+maxRepeatedPlans {
 		t.Errorf("the cache holds %d plans", len(cache.plans))
 	}
+}
+
+func TestASearchKeepsItsPlanWhileManyOthersBegin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache planCache
+		get := func(search uint64) *segment.Plan {
+			plan, _ := cache.get(syntax.MustEncode(fmt.Sprint("a", search)), segment.Only(line.DefaultDataset), search)
+			return plan
+		}
+		first := get(0)
+		for search := range uint64(10 * maxNewPlans) {
+			time.Sleep(time.Millisecond)
+			get(1 + search)
+		}
+		if first == nil || get(0) != first {
+			t.Error("the search's next part would match again")
+		}
+	})
 }

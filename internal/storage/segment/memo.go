@@ -16,6 +16,8 @@ type memo struct {
 	// clock counts the uses of entries.
 	clock uint64
 	bytes atomic.Int64
+	// account, if set, also gets each change of bytes.
+	account *atomic.Int64
 }
 
 // maxMemoBytes holds an hour or two of a busy shard if most lines match, and a day if few do.
@@ -136,6 +138,7 @@ func (m *memo) putLines(id table.ID, lines *rememberedLines) {
 
 // change edits a table's entry, which may be new, and keeps the memo within its bound. The caller holds mu.
 func (m *memo) change(id table.ID, edit func(*memoEntry)) {
+	before := m.bytes.Load()
 	if m.tables == nil {
 		m.tables = map[table.ID]*memoEntry{}
 	}
@@ -152,6 +155,9 @@ func (m *memo) change(id table.ID, edit func(*memoEntry)) {
 	m.bytes.Add(e.bytes())
 	for m.bytes.Load() > maxMemoBytes && len(m.tables) > 1 {
 		m.dropOlderHalf()
+	}
+	if m.account != nil {
+		m.account.Add(m.bytes.Load() - before)
 	}
 }
 
@@ -171,3 +177,17 @@ func (m *memo) dropOlderHalf() {
 
 // Bytes returns the memory of the Plan and of what it remembers.
 func (p *Plan) Bytes() int64 { return int64(p.query.Bytes()) + p.memo.bytes.Load() }
+
+// ChargeTo keeps the Plan's Bytes in a sum from now on, and takes them out of the earlier one. Either may be nil.
+func (p *Plan) ChargeTo(account *atomic.Int64) {
+	m := p.memo
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.account != nil {
+		m.account.Add(-p.Bytes())
+	}
+	if account != nil {
+		account.Add(p.Bytes())
+	}
+	m.account = account
+}

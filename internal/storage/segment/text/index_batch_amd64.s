@@ -133,21 +133,26 @@ NUMBER(lastRows, 0x0f0b07030e0a0602)
 	VPTESTMD.BCST often<>(SB), Y1, K1
 
 // SIGHT is batch.sight for some tokens, with their counters in Z0. It sets a mask of those that are frequent.
-#define SIGHT(some, frequent) \
+#define SIGHT(some, frequent, counted) \
 	LOOK_UP                           \
 	KANDB some, SAMPLED, K2           \
+	KORTESTB SAMPLED, SAMPLED \
+	JEQ counted \
 	APPEND(K2, Z0, choices_sightings) \
+counted: \
 	KANDB some, K1, frequent
 
 // PHRASE is SIGHT for the phrases that end at Z6. It moves TO there for the frequent ones.
-#define PHRASE(some, frequent) \
+#define PHRASE(some, frequent, done) \
+	KORTESTB some, some \
+	JEQ phrased \
 	CUT_ALL(Z6)                                   \
 	HASH(Z0, Z1, factor0, factor1)                \
 	HASH(Z2, Z3, factor2, factor3)                \
 	VPADDQ      Z2, Z0, Z0                        \
 	VPSRLQ      $(64-const_frequencyBits), Z0, Z0 \
 	VPADDQ.BCST phraseCounters<>(SB), Z0, Z0      \
-	SIGHT(some, frequent)                         \
+	SIGHT(some, frequent, done)                         \
 	VMOVDQA64   Z6, frequent, TO
 
 // END_OF sets Z6 to the end of a phrase of so many words.
@@ -297,7 +302,7 @@ next:
 	HASH(Z0, Z1, factor0, factor1)
 	VPSRLQ        $(64-const_frequencyBits), Z0, Z0
 	VPADDQ.BCST   idCounters<>(SB), Z0, K3, Z0
-	SIGHT(LISTED, FREQUENT)
+	SIGHT(LISTED, FREQUENT, sightedWord)
 	VPBROADCASTQ  maxIDBytes+80(FP), Z0
 	VPCMPUQ       $AT_MOST, Z0, SIZE, FREQUENT, K1
 	KANDNB        K3, K1, K3
@@ -318,15 +323,17 @@ next:
 	// endOfPhrase. K3 has the tokens that have found no longer one yet.
 	VPMINUQ   LIMIT, MOST, MOST
 	END_OF(2)
-	PHRASE(FREQUENT, PAIRED)
+	PHRASE(FREQUENT, PAIRED, sightedTwo)
 	VMOVDQA64 MOST, Z6
-	PHRASE(PAIRED, K1)
+	PHRASE(PAIRED, K1, sightedMost)
 	KANDNB    PAIRED, K1, K3
 	END_OF(4)
-	PHRASE(K3, K1)
+	PHRASE(K3, K1, sightedFour)
 	KANDNB    K3, K1, K3
 	END_OF(3)
-	PHRASE(K3, K1)
+	PHRASE(K3, K1, sightedThree)
+
+phrased:
 	VPXORQ       THEN, THEN, PAIRED, THEN
 	VPCMPUQ      $EQUAL, LIMIT, TO, PAIRED, K1
 	VPBROADCASTQ thenEnd<>(SB), K1, THEN

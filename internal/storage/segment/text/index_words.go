@@ -31,12 +31,14 @@ type wordIndex struct {
 	meter  *query.Meter
 	// unlinked has the contexts whose words have yet to be found.
 	unlinked []uint32
-	// hashes and likely are memory for addAll.
+	// The rest is memory for addAll.
+	postings       []posting
 	hashes, likely []uint32
 }
 
 const (
-	pageEntries = 1 << 9
+	pageBits    = 9
+	pageEntries = 1 << pageBits
 	// Past maxContexts, a word in a new context is listed without it. That bounds the memory.
 	maxContexts = 1 << 19
 )
@@ -117,7 +119,7 @@ func (k *wordKey) word() wordKey {
 func (x *wordIndex) hash(k *wordKey) uint32 {
 	a, b := bits.Mul64(k[0]^x.seed[0], k[1]^x.seed[1])
 	c, d := bits.Mul64(k[2]^x.seed[2], k[3]^x.seed[3])
-	return uint32((a ^ b ^ c ^ d) * 0x9e3779b97f4a7c15 >> 32)
+	return uint32((a ^ b ^ c ^ d) * factor0 >> 32)
 }
 
 // posting is one of the varints of an entry's postings.
@@ -148,6 +150,29 @@ func (x *wordIndex) entry(number uint32) *wordEntry {
 // addAll lists each of some strings under a key. A third of the keys find neither their slot nor their entry in the processor's
 // cache. So it asks for the slots of some keys while it finds the entries of those before, and lists the ones before those.
 func (x *wordIndex) addAll(keys []wordKey, numbers []uint32) {
+	if hasVectors && len(keys) > 0 {
+		x.addInOneLoop(keys, numbers)
+	} else {
+		x.addInSteps(keys, numbers)
+	}
+	x.linkContexts()
+}
+
+const keysAhead = 24
+
+func (x *wordIndex) addInOneLoop(keys []wordKey, numbers []uint32) {
+	x.hashes, x.likely, x.postings = resized(x.hashes, len(keys)), resized(x.likely, len(keys)), resized(x.postings, 2*len(keys))
+	at, count := listKnown(x, keys, &numbers[0], -2*keysAhead, &x.postings[0])
+	for at < len(keys) {
+		var more int
+		x.likely[at] = x.entryOf(&keys[at])
+		at, more = listKnown(x, keys, &numbers[0], at, &x.postings[count])
+		count += more
+	}
+	x.closed.AppendAll(x.postings[:count])
+}
+
+func (x *wordIndex) addInSteps(keys []wordKey, numbers []uint32) {
 	x.hashes, x.likely = resized(x.hashes, len(keys)), resized(x.likely, len(keys))
 	bound := func(at int) int { return min(max(at, 0), len(keys)) }
 	for at := 0; at < len(keys)+2*keysAtOnce; at += keysAtOnce {
@@ -156,7 +181,6 @@ func (x *wordIndex) addAll(keys []wordKey, numbers []uint32) {
 		x.probeAll(x.hashes[probed:hashed], x.likely[probed:])
 		x.listAll(keys[listed:probed], numbers[listed:], x.likely[listed:])
 	}
-	x.linkContexts()
 }
 
 const keysAtOnce = 32

@@ -17,3 +17,9 @@ const digitClass, lettersClass = lex.Digit, lex.EndsInLetters //nolint:unused //
 //
 //go:noescape
 func chooseByVectors(c *choices, f *frequencies, source *byte, starts, ends, digitEnds, classes *uint32, tags *uint64, from, to, maxIDBytes int)
+
+// listKnown takes the three steps of wordIndex.addInSteps in one loop, keysAhead apart. It stops at the first key whose entry it has not guessed.
+// It starts from -2 * keysAhead, or else from a key whose likely entry has been put right. It writes up to two postings for each key.
+//
+//go:noescape
+func listKnown(x *wordIndex, keys []wordKey, numbers *uint32, from int, out *posting) (unknown, written int)

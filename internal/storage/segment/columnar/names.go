@@ -47,8 +47,11 @@ func (w *nameWriter) add(name string, intervals uint64) {
 }
 
 // addColumn notes a field that has these codes, by row.
-func (w *nameWriter) addColumn(name string, codes []uint32) {
+func (w *nameWriter) addColumn(name string, codes []uint32, present int) {
 	var intervals uint64
+	if present == len(codes) {
+		intervals = w.allIntervals
+	}
 	for row := 0; row < len(codes) && intervals != w.allIntervals; row++ {
 		intervals |= uint64(min(codes[row], 1)) << (w.intervalOf[row] & 63)
 	}

@@ -161,7 +161,7 @@ func (b *builder) writeFields(plan *fieldPlan) {
 			b.writeDictionary(&col, f, streams.codes[len(streams.codes)-1])
 		} else {
 			codes := b.writeDictionary(&col, f, byRow(f))
-			b.nameWriter.addColumn(name, codes)
+			b.nameWriter.addColumn(name, codes, col.Rows)
 			b.meter.Spend(len(codes) / 2)
 			col.sections, col.codes = sectionsOfCodes(codes), b.writeCodes(codes)
 		}

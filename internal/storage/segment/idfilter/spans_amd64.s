@@ -9,13 +9,13 @@
 
 // APPEND adds the spans that K2 picks. They start at Z16.
 #define APPEND(ends) \
-	VMOVDQA32   Z16, Z20        \
-	VPCOMPRESSD Z20, K2, Z20    \
-	VPCOMPRESSD ends, K2, ends  \
-	VMOVDQU32   Z20, (SI)(DX*4) \
+	VMOVDQA32   Z16, Z20         \
+	VPCOMPRESSD Z20, K2, Z20     \
+	VPCOMPRESSD ends, K2, ends   \
+	VMOVDQU32   Z20, (SI)(DX*4)  \
 	VMOVDQU32   ends, (DI)(DX*4) \
-	KMOVW       K2, AX          \
-	POPCNTL     AX, AX          \
+	KMOVW       K2, AX           \
+	POPCNTL     AX, AX           \
 	ADDQ        AX, DX
 
 // VPCMPUD $MORE, b, a finds where a > b.

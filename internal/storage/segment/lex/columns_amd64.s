@@ -17,17 +17,17 @@ GLOBL places<>(SB), RODATA|NOPTR, $64
 
 // PUT appends to a list the bytes that one of the edges' masks picks, each widened and added to base. It leaves their count in AX.
 #define PUT(mask, bytes, base, list) \
-	KMOVQ         mask(BX), K1    \
-	POPCNTQ       mask(BX), AX    \
-	VPCOMPRESSB.Z bytes, K1, Z16  \
-	VEXTRACTI32X4 $1, Z16, X17    \
-	VPMOVZXBD     X16, Z16        \
-	VPMOVZXBD     X17, Z17        \
-	VPADDD        base, Z16, Z18  \
-	VPADDD        base, Z17, Z17  \
-	VMOVDQU32     Z18, (list)     \
-	VMOVDQU32     Z17, 64(list)   \
-	VPXORQ        X16, X16, X16   \
+	KMOVQ         mask(BX), K1   \
+	POPCNTQ       mask(BX), AX   \
+	VPCOMPRESSB.Z bytes, K1, Z16 \
+	VEXTRACTI32X4 $1, Z16, X17   \
+	VPMOVZXBD     X16, Z16       \
+	VPMOVZXBD     X17, Z17       \
+	VPADDD        base, Z16, Z18 \
+	VPADDD        base, Z17, Z17 \
+	VMOVDQU32     Z18, (list)    \
+	VMOVDQU32     Z17, 64(list)  \
+	VPXORQ        X16, X16, X16  \
 	LEAQ          (list)(AX*4), list
 
 // CLASS shifts each byte of Z19 up, and puts one bit of its Class in.

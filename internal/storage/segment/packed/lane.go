@@ -102,9 +102,14 @@ func (l Lane) Some(mask, base uint64, out *Values) {
 
 // Unpack sets out to base plus each value.
 func (l Lane) Unpack(base uint64, out *Values) {
-	if hasVectors && l.Width() > 0 {
+	switch {
+	case l.Width() == 0:
+		for i := range out {
+			out[i] = base
+		}
+	case hasVectors:
 		unpackWide(&l[0], l.Width(), base, out)
-	} else if !unpackNarrow(l, base, out) {
+	case !unpackNarrow(l, base, out):
 		l.unpackByTransposing(base, out)
 	}
 }

@@ -6,7 +6,7 @@
 // This follows batch.chooseFor step by step. Each vector has 64 bits for each of eight tokens, and a mask stands for each branch.
 
 #define NUMBER(name, value) \
-	DATA name<>(SB)/8, $(value) \
+	DATA  name<>(SB)/8, $(value) \
 	GLOBL name<>(SB), RODATA|NOPTR, $8
 
 NUMBER(one, 1)
@@ -76,9 +76,9 @@ NUMBER(lastRows, 0x0f0b07030e0a0602)
 
 // WINDOWS loads the text of tokens i and i+1, from maxBeforeBytes before each.
 #define WINDOWS(i, y, z) \
-	MOVL         (4*i)(R8)(BX*4), AX                   \
-	MOVL         (4*i+4)(R8)(BX*4), DX                 \
-	VMOVDQU      -const_maxBeforeBytes(SI)(AX*1), y    \
+	MOVL         (4*i)(R8)(BX*4), AX                \
+	MOVL         (4*i+4)(R8)(BX*4), DX              \
+	VMOVDQU      -const_maxBeforeBytes(SI)(AX*1), y \
 	VINSERTI64X4 $1, -const_maxBeforeBytes(SI)(DX*1), z, z
 
 // TRANSPOSE takes rows in a and b, and leaves them in a and c.
@@ -132,27 +132,27 @@ NUMBER(lastRows, 0x0f0b07030e0a0602)
 	VPGATHERQD    (R13)(Z0*1), K1, Y1 \
 	VPTESTMD.BCST often<>(SB), Y1, K1
 
-// SIGHT is batch.sight for some tokens, with their counters in Z0. It sets a mask of those that are frequent.
+// SIGHT is batch.sight for some tokens, with their counters in Z0. It sets a mask of those that are frequent. Each use needs a label of its own.
 #define SIGHT(some, frequent, counted) \
 	LOOK_UP                           \
-	KANDB some, SAMPLED, K2           \
-	KORTESTB SAMPLED, SAMPLED \
-	JEQ counted \
+	KANDB    some, SAMPLED, K2        \
+	KORTESTB SAMPLED, SAMPLED         \
+	JEQ      counted                  \
 	APPEND(K2, Z0, choices_sightings) \
-counted: \
-	KANDB some, K1, frequent
+	counted:                          \
+	KANDB    some, K1, frequent
 
-// PHRASE is SIGHT for the phrases that end at Z6. It moves TO there for the frequent ones.
+// PHRASE is SIGHT for the phrases that end at Z6. It moves TO there for the frequent ones. With no tokens, it skips the other phrases too.
 #define PHRASE(some, frequent, done) \
-	KORTESTB some, some \
-	JEQ phrased \
+	KORTESTB    some, some                        \
+	JEQ         phrased                           \
 	CUT_ALL(Z6)                                   \
 	HASH(Z0, Z1, factor0, factor1)                \
 	HASH(Z2, Z3, factor2, factor3)                \
 	VPADDQ      Z2, Z0, Z0                        \
 	VPSRLQ      $(64-const_frequencyBits), Z0, Z0 \
 	VPADDQ.BCST phraseCounters<>(SB), Z0, Z0      \
-	SIGHT(some, frequent, done)                         \
+	SIGHT(some, frequent, done)                   \
 	VMOVDQA64   Z6, frequent, TO
 
 // END_OF sets Z6 to the end of a phrase of so many words.

@@ -5,11 +5,11 @@
 
 // ENTRY sets AX to the address of the entry whose number is in CX.
 #define ENTRY \
-	MOVL CX, AX                      \
-	ANDL $(const_pageEntries-1), AX  \
-	SHRL $const_pageBits, CX         \
-	IMUL3Q $wordEntry__size, AX, AX  \
-	ADDQ (R13)(CX*8), AX
+	MOVL   CX, AX                     \
+	ANDL   $(const_pageEntries-1), AX \
+	SHRL   $const_pageBits, CX        \
+	IMUL3Q $wordEntry__size, AX, AX   \
+	ADDQ   (R13)(CX*8), AX
 
 // func listKnown(x *wordIndex, keys []wordKey, numbers *uint32, from int, out *posting) (unknown, written int)
 TEXT ·listKnown(SB), NOSPLIT, $0-72

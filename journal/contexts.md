@@ -122,6 +122,6 @@ A phrase of two frequent words of over 24 bytes that matches nothing takes 0.8 m
   Over half of that is copying and checking pages. An index of six-digit pieces would be several times larger than the IDs.
 - **A number of four digits** may be the middle of any UUID, and takes about 20 ms there.
 - **The first 500 occurrences** of each word, and then of each phrase, are read in every segment. That is probably why `"to the"` takes 35 ms, and a busy address 40 to 70.
-- **A phrase of over 30 bytes** that most lines have, such as a browser's name, is still read in each: 25 to 38 ms on real lines.
+- **A phrase of over 30 bytes** that most lines have, such as a browser's name, is still read in each: 25 to 38 ms on real lines. [Chains of contexts](costly-queries.md) have since cut that.
 - **Words of over 24 bytes, and words beyond ASCII,** have no contexts. A phrase of only such words no longer has the joints' help, but for its labels.
 - **A new substring** scans the vocabulary, for 15 to 30 ms on untidy lines if many words have it. Substrings are an eighth of the mean.

@@ -38,6 +38,13 @@ func (s *Server) begin(arrived []*request) {
 		}
 		return false
 	})
+	s.workers.arrivals.add(arrived, s.workers.queue.batchWait(), s.barriers)
+}
+
+// barriers runs one barrier for each shard that the requests name.
+func (s *Server) barriers(arrived []*request) {
+	now := time.Now()
+	arrived = slices.DeleteFunc(arrived, func(r *request) bool { return !r.wanted(now) })
 	slices.SortStableFunc(arrived, func(a, b *request) int { return cmp.Compare(a.id.shard, b.id.shard) })
 	for len(arrived) > 0 {
 		n, budget := 0, time.Duration(0)

@@ -3,6 +3,7 @@ package serve
 import (
 	"maps"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -46,6 +47,35 @@ func TestRequestsThatArriveTogetherShareABarrier(t *testing.T) {
 	if !maps.Equal(barriers, refusing{1: 2, 2: 2}) || !maps.Equal(replies, map[uint64]int{0: 2, 1: 2, 2: 2}) {
 		t.Errorf("barriers %v, replies %v", barriers, replies)
 	}
+}
+
+func TestRequestsShareABarrierWhileTheyWouldQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		barriers, replies := refusing{}, map[uint64]int{}
+		s := New(Config{Replicas: barriers})
+		defer s.Close()
+		conn := wire.AcceptFake(s, func(id uint64, _ msg.Message) { replies[id]++ })
+		ask := func(id uint64, shard line.ShardID) {
+			conn.Deliver(id, &msg.Scan{Ask: msg.Ask{Attempt: msg.Attempt{Shard: shard}, Budget: time.Hour, Datasets: line.DefaultDataset}})
+		}
+		s.workers.queue.aheadNanos[0].Store(int64(20 * time.Millisecond))
+		ask(1, 1)
+		ask(2, 2)
+		conn.Deliver(2, &msg.Cancel{Attempt: msg.Attempt{Shard: 2}})
+		time.Sleep(9 * time.Millisecond)
+		ask(3, 1)
+		time.Sleep(time.Millisecond)
+		synctest.Wait()
+		if !maps.Equal(barriers, refusing{1: 1}) || !maps.Equal(replies, map[uint64]int{1: 1, 2: 1, 3: 1}) {
+			t.Errorf("barriers %v, replies %v", barriers, replies)
+		}
+		ask(4, 1)
+		time.Sleep(maxBatchWait)
+		synctest.Wait()
+		if barriers[1] != 2 || replies[4] != 1 {
+			t.Errorf("after a later request: barriers %v, replies %v", barriers, replies)
+		}
+	})
 }
 
 func TestARequestThatListsNoDatasetIsRefused(t *testing.T) {

@@ -43,6 +43,8 @@ type workers struct {
 	// idle hands a task to a goroutine that has finished its own, and whose stack has already grown.
 	idle       chan task
 	goroutines sync.WaitGroup
+	// arrivals have yet to join the queue.
+	arrivals arrivals
 }
 
 func (w *workers) start() {
@@ -180,6 +182,9 @@ func (w *workers) work(t task) {
 		} else {
 			replied = t.request.id.conn
 			ended = t.request.step()
+			if !ended && t.session.class() == 0 && w.queue.batchWait() > 0 {
+				replied = nil // Its answer is likely to follow at once, so a report of progress gets no packet of its own.
+			}
 		}
 		if w.yieldIsDue() {
 			flush(replied)

@@ -47,33 +47,58 @@ func pickMerge(files []*file, limits mergeLimits) []*file {
 }
 
 // worthMerging returns the longest run that starts with the first of the files, if that is worth merging.
-// No run has an old, dense or unmergeable segment, or passes the limits.
 func worthMerging(files []*file, limits mergeLimits) (run []*file, lines int64) {
-	var textBytes, largest int64
+	r, gain := longestRun(files, limits, segment.MaxLines, segment.MaxTextBytes), int64(mergeGain)
+	if r.full {
+		gain = fullGain
+	}
+	if len(r.files) < 2 || len(r.files) < maxInputs && r.lines < gain*r.largest {
+		return nil, 0
+	}
+	return r.files, r.lines
+}
+
+// mergeRun is some neighbours that could be merged.
+type mergeRun struct {
+	files                     []*file
+	lines, largest, textBytes int64
+	// full says that the next file would pass a limit.
+	full bool
+}
+
+// longestRun starts with the first of the files. No run has an old, dense or unmergeable segment, or passes the limits.
+func longestRun(files []*file, limits mergeLimits, maxLines, maxTextBytes int64) (r mergeRun) {
 	earliest, latest := files[0].info.MaxArrival, files[0].info.MaxArrival
-	gain, maxSpan := int64(mergeGain), int64(math.MaxInt64)
+	maxSpan := int64(math.MaxInt64)
 	for i, f := range files[:min(len(files), maxInputs)] {
 		earliest, latest = min(earliest, f.info.MaxArrival), max(latest, f.info.MaxArrival)
 		if f.source.Old() || f.source.Dense() || f.unmergeable.Load() || i > 0 && !limits.acrossHoles && f.info.First != files[i-1].info.Last+1 {
 			break
 		}
-		textBytes, maxSpan = textBytes+f.info.TextBytes, min(maxSpan, limits.maxSpan(f.info))
-		if lines+f.info.Lines > segment.MaxLines || textBytes > segment.MaxTextBytes || latest-earliest > maxSpan {
-			gain = fullGain
+		maxSpan = min(maxSpan, limits.maxSpan(f.info))
+		r.full = r.lines+f.info.Lines > maxLines || r.textBytes+f.info.TextBytes > maxTextBytes || latest-earliest > maxSpan
+		if r.full {
 			break
 		}
-		run, lines, largest = files[:i+1], lines+f.info.Lines, max(largest, f.info.Lines)
+		r.files, r.largest = files[:i+1], max(r.largest, f.info.Lines)
+		r.lines, r.textBytes = r.lines+f.info.Lines, r.textBytes+f.info.TextBytes
 	}
-	if len(run) < 2 || len(run) < maxInputs && lines < gain*largest {
-		return nil, 0
+	return r
+}
+
+// nextToMerge returns nil if no merge is due. The caller holds mu.
+func (s *Store) nextToMerge(files []*file) []*file {
+	limits := s.mergeLimits()
+	if run := pickMerge(files, limits); run != nil {
+		return run
 	}
-	return run, lines
+	return pickEarlyMerge(files, limits, s.searches.Load())
 }
 
 // startMerging starts the merge job if it has work. The caller holds mu.
 func (s *Store) startMerging() {
 	files := s.view.files
-	if s.nextToTrim(s.view) != nil || newestOld(files) != nil || pickMerge(files, s.mergeLimits()) != nil || s.nextToCompress(files) != nil {
+	if s.nextToTrim(s.view) != nil || newestOld(files) != nil || s.nextToMerge(files) != nil || s.nextToCompress(files) != nil {
 		s.start(&s.merging)
 	}
 }
@@ -93,7 +118,7 @@ func (s *Store) mergeStep() (worked bool, err error) {
 		return false, err
 	}
 	defer snap.Release()
-	run := pickMerge(snap.view.files, s.mergeLimits())
+	run := s.nextToMerge(snap.view.files)
 	s.mu.Unlock()
 
 	if run != nil {

@@ -99,6 +99,7 @@ func (s *Store) sealTable(first table, urgent bool) error {
 	}
 	s.setView(append(slices.Clip(s.view.files), f), slices.Clone(s.view.frozen[1:]))
 	s.manifestDirty = true
+	s.ageSearches()
 	s.startMerging()
 	s.mu.Unlock()
 	s.shared.metrics.sealedBytes.Add(float64(f.bytes))

@@ -1,0 +1,36 @@
+package store
+
+import "github.com/shardlight/shardlight/internal/storage/segment"
+
+// A search costs something in each segment, however small, and up to a dozen small ones wait for the
+// next merge. So a replica that is searched enough to pay for it first joins them into quarters of a full segment.
+// Their lines are then rewritten twice. Three quarters and a little more make a full segment, whether or not
+// the searches go on, so the segments that stay are as large as ever. See journal/ordinary-job.md.
+
+// searchesPerRewrite is how many searches between two seals must each be spared a segment, to pay for rewriting a sealed table. A page makes four.
+const searchesPerRewrite = 12_000
+
+// ageSearches is called at each seal. Just after it, the count of searches is about that between two seals.
+func (s *Store) ageSearches() { s.searches.Add(-s.searches.Load() / 2) }
+
+// pickEarlyMerge returns a run of the newest files that is worth merging for the sake of so many searches, or nil.
+func pickEarlyMerge(files []*file, limits mergeLimits, searches int64) []*file {
+	if searches < searchesPerRewrite {
+		return nil
+	}
+	for i := max(len(files)-maxInputs, 0); i < len(files); i++ {
+		r := longestRun(files[i:], limits, segment.MaxLines, segment.MaxTextBytes)
+		if r.lines >= max(segment.MaxLines*3/4, fullGain*r.largest) { // To wait for more would take more memory.
+			return r.files
+		}
+		r = longestRun(files[i:], limits, segment.MaxLines/4, segment.MaxTextBytes/4)
+		n := int64(len(r.files))
+		if n < 2 || 2*r.lines < 3*r.largest || searches*(n-1) < searchesPerRewrite*n {
+			continue
+		}
+		if r.full || r.lines+r.lines/n > segment.MaxLines/4 || r.textBytes+r.textBytes/n > segment.MaxTextBytes/4 {
+			return r.files
+		}
+	}
+	return nil
+}

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/shardlight/shardlight/internal/base/scratch"
 )
 
 // socket is a TCP connection whose writes can be told not to wait. It sits
@@ -19,6 +21,8 @@ type socket struct {
 	mu      sync.Mutex
 	hurried bool   // keep what the kernel will not take, rather than wait
 	backlog []byte // what a hurried write kept
+	// gathered, unless nil, takes the TLS records of one send.
+	gathered []byte
 }
 
 // transfer holds one direction's arguments and results, so that the callback
@@ -79,6 +83,15 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.gathered != nil {
+		s.gathered = append(s.gathered, p...)
+		return len(p), nil
+	}
+	return s.write(p)
+}
+
+// write is Write for a caller that holds mu, and is not gathering.
+func (s *socket) write(p []byte) (int, error) {
 	if len(s.backlog) > 0 {
 		s.backlog = append(s.backlog, p...)
 		return len(p), nil
@@ -96,11 +109,34 @@ const tlsRecordBytes = 16 << 10
 
 // send writes p to stream, which is s or TLS over it, in as few packets as it can.
 func (s *socket) send(stream io.Writer, p []byte) error {
-	if len(p) > tlsRecordBytes && stream != s {
+	const maxGatheredBytes = 128 << 10
+	switch {
+	case len(p) <= tlsRecordBytes || stream == s:
+	case len(p) <= maxGatheredBytes:
+		return s.sendGathered(stream, p)
+	default:
 		Cork(s.raw, true)
 		defer Cork(s.raw, false)
 	}
 	_, err := stream.Write(p)
+	return err
+}
+
+// sendGathered makes one system call for a few records, which are quicker to copy than to write one by one.
+func (s *socket) sendGathered(stream io.Writer, p []byte) error {
+	buffer := scratch.Bytes(len(p) + len(p)/64)
+	defer scratch.Free(buffer)
+	s.mu.Lock()
+	s.gathered = buffer[:0]
+	s.mu.Unlock()
+	_, err := stream.Write(p)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	records := s.gathered
+	s.gathered = nil
+	if err == nil {
+		_, err = s.write(records)
+	}
 	return err
 }
 

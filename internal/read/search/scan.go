@@ -71,7 +71,7 @@ func (g *Group) newScanner(plan query.Encoded, config merge.Config) *scanner {
 	c, s := g.call, scanners.Get().(*scanner)
 	s.call, s.narrow, s.askAt, s.stopping = c, config.Narrow(), 0, false
 	s.reachLimit, s.began = 0, fanout.Now()
-	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order), Compress: s.narrow && c.Shards >= compressFromShards}
+	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order), Compress: c.Shards >= compressFromShards}
 	s.merge.Reset(config, c.permit)
 	s.export, s.writeTime, s.unusedBytes, s.fullReplies = false, 0, 0, 0
 	s.stoppedFor = append(s.stoppedFor[:0], make([]critpath.Reason, c.Shards)...)

@@ -16,8 +16,10 @@ the page lie before those already sent.
 | --- | --- |
 | One snapshot | The second pass could not be hedged, so one slow replica would stall the page, and a dead one would still lose its lines |
 | A spool | A page may be gigabytes. It needs a bound and today's two passes beyond that, and puts a gateway's disk in the way of deadlines |
-| Keeping the newest 16 MiB from the first pass | That covers lines that are on time, but not late ones, and every large page would hold a tenth of the search memory while it is read |
+
+**Partly fixed.** The newest 16 MiB are now kept from the first pass, which covers lines that are on time. A large page therefore holds a twentieth of the search memory while it is read, as one of just under 16 MiB always did.
+It gives that up if its keys need the room. What is left is an unacknowledged line that lies further back.
 
 **Left to try.** A node could mark the lines that no peer is known to hold, and the first pass keep those. Only a deletion, an expiry or too many such lines would then shorten a page. That was not built.
 
-**Test.** `TestALargePageThatLosesUnsavedLinesIsComplete` in `internal/read/search`.
+**Test.** `TestALargePageThatLosesLateUnsavedLinesIsComplete` in `internal/read/search`. `TestALargePageKeepsItsNewestLinesFromTheFirstScan` there covers the part that is fixed.

@@ -221,13 +221,24 @@ func narrowing(word string, order merge.Order) func(wire.Handler) wire.Handler {
 	})
 }
 
-// Lines that were never acknowledged can be gone by the second scan, if another replica takes it.
+// Lines that are still on their way to the replicas are the newest, and those are read only once.
+func TestALargePageKeepsItsNewestLinesFromTheFirstScan(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 3, wrap: narrowing("large", merge.Ascending)})
+	r.fill(400, strings.Repeat("large ", 5000))
+	r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
+	if lines, summary := r.search("newest", 1000); summary.Status != api.Complete || !slices.Equal(gotIDs(lines), r.allIDs()[202:]) {
+		t.Errorf("%d lines, with the shards %+v missing", len(lines), summary.Missing)
+	}
+}
+
+// Late lines that were never acknowledged can be gone by the second scan, if another replica takes it.
 func TestLargeReversedPageThatLosesLinesIsNotComplete(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, rigConfig{shards: 3, wrap: narrowing("large", merge.Ascending)})
 	r.fill(400, strings.Repeat("large ", 5000))
 	all := r.allIDs()
-	r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
+	r.save([]line.Record{{Time: at(300), Message: "unsaved"}, {Time: at(400), Message: "unsaved"}}, 0, 0)
 	lines, summary := r.search("newest", 1000)
 	if summary.Status != api.Partial || len(summary.Answered) != 0 || !slices.Equal(gotIDs(lines), all[202:]) {
 		t.Fatalf("%d lines: %+v", len(lines), summary)
@@ -244,7 +255,7 @@ func TestShortPageBesideAMissingShard(t *testing.T) {
 		for i := range 1200 {
 			r.save([]line.Record{{Time: at(i), Message: strings.Repeat("large ", 5000)}}, 0, 0)
 		}
-		r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
+		r.save([]line.Record{{Time: at(300), Message: "unsaved"}, {Time: at(400), Message: "unsaved"}}, 0, 0)
 		r.setBarrier(silence(1))
 		if lines, summary := r.search("newest", 1000, "timeout", "8s"); len(summary.Answered) != 0 || summary.Next == "" {
 			t.Fatalf("%d lines: %+v", len(lines), summary)

@@ -14,12 +14,12 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
-// Only lines that were never acknowledged leave the page, and every shard is well.
-func TestALargePageThatLosesUnsavedLinesIsComplete(t *testing.T) {
+// Only late lines that were never acknowledged leave the page, and every shard is well.
+func TestALargePageThatLosesLateUnsavedLinesIsComplete(t *testing.T) {
 	known.Bug(t, "bug-large-page-misses-every-shard.md", func(t *testing.T) {
 		r := newRig(t, rigConfig{shards: 3, wrap: narrowing("large", merge.Ascending)})
 		r.fill(400, strings.Repeat("large ", 5000))
-		r.save([]line.Record{{Time: at(1000), Message: "unsaved"}, {Time: at(1100), Message: "unsaved"}}, 0, 0)
+		r.save([]line.Record{{Time: at(300), Message: "unsaved"}, {Time: at(400), Message: "unsaved"}}, 0, 0)
 		if lines, summary := r.search("newest", 1000); summary.Status != api.Complete {
 			t.Errorf("%d lines, with the shards %+v missing", len(lines), summary.Missing)
 		}

@@ -12,7 +12,7 @@ import (
 
 // A page that is delivered against the order of its scan, as the newest lines
 // are by default, cannot start until the scan has ended. A small one is held in
-// memory. A large one is found by its keys alone, and then streamed by a second
+// memory. What does not fit is found by its keys alone, and then streamed by a second
 // scan that runs the other way.
 const (
 	maxHeldBytes = 16 << 20
@@ -34,10 +34,13 @@ var errTooManyToReverse = fmt.Errorf("more than %d lines match, which is too man
 
 // held is a page that waits for its scan to end.
 type held struct {
-	memory   merge.Memory
-	marks    marks
-	bodies   []byte // from package scratch: each body, and then its size
-	keysOnly bool
+	memory merge.Memory
+	marks  marks
+	bodies []byte // from package scratch: each body, and then its size
+	// lines counts the bodies, and last is the key of the last.
+	lines    int64
+	last     line.Key
+	keysOnly bool // no more bodies fit
 	taken    int
 }
 
@@ -48,11 +51,15 @@ func (h *held) add(key line.Key, body []byte) error {
 	h.marks.add(key)
 	if !h.keysOnly {
 		if h.keep(body) {
+			h.lines, h.last = h.lines+1, key
 			return nil
 		}
 		h.keysOnly = true
-		h.release()
 	}
+	if h.reserve(min(cap(h.bodies), maxHeldBytes)) {
+		return nil
+	}
+	h.release() // The second scan can read the bodies again.
 	if !h.reserve(0) {
 		return ErrBusy
 	}
@@ -102,7 +109,7 @@ func (h *held) reserve(bodyBytes int) bool {
 func (h *held) release() {
 	h.memory.Give(h.taken)
 	scratch.Free(h.bodies)
-	h.bodies, h.taken = nil, 0
+	h.bodies, h.lines, h.taken = nil, 0, 0
 }
 
 func (s *scanner) reversePage(p Page) (Outcome, error) {
@@ -117,19 +124,28 @@ func (s *scanner) reversePage(p Page) (Outcome, error) {
 		s.close()
 		return c.streamPage(p, o, &h)
 	}
+	return o, h.writeTo(c)
+}
+
+func (h *held) writeTo(c *Call) error {
 	for len(h.bodies) > 0 {
 		if _, err := c.Write(h.pop()); err != nil {
-			return o, err
+			return err
 		}
 	}
-	return o, nil
+	return nil
+}
+
+// writeTime is how long writeTo will take.
+func (h *held) writeTime() time.Duration {
+	return time.Duration(max(len(h.bodies)-outputBytes, 0)) * writeTimePerByte
 }
 
 func (s *scanner) findPage(p Page, h *held) (Outcome, error) {
 	return s.page(p, func(body []byte) error {
 		err := h.add(s.merge.Last(), body)
 		s.request.KeysOnly = h.keysOnly
-		s.writeTime = time.Duration(max(len(h.bodies)-outputBytes, 0)) * writeTimePerByte
+		s.writeTime = h.writeTime()
 		return err
 	})
 }
@@ -139,8 +155,12 @@ func (s *scanner) findPage(p Page, h *held) (Outcome, error) {
 func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
 	back := Page{Plan: p.Plan, Order: !p.Order, End: p.Order.Previous(h.marks.firsts[0])}
 	back.Start = back.Order.Previous(found.Position)
+	if h.lines > 0 {
+		back.End = h.last
+	}
 	s := c.newScanner(p.Plan, back.merge(c.Shards))
 	defer s.close()
+	s.writeTime = h.writeTime()
 	marked := found.Lines
 	found.Lines = 0
 	streamed, err := s.page(back, func(body []byte) error {
@@ -161,11 +181,19 @@ func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
 		}
 		return found, nil
 	}
+	// There is no time for the held lines after a scan that was cut short, and any shard may have some of them.
+	dropped := streamed.More && h.lines > 0
+	if !dropped {
+		found.Lines += h.lines
+		if err := h.writeTo(c); err != nil {
+			return found, err
+		}
+	}
 	// A shard can go missing, and a line that was never acknowledged can be on one replica and not the
 	// next. Any shard may have the lines that should take their place, and it is too late to send those.
 	short := found.More && found.Lines < marked
 	for i, standing := range streamed.Shards {
-		if standing != Answered {
+		if standing != Answered || dropped {
 			found.Shards[i] = Gap
 		} else if short && found.Shards[i] == Answered {
 			found.Shards[i] = Short

@@ -38,6 +38,8 @@ type reach struct {
 	oldest, stale, fresh int64
 	// Whatever their times, no lines are given beyond both the credit and the share.
 	share share
+	// total is how many lines the shard has in the range.
+	total uint64
 }
 
 // holdsBack reports whether a scan that has given so many lines ends before one with this key. It is called for each line in turn.
@@ -60,7 +62,16 @@ func (r *reach) isTooFar(time int64, given, credit int) bool {
 	} else {
 		credit *= creditsWithinLimit
 	}
-	return time < r.oldest || given >= credit && !r.covers(time)
+	return time < r.oldest || given >= credit && !r.covers(time) && !r.hasFewClumps()
+}
+
+// hasFewClumps reports whether the shard's lines are only a few clumps, of the size that those given have come in, as one request's are.
+// Its rate then says little of the other shards, most of which may have none. See journal/six-hundred-shards.md.
+func (r *reach) hasFewClumps() bool {
+	const few = 8
+	// Each line has about so many others in its batch.
+	company := float64(r.share.squares)/float64(max(r.share.lines, 1)) - 1
+	return float64(r.total) < few*company
 }
 
 func (r *reach) covers(time int64) bool { return r.first <= time && time <= r.last }
@@ -98,6 +109,7 @@ func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock i
 	margin := 1 + math.Sqrt(float64(scan.Shards))/3.5
 	lines := margin * float64(scan.Limit) / float64(scan.Shards)
 	r := &reach{first: math.MinInt64, last: math.MaxInt64, oldest: math.MinInt64, fresh: math.MinInt64}
+	r.total = counts.Total
 	r.share = share{limit: float64(scan.Limit), shards: float64(scan.Shards)}
 	if scan.Descending {
 		r.limit(scan, steadyRateOf(whole, count.Step), count.To, clock, recent)

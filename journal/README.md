@@ -43,6 +43,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [One round, and a quarter of the bytes](first-round-bytes.md)
 - [Build fewer of a page's lines, and wait for them together](page-lines.md)
 - [Fewer trips in a row](early-start.md)
+- [600 shards on real processes, and relays that sum or merge](six-hundred-shards.md)
 - [Replies are compressed as zstd or gzip](compressed-replies.md)
 - [When to hedge](hedging.md)
 - [Hedges that cannot win, and slow machines](slow-groups.md)

@@ -83,4 +83,4 @@ Later it stopped building a map for each line, kept the order of names that repe
 ## What is left
 
 A shard has one round open, so it gives at most 1.5 MiB in a round trip. A node parks 64 scans, so with many shards and many exports it reopens them: 12 µs a line against 5.
-Exports are not compressed on the wire.
+From ten shards up, [exports are compressed between members](six-hundred-shards.md#exports).

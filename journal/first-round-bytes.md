@@ -38,7 +38,7 @@ On 30 real nodes with 60,000 lines a shard, the changes to lines alone took a jo
 | each node sends its own numbering once | Not built. A gateway that starts would read 36 MB and hash 2.4M names for each field, and keep a table for each node |
 | **the gateway numbers them, and tells the nodes** | One order for all, so a sum is one array. A shard's 4,000 busy hosts take 9 µs to pack, and 6 to check and sum |
 | count on a tenth of the shards | Not built: the counts would be estimates |
-| sum in the relays | Not built. It could save the 0.7 MB of counts, and a quarter of the gateway's CPU, by moving that to nodes. But a sum that includes a shard whose hedge has won cannot be used, so the gateway would have to hedge whole sectors, which [lost badly](tree.md) |
+| sum in the relays | [Built later, and not kept](six-hundred-shards.md). It could save the 0.7 MB of counts, and a quarter of the gateway's CPU, by moving that to nodes. But a sum that includes a shard whose hedge has won cannot be used, so the gateway would have to hedge whole sectors, which [lost badly](tree.md) |
 
 The dictionary needs no round of its own. A gateway learns the values that replies spell, and sends them on 4 MiB a page, so 4,000 hosts reach 600 shards in about ten pages, and 2,000 in thirty.
 Until then, and for new hosts, the old way serves. A reply is the sum of its packed and spelled parts, so no answer depends on what either side knows.

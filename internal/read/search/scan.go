@@ -26,7 +26,7 @@ const firstRoundPatience = 100 * time.Millisecond
 // approached, so it is not reserved: what passes the credit overdraws the pool.
 const reachBytes, maxShardReachBytes = 64 << 20, 1 << 20
 
-// From compressFromShards, a page's lines are compressed. Each node then has few enough for that to cost it little.
+// From compressFromShards, lines are compressed. Each node then has few enough for that to cost it little.
 const compressFromShards = 10
 
 // runLines take about a tenth of a millisecond to write.

@@ -9,7 +9,7 @@ import (
 const (
 	// DelayHeader, on a gateway's reply from /healthz, is how long its slower round trips to the nodes have lately taken, such as "2.5ms".
 	DelayHeader = "Shardlight-Delay"
-	// SlowHeader is on every reply of a gateway that is far slower than the others. Such a gateway refuses reads as busy.
+	// SlowHeader is on every reply of a gateway that is far slower than the others. Such a gateway may refuse reads as busy.
 	SlowHeader = "Shardlight-Slow"
 	// LastResortHeader, on a read, says that the client has no other gateway to try. A slow gateway then serves it.
 	LastResortHeader = "Shardlight-Last-Resort"

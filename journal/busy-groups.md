@@ -1,7 +1,7 @@
 # Why jobs were refused beside idle machines
 
 **Finding.** At each moment one group of three set the limit, and admission was right about it. **Decisions.** A standing queue gives one turn in four to the earliest
-cheap search. An overload's size is judged over two seconds. Gateways count refusals by reason, and nodes their work by shard.
+cheap search. An overload's size is judged over two seconds. A busy node batches its barriers. Gateways count refusals by reason, and nodes their work by shard.
 
 ## The evidence
 
@@ -27,6 +27,23 @@ A request is on the path because it was slow, so all are somewhat high.
 
 A slow machine has only two fellows, and each search that it gives them costs up to twice as much there. The slow machine changed within seconds, and hosts took up to a core from a guest.
 Seals and merges were not recorded, so we cannot say how much of that slowness was theirs.
+
+### A second run, with the new metrics
+
+Jobs had become cheaper, and 420 a second were all complete. These are means over 12 to 20 s, in cores of two.
+
+| load | machines | idle | stolen | the node | the kernel and its tunnel | a request's wait, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 500 a second | the limiting group | 0.13 | 0.10 to 0.13 | 1.40 to 1.49 | 0.3 | 102 to 133 |
+| | the least busy group | 0.63 to 0.68 | 0.01 to 0.09 | 0.97 to 1.12 | 0.25 | 8 |
+| 350, a zone cut | the limiting pair | 0.24, 0.20 | 0.06, 0.64 | 1.47, 0.99 | 0.2 | 83, 105 |
+| | the least busy pair | 0.87, 0.79 | 0.01 | 0.95, 0.99 | 0.2 | 8, 9 |
+
+- **A machine that uses 1.7 cores can be full.** Look at its idle time.
+- **Merges were not the limit.** No merge ended on the limiting machines meanwhile.
+- **A replica's cost follows its share:** about 4 ms a request at 10 a second, 3 at 30, 2.3 at 80 and 1.7 for the whole shard. The caches that we looked at were full.
+- **The calm p99 is cold replicas too.** About two in three of the slowest 36 jobs at 50 a second ended on a hedge or a move. A substring or an expression took up to 96 ms of processor time there, against 6 on the mean shard.
+  On one machine, 29% of such a request was reading vocabularies, and 21% system calls. Caching the lists of words later made no clear difference. **This is not fixed.**
 
 ### Wrong guesses
 
@@ -75,3 +92,37 @@ Callers with nothing running were also counted apart, and lost their lists in an
 | 1.1 times: refused; without lists | 1,259; 4,667 | 835; 6,785 |
 
 The runs after also had the order of three turns in four, which alone made no clear difference to these. With 25% over half a second, only 60 to 78% were whole at 1.5 times.
+
+Leaving out lists only after a wait of 143 ms, in place of 50 or 100, kept 30% more of them in some scenes. But at 1.1 times it refused 1,295, so it was not kept.
+
+## Fewer packets on a busy node
+
+From 50 to 500 jobs a second, the time outside the node's process grew by about 0.5 ms a job, and its own sockets took another 7% of its time. Most requests had a barrier to themselves.
+A request that would queue anyway loses little by waiting for others first. So from a backlog of 8 ms, arrivals are gathered for up to 12 ms. A report of progress then also waits, while its search has had under 4 ms.
+
+Two real nodes of one core, with the third dead, switched that on and off every 2 s. Each cell is without it, and with it.
+
+| nodes busy | packets a request | barriers a request | jobs' p50 ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| 88% | 6.3, 5.3 | 0.74, 0.57 | 20, 24 | 482, 289 |
+| 97% | 5.4, 3.8 | 0.60, 0.34 | 112, 109 | 446, 460 |
+
+Packets are cheap on loopback, and the processor time did not change. We expect about 4% more capacity on tunnelled machines, and have not measured it.
+
+## Background work
+
+Three real nodes of two cores took 400 jobs a second, beside five times their usual lines. Jobs are sorted by what any node was doing when they began. Only the last 40 s of 90 count, since other work swamped the machine before.
+
+| | jobs | p50 ms | p99 | p99.9 |
+| --- | --- | --- | --- | --- |
+| nothing | 3,908 | 4.8 | 32 | 54 |
+| a collection | 611 | 6.1 | 56 | 74 |
+| a seal | 4,344 | 6.4 | 54 | 101 |
+| a merge | 4,927 | 7.9 | 84 | 217 |
+| the second after a merge | 2,210 | 5.9 | 40 | 63 |
+
+So merges do reach the tail, and a new segment's cold cache hardly does. Replicas are out of step: the ten merges ended at least 3 s apart on different nodes. Nothing was changed. Two options were only reasoned about.
+
+- **A twentieth of a busy processor for a merge, in place of a fifth.** That frees 2.5% of a group. But the merge then holds its memory, and keeps the heap's budget small, for four times as long.
+- **Putting merges off.** Half an hour already has up to 20 sources, and from 32 a search counts as long. That leaves room to skip one merge, once.
+  It would raise `overload-ingest-nodes`, whose first merges fall in its flood and took 22 to 38% of the core, but not what a node can take for long.

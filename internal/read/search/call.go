@@ -189,6 +189,9 @@ func (c *Call) awaitProcessor(ctx context.Context) error {
 	defer cancel()
 	err := c.service.config.Pacer.Wait(waiting, search.Flow, time.Now(), callCost+time.Duration(c.Shards)*shardCost)
 	if err != nil || ctx.Err() != nil || fanout.Now() >= c.Budget.Stop() {
+		if ctx.Err() == nil {
+			c.service.metrics.noProcessor.Inc()
+		}
 		return ErrBusy
 	}
 	return nil

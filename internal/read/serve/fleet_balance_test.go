@@ -155,12 +155,3 @@ func TestNoQueueStandsAtAGatewayJustPastCapacity(t *testing.T) {
 		})
 	}
 }
-
-// oneStumbles has another guest take half of one machine for a second and a half, now and then.
-func oneStumbles(m *model, group []*modelNode) float64 {
-	const lasts, every = 1500 * time.Millisecond, 20 * time.Second
-	at := unevenStart + time.Duration(m.rng.Float64()*float64(every))
-	m.after(at, func() { group[0].slowness *= 2 })
-	m.after(at+lasts, func() { group[0].slowness /= 2 })
-	return speed(group)
-}

@@ -64,3 +64,11 @@ The two cells in bold are the price. A page of all of one host's lines still tak
 
 A million lines, or 1.28 GB, in three alternating runs. As they were, they took 2.5, 2.9 and 3.0 s, and 3.7 to 4.4 s of the gateway's CPU.
 With S2 between members they took 2.7, 2.9 and 2.6 s, and 3.7 to 4.1, and the gateway received 0.43 GB. So a third of the bytes costs the gateway nothing. The nodes' CPU was not measured.
+
+## At 2,000 shards
+
+Nothing broke. Ninety-six nodes with 2,000 shards shared three cores, with relays and stalls, but no delay or TLS. They formed in 11 s, and took 735,753 lines.
+All 28 jobs were complete and right, given a timeout of 10 s, and the slowest took 1.2 s. A job moved 1.8 MB, and a broad one 5.5. Statistics, patterns and a tail each answered.
+With a zone killed, a count and a sorted export had every line. The gateway had peaked at 232 MiB before that export.
+
+In the simulation, `TestLargeCluster` passed three seeds of 2,000 nodes, with 67 faults and 150 answers, in ten minutes. Only the simulation's own tables had to grow.

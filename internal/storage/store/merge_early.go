@@ -7,8 +7,19 @@ import "github.com/shardlight/shardlight/internal/storage/segment"
 // Their lines are then rewritten twice. Three quarters and a little more make a full segment, whether or not
 // the searches go on, so the segments that stay are as large as ever. See journal/ordinary-job.md.
 
-// searchesPerRewrite is how many searches between two seals must each be spared a segment, to pay for rewriting a sealed table. A page makes four.
+// searchesPerRewrite is how many recent searches must each be spared a segment, to pay for rewriting a sealed table. A page makes four.
 const searchesPerRewrite = 12_000
+
+// noteSearch counts a search. Now and then it looks for a merge, so that a sudden rush need not wait for the next seal.
+func (s *Store) noteSearch() {
+	if searches := s.searches.Add(1); searches >= searchesPerRewrite && searches%(searchesPerRewrite/4) == 0 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.usable() == nil && pickEarlyMerge(s.view.files, s.mergeLimits(), searches) != nil {
+			s.start(&s.merging)
+		}
+	}
+}
 
 // ageSearches is called at each seal. Just after it, the count of searches is about that between two seals.
 func (s *Store) ageSearches() { s.searches.Add(-s.searches.Load() / 2) }

@@ -29,7 +29,6 @@ func mergeForHours(lines, lineBytes int64, searches func() int64) (h mergeHistor
 		n := lines + random.Int64N(lines/10)
 		files = append(files, &file{source: currentSegment{}, info: &segment.Info{First: pos, Last: pos, Lines: n, TextBytes: n * (lineBytes + random.Int64N(lineBytes/10))}})
 		s.searches.Add(searches())
-		s.ageSearches()
 		for {
 			run := pickMerge(files, limits)
 			if run == nil {
@@ -46,6 +45,7 @@ func mergeForHours(lines, lineBytes int64, searches func() int64) (h mergeHistor
 			files = slices.Replace(files, at, at+len(run), &file{source: currentSegment{}, info: info})
 			h.meanRewrites += float64(info.Last+1-info.First) / seals
 		}
+		s.ageSearches()
 		h.meanNewFiles += float64(len(files)-slices.IndexFunc(files, func(f *file) bool { return f.info.Last+newSeals > pos })) / seals
 	}
 	h.files = float64(len(files))

@@ -51,7 +51,7 @@ func (n *Snapshot) Fields(from, to int64, pause query.Pause, names *nameset.Set)
 // union returns the parts that may have lines with first <= time <= last. Damage to one stops the store.
 func (n *Snapshot) union(first, last int64, use coldUse) segment.Union {
 	n.store.shared.searched.note()
-	n.store.searches.Add(1)
+	n.store.noteSearch()
 	const usualParts = 16
 	u := segment.Union{Sources: make([]segment.Source, 0, usualParts), Scheduler: n.scheduler}
 	files := make([]*file, 0, usualParts)

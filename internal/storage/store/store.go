@@ -72,7 +72,7 @@ type Store struct {
 	jobs      sync.WaitGroup // background goroutines
 	names     segment.NameCache
 	coldMasks coldMasks
-	searches  atomic.Int64 // counts the searches of its snapshots
+	searches  atomic.Int64 // counts the searches of its snapshots, and is halved at each seal
 
 	// Locks are taken in this order. Only mu is never held across I/O.
 	appendMu sync.Mutex // the right to add to the log, or to freeze a table

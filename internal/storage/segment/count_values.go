@@ -30,7 +30,7 @@ func (u Union) CountValues(p *Plan, from, to int64, v *ValueCount) Counter {
 		fields[i] = &ValueTally{Field: t.Field, Numbering: t.Numbering}
 	}
 	begin := func(s Source) Counter { return &valueCounter{source: s, plan: p, span: span, count: v} }
-	return untilFailed{u.each(begin, func(s Source, w Worker) (func(), bool) {
+	return untilFailed{u.each(p, begin, func(s Source, w Worker) (func(), bool) {
 		own := &ValueCount{Tallies: blankTallies(fields), Folded: v.Folded, Omitted: v.Omitted}
 		merge := func() { absorb(v.Tallies, own.Tallies) }
 		return merge, runToEnd(&valueCounter{source: s, plan: p.Pausing(w.Pause), span: span, count: own}, func() bool { return true })

@@ -177,7 +177,7 @@ func (t *TemplateCounts) merge(other *TemplateCounts) {
 func (u Union) countTemplates(p *Plan, from, to int64, c *Counts) Counter {
 	step, folded, omitted, question := c.Step, c.Folded, c.Omitted, c.Templates.TemplateQuestion
 	begin := func(s Source) Counter { return s.Count(p, from, to, c) }
-	return u.each(begin, func(s Source, w Worker) (func(), bool) {
+	return u.each(nil, begin, func(s Source, w Worker) (func(), bool) {
 		if question.Sampler != nil { // It mostly ends within the first source.
 			return nil, false
 		}

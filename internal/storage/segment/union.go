@@ -37,7 +37,7 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 		blank = c.Cells.Blank()
 	}
 	begin := func(s Source) Counter { return s.Count(p, from, to, c) }
-	return c.settleAfter(u.each(begin, func(s Source, w Worker) (func(), bool) {
+	return c.settleAfter(u.each(p, begin, func(s Source, w Worker) (func(), bool) {
 		if filling { // The sieve is then for one goroutine.
 			return nil, false
 		}
@@ -77,7 +77,7 @@ func (c *Counts) merge(other *Counts) {
 // Fields lists the names of one source after another.
 func (u Union) Fields(from, to int64, visible Visible, pause query.Pause, names *nameset.Set) Counter {
 	begin := func(s Source) Counter { return s.Fields(from, to, visible, pause, names) }
-	return u.each(begin, func(s Source, w Worker) (func(), bool) {
+	return u.each(nil, begin, func(s Source, w Worker) (func(), bool) {
 		own := names.Blank()
 		return func() { names.AddList(own.List()) }, runToEnd(s.Fields(from, to, visible, w.Pause, own), func() bool { return true })
 	})
@@ -99,8 +99,9 @@ func runToEnd(c Counter, small func() bool) bool {
 
 // each returns a Counter that runs begin's Counter on each source. A helper runs
 // prefetch instead, whose result has the same effect when the search calls it.
-func (u Union) each(begin func(Source) Counter, prefetch func(Source, Worker) (func(), bool)) Counter {
-	e := &eachSource{Union: u, begin: begin, window: 1}
+// Sources in which the plan, if any, has found nothing are passed over.
+func (u Union) each(p *Plan, begin func(Source) Counter, prefetch func(Source, Worker) (func(), bool)) Counter {
+	e := &eachSource{Union: u, plan: p, begin: begin, window: 1}
 	e.prefetcher = newPrefetcher(u, func(taken int, w Worker) (func(), bool) {
 		return prefetch(onWorker(u.Sources[len(u.Sources)-1-taken], w), w)
 	})
@@ -110,6 +111,7 @@ func (u Union) each(begin func(Source) Counter, prefetch func(Source, Worker) (f
 // eachSource runs a Counter on each of its Sources, from the last.
 type eachSource struct {
 	Union
+	plan       *Plan // or nil
 	begin      func(Source) Counter
 	prefetcher *prefetcher[func()]
 	// window is how far ahead helpers may work. It shrinks when a source takes several steps, since helpers give up on large results.
@@ -135,6 +137,8 @@ func (e *eachSource) step(source int) error {
 		}
 		if ok {
 			apply()
+		}
+		if ok || e.plan != nil && e.plan.foundNothingIn(e.Sources[source]) {
 			e.finished++
 			return nil
 		}

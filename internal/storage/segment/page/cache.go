@@ -50,6 +50,9 @@ const (
 	VeryLate
 	// Never is for a miss that should not count.
 	Never
+	// soonIfRoom is Soon until the cache is full, and then Late. It is for the chunk around
+	// one of a line's scattered parts, which seldom comes back before it has been displaced.
+	soonIfRoom
 )
 
 // misses returns how many pieces of work must miss an item. A search misses the like item in
@@ -237,6 +240,9 @@ func (s *cacheShard) missOf(hash uint64, when When) *miss {
 
 // noteMiss reports whether this miss earns the item a place.
 func (s *cacheShard) noteMiss(hash uint64, bytes int, when When, now uint64) bool {
+	if when == soonIfRoom && s.isNearlyFull() {
+		when = Late
+	}
 	m, needed := s.missOf(hash, when), when.misses(hash)
 	if m.hash != hash {
 		*m = miss{hash: hash, first: now}
@@ -256,8 +262,8 @@ func (s *cacheShard) noteMiss(hash uint64, bytes int, when When, now uint64) boo
 	since := now - (now-min(m.first, now))*(admitAfter-1)/uint64(needed-1)
 	*m = miss{}
 	for s.bytes+bytes > s.room {
-		victim := s.victim()
-		if s.items[victim].lastUsed() >= since {
+		victim := s.victim(now)
+		if s.items[victim].standing(now) >= since {
 			return false
 		}
 		s.remove(victim)
@@ -279,19 +285,19 @@ func (c *Cache) put(added *item, now uint64) {
 		return
 	}
 	for s.bytes+added.bytes > s.room {
-		s.remove(s.victim())
+		s.remove(s.victim(now))
 	}
 	s.byKey[added.key] = added
 	s.items, s.files = append(s.items, added), append(s.files, added.key.file)
 	s.bytes += added.bytes
 }
 
-// victim returns the place of the least recently used of the next few items. There must be one.
-func (s *cacheShard) victim() int {
+// victim returns the place of the lowest standing of the next few items. There must be one.
+func (s *cacheShard) victim(now uint64) int {
 	oldest := s.hand % len(s.items)
 	for range victimChoices {
 		s.hand = (s.hand + 1) % len(s.items)
-		if s.items[s.hand].lastUsed() < s.items[oldest].lastUsed() {
+		if s.items[s.hand].standing(now) < s.items[oldest].standing(now) {
 			oldest = s.hand
 		}
 	}

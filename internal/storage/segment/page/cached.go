@@ -24,7 +24,7 @@ func (f *File) UseCache(c *Cache, id uint64) {
 
 // cached returns at least the pages from first to last, and the number of the page that they start with.
 // It returns nil if the cache neither has them nor wants them.
-func (f *File) cached(first, last int64) (data []byte, start int64) {
+func (f *File) cached(first, last int64, when When) (data []byte, start int64) {
 	if f.cache == nil || f.Frames.Count > 0 {
 		return nil, 0
 	}
@@ -36,7 +36,7 @@ func (f *File) cached(first, last int64) (data []byte, start int64) {
 		slot = f.slotOf(first / chunkPages)
 	}
 	size := int(min(k.pages, f.Pages-k.first)) * Size
-	data = f.find(k, size, slot, int(last+1-first))
+	data = f.find(k, size, slot, when)
 	f.Meter.Spend(len(data) / cachedBytesPerWork)
 	return data, k.first
 }
@@ -78,15 +78,15 @@ func (f *File) seekIndex() {
 	f.indexSought = true
 }
 
-// find returns the bytes of some pages, of which the file has size, or nil. The reader wants only so many of the pages.
-func (f *File) find(k key, size int, slot *slot, wanted int) []byte {
+// find returns the bytes of some pages, of which the file has size, or nil.
+func (f *File) find(k key, size int, slot *slot, when When) []byte {
 	if slot != nil {
 		if data := slot.data.Load(); data != nil {
 			markUsed(&slot.used, f.now)
 			return data[:]
 		}
 	}
-	found, admit := f.cache.get(k, size, f.cache.whenToCache(k, wanted), f.now, slot)
+	found, admit := f.cache.get(k, size, when, f.now, slot)
 	if admit {
 		found = &item{key: k, data: f.read(make([]byte, size), k.first), bytes: size}
 		f.cache.put(found, f.now)
@@ -160,9 +160,6 @@ func DerivedWhen[T any](f *File, kind Kind, number, bytes int, when When, build 
 	}
 	k := key{f.id, int64(number), -int64(kind)}
 	found, admit := f.cache.getDerived(k, bytes, when, f.now)
-	if found != nil {
-		markUsed(&found.used, f.now+derivedLasts)
-	}
 	if admit {
 		both := new(struct { // They lie together, to be loaded together.
 			item

@@ -107,7 +107,7 @@ func (w *Window) move(offset int64, n int) []byte {
 		Fail(codec.Unreadable("a range past the end of the file"))
 	}
 	first, last := offset/Payload, (offset+int64(n)-1)/Payload
-	data, start := w.file.cached(first, last)
+	data, start := w.file.cached(first, last, w.whenToCache(first, last))
 	if data != nil {
 		w.data, w.start = data, start*Payload
 		if w.Scanning {

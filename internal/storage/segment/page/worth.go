@@ -2,21 +2,24 @@ package page
 
 // A full cache weighs what its items save. journal/ordinary-job.md has the measurements.
 
-// A derived item saves far more for its bytes than a chunk does. So its use counts as so many pieces of work later, which is some thousands of searches.
-const derivedLasts = 1 << 16
+// standing is when an item was last used, for the choice of a victim.
+// A derived item saves far more for its bytes than a chunk does, so it ages more slowly.
+func (i *item) standing(now uint64) uint64 {
+	const slower = 8
+	used := min(i.lastUsed(), now)
+	if i.derived == nil {
+		return used
+	}
+	return now - (now-used)/slower
+}
 
-// whenToCache says how soon reads of so many pages earn their chunk a place.
-// A line's scattered parts take a page each, and seldom come back before the chunk has been displaced.
-func (c *Cache) whenToCache(k key, pages int) When {
+// whenToCache says how soon a read of the pages from first to last earns their chunk a place.
+func (w *Window) whenToCache(first, last int64) When {
 	const fewPages = 2
-	if pages <= fewPages && c.shards[k.hash()%cacheShards].isNearlyFull() {
-		return Late
+	if last-first < fewPages && !w.Scanning {
+		return soonIfRoom
 	}
 	return Soon
 }
 
-func (s *cacheShard) isNearlyFull() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.bytes > s.room-s.room/16
-}
+func (s *cacheShard) isNearlyFull() bool { return s.bytes > s.room-s.room/16 }

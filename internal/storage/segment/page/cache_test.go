@@ -164,3 +164,21 @@ func TestShortcutsGiveTheRightThingAndKeepNothingEvicted(t *testing.T) {
 		t.Error("nothing was cached")
 	}
 }
+
+func TestADerivedThingOutlastsChunksThatAreUsedAsOften(t *testing.T) {
+	const chunks = 400
+	f, builds := newTestFile(t, chunks*chunkPages, 2<<20), 0
+	for i := range 4 * chunks {
+		for range 2 * admitAfter {
+			f.mustWork(t, i%chunks*chunkPages*Payload, 8*Payload)
+		}
+		for k := 0; k < admitAfter && i%(chunks/2) == 0; k++ {
+			var file File
+			file.UseCache(f.cache, 1)
+			Derived(&file, LeafRows, 0, 100, func() (int, int) { builds++; return 0, 100 })
+		}
+	}
+	if builds != 1 {
+		t.Errorf("the thing was built %d times", builds)
+	}
+}

@@ -103,6 +103,13 @@ Names in the map could be 70,000 a shard. An edition in the map would also cover
 A scan cannot know where it will end: the newest 100 errors of 400 days are in one segment. So one whose range is over the budget gets a trial of a second's bytes, and is then told its size.
 A trial of four segments was tried first. It returned no line where more than four overlap in time.
 
+## What a recovery leaves in doubt
+
+Each upload says before when every saved line is in the store. That takes a search's barrier at each pass, since the uploader's own log may lag. A recovery keeps that time, and so names its gap.
+
+The gap is one of *saving* times, and a search's range is one of *timestamps*. Two histories leave the same archive: in one, a shipper's backlog from last week is saved a minute before the loss, and in the other it is not.
+Only a write that waited for the store could tell them apart. So answers about last week stay partial too, until the operator acknowledges the gap.
+
 ## What is left
 
 Cold lines never return to the nodes, even if `hot` is raised. A replaced node copies its hot lines before it answers, while its peers answer for it.

@@ -46,6 +46,8 @@ type archiver struct {
 	logger  *slog.Logger
 	replica recoverer
 	reader  *cold.Shard
+	// barrier is Node.Barrier.
+	barrier func(line.ShardID) (line.Pos, error)
 	// progressPath is the file that has the progress.
 	progressPath  string
 	wake, stopped chan struct{}
@@ -86,6 +88,7 @@ type Status struct {
 	LostLines int64
 	// ColdLines has about how many of each dataset's lines the replica has only in the archive.
 	ColdLines []msg.Holding
+	Gap       catalog.Gap
 }
 
 func newArchiver(h Host, objects objstore.Store, shard line.ShardID, s *store.Store, progressPath string) *archiver {
@@ -177,6 +180,7 @@ func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
 func (a *archiver) publish(err error, audited int) {
 	status := Status{WaitingSince: a.waitingSince(), Err: err, Erased: a.swept, ColdLines: a.coldLines}
 	if a.log != nil {
+		status.Gap = a.log.Gap
 		for _, s := range a.log.Segments {
 			status.Bytes += s.Bytes
 			status.Lines += s.Lines()

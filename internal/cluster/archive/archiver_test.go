@@ -77,6 +77,23 @@ func TestALineIsUploadedOnceAndCheckedWithin15Minutes(t *testing.T) {
 	}
 }
 
+func TestTheCatalogKnowsSinceWhenItMayLackLines(t *testing.T) {
+	inWorld(t, func(w *world) {
+		tr := &trial{world: w, rand: rand.New(rand.NewPCG(1, 2))}
+		for range 400 { // The datasets have segments of their own, so a later batch is often uploaded before an earlier one.
+			tr.saved = append(tr.saved, w.newBatch("m", line.DatasetNamed([]string{"default", "second"}[tr.rand.IntN(2)])))
+			w.save(tr.saved[len(tr.saved)-1], w.replicas...)
+			pass(time.Duration(1 + tr.rand.Int64N(int64(40*time.Second))))
+			before, archived := w.catalog().SavedBefore, w.archived()
+			for _, b := range tr.saved {
+				if b.Arrival < before && archived[b.BatchRef] == nil || b.Arrival > before && time.Since(time.Unix(0, b.Arrival)) > 15*time.Minute {
+					w.t.Fatalf("at %v the catalog says %v, and has %+v of a batch of %v", time.Now(), time.Unix(0, before), archived[b.BatchRef], time.Unix(0, b.Arrival))
+				}
+			}
+		}
+	}, settings.Datasets.Put("second", settings.Dataset{Retention: settings.Retention(1000 * time.Hour)}))
+}
+
 func TestOneReplicasWrongCopyIsOutvoted(t *testing.T) {
 	for wrong := range 3 {
 		t.Run(fmt.Sprint(wrong), func(t *testing.T) {

@@ -27,8 +27,12 @@ const (
 // backlog finds the batches of a replica's log that the store lacks.
 type backlog struct {
 	progress progress
+	// listedTo is how far findPending last looked.
+	listedTo line.Pos
 	// ends has where the log ended at each recent pass, oldest first.
 	ends []logEnd
+	// savedEnds is like ends, but up to each the log had every batch that any replica had helped to save by then.
+	savedEnds []logEnd
 	// indexes has the entries of the segments that the last pass needed, by name.
 	indexes map[string][]segment.Entry
 }
@@ -60,6 +64,8 @@ type logEnd struct {
 // pending is a batch that the store lacks.
 type pending struct {
 	segment.Entry
+	// firstPos is that of its first copy in the log.
+	firstPos line.Pos
 	// older, unless it is empty, names a segment that has a copy which arrived earlier, at olderPos.
 	older    string
 	olderPos line.Pos
@@ -90,6 +96,41 @@ func (a *archiver) noteEnd() {
 	}
 }
 
+// noteSavedEnd adds to savedEnds, if there may be something to upload.
+func (a *archiver) noteSavedEnd() {
+	for len(a.savedEnds) > 1 && a.savedEnds[1].pos <= a.progress.Pos {
+		a.savedEnds = a.savedEnds[1:]
+	}
+	if a.store.End() <= a.progress.Pos || a.place() < 0 {
+		return
+	}
+	began := time.Now()
+	end, err := a.barrier(a.shard)
+	if err == nil && end > a.store.Durable() { // Only durable batches are uploaded.
+		_, err = a.store.Sync()
+	}
+	if err == nil {
+		a.savedEnds = append(a.savedEnds, logEnd{end, began})
+	}
+}
+
+// savedBefore returns the catalog's SavedBefore once some of the pending batches have been uploaded, or 0.
+func (a *archiver) savedBefore(all, uploaded []pending) int64 {
+	through := a.listedTo
+	for i, p := range all {
+		if i == len(uploaded) || uploaded[i].firstPos != p.firstPos {
+			through = p.firstPos - 1
+			break
+		}
+	}
+	for _, end := range slices.Backward(a.savedEnds) {
+		if end.pos <= through {
+			return end.at.UnixNano()
+		}
+	}
+	return 0
+}
+
 func (a *archiver) waitingSince() time.Time {
 	for len(a.ends) > 1 && a.ends[0].pos <= a.progress.Pos {
 		a.ends = a.ends[1:]
@@ -111,6 +152,7 @@ func (a *archiver) findPending(ctx context.Context, snap *store.Snapshot) (list 
 	if err != nil {
 		return nil, false, err
 	}
+	a.listedTo = upTo
 	wanted := map[line.BatchRef]*pending{}
 	for _, e := range entries {
 		if e.Masked { // The copy that replaced it stands in its place, so that a flush up to here waits for that.
@@ -129,6 +171,7 @@ func (a *archiver) findPending(ctx context.Context, snap *store.Snapshot) (list 
 	before := a.progress
 	for _, e := range entries {
 		if p := wanted[e.BatchRef]; p != nil {
+			p.firstPos = e.Pos
 			list = append(list, *p)
 			delete(wanted, e.BatchRef)
 		} else if len(list) == 0 {

@@ -90,7 +90,7 @@ func (n *Node) follow(ctx context.Context, m *host.Assignment) {
 		a := newArchiver(n.Host, n.objects, replica.Shard, replica.Store, filepath.Join(n.Dir, "archived", fmt.Sprint(replica.Shard)))
 		a.logger, a.proven = n.Log, func() bool { return replica.Report().Proven }
 		ctx, stop := context.WithCancel(ctx)
-		a.replica = replica
+		a.replica, a.barrier = replica, n.Barrier
 		a.openReader(ctx, n.Cache)
 		n.archivers[replica.Shard] = running{a, stop}
 		go a.run(ctx)
@@ -134,6 +134,7 @@ func (n *Node) Report() (report msg.Archiving) {
 		status := n.archivers[shard].current()
 		archived := msg.Archived{Shard: shard, Lines: uint64(status.Lines), Bytes: uint64(status.Bytes), Disputed: status.Disputed}
 		archived.Cold, archived.ColdLines, archived.LostLines = n.archivers[shard].store.HasCold(), status.ColdLines, uint64(status.LostLines)
+		archived.GapFrom, archived.GapUntil = status.Gap.From, status.Gap.Until
 		if !status.WaitingSince.IsZero() {
 			archived.LagSeconds = uint64(time.Since(status.WaitingSince) / time.Second)
 		}

@@ -36,7 +36,7 @@ func (a *archiver) recover(ctx context.Context) (worked bool, err error) {
 	if err := a.log.Follow(ctx); err != nil { // The pass may have read the catalog before the loss.
 		return false, err
 	}
-	if err := a.log.Fence(ctx); err != nil {
+	if err := a.log.BeginRecovery(ctx, recovery.Before); err != nil {
 		return false, err
 	}
 	isOld := func(share catalog.Share) bool { return share.MinArrival < recovery.Before }
@@ -64,6 +64,9 @@ func (a *archiver) recover(ctx context.Context) (worked bool, err error) {
 			return false, err
 		}
 	}
+	a.mu.Lock()
+	a.status.Gap = a.log.Gap // So control hears of both at once.
+	a.mu.Unlock()
 	a.replica.Recovered(recovery)
 	if time.Since(time.Unix(0, recovery.Before)) < warmPeriod {
 		go a.reader.Warm(newest(recovered))

@@ -85,7 +85,7 @@ func readDeletion(ctx context.Context, store objstore.Store, id deletion.ID) (r 
 func (h *Inheritance) Owner() string { return h.charter.Cluster }
 
 // Take makes the archive a cluster's. It fails if the charter has changed since Inspect, and is safe to repeat after a new Inspect.
-// The former owner begins no commit afterwards. Each shard's replicas then stop any that is under way, with catalog.Log.Fence.
+// The former owner begins no commit afterwards. Each shard's replicas then stop any that is under way, with catalog.Log.BeginRecovery.
 func (h *Inheritance) Take(ctx context.Context, cluster string) error {
 	c := h.charter
 	if c.Cluster == cluster {

@@ -30,19 +30,20 @@ type class struct {
 }
 
 func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
+	a.noteSavedEnd()
 	snap, err := a.store.Snapshot()
 	if err != nil {
 		return false, err
 	}
 	defer snap.Release()
-	list, more, err := a.findPending(ctx, snap)
+	all, more, err := a.findPending(ctx, snap)
 	if err != nil {
 		return false, err
 	}
 	if !more {
-		a.countColdLines(list)
+		a.countColdLines(all)
 	}
-	list, full := a.firstSegment(list)
+	list, full := a.firstSegment(all)
 	if len(list) == 0 || !full && !more && !a.flushing(a.progress.Pos+1) && time.Since(a.waitingSince()) < a.hurried(uploadAfter) {
 		delete(a.dueSince, "upload")
 		return more, nil
@@ -58,7 +59,7 @@ func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	change := catalog.Change{Mask: map[string][]line.Pos{}}
+	change := catalog.Change{Mask: map[string][]line.Pos{}, SavedBefore: a.savedBefore(all, list[:taken])}
 	for _, p := range list[:taken] {
 		if p.older != "" {
 			change.Mask[p.older] = append(change.Mask[p.older], p.olderPos)

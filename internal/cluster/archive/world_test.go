@@ -118,6 +118,8 @@ func (r *testReplica) start() {
 	r.running = running{newArchiver(r, objects, 0, r.store, filepath.Join(r.dir, "progress")), stop}
 	r.logger, r.proven = slog.New(slog.DiscardHandler), func() bool { return true }
 	r.replica, r.cache = r, cold.NewCache(r.dir, 40<<10, segment.NewDenseCache(16<<20))
+	own := r.store
+	r.barrier = func(line.ShardID) (line.Pos, error) { return own.End(), nil } // That is right only if every batch is saved to every replica.
 	r.openReader(ctx, r.cache)
 	go r.run(ctx)
 }

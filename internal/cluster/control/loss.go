@@ -139,6 +139,9 @@ func acknowledge(c *controller, d *draft, request api.AdminRequest) (string, err
 		return "No loss or restore is waiting to be acknowledged. Nothing was changed.", nil
 	}
 	account := describeDoubts(d.read(), changes)
+	if gap := diagnose.RecoveryGap(d.read(), c.roster.heard(nil)); gap != "" {
+		account += gap + "\n"
+	}
 	if !request.Confirm {
 		return "", unconfirmed("%sAcknowledging makes answers complete without those lines", account)
 	}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
@@ -74,7 +76,9 @@ func (c *controller) takeOver(request api.AdminRequest) (string, error) {
 		return "", err
 	}
 	c.awaitRecovery(ctx)
-	return fmt.Sprintf("Took over %s. %s.", what, doubt), nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return strings.TrimSpace(fmt.Sprintf("Took over %s. %s. %s", what, doubt, diagnose.RecoveryGap(c.current, c.roster.heard(nil)))), nil
 }
 
 func (c *controller) mayTakeOver(ctx context.Context, m *shardmap.Map, inheritance *archive.Inheritance) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -66,6 +67,9 @@ func (d *description) describeArchive() {
 	if recovering != nil {
 		warn("", "%s: recovering from the archive, and answering no search of those shards meanwhile.", Subject("node", recovering))
 	}
+	if gap := RecoveryGap(d.Map, d.Heard); gap != "" {
+		d.out.Problems = append(d.out.Problems, api.Problem{Severity: Notice, Message: gap, Action: "Have the senders that can retry send that stretch again."})
+	}
 	if lag := lagOf(status); lag > maxArchiveLag {
 		warn("", "The archive is %v behind.", lag)
 	}
@@ -86,6 +90,30 @@ func LostColdLines(heard []*msg.Heartbeat) (shards []line.ShardID, lines uint64)
 		}
 	}
 	return slices.Sorted(maps.Keys(byShard)), lines
+}
+
+// RecoveryGap says when the lines were saved that the shards which are in doubt lost at their latest recoveries. It returns "" if none can tell.
+func RecoveryGap(m *shardmap.Map, heard []*msg.Heartbeat) string {
+	began := map[line.ShardID]int64{}
+	for _, beat := range heard {
+		for _, s := range beat.Archiving.Shards {
+			if int(s.Shard) < len(m.Shards) && s.GapUntil == m.Shards[s.Shard].RecoverBefore {
+				began[s.Shard] = s.GapFrom
+			}
+		}
+	}
+	var shards []string
+	from, until := int64(math.MaxInt64), int64(0)
+	for _, s := range m.Shards {
+		if s.InDoubt() && s.LastDoubt().Reason == shardmap.RecoveryReason && began[s.ID] != 0 {
+			from, until, shards = min(from, began[s.ID]), max(until, s.RecoverBefore), append(shards, fmt.Sprint(s.ID))
+		}
+	}
+	if shards == nil {
+		return ""
+	}
+	return fmt.Sprintf("The latest recovery of %s can lack only lines that were saved from %s to %s.",
+		Subject("shard", shards), timeOf(from).UTC().Format(time.RFC3339), timeOf(until).UTC().Format(time.RFC3339))
 }
 
 func lagOf(a *api.ArchiveStatus) time.Duration { return time.Duration(a.LagSeconds) * time.Second }

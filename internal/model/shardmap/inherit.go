@@ -12,7 +12,7 @@ import (
 
 // RecoveryReason is the Reason of the doubt about a shard that has come back from the archive.
 const RecoveryReason = "recovered from the archive, which lacks the lines that had yet to be uploaded: " +
-	"those of the last 15 minutes or so, and none from before the last flush"
+	"usually those of the last 15 minutes at most, and none from before the last flush"
 
 // LostSegmentsReason is the Reason of the doubt about a shard whose lost cold segments an operator has given up.
 const LostSegmentsReason = "an operator gave up the cold segments that the archive had lost"

@@ -54,6 +54,8 @@ type Archived struct {
 	ColdLines []Holding
 	// LostLines are in the cold segments that the replica has found missing or damaged.
 	LostLines uint64
+	// GapFrom and GapUntil are as in catalog.Gap.
+	GapFrom, GapUntil int64
 }
 
 // Walk implements pb.Walker.
@@ -66,4 +68,6 @@ func (a *Archived) Walk(c *pb.Codec) {
 	pb.Bool(c, 10, &a.Cold)
 	pb.Structs(c, 11, &a.ColdLines)
 	pb.Uint(c, 12, &a.LostLines)
+	pb.Int(c, 13, &a.GapFrom)
+	pb.Int(c, 14, &a.GapUntil)
 }

@@ -136,6 +136,14 @@ func (a *archived) awaitHotLines(lines int) {
 	})
 }
 
+// expectGap requires each shard that has uploaded anything to tell what its recovery may lack.
+func (a *archived) expectGap() {
+	a.t.Helper()
+	uploaders, err := filepath.Glob(filepath.Join(a.dir, "shards/*/segments"))
+	a.must(err)
+	a.expect(1, fmt.Sprintf("The latest recovery of %d shards", len(uploaders)), "admin", "acknowledge")
+}
+
 func TestColdLinesAreReadOnce(t *testing.T) {
 	a := startArchived(t, clustertest.Options{}, "{default: {retention: 400d, hot: 2s}, other: {retention: 1d}}")
 	a.apply(1, "durable: true", fmt.Sprintf("archive: {url: %q}", a.location()))
@@ -312,6 +320,7 @@ func TestANewClusterTakesOverAnArchive(t *testing.T) {
 			if _, summary, err := a.search("1h"); err != nil || summary.Status != api.Partial {
 				t.Fatalf("before the loss is acknowledged, got %+v, %v", summary, err)
 			}
+			a.expectGap()
 			a.expect(0, "yet to be uploaded", "admin", "acknowledge", "--yes")
 			for n := firstOfLoad; n < flushed; n++ {
 				a.want = append(a.want, n)
@@ -354,6 +363,7 @@ func TestAShardThatLostAllReplicasComesBack(t *testing.T) {
 		got, summary, err := a.search("1h")
 		return err == nil && summary.Status == api.Partial && slices.Equal(got, a.want)
 	})
+	a.expectGap()
 	a.expect(0, "yet to be uploaded", "admin", "acknowledge", "--yes")
 	a.check()
 }

@@ -102,6 +102,16 @@ type State struct {
 	Erased []deletion.ID `json:"erased,omitempty"`
 	// Losses counts the changes that had Lost. After each, the catalog may lack any batch that it had before.
 	Losses uint64 `json:"losses,omitempty"`
+	// SavedBefore, unless 0, is a time before which no line was saved that is still to be uploaded.
+	SavedBefore int64 `json:"saved_before,omitempty"`
+	// Gap is that of the latest recovery.
+	Gap Gap `json:"gap,omitzero"`
+}
+
+// Gap is when the lines were saved that a recovery may lack, in Unix nanoseconds. From is 0 if it is not known.
+type Gap struct {
+	From  int64 `json:"from"`
+	Until int64 `json:"until"`
 }
 
 // Change is what one commit does.
@@ -117,6 +127,9 @@ type Change struct {
 	// RemoveIndexes may name the reservation too.
 	RemoveIndexes []string    `json:"remove_indexes,omitempty"`
 	Reserve       Reservation `json:"reserve,omitzero"`
+	SavedBefore   int64       `json:"saved_before,omitempty"`
+	// Recovered, unless 0, is the time of a recovery that begins.
+	Recovered int64 `json:"recovered,omitempty"`
 	// Cold or Vote, if it is set, is all that the change does.
 	Cold []string `json:"cold,omitempty"`
 	Vote *Vote    `json:"vote,omitempty"`
@@ -131,8 +144,13 @@ type Vote struct {
 
 func (s *State) after(owner uint64, c Change) *State {
 	next := &State{Version: s.Version + 1, Edition: s.Edition, Owner: owner, Erased: slices.Concat(s.Erased, c.Erased), Losses: s.Losses}
+	next.SavedBefore, next.Gap = max(s.SavedBefore, c.SavedBefore), s.Gap
 	if c.Lost {
 		next.Losses++
+		next.SavedBefore = 0
+	}
+	if c.Recovered != 0 {
+		next.Gap = Gap{min(s.SavedBefore, c.Recovered), c.Recovered}
 	}
 	if c.Cold == nil && c.Vote == nil {
 		next.Edition++

@@ -143,12 +143,12 @@ func (l *Log) Commit(ctx context.Context, change Change) error {
 	return nil
 }
 
-// Fence makes sure that no earlier owner can commit again.
-func (l *Log) Fence(ctx context.Context) error {
-	if l.Owner == l.owner {
+// BeginRecovery makes sure that no earlier owner can commit again, and that the Gap is that of a recovery at some time.
+func (l *Log) BeginRecovery(ctx context.Context, at int64) error {
+	if l.Owner == l.owner && l.Gap.Until >= at {
 		return nil
 	}
-	return l.Commit(ctx, Change{})
+	return l.Commit(ctx, Change{Recovered: at})
 }
 
 // Inherited reports whether a segment's batches were first uploaded by an earlier owner.

@@ -56,6 +56,27 @@ One shard on three nodes, which shared three cores with SeaweedFS. A proxy added
 
 A hot job's CPU is unchanged within the noise. `BenchmarkShard/container` gave 1.44 to 1.47 ms before, 1.03 to 1.46 ms now, and 1.34 to 1.50 ms with a boundary, in three alternating runs.
 
+Three shards were then tried on four cores, with the same store and proxy. The cluster was upgraded by rolling from cluster version 1, and had 400 segments a shard, of 500 lines each.
+
+| work | time | requests | downloaded |
+| --- | --- | --- | --- |
+| a rare ID over 400 days (5 IDs) | 112 to 133 ms | 14 to 18 a shard | 1 MB |
+| erasing a secret from 12 segments, after which no object had its text | 20 s | 1,933 | 22 MB |
+| a wiped node is healthy, with nearly all lines cold | 1.3 s | 59 | 94 kB |
+| every member is killed under load, and a new cluster serves the last hour | 4.5 s | 1,171 | 7.5 MB |
+| reading it all back: each of 643,800 flushed lines once, but for the 13 that were deleted | 3 s | 1,718 | 26 MB |
+
+While the proxy failed, cut or held up one request in ten, nine counts of all 1,200 segments were each partial at their 5 s, and none was empty.
+
+The main job was run 40 times a second on 2M container lines, for 15 s at a time. No answer was wrong.
+
+| archive | p50, ms | p99, ms |
+| --- | --- | --- |
+| none | 5.1, 4.9, 4.7 | 14, 16, 19 |
+| on, and flushed | 5.0, 4.6, 4.9 | 14, 12, 15 |
+| down | 4.7, 4.4, 4.2 | 13, 14, 13 |
+| all of history cold: straight after a recovery, and then again | 8.4, 7.5 | 450, 37 |
+
 A busy shard's 70,000 segments were not tried.
 
 ## What went wrong
@@ -114,3 +135,6 @@ Only a write that waited for the store could tell them apart. So answers about l
 
 Cold lines never return to the nodes, even if `hot` is raised. A replaced node copies its hot lines before it answers, while its peers answer for it.
 It could raise its boundary over them instead, but listings would carry that to its peers, and hot searches would then wait for the store.
+
+One history of `TestHandOver` in some 2,100 ended with a replica that still had a batch which was due to leave. No answer was wrong, and the seed passed 18 more times.
+The guess is a segment that could not be checked, for holding the only copy of a resend that was dated ahead. Such a failure now logs the catalog.

@@ -78,6 +78,24 @@ func (d *description) describeArchive() {
 	}
 }
 
+// coldLines returns about how many each dataset has. For each shard it takes the mean of the replicas' counts.
+func coldLines(heard []*msg.Heartbeat) map[line.Dataset]float64 {
+	byShard, lines := map[line.ShardID][]msg.Archived{}, map[line.Dataset]float64{}
+	for _, beat := range heard {
+		for _, s := range beat.Archiving.Shards {
+			byShard[s.Shard] = append(byShard[s.Shard], s)
+		}
+	}
+	for _, replicas := range byShard {
+		for _, replica := range replicas {
+			for _, h := range replica.ColdLines {
+				lines[h.Dataset] += float64(h.Lines) / float64(len(replicas))
+			}
+		}
+	}
+	return lines
+}
+
 // LostColdLines returns the shards whose replicas have found cold segments missing or damaged, and about how many lines those had.
 func LostColdLines(heard []*msg.Heartbeat) (shards []line.ShardID, lines uint64) {
 	byShard := map[line.ShardID]uint64{}

@@ -15,16 +15,11 @@ import (
 )
 
 func (d *description) describeDatasets() {
-	held, cold, replicas := map[line.Dataset]msg.Holding{}, map[line.Dataset]uint64{}, 0
+	held, cold, replicas := map[line.Dataset]msg.Holding{}, coldLines(d.Heard), 0
 	for _, beat := range d.Heard {
 		replicas += len(beat.Sizes)
 		for _, h := range beat.Holdings {
 			held[h.Dataset] = msg.Holding{Lines: held[h.Dataset].Lines + h.Lines, Bytes: held[h.Dataset].Bytes + h.Bytes}
-		}
-		for _, s := range beat.Archiving.Shards {
-			for _, h := range s.ColdLines {
-				cold[h.Dataset] += h.Lines
-			}
 		}
 	}
 	taken := map[string]msg.Intake{}
@@ -33,11 +28,11 @@ func (d *description) describeDatasets() {
 		taken[i.Dataset] = msg.Intake{LinesPerSecond: sum.LinesPerSecond + i.LinesPerSecond, BytesPerSecond: sum.BytesPerSecond + i.BytesPerSecond, Slowed: sum.Slowed || i.Slowed}
 	}
 	copies := float64(max(replicas, 1)) / float64(max(len(d.Map.Shards), 1))
-	once := func(lines uint64) uint64 { return uint64(math.Round(float64(lines) / copies)) }
 	for name, dataset := range d.Map.Settings.EachDataset {
 		number := line.DatasetNamed(name)
 		status := api.DatasetStatus{
-			Name: name, Horizon: timeOf(d.Map.HorizonOf(number)), Lines: once(held[number].Lines + cold[number]), ColdLines: once(cold[number]), StoredBytes: held[number].Bytes,
+			Name: name, Horizon: timeOf(d.Map.HorizonOf(number)), StoredBytes: held[number].Bytes,
+			Lines: uint64(math.Round(float64(held[number].Lines)/copies + cold[number])), ColdLines: uint64(math.Round(cold[number])),
 			LinesPerSecond: taken[name].LinesPerSecond, BytesPerSecond: taken[name].BytesPerSecond,
 		}
 		if dataset.Retention > 0 {

@@ -25,7 +25,7 @@ The machine's other cores were fully loaded. Cells are the share of jobs that we
 | real: 32,000 lines of Loghub's samples, which flatters it | 100%, 156, 1.1 | 100%, 27 |
 
 At 1,200 container jobs a second, one step completed all, and one under `perf` 60%. An earlier step at 1,000, which shared the nodes' cores with other programs, completed 70%.
-Nodes peaked at 697 to 871 MiB. Of the plain, untidy and real runs, 7,160 answers were checked, without substrings or expressions, and none was wrong.
+Nodes peaked at 697 to 871 MiB. Of these runs and the earlier ones on container lines, 20,232 answers were checked, without substrings or expressions, and none was wrong.
 These builds also had that hour's changes to matching and barriers, and were not run by turns with an older one.
 
 ## What each change gained

@@ -112,6 +112,35 @@ func TestEachSendersMessagesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+func TestMessagesOfAFewTLSRecordsOutlastAFullSocket(t *testing.T) {
+	const messages = 150
+	text := func(id uint64) string { return strings.Repeat(string(rune('a'+id%26)), int(15<<10+id*800)) }
+	security, release, whole := newSecurity(t), make(chan struct{}), make(chan bool, messages)
+	addr, _ := serve(t, "127.0.0.1:0", security, handler{handle: func(_ *wire.Conn, id uint64, m msg.Message) {
+		<-release
+		whole <- m.(*msg.Error).Text == text(id)
+	}})
+	link := dial(t, addr, wire.PoolConfig{Security: security, Lane: wire.Search, Timeout: time.Minute})
+	awaitUp(t, link)
+	conn := link.Conn()
+	for id := range uint64(messages) {
+		if err := conn.SendNow(id, &msg.Error{Text: text(id)}); err != nil {
+			t.Error(err)
+		}
+	}
+	close(release)
+	for id := range messages {
+		select {
+		case ok := <-whole:
+			if !ok {
+				t.Fatalf("message %d has changed", id)
+			}
+		case <-conn.Done():
+			t.Fatalf("the connection ended before message %d", id)
+		}
+	}
+}
+
 func TestALinkRedialsAfterItsServerReturns(t *testing.T) {
 	// Any outgoing connection could take an ephemeral port while the server is away.
 	addr, stop := serve(t, clustertest.Address(clustertest.Ports(t, 1)), wire.Security{}, echo)

@@ -33,6 +33,7 @@ var (
 	daysLength = flag.Duration("days-length", 6*time.Hour, "how much the replica holds, and a long job covers")
 	daysDisk   = flag.String("days-disk", "", "a file of several GB; with it, long jobs are cold")
 	daysAbsent = flag.Duration("days-ahead", 0, "draw queries from lines that are so much later, whose IDs the replica lacks")
+	daysDense  = flag.String("days-dense", "dense", "ends the names of the dense copies, which are kept for later runs")
 	daysJobs   = flag.Int("days-jobs", 10, "the jobs of each kind")
 	daysFor    = flag.Duration("days-for", 20*time.Second, "the length of a mix")
 	daysShare  = flag.Float64("days-share", 0.2, "the share of long jobs in a mix")
@@ -138,9 +139,11 @@ func (s *daysShard) page(b *testing.B, text string, end time.Time, length, budge
 		for i, reply := range replies.Parts {
 			switch reply := reply.(type) {
 			case *msg.Counts:
-				s.answers.Add(xxh3.HashString(fmt.Sprint(reply.Total, reply.Packed)))
+				s.answers.Add(xxh3.HashString(fmt.Sprintf("%d %x", reply.Total, reply.Packed)))
 				must(b, reply.Table.Rows(new([]msg.Cell), func(value []byte, _ bool, cells []msg.Cell) {
-					s.answers.Add(xxh3.Hash(value) * xxh3.HashString(fmt.Sprint(cells)))
+					for _, c := range cells {
+						s.answers.Add(xxh3.HashSeed(value, uint64(c.Step)) * c.Count)
+					}
 				}))
 				if reply.MaxUndercount > 0 {
 					next = append(next, askAgain(b, parts[i].(*msg.Count), reply))

@@ -138,7 +138,7 @@ func (m *manifest) Walk(c *pb.Codec) {
 }
 
 func denseCopy(b *testing.B, original string) string {
-	path := strings.TrimSuffix(original, "seg") + "dense"
+	path := strings.TrimSuffix(original, "seg") + *daysDense
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	maxNewPlans, maxNewBytes           = 32, 64 << 20
 	maxRepeatedPlans, maxRepeatedBytes = 192, 64 << 20
+	// maxIdleNewBytes leaves the rest to searches that are under way. One over a day may need half.
+	maxIdleNewBytes = maxNewBytes / 4
 	// For searchLasts, a plan is dropped only to save bytes. On a busy node, hundreds
 	// of searches may begin between two parts of a costly one, which would then match all over again.
 	searchLasts = time.Second
@@ -111,14 +113,15 @@ func (c *planCache) use(p *cachedPlan, search uint64, repeated bool) {
 	}
 	p.place = p.kind.PushBack(p)
 	p.ChargeTo(&p.kind.bytes)
-	c.trim(&c.fresh, maxNewPlans, maxNewBytes, p.used)
-	c.trim(&c.repeated, maxRepeatedPlans, maxRepeatedBytes, p.used)
+	c.trim(&c.fresh, maxNewPlans, maxIdleNewBytes, maxNewBytes, p.used)
+	c.trim(&c.repeated, maxRepeatedPlans, maxRepeatedBytes, maxRepeatedBytes, p.used)
 }
 
-func (c *planCache) trim(kind *planKind, maxPlans int, maxBytes int64, now time.Time) {
+func (c *planCache) trim(kind *planKind, maxPlans int, maxIdleBytes, maxBytes int64, now time.Time) {
 	for kind.Len() > 0 {
 		p := kind.Front().Value.(*cachedPlan)
-		if kind.bytes.Load() <= maxBytes && (kind.Len() <= maxPlans || now.Sub(p.used) < searchLasts) {
+		bytes := kind.bytes.Load()
+		if bytes <= maxIdleBytes && kind.Len() <= maxPlans || bytes <= maxBytes && now.Sub(p.used) < searchLasts {
 			return
 		}
 		kind.Remove(p.place)

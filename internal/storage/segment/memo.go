@@ -23,6 +23,25 @@ type memo struct {
 // maxMemoBytes holds an hour or two of a busy shard if most lines match, and a day if few do.
 const maxMemoBytes, memoEntryBytes = 3 << 20, 320
 
+// A search goes through its tables once for each of its parts, so a memo that is too small for them all saves nothing.
+// While the memos of an account take under roomyAccountBytes together, one may therefore have a day of any query.
+const maxLongMemoBytes, roomyAccountBytes = 32 << 20, 48 << 20
+
+func (m *memo) isOverfull() bool {
+	if m.account != nil && m.account.Load() <= roomyAccountBytes {
+		return m.bytes.Load() > maxLongMemoBytes
+	}
+	return m.bytes.Load() > maxMemoBytes
+}
+
+// grow notes a change in the memo's size. The caller holds mu.
+func (m *memo) grow(bytes int64) {
+	m.bytes.Add(bytes)
+	if m.account != nil {
+		m.account.Add(bytes)
+	}
+}
+
 type memoEntry struct {
 	findings
 	used uint64
@@ -138,7 +157,7 @@ func (m *memo) putLines(id table.ID, lines *rememberedLines) {
 
 // change edits a table's entry, which may be new, and keeps the memo within its bound. The caller holds mu.
 func (m *memo) change(id table.ID, edit func(*memoEntry)) {
-	before := m.bytes.Load()
+	var before int64
 	if m.tables == nil {
 		m.tables = map[table.ID]*memoEntry{}
 	}
@@ -147,17 +166,14 @@ func (m *memo) change(id table.ID, edit func(*memoEntry)) {
 		e = new(memoEntry)
 		m.tables[id] = e
 	} else {
-		m.bytes.Add(-e.bytes())
+		before = e.bytes()
 	}
 	edit(e)
 	m.clock++
 	e.used = m.clock
-	m.bytes.Add(e.bytes())
-	for m.bytes.Load() > maxMemoBytes && len(m.tables) > 1 {
+	m.grow(e.bytes() - before)
+	for m.isOverfull() && len(m.tables) > 1 {
 		m.dropOlderHalf()
-	}
-	if m.account != nil {
-		m.account.Add(m.bytes.Load() - before)
 	}
 }
 
@@ -169,7 +185,7 @@ func (m *memo) dropOlderHalf() {
 	}
 	for id, e := range m.tables {
 		if e.used <= oldest+(m.clock-oldest)/2 {
-			m.bytes.Add(-e.bytes())
+			m.grow(-e.bytes())
 			delete(m.tables, id)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -92,6 +93,23 @@ func TestTheMemoKeepsWhatWasUsedLast(t *testing.T) {
 		_, hasLast := m.get(id)
 		if !hasFirst || !hasLast || m.bytes.Load() > maxMemoBytes {
 			t.Fatalf("after %d tables the memo has %d bytes; the first table: %v; the last: %v", id+1, m.bytes.Load(), hasFirst, hasLast)
+		}
+	}
+}
+
+func TestAMemoHoldsADayWhileItsAccountHasRoom(t *testing.T) {
+	const tablesInADay = 220
+	var account atomic.Int64
+	rows := rowset.Freeze(slices.Repeat(rowset.Set{0xff}, rowset.Words(MaxLines)))
+	var sum int64
+	for i := range int64(10) {
+		m := memo{account: &account}
+		for id := range table.ID(tablesInADay) {
+			m.put(id, findings{exact: matches{Frozen: rows}})
+		}
+		sum += m.bytes.Load()
+		if i == 0 && len(m.tables) < tablesInADay || sum != account.Load() || sum > roomyAccountBytes+i*maxMemoBytes {
+			t.Fatalf("memo %d has %d tables, and all have %d bytes, which count as %d", i, len(m.tables), sum, account.Load())
 		}
 	}
 }

@@ -18,6 +18,7 @@ type NameCache struct {
 	mu sync.Mutex
 	// lists has the most recently used first.
 	lists []*nameList
+	runs  runNames
 }
 
 // maxNameLists, of up to twice nameset.MaxBytes each, serve so many different ranges at once.
@@ -90,20 +91,10 @@ func (c *NameCache) Fields(u Union, from, to int64, visible Visible, pause query
 	if len(sealed) == 0 {
 		return u.Fields(from, to, visible, pause, names)
 	}
-	// Another range with this key may reach further into the half minutes at its ends.
-	widely := func(indexes []int, names *nameset.Set) Counter {
-		return u.part(indexes).Fields(key.span.First, max(key.span.Last, key.span.Last+1), visible, pause, names)
-	}
 	own, found := names.Blank(), c.get(&key)
 	if found == nil {
-		keep := oneStep(func() error {
-			list := &nameList{nameKey: key}
-			list.names, list.truncated = own.List()
-			c.put(list)
-			names.Adopt(list.names, list.truncated)
-			return nil
-		})
-		return &inTurn{widely(sealed, own), keep, widely(others, names)}
+		keep := keepNames(key, own, names, c.put)
+		return &inTurn{c.runs.fields(u.part(sealed), key, pause, own), keep, key.fields(u.part(others), pause, names)}
 	}
 	tables, inMemory := u.snapshotsAt(others)
 	if whole := found.latest.Load(); whole != nil && inMemory && slices.Equal(whole.tables, tables) {
@@ -120,7 +111,23 @@ func (c *NameCache) Fields(u Union, from, to int64, visible Visible, pause query
 		names.Adopt(whole.names, whole.truncated)
 		return nil
 	})
-	return &inTurn{widely(others, own), keep}
+	return &inTurn{key.fields(u.part(others), pause, own), keep}
+}
+
+// fields lists the names in all of the key's span. Another range with this key may reach further into the half minutes at its ends.
+func (k *nameKey) fields(u Union, pause query.Pause, names *nameset.Set) Counter {
+	return u.Fields(k.span.First, max(k.span.Last, k.span.Last+1), k.visible, pause, names)
+}
+
+// keepNames returns the step that gives put the names which have been found, and adds those to all.
+func keepNames(key nameKey, found, all *nameset.Set, put func(*nameList)) oneStep {
+	return func() error {
+		list := &nameList{nameKey: key}
+		list.names, list.truncated = found.List()
+		put(list)
+		all.Adopt(list.names, list.truncated)
+		return nil
+	}
 }
 
 // snapshotsAt names the sources with these indexes, if they are all memory tables.

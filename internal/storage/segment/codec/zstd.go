@@ -25,16 +25,18 @@ func Decompress(dst, frame []byte) ([]byte, error) { return zstdDecoder.DecodeAl
 type Compressor func(dst, src []byte) []byte
 
 // CompressText suits text. CompressNumbers is quicker, and suits bytes that have few repeats but are not evenly spread.
+// CompressRepeats leaves all but repeats as they are, which is two to ten times as quick to decompress.
 var (
-	CompressText    = newCompressor(zstd.SpeedDefault)
-	CompressNumbers = newCompressor(zstd.SpeedFastest)
+	CompressText    = newCompressor(zstd.SpeedDefault, zstd.WithAllLitEntropyCompression(true))
+	CompressNumbers = newCompressor(zstd.SpeedFastest, zstd.WithAllLitEntropyCompression(true))
+	CompressRepeats = newCompressor(zstd.SpeedFastest, zstd.WithNoEntropyCompression(true))
 )
 
-func newCompressor(level zstd.EncoderLevel) Compressor {
+func newCompressor(level zstd.EncoderLevel, literals zstd.EOption) Compressor {
 	const windowBytes = 1 << 20
 	encoders := sync.Pool{New: func() any {
 		return valid(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(windowBytes), zstd.WithAllLitEntropyCompression(true)))
+			zstd.WithWindowSize(windowBytes), literals))
 	}}
 	return func(dst, src []byte) []byte {
 		encoder := encoders.Get().(*zstd.Encoder)

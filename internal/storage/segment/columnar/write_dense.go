@@ -26,9 +26,20 @@ func (s *Segment) WriteDense(w io.Writer, pause query.Pause) (err error) {
 	file.Meter = newMeter(out, pause)
 	texts := s.texts.Open(&file)
 	defer texts.Close()
-	dense.frames = out.WriteFrames(&file, append(texts.BlockRanges(), s.ids.Range()))
+	dense.frames = out.WriteFrames(&file, append(texts.BlockRanges(), s.ids.Range()), s.busyRanges())
 	out.Follow(dense.frames)
 	dense.texts = texts.WriteDense(out)
 	dense.ids = s.ids.Copy(out, &file)
 	return dense.finish(out, w)
+}
+
+// busyRanges returns the arrays that nearly every count reads, whatever its query. See journal/days.md.
+func (d *directory) busyRanges() []page.Range {
+	busy := []page.Range{d.intervalOf.Range(), d.streams.Range(), d.streamRows.Range()}
+	for i := range d.columns {
+		if col := &d.columns[i]; col.byStream {
+			busy = append(busy, col.codes.entries.Range(), col.codes.present.Range())
+		}
+	}
+	return busy
 }

@@ -38,6 +38,11 @@ func (a *Array) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &a.Headers)
 }
 
+// Range returns where the Array lies.
+func (a Array) Range() page.Range {
+	return page.Range{From: a.Lanes, To: a.Headers + int64((a.Len+blockValues-1)/blockValues)*headerBytes}
+}
+
 // Write stores a list of integers.
 func Write[T uint32 | uint64](w *page.Writer, values []T) Array {
 	return WriteEach(w, len(values), func(from int, block []uint64) {

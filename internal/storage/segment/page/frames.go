@@ -103,14 +103,15 @@ func (f *File) unpack(room, frame []byte) {
 // Range is the bytes with From <= offset < To.
 type Range struct{ From, To int64 }
 
-// WriteFrames starts a file with the bytes of another, which has no frames itself. It leaves out the
-// ranges, which it sorts. Offsets in the new file are those of the Writer plus the result's Bytes.
-func (w *Writer) WriteFrames(from *File, omitted []Range) Frames {
+// WriteFrames starts a file with the bytes of another, which has no frames itself. It leaves out the omitted ranges,
+// which it sorts, and compresses no frame that is mostly in busy ones. Offsets in the new file are those of the Writer plus the result's Bytes.
+func (w *Writer) WriteFrames(from *File, omitted, busy []Range) Frames {
 	slices.SortFunc(omitted, func(a, b Range) int { return cmp.Compare(a.From, b.From) })
 	source := from.Window()
 	defer source.Close()
 	var frames Frames
-	var starts, compressed []byte
+	var starts []byte
+	room := make([]byte, 0, 3*FrameBytes)
 	var plain [FrameBytes]byte
 	for offset := int64(0); offset < from.Bytes(); offset += FrameBytes {
 		starts = binary.LittleEndian.AppendUint32(starts, uint32(w.Offset()))
@@ -126,18 +127,35 @@ func (w *Writer) WriteFrames(from *File, omitted []Range) Frames {
 		for i := 0; i < len(omitted) && omitted[i].From < offset+FrameBytes; i++ {
 			clear(plain[max(omitted[i].From-offset, 0):min(omitted[i].To-offset, FrameBytes)])
 		}
-		from.Meter.Spend(FrameBytes / 2)
-		compressed = codec.CompressNumbers(compressed[:0], plain[:])
-		// Unpacking takes several times as long as reading, so it must save a sixteenth.
-		if len(compressed) > FrameBytes-FrameBytes/16 {
+		from.Meter.Spend(FrameBytes)
+		if overlap(busy, Range{offset, offset + FrameBytes}) > FrameBytes/2 {
 			w.Write(plain[:])
 		} else {
-			w.Write(compressed)
+			w.Write(packFrame(plain[:], room))
 		}
 	}
 	starts = binary.LittleEndian.AppendUint32(starts, uint32(w.Offset()))
 	frames.Starts = w.Write(starts)
 	return frames
+}
+
+func overlap(ranges []Range, with Range) (bytes int64) {
+	for _, r := range ranges {
+		bytes += max(min(r.To, with.To)-max(r.From, with.From), 0)
+	}
+	return bytes
+}
+
+// packFrame returns a frame as it is to be stored, which may be in room.
+// Each form takes several times as long to read as the one before, so it must save another sixteenth.
+func packFrame(plain, room []byte) []byte {
+	best := plain
+	for _, compress := range [...]codec.Compressor{codec.CompressRepeats, codec.CompressNumbers} {
+		if packed := compress(room, plain); len(packed) <= len(best)-FrameBytes/16 {
+			best, room = packed, packed[len(packed):]
+		}
+	}
+	return best
 }
 
 // Follow makes the Writer give offsets as a file with these frames has them.

@@ -2,8 +2,11 @@ package page
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 )
 
 func TestCachedFramesAreRightAndSpareTheFile(t *testing.T) {
@@ -11,7 +14,7 @@ func TestCachedFramesAreRightAndSpareTheFile(t *testing.T) {
 	source, random := newTestFile(t, pages, 0), rand.New(rand.NewPCG(1, 2))
 	var stored bytes.Buffer
 	writer := NewWriter(&stored)
-	frames := writer.WriteFrames(&File{Reader: source, Pages: pages}, nil)
+	frames := writer.WriteFrames(&File{Reader: source, Pages: pages}, nil, nil)
 	if err := writer.Close(nil); err != nil {
 		t.Fatal(err)
 	}
@@ -36,5 +39,24 @@ func TestCachedFramesAreRightAndSpareTheFile(t *testing.T) {
 	}
 	if dense.reads > 0 {
 		t.Errorf("the tenth reading of some frames took %d reads", dense.reads)
+	}
+}
+
+func TestAFrameTakesASlowerFormOnlyToSaveRoom(t *testing.T) {
+	random, forms := rand.New(rand.NewPCG(1, 2)), map[string]bool{}
+	for range 500 {
+		plain, values := make([]byte, FrameBytes), 1+random.IntN(256)
+		for i := range min(random.IntN(2*FrameBytes), FrameBytes) {
+			plain[i] = byte(random.IntN(values))
+		}
+		stored, unpacked := packFrame(plain, make([]byte, 0, 3*FrameBytes)), make([]byte, framePages*Size)
+		new(File).unpack(unpacked, stored)
+		if !bytes.HasPrefix(unpacked, plain) || len(stored) > len(codec.CompressNumbers(nil, plain))+FrameBytes/16 {
+			t.Fatalf("a frame of %d values is wrong or too large at %d bytes", values, len(stored))
+		}
+		forms[fmt.Sprint(bytes.Equal(stored, plain), bytes.Equal(stored, codec.CompressRepeats(nil, plain)))] = true
+	}
+	if len(forms) != 3 {
+		t.Errorf("the frames took %d of the three forms", len(forms))
 	}
 }

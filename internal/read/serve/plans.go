@@ -86,6 +86,19 @@ func (c *planCache) find(key planKey, search uint64) *segment.Plan {
 	return p.Plan
 }
 
+// keep notes that a search is still under way, so that its next part finds the plan.
+func (c *planCache) keep(search uint64, now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for place := c.fresh.Back(); place != nil; place = place.Prev() {
+		if p := place.Value.(*cachedPlan); p.search == search {
+			p.used = now
+			c.fresh.MoveToBack(place)
+			return
+		}
+	}
+}
+
 // add returns the plan, or one that another request has added meanwhile.
 func (c *planCache) add(key planKey, search uint64, plan *segment.Plan) *segment.Plan {
 	c.mu.Lock()

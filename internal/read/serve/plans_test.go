@@ -67,3 +67,22 @@ func TestASearchKeepsItsPlanWhileManyOthersBegin(t *testing.T) {
 		}
 	})
 }
+
+func TestALongSearchKeepsItsPlanOnlyWhileItWorks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cache planCache
+		get := func(search uint64) *segment.Plan {
+			plan, _ := cache.get(syntax.MustEncode(fmt.Sprint("a", search)), segment.Only(line.DefaultDataset), search)
+			return plan
+		}
+		working, ended := get(0), get(1)
+		for search := range uint64(10 * maxNewPlans) {
+			time.Sleep(progressEvery)
+			cache.keep(0, time.Now())
+			get(2 + search)
+		}
+		if get(0) != working || get(1) == ended {
+			t.Errorf("the plan was kept for the search that works: %v, and for the one that has ended: %v", get(0) == working, get(1) == ended)
+		}
+	})
+}

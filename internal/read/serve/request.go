@@ -168,6 +168,9 @@ func (r *request) report(now time.Time) {
 	if age >= max(r.reportAt, r.firstReport()) {
 		r.reportAt = age + progressEvery
 		r.hold(&msg.Working{Archive: r.awaitsArchive})
+		if age > progressEvery {
+			r.server.plans.keep(r.id.search, now)
+		}
 	}
 }
 

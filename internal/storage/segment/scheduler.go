@@ -29,7 +29,10 @@ type cachedFile interface {
 }
 
 // onWorker returns a source that tells w, which may be nil, when it waits for the disk.
-func onWorker(s Source, w Worker) Source {
+func onWorker(s Source, w Worker) Source { return Union{}.onWorker(s, w) }
+
+// onWorker also keeps a long search from taking over the cache.
+func (u Union) onWorker(s Source, w Worker) Source {
 	if remote, ok := s.(*Remote); ok {
 		return remote.onWorker(w)
 	}
@@ -41,7 +44,7 @@ func onWorker(s Source, w Worker) Source {
 	if !ok {
 		return s
 	}
-	return source{seg.file.Through(&workerReader{file, w})}
+	return source{seg.file.Through(&workerReader{file, w}, len(u.Sources) >= longSources)}
 }
 
 type workerReader struct {

@@ -103,7 +103,7 @@ func runToEnd(c Counter, small func() bool) bool {
 func (u Union) each(p *Plan, begin func(Source) Counter, prefetch func(Source, Worker) (func(), bool)) Counter {
 	e := &eachSource{Union: u, plan: p, begin: begin, window: 1}
 	e.prefetcher = newPrefetcher(u, func(taken int, w Worker) (func(), bool) {
-		return prefetch(onWorker(u.Sources[len(u.Sources)-1-taken], w), w)
+		return prefetch(u.onWorker(u.Sources[len(u.Sources)-1-taken], w), w)
 	})
 	return e
 }
@@ -142,7 +142,7 @@ func (e *eachSource) step(source int) error {
 			e.finished++
 			return nil
 		}
-		e.current = e.begin(onWorker(e.Sources[source], e.Scheduler))
+		e.current = e.begin(e.onWorker(e.Sources[source], e.Scheduler))
 	}
 	done, err := e.current.Next()
 	if err != nil {

@@ -40,7 +40,7 @@ func (u Union) Scan(p *Plan, r Range, descending bool) Scanner {
 		return s // Most scans end in their first sources, so a helper's work would be wasted.
 	}
 	s.prefetcher = newPrefetcher(u, func(order int, w Worker) (empty, ok bool) {
-		return probe(onWorker(u.Sources[sources[order]], w).Scan(p.Pausing(w.Pause), r, descending))
+		return probe(u.onWorker(u.Sources[sources[order]], w).Scan(p.Pausing(w.Pause), r, descending))
 	})
 	return s
 }
@@ -174,7 +174,7 @@ func (s *unionScanner) step(in *input) (Step, error) {
 		if err != nil || ok && empty || s.plan.foundNothingIn(s.Sources[in.source]) {
 			return Done, err
 		}
-		in.scanner = onWorker(s.Sources[in.source], s.Scheduler).Scan(s.plan, s.keys, s.direction < 0)
+		in.scanner = s.onWorker(s.Sources[in.source], s.Scheduler).Scan(s.plan, s.keys, s.direction < 0)
 		allowHelpers(in.scanner, s.Sources[in.source], s.Scheduler)
 	}
 	in.scanner.Expect(s.expected)

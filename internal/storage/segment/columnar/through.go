@@ -11,16 +11,18 @@ import (
 // Reader returns what the segment was opened on.
 func (s *Segment) Reader() io.ReaderAt { return s.file.Reader }
 
-// Through returns the same table, with cursors that read its file through r.
-func (s *Segment) Through(r io.ReaderAt) table.Table { return through{s, r} }
+// Through returns the same table, with cursors that read its file through r. passing is as in page.File.
+func (s *Segment) Through(r io.ReaderAt, passing bool) table.Table { return through{s, r, passing} }
 
 type through struct {
 	*Segment
-	reader io.ReaderAt
+	reader  io.ReaderAt
+	passing bool
 }
 
 func (t through) Open(sets *rowset.Arena, meter *query.Meter) table.Cursor {
 	c := t.Segment.Open(sets, meter)
-	c.(*cursor).file.Reader = t.reader
+	file := &c.(*cursor).file
+	file.Reader, file.Passing = t.reader, t.passing
 	return c
 }

@@ -144,6 +144,7 @@ type cacheShard struct {
 // NewCache returns a cache of up to about so many bytes.
 func NewCache(bytes int) *Cache {
 	c := new(Cache)
+	c.clock.Store(passingLag)
 	for i := range c.shards {
 		c.shards[i].room, c.shards[i].byKey = bytes/cacheShards, map[key]*item{}
 	}
@@ -215,7 +216,7 @@ func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found 
 	defer s.mu.Unlock()
 	found = s.byKey[k]
 	if found != nil {
-		found.used.Store(now)
+		found.used.Store(max(now, found.used.Load()))
 		found.link(slot)
 		if found.derived != nil {
 			found.shortcut = c.shortcutFor(k)

@@ -80,16 +80,17 @@ func (f *File) seekIndex() {
 
 // find returns the bytes of some pages, of which the file has size, or nil.
 func (f *File) find(k key, size int, slot *slot, when When) []byte {
+	now := f.timeOfLargeUse()
 	if slot != nil {
 		if data := slot.data.Load(); data != nil {
-			markUsed(&slot.used, f.now)
+			markUsed(&slot.used, now)
 			return data[:]
 		}
 	}
-	found, admit := f.cache.get(k, size, when, f.now, slot)
+	found, admit := f.cache.get(k, size, when, now, slot)
 	if admit {
 		found = &item{key: k, data: f.read(make([]byte, size), k.first), bytes: size}
-		f.cache.put(found, f.now)
+		f.cache.put(found, now)
 	}
 	if found == nil {
 		return nil
@@ -159,7 +160,11 @@ func DerivedWhen[T any](f *File, kind Kind, number, bytes int, when When, build 
 		return none, false
 	}
 	k := key{f.id, int64(number), -int64(kind)}
-	found, admit := f.cache.getDerived(k, bytes, when, f.now)
+	now := f.now
+	if bytes > smallBytes {
+		now = f.timeOfLargeUse()
+	}
+	found, admit := f.cache.getDerived(k, bytes, when, now)
 	if admit {
 		both := new(struct { // They lie together, to be loaded together.
 			item
@@ -167,7 +172,7 @@ func DerivedWhen[T any](f *File, kind Kind, number, bytes int, when When, build 
 		})
 		found, both.key, both.derived = &both.item, k, &both.thing
 		both.thing, both.bytes = build()
-		f.cache.put(found, f.now)
+		f.cache.put(found, now)
 	}
 	if found == nil {
 		return none, false

@@ -31,6 +31,8 @@ const (
 	// FrameBytes is how many bytes a frame stands for. Larger frames save under 1% more.
 	FrameBytes = framePages * Payload
 	startBytes = 4
+	// So many frames fit a Window's buffer, even if none is compressed.
+	maxFramesAhead = maxAhead / framePages
 )
 
 // Walk encodes or decodes the description of the frames.
@@ -65,11 +67,10 @@ func (f *File) cachedFrames(first, last int64) []byte {
 // readFrames fills room with whole frames from this one on.
 func (f *File) readFrames(room []byte, first int64) []byte {
 	own := File{Reader: f.Reader, Pages: f.Pages, Meter: f.Meter}
-	table, frames := own.Window(), own.Window()
-	defer table.Close()
+	frames := own.Window()
 	defer frames.Close()
 	count := len(room) / (framePages * Size)
-	starts := table.At(f.Frames.Starts+first*startBytes, (count+1)*startBytes)
+	starts := f.startsFrom(&own, first, count+1)
 	startOf := func(i int) int { return int(binary.LittleEndian.Uint32(starts[i*startBytes:])) }
 	stored := frames.At(int64(startOf(0)), startOf(count)-startOf(0))
 	for i := range count {
@@ -81,6 +82,30 @@ func (f *File) readFrames(room []byte, first int64) []byte {
 		stored = stored[size:]
 	}
 	return room[:count*FrameBytes]
+}
+
+// frameStarts is the table of frames from one frame on.
+type frameStarts struct {
+	first int64
+	data  []byte
+}
+
+// startsFrom returns at least so many entries of the table of frames. One page of that
+// covers a megabyte, so keeping the last few spares most reads of a frame their first step.
+func (f *File) startsFrom(own *File, first int64, count int) []byte {
+	const keptParts = 16
+	for _, part := range f.starts {
+		if at := (first - part.first) * startBytes; at >= 0 && at+int64(count*startBytes) <= int64(len(part.data)) {
+			return part.data[at:]
+		}
+	}
+	table := own.Window()
+	defer table.Close()
+	offset := f.Frames.Starts + first*startBytes
+	before := min(first, offset%Payload/startBytes)
+	data := slices.Clone(table.From(offset-before*startBytes, (int(before)+count)*startBytes))
+	f.starts = append(f.starts[max(len(f.starts)+1-keptParts, 0):], frameStarts{first - before, data})
+	return data[before*startBytes:]
 }
 
 // unpack puts a frame's bytes at the start of room. The decoder may also write to the rest.

@@ -20,6 +20,8 @@ type File struct {
 	Frames Frames
 	// Meter, which may be nil, is told of all the work that is done on the file.
 	Meter *query.Meter
+	// Passing says that the work is part of a search over very many files.
+	Passing bool
 
 	// These are set by UseCache. now is the cache's clock when the work began.
 	cache   *Cache
@@ -27,6 +29,8 @@ type File struct {
 	// index has the cached chunks, if it has been sought and found.
 	index       []slot
 	indexSought bool
+	// starts has the parts of the table of frames that have been read.
+	starts []frameStarts
 }
 
 // Bytes returns how many stored bytes the file holds.
@@ -132,7 +136,7 @@ func (w *Window) move(offset int64, n int) []byte {
 		if w.data != nil {
 			break
 		}
-		end = min(max(last+1, min(end, first+maxAhead+2)), framed)
+		end = min(max(last+1, min(end, first+maxFramesAhead*framePages)), framed)
 		frames := (end - first + framePages - 1) / framePages
 		w.data = w.file.readFrames(w.room(int(frames)*framePages*Size), first/framePages)
 	default:

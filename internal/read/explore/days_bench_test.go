@@ -141,6 +141,9 @@ func (s *daysShard) page(b *testing.B, text string, end time.Time, length, budge
 			case *msg.Counts:
 				s.answers.Add(xxh3.HashString(fmt.Sprintf("%d %x", reply.Total, reply.Packed)))
 				must(b, reply.Table.Rows(new([]msg.Cell), func(value []byte, _ bool, cells []msg.Cell) {
+					if reply.MaxUndercount > 0 || parts[i].(*msg.Count).Only != nil {
+						return // Which of some equal values are listed varies.
+					}
 					for _, c := range cells {
 						s.answers.Add(xxh3.HashSeed(value, uint64(c.Step)) * c.Count)
 					}

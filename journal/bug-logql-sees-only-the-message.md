@@ -1,15 +1,14 @@
 # LogQL's line filters see only the message of a JSON line
 
-State: open
+State: fixed
 
 **Found by** comparing answers with what LogQL means for the text that was pushed.
 
 **How it showed.** Push `{"msg":"paid","user":"ann"}`. Then `|= "ann"` finds nothing, and `!= "ann"` keeps the line. `regexp` and `pattern` see only `paid`.
 `json | __error__=""` keeps plain text. Each answer has the status 200.
 
-**Cause.** Ingest stores the message and the other members apart, and does not keep the text. Nothing then tells such a line from plain `paid` with the label `user`.
+**Cause.** Ingest stored the message and the other members apart, and did not keep the text. Nothing then told such a line from plain `paid` with the label `user`.
 
-**What remains.** Only keeping the pushed text would be exact. Matching the fields' values too would also match labels, and still miss `|= "\"user\":\"ann\""`.
-[LogQL on our own plans](logql.md#stages) has the other options. Meanwhile `| user="ann"` finds the line.
+**Fix.** The line keeps [a skeleton of its text](pushed-text.md). In a line without one, a filter sees the message and every field's value.
 
-**Test.** `TestALineFilterSeesEveryMemberOfAJSONLine`, in `internal/read/loki`, is expected to fail.
+**Test.** `TestAPushedLineReadsAndFiltersAsItsText`, in `internal/read/loki`.

@@ -23,14 +23,14 @@ A derived label such as `service_name` becomes an OR over its fields. A matcher 
 Our `json` keeps dots and arrays, rewrites levels, and has no `__error__`. So LogQL has stages of its own, in `query/label*.go`. Its templates are Go's, without loops or calls,
 and each function pays for its text first: `{{range 99999999999}}` would otherwise hold a worker on every node.
 
-**What cannot be the same.** Ingest takes `{"msg":"paid","user":"ann"}` apart, and does not keep the text. Nothing then tells that line from plain `paid` with a label.
+**What cannot be the same.** Ingest takes `{"msg":"paid","user":"ann"}` apart. Unless it came by Loki's protocol, nothing then tells that line from plain `paid` with a label.
 
 | option | outcome |
 | --- | --- |
 | `json` fails on any line that is no JSON | Rejected. `json \| __error__=""` would drop every structured line, with no sign |
 | Guess from the line's fields | Rejected. `{"level":"info","msg":"up"}` and `INFO up` have the same |
-| Keep the text of pushed lines | Not tried. It is the only exact way, and would let `\|=` see members. It stores such lines twice, or changes their messages, and helps no other protocol |
-| **Only a line that starts with a brace can fail** | Chosen. It errs by showing too many lines, and the guide says so |
+| Keep the text of pushed lines | [Chosen](pushed-text.md) for those. It helps no other protocol |
+| **Only a line that starts with a brace can fail** | Chosen for the others. It errs by showing too many lines, and the guide says so |
 
 Nor does a line record which fields were sent as its stream's labels. A setting lists them. With every field in its key, `rate({app="web"}[5m])` would have a series for each line.
 

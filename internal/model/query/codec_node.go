@@ -67,6 +67,8 @@ func (w *wireNode) build(budget *Budget) (*Node, error) {
 		return &Node{Op: op, Children: w.children}, nil
 	case op == OrInName && len(w.children) == 1 && w.children[0].IsLeaf():
 		return NewOrInName(w.children[0]), nil
+	case op == InText && len(w.children) == 1 && w.children[0].Op == Regexp && w.children[0].verbatim && w.children[0].Field == "":
+		return NewInText(w.children[0]), nil
 	case op == Text || op == Prefix || op == Suffix || op == Substring:
 		return spell(NewText(w.field, w.value, op == Text || op == Prefix, op == Text || op == Suffix))
 	case op == Pattern && arePieces(w.pieces):

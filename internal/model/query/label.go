@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
@@ -132,7 +133,7 @@ func (p *Pipeline) renameAsLabels(r *line.Record, names map[string]string) {
 	p.found = p.found[:0]
 	kept := r.Fields[:0]
 	for _, f := range r.Fields {
-		if f.Value == "" {
+		if f.Value == "" || pushed.IsHidden(f.Name) {
 			continue
 		}
 		label, known := names[f.Name]

@@ -62,7 +62,7 @@ func walkPicks(c *codec, picks *[]Pick) {
 
 // JSONLabels makes labels of the members of a message that is a JSON object: all but arrays, or else the Picks.
 //
-// Ingest takes most objects apart, and keeps one member as the message. So a message
+// Ingest takes most objects apart, and keeps one member as the message. So unless the pushed text is known, a message
 // that does not start with a brace is no error, and the line's fields stand for its members.
 type JSONLabels struct {
 	labelParser
@@ -87,12 +87,13 @@ func (s *JSONLabels) walk(c *codec) {
 func (s *JSONLabels) start(p *Pipeline) func(*line.Record) bool {
 	return p.reading(MessageField, func(r *line.Record, text string) {
 		j := scan.NewJSON(text, &p.arena)
-		if j.Peek() != '{' {
+		isObject := j.Peek() == '{'
+		if !isObject && !p.knowsText {
 			s.readStored(p, r)
 			return
 		}
 		j.Raw()
-		if !j.Done() {
+		if !isObject || !j.Done() {
 			p.failLine(r, "JSONParserErr", "the line is not valid JSON")
 			return
 		}

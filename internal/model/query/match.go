@@ -6,10 +6,14 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 )
 
 // Match reports whether the node selects r.
 func (n *Node) Match(r *line.Record) bool { return n.match(r, nil) }
+
+// MatchLine is Match with its work counted, so that it can be paused.
+func (n *Node) MatchLine(r *line.Record, meter *Meter) bool { return n.match(r, meter) }
 
 func (n *Node) match(r *line.Record, meter *Meter) bool {
 	switch n.Op {
@@ -33,7 +37,10 @@ func (n *Node) match(r *line.Record, meter *Meter) bool {
 		return !n.Children[0].match(r, meter)
 	case OrInName:
 		leaf := n.Children[0]
-		return leaf.match(r, meter) || slices.ContainsFunc(r.Fields, func(f line.Field) bool { return leaf.MatchMetered(f.Name, meter) })
+		inName := func(name string) bool { return !pushed.IsHidden(name) && leaf.MatchMetered(name, meter) }
+		return leaf.match(r, meter) || slices.ContainsFunc(r.Fields, func(f line.Field) bool { return inName(f.Name) }) || pushed.HasNullKey(r, inName)
+	case InText:
+		return n.matchInText(r, meter)
 	case OfPattern:
 		meter.Spend(1 + len(r.Message))
 		return n.matchOfPattern(r)
@@ -55,14 +62,17 @@ func (n *Node) namesField() bool { return IsFilterField(n.Field) }
 // Reaches reports whether a leaf can match a value that is stored under this
 // name. errors.code reaches "errors", whose value may be an array of objects.
 func (n *Node) Reaches(stored string) bool {
+	if n.Field == "" {
+		return !pushed.IsHidden(stored)
+	}
 	path, ok := strings.CutPrefix(n.Field, stored)
-	return n.Field == "" || ok && (path == "" || path[0] == '.' && stored != MessageField)
+	return ok && (path == "" || path[0] == '.' && stored != MessageField)
 }
 
 // MatchField reports whether a leaf matches the value v that is stored under
 // this name. meter may be nil.
 func (n *Node) MatchField(stored, v string, meter *Meter) bool {
-	if n.Field == "" || n.Field == stored {
+	if n.Field == "" && !pushed.IsHidden(stored) || n.Field == stored {
 		return n.MatchMetered(v, meter)
 	}
 	if n.verbatim || !n.Reaches(stored) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/template"
 )
 
@@ -32,7 +33,7 @@ func inPlaceOfMessage(fields []line.Field) string {
 			return fields[at].Value
 		}
 	}
-	fields = slices.DeleteFunc(slices.Clone(fields), func(f line.Field) bool { return slices.Contains(sourceFields, f.Name) })
+	fields = slices.DeleteFunc(slices.Clone(fields), func(f line.Field) bool { return slices.Contains(sourceFields, f.Name) || pushed.IsHidden(f.Name) })
 	slices.SortFunc(fields, func(a, b line.Field) int {
 		return cmp.Or(cmp.Compare(strings.Count(a.Name, "."), strings.Count(b.Name, ".")), strings.Compare(a.Name, b.Name), strings.Compare(a.Value, b.Value))
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
@@ -34,6 +35,8 @@ type Pipeline struct {
 	room int
 	// size is that of the current line, before any stage.
 	size int
+	// knowsText says that AsPushed has found the text of the current line.
+	knowsText bool
 	// order is the current line's place, as the sort stages have given it.
 	order []byte
 }
@@ -50,13 +53,24 @@ func (p *Plan) NewPipeline(pause Pause) *Pipeline {
 // Run adds the stages' fields to r, and reports whether every stage keeps the line. The new strings are valid until the next Run.
 func (p *Pipeline) Run(r *line.Record) bool {
 	p.arena.Reset()
-	p.room, p.size, p.order = maxAddedBytes, r.Size(), p.order[:0]
+	p.room, p.size, p.order = maxAddedBytes, shownSize(r), p.order[:0]
 	for _, run := range p.stages {
 		if !run(r) {
 			return false
 		}
 	}
 	return true
+}
+
+// shownSize is r.Size without the hidden fields.
+func shownSize(r *line.Record) int {
+	size := len(r.Message)
+	for _, f := range r.Fields {
+		if !pushed.IsHidden(f.Name) {
+			size += len(f.Name) + len(f.Value)
+		}
+	}
+	return size
 }
 
 // ValueOf returns a record's message, or the value of one of its fields.

@@ -33,6 +33,7 @@ const (
 	OfPattern // pattern("order <#> left <_>"): tests the message's template
 	OrInName  // has one child, a leaf with no field, which it also looks for in the names of fields
 	In        // trace_id:in(level:error | fields trace_id)
+	InText    // has one child, a leaf with no field, which it looks for in the text that was pushed
 )
 
 // Node is an operator over its Children, or a leaf.

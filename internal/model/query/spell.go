@@ -27,6 +27,8 @@ func (n *Node) String() string {
 		return "(" + strings.Join(parts, " OR ") + ")"
 	case Not:
 		return "NOT " + parts[0]
+	case InText:
+		return parts[0]
 	case Text:
 		return field + n.spellText(n.Value)
 	case Prefix:

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -108,14 +109,24 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 	inMessage := m.spans(r.Message, nil)
 	inPairs := spansOfPairs(r, inMessage)
 	found = k.replace(m, &r.Message, inMessage)
+	inKey := pushed.HasNullKey(r, func(key string) bool { return finds(m.expression, key) })
 	for i := range r.Fields {
+		if name := r.Fields[i].Name; name == pushed.SkeletonField || name == pushed.TextField {
+			continue
+		}
 		found = k.replace(m, &r.Fields[i].Value, m.spans(r.Fields[i].Value, inPairs[i])) || found
-		if name := r.Fields[i].Name; k.replace(m, &name, m.spans(name, nil)) {
+		if name := r.Fields[i].Name; name != pushed.TimeField && k.replace(m, &name, m.spans(name, nil)) {
 			r.Fields[i].Name = ""
-			r.Fields[i].Name, found = freeName(r, name), true
+			r.Fields[i].Name, inKey = freeName(r, name), true
 		}
 	}
-	return found
+	// The pushed text may spell a match in a way that the mask would miss. So a copy that may have one is removed.
+	if inKey {
+		r.Fields = pushed.WithoutHidden(r.Fields)
+	} else if found {
+		r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool { return f.Name == pushed.TextField })
+	}
+	return found || inKey
 }
 
 // suspects reports whether any mask finds anything in r.

@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/logql"
 	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -111,7 +112,7 @@ func servePatterns(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(plan.Stages) > 0 {
+	if logql.HasLabels(plan) {
 		return nil, errors.New("patterns takes only a selector, and filters on text")
 	}
 	// A sample's time is in whole seconds, and a trend has only so many steps.
@@ -119,7 +120,7 @@ func servePatterns(r *request) (any, error) {
 	step *= time.Duration(during.to-during.from)/step/(msg.MaxTrendSteps-1) + 1
 	var found api.Patterns
 	form := url.Values{"step": {strconv.Itoa(int(step.Seconds())) + "s"}}
-	_, err = r.ask("patterns", during, form, &found, search.WithPlan(plan, search.Patterns))
+	_, err = r.ask("patterns", during, form, &found, search.WithPlan(&query.Plan{Filter: plan.Filter}, search.Patterns))
 	patterns := []object{}
 	for _, p := range found.Patterns {
 		samples := [][2]int64{}

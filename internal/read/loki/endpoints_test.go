@@ -66,7 +66,7 @@ func TestEachCall(t *testing.T) {
 		`query_range?query={k8s_pod_name="db-0"} | json | json id="req.ids[1]" | line_format "{{.msg}} {{.req_took}} {{.id}}"`: `"slow 2s 5"`,
 		`query_range?query={app="db"} | line_format "a=\"b c\" d==e f=1" | logfmt --strict | keep a, f`:                        `"__error__":"LogfmtParserErr","__error_details__":"the line is not valid logfmt","a":"b c"}`,
 		`query_range?query={app="db"} | line_format "{{repeat 99999999999 .app}}"`:                                             `"TemplateFormatErr"`,
-		`query_range?query={app="db"} | label_format message=app | message="db" | keep message`:                                `{"message":"db"},"values":[["1700000403000000000","slow"]]`,
+		`query_range?query={app="db"} | label_format message=app | message="db" | keep message`:                                `{"message":"db"},"values":[["1700000403000000000","{\"msg\":\"slow\",`,
 		`query_range?query={app="db"} | line_format "" | keep app`:                                                             `{"app":"db"},"values":[["1700000403000000000",""]]`,
 
 		`labels`:                                  `["app","k8s_pod_name","service_name"]`,
@@ -75,7 +75,7 @@ func TestEachCall(t *testing.T) {
 		`label/__stream_shard__/values`:           `"data":[]`,
 		`series?match[]={app=~"w.*"}`:             `[{"app":"web","service_name":"web"}]`,
 		`index/stats?query={app="web"}`:           `{"bytes":12,"chunks":0,"entries":2,"streams":1}`,
-		`index/volume?query={service_name=~".+"}`: `[{"metric":{"service_name":"web"},"value":[1700000460,"12"]},{"metric":{"service_name":"db"},"value":[1700000460,"4"]}]`,
+		`index/volume?query={service_name=~".+"}`: `[{"metric":{"service_name":"db"},"value":[1700000460,"46"]},{"metric":{"service_name":"web"},"value":[1700000460,"12"]}]`,
 		`detected_labels`:                         `{"detectedLabels":[{"cardinality":2,"label":"app"},`,
 		`detected_fields?query={}`:                `{"cardinality":1,"label":"req_took","parsers":null,"type":"duration"}`,
 		`detected_field/trace/values?query={}`:    `"values":["t1","t2"]`,

@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/logql"
 )
 
 // lineReader reads the lines that a plan gave.
@@ -41,7 +42,7 @@ const maxLayouts = 128
 
 func newLineReader(plan *query.Plan) *lineReader {
 	l := &lineReader{layouts: map[string][]slot{}}
-	if len(plan.Stages) == 0 {
+	if !logql.HasLabels(plan) {
 		l.asLabels = (&query.Plan{Stages: []query.LineStage{new(query.AsLabels)}}).NewPipeline(nil)
 	}
 	return l

@@ -34,7 +34,8 @@ func (d dice) entry() entry {
 	word := pick(d, "timeout", "Timeout", "timeouts", "time out", "time\x1b[1mout", "a.b", "aXb", "caf\u00e9", "cafe\u0301")
 	number := pick(d, "3", "12", "12", "-4", "0.5", "150ms", "many")
 	quoted, _ := json.Marshal(word)
-	e.text = pick(d, "saw a "+word+" in "+number, "it took n="+number+" for the "+word, "the pair env=test is in a "+word, fmt.Sprintf(`{"n":%q,"o":{"w":%s}}`, number, quoted), "{"+word)
+	e.text = pick(d, "saw a "+word+" in "+number, "it took n="+number+" for the "+word, "the pair env=test is in a "+word, fmt.Sprintf(`{"n":%q,"o":{"w":%s}}`, number, quoted), "{"+word,
+		fmt.Sprintf(`{"n":%q,"msg":"paid","o":{"w":%s}}`, number, quoted))
 	return e
 }
 
@@ -50,13 +51,13 @@ func stored(e entry) entry {
 
 func members(text string) (labels, bool) {
 	var object struct {
-		N string
-		O struct{ W string }
+		N, Msg string
+		O      struct{ W string }
 	}
 	if json.Unmarshal([]byte(text), &object) != nil {
 		return nil, false
 	}
-	return labels{"n": object.N, "o_w": object.O.W}, true
+	return labels{"n": object.N, "o_w": object.O.W, "msg": object.Msg}, true
 }
 
 func (e *entry) set(name, value string) {
@@ -163,7 +164,7 @@ var changes = map[string]func(*entry){
 		for name, value := range found {
 			e.extract(name, value)
 		}
-		if !ok && strings.HasPrefix(e.text, "{") {
+		if !ok {
 			e.fail("JSONParserErr")
 		}
 	},
@@ -255,6 +256,7 @@ func (s step) apply(pushed []entry) (kept []entry) {
 	for _, e := range pushed {
 		e = stored(e)
 		found, _ := members(e.text)
+		delete(found, "msg")
 		maps.Copy(e.labels, found)
 		if s.run(&e) {
 			kept = append(kept, e)

@@ -7,6 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/logql"
 )
 
 const categorizeLabels = "categorize-labels"
@@ -34,7 +35,7 @@ func (r *request) newStreams(plan *query.Plan) *streams {
 	s := &streams{byLabels: map[string]*stream{}, reader: newLineReader(plan)}
 	switch {
 	case !strings.Contains(r.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeLabels):
-	case len(plan.Stages) > 0: // Grafana then puts a filter on such a label after the stages, where any label can be tested.
+	case logql.HasLabels(plan): // Grafana then puts a filter on such a label after the stages, where any label can be tested.
 		s.category, s.reader.leading = "parsed", r.stream
 	default:
 		s.category, s.reader.leading = "structuredMetadata", r.stream

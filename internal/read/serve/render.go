@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 )
 
 // Renderer writes lines as the JSON that clients get, so that a gateway only
@@ -18,29 +19,36 @@ type Renderer struct {
 	// Neighbouring lines mostly share their minute.
 	minute     int64
 	minuteText []byte
+	shown      []line.Field // scratch space
 }
 
 // Append appends an api.Line and a newline. Invalid UTF-8 becomes U+FFFD.
 func (r *Renderer) Append(dst []byte, shard line.ShardID, dataset string, id line.ID, record *line.Record) []byte {
-	start := len(dst)
+	start, fields := len(dst), record.Fields
+	if pushed.HasHidden(fields) {
+		r.shown = pushed.WithoutHidden(append(r.shown[:0], fields...))
+		fields = r.shown
+	}
 	dst = id.AppendString(append(dst, `{"id":"`...))
 	dst = strconv.AppendUint(append(dst, `","shard":`...), uint64(shard), 10)
 	dst = append(append(dst, `,"dataset":"`...), dataset...) // A name needs no escapes.
 	dst = r.appendTime(append(dst, `","time":"`...), record.Time)
 	dst, messageValid := appendEscaped(append(dst, `","message":"`...), record.Message)
 	dst = append(dst, `","fields":`...)
-	fieldsAt, keyed := len(dst), record.Fields
+	fieldsAt, keyed := len(dst), fields
 	dst, namesValid, valuesValid := appendFields(dst, keyed)
 	if !namesValid {
-		keyed = withKeys(record.Fields)
+		keyed = withKeys(fields)
 		dst, _, _ = appendFields(dst[:fieldsAt], keyed)
 	}
 	if !messageValid || !valuesValid {
 		dst = appendQuoted(dst, record.Message, keyed)
 	}
 	if !namesValid {
-		dst = appendQuotedNames(dst, start, record.Fields, keyed)
+		dst = appendQuotedNames(dst, start, fields, keyed)
 	}
+	clear(r.shown) // A Renderer outlives its lines.
+	r.shown = r.shown[:0]
 	return append(dst, "}\n"...)
 }
 

@@ -1,10 +1,12 @@
 package serve
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/template"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -57,14 +59,15 @@ func (j *sampleJob) take(pattern string, dataset line.Dataset, id line.ID, r *li
 	if len(r.Message) > maxSampleBytes {
 		short.Message = strings.ToValidUTF8(r.Message[:maxSampleBytes], "")
 	}
-	for _, f := range r.Fields {
+	fields := pushed.WithoutHidden(slices.Clone(r.Fields))
+	for _, f := range fields {
 		if size := len(f.Name) + len(f.Value); size <= room {
 			short.Fields, room = append(short.Fields, f), room-size
 		}
 	}
 	j.reply.Samples = append(j.reply.Samples, msg.SampleLine{
 		Pattern: j.patterns.Place(pattern), JSON: j.renderer.Append(nil, j.request.Shard, j.datasets.Name(dataset), id, &short),
-		Cut: len(short.Message) < len(r.Message) || len(short.Fields) < len(r.Fields),
+		Cut: len(short.Message) < len(r.Message) || len(short.Fields) < len(fields),
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -12,14 +13,14 @@ import (
 // newOrInNameNode returns an OR of the leaf, and of a node that looks only at names.
 func newOrInNameNode(q *query.Node) *node {
 	inName := &node{op: query.OrInName, name: q.Children[0], cost: costExpression}
-	return &node{op: query.Or, children: []*node{newNode(q.Children[0]), inName}, cost: costExpression}
+	return &node{op: query.Or, children: []*node{newBoundedNode(q), inName}, cost: costExpression}
 }
 
 // matchingNames returns those of a table's field names that a leaf matches.
 func matchingNames(c table.Cursor, leaf *query.Node) map[string]bool {
 	names := map[string]bool{}
 	c.Names(allTime, func(name string) bool {
-		if leaf.MatchValue(name) {
+		if !pushed.IsHidden(name) && leaf.MatchValue(name) {
 			names[strings.Clone(name)] = true
 		}
 		return true

@@ -52,6 +52,8 @@ type node struct {
 	pattern string
 	// name is the leaf that an OrInName looks for in the names of fields.
 	name *query.Node
+	// whole is the filter that an InText tests on whole lines.
+	whole *query.Node
 }
 
 // NewPlan prepares q.
@@ -76,6 +78,9 @@ func newNode(q *query.Node) *node {
 	}
 	if q.Op == query.OrInName {
 		return newOrInNameNode(q)
+	}
+	if q.Op == query.InText {
+		return newBoundedNode(q)
 	}
 	n := &node{op: q.Op}
 	if q.IsLeaf() {
@@ -210,6 +215,8 @@ func (n *node) filter(c table.Cursor, sets *rowset.Arena, live rowset.Set) {
 		keepOfPattern(c, sets, n.pattern, live)
 	case query.OrInName:
 		keepWithNames(c, sets, matchingNames(c, n.name), live)
+	case query.InText:
+		keepMatching(c, sets, n.whole, live)
 	default:
 		c.Match(n.leaf, live)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 	"github.com/shardlight/shardlight/internal/write/intake/otlp"
@@ -102,6 +103,9 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	var guesses int
 	options := normal.Options{Clock: j.clock, InputBytes: len(body), Guesses: &guesses, DecodeOTLP: otlp.DecodeJSON}
+	if m := s.config.Map(); m != nil {
+		options.KeepPushedText = m.ClusterVersion >= shardmap.SecondClusterVersion
+	}
 	if j.key == "" {
 		options.Keyed = j.identified
 	} else if !j.local {

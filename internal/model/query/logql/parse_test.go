@@ -69,7 +69,7 @@ func TestExamples(t *testing.T) {
 func TestExploreNeedsNoStages(t *testing.T) {
 	const lines = `{service_name="a", pod=~"b.*"} |= "c" != "d" |~ "(?i)e" | detected_level="error" or trace_id="f"`
 	for _, text := range []string{lines, `sum by (level, detected_level) (count_over_time(` + lines + ` | drop __error__[2s]))`} {
-		if plans, err := plansOf(t, text); err != nil || len(plans[0].Stages) > 0 {
+		if plans, err := plansOf(t, text); err != nil || plans[0].Needs(query.Fields{}).All || logql.HasLabels(plans[0]) || text != lines && len(plans[0].Stages) > 0 {
 			t.Error(text, plans, err)
 		}
 	}

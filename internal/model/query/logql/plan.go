@@ -31,21 +31,43 @@ type builder struct {
 	made []string
 }
 
-// Plan returns the plan for the lines. If that has no stages, they come with their stored fields, and not yet as labels.
+// Plan returns the plan for the lines. If its only stage is AsPushed, they come with their stored fields, and not yet as labels.
 func (l *Logs) Plan(schema Schema) (*query.Plan, error) {
 	b := l.build(schema)
 	if len(b.plan.Stages) > 0 {
 		b.startWith(&query.AsLabels{Stored: b.fieldsOf(l.named)})
 	}
+	b.startWith(&query.AsPushed{ReadsAll: b.readsText()})
 	return b.plan, b.err
+}
+
+// HasLabels reports whether the nodes give the lines of a plan from Logs.Plan with labels as their fields.
+func HasLabels(plan *query.Plan) bool { return len(plan.Stages) > 1 }
+
+func (b *builder) readsText() bool {
+	return slices.Contains(b.plan.Needs(query.Fields{}).Names, query.MessageField)
+}
+
+// ofPushedText turns a filter on the message into one on a stored line's text.
+func ofPushedText(n *query.Node) *query.Node {
+	if n.IsLeaf() {
+		return query.NewInText(n.OfField(""))
+	}
+	turned := &query.Node{Op: n.Op}
+	for _, child := range n.Children {
+		turned.Children = append(turned.Children, ofPushedText(child))
+	}
+	return turned
 }
 
 func (l *Logs) build(schema Schema) *builder {
 	b := &builder{Schema: schema, budget: l.spent, plan: &query.Plan{Filter: query.Everything()}}
 	for _, s := range l.stages {
 		switch {
+		case s.text != nil && b.changedText:
+			b.addFilter(s.text, false)
 		case s.text != nil:
-			b.addFilter(s.text, !b.changedText)
+			b.addFilter(ofPushedText(s.text), true)
 		case s.labels != nil:
 			b.addLabelFilter(s.labels)
 		default:

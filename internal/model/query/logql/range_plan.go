@@ -93,6 +93,9 @@ func (b *builder) addSeries(r *Range) {
 	}
 	start.Stored = b.fieldsOf(labels)
 	b.startWith(start)
+	if b.readsText() {
+		b.startWith(&query.AsPushed{ReadsAll: true})
+	}
 	b.add(series)
 }
 

@@ -74,6 +74,8 @@ func (c *cursor) Close() {
 	cursors.Put(c)
 }
 
+func (c *cursor) Meter() *query.Meter { return c.file.Meter }
+
 func (c *cursor) Columns() []table.Column { return c.segment.about }
 
 // codesOf returns a cursor on a column's codes, which is valid until that of another is asked for.

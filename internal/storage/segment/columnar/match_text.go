@@ -3,6 +3,7 @@ package columnar
 import (
 	"math/bits"
 
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -36,7 +37,7 @@ func (m *leafMatch) wantedInRun(column int, r textRun, candidates text.Candidate
 func (m *leafMatch) matchRun(column int, r textRun, candidates text.Candidates, wanted, found rowset.Set) {
 	defer m.sets.Release(m.sets.Mark())
 	name, unsure := m.segment.columns[column].Name, candidates.Set
-	if candidates.Sure != nil && candidates.Sure.AnyIn(r.text, r.text+r.count) {
+	if candidates.Sure != nil && candidates.Sure.AnyIn(r.text, r.text+r.count) && (column != table.Rare || !m.hasRareHidden()) {
 		found.OrMoved(r.entry, candidates.Sure, r.text, r.text+r.count)
 		unsure = m.sets.Clone(unsure)
 		unsure.AndNot(candidates.Sure)
@@ -56,6 +57,11 @@ func (m *leafMatch) matchRun(column int, r textRun, candidates text.Candidates, 
 			}
 		}
 	}
+}
+
+// hasRareHidden reports whether the column Rare has hidden fields, whose words the index does not tell from the others'.
+func (c *cursor) hasRareHidden() bool {
+	return !c.texts.Name(pushed.SkeletonField).Empty() || !c.texts.Name(pushed.TextField).Empty() || !c.texts.Name(pushed.TimeField).Empty()
 }
 
 func (m *leafMatch) arrayTexts() rowset.Set {

@@ -92,6 +92,8 @@ func (s *Snapshot) newCursor() *cursor {
 
 func (c *cursor) Close() {}
 
+func (c *cursor) Meter() *query.Meter { return c.meter }
+
 func (c *cursor) Columns() []table.Column { return c.about }
 
 func (c *cursor) code(column, row int) uint32 {

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 )
@@ -60,7 +61,7 @@ func (s *Set) Add(name string) (wantsMore bool) {
 	if s.truncated && name >= s.end {
 		return false
 	}
-	if s.prefix != "" && !strings.HasPrefix(query.Fold(name), s.prefix) {
+	if pushed.IsHidden(name) || s.prefix != "" && !strings.HasPrefix(query.Fold(name), s.prefix) {
 		return true
 	}
 	if !s.continuesList(name) {

@@ -98,6 +98,8 @@ type Range struct {
 type Cursor interface {
 	Whole
 
+	// Meter counts the work that is done with the cursor.
+	Meter() *query.Meter
 	Columns() []Column
 	// Codes sets out[i] to the code of rows[i].
 	Codes(column int, rows, out []uint32)

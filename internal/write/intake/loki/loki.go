@@ -15,12 +15,6 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 )
 
-// endEntry closes a record whose labels and metadata have been added.
-func endEntry(b *normal.Builder, text string) {
-	b.AddBody(text)
-	b.End()
-}
-
 // The protobuf messages, by field number:
 //
 //	request:   1 streams
@@ -73,7 +67,7 @@ func addProtoEntry(b *normal.Builder, data string, failed *bool) {
 			b.Add(metadata(entry.Data, failed))
 		}
 	}
-	endEntry(b, text)
+	b.EndPushed(text)
 }
 
 // metadata reads a name and a value. Nearly always each length takes one byte.
@@ -203,7 +197,7 @@ func addJSONValues(b *normal.Builder, j *scan.JSON, labels *normal.Shared) {
 		}
 		b.AddAll(labels)
 		if j.Peek() != '[' {
-			endEntry(b, j.Text())
+			b.EndPushed(j.Text())
 			continue
 		}
 		var text string
@@ -217,7 +211,7 @@ func addJSONValues(b *normal.Builder, j *scan.JSON, labels *normal.Shared) {
 				addJSONPairs(b, j)
 			}
 		}
-		endEntry(b, text)
+		b.EndPushed(text)
 	}
 }
 

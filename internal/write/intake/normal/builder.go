@@ -67,6 +67,8 @@ type Options struct {
 	Guesses *int
 	// DecodeOTLP, if set, reads a JSON line that is a whole OTLP export request.
 	DecodeOTLP func(b *Builder, text string) error
+	// KeepPushedText lets EndPushed add hidden fields, which a node of cluster version 1 would show.
+	KeepPushedText bool
 }
 
 // Builder collects one record at a time: Add and Set calls, then End. The

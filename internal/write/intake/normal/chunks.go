@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 )
 
 // MaxChunks bounds how many chunks one input gives.
@@ -60,6 +61,11 @@ type chunks struct {
 	searching bool
 	// Nor can one with a doubtful line, until all its neighbours have been read.
 	postponed bool
+
+	// hasPushedText is set while EndPushed closes a record, if the options say to keep that text.
+	keepsPushedText, hasPushedText bool
+	pushedText                     string
+	keeper                         pushed.Keeper
 }
 
 // progress is what the records so far leave for those that follow.
@@ -81,7 +87,7 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 	b := builders.Get().(*Builder)
 	defer b.release()
 	b.clock, b.decodeOTLP = options.Clock, options.DecodeOTLP
-	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
+	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes, keepsPushedText: options.KeepPushedText}
 
 	err := decode(b)
 	b.layouts.Closed = true
@@ -137,6 +143,9 @@ func (b *Builder) push(record *line.Record, size, fields int, timed bool) {
 		b.previous, b.anyTime = record.Time, true
 	}
 	b.records, b.sizes = append(b.records, *record), append(b.sizes, size)
+	if b.hasPushedText {
+		b.keepPushedText(&b.records[len(b.records)-1])
+	}
 	b.weight += size + recordWeight + fieldWeight*fields
 	if b.weight >= chunkWeight(b.inputBytes) {
 		b.flush(false)

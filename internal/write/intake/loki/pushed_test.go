@@ -1,0 +1,43 @@
+package loki_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
+	"github.com/shardlight/shardlight/internal/write/intake/loki"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+)
+
+// Batches get their bounds and IDs from the chunks, so a retry across the upgrade needs the same ones.
+func FuzzKeepingTheTextChangesNothingElse(f *testing.F) {
+	for _, text := range []string{"", "paid", `{"msg":"paid","user":"ann"}`, `{"ts":1700000400,"log":"a=1 b=\u003c","level":50,"a":{"b":null}}`, `{"msg":"","a":1,"a":2}`} {
+		f.Add(text, true)
+		f.Add(text, false)
+	}
+	f.Fuzz(func(t *testing.T, text string, keyed bool) {
+		text = strings.ToValidUTF8(text[:min(len(text), 10_000)], "")
+		entries := slices.Repeat([][]string{{"1700000400000000000", text}}, 100_000/(len(text)+30))
+		body, _ := json.Marshal(map[string]any{"streams": []any{map[string]any{"stream": map[string]string{"app": "web", "env": "prod"}, "values": entries}}})
+		read := func(keep bool) (chunks []string) {
+			options := normal.Options{InputBytes: len(body), KeepPushedText: keep, Keyed: func() bool { return keyed }}
+			_, err := normal.Run(options, func(b *normal.Builder) error { return loki.DecodeJSON(b, string(body)) }, func(c normal.Chunk) error {
+				for _, r := range []line.Record{c.Records[0], c.Records[len(c.Records)-1]} {
+					if got, known := pushed.Text(&r, new([]byte)); keep && (got != text || !known) {
+						t.Fatalf("got %q from %q", got, r.Fields)
+					}
+					chunks = append(chunks, fmt.Sprint(c.Hash(), c.Variant, c.OwnTimes, r.Message, pushed.WithoutHidden(slices.Clone(r.Fields))))
+				}
+				return nil
+			})
+			return append(chunks, fmt.Sprint(err))
+		}
+		if before, after := read(false), read(true); !slices.Equal(before, after) {
+			t.Errorf("got %q, want %q", after, before)
+		}
+	})
+}

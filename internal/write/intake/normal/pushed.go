@@ -1,0 +1,32 @@
+package normal
+
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// EndPushed is AddBody and End, for a line that Loki's API must give back as this text.
+func (b *Builder) EndPushed(text string) {
+	b.AddBody(text)
+	b.pushedText, b.hasPushedText = text, b.keepsPushedText
+	b.End()
+	b.pushedText, b.hasPushedText = "", false
+}
+
+// keepPushedText gives the last record its hidden fields. They count in no size, so they change no batch's lines or ID.
+func (b *Builder) keepPushedText(r *line.Record) {
+	if len(r.Fields) > 0 && r.Fields[0].Name == LinePart {
+		return
+	}
+	const hiddenFields = 3
+	start := len(b.fields) - len(r.Fields)
+	b.fields = slices.Grow(b.fields, hiddenFields)
+	r.Fields = b.fields[start:]
+	b.keeper.IsTime = isTimeName
+	b.keeper.Keep(r, b.pushedText, &b.Arena)
+	b.open = start + len(r.Fields)
+	b.fields, r.Fields = b.fields[:b.open], slices.Clip(r.Fields)
+}
+
+func isTimeName(name string) bool { return roleOf(name).kind == timeKind }

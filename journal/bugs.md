@@ -12,7 +12,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
-- [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
@@ -202,6 +201,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Under "Live", the chart and the fields go by one machine's clock](bug-live-chart-goes-by-the-date-header.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A Python logger named `alert` makes every line fatal](bug-logger-is-the-level.md)
+- [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)

@@ -234,6 +234,8 @@ func TestTail(t *testing.T) {
 	if strings.Count(all, `"seen `) != 3 || strings.Contains(all, "capitals") {
 		t.Error("want each of three lines once, and got", all)
 	}
+	c.push(entry{time.Now().UnixNano(), `{"msg":"paid","by":"seen"}`, web})
+	await(`{\"msg\":\"paid\",\"by\":\"seen\"}`)
 	conn.SetReadLimit(64 << 10) // A gateway must not gather a burst into one message.
 	burst := slices.Repeat([]entry{{time.Now().UnixNano(), strings.Repeat("unseen", 100) + " in a burst", web}}, 1000)
 	c.push(burst...)

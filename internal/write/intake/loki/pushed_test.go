@@ -30,7 +30,7 @@ func FuzzKeepingTheTextChangesNothingElse(f *testing.F) {
 					if got, known := pushed.Text(&r, new([]byte)); keep && (got != text || !known) {
 						t.Fatalf("got %q from %q", got, r.Fields)
 					}
-					chunks = append(chunks, fmt.Sprint(c.Hash(), c.Variant, c.OwnTimes, r.Message, pushed.WithoutHidden(slices.Clone(r.Fields))))
+					chunks = append(chunks, fmt.Sprintf("%x %x %v %q %q", c.Hash(), c.Variant, c.OwnTimes, r.Message, pushed.WithoutHidden(slices.Clone(r.Fields))))
 				}
 				return nil
 			})

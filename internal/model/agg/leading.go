@@ -1,7 +1,9 @@
 package agg
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -11,17 +13,20 @@ import (
 // It is for a plan with that one function and no steps. The zero Leading wants every group.
 //
 // A group's maximum is that of one line. So once any part of the lines has so many groups at or above a floor, no line below
-// the floor can change who leads, or with what result. Groups that tie with the last are all kept. The others' results,
+// the floor can change who leads, or with what result. The other groups' results,
 // and every cell's number of lines, may be too low.
 type Leading struct {
 	Groups int
 	Lowest bool
+	// ByKey says that of the groups which tie, those with the first keys lead. Otherwise all that tie with the last are kept.
+	ByKey bool
 }
 
 // Walk lists the fields.
 func (l *Leading) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &l.Groups)
 	pb.Bool(c, 2, &l.Lowest)
+	pb.Bool(c, 3, &l.ByKey)
 }
 
 // CanLead reports whether a Leading can find the first groups in a function's order.
@@ -29,28 +34,69 @@ func CanLead(f query.Function, descending bool) bool {
 	return f.Field != query.TimeField && (f.Name == "max" && descending || f.Name == "min" && !descending)
 }
 
-// score is a number whose sign is such that the highest leads.
+// Floor is a place in a Leading's order that enough groups have reached. Every group reaches the zero Floor.
+type Floor struct {
+	score  score
+	lowest bool
+	// key is that of the last leading group, or "" if all groups that tie with it lead too.
+	key string
+}
+
+// score is a number whose sign is such that the highest leads. Having no number is the least score.
 type score struct {
 	number float64
 	valid  bool
 }
 
-func (l Leading) scoreOf(e *extremes) score {
-	if l.Lowest {
-		return score{-e.least, e.valid}
+func (s score) compare(other score) int {
+	switch {
+	case s.valid && other.valid:
+		return cmp.Compare(s.number, other.number)
+	case s.valid:
+		return 1
+	case other.valid:
+		return -1
 	}
-	return score{e.most, e.valid}
+	return 0
 }
 
-func (s score) reaches(floor score) bool { return !floor.valid || s.valid && s.number >= floor.number }
+// Floor returns the one that the last Trim found.
+func (t *Table) Floor() Floor { return t.floor }
 
-// MayLead reports whether a line with this value, which may be nil, can change the leading groups.
-func (t *Table) MayLead(v *Value) bool {
-	var e extremes
+// Compare returns -1 if a line's value, which may be nil, lies behind the floor, 1 if it lies ahead, and 0 if it ties.
+func (f *Floor) Compare(v *Value) int {
+	var own score
 	if v != nil {
-		e.Add(v, 1)
+		own.number, own.valid = v.Number()
 	}
-	return t.Leading.scoreOf(&e).reaches(t.floor)
+	if f.lowest {
+		own.number = -own.number
+	}
+	return own.compare(f.score)
+}
+
+// SettlesTies reports whether a group can lose a tie with the floor.
+func (f *Floor) SettlesTies() bool { return f.key != "" }
+
+// Precedes reports whether all groups whose keys start so lose a tie with the floor.
+func (f *Floor) Precedes(start string) bool { return f.SettlesTies() && f.key < start }
+
+// compareTo is above 0 if f lies ahead of the other.
+func (f *Floor) compareTo(other *Floor) int {
+	return cmp.Or(f.score.compare(other.score), strings.Compare(other.key, f.key))
+}
+
+// floorAt returns the place of a cell's group.
+func (t *Table) floorAt(cell int) Floor {
+	e := t.State(cell, 0).(*extremes)
+	f := Floor{score: score{e.most, e.valid}, lowest: t.Leading.Lowest}
+	if f.lowest {
+		f.score.number = -e.least
+	}
+	if t.Leading.ByKey {
+		f.key = t.Key(cell)
+	}
+	return f
 }
 
 // Trim drops the groups that cannot lead, if there are enough to be worth that.
@@ -58,17 +104,16 @@ func (t *Table) Trim() {
 	if t.Leading.Groups == 0 || t.Len() <= 2*max(t.trimmed, t.Leading.Groups) {
 		return
 	}
-	scoreOf := func(cell int) score { return t.Leading.scoreOf(t.State(cell, 0).(*extremes)) }
-	var numbers []float64
+	places := make([]Floor, 0, t.Len())
 	for cell := range t.All {
-		if s := scoreOf(cell); s.valid {
-			numbers = append(numbers, s.number)
-		}
+		places = append(places, t.floorAt(cell))
 	}
-	if len(numbers) >= t.Leading.Groups {
-		slices.Sort(numbers)
-		t.floor = score{numbers[len(numbers)-t.Leading.Groups], true}
-		t.Keep(func(cell int) bool { return scoreOf(cell).reaches(t.floor) })
-	}
+	slices.SortFunc(places, func(a, b Floor) int { return b.compareTo(&a) })
+	t.floor = places[t.Leading.Groups-1]
+	t.floor.key = strings.Clone(t.floor.key)
+	t.Keep(func(cell int) bool {
+		own := t.floorAt(cell)
+		return own.compareTo(&t.floor) >= 0
+	})
 	t.trimmed = t.Len()
 }

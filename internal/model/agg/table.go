@@ -30,8 +30,8 @@ type Table struct {
 	slots      []uint64
 	stateBytes int
 	work       int
-	// floor is a score that Leading.Groups groups have reached. trimmed is how many cells the last Trim left.
-	floor   score
+	// floor has been reached by Leading.Groups groups. trimmed is how many cells the last Trim left.
+	floor   Floor
 	trimmed int
 	// gathered is the memory of the last result of States.
 	gathered States

@@ -35,16 +35,17 @@ func (j *statsJob) mayRankByLines() bool {
 
 // leadingExtreme returns the maximum or minimum that decides which groups the answer has. The Leading is zero if none does.
 func (j *statsJob) leadingExtreme() (f query.Function, leading agg.Leading) {
-	key, groups := query.SortKey{Name: j.plan.Functions[0].Label, Descending: true}, j.plan.Top
+	keys, groups := []query.SortKey{{Name: j.plan.Functions[0].Label, Descending: true}}, j.plan.Top
 	if groups == 0 && len(j.stages) >= 2 && j.request.Step == 0 {
 		sort, sorts := j.stages[0].(*query.Sort)
 		if limit, limits := j.stages[1].(*query.Limit); sorts && limits {
-			key, groups = sort.Keys[0], limit.N
+			keys, groups = sort.Keys, limit.N
 		}
 	}
-	for _, f := range j.plan.Functions {
-		if f.Label == key.Name && agg.CanLead(f, key.Descending) && len(j.plan.By) > 0 {
-			return f, agg.Leading{Groups: groups, Lowest: !key.Descending}
+	for i, f := range j.plan.Functions {
+		if key := keys[0]; f.Label == key.Name && agg.CanLead(f, key.Descending) && len(j.plan.By) > 0 {
+			// Ties go by the sort's other keys, then by the first function, and only then by their own keys.
+			return f, agg.Leading{Groups: groups, Lowest: !key.Descending, ByKey: i == 0 && len(keys) == 1}
 		}
 	}
 	return f, leading
@@ -57,7 +58,7 @@ func (j *statsJob) rankingJob(f query.Function, rows int, stages ...query.TableS
 	return j.call.newStatsJob(tableQuestion{plan: plan, steps: steps{from: j.stepper.from, to: j.stepper.to}, rows: rows})
 }
 
-// tableOfExtremes finds the groups that lead by an extreme, with all that tie, and sums those.
+// tableOfExtremes finds the groups that lead by an extreme, with all that may win a tie, and sums those.
 func (j *statsJob) tableOfExtremes(f query.Function, leading agg.Leading) (*statsTable, error) {
 	ranking, err := j.rankingJob(f, leading.Groups+maxTies, &query.Sort{Keys: []query.SortKey{{Name: f.Label, Descending: !leading.Lowest}}})
 	if err != nil {
@@ -73,7 +74,7 @@ func (j *statsJob) tableOfExtremes(f query.Function, leading agg.Leading) (*stat
 	}
 	var keys []string
 	for i, row := range leaders.rows {
-		if i >= leading.Groups && row.Values[f.Label] != leaders.rows[i-1].Values[f.Label] {
+		if i >= leading.Groups && (leading.ByKey || row.Values[f.Label] != leaders.rows[i-1].Values[f.Label]) {
 			break
 		}
 		keys = append(keys, j.plan.KeyOf(row.By))

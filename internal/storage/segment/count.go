@@ -33,8 +33,8 @@ type counter struct {
 	coded   []uint32
 	read    codedRows
 	columns []codedColumn
-	// ruledOut has the codes whose values cannot change the leading groups.
-	ruledOut rowset.Set
+	// leadFilter serves Cells that have a Leading.
+	leadFilter leadFilter
 	// rare are the matches that have a field among their rare ones or from a stage, and diverted those in diverted batches.
 	rare, diverted []uint32
 	// met has, for each condition of the Stats, the matches that meet it.

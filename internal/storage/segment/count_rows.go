@@ -67,35 +67,6 @@ func (n *counter) readCodes(c table.Cursor) {
 	}
 }
 
-// mayLead leaves out the rows that cannot change the leading groups, so that their keys are never read.
-func (n *counter) mayLead(c table.Cursor, rows []uint32) []uint32 {
-	in, census := n.counts.Stats.Inputs[0], n.counts.censusOf(0)
-	column := &n.columns[in.Field]
-	if n.ruledOut == nil {
-		n.ruledOut = rowset.New(1 + column.entries)
-	}
-	codes, open := n.codesOf(c, column.column, rows), 0
-	for i, code := range codes {
-		if !n.ruledOut.Has(int(code)) {
-			rows[open], codes[open] = rows[i], code
-			open++
-		}
-	}
-	f, kept := column.read(c, codes[:open]), rows[:0]
-	for i, number := range f.numbers {
-		switch value := f.values[number]; {
-		case n.counts.Cells.MayLead(value):
-			kept = append(kept, rows[i])
-		case value == nil:
-			n.ruledOut.Add(0)
-		case n.meets(in, rows[i]):
-			census.Note(value)
-			n.ruledOut.Add(int(codes[i]))
-		}
-	}
-	return kept
-}
-
 // mayBeWanted leaves out most rows of the groups that a table with Only does not take, by the hashes of a field with many values.
 func (n *counter) mayBeWanted(c table.Cursor, sets *rowset.Arena, rows rowset.Set) rowset.Set {
 	stats := n.counts.Stats

@@ -222,16 +222,20 @@ func (p *Plan) NewStates() States {
 func (p *Plan) Results(states States, lines uint64, span time.Duration) []Result {
 	results := make([]Result, len(p.columns))
 	for i, c := range p.columns {
-		own := cell{lines: lines, span: span}
-		if c.slot != None {
-			own.state = states[c.slot]
-		}
-		if met, ok := own.state.(*tally); ok {
-			own.lines = uint64(*met)
-		}
-		results[i] = c.result(own)
+		results[i] = c.resultOf(states, lines, span)
 	}
 	return results
+}
+
+func (c *column) resultOf(states States, lines uint64, span time.Duration) Result {
+	own := cell{lines: lines, span: span}
+	if c.slot != None {
+		own.state = states[c.slot]
+	}
+	if met, ok := own.state.(*tally); ok {
+		own.lines = uint64(*met)
+	}
+	return c.result(own)
 }
 
 // NewRow returns a cell's row, in its first place among the others. key settles ties.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 
 	"github.com/DataDog/sketches-go/ddsketch/mapping"
@@ -124,9 +123,9 @@ func (h *histogram) Bytes() int { return h.extremes.Bytes() + h.counts.bytes() }
 
 // percentile returns the least of the numbers that at least this percentage of them do not exceed.
 func (h *histogram) percentile(percent float64) Result {
-	bins, total := combined(slices.AppendSeq(make([]binCount, 0, 32), h.counts.all)), 0.0
-	for _, each := range bins {
-		total += float64(each.count)
+	bins, total := make([]binCount, 0, denseFrom), 0.0
+	for each := range h.counts.all {
+		bins, total = append(bins, each), total+float64(each.count)
 	}
 	const roundingRoom = 1 - 1e-14 // keeps 99.9% of 1,000 from coming to just over 999
 	rank := math.Ceil(percent * total / 100 * roundingRoom)
@@ -135,10 +134,7 @@ func (h *histogram) percentile(percent float64) Result {
 	case rank >= total:
 		result.Number = h.extremes.most
 	case rank > 1:
-		for ; len(bins) > 1 && rank > float64(bins[0].count); bins = bins[1:] {
-			rank -= float64(bins[0].count)
-		}
-		result.Number = max(h.extremes.least, min(roundToFourDigits(numberOf(bins[0].bin)), h.extremes.most))
+		result.Number = max(h.extremes.least, min(roundToFourDigits(numberOf(binAt(bins, uint64(rank)))), h.extremes.most))
 	}
 	return result
 }

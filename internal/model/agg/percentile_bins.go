@@ -59,17 +59,63 @@ func (b *binCounts) makeRoom() {
 		b.listed = append(make([]binCount, 0, max(8, 4*len(b.listed))), b.listed...)
 		return
 	}
+	if b.dense == nil && b.moveToArray() {
+		return
+	}
 	all := combined(b.listed)
 	if b.dense != nil {
 		b.listed = slices.Grow(all, len(all))
 		return
 	}
 	b.listed, b.first = nil, all[len(all)/2].bin
-	if !b.cover(all[0].bin-spareBins, all[len(all)-1].bin+spareBins) {
-		b.cover(b.first, b.first)
-	}
+	b.cover(b.first, b.first)
 	for _, each := range all {
 		b.add(each.bin, each.count)
+	}
+}
+
+// moveToArray makes the first array, if one has room for all the listed bins, and reports whether it has.
+func (b *binCounts) moveToArray() bool {
+	low, high := spanOf(b.listed)
+	b.first = low
+	if !b.cover(low-spareBins, high+spareBins) {
+		return false
+	}
+	for _, each := range b.listed {
+		b.dense[each.bin-b.first] += each.count
+	}
+	b.listed = nil
+	return true
+}
+
+// spanOf returns the lowest and the highest bin of a list that is not empty.
+func spanOf(list []binCount) (low, high int) {
+	low, high = list[0].bin, list[0].bin
+	for _, each := range list {
+		low, high = min(low, each.bin), max(high, each.bin)
+	}
+	return low, high
+}
+
+// binAt returns the bin of the number with a rank from 1, or the last bin if there are too few. It reorders the list, which is not empty.
+func binAt(list []binCount, rank uint64) int {
+	for { // Each turn halves the span of bins, so no order of the list is slow.
+		low, high := spanOf(list)
+		if low == high {
+			return low
+		}
+		middle, lower, below := low+(high-low)/2, 0, uint64(0)
+		for i, each := range list {
+			if each.bin <= middle {
+				list[i], list[lower] = list[lower], each
+				lower, below = lower+1, below+each.count
+			}
+		}
+		if rank <= below {
+			list = list[:lower]
+		} else {
+			list, rank = list[lower:], rank-below
+		}
 	}
 }
 

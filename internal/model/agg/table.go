@@ -2,6 +2,7 @@ package agg
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -101,27 +102,70 @@ func slotHash(hash uint32, step int64) uint64 {
 
 // AddLines counts lines in a cell, and returns its number, or None if the table does not take it. It copies the key.
 func (t *Table) AddLines(key string, step int64, lines uint64) int {
-	hash := uint32(xxh3.HashString(key))
-	if place := placeOf(hash, step); place.Before(t.From) || !place.Before(t.To) || t.Only != nil && !t.Only[key] {
+	return t.addHashed(hashOf(key), key, step, lines)
+}
+
+func hashOf(key string) uint32 { return uint32(xxh3.HashString(key)) }
+
+// AddLinesOf is AddLines for each of some cells, and sets their numbers. It ignores their States.
+// A large table's slots are not in the processor's cache, so it fetches several side by side.
+func (t *Table) AddLinesOf(cells []EncodedCell, numbers []int) {
+	var hashes [fetchAtOnce]uint32
+	for some := range slices.Chunk(cells, fetchAtOnce) {
+		for i := range some {
+			hashes[i] = hashOf(some[i].Key)
+		}
+		for i := 0; i < len(some) && len(t.slots) > 0; i++ {
+			t.fetched += byte(t.slots[slotHash(hashes[i], some[i].Step)&uint64(len(t.slots)-1)])
+		}
+		for i := range some {
+			numbers[i] = t.addHashed(hashes[i], some[i].Key, some[i].Step, some[i].Lines)
+		}
+		numbers = numbers[len(some):]
+	}
+}
+
+// Find returns the number of a cell, or None.
+func (t *Table) Find(key string, step int64) int {
+	if t.Len() == 0 {
 		return None
 	}
-	if 2*t.Len() >= len(t.slots) {
-		t.index()
-	}
-	own, mask := slotHash(hash, step), uint64(len(t.slots)-1)
+	return cellIn(*t.slotFor(slotHash(hashOf(key), step), key, step))
+}
+
+// cellIn returns None for a free slot.
+func cellIn(slot uint64) int { return int(uint32(slot)) - 1 }
+
+// slotFor returns the slot that has a cell, or else the free one that it belongs in.
+func (t *Table) slotFor(own uint64, key string, step int64) *uint64 {
+	mask := uint64(len(t.slots) - 1)
 	at := own & mask
 	for ; t.slots[at] != 0; at = (at + 1) & mask {
 		if t.slots[at]>>32 != own {
 			continue
 		}
-		cell := int(uint32(t.slots[at])) - 1
-		if c := t.cells.at(cell); c.step == step && t.keys.at(c.key) == key {
-			c.lines += lines
-			return cell
+		if c := t.cells.at(cellIn(t.slots[at])); c.step == step && t.keys.at(c.key) == key {
+			break
 		}
 	}
+	return &t.slots[at]
+}
+
+func (t *Table) addHashed(hash uint32, key string, step int64, lines uint64) int {
+	if place := placeOf(hash, step); place.Before(t.From) || !place.Before(t.To) || t.Only != nil && !t.Only[key] {
+		return None
+	}
+	if 2*t.Len() >= len(t.slots) {
+		t.growSlots()
+	}
+	own := slotHash(hash, step)
+	slot := t.slotFor(own, key, step)
+	if cell := cellIn(*slot); cell != None {
+		t.cells.at(cell).lines += lines
+		return cell
+	}
 	cell := t.Len()
-	t.slots[at] = own<<32 | uint64(cell+1)
+	*slot = own<<32 | uint64(cell+1)
 	t.cells.append(tableCell{step, lines, t.keys.add(key, hash), hash})
 	for _, list := range t.states {
 		t.stateBytes += list.add().Bytes()
@@ -129,19 +173,34 @@ func (t *Table) AddLines(key string, step int64, lines uint64) int {
 	return cell
 }
 
+// growSlots doubles the slots. It takes the old ones in order, and so writes the new ones nearly in order too.
+func (t *Table) growSlots() {
+	old := t.slots
+	t.slots = make([]uint64, max(8, 2*len(old)))
+	for _, slot := range old {
+		if slot != 0 {
+			t.putSlot(slot)
+			t.spend()
+		}
+	}
+}
+
 // index makes the slots anew, with room for more cells.
 func (t *Table) index() {
 	t.slots = make([]uint64, max(8, 2<<bits.Len(uint(t.Len()))))
-	mask := uint64(len(t.slots) - 1)
 	for cell := range t.All {
 		c := t.cells.at(cell)
-		own := slotHash(c.hash, c.step)
-		at := own & mask
-		for t.slots[at] != 0 {
-			at = (at + 1) & mask
-		}
-		t.slots[at] = own<<32 | uint64(cell+1)
+		t.putSlot(slotHash(c.hash, c.step)<<32 | uint64(cell+1))
 	}
+}
+
+func (t *Table) putSlot(slot uint64) {
+	mask := uint64(len(t.slots) - 1)
+	at := slot >> 32 & mask
+	for t.slots[at] != 0 {
+		at = (at + 1) & mask
+	}
+	t.slots[at] = slot
 }
 
 // Keep drops the cells for which wanted reports false.
@@ -193,6 +252,11 @@ func (t *Table) Change(cell, slot int, change func(State)) {
 	before := state.Bytes()
 	change(state)
 	t.stateBytes += state.Bytes() - before
+}
+
+// FirstResult returns the first function's result for one cell.
+func (t *Table) FirstResult(span time.Duration, cell int) Result {
+	return t.plan.columns[0].resultOf(t.States(cell), t.Lines(cell), span)
 }
 
 // Results returns the result of each function for the lines of some cells, which lie in a span of time.

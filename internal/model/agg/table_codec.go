@@ -81,6 +81,7 @@ type EncodedCell struct {
 type CellReader struct {
 	plan *Plan
 	rest []byte
+	// cell is the last one that was read.
 	cell EncodedCell
 }
 
@@ -89,22 +90,37 @@ func (p *Plan) NewCellReader(encoded []byte) *CellReader { return &CellReader{pl
 
 // EachCell visits encoded cells, until that fails.
 func (p *Plan) EachCell(encoded []byte, visit func(EncodedCell) error) error {
-	return p.NewCellReader(encoded).ReadUntil(0, visit)
-}
-
-// ReadUntil visits cells until at most so many bytes are left. After a failure none are.
-func (r *CellReader) ReadUntil(left int, visit func(EncodedCell) error) error {
-	for len(r.rest) > left {
-		err := r.next()
-		if err == nil {
-			err = visit(r.cell)
+	for r := p.NewCellReader(encoded); len(r.rest) > 0; {
+		if err := r.next(); err != nil {
+			return err
 		}
-		if err != nil {
-			r.rest = nil
+		if err := visit(r.cell); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// MergeUntil merges cells into a table until at most so many bytes are left. After a failure none are. prepare may change each cell first.
+func (r *CellReader) MergeUntil(left int, into *Table, prepare func(EncodedCell) (EncodedCell, error)) (err error) {
+	var room [fetchAtOnce]EncodedCell
+	for len(r.rest) > left {
+		cells := room[:0]
+		for len(r.rest) > left && len(cells) < len(room) && err == nil {
+			var cell EncodedCell
+			if err = r.next(); err == nil {
+				cell, err = prepare(r.cell)
+			}
+			cells = append(cells, cell)
+		}
+		if err == nil {
+			err = into.mergeAll(cells)
+		}
+		if err != nil {
+			r.rest = nil
+		}
+	}
+	return err
 }
 
 func (r *CellReader) next() (err error) {
@@ -129,13 +145,28 @@ func (r *CellReader) next() (err error) {
 
 // Merge takes in a cell of a table with the same Plan.
 func (t *Table) Merge(c EncodedCell) error {
-	cell := t.AddLines(c.Key, c.Step, c.Lines)
+	return t.mergeStates(t.AddLines(c.Key, c.Step, c.Lines), c.States)
+}
+
+// mergeAll is Merge for up to fetchAtOnce cells.
+func (t *Table) mergeAll(cells []EncodedCell) error {
+	var numbers [fetchAtOnce]int
+	t.AddLinesOf(cells, numbers[:])
+	for i := range cells {
+		if err := t.mergeStates(numbers[i], cells[i].States); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Table) mergeStates(cell int, encoded []byte) error {
 	if cell == None || len(t.states) == 0 {
 		return nil
 	}
 	states := t.States(cell)
 	before := states.Bytes()
-	err := states.Merge(c.States)
+	err := states.Merge(encoded)
 	t.stateBytes += states.Bytes() - before
 	return err
 }

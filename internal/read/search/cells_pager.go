@@ -239,7 +239,7 @@ func (p *pager) merge(pages ...shardCells) error {
 	}
 	for left := turns - 1; left >= 0; left-- {
 		for i, page := range pages {
-			switch err := readers[i].ReadUntil(len(page.cells)*left/turns, p.mergeCell); {
+			switch err := readers[i].MergeUntil(len(page.cells)*left/turns, p.table, p.prepare); {
 			case errors.Is(err, errOverdue):
 				return err
 			case err != nil:
@@ -254,14 +254,15 @@ func (p *pager) merge(pages ...shardCells) error {
 	return nil
 }
 
-func (p *pager) mergeCell(cell agg.EncodedCell) error {
+// prepare moves a cell to its step of the answer, if there is time left to merge it.
+func (p *pager) prepare(cell agg.EncodedCell) (agg.EncodedCell, error) {
 	if p.stepOf != nil {
 		cell.Step = p.stepOf(cell.Step)
 	}
 	if p.call.overdue(valueWork/4 + len(cell.States)/bytesPerWork) {
-		return errOverdue
+		return cell, errOverdue
 	}
-	return p.table.Merge(cell)
+	return cell, nil
 }
 
 // fit narrows the range until the table is within its memory, and has the pool charged.

@@ -64,11 +64,20 @@ func (t *statsTable) add(cells *agg.Table) error {
 		return t.addHighestGroups(cells)
 	}
 	for cell := range cells.All {
+		if t.isTooLow(cells, cell) {
+			continue
+		}
 		if err := t.addRow(t.rowOf(cells, cell)); err != nil {
 			return err
 		}
 	}
 	return t.keepRows()
+}
+
+// isTooLow reports whether addRow would surely drop a cell's row, which then need not be made.
+func (t *statsTable) isTooLow(cells *agg.Table, cell int) bool {
+	return t.dropped && !t.call.overdue(valueWork+cells.States(cell).Bytes()/bytesPerWork) &&
+		query.HighestFirst(cells.FirstResult(t.spanOf(cells.Step(cell)), cell), t.rows[t.maxRows()-1].results[0]) > 0
 }
 
 func (t *statsTable) rowOf(cells *agg.Table, cell int) statsRow {

@@ -33,6 +33,9 @@ type counter struct {
 	coded   []uint32
 	read    codedRows
 	columns []codedColumn
+	// wanted and keys are memory that addValues uses again.
+	wanted []agg.EncodedCell
+	keys   []byte
 	// leadFilter serves Cells that have a Leading.
 	leadFilter leadFilter
 	// rare are the matches that have a field among their rare ones or from a stage, and diverted those in diverted batches.

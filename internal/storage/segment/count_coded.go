@@ -376,16 +376,25 @@ func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
 		if in != f.input {
 			continue
 		}
-		var value *agg.Value
 		census := counts.censusOf(slot)
-		for i, cell := range cells {
-			if f.column != noColumn {
-				value = read.values[read.numbers[i]]
+		for from, to := 0, 0; from < len(cells); from = to {
+			for to < len(cells) && cells[to].time == cells[from].time {
+				to++
 			}
-			if number := n.tallies.numbers[cell.time]; number != agg.None {
-				counts.Cells.Add(number, slot, value, cell.lines)
-				census.Note(value)
+			number := n.tallies.numbers[cells[from].time]
+			if number == agg.None {
+				continue
 			}
+			counts.Cells.Change(number, slot, func(state agg.State) {
+				for i := from; i < to; i++ {
+					var value *agg.Value
+					if f.column != noColumn {
+						value = read.values[read.numbers[i]]
+					}
+					state.Add(value, cells[i].lines)
+					census.Note(value)
+				}
+			})
 		}
 	}
 }

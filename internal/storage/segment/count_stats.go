@@ -109,25 +109,34 @@ func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues,
 		groups.divideBy(func(i int) int64 { return int64(origins[i].Batch) })
 	}
 
-	cells := make([]statsCell, len(groups.first))
-	bytesBefore := map[*agg.Table]int{} // of the diverted batches' tables
-	var key []byte
+	wanted, keys := n.wanted[:0], n.keys[:0]
 	for group, lines := range groups.sizes() {
-		first, into, step := groups.first[group], counts.Cells, int64(0)
-		key = key[:0]
+		first, start := groups.first[group], len(keys)
 		for _, f := range by {
-			key = agg.AppendKey(key, f.values[f.numbers[first]])
+			keys = agg.AppendKey(keys, f.values[f.numbers[first]])
 		}
+		wanted = append(wanted, agg.EncodedCell{Key: scan.String(keys[start:]), Lines: lines})
 		if counts.Step != 0 {
-			step = counts.StepOf(table.ShiftedStepStart(origins[first].Time, counts.Step, counts.phase()))
+			wanted[group].Step = counts.StepOf(table.ShiftedStepStart(origins[first].Time, counts.Step, counts.phase()))
 		}
+	}
+	n.wanted, n.keys = wanted, keys
+
+	cells, numbers := make([]statsCell, len(wanted)), make([]int, len(wanted))
+	if !diverted {
+		counts.Cells.AddLinesOf(wanted, numbers)
+	}
+	bytesBefore := map[*agg.Table]int{} // of the diverted batches' tables
+	for group := range cells {
+		into := counts.Cells
 		if diverted {
-			into = n.divertedCounts(c, origins[first].Batch).Cells
+			into = n.divertedCounts(c, origins[groups.first[group]].Batch).Cells
 			if _, noted := bytesBefore[into]; !noted {
 				bytesBefore[into] = into.Bytes()
 			}
+			into.AddLinesOf(wanted[group:group+1], numbers[group:])
 		}
-		cells[group] = statsCell{into, into.AddLines(scan.String(key), step, lines)}
+		cells[group] = statsCell{into, numbers[group]}
 	}
 	n.addToStates(c, &statsRows{rows, origins, fields, groups.of, cells})
 	for batch, before := range bytesBefore {

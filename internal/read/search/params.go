@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -61,11 +60,9 @@ func (c *Call) parse() (*query.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !c.nodesNameDatasets() {
-		parsed.DropImpliedStage() // The field is then only a stored one, as at the other gateways.
-		if slices.ContainsFunc(parsed.Stages, query.IsDatasetStage) {
-			return nil, fmt.Errorf("the stage dataset %w", shardmap.ErrAwaitsUpgrade)
-		}
+	// Without the stage, the field is only a stored one, as at the other gateways.
+	if !c.nodesNameDatasets() && parsed.DropImpliedStages() {
+		return nil, fmt.Errorf("the stage dataset %w", shardmap.ErrAwaitsUpgrade)
 	}
 	plan, levelHints := parsed.WithStoredLevels()
 	c.parsed, c.Hints = parsed, append(parsed.Hints(), levelHints...)

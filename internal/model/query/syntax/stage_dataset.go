@@ -22,9 +22,13 @@ func (p *parser) implyDataset(q *Query, start int) {
 	}
 }
 
-// DropImpliedStage removes a dataset stage that the query's text lacks.
-func (q *Query) DropImpliedStage() {
-	if q.implied != "" {
-		q.Stages, q.implied = slices.DeleteFunc(q.Stages, query.IsDatasetStage), ""
+// DropImpliedStages removes each dataset stage that the text lacks, also from subqueries. It reports whether any is left.
+func (q *Query) DropImpliedStages() (left bool) {
+	for _, each := range append([]*Query{q}, q.subqueries...) {
+		if each.implied != "" {
+			each.Stages, each.implied = slices.DeleteFunc(each.Stages, query.IsDatasetStage), ""
+		}
+		left = left || slices.ContainsFunc(each.Stages, query.IsDatasetStage)
 	}
+	return left
 }

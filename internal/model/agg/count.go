@@ -3,6 +3,7 @@ package agg
 import (
 	"encoding/binary"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -32,6 +33,15 @@ func CountBy(fields ...string) *query.Stats {
 	}
 	return stats
 }
+
+// countPlan is count() of any lines, which is valid.
+var countPlan = sync.OnceValue(func() *Plan {
+	p, _ := NewPlan(&query.Plan{Filter: query.Everything()})
+	return p
+})
+
+// NewCounts returns an empty table whose cells have only their numbers of lines. Any text can be a key.
+func NewCounts() *Table { return countPlan().NewTable() }
 
 // tally counts the lines that meet a condition. It is encoded as a varint.
 type tally uint64

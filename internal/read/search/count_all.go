@@ -1,8 +1,6 @@
 package search
 
 import (
-	"strings"
-
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -36,6 +34,7 @@ func (n *counter) countAll() *Counted {
 	kept := &largestValues{plan: q.plan, most: n.limits.Values + 1, memory: reservation{call: c}}
 	q.begin = func() func(*agg.Table) error {
 		kept.tally, kept.unlisted, kept.floor = newTally(nil, nil, c.overdue), 0, 0
+		kept.expectSteps(n.request.From, n.request.To, n.request.Step)
 		return kept.add
 	}
 	sum, err := c.sumCells(q)
@@ -55,21 +54,21 @@ func (v *largestValues) add(table *agg.Table) error {
 		}
 		v.total += lines
 		value, present := agg.FirstOfKey(table.Key(int(cells[0])))
-		s := &v.absent
+		number := absentSeries
 		switch {
 		case v.overdue(valueWork):
 			return errOverdue
 		case present && lines < v.floor:
 			continue
 		case present:
-			s = &series{value: strings.Clone(value)}
-			v.values[s.value] = s
+			number = v.values.AddLines(value, 0, lines)
+		default:
+			v.absent = lines
 		}
-		s.total = lines
-		for _, cell := range cells {
-			s.addStep(msg.Cell{Step: table.Step(int(cell)), Count: table.Lines(int(cell))})
+		for i := 0; v.steps != nil && i < len(cells); i++ {
+			v.addStep(number, msg.Cell{Step: table.Step(int(cells[i])), Count: table.Lines(int(cells[i]))})
 		}
-		if len(v.values) > 2*v.most {
+		if v.values.Len() > 2*v.most {
 			if err := v.trim(); err != nil {
 				return err
 			}
@@ -87,15 +86,24 @@ func (v *largestValues) trim() error {
 	if len(largest) == v.most {
 		v.floor = largest[v.most-1].total
 	}
-	clear(v.values)
+	old, numbers := *v.tally, map[int]int{absentSeries: absentSeries}
+	v.values, v.widths = agg.NewCounts(), nil
 	steps, bytes := 0, 0
 	for i, s := range largest {
-		steps, bytes = steps+len(s.steps), bytes+len(s.value)
+		steps, bytes = steps+old.width(s.number), bytes+len(s.value)
 		if i > 0 && (steps > msg.MaxCountSteps || bytes > maxKeptBytes) {
 			v.unlisted = max(v.unlisted, s.total)
 			break
 		}
-		v.values[s.value] = s
+		numbers[s.number] = v.values.AddLines(s.value, 0, s.total)
+	}
+	if v.steps != nil {
+		v.steps = agg.NewCounts()
+	}
+	for was, cell := range old.allSteps {
+		if number, kept := numbers[was]; kept {
+			v.addStep(number, cell)
+		}
 	}
 	return v.memory.grow(bytes + steps*bucketBytes)
 }

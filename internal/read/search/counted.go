@@ -41,30 +41,33 @@ func (r *Counted) list(t *tally, maxValues int, unlisted uint64) error {
 	if err != nil {
 		return err
 	}
-	size := t.absent.buckets()
+	size := max(t.width(absentSeries), int(min(t.absent, 1)))
 	for i, s := range largest {
-		if i == maxValues || i > 0 && size+len(s.steps) > msg.MaxCountSteps {
+		if i == maxValues || i > 0 && size+t.width(s.number) > msg.MaxCountSteps {
 			largest, unlisted = largest[:i], max(unlisted, s.total)
 			break
 		}
-		size += s.buckets()
+		size += max(t.width(s.number), int(min(s.total, 1)))
 	}
-	slices.SortFunc(largest, func(a, b *series) int { return strings.Compare(a.value, b.value) })
-	r.buckets = make([]bucket, 0, size)
-	add := func(s *series, value *string) {
-		if s.zero > 0 {
-			r.buckets = append(r.buckets, bucket{msg.Cell{Count: s.zero}, len(r.values)})
+	slices.SortFunc(largest, func(a, b series) int { return strings.Compare(a.value, b.value) })
+	r.buckets, r.values = make([]bucket, 0, size), make([]*string, len(largest)+1)
+	places := map[int]int{} // in values, by the numbers of the series with steps
+	for i, s := range append(largest, series{number: absentSeries, total: t.absent}) {
+		if s.number != absentSeries {
+			r.values[i] = new(strings.Clone(s.value)) // so that the tally can be freed
 		}
-		for step, count := range s.steps {
-			r.buckets = append(r.buckets, bucket{msg.Cell{Step: step, Count: count}, len(r.values)})
+		if t.steps != nil {
+			places[s.number] = i
+		} else if s.total > 0 {
+			r.buckets = append(r.buckets, bucket{msg.Cell{Count: s.total}, i})
 		}
-		r.values = append(r.values, value)
 	}
-	for _, s := range largest {
-		add(s, new(s.value)) // a copy, so that the series can be freed
+	for number, cell := range t.allSteps {
+		if place, listed := places[number]; listed {
+			r.buckets = append(r.buckets, bucket{cell, place})
+		}
 	}
-	add(&t.absent, nil)
-	r.Total, r.Absent, r.UnlistedAtMost = int64(t.total), int64(t.absent.total), int64(unlisted)
+	r.Total, r.Absent, r.UnlistedAtMost = int64(t.total), int64(t.absent), int64(unlisted)
 	return nil
 }
 

@@ -266,7 +266,7 @@ func (n *counter) planSecondPass() (err error) {
 	if err != nil {
 		return err
 	}
-	worthwhile := n.limits.Values > shortList || len(first.values) <= manyValues
+	worthwhile := n.limits.Values > shortList || first.values.Len() <= manyValues
 	if possible && worthwhile && need <= n.limits.SecondBytes && n.call.permit.Take(need) {
 		n.held = need
 		return nil
@@ -397,13 +397,13 @@ func (n *counter) tally(largest int) (*tally, error) {
 		return err
 	})
 	if err == nil {
-		_, err = t.add(n.dictionary.sum(n.shards, t.values, largest))
+		_, err = t.add(n.dictionary.sum(n.shards, t.has, largest))
 	}
 	if err != nil {
 		return nil, err
 	}
 	t.finish()
-	if len(t.absent.steps) > msg.MaxCountSteps {
+	if t.width(absentSeries) > msg.MaxCountSteps {
 		return nil, errTooManySteps
 	}
 	return t, nil

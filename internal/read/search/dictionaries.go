@@ -169,7 +169,7 @@ func (u *dictionaryUse) add(shard int, m *msg.Counts) {
 
 // sum returns a table of the packed counts in the shards' latest replies. It has the values that
 // other tables have spelled, and only so many of the largest of the rest, whose counts are complete.
-func (u *dictionaryUse) sum(shards []countShard, spelled map[string]*series, largest int) (table msg.Table) {
+func (u *dictionaryUse) sum(shards []countShard, isSpelled func(string) bool, largest int) (table msg.Table) {
 	if u == nil || u.sums == nil {
 		return nil
 	}
@@ -189,7 +189,7 @@ func (u *dictionaryUse) sum(shards []countShard, spelled map[string]*series, lar
 	for i, value := range u.values {
 		switch {
 		case u.sums[i] == 0:
-		case spelled[value] != nil:
+		case isSpelled(value):
 			add(int32(i))
 		default:
 			rest = append(rest, int32(i))

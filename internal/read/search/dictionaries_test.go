@@ -149,10 +149,10 @@ func TestLeavingOutPackedValuesKeepsTheLargest(t *testing.T) {
 				spelled = spelled.AppendRow(fmt.Sprint(i+5), true, []msg.Cell{{Count: 1 + rng.Uint64N(3)}})
 			}
 		}
-		largestOf := func(packed int) []*series {
+		largestOf := func(packed int) []series {
 			sum := newTally(nil, nil, func(int) bool { return false })
 			_, err1 := sum.add(spelled)
-			_, err2 := sum.add(u.sum(nil, sum.values, packed))
+			_, err2 := sum.add(u.sum(nil, sum.has, packed))
 			largest, err3 := sum.largest(n)
 			if err := cmp.Or(err1, err2, err3); err != nil {
 				t.Fatal(err)

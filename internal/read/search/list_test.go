@@ -56,8 +56,8 @@ func TestALargeTallyIsGivenUpAtTheDeadline(t *testing.T) {
 	inTime, late := &Call{}, &Call{}
 	inTime.Budget.Timeout, late.Budget.Arrival = 100*MaxTimeout, -MaxTimeout
 	tally := newTally(nil, nil, late.overdue)
-	if _, err := tally.add(table); !errors.Is(err, errOverdue) || len(tally.values) > lookAfterWork/valueWork {
-		t.Errorf("summed %d values: %v", len(tally.values), err)
+	if _, err := tally.add(table); !errors.Is(err, errOverdue) || tally.values.Len() > lookAfterWork/valueWork {
+		t.Errorf("summed %d values: %v", tally.values.Len(), err)
 	}
 	tally = newTally(nil, nil, inTime.overdue)
 	if _, err := tally.add(table); err != nil {

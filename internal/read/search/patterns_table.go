@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/template"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -66,29 +67,25 @@ func (t *patternTable) eachRow(tables []countPart, visit func(from *countPart, k
 
 // fold chooses the patterns from tables of templates.
 func (t *patternTable) fold(tables []countPart) error {
-	var counts []template.Count
-	places := map[string]int{}
+	sums := agg.NewCounts()
 	err := t.eachRow(tables, func(_ *countPart, key string, present bool, cells []msg.Cell) error {
-		if !present {
-			return nil
+		if present {
+			sums.AddLines(key, 0, linesOf(cells))
 		}
-		place, known := places[key]
-		if !known {
-			place, places[key] = len(counts), len(counts)
-			counts = append(counts, template.Count{Template: key})
-		}
-		for _, c := range cells {
-			counts[place].Lines += c.Count
-		}
-		if len(counts) > largeTally && !t.large {
+		if sums.Len() > largeTally && !t.large {
 			return t.grow()
 		}
 		return nil
 	})
-	if err == nil {
-		t.set = template.Fold(counts, t.call.overdue)
+	if err != nil {
+		return err
 	}
-	return err
+	counts := make([]template.Count, sums.Len())
+	for i := range counts {
+		counts[i] = template.Count{Template: sums.Key(i), Lines: sums.Lines(i)}
+	}
+	t.set = template.Fold(counts, t.call.overdue)
+	return nil
 }
 
 // sum makes the rows. Trends are left for later, since most rows are never listed.

@@ -20,13 +20,17 @@ type limiter struct {
 func (l *limiter) Bytes() int { return l.FirstRows.Bytes() + l.next.Bytes() }
 
 func (l *limiter) Close() error {
-	if err := l.FirstRows.Close(); err != nil {
+	if err := l.passTo(l.next); err != nil {
 		return err
 	}
-	for _, r := range l.Rows {
-		if err := l.next.Add(r); err != nil {
-			return err
-		}
-	}
 	return l.next.Close()
+}
+
+// passTo closes f, and gives its rows to a sink.
+func (f *FirstRows) passTo(next RowSink) error {
+	err := f.Close()
+	for i := 0; i < len(f.Rows) && err == nil; i++ {
+		err = next.Add(f.Rows[i])
+	}
+	return err
 }

@@ -145,6 +145,16 @@ func naiveLimit(n int) func([]item) []item {
 	return func(items []item) []item { return items[:min(n, len(items))] }
 }
 
+func naiveStepLimit(n int) func([]item) []item {
+	return func(items []item) []item {
+		seen := map[int64]int{}
+		return slices.DeleteFunc(slices.Clone(items), func(it item) bool {
+			seen[it.Time]++
+			return seen[it.Time] > n
+		})
+	}
+}
+
 // naiveFunction returns a function's result for a group, whose items are in order of time and ID.
 func naiveFunction(name, field string, items []item, seconds float64) any {
 	var texts []string

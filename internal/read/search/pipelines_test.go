@@ -330,6 +330,9 @@ func (d *drawer) tableStages(s *statsStage) (stages, shapes []naiveStage) {
 		case kind == 1 && strings.Count(spellAll(stages...), "sort by") < 2: // More could pass the limit on keys.
 			limit := pick(d, 1, 5, 100)
 			stages = append(stages, d.sort(slices.Concat([]string{pick(d, s.names...), "time"}, s.names[:len(s.groups)])...), naiveStage{fmt.Sprint("limit ", limit), naiveLimit(limit)})
+			if d.IntN(2) == 0 {
+				stages[len(stages)-1] = naiveStage{fmt.Sprint("limit ", limit, " per step"), naiveStepLimit(limit)}
+			}
 		default:
 			shapes = append(shapes, d.reshape(&s.names, len(s.groups)))
 			stages = append(stages, shapes[len(shapes)-1])

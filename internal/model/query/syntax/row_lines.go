@@ -94,7 +94,7 @@ func dropsRows(stage query.TableStage) bool {
 
 func ranksRows(stage query.TableStage) bool {
 	switch stage.(type) {
-	case *query.Limit, *query.Top:
+	case *query.Limit, *query.StepLimit, *query.Top:
 		return true
 	}
 	return false

@@ -1,0 +1,48 @@
+package query
+
+import (
+	"strconv"
+	"time"
+)
+
+// StepLimit keeps the first N rows of each step of time. With no steps it is a Limit.
+type StepLimit struct{ N int }
+
+func (s *StepLimit) String() string          { return "limit " + strconv.Itoa(s.N) + " per step" }
+func (*StepLimit) Columns(c Columns) Columns { return c }
+func (s *StepLimit) Feed(next RowSink) RowSink {
+	return &stepLimiter{n: s.N, steps: map[time.Time]*FirstRows{}, next: next}
+}
+
+type stepLimiter struct {
+	n     int
+	steps map[time.Time]*FirstRows
+	bytes int
+	next  RowSink
+}
+
+func (l *stepLimiter) Add(r *Row) error {
+	own := l.steps[r.Time.UTC()]
+	if own == nil {
+		own = &FirstRows{N: l.n}
+		l.steps[r.Time.UTC()] = own
+	}
+	before := own.Bytes()
+	err := own.Add(r)
+	l.bytes += own.Bytes() - before
+	if l.bytes > MaxHeldBytes {
+		return ErrRowsTooLarge
+	}
+	return err
+}
+
+func (l *stepLimiter) Bytes() int { return l.bytes + l.next.Bytes() }
+
+func (l *stepLimiter) Close() error {
+	for _, own := range l.steps {
+		if err := own.passTo(l.next); err != nil {
+			return err
+		}
+	}
+	return l.next.Close()
+}

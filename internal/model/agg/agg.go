@@ -104,6 +104,8 @@ type Plan struct {
 	Inputs []Input
 	// NeedsKeys says that a state is an End.
 	NeedsKeys bool
+	// FindsCeilings marks the result of ForCeilings.
+	FindsCeilings bool
 
 	slots   []function
 	columns []column

@@ -16,6 +16,8 @@ type Table struct {
 	// The table takes only the cells with From <= place < To, and if Only is set, only those of its keys.
 	From, To Place
 	Only     map[string]bool
+	// Partitions, if set, has those of the only groups that it takes.
+	Partitions *PartitionSet
 	// Leading lets the table drop the groups that cannot lead.
 	Leading Leading
 	// Pause, if set, is called every so often during long work.
@@ -34,6 +36,8 @@ type Table struct {
 	// floor has been reached by Leading.Groups groups. trimmed is how many cells the last Trim left.
 	floor   Floor
 	trimmed int
+	// blocks, if set, has the cell of each block of ceilings, plus one, or else 0.
+	blocks []int32
 	// gathered is the memory of the last result of States.
 	gathered States
 	// fetched only keeps the compiler from dropping the reads of fetch.
@@ -62,7 +66,7 @@ func (p *Plan) NewTable() *Table {
 // Blank returns an empty table that takes the same cells as t. It has no Pause.
 func (t *Table) Blank() *Table {
 	blank := t.plan.NewTable()
-	blank.From, blank.To, blank.Only, blank.Leading = t.From, t.To, t.Only, t.Leading
+	blank.From, blank.To, blank.Only, blank.Partitions, blank.Leading = t.From, t.To, t.Only, t.Partitions, t.Leading
 	return blank
 }
 
@@ -152,7 +156,10 @@ func (t *Table) slotFor(own uint64, key string, step int64) *uint64 {
 }
 
 func (t *Table) addHashed(hash uint32, key string, step int64, lines uint64) int {
-	if place := placeOf(hash, step); place.Before(t.From) || !place.Before(t.To) || t.Only != nil && !t.Only[key] {
+	if place := placeOf(hash, step); place.Before(t.From) || !place.Before(t.To) {
+		return None
+	}
+	if t.Only != nil && !t.Only[key] || t.Partitions != nil && !t.Partitions.hasKey(key) {
 		return None
 	}
 	if 2*t.Len() >= len(t.slots) {
@@ -220,7 +227,7 @@ func (t *Table) Keep(wanted func(cell int) bool) {
 		}
 		kept++
 	}
-	t.keys = keys
+	t.keys, t.blocks = keys, nil
 	t.cells.truncate(kept)
 	for _, list := range t.states {
 		list.truncate(kept)

@@ -86,7 +86,7 @@ func (c *Call) newPager(q cellQuestion, mergeFrom scatter.Time) *pager {
 // run sums one range after another.
 func (p *pager) run(take func(*agg.Table) error) (cellSum, error) {
 	p.table = p.plan.NewTable()
-	p.table.Only = agg.SetOf(p.request.Page.Only)
+	p.table.Only, p.table.Partitions = agg.SetOf(p.request.Page.Only), agg.NewPartitionSet(p.request.Page.Partitions)
 	if p.optional {
 		p.stopEarly()
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // Any stats stage can be answered from all its cells, as in cells.go. A plain count has a quicker way while its values
-// are few, and some rankings can find their groups without moving the others: see stats_leaders.go.
+// are few, and some rankings can find their groups without moving the others: see stats_leaders.go and stats_sums.go.
 
 // table admits the call, sums its groups, and runs the plan's table stages on them.
 func (c *Call) table(q tableQuestion) (*tableAnswer, error) {
@@ -77,6 +77,8 @@ func (j *statsJob) table() (*statsTable, error) {
 		page.Leading = leading
 	case leading.Groups > 0 || j.mayRankByLines():
 		page.MaxCells = j.fewCells()
+	case j.mayRankBySums():
+		page.MaxCells = manySums
 	}
 	t, err := j.summedTable(page, false)
 	switch {
@@ -84,8 +86,10 @@ func (j *statsJob) table() (*statsTable, error) {
 		return t, err
 	case leading.Groups > 0:
 		t, err = j.tableOfExtremes(extreme, leading)
-	default:
+	case j.mayRankByLines():
 		t, err = j.tableOfCommonest()
+	default:
+		t, err = j.tableOfHighestSums()
 	}
 	if errors.Is(err, errManyCells) {
 		return j.summedTable(msg.CellPage{}, false)

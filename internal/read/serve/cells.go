@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"sort"
 	"time"
 
@@ -37,7 +38,11 @@ func newCellsJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 	j := &cellsJob{request: m, session: s, memory: &s.server.cells}
 	j.summed = j.memory.take(m)
 	if j.summed == nil {
+		if m.Page.Ceilings {
+			stats = cmp.Or(stats.ForCeilings(), stats)
+		}
 		table := stats.NewTable()
+		table.Partitions = agg.NewPartitionSet(m.Page.Partitions)
 		table.From, table.Only, table.Leading = m.Page.From, agg.SetOf(m.Page.Only), m.Page.Leading
 		j.summed = &summedCells{table: table}
 		j.holdings = newHoldings(m, known, s)

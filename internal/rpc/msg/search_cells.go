@@ -19,6 +19,10 @@ type CellPage struct {
 	Leading agg.Leading
 	// MaxCells, if set, is the most cells that the shard is to sum. Past that it gives up.
 	MaxCells int
+	// Ceilings asks for the cells of agg.Plan.ForCeilings. Partitions, if set, lists those of the
+	// only groups that are wanted, for agg.NewPartitionSet. Both need the second cluster version.
+	Ceilings   bool
+	Partitions string
 }
 
 // Walk lists the fields.
@@ -31,4 +35,6 @@ func (p *CellPage) Walk(c *pb.Codec) {
 	pb.Strings(c, 6, &p.Only)
 	pb.Struct(c, 7, &p.Leading)
 	pb.Uint(c, 8, &p.MaxCells)
+	pb.Bool(c, 9, &p.Ceilings)
+	pb.String(c, 10, &p.Partitions)
 }

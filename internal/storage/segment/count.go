@@ -36,6 +36,8 @@ type counter struct {
 	// wanted and keys are memory that addValues uses again.
 	wanted []agg.EncodedCell
 	keys   []byte
+	// ceilings takes the place of tallies and coded if the Stats find those.
+	ceilings *codedCeilings
 	// leadFilter serves Cells that have a Leading.
 	leadFilter leadFilter
 	// rare are the matches that have a field among their rare ones or from a stage, and diverted those in diverted batches.
@@ -61,7 +63,7 @@ func (s source) Count(p *Plan, from, to int64, c *Counts) Counter {
 func (n *counter) Close() {}
 
 func (n *counter) finished() bool {
-	return n.tallied && n.tallies == nil && len(n.cells)+len(n.coded)+len(n.read.rows)+len(n.rare)+len(n.diverted) == 0
+	return n.tallied && n.tallies == nil && n.ceilings == nil && len(n.cells)+len(n.coded)+len(n.read.rows)+len(n.rare)+len(n.diverted) == 0
 }
 
 func (n *counter) Next() (done bool, err error) {
@@ -132,13 +134,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		}
 	}
 	if n.counts.Stats != nil {
-		if n.counts.Cells.Only != nil {
-			rows = n.mayBeWanted(c, sets, rows)
-		}
-		n.tallies = n.tallyStats(c, sets, rows)
-		if n.tallies == nil {
-			n.coded = listRows(rows)
-		}
+		n.beginStats(c, sets, rows)
 		slices.Sort(n.rare)
 		return
 	}

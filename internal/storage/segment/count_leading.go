@@ -54,6 +54,7 @@ func (n *counter) mayLead(c table.Cursor, rows []uint32) []uint32 {
 		switch order := floor.Compare(value); {
 		case order < 0:
 			filter.behind.Add(int(codes[i]))
+		case i > 0 && keys[i] == keys[i-1] && codes[i] == codes[i-1] && len(n.counts.Stats.By) == 1: // It only repeats the row before.
 		case order > 0 || keys[i] == 0:
 			kept = append(kept, rows[i])
 		case filter.late == nil || !filter.late.Has(int(keys[i])) || filter.lateFor.Compare(value) > 0:

@@ -67,7 +67,7 @@ func (n *counter) readCodes(c table.Cursor) {
 	}
 }
 
-// mayBeWanted leaves out most rows of the groups that a table with Only does not take, by the hashes of a field with many values.
+// mayBeWanted leaves out most rows of the groups that a table with Only or Partitions does not take, by the hashes of a field with many values.
 func (n *counter) mayBeWanted(c table.Cursor, sets *rowset.Arena, rows rowset.Set) rowset.Set {
 	stats := n.counts.Stats
 	for k, by := range stats.By {
@@ -75,29 +75,44 @@ func (n *counter) mayBeWanted(c table.Cursor, sets *rowset.Arena, rows rowset.Se
 		if column == noColumn || column == table.Message || c.Columns()[column].Entries <= manyKeys || stats.IsBinned(k) || agg.FoldsCase(by.Field) {
 			continue
 		}
-		var values []string
-		for key := range n.counts.Cells.Only {
-			fields, _ := stats.SplitKey(key) // A malformed key is that of no row.
-			values = append(values, fields[by.Name])
-		}
-		sieve, lines := NewSieveOf(values), make([]uint32, 1+c.Columns()[column].Entries)
-		c.Tally(column, rows, lines)
-		wanted, kept := rowset.New(len(lines)), sets.New(64*len(rows))
+		isWanted, wanted, kept := n.wantedHashes(by), rowset.New(1+c.Columns()[column].Entries), sets.New(64*len(rows))
 		wanted.Add(0)
-		for entry, hash := range hashesOf(c, column, lines[1:], rows.Count()) {
-			if sieve.passes(uint32(hash), 0) {
+		for entry, hash := range hashesOfRows(c, column, rows) {
+			if isWanted(hash) {
 				wanted.Add(entry + 1)
 			}
 		}
-		listed := listRows(rows)
-		for i, code := range n.codesOf(c, column, listed) {
-			if wanted.Has(int(code)) {
-				kept.Add(int(listed[i]))
+		var codes packed.Values
+		n.inTurns(64*len(rows), func(from, to int) {
+			for lane := from / 64; lane < to/64; lane++ {
+				if rows[lane] != 0 {
+					laneCodes(c, column, lane, rows[lane], &codes)
+				}
+				for mask := rows[lane]; mask != 0; mask &= mask - 1 {
+					if wanted.Has(int(codes[bits.TrailingZeros64(mask)&63])) {
+						kept[lane] |= mask & -mask
+					}
+				}
 			}
-		}
+		})
 		return kept
 	}
 	return rows
+}
+
+// wantedHashes returns a test that the hash of each wanted group's value of one field passes, and few others do.
+func (n *counter) wantedHashes(by query.Group) func(hash uint64) bool {
+	cells := n.counts.Cells
+	if cells.Only == nil {
+		return func(hash uint64) bool { return cells.Partitions.Has(agg.PartitionOf(hash)) }
+	}
+	var values []string
+	for key := range cells.Only {
+		fields, _ := n.counts.Stats.SplitKey(key) // A malformed key is that of no row.
+		values = append(values, fields[by.Name])
+	}
+	sieve := NewSieveOf(values)
+	return func(hash uint64) bool { return sieve.passes(uint32(hash), 0) }
 }
 
 // inTurns calls work with consecutive ranges of so many items, and pauses between them.

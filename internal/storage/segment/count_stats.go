@@ -7,6 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
@@ -14,6 +15,21 @@ import (
 type fieldValues struct {
 	numbers []uint32
 	values  []*agg.Value // by number
+}
+
+// beginStats chooses how to take the rows that have each field in its own column, if at all.
+func (n *counter) beginStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set) {
+	switch counts := n.counts; {
+	case counts.Stats.FindsCeilings:
+		n.ceilings = n.beginCeilings(c, rows)
+		return
+	case counts.Cells.Only != nil || counts.Cells.Partitions != nil:
+		rows = n.mayBeWanted(c, sets, rows)
+	}
+	n.tallies = n.tallyStats(c, sets, rows)
+	if n.tallies == nil {
+		n.coded = listRows(rows)
+	}
 }
 
 // addStats takes some of the rows that are left, and adds them to their cells.
@@ -26,6 +42,8 @@ func (n *counter) addStats(c table.Cursor) {
 		n.columns = append(n.columns, column)
 	}
 	switch {
+	case n.ceilings != nil:
+		n.addCodedCeilings(c)
 	case n.tallies != nil:
 		n.addCoded(c)
 	case len(n.coded)+len(n.read.rows) > 0:
@@ -91,6 +109,10 @@ func (n *counter) addRare(c table.Cursor) {
 // addValues divides rows into the groups that share a cell, so that each cell is looked up once.
 func (n *counter) addValues(c table.Cursor, rows []uint32, fields []fieldValues, diverted bool) {
 	counts, stats := n.counts, n.counts.Stats
+	if stats.FindsCeilings {
+		n.addCeilings(c, rows, fields, diverted)
+		return
+	}
 	groups := newGroups(len(rows))
 	by := make([]fieldValues, len(stats.By))
 	for k := range by {

@@ -125,6 +125,16 @@ func hashesOf(c table.Cursor, column int, lines []uint32, rows int) []uint64 {
 	return table.HashEntries(c, column, func(entry int) bool { return lines[entry] > 0 })
 }
 
+// hashesOfRows is hashesOf for the entries that some rows have.
+func hashesOfRows(c table.Cursor, column int, rows rowset.Set) []uint64 {
+	if hashes := keptHashes(c, column, rows.Count()); hashes != nil {
+		return hashes
+	}
+	lines := make([]uint32, 1+c.Columns()[column].Entries)
+	c.Tally(column, rows, lines)
+	return table.HashEntries(c, column, func(entry int) bool { return lines[entry+1] > 0 })
+}
+
 // keptHashes returns the hashes of all of a column's entries, if so many rows make them worth keeping, and the cache does. Otherwise it returns nil.
 func keptHashes(c table.Cursor, column, rows int) []uint64 {
 	if keeper, ok := c.(table.Hashes); ok && rows > c.Columns()[column].Entries/8 {

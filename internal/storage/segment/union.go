@@ -38,7 +38,7 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 	}
 	begin := func(s Source) Counter { return s.Count(p, from, to, c) }
 	return c.settleAfter(u.each(p, begin, func(s Source, w Worker) (func(), bool) {
-		if filling { // The sieve is then for one goroutine.
+		if filling || stats != nil && stats.FindsCeilings { // The sieve is then for one goroutine, and ceilings are too large for a helper.
 			return nil, false
 		}
 		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Omitted: omitted, Sieve: sieve}

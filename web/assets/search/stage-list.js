@@ -11,7 +11,7 @@ export const stages = [
   {"name":"logfmt","form":"logfmt","note":"make fields of key=value","typed":"logfmt ","on_lines":true},
   {"name":"top","form":"top 10","note":"keep the highest groups","typed":"top 10","on_rows":true},
   {"name":"sort","form":"sort by took desc, host","note":"order lines or rows","typed":"sort by ","on_lines":true,"on_rows":true},
-  {"name":"limit","form":"limit 10 [per step]","note":"keep the first lines or rows","typed":"limit 10","on_lines":true,"on_rows":true},
+  {"name":"limit","form":"limit 10","note":"keep the first lines or rows, or rows per step","typed":"limit 10","on_lines":true,"on_rows":true},
   {"name":"math","form":"math bad / all as ratio","note":"compute with + - * / round floor abs","typed":"math ","on_lines":true,"on_rows":true},
   {"name":"fields","form":"fields host, took","note":"keep only these fields or columns","typed":"fields ","on_lines":true,"on_rows":true},
   {"name":"rename","form":"rename took as latency","note":"rename fields or columns","typed":"rename ","on_lines":true,"on_rows":true},

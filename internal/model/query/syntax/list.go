@@ -23,7 +23,7 @@ var Stages = []Help{
 	{"logfmt", "logfmt", "make fields of key=value", "logfmt ", "", true, false},
 	{"top", "top 10", "keep the highest groups", "top 10", "", false, true},
 	{"sort", "sort by took desc, host", "order lines or rows", "sort by ", "", true, true},
-	{"limit", "limit 10 [per step]", "keep the first lines or rows", "limit 10", "", true, true},
+	{"limit", "limit 10", "keep the first lines or rows, or rows per step", "limit 10", "", true, true},
 	{"math", "math bad / all as ratio", "compute with + - * / round floor abs", "math ", "", true, true},
 	{"fields", "fields host, took", "keep only these fields or columns", "fields ", "", true, true},
 	{"rename", "rename took as latency", "rename fields or columns", "rename ", "", true, true},

@@ -45,6 +45,8 @@ func TestAMistakeInAStageHasItsPlace(t *testing.T) {
 		`* | json | sort by a ^b`:               "expected a comma",
 		`* | limit ^10001`:                      "1 to 10000",
 		`* | limit ^0`:                          "1 to 10000",
+		`* | limit 5 ^per step`:                 "after stats",
+		rows + `limit 5 ^per host`:              "only per step",
 		`* | limit 5 ^| where a`:                "before the limit",
 		`* | limit 5 ^| sort by a`:              "before the limit",
 		`* | sort by a ^| stats rate()`:         "go after it",
@@ -95,7 +97,7 @@ func TestAPlanIsSpelledAsItReads(t *testing.T) {
 	for _, source := range []string{
 		`a | math -(b + 1s) * abs("c d") as e, 2 as f | rename e as "g h" | sort by "g h" desc, time | limit 5 | fields f`,
 		`-id:in(a | sort by b | limit 3 | fields id) x:in(* | stats count() as n by y | where n>1 | fields y)`,
-		`* | stats count() if (a OR b:1), first(c), min(time) by bin(d, 1s) as e | limit 3`,
+		`* | stats count() if (a OR b:1), first(c), min(time) by bin(d, 1s) as e | limit 2 per step | limit 3`,
 		`* | stats count(), p99(b) by a | where count():>1 p99(b) > 2 | math p99(b)/count() as c | sort by p99(b) | stats sum(count()) if (c:>1) | top 1`,
 	} {
 		q, err := Parse(source)

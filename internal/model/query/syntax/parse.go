@@ -45,8 +45,6 @@ type Query struct {
 	typed  []typedStage
 	// implied spells, with its bar, any stage on lines that the first stats needs and the text lacks.
 	implied string
-	// subqueries has those of a whole query, at any depth.
-	subqueries []*Query
 	// These say where the "|" of the first stats is, and that of the first top that follows another
 	// stage on rows, and where a subquery starts. The last two are 0 if there is none.
 	statsAt, lateTopAt, subqueryAt int
@@ -95,7 +93,6 @@ func (p *parser) parse() (*Query, error) {
 		return nil, p.errorAt(p.at, `this ")" closes nothing; to search for it, put the text in quotes`)
 	}
 	q.mentions, q.amounts, q.asTyped, q.subqueryAt = append(p.mentions, p.inner...), p.amounts, p.asTyped, p.subqueryAt
-	q.subqueries = p.parsed
 	slices.SortStableFunc(q.mentions, func(a, b mention) int { return a.Start - b.Start })
 	return q, nil
 }
@@ -141,8 +138,7 @@ type parser struct {
 	forRule bool
 	scope
 	progress
-	// parsed has the subqueries, and inner the mentions inside them.
-	parsed                 []*Query
+	// inner has the mentions inside subqueries.
 	inner                  []mention
 	subqueries, subqueryAt int
 

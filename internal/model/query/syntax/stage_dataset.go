@@ -24,11 +24,15 @@ func (p *parser) implyDataset(q *Query, start int) {
 
 // DropImpliedStages removes each dataset stage that the text lacks, also from subqueries. It reports whether any is left.
 func (q *Query) DropImpliedStages() (left bool) {
-	for _, each := range append([]*Query{q}, q.subqueries...) {
-		if each.implied != "" {
-			each.Stages, each.implied = slices.DeleteFunc(each.Stages, query.IsDatasetStage), ""
-		}
-		left = left || slices.ContainsFunc(each.Stages, query.IsDatasetStage)
+	q.implied = ""
+	return dropImpliedStages(q.Plan)
+}
+
+func dropImpliedStages(p *query.Plan) (left bool) {
+	p.Stages = slices.DeleteFunc(p.Stages, func(s query.LineStage) bool { return query.IsDatasetStage(s) && s.(*query.Dataset).Implied })
+	left = slices.ContainsFunc(p.Stages, query.IsDatasetStage)
+	for _, leaf := range p.Subqueries() {
+		left = dropImpliedStages(leaf.Subquery) || left
 	}
 	return left
 }

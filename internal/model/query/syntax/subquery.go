@@ -40,6 +40,5 @@ func (p *parser) parseSubquery(field string) (*query.Node, error) {
 		p.subqueryAt = start
 	}
 	p.leaves++
-	p.parsed = append(p.parsed, sub)
 	return query.NewSubquery(field, sub.Plan), nil
 }

@@ -136,5 +136,5 @@ Only a write that waited for the store could tell them apart. So answers about l
 Cold lines never return to the nodes, even if `hot` is raised. A replaced node copies its hot lines before it answers, while its peers answer for it.
 It could raise its boundary over them instead, but listings would carry that to its peers, and hot searches would then wait for the store.
 
-One history of `TestHandOver` in some 2,100 ended with a replica that still had a batch which was due to leave. No answer was wrong, and the seed passed 18 more times.
-The guess is a segment that could not be checked, for holding the only copy of a resend that was dated ahead. Such a failure now logs the catalog.
+`TestHandOver` still fails about once in 1,600 histories, with no wrong answer: a replica keeps a batch that is due to leave. Its segment also has a batch that is dated hours ahead, and only its builder's vote.
+If no living replica has that batch, none can check the segment until the boundary passes it, which takes up to a day. The other batches stay on the nodes meanwhile.

@@ -109,6 +109,9 @@ Two real nodes of one core, with the third dead, switched that on and off every 
 
 Packets are cheap on loopback, and the processor time did not change. We expect about 4% more capacity on tunnelled machines, and have not measured it.
 
+At first costly requests waited too. `overload-search-nodes`, whose requests are costly, then served 62, 70, 94 and 79% of its capacity, against 100, 90, 94 and 76% with no waiting.
+That may be noise, since the capacity that it measured ranged from 27 to 44 a second. But they have nothing to gain, so they no longer wait. Two more runs gave 115 and 97%.
+
 ## Background work
 
 Three real nodes of two cores took 400 jobs a second, beside five times their usual lines. Jobs are sorted by what any node was doing when they began. Only the last 40 s of 90 count, since other work swamped the machine before.

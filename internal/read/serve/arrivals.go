@@ -1,8 +1,11 @@
 package serve
 
 import (
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // From a backlog of batchFrom, new requests wait for half of it, or maxBatchWait, and then begin together.
@@ -26,7 +29,7 @@ func (q *queue) batchWait() time.Duration {
 
 // add passes the requests to begin after the wait, or sooner with those that are waiting already.
 func (a *arrivals) add(requests []*request, wait time.Duration, begin func([]*request)) {
-	if wait == 0 || len(requests) == 0 {
+	if wait == 0 || len(requests) == 0 || slices.ContainsFunc(requests, (*request).mayBeCostly) {
 		begin(requests)
 		return
 	}
@@ -36,6 +39,12 @@ func (a *arrivals) add(requests []*request, wait time.Duration, begin func([]*re
 		time.AfterFunc(wait, func() { begin(a.take()) })
 	}
 	a.waiting = append(a.waiting, requests...)
+}
+
+// mayBeCostly is true of a request that is dear to race, and so must be heard from soon. Its packets are little of its cost.
+func (r *request) mayBeCostly() bool {
+	expected := r.message.Asking().Expected
+	return expected == 0 || msg.TierOf(expected) > 0
 }
 
 func (a *arrivals) take() []*request {

@@ -55,8 +55,9 @@ func TestRequestsShareABarrierWhileTheyWouldQueue(t *testing.T) {
 		s := New(Config{Replicas: barriers})
 		defer s.Close()
 		conn := wire.AcceptFake(s, func(id uint64, _ msg.Message) { replies[id]++ })
+		expected := time.Millisecond
 		ask := func(id uint64, shard line.ShardID) {
-			conn.Deliver(id, &msg.Scan{Ask: msg.Ask{Attempt: msg.Attempt{Shard: shard}, Budget: time.Hour, Datasets: line.DefaultDataset}})
+			conn.Deliver(id, &msg.Scan{Ask: msg.Ask{Attempt: msg.Attempt{Shard: shard}, Expected: expected, Budget: time.Hour, Datasets: line.DefaultDataset}})
 		}
 		s.workers.queue.aheadNanos[0].Store(int64(20 * time.Millisecond))
 		ask(1, 1)
@@ -74,6 +75,11 @@ func TestRequestsShareABarrierWhileTheyWouldQueue(t *testing.T) {
 		synctest.Wait()
 		if barriers[1] != 2 || replies[4] != 1 {
 			t.Errorf("after a later request: barriers %v, replies %v", barriers, replies)
+		}
+		expected = time.Second
+		ask(5, 1)
+		if replies[5] != 1 {
+			t.Error("a costly request waited")
 		}
 	})
 }

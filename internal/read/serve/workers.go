@@ -182,7 +182,7 @@ func (w *workers) work(t task) {
 		} else {
 			replied = t.request.id.conn
 			ended = t.request.step()
-			if !ended && t.session.class() == 0 && w.queue.batchWait() > 0 {
+			if !ended && t.session.class() == 0 && !t.request.mayBeCostly() && w.queue.batchWait() > 0 {
 				replied = nil // Its answer is likely to follow at once, so a report of progress gets no packet of its own.
 			}
 		}

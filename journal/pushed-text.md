@@ -25,7 +25,8 @@ Each shape's 102,452 lines were pushed as JSON texts with nine decimals of time,
 | untidy | 212, 231, 511 | 7.7, 7.8, 14.2 | 2.3 to 2.7, 4.3 to 4.9 |
 | real | 26, 33, 71 | 1.2, 1.3, 3.1 | 1.3 to 1.5, 2.1 to 2.6 |
 
-The gateway's cost is a second pass over the JSON. Tracing within the first pass would put a branch in every protocol's decoder. A line that is its own message needs no pass, and gets an empty skeleton.
+The gateway's cost is a second pass over the JSON. Tracing within the first pass would put a branch in every protocol's decoder. They now pay one untaken branch a line. In three noisy runs of `BenchmarkRequest`, JSON lines took 355 to 563 ns before and 391 to 423 after, and OTLP 417 to 452 and 443 to 498.
+A line that is its own message needs no pass, and gets an empty skeleton.
 
 The member that became the line's time is a hidden field of its own, so that skeletons repeat. With its `Z` the fraction was a word of the index, and the plain shape took 48 bytes in place of 36.
 
@@ -45,7 +46,10 @@ A count in ms, the best of five:
 | `timeout` | untidy | 2.0 | 13 | 16 | 2.3 |
 | `"level":"error"` | untidy | wrong | 102 | 41 | 1.7 |
 
-The runs for the second column were on a quieter machine. Candidates that do not match are still read, as are those of an expression that is more than fixed text.
+The column without reasons is from an earlier run. Candidates that do not match are still read, as are those of an expression that is more than fixed text.
+
+A rare ID takes about twice as long as it did. Leaving messages to the reasons too, to scan them once, did not help: on container lines, in three alternating runs,
+the ID took 2.2 to 3.0 ms against 2.7 to 3.0, and `timeout` 0.3 to 0.5 against 0.1 to 0.2.
 
 **A wrong guess.** The pieces were at first our own substrings, made from the expression's index terms. `café` gives the term `cafe`, which as a substring does not match `café`. The naive evaluator found the missing lines.
 

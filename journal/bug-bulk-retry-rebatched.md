@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A request's key is its whole body, and the store knows batches, not documents.
 
-**Fix.** The gateway keeps the writes of a refused request, with their documents (`intake/doubtful.go`). A later request that has one of those documents first makes that very write again, which
+**Fix.** The gateway keeps the writes of a refused request, with their documents (`intake/unconfirmed.go`). A later request that has one of those documents first makes that very write again, which
 stores nothing twice, and then writes only its other documents. A document is left out only after a batch with an equal one has just been confirmed, so neither a wrong guess nor forgetting can lose a line.
 
 A write that no node was sent is not kept. That is most of what an outage or an overload refuses, and finishing it would store documents whose retry may go elsewhere.

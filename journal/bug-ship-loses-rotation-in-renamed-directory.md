@@ -9,7 +9,7 @@ After a truncation `ship` reported that no copy was found. After a renaming it s
 
 **Cause.** In a [renamed directory](bug-ship-loses-renamed-directory.md), `ship` followed only the files that had a cursor. No pattern names the others, so they counted as nobody's generations.
 
-**Fix.** Once another directory has the name, and its files have their cursors, `strays.go` searches the old one, once. Each file is judged by the name that it had. It takes over a cursor by the usual rules, or gets a new one, past any text that was copied to the new directory.
+**Fix.** Once another directory has the name, and its files have their cursors, `orphans.go` searches the old one, once. Each file is judged by the name that it had. It takes over a cursor by the usual rules, or gets a new one, past any text that was copied to the new directory.
 The search comes last, so it changes nothing for a file that was found before.
 
 Of 700 random runs of logrotate with renamed and copied directories, 185 lost lines before and 112 after. None lost more. Of 2,000 further runs, those that seemed worse were timing, the same for both programs on replay, or had a loss replaced by a smaller repeat. In those of the 112 where `ship` ran without `--follow`, the directory was replaced twice between two runs.

@@ -10,7 +10,7 @@ With timed lines, or without the second rotation, each is stored once.
 The tester also saw timed lines repeated with no notice, under `--follow 'app.log*'`, with rotation that appends to one `.gz` and two copies of the directory: 97 and 54 lines in two random histories, where a6ec326 repeated 58 and 24. And with logrotate's `copy`, untimed lines, `--follow` and two renamings of the directory, a copy was repeated, with a notice. These two have no test, and their causes were not traced.
 A later tester replaced the directory twice by `cp -r`, with one rotation between, and a generation of under 8 timed lines was repeated, with a notice: 16 lines for 12, where a6ec326 stored 12. That has no test of its own either.
 
-**Cause.** The copy loses its kept time once it is written to. `hasSameLines` in `strays.go` then has only the text to go by, as in [the cases that cannot be told apart](bug-ship-cannot-tell-some-copies.md).
+**Cause.** The copy loses its kept time once it is written to. `hasSameLines` in `orphans.go` then has only the text to go by, as in [the cases that cannot be told apart](bug-ship-cannot-tell-some-copies.md).
 
 **What failed.** Going by the text alone, as a6ec326 did, lost generations that held only a banner. A loss is worse than a repeat, so that fix was kept.
 

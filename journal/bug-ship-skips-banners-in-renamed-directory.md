@@ -10,7 +10,7 @@ So was an unseen log that said the same as its successor. On real processes, thr
 **Cause.** In the old directory, a file counted as a copy if its text started another file, with no other sign. And the new directory's files chose cursors first, by text alone,
 so a new banner took the place of an old one.
 
-**Fix** (`strays.go`). Such a file is skipped only if it has the other's time of modification, or lines with times that no banner has, or a name that shows a backup, an archive of its neighbour or logrotate's `copy`.
+**Fix** (`orphans.go`). Such a file is skipped only if it has the other's time of modification, or lines with times that no banner has, or a name that shows a backup, an archive of its neighbour or logrotate's `copy`.
 Otherwise it is sent, with a notice. While the old directory is there to be searched, a file of the new one needs times to take a cursor. A deleted file's cursor goes to one generation, with its whole text.
 
 **What failed.** With the first rule alone, 44 of the 400 still lost lines. Keeping every cursor from the new directory then repeated copies that `cp -a` had made, so a file that is older than its directory counts as copied.

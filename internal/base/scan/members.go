@@ -6,10 +6,10 @@ import (
 	"slices"
 )
 
-// Marks has a bit for each byte of a JSON text that a string cannot hold as it is.
+// Specials has a bit for each byte of a JSON text that a string cannot hold as it is.
 // Finding them all at once is quicker than looking for each string's end in turn,
 // since no search then waits for the one before. The zero value is ready to use.
-type Marks struct{ bits []byte }
+type Specials struct{ bits []byte }
 
 // windowBits is how many marks one load is sure to give.
 const windowBits = 56
@@ -18,7 +18,7 @@ const windowBits = 56
 const MaxPlainName = 64
 
 // Find marks a text.
-func (m *Marks) Find(text string) {
+func (m *Specials) Find(text string) {
 	size := len(text)/8 + 1
 	m.bits = slices.Grow(m.bits[:0], size+8)[:size+8]
 	binary.LittleEndian.PutUint64(m.bits[size-1:], 0)
@@ -39,14 +39,14 @@ func markByWords(marks []byte, text string) {
 }
 
 // window returns the marks from an offset on, the first one lowest.
-func (m *Marks) window(at int) uint64 {
+func (m *Specials) window(at int) uint64 {
 	return binary.LittleEndian.Uint64(m.bits[at>>3:]) >> (at & 7)
 }
 
 // AppendPlainMembers reads members for as long as they are written "name":"value", with
 // no space and no escape, until dst has limit. Nearly every member of a log line is written so.
 // marks must be those of j's text. It reports whether it stopped after a value, and not before a name.
-func AppendPlainMembers[M ~struct{ Name, Value string }](dst []M, limit int, j *JSON, marks *Marks) (_ []M, afterValue bool) {
+func AppendPlainMembers[M ~struct{ Name, Value string }](dst []M, limit int, j *JSON, marks *Specials) (_ []M, afterValue bool) {
 	s, at := j.text, j.at
 	for len(dst) < limit && at < len(s) && s[at] == '"' {
 		w := marks.window(at)

@@ -30,7 +30,7 @@ func TestPlainUntilFindsEveryByteInEveryPlace(t *testing.T) {
 
 func TestMarksAreThoseOfEachByte(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var marks Marks
+	var marks Specials
 	for range 5000 {
 		text := make([]byte, random.IntN(200))
 		for i := range text {
@@ -58,7 +58,7 @@ func TestPlainMembersReadAsOthersDo(t *testing.T) {
 		return strings.Repeat("x", random.IntN(70)) + odd + strings.Repeat("y", random.IntN(2)*random.IntN(70))
 	}
 	read := func(text string, quickly bool) (members []member, sound bool) {
-		var marks Marks
+		var marks Specials
 		marks.Find(text)
 		j := NewJSON(text, new(Arena))
 		for ok := j.Enter('{'); ok; ok = j.More('}') {

@@ -7,7 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// stopwatch carries a map's Tally on by the member's monotonic clock. It tells a new
+// stopwatch carries a map's RetentionClock on by the member's monotonic clock. It tells a new
 // controller how much time has truly passed, whatever the wall clocks did meanwhile.
 type stopwatch struct {
 	mu      sync.Mutex
@@ -30,7 +30,7 @@ func (s *stopwatch) read(m *shardmap.Map, now time.Duration, clock int64) int64 
 	elapsed := now - s.readAt
 	s.readAt = now
 	if m != nil && m.Present != 0 {
-		s.counted = m.BoundCount(max(s.counted+int64(elapsed), m.Tally.Counted), clock)
+		s.counted = m.BoundCount(max(s.counted+int64(elapsed), m.RetentionClock.Counted), clock)
 	}
 	return s.counted
 }

@@ -9,7 +9,7 @@ import (
 
 func TestAStopwatchCountsOnlyTimeThatPassed(t *testing.T) {
 	const start, hour = 1000 * time.Hour, time.Hour
-	m := &shardmap.Map{Present: int64(start), Tally: shardmap.Tally{Counted: int64(start)}}
+	m := &shardmap.Map{Present: int64(start), RetentionClock: shardmap.RetentionClock{Counted: int64(start)}}
 	var s stopwatch
 	for _, step := range []struct {
 		what             string

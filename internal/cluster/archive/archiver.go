@@ -187,7 +187,7 @@ func (a *archiver) publish(err error, audited int) {
 			if s.Cold && a.suspects[s.Name] != nil {
 				status.LostLines += s.Lines()
 			}
-			if _, different := s.Tally(); different > 0 && !s.Checked() {
+			if _, different := s.CountVotes(); different > 0 && !s.Checked() {
 				status.Disputed++
 			}
 		}

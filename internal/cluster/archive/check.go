@@ -73,7 +73,7 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 	if err != nil {
 		return err
 	}
-	if _, different := s.Tally(); equal || different == 0 || !mayRebuild {
+	if _, different := s.CountVotes(); equal || different == 0 || !mayRebuild {
 		return a.log.Commit(ctx, catalog.Change{Vote: &catalog.Vote{Segment: s.Name, Node: a.self(), Equal: equal}})
 	}
 	segments, _, err := a.build(ctx, arrivingAs{snap, theirs}, ours, math.MaxInt)

@@ -23,7 +23,7 @@ func TestADoubtReachesThePresentThoughClocksAreBehind(t *testing.T) {
 		"the map's present":   {clocks: []int64{behind, behind}, present: now},
 		"the map's tally":     {clocks: []int64{behind}, present: behind, counted: now},
 	} {
-		c := &controller{current: &shardmap.Map{Present: each.present, Tally: shardmap.Tally{Counted: each.counted}}, roster: newRoster()}
+		c := &controller{current: &shardmap.Map{Present: each.present, RetentionClock: shardmap.RetentionClock{Counted: each.counted}}, roster: newRoster()}
 		for i, clock := range each.clocks {
 			c.roster.nodes[fmt.Sprint(i)] = &session{up: true, beat: &msg.Heartbeat{Clock: clock}}
 		}

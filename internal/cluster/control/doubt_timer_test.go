@@ -11,7 +11,7 @@ import (
 
 // acceptLoss records a doubt with the date that the clocks, or the map if it is later, give it.
 func (a *aging) acceptLoss() {
-	until := max(int64(clocksStart+a.now+a.ahead), a.m.Present, a.m.Tally.Counted)
+	until := max(int64(clocksStart+a.now+a.ahead), a.m.Present, a.m.RetentionClock.Counted)
 	d := &draft{base: a.m}
 	d.edit().Shards[0] = a.m.Shards[0].Question(shardmap.Doubt{Until: until, Reason: "a loss"})
 	a.m = d.read()

@@ -2,7 +2,7 @@ package control
 
 import "time"
 
-// horizonClock moves the retention horizons, as far as the map's Tally allows. It goes at most
+// horizonClock moves the retention horizons, as far as the map's RetentionClock allows. It goes at most
 // a quarter faster than the controller's own monotonic clock, to make up for an outage of control.
 type horizonClock struct {
 	movedAt time.Duration
@@ -12,7 +12,7 @@ type horizonClock struct {
 // nodesTime is what the nodes say of the time, in Unix nanoseconds.
 type nodesTime struct {
 	agreed int64
-	// counted is as far as most nodes have counted the map's Tally on.
+	// counted is as far as most nodes have counted the map's RetentionClock on.
 	counted int64
 }
 
@@ -32,11 +32,11 @@ func (h *horizonClock) advance(d *draft, now time.Duration, ask func() (nodesTim
 	if !ok {
 		return
 	}
-	counted := max(m.Tally.Counted, m.Present) + int64(elapsed)
-	tally := m.NextTally(max(counted, told.counted), told.agreed)
-	if tally != m.Tally {
-		d.edit().Tally = tally
-		d.edit().MovePresent(min(tally.Counted, m.Present+int64(elapsed+elapsed/4)))
+	counted := max(m.RetentionClock.Counted, m.Present) + int64(elapsed)
+	aging := m.NextRetentionClock(max(counted, told.counted), told.agreed)
+	if aging != m.RetentionClock {
+		d.edit().RetentionClock = aging
+		d.edit().MovePresent(min(aging.Counted, m.Present+int64(elapsed+elapsed/4)))
 	}
 	h.doubts.endExpired(d, now)
 }

@@ -46,7 +46,7 @@ func (a *aging) run(span time.Duration, controlUp bool) {
 	for range span / time.Minute {
 		a.now += time.Minute
 		clock := int64(clocksStart + a.now + a.ahead)
-		a.counted = a.m.BoundCount(max(a.counted, a.m.Tally.Counted)+int64(time.Minute), clock)
+		a.counted = a.m.BoundCount(max(a.counted, a.m.RetentionClock.Counted)+int64(time.Minute), clock)
 		if controlUp {
 			d := &draft{base: a.m}
 			a.h.advance(d, a.now, func() (nodesTime, bool) { return nodesTime{clock, a.counted}, true })

@@ -128,8 +128,8 @@ func (c *controller) newDoubt(reason string) shardmap.Doubt {
 		until = max(until, clocks[len(clocks)/2])
 	}
 	doubt := shardmap.Doubt{Until: until, Reason: reason}
-	if m := c.current; m != nil && until < max(m.Present, m.Tally.Counted) {
-		passed := max(m.Present, m.Tally.Counted)
+	if m := c.current; m != nil && until < max(m.Present, m.RetentionClock.Counted) {
+		passed := max(m.Present, m.RetentionClock.Counted)
 		doubt.Until = passed + max(0, until)%int64(time.Second) // The fraction sets two losses apart.
 	}
 	return doubt

@@ -68,7 +68,7 @@ func (c *controller) timeForDeleting() (told nodesTime, ok bool) {
 		return told, false
 	}
 	median := c.roster.median
-	if namesOneMachine(c.current) { // No second machine can be waited for. The tally keeps a jump of one clock from deleting early.
+	if namesOneMachine(c.current) { // No second machine can be waited for. The retention clock keeps a jump of one clock from deleting early.
 		median = c.roster.nodeMedian
 	}
 	told.counted, _ = median(func(s *session) int64 { return s.beat.Counted })

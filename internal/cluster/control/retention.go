@@ -80,7 +80,7 @@ func (c *controller) expireNow(d *draft, e *expiry) {
 		m.RaiseHorizon(line.DatasetNamed(each.dataset), each.horizon)
 	}
 	if !e.othersExpire {
-		m.Tally = shardmap.Tally{Counted: e.present}
+		m.RetentionClock = shardmap.RetentionClock{Counted: e.present}
 		m.MovePresent(e.present)
 		c.horizon.movedAt = c.roster.now
 	}

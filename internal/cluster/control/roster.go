@@ -209,7 +209,7 @@ func (r *roster) regrouped() bool {
 			node := r.current.Node(id)
 			s := r.nodes[node.Name]
 			heard := s != nil && s.up
-			if !heard && !node.Down && shard.Hearsay(id, r.reports[i]) != shardmap.Gone {
+			if !heard && !node.Down && shard.PeerLiveness(id, r.reports[i]) != shardmap.Gone {
 				return false
 			}
 		}

@@ -237,7 +237,7 @@ func (d *description) answering() map[string]bool {
 	names := map[string]bool{}
 	for i, s := range d.Map.Shards {
 		for _, n := range s.Members {
-			if d.heard[n] == nil && s.Hearsay(n, d.reports[i]) == shardmap.Answering {
+			if d.heard[n] == nil && s.PeerLiveness(n, d.reports[i]) == shardmap.Answering {
 				names[d.Map.Name(n)] = true
 			}
 		}

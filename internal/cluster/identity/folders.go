@@ -56,15 +56,15 @@ func (f Folders) Sort(ctx context.Context, m *shardmap.Map, self shardmap.NodeID
 			return fmt.Errorf("checking whose replica %s is: %w", filepath.Join(f.Root, name), err)
 		}
 	}
-	for _, stray := range s.strays {
-		home := fmt.Sprint(stray.shard)
+	for _, folder := range s.misplaced {
+		home := fmt.Sprint(folder.shard)
 		if slices.Contains(s.names, home) {
 			continue
 		}
-		if err := s.rename(stray.name, home); err != nil {
+		if err := s.rename(folder.name, home); err != nil {
 			return err
 		}
-		f.Log.Warn("moved a replica's folder back to its own shard", "from", stray.name, "shard", stray.shard)
+		f.Log.Warn("moved a replica's folder back to its own shard", "from", folder.name, "shard", folder.shard)
 	}
 	if !s.required && !s.unlabelled {
 		_ = f.RequireLabels() // on a full disk, the next start tries again
@@ -80,11 +80,11 @@ type sorter struct {
 	names      []string // in Root, as they are now
 	required   bool     // labelledFile exists
 	unlabelled bool     // one of the node's own folders could not be given its label
-	strays     []stray
+	misplaced  []misplacedFolder
 }
 
-// stray is one of the node's own folders that has been set aside.
-type stray struct {
+// misplacedFolder is one of the node's own folders that has been set aside.
+type misplacedFolder struct {
 	name  string
 	shard line.ShardID
 }
@@ -131,7 +131,7 @@ func (s *sorter) examine(ctx context.Context, name string) error {
 		s.Log.Error("a folder does not hold this node's replica of its shard, and has been set aside", "shard", shard, "folder", filepath.Join(s.Root, name), "why", why)
 	}
 	if found.Cluster == wanted.Cluster && found.Node == s.self {
-		s.strays = append(s.strays, stray{name, found.Shard})
+		s.misplaced = append(s.misplaced, misplacedFolder{name, found.Shard})
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ type Condition struct {
 	Slow bool
 	// Late nodes keep answering most gateways' searches far later than the others.
 	Late bool
-	// Reaches lists those of its Map.Witnesses to which the node is connected.
+	// Reaches lists those of its Map.ProbeTargets to which the node is connected.
 	Reaches []shardmap.NodeID
 	// Unreachable lists the peers to which it has for some time been unable to connect.
 	Unreachable []shardmap.NodeID

@@ -87,7 +87,7 @@ func examine(v View) evidence {
 		var gone nodeID
 		answering := 0
 		for _, n := range s.Members {
-			switch s.Hearsay(n, v.Reports[i]) {
+			switch s.PeerLiveness(n, v.Reports[i]) {
 			case shardmap.Answering:
 				heard[n] = true
 				answering++
@@ -122,7 +122,7 @@ func (v View) cutFrom(n nodeID, others []nodeID) bool {
 func hearEachOther(s *shardmap.Shard, except nodeID, reports shardmap.Reports) bool {
 	reports = maps.Clone(reports)
 	delete(reports, except)
-	return !slices.ContainsFunc(without(s.Members, except), func(n nodeID) bool { return s.Hearsay(n, reports) != shardmap.Answering })
+	return !slices.ContainsFunc(without(s.Members, except), func(n nodeID) bool { return s.PeerLiveness(n, reports) != shardmap.Answering })
 }
 
 // calledFor returns the quarantine that a node should be moving towards. If many nodes have one symptom, none of them is to blame.

@@ -22,7 +22,7 @@ func (w *sickWorld) run(d time.Duration) {
 	for end := w.now + d; w.now < end; {
 		w.world.run(5 * round100ms)
 		for _, n := range w.Map.Nodes {
-			w.Nodes[n.ID].Reaches = slices.DeleteFunc(w.Map.Witnesses(n.ID), func(to nodeID) bool { return w.reaches != nil && !w.reaches(n.ID, to) })
+			w.Nodes[n.ID].Reaches = slices.DeleteFunc(w.Map.ProbeTargets(n.ID), func(to nodeID) bool { return w.reaches != nil && !w.reaches(n.ID, to) })
 		}
 		for id, quarantine := range w.quarantiner.Plan(w.View, w.now) {
 			w.Map.Node(id).SetQuarantine(quarantine, w.Nodes[id].Run)

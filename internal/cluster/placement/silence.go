@@ -26,7 +26,7 @@ func (v View) disputed() (nodes int) {
 	for i := range v.Map.Shards {
 		s := &v.Map.Shards[i]
 		for _, n := range s.Members {
-			if !v.Nodes[n].Up && !seen[n] && s.Hearsay(n, v.Reports[i]) == shardmap.Answering {
+			if !v.Nodes[n].Up && !seen[n] && s.PeerLiveness(n, v.Reports[i]) == shardmap.Answering {
 				seen[n] = true
 				nodes++
 			}
@@ -43,7 +43,7 @@ func (p *Planner) CutOff() bool { return p.cutOff }
 // observeSilence times how long a shard's fellows have missed a member that is out.
 func (r *round) observeSilence(s *shardmap.Shard) {
 	w := &r.shards[s.ID]
-	gone := func(n nodeID) bool { return s.Hearsay(n, r.Reports[s.ID]) == shardmap.Gone }
+	gone := func(n nodeID) bool { return s.PeerLiveness(n, r.Reports[s.ID]) == shardmap.Gone }
 	w.gone = slices.ContainsFunc(w.out, gone)
 	if !w.gone {
 		w.goneSince = r.now

@@ -14,7 +14,7 @@ func Upkeep(v View, planned []shardmap.Shard) []shardmap.Shard {
 	}
 	var changes []shardmap.Shard
 	for i, s := range v.Map.Shards {
-		s, seen := s.Witness(v.Reports[i])
+		s, seen := s.RecordMarks(v.Reports[i])
 		if next, moved := moves[i]; moved {
 			next.Seen = next.Current(s.Seen) // the reports that allowed the move are evidence too
 			changes = append(changes, next)

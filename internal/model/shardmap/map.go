@@ -88,8 +88,8 @@ type Map struct {
 	// Present is the time that the horizons trail, so nothing arrives before it.
 	// The horizon plus the retention can be in the future, just after the retention was raised.
 	Present int64
-	// Tally says how far Present may go.
-	Tally Tally
+	// RetentionClock says how far Present may go.
+	RetentionClock RetentionClock
 	// Created is when the cluster was, in Unix nanoseconds.
 	Created int64
 	// OneMachine marks a cluster whose nodes only pose as separate machines.

@@ -57,8 +57,8 @@ func (m *Map) Walk(c *pb.Codec) {
 	pb.Structs(c, 30, &m.Deletions)
 	pb.Bool(c, 31, &m.MayLackNodes)
 	pb.Bool(c, 32, &m.OldLossNoted)
-	if c.Decoding() || m.Tally != (Tally{}) {
-		pb.Struct(c, 41, &m.Tally)
+	if c.Decoding() || m.RetentionClock != (RetentionClock{}) {
+		pb.Struct(c, 41, &m.RetentionClock)
 	}
 	pb.Bool(c, 52, &m.HomesFromIDs)
 	pb.Structs(c, 53, &m.Restoring)

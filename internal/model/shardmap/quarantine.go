@@ -25,9 +25,9 @@ func (n *Node) SetQuarantine(q Quarantine, run uint64) {
 	}
 }
 
-// Witnesses returns the nodes to which a node must try to connect, to show when an isolation has ended.
+// ProbeTargets returns the nodes to which a node must try to connect, to show when an isolation has ended.
 // For an isolated node they are all the others, and for any other node the isolated ones.
-func (m *Map) Witnesses(self NodeID) (ids []NodeID) {
+func (m *Map) ProbeTargets(self NodeID) (ids []NodeID) {
 	isolated := m.Node(self).Quarantine == Isolated
 	for _, n := range m.Nodes {
 		if n.ID != self && n.State != Removed && !n.Down && (isolated || n.Quarantine == Isolated) {

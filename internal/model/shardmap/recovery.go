@@ -22,7 +22,7 @@ func (m *Map) mergeCommon(other *Map) {
 	m.Horizon = max(m.Horizon, other.Horizon)
 	m.Horizons, _ = m.Horizons.Raise(other.Horizons...)
 	if other.Present > m.Present {
-		m.Present, m.Tally = other.Present, other.Tally
+		m.Present, m.RetentionClock = other.Present, other.RetentionClock
 	}
 }
 

@@ -112,8 +112,8 @@ func (s *Shard) Current(marks Marks) Marks {
 	return current
 }
 
-// Witness records in Seen what the proven members report of themselves.
-func (s Shard) Witness(reports Reports) (_ Shard, changed bool) {
+// RecordMarks records in Seen what the proven members report of themselves.
+func (s Shard) RecordMarks(reports Reports) (_ Shard, changed bool) {
 	for _, n := range s.Members {
 		r := reports[n]
 		if !r.Proven || r.Epoch != s.Epoch || r.Incarnation == 0 {

@@ -65,7 +65,7 @@ func (s *shardProgress) settle(prefixes []msg.Cursor) {
 func (s *shardProgress) adopt(held []msg.Cursor, now int64) {
 	strayed := func(place msg.Cursor) bool { return place.Incarnation != 0 && !place.Within(held) }
 	s.changeForgotten(func(f *msg.Forgotten) {
-		if strayed(f.In) && (f.Kind == msg.JumpedOver || f.Settled && now-f.At >= doubtFor.Milliseconds()) {
+		if strayed(f.In) && (f.Kind == msg.JumpedOver || f.Settled && now-f.At >= uncertainFor.Milliseconds()) {
 			f.In = s.marks[0]
 		}
 	})

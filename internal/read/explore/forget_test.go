@@ -135,7 +135,7 @@ func TestATailRecoversFromALogThatNobodyRemembers(t *testing.T) {
 	if _, err := w.round(0, b, 1<<20, false); !errors.Is(err, errStale) {
 		t.Fatal(err)
 	}
-	w.now = w.now.Add(doubtFor)
+	w.now = w.now.Add(uncertainFor)
 	w.drain(0, b)
 	w.expect(63, gapUnsure)
 

@@ -57,15 +57,15 @@ func (p *progress) placesOf(reply shardReply, b *msg.TailedBatch) (places []plac
 // The tail must take no reply meanwhile. It is a fanout.Asker, and has no I/O of its own.
 type inquiry struct {
 	progress *progress
-	// waiting are the doubts that no pass has taken up.
-	waiting   []*doubt
-	doubts    map[*msg.TailedBatch]*doubt
+	// waiting are the lookups that no pass has taken up.
+	waiting   []*lookup
+	lookups   map[*msg.TailedBatch]*lookup
 	questions map[line.ShardID]*question
 	// silent has the shards that did not answer a pass. They are not asked again.
 	silent map[line.ShardID]bool
 }
 
-type doubt struct {
+type lookup struct {
 	reply shardReply
 	batch *msg.TailedBatch
 	// open counts the places that are not ruled out, once a pass has taken it up.
@@ -73,22 +73,22 @@ type doubt struct {
 	asked bool
 }
 
-// question is what one shard is asked in a pass. doubts[i] is that of request.Batches[i].
+// question is what one shard is asked in a pass. lookups[i] is that of request.Batches[i].
 type question struct {
 	request msg.FindPassed
-	doubts  []*doubt
+	lookups []*lookup
 }
 
 // newInquiry takes up every batch of the replies that is not listed, as the tail may forget more while it waits.
 func newInquiry(p *progress, replies []shardReply) *inquiry {
-	q := &inquiry{progress: p, doubts: map[*msg.TailedBatch]*doubt{}, silent: map[line.ShardID]bool{}}
+	q := &inquiry{progress: p, lookups: map[*msg.TailedBatch]*lookup{}, silent: map[line.ShardID]bool{}}
 	listed := listedTags{}
 	for _, reply := range replies {
 		for i := range reply.Batches {
 			b := &reply.Batches[i]
 			if !p.lists(listed, reply.shard, b) {
-				q.doubts[b] = &doubt{reply: reply, batch: b}
-				q.waiting = append(q.waiting, q.doubts[b])
+				q.lookups[b] = &lookup{reply: reply, batch: b}
+				q.waiting = append(q.waiting, q.lookups[b])
 			}
 		}
 	}
@@ -115,7 +115,7 @@ func (q *inquiry) nextPass() (shards []line.ShardID) {
 			}
 			own := q.questions[p.shard]
 			own.request.Batches, own.request.In = append(own.request.Batches, d.batch.BatchRef), append(own.request.In, p.in)
-			own.doubts = append(own.doubts, d)
+			own.lookups = append(own.lookups, d)
 		}
 	}
 	return shards
@@ -126,7 +126,7 @@ func (q *inquiry) Request(shard line.ShardID) msg.Request { return &q.questions[
 func (q *inquiry) Excluded(line.ShardID) {}
 
 func (q *inquiry) Reply(shard line.ShardID, reply msg.Reply) error {
-	p, doubts := q.progress, q.questions[shard].doubts
+	p, lookups := q.progress, q.questions[shard].lookups
 	m, ok := reply.(*msg.FoundPassed)
 	if !ok {
 		return fmt.Errorf("an inquiry was answered with a %T", reply)
@@ -135,7 +135,7 @@ func (q *inquiry) Reply(shard line.ShardID, reply msg.Reply) error {
 	if m.Loss.Epoch > p.shards[shard].lossEpoch { // The prefixes may have had more.
 		return nil
 	}
-	for i, d := range doubts {
+	for i, d := range lookups {
 		_, absent := slices.BinarySearch(m.Absent, i)
 		if absent && !p.mayHaveExpired(d.reply.shard, d.batch, m.Horizon) {
 			d.open--
@@ -149,6 +149,6 @@ func (q *inquiry) isNew(b *msg.TailedBatch) bool {
 	if q == nil {
 		return false
 	}
-	d := q.doubts[b]
+	d := q.lookups[b]
 	return d != nil && d.asked && d.open == 0
 }

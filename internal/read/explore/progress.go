@@ -16,8 +16,8 @@ const (
 	// rememberFor is how long the log being read must have held a batch, before
 	// a tail may forget it. Replicas pull from each other at least twice as often.
 	rememberFor = 8 * time.Second
-	// doubtFor is how long settled batches stay in doubt if no replica remembers their log.
-	doubtFor = 30 * time.Second
+	// uncertainFor is how long settled batches stay in doubt if no replica remembers their log.
+	uncertainFor = 30 * time.Second
 
 	gapUnsure    = "the tail left out lines that it may have shown already, from another replica or shard"
 	gapLoss      = "the shard accepted a loss, or was restored from a backup, so lines that the tail had not reached may be gone"

@@ -16,7 +16,7 @@ import (
 // scan that runs the other way.
 const (
 	maxHeldBytes = 16 << 20
-	// MaxReverseLines bounds such a page, at markBytes a line.
+	// MaxReverseLines bounds such a page, at metLineBytes a line.
 	MaxReverseLines = 2_000_000
 
 	// The scan of a held page ends early enough to write it at 100 MB/s, which is about a gigabit link.
@@ -35,7 +35,7 @@ var errTooManyToReverse = fmt.Errorf("more than %d lines match, which is too man
 // held is a page that waits for its scan to end.
 type held struct {
 	memory merge.Memory
-	marks  marks
+	met    metLines
 	bodies []byte // from package scratch: each body, and then its size
 	// lines counts the bodies, and last is the key of the last.
 	lines    int64
@@ -45,10 +45,10 @@ type held struct {
 }
 
 func (h *held) add(key line.Key, body []byte) error {
-	if len(h.marks.hashes) == MaxReverseLines {
+	if len(h.met.hashes) == MaxReverseLines {
 		return errTooManyToReverse
 	}
-	h.marks.add(key)
+	h.met.add(key)
 	if !h.keysOnly {
 		if h.keep(body) {
 			h.lines, h.last = h.lines+1, key
@@ -94,7 +94,7 @@ func (h *held) pop() []byte {
 }
 
 func (h *held) reserve(bodyBytes int) bool {
-	short := bodyBytes + len(h.marks.hashes)*markBytes - h.taken
+	short := bodyBytes + len(h.met.hashes)*metLineBytes - h.taken
 	if short <= 0 {
 		return true
 	}
@@ -114,7 +114,7 @@ func (h *held) release() {
 
 func (s *scanner) reversePage(p Page) (Outcome, error) {
 	c := s.call
-	h := held{memory: c.permit, marks: marks{hashes: make([]uint64, 0, min(p.Limit, firstHeldLines))}}
+	h := held{memory: c.permit, met: metLines{hashes: make([]uint64, 0, min(p.Limit, firstHeldLines))}}
 	defer h.release()
 	o, err := s.findPage(p, &h)
 	if err != nil {
@@ -153,7 +153,7 @@ func (s *scanner) findPage(p Page, h *held) (Outcome, error) {
 // streamPage delivers the marked lines, last first. It leaves out those that
 // have arrived since, so that the page keeps to its limit.
 func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
-	back := Page{Plan: p.Plan, Order: !p.Order, End: p.Order.Previous(h.marks.firsts[0])}
+	back := Page{Plan: p.Plan, Order: !p.Order, End: p.Order.Previous(h.met.firsts[0])}
 	back.Start = back.Order.Previous(found.Position)
 	if h.lines > 0 {
 		back.End = h.last
@@ -164,7 +164,7 @@ func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
 	marked := found.Lines
 	found.Lines = 0
 	streamed, err := s.page(back, func(body []byte) error {
-		if !h.marks.has(s.merge.Last(), back.Order) {
+		if !h.met.has(s.merge.Last(), back.Order) {
 			return nil
 		}
 		found.Lines++

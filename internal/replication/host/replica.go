@@ -83,7 +83,7 @@ func Peers(shard shardmap.Shard) []shardmap.NodeID {
 // Write hands the replica a gateway's write, after the marks that came with it.
 func (r *Replica) Write(w *msg.Write, reply func(msg.Message)) {
 	r.driver.Event(func() {
-		r.Core.Witness(w.Marks)
+		r.Core.ShowMarks(w.Marks)
 		r.Core.Take(w, reply)
 	})
 }

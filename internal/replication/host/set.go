@@ -33,7 +33,7 @@ type Set[D interface {
 	// earlyMu is taken before mu, and before any replica's event.
 	earlyMu sync.Mutex
 	// early holds the marks that gateways showed to replicas that were not open yet.
-	early map[line.ShardID][]*msg.Witness
+	early map[line.ShardID][]*msg.ShowMarks
 }
 
 // Assign records a new map. The caller then has each replica Follow it, and opens and deletes replicas to match.
@@ -95,8 +95,8 @@ func (s *Set[D]) Absence(shard line.ShardID) msg.Reason {
 	return msg.ReasonUnproven // It is still opening.
 }
 
-// Witness shows a gateway's marks to a replica, now or once it is open.
-func (s *Set[D]) Witness(m *msg.Witness) {
+// ShowMarks shows a gateway's marks to a replica, now or once it is open.
+func (s *Set[D]) ShowMarks(m *msg.ShowMarks) {
 	s.earlyMu.Lock()
 	defer s.earlyMu.Unlock()
 	if d, ok := s.find(m.Shard); ok {
@@ -104,7 +104,7 @@ func (s *Set[D]) Witness(m *msg.Witness) {
 		return
 	}
 	if s.early == nil {
-		s.early = map[line.ShardID][]*msg.Witness{}
+		s.early = map[line.ShardID][]*msg.ShowMarks{}
 	}
 	if waiting := s.early[m.Shard]; len(waiting) < maxEarlyMarks {
 		s.early[m.Shard] = append(waiting, m)

@@ -208,7 +208,7 @@ func TestASearchsMarksReachTheSecondPeerOfItsBarrier(t *testing.T) {
 	third.seen = nil // as if it had yet to hear of either proof
 	w.nodes[a].cut, w.nodes[b].cut = true, true
 	w.examine(c, &msg.Ask{Marks: marks})
-	w.nodes[c].after(hop, func() { third.witness(w.nodes[b].replica.marks()) })
+	w.nodes[c].after(hop, func() { third.takeMarks(w.nodes[b].replica.marks()) })
 	w.at(w.now.Add(hop), func() { w.nodes[b].cut = false })
 	if third.peers[0].id != a {
 		slices.Reverse(third.peers)

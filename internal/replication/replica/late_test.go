@@ -221,12 +221,12 @@ func TestTheOtherHoldersMarkMayComeAfterTheReplicasOwn(t *testing.T) {
 
 // The simulation's seeds 7710007227 and 7710057518: the gateway had heard that a restarted, but had no later mark of a.
 func TestAGatewayKeepsTheMarkOfARunThatHasEnded(t *testing.T) {
-	for name, show := range map[string]func(*world, *msg.Witness){
-		"as it connects": func(w *world, m *msg.Witness) {
+	for name, show := range map[string]func(*world, *msg.ShowMarks){
+		"as it connects": func(w *world, m *msg.ShowMarks) {
 			p := w.nodes[a].process
 			p.after(0, func() { p.replica.Greet(m) })
 		},
-		"in a search": func(w *world, m *msg.Witness) {
+		"in a search": func(w *world, m *msg.ShowMarks) {
 			w.examine(c, &msg.Ask{Marks: m.Marks, Seen: m.WithEnded})
 			w.expectRead(c, msg.ReasonAlone)
 		},
@@ -252,7 +252,7 @@ func TestAGatewayKeepsTheMarkOfARunThatHasEnded(t *testing.T) {
 			w.restart(b, oldB)
 			w.nodes[c].cut = false
 			w.awaitHealthy()
-			show(w, &msg.Witness{Marks: saved.Of(0), WithEnded: saved.WithEnded(&w.shard)})
+			show(w, &msg.ShowMarks{Marks: saved.Of(0), WithEnded: saved.WithEnded(&w.shard)})
 			w.expectStranded()
 		})
 	}

@@ -195,9 +195,9 @@ func (r *Replica) checkAgain(tags map[line.Pos]oldTag) {
 	for _, u := range unchecked {
 		switch u.role {
 		case looseMarks:
-			r.witness(u.marks)
+			r.takeMarks(u.marks)
 		case simultaneousMarks:
-			r.witnessSaved(u.marks)
+			r.takeSavedMarks(u.marks)
 		case chargingMarks:
 			r.answerCharges(u.marks)
 		}

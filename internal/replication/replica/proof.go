@@ -54,7 +54,7 @@ type proof struct {
 
 // adopt moves to a later epoch.
 func (r *Replica) adopt(s shardmap.Shard) {
-	r.witness(s.Seen) // first, since the epoch that the replica is leaving is the evidence
+	r.takeMarks(s.Seen) // first, since the epoch that the replica is leaving is the evidence
 	stays := func(n shardmap.NodeID) bool { return s.Since[n] != 0 && s.Since[n] <= r.config.Epoch }
 	r.proven = r.proven && stays(r.self)
 	if !stays(r.self) {

@@ -149,7 +149,7 @@ func New(c Config) (*Replica, error) {
 // Configure gives the replica its shard's entry from a new map.
 func (r *Replica) Configure(s shardmap.Shard) {
 	r.begin()
-	r.witness(s.Seen)
+	r.takeMarks(s.Seen)
 	if s.Epoch > r.config.Epoch {
 		r.adopt(s)
 	} else if r.inEpoch(s.Epoch, s.Members) {

@@ -71,9 +71,9 @@ func (q peerRequest) read(work func() (msg.Message, error)) {
 
 func (r *Replica) serveBarrier(q peerRequest, m *msg.Barrier) {
 	for _, marks := range m.Saved {
-		r.witnessSaved(marks)
+		r.takeSavedMarks(marks)
 	}
-	r.witness(m.Marks)
+	r.takeMarks(m.Marks)
 	if r.checking() {
 		q.postpone(func() { r.serveBarrier(q, m) })
 		return
@@ -106,12 +106,12 @@ func (r *Replica) serveBarrier(q peerRequest, m *msg.Barrier) {
 func (r *Replica) servePull(q peerRequest, m *msg.Pull) {
 	r.answerCharges(m.Charges)
 	for _, marks := range m.Saved {
-		r.witnessSaved(marks)
+		r.takeSavedMarks(marks)
 	}
 	if m.Lost && !r.lost && r.copiedOldDisk(m.Asker, m.Marks) {
 		r.noticeRollback(r.markOf(r.self, 0), m.Marks)
 	}
-	r.witness(m.Marks)
+	r.takeMarks(m.Marks)
 	if r.checking() {
 		q.postpone(func() { r.servePull(q, m) })
 		return

@@ -17,15 +17,15 @@ import (
 // first round gathers those of all the peers. Its second shows them to each peer
 // before that peer says whether it is lost.
 
-// Witness shows the replica the marks that come with a write.
-func (r *Replica) Witness(marks shardmap.Marks) {
+// ShowMarks shows the replica the marks that come with a write.
+func (r *Replica) ShowMarks(marks shardmap.Marks) {
 	r.begin()
 	r.examine(marks, nil)
 	r.advance()
 }
 
 // Greet shows the replica all that a gateway holds, as it does when it connects.
-func (r *Replica) Greet(m *msg.Witness) {
+func (r *Replica) Greet(m *msg.ShowMarks) {
 	r.begin()
 	r.examine(m.Marks, m.WithEnded)
 	r.advance()
@@ -33,9 +33,9 @@ func (r *Replica) Greet(m *msg.Witness) {
 
 // examine takes in a gateway's simultaneous marks, and any others.
 func (r *Replica) examine(saved, others shardmap.Marks) {
-	r.witnessSaved(saved)
+	r.takeSavedMarks(saved)
 	r.keepIfOvertaken(saved)
-	r.witness(others)
+	r.takeMarks(others)
 	r.keepIfOvertaken(others)
 }
 
@@ -68,8 +68,8 @@ func (r *Replica) lacks(m shardmap.Mark) bool {
 	return m.Pos > next.start || next.epoch != 0 && m.Epoch > next.epoch
 }
 
-// witnessSaved is witness for one gateway's marks, which are of runs that overlapped.
-func (r *Replica) witnessSaved(marks shardmap.Marks) {
+// takeSavedMarks is takeMarks for one gateway's marks, which are of runs that overlapped.
+func (r *Replica) takeSavedMarks(marks shardmap.Marks) {
 	r.checkLater(marks, simultaneousMarks)
 	m := marks.Of(r.self)
 	if r.lacks(m) && !r.excuse(m, marks, true) {
@@ -82,11 +82,11 @@ func (r *Replica) witnessSaved(marks shardmap.Marks) {
 	if r.lost && r.lacks(m) {
 		r.addAccuser(marks)
 	}
-	r.witness(marks)
+	r.takeMarks(marks)
 }
 
-// witness checks the replica's own mark, and keeps the others' marks.
-func (r *Replica) witness(marks shardmap.Marks) {
+// takeMarks checks the replica's own mark, and keeps the others' marks.
+func (r *Replica) takeMarks(marks shardmap.Marks) {
 	r.checkLater(marks, looseMarks)
 	for _, m := range marks {
 		if r.lacks(m) && !r.excuse(m, marks, false) {

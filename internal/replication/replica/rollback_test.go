@@ -33,7 +33,7 @@ func (w *world) saveBehindC() shardmap.Marks {
 
 func (w *world) show(id shardmap.NodeID, marks shardmap.Marks) {
 	p := w.nodes[id].process
-	p.replica.Witness(marks)
+	p.replica.ShowMarks(marks)
 	p.arm()
 }
 

@@ -121,7 +121,7 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 	}
 	r.forgetShown(t)
 	r.answerCharges(m.Charges)
-	r.witness(m.Marks)
+	r.takeMarks(m.Marks)
 	if r.isSource() || m.Proven { // No proof asks a learner, so it must not be the only one to know of a run.
 		r.learn(m.Known)
 	}

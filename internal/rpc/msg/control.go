@@ -63,7 +63,7 @@ type Heartbeat struct {
 	Archiving  Archiving
 	// Unreachable are the peers to which the node cannot connect.
 	Unreachable []shardmap.NodeID
-	// Reaches lists those of the map's Witnesses to which the node is connected.
+	// Reaches lists those of the map's ProbeTargets to which the node is connected.
 	Reaches []shardmap.NodeID
 	// SlowDisk means that the node's fsyncs have been taking long.
 	SlowDisk bool

@@ -12,7 +12,7 @@ func init() {
 		func() Message { return new(Write) },
 		func() Message { return new(Confirm) },
 		func() Message { return new(Refuse) },
-		func() Message { return new(Witness) },
+		func() Message { return new(ShowMarks) },
 	)
 }
 
@@ -24,7 +24,7 @@ func init() {
 type Write struct {
 	Shard line.ShardID
 	Batch line.Batch
-	// Marks are as in Witness.
+	// Marks are as in ShowMarks.
 	Marks shardmap.Marks
 	// Since is the earliest arrival of a copy that may stand for Batch. A replica replaces an earlier one.
 	Since int64
@@ -58,9 +58,9 @@ func (m *Write) Walk(c *pb.Codec) {
 	pb.Int(c, 20, &m.Unless.Rules.At)
 }
 
-// Witness shows a replica the marks of those that confirmed the gateway's latest
+// ShowMarks shows a replica the marks of those that confirmed the gateway's latest
 // saved batches. A gateway sends it when a connection opens. It has no reply.
-type Witness struct {
+type ShowMarks struct {
 	Shard line.ShardID
 	Marks shardmap.Marks
 	// WithEnded, if set, is Marks with those of members that have restarted since they last confirmed.
@@ -68,10 +68,10 @@ type Witness struct {
 }
 
 // Kind implements Message.
-func (*Witness) Kind() Kind { return 29 }
+func (*ShowMarks) Kind() Kind { return 29 }
 
 // Walk implements Message.
-func (m *Witness) Walk(c *pb.Codec) {
+func (m *ShowMarks) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &m.Shard)
 	m.Marks.Field(c, 2)
 	m.WithEnded.Field(c, 3)

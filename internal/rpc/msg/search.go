@@ -53,9 +53,9 @@ type Ask struct {
 	Expected time.Duration
 	// Refusable says that the search has only begun, and can still be refused as busy if the node has no time for it.
 	Refusable bool
-	// Marks are as in Witness.
+	// Marks are as in ShowMarks.
 	Marks shardmap.Marks
-	// Seen are the marks in the gateway's map, unless Marks imply them, and then any as in Witness's WithEnded.
+	// Seen are the marks in the gateway's map, unless Marks imply them, and then any as in ShowMarks's WithEnded.
 	Seen shardmap.Marks
 }
 

@@ -24,8 +24,8 @@ type ingestHandler struct{ *Node }
 
 func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	switch m := m.(type) {
-	case *msg.Witness:
-		h.replicas.Witness(m)
+	case *msg.ShowMarks:
+		h.replicas.ShowMarks(m)
 	case *msg.Write:
 		h.write(c, id, m)
 	case *msg.AskHeld:

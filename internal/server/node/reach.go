@@ -51,13 +51,13 @@ func (n *Node) unreachable() (peers []shardmap.NodeID) {
 	return peers
 }
 
-// reaches lists those of the map's Witnesses to which the node is connected.
+// reaches lists those of the map's ProbeTargets to which the node is connected.
 func (n *Node) reaches() []shardmap.NodeID {
 	a := n.replicas.Assignment()
 	if a == nil {
 		return nil
 	}
-	return slices.DeleteFunc(a.Witnesses(a.Self), func(id shardmap.NodeID) bool { return !n.urgent.Link(wire.NodeTarget(a.Map, id)).Up() })
+	return slices.DeleteFunc(a.ProbeTargets(a.Self), func(id shardmap.NodeID) bool { return !n.urgent.Link(wire.NodeTarget(a.Map, id)).Up() })
 }
 
 // unreachedBy returns a fellow member of the shard that has yet to connect to this

@@ -99,7 +99,7 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 	r.env.Guard.SetSettings(m.Settings)
 
 	peers := map[wire.Target]bool{}
-	for _, id := range m.Witnesses(self.ID) {
+	for _, id := range m.ProbeTargets(self.ID) {
 		peers[wire.NodeTarget(m, id)] = true
 	}
 	for _, shard := range m.Shards {

@@ -70,8 +70,8 @@ func (s *Segment) IsCoveredBy(boundary *line.Boundary) bool {
 	return !slices.ContainsFunc(s.Shares, func(share Share) bool { return max(share.MaxArrival, s.MaxTime()) >= boundary.Of(share.Dataset) })
 }
 
-// Tally counts the votes.
-func (s *Segment) Tally() (equal, different int) {
+// CountVotes counts the votes.
+func (s *Segment) CountVotes() (equal, different int) {
 	for _, vote := range s.Votes {
 		if vote {
 			equal++
@@ -82,7 +82,7 @@ func (s *Segment) Tally() (equal, different int) {
 
 // Checked reports whether a second replica has found the segment equal to its own copies.
 func (s *Segment) Checked() bool {
-	equal, _ := s.Tally()
+	equal, _ := s.CountVotes()
 	return equal >= 2
 }
 

@@ -78,7 +78,7 @@ var mutants = []mutant{
 	plant("a gateway loads no marks", "replication/replica/marks_file.go",
 		"f.Marks.byShard.Store(s.id, &s.confirmed)", "_ = s"),
 	plant("a gateway keeps no marks", "replication/replica/rollback.go",
-		"\tr.witnessSaved(saved)\n", ""),
+		"\tr.takeSavedMarks(saved)\n", ""),
 	plant("control keeps no marks", "model/shardmap/shard_marks.go",
 		"|| r.Incarnation == 0 {", "|| true {"),
 	plant("a mark of the running incarnation is not checked", "replication/replica/rollback.go",

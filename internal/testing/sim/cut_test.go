@@ -21,7 +21,7 @@ func init() {
 	mutants = append(mutants,
 		plant("control's word alone drops a member", "cluster/placement/silence.go",
 			"r.Reports[s.ID][out].Failing || w.gone", "w != nil || w.gone"),
-		plant("one fellow's word drops a member", "model/shardmap/shard_hearsay.go",
+		plant("one fellow's word drops a member", "model/shardmap/shard_peer_liveness.go",
 			"\t\t\treturn Answering\n", ""),
 		plant("a replica misses no fellow", "replication/replica/hearsay.go",
 			"slot >= 0 && p.unanswered", "slot > 8 && p.unanswered"),

@@ -182,8 +182,8 @@ func (r *nodeRun) acceptConnection(lane wire.Lane, e *end) {
 		}
 	case wire.Ingest:
 		e.onMessage = func(id uint64, m msg.Message) {
-			if witness, ok := m.(*msg.Witness); ok {
-				r.replicas.Witness(witness)
+			if witness, ok := m.(*msg.ShowMarks); ok {
+				r.replicas.ShowMarks(witness)
 				return
 			}
 			r.write(m.(*msg.Write), func(m msg.Message) { e.send(id, m) })

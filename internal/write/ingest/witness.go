@@ -6,15 +6,15 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
-// Witnesses returns what to send first on a new connection to a node. A rollback
+// ProbeTargets returns what to send first on a new connection to a node. A rollback
 // breaks every connection, so this shows it up even while the gateway is idle.
-func (r *Router) Witnesses(node shardmap.NodeID) (witnesses []*msg.Witness) {
+func (r *Router) ProbeTargets(node shardmap.NodeID) (witnesses []*msg.ShowMarks) {
 	if r.layout == nil {
 		return nil
 	}
 	for i := range r.layout.Shards {
 		shard := &r.layout.Shards[i]
-		m := msg.Witness{Shard: shard.ID, Marks: r.Saved.Of(shard.ID), WithEnded: r.Saved.WithEnded(shard)}
+		m := msg.ShowMarks{Shard: shard.ID, Marks: r.Saved.Of(shard.ID), WithEnded: r.Saved.WithEnded(shard)}
 		if m.Marks.Of(node).Node != 0 || m.WithEnded.Of(node).Node != 0 {
 			witnesses = append(witnesses, &m)
 		}
@@ -30,7 +30,7 @@ func (w replies) Opened(c *wire.Conn) {
 	if !known {
 		return
 	}
-	for _, m := range w.router.Witnesses(node) {
+	for _, m := range w.router.ProbeTargets(node) {
 		_ = c.Send(0, m) // if the connection has closed, the next one gets them
 	}
 }

@@ -52,7 +52,7 @@ func (d *documents) write(ctx context.Context, request ingest.Request) error {
 func (d *documents) saveEarlier(ctx context.Context, request ingest.Request) (held []int, err error) {
 	s := d.service
 	earlier, merged := s.merges.get(*request.Digest)
-	if !merged && s.hints.isEmpty() && s.doubtful.isEmpty() {
+	if !merged && s.hints.isEmpty() && s.unconfirmed.isEmpty() {
 		return nil, nil
 	}
 	now, err := s.config.Now(ctx)
@@ -67,8 +67,8 @@ func (d *documents) saveEarlier(ctx context.Context, request ingest.Request) (he
 	if len(rest) == 0 || s.hints.has(hintOf(without(request, held).Digest[:])) {
 		return held, nil // This very write has been refused, so making it again stores nothing twice.
 	}
-	here, writes := s.doubtful.find(d.token, rest)
-	s.doubtful.renew(writes)
+	here, writes := s.unconfirmed.find(d.token, rest)
+	s.unconfirmed.renew(writes)
 	if err := finishAll(ctx, s.rewrite, writes); err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func omit(list []document, indexes []int) []document {
 	})
 }
 
-// saveElsewhere has other gateways finish their doubtful writes that hold any of the documents, and returns the indexes of those.
+// saveElsewhere has other gateways finish their unconfirmed writes that hold any of the documents, and returns the indexes of those.
 func (d *documents) saveElsewhere(ctx context.Context, list []document) (indexes []int, err error) {
 	s := d.service
 	// Two gateways may hold the same write, so they cannot tell a second copy from the first.
@@ -154,19 +154,19 @@ func (s *Service) saveDocuments(question *notice) *notice {
 	for i, hash := range question.documents {
 		list[i] = document{index: i, hash: hash}
 	}
-	saved, writes := s.doubtful.find(question.token, list)
+	saved, writes := s.unconfirmed.find(question.token, list)
 	if len(writes) > 0 && !s.awaitNodes(ctx) {
 		if question.wait < reachWait {
 			return &notice{failed: true}
 		}
-		s.doubtful.renew(writes)
+		s.unconfirmed.renew(writes)
 		return &notice{cutOff: true}
 	}
 	// A failure renews nothing, or a fault of this gateway's own could keep the others refusing for ever.
 	if finishAll(ctx, s.rewrite, writes) != nil {
 		return &notice{failed: true}
 	}
-	s.doubtful.renew(writes)
+	s.unconfirmed.renew(writes)
 	return &notice{saved: saved}
 }
 
@@ -193,7 +193,7 @@ func (d *documents) refused(to destination, decode func(sink func(normal.Chunk) 
 		if len(sent.without) < len(chunk.Records) {
 			request := without(sent.request, sent.without)
 			hashes := hashDocuments(request.Records)
-			d.service.doubtful.put(d.token, request, hashes)
+			d.service.unconfirmed.put(d.token, request, hashes)
 			hints = append(hints, hintOf(request.Digest[:]))
 			for _, hash := range hashes[:min(len(hashes), max(hintGeneration-len(hints), 0))] {
 				hints = append(hints, hintOf(hash[:]))

@@ -8,7 +8,7 @@ import (
 // A generation of hints closes at either limit. Two are kept, in about 10 MB.
 const (
 	hintGeneration     = 200_000
-	hintGenerationTime = doubtfulTime
+	hintGenerationTime = unconfirmedTime
 )
 
 // hints holds a short hash of each request and document that has been refused lately. A hint only says that

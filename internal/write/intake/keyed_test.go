@@ -10,8 +10,8 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
-// doubtfulBodies each have something that releases have read in more than one way.
-var doubtfulBodies = []string{
+// unconfirmedBodies each have something that releases have read in more than one way.
+var unconfirmedBodies = []string{
 	`2027-01-05 10:00:00 ERROR booking failed {"timestamp":"2027-01-02T08:00:00Z"}`,
 	`11:00:00.000 [main] INFO {"timestamp":"2027-01-05T10:00:00Z","message":"m"}`,
 	"2027-01-05 10:00:00 -12.5 C in reefer", "2027-01-05 10:00:00 +03 postgres LOG: up", "2027-01-05 05:00:00 CST [7] ERROR:  x",
@@ -36,7 +36,7 @@ func TestAKeyNeverChangesTheReading(t *testing.T) {
 	for range 300 {
 		var body strings.Builder
 		for range 1 + random.IntN(5) {
-			body.WriteString(doubtfulBodies[random.IntN(len(doubtfulBodies))] + "\n")
+			body.WriteString(unconfirmedBodies[random.IntN(len(unconfirmedBodies))] + "\n")
 		}
 		expectOneReading(t, body.String())
 	}
@@ -46,7 +46,7 @@ func TestAKeyNeverChangesTheReading(t *testing.T) {
 }
 
 func FuzzAKeyNeverChangesTheReading(f *testing.F) {
-	for _, body := range doubtfulBodies {
+	for _, body := range unconfirmedBodies {
 		f.Add(body + "\n" + body)
 	}
 	f.Fuzz(expectOneReading)

@@ -13,7 +13,7 @@ import (
 //
 //  1. Before a gateway refuses a request that may be stored, it sends the others its hints, which are short hashes.
 //  2. A gateway that gets a request with such a hash asks the others for what they hold. The holder of an unkeyed
-//     refusal gives it away (refused.go). The holder of refused documents saves them, and says so (doubtful.go).
+//     refusal gives it away (refused.go). The holder of refused documents saves them, and says so (unconfirmed.go).
 //
 // Gateways answer at different moments, and a refusal on its way is in nobody's hands. So all may say that they have none while one
 // is free. But then one of them has just parted with an equal refusal. It says so, and the asker asks again.

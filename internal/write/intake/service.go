@@ -77,19 +77,19 @@ type Config struct {
 // Service takes logs by every protocol. It is the http.Handler of the requests
 // that Handles reports.
 type Service struct {
-	config    Config
-	mux       *http.ServeMux
-	reserve   *reserve
-	unread    unreadBodies
-	spooled   tally // by token
-	refused   refusedWrites
-	doubtful  doubtfulWrites
-	hints     hints
-	merges    merges
-	rates     tokenRates
-	book      atomic.Pointer[rulebook]
-	overQuota tally // the bytes that wait in awaitOtherQuotas, by dataset
-	metrics   *metrics
+	config      Config
+	mux         *http.ServeMux
+	reserve     *reserve
+	unread      unreadBodies
+	spooled     byteBudget // by token
+	refused     refusedWrites
+	unconfirmed unconfirmedWrites
+	hints       hints
+	merges      merges
+	rates       tokenRates
+	book        atomic.Pointer[rulebook]
+	overQuota   byteBudget // the bytes that wait in awaitOtherQuotas, by dataset
+	metrics     *metrics
 }
 
 // New returns a service. It starts nothing.

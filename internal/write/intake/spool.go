@@ -31,13 +31,13 @@ const (
 type spool struct {
 	dir   string
 	space func(dir string) (vfs.Space, error)
-	all   *tally
+	all   *byteBudget
 	token string
 
 	file             *os.File // nil while it would be empty
-	start, end       int64    // of the unread bytes. All up to end are counted in the tally.
+	start, end       int64    // of the unread bytes. All up to end are counted in the budget.
 	encrypt, decrypt cipher.Stream
-	// unwritten follows those bytes. The disk or the tally had no room for it.
+	// unwritten follows those bytes. The disk or the budget had no room for it.
 	unwritten []byte
 }
 

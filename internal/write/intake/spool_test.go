@@ -15,7 +15,7 @@ func TestASpoolIsAQueueWithinItsShare(t *testing.T) {
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		const share = allSpoolBytes / 4 * 3
-		all, taken := new(tally), share-rapid.IntRange(0, 200_000).Draw(t, "room")
+		all, taken := new(byteBudget), share-rapid.IntRange(0, 200_000).Draw(t, "room")
 		all.take("token", taken, share, 0)
 		s := spool{dir: dir, space: vfs.OS.Space, all: all, token: "token"}
 		var conn, want bytes.Buffer
@@ -50,7 +50,7 @@ func TestASpoolIsAQueueWithinItsShare(t *testing.T) {
 
 func TestASpoolLeavesRoomForNodesOnItsDisk(t *testing.T) {
 	const total, free = 100 << 20, 12 << 20
-	s := spool{dir: t.TempDir(), all: new(tally), token: "token"}
+	s := spool{dir: t.TempDir(), all: new(byteBudget), token: "token"}
 	defer s.close()
 	s.space = func(string) (vfs.Space, error) { return vfs.Space{TotalBytes: total, FreeBytes: free - s.end}, nil }
 	if err := s.fill(bytes.NewReader(make([]byte, free)).Read); err != nil || s.end != free-total/10 {
@@ -59,7 +59,7 @@ func TestASpoolLeavesRoomForNodesOnItsDisk(t *testing.T) {
 }
 
 func TestASpoolsFileHasNoPlainText(t *testing.T) {
-	s := spool{dir: t.TempDir(), space: vfs.OS.Space, all: new(tally)}
+	s := spool{dir: t.TempDir(), space: vfs.OS.Space, all: new(byteBudget)}
 	defer s.close()
 	text := bytes.Repeat([]byte("card 4111111111111111 "), 1000)
 	if err := s.fill(bytes.NewReader(text).Read); !errors.Is(err, io.EOF) {

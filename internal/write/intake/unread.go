@@ -28,19 +28,19 @@ var errTooManyWaiting = errors.New("too many HTTP/2 requests are waiting")
 
 // unreadBodies accounts for the bodies of all HTTP/2 requests that wait.
 type unreadBodies struct {
-	inWindows tally // by connection
-	ahead     tally // by token
+	inWindows byteBudget // by connection
+	ahead     byteBudget // by token
 }
 
-// tally counts bytes by name.
-type tally struct {
+// byteBudget counts bytes by name.
+type byteBudget struct {
 	mu     sync.Mutex
 	total  int
 	byName map[string]int
 }
 
 // take adds bytes if that keeps the name within each, and the total within all, unless that is 0.
-func (t *tally) take(name string, bytes, each, all int) bool {
+func (t *byteBudget) take(name string, bytes, each, all int) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byName[name]+bytes > each || all > 0 && t.total+bytes > all {
@@ -54,13 +54,13 @@ func (t *tally) take(name string, bytes, each, all int) bool {
 	return true
 }
 
-func (t *tally) of(name string) int {
+func (t *byteBudget) of(name string) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.byName[name]
 }
 
-func (t *tally) give(name string, bytes int) {
+func (t *byteBudget) give(name string, bytes int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.total -= bytes

@@ -169,11 +169,11 @@ func (f *file) skipTo(offset int64) bool {
 	if err != nil {
 		return false
 	}
-	w := walk{from: text, at: f.Marks.last(), last: slices.Clone(tail(f.window[:len(f.window)-f.held], tailBytes))}
+	w := walk{from: text, at: f.Checkpoints.last(), last: slices.Clone(tail(f.window[:len(f.window)-f.held], tailBytes))}
 	if w.to(offset) != nil {
 		return false
 	}
-	f.Marks, f.Offset = append(f.Marks, w.at), offset
+	f.Checkpoints, f.Offset = append(f.Checkpoints, w.at), offset
 	f.window, f.held, f.text, f.opened, f.Finished = w.last, 0, nil, nil, 0
 	return true
 }

@@ -108,7 +108,7 @@ func tail(data []byte, n int) []byte { return data[max(len(data)-n, 0):] }
 
 // isStartOf reports whether c's text, up to a limit, could be a copy of other's,
 // perhaps unfinished. It also returns where c's text ends, without any zeros there.
-func (c content) isStartOf(other content, limit int64) (_ bool, end mark) {
+func (c content) isStartOf(other content, limit int64) (_ bool, end checkpoint) {
 	ours, err := c.open()
 	if err != nil {
 		return errors.Is(err, io.ErrUnexpectedEOF), end
@@ -117,7 +117,7 @@ func (c content) isStartOf(other content, limit int64) (_ bool, end mark) {
 	if err != nil {
 		return false, end
 	}
-	var at mark
+	var at checkpoint
 	our, their := make([]byte, tailBytes), make([]byte, tailBytes)
 	for onlyZerosLeft := false; at.offset < limit; {
 		n, err := io.ReadFull(ours, our)

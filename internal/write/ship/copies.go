@@ -282,7 +282,7 @@ func (t *tracker) reportCopy(a *openedFile, source *file) {
 }
 
 // setAside remembers that a is a copy of source, for as long as both exist.
-func (t *tracker) setAside(a *openedFile, source *file, end mark) verdict {
+func (t *tracker) setAside(a *openedFile, source *file, end checkpoint) verdict {
 	t.reportCopy(a, source)
 	// Truncating a file that was empty when last seen would go unnoticed.
 	if len(source.Head) == 0 {

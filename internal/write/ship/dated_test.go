@@ -114,7 +114,7 @@ func TestAnUndatedCopyThatAnEarlierReleaseSkippedStaysSkipped(t *testing.T) {
 		_, id, err := p.s.tracker.descriptors.openFile(r.path("app.log.1"))
 		r.must(err)
 		f := p.s.tracker.files[0]
-		f.Copies, p.s.batch.dirty = []copied{{id, f.Offset, f.Marks.last().sum}}, true
+		f.Copies, p.s.batch.dirty = []copied{{id, f.Offset, f.Checkpoints.last().sum}}, true
 		r.must(p.s.batch.commit())
 		p.restart().storesEachLineOnce()
 	})

@@ -300,7 +300,7 @@ func (f *file) pass(text []byte, byLine bool) {
 		f.Head = append(f.Head, text[seen-f.Offset:end-f.Offset]...)
 	}
 	f.Offset += int64(len(text))
-	f.unsynced += f.Marks.add(text, byLine)
+	f.unsynced += f.Checkpoints.add(text, byLine)
 }
 
 // keep makes the window from work, in which the cursor stands at an index.

@@ -55,13 +55,13 @@ func (t *tracker) fork(a *openedFile) {
 	if err != nil || w.to(min(length, source.Offset)) != nil || source.matchPrefix(source.cursor).like != same {
 		return
 	}
-	if length >= source.Offset && w.at != source.Marks.last() { // it has changed since they were compared
+	if length >= source.Offset && w.at != source.Checkpoints.last() { // it has changed since they were compared
 		return
 	}
 	fresh := a.file.cursor
 	a.repeats = 0
 	if w.at.offset > 0 {
-		a.resume(fresh, prefixMatch{like: same, sent: marks{w.at}, before: w.last})
+		a.resume(fresh, prefixMatch{like: same, sent: checkpoints{w.at}, before: w.last})
 	}
 	fresh.Order, fresh.Columns = source.Order, source.Columns
 	if length >= source.Offset {

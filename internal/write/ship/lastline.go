@@ -158,7 +158,7 @@ func (t *tracker) reopenLine(f *file, unread []byte) bool {
 	if unread[0] == '\n' || unread[0] == '\r' || f.remnant {
 		return false
 	}
-	earlier := f.Marks[:len(f.Marks)-1]
+	earlier := f.Checkpoints[:len(f.Checkpoints)-1]
 	before, _, err := f.span(earlier.last().offset, tailBytes)
 	if err != nil {
 		return false

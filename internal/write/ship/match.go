@@ -23,8 +23,8 @@ type openedFile struct {
 	repeats int64
 	// inTransit says that it has a temporary name, or may be the copy of a generation that has. That is newer than any archive.
 	inTransit bool
-	// isStray says that it has left with its directory, and that its path is the one that it had.
-	isStray bool
+	// isOrphan says that it has left with its directory, and that its path is the one that it had.
+	isOrphan bool
 }
 
 func (a *openedFile) id() fileID { return fileID{identityOf(a.info), a.born} }
@@ -198,7 +198,7 @@ func (t *tracker) take(a *openedFile) {
 		f.tried = f.End
 	}
 	f.compared, f.unsearched = a.info, !a.original()
-	f.unsynced = min(len(f.Marks), recentLines-1)
+	f.unsynced = min(len(f.Checkpoints), recentLines-1)
 	f.Head, f.Modified = a.head, a.info.ModTime().UnixNano()
 	if a.original() && a.path == string(f.Log) && !t.patterns.match(f.Path) { // this run has another name for the log
 		f.Path = a.named
@@ -300,7 +300,7 @@ func (c content) recognise(a *openedFile, own *cursor) prefixMatch {
 	if err != nil {
 		return prefixMatch{like: undecided, err: err}
 	}
-	return prefixMatch{like: same, sent: own.Marks, before: before}
+	return prefixMatch{like: same, sent: own.Checkpoints, before: before}
 }
 
 // postpone deals with a file that could not be read as far as its size promised.

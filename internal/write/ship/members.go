@@ -38,7 +38,7 @@ func (c content) members() (all []member) {
 }
 
 // byMembers gives an archive a cursor that skips what was not asked for in a log's directory, and what is sent from elsewhere.
-func (t *tracker) byMembers(s stray, home string) verdict {
+func (t *tracker) byMembers(s orphan, home string) verdict {
 	var c *cursor
 	var skips [][2]int64
 	sources := t.cursors()
@@ -65,7 +65,7 @@ func (t *tracker) byMembers(s stray, home string) verdict {
 }
 
 // accountFor returns how much of a member is shown to be the text of one of some cursors. An undated one uses its source up.
-func (t *tracker) accountFor(s stray, m member, sources *[]*cursor) (sent int64) {
+func (t *tracker) accountFor(s orphan, m member, sources *[]*cursor) (sent int64) {
 	inner := &openedFile{candidate: candidate{info: s.info}, file: &file{content: s.file.content}}
 	inner.file.skip = m.start
 	inner.head, _, _ = inner.file.span(min(m.end-m.start, headBytes), headBytes) // After a failure, all of it is sent.

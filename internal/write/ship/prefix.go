@@ -19,7 +19,7 @@ const (
 	different likeness = iota
 	// undecided: the file is being written or changed, and cannot be judged yet.
 	undecided
-	// shorter: it ends before what was seen, and differs at no mark.
+	// shorter: it ends before what was seen, and differs at no checkpoint.
 	shorter
 	same
 )
@@ -27,8 +27,8 @@ const (
 // prefixMatch is what reading a text from its start has shown about a cursor.
 type prefixMatch struct {
 	like likeness
-	// sent are the marks up to which the text is, byte for byte, what the cursor has passed.
-	sent marks
+	// sent are the checkpoints up to which the text is, byte for byte, what the cursor has passed.
+	sent checkpoints
 	// doubtful says that a shorter text has whole lines after the last of them.
 	doubtful bool
 	before   []byte   // up to tailBytes before the last of them
@@ -71,10 +71,10 @@ func (c content) matchPrefix(cur *cursor) prefixMatch {
 		return c.matchByTail(w, cur)
 	}
 	p := prefixMatch{like: same, rest: text}
-	var copyEnd mark // the last that the text has reached
+	var copyEnd checkpoint // the last that the text has reached
 	var beforeCopyEnd []byte
 	copyEnds := cur.copyEnds()
-	for _, goal := range cur.Marks {
+	for _, goal := range cur.Checkpoints {
 		for ; err == nil && len(copyEnds) > 0 && copyEnds[0].offset < goal.offset; copyEnds = copyEnds[1:] {
 			err = w.to(copyEnds[0].offset)
 			if w.at == copyEnds[0] {
@@ -110,16 +110,16 @@ func (c content) matchPrefix(cur *cursor) prefixMatch {
 }
 
 // copyEnds returns where a cursor's known copies end, in order.
-func (c *cursor) copyEnds() (ends []mark) {
+func (c *cursor) copyEnds() (ends []checkpoint) {
 	for _, known := range c.Copies {
-		ends = append(ends, mark{known.Length, known.Sum})
+		ends = append(ends, checkpoint{known.Length, known.Sum})
 	}
-	slices.SortFunc(ends, func(a, b mark) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortFunc(ends, func(a, b checkpoint) int { return cmp.Compare(a.offset, b.offset) })
 	return ends
 }
 
 // matchByTail is for a cursor from version 1 of the state, which knows only the
-// bytes at the two ends of what it passed. It gets its first mark here.
+// bytes at the two ends of what it passed. It gets its first checkpoint here.
 func (c content) matchByTail(w *walk, cur *cursor) prefixMatch {
 	switch err := w.to(cur.Offset); {
 	case err != nil && !errors.Is(err, io.EOF):
@@ -136,7 +136,7 @@ func (c content) matchByTail(w *walk, cur *cursor) prefixMatch {
 	}
 	p := prefixMatch{like: same, before: w.last, rest: w.from}
 	if w.at.offset > 0 {
-		p.sent = marks{w.at}
+		p.sent = checkpoints{w.at}
 	}
 	return p
 }
@@ -144,7 +144,7 @@ func (c content) matchByTail(w *walk, cur *cursor) prefixMatch {
 // walk reads a text from its start, and sums it.
 type walk struct {
 	from unpacked
-	at   mark
+	at   checkpoint
 	last []byte // up to tailBytes before at
 	// textEnd follows the last byte that was not zero, and lineEnd the last newline.
 	textEnd, lineEnd int64
@@ -177,7 +177,7 @@ func (c *cursor) moveTo(p prefixMatch) {
 	if p.like != same {
 		c.Finished, c.Piece, c.Unended = 0, 0, false
 	}
-	c.Marks, c.Offset, c.Tail = p.sent, p.sent.last().offset, 0
+	c.Checkpoints, c.Offset, c.Tail = p.sent, p.sent.last().offset, 0
 }
 
 // clockGrain is the coarsest step of a file system's times.
@@ -192,7 +192,7 @@ func versionOf(info fs.FileInfo, taken time.Time) int64 {
 	return 0
 }
 
-// isCheckedAt reports whether a cursor's file has not changed since it was last compared with the marks.
+// isCheckedAt reports whether a cursor's file has not changed since it was last compared with the checkpoints.
 func (c *cursor) isCheckedAt(info fs.FileInfo) bool {
 	return c.Checked != 0 && c.Checked == changeOf(info).UnixNano()
 }
@@ -200,7 +200,7 @@ func (c *cursor) isCheckedAt(info fs.FileInfo) bool {
 // audit reads an open file again, a part at each scan, for as long as the file
 // changes. That finds a rewriting which left alone the bytes that each read checks.
 type audit struct {
-	at, goal mark
+	at, goal checkpoint
 	version  int64 // of the file, when the audit began
 }
 
@@ -211,7 +211,7 @@ func (f *file) audit(budget int64, looked time.Time) bool {
 	}
 	a := &f.auditing
 	if a.at.offset == 0 {
-		a.goal, a.version = f.Marks.last(), versionOf(f.info, looked)
+		a.goal, a.version = f.Checkpoints.last(), versionOf(f.info, looked)
 	}
 	w := walk{from: f.plainFrom(a.at.offset), at: a.at}
 	err := w.to(a.at.offset + min(a.goal.offset-a.at.offset, budget))
@@ -219,7 +219,7 @@ func (f *file) audit(budget int64, looked time.Time) bool {
 		a.at = w.at
 		return !errors.Is(err, io.EOF)
 	}
-	a.at = mark{}
+	a.at = checkpoint{}
 	if w.at == a.goal {
 		f.Checked = a.version
 	}

@@ -45,7 +45,7 @@ func (t *tracker) scan() error {
 		t.learnOldDirectories()
 		t.match(candidates)
 		if !t.outdated && (len(t.moving) == 0 || look == maxLooks-1) {
-			t.adoptStrays()
+			t.adoptOrphans()
 			t.seekOldDirectories()
 		}
 	}

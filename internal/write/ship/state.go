@@ -64,11 +64,11 @@ type cursor struct {
 	Offset int64 `json:"offset"`
 	// Head is the first bytes that were seen, read or not.
 	Head []byte `json:"head"`
-	// Marks show that a text is the one that was read. The last is at Offset.
-	Marks marks `json:"marks,omitempty"`
+	// Checkpoints show that a text is the one that was read. The last is at Offset.
+	Checkpoints checkpoints `json:"marks,omitempty"`
 	// Tail stands in for them in a cursor from version 1. It is a hash of the bytes just before Offset.
 	Tail uint64 `json:"tail,string,omitempty"`
-	// Checked is the file's time of change when it was last found to fit the marks.
+	// Checked is the file's time of change when it was last found to fit the checkpoints.
 	Checked int64 `json:"proven,omitempty"`
 	// Unended says that the last line was sent although it had no newline.
 	Unended bool `json:"unended,omitempty"`
@@ -211,7 +211,7 @@ func decodeState(data []byte, saved time.Time) (*state, error) {
 		return nil, fmt.Errorf("is damaged: %w", err)
 	}
 	for _, c := range s.Cursors {
-		if c == nil || c.Offset < 0 || len(c.Head) > headBytes || c.Offset > 0 && len(c.Head) == 0 || c.Tail == 0 && c.Marks.last().offset != c.Offset {
+		if c == nil || c.Offset < 0 || len(c.Head) > headBytes || c.Offset > 0 && len(c.Head) == 0 || c.Tail == 0 && c.Checkpoints.last().offset != c.Offset {
 			return nil, errors.New("is damaged: a cursor is impossible")
 		}
 	}

@@ -108,15 +108,15 @@ func (t *tracker) describe(s *state) {
 	for _, f := range t.files {
 		f.notePending()
 		if f.unsynced >= recentLines && !f.packed && !f.remnant {
-			_ = f.handle.use((*os.File).Sync) // not every file system can, and the marks still bound a repeat
+			_ = f.handle.use((*os.File).Sync) // not every file system can, and the checkpoints still bound a repeat
 			f.unsynced = 0
 		}
 	}
 	for _, c := range s.Cursors {
 		if time.Since(time.Unix(0, c.Modified)) > restsAfter {
-			c.Marks.thin(restingLines)
+			c.Checkpoints.thin(restingLines)
 		} else {
-			c.Marks.thin(recentLines)
+			c.Checkpoints.thin(recentLines)
 		}
 	}
 	t.watches.describe(s)

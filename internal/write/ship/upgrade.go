@@ -8,7 +8,7 @@ import (
 )
 
 // upgrade fills in what version 1 of the state lacks, given its text and when it
-// was saved. Its cursors get their marks when their files are next read.
+// was saved. Its cursors get their checkpoints when their files are next read.
 func (s *state) upgrade(body []byte, saved time.Time) error {
 	var old struct{ Watches []struct{ Family filename } }
 	if err := json.Unmarshal(body, &old); err != nil {

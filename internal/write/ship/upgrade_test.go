@@ -13,7 +13,7 @@ import (
 )
 
 // shippedByVersion1 writes the state that release 0.1.0 left after sending a
-// file. It kept no marks, and no watch for a log whose name looked rotated.
+// file. It kept no checkpoints, and no watch for a log whose name looked rotated.
 func (r *rig) shippedByVersion1(name, family string) {
 	info, err := os.Stat(r.path(name))
 	r.must(err)

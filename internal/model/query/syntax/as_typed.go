@@ -103,10 +103,10 @@ func literalLeaf(field string, l query.Literal) *query.Node {
 
 var pathPart = regexp.MustCompile(`^[\pL\d][\pL\d_.-]*$`)
 
-// doubtExpression judges the expression that comes next, which may be a directory such as /api/.
-func (p *parser) doubtExpression(field, expr string) {
-	if p.doubting && pathPart.MatchString(expr) && (field == query.MessageField || !slices.Contains(ownFields, field)) {
+// suspectExpression judges the expression that comes next, which may be a directory such as /api/.
+func (p *parser) suspectExpression(field, expr string) {
+	if p.suspicious && pathPart.MatchString(expr) && (field == query.MessageField || !slices.Contains(ownFields, field)) {
 		typed := "/" + expr + "/"
-		p.doubt(len(typed), query.Quote(typed), "A word between slashes was read as an expression, which matches without the slashes. A path goes in quotes.")
+		p.suspect(len(typed), query.Quote(typed), "A word between slashes was read as an expression, which matches without the slashes. A path goes in quotes.")
 	}
 }

@@ -64,8 +64,8 @@ func (p *parser) judgeBars() error {
 		}
 		p.textBars++
 	}
-	if p.doubting {
-		p.doubtLogQL()
+	if p.suspicious {
+		p.suspectLogQL()
 	}
 	return nil
 }
@@ -95,12 +95,12 @@ func (p *parser) judgeBar(at int, glued bool) error {
 	if isStage {
 		return p.errorAt(at, "%s; to search for the text, put it in quotes", explainStage(typed))
 	}
-	if isKnown && p.doubting && (!glued || hasArguments || strings.HasPrefix(p.src[at:], "| ")) {
+	if isKnown && p.suspicious && (!glued || hasArguments || strings.HasPrefix(p.src[at:], "| ")) {
 		if !glued { // The bar was just taken for an OR.
-			p.doubts = slices.DeleteFunc(p.doubts, func(d doubt) bool { return d.Start == at })
+			p.suspicions = slices.DeleteFunc(p.suspicions, func(d suspicion) bool { return d.Start == at })
 		}
 		text := p.src[p.at : at+len(parts[0])-len(arguments)]
-		p.doubt(len(text), text, "A | and the words after it were searched for as text. If a stage was meant, "+explainStage(typed)+".")
+		p.suspect(len(text), text, "A | and the words after it were searched for as text. If a stage was meant, "+explainStage(typed)+".")
 	}
 	return nil
 }
@@ -169,10 +169,10 @@ func (p *parser) hasShape(word, text string) bool {
 // logColumn is like a log's first column, and like no filter: a time, a level in capitals, or a name such as web-1.
 var logColumn = regexp.MustCompile(`^(?:\d[\d:.,TZ+-]*:[\d.,Z]+|[A-Z]+|\pL[\pL-]*-\d+)$`)
 
-// doubtLogQL judges the word that comes next.
-func (p *parser) doubtLogQL() {
+// suspectLogQL judges the word that comes next.
+func (p *parser) suspectLogQL() {
 	if found := logQLRange.FindString(p.rest()[:min(len(p.rest()), maxLookAhead)]); found != "" {
-		p.doubt(len(found), found, logQLAdvice)
+		p.suspect(len(found), found, logQLAdvice)
 	}
 }
 
@@ -202,7 +202,7 @@ var (
 
 // judgeArithmetic judges the term that comes next. In a where stage it is no pasted text.
 func (p *parser) judgeArithmetic() error {
-	if !p.inWhere && !p.doubting {
+	if !p.inWhere && !p.suspicious {
 		return nil
 	}
 	rest := p.rest()[:min(len(p.rest()), maxHabitLength)]
@@ -217,7 +217,7 @@ func (p *parser) judgeArithmetic() error {
 	case p.inWhere && (found != "" || call.MatchString(rest) || loneSum.MatchString(rest) || otherField.MatchString(rest) && !strings.HasPrefix(rest, "level")):
 		return p.errorAt(p.at, "where has no arithmetic or functions, and cannot compare two fields: %s; to search for the text, put it in quotes", advice)
 	case strings.ContainsAny(found, "<>") && !strings.Contains(found, "("):
-		p.doubt(len(found), found, "Arithmetic was searched for as text: "+advice+".")
+		p.suspect(len(found), found, "Arithmetic was searched for as text: "+advice+".")
 	}
 	return nil
 }

@@ -84,7 +84,7 @@ func (p *parser) parseTail(h head, start int) (*query.Node, error) {
 	if n, err := p.parseRange(h.name); n != nil || err != nil {
 		return n, err
 	}
-	p.doubtWholeValue(h, start)
+	p.suspectWholeValue(h, start)
 	valueStart := p.at
 	pieces, err := p.takePieces(h.name)
 	if err != nil {

@@ -14,8 +14,8 @@ import (
 // maxHints bounds the work of checking each hint's query.
 const maxHints = 3
 
-// doubt is a part of the query, and what was perhaps meant there.
-type doubt struct {
+// suspicion is a part of the query, and what was perhaps meant there.
+type suspicion struct {
 	edit
 	message string
 }
@@ -26,13 +26,13 @@ var jsonMember = regexp.MustCompile(`(^|\s)"[^"]+":\s*("[^"]*"|[\w.-]+)[,}]`)
 // Hints returns the other readings of the query's text. A hint's query, if it has one, parses.
 // It reads the query again, so that a Parse which needs no hints does not pay for them.
 func (q *Query) Hints() []api.Hint {
-	p := parser{src: q.Source, doubting: true}
+	p := parser{src: q.Source, suspicious: true}
 	if _, err := p.parse(); err != nil {
 		return nil
 	}
 	var messages []string
 	edits := map[string][]edit{}
-	for _, d := range p.doubts {
+	for _, d := range p.suspicions {
 		if edits[d.message] == nil {
 			messages = append(messages, d.message)
 		}
@@ -62,37 +62,37 @@ func (q *Query) hint(message string, edits []edit) api.Hint {
 	return api.Hint{Message: message, Query: meant}
 }
 
-// doubt notes that the next length bytes were perhaps meant as something else.
-func (p *parser) doubt(length int, meant, message string) {
-	if last := len(p.doubts) - 1; last >= 0 && p.at < p.doubts[last].End {
+// suspect notes that the next length bytes were perhaps meant as something else.
+func (p *parser) suspect(length int, meant, message string) {
+	if last := len(p.suspicions) - 1; last >= 0 && p.at < p.suspicions[last].End {
 		return
 	}
-	p.doubts = append(p.doubts, doubt{edit{query.Span{Start: p.at, End: p.at + length}, meant}, message})
+	p.suspicions = append(p.suspicions, suspicion{edit{query.Span{Start: p.at, End: p.at + length}, meant}, message})
 }
 
 var innerQuestionMark = regexp.MustCompile(`^[\pL\d]+(\?+[\pL\d]+)+$`)
 
-// doubtTerm judges the text that comes next, as a value of field.
-func (p *parser) doubtTerm(field string) {
-	if !p.doubting {
+// suspectTerm judges the text that comes next, as a value of field.
+func (p *parser) suspectTerm(field string) {
+	if !p.suspicious {
 		return
 	}
 	rest := p.rest()
 	word := firstWord(rest)
 	switch operator := strings.ToUpper(word); {
 	case operator == "AND" || operator == "OR" || operator == "NOT":
-		p.doubtOperator(operator)
+		p.suspectOperator(operator)
 		return
 	case !query.IsFilterField(field) && innerQuestionMark.MatchString(word):
-		p.doubt(len(word), "/(?i)"+strings.ReplaceAll(word, "?", ".")+"/", "? was searched for as text. It is a wildcard only in a field's value.")
+		p.suspect(len(word), "/(?i)"+strings.ReplaceAll(word, "?", ".")+"/", "? was searched for as text. It is a wildcard only in a field's value.")
 		return
 	}
-	p.doubtHabits(habits, field)
+	p.suspectHabits(habits, field)
 }
 
-// doubtHabits notes the first of the habits that the text that comes next has.
-func (p *parser) doubtHabits(list []habit, field string) {
-	if !p.doubting {
+// suspectHabits notes the first of the habits that the text that comes next has.
+func (p *parser) suspectHabits(list []habit, field string) {
+	if !p.suspicious {
 		return
 	}
 	rest := p.rest()
@@ -105,48 +105,48 @@ func (p *parser) doubtHabits(list []habit, field string) {
 			continue
 		}
 		if meant := h.respell(parts[1:]); meant != "" {
-			p.doubt(len(parts[1]), meant, h.message)
+			p.suspect(len(parts[1]), meant, h.message)
 			return
 		}
 	}
 }
 
-// doubtWholeValue judges the value that comes next, after the "=" or "!=" of a filter that started at an offset.
-func (p *parser) doubtWholeValue(h head, start int) {
-	if !p.doubting {
+// suspectWholeValue judges the value that comes next, after the "=" or "!=" of a filter that started at an offset.
+func (p *parser) suspectWholeValue(h head, start int) {
+	if !p.suspicious {
 		return
 	}
-	known := len(p.doubts)
+	known := len(p.suspicions)
 	if expr, ok := p.cutExpression(p.rest()); ok {
-		p.doubt(len(expr)+len("//"), "/"+expr+"/", "An expression after = was searched for as text. It is written name:/expression/.")
+		p.suspect(len(expr)+len("//"), "/"+expr+"/", "An expression after = was searched for as text. It is written name:/expression/.")
 	} else {
-		p.doubtHabits(habits, h.name)
+		p.suspectHabits(habits, h.name)
 	}
 	// Only a colon takes a group or an expression.
-	if len(p.doubts) > known && strings.IndexAny(p.doubts[known].text, "(/") == 0 {
-		d := &p.doubts[known]
+	if len(p.suspicions) > known && strings.IndexAny(p.suspicions[known].text, "(/") == 0 {
+		d := &p.suspicions[known]
 		d.Start, d.text = start, minusFor(h.operator)+spellName(h.name)+":"+d.text
 	}
 }
 
-func (p *parser) doubtOperator(operator string) {
+func (p *parser) suspectOperator(operator string) {
 	hasNext := p.shapeOf(trimSpace(p.rest()[len(operator):])) != noShape
 	isValue := strings.HasSuffix(p.src[:p.at], ":")
 	if hasNext && !isValue && (operator == "NOT" && !p.isEnglishNot() || operator != "NOT" && p.previous != noShape) {
-		p.doubt(len(operator), operator, "The words and, or and not were searched for as text. As operators, they are written in capitals.")
+		p.suspect(len(operator), operator, "The words and, or and not were searched for as text. As operators, they are written in capitals.")
 	}
 }
 
 var grepFlag = regexp.MustCompile(`^-[EFeivw]{1,3}\s+`)
 
-// doubtMinus judges the "-" that comes next, which negates.
-func (p *parser) doubtMinus() {
+// suspectMinus judges the "-" that comes next, which negates.
+func (p *parser) suspectMinus() {
 	word, _, _ := strings.Cut(firstWord(p.rest()), ")")
 	if flag := grepFlag.FindString(p.rest()); flag != "" {
-		p.doubt(len(flag), strings.Repeat("NOT ", min(1, strings.Count(flag, "v"))), "A - before a term leaves out the lines that have it. grep's flags are not needed.")
+		p.suspect(len(flag), strings.Repeat("NOT ", min(1, strings.Count(flag, "v"))), "A - before a term leaves out the lines that have it. grep's flags are not needed.")
 	} else if query.KindOf(word) != query.Untyped {
-		p.doubt(len(word), query.Quote(word), "A - before a number left out the lines that have that number. A negative number goes in quotes.")
-	} else if p.doubting && commandOption.MatchString(p.rest()[1:]) {
+		p.suspect(len(word), query.Quote(word), "A - before a number left out the lines that have that number. A negative number goes in quotes.")
+	} else if p.suspicious && commandOption.MatchString(p.rest()[1:]) {
 		p.sawOption = true
 	}
 }

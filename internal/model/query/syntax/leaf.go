@@ -29,11 +29,11 @@ func (p *parser) parseLeaf(field string) (*query.Node, error) {
 	}
 	start := p.at
 	if expr, ok := p.cutExpression(p.rest()); ok {
-		p.doubtExpression(field, expr)
+		p.suspectExpression(field, expr)
 		p.at += len(expr) + len("//")
 		return p.parseRegexp(field, expr, start)
 	}
-	p.doubtTerm(field)
+	p.suspectTerm(field)
 	pieces, err := p.takePieces(field)
 	if err != nil {
 		return nil, err

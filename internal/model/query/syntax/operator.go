@@ -124,6 +124,6 @@ func (p *parser) takeNegation() bool {
 	if !ok || endsTerm(after) || after[0] == '-' || after[0] == '>' {
 		return false
 	}
-	p.doubtMinus()
+	p.suspectMinus()
 	return p.take("-")
 }

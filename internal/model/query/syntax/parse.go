@@ -128,8 +128,8 @@ func MustEncode(source string) query.Encoded {
 }
 
 type parser struct {
-	src      string
-	doubting bool // whether to look for other tools' habits
+	src        string
+	suspicious bool // whether to look for other tools' habits
 	// plainHabits adds the habits that look like plain text.
 	plainHabits bool
 	// sawOption says that a negation looks like a command's option.
@@ -171,9 +171,9 @@ type progress struct {
 	// textBars counts the bars that are text.
 	textBars int
 	// amounts are the unquoted numbers, durations and addresses that filters look for.
-	amounts  []amount
-	mentions []mention
-	doubts   []doubt
+	amounts    []amount
+	mentions   []mention
+	suspicions []suspicion
 }
 
 func (p *parser) errorAt(offset int, format string, args ...any) error {
@@ -276,9 +276,9 @@ func (p *parser) parseUnary(field string) (*query.Node, error) {
 		return nil, err
 	}
 	if p.plainHabits && field == "" {
-		p.doubtHabits(plainHabits, field)
+		p.suspectHabits(plainHabits, field)
 	}
-	p.doubtHabits(wideHabits, field)
+	p.suspectHabits(wideHabits, field)
 	if n, err := p.parseFilter(field); n != nil || err != nil {
 		return n, err
 	}

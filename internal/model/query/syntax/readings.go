@@ -56,13 +56,13 @@ func (q *Query) OtherReading() api.Hint {
 	if m := grepCommand.FindStringSubmatchIndex(q.Source); m != nil {
 		return q.hint("The command's name was searched for as text. A query needs none.", []edit{{query.Span{Start: 0, End: m[2]}, ""}})
 	}
-	p := parser{src: q.Source, doubting: true, plainHabits: true}
-	if _, err := p.parse(); err != nil || len(p.doubts) == 0 {
+	p := parser{src: q.Source, suspicious: true, plainHabits: true}
+	if _, err := p.parse(); err != nil || len(p.suspicions) == 0 {
 		return api.Hint{}
 	}
 	var edits []edit
 	var messages []string
-	for _, d := range p.doubts {
+	for _, d := range p.suspicions {
 		edits = append(edits, d.edit)
 		if slices.ContainsFunc(plainHabits, func(h habit) bool { return h.message == d.message }) && !slices.Contains(messages, d.message) {
 			messages = append(messages, d.message)

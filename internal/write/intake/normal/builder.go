@@ -87,9 +87,9 @@ type Builder struct {
 	decodeOTLP func(*Builder, string) error
 	lastSecond lastSecond
 	reader     text.Reader
-	marks      scan.Marks   // of the JSON that is being flattened
-	names      unpack.Names // scratch for finding repeated names
-	scratch    []line.Field // the open record as the base rules give it
+	marks      scan.Specials // of the JSON that is being flattened
+	names      unpack.Names  // scratch for finding repeated names
+	scratch    []line.Field  // the open record as the base rules give it
 	err        error
 	neighbours
 	chunks

@@ -79,9 +79,9 @@ func (r *Reader) vote(t trait, has bool) {
 	switch {
 	case r.layout == nil || r.Layouts.Closed:
 	case has:
-		r.layout.tallies[t].have++
+		r.layout.polls[t].have++
 	default:
-		r.layout.tallies[t].abstain++
+		r.layout.polls[t].abstain++
 	}
 }
 
@@ -91,7 +91,7 @@ func (r *Reader) isSupported(t trait) bool {
 		return false
 	}
 	r.Layouts.Doubted = true
-	r.layout.tallies[t].overruledBy[undecided], r.layout.tallies[t].overruledBy[absent] = true, true
+	r.layout.polls[t].overruledBy[undecided], r.layout.polls[t].overruledBy[absent] = true, true
 	return true
 }
 
@@ -103,7 +103,7 @@ func (r *Reader) decide(t trait, has, isGuess readings) bool {
 	if r.layout == nil {
 		return has[undecided]
 	}
-	votes, majority := &r.layout.tallies[t], r.layout.verdict(t)
+	votes, majority := &r.layout.polls[t], r.layout.verdict(t)
 	for v := range has {
 		votes.overruledBy[v] = votes.overruledBy[v] || has[v] != has[majority]
 		if isGuess[v] && !r.Layouts.Closed {

@@ -5,7 +5,7 @@ package text
 //	2027-01-05 10:00:00 +12 pallets at dock 20
 //
 // is a quantity among lines that have no offset, and an offset among lines that do. So each line votes in
-// the tally of its layout, which is the lines of one source whose heads have one shape, and the majority
+// the poll of its layout, which is the lines of one source whose heads have one shape, and the majority
 // decides. Where there is no majority, the line is read as it would be alone, and that is counted as a guess.
 // So is a majority's verdict on a line that may well have a layout of its own.
 
@@ -31,8 +31,8 @@ const (
 	absent
 )
 
-// tally is the votes on one trait. A line that neither has it nor abstains votes against.
-type tally struct {
+// poll is the votes on one trait. A line that neither has it nor abstains votes against.
+type poll struct {
 	have, abstain int32
 	// guesses counts, for each verdict, the lines that are then a guess.
 	guesses [absent + 1]int32
@@ -41,8 +41,8 @@ type tally struct {
 }
 
 type layout struct {
-	lines   int32
-	tallies [traits]tally
+	lines int32
+	polls [traits]poll
 	// lowest and highest bound the offsets of two digits. A zone's are at most an hour apart, unlike temperatures.
 	lowest, highest int8
 	// firstWord is a hash, for repeatsFirstWord.
@@ -50,7 +50,7 @@ type layout struct {
 }
 
 func (l *layout) verdict(t trait) verdict {
-	votes := &l.tallies[t]
+	votes := &l.polls[t]
 	voters := l.lines - votes.abstain
 	if voters < 2 || 2*votes.have == voters || t == timeSuffix && l.highest-l.lowest > 1 && 2*votes.have > voters {
 		return undecided
@@ -105,7 +105,7 @@ func (s *Layouts) enter(key layoutKey) *layout {
 func (s *Layouts) Outcome() (overruled bool, guesses int) {
 	for i := range s.all {
 		for t := range traits {
-			votes, majority := &s.all[i].tallies[t], s.all[i].verdict(t)
+			votes, majority := &s.all[i].polls[t], s.all[i].verdict(t)
 			overruled = overruled || votes.overruledBy[majority]
 			guesses += int(votes.guesses[majority])
 		}
@@ -117,8 +117,8 @@ func (s *Layouts) Outcome() (overruled bool, guesses int) {
 func (s *Layouts) Fade(lines int32) {
 	for i := range s.all {
 		for l := &s.all[i]; l.lines > lines; l.lines /= 2 {
-			for t := range l.tallies {
-				l.tallies[t] = tally{have: l.tallies[t].have / 2, abstain: l.tallies[t].abstain / 2}
+			for t := range l.polls {
+				l.polls[t] = poll{have: l.polls[t].have / 2, abstain: l.polls[t].abstain / 2}
 			}
 		}
 	}

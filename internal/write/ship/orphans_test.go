@@ -142,7 +142,7 @@ func TestAGlobMayNameTheRenamedDirectoryToo(t *testing.T) {
 	p.storesEachLineOnce()
 }
 
-// The stray log and its rotated copy must not each leave their common line to the other.
+// The orphan log and its rotated copy must not each leave their common line to the other.
 func TestARenamedDirectorysCopyMayBeRotatedToANameThatIsNotKnownYet(t *testing.T) {
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))

@@ -17,34 +17,34 @@ import (
 )
 
 const (
-	// doubtfulBytes bounds the memory of doubtfulWrites, and doubtfulTime is how long it keeps a write that no request asks for.
-	doubtfulBytes = 64 << 20
-	doubtfulTime  = 10 * time.Minute
+	// unconfirmedBytes bounds the memory of unconfirmedWrites, and unconfirmedTime is how long it keeps a write that no request asks for.
+	unconfirmedBytes = 64 << 20
+	unconfirmedTime  = 10 * time.Minute
 	// What a record and a field take there, beyond their text.
-	doubtfulRecordBytes, doubtfulFieldBytes = 200, 32
+	unconfirmedRecordBytes, unconfirmedFieldBytes = 200, 32
 )
 
-// doubtfulWrites lets a sender retry documents that have IDs in other requests than at first.
+// unconfirmedWrites lets a sender retry documents that have IDs in other requests than at first.
 //
 // It keeps the writes of refused requests, which may be stored all the same. A request
 // that has one of their documents again makes that very write once more, which stores
 // nothing twice, and leaves the document out of its own. So a document is only ever left
 // out once a batch that holds it has just been saved, and forgetting a write loses nothing.
-type doubtfulWrites struct {
+type unconfirmedWrites struct {
 	mu       sync.Mutex
-	byAge    list.List                        // of *doubtfulWrite, from the longest unused
-	places   map[documentKey][]*doubtfulWrite // once for each copy of the document
-	byDigest map[[32]byte]*doubtfulWrite
+	byAge    list.List                           // of *unconfirmedWrite, from the longest unused
+	places   map[documentKey][]*unconfirmedWrite // once for each copy of the document
+	byDigest map[[32]byte]*unconfirmedWrite
 	bytes    int
 }
 
-// doubtfulWrite is one chunk of a refused request.
-type doubtfulWrite struct {
+// unconfirmedWrite is one chunk of a refused request.
+type unconfirmedWrite struct {
 	request ingest.Request // with a Digest, and records of its own
 	keys    []documentKey  // of its records, each once
 	bytes   int
 
-	// These are guarded by doubtfulWrites.mu.
+	// These are guarded by unconfirmedWrites.mu.
 	element *list.Element
 	used    time.Time
 
@@ -78,12 +78,12 @@ func hashDocuments(records []line.Record) []documentHash {
 }
 
 // put keeps a copy of a write, in place of those that have been unused for longest. hashes are those of its records.
-func (d *doubtfulWrites) put(token string, request ingest.Request, hashes []documentHash) {
-	w := &doubtfulWrite{request: request, turn: make(chan struct{}, 1)}
+func (d *unconfirmedWrites) put(token string, request ingest.Request, hashes []documentHash) {
+	w := &unconfirmedWrite{request: request, turn: make(chan struct{}, 1)}
 	for i := range request.Records {
-		w.bytes += request.Records[i].Size() + doubtfulRecordBytes + doubtfulFieldBytes*len(request.Records[i].Fields)
+		w.bytes += request.Records[i].Size() + unconfirmedRecordBytes + unconfirmedFieldBytes*len(request.Records[i].Fields)
 	}
-	if w.bytes > doubtfulBytes {
+	if w.bytes > unconfirmedBytes {
 		return
 	}
 	// Copying under the lock keeps many refusals at once within the bound.
@@ -96,7 +96,7 @@ func (d *doubtfulWrites) put(token string, request ingest.Request, hashes []docu
 	d.bytes += w.bytes
 	d.trim()
 	if d.places == nil {
-		d.places, d.byDigest = map[documentKey][]*doubtfulWrite{}, map[[32]byte]*doubtfulWrite{}
+		d.places, d.byDigest = map[documentKey][]*unconfirmedWrite{}, map[[32]byte]*unconfirmedWrite{}
 	}
 	w.request.Records, w.request.Sizes = cloneRecords(request.Records), slices.Clone(request.Sizes)
 	for _, hash := range hashes {
@@ -111,7 +111,7 @@ func (d *doubtfulWrites) put(token string, request ingest.Request, hashes []docu
 	w.element, w.used = d.byAge.PushBack(w), time.Now()
 }
 
-func (d *doubtfulWrites) touch(w *doubtfulWrite) {
+func (d *unconfirmedWrites) touch(w *unconfirmedWrite) {
 	w.used = time.Now()
 	d.byAge.MoveToBack(w.element)
 }
@@ -127,17 +127,17 @@ func cloneRecords(records []line.Record) []line.Record {
 	return clones
 }
 
-func (d *doubtfulWrites) trim() {
+func (d *unconfirmedWrites) trim() {
 	for d.byAge.Len() > 0 {
-		w := d.byAge.Front().Value.(*doubtfulWrite)
-		if d.bytes <= doubtfulBytes && time.Since(w.used) <= doubtfulTime {
+		w := d.byAge.Front().Value.(*unconfirmedWrite)
+		if d.bytes <= unconfirmedBytes && time.Since(w.used) <= unconfirmedTime {
 			return
 		}
 		d.byAge.Remove(w.element)
 		d.bytes -= w.bytes
 		delete(d.byDigest, *w.request.Digest)
 		for _, key := range w.keys {
-			d.places[key] = slices.DeleteFunc(d.places[key], func(p *doubtfulWrite) bool { return p == w })
+			d.places[key] = slices.DeleteFunc(d.places[key], func(p *unconfirmedWrite) bool { return p == w })
 			if len(d.places[key]) == 0 {
 				delete(d.places, key)
 			}
@@ -145,7 +145,7 @@ func (d *doubtfulWrites) trim() {
 	}
 }
 
-func (d *doubtfulWrites) isEmpty() bool {
+func (d *unconfirmedWrites) isEmpty() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.trim()
@@ -159,9 +159,9 @@ type document struct {
 	equals int
 }
 
-// find returns the indexes of the documents that doubtful writes hold, and those writes.
-func (d *doubtfulWrites) find(token string, documents []document) (indexes []int, writes []*doubtfulWrite) {
-	found := map[*doubtfulWrite]bool{}
+// find returns the indexes of the documents that unconfirmed writes hold, and those writes.
+func (d *unconfirmedWrites) find(token string, documents []document) (indexes []int, writes []*unconfirmedWrite) {
+	found := map[*unconfirmedWrite]bool{}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.trim()
@@ -178,8 +178,8 @@ func (d *doubtfulWrites) find(token string, documents []document) (indexes []int
 	return indexes, writes
 }
 
-// renew keeps the writes for another doubtfulTime, unless they are gone.
-func (d *doubtfulWrites) renew(writes []*doubtfulWrite) {
+// renew keeps the writes for another unconfirmedTime, unless they are gone.
+func (d *unconfirmedWrites) renew(writes []*unconfirmedWrite) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, w := range writes {
@@ -187,7 +187,7 @@ func (d *doubtfulWrites) renew(writes []*doubtfulWrite) {
 	}
 }
 
-func finishAll(ctx context.Context, write writeFunc, writes []*doubtfulWrite) error {
+func finishAll(ctx context.Context, write writeFunc, writes []*unconfirmedWrite) error {
 	for _, w := range writes {
 		if err := w.finish(ctx, write); err != nil {
 			return err
@@ -199,7 +199,7 @@ func finishAll(ctx context.Context, write writeFunc, writes []*doubtfulWrite) er
 type writeFunc func(context.Context, ingest.Request) error
 
 // finish returns nil once the write has been saved since the call. Callers take turns, so its batches are in memory once.
-func (w *doubtfulWrite) finish(ctx context.Context, write writeFunc) error {
+func (w *unconfirmedWrite) finish(ctx context.Context, write writeFunc) error {
 	saves := w.saves.Load()
 	select {
 	case w.turn <- struct{}{}:

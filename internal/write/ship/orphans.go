@@ -12,8 +12,8 @@ import (
 )
 
 // A log may be rotated just before its directory is renamed. The files that this makes have no cursor to lead
-// to them, and no pattern names them any more. These strays are looked for once, when another directory has taken
-// the name, and after its files have their cursors: it may be a copy, and then has the strays' text as well.
+// to them, and no pattern names them any more. These orphans are looked for once, when another directory has taken
+// the name, and after its files have their cursors: it may be a copy, and then has the orphans' text as well.
 
 // place is a directory's path, and the directoryKey that it had.
 type place struct {
@@ -48,8 +48,8 @@ func (t *tracker) noteHomes() {
 	}
 }
 
-// adoptStrays searches the logs' directories that have been renamed and replaced.
-func (t *tracker) adoptStrays() {
+// adoptOrphans searches the logs' directories that have been renamed and replaced.
+func (t *tracker) adoptOrphans() {
 	listed := subdirectories{}
 	for home, d := range t.homes {
 		switch key := directoryKey(home.dir); {
@@ -68,13 +68,13 @@ func (t *tracker) adoptStrays() {
 	}
 }
 
-// stray is an opened file with the path and lineage that it had before the renaming.
-type stray struct {
+// orphan is an opened file with the path and lineage that it had before the renaming.
+type orphan struct {
 	*openedFile
 	real string
 }
 
-// adoptFrom gives cursors to the strays in the directory that a home has become, unless another look must come first.
+// adoptFrom gives cursors to the orphans in the directory that a home has become, unless another look must come first.
 func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 	var logs []filename
 	for _, c := range t.cursors() {
@@ -83,10 +83,10 @@ func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 		}
 	}
 	// Those that go on from a cursor come first, since they may show what names the others have.
-	heirs := t.straysIn(dir, home.dir, func(c candidate) bool {
+	heirs := t.orphansIn(dir, home.dir, func(c candidate) bool {
 		return c.named != "" || c.owner != "" || slices.ContainsFunc(logs, func(log filename) bool { return isNumbered(c.path, log) })
 	})
-	slices.SortStableFunc(heirs, func(a, b stray) int {
+	slices.SortStableFunc(heirs, func(a, b orphan) int {
 		return cmp.Or(cmp.Compare(a.claim(), b.claim()), a.info.ModTime().Compare(b.info.ModTime()), olderName(a.path, b.path, a.log))
 	})
 	present := map[uint64]bool{}
@@ -96,7 +96,7 @@ func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 	byKeptTime := func(a *openedFile) verdict { return t.byDeletedFile(a, true) }
 	byBirth := func(a *openedFile) verdict { return t.byDeletedFile(a, false) }
 	for _, rule := range []func(*openedFile) verdict{t.byInode, byKeptTime, byBirth, t.byOpenFile, t.byTime, t.byContent, t.byRecord, t.byShorterCopy} {
-		heirs = slices.DeleteFunc(heirs, func(s stray) bool { return t.place(s, rule(s.openedFile)) })
+		heirs = slices.DeleteFunc(heirs, func(s orphan) bool { return t.place(s, rule(s.openedFile)) })
 	}
 	unclaimed := map[identity]bool{}
 	for _, s := range heirs {
@@ -105,21 +105,21 @@ func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 	}
 	for _, f := range t.files {
 		if filepath.Dir(string(f.At)) == dir {
-			t.learnStrayName(filepath.Join(home.dir, filepath.Base(string(f.At))), f)
+			t.learnOrphanName(filepath.Join(home.dir, filepath.Base(string(f.At))), f)
 		}
 	}
 	if t.outdated { // The new directory's files of that name go first too.
 		return false
 	}
 	// A file is taken before whatever may be a copy of it.
-	rest := t.straysIn(dir, home.dir, func(c candidate) bool {
+	rest := t.orphansIn(dir, home.dir, func(c candidate) bool {
 		return c.wanted() && unclaimed[identityOf(c.info)] || tarName.MatchString(c.path)
 	})
-	slices.SortStableFunc(rest, func(a, b stray) int {
+	slices.SortStableFunc(rest, func(a, b orphan) int {
 		return cmp.Or(cmp.Compare(a.distance(), b.distance()), cmp.Compare(b.info.Size(), a.info.Size()), cmp.Compare(len(a.path), len(b.path)))
 	})
 	var waiting []*openedFile // the new directory's files that may yet get a cursor
-	for _, s := range t.straysIn(home.dir, home.dir, func(c candidate) bool { return c.wanted() && len(rest) > 0 }) {
+	for _, s := range t.orphansIn(home.dir, home.dir, func(c candidate) bool { return c.wanted() && len(rest) > 0 }) {
 		defer s.file.handle.Close()
 		waiting = append(waiting, s.openedFile)
 	}
@@ -134,8 +134,8 @@ func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 	return true
 }
 
-// straysIn opens some of a directory's files that are not being read, as if it had another path.
-func (t *tracker) straysIn(dir, as string, only func(candidate) bool) (found []stray) {
+// orphansIn opens some of a directory's files that are not being read, as if it had another path.
+func (t *tracker) orphansIn(dir, as string, only func(candidate) bool) (found []orphan) {
 	open := map[identity]bool{}
 	for _, f := range t.files {
 		open[f.identity] = true
@@ -147,7 +147,7 @@ func (t *tracker) straysIn(dir, as string, only func(candidate) bool) (found []s
 		if err != nil || !info.Mode().IsRegular() || open[identityOf(info)] || t.watches.isBeingSynced(was) {
 			continue
 		}
-		if dir != as && (t.watches.nameOf(real) != "" || t.watches.lineageOf(real).owner != "") { // it is no stray
+		if dir != as && (t.watches.nameOf(real) != "" || t.watches.lineageOf(real).owner != "") { // it is no orphan
 			continue
 		}
 		c := candidate{path: was, named: t.watches.nameOf(was), info: info, lineage: t.watches.lineageOf(was)}
@@ -156,15 +156,15 @@ func (t *tracker) straysIn(dir, as string, only func(candidate) bool) (found []s
 		}
 		c.path = real
 		if a := t.openCandidate(c); a != nil {
-			a.isStray = dir != as
-			found, a.path, open[identityOf(info)] = append(found, stray{a, real}), was, true
+			a.isOrphan = dir != as
+			found, a.path, open[identityOf(info)] = append(found, orphan{a, real}), was, true
 		}
 	}
 	return found
 }
 
 // place acts on a verdict, and reports whether there was one.
-func (t *tracker) place(s stray, v verdict) bool {
+func (t *tracker) place(s orphan, v verdict) bool {
 	switch v {
 	case taken:
 		s.path, s.named = s.real, ""
@@ -202,7 +202,7 @@ func (t *tracker) byOpenFile(a *openedFile) verdict {
 		}
 		if isStart, length := a.isStartOf(f); isStart && t.hasSameLines(a, f.asOpenedFile(), length) {
 			if isGone {
-				t.learnStrayName(a.path, f)
+				t.learnOrphanName(a.path, f)
 			}
 			return dismiss
 		}
@@ -233,7 +233,7 @@ func (f *file) asOpenedFile() *openedFile {
 	return &openedFile{candidate: candidate{path: string(f.At), info: f.info, lineage: lineage{log: f.Log}}, file: f, head: f.Head, born: f.Born}
 }
 
-// hasSameLines reports whether times show that a stray, whose whole text of some length starts another file, has that file's lines.
+// hasSameLines reports whether times show that an orphan, whose whole text of some length starts another file, has that file's lines.
 // The text alone does not: it may be a banner, from a run that said no more.
 func (t *tracker) hasSameLines(a, other *openedFile, length int64) bool {
 	if hasKeptTime(a.info, cmp.Or(a.born, math.MaxInt64), other.info) || hasKeptTime(other.info, other.born, a.info) {
@@ -249,10 +249,10 @@ func (t *tracker) hasSameLines(a, other *openedFile, length int64) bool {
 }
 
 // isStranger reports whether a is in the directory that has replaced a cursor's, which is still there to be searched,
-// and has nothing but some length of text to tie it to that cursor. The cursor is then kept for the strays.
+// and has nothing but some length of text to tie it to that cursor. The cursor is then kept for the orphans.
 func (t *tracker) isStranger(a *openedFile, c *cursor, length int64) bool {
 	home := homeOf(c)
-	if a.isStray || home.key == 0 || filepath.Dir(a.path) != home.dir || a.keptTimeOf(c) || a.isRecordedIn(c) {
+	if a.isOrphan || home.key == 0 || filepath.Dir(a.path) != home.dir || a.keptTimeOf(c) || a.isRecordedIn(c) {
 		return false
 	}
 	if directoryKey(home.dir) == home.key || directoryKey(subdirectories{}.follow(c)) != home.key {
@@ -266,16 +266,16 @@ func (t *tracker) isStranger(a *openedFile, c *cursor, length int64) bool {
 	return true
 }
 
-// learnStrayName notes the name that a file's log was rotated to before the renaming.
-func (t *tracker) learnStrayName(was string, f *file) {
+// learnOrphanName notes the name that a file's log was rotated to before the renaming.
+func (t *tracker) learnOrphanName(was string, f *file) {
 	if t.watches.learn(was, f.Log) {
 		t.moving[f.Family], t.outdated = true, true
 		clear(t.dismissed)
 	}
 }
 
-// byNovelty gives a stray a new cursor, past the text that another file accounts for.
-func (t *tracker) byNovelty(s stray, home string, waiting []*openedFile) verdict {
+// byNovelty gives an orphan a new cursor, past the text that another file accounts for.
+func (t *tracker) byNovelty(s orphan, home string, waiting []*openedFile) verdict {
 	a, f := s.openedFile, s.file
 	if len(a.head) == 0 && !a.original() {
 		return dismiss
@@ -325,7 +325,7 @@ func (t *tracker) byNovelty(s stray, home string, waiting []*openedFile) verdict
 	}
 	text, err := f.open()
 	if w := (walk{from: text}); copied > 0 && err == nil && w.to(copied) == nil {
-		a.resume(f.cursor, prefixMatch{like: same, sent: marks{w.at}, before: w.last})
+		a.resume(f.cursor, prefixMatch{like: same, sent: checkpoints{w.at}, before: w.last})
 	}
 	if equal > f.Offset {
 		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: sending it from byte %d", s.real, equal, f.Offset)

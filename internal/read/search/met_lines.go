@@ -9,14 +9,14 @@ import (
 	"github.com/shardlight/shardlight/internal/read/merge"
 )
 
-// markBytes is a line's hash, and its share of the key that starts its run.
-const runMarks, markBytes = 32, 10
+// metLineBytes is a line's hash, and its share of the key that starts its run.
+const runMarks, metLineBytes = 32, 10
 
-// marks remembers which lines one scan met, for a second that runs the other way.
+// metLines remembers which lines one scan met, for a second that runs the other way.
 // They are kept in short runs, so that looking one up costs the same however many tie in time.
-type marks struct {
+type metLines struct {
 	hashes []uint64
-	// firsts holds the first key of each run of marks.
+	// firsts holds the first key of each run.
 	firsts []line.Key
 }
 
@@ -26,7 +26,7 @@ func hashOf(key line.Key) uint64 {
 }
 
 // add takes keys in the order of the first scan.
-func (m *marks) add(key line.Key) {
+func (m *metLines) add(key line.Key) {
 	if len(m.hashes)%runMarks == 0 {
 		m.firsts = append(m.firsts, key)
 	}
@@ -34,7 +34,7 @@ func (m *marks) add(key line.Key) {
 }
 
 // has takes keys in the order of the second scan, and forgets the runs that it has passed.
-func (m *marks) has(key line.Key, order merge.Order) bool {
+func (m *metLines) has(key line.Key, order merge.Order) bool {
 	for run := len(m.firsts) - 1; run >= 0; run-- {
 		if !order.Before(&m.firsts[run], &key) {
 			return slices.Contains(m.hashes[run*runMarks:], hashOf(key))

@@ -2,23 +2,23 @@ package shardmap
 
 import "slices"
 
-// Hearsay is what a member's fellows say of it. Control needs that for a member
+// PeerLiveness is what a member's fellows say of it. Control needs that for a member
 // that it does not hear, since the fault may be in control's own network.
-type Hearsay uint8
+type PeerLiveness uint8
 
 // What the fellows may say.
 const (
 	// Unknown means that none hears the member, but not all have reported.
-	Unknown Hearsay = iota
+	Unknown PeerLiveness = iota
 	// Answering means that a fellow gets answers from the member.
 	Answering
 	// Gone means that every fellow has reported, and none gets answers from it.
 	Gone
 )
 
-// Hearsay sums up the reports of a member's fellows. One whose disk is failing has
+// PeerLiveness sums up the reports of a member's fellows. One whose disk is failing has
 // no say, since it may have stopped asking.
-func (s Shard) Hearsay(member NodeID, reports Reports) Hearsay {
+func (s Shard) PeerLiveness(member NodeID, reports Reports) PeerLiveness {
 	slot := slices.Index(s.Members, member)
 	if slot < 0 {
 		return Unknown

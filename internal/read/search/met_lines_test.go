@@ -22,7 +22,7 @@ func TestMarksEqualASet(t *testing.T) {
 		if first == merge.Descending {
 			slices.Reverse(keys)
 		}
-		var m marks
+		var m metLines
 		met := map[line.Key]bool{}
 		for _, key := range keys {
 			met[key] = rapid.Bool().Draw(t, "in the first scan")

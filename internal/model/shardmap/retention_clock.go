@@ -6,7 +6,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
-// Tally is the time by which lines age. Clocks that all jump ahead look just like a cluster that
+// RetentionClock is the time by which lines age. Clocks that all jump ahead look just like a cluster that
 // was switched off, so it takes no clock's word that time has passed. It gains in two ways:
 //
 //   - By the time that a running member sees pass on its monotonic clock.
@@ -15,7 +15,7 @@ import (
 //
 // So if the clocks gain a day that nobody saw, lines from before are still kept for their whole retention.
 // Later ones are kept for up to a day more, until the horizon has caught up.
-type Tally struct {
+type RetentionClock struct {
 	// Counted is in Unix nanoseconds.
 	Counted int64
 	// Lag is the least by which the clocks have been ahead of Counted, since that was LagSince.
@@ -24,7 +24,7 @@ type Tally struct {
 }
 
 // Walk implements pb.Walker.
-func (t *Tally) Walk(c *pb.Codec) {
+func (t *RetentionClock) Walk(c *pb.Codec) {
 	pb.Int(c, 1, &t.Counted)
 	pb.Int(c, 2, &t.Lag)
 	pb.Int(c, 3, &t.LagSince)
@@ -33,9 +33,9 @@ func (t *Tally) Walk(c *pb.Codec) {
 // BoundCount holds a count of time back to the arrival that a line gets at that reading of the clock.
 func (m *Map) BoundCount(counted, clock int64) int64 { return max(m.Present, min(counted, clock)) }
 
-// NextTally returns the tally once members have counted so far, and the clocks agree on that time.
-func (m *Map) NextTally(counted, clock int64) Tally {
-	t := m.Tally
+// NextRetentionClock returns the retention clock once members have counted so far, and the clocks agree on that time.
+func (m *Map) NextRetentionClock(counted, clock int64) RetentionClock {
+	t := m.RetentionClock
 	t.Counted = m.BoundCount(counted, clock)
 	lag := time.Duration(max(0, clock-t.Counted))
 	t.Lag = min(t.Lag, lag)

@@ -73,6 +73,8 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Statistics ride on the count](statistics.md)
 - [Statistics work once for many lines](statistics-speed.md)
 - [Statistics are merged page by page](statistics-pages.md)
+- [Rankings settle ties on the nodes, and bound sums by partition](statistics-rankings.md)
+- [A gateway sums counts, statistics and patterns in one kind of table](statistics-one-table.md)
 - [A line's template is its own, and the gateway folds templates into patterns](patterns.md)
 - [A plan on the wire](query-plan.md)
 - [Stages that finish a question](stages.md)

@@ -72,7 +72,6 @@ So the stages add little to reading the groups, and a conditional function costs
 
 ## What is left
 
-- The top N of each step. `top` picks groups over the whole range.
 - `sort` reads its field in every matching line. A column's dictionary could give the order of its codes once.
 - `first`, `last`, the times and bins go row by row, and not by tallies of codes.
 

@@ -90,12 +90,10 @@ Each is one run, on 3 shards with 1.5 million groups, with all members on 3 core
 
 ## What is left
 
-- Half of ClickHouse's CPU is met only for some queries: see [the figures](../docs/stages.md#speed). A sum by an ID hashes and moves every group twice, on the node and on the gateway.
-  An `extract` spends two fifths of its time spelling messages.
+- [Rankings](statistics-rankings.md) has what still misses half of ClickHouse's CPU.
 - Turns are a gateway's, so many gateways can still crowd a node. A sum is known to be large only after its first search of the range. Without turns, nodes peaked at 790 MiB under 32 sums.
 - A sum of several ranges waits for a dead shard in the first, and may then lack the time for the others. It is partial either way, but then names every shard.
 - One goroutine merges a question's pages, at about 150 ns a cell. Stages other than a first `where` take 1.5 µs a row.
-- A histogram's tally and the patterns' table still sum by themselves. Both take only what the first credits allow.
 - Nothing was measured on several machines. The simulation asks no statistics.
 
 **Tests.** `cells_test.go`, `cells_turn_test.go` and `TestPipelinesAgreeWithTheNaiveEvaluator` in `internal/read/search`, the latter also with tiny pages and tables, and `table_test.go` in `internal/model/agg`.

@@ -111,9 +111,8 @@ func TestMatchesInEveryBlockAreFoundWithoutReadingTheText(t *testing.T) {
 	}
 }
 
-// One frequent word has a new context nearly each time, until the index takes no more.
-func TestAWordWithEndlessContextsIsStillFound(t *testing.T) {
-	r := querytest.NewRandom(1)
+// endlessContexts gives one frequent word a new context nearly each time, until the index takes no more.
+func endlessContexts(r querytest.Random) []line.Record {
 	records := make([]line.Record, 3000)
 	for i := range records {
 		var message strings.Builder
@@ -122,9 +121,38 @@ func TestAWordWithEndlessContextsIsStillFound(t *testing.T) {
 		}
 		records[i].Message = message.String()
 	}
+	return records
+}
+
+func TestAWordWithEndlessContextsIsStillFound(t *testing.T) {
+	r := querytest.NewRandom(1)
+	records := endlessContexts(r)
 	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
 	for range race.Trials(40) {
 		checkCountIn(t, sources, records, query.Quote(records[r.IntN(len(records))].Message[7*r.IntN(199):][:9]))
+	}
+}
+
+// Once the index is full, a line that leaves a phrase midway keeps the first word's context, but has none for a later word.
+func TestAWordWithNoContextProvesNoPhrase(t *testing.T) {
+	r := querytest.NewRandom(1)
+	const phrase = "the task has yet to serialize an access due to a concurrent update"
+	var records []line.Record
+	// Lines are indexed in the order of their text.
+	add := func(initial, text string) {
+		records = append(records, line.Record{Message: initial + r.Letters("ghijklmnopqrstuvwxyz", 100) + " " + text})
+	}
+	for range 6000 {
+		add("a", phrase)
+	}
+	records = append(records, endlessContexts(r)...)
+	for end := range len(phrase) {
+		add("z", phrase[:end] + " other")
+	}
+	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
+	words := strings.Fields(phrase)
+	for cut := range len(words) - 1 {
+		checkCountIn(t, sources, records, query.Quote(strings.Join(words[:len(words)-cut], " ")))
 	}
 }
 
@@ -187,7 +215,9 @@ func TestALongFrequentPhraseIsFoundWithoutReadingTheText(t *testing.T) {
 	file := fileOf(t, tableOf(t, lines, func(int) line.Record {
 		return line.Record{Message: r.Letters("ghijklmnopqrstuvwxyz", 100) + " " + phrase}
 	}))
-	checkFoundByIndex(t, file, query.Quote(phrase), lines, len(file)/10)
+	for _, part := range []string{phrase, strings.TrimSuffix(phrase, "537.36"), phrase[strings.Index(phrase, "("):]} {
+		checkFoundByIndex(t, file, query.Quote(part), lines, len(file)/10)
+	}
 }
 
 func TestAlternationsOfFrequentWords(t *testing.T) {

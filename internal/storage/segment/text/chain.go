@@ -128,7 +128,7 @@ func (c *Cursor) addChained(sure rowset.Set, ch *chain, budget cost, sets *rowse
 	var lists []reachingList
 	untried := slices.Clone(ch.links)
 	for lookups := 0; proved < ch.end(); lookups++ {
-		next := slices.IndexFunc(untried, func(word run) bool { return word.from == 0 || int(word.to) < proved })
+		next := slices.IndexFunc(untried, func(word run) bool { return word == ch.links[0] || int(word.to) < proved })
 		if next < 0 || lookups == maxChainLookups {
 			return false
 		}

@@ -214,9 +214,9 @@ func (j *tailJob) jump() error {
 	for i, lines := len(entries), 0; i > 0 && lines < replyLines && entries[len(entries)-1].Arrival-entries[i-1].Arrival < int64(rememberFor); i-- {
 		j.at, lines = entries[i-1].Pos-1, lines+int(entries[i-1].Lines)
 	}
-	if j.at > 0 && len(entries) > 0 {
+	if latest := max(j.log.LatestArrival(), j.log.Store().Boundary().Latest()); j.at > 0 && latest > 0 {
 		in := msg.Cursor{Incarnation: j.logs.Incarnation(), Pos: j.at}
-		j.reply.Passed = []msg.Forgotten{{In: in, Kind: msg.JumpedOver, Last: j.log.LatestArrival() / millisecond}}
+		j.reply.Passed = []msg.Forgotten{{In: in, Kind: msg.JumpedOver, Last: latest / millisecond}}
 	}
 	return err
 }
@@ -416,7 +416,7 @@ func (j *tailJob) add(e *segment.Entry, out msg.TailedBatch) error {
 	if err != nil {
 		return err
 	}
-	unsure, placed := j.mayBeForgotten(&out, first.Pos)
+	unsure, placed := j.mayBeForgotten(&out, first.Pos, j.log.Store().Boundary().Covers(&e.Batch))
 	switch {
 	case first.Pos < e.Pos && first.Arrival/millisecond >= j.request.Began:
 		// The tail took the batch at that position.
@@ -451,12 +451,13 @@ func (j *tailJob) firstCopy(e *segment.Entry) (segment.Entry, error) {
 // and no longer lists. It is not, if this log had all of those before its first copy came.
 // Another replica may be able to tell, if they are placed in some log.
 // Whether it was shown from another shard is for the gateway to decide.
-func (j *tailJob) mayBeForgotten(b *msg.TailedBatch, first line.Pos) (unsure, placed bool) {
+// A repair can append a cold batch again, so its position does not show that it came after a jump.
+func (j *tailJob) mayBeForgotten(b *msg.TailedBatch, first line.Pos, cold bool) (unsure, placed bool) {
 	for _, f := range j.request.Forgotten {
 		if !f.Covers(b) || b.Diverted && f.Kind != msg.JumpedOver {
 			continue
 		}
-		if f.In.Incarnation == 0 {
+		if f.In.Incarnation == 0 || cold && f.Kind == msg.JumpedOver {
 			return true, false
 		}
 		by, known := holding(j.log, j.logs, f.In)

@@ -1,0 +1,55 @@
+package explore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/store"
+)
+
+// evict removes a replica's batches that are older than hot.
+func (w *world) evict(r *fakeReplica, hot time.Duration) {
+	boundary := &line.Boundary{Before: line.Horizons{{Arrival: w.now.Add(-hot).UnixNano()}}}
+	for range 2 { // The first pass seals them.
+		w.check(r.Evictions(w.now.UnixNano(), map[line.Dataset]time.Duration{0: hot}, r.End(), func(e store.Eviction) error {
+			_, err := r.Evict(e, boundary)
+			return err
+		}))
+		_, err := r.Step()
+		w.check(err)
+	}
+}
+
+// Replicas drop a cold batch at different times, so a repair can bring it back to the end of a log.
+func TestTailDoesNotShowColdLinesThatARepairBringsBack(t *testing.T) {
+	for name, hotBatches := range map[string]int{"a busy shard": 3, "a shard with only cold lines": 0} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			read, late, refilled := w.shards[0][0], w.shards[0][1], w.shards[0][2]
+			old := w.write(w.batch("error", 0), read, late)
+			w.pullAll(read, late)
+			w.now = w.now.Add(2 * time.Hour)
+			w.evict(read, time.Hour)
+			for range hotBatches {
+				w.write(w.batch("fine", 0), read, late)
+			}
+			w.drain(0, read)
+
+			w.now = w.now.Add(time.Second)
+			w.pull(refilled, late)
+			w.pull(read, refilled)
+			if again, _ := read.Lookup(old.BatchRef); again.Pos != read.End() || again.Pos == 1 {
+				t.Fatalf("the cold batch is at %d of %d", again.Pos, read.End())
+			}
+			backfilled := w.write(w.batch("error", 3*time.Hour), read)
+			w.drain(0, read)
+			if w.shown[old.ID] || !w.shown[backfilled.ID] {
+				t.Errorf("shown: the batch from before the tail %v, the one that has just arrived %v", w.shown[old.ID], w.shown[backfilled.ID])
+			}
+			if len(w.gaps) == 0 {
+				t.Error("the tail left a batch out, and announced no gap")
+			}
+		})
+	}
+}

@@ -498,6 +498,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail repeats its first lines, if they were dated before it began and are resent as they expire](bug-tail-repeats-its-first-lines.md)
 - [A tail shows a line twice if it is saved again after it was deleted](bug-tail-repeats-resaved.md)
 - [A tail repeats a line that was dated ahead, expired, and was sent again](bug-tail-repeats-resent-ahead.md)
+- [After a repair, a tail showed cold lines from before it began](bug-tail-shows-cold-lines-after-repair.md)
 - [A tail skips a line with no gap on its shard](bug-tail-skipped-once.md)
 - [While a shard is down, a tail skips its diverted lines](bug-tail-skips-diverted.md)
 - [A tail skips a request that was saved just before it began, expired, and was saved again](bug-tail-skips-resent-after-start.md)

@@ -45,17 +45,20 @@ func (a *archiver) check(ctx context.Context) (worked bool, err error) {
 }
 
 func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
+	settled := time.Now().Add(-recheckAfter).UnixNano()
+	_, err := a.barrier(a.shard)
+	hasAllSaved := err == nil
 	snap, err := a.store.Snapshot()
 	if err != nil {
 		return err
 	}
 	defer snap.Release()
 	mayRebuild := !s.Rebuilt && !s.Cold
-	isCold := func(b *line.Batch) bool { // No copy of such a batch is going to come.
+	mayLack := func(b *line.Batch) bool { // No copy is going to come of a batch that is cold, or was never saved.
 		mayRebuild = false
-		return a.store.Boundary().Covers(b)
+		return a.store.Boundary().Covers(b) || hasAllSaved && b.Arrival < settled
 	}
-	theirs, ours, err := a.bothCopies(ctx, s, snap, isCold)
+	theirs, ours, err := a.bothCopies(ctx, s, snap, mayLack)
 	if errors.Is(err, errNoOwnCopy) {
 		return nil
 	} else if err != nil {

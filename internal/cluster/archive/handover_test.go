@@ -410,3 +410,28 @@ func TestBatchesThatTheArchiveLacksAreNotLookedUpAgain(t *testing.T) {
 		}
 	}, withHot("default")...)
 }
+
+// No boundary covers the unsaved batch for hours, since it is dated ahead.
+func TestABatchThatDiedWithItsUploaderKeepsNoOtherOnTheNodes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		uploader, saved := w.replicas[0], w.newBatch("saved", 0)
+		uploader.stop()
+		w.save(saved, w.replicas...)
+		ahead := w.newBatch("", 0)
+		ahead.MinTime = ahead.Arrival + int64(4*time.Hour)
+		ahead.MaxTime = ahead.MinTime
+		w.save(withMessage(ahead, "unsaved"), uploader)
+		uploader.start()
+		w.must(uploader.flush(w.t.Context(), uploader.store.End()))
+		uploader.stop()
+		for _, r := range w.replicas[1:] {
+			for range 4 {
+				pass(testHot)
+				w.settle(r)
+			}
+			if held, err := r.store.Lookup(saved.BatchRef); held.Pos != 0 || err != nil {
+				w.t.Errorf("replica %d still has %+v: %v", r.id, held, err)
+			}
+		}
+	}, withHot("default")...)
+}

@@ -131,10 +131,22 @@ Each upload says before when every saved line is in the store. That takes a sear
 The gap is one of *saving* times, and a search's range is one of *timestamps*. Two histories leave the same archive: in one, a shipper's backlog from last week is saved a minute before the loss, and in the other it is not.
 Only a write that waited for the store could tell them apart. So answers about last week stay partial too, until the operator acknowledges the gap.
 
+## A batch that died with its uploader
+
+`TestHandOver` failed about once in 1,600 histories, with no wrong answer: a replica kept a batch that was due to leave. Its segment also had a batch that was dated hours ahead, and that no living replica had.
+A check could pass over a missing batch only once the boundary covered it, which took up to a day. It now also passes over one that arrived five minutes ago, and that the log lacks after a barrier: that copy was never saved.
+`TestABatchThatDiedWithItsUploaderKeepsNoOtherOnTheNodes` failed first.
+
+## Going back to an old copy
+
+An archive was copied, the cluster moved to the copy, lines went cold there, and the cluster moved back. Answers were then complete, with none of 3,300 lines.
+Copies share the archive's ID, and the old one had enough commits for the boundary's version, but they were other commits. `apply` had compared only the charters, so it also took a copy of nothing else.
+
+Nodes now report the version that they need, and `apply` compares that commit's nonce in both places: two requests a shard. Comparing whole catalogs would take up to 512.
+`hot` must be off meanwhile, or a boundary could rise after the check. If the present archive cannot be read, the copy need only have a commit of that number.
+A nonce in the boundary would close that gap too, but every reader would then have to look up an old commit.
+
 ## What is left
 
 Cold lines never return to the nodes, even if `hot` is raised. A replaced node copies its hot lines before it answers, while its peers answer for it.
 It could raise its boundary over them instead, but listings would carry that to its peers, and hot searches would then wait for the store.
-
-`TestHandOver` still fails about once in 1,600 histories, with no wrong answer: a replica keeps a batch that is due to leave. Its segment also has a batch that is dated hours ahead, and only its builder's vote.
-If no living replica has that batch, none can check the segment until the boundary passes it, which takes up to a day. The other batches stay on the nodes meanwhile.

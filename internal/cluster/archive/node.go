@@ -135,6 +135,9 @@ func (n *Node) Report() (report msg.Archiving) {
 		archived := msg.Archived{Shard: shard, Lines: uint64(status.Lines), Bytes: uint64(status.Bytes), Disputed: status.Disputed}
 		archived.Cold, archived.ColdLines, archived.LostLines = n.archivers[shard].store.HasCold(), status.ColdLines, uint64(status.LostLines)
 		archived.GapFrom, archived.GapUntil = status.Gap.From, status.Gap.Until
+		if archived.Cold {
+			archived.ColdVersion = n.archivers[shard].store.Boundary().Version
+		}
 		if !status.WaitingSince.IsZero() {
 			archived.LagSeconds = uint64(time.Since(status.WaitingSince) / time.Second)
 		}

@@ -99,12 +99,3 @@ func (h *Inheritance) Take(ctx context.Context, cluster string) error {
 	}
 	return err
 }
-
-// Moved returns nil if an archive is a cluster's own already, as a copy of its present one is.
-func Moved(ctx context.Context, a settings.Archive, cluster string) error {
-	store, err := open(a)
-	if err == nil {
-		_, err = readCharter(ctx, store, cluster)
-	}
-	return err
-}

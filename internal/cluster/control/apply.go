@@ -88,8 +88,10 @@ func (c *controller) claimArchive(file *settings.File, confirm bool) error {
 	next, stated := after.Archive()
 	ctx, cancel := context.WithTimeout(c.member.ctx, patience)
 	defer cancel()
-	if next.URL != old.URL && (m.Settings.ShortestHot() > 0 || c.hasColdLines()) && archive.Moved(ctx, next, m.Cluster) != nil {
-		return fmt.Errorf("some lines may be only in the archive %s, so only a copy of it can take its place. To give it up, remove every `hot`, and let those lines expire", old.URL)
+	if old.URL != "" && next.URL != old.URL {
+		if err := c.mayLeaveArchive(ctx, m, next); err != nil {
+			return fmt.Errorf("some lines may be only in the archive %s, and %w", old.URL, err)
+		}
 	}
 	if next.URL == "" || stated == statedBefore {
 		return nil

@@ -52,6 +52,8 @@ type Archived struct {
 	// Cold means that the replica needs the archive for some of its lines. ColdLines says for about how many.
 	Cold      bool
 	ColdLines []Holding
+	// ColdVersion is that of the catalog which those lines need.
+	ColdVersion uint64
 	// LostLines are in the cold segments that the replica has found missing or damaged.
 	LostLines uint64
 	// GapFrom and GapUntil are as in catalog.Gap.
@@ -70,4 +72,5 @@ func (a *Archived) Walk(c *pb.Codec) {
 	pb.Uint(c, 12, &a.LostLines)
 	pb.Int(c, 13, &a.GapFrom)
 	pb.Int(c, 14, &a.GapUntil)
+	pb.Uint(c, 15, &a.ColdVersion)
 }

@@ -367,3 +367,38 @@ func TestAShardThatLostAllReplicasComesBack(t *testing.T) {
 	a.expect(0, "yet to be uploaded", "admin", "acknowledge", "--yes")
 	a.check()
 }
+
+func TestOnlyACopyWithTheColdLinesTakesTheArchivesPlace(t *testing.T) {
+	const withHot, withoutHot = "{default: {hot: 1s}, other: {}}", "{default: {}, other: {}}"
+	a := startArchived(t, clustertest.Options{Shards: 1}, withoutHot)
+	move := func(code int, text, dir string) {
+		t.Helper()
+		a.apply(code, text, fmt.Sprintf("archive: {url: %q, durable: true}\ndatasets: %s", "file://"+dir, withHot))
+	}
+	upload := func() {
+		a.save(1, 0)
+		a.expect(0, "", "admin", "flush")
+	}
+	upload()
+	second := filepath.Join(t.TempDir(), "copy")
+	clustertest.Eventually(t, "a copy that no temporary file spoils", func() error {
+		return errors.Join(os.RemoveAll(second), os.CopyFS(second, os.DirFS(a.dir)))
+	})
+	for range 10 { // So the first has more commits than the second ever gets.
+		upload()
+	}
+	move(0, "Applied", second)
+	a.awaitHotLines(0)
+	move(1, "Remove every `hot`", a.dir)
+	a.apply(0, "Applied", "datasets: "+withoutHot)
+	move(1, "out of date", a.dir)
+	a.check()
+
+	for _, node := range a.Nodes {
+		node.Kill()
+	}
+	a.WaitFor("the nodes to be missed", func(c *api.Cluster) bool {
+		return !slices.ContainsFunc(c.Nodes, func(n api.NodeStatus) bool { return n.Up })
+	})
+	a.apply(1, "no replica of shard 0", "archive: {}")
+}

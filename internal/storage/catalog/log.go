@@ -62,6 +62,12 @@ func (l *Log) read(ctx context.Context, folder string, number uint64) (r record,
 	return r, err
 }
 
+// Nonce returns that of a commit. Two copies of a catalog that have the same one have the same history up to there.
+func (l *Log) Nonce(ctx context.Context, version uint64) (string, error) {
+	r, err := l.read(ctx, l.commits(), version)
+	return r.Nonce, err
+}
+
 // Follow reads every commit that was made before the call.
 func (l *Log) Follow(ctx context.Context) error {
 	if l.Version == 0 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pushed"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/write/intake/loki"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
@@ -40,4 +41,25 @@ func FuzzKeepingTheTextChangesNothingElse(f *testing.F) {
 			t.Errorf("got %q, want %q", after, before)
 		}
 	})
+}
+
+// A null counts in no line's size, so these lines make one batch, which must fit a frame.
+func TestKeptTextsLeaveABatchSmallEnoughToSend(t *testing.T) {
+	const lines = 4000
+	text := `{"msg":"a",` + strings.Repeat(`"`+strings.Repeat("k", 1000)+`":null,`, 9) + `"b":1}`
+	body, _ := json.Marshal(map[string]any{"streams": []any{map[string]any{"values": slices.Repeat([][]string{{"1700000400000000000", text}}, lines)}}})
+	size := 0
+	options := normal.Options{InputBytes: len(body), KeepPushedText: true}
+	saved, err := normal.Run(options, func(b *normal.Builder) error { return loki.DecodeJSON(b, string(body)) }, func(c normal.Chunk) error {
+		for _, r := range c.Records {
+			size += r.Size()
+		}
+		if got, _ := pushed.Text(&c.Records[0], new([]byte)); got != text {
+			t.Errorf("the first line's text is %.100q", got)
+		}
+		return nil
+	})
+	if err != nil || saved != lines || size > wire.MaxFrameBytes/2 {
+		t.Errorf("got %d lines in %d bytes (%v)", saved, size, err)
+	}
 }

@@ -66,6 +66,8 @@ type chunks struct {
 	keepsPushedText, hasPushedText bool
 	pushedText                     string
 	keeper                         pushed.Keeper
+	// excessHidden is how much of maxExcessHidden the open chunk has used.
+	excessHidden int
 }
 
 // progress is what the records so far leave for those that follow.
@@ -144,7 +146,7 @@ func (b *Builder) push(record *line.Record, size, fields int, timed bool) {
 	}
 	b.records, b.sizes = append(b.records, *record), append(b.sizes, size)
 	if b.hasPushedText {
-		b.keepPushedText(&b.records[len(b.records)-1])
+		b.keepPushedText(&b.records[len(b.records)-1], size)
 	}
 	b.weight += size + recordWeight + fieldWeight*fields
 	if b.weight >= chunkWeight(b.inputBytes) {
@@ -206,7 +208,7 @@ func (c Chunk) Hash() []byte {
 func (b *Builder) Regroup() { b.departed = true }
 
 func (b *Builder) dropChunk() {
-	b.sizes = b.sizes[:0]
+	b.sizes, b.excessHidden = b.sizes[:0], 0
 	clear(b.records)
 	clear(b.fields)
 	b.records, b.fields, b.open, b.weight, b.untimed = b.records[:0], b.fields[:0], 0, 0, 0

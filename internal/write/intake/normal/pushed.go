@@ -14,8 +14,12 @@ func (b *Builder) EndPushed(text string) {
 	b.pushedText, b.hasPushedText = "", false
 }
 
+// A batch must fit a frame, but its lines' nulls and spaces count in no size. So a line's hidden fields may take
+// hiddenFactor times its size, and those of a chunk maxExcessHidden bytes more.
+const hiddenFactor, maxExcessHidden = 4, 8 << 20
+
 // keepPushedText gives the last record its hidden fields. They count in no size, so they change no batch's lines or ID.
-func (b *Builder) keepPushedText(r *line.Record) {
+func (b *Builder) keepPushedText(r *line.Record, size int) {
 	if len(r.Fields) > 0 && r.Fields[0].Name == LinePart {
 		return
 	}
@@ -24,7 +28,14 @@ func (b *Builder) keepPushedText(r *line.Record) {
 	b.fields = slices.Grow(b.fields, hiddenFields)
 	r.Fields = b.fields[start:]
 	b.keeper.IsTime = isTimeName
+	own := len(r.Fields)
 	b.keeper.Keep(r, b.pushedText, &b.Arena)
+	if excess := max(0, sizeOf(r.Fields[own:])-hiddenFactor*size); b.excessHidden+excess > maxExcessHidden {
+		clear(r.Fields[own:])
+		r.Fields = r.Fields[:own]
+	} else {
+		b.excessHidden += excess
+	}
 	b.open = start + len(r.Fields)
 	b.fields, r.Fields = b.fields[:b.open], slices.Clip(r.Fields)
 }

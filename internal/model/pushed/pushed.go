@@ -8,6 +8,7 @@
 package pushed
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -31,6 +32,14 @@ const slotStart, slotEnd, messageSlot = "\x01", "\x02", "message"
 // IsHidden reports whether a field is one of this package's.
 func IsHidden(name string) bool {
 	return name != "" && name[0] == 0 && (name == SkeletonField || name == TimeField || name == TextField)
+}
+
+// CheckName refuses a hidden field's name in a question.
+func CheckName(name string) error {
+	if IsHidden(name) {
+		return fmt.Errorf("the name %q is reserved", name)
+	}
+	return nil
 }
 
 func isHiddenField(f line.Field) bool { return IsHidden(f.Name) }
@@ -127,14 +136,34 @@ func HasNullKey(r *line.Record, test func(key string) bool) bool {
 	if !strings.Contains(skeleton, "null") {
 		return false
 	}
-	key := ""
-	for part := range strings.SplitSeq(skeleton, `"`) { // No key in a skeleton has an escape.
-		value, afterKey := strings.CutPrefix(strings.TrimSpace(part), ":")
+	for quoted, rest := cutString(skeleton); quoted != ""; quoted, rest = cutString(rest) {
+		value, isKey := strings.CutPrefix(strings.TrimSpace(rest), ":")
 		value = strings.TrimSpace(value)
-		if afterKey && (strings.HasPrefix(value, "null") || strings.HasPrefix(value, "{")) && test(key) {
+		if isKey && (strings.HasPrefix(value, "null") || strings.HasPrefix(value, "{")) && test(unquote(quoted)) {
 			return true
 		}
-		key = part
 	}
 	return false
+}
+
+// cutString returns a text's first JSON string with its quotes, or "", and what follows.
+func cutString(text string) (quoted, rest string) {
+	start := strings.IndexByte(text, '"')
+	for at := start + 1; at < len(text); at++ {
+		switch text[at] {
+		case '\\':
+			at++
+		case '"':
+			return text[start : at+1], text[at+1:]
+		}
+	}
+	return "", ""
+}
+
+func unquote(quoted string) string {
+	if !strings.Contains(quoted, `\`) {
+		return quoted[1 : len(quoted)-1]
+	}
+	j := scan.NewJSON(quoted, new(scan.Arena))
+	return j.String()
 }

@@ -66,12 +66,12 @@ func (n *Node) Alike(r *line.Record) *Node {
 	return nil
 }
 
-// besideNull returns a filter for the lines in whose field the leaf may match the key of a null.
+// besideNull returns a filter for the lines in whose field the leaf may match the key of a null, which may be spelled with escapes.
 func (n *Node) besideNull(field string) *Node {
 	if n.Folded == "" {
 		return NewText(field, "null", true, true)
 	}
-	return AllOf(NewText(field, "null", true, true), NewText(field, n.Value, false, false))
+	return AllOf(NewText(field, "null", true, true), AnyOf(NewText(field, n.Value, false, false), NewText(field, `\`, false, false)))
 }
 
 // OfField returns a Regexp leaf for another field.

@@ -133,7 +133,8 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 func (run *Run) suspects(r *line.Record) bool {
 	masks := func(text string) bool { return finds(run.program.anyMask, text) }
 	return masks(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
-		return run.masked.answer(f.Value, masks) || run.masked.answer(f.Name, masks)
+		return run.masked.answer(f.Value, masks) || run.masked.answer(f.Name, masks) ||
+			pushed.IsHidden(f.Name) && pushed.HasNullKey(r, func(key string) bool { return run.masked.answer(key, masks) })
 	})
 }
 

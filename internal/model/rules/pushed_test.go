@@ -22,6 +22,8 @@ func TestAMaskReachesThePushedText(t *testing.T) {
 		{`{"msg":"paid","` + n + `":1}`, record("paid", n, "1"), "paid"},
 		{`{"msg":"paid","` + n + `":null}`, record("paid"), "paid"},
 		{`{"msg":"paid","\t":1,"` + n + `":{"a":null}}`, record("paid", "\t", "1"), "paid"},
+		{`{"msg":"paid","\u0034` + n[1:] + `":null}`, record("paid"), "paid"},
+		{`{"msg":"paid","k":"\"","` + n + `\"s":null}`, record("paid", "k", `"`), "paid"},
 	} {
 		new(pushed.Keeper).Keep(&c.stored, c.text, new(scan.Arena))
 		runOf(t, card).Apply(&c.stored)

@@ -101,6 +101,19 @@ func TestOnlyLogQLSeesThePushedText(t *testing.T) {
 	}
 }
 
+func TestAHiddenFieldCannotBeNamed(t *testing.T) {
+	c := start(t)
+	for _, call := range [][3]string{
+		{"search", "q", `$"\x00skeleton":*`}, {"search", "q", `* | json | where $"\x00text":a`}, {"search", "q", `* | rename $"\x00text" as a`},
+		{"search", "q", `* | json $"\x00text"`}, {"search", "q", `* | extract /(?P<a>.+)/ from $"\x00text"`}, {"search", "q", `* | math $"\x00time" as a`},
+		{"stats", "q", `* | stats values($"\x00time")`}, {"fields", "field", "\x00skeleton"}, {"count", "by", "\x00time"},
+	} {
+		if status, text := c.get("/api/v1/"+call[0], call[1], call[2]); status != http.StatusBadRequest || !strings.Contains(text, "reserved") {
+			t.Errorf("%q: got %d %s", call, status, text)
+		}
+	}
+}
+
 func TestALineFilterSeesTheValuesOfAnotherProtocolsLine(t *testing.T) {
 	c := start(t)
 	if status, text := c.do(http.MethodPost, "/api/v1/ingest", []byte(`{"time":"2023-11-14T22:20:01Z","msg":"paid","user":"ann"}`)); status != http.StatusOK {

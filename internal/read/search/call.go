@@ -131,7 +131,7 @@ func (s *Service) newCall(ctx context.Context, request Request) *Call {
 
 // open reads the parameters that every call has.
 func (c *Call) open() (err error) {
-	if err := c.checkLengths(); err != nil {
+	if err := c.checkParameters(); err != nil {
 		return err
 	}
 	c.Budget.Timeout, err = c.Duration("timeout", DefaultTimeout, MaxTimeout)

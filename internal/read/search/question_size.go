@@ -3,6 +3,7 @@ package search
 import (
 	"fmt"
 
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
@@ -12,8 +13,8 @@ const maxFieldBytes = 1024
 // maxReservedBytes bounds what a call reserves for one purpose, so that it can be admitted beside others.
 const maxReservedBytes = 32 << 20
 
-// checkLengths bounds the parameters that go to every shard as they are. A plan has limits of its own.
-func (c *Call) checkLengths() error {
+// checkParameters checks the parameters that go to every shard as they are. A plan has limits of its own.
+func (c *Call) checkParameters() error {
 	for _, p := range []struct {
 		name string
 		most int
@@ -21,6 +22,9 @@ func (c *Call) checkLengths() error {
 		for _, value := range c.Form[p.name] {
 			if len(value) > p.most {
 				return fmt.Errorf("%s may be %d bytes long, and is %d", p.name, p.most, len(value))
+			}
+			if err := pushed.CheckName(value); err != nil {
+				return err
 			}
 		}
 	}

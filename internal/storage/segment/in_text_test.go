@@ -21,12 +21,16 @@ func TestHiddenFieldsServeOnlyLineFiltersAndDeletes(t *testing.T) {
 			if i%every == 0 {
 				new(pushed.Keeper).Keep(&r, fmt.Sprintf(`{"msg":"paid","user":"ann","sk-%d":null}`, i), new(scan.Arena))
 			}
+			if i == 1 {
+				new(pushed.Keeper).Keep(&r, `{"msg":"paid","jos\u00e9@x":null}`, new(scan.Arena))
+			}
 			return r
 		})
 		for _, s := range []Source{memtable, segmentOf(t, memtable)} {
 			for filter, want := range map[*query.Node]int{
 				word("msg"): 0, word("sk-2000"): 0, query.NewInText(member.Verbatim()): lines / every,
 				query.NewOrInName(word("sk-2000")): 1, query.NewOrInName(word("msg")): 0, query.NewOrInName(word("skeleton")): 0,
+				query.NewOrInName(word("josé@x")): 1,
 			} {
 				found, err := scanAll(t, s.Scan(NewPlan(&query.Plan{Filter: filter}), Range{After: line.MinKey, Before: line.MaxKey}, false), false)
 				if err != nil || len(found) != want {

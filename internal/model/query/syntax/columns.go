@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -44,6 +45,8 @@ func (p *parser) parseOperandName(q *Query, readName func() (string, error), may
 	switch {
 	case err != nil:
 		return "", err
+	case pushed.IsHidden(name):
+		return "", p.errorAt(start, "%v", pushed.CheckName(name))
 	case name == query.TimeField && mayBeTime:
 	case name == query.TimeField:
 		return "", p.errorAt(start, "time is not a field: to divide by time, give a step")

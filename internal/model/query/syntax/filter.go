@@ -3,6 +3,7 @@ package syntax
 import (
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -18,6 +19,9 @@ func (p *parser) parseFilter(outer string) (*query.Node, error) {
 	}
 	if err := p.refuseForeignFilter(h); err != nil {
 		return nil, err
+	}
+	if err := pushed.CheckName(h.name); err != nil {
+		return nil, p.errorAt(p.at, "%v", err)
 	}
 	before, subqueries := p.progress, p.subqueries
 	p.mentions = append(p.mentions, mention{Field: Field{h.name, h.mayBeText()}, Span: query.Span{Start: p.at, End: p.at + h.nameLength}})

@@ -81,8 +81,8 @@ func finds(expression *query.Node, text string) bool {
 	if expression.FindsRaw(text) {
 		return true
 	}
-	blanked := withBlankEscapes(text)
-	return blanked != "" && expression.FindsRaw(blanked)
+	blanked, decoded := withBlankEscapes(text), withoutEscapes(text)
+	return blanked != "" && expression.FindsRaw(blanked) || decoded != "" && expression.FindsRaw(decoded)
 }
 
 // masking is the work of the masks on one line.
@@ -144,7 +144,8 @@ type span struct{ start, end int }
 // spans returns the mask's matches in a text, together with some others. They are in order, and none overlap.
 func (m *mask) spans(text string, others []span) (joined []span) {
 	if finds(m.expression, text) {
-		for _, match := range slices.Concat(m.expression.RawSpans(text), m.expression.RawSpans(withBlankEscapes(text))) {
+		escaped := placeInText(text, m.expression.RawSpans(withoutEscapes(text)))
+		for _, match := range slices.Concat(m.expression.RawSpans(text), m.expression.RawSpans(withBlankEscapes(text)), escaped) {
 			others = append(others, span{match[0], match[1]})
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	maxRepeatedPlans, maxRepeatedBytes = 192, 64 << 20
 	// maxIdleNewBytes leaves the rest to searches that are under way. One over a day may need half.
 	maxIdleNewBytes = maxNewBytes / 4
+	// Only a search over hours makes a plan of over largePlanBytes.
+	largePlanBytes = 4 << 20
 	// For searchLasts, a plan is dropped only to save bytes. On a busy node, hundreds
 	// of searches may begin between two parts of a costly one, which would then match all over again.
 	searchLasts = time.Second
@@ -126,6 +128,9 @@ func (c *planCache) use(p *cachedPlan, search uint64, repeated bool) {
 	}
 	p.place = p.kind.PushBack(p)
 	p.ChargeTo(&p.kind.bytes)
+	if repeated && p.Bytes() > largePlanBytes {
+		c.dropLarge(largePlanBytes, maxRepeatedBytes/2)
+	}
 	c.trim(&c.fresh, maxNewPlans, maxIdleNewBytes, maxNewBytes, p.used)
 	c.trim(&c.repeated, maxRepeatedPlans, maxRepeatedBytes, maxRepeatedBytes, p.used)
 }
@@ -137,8 +142,23 @@ func (c *planCache) trim(kind *planKind, maxPlans int, maxIdleBytes, maxBytes in
 		if bytes <= maxIdleBytes && kind.Len() <= maxPlans || bytes <= maxBytes && now.Sub(p.used) < searchLasts {
 			return
 		}
-		kind.Remove(p.place)
-		p.ChargeTo(nil)
-		delete(c.plans, p.key)
+		c.drop(p)
 	}
+}
+
+// dropLarge makes room for the latest repeated plan at the cost of other large ones, so that it displaces few small ones.
+func (c *planCache) dropLarge(largeBytes, maxBytes int64) {
+	for place := c.repeated.Front(); place != c.repeated.Back() && c.repeated.bytes.Load() > maxBytes; {
+		p := place.Value.(*cachedPlan)
+		place = place.Next()
+		if p.Bytes() > largeBytes {
+			c.drop(p)
+		}
+	}
+}
+
+func (c *planCache) drop(p *cachedPlan) {
+	p.kind.Remove(p.place)
+	p.ChargeTo(nil)
+	delete(c.plans, p.key)
 }

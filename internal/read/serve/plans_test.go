@@ -2,6 +2,7 @@ package serve
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,4 +86,20 @@ func TestALongSearchKeepsItsPlanOnlyWhileItWorks(t *testing.T) {
 			t.Errorf("the plan was kept for the search that works: %v, and for the one that has ended: %v", get(0) == working, get(1) == ended)
 		}
 	})
+}
+
+func TestALargePlanDisplacesOtherLargeOnesFirst(t *testing.T) {
+	var cache planCache
+	repeat := func(source string) (plan *segment.Plan) {
+		for search := range uint64(2) {
+			plan = must(cache.get(syntax.MustEncode(source), segment.Only(line.DefaultDataset), search))
+		}
+		return plan
+	}
+	words := strings.Repeat("x", 1000)
+	small, earlier, latest := repeat("a"), repeat("b"+words), repeat("c"+words)
+	cache.dropLarge(small.Bytes(), 0)
+	if repeat("a") != small || repeat("c"+words) != latest || repeat("b"+words) == earlier {
+		t.Error("only the earlier large plan should have been dropped")
+	}
 }

@@ -147,7 +147,7 @@ func TestAWordWithNoContextProvesNoPhrase(t *testing.T) {
 	}
 	records = append(records, endlessContexts(r)...)
 	for end := range len(phrase) {
-		add("z", phrase[:end] + " other")
+		add("z", phrase[:end]+" other")
 	}
 	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
 	words := strings.Fields(phrase)

@@ -63,6 +63,9 @@ func (s Shape) OnlyFields() []string {
 	return nil
 }
 
+// EndsInPairs reports whether messages may end in name=value pairs, of which a store may make fields.
+func (s Shape) EndsInPairs() bool { return s == Long }
+
 var (
 	longParts = [][]piece{
 		compile(` item={"sku":"SKU{user}","quantity":{n},"weight_kg":{count},"origin":"{city}","destination":"{city}","carrier":"{carrier}"}`),

@@ -61,7 +61,7 @@ func (m *Mix) Next(at time.Time) Job {
 	query := m.queries.Next(slices.MaxFunc([]time.Time{from, m.oldest}, time.Time.Compare), at, m.Kinds...)
 	about := oracle.Question{
 		Filter: query.Filter, From: from.Add(-m.logs.Shape.Spread()).UnixNano(), To: at.UnixNano(),
-		Timeout: m.Timeout, Only: m.logs.Shape.OnlyFields(),
+		Timeout: m.Timeout, Only: m.logs.Shape.OnlyFields(), Pairs: m.logs.Shape.EndsInPairs(),
 	}
 	return Job{Kind: query.Kind, New: query.New, Long: long, Answers: m.pageQuestions(about)}
 }

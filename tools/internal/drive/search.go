@@ -123,7 +123,10 @@ func Export(plan Plan, lines float64) oracle.Question {
 	logs := gen.New(plan.Logs).Config()
 	from := plan.Epoch.Add(-plan.History)
 	to := from.Add(time.Duration(min(plan.History.Seconds(), lines/logs.Rate) * 1e9))
-	return oracle.Question{From: from.Add(-logs.Shape.Spread()).UnixNano(), To: to.UnixNano(), Timeout: time.Hour, Only: logs.Shape.OnlyFields()}
+	return oracle.Question{
+		From: from.Add(-logs.Shape.Spread()).UnixNano(), To: to.UnixNano(), Timeout: time.Hour,
+		Only: logs.Shape.OnlyFields(), Pairs: logs.Shape.EndsInPairs(),
+	}
 }
 
 // Run stops the readers when the plan or ctx ends.

@@ -108,6 +108,9 @@ func stampOf(r *line.Record, q *oracle.Question) oracle.Stamp {
 	if q.Only != nil {
 		r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool { return !slices.Contains(q.Only, f.Name) })
 	}
+	if q.Pairs {
+		oracle.DropPairs(r)
+	}
 	return oracle.StampOf(r)
 }
 

@@ -49,7 +49,7 @@ func (s *HTTPStore) StartTails(ctx context.Context, plan Plan, count int) (*Tail
 	for range count {
 		lines := mix.Next(plan.Epoch).Answers[linesAnswer]
 		one := &tail{Answer: oracle.Answer{Rules: s.dialect.rules(), Question: oracle.Question{
-			Filter: lines.Filter, Only: lines.Only, From: plan.Epoch.UnixNano(), To: plan.Epoch.Add(plan.Duration).UnixNano(),
+			Filter: lines.Filter, Only: lines.Only, Pairs: lines.Pairs, From: plan.Epoch.UnixNano(), To: plan.Epoch.Add(plan.Duration).UnixNano(),
 		}}}
 		t.tails = append(t.tails, one)
 		starting.Add(1)

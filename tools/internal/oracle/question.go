@@ -43,6 +43,8 @@ type Question struct {
 	Timeout time.Duration
 	// Only, if set, names the fields that were sent. A store may add others that it finds in the message.
 	Only []string
+	// Pairs says that messages may end in name=value pairs which were not sent as fields. See DropPairs.
+	Pairs bool
 }
 
 // BucketKey names a bucket of a count.

@@ -1,0 +1,57 @@
+package oracle
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// DropPairs removes the fields that a store has rightly made of the name=value pairs that end the message's first line, as docs/parsing.md allows.
+// A field with any other name or value stays, so the line then differs from the one that was sent.
+func DropPairs(r *line.Record) {
+	firstLine, _, _ := strings.Cut(r.Message, "\n")
+	pairs := lastPairs(firstLine)
+	r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool {
+		want, got := pairs[f.Name], []string{f.Value}
+		if len(want) > 1 && json.Unmarshal([]byte(f.Value), &got) != nil {
+			return false
+		}
+		return slices.Equal(got, want)
+	})
+}
+
+// lastPairs returns each name's distinct values, in order, if two or more pairs end the text. It knows no escapes.
+func lastPairs(text string) map[string][]string {
+	var pairs []line.Field
+	for rest, pair, ok := cutLastPair(text); ok; rest, pair, ok = cutLastPair(rest) {
+		pairs = append(pairs, pair)
+	}
+	if len(pairs) < 2 {
+		return nil
+	}
+	values := map[string][]string{}
+	for _, pair := range slices.Backward(pairs) {
+		if !slices.Contains(values[pair.Name], pair.Value) {
+			values[pair.Name] = append(values[pair.Name], pair.Value)
+		}
+	}
+	return values
+}
+
+func cutLastPair(text string) (rest string, pair line.Field, ok bool) {
+	quoted := ""
+	if inner, closed := strings.CutSuffix(text, `"`); closed {
+		text, quoted = cutLast(inner, '"')
+	}
+	rest, word := cutLast(text, ' ')
+	name, bare, ok := strings.Cut(word, "=")
+	return rest, line.Field{Name: name, Value: bare + quoted}, ok && name != ""
+}
+
+// cutLast cuts around the last separator. With none, all of the text is after it.
+func cutLast(text string, separator byte) (before, after string) {
+	at := strings.LastIndexByte(text, separator)
+	return text[:max(at, 0)], text[at+1:]
+}

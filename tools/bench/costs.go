@@ -21,7 +21,7 @@ var fullScans = []string{"substring", "expression"}
 
 // costs measures one shard's work: the CPU and disk of its load, and then jobs one at a time.
 func (t *trial) costs(ctx context.Context) (err error) {
-	t.note(figure{"ingest", "CPU-µs a line, all copies", t.loadCPU.Seconds() / float64(t.lines) * 1e6, goal{ratio: t.byShape(0.7, 1, 1, 1)}})
+	t.note(figure{"ingest", "CPU-µs a line, all copies", t.loadCPU.Seconds() / float64(t.lines) * 1e6, goal{ratio: t.byShape(1, 0.7, 1.2, 1)}})
 	t.note(figure{"ingest", "thousand lines a second", float64(t.lines) / t.loadTime.Seconds() / 1e3, goal{}})
 	if err := t.expectLines(ctx, t.lines); err != nil {
 		return err
@@ -44,7 +44,8 @@ func (t *trial) costs(ctx context.Context) (err error) {
 		bytes += info.Size()
 		return nil
 	})
-	t.note(figure{"disk", "bytes a line, a copy", float64(bytes) / float64(t.lines) / float64(t.in.copies), goal{ratio: t.byShape(0.7, 0.55, 1, 1)}})
+	// These are the goals for the newest day, which is not yet stored densely.
+	t.note(figure{"disk", "bytes a line, a copy", float64(bytes) / float64(t.lines) / float64(t.in.copies), goal{ratio: t.byShape(1.4, 1.1, 2, 2)}})
 	return err
 }
 
@@ -96,7 +97,7 @@ func (t *trial) kindCosts(ctx context.Context, window time.Duration) error {
 		t.note(figure{"CPU-ms", over + ": " + kind, cpu, want})
 		logSum, kinds = logSum+math.Log(cpu), kinds+1
 	}
-	t.note(figure{"CPU-ms", over + ": geometric mean", math.Exp(logSum / kinds), goal{ratio: 0.1, versus: clickHouse}})
+	t.note(figure{"CPU-ms", over + ": geometric mean", math.Exp(logSum / kinds), goal{ratio: 0.05, versus: clickHouse}})
 	if window > halfHour {
 		t.note(figure{"long", over + ", words and filters: median, ms", median(waits), goal{}})
 		t.note(figure{"long", over + ", words and filters: worst, ms", slices.Max(waits), goal{most: t.byShape(200, 200, 500, 500)}})

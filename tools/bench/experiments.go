@@ -66,7 +66,7 @@ func (t *trial) export(ctx context.Context) error {
 	if len(front) == 0 {
 		front = t.in.cluster.Nodes
 	}
-	t.note(figure{"export", "thousand lines a second", float64(a.Lines) / job.Wait().Seconds() / 1e3, goal{ratio: 5}})
+	t.note(figure{"export", "thousand lines a second", float64(a.Lines) / job.Wait().Seconds() / 1e3, goal{leastRatio: 5}})
 	t.note(figure{"export", "first line, ms", milliseconds(time.Duration(a.FirstByte - a.Sent)), goal{most: 200}})
 	t.note(figure{"export", "gateway's peak MB", float64(procs.PeakMemory(front) >> 20), goal{most: 512}})
 	return nil

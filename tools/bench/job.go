@@ -28,7 +28,7 @@ func (t *trial) byShape(values ...float64) float64 {
 
 // jobs times the main job on three of the fleet's nodes: alone, beside long jobs, and beside tails.
 func (t *trial) jobs(ctx context.Context) error {
-	p99 := goal{most: t.byShape(25, 25, 50, 50)}
+	p99 := goal{most: t.byShape(20, 20, 20, 35)}
 	bare, err := t.live(ctx, drive.Traffic{})
 	if err != nil {
 		return err
@@ -47,8 +47,8 @@ func (t *trial) jobs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.noteBeside("beside long jobs", mixed.Kinds[report.ShortJobs], usual)
-	t.noteJobs("the long jobs", mixed.Kinds[report.LongJobs], goal{})
+	t.noteBeside("beside long jobs", mixed.Kinds[report.ShortJobs], usual, goal{most: 35})
+	t.noteJobs("the long jobs", mixed.Kinds[report.LongJobs], goal{most: 250})
 
 	if t.tails > 0 {
 		err = t.jobsBesideTails(ctx, usual)
@@ -82,8 +82,8 @@ func (t *trial) noteJobs(name string, jobs *report.Jobs, p99 goal) {
 }
 
 // noteBeside compares jobs with the usual ones, unless those failed too.
-func (t *trial) noteBeside(name string, jobs, usual *report.Jobs) {
-	t.noteJobs(name, jobs, goal{})
+func (t *trial) noteBeside(name string, jobs, usual *report.Jobs, p99 goal) {
+	t.noteJobs(name, jobs, p99)
 	if jobs != nil && usual != nil && usual.P99 < milliseconds(t.in.timeout) {
 		t.note(figure{"job", name + ": p99, times the usual", jobs.P99 / usual.P99, goal{most: 2}})
 	}
@@ -113,7 +113,7 @@ func (t *trial) jobsBesideTails(ctx context.Context, usual *report.Jobs) error {
 		return err
 	}
 	t.record.Jobs = append(t.record.Jobs, &drive.Job{Kind: drive.TailKind, Due: t.plan.Start.UnixNano(), Answers: delivered.Answers})
-	t.noteBeside("beside tails", result.Kinds[report.ShortJobs], usual)
+	t.noteBeside("beside tails", result.Kinds[report.ShortJobs], usual, goal{})
 	inTime := slices.DeleteFunc(slices.Clone(delivered.Delays), func(delay time.Duration) bool { return delay > timely })
 	t.note(figure{"job", "tails: lines owed", float64(delivered.Owed), goal{}})
 	t.note(figure{"job", "tails: delivered, %", percent(len(delivered.Delays), int(delivered.Owed)), goal{}})

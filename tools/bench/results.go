@@ -16,9 +16,9 @@ import (
 
 // goal is what Shardlight aims for. The zero goal is none.
 type goal struct {
-	// ratio is a ceiling up to 1, and a floor above it.
-	ratio float64
-	// versus is the system that ratio is about, by default the peer.
+	// ratio is a ceiling, and leastRatio a floor.
+	ratio, leastRatio float64
+	// versus is the system that those are about, by default the peer.
 	versus      string
 	most, least float64
 }
@@ -80,7 +80,7 @@ func cell(runs []float64) string {
 func (r *row) ratioTo(system string) float64 { return median(r.Runs[ours]) / median(r.Runs[system]) }
 
 func (r *row) verdict() string {
-	got, want, sign, unit := r.ratioTo(cmp.Or(r.goal.versus, peer)), r.goal.ratio, "<=", "x"
+	got, want, sign, unit := r.ratioTo(cmp.Or(r.goal.versus, peer)), r.goal.ratio+r.goal.leastRatio, "<=", "x"
 	if r.goal.versus != "" {
 		unit += " " + r.goal.versus
 	}
@@ -88,7 +88,7 @@ func (r *row) verdict() string {
 		got, want, unit = median(r.Runs[ours]), limit, ""
 	}
 	met := got <= want
-	if r.goal.ratio > 1 || r.goal.least > 0 {
+	if r.goal.leastRatio > 0 || r.goal.least > 0 {
 		met, sign = got >= want, ">="
 	}
 	text := fmt.Sprintf("%s %g%s", sign, want, unit)

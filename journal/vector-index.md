@@ -4,6 +4,9 @@
 and a third lists each key. Plain Go does the same on other processors, and tests hold the two equal. Every replica still builds every line twice.
 The format, the sizes of segments and the moments of merges are unchanged.
 
+A segment's bytes can depend on the processor. Vectors find the IDs in another order, which moves the estimate that sizes their filter. Its keys are the same,
+and with that one loop off, sealed, merged and dense files equalled those built with no AVX-512.
+
 ## The problem
 
 The aim was to halve what a line costs, and **that is missed**. A line is parsed and compressed once, at the gateway. It is then decoded, logged and appended three times,

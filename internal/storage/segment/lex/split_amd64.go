@@ -4,7 +4,7 @@ package lex
 
 import "golang.org/x/sys/cpu"
 
-var hasCompress = hasWideVectors && cpu.X86.HasAVX512VBMI2
+var hasCompress = hasWideVectors && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2
 
 // compress copies the bytes of a text as the partings say, and returns how many went each way. It may spoil 64 bytes after each.
 //

@@ -6,7 +6,7 @@ import "golang.org/x/sys/cpu"
 
 // hasVectors says that the functions below may be called. It is a variable for the tests' sake.
 var hasVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 &&
-	cpu.X86.HasAVX512GFNI && cpu.X86.HasBMI2
+	cpu.X86.HasAVX512VL && cpu.X86.HasAVX512GFNI && cpu.X86.HasBMI2
 
 // The first three take at least one lane, of 1 to 16 bits. The lanes lie stride bytes apart, and each has a mask.
 

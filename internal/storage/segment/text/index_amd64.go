@@ -8,7 +8,8 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 )
 
-var hasVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
+var hasVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2 &&
+	cpu.X86.HasBMI1 && cpu.X86.HasBMI2
 
 // Assembly sees only its own package's constants.
 const digitClass, lettersClass = lex.Digit, lex.EndsInLetters //nolint:unused // index_batch_amd64.s uses them

@@ -36,6 +36,11 @@ With `curl`, three nodes and a gateway on three cores, and container lines. Thre
 In a running gateway a page thus takes 2.5 ms longer, and not the 1 ms of a warm loop. That is what the saved bytes take on a link of 2 Gbit/s.
 Go's and Python's HTTP clients ask for gzip unbidden, so the gateway leaves loopback uncompressed by itself, unless a proxy's header shows that the client is elsewhere.
 
+## Memory
+
+With 100 tails and 53 stalled exports, of which 69 in all were compressed, a gateway's resident memory was 565 MB with zstd and 604 with gzip, against 303 without. That is one run each.
+It is about 4 MB a reply, of which the encoder should be 1. The rest was not traced. The collector's headroom is a likely part, and so is reading further ahead, since a socket's buffers hold several times the lines.
+
 ## What went wrong
 
 The zstd decoder took a connection that was cut before the first frame for a clean end. The property test found that at once.

@@ -16,6 +16,9 @@ import (
 // scan that runs the other way.
 const (
 	maxHeldBytes = 16 << 20
+	// maxKeepingPages is how many pages keep their held lines during a second scan, which lasts as long as the reader takes.
+	// Further ones read those lines again, so that slow readers leave memory for other searches.
+	maxKeepingPages = 2
 	// MaxReverseLines bounds such a page, at metLineBytes a line.
 	MaxReverseLines = 2_000_000
 
@@ -122,6 +125,12 @@ func (s *scanner) reversePage(p Page) (Outcome, error) {
 	}
 	if h.keysOnly {
 		s.close()
+		select {
+		case c.service.keepingPages <- struct{}{}:
+			defer func() { <-c.service.keepingPages }()
+		default:
+			h.release()
+		}
 		return c.streamPage(p, o, &h)
 	}
 	return o, h.writeTo(c)

@@ -73,7 +73,9 @@ type Service struct {
 	largeTallies chan struct{}
 	// largeSums is a semaphore, with an element for each sumTurn that is held.
 	largeSums chan struct{}
-	pagers    pagers
+	// keepingPages is a semaphore, with an element for each page that keeps lines during its second scan.
+	keepingPages chan struct{}
+	pagers       pagers
 	// probers is a semaphore, with an element for each answer that is probing the shards for hints.
 	probers    chan struct{}
 	sightings  sightingsByList
@@ -103,6 +105,7 @@ func New(config Config) *Service {
 		slowLog:      throttle.New(2, 20),
 		largeTallies: make(chan struct{}, maxLargeTallies),
 		largeSums:    make(chan struct{}, maxLargeSums),
+		keepingPages: make(chan struct{}, maxKeepingPages),
 		probers:      make(chan struct{}, maxProbers),
 	}
 	s.admission = newAdmission(config.MemoryBytes, s.cluster.Backlog)

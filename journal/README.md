@@ -25,6 +25,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Day-old segments are compressed, not rebuilt](dense.md)
 - [Old segments are converted a full piece at a time, and searched in small parts until then](converting.md)
 - [How a node runs long searches](long-searches.md)
+- [Hours and days](days.md)
 - [A yield that does not sleep](yield.md)
 - [Nodes report their queues](fleet-overload.md)
 - [Fourteen days of segments on one node](fourteen-days.md)

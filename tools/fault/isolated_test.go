@@ -40,6 +40,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"shared-horizon":     {"retention/datasets", judge.Present},
 		"expired-restore":    {"restore/after-retention", judge.Present},
 		"greedy-delete":      {"delete/old-disk", judge.Present},
+		"unheard-boundary":   {"archive-empty-disk", judge.Present},
 		"no-doubt":           {"lose/two-disks", judge.Present},
 		"forgotten-node":     {"lose/across-a-cut", judge.Present},
 		"torn-log":           {"lose/halved-log-and-empty-disk", judge.Present},

@@ -28,6 +28,10 @@ func archiveScenes() []Scene {
 		scene("lagging-survivor", 3, func(d *Director) {
 			d.loseOneCopy(func(*rand.Rand) time.Duration { return coldWithin }, emptyDisk, oldDisk)
 		}),
+		scene("empty-disk", 1, func(d *Director) {
+			d.inflict(emptyDisk, oneNode.pick(d), d.r, func() {})
+			d.sleep(coldWithin) // Until it drops lines itself, it has only its peers' word for the cold ones.
+		}),
 		scene("delete", 3, func(d *Director) { d.deleteBeside(d.hurtOneNode) }),
 		scene("away", 3, (*Director).hideArchive),
 		scene("lost-shard", 3, (*Director).loseArchivedShard),

@@ -10,7 +10,7 @@ One machine cannot give 30 nodes two cores and 3.6 million lines each, so [the t
 4. What makes [the group that sets the limit](busy-groups.md) slow: its host, its seals and merges, or cold caches? How far have cheaper jobs and compressed replies moved the capacity?
 5. Three pinned nodes now meet their goals. Do shared barriers, early merges and the cache's new policy carry machines that differ, and pay for each packet, to 500 jobs a second?
 
-[Scale](../docs/scale.md#thirty-machines) has the method, and the second run. Each run had fresh machines.
+[Scale](../docs/scale.md#thirty-machines) has the method, and the latest run. Each run had fresh machines.
 
 ## The first run
 
@@ -23,6 +23,23 @@ This was before the last changes to matching, and before [replicas shared their 
 | calm | 500 | | | 40%, and 30% more without field lists |
 | a zone cut off | 350 | | | 55%, and 23% more |
 
+## The second run
+
+| phase | jobs/s | p50 ms | p99 ms | complete | goal |
+| --- | --- | --- | --- | --- | --- |
+| just after a bulk load | 50 | 30 | 96 | 100% | met: within 3x of the calm p99 |
+| calm | 50 | 28 | 83 | 100% | **missed**: 75 ms |
+| calm | 200 | 34 | 135 | 100% | |
+| calm | 300 | 76 | 959 | 99.97% | |
+| calm | 500 | | | 66%; nearly all others were busy | **missed**: all, in 250 ms |
+| a zone is cut off, from before the cut | 50 | 30 | 110 | 100% | met: 300 ms |
+| a zone cut off | 200 | 58 | 985 | 99% | |
+| a zone cut off | 350 | | | 69%; the others were busy | **missed**: all |
+
+After every node lost power, all jobs were complete again from about 3 s after the nodes started. The cluster's count then equalled the 120,717,639 lines sent.
+A sample of 538 answers, without substrings and expressions, was compared with the lines, and none was wrong.
+Over all those lines, distinct traces by service took 1.8 s, a p99 by host 0.4 s, and the 20 slowest traces 0.2 s.
+
 ## What they showed
 
 1. **The calm tail is work, and no longer hedges.** The slowest 1% spent 92 of 126 ms working in the first run, and 40 of 103 in the second. Substrings and expressions were the slowest kinds. On one machine the guess had been the wait for hedges.
@@ -32,6 +49,25 @@ This was before the last changes to matching, and before [replicas shared their 
 4. **One load machine could not take 350 pages a second,** which is about 150 MB/s. Its jobs waited seconds outside the gateways, and it moved 2,012 times between them. With the searchers on the gateways' machines that wait was 2 ms.
    Its tunnel is the likely limit. Replies are not compressed.
 5. **`max(F) by trace_id | top 20` is partial after 9 s if no line has F.** With a real field it takes 0.2 s.
+
+## The third and fourth runs
+
+The third had [cheaper page lines](page-lines.md), compressed replies and the first changes to [costly queries](costly-queries.md). The fourth, in [scale](../docs/scale.md#thirty-machines),
+also had [shared barriers](busy-groups.md), and [early merges and the cache's new policy](ordinary-job.md). The machines were fresh each time, so these runs cannot divide the gain between the code and luck.
+
+| | third | fourth |
+| --- | --- | --- |
+| p99 ms at 50 jobs/s | 85 | 61 |
+| complete at 420 | 100%, with a p99 of 301 ms | not run |
+| complete at 500, twice | 83 and 78% | 100% |
+| complete at 350, a zone cut off | 66% | 97% |
+| cores that the median node used at 500 | 1.14 | 1.00 |
+| cores that hosts took from each gateway then | 1.8 and 0.2 | 0.5 and 1.0 |
+
+- The third had the worse hosts. One took most of a core from its node, which was rightly quarantined, so 29 nodes carried the high rates.
+- In both, [one group at a time](busy-groups.md) set the limit. Its hosts and cold replicas made it slow, and no merge ended there in the third.
+- With compression, one load machine took 500 pages a second, which waited 5 ms outside the gateways.
+- After the fourth's cut, the median job fell from 300 ms to 50 over 20 s. A replica that takes over a shard is cold, which is the likely cause of what is left of the miss.
 
 ## Release 0.2.0, on one core
 

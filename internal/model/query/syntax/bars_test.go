@@ -76,6 +76,7 @@ func TestAPastedLineWithBarsIsText(t *testing.T) {
 		`10:00:00 | WARN | fields missing`,
 		`web-1 | fields missing`,
 		`worker | limit was reached`,
+		`WARN | limit 100 per minute`,
 		`worker | sort by name failed`,
 		`10:00:00 | INFO | rename a as b`,
 		`web-1 | math is hard`,

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	stages["limit"] = stageSyntax{parse: (*parser).parseLimit, shape: regexp.MustCompile(`^limit\s+\d+(?:\s+per\s+\w+)?` + stageEnd)}
+	stages["limit"] = stageSyntax{parse: (*parser).parseLimit, shape: regexp.MustCompile(`^limit\s+\d+(?i:\s+per\s+step)?` + stageEnd)}
 }
 
 func (p *parser) parseLimit(q *Query, _ int) error {

@@ -114,6 +114,7 @@ type asker struct {
 	screen    term.Screen
 	printer   *term.Printer
 	notices   *term.Notices
+	mistake   error // why the query cannot be parsed
 	hasStages bool
 	hasStats  bool       // The query ends with a stats stage.
 	limited   bool       // The query sorts or limits its lines.
@@ -185,6 +186,8 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 		if len(options.Fields) == 0 && !a.hasStats {
 			options.Fields = q.KeptFields()
 		}
+	} else {
+		a.mistake = err
 	}
 	a.printer = term.NewPrinter(a.screen, options)
 	var err error

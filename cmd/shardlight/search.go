@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime/debug"
@@ -55,7 +56,7 @@ func searchCommandWith(shared *askFlags) *cobra.Command {
 		}
 		for _, name := range []string{"step", "compare", "zone"} {
 			if cmd.Flags().Changed(name) {
-				return errors.New("--" + name + " needs a query with stats, as in: level:error | stats count()")
+				return cmp.Or(a.mistake, errors.New("--"+name+" needs a query with stats, as in: level:error | stats count()"))
 			}
 		}
 		if around.lines != 0 && a.limited {

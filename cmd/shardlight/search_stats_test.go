@@ -38,6 +38,8 @@ func TestStagesOnARunningCluster(t *testing.T) {
 	if got := c.Run("search", "-n", "5", "* | stats count()"); got.Code != 1 || !strings.Contains(got.Stderr, "top 10") {
 		t.Errorf("%+v", got)
 	}
+	expectRun(t, c.Run("search", "--step", "1m", "* | stats count() by service | top 2 per step"), 1, "", "bad query at column 38")
+	expectRun(t, c.Run("search", "--step", "1m", "failed"), 1, "", "needs a query with stats")
 
 	for _, args := range [][]string{{"tail", "* | limit 5"}, {"tail", "a:in(* | fields a)"}, {"admin", "delete", "--from", "1h", "--to", "now", "--yes", "failed | fields took"}} {
 		if got := c.Run(args...); got.Code != 1 || !strings.Contains(got.Stderr, "bad query at column") {

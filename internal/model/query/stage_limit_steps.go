@@ -30,15 +30,31 @@ func (l *stepLimiter) Add(r *Row) error {
 	before := own.Bytes()
 	err := own.Add(r)
 	l.bytes += own.Bytes() - before
+	if l.bytes > maxUntrimmedBytes {
+		return l.trim()
+	}
+	return err
+}
+
+// trim drops the rows after each step's first, and fails if the rest are too large.
+func (l *stepLimiter) trim() error {
+	l.bytes = 0
+	for _, own := range l.steps {
+		_ = own.Close() // If one step is too large, so is the total.
+		l.bytes += own.Bytes()
+	}
 	if l.bytes > MaxHeldBytes {
 		return ErrRowsTooLarge
 	}
-	return err
+	return nil
 }
 
 func (l *stepLimiter) Bytes() int { return l.bytes + l.next.Bytes() }
 
 func (l *stepLimiter) Close() error {
+	if err := l.trim(); err != nil {
+		return err
+	}
 	for _, own := range l.steps {
 		if err := own.passTo(l.next); err != nil {
 			return err

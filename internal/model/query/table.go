@@ -132,13 +132,16 @@ type FirstRows struct {
 	bytes int
 }
 
+// maxUntrimmedBytes leaves room for rows that are yet to be dropped, so that sorting is seldom needed.
+const maxUntrimmedBytes = MaxHeldBytes + MaxHeldBytes/4
+
 // Add takes a row.
 func (f *FirstRows) Add(r *Row) error {
 	if f.Cut && bytes.Compare(r.Order, f.Rows[f.N-1].Order) > 0 {
 		return nil
 	}
 	f.Rows, f.bytes = append(f.Rows, r), f.bytes+r.bytes()
-	if len(f.Rows) > 2*f.N || f.bytes > MaxHeldBytes+MaxHeldBytes/4 {
+	if len(f.Rows) > 2*f.N || f.bytes > maxUntrimmedBytes {
 		return f.Close()
 	}
 	return nil

@@ -74,6 +74,8 @@ func TestTables(t *testing.T) {
 		b.until("a subquery", `document.querySelector('#query').value === 'host:in( | fields )'`)
 		b.typeOver("#query", "* | data\t| so\ttook d\t")
 		b.until("two stages", `document.querySelector('#query').value === '* | dataset | sort by took desc'`)
+		b.typeOver("#query", "* | stats count() by host | limit 3 p\t")
+		b.until("a limit for each step", `document.querySelector('#query').value.endsWith('| limit 3 per step')`)
 	})
 
 	t.Run("a point leads to its lines", func(t *testing.T) {

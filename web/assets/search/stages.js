@@ -60,6 +60,7 @@ export function suggestStages(before, after, names) {
   if (stage === '') return offer(fitting(stages));
   if (/^(?:json|logfmt)\s+$|^extract\s.*\sfrom\s+$|^(?:sort\s+by|fields|rename)\s+(?:.*,\s*)?$|^math\s(?:.*[-+*/(,])?\s*$/.test(stage)) return fields('');
   if (/^sort\s+by\s+(?:.*,\s*)?[^\s,]+\s+$/.test(stage)) return offer([['desc', 'the highest first', 'desc']]);
+  if (onRows && /^limit\s+\d+\s+$/.test(stage)) return offer([['per step', 'the first rows of each step', 'per step']]);
   if (/^where\s/.test(stage)) return onRows ? (/[\s(]$/.test(stage) ? fields(':') : []) : undefined;
   if (!/^stats\s/.test(stage)) return stages.some(({ name }) => stage.startsWith(`${name} `)) ? [] : undefined;
   if (/\sif\s*\([^)]*$/i.test(stage)) return onRows ? [] : undefined;

@@ -40,7 +40,8 @@ segment was read again, with ten small reads if dense. Names are now also kept f
 | before | 512, 440, 451 | 669, 479, 482 | 36,000 |
 | with all the changes | 110, 105, 92 | 475, 345, 343 | 10,000 |
 
-The first search after a start still reads all the names.
+The first search after a start or a delete still reads all the names. A delete drops the earlier runs, since each would keep up to 16 MiB of hidden rows in memory, uncounted.
+A run has one list, so callers with different datasets or limits displace each other's.
 
 **Unpacking frames was 69% of the CPU over 14 days,** and a third of that was reading Huffman tables for 4 KB each. One segment's frames, in MB and in ms to unpack them all:
 

@@ -16,6 +16,8 @@ type runNames struct {
 	// lists has each run's names, by its first and last segments.
 	lists map[[2]table.ID]*nameList
 	bytes int
+	// hidden is that of every list. Lists from before a delete are of no use, and each would keep its own in memory.
+	hidden *Hidden
 }
 
 const (
@@ -103,8 +105,8 @@ func (c *runNames) get(key *nameKey) *nameList {
 func (c *runNames) put(l *nameList) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.lists == nil {
-		c.lists = map[[2]table.ID]*nameList{}
+	if c.lists == nil || c.hidden != l.visible.Hidden {
+		c.lists, c.bytes, c.hidden = map[[2]table.ID]*nameList{}, 0, l.visible.Hidden
 	}
 	c.drop(l.ends())
 	c.bytes += l.bytes()

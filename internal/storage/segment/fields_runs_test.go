@@ -80,3 +80,14 @@ func TestNamesOfRunsTakeBoundedMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesOfRunsDoNotOutliveADelete(t *testing.T) {
+	var c runNames
+	for i := range table.ID(3) {
+		l := &nameList{nameKey: nameKey{segments: []table.ID{i}, visible: Visible{Hidden: new(Hidden)}}}
+		c.put(l)
+		if c.get(&l.nameKey) != l || len(c.lists) != 1 || c.bytes != l.bytes() {
+			t.Fatalf("after %d deletes there are %d lists, of %d bytes", i+1, len(c.lists), c.bytes)
+		}
+	}
+}

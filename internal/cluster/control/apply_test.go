@@ -57,7 +57,7 @@ func TestApplyShowsItsChangesAndThenMakesAllOrNone(t *testing.T) {
 	for text, complaint := range map[string]string{
 		"rates: {}\ndatasets: {default: {retension: 1d}}": `line 2: unknown key "retension"`,
 		"rates: {}\ndatasets: {pay ments: {}}":            "line 2: a dataset's name is",
-		"rates: {}\nalerts: []":                           `line 2: this release does not support "alerts"`,
+		"rates: {}\nalerts: {}":                           "must be a list",
 		"rates: {}\n# caf\xe9":                            "line 2: this is not UTF-8",
 		strings.Repeat("#", 1<<20):                        "at most 512 KiB",
 	} {

@@ -26,14 +26,20 @@ func TestDocumentedMetricsAreExported(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	c.Save(clustertest.Record{"time": "2027-01-05T10:00:00Z", "message": "hello"})
-	c.Run("search", "hello")
+	clustertest.Eventually(t, "the first node to answer a search", func() error {
+		c.Run("search", "hello")
+		if c.Nodes[0].Metrics()["shardlight_shard_request_queue_seconds_count"] == 0 {
+			return errors.New("others have answered them all")
+		}
+		return nil
+	})
 	on := map[string]map[string]float64{
 		"gateway": c.Gateways[0].Metrics(), "node": c.Nodes[0].Metrics(), "the controller": c.Member(c.Status().Controller).Metrics(),
 	}
 	has := func(role, name string) bool {
 		_, plain := on[role][name]
-		_, histogram := on[role][name+"_bucket"]
-		return plain || histogram
+		_, distribution := on[role][name+"_count"]
+		return plain || distribution
 	}
 	for _, row := range matchesIn(t, "../../../docs/monitoring.md", `(?m)^\| .*\? \| (.*) \| (.*) \|$`) {
 		for _, name := range regexp.MustCompile("`(\\w+)`").FindAllStringSubmatch(row[1], -1) {

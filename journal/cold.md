@@ -137,6 +137,8 @@ Only a write that waited for the store could tell them apart. So answers about l
 A check could pass over a missing batch only once the boundary covered it, which took up to a day. It now also passes over one that arrived five minutes ago, and that the log lacks after a barrier: that copy was never saved.
 `TestABatchThatDiedWithItsUploaderKeepsNoOtherOnTheNodes` failed first.
 
+Seed 1056 then failed in the same words, for another cause. Two replicas that had yet to get a delete took its blanks for differences, and a vote is final. A check now waits for the deletes that the segment was built with.
+
 ## Going back to an old copy
 
 An archive was copied, the cluster moved to the copy, lines went cold there, and the cluster moved back. Answers were then complete, with none of 3,300 lines.

@@ -53,6 +53,9 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 		return err
 	}
 	defer snap.Release()
+	if s.Deletes > len(snap.Deleted()) { // Its blanks would pass for differences.
+		return nil
+	}
 	mayRebuild := !s.Rebuilt && !s.Cold
 	mayLack := func(b *line.Batch) bool { // No copy is going to come of a batch that is cold, or was never saved.
 		mayRebuild = false

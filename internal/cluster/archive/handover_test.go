@@ -435,3 +435,25 @@ func TestABatchThatDiedWithItsUploaderKeepsNoOtherOnTheNodes(t *testing.T) {
 		}
 	}, withHot("default")...)
 }
+
+func TestAReplicaThatLacksADeleteDisputesNoSegment(t *testing.T) {
+	inWorld(t, func(w *world) {
+		uploader := w.replicas[0]
+		for _, r := range w.replicas {
+			r.stop()
+			<-r.stopped
+		}
+		w.save(w.newBatch("secret", 0), w.replicas...)
+		uploader.store.Delete(w.newDelete("secret"))
+		uploader.start()
+		w.must(uploader.flush(w.t.Context(), uploader.store.End()))
+		checker := w.replicas[1]
+		checker.start()
+		pass(2 * recheckAfter)
+		checker.store.Delete(w.deleted)
+		pass(4 * recheckAfter)
+		if s := w.catalog().Segments[0]; !s.Checked() {
+			w.t.Errorf("the votes are %v", s.Votes)
+		}
+	})
+}

@@ -1,7 +1,7 @@
 # Admit by cost
 
 **Decision.** A gateway starts a search only if the slowest shard's backlog leaves the time for a search of its expected cost. Nodes finish late searches first,
-and turn down new ones when full. A node that is being searched slows senders once it is 70% busy. [Overload](../docs/overload.md) has the rules.
+and turn down new ones when full. A node that is being searched slows senders once it is 70% busy. [One design for admission](admission.md#the-rules-in-detail) has the rules.
 Every limit is a time or a share, so none changes when searches or lines get cheaper.
 
 ## The problem

@@ -35,3 +35,20 @@ horizon, and reads at most 65,536 batch headers of the rest. Past that the messa
 A line is dated when a gateway takes it, and can be saved a minute later. So two backups that only just touch can both lack
 it. Making `--since` reach back a further minute would close that, but `--since 5s` would no longer mean what it says.
 Instead `restore` refuses a true gap, and mentions an overlap of under 65 s.
+
+## Retention in detail
+
+Every acknowledgement keeps its lines for a whole retention, so a request that is sent again may lengthen their life. A retry within the *grace*
+costs nothing. That is a sixteenth of the retention, and at most an hour, and the horizon trails by as much more. A later resend
+[takes room again](batch-index.md) until its first copy expires, and its lines still show once.
+A retry that took no room leaves the stored arrival as it is, and while no retention is set, none takes any. So a first retention counts from a request's first arrival,
+and a cut to under 16 hours can count from up to an hour before a retry. The command's count of what it would delete includes such lines.
+
+Between settings the horizon only advances, and at most 1.25 times as fast as real time. It stands still while
+control is down or [recovering](../docs/operations.md#after-control-has-lost-its-data), or most nodes are silent. It trails the earlier of the controller's clock and the median of the nodes' machines',
+and lines age only by time that the controller or most nodes saw pass on their monotonic clocks. So no jump of the clocks deletes anything early.
+
+| after | the horizon starts to catch up |
+| --- | --- |
+| an outage of control, through which most nodes ran | at once |
+| a time with the whole cluster off, or a jump of every clock | one retention later, or at most two, by the longest of any dataset. Until then, lines are kept longer by that time |

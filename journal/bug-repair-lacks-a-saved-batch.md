@@ -13,7 +13,7 @@ State: fixed
 **Cause.** A repair excused a mark unless a stored history told against it. Nothing checked that the repair had brought the lines back.
 In the third form the history was there, but it has only positions, and so seemed to cover the mark.
 
-**Fix.** A gateway's mark names the batch that it saved. Once the mark's run has ended, a replica [looks for that batch](../docs/replication.md#saved-batches),
+**Fix.** A gateway's mark names the batch that it saved. Once the mark's run has ended, a replica [looks for that batch](../internal/replication/PROTOCOL.md#saved-batches),
 answers nothing while it is missing, and strands the shard if no fellow has it. Each run also records how far a lost peer has copied it, and strands
 the shard if a mark's tag differs within that stretch. Fetched batches now come with their sender's horizon, so that one which expires on the way is not taken for lost.
 

@@ -20,7 +20,7 @@ would make the state as large as the log.
 **What failed or was guessed wrong.** The end of a half-written copy was first kept as one more checksum. It lay inside a line, and a random history
 went on from there.
 
-**Cost.** In three alternating runs by [the manual's method](../docs/ship.md#speed), a JSON line took 1.88, 1.44 and 1.57 CPU-µs at 4ed6b19, and 1.73, 1.98 and 1.81 at 87f1bf5.
+**Cost.** In three alternating runs by [the usual method](ship.md#speed-by-format), a JSON line took 1.88, 1.44 and 1.57 CPU-µs at 4ed6b19, and 1.73, 1.98 and 1.81 at 87f1bf5.
 Logfmt went from 1.99, 1.97 and 2.27 to 2.12, 2.38 and 2.19, and plain text from 2.41, 2.05 and 2.28 to 2.38, 2.52 and 2.28.
 At its start, ship reads again what it has sent of each file that has changed: 0.16 s for 247 MB in the page cache. Following reads up to 1
 MiB more at each scan, or 64 KiB for each of many busy files. Sending a million lines took 2% and 16% more CPU, in two pairs of runs on a busy

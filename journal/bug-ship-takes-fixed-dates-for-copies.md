@@ -9,6 +9,6 @@ State: fixed
 **Cause.** Any text with a fraction or two times counted as written once.
 
 **Fix.** A time counts only if it is from after the text began: the end of the generation before, or the file's birth. Eight or more older times, as in a fetched log, count only where copying explains the file.
-Anything else is sent, with a notice. [The manual](../docs/ship.md#limits) gives the one replay that still passes for a copy.
+Anything else is sent, with a notice. [The manual](../docs/ship.md#when-lines-repeat-or-are-lost) gives the one replay that still passes for a copy.
 
 **Tests.** `TestGenerationsWithTheSameFixedDatesAreAllSent`, `TestABuildThatIsYoungerThanTheLogDatesNothing`, `TestABackdatedLogThatHasOutgrownItsCopy` and `TestACopyOfAFetchedLogIsSkipped` in `internal/write/ship`.

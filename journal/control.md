@@ -84,3 +84,59 @@ Arrival times need a floor, or a gateway with a slow clock would have its lines
 deleted at once. The first floor was the horizon plus the retention, which jumps
 into the future when the retention is raised. The map now records the time that the
 horizon last trailed (e9e7d3c).
+
+## The rules in detail
+
+| after this long | control does this |
+| --- | --- |
+| 3 s for a node that stopped, and about 6 s for one that is paused or cut off, if its peers miss it too | shrinks its shards to the other two replicas, each of which then holds every saved line |
+| 3 s for a replica whose disk is empty, damaged or refusing writes | does the same for that shard |
+| the node's return | takes it back once it has caught up |
+| 30 s more (`--replace-after`) | copies its shards to other nodes. If the node returns with its files before a copy ends, control drops that copy, but only the first time |
+| no wait, for a dropped node that has a slow disk, or has failed 3 times in 5 min | copies its shards to other nodes, and takes it back only if there are none |
+| 30 s (`--replace-after`) of a slow disk: fsyncs of 200 ms or more | moves its replicas to quicker nodes, if there are any |
+| 3 s with two of a shard's disks full | copies the shard to a node with room, and then drops a full replica |
+| 3 s with one disk full and another member dead | drops the dead one, and copies the shard to a node with room |
+| 15 min (`--outage-replace-after`) in place of the 30 s, when over 2 nodes and over a fifth of them are down | copies their shards into the remaining zones; `shardlight admin drain --down` starts it at once. Copies into a fourth zone start after the usual 30 s, at the pace of planned moves |
+| 30 s since the last of those nodes to return, once most have | replaces the stragglers |
+| 10 s with no node coming or going | evens out the load, and spreads shards over the zones again |
+
+A node takes part in at most 3 copies at a time. Planned moves are held to 2 a
+node, and to one for every ten nodes in all. Each node copies at most
+`--repair-mib` a second. A planned move copies first and then swaps, so the shard has three members throughout.
+
+These times count only while the shard's other replicas are heard. So a controller that was paused,
+cut off or newly elected starts no repairs because of it. A new one acts as soon as each member of a
+shard has reached it or is missed by its peers, and after 8 s at the latest.
+If a fifth of the nodes go silent together, that does not count towards any one node's 3 failures.
+
+A node is replaced only if both control and its peers miss it. `status` names the other cases:
+
+| who still hears the node | what happens | what to do |
+| --- | --- | --- |
+| control | searches and writes go around it | open its port, correct its `--advertise`, or stop it to have it replaced |
+| a peer | it goes on serving, and the load is not evened out meanwhile | check its `--control`, and the network to control |
+
+The controller suspects that it is the one cut off if it misses many nodes that their peers still hear: over 2, and over a fifth of all. It then waits 30 s
+before it drops any silent node, and after 16 s it hands its job to another control member.
+
+## Speed with 1,000 nodes
+
+On 32 shared cores of an AMD EPYC, with other work running, at or shortly before commit 843c497.
+
+Control, with 1,000 empty nodes in 5 zones as real processes, from
+`go test ./internal/cluster/control -run '^$' -bench ZoneOutage -benchtime 1x`. The ranges
+cover three runs.
+
+| step | seconds | the controller's CPU-seconds | MB of maps sent |
+| --- | --- | --- | --- |
+| start, until every shard is healthy | 3.7 to 7.6 | | |
+| idle | 10 | 1.8 to 2.1 | |
+| 200 nodes are killed, and their shards shrink | 3.9 to 4.3 | 1.0 to 1.2 | 13 to 31 |
+| they return | 1.7 to 2.9 | 0.7 to 0.8 | 24 to 28 |
+| they are replaced, after `admin drain --down` | 2.1 to 2.8 | 0.9 to 1.1 | 56 to 57 |
+| the controller is killed, and another takes over | 2.2 to 2.6 | | |
+
+The controller took at most 171 MB. In four more runs, at a load average of 400 to
+900, a start took up to 59 s and a step up to 35 s, and two runs had not finished
+after 110 s.

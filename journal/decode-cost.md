@@ -52,3 +52,40 @@ These are medians of 21 to 61 pairs on a crowded machine, where a tenth is noise
 | Loops in place of `strings.TrimLeft`, `IndexAny` and `Cut`, which build a set or choose an algorithm on each call | syslog from 1.04 to 0.94, and logfmt from 1.01 to 0.98 |
 
 Caching a record's survey by its list of names was only reasoned about. Comparing the names costs about as much as looking them up.
+
+## Speed by protocol
+
+These figures are from commit 4ed6b19 or shortly before.
+
+These are a million lines of 259 bytes, sent flat out over 8 connections, 300 at a time, with no searches. They are from a build that made
+each segment in one step; a node now takes [up to 1.5 times the CPU](../docs/performance.md). CPU is for every process: three durable copies here,
+and one for VictoriaLogs v1.52.2. Each is the median of three runs, with the range for CPU. They ran side by side, each on 8 cores of a 32-core AMD EPYC.
+[Performance](../docs/performance.md) has the cost of other shapes of line.
+
+```sh
+GOMAXPROCS=8 go run ./tools/bench --targets protocols --shape plain --scale 0.5 --peer /path/to/victoria-logs
+```
+
+| protocol | CPU-µs a line | thousand lines/s | the peer's CPU-µs | the peer's thousand lines/s | ns to decode |
+| --- | --- | --- | --- | --- | --- |
+| JSON lines | 21.3 (21.0 to 22.2) | 277 | 14.6 | 443 | 498 |
+| `_bulk` | 12.8 (11.2 to 12.8) | 554 | 13.8 | 449 | 551 |
+| OTLP, protobuf | 12.6 (12.4 to 12.8) | 510 | 12.7 | 465 | 538 |
+| OTLP, JSON | 12.5 (12.4 to 12.8) | 542 | | | 660 |
+| OTLP over gRPC | 14.2 (13.1 to 14.5) | 494 | | | |
+| Loki, protobuf | 15.7 (15.0 to 17.0) | 387 | 10.9 | 524 | 588 |
+| Loki, JSON | 12.1 (11.9 to 17.2) | 527 | 11.9 | 552 | 471 |
+| syslog | 10.1 (9.9 to 11.0) | 879 | 15.9 | 520 | 676 |
+| RELP, with a window of 1,024 | 10.8 (10.4 to 10.8) | 791 | | | |
+
+JSON lines ran first, on a machine that had just started, and their figure is high for that. Taking turns on 4 cores of a busy one, they took 14.1 µs and `_bulk` 16.2.
+The last column is the gateway's reading of a line, on one quiet core ([method](decode-cost.md#the-result)).
+
+Small batches and an idle cluster cost more for each line. With `--targets trickle --duration 10s`,
+100 hosts each log 300 lines a second:
+
+| protocol | CPU-µs a line | the peer's |
+| --- | --- | --- |
+| JSON lines, a request a second | 29 (28 to 30) | 17 |
+| syslog, a line at a time | 27 (26 to 29) | 45 |
+| RELP, a line at a time | 38 (36 to 39) | |

@@ -81,3 +81,11 @@ Turns by node would need a schedule for the whole cluster, and gateways that kno
 We tried a tenth of a core, giving way to running searches as a merge does (aa7a5c0). In three runs at 3bf0c7d on a quiet machine, with phases of 30 s, the p99 was 29, 31 and 35 ms
 before the delete, and 31, 33 and 34 while erasing. No answer was wrong. But erasing took 73 s in a fault run, whose limit is 60.
 So it has a quarter of a core again, and still gives way (18cee9b). In one such run there, the p99 was 33 ms before and 37 while erasing, and the nodes used 0.7 and 1.5 cores. The erasure had not ended after 32 s.
+
+## Speed on three nodes
+
+At commit da2b4cc, on three nodes with 3 million lines and a busy machine, a delete of 3,000 lines returned in 0.5 s, and they were erased 10 s later.
+At 4ed6b19, one of 999,000 lines returned in 2 s.
+
+A node that is being searched erases with a quarter of one core, and lets searches go first. With every segment to rewrite, the main job's
+p99 rose from 33 ms to 37 ms, in one run at commit 18cee9b. That was on nodes of 2 cores, with 3.6 million lines a shard and 50 jobs a second.

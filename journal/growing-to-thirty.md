@@ -73,3 +73,18 @@ a peer that has no fence yet, and take a stale write. That needs a rollback and 
 | A function, `bytes()` | It cannot filter, or give a percentile |
 
 The stage reads every field of the matching lines, and was not timed. The size is that of the text, so a service whose lines compress well ranks higher than its share of the disk.
+
+## Speed before and after
+
+These figures are from commit 4ed6b19 or shortly before.
+
+Ingest grows with the nodes. Jobs a second barely do, since every job asks every shard: more shards let the same jobs cover more lines.
+
+| nodes and shards | plain lines saved a second | lines that a job covers | jobs a second, all complete | p99 then | the next rate tried |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 158,000 | 7.2 million | 150 | 235 ms | 225: 80% complete |
+| 30 | 1,197,000 | 7.3 million | 225 | 214 ms | 340: 69% |
+| 30 | | 39.9 million | 150 | 904 ms | 225: 76% |
+
+This is one run of one cluster, which grew under load. Each node is a virtual machine with one core, and their speeds differ by up to 2x. Three gateways have 6 cores each.
+`load backfill --compress` gave the ingest, and `load search --fields=false` ran for 8 s at each rate, with no ingest or stalls beside it.

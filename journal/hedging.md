@@ -79,3 +79,31 @@ search's own shards are a fresh sample of the same query under the same load.
   seconds of such a spell. Lowering the nodes' priority in `up` (c47011f) gained nothing on an idle machine
   (p99 68 against 57 ms; 98.0 against 99.1% complete when saturated) and left them at the mercy of
   any other work, so it went.
+
+## The rules in detail
+
+| share of `timeout` | with 2 s | what happens |
+| --- | --- | --- |
+| 1/4, at most 5 s | 0.5 s | a request that is still waiting to be admitted is refused as busy. So is one that, once admitted, waits a quarter of `timeout` for a processor |
+| 1/2, at most 10 s | 1 s | a waiting request is refused only now if its [caller](../docs/limits.md#noisy-callers) has 256 waiting |
+| 4/5 | 1.6 s | a shard that has made no progress is given up, so that the others' lines can be delivered |
+| 19/20 | 1.9 s | the gateway stops asking, and writes the summary. A page of up to 10,000 lines first gets the lines of the shards that have finished, if half have |
+
+With a long `timeout`, a shard is given up after 15 s without progress, and the summary gets 0.5 s.
+A shard that has already answered, and is no slower than the others, is waited for until 9/10.
+The time counts from when the gateway's machine received the request.
+A gateway that has lately had to wait for a processor, or whose round trip to the client is over 50 ms, takes the last two steps earlier, by up to a
+third of `timeout`. One that is paused or starved without warning can still be late, so clients
+need a timeout of their own.
+
+**Hedging.** When a shard is silent for longer than the same search's other shards were, the gateway
+asks another replica as well, up to 4 times, and takes the first reply. If all shards are slow, none
+is hedged, and nor is one that is at work if the other replica is busy. From 64 shards up, the last few stragglers
+are raced on both other replicas at once. Hedges have a budget of 4% of requests, and 0.8% more is saved up for nodes that go silent.
+Leaving a broken connection is free, as are the last attempts on a few stuck shards.
+From 96 nodes up, a first attempt goes through a [relay](../docs/architecture.md), and hedges go direct.
+
+A shard whose hedges do not win gets only one for every 8 searches, since its other replicas are no quicker.
+If it stays 200 ms behind the others for 10 s, `shardlight status` names it and its nodes. A node that usually
+takes over twice as long as its peers is asked last, as is one with a long queue. That is forgotten within 8 s, and a node that has just
+returned is passed over for 3 s.

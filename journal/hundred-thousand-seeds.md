@@ -76,7 +76,7 @@ or for a survey from the failing disk. That may be a fault of its own, so look b
 ## Late evidence
 
 In these three, a mark made a replica an old copy while another was lost, and the two waited for each other. The shard was missing, and no wrong answer
-was reported. They resemble the [limits](../docs/replication.md#limits) on evidence that comes late, but whether the judge or the replica is too strict is not diagnosed.
+was reported. They resemble the [limits](../internal/replication/PROTOCOL.md#limits) on evidence that comes late, but whether the judge or the replica is too strict is not diagnosed.
 Start with 4410081880, where the accused disk had been emptied and rebuilt, not rolled back. The likely mend there is to excuse marks from before a rebuild.
 
 ## A second hundred thousand, after the mends
@@ -104,3 +104,10 @@ Each run here had 2.8 million faults and 5.1 million answers checked. In neither
 | from 8,840,000,000 at 94b82dd | 8840024224 | a shard did not leave a full member and a dead one | **The set-up was wrong.** An earlier fault had left 16 KiB of ballast, in place of the 1 MiB that this one means to lay. A real node has 4 MiB. 7b8e7b2 mends that, and a second, model-made review found the test as strict as before |
 | from 8,950,000,000 at 18cee9b | 8950090554 | a gateway took "now" to be two hours later, so a relative range was wrong | [**Mended since.**](bug-one-clock-on-cloned-machines.md) Two faults had given all three nodes one machine's name, and then one node's clock was stepped. A gateway asks one node of each machine, so that node seems to have been a majority by itself. |
 | | 8950040727 | every shard stayed missing after a storm | [**Mended since.**](bug-learner-refutes-a-repair.md) n1 was emptied and rebuilt, and 0.1 s later n3 was rolled back. Both were then taken for old copies, and waited for each other |
+
+## A later run, and the planted bugs
+
+| run | result |
+| --- | --- |
+| 20,000 seeds from 63,170,108,000 | None fails, in 564,000 faults and 1.0 million answers. Every rare path is taken |
+| The 85 planted bugs of release 0.2.0 | All found: half within 14 seeds, and the hardest in 7,942 |

@@ -82,3 +82,20 @@ For the rare ID, 83% of the nodes' time is matching the substring, once for each
 - Grafana's grammar refuses two forms that we take: filters joined by a space, and `offset` after `unwrap`.
 
 **Tests.** `TestRandomQueriesAgreeWithTheNaiveEvaluator`, `TestAnswersEqualThoseOfOurOwnAPI` and `external_test.go` in `internal/read/loki`, and `FuzzQuery` in `internal/model/query/logql`.
+
+## Speed beside the page
+
+These are Explore's two queries at once, the lines and the volume chart, as a multiple of the time of [our page](../docs/web.md)'s one request for 500 lines and 60 steps. That took 4 to 7 ms in the first two rows.
+They ran on 1.8 million container lines in 3 shards, with every member and the client on 2 cores of a crowded AMD EPYC. Line filters then tested only messages, and [now cost more](pushed-text.md#filters).
+
+| filter | 500 lines, 60 steps | 1,000 lines, 900 steps |
+| --- | --- | --- |
+| a service, or a level | 1.2 to 1.4 | 2.1 to 2.3 |
+| a common word: alone, in any case, or with a service | 1.1 to 1.4 | 1.9 to 2.1 |
+| a rare ID, beside our substring `*88-4123*` (42 ms) | 0.4 | 0.4 |
+| the same, beside our word `88-4123` (2 to 3 ms) | 6.0 to 7.6 | 7.8 to 8.4 |
+
+```sh
+go run ./tools/load backfill --url "$URL" --out records --seed 1 --epoch "$(date +%s)" --rate 1000 --shape container --bad-clocks=false
+go test ./internal/read/loki -run none -bench Explore -benchtime 40x -gateway "$URL"
+```

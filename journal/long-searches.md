@@ -82,3 +82,32 @@ A sleep of 3 µs polls more surely, but more often puts the thread to sleep: a c
 ## Wrong guesses
 
 The first cold runs were quicker than the warm ones. They repeated the warm runs' queries, and the node remembered the matches. The benchmark now makes each query new, and reports bytes read.
+
+## The rules in detail
+
+A node runs as much search work at once as it has cores. The work runs in *turns* of about a millisecond, or up to 4 ms in
+a costly match. Each search has a class, by how much of the node's time it has had, and the lowest class goes first:
+
+| Class | Searches |
+| --- | --- |
+| 0, 1, 2 | those that have had under 4, 16 and 64 ms of the node's time |
+| 3 | under 256 ms; also exports, and any search over 32 segments or more |
+| 4 and on | each four times the last |
+
+Within a class the earliest request goes first, and the first turn of any round but an export's is in class 0.
+One turn in eight goes to whatever has waited longest, so nothing starves. A search that misses the page cache gives up its core while the disk reads.
+That needs a file system with `RWF_NOWAIT`, such as ext4 or XFS. On others, cold searches are slower and hold their cores.
+
+A search over 32 segments or more gets *helpers*: goroutines that search the segments ahead of it, when no search of its class or a lower one is waiting.
+A count of any range gets them too, once it has taken 5 ms. They keep up to 32 reads a search in flight, and 64 a node.
+
+| Limit | Past it |
+| --- | --- |
+| 4,096 unanswered requests | the node refuses the next |
+| 64 requests set aside in the middle of a segment, each with its buffers | another keeps its core, and is refused if one segment takes it over about 0.1 s |
+| lines that scans have read ahead: 24 MiB for one, and 128 MiB for all between their turns | a scan lets them go, and reads fewer at a time |
+| 96 MiB of automata, which expressions and wildcards keep between matches | they are built again for each use |
+| 32 new queries are remembered, in 64 MiB, each with up to 3 MiB of matches and counts, or 32 while there is room, which a search's parts and later rounds share | the least recently used is forgotten, and matched again if it is needed |
+| 192 queries that have been asked more than once are remembered too, in 64 MiB. Asking one again searches only the lines that are new | the same |
+
+A search that is cancelled, runs out of time or loses its gateway stops within a turn, and frees its buffers.

@@ -44,7 +44,7 @@ One shard, 3.6 million lines in 30 minutes, on a crowded machine (`BenchmarkPatt
 | plain | 7,062 | 7 | 179 | 30 | 43 |
 | real | 96,984 | 6 | 1,975 | 203 | 204 |
 
-[The docs](../docs/patterns.md#speed) have the times through a gateway. The goal was twice a histogram's time, and **it is missed**:
+[The tables below](#speed-on-a-cluster) have the times through a gateway. The goal was twice a histogram's time, and **it is missed**:
 
 - A message outside a group must be decompressed and scanned, at about 1 µs, where a histogram spends 2 ns on a row. The floor for that is
   about 100 ns, for decompression and one vector pass. The template's scanner works a byte at a time, with a mispredicted branch at each word.
@@ -52,3 +52,58 @@ One shard, 3.6 million lines in 30 minutes, on a crowded machine (`BenchmarkPatt
 - Every shard sends the text of the same templates.
 
 Reasoned remedies: store each row's template number when a segment is built, which would make every count a tally; and send hashes, with each text asked of one shard.
+
+## The rules in detail
+
+A message's *template* depends on that message alone, so it is the same on every replica:
+
+| in the message | in the template |
+| --- | --- |
+| a word with a digit, such as `88-4123`, `web-17` or `30ms`. `-`, `_`, `.`, `@`, `+`, `%`, `$` and `~` join the parts of a word | `<#>` |
+| a word with a part of four or more letters that are all from a to f, as in a UUID, other than such words as `added` and `dead` | `<#>` |
+| the plain words that end such a word, and its parts that say what happened: `s3.upload.reset`, `login_failed_2fa` | `<#>.upload.reset`, `<#>_failed_<#>` |
+| a short name of a month or a day, or a word of over 100 bytes | `<#>` |
+| several of those with only `:`, `/` or `,` between them | one `<#>` |
+| a run of spaces; colour codes | one space; nothing |
+| the lines after the first, such as a stack trace, once there have been two words | nothing |
+| all after 240 bytes | `<...>` |
+
+A line with no message is read as its field `event`, `event_name`, `body` or `text`. Failing those it is read as `name=value` for each field
+but `level`, `host`, `service`, `trace_id` and `span_id`, in order of name with the nested ones last.
+
+The gateway then folds the answer's templates into patterns:
+
+- Three or more that differ in a word, or in a few, get `<_>` there. So do a word and an ID. Two words stay apart, since they are often opposites.
+- Lines are not folded for differing in a word that says what happened, such as `ok`, `false`, `skipped` or `timeout`, unless a word of failure came before it.
+- **`<_>` never hides a word of failure**, such as `failed`, `down` or `ParseError`. Lines that have one there get patterns of their own. If there are many kinds,
+  the rarer ones share a pattern that has `<!>` there.
+- Where two or more words go on in 24 ways or more, the rest is free text, `<...>`. Common endings stay apart.
+
+`pattern` shows the markers of failure as `<!>`, and the others as `<_>`. Folding depends on the lines in the answer, so another query or range may fold differently.
+
+The [words of failure](../internal/model/template/outcome.go) are English. Inside an ID only the commonest are seen, and only with a capital: `s3UploadFailed` is `<#>Failed`.
+
+## Speed on a cluster
+
+These figures are from commit 4ed6b19 or shortly before.
+
+```sh
+go test ./internal/read/explore -run '^$' -bench Patterns -benchtime 11x
+```
+
+That asks a gateway of 12 nodes about 30 minutes of plain lines, which have about 7,000 templates. The table has the median of 11 requests in turn, in ms, for a histogram and
+for the first 200 patterns, without `step`. The whole cluster ran on 4 cores of a 32-core AMD EPYC, which it had to itself while the other cores were busy.
+
+| shards | lines in each | `level:error`: histogram | patterns | `*`: histogram | patterns |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 3,600,000 | 4.3 | 13 | 6.6 | 72 |
+| 100 | 120,000 | 16 | 52 | 21 | 427 |
+| 600 | 10,000 | 30 | 81 | 30 | 784 |
+
+Other lines cost more. These are CPU-seconds of all members, for the first request and for the next, on one shard with 3.6 million lines in the range:
+
+| lines | templates | `level:error` | `*` |
+| --- | --- | --- | --- |
+| plain | 7,000 | 0.03, 0.01 | 0.2, 0.1 |
+| real | 97,000 | 0.07, 0.05 | 3.2, 1.4 |
+| untidy | 954,000 | 2.3, 1.6 | 21, 14 |

@@ -94,3 +94,25 @@ three mistakes (f7e7d3b).
 
 The simulation found a fourth: a new shard whose other members fell silent went on
 with one, which could not prove itself after a restart (1130f3a).
+
+## The rules in detail
+
+Placement follows these rules, most important first:
+
+1. Two replicas of a shard never share a machine.
+2. No node gets more than twice the mean number of replicas.
+3. A shard spreads over as many zones as there are, unless that would fill one disk before the others.
+4. Nodes hold about the same number of replicas, whatever the size of their disks.
+5. Each node has few peers, usually 2, so that two failures seldom meet in a shard.
+6. A lost machine's replicas spread over the other machines.
+
+A node takes a copy only if that leaves a margin free: the mean size of a replica, at
+least 4 GiB and at most a fifth of the disk. Copies to one machine count together. If
+no node has room, `status` says so. With three replicas a node, disks must be under
+60% full to absorb a dead node's. Until retention sets in, a disk that took copies fills sooner
+than the rest. Within a quarter of the margin of refusing writes, its node gives up replicas, one at a time, while it has more than the other members of their shards.
+If its own zone has no room they go to another, and those shards span two zones until you add a node there. A disk that fills faster than a replica can be copied is still dropped from its shards.
+
+With exactly three zones, each holds one copy of everything, so make them alike. One with under about a sixth of the nodes
+cannot, by rule 2. Some shards then have two replicas in another zone. `status` names each shard that spans fewer zones than it could, whatever the cause.
+For each zone that has two replicas of some shard, as with only two zones, it also says how many shards its loss would take out of searches.

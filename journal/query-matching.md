@@ -75,3 +75,59 @@ also cubic in `/[[:[[:…`, which was found by reading and mended unmeasured.
 No key of its stored filters is sound now, since a colour code can split any word, and a filter does not say whether its block has one. Marking
 new blocks would have changed the format of an engine that is being replaced. Patterns that are surely plain keep their short cuts, and the others
 are rendered. The cost to cold searches was not measured.
+
+## Syntax that may be text
+
+### Filters that may be text
+
+`name:value` is a filter if the name is quoted, or starts with a letter, `_` or `@` and goes on with letters, digits, `_`, `.`
+and `-`. In a line that has the field, it tests only that. A line that lacks the field matches if it says `name:value`, so `localhost:8080`
+finds `dial localhost:8080`. That takes plain or quoted text as the value, with at most a `*` at its end. It does not apply to a quoted
+name, or to `message`, `level`, `host` and `service`.
+
+`"name"==value` tests only the field too. The other spellings match **the field or the text** in every line. Inside a field's group they are only text.
+
+| Typed | Field | Or text |
+| --- | --- | --- |
+| `order=88-4123` | `"order"==88-4123` | `"order=88-4123"` |
+| `status>=500` | `status:>=500` | `"status>=500"` |
+| `status >= 500` | `status:>=500` | `status ">=" 500` |
+| `error: disk` | `error:disk` | `"error:" disk` |
+| `app.kubernetes.io/name:cart` | `"app.kubernetes.io/name":cart` | `"app.kubernetes.io/name:cart"` |
+
+### Operators in lower case
+
+`AND`, `OR` and `NOT` are always operators, and so are `&&` and `||` between spaces. In another letter case, the words are operators only:
+
+- in the group of a field other than the message: `level:(error or warn)`;
+- `and` and `or`, between a filter and another filter, a group, quoted text or an expression: `level:error and status:500`;
+- `not`, before a filter and not after a plain word: `not level:info`.
+
+`not` in a common English phrase, such as `could not` or `not found`, is always text. Before anything but a plain word, `!` is
+`NOT`, and `+` is ignored.
+
+### Pasted text
+
+These need no escaping.
+
+| Text | Why it is not syntax |
+| --- | --- |
+| `12:30:01`, `10.0.0.1:8080` | digits are no field's name |
+| `https://example.com/a?b=c`, `mailto:…`, `urn:…`, `jdbc:…`, `C:\Users` | a URL or a Windows path |
+| `fe80::1`, `aa:bb:cc:dd:ee:ff`, `std::vector` | an IPv6 or hardware address, or a double colon |
+| `/api/orders`, `/api/orders/` | an expression ends at its second slash, and that must end the term |
+| `Foo.bar(Foo.java:12)`, `connect(fd, addr)` | a parenthesis that opens inside a word is text, and so is its partner |
+| `--dry-run`, `->`, `-` | only a single `-` before a term negates it |
+| `List<String>` | a comparison needs a number, a duration or an address |
+
+These are syntax, and find the line that they were pasted from as well as the lines that they select. Put them in quotes to find only the text.
+
+| Text | Selects | And finds |
+| --- | --- | --- |
+| `localhost:8080`, `main.go:42` | lines with that field | lines that [lack the field and have the text](#filters-that-may-be-text) |
+| `-5`, `-15ms` | lines without `5` | lines with the negative number, but not with `web-5` |
+| `java -jar`, `-m 644` | lines without `jar` | lines with the term and the plain word before it, as typed, or else the word after it. `kube-proxy` does not have `-proxy` |
+| `404 NOT FOUND` | lines without `FOUND` | the same, in the letter case that was typed |
+| `/api/` | lines with `api` | |
+
+`-"jar"` and `-(jar)` only negate.

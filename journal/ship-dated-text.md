@@ -59,3 +59,28 @@ To read and drop the rest was rejected, since one read could hold both the old s
 
 Restarts inside gzip, which kept a spool small, were then of use only for the last second of a stream that cannot go on anyway. They went, and a packed spool is bounded at 256 MiB. Beyond that, a kill loses up to a second of lines, so the next run says so, and exits 1. Old spools are still read from theirs.
 The witness of a large named pipe went too: such a pipe is taken for the same, and the line that spans the restart is marked.
+
+## Rotation in detail
+
+Ship keeps a checksum of all that it has sent of each file. It takes another file for a copy only if the checksum fits, and either
+the source has gone or been truncated, or the text is *dated*: it has a time with a fraction, or two different times,
+and these are no older than the file, or at least eight. So a banner's date of build does not count.
+Any other file is sent whole, with a notice if it starts with text that was seen before.
+
+| what happens, while ship runs or while it is stopped | what ship does |
+| --- | --- |
+| the log is renamed, or copied and truncated | finishes the old text, then reads the new from its start |
+| a generation is compressed, appended to an archive, or copied and deleted | goes on in the new file |
+| it rotates several times unseen | reads each generation, the oldest first |
+| a copy stays beside its source, as a backup or with logrotate's `copy` | skips it if it is dated, and otherwise sends it after 5 seconds |
+| a generation is shredded | leaves its random bytes unread, unless the file is still there a minute later |
+| the log is written compressed, as `app.log.gz` | once it has changed, treats it as any log |
+| a longer copy is renamed over it, as by rsync, or it loses its last lines | sends what is new |
+| it is a link that moves to each day's file | reads each file whose name differs only in its numbers |
+| its directory is renamed, and another takes its place | says so, follows the old files and the new, and reads what is left unseen in the old one, tar archives included |
+| that other directory is a copy | skips what was copied, if the files kept their times or the lines are dated |
+| it goes away, and comes back within 30 days | goes on where it was |
+| it is deleted or truncated, with no copy | finishes it if it can, and otherwise reports from which byte it is lost |
+
+Such a report makes ship exit 1, unless the file had been read to its end, and was a rotated generation or a log that had rested for 10 minutes and has nothing in its place.
+A deleted log that ship held open to its end is no loss. A truncation with no copy, as by `copytruncate` with `rotate 0`, always may be.

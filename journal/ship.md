@@ -76,3 +76,17 @@ binary would do better, but there is to be one program.
 Quoting JSON strings a word at a time, which halved the cost of unescaping them, changed nothing
 that we could measure: 2.3 to 2.8 CPU-µs a line of plain text against 2.5 to 2.8, on a busy machine.
 It was never committed. Plain text and logfmt remain 10 to 15% over the goal.
+
+## Speed by format
+
+On 8 cores of a quiet 32-core AMD EPYC, with lines of about 250 bytes, at commit 87f1bf5. Each is the median of three runs of
+`GOMAXPROCS=8 go run ./tools/bench --targets ship --shape plain --scale 0.5 --duration 10s`, with the range.
+
+| a file of a million lines | ship's CPU-µs a line | thousand lines/s |
+| --- | --- | --- |
+| JSON | 1.81 (1.73 to 1.98) | 488 (450 to 513) |
+| logfmt | 2.19 (2.12 to 2.38) | 435 (407 to 460) |
+| plain text | 2.38 (2.28 to 2.52) | 381 (355 to 388) |
+
+Following one log at 300 lines a second takes 0.43% of a core (0.41 to 0.55), and at most 31 MB
+(29 to 31). Most of that is pages of the binary.

@@ -114,3 +114,39 @@ With one node of three killed, at 40 jobs a second and with a core each, their p
 | 50% | 1,007, 987 | 1,389, 1,085; but 97.4 and 96.1% complete |
 
 A cold replica does [cost 2 to 3 times as much](../docs/performance.md). Load now leaves a machine [by its usual backlog](balance.md).
+
+## The rules in detail
+
+**A gateway** times an echo from a node 20 times a second. Its *delay* grows when it lacks processors, or its network is slow or lossy, and not with the cost of queries.
+Control judges it slow once its delay has been over four times the other gateways', and 50 ms more, for 3 s. It then fails `/ready`, refuses reads as busy,
+and shows in `status`. Point a load balancer's health check at `/ready`. The terminal, `ship` and the [Go client](../docs/client.md#failover) leave it sooner by themselves, if they have several URLs.
+
+| A slow gateway | |
+| --- | --- |
+| still serves | writes, `/api/v1/probe`, and reads with the header `Shardlight-Last-Resort: true`. The page sends that, and so does a client with no other gateway to try |
+| refuses no read | once 5 echoes in a row have been quick. Nor while it serves over 10 last resorts a second, unless it is cut off from the nodes. It still fails `/ready` |
+| returns | after it has kept up for 3 s, which each relapse doubles, up to a minute. At once if the others become as slow, and in 5 s if control is down |
+| is one of | a third of the gateways at most, or one of two. A lone gateway is never slow |
+
+A gateway that is slow only under load is not judged slow once its clients have left it. A script with one URL should send that header. Give `--distant` to a gateway that is meant to be far from the nodes.
+
+**A node** that is slow, or does not reach its peers, is passed over by searches within a few replies. Control then *quarantines* it, and `status` says so.
+
+| The node | Quarantined after | Its replicas | It returns |
+| --- | --- | --- | --- |
+| is missed by its fellows, which hear each other | 10 s | are repaired as a dead node's are | once it and all other nodes can connect to each other |
+| takes over 2.25 times as long as the median node, and 10 ms more, for most gateways | 40 s, if its shards are healthy, few other nodes are slow, and its replicas can move without leaving a zone | are copied, and then swapped | when it restarts, or after an hour |
+
+At most one node in 20, or one in all, is in each kind of quarantine. If many nodes are cut from their peers together, none is.
+
+### The Go client
+
+It also leaves a gateway that is merely slow. If a request has waited 50 ms, and its gateway's probe is slow too, two other gateways are probed.
+A probe's time includes the delay that the gateway reports to its nodes. If the first takes over four times as long as another, and 50 ms more,
+later requests go to the other. So does a read in its first second, once. A write or a running tail finishes where it is.
+
+| The gateway answers neither the request nor a probe | Then |
+| --- | --- |
+| a read, for a quarter of its timeout (0.25 to 1.25 s) | all other gateways are probed. The read is cancelled, and goes to the first that answers, with its whole timeout |
+| a read, with no other gateway answering | it fails 1 s after its timeout, or 2 s with several gateways, and after 20 s of silence at most |
+| a tail or any other request, for 1.25 s | it goes to the next gateway. With nowhere to go, it fails after 20 s |

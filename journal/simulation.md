@@ -258,3 +258,20 @@ In 2050 the traces were the same and only the digests differed: the swapped mess
 and the trace prints deliveries.
 
 With both fixes on top of ab7d7f5, seeds 0 to 13,999 each ran in two processes, after different seeds. All passed, and each gave one digest.
+
+## The mixes of faults
+
+A seed picks a *weather*, which is its mix of faults.
+
+| weather | seeds | faults | demanded beyond the promises |
+| --- | --- | --- | --- |
+| fair | 1 in 8 | one at a time, on one node | Every write succeeds and every search is complete. A restarted node counts again within 5 s |
+| storm | 4 in 8 | any number, but one emptied, old or damaged disk at a time | Recovery with every saved line, and no operator |
+| disaster | 1 in 8 | any number of emptied or damaged disks and lost nodes | Recovery once an operator accepts the loss. Once that is acknowledged, answers are complete |
+| split | 1 in 8 | a storm, in which the operator gives up two nodes that are cut off with a gateway | The informed side answers partial. What either side saved is kept |
+| rollback | 1 in 8 | a storm with no hurt disk, and then two old disks, a node put back with its memory, or a cut log beside an empty disk | A gateway that has evidence, from its writes, on its disk or in its map, gives no wrong complete answer. After a cut log, none does |
+
+After recovering, a third of the fair and stormy histories get one more trial, of one of two kinds:
+
+- A fault that does not end: a slow disk, a crash loop, two full disks, or a full one beside a restart or a death. The cluster must get around it within a minute.
+- A zone that is cut off link by link, or a pause in the middle of a planned move. Every write and search must succeed throughout.

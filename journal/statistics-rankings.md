@@ -29,10 +29,29 @@ cancel, or where groups far outnumber the partitions. A sum of a field that hard
 
 ## What is left
 
-- Half of ClickHouse's CPU is missed by both percentiles and one `extract`: see [the figures](../docs/stages.md#speed). With a nullable float column and a range in nanoseconds,
+- Half of ClickHouse's CPU is missed by both percentiles and one `extract`: see [the figures](#speed-beside-two-other-stores). With a nullable float column and a range in nanoseconds,
   ClickHouse took three to five times as long for the percentiles, which then seemed to meet the goal. The figures use its quicker table.
 - A percentile by host has a flat profile, at about 50 ms. Finding a rank by halving, with no sort, removed a ninth of it. Sorting its rows straight into cells gained nothing, and was dropped.
 - The slow `extract` spends a fifth of its time in the node's map of buckets, and a fifth spelling messages.
 - `avg` and percentiles by an ID still move every group.
 
 **Tests.** `TestRankingsThatFindTheirGroupsFirst` and `stats_sums_test.go` in `internal/read/search`.
+
+## Speed beside two other stores
+
+The CPU of all members for one query, in ms, on one shard with 3.6 million lines in the range, and that of [two peers](../docs/benchmarks.md) on the same lines. ClickHouse has columns for these fields, and
+the duration as an integer. Each is the median of 3 to 7, with warm caches, on 2 cores of a crowded AMD EPYC where runs differ by up to a half. The goal is half of ClickHouse's CPU.
+
+| query | plain | ClickHouse | VictoriaLogs | container | ClickHouse | VictoriaLogs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `* \| stats p99(duration_ms) by service` | 20 | 26 | 265 | 27 | 30 | 282 |
+| `* \| stats p99(duration_ms) by host \| top 10` | 50 | 46 | 1,080 | 89 | 69 | 1,281 |
+| `level:error \| stats distinct(trace_id)` | 9 | 69 | 44 | 13 | 68 | 54 |
+| `* \| stats distinct(trace_id) by service` | 76 | 317 | 561 | 108 | 326 | 957 |
+| `"moved to state" \| extract /to state (?P<k>\w+)/ \| stats count() by k \| top 20` | 42 | 91 | 133 | 44 | 101 | 135 |
+| `"notice for order" \| extract /order \S+ to (?P<k>.+)$/ \| stats count() by k \| top 20` | 27 | 55 | 62 | 33 | 48 | 73 |
+| `trace_id:* \| stats count() by trace_id \| top 20` | 90 | 349 | 1,137 | 74 | 366 | 1,525 |
+| `trace_id:* \| stats max(duration_ms) by trace_id \| top 20` | 18 | 437 | 2,506 | 27 | 564 | 3,280 |
+| `trace_id:* \| stats sum(duration_ms) by trace_id \| top 20` | 152 | 546 | 2,135 | 116 | 422 | 3,028 |
+
+With 600 shards of 24,000 lines on 8 cores, distinct traces by service take 0.5 s, and a p99 for each of 4,000 hosts 1.1 s.

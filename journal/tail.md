@@ -81,3 +81,56 @@ The first version decoded each new batch and ran the plain matcher. Searching th
 | `88-4123` | 643 to 1,105 | 253 to 396 |
 | `level:error` | 615 to 981 | 288 to 441 |
 | `*` | 1,271 to 1,819 | 1,168 to 1,736 |
+
+## The rules in detail
+
+| Cause of a gap | When |
+| --- | --- |
+| too far behind | the reader is slow, or was away, by over 2 million lines of that shard. A tail that matches none of the excess reads on, unless its query is costly |
+| expired or in repair | lines were deleted before the tail reached them, or the reader was behind by more than the retention. Also, lines arrive that could be a retry of *forgotten* ones that have expired, in a tail that is older than the retention. Or a repair copies [cold lines](../docs/archive.md#cold-lines) from before the tail began |
+| a loss | the shard accepted a loss, or was restored, since the tail last heard from it. From then on, lines that arrive could be *forgotten* ones that were brought back |
+| a late start | the shard could not be reached when the tail began |
+| a change of replicas | the tail had to move to another replica, and cannot tell which lines there it has shown. That replica had been out of touch with the first for over 8 s, was repaired, last started under an earlier release, or over 8,192 matching batches arrived between two of its pulls. In that case, or if a later flood finds over 2,048 batches that no peer had pulled, lines as old as those stay in doubt until the first replica is back |
+| late lines for a shard that is down | they went to [another shard](../docs/replication.md#writing) and could be a retry of *forgotten* ones, or they come later and could be a retry of forgotten ones that went there. The tail asks the shards on which it read those, and one replica of each is enough. There is a gap only if they are a retry, or if no replica that has kept up answers within four tries, or one at the start of a connection |
+
+A tail never repeats a line: where it cannot tell, it announces a gap. Its cursor lists the batches that it showed in the last 8 s,
+the 1,024 before those with the latest timestamps, and 2,048 that are dated ahead. It lists more, up to 8,192 in all, while a shard is down or behind,
+or if they are dated up to 10 minutes ahead. Any others are *forgotten*: the
+cursor has only the span of their timestamps, with up to four separate spans for those dated ahead. A line outside those spans is never taken for a retry.
+It is a [known issue](bug-tail-skips-beside-wrong-clock.md) that lines on time can fall in a span of those dated ahead, and be left out while their shard has no replica to ask.
+A request that is [stored again](batch-index.md) is shown only if it first came before the tail began.
+Like a search, a tail can show a line whose request was never acknowledged.
+
+A gateway polls each shard once for all of its tails that read the same datasets. It does so every 50 to 900 ms: at 600 shards, every
+200 ms for one tail, and every 900 ms for five or more. On a few shards, with 100 tails, it is every 333 ms.
+A tail asks for itself when it connects, falls behind, matches very much or has a costly query. Each such round costs about as much as a search.
+A tail counts as a [stream](credit.md#streams). It holds 256 KiB of the gateway's search memory, and up to
+1 MiB while it catches up. Cancelling it frees that at once.
+
+## Speed of tails, context and fields
+
+These figures are from commit 4ed6b19 or shortly before.
+
+```sh
+go test ./internal/read/explore -run '^$' -bench Endpoints -benchtime 20x
+```
+
+That times 20 requests in turn, through one gateway and 12 nodes that hold 3.6 million generated lines and take no
+others, from 10 s after the last was saved. The table has one run's median and slowest, in milliseconds. The whole cluster
+ran on 4 cores of a 32-core AMD EPYC, which it had to itself while the other cores were busy.
+
+| Request | 12 shards: median | slowest | 600 shards: median | slowest |
+| --- | --- | --- | --- | --- |
+| context, the line alone | 2.5 | 3.6 | 15 | 19 |
+| context, 20 lines on each side | 11 | 15 | 43 | 52 |
+| the same, for one host | 4.4 | 8.1 | 21 | 25 |
+| context, 5,000 on each side | 55 | 66 | 179 | 214 |
+| field names | 1.8 | 6.5 | 15 | 69 |
+| values of `service` | 2.0 | 3.4 | 16 | 21 |
+| values of `host`, of which there are 4,000 | 3.9 | 6.5 | 21 | 32 |
+| values of `trace_id` | 233 | 462 | 439 | 682 |
+| the same, with a prefix | 255 | 290 | 406 | 467 |
+| tail, from a line's acknowledgement to its delivery | 25 | 49 | 99 | 181 |
+
+Listing an ID-like field reads each line's value two or three times. While a shard cannot answer, each round of a tail waits
+for it, for up to 900 ms.

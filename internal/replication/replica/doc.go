@@ -18,6 +18,6 @@
 // confirmation shows A's to be void.
 //
 // A Replica has no goroutine, socket or clock. Its Host supplies those, and
-// calls it one event at a time. docs/replication.md gives the whole protocol,
+// calls it one event at a time. ../PROTOCOL.md gives the whole protocol,
 // and package model checks it.
 package replica

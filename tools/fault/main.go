@@ -1,5 +1,5 @@
 // Fault checks a Shardlight cluster's promises while things fail. It records
-// every request and reply, and then checks the record. docs/guarantees.md is
+// every request and reply, and then checks the record. docs/testing.md is
 // its manual.
 package main
 

@@ -32,7 +32,7 @@ const (
 )
 
 // capped is a cluster whose gateway and nodes run under memoryCap. With -v its
-// tests print the figures of docs/limits.md.
+// tests print what each limit of docs/limits.md costs.
 type capped struct {
 	*clustertest.Cluster
 	http *http.Client

@@ -539,3 +539,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The test of a yield fails when one thread loses its processor](bug-yield-test-counts-one-stall.md)
 - [After a click on the time zone, statistics keep the other zone's times](bug-zone-button-leaves-old-times.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)
+- [A small zone's short outages moved its replicas to the other zones](bug-zone-outages-move-replicas.md)

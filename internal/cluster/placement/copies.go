@@ -218,7 +218,7 @@ func (c *copier) repair() {
 				continue
 			}
 			// A shard that takes no writes waits for nobody.
-			expected := func(n nodeID) bool { return !c.draining(n) && (c.Outage() || !c.avoided(n)) }
+			expected := func(n nodeID) bool { return !c.draining(n) && (c.Outage() || !c.passedOver(n, *s)) }
 			awaited := members == 2 && s.Writable(c.Reports[i]) && slices.ContainsFunc(s.Retired, expected)
 			if waited := c.now - w.graceStart(); awaited && waited < grace {
 				if waited >= c.policy.ReplaceAfter {
@@ -247,7 +247,7 @@ func (c *copier) evacuate() {
 			continue
 		}
 		from := members[at]
-		if !forced && !c.hasSpare(c.Map.Shards[i], from) {
+		if !forced && !c.hasSubstitute(c.Map.Shards[i], from) {
 			continue
 		}
 		if to := c.target(i, from, movesPerNode); to != 0 && to != from {

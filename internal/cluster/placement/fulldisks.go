@@ -26,7 +26,7 @@ func (r *round) deadBesideFull(s shardmap.Shard) nodeID {
 	}
 	report := r.Reports[s.ID][unproven[0]]
 	stuck := report.Failing && report.Epoch < s.Epoch
-	if r.Nodes[unproven[0]].Up && !stuck || !r.hasSpare(s, unproven[0]) {
+	if r.Nodes[unproven[0]].Up && !stuck || len(r.spares(s, unproven[0])) == 0 {
 		return 0
 	}
 	return unproven[0]

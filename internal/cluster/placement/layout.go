@@ -43,7 +43,7 @@ type layout struct {
 type site struct {
 	zone, machine int
 	shards        []int
-	avoided       bool // it is the last resort
+	avoided       bool // it is the last resort, short of a shard's losing a zone
 }
 
 func newLayout(nodes []shardmap.Node, shards int, usable func(nodeID) bool) *layout {
@@ -125,12 +125,21 @@ func (r rank) less(other rank) bool { return slices.Compare(r[:], other[:]) < 0 
 func (l *layout) best(set []nodeID, tieBreak func(nodeID) ties, except ...nodeID) nodeID {
 	var chosen nodeID
 	var top rank
-	for _, n := range l.usable {
+	mayJoin := func(n nodeID) (zoneClashes int, ok bool) {
 		machine, zone := l.clashes(n, set)
-		if machine > 0 || slices.Contains(set, n) || slices.Contains(except, n) {
+		return zone, machine == 0 && !slices.Contains(set, n) && !slices.Contains(except, n)
+	}
+	soundInNewZone := func(n nodeID) bool {
+		zone, ok := mayJoin(n)
+		return ok && zone == 0 && !l.nodes[n].avoided
+	}
+	for _, n := range l.usable {
+		zone, ok := mayJoin(n)
+		if !ok {
 			continue
 		}
-		r := rank{2*count(l.nodes[n].avoided) + count(l.load(n) >= l.maxLoad), zone, l.load(n)}
+		passedOver := l.nodes[n].avoided && (zone > 0 || slices.ContainsFunc(l.usable, soundInNewZone))
+		r := rank{2*count(passedOver) + count(l.load(n) >= l.maxLoad), zone, l.load(n)}
 		if chosen != 0 && slices.Compare(r[:3], top[:3]) > 0 {
 			continue
 		}

@@ -102,9 +102,7 @@ func (w *world) endure() {
 	s := pick(w, w.control.layout.Shards)
 	order := w.rand.Perm(len(s.Members))
 	o := &ordeal{world: w, id: s.ID, a: w.nodes[s.Members[order[0]]-1], b: w.nodes[s.Members[order[1]]-1], ongoing: true}
-	o.spare = slices.ContainsFunc(w.control.layout.Nodes, func(n shardmap.Node) bool {
-		return n.State == shardmap.Active && !w.nodes[n.ID-1].destroyed && !s.IsMember(n.ID)
-	})
+	o.spare = slices.ContainsFunc(w.control.layout.Nodes, o.isSpare)
 	o.keepSending()
 	twoFull := func() { o.twoFull(w.upTo(16*time.Second), !o.spare || w.oneIn(2)) }
 	pick(w, []func(){o.slowForGood, o.crashLoop, o.returnEmpty, twoFull, o.cutZone, o.cutZone, o.pauseDuringMove, o.pauseDuringMove, o.restartBesideFull, o.deadBesideFull})()
@@ -127,6 +125,23 @@ func (o *ordeal) whole() bool { return o.shard().Healthy(o.reports(o.shard())) }
 
 func (o *ordeal) replaced() bool { return o.whole() && !o.shard().IsMember(o.a.id) }
 
+// hasSubstitute reports whether another node could have a's place, and the shard span as many zones.
+func (o *ordeal) hasSubstitute() bool {
+	s, layout := o.shard(), o.control.layout
+	addsZone := func(zone string) bool {
+		return !slices.ContainsFunc(s.Members, func(id shardmap.NodeID) bool { return id != o.a.id && layout.Node(id).Zone == zone })
+	}
+	return slices.ContainsFunc(layout.Nodes, func(n shardmap.Node) bool {
+		return o.isSpare(n) && (addsZone(n.Zone) || !addsZone(layout.Node(o.a.id).Zone))
+	})
+}
+
+func (o *ordeal) isSpare(n shardmap.Node) bool {
+	return n.State == shardmap.Active && !o.nodes[n.ID-1].destroyed && !o.shard().IsMember(n.ID)
+}
+
+func (o *ordeal) kept() bool { return o.whole() && o.shard().IsMember(o.a.id) }
+
 func (o *ordeal) expect(path string, condition func() bool) {
 	o.took(path)
 	if !o.runUntil(healthyWithin, condition) {
@@ -136,15 +151,16 @@ func (o *ordeal) expect(path string, condition func() bool) {
 
 func (o *ordeal) slowForGood() {
 	defer raise(&o.a.crawling)()
-	if !o.spare || o.oneIn(2) {
+	replaceable := o.hasSubstitute()
+	if !replaceable || o.oneIn(2) {
 		o.kill(o.a)
 		o.run(o.upTo(2 * o.plan.policy.ShrinkAfter))
 		o.startNode(o.a)
 	}
-	if o.spare {
+	if replaceable {
 		o.expect("a slow node is replaced", o.replaced)
 	} else {
-		o.expect("a slow node is kept", o.whole)
+		o.expect("a slow node is kept", o.kept)
 	}
 }
 
@@ -154,17 +170,22 @@ func (o *ordeal) crashLoop() {
 		return
 	}
 	var rested time.Duration
-	o.expect("a crash loop is replaced", func() bool {
+	path, crashes, done := "a crash loop is replaced", 0, o.replaced
+	if !o.hasSubstitute() {
+		path, done = "a crash loop is kept for its zone", func() bool { return crashes > 4 && o.kept() }
+	}
+	o.expect(path, func() bool {
 		s := o.shard()
 		switch {
-		case o.now < rested:
+		case o.now < rested, crashes > 4 && !o.hasSubstitute() && o.a.running():
 		case o.a.running() && s.IsMember(o.a.id):
 			o.kill(o.a)
 			rested = o.now + time.Second
+			crashes++
 		case !o.a.running() && !slices.Contains(s.Sources(), o.a.id):
 			o.startNode(o.a)
 		}
-		return o.replaced()
+		return done()
 	})
 }
 

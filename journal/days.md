@@ -90,3 +90,18 @@ All jobs were complete, the 560 answers that were checked were right, and no nod
 - Anything but an ID takes seconds over 14 days, and a cold day can take two. Three fifths of a cold search's CPU is system calls, for reads of about 10 KB.
 - Several broad day-long queries within a second still outgrow the memos. Counting a segment's histogram and values in one visit would need no memo, but slow values would then hold up the histogram. It was not built.
 - One host whose clock is a year ahead makes every segment reach outside the range. Leaving out its lines is 8 to 15% of a long search.
+
+## Release 0.2.0
+
+| work | shape | figure | ratio | goal | verdict | method |
+| --- | --- | --- | --- | --- | --- | --- |
+| a day of words, phrases and filters, cached; 174M lines | plain | medians of 5 to 66 ms; worst 266 | | 200 ms | missed by the worst pasted query, 1.3x | history |
+| the same, cold | plain | worst 786 ms | | 1 s | met | history |
+| a day of other shapes | | only shorter ranges | | 200 or 500 ms | not measured | |
+| 30-minute jobs beside one in five over a day: p99 | plain | 23 ms; median 5.1, against 4.0 alone | | 2x | unknown: alone it was 97 ms, in a disturbed run. 4% of the day's jobs were incomplete | history |
+| a rare ID over 14 days, cold; 183M lines | plain | medians of 58 and 75 ms; worst 118 | | 300 ms | met with small segments | history |
+| starting with those 14 days, one replica | plain | 0.33 s | | 2 s | met with small segments | history |
+| memory while searching them | plain | 559 MB | | 1.5 GB | met with small segments | history |
+
+- **history** is `BenchmarkHistory` in `internal/read/serve`: one replica with no network, 10 jobs of each kind, and no check of the answers. Its 14 days have all 3,024 segments, but 183M lines and not 2.4 billion.
+  Cold means that the files left the page cache. Over 14 days the node kept its own cache of pages, which flatters that figure.

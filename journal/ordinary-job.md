@@ -66,3 +66,16 @@ The collector, with 192 MiB of headroom, takes 1 to 4%.
 | a table of misses for derived items alone, and admission at their second | nothing |
 | adding up a histogram in arrays, and not in a map | 1% of the median job, and nothing of the mean. Not committed |
 | fewer first lines while a node is busy | not built. By estimate, the second rounds take back most of 4% |
+
+## Before these changes
+
+These runs had the method of [the present ones](../docs/performance.md#jobs-a-second), on a somewhat slower host: release 0.2.0 is in brackets there too.
+
+| | plain | container | untidy | goal |
+| --- | --- | --- | --- | --- |
+| p99 at 50 jobs a second, ms | 21 to 23 (25 to 36) | 30 to 34 (48 to 54) | 26 to 37 (38 to 49) | 20, or 35 untidy: **missed**, but for two untidy runs |
+| complete at 1,000 a second, or 750 untidy | 100% (65 to 71) | 69 to 75% (39 to 42) | 41 to 87% (58 to 66) | all: met on plain lines only |
+| complete at 500 with a node dead | 100% (96 to 98) | 80 to 100% (53 to 61) | 78 to 94% (65 to 69) | all: met on plain lines only |
+| the p99 then, ms | 39 to 117 | 442 at best | | 200 |
+| CPU for a job and shard at 200 a second, with the merges after a bulk load, ms | 2.9 to 3.1 (5.3 to 6.0) | 4.1 to 4.3 (9.4 to 9.5) | 5.2 to 7.2 (7.9 to 8.6) | |
+| loading 10.8M lines, s | 24 to 27 (31 to 36) | 48 to 51 (66 to 71) | 113 to 117 (112 to 123) | |

@@ -68,7 +68,21 @@ also had [shared barriers](busy-groups.md), and [early merges and the cache's ne
 - The third had the worse hosts. One took most of a core from its node, which was rightly quarantined, so 29 nodes carried the high rates.
 - In both, [one group at a time](busy-groups.md) set the limit. Its hosts and cold replicas made it slow, and no merge ended there in the third.
 - With compression, one load machine took 500 pages a second, which waited 5 ms outside the gateways.
-- After the fourth's cut, the median job fell from 300 ms to 50 over 20 s. A replica that takes over a shard is cold, which is the likely cause of what is left of the miss.
+- After the fourth's cut, the median job fell from 300 ms to 50 over 20 s. We guessed at cold replicas, but those were about 12% of the CPU. The misses followed two costly substrings, while the cut had set off four times the usual merges.
+
+## The fifth run
+
+It had older processors, and its hosts took over 10% of a core from several nodes. Two builds took turns on the same machines and data, with a restart between them.
+The trial build lets merges wait for idle time, and searches a vocabulary once for each substring.
+
+| | trial | the present build | trial |
+| --- | --- | --- | --- |
+| p99 ms at 50 jobs/s | 89, soon after the load | 85 | 69 |
+| complete at 500 | 67% | 76% | 71% |
+| complete at 350, from a zone's cut on | 79% | 62% | 70% |
+
+So the fourth run's machines were part of its success. The trial seems to help through a cut, and not at 500 a second. Only builds that take turns on one set can be compared.
+The goals for thirty machines do not hold yet, so 600 have not been run.
 
 ## Release 0.2.0, on one core
 

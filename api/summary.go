@@ -96,3 +96,6 @@ const (
 	// Failed means that the replica refused, or that its connection broke.
 	Failed Outcome = "failed"
 )
+
+// MaxTimeout is the longest timeout that a read may ask for.
+const MaxTimeout = time.Hour

@@ -22,7 +22,7 @@ import (
 const (
 	// DefaultTimeout and MaxTimeout bound the timeout parameter.
 	DefaultTimeout = 2 * time.Second
-	MaxTimeout     = time.Hour
+	MaxTimeout     = api.MaxTimeout
 
 	// writeGrace is how long after the deadline a slow reader is cut off.
 	writeGrace = 500 * time.Millisecond

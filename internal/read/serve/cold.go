@@ -9,13 +9,14 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/cold"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // A search that cannot read the archive is refused, since another replica may do better. Once all have refused,
-// or its time is nearly up, it starts over without what failed. Its answer then has the other lines, and is partial.
+// or its time is nearly up, it goes on without what failed. Its answer then has the other lines, and is partial.
 
 var (
 	errSlowArchive = errors.New("it was not read in time")
@@ -43,11 +44,17 @@ func withSize(failure *cold.Error, unread int64, had time.Duration, scan *openSc
 	}
 	needed := time.Duration(1+margin*unread/downloadRate) * time.Second
 	advice := "Ask again, since what was read is kept, and see `shardlight status` if that does not help"
-	if needed > had {
+	if needed > api.MaxTimeout {
+		advice = fmt.Sprintf("Add an ID, or narrow the range: all of that takes about %s, and the longest timeout is %s", api.FormatDuration(needed), api.FormatDuration(api.MaxTimeout))
+	} else if needed > had {
 		advice = "Narrow the range, add an ID, or give a longer timeout: all of that takes about " + api.FormatDuration(needed)
 	}
 	if scan != nil && scan.at.Time != line.MinKey.Time && scan.at.Time != line.MaxKey.Time {
-		advice = "It got as far as " + time.Unix(0, scan.at.Time).UTC().Format(time.RFC3339Nano) + ". " + advice
+		bound, at := "from", time.Unix(0, scan.at.Time)
+		if scan.order == merge.Descending { // A range leaves out its end.
+			bound, at = "to", at.Add(1)
+		}
+		advice = fmt.Sprintf("For the rest, ask with %s=%s. %s", bound, at.UTC().Format(time.RFC3339Nano), advice)
 	}
 	return &cold.Error{Err: fmt.Errorf("%w: the search may need %s of it on this shard. %s", failure.Err, humanize.Bytes(uint64(unread)), advice)}
 }
@@ -63,13 +70,22 @@ func (r *request) slowArchive(now time.Time) error {
 // archiveFailed reports whether the request goes on.
 func (r *request) archiveFailed(failure *cold.Error) bool {
 	s := r.session
+	var scan *openScan
+	if _, scans := r.job.(*scanJob); scans {
+		scan = s.scan
+	}
 	if errors.Is(failure.Err, errSlowArchive) || errors.Is(failure.Err, store.ErrOverBudget) {
-		failure = withSize(failure, s.snapshot.Unread(), r.message.Asking().Budget, s.scan)
+		failure = withSize(failure, s.snapshot.Unread(), r.message.Asking().Budget, scan)
 	} else if !r.message.Asking().LastResort {
 		s.park = false
 		r.finish(refused, &msg.ReadRefused{Reason: failure.Error(), CouldPartly: !errors.Is(failure.Err, cold.ErrOutOfDate)})
 		r.id.conn.FlushNow()
 		return false
+	}
+	s.snapshot.LeaveOut(failure)
+	if scan != nil { // Its job keeps the lines that it has.
+		scan.failed = true
+		return true
 	}
 	if r.job != nil {
 		r.job.Close()
@@ -77,6 +93,5 @@ func (r *request) archiveFailed(failure *cold.Error) bool {
 	r.job = nil
 	s.closeScan()
 	s.releaseTallies()
-	s.snapshot.LeaveOut(failure)
 	return true
 }

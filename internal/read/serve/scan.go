@@ -30,6 +30,8 @@ type openScan struct {
 	// at is the scan's watermark, and end is the key at which it stops.
 	at, end    line.Key
 	holdsMatch bool // the scanner stands on a line that has not been sent
+	// failed is set once the archive has failed the scanner. A new one goes on from the watermark.
+	failed bool
 	// pause is that of the round that is stepping the scanner.
 	pause query.Pause
 	// charged is the scan's part of the server's scanBytes.
@@ -109,6 +111,10 @@ func (j *scanJob) Close() {
 }
 
 func (j *scanJob) Step() (msg.Reply, error) {
+	if old := j.session.scan; old.failed {
+		j.open(old.at)
+		j.session.scan.pause = old.pause
+	}
 	reply, err := j.fill()
 	if s := j.session; s.scan != nil {
 		s.scan.settle(&s.server.scanBytes)

@@ -428,3 +428,13 @@ No test makes a search panic.
 A process that is put back with its memory, incremental backups, the other ingest protocols, etcd's own fsync being slow or failing, torn sectors, and clusters of
 over 30 nodes. After an ingest flood the steady questions cover up to 70 times as many lines as before it, so the check
 of recovery is harsher than "the same load again".
+
+## The second checker, with the new features
+
+It ran 255 scenes over 3.9 million acknowledged lines, on up to 30 nodes, on a machine whose load was 50 to 160. Earlier runs had found [a tail that showed cold lines](bug-tail-shows-cold-lines-after-repair.md)
+and [zones that lost their replicas](bug-zone-outages-move-replicas.md). Its rule on zones was first loosened to excuse the second, which was wrong, and is strict again.
+
+This run missed 2 deadlines in 36,930, and reported two breaches. Each was then traced in its record, and neither was reproduced.
+
+- **A partial answer lacked six lines.** Their batches were on a shard that it listed as missing. The checker goes by where each line was ever seen, and had seen these only in copies that resends made 37 s later.
+- **A tail showed a line that was acknowledged 1.8 s before it began.** That write had been diverted during a cut, and the tail showed the home's copy, once. We infer that this copy arrived late, by TCP's retries. No log shows when it was stored.

@@ -100,6 +100,10 @@ cursor has only the span of their timestamps, with up to four separate spans for
 It is a [known issue](bug-tail-skips-beside-wrong-clock.md) that lines on time can fall in a span of those dated ahead, and be left out while their shard has no replica to ask.
 A request that is [stored again](batch-index.md) is shown only if it first came before the tail began.
 Like a search, a tail can show a line whose request was never acknowledged.
+It can also show one that was acknowledged shortly before it began, if the write was diverted, and its copy on the other shard is saved only afterwards.
+A check of clients' histories saw such a copy once, 2.3 s after the acknowledgement and 2.5 s after a gateway's cut had healed. That looked like
+[cold lines after a repair](bug-tail-shows-cold-lines-after-repair.md), but the IDs were those of a fresh retry. To leave the copy out by its arrival would be wrong,
+as it may be the only one of a slow write, which the tail owes. `TestTailBeginsBetweenTwoCopiesOfABatch` keeps the cases.
 
 A gateway polls each shard once for all of its tails that read the same datasets. It does so every 50 to 900 ms: at 600 shards, every
 200 ms for one tail, and every 900 ms for five or more. On a few shards, with 100 tails, it is every 333 ms.

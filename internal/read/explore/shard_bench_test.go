@@ -61,20 +61,23 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	}
 	s.checkPlainly(b)
 	jobs := s.timedJobs()
+	runBeside := s.warmBeside(b, len(jobs))
 	runtime.GC()
 	defer profile(b, shape)()
 	var spent []time.Duration
+	var besideCPU time.Duration
 	var secondRounds int
 	byKind := map[string]time.Duration{}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	s.sentBytes = 0
-	for last := cpuTime(); b.Loop(); {
+	for b.Loop() {
 		job := jobs[len(spent)%len(jobs)]
 		for _, batch := range job.arrivals {
 			s.append(b, batch)
-			last = cpuTime()
 		}
+		besideCPU += runBeside()
+		last := cpuTime()
 		if s.run(b, job) {
 			secondRounds++
 		}
@@ -83,7 +86,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 			b.Logf("%v: %.200s", now-last, job.text)
 		}
 		byKind[job.kind] += now - last
-		spent, last = append(spent, now-last), now
+		spent = append(spent, now-last)
 	}
 	runtime.ReadMemStats(&after)
 	var total time.Duration
@@ -97,6 +100,9 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 		b.ReportMetric(share.Seconds()*1e6/n, "µs-"+kind)
 	}
 	b.ReportMetric(total.Seconds()*1000/n, "CPU-ms")
+	if *shardBeside > 0 {
+		b.ReportMetric(besideCPU.Seconds()*1000/n/float64(*shardBeside), "beside-CPU-ms")
+	}
 	b.ReportMetric(spent[len(spent)/2].Seconds()*1000, "p50-CPU-ms")
 	b.ReportMetric(spent[len(spent)*99/100].Seconds()*1000, "p99-CPU-ms")
 	b.ReportMetric(spent[len(spent)*999/1000].Seconds()*1000, "p99.9-CPU-ms")
@@ -123,11 +129,15 @@ func newShardJob(text string, end time.Time) shardJob {
 	return shardJob{text: text, plan: syntax.MustEncode(text), from: end.Add(-jobRange).UnixNano(), to: end.UnixNano()}
 }
 
-func (s *benchShard) drawJobs(seed uint64, n int) (jobs []shardJob) {
+func (s *benchShard) drawJobs(seed uint64, n int) []shardJob {
+	return s.drawJobsApart(seed, n, *shardApart)
+}
+
+func (s *benchShard) drawJobsApart(seed uint64, n int, apart time.Duration) (jobs []shardJob) {
 	queries, kinds := s.lines.Queries(seed), slices.DeleteFunc([]string{*shardKind}, func(kind string) bool { return kind == "" })
 	for i := range n {
 		drawn := queries.Next(shardEnd.Add(-jobRange), shardEnd, kinds...)
-		job := newShardJob(drawn.Filter.String(), shardEnd.Add(-time.Duration(n-i)**shardApart))
+		job := newShardJob(drawn.Filter.String(), shardEnd.Add(-time.Duration(n-i)*apart))
 		job.kind = drawn.Kind
 		jobs = append(jobs, job)
 	}

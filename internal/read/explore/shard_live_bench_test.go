@@ -13,12 +13,15 @@ var shardLive = flag.Int("shard-live", 0, "draw so many different jobs, and let 
 
 // storeDir returns the directory of the store to open. Lines arrive only in a copy of a store that an earlier run has built.
 func (s *benchShard) storeDir(b *testing.B) string {
-	built := filepath.Join(s.dir, "store")
 	if *shardLive == 0 {
-		return built
+		return filepath.Join(s.dir, "store")
 	}
+	return s.copyOfStore(b)
+}
+
+func (s *benchShard) copyOfStore(b *testing.B) string {
 	copied := filepath.Join(b.TempDir(), "store")
-	must(b, os.CopyFS(copied, os.DirFS(built)))
+	must(b, os.CopyFS(copied, os.DirFS(filepath.Join(s.dir, "store"))))
 	return copied
 }
 

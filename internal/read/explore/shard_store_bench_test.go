@@ -38,6 +38,8 @@ type benchShard struct {
 	store   *store.Store
 	conn    wire.FakeConn
 	replies chan msg.Reply
+	// beside is the node's other replica, or nil.
+	beside *store.Store
 	// encoded has the last reply as it would be sent, and sentBytes is the size of them all.
 	encoded   []byte
 	sentBytes int
@@ -67,6 +69,7 @@ func openShard(b *testing.B, shape gen.Shape) *benchShard {
 		must(b, s.store.Close())
 		shared.Close()
 	})
+	s.openBeside(b, shared)
 	return s
 }
 

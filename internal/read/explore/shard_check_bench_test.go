@@ -146,7 +146,7 @@ func (s *benchShard) countPlainly(texts []string, from, to time.Time) []plainAns
 		answers[i].Counts, queries[i] = map[plainCell]uint64{}, syntax.MustParse(text)
 	}
 	first, end := shardEnd.Add(-jobRange).UnixNano(), shardEnd.UnixNano()
-	for batch := range s.lines.Batches(from, to) {
+	for batch := range s.generated(from, to) {
 		for k := range batch.Records {
 			r := &batch.Records[k]
 			for i, q := range queries {

@@ -51,12 +51,10 @@ type benchShard struct {
 }
 
 func openShard(b *testing.B, shape gen.Shape) *benchShard {
-	lines, err := gen.Shard(shape)
-	if err != nil {
-		b.Skip(err)
-	}
-	s := &benchShard{dir: filepath.Join(cmp.Or(*shardDir, b.TempDir()), string(shape)), lines: lines, replies: make(chan msg.Reply, 1)}
+	lines, name := spreadLines(b, shape)
+	s := &benchShard{dir: filepath.Join(cmp.Or(*shardDir, b.TempDir()), name), lines: lines, replies: make(chan msg.Reply, 1)}
 	shared := store.NewShared(store.SharedConfig{Manual: true, CacheBytes: *shardCache << 20})
+	var err error
 	s.store, err = shared.Open(s.storeDir(b), nil)
 	must(b, err)
 	if s.store.End() == 0 {
@@ -86,11 +84,8 @@ func (s *benchShard) fill(b *testing.B) {
 func (s *benchShard) batches(from, to time.Time) iter.Seq[line.Batch] {
 	byTime := func(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }
 	return func(yield func(line.Batch) bool) {
-		for generated := range s.lines.Batches(from, to) {
+		for generated := range s.generated(from, to) {
 			records := generated.Records
-			if len(records) == 0 {
-				continue
-			}
 			batch := line.Batch{Lines: uint32(len(records)), Arrival: shardEnd.UnixNano(), Payload: segment.EncodeBatch(records)}
 			batch.MinTime, batch.MaxTime = slices.MinFunc(records, byTime).Time, slices.MaxFunc(records, byTime).Time
 			if !yield(batch) {

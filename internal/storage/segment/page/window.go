@@ -1,7 +1,6 @@
 package page
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
 	"sync"
@@ -180,13 +179,9 @@ func (f *File) read(room []byte, first int64) []byte {
 	if err := codec.ReadFull(f.Reader, room, first*Size); err != nil {
 		Fail(err)
 	}
-	pages := len(room) / Size
-	for i := range pages {
-		page := room[i*Size:][:Size]
-		if checksum(first+int64(i), page[:Payload]) != binary.LittleEndian.Uint32(page[Payload:]) {
-			Fail(codec.Corrupt(fmt.Sprintf("wrong checksum at offset %d", (first+int64(i))*Size)))
-		}
-		copy(room[i*Payload:], page[:Payload])
+	pages := closeUp(room, first)
+	if pages < len(room)/Size {
+		Fail(codec.Corrupt(fmt.Sprintf("wrong checksum at offset %d", (first+int64(pages))*Size)))
 	}
 	return room[:pages*Payload]
 }

@@ -19,10 +19,20 @@ func (s *benchShard) storeDir(b *testing.B) string {
 	return s.copyOfStore(b)
 }
 
+// copyOfStore links the segments, which never change, where it can.
 func (s *benchShard) copyOfStore(b *testing.B) string {
-	copied := filepath.Join(b.TempDir(), "store")
-	must(b, os.CopyFS(copied, os.DirFS(filepath.Join(s.dir, "store"))))
-	return copied
+	paths, err := filepath.Glob(filepath.Join(s.dir, "store", "*"))
+	must(b, err)
+	dir := b.TempDir()
+	for _, path := range paths {
+		copied := filepath.Join(dir, filepath.Base(path))
+		if filepath.Ext(path) != ".seg" || os.Link(path, copied) != nil {
+			data, err := os.ReadFile(path)
+			must(b, err)
+			must(b, os.WriteFile(copied, data, 0o600))
+		}
+	}
+	return dir
 }
 
 // timedJobs returns the jobs to measure.

@@ -48,6 +48,8 @@ const (
 	Late
 	// VeryLate is for one that takes as long as it saves in some tens of uses.
 	VeryLate
+	// AtOnce is for a small item that a miss has to make anyway, at great cost.
+	AtOnce
 	// Never is for a miss that should not count.
 	Never
 	// soonIfRoom is Soon until the cache is full, and then Late. It is for the chunk around
@@ -224,7 +226,7 @@ func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found 
 		}
 		return found, false
 	}
-	return nil, when != Never && bytes <= s.room/4 && s.noteMiss(hash, bytes, when, now)
+	return nil, when != Never && bytes <= s.room/4 && (when == AtOnce || s.noteMiss(hash, bytes, when, now))
 }
 
 // missOf returns the place for an item's misses. Those that must be remembered for long have places of their own.

@@ -132,6 +132,8 @@ const (
 	RowIntervals
 	// RowStreams is each row's stream.
 	RowStreams
+	// PieceWords is the words of the vocabulary that may have a piece, by that piece.
+	PieceWords
 )
 
 // Derived returns something that is worked out from the file, and that nobody may change. ok is

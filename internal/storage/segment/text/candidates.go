@@ -63,7 +63,8 @@ type source struct {
 	// postings and exact are for a whole word.
 	postings Postings
 	exact    bool
-	// chunks are for a piece that need not start its word.
+	// A piece that need not start its word has either the words that may have it, or the chunks in which those lie.
+	words  []foundWord
 	chunks []run
 	// partial says that the source may leave out strings that match. It serves to make others sure.
 	partial bool
@@ -87,14 +88,7 @@ func (c *Cursor) sourceOf(t *wantedTerm) source {
 			s.cost += c.chunksStarting(hexMark+t.Word) * costOfPrefixChunk / cost(1+min(t.Digits, 2))
 		}
 	default:
-		perChunk := costOfPieceChunk
-		if len(t.Word) < tellingPieceBytes {
-			perChunk = costOfShortPieceChunk
-		}
-		s.chunks = c.chunksFor(t.Term)
-		for _, r := range s.chunks {
-			s.cost += costOfRead + cost(r.to-r.from)*perChunk
-		}
+		return c.pieceSource(t)
 	}
 	return s
 }
@@ -216,11 +210,11 @@ func (r *termReader) read(s source, found Candidates) {
 	case s.term == nil:
 		s.addTo(found.Set)
 	case s.term.Whole():
-		r.addWord(len(s.term.Word), s.postings, s.exact)
+		r.addWord(foundWord{s.postings, len(s.term.Word), s.exact})
 	case s.term.Starts:
 		r.addPrefix(s.term.Term)
 	default:
-		r.addPiece(s.term.Term, s.chunks)
+		r.eachWordOf(s, r.addWord)
 	}
 	if s.term != nil && (s.term.NoMoreDigits || s.term.phrase.NoMoreDigits) {
 		r.AddTo(found.Set, r.lookup(selectorsKey))
@@ -228,19 +222,19 @@ func (r *termReader) read(s source, found Candidates) {
 	found.Set.Or(found.Sure)
 }
 
-// addWord adds the strings of a word of some size. exact says that it surely fits the term.
-func (r *termReader) addWord(size int, p Postings, exact bool) {
-	if r.search.oneTerm && exact {
-		r.AddTo(r.found.Sure, p)
+// addWord adds the strings of a word.
+func (r *termReader) addWord(w foundWord) {
+	if r.search.oneTerm && w.exact {
+		r.AddTo(r.found.Sure, w.postings)
 		return
 	}
-	r.eachList(p, func(c context, list Postings) {
+	r.eachList(w.postings, func(c context, list Postings) {
 		switch {
 		case c == nil:
 			r.eachRun(list, r.found.Set, nil)
-		case c.before()+size > len(c.text()):
+		case c.before()+w.size > len(c.text()):
 			page.Fail(codec.Unreadable("a word's contexts"))
-		case !r.term.allows(c, size):
+		case !r.term.allows(c, w.size):
 		case r.proves(c):
 			r.eachRun(list, r.found.Sure, nil)
 		default:
@@ -256,9 +250,16 @@ func (r *termReader) proves(c context) bool {
 	return r.prover.proves(c)
 }
 
-// addKey adds the strings of a key that has some piece. In a word beyond ASCII, the piece may end inside a character.
-func (r *termReader) addKey(key string, p Postings) {
-	r.addWord(len(strings.TrimPrefix(key, hexMark)), p, query.IsASCII(key) && !isShortenedKey(key))
+// foundWord is a word of the vocabulary that may fit a term. exact says that it surely does.
+type foundWord struct {
+	postings Postings
+	size     int
+	exact    bool
+}
+
+// wordOf takes a key that has some piece. In a word beyond ASCII, the piece may end inside a character.
+func wordOf(key string, p Postings) foundWord {
+	return foundWord{p, len(strings.TrimPrefix(key, hexMark)), query.IsASCII(key) && !isShortenedKey(key)}
 }
 
 // addPrefix adds the strings that may have a word that starts with the term.
@@ -274,7 +275,7 @@ func (r *termReader) addPrefix(t query.Term) {
 				return false
 			}
 			if isShortenedKey(key) || t.AllowsAfter(key[len(start):]) {
-				r.addKey(key, p)
+				r.addWord(wordOf(key, p))
 			}
 			return true
 		})

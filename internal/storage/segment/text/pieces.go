@@ -35,31 +35,59 @@ func (c *Cursor) chunksFor(t query.Term) []run {
 	return c.chunksWith(needleOf(t), max(0, c.starts.Search(sortKey(from))-1))
 }
 
-// addPiece adds the strings that may have a word with a term that need not start it.
-func (r *termReader) addPiece(t query.Term, chunks []run) {
-	add := func(key string, p Postings) bool {
-		switch {
-		case isShortenedKey(key):
-			r.addKey(key, p)
-		case strings.HasSuffix(key, t.Word) || !t.Ends && strings.Contains(key, t.Word):
-			r.addKey(key, p)
+// pieceSource is sourceOf for a term that need not start its word.
+func (c *Cursor) pieceSource(t *wantedTerm) source {
+	s := source{term: t}
+	if words, ok := c.cachedWordsWith(t.Term, nil, page.Never); ok {
+		s.words, s.cost = words, cost(len(words))*costOfRead
+		return s
+	}
+	perChunk := costOfPieceChunk
+	if len(t.Word) < tellingPieceBytes {
+		perChunk = costOfShortPieceChunk
+	}
+	s.chunks = c.chunksFor(t.Term)
+	for _, r := range s.chunks {
+		s.cost += costOfRead + cost(r.to-r.from)*perChunk
+	}
+	return s
+}
+
+// eachWordOf calls visit with each word of a pieceSource.
+func (c *Cursor) eachWordOf(s source, visit func(foundWord)) {
+	if s.chunks != nil && s.cost >= minCachedCost {
+		if words, ok := c.cachedWordsWith(s.term.Term, s.chunks, page.AtOnce); ok {
+			s.words, s.chunks = words, nil
 		}
+	}
+	for _, w := range s.words {
+		visit(w)
+	}
+	c.eachWordWith(s.term.Term, s.chunks, func(w foundWord) bool {
+		visit(w)
 		return true
+	})
+}
+
+// eachWordWith calls visit with each word of some chunks that may have a piece, until it returns false.
+func (c *Cursor) eachWordWith(t query.Term, chunks []run, visit func(foundWord) bool) {
+	test := func(key string, p Postings) bool {
+		mayHave := isShortenedKey(key) || strings.HasSuffix(key, t.Word) || !t.Ends && strings.Contains(key, t.Word)
+		return !mayHave || visit(wordOf(key, p))
 	}
 	speller, needle := spellers.Get().(*chunkSpeller), needleOf(t)
 	defer spellers.Put(speller)
-	r.eachChunk(chunks, func(chunk []byte) {
+	c.eachChunk(chunks, func(chunk []byte) bool {
 		keys, ok := speller.spell(chunk)
-		if !ok || find.Index(keys, needle) >= 0 || bytes.IndexByte(keys, hashMark[0]) >= 0 {
-			r.walkChunk(chunk, hexMark, add)
-		}
+		mayHave := !ok || find.Index(keys, needle) >= 0 || bytes.IndexByte(keys, hashMark[0]) >= 0
+		return !mayHave || c.walkChunk(chunk, hexMark, test)
 	})
 }
 
 func isShortenedKey(key string) bool { return len(key) == keptBytes+4 && key[keptBytes] == hashMark[0] }
 
-// eachChunk calls visit with each chunk of some runs.
-func (c *Cursor) eachChunk(runs []run, visit func(chunk []byte)) {
+// eachChunk calls visit with each chunk of some runs, until it returns false.
+func (c *Cursor) eachChunk(runs []run, visit func(chunk []byte) bool) {
 	// Some chunks are read at once, which takes fewer system calls than the window's own guesses.
 	const bytesAtOnce, prefetchedBytes = 48 << 10, 2 * page.Payload
 	var offsets packed.Values
@@ -81,7 +109,9 @@ func (c *Cursor) eachChunk(runs []run, visit func(chunk []byte)) {
 		for chunk := r.from; chunk < r.to; chunk++ {
 			end := offsetOf(chunk + 1)
 			c.file.Meter.Spend(int(end - start))
-			visit(c.chunks.At(start, int(end-start)))
+			if !visit(c.chunks.At(start, int(end-start))) {
+				return
+			}
 			start = end
 		}
 	}
@@ -147,29 +177,59 @@ var headMasks = func() (masks [17][2]uint64) {
 }()
 
 // Fitting returns the strings, from <= number < to, that fit a term, with the numbers counted from from.
-// Each must be one ASCII word. It asks the index or reads them all, whichever is less work.
+// Each must be one ASCII word, which IndexWord listed. It asks the index or reads them all, whichever is less work.
 func (c *Cursor) Fitting(from, to int, t query.Term, sets *rowset.Arena) rowset.Set {
+	// A cached list of fewWords is searched before the index has been weighed. A longer one is dear to make and to keep,
+	// so the index may take costOfListedWord for each, which is several times what a search of the list does.
+	const fewWords, costOfListedWord = 16 << 10, 12
 	fitting := sets.New(to - from)
+	if to-from <= fewWords && c.fitByList(from, to, t, fitting) {
+		return fitting
+	}
 	add := func(number int) { fitting.Add(number - from) }
-	if words := c.CachedList(from, to, page.Soon); words != nil {
+	switch s := c.sourceOf(&wantedTerm{Term: t}); {
+	case to-from > fewWords && s.cost > cost(to-from)*costOfListedWord && c.fitByList(from, to, t, fitting):
+	case s.cost > cost(to-from)*costOfBlock/blockStrings:
+		c.readFitting(from, to, t, add)
+	case t.Starts:
+		c.fitStart(from, to, s, sets, add)
+	default:
+		c.fitPiece(from, to, s, add)
+	}
+	return fitting
+}
+
+// fitByList is Fitting, if the strings are cached. It reports whether they are.
+func (c *Cursor) fitByList(from, to int, t query.Term, fitting rowset.Set) bool {
+	words := c.CachedList(from, to, page.Soon)
+	if words != nil {
 		c.file.Meter.Spend(len(words.Text) / 32)
 		findFitting(words, t, fitting.Add)
-		return fitting
 	}
-	s := c.sourceOf(&wantedTerm{Term: t})
-	if s.cost > cost(to-from)*costOfBlock/blockStrings {
-		c.readFitting(from, to, t, add)
-		return fitting
-	}
+	return words != nil
+}
+
+func (c *Cursor) fitStart(from, to int, s source, sets *rowset.Arena, visit func(number int)) {
 	defer sets.Release(sets.Mark())
 	found, r := Candidates{Set: sets.New(c.store.Len), Sure: sets.New(c.store.Len)}, termReader{Cursor: c, search: &Search{oneTerm: true}}
 	r.read(s, found)
 	for number := found.Set.Next(from, to); number < to; number = found.Set.Next(number+1, to) {
-		if found.Sure.Has(number) || fits(t, []byte(c.Get(number))) {
-			add(number)
+		if found.Sure.Has(number) || fits(s.term.Term, []byte(c.Get(number))) {
+			visit(number)
 		}
 	}
-	return fitting
+}
+
+func (c *Cursor) fitPiece(from, to int, s source, visit func(number int)) {
+	c.eachWordOf(s, func(w foundWord) {
+		c.Runs(w.postings, func(first, end int) {
+			for number := max(first, from); number < min(end, to); number++ {
+				if w.exact || fits(s.term.Term, []byte(c.Get(number))) {
+					visit(number)
+				}
+			}
+		})
+	})
 }
 
 // CachedList returns the strings with from <= number < to, which are the words that slots refer to, or nil if the cache lacks them.
@@ -181,7 +241,12 @@ func (c *Cursor) CachedList(from, to int, when page.When) *intern.List {
 
 // list returns the strings with from <= number < to, and their memory.
 func (c *Cursor) list(from, to int) (_ *intern.List, bytes int) {
-	list := &intern.List{Ends: make([]uint32, 0, to-from)}
+	// A list that grew step by step would leave four times its size in garbage.
+	const sampleEvery = 1024
+	for number := from + sampleEvery/2; number < to; number += sampleEvery {
+		bytes += min(len(c.Get(number)), maxSpelledBytes) * sampleEvery
+	}
+	list := &intern.List{Text: make([]byte, 0, bytes+bytes/8), Ends: make([]uint32, 0, to-from)}
 	for number := from; number < to; number++ {
 		list.Append(c.Get(number))
 	}

@@ -27,10 +27,10 @@ type wordFilters struct {
 	// large has the filters of each column that has had minFilteredBytes, and largeBits the bits of those columns.
 	largeBits uint64
 	large     [maxColumns]*laneFilters
-	// seenBytes is the table's text at the last search, and idle is how many more searches will add nothing.
-	seenBytes, idle int
-	scanner         lex.Scanner
-	scratch         []byte
+	// searches counts the leaves that the filters could have served.
+	searches int
+	scanner  lex.Scanner
+	scratch  []byte
 }
 
 // laneFilters has a Bloom filter of the words in each lane of a column's entries.
@@ -151,14 +151,8 @@ func (w *wordFilters) keepHaving(column int, terms []query.Term, wanted rowset.S
 // isWorthExtending notes a search. Where searches are too few to keep up with the table's
 // growth, as on a replica that gets only hedges, the filters would cost each of them more than they save.
 func (w *wordFilters) isWorthExtending(textBytes int) bool {
-	// That many cover the terms of one query.
-	const idleSearches = 6
-	if textBytes > w.seenBytes+8*bytesPerSearch {
-		w.idle = idleSearches
-	}
-	w.seenBytes = max(w.seenBytes, textBytes)
-	w.idle = max(w.idle-1, 0)
-	return w.idle == 0
+	w.searches++
+	return w.searches*bytesPerSearch >= textBytes
 }
 
 // extend adds about so many bytes of a column's entries to the filters, and returns how many are left over.

@@ -25,8 +25,7 @@ type Pause func() error
 // returned or noted. Whoever owns the Meter must defer Catch.
 type Meter struct {
 	Pause Pause
-	// spent is the work since the last pause, and earlier all before that.
-	spent, earlier int
+	spent int
 }
 
 type abandoned struct{ error }
@@ -41,16 +40,8 @@ func (m *Meter) Spend(work int) {
 	}
 }
 
-// Spent returns all the work that has been counted.
-func (m *Meter) Spent() int {
-	if m == nil {
-		return 0
-	}
-	return m.earlier + m.spent
-}
-
 func (m *Meter) pause() {
-	m.spent, m.earlier = 0, m.Spent()
+	m.spent = 0
 	if m.Pause == nil {
 		return
 	}

@@ -57,7 +57,7 @@ func (n *newSegment) readBack(r recipe, pause query.Pause) error {
 	if err != nil {
 		return err
 	}
-	written, err := segment.Open(n.handle, size)
+	written, err := segment.Open(&pacedReader{ReaderAt: n.handle, pace: func(int) error { return pause() }}, size)
 	if err == nil {
 		err = written.Verify()
 	}

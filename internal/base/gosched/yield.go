@@ -13,8 +13,8 @@ var spareBells sync.Pool
 const (
 	// Work that has yielded within busyFor is taken to be still running.
 	busyFor = 2 * time.Millisecond
-	// maxGiveWay leaves work that can wait about a fifth of a processor.
-	maxGiveWay = 4 * time.Millisecond
+	// UsualGiveWay leaves work that can wait about a fifth of a processor.
+	UsualGiveWay = 4 * time.Millisecond
 )
 
 var (
@@ -31,12 +31,15 @@ func Yield() {
 }
 
 // GiveWay is Yield for work that can wait. It lets those who call Yield have several turns to its one.
-func GiveWay() {
+func GiveWay() { GiveWayFor(UsualGiveWay) }
+
+// GiveWayFor is GiveWay, and lets them go on for up to so long.
+func GiveWayFor(most time.Duration) {
 	const maxTurns = 1000 // A simulation's clock stands still.
 	start := time.Since(epoch)
 	for range maxTurns {
 		awaitOthers()
-		if time.Since(epoch) >= min(time.Duration(busyUntil.Load()), start+maxGiveWay) {
+		if time.Since(epoch) >= min(time.Duration(busyUntil.Load()), start+most) {
 			return
 		}
 	}

@@ -14,7 +14,7 @@ func (h *Shared) InBackground(ctx context.Context, work func(query.Pause) error)
 		return ctx.Err()
 	}
 	defer func() { <-h.mergeSlots }()
-	giveWay := h.newPause(false)
+	giveWay := h.newPause()
 	return work(func() error {
 		giveWay()
 		return ctx.Err()

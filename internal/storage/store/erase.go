@@ -245,7 +245,7 @@ func (s *Store) rewriteBlanked(old *file) error {
 // and goes on only after the searches that are running have had their turns.
 func (h *Shared) newErasePause() func() {
 	const workFor, restFactor, longestRest = time.Millisecond, 3, 100 * time.Millisecond
-	rested, giveWay := time.Now(), h.newPause(false)
+	rested, giveWay := time.Now(), h.newPause()
 	return func() {
 		worked := time.Since(rested)
 		if h.manual || worked < workFor {

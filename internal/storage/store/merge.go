@@ -156,7 +156,7 @@ func (s *Store) replaceRun(run []*file, r recipe) (worked bool, err error) {
 	if isFull(space) {
 		return false, nil // the next seal asks again
 	}
-	merged, err := s.writeSegment(s.shared.newPause(false), r)
+	merged, err := s.writeSegment(s.shared.newPause(), r)
 	if isDamage(err) {
 		// The error does not say which file it is about.
 		for _, f := range run {

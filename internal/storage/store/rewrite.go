@@ -61,7 +61,7 @@ func (r *rewrite) pieceLines() int64 {
 // writePiece writes the batches that are left, or as many as fit in a
 // segment. The caller holds a snapshot that has the old segment.
 func (r *rewrite) writePiece() error {
-	s, pause := r.store, r.store.shared.newPause(false)
+	s, pause := r.store, r.store.shared.newPause()
 	if r.pause != nil {
 		pause = r.pause
 	}

@@ -58,6 +58,8 @@ type Shared struct {
 	cache      *segment.Cache // or nil
 	checkState func(state []byte) error
 	warmer     warmer
+	// mergePatience is for all work but seals.
+	sealPatience, mergePatience patience
 
 	sealSlots, mergeSlots chan struct{}
 	done                  chan struct{}
@@ -86,6 +88,7 @@ func NewShared(c SharedConfig) *Shared {
 		metrics:    newMetrics(),
 	}
 	h.checkState, h.warmer.bytesLeft = c.CheckState, c.WarmBytes
+	h.sealPatience.lasts, h.mergePatience.lasts = sealPatience, mergePatience
 	if h.checkState == nil {
 		h.checkState = func([]byte) error { return nil }
 	}
@@ -139,14 +142,20 @@ func (h *Shared) sleep(d time.Duration) error {
 // newPause returns what long work calls to let searches and writes go first. It yields, as Go looks
 // at the sockets only every 10 ms while every processor has work. While tables queue to be sealed,
 // senders are held back, so it yields only if the node is being searched.
-func (h *Shared) newPause(urgent bool) func() {
+func (h *Shared) newPause() func() { return h.newPauseWith(&h.mergePatience, false) }
+
+func (h *Shared) newPauseWith(p *patience, urgent bool) func() {
 	const workFor = time.Millisecond
 	rested := time.Now()
 	return func() {
 		if h.manual || time.Since(rested) < workFor {
 			return
 		}
-		if h.searched.recent() || !urgent && !h.behind.recent() {
+		wait := p.nextWait(time.Now())
+		switch {
+		case !urgent && !h.behind.recent():
+			gosched.GiveWayFor(wait)
+		case h.searched.recent():
 			gosched.GiveWay()
 		}
 		rested = time.Now()
@@ -155,7 +164,7 @@ func (h *Shared) newPause(urgent bool) func() {
 
 // newSealPause is newPause for work on a table.
 func (h *Shared) newSealPause(urgent bool) func() {
-	pause := h.newPause(urgent)
+	pause := h.newPauseWith(&h.sealPatience, urgent)
 	return func() {
 		h.sealed.Store(new(time.Now()))
 		pause()

@@ -34,6 +34,8 @@ type unevenScene struct {
 	change func(m *model, group []*modelNode) float64
 	// measured takes the round trips and the cost of a moved search from journal/busy-groups.md.
 	measured bool
+	// third, unless it is 0, is given to model.overlap.
+	third int
 }
 
 // Searches are counted from unevenStart, which is also when the machines change.
@@ -77,6 +79,9 @@ type unevenResult struct {
 func (c unevenScene) run(seed uint64) *unevenResult {
 	const cost = 2 * time.Millisecond
 	m := newModel(c.nodes, c.gateways, seed)
+	if c.third > 0 {
+		m.overlap(c.third)
+	}
 	m.coldCost = 1
 	spread := searchSpread
 	if c.measured {

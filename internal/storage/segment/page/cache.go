@@ -53,7 +53,7 @@ const (
 	// Never is for a miss that should not count.
 	Never
 	// soonIfRoom is Soon until the cache is full, and then Late. It is for the chunk around
-	// one of a line's scattered parts, which seldom comes back before it has been displaced.
+	// one of a line's or a vocabulary's scattered parts, which seldom comes back before it has been displaced.
 	soonIfRoom
 )
 

@@ -15,7 +15,7 @@ func (i *item) standing(now uint64) uint64 {
 
 // whenToCache says how soon a read of the pages from first to last earns their chunk a place.
 func (w *Window) whenToCache(first, last int64) When {
-	const fewPages = 2
+	const fewPages = chunkPages / 2
 	if last-first < fewPages && !w.Scanning {
 		return soonIfRoom
 	}

@@ -46,7 +46,7 @@ func (s *benchShard) checkPlainly(b *testing.B) {
 	for _, kind := range gen.QueryKinds() {
 		texts = append(texts, queries.OfKind(kind, shardEnd.Add(-jobRange), shardEnd).Filter.String())
 	}
-	answers := s.plainAnswers(b, texts)
+	answers := s.plainAnswers(b, slices.Compact(slices.Sorted(slices.Values(texts))))
 	for _, text := range slices.Repeat(texts, 2) {
 		job := newShardJob(text, shardEnd)
 		job.spelled = true

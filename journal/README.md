@@ -64,6 +64,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Admit by cost](admit-by-cost.md)
 - [Dividing a shard's searches among uneven machines](balance.md)
 - [Why jobs were refused beside idle machines](busy-groups.md)
+- [What a lost zone and a hedge cost](cold-replicas.md)
 - [Warm a restarted node by reading in order](warming.md)
 
 ## Queries

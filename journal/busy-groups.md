@@ -43,7 +43,7 @@ Jobs had become cheaper, and 420 a second were all complete. These are means ove
 - **Merges were not the limit.** No merge ended on the limiting machines meanwhile.
 - **A replica's cost follows its share:** about 4 ms a request at 10 a second, 3 at 30, 2.3 at 80 and 1.7 for the whole shard. The caches that we looked at were full.
 - **The calm p99 is cold replicas too.** About two in three of the slowest 36 jobs at 50 a second ended on a hedge or a move. A substring or an expression took up to 96 ms of processor time there, against 6 on the mean shard.
-  On one machine, 29% of such a request was reading vocabularies, and 21% system calls. Caching the lists of words later made no clear difference. **This is not fixed.**
+  On one machine, 29% of such a request was reading vocabularies, and 21% system calls. Caching the lists of words later made no clear difference. [Later work](cold-replicas.md) fixed part of it.
 
 ### Wrong guesses
 
@@ -124,7 +124,7 @@ Three real nodes of two cores took 400 jobs a second, beside five times their us
 | a merge | 4,927 | 7.9 | 84 | 217 |
 | the second after a merge | 2,210 | 5.9 | 40 | 63 |
 
-So merges do reach the tail, and a new segment's cold cache hardly does. Replicas are out of step: the ten merges ended at least 3 s apart on different nodes. Nothing was changed. Two options were only reasoned about.
+So merges do reach the tail, and a new segment's cold cache hardly does. Replicas are out of step: the ten merges ended at least 3 s apart on different nodes. Nothing was changed. Two options were only reasoned about, and one like the first was [built later](cold-replicas.md#background-work).
 
 - **A twentieth of a busy processor for a merge, in place of a fifth.** That frees 2.5% of a group. But the merge then holds its memory, and keeps the heap's budget small, for four times as long.
 - **Putting merges off.** Half an hour already has up to 20 sources, and from 32 a search counts as long. That leaves room to skip one merge, once.

@@ -166,6 +166,9 @@ func DerivedWhen[T any](f *File, kind Kind, number, bytes int, when When, build 
 	if bytes > smallBytes {
 		now = f.timeOfLargeUse()
 	}
+	if when == AtOnce && f.Passing { // One search over days would add thousands.
+		when = Soon
+	}
 	found, admit := f.cache.getDerived(k, bytes, when, now)
 	if admit {
 		both := new(struct { // They lie together, to be loaded together.

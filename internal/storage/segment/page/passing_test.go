@@ -29,3 +29,13 @@ func TestLongSearchesDisplaceOnlyWhatHasLongBeenUnused(t *testing.T) {
 		t.Errorf("%d of %d chunks found no place among those that nobody uses", reads, inUse)
 	}
 }
+
+func TestOnlyAShortSearchHasThingsKeptAtOnce(t *testing.T) {
+	for _, passing := range []bool{false, true} {
+		f := File{Passing: passing}
+		f.UseCache(NewCache(1<<20), 1)
+		if _, kept := DerivedWhen(&f, PieceWords, 0, 8, AtOnce, func() (int, int) { return 1, 8 }); kept == passing {
+			t.Errorf("passing is %t, and kept is %t", passing, kept)
+		}
+	}
+}

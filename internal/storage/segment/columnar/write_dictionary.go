@@ -30,6 +30,8 @@ type splitValues struct {
 	splitter *pattern.Splitter
 	// whole, if it is not nil, has the same values as they were, which spares joining those that make no group.
 	whole *intern.List
+	// merger, if it is not nil, has the values that are empty in the list.
+	merger *pattern.Merger
 }
 
 // wholeValues returns a column's dictionary if the only input is a memory table, and otherwise nil.
@@ -72,8 +74,10 @@ func (b *builder) noteEntry(bytes int) {
 
 // noteEntries is noteEntry for some values, each of which has so many bytes more than it has in the list.
 func (b *builder) noteEntries(list *intern.List, numbers []uint32, omitted int) {
-	for _, number := range numbers {
-		b.noteEntry(list.Size(int(number)) + omitted)
+	for from, to := range b.pieces(len(numbers)) {
+		for _, number := range numbers[from:to] {
+			b.noteEntry(list.Size(int(number)) + omitted)
+		}
 	}
 }
 
@@ -101,33 +105,41 @@ func (b *builder) stretches(keys []uint32) iter.Seq2[int, int] {
 // of numbers, and equal ones are together. It puts the numbers in the order of their entries, which is with the groups first.
 func (b *builder) writeEntries(col *column, values splitValues, numbers, patternOf []uint32) {
 	grouped, others := numbers[:0], intern.Reserve[uint32](b.arena, len(numbers))
+	listed := intern.Reserve[uint32](b.arena, len(numbers)) // where the list has each of the others
 	for from, to := range b.stretches(patternOf) {
 		p, same := values.splitter.Patterns.At(int(patternOf[from])), numbers[from:to]
-		omitted := pattern.Omitted(p)
-		for from, to := range b.pieces(len(same)) {
-			b.noteEntries(values.List, same[from:to], omitted)
-		}
 		if !makesGroup(p, len(same)) {
-			others = append(others, same...)
+			others, listed = append(others, same...), append(listed, same...)
+			same = listed[len(listed)-len(same):]
+			if values.merger != nil {
+				values.merger.Split(patternOf[from], same)
+			}
+			b.noteEntries(values.List, same, pattern.Omitted(p))
 			continue
 		}
-		b.groupWriter.Add(p, values.List, same, col.Entries)
+		if values.merger != nil {
+			values.merger.Write(patternOf[from], same, col.Entries, b.noteEntry)
+		} else {
+			b.noteEntries(values.List, same, pattern.Omitted(p))
+			b.groupWriter.Add(p, values.List, same, col.Entries)
+		}
 		col.Entries += len(same)
 		grouped = append(grouped, same...)
 	}
 	copy(numbers[len(grouped):], others)
+	intern.Free(b.arena, others)
 	col.groups.Count = b.groupWriter.Len() - col.groups.First
 	write := func(v string) {
 		b.textWriter.Add(v)
 		b.textWriter.IndexValue(v)
 	}
 	if values.whole != nil {
-		b.writeRun(col, values.whole, others, write)
+		b.writeRun(col, values.whole, listed, write)
 	} else {
 		var room []byte
-		b.writeRun(col, values.List, others, func(split string) { write(values.splitter.Join(split, &room)) })
+		b.writeRun(col, values.List, listed, func(split string) { write(values.splitter.Join(split, &room)) })
 	}
-	intern.Free(b.arena, others)
+	intern.Free(b.arena, listed)
 }
 
 func makesGroup(p string, entries int) bool {
@@ -239,7 +251,7 @@ func (b *builder) writeValues(col *column, f *field, numbers []uint32) {
 	}
 	patternOf := b.pick(byNumber, numbers)
 	intern.Free(b.arena, byNumber)
-	b.writeEntries(col, splitValues{&f.values.List, f.splitter, f.whole}, numbers, patternOf)
+	b.writeEntries(col, splitValues{List: &f.values.List, splitter: f.splitter, whole: f.whole}, numbers, patternOf)
 	intern.Free(b.arena, patternOf)
 }
 

@@ -23,29 +23,8 @@ const (
 // writeMessages turns the given order of the lines into that of the rows: by section,
 // pattern and innerField, and otherwise as they were. It writes the column Message.
 func (b *builder) writeMessages(order []uint32, fields *fieldPlan) {
-	var size int64
-	for _, in := range b.inputs {
-		size += in.info.MessageBytes
-	}
-	splitter := &pattern.Splitter{Patterns: intern.Table{Meter: b.meter, Arena: b.arena}}
-	// Patterns can take as much as the messages, but seldom do. Room counts against a limit on address space, used or not.
-	const usualPatternBytes = 16 << 20
-	mostPatternBytes := int(size) + b.lines
-	splitter.Patterns.Text = intern.Reserve[byte](b.arena, min(mostPatternBytes, usualPatternBytes))
-	messages := intern.List{Text: b.reserveSplit(size), Ends: b.newList()[:0]}
-	patternOf := b.newList()[:0]
-	for i := range b.inputs {
-		b.readSplit(&b.inputs[i], table.Message, splitter, &messages, func() {
-			if text := splitter.Patterns.Text; len(text) > usualPatternBytes/2 && cap(text) < mostPatternBytes {
-				splitter.Patterns.Text = append(intern.Reserve[byte](b.arena, mostPatternBytes), text...)
-				intern.Free(b.arena, text)
-			}
-			for len(patternOf) < messages.Len() {
-				patternOf = append(patternOf, pattern.NumberOf(messages.At(len(patternOf))))
-			}
-		})
-	}
-
+	messages, patternOf := b.readMessages()
+	splitter := messages.splitter
 	sections := b.sectionsOf(b.readField(fields, sortField))
 	inner := b.readField(fields, innerField)
 	keys := inner.codes
@@ -74,16 +53,68 @@ func (b *builder) writeMessages(order []uint32, fields *fieldPlan) {
 	col := &b.columns[table.Message]
 	col.groups.First = b.groupWriter.Len()
 	for from, to := range b.stretches(sections) {
-		b.writeEntries(col, splitValues{&messages, splitter, b.wholeValues(table.Message)}, order[from:to], patternOf[from:to])
+		b.writeEntries(col, messages, order[from:to], patternOf[from:to])
 	}
 	col.Rows, b.byRow = b.lines, order
 	b.info.MessageBytes = b.info.TextBytes // No other column is written yet.
+	if messages.merger != nil {
+		messages.merger.Free()
+	}
 	intern.Free(b.arena, messages.Text)
 	intern.Free(b.arena, messages.Ends)
 	intern.Free(b.arena, splitter.Patterns.Text)
 	intern.Free(b.arena, patternOf)
 	intern.Free(b.arena, sections)
 	splitter.Patterns.Free()
+}
+
+// readMessages returns the message and the pattern of each line, by input number. Those that an input has in groups stay there.
+func (b *builder) readMessages() (_ splitValues, patternOf []uint32) {
+	var size int64
+	for _, in := range b.inputs {
+		size += in.info.MessageBytes
+	}
+	splitter := &pattern.Splitter{Patterns: intern.Table{Meter: b.meter, Arena: b.arena}}
+	// Patterns can take as much as the messages, but seldom do. Room counts against a limit on address space, used or not.
+	const usualPatternBytes = 16 << 20
+	mostPatternBytes := int(size) + b.lines
+	splitter.Patterns.Text = intern.Reserve[byte](b.arena, min(mostPatternBytes, usualPatternBytes))
+	keepRoom := func() {
+		if text := splitter.Patterns.Text; len(text) > usualPatternBytes/2 && cap(text) < mostPatternBytes {
+			splitter.Patterns.Text = append(intern.Reserve[byte](b.arena, mostPatternBytes), text...)
+			intern.Free(b.arena, text)
+		}
+	}
+	// A merger may add each of its values to the list after all.
+	list := &intern.List{Text: b.reserveSplit(size), Ends: intern.Reserve[uint32](b.arena, 2*b.lines)}
+	messages := splitValues{List: list, splitter: splitter, whole: b.wholeValues(table.Message)}
+	patternOf = b.newList()[:0]
+	onText := func(values []string) {
+		splitter.Split(list, values)
+		keepRoom()
+		for len(patternOf) < list.Len() {
+			patternOf = append(patternOf, pattern.NumberOf(list.At(len(patternOf))))
+		}
+	}
+	for _, in := range b.inputs {
+		file, ok := in.Cursor.(*cursor)
+		if !ok {
+			in.Entries(table.Message, onText)
+			continue
+		}
+		if messages.merger == nil {
+			messages.merger = pattern.NewMerger(b.groupWriter, splitter, list, b.lines)
+		}
+		file.eachPart(table.Message, func(s *pattern.Speller, group int) int {
+			number, entries := messages.merger.Add(s, group)
+			keepRoom()
+			for range entries {
+				patternOf = append(patternOf, number)
+			}
+			return entries
+		}, onText)
+	}
+	return messages, patternOf
 }
 
 // sectionsOf returns the section of each line, by input number.

@@ -95,7 +95,26 @@ func (b *Builder) AddPlain(folded []byte, words *lex.Columns) {
 	b.add(b.fresh...)
 }
 
-// AddWord notes the key of one of the query.IndexWords of a value that is not plain.
+// HasKey reports whether a number of so many bytes has a key, or else a pair of numbers, with its joiner.
+func HasKey(size int, isPair bool) bool {
+	if isPair {
+		return size > minPairDigits
+	}
+	return size >= minNumberBytes
+}
+
+// AddNumbers notes the keys of some numbers, or of some pairs of numbers, which lie between those bounds in a text.
+func (b *Builder) AddNumbers(text []byte, starts, ends []int, arePairs bool) {
+	b.fresh = b.fresh[:0]
+	for i, end := range ends {
+		if HasKey(end-starts[i], arePairs) {
+			b.fresh = append(b.fresh, xxh3.Hash(text[starts[i]:end]))
+		}
+	}
+	b.add(b.fresh...)
+}
+
+// AddWord notes the key of one of the query.IndexWords of a value.
 func (b *Builder) AddWord(word []byte) {
 	if isID(len(word), countDigits(intern.String(word))) {
 		b.add(xxh3.Hash(word))

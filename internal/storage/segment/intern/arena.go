@@ -128,6 +128,26 @@ func Resize[T any](a *Arena, list []T, n int) []T {
 	return Make[T](a, max(n, min(2*cap(list), n+n/2)))[:n]
 }
 
+// Extend is Grow for a list that lies in the arena.
+func Extend[T any](a *Arena, list []T, n int) []T {
+	if len(list)+n <= cap(list) {
+		return list
+	}
+	longer := Reserve[T](a, 2*len(list)+n)
+	for some := range slices.Chunk(list, bytesAtOnce/int(unsafe.Sizeof(list[0]))) {
+		longer = append(longer, some...)
+		a.spend(len(some) / 4)
+	}
+	Free(a, list)
+	return longer
+}
+
+func (a *Arena) spend(work int) {
+	if a != nil {
+		a.Meter.Spend(work)
+	}
+}
+
 // FreeAll gives back every list, a little at a time.
 func (a *Arena) FreeAll() {
 	for len(a.mapped) > 0 {

@@ -161,10 +161,12 @@ func (s *slot) farDigits() int { return s.digits - s.width/4 }
 // limb is up to 64 bits of every entry of a group.
 type limb struct{ area, bit, width int }
 
+func (s *slot) nearLimb() limb { return limb{near, s.bit[near], s.width} }
+
 // limbs calls visit with each of the slot's limbs. For an ID, from is the first digit in the limb.
 func (s *slot) limbs(visit func(l limb, from int)) {
 	if !s.isHex() {
-		visit(limb{near, s.bit[near], s.width}, 0)
+		visit(s.nearLimb(), 0)
 		return
 	}
 	const limbDigits = 16
@@ -172,7 +174,7 @@ func (s *slot) limbs(visit func(l limb, from int)) {
 		visit(limb{far, s.bit[far] + 4*from, 4 * min(limbDigits, s.farDigits()-from)}, from)
 	}
 	if s.width > 0 {
-		visit(limb{near, s.bit[near], s.width}, s.farDigits())
+		visit(s.nearLimb(), s.farDigits())
 	}
 }
 

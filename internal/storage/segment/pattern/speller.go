@@ -16,6 +16,8 @@ type Speller struct {
 	c      *Cursor
 	atOnce int
 
+	// slots has the indexes of the group's slots that are spelled.
+	slots []uint32
 	// parts has the text before each slot of the group, and then that after the last.
 	parts intern.List
 	// words has the words of the block's slots of kindWord, slot by slot.
@@ -53,34 +55,46 @@ func (s *Speller) Spell(group int, visit func(values []string)) (entries int) {
 
 // Split is Spell for the values' split forms.
 func (s *Speller) Split(group int, splitter *Splitter, visit func(values []string)) (entries int) {
-	pattern := s.enter(group)
-	number, _ := splitter.Patterns.Add(pattern)
+	number, _ := splitter.Patterns.Add(s.enter(group))
 	s.parts.Text = binary.LittleEndian.AppendUint32(s.parts.Text, uint32(number))
+	s.addSeparators()
+	return s.spellGroup(visit)
+}
+
+// addSeparators ends the first part, and adds those that follow the words of a split form.
+func (s *Speller) addSeparators() {
 	s.parts.End()
+	pattern := intern.String(s.c.pattern)
 	for range s.c.slots {
 		_, pattern, _ = strings.Cut(pattern, oneSlot)
 		s.parts.Text = append(s.parts.Text, separator(pattern))
 		s.parts.End()
 	}
-	return s.spellGroup(visit)
 }
 
 func (s *Speller) enter(group int) (pattern string) {
 	s.c.enter(s.c.groups(Range{group, 1}).at(0))
 	s.parts.Reset()
+	s.slots = everySlot[:len(s.c.slots)]
 	return intern.String(s.c.pattern)
 }
 
+var everySlot = packed.Sequence(MaxSlots)
+
 func (s *Speller) spellGroup(visit func(values []string)) (entries int) {
-	const longestNumber = 20
+	s.spellEntries(0, s.c.group.entries, visit)
+	return s.c.group.entries
+}
+
+// spellEntries spells those of the current group with first <= index < end.
+func (s *Speller) spellEntries(first, end int, visit func(values []string)) {
 	room := len(s.parts.Text) + spoiledBytes
-	for k := range s.c.slots {
+	for _, k := range s.slots {
 		room += max(s.c.slots[k].digits, longestNumber)
 	}
-	entries = s.c.group.entries
-	for first := 0; first < entries; {
+	for first < end {
 		block, from := first/packed.LaneValues, first%packed.LaneValues
-		n := min(s.atOnce, entries-first, packed.LaneValues-from)
+		n := min(s.atOnce, end-first, packed.LaneValues-from)
 		s.makeRoom(block, from, n, room)
 		s.spellSome(block, from, s.ends[:n])
 		for i := range n {
@@ -90,16 +104,17 @@ func (s *Speller) spellGroup(visit func(values []string)) (entries int) {
 		visit(s.values[:n])
 		first += n
 	}
-	return entries
 }
+
+const longestNumber = 20
 
 // makeRoom reads the slot words of n entries of a block, and gives each entry room for those and so many bytes more.
 func (s *Speller) makeRoom(block, from, n, bytes int) {
 	var sizes [packed.LaneValues]int
 	s.words.Reset()
-	for k := range s.c.slots {
+	for _, k := range s.slots {
 		if slot := &s.c.slots[k]; slot.kind == kindWord {
-			s.c.lane(limb{near, slot.bit[near], slot.width}, block).Unpack(slot.base, &s.cells)
+			s.c.lane(slot.nearLimb(), block).Unpack(slot.base, &s.cells)
 			for i, number := range s.cells[from:][:n] {
 				word := s.word(uint32(number))
 				sizes[i] += len(word)
@@ -135,8 +150,8 @@ func (s *Speller) word(number uint32) string {
 func (s *Speller) spellSome(block, from int, ends []int) {
 	text, cells, word := s.text, s.cells[from:][:len(ends)], 0
 	putText(text, ends, s.parts.At(0))
-	for k := range s.c.slots {
-		after := s.parts.At(k + 1)
+	for _, k := range s.slots {
+		after := s.parts.At(int(k) + 1)
 		switch slot := &s.c.slots[k]; slot.kind {
 		case kindWord:
 			for i, at := range ends {
@@ -144,7 +159,7 @@ func (s *Speller) spellSome(block, from int, ends []int) {
 			}
 			word += len(ends)
 		case kindNumber:
-			s.c.lane(limb{near, slot.bit[near], slot.width}, block).Unpack(slot.base, &s.cells)
+			s.c.lane(slot.nearLimb(), block).Unpack(slot.base, &s.cells)
 			after = putNumbers(text, ends, cells, slot.digits, after)
 		default:
 			slot.limbs(func(l limb, _ int) {

@@ -2,6 +2,7 @@ package pattern
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -60,28 +61,40 @@ func (w *Writer) Len() int { return len(w.groups) / groupBytes }
 // the entries of a dictionary from first on. They make one group or several.
 func (w *Writer) Add(pattern string, values *intern.List, numbers []uint32, first int) {
 	slots := Slots(pattern)
-	for some := range slices.Chunk(numbers, maxGroupWords/max(1, slots)&^63) {
-		w.takeWords(slots, values, some)
-		g := group{text: len(w.text), textSize: len(pattern), firstSlot: len(w.slots) / slotBytes, first: first, entries: len(some)}
-		w.text = append(append(w.text, pattern...), endMark)
-		mostCells := 2*len(w.slotWords) + len(w.source)/16 // An ID has a near limb, and a far one for every 16 digits.
-		w.cells, w.limbs = intern.Resize(w.arena, w.cells, mostCells)[:0], w.limbs[:0]
+	for some := range slices.Chunk(numbers, maxEntries(slots)) {
+		w.takeWords(slots, values, some, len(some))
+		g := w.startGroup(pattern, first, len(some))
 		for words := range slices.Chunk(w.slotWords, len(some)) {
-			s := w.addSlot(&g, words)
-			w.slots = s.appendTo(w.slots)
+			w.addSlot(&g, words)
 		}
-		w.writeBlocks(&g)
-		w.groups = g.appendTo(w.groups)
+		w.endGroup(&g)
 		first += len(some)
 	}
+}
+
+func maxEntries(slots int) int { return maxGroupWords / max(1, slots) &^ (packed.LaneValues - 1) }
+
+// startGroup is called once the group's words have been taken.
+func (w *Writer) startGroup(pattern string, first, entries int) group {
+	g := group{text: len(w.text), textSize: len(pattern), firstSlot: len(w.slots) / slotBytes, first: first, entries: entries}
+	w.text = append(append(w.text, pattern...), endMark)
+	w.source = append(w.source, make([]byte, copiedAtOnce)...)
+	mostCells := 2*len(w.slotWords) + len(w.source)/16 // An ID has a near limb, and a far one for every 16 digits.
+	w.cells, w.limbs = intern.Resize(w.arena, w.cells, mostCells)[:0], w.limbs[:0]
+	return g
+}
+
+func (w *Writer) endGroup(g *group) {
+	w.writeBlocks(g)
+	w.groups = g.appendTo(w.groups)
 }
 
 // copiedAtOnce is how many bytes are read or written for a short word, and so how many pad a buffer.
 const copiedAtOnce = 16
 
-// takeWords copies the values' variable words, so that the work on each slot finds them close together.
-func (w *Writer) takeWords(slots int, values *intern.List, numbers []uint32) {
-	w.slotWords = intern.Resize(w.arena, w.slotWords, slots*len(numbers))
+// takeWords copies the values' variable words, so that the work on each slot finds them close together. They are the last of so many entries.
+func (w *Writer) takeWords(slots int, values *intern.List, numbers []uint32, entries int) {
+	w.slotWords, w.source = intern.Resize(w.arena, w.slotWords, slots*entries), w.source[:0]
 	if slots == 0 {
 		return
 	}
@@ -91,67 +104,79 @@ func (w *Writer) takeWords(slots int, values *intern.List, numbers []uint32) {
 		size += values.Size(int(number)) - numberBytes
 	}
 	w.meter.Spend(len(numbers))
-	source, scanned, entry := intern.Resize(w.arena, w.source, size)[:0], 0, 0
+	source, scanned, entry := intern.Resize(w.arena, w.source, size)[:0], 0, entries-len(numbers)
 	for split := range values.Each(numbers) {
 		source = append(source, split[numberBytes:]...)
 		if len(source)-scanned >= bytesAtOnce {
-			entry, scanned = w.findWords(source, scanned, entry, slots), len(source)
+			entry, scanned = w.findWords(source, scanned, everySlot[:slots], entry, entries), len(source)
 		}
 	}
-	w.findWords(source, scanned, entry, slots)
-	w.source = append(source, make([]byte, copiedAtOnce)...)
+	w.findWords(source, scanned, everySlot[:slots], entry, entries)
+	w.source = source
 }
 
-// findWords scans the source from an offset on, which is where an entry's words start. It returns the entry after the last.
-func (w *Writer) findWords(source []byte, from, entry, slots int) (next int) {
+// findWords scans the source from an offset on, where the words of some slots start for one of the group's entries. It returns the entry after the last.
+func (w *Writer) findWords(source []byte, from int, slots []uint32, entry, entries int) (next int) {
 	w.meter.Spend(len(source) - from)
 	w.scanner.Scan(intern.String(source[from:]))
 	words := &w.scanned
 	words.Len = 0
 	w.scanner.AppendWords(words, 0, 0)
 	w.ids.AddPlain(w.scanner.Folded, words)
-	entries := words.Len / slots
+	found := words.Len / len(slots)
 	starts, ends, classes := words.Starts, words.Ends[:len(words.Starts)], words.Classes[:len(words.Starts)]
-	for k := range slots {
-		own := w.slotWords[k*(len(w.slotWords)/slots)+entry:][:entries]
+	for k, slot := range slots {
+		own := w.slotWords[int(slot)*entries+entry:][:found]
 		for i := range own {
-			at := i*slots + k
+			at := i*len(slots) + k
 			own[i] = lex.Word{Start: uint32(from) + starts[at], End: uint32(from) + ends[at], Class: lex.Class(classes[at]) & lex.Characters}
 		}
 	}
-	return entry + entries
+	return entry + found
 }
 
 func (w *Writer) spell(word lex.Word) string { return intern.String(w.source[word.Start:word.End]) }
 
 // addSlot chooses how to store one slot's words, and adds its limbs to the group.
-func (w *Writer) addSlot(g *group, words []lex.Word) slot {
+func (w *Writer) addSlot(g *group, words []lex.Word) {
 	s := w.chooseKind(words)
-	s.bit = g.width
 	if !s.isHex() {
 		w.addCells(words, s.kind, 0, 0)
-		least, greatest := packed.Bounds(w.cells[len(w.cells)-len(words):])
-		s.base, s.width = least, bits.Len64(greatest-least)
+		w.addNearSlot(g, s)
+		return
 	}
+	s.bit = g.width
 	s.limbs(func(l limb, from int) {
-		if s.isHex() {
-			w.addCells(words, s.kind, from, l.width/4)
-		}
-		w.limbs = append(w.limbs, baseLimb{l, s.base})
+		w.addCells(words, s.kind, from, l.width/4)
+		w.limbs = append(w.limbs, baseLimb{limb: l})
 		g.width[l.area] += l.width
 	})
-	return s
+	w.slots = s.appendTo(w.slots)
+}
+
+// addNearSlot adds a slot of numbers or words, whose cells were the last to be added.
+func (w *Writer) addNearSlot(g *group, s slot) {
+	least, greatest := packed.Bounds(w.cells[len(w.cells)-g.entries:])
+	s.bit, s.base, s.width = g.width, least, bits.Len64(greatest-least)
+	w.limbs = append(w.limbs, baseLimb{s.nearLimb(), s.base})
+	g.width[near] += s.width
+	w.slots = s.appendTo(w.slots)
 }
 
 // wordsAtOnce is how many of a slot's words are worked on between two reports to the meter.
 const wordsAtOnce = 1024
 
+// moreCells adds n cells, of any values, and returns them.
+func (w *Writer) moreCells(n int) []uint64 {
+	w.cells = w.cells[:len(w.cells)+n]
+	return w.cells[len(w.cells)-n:]
+}
+
 // addCells adds a cell for each word. That of a hexadecimal ID is some of its digits.
 func (w *Writer) addCells(words []lex.Word, k kind, firstDigit, digits int) {
-	first := len(w.cells)
-	w.cells = w.cells[:first+len(words)]
+	all := w.moreCells(len(words))
 	for from := 0; from < len(words); from += wordsAtOnce {
-		some, cells := words[from:min(from+wordsAtOnce, len(words))], w.cells[first+from:]
+		some, cells := words[from:min(from+wordsAtOnce, len(words))], all[from:]
 		switch k {
 		case kindNumber:
 			parseDecimals(cells, w.source, some)
@@ -206,36 +231,56 @@ func eightDigitValue(x uint64) uint64 {
 	return (x*10000 + x>>32) & 0xffffffff
 }
 
-func (w *Writer) chooseKind(words []lex.Word) slot {
-	w.meter.Spend(len(words) / 2)
-	var class Class
-	shortest, longest, padded := len(w.source), 0, false
+// spelling sums up how some words are spelled.
+type spelling struct {
+	class             Class
+	shortest, longest int
+	// padded says that a number has leading zeros.
+	padded bool
+}
+
+var noSpelling = spelling{shortest: math.MaxInt}
+
+// with adds some words. It stops at one with a letter after f, which settles their kind.
+func (s spelling) with(words []lex.Word, source []byte) spelling {
 	for _, word := range words {
 		size := int(word.End - word.Start)
-		class |= Class(word.Class)
-		shortest, longest = min(shortest, size), max(longest, size)
-		padded = padded || class == digit && w.source[word.Start] == '0' && size > 1
-		if class&otherLetter != 0 {
-			return slot{kind: kindWord}
+		s.class |= Class(word.Class)
+		s.shortest, s.longest = min(s.shortest, size), max(s.longest, size)
+		s.padded = s.padded || s.class == digit && source[word.Start] == '0' && size > 1
+		if s.class&otherLetter != 0 {
+			break
 		}
 	}
-	isNumber := class.IsNumber() && longest <= maxNumberDigits
+	return s
+}
+
+// slot returns how the words are stored, unless they are IDs that mostly repeat.
+func (s spelling) slot() slot {
+	isNumber := s.class.IsNumber() && s.longest <= maxNumberDigits
 	switch {
-	case isNumber && !padded:
+	case isNumber && !s.padded:
 		return slot{kind: kindNumber}
-	case shortest != longest || longest > maxHexDigits || class&(lowerHex|upperHex) == lowerHex|upperHex:
+	case s.class&otherLetter != 0 || s.shortest != s.longest || s.longest > maxHexDigits || s.class&(lowerHex|upperHex) == lowerHex|upperHex:
 		return slot{kind: kindWord}
 	case isNumber:
-		return slot{kind: kindNumber, digits: longest}
-	case w.mostlyRepeats(words):
+		return slot{kind: kindNumber, digits: s.longest}
+	}
+	hex := slot{kind: kindLowerHex, digits: s.longest}
+	if s.class&upperHex != 0 {
+		hex.kind = kindUpperHex
+	}
+	if s.longest >= minSplitDigits {
+		hex.width = 4 * nearDigits
+	}
+	return hex
+}
+
+func (w *Writer) chooseKind(words []lex.Word) slot {
+	w.meter.Spend(len(words) / 2)
+	s := noSpelling.with(words, w.source).slot()
+	if s.isHex() && w.mostlyRepeats(words) {
 		return slot{kind: kindWord}
-	}
-	s := slot{kind: kindLowerHex, digits: longest}
-	if class&upperHex != 0 {
-		s.kind = kindUpperHex
-	}
-	if longest >= minSplitDigits {
-		s.width = 4 * nearDigits
 	}
 	return s
 }

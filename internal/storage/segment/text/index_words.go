@@ -26,8 +26,8 @@ type wordIndex struct {
 	// entries are numbered from 1. They lie in pages, so that none is ever moved.
 	entries         []*[pageEntries]wordEntry
 	count, contexts int
-	// closed has the postings of the runs that have ended, in the order that they did.
-	closed intern.Chunked[posting]
+	// closed has the postings of the runs that have ended.
+	closed postingSorter
 	meter  *query.Meter
 	// unlinked has the contexts whose words have yet to be found.
 	unlinked []uint32
@@ -122,9 +122,6 @@ func (x *wordIndex) hash(k *wordKey) uint32 {
 	return uint32((a ^ b ^ c ^ d) * factor0 >> 32)
 }
 
-// posting is one of the varints of an entry's postings.
-type posting struct{ entry, value uint32 }
-
 // run is the strings with from <= number < to.
 type run struct{ from, to uint32 }
 
@@ -156,6 +153,7 @@ func (x *wordIndex) addAll(keys []wordKey, numbers []uint32) {
 		x.addInSteps(keys, numbers)
 	}
 	x.linkContexts()
+	x.closed.sortIfFull(x.count, x.meter)
 }
 
 const keysAhead = 24
@@ -169,7 +167,7 @@ func (x *wordIndex) addInOneLoop(keys []wordKey, numbers []uint32) {
 		at, more = listKnown(x, keys, &numbers[0], at, &x.postings[count])
 		count += more
 	}
-	x.closed.AppendAll(x.postings[:count])
+	x.closed.add(x.postings[:count])
 }
 
 func (x *wordIndex) addInSteps(keys []wordKey, numbers []uint32) {
@@ -231,7 +229,7 @@ func (x *wordIndex) listAll(keys []wordKey, numbers, likely []uint32) {
 	for i := range ended[:count] {
 		postings = x.appendPostings(postings, ended[i].entry, ended[i].run)
 	}
-	x.closed.AppendAll(postings)
+	x.closed.add(postings)
 }
 
 // entryOf returns the number of a key's entry, which it makes if need be.
@@ -290,10 +288,10 @@ func (x *wordIndex) appendPostings(dst []posting, entry uint32, r run) []posting
 	return dst[:len(dst)+1+int(long)]
 }
 
-// bytes is the index's memory, and that of sorting its words at the end.
+// bytes bounds the index's memory, and that of sorting its words at the end.
 func (x *wordIndex) bytes() int {
 	const slotBytes, entryBytes, postingBytes, sortBytes = 8, 52, 10, 48
-	return len(x.slots)*slotBytes + x.count*entryBytes + x.closed.Len()*postingBytes + (x.count-x.contexts)*sortBytes
+	return len(x.slots)*slotBytes + x.count*entryBytes + x.closed.count*postingBytes + (x.count-x.contexts)*sortBytes
 }
 
 // grow grows a small table by more, which spares most of the moving.
@@ -343,7 +341,7 @@ func (x *wordIndex) finish() *finishedWords {
 		x.meter.Spend(8)
 		e := x.entry(number)
 		if e.open.to != 0 {
-			x.closed.AppendAll(x.appendPostings(make([]posting, 0, 2), number, e.open))
+			x.closed.add(x.appendPostings(make([]posting, 0, 2), number, e.open))
 		}
 		if e.key.isContext() {
 			continue
@@ -368,42 +366,8 @@ func (x *wordIndex) finish() *finishedWords {
 			word.word++
 		}
 	}
-	f.lists = x.sortPostings()
+	f.lists = x.closed.finish(x.count, x.meter)
 	return f
-}
-
-// sortPostings returns the postings of each entry.
-func (x *wordIndex) sortPostings() intern.List {
-	// Each entry's place starts as its size, becomes its start, and is filled up to its end.
-	places := make([]uint32, x.count)
-	for _, chunk := range x.closed.Chunks() {
-		x.meter.Spend(len(chunk))
-		for _, p := range chunk {
-			places[p.entry] += uint32(bits.Len32(p.value|1)+6) / 7
-		}
-	}
-	var total uint32
-	for entry, size := range places {
-		places[entry] = total
-		total += size
-	}
-	postings := make([]byte, total)
-	for _, chunk := range x.closed.Chunks() {
-		x.meter.Spend(2 * len(chunk))
-		for _, p := range chunk {
-			at := places[p.entry]
-			if p.value >= 1<<14 {
-				places[p.entry] += uint32(binary.PutUvarint(postings[at:], uint64(p.value)))
-				continue
-			}
-			// Sizes of one byte and of two come in no order, so there is no branch between them.
-			long := (0x7f - p.value) >> 31
-			postings[at+long] = byte(p.value >> 7)
-			postings[at], places[p.entry] = byte(p.value|long<<7), at+1+long
-		}
-	}
-	x.closed = intern.Chunked[posting]{}
-	return intern.List{Text: postings, Ends: places}
 }
 
 // touch waits for the memory that postingsOf needs for several keys at once.

@@ -7,6 +7,11 @@ import (
 )
 
 func TestEachWordGetsThePostingsOfItsStrings(t *testing.T) {
+	t.Run("sorted at once", func(t *testing.T) { checkPostings(t, false) })
+	t.Run("sorted in parts", func(t *testing.T) { checkPostings(t, true) })
+}
+
+func checkPostings(t *testing.T, setsAside bool) {
 	for _, add := range []func(*wordIndex, []wordKey, []uint32){(*wordIndex).addAll, (*wordIndex).addInSteps} {
 		r, x, want := rand.New(rand.NewPCG(1, 2)), newWordIndex(nil), map[string][]run{}
 		var number uint32
@@ -20,6 +25,9 @@ func TestEachWordGetsThePostingsOfItsStrings(t *testing.T) {
 				number += one(r.IntN(20) == 0)
 			}
 			add(&x, keys, numbers)
+			if setsAside && r.IntN(50) == 0 {
+				x.closed.setAside(x.count, nil)
+			}
 		}
 		words := x.finish()
 		if words.keys.Len() != len(want) {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math/bits"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -132,20 +133,38 @@ func isJSONNumber(s string) bool {
 
 // quoted reads the rest of a string.
 func (r *arrayReader) quoted() (text string, ok bool) {
-	for i := 0; i < len(r.rest) && r.rest[i] >= ' '; i++ {
-		switch r.rest[i] {
-		case '"':
-			text, r.rest = r.rest[:i], r.rest[i+1:]
-			return text, true
-		case '\\':
-			_, length := jsonEscape(r.rest[i:])
+	rest := r.rest
+	for i := 0; i < len(rest); i++ {
+		if i+8 <= len(rest) {
+			skipped := insideString(load64(rest[i:]))
+			if skipped > 0 {
+				i += skipped - 1
+				continue
+			}
+		}
+		switch c := rest[i]; {
+		case c == '"':
+			r.rest = rest[i+1:]
+			return rest[:i], true
+		case c == '\\':
+			_, length := jsonEscape(rest[i:])
 			if length == 0 {
 				return "", false
 			}
 			i += length - 1
+		case c < ' ':
+			return "", false
 		}
 	}
 	return "", false
+}
+
+// insideString returns how many of eight bytes, from the lowest, are ordinary characters or escaped quotes. JSON that is quoted in JSON has little else.
+func insideString(w uint64) int {
+	const sevenBits = highBits - lowBits
+	zeros := func(x uint64) uint64 { return ^(x&sevenBits + sevenBits | x) & highBits }
+	quotes, backslashes, controls := zeros(w^'"'*lowBits), zeros(w^'\\'*lowBits), zeros(w&(0xe0*lowBits))
+	return bits.TrailingZeros64(quotes&^(backslashes<<8)|backslashes&^(quotes>>8)|controls) / 8
 }
 
 // jsonEscape decodes the escape at the start of s. Its length is 0 if there is none.

@@ -26,6 +26,9 @@ var asciiWord = func() (t [256]bool) {
 // escape that a letter or a digit follows. The words of such a value are its runs of letters
 // and digits, and text matches it by ASCII letter case and the edges of those runs alone.
 func Plain(v string) bool {
+	if isArray(v) {
+		return false
+	}
 	at := 0
 	for ; at+8 <= len(v); at += 8 {
 		w := load64(v[at:])
@@ -34,7 +37,7 @@ func Plain(v string) bool {
 			return false
 		}
 	}
-	return arePlain(v, at, len(v)) && !isArray(v)
+	return arePlain(v, at, len(v))
 }
 
 // arePlain reports whether v[from:to] is bare ASCII in which no escape starts that splits a word.

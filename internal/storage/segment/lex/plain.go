@@ -25,6 +25,24 @@ func SpellsItsWords(v string) bool {
 	return !MayBeArray(v) && find.BareASCII(intern.Bytes(v)) == len(v)
 }
 
+// HasAllItsWords reports whether each of v's query.IndexWords is a piece of its text, but for the case of letters.
+// Unlike SpellsItsWords, it accepts an array that escapes nothing but quotes.
+func HasAllItsWords(v string) bool {
+	if find.BareASCII(intern.Bytes(v)) < len(v) {
+		return false
+	}
+	if !MayBeArray(v) {
+		return true
+	}
+	var others byte
+	for i := 1; i < len(v); i++ {
+		others |= isBackslash[v[i-1]] & (v[i] ^ '"')
+	}
+	return others == 0
+}
+
+var isBackslash = [256]byte{'\\': 0xff}
+
 // MayBeArray reports whether v is in square brackets.
 func MayBeArray(v string) bool { return len(v) > 0 && v[0] == '[' && v[len(v)-1] == ']' }
 

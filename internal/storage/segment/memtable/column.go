@@ -86,7 +86,7 @@ func (c *columnWriter) noteRare(entry int, scratch *[]byte) {
 
 func (c *columnWriter) addOddWords(value string, scratch *[]byte) {
 	c.oddWords.Text = intern.Grow(c.oddWords.Text, len(value)+1)
-	if lex.SpellsItsWords(value) {
+	if lex.HasAllItsWords(value) {
 		c.oddWords.Text = append(append(c.oddWords.Text, value...), ' ')
 		return
 	}

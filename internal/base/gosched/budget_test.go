@@ -15,7 +15,7 @@ func TestTheCollectorKeepsToTheBudgetUntilLiveDataOutgrowsIt(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	live := make([]byte, 64*mib)
 	runtime.GC()
-	inUse := bytesInUse()
+	inUse := readMemory().InUseBytes
 	for _, c := range []struct{ budget, least, most int64 }{
 		{inUse + 100*mib, inUse + 32*mib, inUse + 100*mib},
 		{mib, 64*mib + 4*mib, inUse + 64*mib},

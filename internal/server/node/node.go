@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/base/machine"
 	"github.com/shardlight/shardlight/internal/base/throttle"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
@@ -36,7 +35,6 @@ import (
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
-	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
@@ -135,7 +133,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	group.Go(n.agent.Wait)
 	group.Go(func() error {
-		gosched.KeepWithin(ctx, func() int64 { return heapBudget(n.stores.CachedBytes(), segment.BuildingBytes()) })
+		n.boundMemory(ctx)
 		return nil
 	})
 	group.Go(func() error {

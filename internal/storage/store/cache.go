@@ -16,3 +16,10 @@ func (h *Shared) CachedBytes() int {
 	}
 	return h.cache.Bytes()
 }
+
+// LimitCache holds the cache to so many bytes until the next call, though to no less than half of its size.
+func (h *Shared) LimitCache(bytes int64) {
+	if h.cache != nil {
+		h.cache.Limit(bytes)
+	}
+}

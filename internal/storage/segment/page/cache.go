@@ -1,6 +1,7 @@
 package page
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -129,9 +130,10 @@ type miss struct {
 }
 
 type cacheShard struct {
-	mu          sync.Mutex
-	room, bytes int
-	byKey       map[key]*item
+	mu sync.Mutex
+	// room is the size, unless Limit has lowered it.
+	size, room, bytes int
+	byKey             map[key]*item
 	// items has them all again, and files has the file of each, which is quicker to go through.
 	items []*item
 	files []uint64
@@ -148,7 +150,7 @@ func NewCache(bytes int) *Cache {
 	c := new(Cache)
 	c.clock.Store(passingLag)
 	for i := range c.shards {
-		c.shards[i].room, c.shards[i].byKey = bytes/cacheShards, map[key]*item{}
+		c.shards[i] = cacheShard{size: bytes / cacheShards, room: bytes / cacheShards, byKey: map[key]*item{}}
 	}
 	return c
 }
@@ -169,6 +171,27 @@ func (c *Cache) Bytes() (bytes int) {
 		s.mu.Unlock()
 	}
 	return bytes
+}
+
+// Limit holds the cache to so many bytes until the next call, though to no less than half of its size and no more than all.
+func (c *Cache) Limit(bytes int64) {
+	for i := range c.shards {
+		for !c.shards[i].shrink(bytes/cacheShards, c.clock.Load()) {
+			runtime.Gosched()
+		}
+	}
+}
+
+// shrink sets the room, and reports whether the items now fit. It removes only a few, so that no search waits long.
+func (s *cacheShard) shrink(room int64, now uint64) (fits bool) {
+	const itemsAtOnce = 64
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.room = int(min(max(room, int64(s.size/2)), int64(s.size)))
+	for i := 0; i < itemsAtOnce && s.bytes > s.room; i++ {
+		s.remove(s.victim(now))
+	}
+	return s.bytes <= s.room
 }
 
 // Forget drops all the items of a file.
@@ -231,7 +254,7 @@ func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found 
 
 // missOf returns the place for an item's misses. Those that must be remembered for long have places of their own.
 func (s *cacheShard) missOf(hash uint64, when When) *miss {
-	places := 1 + s.room/bytesPerMiss
+	places := 1 + s.size/bytesPerMiss
 	if s.misses == nil {
 		s.misses = make([]miss, places+1+places/8)
 	}

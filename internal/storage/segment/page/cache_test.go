@@ -75,6 +75,26 @@ func TestCachedReadsAreRightAndBounded(t *testing.T) {
 	}
 }
 
+func TestALimitTakesUpToHalfOfTheCacheUntilItIsLifted(t *testing.T) {
+	const size = 2 << 20
+	f, random := newTestFile(t, 4001, size), rand.New(rand.NewPCG(1, 2))
+	for _, c := range []struct{ limit, want int }{{2 * size, size}, {size * 3 / 4, size * 3 / 4}, {-size, size / 2}, {size, size}} {
+		f.cache.Limit(int64(c.limit))
+		for range 1000 {
+			if f.cache.Bytes() > c.want {
+				t.Fatalf("%+v: the cache holds %d bytes", c, f.cache.Bytes())
+			}
+			offset := random.IntN(len(f.plain))
+			for range admitAfter {
+				f.mustWork(t, offset, min(10_000, len(f.plain)-offset))
+			}
+		}
+		if f.cache.Bytes() < c.want*3/4 {
+			t.Errorf("%+v: the cache has filled only %d bytes", c, f.cache.Bytes())
+		}
+	}
+}
+
 func TestPassesOverMuchMoreDisplaceNothingInUse(t *testing.T) {
 	const chunkBytes, chunks, hot = chunkPages * Payload, 400, 10
 	f := newTestFile(t, chunks*chunkPages, 2<<20)

@@ -17,13 +17,13 @@ func (n *Node) boundMemory(ctx context.Context) {
 	gosched.ReviewLimit(ctx, func(heap gosched.Memory) int64 {
 		cached := n.stores.CachedBytes()
 		heapBytes, cacheBytes := bound.review(heap, machine.ResidentBytes(), int64(cached))
-		n.stores.LimitCache(cacheBytes)
+		n.stores.SetCacheRoom(cacheBytes)
 		return min(heapBytes, heap.LimitFor(heapBudget(cached, segment.BuildingBytes())))
 	})
 }
 
 // memoryBound decides what gives way when a merge, a queue of tables and a full cache come together. Each has its own
-// limit, but their sum may not fit. First the room for garbage falls to an eighth of what is in use, and then the cache shrinks.
+// limit, but their sum may not fit. First the room for garbage falls to an eighth of what is in use. Then the stores must give some up.
 type memoryBound struct {
 	bytes int64
 	// uncachedBytes were in use beside the cache, after the last of so many collections.

@@ -118,4 +118,15 @@ func TestAStoreIsBehindWhileTablesQueue(t *testing.T) {
 	if s.Behind() || s.shared.sealed.Load() == nil {
 		t.Fatal("sealing a table was not noticed")
 	}
+	for _, room := range []int64{0, 1 << 30, 0} {
+		s.shared.SetCacheRoom(room)
+		if s.Behind() != (room == 0) {
+			t.Fatalf("with one frozen table and %d bytes to spare, Behind = %v", room, s.Behind())
+		}
+	}
+	_, err = s.Step()
+	must(t, err)
+	if s.Behind() {
+		t.Fatal("short memory holds senders back, though no table waits")
+	}
 }

@@ -17,8 +17,11 @@ func (h *Shared) CachedBytes() int {
 	return h.cache.Bytes()
 }
 
-// LimitCache holds the cache to so many bytes until the next call, though to no less than half of its size.
-func (h *Shared) LimitCache(bytes int64) {
+// SetCacheRoom says how much memory the rest of the process leaves for the cache, until the next call.
+// As that runs short, fewer tables may wait to be sealed. Then the cache shrinks, by up to half.
+func (h *Shared) SetCacheRoom(bytes int64) {
+	const twoTables = 64 << 20
+	h.shortOfMemory.Store(bytes < int64(h.CachedBytes())+twoTables)
 	if h.cache != nil {
 		h.cache.Limit(bytes)
 	}

@@ -269,11 +269,15 @@ func (s *Store) Writable() error {
 	return ErrBusy
 }
 
-// Behind reports whether a table waits behind another to be sealed, and that will pass.
+// Behind reports whether a table waits behind another to be sealed, or any waits while memory is short, and that will pass.
 func (s *Store) Behind() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.usable() == nil && len(s.view.frozen) > 1 && s.sealing.err == nil
+	allowed := 1
+	if s.shared.shortOfMemory.Load() {
+		allowed = 0
+	}
+	return s.usable() == nil && len(s.view.frozen) > allowed && s.sealing.err == nil
 }
 
 // End is the last position given out.

@@ -160,15 +160,17 @@ func (b *builder) addInput(c table.Cursor, info *table.Info) error {
 }
 
 func (b *builder) writeLines() {
-	batches, origins := b.readOrigins()
+	batches, origins, numbers := b.readOrigins()
 	b.writeBatches(batches)
 	b.sumUpDatasets(batches)
 	byRank, ranked := b.sortByKey(batches, origins)
+	packed.PickInto(byRank, numbers, byRank, b.meter)
 	var diverted []uint32
 	if b.info.Diverted > 0 {
-		diverted = b.divertedLines(batches, origins)
+		diverted = b.divertedLines(batches, origins, numbers)
 	}
 	intern.Free(b.arena, origins)
+	intern.Free(b.arena, numbers)
 	intervalByRank := b.writeOrigins(ranked)
 	intern.Free(b.arena, ranked)
 
@@ -212,12 +214,12 @@ func (b *builder) sumUpDatasets(batches []line.Batch) {
 }
 
 // divertedLines returns 1 for each line of a diverted batch, by input number.
-func (b *builder) divertedLines(batches []line.Batch, origins []table.Origin) []uint32 {
+func (b *builder) divertedLines(batches []line.Batch, origins []table.Origin, numbers []uint32) []uint32 {
 	diverted := b.newList()
-	for number, o := range origins {
+	for i, o := range origins {
 		b.meter.Spend(1)
 		if batches[o.Batch].Diverted {
-			diverted[number] = 1
+			diverted[numbers[i]] = 1
 		}
 	}
 	return diverted

@@ -14,31 +14,35 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// readOrigins returns every batch, and the origin of each line by input number.
-func (b *builder) readOrigins() ([]line.Batch, []table.Origin) {
-	batches, origins := make([]line.Batch, 0, b.info.Batches()), intern.Make[table.Origin](b.arena, b.lines)
-	var stored []table.Origin
+// readOrigins returns every batch, the origin of each line, and the input number of each origin.
+// The origins stay in the order of their inputs. A file has them sorted, so sorting them all seldom misses the cache.
+func (b *builder) readOrigins() (batches []line.Batch, origins []table.Origin, numbers []uint32) {
+	batches, origins, numbers = make([]line.Batch, 0, b.info.Batches()), intern.Make[table.Origin](b.arena, b.lines)[:0], b.newList()
 	var room []uint32
 	for _, in := range b.inputs {
-		stored, room = intern.Resize(b.arena, stored, int(in.info.Lines))[:0], intern.Resize(b.arena, room, int(in.info.Lines))
+		room = intern.Resize(b.arena, room, int(in.info.Lines))
 		places := in.AllOrigins(room, func(some []table.Origin) {
 			for _, o := range some {
 				o.Batch += uint32(len(batches))
-				stored = append(stored, o)
+				origins = append(origins, o)
 			}
 		})
-		packed.PickInto(origins[in.first:], stored, places, b.meter)
+		own := in.part(numbers)
+		for from, to := range b.pieces(len(places)) {
+			for i, place := range places[from:to] {
+				own[place] = uint32(in.first + from + i)
+			}
+		}
 		for number := range in.info.Batches() {
 			batches = append(batches, in.Batch(uint32(number)))
 			b.meter.Spend(64)
 		}
 	}
-	intern.Free(b.arena, stored)
 	intern.Free(b.arena, room)
-	return batches, origins
+	return batches, origins, numbers
 }
 
-// sortByKey returns the input numbers in order of time and then of line ID, and their origins in that order.
+// sortByKey returns the origins' indexes in order of time and then of line ID, and the origins in that order.
 func (b *builder) sortByKey(batches []line.Batch, origins []table.Origin) (order []uint32, sorted []table.Origin) {
 	byID := packed.Sequence(len(batches))
 	slices.SortFunc(byID, func(x, y uint32) int {

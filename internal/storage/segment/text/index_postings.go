@@ -16,7 +16,7 @@ type posting struct{ entry, value uint32 }
 // so it sorts and encodes them a million at a time, which leaves them a quarter of their size.
 type postingSorter struct {
 	count    int
-	unsorted []posting
+	unsorted intern.Chunked[posting]
 	sorted   []sortedPostings
 	// places is memory for sort.
 	places []uint32
@@ -26,24 +26,23 @@ type postingSorter struct {
 type sortedPostings struct{ sizes, postings []byte }
 
 func (s *postingSorter) add(postings []posting) {
-	s.unsorted, s.count = append(intern.Grow(s.unsorted, len(postings)), postings...), s.count+len(postings)
+	s.unsorted.AppendAll(postings)
+	s.count += len(postings)
 }
 
 // sortIfFull waits for a posting for each entry too, since a sort goes through all of those.
 func (s *postingSorter) sortIfFull(entries int, meter *query.Meter) {
 	const leastPostings = 1_000_000
-	if len(s.unsorted) >= max(leastPostings, entries) {
+	if s.unsorted.Len() >= max(leastPostings, entries) {
 		s.setAside(entries, meter)
 	}
 }
 
-// itemsAtOnce is how many postings or entries are worked on between two reports to the meter.
-const itemsAtOnce = 8 << 10
-
 func (s *postingSorter) setAside(entries int, meter *query.Meter) {
+	const entriesAtOnce = 8 << 10
 	lists := s.sort(entries, meter)
 	sizes, start := make([]byte, 0, entries+len(lists.Text)/128), uint32(0)
-	for ends := range slices.Chunk(lists.Ends, itemsAtOnce) {
+	for ends := range slices.Chunk(lists.Ends, entriesAtOnce) {
 		meter.Spend(len(ends))
 		for _, end := range ends {
 			sizes, start = binary.AppendUvarint(sizes, uint64(end-start)), end
@@ -56,14 +55,14 @@ func (s *postingSorter) setAside(entries int, meter *query.Meter) {
 func (s *postingSorter) sort(entries int, meter *query.Meter) intern.List {
 	// Each entry's place starts as its size, becomes its start, and is filled up to its end.
 	places := s.clearPlaces(entries)
-	for some := range slices.Chunk(s.unsorted, itemsAtOnce) {
+	for _, some := range s.unsorted.Chunks() {
 		meter.Spend(len(some))
 		for _, p := range some {
 			places[p.entry] += uint32(bits.Len32(p.value|1)+6) / 7
 		}
 	}
 	postings := make([]byte, sizesToStarts(places))
-	for some := range slices.Chunk(s.unsorted, itemsAtOnce) {
+	for _, some := range s.unsorted.Chunks() {
 		meter.Spend(2 * len(some))
 		for _, p := range some {
 			at := places[p.entry]
@@ -77,7 +76,7 @@ func (s *postingSorter) sort(entries int, meter *query.Meter) intern.List {
 			postings[at], places[p.entry] = byte(p.value|long<<7), at+1+long
 		}
 	}
-	s.unsorted = s.unsorted[:0]
+	s.unsorted = intern.Chunked[posting]{}
 	return intern.List{Text: postings, Ends: places}
 }
 
@@ -102,7 +101,6 @@ func (s *postingSorter) finish(entries int, meter *query.Meter) intern.List {
 		return s.sort(entries, meter)
 	}
 	s.setAside(entries, meter)
-	s.unsorted = nil
 	places := s.clearPlaces(entries)
 	for _, part := range s.sorted {
 		part.each(meter, func(entry int, list []byte) { places[entry] += uint32(len(list)) })

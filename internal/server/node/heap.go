@@ -12,7 +12,7 @@ import (
 // boundMemory keeps the process under a third of its memory limit, or 1 GiB if that is more, until ctx ends.
 func (n *Node) boundMemory(ctx context.Context) {
 	// A merge can grow by the margin before a collection has measured it.
-	const least, margin = 1 << 30, 80 << 20
+	const least, margin = 1 << 30, 96 << 20
 	bound := memoryBound{bytes: max(least, debug.SetMemoryLimit(-1)/3) - margin}
 	gosched.ReviewLimit(ctx, func(heap gosched.Memory) int64 {
 		cached := n.stores.CachedBytes()

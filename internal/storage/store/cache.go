@@ -20,8 +20,8 @@ func (h *Shared) CachedBytes() int {
 // SetCacheRoom says how much memory the rest of the process leaves for the cache, until the next call.
 // As that runs short, fewer tables may wait to be sealed. Then the cache shrinks, by up to half.
 func (h *Shared) SetCacheRoom(bytes int64) {
-	const twoTables = 64 << 20
-	h.shortOfMemory.Store(bytes < int64(h.CachedBytes())+twoTables)
+	const inFlightBytes = 96 << 20 // About four tables may arrive before senders stop.
+	h.shortOfMemory.Store(bytes < int64(h.CachedBytes())+inFlightBytes)
 	if h.cache != nil {
 		h.cache.Limit(bytes)
 	}

@@ -4,6 +4,24 @@ State: fixed
 
 **Found by** the fault tool. An independent tester of the core found that it remained for wide lines.
 
+**How it showed with a full cache.** Searches filled the 256 MiB cache of a node with three replicas of untidy lines, and then ingest rose 15 times. The node reached 1,180 MiB.
+
+**Cause with a full cache.** The cache, the queued tables and a merge each had a limit, and nothing bounded their sum. Live data reached about 750 MiB, the collector added a quarter, and the merge had 190 more outside the heap.
+
+**Fix with a full cache.** A node reads its resident memory ten times a second (`server/node/heap.go`). Near the bound, garbage gets an eighth and not a quarter, senders wait while any table does, and the cache gives up as much as half.
+A merge also sorts its postings a million at a time. They had taken 96 MiB, and now take about a third of that.
+
+These are the peaks in MiB of two nodes, with the third dead, `GOMEMLIMIT=3GiB`, and `load feed --burst` of 15 times for about a minute. All processes shared three cores of a busy machine, so CPU was short too.
+
+| | jobs a second | peaks | jobs complete in the burst |
+| --- | --- | --- | --- |
+| before | 120, 120, 80 | 1,186 and 1,224; 1,258 and 1,289; 1,190 and 1,160 | 99.4, 97.1 and 97.6% |
+| less garbage, a smaller cache, and sorted postings | 120 | 1,048 and 1,068 | 95.8% |
+| and senders wait from 64 MiB to spare | 120, 80 | 982 and 984; 1,007 and 980 | 97.1 and 100% |
+| and from 96, with 16 more of margin: what stands | 120 | 966 and 979 | 95.5% |
+
+In such a flood a node collects about twice a second during a merge. Compared with the same load before, it took from 24% fewer lines to 20% more. Uses that cannot give way, such as many more replicas, can still pass the bound.
+
 **How it showed for wide lines.** Three nodes, with three replicas each and 4 threads, took 30 s of `load backfill --shape wide`, which has 200 fields a line. All six of two runs peaked at 1,102 to 1,226 MiB, against 2,704 before the fix below. None died.
 
 **Cause for wide lines.** A merge keeps the lines' rare fields in a list outside the heap, with room for the inputs' text. Moving fields between columns adds up to 96 MiB to it.
@@ -30,7 +48,7 @@ sealed. Their sealing could run beside a merge, and the collector added a quarte
 The figure for plain lines with no piles was taken without the collector's rule. The scene `overload-ingest-gateways` peaked at 1,040 and 940 MiB before, and at 741, 734 and 758 after.
 `overload-burst-gateways` peaked at 736.
 
-**What is not bounded by this.** A node's memory still grows with its replicas, its history and its cache of pages, as [this table](collector.md#what-a-node-holds) lists.
+**What is not bounded by this.** A node's memory still grows with its replicas and its history, as [this table](collector.md#what-a-node-holds) lists.
 Loads of many more replicas a node were not measured.
 
 **Cost.** A bulk load builds each line twice, as a steady one does. That [was measured](ingest-cpu.md) at about 1.5 times the CPU on plain lines, and 1.8 times on real ones.
@@ -53,4 +71,4 @@ An independent tester ran `overload-ingest-gateways` in three pairs on a busy ma
 
 In three alternating runs of ingest by every protocol on a 32-core AMD EPYC, with the other fixes up to 4fb3eae, the machine used 84.3, 81.4 and 91.0 CPU-seconds, against 87.6, 81.2 and 84.2 at 1df2c7c. Those lines were not wide.
 
-**Test.** `TestMovingFieldsDoesNotCopyTheRareColumnToTheHeap` in `internal/storage/segment`, `TestAFloodOfWritesKeepsFewTablesInMemory` in `internal/storage/store`, and the `overload-*` scenes.
+**Test.** `TestGarbageAndThenTheCacheGiveWayToAMerge` in `internal/server/node`, `TestMovingFieldsDoesNotCopyTheRareColumnToTheHeap` in `internal/storage/segment`, `TestAFloodOfWritesKeepsFewTablesInMemory` in `internal/storage/store`, and the `overload-*` scenes.

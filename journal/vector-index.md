@@ -73,7 +73,7 @@ None of these was committed.
 
 ## What halving would take
 
-No function now has over 5% on any shape that we profiled, so only building less often is left. Neither way was built.
+No function now has over 5% on any shape that we profiled, so only building less often is left. Neither way was built. [Both were weighed again](building-less.md), with measurements.
 
 **Sealing with no index during a bulk load.** Leaving out the index took 17% from a plain seal, and 55% from a real or untidy one. That is about a fifth of all for those two, and a twentieth for plain lines.
 But a search would then scan every unmerged segment, for an estimated 30 to 90 ms where it takes 1 or 2, and a fleet is searched most while senders catch up.

@@ -70,10 +70,10 @@ They are slow mostly for their size: indexing is nearly 60% of a node's CPU. The
 So that text is indexed three times: in the message, in the array, and in its elements. A phrase may match any one of those, so each needs its own contexts.
 
 About a quarter went to parsing those arrays a byte at a time, and to listing their words for the memory table. Strings are now skipped eight bytes at a time, and an array that escapes only quotes is copied as it is.
-That gives the row above, and took the gateway from 69 to 56 µs.
+That gives the row above. Tables also hold more such lines now, so the two loads did not merge quite the same ones.
 
 ## What is left
 
-- `overload-ingest-nodes` served 50% of its capacity in one run, within its earlier range. The `burst` scenes take their capacity from seconds in which buffers fill, so no saving in CPU would bring them to 90%.
+- `overload-ingest-nodes` served 50% of its capacity in one run, within its earlier range. The `burst` scenes take their capacity from seconds in which buffers fill, which no lasting rate can match. They were not run.
 - With 2,000 small senders and 17,000 container lines a second, a node took half a core. Commits were 31% of that, appending 16%, sealing 13% and the runtime's monitor 11%. [Fewer commits would lengthen every wait](split-merge.md#small-senders).
 - To share seals, segments would have to be free to overlap in their positions. Cursors, tails, expiry, damage and the archive all rely on their order.

@@ -117,14 +117,15 @@ func (m *Merger) noteSpelling(merged *mergedSlot, s *Speller, stored *slot, cell
 // has a key in the filter of IDs. So of slots that are joined, all are spelled unless all stay numbers.
 func (m *Merger) chooseSpelled() {
 	m.spelled = m.spelled[:0]
-	for from, to := 0, 0; from < len(m.slots); from = to {
-		kept := m.slots[from].keepsItsCells()
-		for to = from + 1; lex.IsJoiner(m.slots[to-1].separator); to++ {
+	for from := 0; from < len(m.slots); {
+		to, kept := from+1, m.slots[from].keepsItsCells()
+		for ; lex.IsJoiner(m.slots[to-1].separator); to++ {
 			kept = kept && m.slots[to-1].staysNumbers() && m.slots[to].staysNumbers()
 		}
 		if !kept {
 			m.spelled = append(m.spelled, everySlot[from:to]...)
 		}
+		from = to
 	}
 }
 

@@ -114,15 +114,15 @@ func (s *postingSorter) finish(entries int, meter *query.Meter) intern.List {
 
 // each visits the entries that have postings.
 func (s sortedPostings) each(meter *query.Meter, visit func(entry int, list []byte)) {
-	for entry, at := 0, 0; at < len(s.sizes); entry++ {
+	for entry, at, start := 0, 0, 0; at < len(s.sizes); entry++ {
 		if s.sizes[at] == 0 {
 			at++
 			continue
 		}
 		var size int
 		size, at = varint(s.sizes, at)
-		visit(entry, s.postings[:size])
-		s.postings = s.postings[size:]
+		visit(entry, s.postings[start:][:size])
+		start += size
 		meter.Spend(4)
 	}
 }

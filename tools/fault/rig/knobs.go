@@ -2,6 +2,7 @@ package rig
 
 import (
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -52,8 +53,10 @@ func (m *Member) FailSync(fail bool) {
 	}
 }
 
-// Hooks make a program obey the knobs.
-var Hooks = []Patch{
+// Hooks make a program obey the knobs and the traps.
+var Hooks = slices.Concat(knobHooks, trapHooks)
+
+var knobHooks = []Patch{
 	{File: "$GOROOT/src/time/time.go", Old: "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n", New: "$0\tsec += FaultKnobs[0]\n"},
 	{File: "$GOROOT/src/time/sys_unix.go", Old: "\t\"syscall\"\n)\n", New: `"syscall"; "unsafe")
 var FaultKnobs = new([3]int64)

@@ -308,7 +308,11 @@ func (a *archiver) checkCatalog(ctx context.Context) error {
 	if err := a.checkCharter(ctx); err != nil {
 		return err
 	}
-	return a.log.CheckCommits(ctx)
+	err := a.log.CheckCommits(ctx)
+	if errors.Is(err, catalog.ErrMissing) {
+		return fmt.Errorf("%w. Put it back, or apply settings that name an empty archive", err)
+	}
+	return err
 }
 
 // commit uploads some segments, and adds them with the rest of a change.

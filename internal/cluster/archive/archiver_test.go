@@ -140,7 +140,7 @@ func TestAnArchiveHasOneOwner(t *testing.T) {
 		time.AfterFunc(time.Second, func() { _ = catalog.NewLog(w.objects, 0, 2).Commit(ctx, catalog.Change{}) })
 		err := w.replicas[0].flush(ctx, 1)
 		pass(time.Hour)
-		if commits, _ := objstore.RecordNumbers(ctx, w.objects, "shards/0/commits"); !errors.Is(err, catalog.ErrTaken) || len(commits) != 1 {
+		if commits, _ := objstore.RecordNumbers(ctx, w.objects, "shards/0/commits", 0); !errors.Is(err, catalog.ErrTaken) || len(commits) != 1 {
 			w.t.Errorf("a flush gives %v, and the commits are %v", err, commits)
 		}
 	})

@@ -52,7 +52,7 @@ func open(a settings.Archive) (objstore.Store, error) {
 
 // readCharter fails unless the archive is the cluster's.
 func readCharter(ctx context.Context, store objstore.Store, cluster string) (c charter, err error) {
-	numbers, err := objstore.RecordNumbers(ctx, store, chartersFolder)
+	numbers, err := objstore.RecordNumbers(ctx, store, chartersFolder, 0)
 	if err != nil {
 		return c, err
 	} else if len(numbers) == 0 {
@@ -87,7 +87,7 @@ func claim(ctx context.Context, store objstore.Store, cluster string, confirm bo
 	} else if !errors.Is(err, errUnclaimed) {
 		return err
 	}
-	if left, err := store.List(ctx, "shards"); err != nil {
+	if left, err := store.List(ctx, "shards", ""); err != nil {
 		return err
 	} else if len(left) > 0 {
 		return errors.New("it has a folder of shards, and no charter to say whose they are")

@@ -139,9 +139,8 @@ func (a *archiver) isReservedByAnother(inputs []*catalog.Index) bool {
 }
 
 func (a *archiver) firstUnindexed() *catalog.Segment {
-	indexOf := a.log.IndexOf()
 	for _, s := range a.log.Segments {
-		if indexOf[s.Name] == nil && s.Checked() {
+		if s.Index() == nil && s.Checked() {
 			return s
 		}
 	}
@@ -150,9 +149,9 @@ func (a *archiver) firstUnindexed() *catalog.Segment {
 
 // liveSegments counts, for each index, those that are still in the catalog.
 func (a *archiver) liveSegments() map[*catalog.Index]int {
-	live, indexOf := map[*catalog.Index]int{}, a.log.IndexOf()
+	live := map[*catalog.Index]int{}
 	for _, s := range a.log.Segments {
-		live[indexOf[s.Name]]++
+		live[s.Index()]++
 	}
 	return live
 }
@@ -189,15 +188,11 @@ func (a *archiver) dueIndexes() []*catalog.Index {
 
 // beginMerge gives the result at least so many pages.
 func (a *archiver) beginMerge(ctx context.Context, inputs []*catalog.Index, pages int) error {
-	listed := map[string]bool{}
-	for _, s := range a.log.Segments {
-		listed[s.Name] = true
-	}
 	m, entries := &indexMerge{result: catalog.Index{Name: a.log.NewName()}}, int64(0)
 	for _, x := range inputs {
 		input := &indexReader{files: a.log.Files, index: x, numbers: map[int]int{idindex.AnySegment: idindex.AnySegment}}
 		for number, name := range x.Segments {
-			if listed[name] {
+			if a.log.Find(name) != nil {
 				input.numbers[number], m.result.Segments = len(m.result.Segments), append(m.result.Segments, name)
 			}
 		}
@@ -272,8 +267,8 @@ func (a *archiver) mergeFailed(ctx context.Context, err error) error {
 // ownIndexes returns the names of those that cover only one of some segments.
 func (a *archiver) ownIndexes(segments []string) (names []string) {
 	for _, name := range segments {
-		if x := a.log.IndexOf()[name]; x != nil && len(x.Segments) == 1 {
-			names = append(names, x.Name)
+		if s := a.log.Find(name); s != nil && s.Index() != nil && len(s.Index().Segments) == 1 {
+			names = append(names, s.Index().Name)
 		}
 	}
 	return names

@@ -50,7 +50,7 @@ func (w *world) indexesWith(id string) (count int) {
 		w.must(err)
 		count += len(found)
 	}
-	if objects, err := w.objects.List(w.t.Context(), "shards/0/indexes"); len(objects) != len(log.Indexes) {
+	if objects, err := w.objects.List(w.t.Context(), "shards/0/indexes", ""); len(objects) != len(log.Indexes) {
 		w.t.Errorf("the store has %d objects for %d indexes (%v)", len(objects), len(log.Indexes), err)
 	}
 	return count

@@ -62,7 +62,7 @@ func testArchive(t *testing.T, location *url.URL) {
 	})
 
 	expect(c.Run("admin", "delete", "hunter2", "--from", "1h", "--yes"), 0, "")
-	if records, err := store.List(t.Context(), "deletions"); len(records) != 1 {
+	if records, err := store.List(t.Context(), "deletions", ""); len(records) != 1 {
 		t.Errorf("the delete has returned, and the archive has the records %q (%v)", records, err)
 	}
 	c.WaitFor("the lines to be erased", func(c *api.Cluster) bool { return c.Deletions != nil && c.Deletions.Erased })
@@ -87,7 +87,7 @@ func readArchive(t *testing.T, store objstore.Store) (lines int64, secrets int) 
 			lines += s.Shares[0].Lines
 		}
 		folder := fmt.Sprintf("shards/%d/segments", shard)
-		names, err := store.List(t.Context(), folder)
+		names, err := store.List(t.Context(), folder, "")
 		must(err)
 		for _, name := range names {
 			data, err := store.Read(t.Context(), folder+"/"+name, 0, objstore.Whole)

@@ -39,6 +39,8 @@ type Segment struct {
 	Damaged bool `json:"damaged,omitempty"`
 	// Rebuilt marks one that took the place of a disputed segment.
 	Rebuilt bool `json:"rebuilt,omitempty"`
+
+	index *Index // or nil
 }
 
 // Share is one dataset's part of a segment, masked batches included.
@@ -92,12 +94,13 @@ type State struct {
 	// Edition counts the commits that had neither Vote nor Cold. A segment is named after the only edition that can add it.
 	Edition uint64 `json:"edition"`
 	// Owner numbers the clusters that have had the archive. It never falls.
-	Owner    uint64      `json:"owner"`
+	Owner uint64 `json:"owner"`
+	// Segments are in the order of their editions.
 	Segments []*Segment  `json:"segments"`
 	Indexes  []*Index    `json:"indexes,omitempty"`
 	Reserved Reservation `json:"reserved,omitzero"`
-	// indexOf is nil until IndexOf has been called.
-	indexOf atomic.Pointer[map[string]*Index]
+	// groups is nil until During has been called.
+	groups atomic.Pointer[[]group]
 	// Erased lists the deletes whose lines are in no segment. Whoever adds a segment must have applied them all.
 	Erased []deletion.ID `json:"erased,omitempty"`
 	// Losses counts the changes that had Lost. After each, the catalog may lack any batch that it had before.
@@ -155,33 +158,39 @@ func (s *State) after(owner uint64, c Change) *State {
 	if c.Cold == nil && c.Vote == nil {
 		next.Edition++
 	}
-	removed := map[string]bool{}
-	for _, name := range c.Remove {
-		removed[name] = true
-	}
-	cold := map[string]bool{}
+	next.Segments = slices.Concat(s.Segments, c.Add)
 	for _, name := range c.Cold {
-		cold[name] = true
+		next.edit(name, func(segment *Segment) { segment.Cold = true })
 	}
-	for _, segment := range s.Segments {
-		if damaged := slices.Contains(c.Damaged, segment.Name); damaged || cold[segment.Name] {
-			segment = new(*segment)
-			segment.Cold, segment.Damaged = true, segment.Damaged || damaged
-		}
-		if masked := c.Mask[segment.Name]; masked != nil {
-			segment = new(*segment)
+	for _, name := range c.Damaged {
+		next.edit(name, func(segment *Segment) { segment.Cold, segment.Damaged = true, true })
+	}
+	for name, masked := range c.Mask {
+		next.edit(name, func(segment *Segment) {
 			segment.Masked = slices.Sorted(slices.Values(slices.Concat(segment.Masked, masked)))
-		}
-		if c.Vote != nil && c.Vote.Segment == segment.Name {
-			segment = new(*segment)
+		})
+	}
+	if c.Vote != nil {
+		next.edit(c.Vote.Segment, func(segment *Segment) {
 			segment.Votes = maps.Collect(maps.All(segment.Votes))
 			segment.Votes[c.Vote.Node] = c.Vote.Equal
-		}
-		if !removed[segment.Name] {
-			next.Segments = append(next.Segments, segment)
-		}
+		})
 	}
-	next.Segments = append(next.Segments, c.Add...)
+	if c.Remove != nil {
+		removed := map[*Segment]bool{}
+		for _, name := range c.Remove {
+			removed[next.Find(name)] = true
+		}
+		next.Segments = slices.DeleteFunc(next.Segments, func(segment *Segment) bool { return removed[segment] })
+	}
 	s.changeIndexes(next, c)
 	return next
+}
+
+// edit is for a version that is being made. It replaces a segment by a changed copy, if there is one of that name.
+func (s *State) edit(name string, change func(*Segment)) {
+	if i := s.place(name); i >= 0 {
+		s.Segments[i] = new(*s.Segments[i])
+		change(s.Segments[i])
+	}
 }

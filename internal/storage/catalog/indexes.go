@@ -36,25 +36,37 @@ type Reservation struct {
 func (s *State) changeIndexes(next *State, c Change) {
 	removed := func(x *Index) bool { return slices.Contains(c.RemoveIndexes, x.Name) }
 	next.Indexes = append(slices.DeleteFunc(slices.Clone(s.Indexes), removed), c.AddIndexes...)
+	link := func(segments []string, to *Index) {
+		for _, name := range segments {
+			next.edit(name, func(segment *Segment) { segment.index = to })
+		}
+	}
+	for _, x := range s.Indexes {
+		if removed(x) {
+			link(x.Segments, nil)
+		}
+	}
+	for _, x := range c.AddIndexes {
+		link(x.Segments, x)
+	}
 	next.Reserved = cmp.Or(c.Reserve, s.Reserved)
 	if slices.ContainsFunc(c.AddIndexes, func(x *Index) bool { return x.Name == next.Reserved.Name }) || slices.Contains(c.RemoveIndexes, next.Reserved.Name) {
 		next.Reserved = Reservation{}
 	}
 }
 
-// IndexOf returns the index of each segment that has one, by the segment's name. The caller must not change it.
-func (s *State) IndexOf() map[string]*Index {
-	if known := s.indexOf.Load(); known != nil {
-		return *known
-	}
-	indexOf := make(map[string]*Index, len(s.Segments))
+// Index returns the one that lists the segment, or nil.
+func (s *Segment) Index() *Index { return s.index }
+
+// linkIndexes is for a state that has just been decoded.
+func (s *State) linkIndexes() {
 	for _, x := range s.Indexes {
 		for _, name := range x.Segments {
-			indexOf[name] = x
+			if segment := s.Find(name); segment != nil {
+				segment.index = x
+			}
 		}
 	}
-	s.indexOf.Store(&indexOf)
-	return indexOf
 }
 
 func (f Files) indexes() string { return f.folder + "/indexes" }
@@ -80,7 +92,7 @@ func (f Files) ReadPages(ctx context.Context, x *Index, first, pages int) ([]byt
 
 // MissingIndexes returns the names of those that lack one of their objects. It may be wrong unless the edition is still the latest.
 func (l *Log) MissingIndexes(ctx context.Context) (names []string, err error) {
-	objects, err := l.store.List(ctx, l.indexes())
+	objects, err := l.store.List(ctx, l.indexes(), "")
 	if err != nil {
 		return nil, err
 	}

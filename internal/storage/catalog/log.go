@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/objstore"
@@ -25,6 +26,8 @@ var (
 	ErrOvertaken = errors.New("another replica has changed the catalog")
 	// ErrTaken means that the archive is no longer this cluster's.
 	ErrTaken = errors.New("another cluster has taken over the archive")
+	// ErrMissing is in the error of CheckCommits for a commit that the store has lost.
+	ErrMissing = errors.New("missing")
 )
 
 // record is a commit, or with State a snapshot.
@@ -75,52 +78,96 @@ func (l *Log) Follow(ctx context.Context) error {
 			return err
 		}
 	}
-	for l.Owner <= l.owner {
-		if err := l.readNext(ctx); errors.Is(err, objstore.ErrAbsent) {
-			return nil
+	// Most calls find a commit or two. One that finds more is probably far behind.
+	const oneByOne, atOnce = 4, 32
+	var err error
+	for began, count := l.Version, 1; err == nil && l.Owner <= l.owner; {
+		if l.Version-began >= oneByOne {
+			count = atOnce
+		}
+		err = l.readNext(ctx, count)
+	}
+	if l.Owner > l.owner {
+		return ErrTaken
+	} else if errors.Is(err, objstore.ErrAbsent) {
+		return nil
+	}
+	return err
+}
+
+// CheckCommits fails if the store has lost a commit since the last snapshot. Follow would take that gap for the end.
+// It takes two requests, and needs no earlier Follow.
+func (l *Log) CheckCommits(ctx context.Context) error {
+	snapshot, err := l.lastSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	first := max(1, snapshot)
+	numbers, err := objstore.RecordNumbers(ctx, l.store, l.commits(), first-1)
+	if err != nil {
+		return err
+	}
+	last := max(l.Version, snapshot)
+	if len(numbers) > 0 {
+		last = max(last, numbers[len(numbers)-1])
+	}
+	for number := first; number <= last; number++ {
+		if _, listed := slices.BinarySearch(numbers, number); listed {
+			continue
+		}
+		if _, err := l.read(ctx, l.commits(), number); errors.Is(err, objstore.ErrAbsent) { // A listing may pass over one that is being made.
+			return fmt.Errorf("%s is %w", objstore.RecordName(l.commits(), number), ErrMissing)
 		} else if err != nil {
 			return err
 		}
 	}
-	return ErrTaken
+	return nil
 }
 
-// CheckCommits fails if the store has lost a commit since the last snapshot. Follow would take that gap for the end.
-func (l *Log) CheckCommits(ctx context.Context) error {
-	numbers, err := objstore.RecordNumbers(ctx, l.store, l.commits())
-	if err != nil {
-		return err
+// lastSnapshot returns 0 if there is none.
+func (l *Log) lastSnapshot(ctx context.Context) (uint64, error) {
+	numbers, err := objstore.RecordNumbers(ctx, l.store, l.snapshots(), 0)
+	if len(numbers) == 0 {
+		return 0, err
 	}
-	last := l.Version
-	if len(numbers) > 0 {
-		last = max(last, numbers[len(numbers)-1])
-	}
-	for number := max(1, l.Version-l.Version%snapshotEvery); number <= last; number++ {
-		if _, listed := slices.BinarySearch(numbers, number); !listed {
-			return fmt.Errorf("%s is missing. Put it back, or apply settings that name an empty archive", objstore.RecordName(l.commits(), number))
+	return numbers[len(numbers)-1], err
+}
+
+// readSnapshot passes over one that stays damaged. All the commits then serve in its place, which can take minutes.
+func (l *Log) readSnapshot(ctx context.Context) error {
+	const tries = 3
+	for range tries {
+		number, err := l.lastSnapshot(ctx)
+		if err != nil || number == 0 {
+			return err
+		}
+		r, err := l.read(ctx, l.snapshots(), number)
+		if err == nil && r.State != nil {
+			l.State = r.State
+			l.linkIndexes()
+		}
+		if !errors.Is(err, objstore.ErrDamaged) && !errors.Is(err, objstore.ErrAbsent) {
+			return err
 		}
 	}
 	return nil
 }
 
-func (l *Log) readSnapshot(ctx context.Context) error {
-	numbers, err := objstore.RecordNumbers(ctx, l.store, l.snapshots())
-	if err != nil || len(numbers) == 0 {
-		return err
+// readNext asks for so many commits at once, and applies those before the first that fails.
+func (l *Log) readNext(ctx context.Context, count int) error {
+	records, errs := make([]record, count), make([]error, count)
+	var reads sync.WaitGroup
+	for i := range records {
+		reads.Go(func() { records[i], errs[i] = l.read(ctx, l.commits(), l.Version+1+uint64(i)) })
 	}
-	// The commits serve in place of one that cannot be read.
-	if r, err := l.read(ctx, l.snapshots(), numbers[len(numbers)-1]); err == nil && r.State != nil {
-		l.State = r.State
-	}
-	return nil
-}
-
-func (l *Log) readNext(ctx context.Context) error {
-	r, err := l.read(ctx, l.commits(), l.Version+1)
-	if err == nil {
+	reads.Wait()
+	for i, r := range records {
+		if errs[i] != nil {
+			return errs[i]
+		}
 		l.State, l.lastNonce = l.after(r.Owner, r.Change), r.Nonce
 	}
-	return err
+	return nil
 }
 
 // Commit makes a change that was worked out from the present edition. A removal needs the present version, since its segments may become cold.
@@ -137,7 +184,7 @@ func (l *Log) Commit(ctx context.Context, change Change) error {
 		if err == nil {
 			l.State, l.lastNonce = l.after(r.Owner, change), r.Nonce
 		} else if errors.Is(err, objstore.ErrExists) {
-			err = l.readNext(ctx)
+			err = l.readNext(ctx, 1)
 		}
 		if err != nil {
 			return err
@@ -165,7 +212,7 @@ func (l *Log) storeSnapshot(ctx context.Context) {
 	if objstore.CreateRecord(ctx, l.store, l.snapshots(), l.Version, record{Format: format, State: l.State}) != nil {
 		return
 	}
-	numbers, _ := objstore.RecordNumbers(ctx, l.store, l.snapshots())
+	numbers, _ := objstore.RecordNumbers(ctx, l.store, l.snapshots(), 0)
 	for _, number := range numbers {
 		if number < l.Version {
 			_ = l.store.Remove(ctx, objstore.RecordName(l.snapshots(), number))
@@ -214,12 +261,8 @@ func editionOf(name string) uint64 {
 
 // Discard is Sweep for the given segments alone.
 func (l *Log) Discard(ctx context.Context, names []string) error {
-	listed := map[string]bool{}
-	for _, s := range l.Segments {
-		listed[s.Name] = true
-	}
 	for _, name := range names {
-		if edition := editionOf(name); edition == 0 || edition > l.Edition || listed[name] {
+		if edition := editionOf(name); edition == 0 || edition > l.Edition || l.Find(name) != nil {
 			continue
 		}
 		if err := l.store.Remove(ctx, l.path(name)); err != nil {

@@ -27,10 +27,10 @@ type lookup struct {
 
 // Narrow returns those of a catalog's segments that may have one of some keys. It may return a Download.
 func (s *Shard) Narrow(c *Catalog, segments []*catalog.Segment, keys []uint64) ([]*catalog.Segment, error) {
-	indexOf, needed := c.IndexOf(), map[*catalog.Index]bool{}
+	needed := map[*catalog.Index]bool{}
 	var lookups []*lookup
 	for _, about := range segments {
-		if x := indexOf[about.Name]; x != nil && !needed[x] {
+		if x := about.Index(); x != nil && !needed[x] {
 			needed[x] = true
 			for _, key := range keys {
 				lookups = append(lookups, s.lookUp(c, x, key))
@@ -51,7 +51,7 @@ func (s *Shard) Narrow(c *Catalog, segments []*catalog.Segment, keys []uint64) (
 		clear(s.lookups)
 	}
 	s.mu.Unlock()
-	return slices.DeleteFunc(segments, func(about *catalog.Segment) bool { return indexOf[about.Name] != nil && !mayHave[about.Name] }), nil
+	return slices.DeleteFunc(segments, func(about *catalog.Segment) bool { return about.Index() != nil && !mayHave[about.Name] }), nil
 }
 
 func (s *Shard) lookUp(c *Catalog, x *catalog.Index, key uint64) *lookup {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -61,7 +60,7 @@ func (c *Cache) NewShard(ctx context.Context, follow Follow, damaged func(*catal
 	context.AfterFunc(ctx, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.removeAllBut(nil)
+		s.removeAllBut(new(catalog.State))
 	})
 	return s
 }
@@ -72,22 +71,17 @@ func (s *Shard) Adopt(c *Catalog) {
 	defer s.mu.Unlock()
 	if s.current == nil || c.Version > s.current.Version {
 		s.current = c
-		s.removeAllBut(c.Segments)
+		s.removeAllBut(c.State)
 	}
 }
 
-// removeAllBut leaves a place for each of the segments, and for no other.
-func (s *Shard) removeAllBut(segments []*catalog.Segment) {
-	kept := make(map[string]*file, len(segments))
-	for _, about := range segments {
-		kept[about.Name] = s.files[about.Name]
-	}
+func (s *Shard) removeAllBut(listed *catalog.State) {
 	for name, f := range s.files {
-		if f != kept[name] {
+		if listed.Find(name) == nil {
 			f.remove()
+			delete(s.files, name)
 		}
 	}
-	s.files = kept
 }
 
 // Catalog returns a version that has every batch which a boundary speaks of. It may return a Download.
@@ -154,7 +148,7 @@ func (s *Shard) explain(about *catalog.Segment, err error) error {
 	if followErr != nil {
 		return followErr
 	}
-	if !slices.ContainsFunc(latest.Segments, func(listed *catalog.Segment) bool { return listed.Name == about.Name }) {
+	if latest.Find(about.Name) == nil {
 		return &Error{Err: ErrOutOfDate}
 	}
 	s.damaged(about, err)
@@ -164,13 +158,13 @@ func (s *Shard) explain(about *catalog.Segment, err error) error {
 // Open returns one of the catalog's segments. It may return a Download, and so may any read of the segment.
 func (s *Shard) Open(about *catalog.Segment) (segment.Segment, error) {
 	s.mu.Lock()
-	f, listed := s.files[about.Name]
-	if listed && f == nil {
+	f := s.files[about.Name]
+	if f == nil && s.ctx.Err() == nil && s.current.Find(about.Name) != nil {
 		f = &file{shard: s, files: s.current.Files, about: about}
 		s.files[about.Name] = f
 	}
 	s.mu.Unlock()
-	if !listed {
+	if f == nil {
 		return nil, &Error{Err: ErrOutOfDate}
 	}
 	return f.open()

@@ -100,20 +100,28 @@ func (b *bucket) Read(ctx context.Context, name string, offset, length int64) ([
 	return data, err
 }
 
-func (b *bucket) List(ctx context.Context, folder string) (names []string, err error) {
-	ctx, cancel := allow(ctx, wholeBytes)
-	defer cancel()
+func (b *bucket) List(ctx context.Context, folder, after string) (names []string, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// A listing takes a request for each thousand names, so only a silence ends it.
+	silence := time.AfterFunc(requestTime, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
 	prefix := path.Join(b.prefix, folder) + "/"
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+	options := minio.ListObjectsOptions{Prefix: prefix}
+	if after != "" {
+		options.StartAfter = prefix + after
+	}
+	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+		silence.Reset(requestTime)
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		if name := strings.Trim(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
+		if name := strings.Trim(strings.TrimPrefix(object.Key, prefix), "/"); name > after {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
-	return names, ctx.Err() // A listing that is cut short may end with no error.
+	return names, context.Cause(ctx) // A listing that is cut short may end with no error.
 }
 
 func (b *bucket) Remove(ctx context.Context, name string) error {

@@ -84,9 +84,9 @@ func (d Directory) Read(_ context.Context, name string, offset, length int64) ([
 }
 
 // List implements Store. It leaves out unfinished files.
-func (d Directory) List(_ context.Context, folder string) ([]string, error) {
+func (d Directory) List(_ context.Context, folder, after string) ([]string, error) {
 	names, err := d.files(folder)
-	return slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, partialMark) }), err
+	return slices.DeleteFunc(names, func(name string) bool { return name <= after || strings.Contains(name, partialMark) }), err
 }
 
 func (d Directory) files(folder string) ([]string, error) {
@@ -113,5 +113,5 @@ func ListWithUnfinished(ctx context.Context, s Store, folder string) ([]string, 
 	if d, ok := s.(Directory); ok {
 		return d.files(folder)
 	}
-	return s.List(ctx, folder)
+	return s.List(ctx, folder, "")
 }

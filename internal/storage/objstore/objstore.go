@@ -27,8 +27,8 @@ type Store interface {
 	Create(ctx context.Context, name string, data []byte) error
 	// Read returns exactly length bytes, or fails.
 	Read(ctx context.Context, name string, offset, length int64) ([]byte, error)
-	// List returns the last parts of the names of a folder's objects, sorted.
-	List(ctx context.Context, folder string) ([]string, error)
+	// List returns the last parts of the names of a folder's objects, sorted. It leaves out those up to after, which may be empty.
+	List(ctx context.Context, folder, after string) ([]string, error)
 	// Remove returns nil for an object that is absent too.
 	Remove(ctx context.Context, name string) error
 }

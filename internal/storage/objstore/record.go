@@ -8,10 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"strconv"
 )
 
 // A record is JSON under gzip, whose checksum shows damage. A folder's records are named by numbers.
+
+// ErrDamaged is in ReadRecord's error for bytes that are no record.
+var ErrDamaged = errors.New("damaged")
 
 // RecordName returns the name of a folder's record. Names sort as their numbers do.
 func RecordName(folder string, number uint64) string { return fmt.Sprintf("%s/%012d", folder, number) }
@@ -41,14 +45,14 @@ func ReadRecord(ctx context.Context, s Store, folder string, number uint64, valu
 		err = json.Unmarshal(text, value)
 	}
 	if err != nil {
-		return fmt.Errorf("%s is damaged: %w", RecordName(folder, number), err)
+		return fmt.Errorf("%s is %w: %w", RecordName(folder, number), ErrDamaged, err)
 	}
 	return nil
 }
 
-// RecordNumbers lists a folder's records, in order.
-func RecordNumbers(ctx context.Context, s Store, folder string) (numbers []uint64, err error) {
-	names, err := s.List(ctx, folder)
+// RecordNumbers lists a folder's records past a number, in order.
+func RecordNumbers(ctx context.Context, s Store, folder string, after uint64) (numbers []uint64, err error) {
+	names, err := s.List(ctx, folder, path.Base(RecordName(folder, after)))
 	for _, name := range names {
 		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
 			numbers = append(numbers, number)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
@@ -140,7 +139,7 @@ func (n *Snapshot) coldSegments(first, last int64) (segments []*catalog.Segment,
 	if err := v.chooseCatalog(n.scheduler); err != nil {
 		return nil, err
 	}
-	for _, s := range v.catalog.Load().Segments {
+	for s := range v.catalog.Load().During(first, last) {
 		mayHave := func(share catalog.Share) bool {
 			before := v.boundary.Of(share.Dataset)
 			return max(first, share.MinArrival) < before && share.MaxArrival >= v.horizonOf(share.Dataset) &&
@@ -188,6 +187,8 @@ type coldUse struct {
 	plan *segment.Plan
 	// readsAll is false if the search may stop early.
 	readsAll bool
+	// descending is a scan's direction.
+	descending bool
 }
 
 const namesBytes = 1 << 20
@@ -232,25 +233,41 @@ func (v *coldView) isOverBudget(unread int64) bool {
 	return budget != 0 && unread > budget
 }
 
-// trial is what a scan that is over the budget has opened.
-type trial struct {
-	mu       sync.Mutex
-	segments []*catalog.Segment
-	bytes    int64
-}
-
-// admits reports whether the scan may open a segment, of which so many bytes are not in the cache.
-func (t *trial) admits(s *catalog.Segment, unread, maxBytes int64) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if unread == 0 || slices.Contains(t.segments, s) {
-		return true
+// trial is for a scan that is over the budget. It returns the segments that the scan reaches first, until trialBytes
+// of them are not in the cache. beyond has the times of all the others, if there are any.
+func (v *coldView) trial(segments []*catalog.Segment, times segment.Span, descending bool) (allowed []*catalog.Segment, beyond segment.Span) {
+	type reached struct {
+		segment *catalog.Segment
+		at      int64
 	}
-	if t.bytes >= maxBytes {
-		return false
+	order := make([]reached, len(segments))
+	for i, s := range segments {
+		for _, span := range s.Spans {
+			if part, overlaps := span.Clip(times); overlaps && descending {
+				order[i] = reached{s, part.Last}
+			} else if overlaps {
+				order[i] = reached{s, part.First}
+				break
+			}
+		}
 	}
-	t.segments, t.bytes = append(t.segments, s), t.bytes+unread
-	return true
+	slices.SortFunc(order, func(a, b reached) int { return cmp.Compare(a.at, b.at) })
+	if descending {
+		slices.Reverse(order)
+	}
+	left := v.trialBytes.Load()
+	for _, next := range order {
+		unread := v.archive.Unread([]*catalog.Segment{next.segment})
+		switch {
+		case unread == 0 || left > 0:
+			allowed, left = append(allowed, next.segment), left-unread
+		case descending:
+			return allowed, segment.Span{First: times.First, Last: next.at}
+		default:
+			return allowed, segment.Span{First: next.at, Last: times.Last}
+		}
+	}
+	return allowed, beyond
 }
 
 // withOwnNames drops each segment whose fields have the names of an earlier one's, if the snapshot shows every line of that in the range.
@@ -277,32 +294,33 @@ func (n *Snapshot) withOwnNames(segments []*catalog.Segment, first, last int64) 
 func (n *Snapshot) addCold(u *segment.Union, first, last int64, use coldUse) {
 	v, own, ownFailed := n.cold, len(u.Sources), u.Failed
 	segments, err := n.segmentsFor(use, first, last)
-	if err != nil { // A scan that ends before the boundary never meets it.
-		failing := &segment.Remote{Open: func(segment.Worker) (segment.Segment, *segment.Mask, error) { return nil, nil, err }}
-		failing.Summary.Lines = 1
-		failing.Summary.Cover(segment.Span{First: first, Last: v.boundary.Latest() - 1})
-		u.Sources = append(u.Sources, failing)
-	}
+	unreadable := segment.Span{First: first, Last: v.boundary.Latest() - 1}
 	slices.Reverse(segments)
-	onTrial, spent := v.isOverBudget(v.unread.Load()), new(trial)
+	if all := len(segments); all > 0 && !use.readsAll && v.isOverBudget(v.unread.Load()) {
+		segments, unreadable = v.trial(segments, segment.Span{First: first, Last: last}, use.descending)
+		if len(segments) < all {
+			err = &cold.Error{Err: ErrOverBudget}
+		}
+	}
 	for _, s := range segments {
-		remote := &segment.Remote{Open: func(w segment.Worker) (segment.Segment, *segment.Mask, error) {
-			if onTrial && !spent.admits(s, v.archive.Unread([]*catalog.Segment{s}), v.trialBytes.Load()) {
-				return nil, nil, &cold.Error{Err: ErrOverBudget}
-			}
-			return v.openMasked(s, w)
-		}}
+		remote := &segment.Remote{Open: func(w segment.Worker) (segment.Segment, *segment.Mask, error) { return v.openMasked(s, w) }}
 		for _, span := range s.Spans {
 			remote.Summary.Cover(span)
 		}
 		remote.Summary.Lines = s.Lines()
 		u.Sources = append(u.Sources, remote)
 	}
+	if err != nil { // A scan that ends before those times never meets it.
+		failing := &segment.Remote{Open: func(segment.Worker) (segment.Segment, *segment.Mask, error) { return nil, nil, err }}
+		failing.Summary.Lines = 1
+		failing.Summary.Cover(unreadable)
+		u.Sources = append(u.Sources, failing)
+	}
 	u.Failed = func(source int, err error) error {
 		switch {
 		case source < own:
 			return ownFailed(source, err)
-		case segments == nil:
+		case source-own == len(segments):
 			return err
 		}
 		return v.failed(segments[source-own], err)

@@ -106,8 +106,8 @@ func (v *coldView) mayHoldSome(s *catalog.Segment) bool {
 
 func (v *coldView) findMask(s *catalog.Segment, source segment.Source, w segment.Worker) (mask *segment.Mask, err error) {
 	var others []*catalog.Segment // which may have later copies
-	for _, other := range v.catalog.Load().Segments {
-		if s.MayRepeat() && other != s && other.Overlaps(s.Spans[0].First, s.MaxTime()) && other.Cold && !v.leavesOut(other.Name) {
+	for other := range v.catalog.Load().During(s.Spans[0].First, s.MaxTime()) {
+		if s.MayRepeat() && other != s && other.Cold && !v.leavesOut(other.Name) {
 			others = append(others, other)
 		}
 	}

@@ -25,7 +25,7 @@ func (n *Snapshot) visible(p *segment.Plan) *segment.Plan {
 
 // Scan visits the matches in key order, or in reverse.
 func (n *Snapshot) Scan(p *segment.Plan, r segment.Range, descending bool) segment.Scanner {
-	return n.union(r.After.Time, r.Before.Time, coldUse{plan: p}).Scan(n.visible(p).Masking(n.mask), r, descending)
+	return n.union(r.After.Time, r.Before.Time, coldUse{plan: p, descending: descending}).Scan(n.visible(p).Masking(n.mask), r, descending)
 }
 
 // Count adds to c the matches with from <= time < to.

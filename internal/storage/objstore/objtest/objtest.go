@@ -103,10 +103,10 @@ func (s Store) Read(ctx context.Context, name string, offset, length int64) (dat
 }
 
 // List implements objstore.Store.
-func (s Store) List(ctx context.Context, folder string) (names []string, err error) {
+func (s Store) List(ctx context.Context, folder, after string) (names []string, err error) {
 	err = s.do(ctx, "list", folder, func(Outcome) error {
 		for name := range s.byName {
-			if last, ok := strings.CutPrefix(name, folder+"/"); ok {
+			if last, ok := strings.CutPrefix(name, folder+"/"); ok && last > after {
 				names = append(names, last)
 			}
 		}

@@ -1,0 +1,97 @@
+package archive
+
+import (
+	"encoding/binary"
+	"math"
+	"os"
+	"testing"
+	"time"
+
+	"bytes"
+	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/store"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"github.com/shardlight/shardlight/internal/testing/process"
+)
+
+// BenchmarkArchiving times the building and the check of one segment.
+func BenchmarkArchiving(b *testing.B) {
+	for _, shape := range gen.WorkloadShapes {
+		b.Run(string(shape), func(b *testing.B) {
+			g, err := gen.Shard(shape)
+			if err != nil {
+				b.Skip(err)
+			}
+			benchmarkArchiving(b, g)
+		})
+	}
+}
+
+func benchmarkArchiving(b *testing.B, g *gen.Generator) {
+	must := func(err error) {
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	s, err := store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true}).Open("shard", func() {})
+	must(err)
+	start, lines := time.Now(), 0
+	for generated := range g.Batches(start, start.Add(8*time.Minute)) {
+		batch := &line.Batch{Lines: uint32(len(generated.Records)), Arrival: start.UnixNano(), Payload: segment.EncodeBatch(generated.Records)}
+		batch.MinTime = math.MaxInt64
+		for _, r := range generated.Records {
+			batch.MinTime, batch.MaxTime = min(batch.MinTime, r.Time), max(batch.MaxTime, r.Time)
+		}
+		lines += len(generated.Records)
+		binary.BigEndian.PutUint64(batch.ID[:], uint64(lines))
+		_, _, err := s.Append(batch)
+		must(err)
+		_, err = s.Sync()
+		for worked := true; worked && err == nil; {
+			worked, err = s.Step()
+		}
+		must(err)
+	}
+	snap, err := s.Snapshot()
+	must(err)
+	defer snap.Release()
+	var ours []segment.Entry
+	for upTo := line.Pos(0); upTo < snap.End(); {
+		var next []segment.Entry
+		next, upTo, err = snap.Refs(upTo, 1024)
+		must(err)
+		ours = append(ours, next...)
+	}
+	stage := func(name string, work func()) {
+		b.Run(name, func(b *testing.B) {
+			before := process.CPU(os.Getpid())
+			for b.Loop() {
+				work()
+			}
+			b.ReportMetric(float64(process.CPU(os.Getpid())-before)/float64(b.N*lines), "CPU-ns/line")
+		})
+	}
+	var segments []built
+	stage("build", func() {
+		segments, _, err = (&builder{pause: b.Context().Err}).build(snap, ours, math.MaxInt)
+		must(err)
+	})
+	if len(segments) != 1 {
+		b.Skip("the check needs one segment")
+	}
+	source, err := segment.Open(bytes.NewReader(segments[0].data), int64(len(segments[0].data)))
+	must(err)
+	theirs, err := segments[0].Entries(source)
+	must(err)
+	stage("rewrite", func() {
+		_, _, err := (&builder{pause: b.Context().Err}).build(source, theirs, math.MaxInt)
+		must(err)
+	})
+	stage("check", func() {
+		if equal, err := sameBatches(source, theirs, snap, ours, b.Context().Err); !equal {
+			b.Fatal("the copies differ: ", err)
+		}
+	})
+}

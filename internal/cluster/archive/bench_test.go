@@ -16,7 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/process"
 )
 
-// BenchmarkArchiving times the building and the check of one segment.
+// BenchmarkArchiving times the building of eight minutes of lines, and then the rewriting and the check of the first segment.
 func BenchmarkArchiving(b *testing.B) {
 	for _, shape := range gen.WorkloadShapes {
 		b.Run(string(shape), func(b *testing.B) {
@@ -75,18 +75,16 @@ func benchmarkArchiving(b *testing.B, g *gen.Generator) {
 	}
 	var segments []built
 	stage("build", func() {
-		segments, _, err = (&builder{pause: b.Context().Err}).build(snap, ours, math.MaxInt)
+		segments, _, err = (&builder{pause: b.Context().Err}).build(snap.EachBatch, ours, math.MaxInt)
 		must(err)
 	})
-	if len(segments) != 1 {
-		b.Skip("the check needs one segment")
-	}
 	source, err := segment.Open(bytes.NewReader(segments[0].data), int64(len(segments[0].data)))
 	must(err)
 	theirs, err := segments[0].Entries(source)
 	must(err)
+	ours, lines = ours[:len(theirs)], int(segments[0].Lines())
 	stage("rewrite", func() {
-		_, _, err := (&builder{pause: b.Context().Err}).build(source, theirs, math.MaxInt)
+		_, _, err := (&builder{pause: b.Context().Err}).build(batchesOf(source), theirs, math.MaxInt)
 		must(err)
 	})
 	stage("check", func() {

@@ -17,20 +17,21 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 )
 
-// batchReader is a store's snapshot, or a segment.
-type batchReader interface {
-	Batches(positions []line.Pos) ([]*line.Batch, error)
+// batchReader is segment.EachBatch, for a store's snapshot or for a segment.
+type batchReader func(positions []line.Pos, pause query.Pause, visit func(*line.Batch) error) error
+
+func batchesOf(source segment.Source) batchReader {
+	return func(positions []line.Pos, pause query.Pause, visit func(*line.Batch) error) error {
+		return segment.EachBatch(source, positions, pause, visit)
+	}
 }
 
-// readBatches returns the batches of a prefix of some entries, at least one.
-func readBatches(from batchReader, entries []segment.Entry) ([]*line.Batch, error) {
-	const linesAtOnce = 1024 // It takes a few milliseconds, and cannot pause.
-	var positions []line.Pos
-	for lines := 0; len(positions) < len(entries) && lines < linesAtOnce; {
-		e := &entries[len(positions)]
-		positions, lines = append(positions, e.Pos), lines+int(e.Lines)
+// positionsOf returns those of a prefix of some entries, which ends once it has so many lines.
+func positionsOf(entries []segment.Entry, lines int) (positions []line.Pos) {
+	for i := 0; i < len(entries) && lines > 0; i++ {
+		positions, lines = append(positions, entries[i].Pos), lines-int(entries[i].Lines)
 	}
-	return from.Batches(positions)
+	return positions
 }
 
 // built is a segment that has yet to be uploaded.
@@ -58,19 +59,22 @@ type sealedTable struct {
 	digest uint64 // of the table that it was made from
 }
 
+var errFull = errors.New("the builder is full")
+
 // build makes segments of a prefix of some entries, stopping once they take maxBytes. Each has been read back and found right.
 func (b *builder) build(from batchReader, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
-	for taken < len(entries) && b.bytes < maxBytes {
-		batches, err := readBatches(from, entries[taken:])
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, batch := range batches {
-			if err := b.add(batch); err != nil {
-				return nil, 0, err
+	const linesAtOnce = 1 << 15 // Each read takes a pass over its source.
+	for taken < len(entries) && err == nil {
+		err = from(positionsOf(entries[taken:], linesAtOnce), b.pause, func(batch *line.Batch) error {
+			if b.bytes >= maxBytes {
+				return errFull
 			}
-		}
-		taken += len(batches)
+			taken++
+			return b.add(batch)
+		})
+	}
+	if err != nil && !errors.Is(err, errFull) {
+		return nil, 0, err
 	}
 	if err := b.seal(); err != nil || len(b.sealed) == 0 {
 		return nil, 0, err

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -82,7 +80,7 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 	if _, different := s.CountVotes(); equal || different == 0 || !mayRebuild {
 		return a.log.Commit(ctx, catalog.Change{Vote: &catalog.Vote{Segment: s.Name, Node: a.self(), Equal: equal}})
 	}
-	segments, _, err := a.build(ctx, arrivingAs{snap, theirs}, ours, math.MaxInt)
+	segments, _, err := a.build(ctx, arrivingAs(snap.EachBatch, theirs), ours, math.MaxInt)
 	if err != nil {
 		return err
 	}
@@ -117,28 +115,27 @@ func (a *archiver) bothCopies(ctx context.Context, s *catalog.Segment, snap *sto
 }
 
 // arrivingAs gives batches the arrivals of some entries, if those are later. Replicas have passed over the batches on the strength of them.
-type arrivingAs struct {
-	batchReader
-	entries []segment.Entry
-}
-
-func (r arrivingAs) Batches(positions []line.Pos) ([]*line.Batch, error) {
-	batches, err := r.batchReader.Batches(positions)
-	for _, b := range batches {
-		i := slices.IndexFunc(r.entries, func(e segment.Entry) bool { return e.BatchRef == b.BatchRef })
-		b.Arrival = max(b.Arrival, r.entries[i].Arrival)
+func arrivingAs(from batchReader, entries []segment.Entry) batchReader {
+	arrivals := map[line.BatchRef]int64{}
+	for _, e := range entries {
+		arrivals[e.BatchRef] = e.Arrival
 	}
-	return batches, err
+	return func(positions []line.Pos, pause query.Pause, visit func(*line.Batch) error) error {
+		return from(positions, pause, func(b *line.Batch) error {
+			b.Arrival = max(b.Arrival, arrivals[b.BatchRef])
+			return visit(b)
+		})
+	}
 }
 
 // sameBatches compares hashes, so that each copy is read once, in the order in which it is stored.
 func sameBatches(source segment.Source, theirs []segment.Entry, snap *store.Snapshot, ours []segment.Entry, pause query.Pause) (bool, error) {
 	archived, positions, visit := summing(theirs, snap.Deleted())
-	if err := segment.EachLine(source, positions, pause, visit); err != nil {
+	if err := segment.EachHash(source, positions, pause, visit); err != nil {
 		return false, err
 	}
 	own, positions, visit := summing(ours, snap.Deleted())
-	err := snap.EachLine(positions, pause, visit)
+	err := snap.EachHash(positions, pause, visit)
 	return maps.EqualFunc(archived, own, func(a, b []lineSum) bool { return slices.EqualFunc(a, b, lineSum.agrees) }), err
 }
 
@@ -153,23 +150,22 @@ func (a lineSum) agrees(b lineSum) bool {
 	return a.time == b.time && (a.hash == b.hash || a.hash == 0 || b.hash == 0)
 }
 
+// blankHashes are those of the two forms of an erased line.
+var blankHashes = [...]uint64{segment.HashLine(new(line.Record)), segment.HashLine(&line.Record{Fields: []line.Field{{Name: deletion.TombstoneField}}})}
+
 // summing returns the sums of some batches' lines, which its visitor fills in.
-func summing(entries []segment.Entry, deleted deletion.Set) (map[line.BatchRef][]lineSum, []line.Pos, segment.LineVisitor) {
-	sums := map[line.BatchRef][]lineSum{}
-	var positions []line.Pos
-	for _, e := range entries {
-		sums[e.BatchRef], positions = make([]lineSum, e.Lines), append(positions, e.Pos)
+func summing(entries []segment.Entry, deleted deletion.Set) (map[line.BatchRef][]lineSum, []line.Pos, segment.HashVisitor) {
+	byRef, inOrder := map[line.BatchRef][]lineSum{}, make([][]lineSum, len(entries))
+	for i, e := range entries {
+		inOrder[i] = make([]lineSum, e.Lines)
+		byRef[e.BatchRef] = inOrder[i]
 	}
-	return sums, positions, func(pos line.Pos, index int, r *line.Record) {
+	positions := positionsOf(entries, math.MaxInt)
+	return byRef, positions, func(pos line.Pos, index int, time int64, hash uint64) {
 		i, _ := slices.BinarySearch(positions, pos)
-		b := &entries[i].Batch
-		sum := lineSum{r.Time, xxh3.HashStringSeed(r.Message, uint64(b.Dataset))}
-		for _, f := range r.Fields { // Their order does not count.
-			sum.hash += xxh3.HashStringSeed(f.Value, xxh3.HashString(f.Name))
+		if slices.Contains(blankHashes[:], hash) && deleted.MayHaveErased(&entries[i].Batch) {
+			hash = 0
 		}
-		if deletion.IsBlank(r) && deleted.MayHaveErased(b) {
-			sum.hash = 0
-		}
-		sums[b.BatchRef][index] = sum
+		inOrder[i][index] = lineSum{time, hash}
 	}
 }

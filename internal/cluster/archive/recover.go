@@ -93,7 +93,8 @@ func (a *archiver) saveUncovered(ctx context.Context, s *catalog.Segment) error 
 	}
 	entries = slices.DeleteFunc(entries, func(e segment.Entry) bool { return boundary.Covers(&e.Batch) || !a.keeps(&e.Batch) })
 	for len(entries) > 0 {
-		batches, err := readBatches(source, entries)
+		const linesAtOnce = 1024
+		batches, err := source.Batches(positionsOf(entries, linesAtOnce))
 		if err != nil {
 			return err
 		}

@@ -55,7 +55,7 @@ func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
 	for i, p := range list {
 		entries[i] = p.Entry
 	}
-	segments, taken, err := a.build(ctx, snap, entries, maxUploadBytes)
+	segments, taken, err := a.build(ctx, snap.EachBatch, entries, maxUploadBytes)
 	if err != nil {
 		return false, err
 	}

@@ -76,12 +76,10 @@ var (
 	errGap      = errors.New("a batch was asked for at a position that has none")
 )
 
-func encodeBatches(s batchReader, positions []line.Pos) ([]*line.Batch, error) {
+func encodeBatches(s Source, positions []line.Pos) ([]*line.Batch, error) {
 	batches, bytes := make([]*line.Batch, 0, len(positions)), 0
-	err := s.readBatches(positions, nil, func(_ line.Pos, header *line.Batch, records []line.Record) error {
-		b := *header
-		b.Payload = EncodeBatch(records)
-		batches, bytes = append(batches, &b), bytes+len(b.Payload)
+	err := EachBatch(s, positions, nil, func(b *line.Batch) error {
+		batches, bytes = append(batches, b), bytes+len(b.Payload)
 		if bytes > maxEncodedBytes {
 			return errTooLarge
 		}

@@ -313,10 +313,10 @@ func checkBatches(t *testing.T, name string, s Source, m *model, w *world) {
 			t.Fatalf("%s: the batch at %d came back changed: %v", name, pos, err)
 		}
 	}
-	err = EachLine(s, positions, nil, func(pos line.Pos, index int, r *line.Record) {
+	err = EachHash(s, positions, nil, func(pos line.Pos, index int, time int64, hash uint64) {
 		place := [2]int{int(pos), index}
-		if want, ok := unvisited[place]; !ok || !sameRecord(canonical(*r), canonical(want)) {
-			t.Fatalf("%s: the line at %v is visited as %+v", name, place, r)
+		if want, ok := unvisited[place]; !ok || time != want.Time || hash != HashLine(&want) {
+			t.Fatalf("%s: the line at %v is not visited as %+v", name, place, want)
 		}
 		delete(unvisited, place)
 	})

@@ -15,24 +15,59 @@ import (
 // Digest reads every batch and line of a table, and returns the sum of their hashes. That depends on
 // neither the order of the rows nor the choice of columns, so the digests of a merge's inputs add up to that of its result.
 func Digest(t Table, pause query.Pause) (sum uint64, err error) {
-	err = Use(t, pause, func(c Cursor, _ *rowset.Arena) {
+	err = digest(t, pause, func(d *digester) { sum = d.sumOfLines() + d.sumOfBatches() })
+	return sum, err
+}
+
+// HashLine returns a hash of a line's message and fields. Their order does not count.
+func HashLine(r *line.Record) uint64 {
+	sum := hashField(0, r.Message)
+	for _, f := range r.Fields {
+		sum += hashField(xxh3.HashString(f.Name), f.Value)
+	}
+	return sum
+}
+
+// EachHash visits each line of the batches at some positions, with its HashLine. It spells no line.
+func EachHash(t Table, positions []line.Pos, pause query.Pause, visit func(pos line.Pos, index int, time int64, hash uint64)) error {
+	return digest(t, pause, func(d *digester) {
+		wanted := make([]bool, len(d.positions))
+		for _, pos := range positions {
+			if number, found := slices.BinarySearch(d.positions, pos); found {
+				wanted[number] = true
+			}
+		}
+		origins := intern.Make[Origin](d.arena, len(d.lines))[:0]
+		places := d.AllOrigins(d.room, func(some []Origin) { origins = append(origins, some...) })
+		for row, hash := range d.lines {
+			d.meter.Spend(4)
+			if o := origins[places[row]]; wanted[o.Batch] {
+				visit(d.positions[o.Batch], int(o.Index), o.Time, hash)
+			}
+		}
+	})
+}
+
+// digest calls use once the lines have been hashed.
+func digest(t Table, pause query.Pause, use func(*digester)) error {
+	return Use(t, pause, func(c Cursor, _ *rowset.Arena) {
 		d := digester{Cursor: c, info: t.Info(), meter: query.Meter{Pause: pause}}
-		arena := &intern.Arena{Meter: &d.meter}
-		defer arena.Close()
+		d.arena = &intern.Arena{Meter: &d.meter}
+		defer d.arena.Close()
 		lines := int(d.info.Lines)
-		d.room, d.lines, d.hashes = intern.Make[uint32](arena, lines), intern.Make[uint64](arena, lines), intern.Make[uint64](arena, lines+1)
+		d.room, d.lines, d.hashes = intern.Make[uint32](d.arena, lines), intern.Make[uint64](d.arena, lines), intern.Make[uint64](d.arena, lines+1)
 		d.positions = PositionsOf(c, d.info)
 		d.lines = d.appendHashes(d.lines[:0], Message)
 		d.addFields()
-		sum = d.sumOfLines() + d.sumOfBatches()
+		use(&d)
 	})
-	return sum, err
 }
 
 type digester struct {
 	Cursor
 	info  *Info
 	meter query.Meter
+	arena *intern.Arena
 	// positions is by the batch's number.
 	positions []line.Pos
 	// lines has, by row, the sum of the hashes of the line's message and fields.

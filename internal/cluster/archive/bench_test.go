@@ -75,7 +75,7 @@ func benchmarkArchiving(b *testing.B, g *gen.Generator) {
 	}
 	var segments []built
 	stage("build", func() {
-		segments, _, err = (&builder{pause: b.Context().Err}).build(snap.EachBatch, ours, math.MaxInt)
+		segments, _, err = (&builder{pause: b.Context().Err}).build(snap.PartAt, ours, math.MaxInt)
 		must(err)
 	})
 	source, err := segment.Open(bytes.NewReader(segments[0].data), int64(len(segments[0].data)))
@@ -84,7 +84,7 @@ func benchmarkArchiving(b *testing.B, g *gen.Generator) {
 	must(err)
 	ours, lines = ours[:len(theirs)], int(segments[0].Lines())
 	stage("rewrite", func() {
-		_, _, err := (&builder{pause: b.Context().Err}).build(batchesOf(source), theirs, math.MaxInt)
+		_, _, err := (&builder{pause: b.Context().Err}).build(onlyPart(source), theirs, math.MaxInt)
 		must(err)
 	})
 	stage("check", func() {

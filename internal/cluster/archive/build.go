@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -17,13 +18,20 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 )
 
-// batchReader is segment.EachBatch, for a store's snapshot or for a segment.
-type batchReader func(positions []line.Pos, pause query.Pause, visit func(*line.Batch) error) error
+// partFinder is store.Snapshot.PartAt.
+type partFinder func(line.Pos) (_ segment.Source, failed func(error) error)
 
-func batchesOf(source segment.Source) batchReader {
-	return func(positions []line.Pos, pause query.Pause, visit func(*line.Batch) error) error {
-		return segment.EachBatch(source, positions, pause, visit)
+func onlyPart(source segment.Source) partFinder {
+	return func(line.Pos) (segment.Source, func(error) error) {
+		return source, func(err error) error { return err }
 	}
+}
+
+func linesOf(entries []segment.Entry) (lines int64) {
+	for i := range entries {
+		lines += int64(entries[i].Lines)
+	}
+	return lines
 }
 
 // positionsOf returns those of a prefix of some entries, which ends once it has so many lines.
@@ -38,20 +46,33 @@ func positionsOf(entries []segment.Entry, lines int) (positions []line.Pos) {
 type built struct {
 	*catalog.Segment
 	data []byte
-	// first and last are its positions. A builder numbers its batches from 1.
-	first, last line.Pos
-	index       builtIndex
+	// batches has each of them, from the position first on.
+	batches []copied
+	first   line.Pos
+	index   builtIndex
 }
 
-// builder makes segments in memory. It seals each table as that fills, and merges them at the end, so it holds little more than its result.
+// copied is a batch as its source lists it, and how many of its lines have been erased.
+type copied struct {
+	segment.Entry
+	erased int
+}
+
+func (c *copied) size() catalog.BatchSize {
+	return catalog.BatchSize{Dataset: c.Dataset, Lines: int64(c.Lines), Erased: int64(c.erased)}
+}
+
+// builder makes segments in memory. It merges excerpts of its sources, which are read by column.
+// Batches that have deleted lines, or are too few for an excerpt, go through a memory table, which is sealed as it fills.
 type builder struct {
 	deleted deletion.Set
 	pause   query.Pause
 
-	last   line.Pos
-	table  *segment.Memtable
-	sealed []sealedTable
-	bytes  int
+	// batches are those so far, which have the positions from 1.
+	batches []copied
+	table   *segment.Memtable
+	sealed  []sealedTable
+	bytes   int
 }
 
 type sealedTable struct {
@@ -59,22 +80,16 @@ type sealedTable struct {
 	digest uint64 // of the table that it was made from
 }
 
-var errFull = errors.New("the builder is full")
-
-// build makes segments of a prefix of some entries, stopping once they take maxBytes. Each has been read back and found right.
-func (b *builder) build(from batchReader, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
-	const linesAtOnce = 1 << 15 // Each read takes a pass over its source.
-	for taken < len(entries) && err == nil {
-		err = from(positionsOf(entries[taken:], linesAtOnce), b.pause, func(batch *line.Batch) error {
-			if b.bytes >= maxBytes {
-				return errFull
-			}
-			taken++
-			return b.add(batch)
-		})
-	}
-	if err != nil && !errors.Is(err, errFull) {
-		return nil, 0, err
+// build makes segments of a prefix of some entries, stopping once they take about maxBytes. Each has been read back and found right.
+// A batch keeps its entry's arrival if that is later than its own.
+func (b *builder) build(partAt partFinder, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
+	for taken < len(entries) && b.bytes < maxBytes {
+		source, failed := partAt(entries[taken].Pos)
+		run := firstRun(entries[taken:], source.Info(), maxBytes-b.bytes)
+		if err := b.addRun(source, failed, run); err != nil {
+			return nil, 0, err
+		}
+		taken += len(run)
 	}
 	if err := b.seal(); err != nil || len(b.sealed) == 0 {
 		return nil, 0, err
@@ -83,16 +98,87 @@ func (b *builder) build(from batchReader, entries []segment.Entry, maxBytes int)
 	return segments, taken, err
 }
 
-func (b *builder) add(batch *line.Batch) error {
-	batch, err := segment.Blanked(batch, b.deleted)
+// firstRun returns the first of some entries, and those that follow it in its source, until they take about so many bytes there.
+func firstRun(entries []segment.Entry, source *segment.Info, bytes int) []segment.Entry {
+	run, lines := 1, int64(entries[0].Lines)
+	for run < len(entries) && entries[run-1].Pos < entries[run].Pos && entries[run].Pos <= source.Last && bytesOf(lines, source) < bytes {
+		run, lines = run+1, lines+int64(entries[run].Lines)
+	}
+	return entries[:run]
+}
+
+// bytesOf returns about how many some of a source's lines take.
+func bytesOf(lines int64, source *segment.Info) int {
+	return int(source.Bytes * lines / max(source.Lines, 1))
+}
+
+// restate makes a batch's header that of its copy in the archive.
+func restate(batch *line.Batch, as *segment.Entry) {
+	batch.Tag, batch.Arrival = 0, max(batch.Arrival, as.Arrival)
+}
+
+func (b *builder) addRun(source segment.Source, failed func(error) error, run []segment.Entry) error {
+	if !segment.WorthExcerpting(source, linesOf(run)) {
+		return b.addEach(source, failed, run)
+	}
+	hasDeleted, err := segment.Hide(b.deleted, nil).BatchesIn(source, b.pause)
+	if err != nil {
+		return failed(err)
+	}
+	intact := slices.DeleteFunc(slices.Clone(run), func(e segment.Entry) bool { return hasDeleted[e.Pos] })
+	if !segment.WorthExcerpting(source, linesOf(intact)) {
+		return b.addEach(source, failed, run)
+	}
+	if err := b.seal(); err != nil {
+		return err
+	}
+	if err := b.addExcerpt(source, intact); err != nil {
+		return failed(err)
+	}
+	return b.addEach(source, failed, slices.DeleteFunc(slices.Clone(run), func(e segment.Entry) bool { return !hasDeleted[e.Pos] }))
+}
+
+func (b *builder) addExcerpt(source segment.Source, entries []segment.Entry) error {
+	edit := func(i int, batch *line.Batch) { restate(batch, &entries[i]) }
+	excerpt, err := segment.Excerpt(source, positionsOf(entries, math.MaxInt), line.Pos(len(b.batches)+1), edit, b.pause)
 	if err != nil {
 		return err
 	}
-	b.last++
-	if b.table == nil {
-		b.table = segment.NewMemtable(b.last)
+	for _, e := range entries {
+		b.batches = append(b.batches, copied{Entry: e})
 	}
-	if err := b.table.Add(b.last, batch); err != nil {
+	digest, err := segment.Digest(b.pause, excerpt)
+	b.sealed, b.bytes = append(b.sealed, sealedTable{excerpt, digest}), b.bytes+bytesOf(linesOf(entries), source.Info())
+	return err
+}
+
+func (b *builder) addEach(source segment.Source, failed func(error) error, entries []segment.Entry) (err error) {
+	const linesAtOnce = 1 << 15 // Each read takes a pass over its source.
+	for len(entries) > 0 && err == nil {
+		readErr := segment.EachBatch(source, positionsOf(entries, linesAtOnce), b.pause, func(batch *line.Batch) error {
+			err = b.add(batch, entries[0])
+			entries = entries[1:]
+			return err
+		})
+		if err == nil && readErr != nil {
+			return failed(readErr)
+		}
+	}
+	return err
+}
+
+func (b *builder) add(batch *line.Batch, as segment.Entry) error {
+	erased, err := segment.Erase(batch, b.deleted)
+	if err != nil {
+		return err
+	}
+	restate(erased.Batch, &as)
+	b.batches = append(b.batches, copied{as, erased.Deleted})
+	pos := line.Pos(len(b.batches))
+	if b.table == nil {
+		b.table = segment.NewMemtable(pos)
+	}
+	if err := b.table.Add(pos, erased.Batch); err != nil {
 		return err
 	}
 	if b.table.Full() {
@@ -123,12 +209,26 @@ func (b *builder) merge(tables []sealedTable) ([]built, error) {
 	if !errors.Is(err, segment.ErrTooLarge) || len(tables) == 1 {
 		return []built{whole}, err
 	}
-	first, err := b.merge(tables[:len(tables)/2])
+	half := middleOf(tables)
+	first, err := b.merge(tables[:half])
 	if err != nil {
 		return nil, err
 	}
-	second, err := b.merge(tables[len(tables)/2:])
+	second, err := b.merge(tables[half:])
 	return append(first, second...), err
+}
+
+// middleOf returns where to divide several tables, so that both parts have about as many lines.
+func middleOf(tables []sealedTable) int {
+	from, to := 0, len(tables)
+	for surplus := int64(0); from < to; {
+		if surplus <= 0 {
+			surplus, from = surplus+1+tables[from].source.Info().Lines, from+1
+		} else {
+			surplus, to = surplus-1-tables[to-1].source.Info().Lines, to-1
+		}
+	}
+	return from
 }
 
 func (b *builder) mergeWhole(tables []sealedTable) (built, error) {
@@ -163,11 +263,12 @@ func (b *builder) mergeWhole(tables []sealedTable) (built, error) {
 	} else if got != want {
 		return built{}, fmt.Errorf("a new segment's lines differ from those of its source: %w", segment.ErrUnreadable)
 	}
-	description, err := describe(dense)
+	batches := b.batches[dense.Info().First-1 : dense.Info().Last]
+	description, err := describe(dense, batches)
 	if err == nil {
 		description.Names, err = hashNames(dense, b.pause)
 	}
-	return built{description, data, dense.Info().First, dense.Info().Last, index}, err
+	return built{description, data, batches, dense.Info().First, index}, err
 }
 
 func hashNames(source segment.Source, pause query.Pause) (hash uint64, err error) {
@@ -194,15 +295,16 @@ func inMemory(write func(io.Writer) error) (segment.Segment, []byte, error) {
 	return source, file.Bytes(), err
 }
 
-func describe(source segment.Source) (*catalog.Segment, error) {
+func describe(source segment.Source, batches []copied) (*catalog.Segment, error) {
 	s := &catalog.Segment{Spans: slices.Clone(source.Info().Spans.All()), Diverted: source.Info().Diverted}
 	entries, err := s.Entries(source)
-	for _, e := range entries {
+	for number, e := range entries {
 		i := slices.IndexFunc(s.Shares, func(share catalog.Share) bool { return share.Dataset == e.Dataset })
 		if i < 0 {
 			i, s.Shares = len(s.Shares), append(s.Shares, catalog.Share{Dataset: e.Dataset, MinArrival: e.Arrival})
 		}
 		share := &s.Shares[i]
+		share.Erased += int64(batches[number].erased)
 		share.Lines, share.MinArrival, share.MaxArrival = share.Lines+int64(e.Lines), min(share.MinArrival, e.Arrival), max(share.MaxArrival, e.Arrival)
 	}
 	return s, err

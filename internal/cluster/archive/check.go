@@ -80,7 +80,8 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 	if _, different := s.CountVotes(); equal || different == 0 || !mayRebuild {
 		return a.log.Commit(ctx, catalog.Change{Vote: &catalog.Vote{Segment: s.Name, Node: a.self(), Equal: equal}})
 	}
-	segments, _, err := a.build(ctx, arrivingAs(snap.EachBatch, theirs), ours, math.MaxInt)
+	takeArrivals(ours, theirs)
+	segments, _, err := a.build(ctx, snap.PartAt, ours, math.MaxInt)
 	if err != nil {
 		return err
 	}
@@ -114,17 +115,14 @@ func (a *archiver) bothCopies(ctx context.Context, s *catalog.Segment, snap *sto
 	return theirs, ours, nil
 }
 
-// arrivingAs gives batches the arrivals of some entries, if those are later. Replicas have passed over the batches on the strength of them.
-func arrivingAs(from batchReader, entries []segment.Entry) batchReader {
+// takeArrivals gives our batches the arrivals of theirs. Replicas have passed over the batches on the strength of those.
+func takeArrivals(ours, theirs []segment.Entry) {
 	arrivals := map[line.BatchRef]int64{}
-	for _, e := range entries {
+	for _, e := range theirs {
 		arrivals[e.BatchRef] = e.Arrival
 	}
-	return func(positions []line.Pos, pause query.Pause, visit func(*line.Batch) error) error {
-		return from(positions, pause, func(b *line.Batch) error {
-			b.Arrival = max(b.Arrival, arrivals[b.BatchRef])
-			return visit(b)
-		})
+	for i := range ours {
+		ours[i].Arrival = arrivals[ours[i].BatchRef]
 	}
 }
 

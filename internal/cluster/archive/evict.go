@@ -45,11 +45,16 @@ func (a *archiver) countColdLines(unarchived []pending) {
 	}
 	for _, s := range a.log.Segments {
 		for _, share := range s.Shares {
-			lines[share.Dataset] += share.Lines
+			lines[share.Dataset] += share.Lines - share.Masked
+			if s.Cold { // The replica's own count has its erased lines.
+				lines[share.Dataset] -= share.Erased
+			}
 		}
 	}
 	for _, p := range unarchived {
-		lines[p.Dataset] += int64(p.Lines)
+		if p.older == "" {
+			lines[p.Dataset] += int64(p.Lines)
+		}
 	}
 	held := a.store.Holdings()
 	a.coldLines = nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -114,16 +115,17 @@ func (a *archiver) rewrite(ctx context.Context, s *catalog.Segment) error {
 		return err
 	}
 	entries = slices.DeleteFunc(entries, func(e segment.Entry) bool { return !a.keeps(&e.Batch) })
-	segments, _, err := a.build(ctx, batchesOf(source), entries, math.MaxInt)
+	segments, _, err := a.build(ctx, onlyPart(source), entries, math.MaxInt)
 	if err != nil {
 		return err
 	}
 	for _, rewritten := range segments {
 		rewritten.Votes, rewritten.Rebuilt, rewritten.Owner = s.Votes, s.Rebuilt, max(s.Owner, 1)
 		rewritten.Cold, rewritten.Damaged, rewritten.Deletes = s.Cold, s.Damaged, max(s.Deletes, rewritten.Deletes)
-		for pos := rewritten.first; pos <= rewritten.last; pos++ {
-			if s.Masks(entries[pos-1]) {
-				rewritten.Masked = append(rewritten.Masked, pos)
+		for i, batch := range rewritten.batches {
+			if s.Masks(batch.Entry) {
+				rewritten.Masked = append(rewritten.Masked, rewritten.first+line.Pos(i))
+				rewritten.CountMasked(batch.size())
 			}
 		}
 	}

@@ -55,17 +55,31 @@ func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
 	for i, p := range list {
 		entries[i] = p.Entry
 	}
-	segments, taken, err := a.build(ctx, snap.EachBatch, entries, maxUploadBytes)
+	segments, taken, err := a.build(ctx, snap.PartAt, entries, maxUploadBytes)
 	if err != nil {
 		return false, err
 	}
-	change := catalog.Change{Mask: map[string][]line.Pos{}, SavedBefore: a.savedBefore(all, list[:taken])}
-	for _, p := range list[:taken] {
+	change := maskOlder(list[:taken], segments)
+	change.SavedBefore = a.savedBefore(all, list[:taken])
+	return true, a.commit(ctx, change, segments...)
+}
+
+// maskOlder returns the change that masks the older copies of some batches, which are now in the segments.
+func maskOlder(uploaded []pending, segments []built) catalog.Change {
+	change, older := catalog.Change{Mask: map[string][]line.Pos{}, MaskSizes: map[string][]catalog.BatchSize{}}, map[line.BatchRef]string{}
+	for _, p := range uploaded {
 		if p.older != "" {
-			change.Mask[p.older] = append(change.Mask[p.older], p.olderPos)
+			change.Mask[p.older], older[p.BatchRef] = append(change.Mask[p.older], p.olderPos), p.older
 		}
 	}
-	return true, a.commit(ctx, change, segments...)
+	for _, s := range segments {
+		for _, batch := range s.batches {
+			if name := older[batch.BatchRef]; name != "" {
+				change.MaskSizes[name] = append(change.MaskSizes[name], batch.size())
+			}
+		}
+	}
+	return change
 }
 
 // firstSegment returns the first of the batches, and those of its class that fit in a segment with it.
@@ -89,7 +103,7 @@ func (a *archiver) firstSegment(list []pending) (chosen []pending, full bool) {
 }
 
 // build is builder.build, with every delete applied, and with this replica's vote.
-func (a *archiver) build(ctx context.Context, from batchReader, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
+func (a *archiver) build(ctx context.Context, partAt partFinder, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
 	deleted := a.store.Deleted()
 	for _, id := range a.log.Erased {
 		if !slices.ContainsFunc(deleted, func(r *deletion.Record) bool { return r.ID() == id }) {
@@ -98,7 +112,7 @@ func (a *archiver) build(ctx context.Context, from batchReader, entries []segmen
 	}
 	err = a.host.InBackground(ctx, func(pause query.Pause) (err error) {
 		b := builder{deleted: deleted, pause: pause}
-		segments, taken, err = b.build(from, entries, maxBytes)
+		segments, taken, err = b.build(partAt, entries, maxBytes)
 		return err
 	})
 	if err != nil {

@@ -49,11 +49,42 @@ type Share struct {
 	Lines      int64        `json:"lines"`
 	MinArrival int64        `json:"min_arrival"`
 	MaxArrival int64        `json:"max_arrival"`
+	// Of the Lines, so many are in Masked batches, and so many of the rest have been Erased.
+	Masked int64 `json:"masked,omitempty"`
+	Erased int64 `json:"erased,omitempty"`
+}
+
+// BatchSize is how many lines a batch has, and how many of those have been erased.
+type BatchSize struct {
+	Dataset line.Dataset `json:"dataset,omitempty"`
+	Lines   int64        `json:"lines"`
+	Erased  int64        `json:"erased,omitempty"`
+}
+
+// CountMasked is for a segment that is being made. It brings the Shares up to the masking of some batches.
+func (s *Segment) CountMasked(batches ...BatchSize) {
+	s.Shares = slices.Clone(s.Shares)
+	for i := range s.Shares {
+		for _, b := range batches {
+			if share := &s.Shares[i]; share.Dataset == b.Dataset {
+				share.Masked += b.Lines
+				share.Erased = max(0, min(share.Erased-b.Erased, share.Lines-share.Masked))
+			}
+		}
+	}
 }
 
 // Overlaps reports whether the segment may have a line with first <= time <= last.
 func (s *Segment) Overlaps(first, last int64) bool {
 	return slices.ContainsFunc(s.Spans, func(span table.Span) bool { return span.First <= last && first <= span.Last })
+}
+
+// MaskedLines returns how many of the Lines are in masked batches.
+func (s *Segment) MaskedLines() (lines int64) {
+	for _, share := range s.Shares {
+		lines += share.Masked
+	}
+	return lines
 }
 
 // Lines returns the total of the Shares.
@@ -119,11 +150,13 @@ type Gap struct {
 
 // Change is what one commit does.
 type Change struct {
-	Add     []*Segment            `json:"add,omitempty"`
-	Remove  []string              `json:"remove,omitempty"`
-	Mask    map[string][]line.Pos `json:"mask,omitempty"`
-	Erased  []deletion.ID         `json:"erased,omitempty"`
-	Damaged []string              `json:"damaged,omitempty"`
+	Add    []*Segment            `json:"add,omitempty"`
+	Remove []string              `json:"remove,omitempty"`
+	Mask   map[string][]line.Pos `json:"mask,omitempty"`
+	// MaskSizes has, by segment, those of the batches in Mask.
+	MaskSizes map[string][]BatchSize `json:"mask_sizes,omitempty"`
+	Erased    []deletion.ID          `json:"erased,omitempty"`
+	Damaged   []string               `json:"damaged,omitempty"`
 	// Lost says that those segments, or the removed ones, were missing or damaged.
 	Lost       bool     `json:"lost,omitempty"`
 	AddIndexes []*Index `json:"add_indexes,omitempty"`
@@ -168,6 +201,7 @@ func (s *State) after(owner uint64, c Change) *State {
 	for name, masked := range c.Mask {
 		next.edit(name, func(segment *Segment) {
 			segment.Masked = slices.Sorted(slices.Values(slices.Concat(segment.Masked, masked)))
+			segment.CountMasked(c.MaskSizes[name]...)
 		})
 	}
 	if c.Vote != nil {

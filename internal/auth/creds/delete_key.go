@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // A delete keeps its query for good, encrypted. So its key must outlive every certificate,
@@ -58,3 +59,18 @@ func (m *Member) DeleteKeys() [][32]byte {
 	keys := m.deleteKeys.get()
 	return append(keys[:len(keys):len(keys)], deriveDeleteKey(m.tokenKey))
 }
+
+// Fingerprint names the credentials, and gives no key away. Renewing them keeps it. A nil Member's is empty.
+func (m *Member) Fingerprint() string {
+	if m == nil {
+		return ""
+	}
+	return fingerprintOf(deriveDeleteKey(m.tokenKey))
+}
+
+// Succeeds reports whether these are the credentials that have a Fingerprint, or have been given their DeleteKeyFile.
+func (m *Member) Succeeds(fingerprint string) bool {
+	return fingerprint == "" || slices.ContainsFunc(m.DeleteKeys(), func(key [32]byte) bool { return fingerprintOf(key) == fingerprint })
+}
+
+func fingerprintOf(key [32]byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(key[:])) }

@@ -46,8 +46,9 @@ type archiver struct {
 	logger  *slog.Logger
 	replica recoverer
 	reader  *cold.Shard
-	// barrier is Node.Barrier.
-	barrier func(line.ShardID) (line.Pos, error)
+	// credentials and barrier are the Node's.
+	credentials string
+	barrier     func(line.ShardID) (line.Pos, error)
 	// progressPath is the file that has the progress.
 	progressPath  string
 	wake, stopped chan struct{}
@@ -321,7 +322,7 @@ func (a *archiver) commit(ctx context.Context, change catalog.Change, segments .
 		return err
 	}
 	if m := a.host.Assignment(); len(segments) > 0 { // A new cluster needs the shards, datasets and deletes that they were built with.
-		if err := record(ctx, a.objects, m.Map, m.Deleted); err != nil {
+		if err := record(ctx, a.objects, m.Map, m.Deleted, a.credentials); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,8 @@ type charter struct {
 	Cluster string `json:"cluster"`
 	// Owner is as in catalog.State.
 	Owner uint64 `json:"owner"`
+	// Credentials is the fingerprint of the cluster's, if it has any.
+	Credentials string `json:"credentials,omitempty"`
 	// Map is the cluster's, with its settings and the list of its deletes.
 	Map []byte `json:"map,omitempty"`
 
@@ -119,15 +121,15 @@ func checkExclusive(ctx context.Context, store objstore.Store) error {
 }
 
 // record brings the charter up to a map, whose deletes must all be in the set.
-func record(ctx context.Context, store objstore.Store, m *shardmap.Map, deleted deletion.Set) error {
+func record(ctx context.Context, store objstore.Store, m *shardmap.Map, deleted deletion.Set, credentials string) error {
 	for {
-		if err := recordOnce(ctx, store, m, deleted); !errors.Is(err, objstore.ErrExists) {
+		if err := recordOnce(ctx, store, m, deleted, credentials); !errors.Is(err, objstore.ErrExists) {
 			return err
 		}
 	}
 }
 
-func recordOnce(ctx context.Context, store objstore.Store, m *shardmap.Map, deleted deletion.Set) error {
+func recordOnce(ctx context.Context, store objstore.Store, m *shardmap.Map, deleted deletion.Set, credentials string) error {
 	c, err := readCharter(ctx, store, m.Cluster)
 	if err != nil {
 		return err
@@ -140,7 +142,7 @@ func recordOnce(ctx context.Context, store objstore.Store, m *shardmap.Map, dele
 		}
 	}
 	if stored.Cluster == m.Cluster { // Otherwise m has inherited all of it.
-		if !addsTo(m, stored) {
+		if !addsTo(m, stored) && c.Credentials == credentials {
 			return nil
 		}
 		next = shardmap.Merge(m, stored) // Each may know of something that the other does not.
@@ -156,7 +158,7 @@ func recordOnce(ctx context.Context, store objstore.Store, m *shardmap.Map, dele
 			return err
 		}
 	}
-	c.Map = next.Encode()
+	c.Map, c.Credentials = next.Encode(), credentials
 	return objstore.CreateRecord(ctx, store, chartersFolder, c.number+1, c)
 }
 

@@ -31,6 +31,8 @@ type Node struct {
 	Log      *slog.Logger
 	Cache    *cold.Cache
 	Replicas func() []*host.Replica
+	// Credentials is the fingerprint of the node's.
+	Credentials string
 	// Barrier returns where a replica's log ends, once that has every saved batch.
 	Barrier func(line.ShardID) (line.Pos, error)
 
@@ -90,7 +92,7 @@ func (n *Node) follow(ctx context.Context, m *host.Assignment) {
 		a := newArchiver(n.Host, n.objects, replica.Shard, replica.Store, filepath.Join(n.Dir, "archived", fmt.Sprint(replica.Shard)))
 		a.logger, a.proven = n.Log, func() bool { return replica.Report().Proven }
 		ctx, stop := context.WithCancel(ctx)
-		a.replica, a.barrier = replica, n.Barrier
+		a.replica, a.barrier, a.credentials = replica, n.Barrier, n.Credentials
 		a.openReader(ctx, n.Cache)
 		n.archivers[replica.Shard] = running{a, stop}
 		go a.run(ctx)
@@ -109,7 +111,7 @@ func (n *Node) keepCharter(ctx context.Context) {
 		}
 		var err error
 		if len(m.Shards) > 0 && m.Shards[0].IsMember(m.Self) && addsTo(m.Map, recorded) {
-			err = record(ctx, objects, m.Map, m.Deleted)
+			err = record(ctx, objects, m.Map, m.Deleted, n.Credentials)
 			if err == nil {
 				recorded = m.Map
 			}
@@ -178,7 +180,7 @@ func (n *Node) flush(ctx context.Context, request *msg.Flush) error {
 	case objects == nil:
 		return ErrNone
 	case request.Charter:
-		return record(ctx, objects, m.Map, m.Deleted)
+		return record(ctx, objects, m.Map, m.Deleted, n.Credentials)
 	case r.archiver == nil:
 		return errors.New("it has no replica of the shard")
 	}

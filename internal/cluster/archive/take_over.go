@@ -84,6 +84,24 @@ func readDeletion(ctx context.Context, store objstore.Store, id deletion.ID) (r 
 // Owner returns the cluster that has the archive. Just after a take-over, that is not the Map's.
 func (h *Inheritance) Owner() string { return h.charter.Cluster }
 
+// Credentials returns the fingerprint of those that the archive's cluster had.
+func (h *Inheritance) Credentials() string { return h.charter.Credentials }
+
+// CheckCatalogs fails if some shard's has lost a commit, since that shard could not recover.
+func (h *Inheritance) CheckCatalogs(ctx context.Context) error {
+	const atOnce = 64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, s := range h.Map.Shards {
+		group.Go(func() error { return catalog.NewLog(h.store, s.ID, h.charter.Owner).CheckCommits(ctx) })
+	}
+	err := group.Wait()
+	if errors.Is(err, catalog.ErrMissing) {
+		return fmt.Errorf("%w. Put it back. Or give up what that shard uploaded since, by removing its commits and snapshots from that number on", err)
+	}
+	return err
+}
+
 // Take makes the archive a cluster's. It fails if the charter has changed since Inspect, and is safe to repeat after a new Inspect.
 // The former owner begins no commit afterwards. Each shard's replicas then stop any that is under way, with catalog.Log.BeginRecovery.
 func (h *Inheritance) Take(ctx context.Context, cluster string) error {

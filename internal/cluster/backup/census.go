@@ -20,7 +20,8 @@ const (
 )
 
 // LinesBefore counts a dataset's lines that arrived before a horizon. Unless all is set, the count is only a lower bound.
-func LinesBefore(ctx context.Context, security wire.Security, m *shardmap.Map, horizon line.Horizon) (lines int64, all bool) {
+// cold estimates how many more are only in the archive.
+func LinesBefore(ctx context.Context, security wire.Security, m *shardmap.Map, horizon line.Horizon) (lines, cold int64, all bool) {
 	pool := wire.NewPool(wire.PoolConfig{Security: security, Lane: wire.Control})
 	defer pool.Close()
 
@@ -33,12 +34,12 @@ func LinesBefore(ctx context.Context, security wire.Security, m *shardmap.Map, h
 			counted := countShard(ctx, pool, m, shard, horizon)
 			mu.Lock()
 			defer mu.Unlock()
-			lines, all = lines+counted.Lines, all && counted.Done
+			lines, cold, all = lines+counted.Lines, cold+counted.ColdLines, all && (counted.Done || counted.Estimated)
 			return nil
 		})
 	}
 	_ = group.Wait() // a shard that fails only clears all
-	return lines, all
+	return lines, cold, all
 }
 
 func countShard(ctx context.Context, pool *wire.Pool, m *shardmap.Map, shard shardmap.Shard, horizon line.Horizon) *msg.Exported {

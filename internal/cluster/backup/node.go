@@ -104,7 +104,8 @@ func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 	if request.CountBefore != 0 {
 		defer snapshot.Release()
 		lines, all, err := snapshot.LinesBefore(request.Dataset, request.CountBefore)
-		return &msg.Exported{Lines: lines, Done: all}, err
+		cold, estimated := snapshot.ColdLinesBefore(request.Dataset, request.CountBefore)
+		return &msg.Exported{Lines: lines, Done: all, Estimated: estimated, ColdLines: cold}, err
 	}
 	s.reading.Lock()
 	reply, err := ReadPage(snapshot, request.After, request.Since)

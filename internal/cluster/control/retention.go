@@ -117,8 +117,12 @@ func (e *expiry) measure(m *Member) {
 		if c.isNew {
 			continue
 		}
-		lines, all := backup.LinesBefore(ctx, m.env.Security, e.layout, line.Horizon{Dataset: line.DatasetNamed(c.dataset), Arrival: c.horizon})
+		lines, cold, all := backup.LinesBefore(ctx, m.env.Security, e.layout, line.Horizon{Dataset: line.DatasetNamed(c.dataset), Arrival: c.horizon})
 		switch {
+		case all && cold > 0:
+			c.amount = fmt.Sprintf(" (about %d now, of which %d are only in the archive)", lines+cold, cold)
+		case cold > 0:
+			c.amount = fmt.Sprintf(" (about %d now or more, of which %d are only in the archive)", lines+cold, cold)
 		case all && lines == 0:
 			c.amount = " (none now)"
 		case all:

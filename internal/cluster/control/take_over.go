@@ -44,7 +44,13 @@ func (c *controller) takeOver(request api.AdminRequest) (string, error) {
 	}
 	old := inheritance.Map
 	if own, _ := m.Settings.Archive(); own.URL == request.Archive && inheritance.Owner() == m.Cluster {
-		return "The archive is this cluster's already. Nothing was changed.", nil
+		return c.awaitRecovery(ctx, "The archive is this cluster's already. Nothing was changed.")
+	}
+	if !c.member.env.Credentials.Succeeds(inheritance.Credentials()) {
+		return "", errors.New("the archive's cluster had credentials, and this one needs the same. Start its members with those")
+	}
+	if err := inheritance.CheckCatalogs(ctx); err != nil {
+		return "", badRequest{fmt.Errorf("cannot read the archive: %w", err)}
 	}
 	if err := c.mayTakeOver(ctx, m, inheritance); err != nil {
 		return "", err
@@ -74,10 +80,7 @@ func (c *controller) takeOver(request api.AdminRequest) (string, error) {
 	if err := inherit(true); err != nil {
 		return "", err
 	}
-	c.awaitRecovery(ctx)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return strings.TrimSpace(fmt.Sprintf("Took over %s. %s. %s", what, doubt, diagnose.RecoveryGap(c.current, c.roster.heard(nil)))), nil
+	return c.awaitRecovery(ctx, fmt.Sprintf("Took over %s. %s.", what, doubt))
 }
 
 func (c *controller) mayTakeOver(ctx context.Context, m *shardmap.Map, inheritance *archive.Inheritance) error {
@@ -87,7 +90,7 @@ func (c *controller) mayTakeOver(ctx context.Context, m *shardmap.Map, inheritan
 		}
 	}
 	for name := range m.Settings.EachDataset {
-		lines, all := backup.LinesBefore(ctx, c.member.env.Security, m, line.Horizon{Dataset: line.DatasetNamed(name), Arrival: math.MaxInt64})
+		lines, _, all := backup.LinesBefore(ctx, c.member.env.Security, m, line.Horizon{Dataset: line.DatasetNamed(name), Arrival: math.MaxInt64})
 		if lines > 0 {
 			return errors.New("this cluster holds lines; only one that holds none can take over an archive")
 		} else if !all && !m.Settings.HasArchive() { // With one, it is refused for that.
@@ -118,9 +121,10 @@ func (c *controller) inherit(d *draft, old *shardmap.Map, url string, confirm bo
 	return nil
 }
 
-// awaitRecovery returns once every shard can be searched, or ctx has ended.
-func (c *controller) awaitRecovery(ctx context.Context) {
-	for waits := true; waits && sleep.For(ctx, confirmInterval); {
+// awaitRecovery returns once every shard can be searched, or ctx has ended. It adds how that went to what has been done.
+func (c *controller) awaitRecovery(ctx context.Context, done string) (string, error) {
+	waits := true
+	for waits && sleep.For(ctx, confirmInterval) {
 		c.mu.Lock()
 		waits = slices.ContainsFunc(c.current.Shards, func(s shardmap.Shard) bool {
 			reports := c.roster.reports[s.ID]
@@ -128,6 +132,18 @@ func (c *controller) awaitRecovery(ctx context.Context) {
 		})
 		c.mu.Unlock()
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	heard := c.roster.heard(nil)
+	if !waits {
+		return strings.TrimSpace(done + " " + diagnose.RecoveryGap(c.current, heard)), nil
+	}
+	for _, beat := range heard {
+		if beat.Archiving.Error != "" && slices.ContainsFunc(beat.Reports, func(r shardmap.Report) bool { return r.Recovering }) {
+			return "", fmt.Errorf("the archive is this cluster's, but some shards cannot recover from it. They keep trying. %s says: %s", beat.Name, beat.Archiving.Error)
+		}
+	}
+	return done + " Some shards are not ready yet: see `shardlight status`.", nil
 }
 
 // mayLeaveArchive returns why a cluster cannot change its archive for next, which may be none.

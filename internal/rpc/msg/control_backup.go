@@ -67,6 +67,9 @@ type Exported struct {
 	// Deletions are those that the replica hides, and Blanks is how many lines of Batches they have.
 	Deletions []deletion.ID
 	Blanks    int64
+	// Estimated says that the answer to CountBefore lacks only about ColdLines, which are in the archive.
+	Estimated bool
+	ColdLines int64
 }
 
 func (*Exported) Kind() Kind { return 91 }
@@ -78,6 +81,8 @@ func (m *Exported) Walk(c *pb.Codec) {
 	pb.Int(c, 5, &m.Lines)
 	pb.Uints(c, 6, &m.Found)
 	pb.Int(c, 7, &m.Further)
+	pb.Bool(c, 20, &m.Estimated)
+	pb.Int(c, 21, &m.ColdLines)
 	pb.List(c, 30, &m.Deletions, walkDeletionID)
 	pb.Uint(c, 31, &m.Blanks)
 	pb.Uints(c, 32, &m.Arrivals)

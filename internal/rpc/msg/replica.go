@@ -174,7 +174,7 @@ var reasonText = [...]string{
 	ReasonStopping:   "shutting down",
 	ReasonInvalid:    "malformed batch",
 	ReasonDeletes:    "the gateway has missed a delete",
-	ReasonRecovering: "recovering from the archive",
+	ReasonRecovering: "not yet recovered from the archive; `shardlight status` shows any failure",
 	ReasonRules:      "the gateway has missed a change of the rules",
 }
 

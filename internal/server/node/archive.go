@@ -31,6 +31,7 @@ func (n *Node) newArchive() *archive.Node {
 		}
 		return all
 	}}
+	a.Credentials = n.env.Credentials.Fingerprint()
 	// Cold lines have their own cache in memory, so that they displace no hot ones. It takes nothing until they are searched.
 	a.Cache = cold.NewCache(n.env.Dir, archiveCacheBytes(n.env.Dir), segment.NewDenseCache(store.CacheBytes()/2))
 	counter := func(name, help string, value *atomic.Int64) {

@@ -7,6 +7,7 @@ package catalog
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -52,6 +53,12 @@ type Share struct {
 	// Of the Lines, so many are in Masked batches, and so many of the rest have been Erased.
 	Masked int64 `json:"masked,omitempty"`
 	Erased int64 `json:"erased,omitempty"`
+}
+
+// LinesArriving estimates how many lines, neither masked nor erased, have from <= arrival < to. It takes them to have arrived evenly.
+func (s Share) LinesArriving(from, to int64) int64 {
+	part := float64(max(0, min(to, s.MaxArrival+1)-max(from, s.MinArrival))) / float64(s.MaxArrival+1-s.MinArrival)
+	return int64(math.Ceil(part * float64(s.Lines-s.Masked-s.Erased)))
 }
 
 // BatchSize is how many lines a batch has, and how many of those have been erased.

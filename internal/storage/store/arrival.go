@@ -10,8 +10,36 @@ import (
 // batches, oldest first, so all reports whether the count is more than a lower bound.
 // Looking for deleted lines has a bound of its own, past which they are counted.
 func (n *Snapshot) LinesBefore(dataset line.Dataset, arrival int64) (lines int64, all bool, err error) {
+	lines, all, err = n.heldBefore(dataset, arrival)
+	return lines, all && n.store.Boundary().Of(dataset) <= n.store.HorizonOf(dataset), err // Cold lines are not counted.
+}
+
+// ColdLinesBefore estimates how many lines LinesBefore leaves out for being cold, if that is all that it leaves out. It reads only the catalog that is in memory.
+func (n *Snapshot) ColdLinesBefore(dataset line.Dataset, arrival int64) (lines int64, known bool) {
+	v := n.cold
+	if v == nil || v.archive == nil {
+		return 0, false
+	}
+	latest, err := v.archive.Catalog(v.boundary)
+	if _, all, _ := n.heldBefore(dataset, arrival); err != nil || !all {
+		return 0, false
+	}
+	// The archive has nearly all the lines from before the boundary, whether or not the store holds them too.
+	from, to := v.horizonOf(dataset), min(arrival, v.boundary.Of(dataset))
+	for _, s := range latest.Segments {
+		for _, share := range s.Shares {
+			if share.Dataset == dataset {
+				lines += share.LinesArriving(from, to)
+			}
+		}
+	}
+	held, known, _ := n.heldBefore(dataset, to) // After an error it is not known.
+	return max(0, lines-held), known
+}
+
+func (n *Snapshot) heldBefore(dataset line.Dataset, arrival int64) (lines int64, all bool, err error) {
 	budget, deletedBudget := 1<<16, 1<<16
-	all = n.store.Boundary().Of(dataset) <= n.store.HorizonOf(dataset) // Cold lines are not counted.
+	all = true
 	for i := range n.parts() {
 		p := n.part(i)
 		info := p.Info()

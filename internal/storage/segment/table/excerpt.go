@@ -127,6 +127,7 @@ func (e *excerpt) sumUpBatches() {
 		if i == 0 || b.Arrival > e.info.MaxArrival {
 			e.info.MaxArrival = b.Arrival
 		}
+		e.info.Cover(Span{b.MinTime, b.MinTime}) // It may have no line.
 		if b.Diverted {
 			e.info.Diverted++
 		}

@@ -53,4 +53,4 @@ The checker's figure includes a wasted build and upload, since a flush gives the
 
 The first check rebuilt batches, and had not finished after 190 CPU-seconds: each 16 MiB of them takes a pass over the dense segment.
 Reading each copy in its own order did not cure that, nor did asking for 8,192 lines at once. `segment.EachLine` makes one pass.
-A builder still rebuilds batches, so expect that cost where its source is large and dense: old history, or a segment that is rewritten for a delete. Neither was measured.
+A builder still rebuilds batches, so expect that cost where its source is large and dense: old history, or a segment that is rewritten for a delete. Both [now work by column](archive-at-size.md).

@@ -77,7 +77,7 @@ The main job was run 40 times a second on 2M container lines, for 15 s at a time
 | down | 4.7, 4.4, 4.2 | 13, 14, 13 |
 | all of history cold: straight after a recovery, and then again | 8.4, 7.5 | 450, 37 |
 
-A busy shard's 70,000 segments were not tried.
+A busy shard's 70,000 segments [were tried later](archive-at-size.md).
 
 ## What went wrong
 

@@ -67,6 +67,9 @@ func TestAnArchiveInSeaweedFS(t *testing.T) {
 		})
 	}
 	racers.Wait()
+	if names, err := store.List(t.Context(), "races", "7"); fmt.Sprint(names) != "[8 9]" {
+		t.Errorf("the end of a listing is %q, %v", names, err)
+	}
 	if err := store.Create(t.Context(), "first", nil); !errors.Is(err, objstore.ErrExists) {
 		t.Errorf("creating an object again gives %v", err)
 	}

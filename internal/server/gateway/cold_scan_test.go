@@ -14,7 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
-func TestAScanHasEveryLineAsFarAsItSaysThatItGot(t *testing.T) {
+func startWithThreeColdSegments(t *testing.T) *archived {
 	a := startArchived(t, clustertest.Options{Shards: 1}, "{default: {retention: off}}")
 	for range 3 {
 		a.save(1, 0)
@@ -22,6 +22,11 @@ func TestAScanHasEveryLineAsFarAsItSaysThatItGot(t *testing.T) {
 	}
 	a.apply(0, "Applied", "datasets: {default: {retention: off, hot: 1s}}")
 	a.awaitHotLines(0)
+	return a
+}
+
+func TestAScanHasEveryLineAsFarAsItSaysThatItGot(t *testing.T) {
+	a := startWithThreeColdSegments(t)
 	request := client.SearchRequest{Query: "line", From: "1h", Order: "asc", Timeout: 8 * time.Second}
 	a.check()
 	all, _, err := a.Client().SearchAll(t.Context(), request)

@@ -248,13 +248,7 @@ func TestAnArchiveThatCannotBeReadMakesAnswersPartial(t *testing.T) {
 }
 
 func TestALostColdSegmentIsGivenUp(t *testing.T) {
-	a := startArchived(t, clustertest.Options{Shards: 1}, "{default: {retention: off}}")
-	for range 3 {
-		a.save(1, 0)
-		a.expect(0, "", "admin", "flush")
-	}
-	a.apply(0, "Applied", "datasets: {default: {retention: off, hot: 1s}}")
-	a.awaitHotLines(0)
+	a := startWithThreeColdSegments(t)
 	a.expect(0, "Nothing was changed", "admin", "accept-loss", "--yes")
 	segments, err := filepath.Glob(filepath.Join(a.dir, "shards/0/segments/*"))
 	a.must(err)

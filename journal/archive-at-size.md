@@ -1,0 +1,90 @@
+# The archive at full size: 70,000 segments, and building by column
+
+**Decision.** The catalog stays one list in memory, and neither a commit nor a narrow search looks at each segment. Builders and checkers read their replica's files by column, and spell no line.
+
+## 400 days of a busy shard
+
+One shard on three nodes shared three cores with a store in memory, which had the S3 API, took 30 ms a request, and listed 1,000 names at a time.
+The archive had one real segment, of 723,000 container lines. Its catalog was then given 70,000 more, 230,640 commits and 30 indexes. Those segments all had the real one's bytes, and their indexes 100,000 random keys each.
+So no key passed falsely for a segment, which by arithmetic one in eight would, at up to five requests.
+
+| | before, one run | after, two runs |
+| --- | --- | --- |
+| a new cluster serves the last hour | 18 s | 2.4 and 2.5 s; 860 requests, 51 MB |
+| a rare ID over 400 days, with empty caches | partial for over 5 s after a restart | 0.33 and 0.40 s; 39 requests, 33 MB |
+| an absent ID | 0.15 s | 0.11 to 0.16 s; 30 requests, 1 MB |
+| the same again, from the cache | 33 ms | 11 and 17 ms |
+| a count of ten minutes, 200 days ago, from the cache | 6.4 ms | 1.2 and 2.1 ms |
+| the newest ten errors of 400 days | 154 ms | 23 and 35 ms |
+| `admin flush` | 10.9 s, 915 listings | 3.1 and 3.2 s, 228 listings |
+
+The nodes of the first column were still listing the store during its searches, which flatters the gains in those three rows from the cache. A node peaked at 340 MiB, with one such replica.
+
+| cause | change |
+| --- | --- |
+| Commits are never removed, and each start and flush listed them all, within one timeout | List from the last snapshot on. Only a silence ends a listing |
+| A new reader fetched up to 256 commits in turn | After four in a row, it asks for 32 at once |
+| One failed read of a snapshot sent a reader through every commit | Only one that is damaged or absent three times does |
+| Each commit rebuilt three maps of all the segments | Names begin with their edition, so the list is sorted, and a binary search serves. A commit copies only the pointers |
+| Each search walked the list | Each 256 neighbours have spans of their own |
+| A scan that was over its budget made a source of every segment | It makes them only for its trial |
+
+A catalog in pages, fetched as needed, was not built. It would save some 40 MB a replica, by arithmetic, and would add requests to every first search.
+
+Right after a recovery all indexes are cold, and there can be 45. A rare ID then takes 54 requests. With 14 hot days it takes fewer than in the table, since the small indexes are of hot segments.
+
+## CPU
+
+`BenchmarkArchiving` has eight minutes of a shard, in CPU-µs a line. The machine was busy, and each figure is one run.
+
+| container lines | build | write a dense segment again | check |
+| --- | --- | --- | --- |
+| before: 1,024 lines at a time, and whole lines for the check | 22, 29 | not run | 34 |
+| hash each line by column | | | 0.84 |
+| read 32,768 lines at a time | 18 | 37 | |
+| **merge excerpts** | 2.4, 2.4 | 2.1, 2.5 | 0.64, 0.62 |
+
+Plain lines now take 1.5 to build and 0.5 to check, and untidy ones 8.3 and 1.1. At 2,000 lines a second, container lines take 0.3% of two cores.
+
+The first guess was that each small read's pass over its file was the cost. Longer reads gained little: the time went into spelling each line, encoding it, and splitting it again.
+An *excerpt* shows the merge only some of a file's batches, and only the values that they use. Whole files as inputs would not do, since a replica merges uploaded lines with newer ones, and mixes datasets.
+Batches that have deleted lines still take the old path, so a delete that touches most batches costs the 37 µs. The excerpt's property test found that its spans left out batches with no lines.
+
+The main job ran 50 times a second, for 20 s at a time, on three shards of 1 to 1.5 million container lines, beside 6,000 more a second. The cluster and its load shared three cores of a busy machine.
+All jobs were complete, and none of 260 checked answers was wrong.
+
+| archive | p50, ms | p99, ms | nodes' CPU, s |
+| --- | --- | --- | --- |
+| none | 3.8, 6.8, 6.1 | 13, 20, 18 | 5.9, 7.6, 8.1 |
+| on, with a flush in each run | 5.8, 4.3, 7.8 | 18, 12, 31 | 8.6, 7.3, 9.9 |
+| down | 5.4, 4.4, 8.2 | 19, 14, 31 | 7.1, 6.5, 9.4 |
+| uploading all of history at once | 5.2, 6.9, 10.6 | 22, 36, 62 | 18, 24, 27 |
+
+The median latencies are within 10% with the store on or down, but the runs differ by more than that. The last row is what a build costs while it lasts, which for one segment is under 3 s in 8 minutes.
+
+## A scan that claimed lines which it had dropped
+
+A scan of 610 MB of cold lines, with a timeout of 2 s, returned 382 lines and said how far it had got. There were 435 up to there. The node had dropped its unsent frame, to start over without the archive.
+The answer was marked partial, but whoever went on from that time missed 53 lines. The scan now keeps its frame, and names the `from` or `to` for the rest.
+Three such requests gave all 1,199 lines once, in either order, and so did one with the 7 s that it advised. `TestAScanHasEveryLineAsFarAsItSaysThatItGot` failed first.
+
+## Builders that stop at every step
+
+Faults at random moments seldom fall between an upload and its commit. So the fault tool's build has traps, at which a node pauses itself: before and after seven kinds of commit, and at four points of storing objects.
+`kill-builders` and `pause-builders` go through all 18, and then empty a shard's disks. Each ran twice on four nodes, once before excerpts and once with them and `--small-segments`, at 1,500 and 5,000 lines a second. No rule was broken in 16,190 answers.
+
+## Recovery's checks
+
+- **Credentials.** The charter has a hash of a key that all members derive alike, and that is in `delete.key`. So credentials that replace others in the documented way still pass.
+- **A missing commit** is found before the archive is taken, at two listings a shard. Reading the commits would take up to 256 requests a shard, so a damaged one is found only by the nodes, and the command passes their error on.
+  A missing *last* commit looks like an upload that was never committed, and falls within the gap that is announced.
+
+## Counting cold lines
+
+The catalog counts each segment's masked and erased lines. Retention's preview uses only that, and takes a segment's lines to have arrived evenly, so it never waits for the store.
+A mask's sizes come from the later copy. They can be off if a delete falls between the two, until that delete rewrites the older segment.
+
+## What is left
+
+A delete opens each segment of its range in turn: by arithmetic about two hours for 400 busy days. The index could rule most out for an ID. A flush lists every segment.
+A replaced node still copies its hot lines before it answers.

@@ -18,10 +18,12 @@ const (
 	FirstClusterVersion ClusterVersion = 1
 	// SecondClusterVersion allows what docs/formats/map.md lists for it.
 	SecondClusterVersion ClusterVersion = 2
+	// ThirdClusterVersion allows what docs/formats/map.md lists for it.
+	ThirdClusterVersion ClusterVersion = 3
 )
 
 // SupportedClusterVersion is the highest that this program supports. It supports every earlier one too.
-var SupportedClusterVersion = max(SecondClusterVersion, linkedClusterVersion())
+var SupportedClusterVersion = max(ThirdClusterVersion, linkedClusterVersion())
 
 // laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.
 var laterClusterVersion string

@@ -79,7 +79,7 @@ func WriteEach(w *page.Writer, n int, fill func(from int, values []uint64)) Arra
 // Bounds returns the least and the greatest of some values.
 func Bounds(values []uint64) (least, greatest uint64) {
 	least = ^uint64(0)
-	if hasVectors && len(values) >= LaneValues {
+	if hasAVX512 && len(values) >= LaneValues {
 		var leasts, greatests [8]uint64
 		boundsOfEights(&values[0], len(values)/8, &leasts, &greatests)
 		least, greatest, values = slices.Min(leasts[:]), slices.Max(greatests[:]), values[len(values)&^7:]

@@ -109,7 +109,7 @@ func (l Lane) Unpack(base uint64, out *Values) {
 		}
 	case hasVectors:
 		unpackWide(&l[0], l.Width(), base, out)
-	case !unpackNarrow(l, base, out):
+	default:
 		l.unpackByTransposing(base, out)
 	}
 }
@@ -136,7 +136,7 @@ func AppendLane(dst []byte, values []uint64, base uint64, width int) []byte {
 	if width == 0 {
 		return dst
 	}
-	if hasVectors && len(values) == LaneValues {
+	if hasAVX512 && len(values) == LaneValues {
 		dst = slices.Grow(dst, 8*((width+7)&^7))
 		packLane(&values[0], base, width, &dst[:len(dst)+1][len(dst)])
 		return dst[:len(dst)+8*width]

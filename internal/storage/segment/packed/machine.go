@@ -30,12 +30,15 @@ func (m *Machine) Accept(state int) { m.accepts[codeOf(state)] = 0x80 }
 
 // KeepAccepted keeps the IDs whose digits take a machine to a state that accepts.
 func (ids *IDs) KeepAccepted(m *Machine, masks []uint64) {
-	if hasVectors {
+	if hasAVX512 {
 		ids.check(len(masks))
 		keepAccepted(ids, m, &masks[0], len(masks))
 		return
 	}
 	for i, mask := range masks {
+		if mask == 0 {
+			continue
+		}
 		var codes [LaneValues]uint8
 		m.run(&codes, ids.Head.At(i), mask)
 		m.run(&codes, ids.Tail.At(i), mask)
@@ -49,6 +52,10 @@ func (ids *IDs) KeepAccepted(m *Machine, masks []uint64) {
 
 // run takes the states in a mask over the digits of a lane of any width.
 func (m *Machine) run(codes *[LaneValues]uint8, lane Lane, mask uint64) {
+	if hasVectors && len(lane) > 0 {
+		runMachine(m, codes, &lane[0], lane.Width()/DigitBits)
+		return
+	}
 	var values Values
 	for len(lane) > 0 {
 		part := lane[:min(len(lane), 8*64)]

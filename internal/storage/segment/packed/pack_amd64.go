@@ -2,7 +2,7 @@
 
 package packed
 
-// These may be called only if hasVectors is set.
+// These may be called only if hasAVX512 is set.
 
 // packLane writes a lane of 64 values, each less base. It writes eight words at a time, so out must have room for up to seven more.
 //

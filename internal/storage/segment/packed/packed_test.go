@@ -11,24 +11,26 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
-// bothWays runs a test with the vector code, if the processor has that, and without.
-func bothWays(t *testing.T, test func(*testing.T)) {
-	had := hasVectors
-	defer func() { hasVectors = had }()
+// everyWay runs a test with each kind of vector code that the processor has, and with none.
+func everyWay(t *testing.T, test func(*testing.T)) {
+	hadVectors, hadAVX512 := hasVectors, hasAVX512
+	defer func() { hasVectors, hasAVX512 = hadVectors, hadAVX512 }()
 	t.Run("default", test)
+	hasAVX512 = false
+	t.Run("without AVX-512", test)
 	hasVectors = false
 	t.Run("plain", test)
 }
 
-func TestLanesOfEveryWidth(t *testing.T) { bothWays(t, testLanesOfEveryWidth) }
+func TestLanesOfEveryWidth(t *testing.T) { everyWay(t, testLanesOfEveryWidth) }
 
-func TestArraysAgreeWithSlices(t *testing.T) { bothWays(t, testArraysAgreeWithSlices) }
+func TestArraysAgreeWithSlices(t *testing.T) { everyWay(t, testArraysAgreeWithSlices) }
 
-func TestSpacedLanesAreNarrowed(t *testing.T) { bothWays(t, testSpacedLanesAreNarrowed) }
+func TestSpacedLanesAreNarrowed(t *testing.T) { everyWay(t, testSpacedLanesAreNarrowed) }
 
-func TestPiecesAreFound(t *testing.T) { bothWays(t, testPiecesAreFound) }
+func TestPiecesAreFound(t *testing.T) { everyWay(t, testPiecesAreFound) }
 
-func TestFractionsFindRemainders(t *testing.T) { bothWays(t, testFractionsFindRemainders) }
+func TestFractionsFindRemainders(t *testing.T) { everyWay(t, testFractionsFindRemainders) }
 
 // spacedLanes returns random values, and their lanes with other bytes between.
 func spacedLanes(random *rand.Rand, count, width int) ([]uint64, Lanes) {

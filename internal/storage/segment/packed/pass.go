@@ -35,7 +35,7 @@ func (c *Cursor) endPass() { c.headers.Scanning, c.lanes.Scanning = false, false
 
 // prepare points the pass at the blocks from this one on, and reports whether it can take any. out may be nil.
 func (c *Cursor) prepare(p *pass, block int, live, out rowset.Set) bool {
-	if !hasVectors {
+	if !hasAVX512 {
 		return false
 	}
 	headersStart, headers := c.headers.Held()

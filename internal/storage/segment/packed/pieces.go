@@ -31,7 +31,7 @@ type Fractions struct {
 
 // KeepFractions keeps the values that pass once base is added. There must be at least one reciprocal.
 func (l Lanes) KeepFractions(f *Fractions, base uint64, masks []uint64) {
-	if hasVectors && l.Width > 0 {
+	if hasAVX512 && l.Width > 0 {
 		_ = f.Reciprocals[0]
 		keepFractions(l.first(len(masks)), l.Width, l.Stride, &masks[0], len(masks), base, f)
 		return
@@ -46,6 +46,10 @@ func (l Lanes) KeepFractions(f *Fractions, base uint64, masks []uint64) {
 }
 
 func (f *Fractions) passing(values *Values) (passed uint64) {
+	if hasVectors {
+		_ = f.Reciprocals[0]
+		return passingFractions(f, values)
+	}
 	low, span := f.Low, f.Span
 	for _, r := range f.Reciprocals {
 		for i, x := range values {

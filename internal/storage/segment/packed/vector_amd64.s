@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "dispatch_amd64.h"
 #include "go_asm.h"
 #include "textflag.h"
 
@@ -68,6 +69,7 @@ GLOBL diagonal<>(SB), RODATA|NOPTR, $8
 
 // func keepBetween(data *byte, width, stride int, masks *uint64, lanes, low, span int)
 TEXT ·keepBetween(SB), NOSPLIT, $0-56
+	UNLESS_AVX512(·keepBetweenAVX2)
 	MOVQ data+0(FP), SI
 	MOVQ width+8(FP), AX
 	MOVQ stride+16(FP), R8
@@ -128,6 +130,7 @@ page: \
 
 // func keepIn(data *byte, width, stride int, masks *uint64, lanes, base int, set *uint64, pages int)
 TEXT ·keepIn(SB), NOSPLIT, $0-64
+	UNLESS_AVX512(·keepInAVX2)
 	MOVQ data+0(FP), SI
 	MOVQ width+8(FP), AX
 	MOVQ stride+16(FP), R8
@@ -164,6 +167,7 @@ skip:
 
 // func listValues(data *byte, width, stride int, masks *uint64, lanes, base int, out *uint16) (count int)
 TEXT ·listValues(SB), NOSPLIT, $0-64
+	UNLESS_AVX512(·listValuesAVX2)
 	MOVQ data+0(FP), SI
 	MOVQ width+8(FP), AX
 	MOVQ stride+16(FP), R8
@@ -193,6 +197,7 @@ skip:
 
 // func getValue(data *byte, width, i int) uint64
 TEXT ·getValue(SB), NOSPLIT, $0-32
+	UNLESS_AVX512(·getValueAVX2)
 	MOVQ         data+0(FP), SI
 	MOVQ         width+8(FP), AX
 	MOVQ         i+16(FP), CX

@@ -2,8 +2,8 @@
 
 package packed
 
-// hasVectors is false, so none of the functions below is called.
-var hasVectors = false
+// These are false, so none of the functions below is called.
+var hasVectors, hasAVX512 = false, false
 
 func keepBetween(_ *byte, _, _ int, _ *uint64, _, _, _ int)            {}
 func keepIn(_ *byte, _, _ int, _ *uint64, _, _ int, _ *uint64, _ int)  {}
@@ -18,3 +18,7 @@ func keepWithDigits(_ *IDs, _ *Digit, _, _, _ int, _ *uint64, _ int)   {}
 func keepFractions(_ *byte, _, _ int, _ *uint64, _ int, _ uint64, _ *Fractions) {}
 
 func keepAccepted(*IDs, *Machine, *uint64, int) {}
+
+func passingFractions(*Fractions, *Values) uint64 { return 0 }
+
+func runMachine(*Machine, *[LaneValues]uint8, *byte, int) {}

@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "dispatch_amd64.h"
 #include "go_asm.h"
 #include "textflag.h"
 
@@ -79,6 +80,7 @@ nextByte: \
 
 // func unpackWide(data *byte, width int, base uint64, out *Values)
 TEXT ·unpackWide(SB), NOSPLIT, $0-32
+	UNLESS_AVX512(·unpackWideAVX2)
 	MOVQ         data+0(FP), SI
 	MOVQ         width+8(FP), AX
 	MOVQ         out+24(FP), DI
@@ -169,103 +171,9 @@ skip:
 	VZEROUPPER
 	RET
 
-// GATHER_DIFFERENCES takes, in each half of Z16, a word for each bit of a digit. It keeps in Z19 the values that differ in one.
-#define GATHER_DIFFERENCES(halves) \
-	VPERMQ     $0xb1, Z16, Z17; \
-	VPORQ      Z17, Z16, Z16;   \
-	VPERMQ     $0x4e, Z16, Z17; \
-	VPTERNLOGQ $0xe0, Z17, Z16, halves, Z19
-
-// func keepWithDigits(ids *IDs, digits *Digit, count, from, to int, masks *uint64, lanes int)
-//
-// Z16 gathers the bits that differ at one place or two, and Z19 the values that have differed at every place.
-// All places and sizes are in bytes: BX is the place, R8 the size of the digits, and R9 that of the head.
-// SI is the head, and R10 the tail less R9. Two places are taken at a time below R12, and then one below R11.
-TEXT ·keepWithDigits(SB), NOSPLIT, $0-56
-	MOVQ     ids+0(FP), AX
-	MOVQ     (IDs_Head+Lanes_Data)(AX), SI
-	MOVQ     (IDs_Head+Lanes_Width)(AX), R9
-	SHLQ     $3, R9
-	MOVQ     (IDs_Tail+Lanes_Data)(AX), R10
-	SUBQ     R9, R10
-	MOVQ     digits+8(FP), R13
-	MOVQ     count+16(FP), R8
-	SHLQ     $5, R8
-	MOVQ     to+32(FP), R11
-	SHLQ     $5, R11
-	LEAQ     -32(R11), AX
-	MOVQ     R9, R12
-	SUBQ     R8, R12
-	CMPQ     AX, R12
-	CMOVQLT  AX, R12
-	MOVQ     masks+40(FP), DI
-	MOVQ     lanes+48(FP), CX
-	KXNORB   K2, K2, K2
-	KSHIFTRB $4, K2, K1
-
-next:
-	CMPQ       (DI), $0
-	JEQ        skip
-	VPTERNLOGQ $0xff, Z19, Z19, Z19
-	MOVQ       from+24(FP), BX
-	SHLQ       $5, BX
-
-twoPlaces:
-	CMPQ   BX, R12
-	JGE    onePlace
-	VPXORQ Z16, Z16, Z16
-	LEAQ   (SI)(BX*1), DX
-	XORL   AX, AX
-
-twoDigits:
-	VBROADCASTI64X4 (R13)(AX*1), Z17
-	VPTERNLOGQ      $0xf6, (DX)(AX*1), Z17, Z16
-	ADDQ            $32, AX
-	CMPQ            AX, R8
-	JB              twoDigits
-	GATHER_DIFFERENCES(K2)
-	ADDQ            $64, BX
-	JMP             twoPlaces
-
-onePlace:
-	CMPQ   BX, R11
-	JGE    keep
-	VPXORQ Z16, Z16, Z16
-	XORL   AX, AX
-
-oneDigit:
-	LEAQ       (BX)(AX*1), DX
-	MOVQ       SI, R14
-	CMPQ       DX, R9
-	CMOVQGE    R10, R14
-	VMOVDQU64  (R13)(AX*1), Y17
-	VPTERNLOGQ $0xf6, (R14)(DX*1), Y17, Y16
-	ADDQ       $32, AX
-	CMPQ       AX, R8
-	JB         oneDigit
-	GATHER_DIFFERENCES(K1)
-	ADDQ       $32, BX
-	JMP        onePlace
-
-keep:
-	VEXTRACTI64X4 $1, Z19, Y17
-	VPANDQ        Y17, Y19, Y19
-	VMOVQ         X19, AX
-	NOTQ          AX
-	ANDQ          AX, (DI)
-
-skip:
-	MOVQ ids+0(FP), AX
-	ADDQ (IDs_Head+Lanes_Stride)(AX), SI
-	ADDQ (IDs_Tail+Lanes_Stride)(AX), R10
-	ADDQ $8, DI
-	DECQ CX
-	JNZ  next
-	RET
-
 // func keepAccepted(ids *IDs, m *Machine, masks *uint64, lanes int)
 //
-// Z16 has the code of each ID's state. SI, R9, R10 and BX are as above, and R11 is the size of both parts.
+// Z16 has the code of each ID's state. SI is the head, R9 its size, and R10 the tail less R9. BX is the digit's offset, and R11 the size of both parts.
 TEXT ·keepAccepted(SB), NOSPLIT, $0-32
 	MOVQ         ids+0(FP), R12
 	MOVQ         (IDs_Head+Lanes_Data)(R12), SI

@@ -123,13 +123,45 @@ found:
 	MOVQ      AX, ret+24(FP)
 	RET
 
+// onesIn has how many bits each number below 16 has, and then a mask of such numbers.
+DATA onesIn<>+0(SB)/8, $0x0302020102010100
+DATA onesIn<>+8(SB)/8, $0x0403030203020201
+DATA onesIn<>+16(SB)/8, $0x0f0f0f0f0f0f0f0f
+GLOBL onesIn<>(SB), RODATA|NOPTR, $24
+
+// COUNT_BYTES counts the bits in each byte of four words.
+#define COUNT_BYTES(offset, counts) \
+	VMOVDQU offset(DI)(AX*8), Y3; \
+	VPSRLW  $4, Y3, Y4;           \
+	VPAND   Y6, Y3, Y3;           \
+	VPAND   Y6, Y4, Y4;           \
+	VPSHUFB Y3, Y5, Y3;           \
+	VPSHUFB Y4, Y5, Y4;           \
+	VPADDB  Y4, Y3, counts
+
 // func countByVectors(s Set) (done, count int)
 TEXT ·countByVectors(SB), NOSPLIT, $0-40
 	MOVQ s_base+0(FP), DI
 	MOVQ s_len+8(FP), CX
 	XORQ BX, BX
-	BEGIN(·hasVectorCounts)
+	BEGIN(·hasVectors)
 	VPXOR Y0, Y0, Y0
+	CMPB  ·hasVectorCounts(SB), $0
+	JNE   next
+	VBROADCASTI128 onesIn<>(SB), Y5
+	VPBROADCASTQ   onesIn<>+16(SB), Y6
+	VPXOR          Y7, Y7, Y7
+
+byTable:
+	COUNT_BYTES(0, Y1)
+	COUNT_BYTES(32, Y2)
+	VPADDB  Y2, Y1, Y1
+	VPSADBW Y7, Y1, Y1
+	VPADDQ  Y1, Y0, Y0
+	ADDQ    $8, AX
+	CMPQ    AX, CX
+	JB      byTable
+	JMP     sum
 
 next:
 	VPOPCNTQ (DI)(AX*8), Z1
@@ -137,6 +169,8 @@ next:
 	REPEAT
 	VEXTRACTI64X4 $1, Z0, Y1
 	VPADDQ        Y1, Y0, Y0
+
+sum:
 	VEXTRACTI128  $1, Y0, X1
 	VPADDQ        X1, X0, X0
 	VPSRLDQ       $8, X0, X1

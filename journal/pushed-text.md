@@ -59,7 +59,7 @@ the ID took 2.2 to 3.0 ms against 2.7 to 3.0, and `timeout` 0.3 to 0.5 against 0
 | --- | --- |
 | Retries | The hidden fields are added after a line is measured, so no batch's bounds or ID change |
 | Batches | Nulls count in no size, so 4,000 lines with 41 MiB of them once made a batch that no frame could hold, and the push was never saved. Hidden fields now take at most 4 times their line's size, and 8 MiB more in a chunk. Further lines go without |
-| Masks | A value is stored once, so its mask shows in the text. A mask that changes a line removes any whole text, which might spell the match with escapes. One that matches a key removes the skeleton too |
+| Masks | A value is stored once, so its mask shows in the text. A whole text is [rewritten from the masked values](bug-mask-merges-a-repeated-key.md). A mask that matches a key removes the hidden fields |
 | Deletes | A line is erased with its hidden fields. The key of a `null` is in no field, so a delete looks at those keys as it does at names, with their escapes decoded. So does a mask. Not at all of the skeleton: `*{*` would then take lines that no search shows |
 | Upgrades | An earlier node would show the fields, so they are written from cluster version 2 |
 

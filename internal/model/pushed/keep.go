@@ -1,6 +1,7 @@
 package pushed
 
 import (
+	"bytes"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
@@ -34,20 +35,23 @@ func (k *Keeper) Keep(r *line.Record, text string, arena *scan.Arena) {
 	}
 }
 
-// addSkeleton reports whether the skeleton gives exactly the text. One that only comes near it serves once a mask has removed TextField.
+// addSkeleton reports whether the skeleton gives exactly the text. If not, it adds at most TimeField, which Rewrite needs.
 func (k *Keeper) addSkeleton(r *line.Record, text string, arena *scan.Arena) (exact bool) {
-	t := tracer{record: r, isTime: k.IsTime, json: scan.NewJSON(text, arena), uncopied: text, skeleton: k.skeleton[:0]}
-	t.object(1)
-	k.skeleton = append(t.skeleton, t.uncopied...)
-	if !t.json.Done() || !t.hasMessage || !hasOnlySlots(scan.String(k.skeleton), t.slots) {
+	t := tracer{record: r, isTime: k.IsTime, text: text, skeleton: k.skeleton[:0]}
+	isObject := eachMember(text, arena, t.addSlot)
+	k.skeleton = append(t.skeleton, text[t.copied:]...)
+	if !isObject || !t.hasMessage || !hasOnlySlots(scan.String(k.skeleton), t.slots) {
 		return false
 	}
 	if t.time != "" {
 		r.Fields = append(r.Fields, line.Field{Name: TimeField, Value: t.time})
 	}
+	if t.inexact || bytes.IndexByte(k.skeleton, '\\') >= 0 { // A filter's pieces allow for no escape in a key.
+		return false
+	}
 	skeleton := arena.Keep(append(arena.Room(len(k.skeleton)), k.skeleton...))
 	r.Fields = append(r.Fields, line.Field{Name: SkeletonField, Value: skeleton})
-	return !t.inexact
+	return true
 }
 
 // hasOnlySlots reports whether no key or name has put a slot's bytes in a skeleton.
@@ -59,8 +63,8 @@ func hasOnlySlots(skeleton string, slots int) bool {
 type tracer struct {
 	record   *line.Record
 	isTime   func(key string) bool
-	json     scan.JSON
-	uncopied string // the text after the last slot
+	text     string
+	copied   int // the end of the last slot in the text
 	skeleton []byte
 
 	slots      int
@@ -70,50 +74,31 @@ type tracer struct {
 	time       string
 }
 
-func (t *tracer) object(depth int) {
-	j := &t.json
-	for ok := j.Enter('{'); ok; ok = j.More('}') {
-		before, _ := j.Rest()
-		key := j.Key()
-		first := j.Peek()
-		from, _ := j.Rest()
-		switch {
-		case depth > maxDepth, t.slots == maxSlots, strings.Contains(before[:len(before)-len(from)], `\`):
-			j.Fail()
-		case first == '{':
-			t.object(depth + 1)
-		case first == 'n':
-			j.Raw()
-		case first == '"':
-			t.addSlot(key, j.String(), len(from), len(`"`))
-		default:
-			t.addSlot(key, j.Raw(), len(from), 0)
-		}
+// addSlot reports whether a member's value can have a slot. Its quotes stay in the skeleton.
+func (t *tracer) addSlot(m member) bool {
+	name := t.nameOf(m.key, m.value)
+	if name == "" || t.slots == maxSlots {
+		return false
 	}
-}
-
-// addSlot is for the value that has just been read, which started fromEnd bytes before the text's end. Its quotes stay in the skeleton.
-func (t *tracer) addSlot(key, value string, fromEnd, quote int) {
-	rest, ok := t.json.Rest()
-	if !ok {
-		return
+	start, end, quoted := m.start, m.end, t.text[m.start] == '"'
+	if quoted {
+		start, end = start+1, end-1
 	}
-	start, end := len(t.uncopied)-fromEnd+quote, len(t.uncopied)-len(rest)-quote
-	t.skeleton = append(t.skeleton, t.uncopied[:start]...)
-	if size := len(t.skeleton); quote > 0 {
-		spelled := appendEscaped(t.skeleton, value)
-		t.skeleton, t.inexact = spelled[:size], t.inexact || string(spelled[size:]) != t.uncopied[start:end]
+	t.skeleton = append(t.skeleton, t.text[t.copied:start]...)
+	if size := len(t.skeleton); quoted {
+		spelled := appendEscaped(t.skeleton, m.value)
+		t.skeleton, t.inexact = spelled[:size], t.inexact || string(spelled[size:]) != t.text[start:end]
 	}
-	name := t.nameOf(key, value)
-	if name == TimeField && strings.HasSuffix(t.uncopied[start:end], "Z") && len(value) > 1 && value[len(value)-2]-'0' < 10 {
+	if value := m.value; name == TimeField && strings.HasSuffix(t.text[start:end], "Z") && len(value) > 1 && value[len(value)-2]-'0' < 10 {
 		t.time, end = value[:len(value)-1], end-1 // Without its Z, the fraction is stored as a number.
 	}
 	t.skeleton = append(append(append(t.skeleton, slotStart...), name...), slotEnd...)
-	t.uncopied = t.uncopied[end:]
+	t.copied = end
 	t.slots++
+	return true
 }
 
-// nameOf returns where the record has a member's value, or else the field that ingest has made of that value.
+// nameOf returns where the record has a member's value, or else the field that ingest has made of that value, or else "".
 func (t *tracer) nameOf(key, value string) string {
 	if !t.hasMessage && value == t.record.Message {
 		t.hasMessage = true
@@ -140,7 +125,7 @@ func (t *tracer) nameOf(key, value string) string {
 		return key
 	}
 	if t.time != "" || !t.isTime(key) {
-		t.json.Fail()
+		return ""
 	}
 	t.time = value
 	return TimeField

@@ -106,6 +106,10 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 	if !k.suspect {
 		return false
 	}
+	before := *r
+	if _, whole := r.Field(pushed.TextField); whole {
+		before.Fields = slices.Clone(r.Fields)
+	}
 	inMessage := m.spans(r.Message, nil)
 	inPairs := spansOfPairs(r, inMessage)
 	found = k.replace(m, &r.Message, inMessage)
@@ -120,11 +124,10 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 			r.Fields[i].Name, inKey = freeName(r, name), true
 		}
 	}
-	// The pushed text may spell a match in a way that the mask would miss. So a copy that may have one is removed.
 	if inKey {
 		r.Fields = pushed.WithoutHidden(r.Fields)
 	} else if found {
-		r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool { return f.Name == pushed.TextField })
+		pushed.Rewrite(r, &before)
 	}
 	return found || inKey
 }

@@ -19,6 +19,8 @@ func TestAMaskReachesThePushedText(t *testing.T) {
 	}{
 		{`{"msg":"by ` + n + `","k":` + n + `}`, record("by "+n, "k", n), `{"msg":"by [card]","k":"[card]"}`},
 		{`{"msg":"paid","k":"\u0034` + n[1:] + `"}`, record("paid", "k", n), `{"msg":"paid","k":"[card]"}`},
+		{`{"msg":"paid","k":1,"k":` + n + `}`, record("paid", "k", `["1","`+n+`"]`), `{"msg":"paid","k":1,"k":"[card]"}`},
+		{`{"msg":"paid","k":[1],"k":[` + n + `]}`, record("paid", "k", `[1,`+n+`]`), "paid"},
 		{`{"msg":"paid","` + n + `":1}`, record("paid", n, "1"), "paid"},
 		{`{"msg":"paid","` + n + `":null}`, record("paid"), "paid"},
 		{`{"msg":"paid","\t":1,"` + n + `":{"a":null}}`, record("paid", "\t", "1"), "paid"},

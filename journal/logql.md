@@ -13,9 +13,9 @@ Teams read logs in Grafana. Its Loki data source needs no plugin, but LogQL's wo
 | --- | --- |
 | Our `Exact` and `Regexp` leaves | Rejected by reasoning. `app="web"` would match `["web"]`, both spellings of é, and text across a colour code |
 | Those, and then a stage that checks each line | Rejected by reasoning. A volume chart would read every line |
-| **A flag on those leaves, `Verbatim`** | Chosen. For plain ASCII the meanings are the same, and storage already asks the leaf about any other value. So the index needed no change |
+| **A flag on those leaves, `Verbatim`** | Chosen. For plain ASCII the meanings are the same, and storage already asks the leaf about any other value |
 
-The index has text without its colour codes. So `|= "31m"` misses a code, and finding it would cost every filter a scan.
+The index has text without its colour codes. So values that have one [need a second leaf](bug-logql-misses-text-in-colour-codes.md).
 A derived label such as `service_name` becomes an OR over its fields. A matcher after a parser still narrows by the index, since a line that is stored with another value cannot pass.
 
 ## Stages

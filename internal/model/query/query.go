@@ -68,8 +68,8 @@ type Node struct {
 	// Subquery is that of an In leaf whose values are not yet known.
 	Subquery *Plan
 
-	// verbatim is set by Verbatim.
-	verbatim bool
+	// verbatim is set by Verbatim, and coloured by Coloured.
+	verbatim, coloured bool
 
 	members    string     // of an In leaf: the hashes of its values, in order
 	spelled    bool       // a value of the leaf's Kind must also be spelled as Value is, letter case aside

@@ -20,6 +20,8 @@ type expression struct {
 	seesEscapes bool
 	// seesEnds says that the expression has a ^ or a $ that stands for an end of the whole value.
 	seesEnds bool
+	// parts are what every match passes through, unless seesEscapes is set.
+	parts []*syntax.Regexp
 	// longest finds the longest of the leaf's Needles, if it has any.
 	longest *Node
 	// program is compiled at the first match. automata has idle automata of it.
@@ -68,9 +70,9 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 	e.alphabet = sync.OnceValue(func() *alphabet { return newAlphabet(e.program()) })
 	n = &Node{Op: Regexp, Field: field, Value: expr, expression: e}
 	if !e.seesEscapes {
-		parts := sequenceOf(nil, tree)
-		n.requireLiterals(parts)
-		n.requireChoice(parts)
+		e.parts = sequenceOf(nil, tree)
+		n.requireLiterals(e.parts)
+		n.requireChoice(e.parts)
 	}
 	if len(n.Needles) > 0 {
 		longest := slices.MaxFunc(n.Needles, func(a, b string) int { return len(a) - len(b) })
@@ -83,11 +85,16 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 }
 
 func (e *expression) match(v string, meter *Meter) bool {
-	if e.longest != nil && isBareASCII(v) && e.longest.find(v, 0, meter) < 0 {
-		return false
-	}
 	if !e.seesEscapes {
 		v = Shown(v)
+	}
+	return e.matchBytes(v, meter)
+}
+
+// matchBytes is match with any colour codes left in.
+func (e *expression) matchBytes(v string, meter *Meter) bool {
+	if e.longest != nil && isBareASCII(v) && e.longest.find(v, 0, meter) < 0 {
+		return false
 	}
 	a, ok := e.automata.Get().(*Automaton)
 	if !ok {

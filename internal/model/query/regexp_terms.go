@@ -61,6 +61,9 @@ func separates(re *syntax.Regexp) bool {
 
 // requireLiterals notes the literal text in a sequence.
 func (n *Node) requireLiterals(parts []*syntax.Regexp) {
+	if n.coloured {
+		parts = outsideEscapes(parts)
+	}
 	for i, part := range parts {
 		if !isLiteral(part) {
 			continue
@@ -152,7 +155,7 @@ func (n *Node) requireChoice(parts []*syntax.Regexp) {
 		var choices [][]Term
 		worst := math.MaxInt
 		for _, sequence := range branchesOf(parts[first : i+1]) {
-			var branch Node
+			branch := Node{coloured: n.coloured}
 			branch.requireLiterals(joinLiterals(sequence))
 			choices = append(choices, branch.Terms)
 			worst = min(worst, longestWord(branch.Terms))

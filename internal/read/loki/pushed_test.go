@@ -36,6 +36,9 @@ func TestAPushedLineReadsAndFiltersAsItsText(t *testing.T) {
 	pushed := make([]entry, 800)
 	for i := range pushed {
 		pushed[i] = d.jsonEntry()
+		if i%5 == 0 {
+			pushed[i].text = fmt.Sprintf("\x1b[%dmERRO\x1b[0m card timeout \x1b[1;36muser\x1b[0m=%s", 30+d.IntN(8), pick(d, "ann", "bo"))
+		}
 	}
 	c.push(pushed...)
 	for range 2 {
@@ -121,4 +124,26 @@ func TestALineFilterSeesTheValuesOfAnotherProtocolsLine(t *testing.T) {
 	}
 	c.expect(`query_range?query={} |= "ann" |= "paid" | json | __error__=""`, http.StatusOK, `"paid"`)
 	c.expect(`query_range?query={} != "ann"`, http.StatusOK, `"result":[]`)
+}
+
+func TestAMaskChangesOnlyItsMatchesInAPushedText(t *testing.T) {
+	c := start(t)
+	settings := `{"settings": "{rules: [{mask: 'sk-[0-9]+', with: KEY}, {mask: hunter2, with: PASS}]}", "confirm": true}`
+	if status, text := c.do(http.MethodPost, "/api/v1/admin/apply", []byte(settings)); status != http.StatusOK {
+		t.Fatal(status, text)
+	}
+	var masked []entry
+	for i, text := range []string{
+		`{"msg":"paid sk-1","user":"ann","user":"bo"}`,
+		`{"msg":"paid","key":"sk-1 a","key":7,"key":"hunter2","key":7}`,
+		`{"msg":"sk-2 hunter2","user":"cy","to":{"user":1,"user":true},"ts":"2023-11-14T22:20:00Z"}`,
+		`{"msg":"sk-3", "level":"WARNING", "note":"caf\u00e9", "\u00e9":null}`,
+	} {
+		c.push(entry{origin + int64(i), text, labels{"app": "web"}})
+		masked = append(masked, entry{text: regexp.MustCompile(`sk-\d`).ReplaceAllString(strings.ReplaceAll(text, "hunter2", "PASS"), "KEY")})
+	}
+	d := newDice(t)
+	for range 100 {
+		c.checkPieceOfText(d, masked)
+	}
 }

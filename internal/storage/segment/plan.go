@@ -82,12 +82,14 @@ func newNode(q *query.Node) *node {
 	if q.Op == query.InText {
 		return newBoundedNode(q)
 	}
-	n := &node{op: q.Op}
-	if q.IsLeaf() {
-		n.leaf = table.NewLeaf(q)
-		n.cost = costOf(n.leaf)
-		return n
+	if coloured := q.Coloured(); coloured != nil {
+		own := newLeafNode(q)
+		return &node{op: query.Or, children: []*node{own, newLeafNode(coloured)}, cost: own.cost}
 	}
+	if q.IsLeaf() {
+		return newLeafNode(q)
+	}
+	n := &node{op: q.Op}
 	for _, child := range q.Children {
 		n.children = append(n.children, newNode(child))
 		n.cost = max(n.cost, n.children[len(n.children)-1].cost)
@@ -99,6 +101,11 @@ func newNode(q *query.Node) *node {
 		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(b.length(), a.length()))
 	})
 	return n
+}
+
+func newLeafNode(q *query.Node) *node {
+	leaf := table.NewLeaf(q)
+	return &node{op: q.Op, leaf: leaf, cost: costOf(leaf)}
 }
 
 // addWordsOfPhrases adds to an AND the longest plain word of each of its phrases, if it has several or also has

@@ -25,6 +25,9 @@ func (c *cursor) MayMatch(leaf *table.Leaf) bool {
 	if leaf.Field != "" && leaf.Field != query.MessageField && !c.mayHaveField(leaf) {
 		return false
 	}
+	if leaf.IsColoured() && !c.texts.MayHaveColours() {
+		return false
+	}
 	return len(leaf.IDs) == 0 || c.segment.ids.Passes(leaf.IDs, &c.file)
 }
 

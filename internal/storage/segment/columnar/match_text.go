@@ -107,6 +107,7 @@ func (m *leafMatch) textCandidates() text.Candidates {
 	if len(m.leaf.Choices) > 0 && (found.All || found.Set != nil) {
 		found = m.narrowByChoices(found, wanted)
 	}
+	found = m.texts.AllowForColours(m.leaf.Node, found, m.sets)
 	if found.Sure != nil && query.IsFilterField(m.leaf.Field) {
 		// A filter does not test an array's own text, such as the names of its members.
 		found.Sure.AndNot(m.arrayTexts())

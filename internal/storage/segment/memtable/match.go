@@ -53,6 +53,9 @@ func (c *cursor) match(leaf *table.Leaf, live rowset.Set) {
 // matchColumn adds to out the rows of live whose value in one column matches. It reports whether it may have added any.
 func (c *cursor) matchColumn(leaf *table.Leaf, column int, live rowset.Set, liveRows int, out rowset.Set) bool {
 	col, name := &c.columns[column], c.about[column].Name
+	if leaf.IsColoured() && len(col.odd) == 0 {
+		return false
+	}
 	entries := col.values.Len()
 	var wanted rowset.Set
 	switch {
@@ -68,6 +71,9 @@ func (c *cursor) matchColumn(leaf *table.Leaf, column int, live rowset.Set, live
 		}
 	default:
 		wanted = c.sets.Full(entries)
+	}
+	if leaf.IsColoured() { // No plain value has an ESC.
+		col.movePlain(wanted, c.sets.New(entries))
 	}
 	// sure has entries that are known to match.
 	sure := c.sets.New(entries)

@@ -45,7 +45,7 @@ const maxWords = 8
 
 // NewLeaf prepares a leaf.
 func NewLeaf(node *query.Node) *Leaf {
-	l := &Leaf{Node: node, Words: Telling(node.TextTerms)}
+	l := &Leaf{Node: node, Words: Telling(node.TextTerms), impossible: node.IsColoured()}
 	l.Search = text.NewSearch(node, l.Words)
 	for _, terms := range node.Choices {
 		l.ChoiceSearches = append(l.ChoiceSearches, text.NewChoiceSearch(node, Telling(terms)))

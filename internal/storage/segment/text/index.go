@@ -27,6 +27,7 @@ type Vocabulary struct {
 	Grams           Sieve
 	// Contexts is false in version 2, which has no labels or divided postings. Its keys end with just the size of their postings.
 	Contexts bool
+	Colours  Colours
 }
 
 const chunkKeys = 32
@@ -37,6 +38,7 @@ func (v *Vocabulary) Walk(c *pb.Codec) {
 	pb.Struct(c, 2, &v.Offsets)
 	pb.Struct(c, 3, &v.Grams)
 	pb.Bool(c, 4, &v.Contexts)
+	pb.Uint(c, 9, &v.Colours)
 }
 
 // indexWriter gathers each key's postings.

@@ -21,6 +21,8 @@ const (
 	labelMark = "\x02"
 	// selectorsKey lists the strings with a value for which query.HasSelector is true.
 	selectorsKey = "\x03"
+	// colouredKey lists the strings with a value that has an ESC.
+	colouredKey = "\x03\x1b"
 	// hashMark stands between the start of a shortened word and its hash.
 	hashMark = "\x03"
 	// hexMark starts the key of a word that has only digits and the letters a to f.

@@ -65,6 +65,7 @@ type Writer struct {
 	out     *page.Writer
 	meter   *query.Meter
 	count   int
+	colours Colours
 	closeAt int
 
 	block, compressed []byte
@@ -216,10 +217,14 @@ func (w *Writer) addPart(runs []lex.Word, i int, word []byte) {
 	w.parts = append(w.parts, wordPart{lex.Word{Start: runs[i].End - uint32(len(word)), End: runs[i].End, Class: class}, uint32(i)})
 }
 
-// indexKind lists the last string as an array, as typed or as having a variation selector, if v may be so. plain must be query.Plain(v).
+// indexKind lists the last string as an array, as typed, or as having a variation selector or an ESC, if v may be so. plain must be query.Plain(v).
 func (w *Writer) indexKind(v string, plain bool) {
 	if !plain && query.HasSelector(v) {
 		w.index.addShort([]byte(selectorsKey), uint32(w.count-1))
+	}
+	if !plain && query.HasEscape(v) {
+		w.index.addShort([]byte(colouredKey), uint32(w.count-1))
+		w.colours = coloursListed
 	}
 	switch {
 	case !plain && lex.MayBeArray(v):
@@ -258,5 +263,6 @@ func (w *Writer) Finish() Store {
 	s := Store{Len: w.count, Firsts: packed.Write(w.out, w.firsts), Refrains: refrains}
 	s.Places = w.out.Write(w.places)
 	s.Vocabulary = w.index.write(w.out, w.meter)
+	s.Vocabulary.Colours = max(w.colours, coloursAbsent)
 	return s
 }

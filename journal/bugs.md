@@ -201,6 +201,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Under "Live", the chart and the fields go by one machine's clock](bug-live-chart-goes-by-the-date-header.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A Python logger named `alert` makes every line fatal](bug-logger-is-the-level.md)
+- [A line filter misses text that overlaps a colour code](bug-logql-misses-text-in-colour-codes.md)
 - [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
@@ -211,6 +212,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [A table of very many groups is partial at any timeout](bug-many-groups-are-partial.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
+- [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [One line that mentions a date makes `ship` store a whole file under it](bug-mentioned-date-moves-a-file.md)

@@ -139,7 +139,7 @@ type ShardStatus struct {
 	Epoch     uint64 `json:"epoch"`
 	// Copying names a node that is copying the shard before it becomes a member.
 	Copying string `json:"copying,omitempty"`
-	// DoubtUntil is set after a loss was accepted or a backup restored, until an operator
+	// DoubtUntil is set after a loss was accepted, until an operator
 	// acknowledges it. Lines saved before it may be missing, so every search is partial.
 	DoubtUntil time.Time `json:"doubt_until,omitzero"`
 	// Detail says why the shard is not healthy.
@@ -163,10 +163,8 @@ type AdminRequest struct {
 	Shards int `json:"shards,omitempty"`
 	// Revoked, for restore, lists the backup's revoked tokens.
 	Revoked []string `json:"revoked,omitempty"`
-	// Backups, for restore/lock and restore/unlock, are those that one command restores.
-	Backups []Backup `json:"backups,omitempty"`
-	// Force has restore/lock succeed though another restore is unfinished, or lost disks may have some of the same lines.
-	Force bool `json:"force,omitempty"`
+	// Restore is what `shardlight restore` tells restore and restore/finish.
+	Restore *Restore `json:"restore,omitempty"`
 	// Retention is a duration such as "14d" or "36h", or "off".
 	Retention string `json:"retention,omitempty"`
 	// Rate is bytes a second, such as "5MB/s", or "off".
@@ -179,16 +177,24 @@ type AdminRequest struct {
 	Search *SavedSearch `json:"search,omitempty"`
 	// Archive, for recover, is the archive's URL.
 	Archive string `json:"archive,omitempty"`
-	// Confirm must be true for accept-loss, acknowledge, recover, restore, shards, end-recovery, and a new or
+	// Confirm must be true for accept-loss, acknowledge, recover, shards, end-recovery, and a new or
 	// shorter retention. Without it the reply is 409, and says what would happen.
-	// Without it, apply only says what would change, with 200.
+	// Without it, apply only says what would change, and restore whether it may begin, with 200.
 	Confirm bool `json:"confirm,omitempty"`
 }
 
-// Backup names a backup, as its manifest does.
-type Backup struct {
-	Cluster string    `json:"cluster"`
-	Started time.Time `json:"started"`
+// Restore describes the backups of one `shardlight restore`.
+type Restore struct {
+	// Into is the dataset that takes every line. Without it the whole cluster is the target, and lines keep their datasets.
+	Into string `json:"into,omitempty"`
+	// Source is a hash of the clusters that took the backups, and of the deletes that those carry.
+	Source string `json:"source"`
+	// Backups has a hash of each one's manifest.
+	Backups []string `json:"backups"`
+	// Datasets names those that have lines in the backups, but for the default one.
+	Datasets []string `json:"datasets,omitempty"`
+	// Latest is the latest timestamp of their lines, in Unix nanoseconds.
+	Latest int64 `json:"latest,omitempty"`
 }
 
 // ClockHeader, on a reply from /healthz, gives the member's clock in Unix nanoseconds.

@@ -38,8 +38,8 @@ type Summary struct {
 type Missing struct {
 	Shard  int    `json:"shard"`
 	Reason string `json:"reason"`
-	// Doubt means that the shard gave all that it holds, but may have lost lines.
-	// That lasts until an operator acknowledges it.
+	// Doubt means that the shard gave all that it holds, but may lack lines: after
+	// a loss, until an operator acknowledges it, or while a restore is unfinished.
 	Doubt bool `json:"doubt,omitempty"`
 }
 

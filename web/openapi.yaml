@@ -519,7 +519,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: {type: string, enum: [create, flush, recover, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/lock, restore/unlock, tokens/revoke, sign-out, end-recovery]}
+          schema: {type: string, enum: [create, flush, recover, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/finish, tokens/revoke, sign-out, end-recovery]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}
@@ -625,7 +625,7 @@ components:
       properties:
         shard: {type: integer}
         reason: {type: string}
-        doubt: {type: boolean, description: "The shard gave all that it holds, but may have lost lines. That lasts until an operator acknowledges it."}
+        doubt: {type: boolean, description: "The shard gave all that it holds, but may lack lines: after a loss, until an operator acknowledges it, or while a restore is unfinished."}
     Gap:
       type: object
       required: [shard, reason]
@@ -813,12 +813,16 @@ components:
       properties:
         error: {type: string}
         position: {type: integer, description: "For a mistake in the query, its offset in UTF-8 bytes."}
-    Backup:
+    Restore:
       type: object
-      required: [cluster, started]
+      description: What `shardlight restore` tells restore and restore/finish.
+      required: [source, backups]
       properties:
-        cluster: {type: string}
-        started: {type: string, format: date-time}
+        into: {type: string, description: "The dataset that takes every line. Without it, the target is the whole cluster."}
+        source: {type: string, description: "A hash of the backups' clusters and deletes."}
+        backups: {type: array, items: {type: string}, description: "A hash of each manifest."}
+        datasets: {type: array, items: {type: string}, description: "Those with lines in the backups, but for the default one."}
+        latest: {type: integer, description: "The latest timestamp of their lines, in Unix nanoseconds."}
     Me:
       type: object
       required: [roles, read, write, signed_in]
@@ -871,11 +875,7 @@ components:
         names: {type: array, items: {type: string}, description: "The members to drain, undrain or remove. For sign-out, one engineer."}
         id: {type: string, description: "The token to revoke, or the one sign-in to end."}
         shards: {type: integer, description: "The shard count, for create. The default is one for each node. For shards, the new count."}
-        backups:
-          type: array
-          description: For restore/lock and restore/unlock, those that one command restores.
-          items: {$ref: "#/components/schemas/Backup"}
-        force: {type: boolean, description: "For restore/lock, go ahead though another restore is unfinished, or lost disks may have some of the same lines."}
+        restore: {$ref: "#/components/schemas/Restore"}
         revoked: {type: array, items: {type: string}, description: "For restore, the IDs of the backup's revoked tokens."}
         retention: {type: string, description: "A duration such as 14d, or off."}
         rate: {type: string, description: "For rate, with one token's name in names: bytes a second such as 5MB/s, or off. With neither, the reply lists the rates."}
@@ -888,7 +888,7 @@ components:
             required: [id, name, roles]
             properties: {id: {type: string}, name: {type: string}, roles: {type: array, items: {type: string}, description: With the token's scope.}}
         archive: {type: string, description: "For recover, the URL of the archive."}
-        confirm: {type: boolean, description: "Needed for accept-loss, acknowledge, recover, restore, shards and end-recovery, and for a new or shorter retention. Without it the reply is 409, and says what would happen. Without it, apply only says what would change."}
+        confirm: {type: boolean, description: "Needed for accept-loss, acknowledge, recover, shards and end-recovery, and for a new or shorter retention. Without it the reply is 409, and says what would happen. Without it, apply only says what would change."}
     Settings:
       type: object
       required: [file]
@@ -1095,5 +1095,5 @@ components:
         available: {type: boolean, description: It can be written and searched.}
         epoch: {type: integer, format: int64}
         copying: {type: string, description: A node that is copying the shard before it becomes a member.}
-        doubt_until: {type: string, format: date-time, description: "After an accepted loss or a restore, until it is acknowledged. Lines saved before this may be missing, so every search is partial."}
+        doubt_until: {type: string, format: date-time, description: "After an accepted loss, until it is acknowledged. Lines saved before this may be missing, so every search is partial."}
         detail: {type: string, description: Why it is not healthy.}

@@ -80,7 +80,7 @@ func newAdminCommand() *cobra.Command {
 	loss := add("accept-loss", "accept-loss", "Give up what is out of reach: the lost replicas of stranded shards, or the archive's lost segments", cobra.NoArgs, nil)
 	loss.Flags().BoolVar(&loss.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
 
-	acknowledge := add("acknowledge", "acknowledge", "Make answers complete again, after an accepted loss or a restore", cobra.NoArgs, nil)
+	acknowledge := add("acknowledge", "acknowledge", "Make answers complete again, after an accepted loss, or a restore that will not be finished", cobra.NoArgs, nil)
 	acknowledge.Flags().BoolVar(&acknowledge.request.Confirm, "yes", false, "go ahead; without it, only say which shards and times may lack lines")
 
 	retention := add("retention", "retention DURATION|off", "Delete lines this long after they arrive, as in 14d", cobra.ExactArgs(1), func(c *adminCommand, args []string) error {

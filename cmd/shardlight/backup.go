@@ -57,6 +57,8 @@ func newBackupCommand() *cobra.Command {
 	return cmd
 }
 
+var retiredRestoreFlags = []string{"apply-deletes", "force"}
+
 func newRestoreCommand() *cobra.Command {
 	var (
 		connection       clientFlags
@@ -65,11 +67,18 @@ func newRestoreCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "restore DIR...",
-		Short: "Write backups into a running cluster, with any number of shards",
-		Long: "Lines that the cluster already has are not stored again. Lines saved after the backup may be\n" +
-			"missing, so every search is then partial, until you run: shardlight admin acknowledge",
+		Short: "Write backups into an empty cluster, or into a dataset of their own",
+		Long: "The cluster may have any number of shards. If it holds lines, add an empty dataset, and name that with --into.\n" +
+			"Name all the backups of a chain in one command. If it stops, run it again: no line is stored twice.\n" +
+			"Until it has finished, searches that could find the backups' lines are partial.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if i := slices.IndexFunc(retiredRestoreFlags, cmd.Flags().Changed); i >= 0 {
+				return fmt.Errorf("leave out --%s: backups are no longer merged with a cluster's lines. Restore into an empty cluster, or a dataset of their own with --into", retiredRestoreFlags[i])
+			}
+			if cmd.Flags().Changed("into") && options.Into == "" {
+				return errors.New("--into needs the name of a dataset")
+			}
 			var backups []*backup.Manifest
 			for _, dir := range args {
 				m, err := backup.Open(dir)
@@ -109,9 +118,12 @@ func newRestoreCommand() *cobra.Command {
 	connection.register(cmd)
 	cmd.Flags().BoolVar(&check, "check", false, "only read the backups through, and check them; needs no cluster")
 	cmd.Flags().BoolVar(&allowGaps, "allow-gaps", false, "accept backups that leave out some time between them")
-	cmd.Flags().BoolVar(&options.ApplyDeletes, "apply-deletes", false, "let deletes that the backups carry remove lines that the cluster has, for good")
+	cmd.Flags().StringVar(&options.Into, "into", "", "put every line in this empty `DATASET`, beside the cluster's own lines")
 	cmd.Flags().BoolVar(&options.ForgetQuery, "forget-query", false, "go on without the queries of deletes whose key is lost; repeat those deletes afterwards")
-	cmd.Flags().BoolVar(&options.Force, "force", false, "give up an unfinished restore, and vouch that no lost disk will be put back")
+	for _, name := range retiredRestoreFlags {
+		cmd.Flags().Bool(name, false, "")
+		cmd.Flags().Lookup(name).Hidden = true
+	}
 	cmd.Flags().BoolVar(&options.Confirm, "yes", false, "go ahead; without it, only say what would happen")
 	return cmd
 }
@@ -119,7 +131,7 @@ func newRestoreCommand() *cobra.Command {
 func printRestored(w io.Writer, backups []*backup.Manifest, counts []backup.Restored) {
 	var total backup.Restored
 	for _, each := range counts {
-		total.Renewed, total.Held, total.Deleted = total.Renewed+each.Renewed, total.Held+each.Held, total.Deleted+each.Deleted
+		total.Renewed, total.Deleted = total.Renewed+each.Renewed, total.Deleted+each.Deleted
 	}
 	for i, m := range backups {
 		fmt.Fprintln(w, "Restored", describeBackup(m, counts[i].Deleted))
@@ -128,10 +140,7 @@ func printRestored(w io.Writer, backups []*backup.Manifest, counts []backup.Rest
 		fmt.Fprintf(w, "Another %d lines were deleted after their backup was taken, and stay deleted.\n", total.Deleted)
 	}
 	if total.Renewed > 0 {
-		fmt.Fprintf(w, "%d lines had passed the retention. Their age now counts from this restore.\n", total.Renewed)
-	}
-	if total.Held > 0 {
-		fmt.Fprintf(w, "%d lines had passed the retention, but had already arrived anew in this cluster. Their age still counts from then.\n", total.Held)
+		fmt.Fprintf(w, "%d lines had passed the retention. Their age now counts from when they were first restored.\n", total.Renewed)
 	}
 }
 

@@ -39,7 +39,7 @@ $0`}},
 	// A segment goes as soon as one of its datasets has expired.
 	"shared-horizon": {{File: "internal/storage/store/expire.go", Old: "share.MaxArrival >= s.horizonOf(share.Dataset)", New: "share.MaxArrival >= s.latestHorizon()"}},
 	// A restore skips the batches that retention has passed, and counts them as restored.
-	"expired-restore": {{File: "internal/cluster/backup/gateway.go", Old: "for _, write := range writes {", New: "for i, write := range writes { if write.Batch.Arrival != p.batches[i].Arrival { continue }"}},
+	"expired-restore": {{File: "internal/cluster/backup/write.go", Old: "for _, write := range writes {", New: "for i, write := range writes { if write.Batch.Arrival != p.batches[i].Arrival { continue }"}},
 	// A delete also takes the line after each one that matches.
 	"greedy-delete": {{File: "internal/server/gateway/delete.go", Old: "record, err := deletion.New(rule, keys, d.keys.DeleteKeys())", New: "for _, key := range keys { key.ID.Index++; keys = append(keys, key) }\n$0"}},
 	// A replica takes no notice of its peers' boundaries, so one that is rebuilt knows of no cold lines.

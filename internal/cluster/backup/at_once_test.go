@@ -14,7 +14,6 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
-// A cluster's own backup puts a batch where it was, and its successor's puts it where its ID says.
 func TestTwoRestoresAtOnceStoreNoLineTwice(t *testing.T) {
 	t.Parallel()
 	backups := []string{t.TempDir(), t.TempDir()}
@@ -27,14 +26,12 @@ func TestTwoRestoresAtOnceStoreNoLineTwice(t *testing.T) {
 	successor := rebuilt(t, backups[0])
 	run(t, successor, 0, "Backed up", "backup", backups[1])
 	successor.Stop()
-	run(t, c, 0, "kept", "admin", "retention", "1s", "--yes")
-	awaitLines(t, c, 0)
-	run(t, c, 0, "kept", "admin", "retention", "off")
+	expireAll(t, c)
 
 	var restoring sync.WaitGroup
 	var ready atomic.Int32
 	bothReady := make(chan struct{})
-	for i, dir := range backups {
+	for i := range backups {
 		arrive := sync.OnceFunc(func() {
 			if ready.Add(1) == 2 {
 				close(bothReady)
@@ -51,14 +48,13 @@ func TestTwoRestoresAtOnceStoreNoLineTwice(t *testing.T) {
 		defer front.Close()
 		restoring.Go(func() {
 			defer arrive()
-			if r := c.Run("restore", "--yes", dir, "--url", front.URL); r.Code != 0 {
+			if r := c.Run("restore", "--yes", backups[i], backups[1-i], "--url", front.URL); r.Code != 0 {
 				t.Errorf("%+v", r)
 			}
 		})
 	}
 	restoring.Wait()
 	c.WaitHealthy()
-	acknowledgeSoon(t, c)
 	lines, _ := everything(t, c)
 	if len(saved) < 30 || len(lines) != len(saved) {
 		t.Errorf("%d of %d lines are back", len(lines), len(saved))

@@ -73,16 +73,16 @@ func TestBackUpAndRestore(t *testing.T) {
 	if lines, summary := everything(t, c); len(lines) != 0 || summary.Status != "complete" {
 		t.Fatalf("without --yes: %d lines, %+v", len(lines), summary)
 	}
-	run(t, c, 0, "Restored", "restore", "--yes", dir+"/1", dir+"/2", dir+"/later")
+	run(t, c, 0, "Restored", "restore", "--yes", dir+"/1")
+	run(t, c, 0, "Restored", "restore", "--yes", dir+"/2", dir+"/later")
 	feed(t, c, 0, 10*time.Second) // a sender's retries, which the keys must absorb
 	got, summary := everything(t, c)
 	if len(want) < 10_000 || !cmp.Equal(want, got) {
 		t.Errorf("restored %d lines of %d, or changed some", len(got), len(want))
 	}
-	if summary.Status != "partial" || !strings.Contains(summary.Missing[0].Reason, "backup") {
-		t.Errorf("the restore is not recorded: %+v", summary)
+	if summary.Status != api.Complete {
+		t.Errorf("after the restore: %+v", summary)
 	}
-	run(t, c, 0, "may lack lines", "admin", "acknowledge", "--yes")
 	run(t, c, 0, "", "count", "--from", time.Now().Format(time.RFC3339Nano), "--to", "2100-01-01T00:00:00Z", "--timeout", "1m", "*")
 
 	run(t, c, 0, "Backed up", "backup", dir+"/again", "--since", "1ns")
@@ -110,9 +110,9 @@ func TestARestoreTakesAnyNumberOfShards(t *testing.T) {
 	run(t, old, 0, "4 of 4 shards", "backup", dir+"/grown")
 	want, _ := everything(t, old)
 
+	expireAll(t, old)
 	for _, c := range []*clustertest.Cluster{old, clustertest.Start(t, clustertest.Options{Shards: 3})} {
 		run(t, c, 0, "Restored", "restore", "--yes", dir+"/small", dir+"/grown")
-		run(t, c, 0, "may lack lines", "admin", "acknowledge", "--yes")
 		feed(t, c, 0, 2*time.Second) // a sender's retries, which the keys must absorb
 		got, _ := everything(t, c)
 		if !slices.EqualFunc(want, got, func(a, b api.Line) bool { return a.ID == b.ID && a.Message == b.Message }) {
@@ -139,11 +139,11 @@ func TestLinesThatComeBackThroughAnotherClusterAreStoredOnce(t *testing.T) {
 	run(t, first, 0, "Backed up", "backup", dir+"/first")
 	run(t, second, 0, "Restored", "restore", "--yes", dir+"/first")
 	run(t, second, 0, "Backed up", "backup", dir+"/second")
-	first.WaitHealthy()
+	saved, _ := everything(t, first)
+	run(t, first, 1, "holds lines", "restore", "--yes", dir+"/second")
+	expireAll(t, first)
 	run(t, first, 0, "Restored", "restore", "--yes", dir+"/second")
-	run(t, first, 0, "may lack lines", "admin", "acknowledge", "--yes")
-	lines, _ := everything(t, first)
-	expectCount(t, first, "unkeyed", len(lines))
+	expectCountIn(t, first, "default", "unkeyed", len(saved))
 }
 
 func TestBackupSaysWhatItWaitsFor(t *testing.T) {

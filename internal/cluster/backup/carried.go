@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
@@ -12,14 +11,13 @@ import (
 // carried is the record of a delete that a backup brings to a restore.
 type carried struct {
 	// record is what the cluster is given. If that is without its query, id is the one in the backup.
-	record  *deletion.Record
-	id      deletion.ID
-	cluster string
-	// late is as in recordTransfer.
-	late bool
+	record *deletion.Record
+	id     deletion.ID
+	// listed is as in recordTransfer.
+	listed bool
 }
 
-var errNoKey = errors.New("nothing was restored: these backups carry a delete whose query is encrypted with other credentials, and without it deleted lines could come back. " +
+var errNoKey = errors.New("these backups carry a delete whose query is encrypted with other credentials, and without it deleted lines could come back. " +
 	"Add the lines of the old credentials' member/delete.key to the end of that file on every member. " +
 	"If it is lost, add --forget-query, and repeat those deletes afterwards")
 
@@ -28,7 +26,7 @@ func carriedDeletes(ctx context.Context, c *shardCaller, backups []*Manifest, ma
 	for _, m := range backups {
 		err := m.eachDeletion(func(r *deletion.Record) error {
 			if !slices.ContainsFunc(all, func(known carried) bool { return known.id == r.ID() }) {
-				all = append(all, carried{record: r, id: r.ID(), cluster: m.Cluster})
+				all = append(all, carried{record: r, id: r.ID()})
 			}
 			return nil
 		})
@@ -37,8 +35,8 @@ func carriedDeletes(ctx context.Context, c *shardCaller, backups []*Manifest, ma
 		}
 	}
 	for i, each := range all {
-		reply, err := each.send(ctx, c, "unlock-deletion")
-		all[i].late = reply.Late
+		reply, err := sendRecord(ctx, c, "unlock-deletion", each.record)
+		all[i].listed = reply.Listed
 		switch {
 		case err != nil:
 		case reply.Locked && mayForget:
@@ -53,35 +51,39 @@ func carriedDeletes(ctx context.Context, c *shardCaller, backups []*Manifest, ma
 	return all, nil
 }
 
-func (d carried) send(ctx context.Context, c *shardCaller, endpoint string) (reply recordTransfer, err error) {
-	request := recordTransfer{ID: d.record.ID(), Record: d.record.Bytes(), Cluster: d.cluster}
-	if err := c.retry(ctx, func() error { return c.call(ctx, endpoint, request, &reply) }); err != nil {
-		return reply, unfinished(err)
-	}
-	return reply, nil
+func sendRecord(ctx context.Context, c *shardCaller, endpoint string, r *deletion.Record) (reply recordTransfer, err error) {
+	err = c.retry(ctx, func() error { return c.call(ctx, endpoint, recordTransfer{ID: r.ID(), Record: r.Bytes()}, &reply) })
+	return reply, err
 }
 
-// checkHarmless returns an error if the deletes would remove lines that the cluster has, or may get back. Lines keep
-// their IDs and arrivals from one cluster to another, so a delete that was made in a copy would reach the original.
-func checkHarmless(ctx context.Context, c *shardCaller, deletes []carried) error {
-	const refusal = "nothing was restored: these backups carry deletes that this cluster has not had, which %s for good. " +
-		"If that is meant, add --apply-deletes. Otherwise restore them into another cluster"
-	var held int64
-	unsure := false
-	for _, d := range deletes {
-		reply, err := d.send(ctx, c, "weigh-deletion")
-		if err != nil {
+// commitDeletes makes the backups' deletes those of a cluster that was empty. Beside live lines, which they must not
+// touch, it supplies only the records of the cluster's own deletes, which its members may have lost.
+func (r *restore) commitDeletes(ctx context.Context) error {
+	var records deletion.Set
+	for _, d := range r.deletes {
+		if r.Into == "" || d.listed && d.id == d.record.ID() {
+			records = append(records, d.record)
+		}
+	}
+	if len(records) < len(r.deletes) {
+		records = append(records, deletion.OfTombstones(r.request.Restore.Latest))
+	}
+	for _, record := range records {
+		if _, err := sendRecord(ctx, r.caller, "commit-deletion", record); err != nil {
 			return err
 		}
-		held, unsure = held+reply.Held, unsure || reply.Unsure
-	}
-	switch {
-	case held > 0:
-		return fmt.Errorf(refusal, fmt.Sprintf("would remove %d of its lines", held))
-	case unsure:
-		return fmt.Errorf(refusal, "may cover lines that it has lost or let expire. No returning node or backup could then bring those back, so they would be gone")
 	}
 	return nil
+}
+
+// deletesOf returns a pageWrite's Deletes.
+func (r *restore) deletesOf(p *page) (records [][]byte) {
+	for _, d := range r.deletes {
+		if data := d.record.Concerning(p.batches); data != nil {
+			records = append(records, data)
+		}
+	}
+	return records
 }
 
 // mayUndoADelete reports whether one of the backups is from before a delete that has no query.
@@ -89,7 +91,7 @@ func checkHarmless(ctx context.Context, c *shardCaller, deletes []carried) error
 func mayUndoADelete(backups []*Manifest, deletes []carried, cluster clusterInfo) bool {
 	ids, horizon := slices.Clone(cluster.WithoutQuery), cluster.DeletedBefore
 	for _, d := range deletes {
-		if !d.record.HasQuery() {
+		if !d.record.HasQuery() && !d.record.IsOfTombstones() {
 			// The cluster lists it by the one ID, and the backups by the other.
 			ids = append(slices.DeleteFunc(ids, func(id deletion.ID) bool { return id == d.record.ID() }), d.id)
 		}

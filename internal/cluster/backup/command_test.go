@@ -48,7 +48,8 @@ func TestAGapBetweenBackupsIsRefused(t *testing.T) {
 
 	run(t, c, 1, "there is a gap", "restore", "--check", dir+"/full", dir+"/short")
 	run(t, c, 1, "there is a gap", "restore", "--yes", dir+"/short", dir+"/full")
-	run(t, c, 0, "there is a gap", "restore", "--yes", "--allow-gaps", dir+"/full", dir+"/short")
+	c.SetDatasets("old")
+	run(t, c, 0, "there is a gap", "restore", "--yes", "--into", "old", "--allow-gaps", dir+"/full", dir+"/short")
 	if result := c.Run("restore", "--check", dir+"/full", dir+"/long"); result.Code != 0 || result.Stderr != "" {
 		t.Errorf("backups that overlap: %+v", result)
 	}
@@ -57,10 +58,10 @@ func TestAGapBetweenBackupsIsRefused(t *testing.T) {
 func TestRestoredLinesAreInTheNextBackup(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1})
+	run(t, c, 1, "unfinished", "restore", "--yes", "testdata/v1", "--url", breakOff(t, c, "/finish", 0))
+	run(t, c, 0, "Backed up 2 lines", "backup", dir+"/during", "--since", "1ns")
 	run(t, c, 0, "Restored 2 lines", "restore", "--yes", "testdata/v1")
-	run(t, c, 0, "Backed up 2 lines", "backup", dir+"/in-doubt", "--since", "1h")
-	acknowledgeSoon(t, c)
 	run(t, c, 0, "Backed up 2 lines", "backup", dir+"/after", "--since", "1h")
 	clustertest.Eventually(t, "a later backup to leave them out", func() error {
 		if result := c.Run("backup", t.TempDir(), "--since", "1ns"); !strings.Contains(result.Stdout, "Backed up 0 lines") {
@@ -69,6 +70,9 @@ func TestRestoredLinesAreInTheNextBackup(t *testing.T) {
 		return nil
 	})
 
+	loseEveryDisk(t, c)
+	acknowledgeSoon(t, c)
+	run(t, c, 0, "Restored 2 lines", "restore", "--yes", "testdata/v1")
 	before := time.Now()
 	c.Nodes[0].Stop()
 	c.Nodes[0].Start() // which may be on a disk that has lost lines

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"hash/crc32"
 	"maps"
 	"math"
@@ -114,17 +115,6 @@ func (c *contact) withSilenceOf(fellow shardmap.NodeID, now int64) []shardmap.Sp
 	return shardmap.AddSpan(slices.Clone(c.Apart), shardmap.Span{First: max(0, last-int64(writeLag)), Last: now}, maxApart)
 }
 
-// NoteWrite records a write that comes long after its batch's arrival, as those of a restore do.
-func (c *Contacts) NoteWrite(shard line.ShardID, arrival, now int64) {
-	if now-arrival < int64(writeLag) {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	state := c.of(shard)
-	state.Apart = shardmap.AddSpan(state.Apart, shardmap.Span{First: max(0, arrival), Last: now}, maxApart)
-}
-
 // further returns how much further back a backup must read, if its --since is so long ago.
 func (c *Contacts) further(shard line.ShardID, ago time.Duration, now int64) time.Duration {
 	c.mu.Lock()
@@ -159,4 +149,36 @@ func (g Gateway) reachBack(ctx context.Context, pool *wire.Pool, m *shardmap.Map
 	}
 	furthest := slices.MaxFunc(replies, func(a, b *msg.Exported) int { return cmp.Compare(a.Further, b.Further) })
 	return since - min(since, int64(furthest.Further)), nil
+}
+
+// firstToAnswer asks all of a shard's members at once, and returns so many replies. It never waits for one that is silent.
+func firstToAnswer(ctx context.Context, wanted int, members []shardmap.NodeID, ask func(context.Context, shardmap.NodeID) (*msg.Exported, error)) (replies []*msg.Exported, err error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		reply *msg.Exported
+		err   error
+	}
+	answers := make(chan answer, len(members))
+	for _, member := range members {
+		asking.Go(func() {
+			reply, err := ask(ctx, member)
+			answers <- answer{reply, err}
+		})
+	}
+	failure := errors.New("its replicas are changing")
+	for range members {
+		a := <-answers
+		if a.err != nil {
+			failure = a.err
+			continue
+		}
+		replies = append(replies, a.reply)
+		if len(replies) == wanted {
+			return replies, nil
+		}
+	}
+	return nil, failure
 }

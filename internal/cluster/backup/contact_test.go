@@ -80,14 +80,6 @@ func TestABackupReachesBackOverASilenceThatGoesOn(t *testing.T) {
 	c.expect(90*time.Minute, 30*time.Minute+writeLag)
 }
 
-func TestABackupReachesBackToWhatARestoreWrites(t *testing.T) {
-	c := newTouch(t)
-	c.NoteWrite(0, int64(touchCreated), c.clock())
-	c.run(time.Hour, 0, 1, 2, 3)
-	c.expect(time.Hour, time.Hour)
-	c.expect(61*time.Minute, 0)
-}
-
 func TestAShardIsReadWholeIfItsPastIsUnknown(t *testing.T) {
 	c := newTouch(t)
 	c.run(time.Hour, 0, 1, 2, 4)

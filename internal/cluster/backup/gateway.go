@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
@@ -20,7 +18,6 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
-	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -45,13 +42,17 @@ var errBusy = errors.New("too many backups are under way")
 
 var errOldCommand = errors.New("this shardlight is too old to back up a cluster that has had a delete, more shards or a restore; upgrade it to the cluster's release")
 
+// restoreVersion rises with any change to the requests of a restore, so that a command and a gateway can tell that they differ.
+const restoreVersion = 2
+
 // clusterInfo is the reply of "info".
 type clusterInfo struct {
-	Cluster  string    `json:"cluster"`
-	Shards   int       `json:"shards"`
-	Revoked  []string  `json:"revoked"`
-	Now      time.Time `json:"now"`
-	Datasets []string  `json:"datasets"`
+	Cluster string    `json:"cluster"`
+	Shards  int       `json:"shards"`
+	Revoked []string  `json:"revoked"`
+	Now     time.Time `json:"now"`
+	// Restores is the gateway's restoreVersion.
+	Restores int `json:"restores"`
 	// GrowthStep is as in msg.Export.
 	GrowthStep uint64 `json:"growth_step"`
 	// InDoubt names the shards that may lack saved lines.
@@ -62,7 +63,7 @@ type clusterInfo struct {
 	DeletedBefore int64 `json:"deleted_before,omitempty"`
 	// WithoutQuery names the records that have not kept their queries.
 	WithoutQuery []deletion.ID `json:"without_query,omitempty"`
-	// Refilled is as in shardmap.Shard, for the shards that have been. For one that still may be, it is now.
+	// Refilled is as in shardmap.Shard, for the shards that have been, by a loss or a restore. For one that still may be, it is now.
 	Refilled map[line.ShardID]int64 `json:"refilled,omitempty"`
 	// Strays is the map's.
 	Strays shardmap.Strays `json:"strays,omitzero"`
@@ -78,28 +79,16 @@ type snapshotPosition struct {
 	After      line.Pos        `json:"after"`
 }
 
-// transfer is the reply of "read", and the request of "write".
+// transfer is the reply of "read".
 type transfer struct {
 	Page []byte            `json:"page,omitempty"`
 	Next *snapshotPosition `json:"next,omitempty"`
-	// Deletions come with a read. They are those that the page's replica hides.
+	// Deletions are those that the page's replica hides.
 	Deletions []deletion.ID `json:"deletions,omitempty"`
-	// Horizon comes with a read. It is the map's.
+	// Horizon is the map's.
 	Horizon int64 `json:"horizon,omitempty"`
-	// Datasets come with a read. They are as in Manifest.
+	// Datasets are as in Manifest.
 	Datasets []string `json:"datasets,omitempty"`
-	// Origin comes with a write.
-	Origin Origin `json:"origin,omitzero"`
-}
-
-// written is the reply of "write".
-type written struct {
-	// Renewed counts the lines that had expired, and so were given a new arrival.
-	Renewed int64 `json:"renewed"`
-	// Held counts the lines that had expired, but of which the cluster has later copies. Those keep their arrivals.
-	Held int64 `json:"held,omitempty"`
-	// Deleted counts the lines that had their text in the page, and have been deleted since, by their batch's index.
-	Deleted map[int]int64 `json:"deleted,omitempty"`
 }
 
 // Gateway is a gateway's side of backup and restore.
@@ -124,8 +113,8 @@ func (g Gateway) Handler() http.Handler {
 	mux.Handle("POST "+Prefix+"write", endpoint(g, slots, g.write))
 	mux.Handle("POST "+Prefix+"read-deletion", endpoint(g, slots, g.readDeletion))
 	mux.Handle("POST "+Prefix+"unlock-deletion", endpoint(g, slots, g.unlockDeletion))
-	mux.Handle("POST "+Prefix+"weigh-deletion", endpoint(g, slots, g.weighDeletion))
-	mux.Handle("POST "+Prefix+"write-deletion", endpoint(g, slots, g.writeDeletion))
+	mux.Handle("POST "+Prefix+"commit-deletion", endpoint(g, slots, g.commitDeletion))
+	mux.Handle("POST "+Prefix, endpoint(g, slots, func(context.Context, struct{}) (any, error) { return nil, invalid{ErrOtherRelease} }))
 	return http.MaxBytesHandler(mux, 2*maxPageBytes) // a page, in base64
 }
 
@@ -195,24 +184,28 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 		return nil, err
 	}
 	m := g.Maps.Current()
-	// A backup lies wholly before the next fence, so that a restore can tell which of its batches a survey saw.
+	// A backup lies wholly before the next fence, so that no shard that it leaves out has any line.
 	step := m.GrowthStep()
 	if m.LastGrowth().Fenced() {
 		step--
 	}
 	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: settings.Revoked.Names(m.Settings), Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
-	info.Strays, info.Datasets = m.Strays(), settings.Datasets.Names(m.Settings)
+	info.Strays, info.Restores = m.Strays(), restoreVersion
 	for _, d := range m.Deletions {
-		if d.HasRecord() && (d.Before == 0 || d.Lost) {
+		if d.Before == 0 && d.Lines > 0 || d.Lost {
 			info.WithoutQuery = append(info.WithoutQuery, d.ID)
 		}
+	}
+	restored := m.Settings.LastRestore()
+	if len(m.Settings.UnfinishedRestores()) > 0 {
+		restored = now
 	}
 	for _, s := range m.Shards {
 		if s.InDoubt() {
 			info.InDoubt, info.Refilled[s.ID] = append(info.InDoubt, fmt.Sprint(s.ID)), now
-		} else if s.Refilled != 0 {
-			info.Refilled[s.ID] = s.Refilled
+		} else if refilled := max(s.Refilled, restored); refilled != 0 {
+			info.Refilled[s.ID] = refilled
 		}
 	}
 	return info, nil
@@ -266,7 +259,7 @@ func (g Gateway) read(ctx context.Context, at snapshotPosition) (any, error) {
 		return nil, err
 	}
 	// Release 0.1.0 sends no step. It would keep no record of a delete, and notice no growth or refill.
-	refilled := at.Since != 0 && (m.Shards[at.Shard].InDoubt() || m.Shards[at.Shard].Refilled >= at.Since)
+	refilled := at.Since != 0 && (m.Shards[at.Shard].InDoubt() || max(m.Shards[at.Shard].Refilled, m.Settings.LastRestore()) >= at.Since)
 	if at.GrowthStep == 0 && (len(exported.Deletions) > 0 || len(m.Growths) > 0 || refilled) {
 		return nil, invalid{errOldCommand}
 	}
@@ -299,100 +292,4 @@ func askMembers(ctx context.Context, pool *wire.Pool, m *shardmap.Map, nodes []s
 		failures = append(failures, fmt.Errorf("%s: %w", m.Name(nodes[i]), err))
 	}
 	return nil, 0, cmp.Or(errors.Join(failures...), errors.New("its replicas are changing"))
-}
-
-func (g Gateway) write(ctx context.Context, in transfer) (any, error) {
-	m := g.Maps.Current()
-	p, err := decodePage(in.Page)
-	if err != nil || int(p.shard) >= in.Origin.Shards {
-		return nil, invalid{errDamaged}
-	}
-	now, err := g.now(ctx)
-	if err != nil {
-		return nil, err
-	}
-	erased, err := g.erase(ctx, m, p)
-	if err != nil {
-		return nil, err
-	}
-	out := written{Deleted: map[int]int64{}}
-	var writes []*msg.Write
-	var arrivals, counts []int64
-	for i, b := range p.batches {
-		if _, exists := m.Settings.NumberedDataset(b.Dataset); !exists {
-			return nil, errors.New("the cluster lacks a dataset that has lines in the backup")
-		}
-		lines := int64(b.Lines) - int64(erased[i].Deleted)
-		if changed := erased[i].Changed; changed > 0 {
-			out.Deleted[i] = int64(changed)
-		}
-		write, err := WriteFor(m, in.Origin, p.shard, b, now)
-		if err != nil {
-			return nil, err
-		}
-		writes, arrivals, counts = append(writes, write), append(arrivals, b.Arrival), append(counts, lines)
-	}
-	if len(writes) == 0 {
-		return out, nil
-	}
-	asking := g.pool(wire.Control)
-	defer asking.Close()
-	kept, err := sendToHolders(ctx, asking, m, writes)
-	if err != nil {
-		return nil, err
-	}
-	for i, write := range writes {
-		if write.Batch.Arrival == arrivals[i] {
-			continue
-		}
-		if kept[i] == 0 {
-			out.Renewed += counts[i]
-		} else {
-			out.Held += counts[i]
-		}
-	}
-	pool := g.pool(wire.Ingest)
-	defer pool.Close()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(writesInFlight)
-	for _, write := range writes {
-		group.Go(func() error { return save(ctx, pool, m, write) })
-	}
-	return out, group.Wait()
-}
-
-// save is one attempt at a quorum write. Unlike a sender's, it never goes around a shard that is down.
-func save(ctx context.Context, pool *wire.Pool, m *shardmap.Map, write *msg.Write) error {
-	type answer struct {
-		from  shardmap.NodeID
-		reply msg.Message
-		err   error
-	}
-	members := m.Shards[write.Shard].Members
-	answers := make(chan answer, len(members))
-	for _, id := range members {
-		go func() { // ends when the pool closes, at the latest
-			reply, err := callNode(ctx, pool.Link(wire.NodeTarget(m, id)), write)
-			answers <- answer{id, reply, err}
-		}()
-	}
-	var quorum replica.Quorum
-	failure := errors.New("its replicas are changing")
-	for range members {
-		a := <-answers
-		switch reply := a.reply.(type) {
-		case *msg.Confirm:
-			if quorum.Add(a.from, reply) {
-				return nil
-			}
-		case *msg.Refuse:
-			failure = fmt.Errorf("%s: %s", m.Name(a.from), reply.Reason)
-			if reply.Reason == msg.ReasonInvalid {
-				return invalid{failure}
-			}
-		default:
-			failure = fmt.Errorf("%s: %w", m.Name(a.from), a.err)
-		}
-	}
-	return fmt.Errorf("shard %d took no write: %w", write.Shard, failure)
 }

@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
@@ -21,21 +24,27 @@ var (
 
 var secrets = []string{"pin1111", "pin2222", "pin3333", "pin4444"}
 
-// history is a real cluster beside a plain filter. A line is known by its message.
+// history is a real cluster beside a plain filter. A line is known by its message, and a copy of it by its dataset too.
 type history struct {
 	t       *testing.T
 	random  *rand.Rand
 	cluster *clustertest.Cluster
 	// alive has the secret of each line that no delete has matched since it was sent. owed are those that must be in the cluster.
-	alive, owed map[string]string
-	backups     []historyBackup
-	sent        int
+	alive   map[string]string
+	owed    map[lineCopy]bool
+	backups []historyBackup
+	sent    int
+	// datasets are those that backups have been restored into.
+	datasets []string
 }
 
 type historyBackup struct {
 	dir  string
-	owed map[string]string
+	owed map[lineCopy]bool
 }
+
+// lineCopy has the datasets that a line has been in, the latest first.
+type lineCopy struct{ message, datasets string }
 
 func (h *history) send() {
 	var body []byte
@@ -44,7 +53,7 @@ func (h *history) send() {
 		message := fmt.Sprint("line ", h.sent)
 		field := []string{`"pin":%q`, `%q:""`}[h.random.IntN(2)]
 		body = fmt.Appendf(body, `{"time":%q,"message":%q,`+field+"}\n", epoch.Format(time.RFC3339), message, secret)
-		h.alive[message], h.owed[message] = secret, secret
+		h.alive[message], h.owed[lineCopy{message, "default"}] = secret, true
 	}
 	h.cluster.Ingest(client.IngestRequest{Body: body, Key: fmt.Sprint(h.sent)})
 }
@@ -63,11 +72,16 @@ func (h *history) delete() {
 }
 
 func (h *history) expire() {
-	time.Sleep(1100 * time.Millisecond)
-	for _, retention := range []string{"1s", "off"} {
-		run(h.t, h.cluster, 0, "", "admin", "retention", retention, "--yes")
-	}
-	clear(h.owed)
+	run(h.t, h.cluster, 0, "", "admin", "retention", "1s", "--yes")
+	clustertest.Eventually(h.t, "the lines to expire", func() error {
+		if r := h.cluster.Run(countIn("default", "*")...); r.Stdout != "0\n" {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+	run(h.t, h.cluster, 0, "", "admin", "retention", "off")
+	deleteSoon(h.t, h.cluster, "absent", "--forget-query") // which hides them on every replica
+	maps.DeleteFunc(h.owed, func(l lineCopy, _ bool) bool { return l.datasets == "default" })
 }
 
 func (h *history) loseDisks() {
@@ -77,13 +91,17 @@ func (h *history) loseDisks() {
 }
 
 func (h *history) restore(backups ...historyBackup) {
-	args := []string{"restore", "--yes"}
+	into := fmt.Sprint("restored", len(h.datasets))
+	h.datasets = append(h.datasets, into)
+	h.cluster.SetDatasets(h.datasets...)
+	args := []string{"restore", "--yes", "--into", into}
 	for _, b := range backups {
 		args = append(args, b.dir)
-		maps.Copy(h.owed, b.owed)
+		for l := range b.owed {
+			h.owed[lineCopy{l.message, into + " " + l.datasets}] = true
+		}
 	}
 	run(h.t, h.cluster, 0, "Restored", args...)
-	acknowledgeSoon(h.t, h.cluster)
 }
 
 func (h *history) restoreAny() { h.restore(h.backups[h.random.IntN(len(h.backups))]) }
@@ -93,22 +111,23 @@ func (h *history) rebuild() {
 	h.backUp()
 	h.cluster.Stop()
 	h.cluster = clustertest.Start(h.t, clustertest.Options{Nodes: 3, Shards: 1})
-	h.restore(h.backups[len(h.backups)-1])
+	h.cluster.SetDatasets(append(h.datasets, "unused")...)
+	run(h.t, h.cluster, 0, "Restored", "restore", "--yes", h.backups[len(h.backups)-1].dir)
 }
 
 func (h *history) check(steps []string) {
-	lines, _ := everything(h.t, h.cluster)
-	shown := map[string]bool{}
+	lines, summary := everything(h.t, h.cluster)
+	want, got := map[string]int{}, map[string]int{}
 	for _, l := range lines {
-		if h.alive[l.Message] == "" || shown[l.Message] {
-			h.t.Fatalf("after %s: %+v is deleted, or repeated", strings.Join(steps, ", "), l)
-		}
-		shown[l.Message] = true
+		got[l.Message+" in "+l.Dataset]++
 	}
-	for message := range h.owed {
-		if h.alive[message] != "" && !shown[message] {
-			h.t.Fatalf("after %s: %s is missing", strings.Join(steps, ", "), message)
+	for l := range h.owed {
+		if h.alive[l.message] != "" {
+			want[l.message+" in "+strings.Fields(l.datasets)[0]]++
 		}
+	}
+	if diff := cmp.Diff(want, got); diff != "" || summary.Status != api.Complete {
+		h.t.Fatalf("after %s, the answer is %s: %s", strings.Join(steps, ", "), summary.Status, diff)
 	}
 }
 
@@ -117,7 +136,7 @@ func TestDeletesLossesExpiryAndRestoresInAnyOrder(t *testing.T) {
 	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), alive: map[string]string{}, owed: map[string]string{}}
+			h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), alive: map[string]string{}, owed: map[lineCopy]bool{}}
 			h.cluster = clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1})
 			actions := map[string]func(){"back up": h.backUp, "delete": h.delete, "expire": h.expire, "lose": h.loseDisks, "restore": h.restoreAny, "rebuild": h.rebuild}
 			steps := []string{"back up", "delete", "delete", "delete", "expire", "expire", "lose", "restore", "restore", "rebuild"}

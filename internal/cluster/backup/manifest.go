@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -142,12 +143,26 @@ func writeJSON(path string, from any) error {
 
 // Verify reads every page, and checks it and the totals.
 func (m *Manifest) Verify() error {
-	for _, f := range m.Files {
-		if err := m.eachPage(f, func(*page, []byte) error { return nil }); err != nil {
-			return err
-		}
+	if _, err := m.latestTime(context.Background()); err != nil {
+		return err
 	}
 	return m.eachDeletion(func(*deletion.Record) error { return nil })
+}
+
+// latestTime reads every page, checks it and the totals, and returns the latest timestamp of any line, or else 0.
+func (m *Manifest) latestTime(ctx context.Context) (latest int64, err error) {
+	for _, f := range m.Files {
+		err := m.eachPage(f, func(p *page, _ []byte) error {
+			for _, b := range p.batches {
+				latest = max(latest, b.MaxTime)
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return latest, nil
 }
 
 // eachPage passes on the checked pages of one file.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -9,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -37,7 +35,6 @@ type Source struct {
 	wire.Handler
 	replicas Replicas
 	contacts *Contacts
-	keys     deletes.KeySource
 	tasks    sync.WaitGroup
 	// reading lets one page be read at a time, so a backup takes at most one
 	// core from searches.
@@ -53,8 +50,8 @@ type session struct {
 }
 
 // NewSource returns a source, which the caller must Close after its last Handle.
-func NewSource(replicas Replicas, contacts *Contacts, keys deletes.KeySource, next wire.Handler) *Source {
-	return &Source{Handler: next, replicas: replicas, contacts: contacts, keys: keys, sessions: map[uint64]*session{}}
+func NewSource(replicas Replicas, contacts *Contacts, next wire.Handler) *Source {
+	return &Source{Handler: next, replicas: replicas, contacts: contacts, sessions: map[uint64]*session{}}
 }
 
 // Handle implements wire.Handler.
@@ -64,7 +61,6 @@ func (s *Source) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		s.Handler.Handle(c, id, m)
 		return
 	}
-	request.Weigh = bytes.Clone(request.Weigh) // It lies in the connection's buffer.
 	s.tasks.Go(func() {
 		reply, err := s.export(request)
 		if err != nil {
@@ -91,12 +87,6 @@ func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 	if request.SinceAgo != 0 {
 		return &msg.Exported{Further: s.contacts.further(request.Shard, request.SinceAgo, time.Now().UnixNano())}, nil
 	}
-	if len(request.Weigh) > 0 {
-		return s.weigh(request)
-	}
-	if len(request.Find) > 0 {
-		return s.find(request)
-	}
 	snapshot, err := s.snapshot(request)
 	if err != nil {
 		return nil, err
@@ -118,15 +108,6 @@ func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
 	return reply, nil
 }
 
-func (s *Source) find(request *msg.Export) (*msg.Exported, error) {
-	snapshot, err := s.snapshot(request)
-	if err != nil {
-		return nil, err
-	}
-	defer snapshot.Release()
-	return findIn(snapshot, request.Find)
-}
-
 func (s *Source) snapshot(request *msg.Export) (snapshot *store.Snapshot, err error) {
 	if request.Session != 0 {
 		snapshot = s.take(request.Session)
@@ -138,7 +119,7 @@ func (s *Source) snapshot(request *msg.Export) (snapshot *store.Snapshot, err er
 	s.mu.Lock()
 	full := len(s.sessions) >= maxSessions
 	s.mu.Unlock()
-	if full && request.CountBefore == 0 && len(request.Find)+len(request.Weigh) == 0 {
+	if full && request.CountBefore == 0 {
 		return nil, errBusy
 	}
 	done := make(chan struct{})

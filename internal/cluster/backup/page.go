@@ -2,9 +2,9 @@
 //
 // A backup holds one copy of each shard, as the batches that the cluster stores.
 // It is read from a replica that has passed the read barrier, so it has every
-// line saved before it began. A restore writes those batches to a cluster
-// with any number of shards, through the ordinary quorum write. Lines keep
-// their IDs and idempotency keys, and restoring twice stores nothing twice.
+// line saved before it began. A restore writes those batches to an empty cluster
+// or dataset, with any number of shards, through the ordinary quorum write. A
+// batch's shard follows from its ID, so restoring twice stores nothing twice.
 //
 // The command talks to a gateway, and the gateway to the nodes.
 package backup

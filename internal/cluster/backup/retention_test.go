@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -50,6 +47,14 @@ func awaitLines(t *testing.T, c *clustertest.Cluster, want float64) {
 		}
 		return nil
 	})
+}
+
+// expireAll leaves the cluster empty, and its horizon past every line that it had.
+func expireAll(t *testing.T, c *clustertest.Cluster) {
+	t.Helper()
+	run(t, c, 0, "kept", "admin", "retention", "1s", "--yes")
+	awaitLines(t, c, 0)
+	run(t, c, 0, "kept", "admin", "retention", "off")
 }
 
 // mark returns what puts the horizon at about the present moment, and leaves it
@@ -141,9 +146,7 @@ func TestATailShowsALateRetryOnce(t *testing.T) {
 	send(t, c, "first")
 	await("the first request", &first, 100)
 	time.Sleep(12 * time.Second) // until the tail knows the batch only by its position
-	run(t, c, 0, "kept", "admin", "retention", "1s", "--yes")
-	awaitLines(t, c, 0)
-	run(t, c, 0, "kept", "admin", "retention", "off")
+	expireAll(t, c)
 	send(t, c, "first")
 	send(t, c, "last")
 	await("the last request", &last, 100)
@@ -159,12 +162,9 @@ func TestRestoreUndoesAMistakenRetention(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	send(t, c, "first")
 	run(t, c, 0, "Backed up 100 lines", "backup", dir)
-	run(t, c, 0, "kept", "admin", "retention", "1s", "--yes")
-	awaitLines(t, c, 0)
-	run(t, c, 0, "kept", "admin", "retention", "off")
+	expireAll(t, c)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
 	expectCount(t, c, "first", 100)
-	run(t, c, 0, "Shard 0 may lack saved lines, and so may this backup", "backup", t.TempDir())
 	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", dir)
 	expectCount(t, c, "first", 100)
 	awaitLines(t, c, 100)
@@ -186,9 +186,10 @@ func TestASecretThatHadExpiredAtItsDeleteIsNotRestored(t *testing.T) {
 	deleteSoon(t, c, "secret")
 	run(t, c, 0, "Backed up 100 lines", "backup", later)
 
-	run(t, c, 0, "Restored 100 lines", "restore", "--yes", older)
+	c.SetDatasets("old")
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--into", "old", older)
 	expectCount(t, c, "secret", 0)
-	expectCount(t, c, "kept", 100)
+	expectCountIn(t, c, "old", "*", 100)
 	c.Stop()
 
 	another := clustertest.Start(t, clustertest.Options{Shards: 1})
@@ -197,17 +198,19 @@ func TestASecretThatHadExpiredAtItsDeleteIsNotRestored(t *testing.T) {
 	expectCount(t, another, "kept", 100)
 }
 
-func TestRestoreReplacesExpiredCopies(t *testing.T) {
+func TestADatasetOfTheirOwnKeepsLinesPastTheirFormerRetention(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	c.SetDatasets("old")
 	expireFirstOfTwo(t, c, func() { run(t, c, 0, "Backed up 100 lines", "backup", dir) })
 	expireUpTo := mark(t, c)
-	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
-	expectCount(t, c, "first", 100)
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--into", "old", dir)
+	expectCountIn(t, c, "old", "first", 100)
 	expectCount(t, c, "second", 100)
 	expireUpTo()
-	expectOnlyFirst(t, c)
+	awaitLines(t, c, 100)
+	expectCountIn(t, c, "old", "first", 100)
 }
 
 func TestRetentionAsksBeforeDeletingRestoredLines(t *testing.T) {
@@ -277,22 +280,31 @@ func TestARestoreDeletesNoLineUnasked(t *testing.T) {
 
 	scratch := clustertest.Start(t, clustertest.Options{Shards: 1})
 	run(t, scratch, 0, "Restored 200 lines", "restore", "--yes", whole)
-	acknowledgeSoon(t, scratch)
-	clustertest.Eventually(t, "the delete", func() error {
-		if r := scratch.Run(append([]string{"admin", "delete", "orders"}, anyTime...)...); r.Code != 0 {
-			return fmt.Errorf("%+v", r)
-		}
-		return nil
-	})
+	deleteSoon(t, scratch, "orders")
 	run(t, scratch, 0, "Backed up 100 lines", "backup", scrubbed)
 	scratch.Stop()
 
-	run(t, c, 1, "remove 100 of its lines", "restore", scrubbed)
-	run(t, c, 1, "remove 100 of its lines", "restore", "--yes", scrubbed)
-	expectCount(t, c, "orders", 100)
-	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--apply-deletes", scrubbed)
-	expectCount(t, c, "orders", 0)
-	expectCount(t, c, "audit", 100)
+	run(t, c, 1, "holds lines", "restore", scrubbed)
+	run(t, c, 1, "holds lines", "restore", "--yes", scrubbed)
+	c.SetDatasets("old")
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--into", "old", scrubbed)
+	expectCountIn(t, c, "default", "*", 200)
+	expectCountIn(t, c, "old", "*", 100)
+	expectCountIn(t, c, "old", "audit", 100)
+
+	// The deleted lines stay hidden in later generations too.
+	next := t.TempDir()
+	run(t, c, 0, "Backed up 300 lines", "backup", next)
+	c.Stop()
+	last := clustertest.Start(t, clustertest.Options{Shards: 1})
+	last.SetDatasets("old", "older")
+	for _, into := range [][]string{nil, {"--into", "older"}} {
+		if r := last.Run(append([]string{"restore", "--yes", next}, into...)...); r.Code != 0 || strings.Contains(r.Stderr, "repeat") {
+			t.Fatalf("%+v", r)
+		}
+	}
+	expectCountIn(t, last, "default,old", "*", 300)
+	expectCountIn(t, last, "older", "*", 300)
 }
 
 func TestResendsAreTakenOnOneShardThoughTheHorizonLags(t *testing.T) {
@@ -325,9 +337,7 @@ func resentChain(t *testing.T, c *clustertest.Cluster) (full, later string, expi
 	send(t, old, "first")
 	send(t, old, "second")
 	run(t, old, 0, "Backed up 200 lines", "backup", full)
-	run(t, old, 0, "kept", "admin", "retention", "1s", "--yes")
-	awaitLines(t, old, 0)
-	run(t, old, 0, "kept", "admin", "retention", "off")
+	expireAll(t, old)
 	expireUpTo = mark(t, c)
 	send(t, old, "first")
 	run(t, old, 0, "Backed up 100 lines", "backup", later, "--since", "1h")
@@ -338,7 +348,6 @@ func resentChain(t *testing.T, c *clustertest.Cluster) (full, later string, expi
 // expectLaterArrival needs c's horizon to be between the arrivals of a resentChain.
 func expectLaterArrival(t *testing.T, c *clustertest.Cluster) {
 	t.Helper()
-	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "other", "--forget-query") // which removes the expired lines at once
 	expectCount(t, c, "second", 0)
 	expectCount(t, c, "first", 100)
@@ -421,17 +430,7 @@ func TestARestoreThatStopsAmongItsDeletesCanBeRunAgain(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	run(t, c, 0, "kept", "admin", "retention", "14d", "--yes")
 
-	gateway, _ := url.Parse(c.URL())
-	var records atomic.Int32
-	breaksOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "write-deletion") && records.Add(1) > 1 {
-			http.Error(w, `{"error":"interrupted"}`, http.StatusBadRequest)
-			return
-		}
-		httputil.NewSingleHostReverseProxy(gateway).ServeHTTP(w, r)
-	}))
-	defer breaksOff.Close()
-	run(t, c, 1, "safe to run again", "restore", "--yes", "--url", breaksOff.URL, dir)
+	run(t, c, 1, "safe to run again", "restore", "--yes", "--url", breakOff(t, c, "commit-deletion", 1), dir)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
 	expectCount(t, c, "kept", 100)
 }

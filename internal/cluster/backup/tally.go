@@ -10,8 +10,6 @@ import (
 type Restored struct {
 	// Renewed lines had expired, and were given a new arrival.
 	Renewed int64
-	// Held lines had expired, but the cluster has later copies of them, which keep their arrivals.
-	Held int64
 	// Deleted lines are covered by a delete that was made after the backup.
 	Deleted int64
 }
@@ -28,7 +26,7 @@ type tally struct {
 func (t *tally) add(p *page, reply written) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.Renewed, t.Held = t.Renewed+reply.Renewed, t.Held+reply.Held
+	t.Renewed += reply.Renewed
 	for i, b := range p.batches {
 		if lines := reply.Deleted[i]; lines > 0 && !t.counted[b.ID] {
 			t.Deleted, t.counted[b.ID] = t.Deleted+lines, true

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
+	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -28,16 +29,13 @@ var operations = map[string]operation{
 	"nodes/remove":      removeNodes,
 	acceptLossOperation: acceptLoss,
 	"acknowledge":       acknowledge,
-	"restore":           recordRestore,
+	"restore/finish":    finishRestore,
 	"shards":            addShards,
 	"rate":              setRate,
 	"retention":         setRetention,
 	"tokens/revoke":     revokeToken,
 	"sign-out":          signOut,
 	"end-recovery":      endRecovery,
-
-	"restore/lock":   lockRestores,
-	"restore/unlock": unlockRestores,
 
 	"searches/save":   saveSearch,
 	"searches/delete": deleteSearch,
@@ -97,6 +95,9 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	if m.Operation == msg.ChangeAlertOperation {
 		return c.changeAlert(m.Request)
 	}
+	if m.Operation == "restore/lock" { // with which an earlier command begins
+		return errorReply(badRequest{backup.ErrOtherRelease})
+	}
 	call := &adminCall{name: m.Operation, run: operations[m.Operation], committed: make(chan struct{})}
 	if err := strictjson.Decode(bytes.NewReader(m.Request), &call.request); err != nil && len(m.Request) > 0 {
 		return jsonReply(http.StatusBadRequest, api.Error{Error: "the request is not the expected JSON object: " + err.Error()})
@@ -110,6 +111,8 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 		return c.applyFile(call.request)
 	case m.Operation == recoverOperation:
 		call.message, err = c.takeOver(call.request)
+	case m.Operation == restoreOperation:
+		call.message, err = c.beginRestore(call.request)
 	case operations[m.Operation] == nil:
 		return jsonReply(http.StatusNotFound, api.Error{Error: fmt.Sprintf("there is no operation %q", m.Operation)})
 	default:

@@ -136,7 +136,7 @@ func acknowledge(c *controller, d *draft, request api.AdminRequest) (string, err
 		}
 	}
 	if len(changes) == 0 {
-		return "No loss or restore is waiting to be acknowledged. Nothing was changed.", nil
+		return c.giveUpRestores(d, request.Confirm)
 	}
 	account := describeDoubts(d.read(), changes)
 	if gap := diagnose.RecoveryGap(d.read(), c.roster.heard(nil)); gap != "" {

@@ -96,30 +96,6 @@ func removeNodes(c *controller, d *draft, request api.AdminRequest) (string, err
 	return diagnose.Subject("node", request.Names) + ": removed.", nil
 }
 
-// recordRestore runs before a restore writes anything.
-func recordRestore(c *controller, d *draft, request api.AdminRequest) (string, error) {
-	m := d.read()
-	if !m.LastGrowth().Open() {
-		return "", errors.New("the cluster is adding shards; see `shardlight status`, and try again")
-	}
-	if !request.Confirm {
-		return "", unconfirmed("lines saved after the backup may be missing, so after a restore, every answer is partial until you run `shardlight admin acknowledge`")
-	}
-	doubt := c.newDoubt(shardmap.RestoreReason)
-	shards := make([]shardmap.Shard, len(m.Shards))
-	for i, s := range m.Shards {
-		if s.Leaving != 0 || !s.Forming && !s.Available(c.roster.reports[i]) {
-			return "", fmt.Errorf("shard %d is out of service or changing; see `shardlight status`, and try again", i)
-		}
-		shards[i] = s.Question(doubt)
-	}
-	if err := c.revoke(d, request.Revoked...); err != nil {
-		return "", err
-	}
-	d.edit().Shards = shards
-	return "Recorded the restore.", nil
-}
-
 // newDoubt takes the latest of the controller's clock, the nodes' upper median and the time that the map
 // knows to have passed. Any of them may have stamped the lost lines.
 func (c *controller) newDoubt(reason string) shardmap.Doubt {
@@ -144,19 +120,22 @@ func revokeToken(c *controller, d *draft, request api.AdminRequest) (string, err
 		return "", errNoTokenID
 	}
 	id := strings.ToLower(request.ID)
-	if err := c.revoke(d, id); err != nil {
+	change, err := revocations(id)
+	if err == nil {
+		err = c.changeSettings(d, false, change...)
+	}
+	if err != nil {
 		return "", err
 	}
 	return "Any token with the ID or the name " + id + " is now refused. `shardlight token list` shows whether there is one.", nil
 }
 
-func (c *controller) revoke(d *draft, ids ...string) error {
-	var change []settings.Entry
+func revocations(ids ...string) (change []settings.Entry, err error) {
 	for _, id := range ids {
 		if identity.CheckName("", id) != nil || len(id) > maxTokenIDBytes {
-			return errNoTokenID
+			return nil, errNoTokenID
 		}
 		change = append(change, settings.Revoked.Put(id, struct{}{}))
 	}
-	return c.changeSettings(d, false, change...)
+	return change, nil
 }

@@ -264,7 +264,7 @@ func (c *controller) create(d *draft, shards int) error {
 	rand.Read(id[:])
 	d.changed = &shardmap.Map{
 		Cluster: hex.EncodeToString(id[:]), ClusterVersion: c.supportedByAll(), Nodes: nodes, Shards: placed,
-		Created: time.Now().UnixNano(), OneMachine: c.member.config.OneMachine, HomesFromIDs: true,
+		Created: time.Now().UnixNano(), OneMachine: c.member.config.OneMachine,
 	}
 	return nil
 }

@@ -50,7 +50,7 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 	if expiring != nil && !confirm {
 		return expiring
 	}
-	d.edit().Settings = next
+	d.edit().Settings = next.WithoutOrphanedRestores(c.changeTime())
 	if !next.HasArchive() {
 		d.edit().EndRecoveries()
 	}

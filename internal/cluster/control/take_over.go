@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -89,13 +88,14 @@ func (c *controller) mayTakeOver(ctx context.Context, m *shardmap.Map, inheritan
 			return fmt.Errorf("this cluster needs the old one's credentials, to read its deletes: %w", err)
 		}
 	}
-	for name := range m.Settings.EachDataset {
-		lines, _, all := backup.LinesBefore(ctx, c.member.env.Security, m, line.Horizon{Dataset: line.DatasetNamed(name), Arrival: math.MaxInt64})
-		if lines > 0 {
-			return errors.New("this cluster holds lines; only one that holds none can take over an archive")
-		} else if !all && !m.Settings.HasArchive() { // With one, it is refused for that.
-			return unavailable{errors.New("some shard cannot say whether it holds lines; see `shardlight status`, and try again")}
-		}
+	if m.Settings.HasArchive() { // It is refused for that.
+		return nil
+	}
+	holds, err := backup.HoldsLines(ctx, c.member.env.Security, m, settings.Datasets.Names(m.Settings))
+	if err != nil {
+		return unavailable{err}
+	} else if holds {
+		return errors.New("this cluster holds lines; only one that holds none can take over an archive")
 	}
 	return nil
 }

@@ -16,19 +16,17 @@ type Cache struct {
 	records sync.Map // deletion.ID → *deletion.Record, unlocked
 }
 
-// InForce returns a map's deletes. It fails if it cannot get or unlock one that has a rule.
-// Any other only serves to count lines, and must not stop a restore, which may be the way to mend the cluster.
+// InForce returns a map's deletes. It fails if it cannot get or unlock one.
 func (c *Cache) InForce(ctx context.Context, m *shardmap.Map) (set deletion.Set, err error) {
 	for _, d := range m.Deletions {
 		if !d.NeedsRecord() {
 			continue
 		}
 		r, err := c.get(ctx, m, d.ID)
-		if err == nil {
-			set = append(set, r)
-		} else if d.Before != 0 {
+		if err != nil {
 			return nil, err
 		}
+		set = append(set, r)
 	}
 	return set, nil
 }

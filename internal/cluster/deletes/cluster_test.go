@@ -130,7 +130,8 @@ func TestADeleteOutlivesTheDisksOfEveryNodeAndOfControl(t *testing.T) {
 		c.Run("admin", "accept-loss", "--yes")
 		return s.Healthy && !slices.ContainsFunc(s.Shards, func(shard api.ShardStatus) bool { return shard.DoubtUntil.IsZero() })
 	})
-	succeed(t, c, "restore", backups+"/before", "--yes")
+	c.SetDatasets("restored")
+	succeed(t, c, "restore", backups+"/before", "--into", "restored", "--yes")
 	succeed(t, c, "admin", "acknowledge", "--yes")
 	expectRest(t, c)
 
@@ -139,7 +140,6 @@ func TestADeleteOutlivesTheDisksOfEveryNodeAndOfControl(t *testing.T) {
 	other := clustertest.Start(t, clustertest.Options{Shards: 3})
 	succeed(t, other, "restore", "--check", backups+"/after")
 	succeed(t, other, "restore", backups+"/before", backups+"/after", "--yes")
-	succeed(t, other, "admin", "acknowledge", "--yes")
 	expectRest(t, other)
 }
 

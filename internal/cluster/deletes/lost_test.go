@@ -45,12 +45,13 @@ func loseEveryRecord(t *testing.T) (c *clustertest.Cluster, before, after string
 	}
 	awaitOutput(t, c, 0, "will start over", "admin", "accept-loss", "--yes")
 	awaitOutput(t, c, 3, "No member that is up has the record", "status")
+	c.SetDatasets("before", "after")
 	return c, before, after
 }
 
-func expectRestored(t *testing.T, c *clustertest.Cluster, backup, count string) {
+func expectRestored(t *testing.T, c *clustertest.Cluster, backup, into, count string) {
 	t.Helper()
-	awaitOutput(t, c, 0, "Restored", "restore", "--yes", backup)
+	awaitOutput(t, c, 0, "Restored", "restore", "--yes", "--into", into, backup)
 	awaitOutput(t, c, 0, "", "admin", "acknowledge", "--yes")
 	clustertest.Eventually(t, "a complete count", func() error {
 		if r := c.Run("count", "*", "--from", "1h"); r.Code != 0 || r.Stdout != count+"\n" {
@@ -62,7 +63,7 @@ func expectRestored(t *testing.T, c *clustertest.Cluster, backup, count string) 
 
 func TestARestoreSuppliesARecordThatEveryMemberHasLost(t *testing.T) {
 	c, _, after := loseEveryRecord(t)
-	expectRestored(t, c, after, "1")
+	expectRestored(t, c, after, "after", "1")
 	c.WaitHealthy()
 }
 
@@ -88,14 +89,15 @@ func TestALostRecordCanBeGivenUpAndFoundAgain(t *testing.T) {
 	c, before, after := loseEveryRecord(t)
 	awaitOutput(t, c, 1, "can come back", "admin", "accept-loss")
 	awaitOutput(t, c, 0, "can come back", "admin", "accept-loss", "--yes")
-	expectRestored(t, c, before, "2")
-	expectRestored(t, c, after, "1")
+	expectRestored(t, c, before, "before", "2")
+	expectRestored(t, c, after, "after", "2") // one in each dataset
+	awaitOutput(t, c, 0, "2\n", "count", "kept", "--from", "1h")
 }
 
 func TestADeleteThatIsRepeatedAfterItsRecordWasGivenUpAwaitsEveryNode(t *testing.T) {
 	c, before, _ := loseEveryRecord(t)
 	awaitOutput(t, c, 0, "can come back", "admin", "accept-loss", "--yes")
-	expectRestored(t, c, before, "2")
+	expectRestored(t, c, before, "before", "2")
 	c.WaitFor("the erasure", func(s *api.Cluster) bool { return s.Deletions != nil && s.Deletions.Erased })
 	down := c.Nodes[2]
 	down.Kill()

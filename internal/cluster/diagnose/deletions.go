@@ -67,7 +67,7 @@ func (d *description) recordProblems() {
 		d.out.Problems = append(d.out.Problems, api.Problem{
 			Severity: Critical, Message: "No member that is up has the record of an earlier delete, or the key to its query, so no shard can be searched.",
 			Action: "If the credentials were replaced, add the old member/delete.key to the new one. Otherwise start a node that has its disk, " +
-				"or restore a backup that was taken after the last delete. Failing that, run: shardlight admin accept-loss",
+				"or restore a backup that was taken after the last delete, with --into. Failing that, run: shardlight admin accept-loss",
 		})
 	}
 }

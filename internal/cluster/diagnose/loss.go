@@ -30,6 +30,14 @@ func (d *description) lossProblems() {
 	doubt := fmt.Sprintf("may have lost lines saved before %s, so every search is partial.", until.Format(time.RFC3339))
 	d.report(Warning, "shard", doubted, doubt, doubt, "To see what may be missing, and make answers complete again, run: shardlight admin acknowledge")
 
+	for _, r := range d.Map.Settings.UnfinishedRestores() {
+		d.out.Problems = append(d.out.Problems, api.Problem{
+			Severity: Warning,
+			Message:  fmt.Sprintf("%s: a restore is unfinished, so searches there that reach back to %s are partial.", Subject("dataset", r.Datasets), timeOf(r.Latest).Format(time.RFC3339)),
+			Action:   "If `shardlight restore` has stopped, run it again. To do without the rest, run: shardlight admin acknowledge",
+		})
+	}
+
 	givenUp := d.givenUp()
 	away := d.nodes(func(n api.NodeStatus) bool { return givenUp[n.Name] && !n.Up })
 	d.report(Notice, "node", away, "was given up, and may hold lines that no other node has.", "were given up, and may hold lines that no other node has.",

@@ -85,7 +85,7 @@ func (n *Notices) VerdictOn(s *api.Summary, things int64, noun string) {
 	default:
 		heading := "Missing"
 		if heard == shards {
-			heading = "May lack lines, until `shardlight admin acknowledge`"
+			heading = "May lack lines, and `shardlight status` says what to do"
 		}
 		n.Warn("PARTIAL answer, %s. %s:%s", detail, heading, DescribeMissing(s.Missing))
 	}

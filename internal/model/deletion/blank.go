@@ -50,9 +50,24 @@ func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed int) 
 			*record = line.Record{Time: record.Time}
 			deleted, changed = deleted+1, changed+1
 		case slices.ContainsFunc(rules, func(rule *Rule) bool { return rule.Takes(record) }):
-			*record = line.Record{Time: record.Time, Fields: []line.Field{{Name: TombstoneField}}}
+			*record = tombstoneOf(record)
 			deleted, changed = deleted+1, changed+1
 		}
 	}
 	return deleted, changed
+}
+
+// BlankForCopy is Blank, for records that will get another batch's ID. No list can hide those, so every deleted one becomes a tombstone.
+func (s Set) BlankForCopy(b *line.Batch, records []line.Record) (deleted, changed int) {
+	deleted, changed = s.Blank(b, records)
+	for _, index := range s.Of(b) {
+		if int(index) < len(records) {
+			records[index] = tombstoneOf(&records[index])
+		}
+	}
+	return deleted, changed
+}
+
+func tombstoneOf(r *line.Record) line.Record {
+	return line.Record{Time: r.Time, Fields: []line.Field{{Name: TombstoneField}}}
 }

@@ -51,7 +51,7 @@ func (m *Map) MayInherit(old *Map, now int64) error {
 func (m *Map) Inherit(old *Map, added []Shard, inherited settings.Set, doubt Doubt) {
 	m.Shards = slices.Concat(m.Shards, added)
 	m.mergeCommon(old)
-	m.Settings, m.Created, m.HomesFromIDs, m.OldLossNoted = inherited, old.Created, old.HomesFromIDs, old.hasAcceptedLoss()
+	m.Settings, m.Created, m.OldLossNoted = inherited, old.Created, old.HasAcceptedLoss()
 	m.Growths = old.Growths
 	if more := len(m.Shards) > len(old.Shards); more && old.LastGrowth().Open() {
 		m.Growths = append(slices.Clone(old.Growths), Growth{Before: len(old.Shards), After: len(m.Shards)})

@@ -94,10 +94,10 @@ type Map struct {
 	Created int64
 	// OneMachine marks a cluster whose nodes only pose as separate machines.
 	OneMachine bool
-	// HomesFromIDs marks a cluster in which every batch's home has always followed from its ID.
+	// HomesFromIDs and Restoring were an earlier program's lock on restores. Nothing reads them.
+	// They are kept as they are, so that a map has the same Sum in both programs while an upgrade rolls.
 	HomesFromIDs bool
-	// Restoring is the lock on restores: the backups that have been begun and not finished.
-	Restoring []Backup
+	Restoring    []string
 }
 
 // Clone returns a copy whose nodes and shards may be replaced.

@@ -61,7 +61,7 @@ func (m *Map) Walk(c *pb.Codec) {
 		pb.Struct(c, 41, &m.RetentionClock)
 	}
 	pb.Bool(c, 52, &m.HomesFromIDs)
-	pb.Structs(c, 53, &m.Restoring)
+	pb.Strings(c, 53, &m.Restoring)
 	pb.Uint(c, 60, &m.ClusterVersion)
 	pb.Struct(c, 61, &m.Settings)
 	pb.Horizons(c, 62, &m.Horizons)

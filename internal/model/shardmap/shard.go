@@ -46,10 +46,10 @@ type Shard struct {
 	Recruits []NodeID
 	// Lone is the epoch since which the shard has had just one member, or 0.
 	Lone Epoch
-	// Doubts are the accepted losses and the restores. Doubted is the epoch of the latest, for good.
+	// Doubts are the accepted losses. Doubted is the epoch of the latest, for good.
 	Doubts  []Doubt
 	Doubted Epoch
-	// Refilled is when the shard may last have taken in lines with old arrivals, from a restore or a disk that came back, in Unix nanoseconds.
+	// Refilled is when the shard may last have taken in lines with old arrivals, from a disk that came back, in Unix nanoseconds.
 	Refilled int64
 	// GivenUp are the nodes that had files when the shard started over without them.
 	// They keep those files until the members have copied them.

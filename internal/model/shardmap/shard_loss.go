@@ -17,15 +17,13 @@ type Doubt struct {
 	Reason string
 }
 
-// RestoreReason is the Reason of a restore's doubt.
+// RestoreReason is the Reason of the doubt that a restore by an earlier program gave every shard. Stored maps may have it.
 const RestoreReason = "restored from a backup, which may lack later lines"
 
-// MayHaveHadMore reports whether the cluster may have saved lines that its shards no longer hold, through a loss or the retention.
-func (m *Map) MayHaveHadMore() bool {
-	// An acknowledgement keeps only the last doubt, and restored lines may be older than the cluster.
-	return m.LatestHorizon() > m.Created || slices.ContainsFunc(m.Shards, func(s Shard) bool {
-		return slices.ContainsFunc(s.Doubts, func(d Doubt) bool { return d.Reason != RestoreReason || s.Acknowledged != 0 || m.LatestHorizon() != 0 })
-	})
+// HasAcceptedLoss reports whether the cluster ever has. It cannot go by the doubts alone: see mayHaveLostBeforeFence.
+func (m *Map) HasAcceptedLoss() bool {
+	isLoss := func(d Doubt) bool { return d.Reason != RestoreReason }
+	return m.OldLossNoted || slices.ContainsFunc(m.Shards, func(s Shard) bool { return s.Epoch >= leastTimedEpoch || slices.ContainsFunc(s.Doubts, isLoss) })
 }
 
 // LastDoubt returns the doubt that reaches furthest, or the zero Doubt.

@@ -168,12 +168,6 @@ func (s *Strays) Homes(b line.BatchRef) (homes []line.ShardID) {
 	return homes
 }
 
-// MayBeKeyed reports whether a batch whose time a growth has not kept has a Home that its ID could give.
-// Counts correct the home of no other, so all the copies of any other must keep the one that it has.
-func (m *Map) MayBeKeyed(b *line.Batch) bool {
-	return len(m.Growths) == 0 || slices.Contains((&Strays{Growths: m.openGrowths()}).Homes(b.BatchRef), b.Home)
-}
-
 // Walk implements pb.Walker.
 func (s *Strays) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &s.Shard)

@@ -20,7 +20,7 @@ const (
 	uncertainFor = 30 * time.Second
 
 	gapUnsure    = "the tail left out lines that it may have shown already, from another replica or shard"
-	gapLoss      = "the shard accepted a loss, or was restored from a backup, so lines that the tail had not reached may be gone"
+	gapLoss      = "the shard accepted a loss, so lines that the tail had not reached may be gone"
 	gapLateStart = "the shard could not be reached when the tail began"
 	gapAway      = "the tail was behind by more than the retention, so lines may have expired before it reached them"
 	gapResent    = "the tail left out lines that it may have shown already, before they expired"

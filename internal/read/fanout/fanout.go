@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -59,6 +60,8 @@ type Fanout struct {
 	told  int // the most shards that a replica has said that there are
 
 	rangeInDoubt bool
+	// restores were unfinished at the start. One that ends meanwhile may do so after a shard has answered.
+	restores []settings.Restore
 
 	// These two are as given to Record.
 	recorder *critpath.Recorder
@@ -92,7 +95,7 @@ func newFanout(c *Cluster) *Fanout {
 func (c *Cluster) Start(ctx context.Context, datasets line.DatasetList, shards int, budget scatter.Budget, trace bool) *Fanout {
 	f := c.spare.Get().(*Fanout)
 	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
-	f.datasets = datasets
+	f.datasets, f.restores = datasets, c.Map().Settings.UnfinishedRestores()
 	f.heard, f.told, f.detourAt, f.rangeInDoubt = 0, 0, 0, false
 	f.shards = append(f.shards[:0], make([]shardState, shards)...)
 	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})

@@ -24,8 +24,22 @@ func (c *Cluster) addEvidence(ask *msg.Ask) {
 	ask.Seen = append(slices.Clip(ask.Seen), c.saved.WithEnded(shard)...)
 }
 
-// InDoubt reports whether a shard has a loss that no operator has acknowledged.
-func (f *Fanout) InDoubt(shard line.ShardID) bool { return f.loss(shard).Reason != "" }
+// InDoubt reports whether a shard may lack lines of the times from `from` on: it has a loss that no operator has acknowledged, or awaits a restore.
+func (f *Fanout) InDoubt(shard line.ShardID, from int64) bool {
+	return f.loss(shard).Reason != "" || f.awaitedRestore(from) != ""
+}
+
+// awaitedRestore returns why a search of the times from `from` on may lack lines that are being restored, or "".
+func (f *Fanout) awaitedRestore(from int64) string {
+	for _, r := range f.restores {
+		for name := range f.datasets.All {
+			if from <= r.Latest && slices.Contains(r.Datasets, name) {
+				return "the restore of a backup into the dataset " + name + " is unfinished: wait for it, or run it again"
+			}
+		}
+	}
+	return ""
+}
 
 // loss consults the replica and the map, since either may be the more recent.
 func (f *Fanout) loss(shard line.ShardID) msg.Loss {

@@ -55,7 +55,7 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		Stats: api.Stats{ShardRequests: stats.Requests, Hedges: stats.Hedges, Failovers: stats.Failovers, BytesFromShards: f.bytes},
 	}
 	var acknowledged acknowledgedLosses
-	cutOff := f.cluster.isCutOff()
+	cutOff, restoring := f.cluster.isCutOff(), f.awaitedRestore(from)
 	for i := range f.shards {
 		shard := line.ShardID(i)
 		report := f.scatter.Report(shard)
@@ -71,9 +71,10 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		}
 		loss := f.loss(shard)
 		acknowledged.add(loss, from)
-		inDoubt := reason == "" && loss.Reason != ""
+		doubt := cmp.Or(loss.Reason, restoring)
+		inDoubt := reason == "" && doubt != ""
 		if inDoubt {
-			reason = loss.Reason
+			reason = doubt
 		}
 		if reason == "" {
 			s.Answered = append(s.Answered, i)

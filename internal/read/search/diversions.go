@@ -45,8 +45,7 @@ type diversions struct {
 type homeEra struct {
 	until, unsurveyed int64
 	shards            int
-	// doubted is the first shard's, since a restore puts every shard in doubt.
-	doubted shardmap.Epoch
+	restored          int64
 }
 
 type diversion struct {
@@ -115,10 +114,7 @@ func (d *diversions) markCopied(id line.BatchID) {
 
 // followHomes forgets every batch when homes may have changed. s is the map's StraysToCount.
 func (d *diversions) followHomes(m *shardmap.Map, s *shardmap.Strays) {
-	era := homeEra{until: s.Until, unsurveyed: s.Unsurveyed, shards: m.Written()}
-	if len(m.Shards) > 0 {
-		era.doubted = m.Shards[0].Doubted
-	}
+	era := homeEra{until: s.Until, unsurveyed: s.Unsurveyed, shards: m.Written(), restored: m.Settings.LastRestore()}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if era != d.era {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/serve"
@@ -164,13 +165,15 @@ func TestACountIsExactWhenABatchReturnsToItsStandInWithAnotherHome(t *testing.T)
 	const standIn, home, formerHome = 0, 1, 2
 	for name, undo := range map[string]func(*shardmap.Map){
 		"after a growth":  func(m *shardmap.Map) { m.Shards = m.Shards[:3] },
-		"after a restore": func(m *shardmap.Map) { m.Shards[0].Doubted-- },
+		"after a restore": func(m *shardmap.Map) { m.Settings = settings.Set{} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, rigConfig{shards: 4, editMap: func(m *shardmap.Map) { m.Shards[0].Doubted = 1 }})
+			r := newRig(t, rigConfig{shards: 4, editMap: func(m *shardmap.Map) {
+				m.Settings = m.Settings.With(1, settings.Restores.Put(settings.RestoreTarget(""), settings.Restore{Changed: 1}))
+			}})
 			b := r.divert(2, home, standIn)
 			r.store(b, home)
-			earlier := &shardmap.Map{Shards: slices.Clone(r.service.cluster.Map().Shards)}
+			earlier := r.service.cluster.Map().Clone()
 			undo(earlier)
 			r.service.diversions.followHomes(earlier, new(shardmap.Strays))
 			r.service.diversions.noteStoodIn(standIn, []msg.DivertedCounts{{Ref: b.BatchRef, Home: formerHome}}, fanout.Now())

@@ -46,7 +46,7 @@ func search(c *Call) error {
 // pageSummary gives the verdict on a page that began at a cursor.
 func (c *Call) pageSummary(page Page, at cursor, outcome Outcome) api.Summary {
 	summary := c.Fanout.Summary(c.From, func(shard line.ShardID) string {
-		if outcome.Shards[shard] == Answered && !c.Fanout.InDoubt(shard) && at.hasGap(shard) {
+		if outcome.Shards[shard] == Answered && !c.Fanout.InDoubt(shard, c.From) && at.hasGap(shard) {
 			return reasonEarlierPage
 		}
 		return c.Reason(shard, outcome.Shards[shard])
@@ -57,7 +57,7 @@ func (c *Call) pageSummary(page Page, at cursor, outcome Outcome) api.Summary {
 		at.position = outcome.Position
 		for _, m := range summary.Missing {
 			shard, unknown := line.ShardID(m.Shard), m.Shard >= c.Shards
-			if unknown || outcome.Shards[shard] == Gap || c.Fanout.Unproven(shard) || c.Fanout.InDoubt(shard) {
+			if unknown || outcome.Shards[shard] == Gap || c.Fanout.Unproven(shard) || c.Fanout.InDoubt(shard, c.From) {
 				at.addGap(shard)
 				at.gapsFrom = min(cmp.Or(at.gapsFrom, line.ShardID(c.Shards)), line.ShardID(c.Shards))
 			}

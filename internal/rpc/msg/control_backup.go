@@ -15,7 +15,7 @@ func init() {
 	)
 }
 
-// Export asks a replica for the next page of a shard's batches, for a backup.
+// Export asks a replica for the next page of a shard's batches, for a backup. The fields 6 and 8 are retired.
 type Export struct {
 	Shard line.ShardID
 	// Session is 0 at first, and then names the snapshot that the first page took.
@@ -28,10 +28,6 @@ type Export struct {
 	// CountBefore, unless 0, asks only how many lines of the Dataset arrived before it.
 	CountBefore int64
 	Dataset     line.Dataset
-	// Find, unless empty, asks only which of these batches the shard holds.
-	Find []line.BatchRef
-	// Weigh, unless empty, is the record of a delete. It asks only how many lines that would remove.
-	Weigh []byte
 	// SinceAgo, unless 0, asks only how much further a backup must read, if it is to reach back so long.
 	SinceAgo time.Duration
 }
@@ -43,25 +39,19 @@ func (m *Export) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &m.After)
 	pb.Int(c, 4, &m.Since)
 	pb.Int(c, 5, &m.CountBefore)
-	pb.Refs(c, 6, &m.Find)
 	pb.Int(c, 7, &m.SinceAgo)
-	pb.Bytes(c, 8, &m.Weigh)
 	pb.Uint(c, 12, &m.GrowthStep)
 	pb.Uint(c, 13, &m.Dataset)
 }
 
-// Exported answers Export.
+// Exported answers Export. The fields 6 and 32 are retired.
 type Exported struct {
 	Session uint64
 	UpTo    line.Pos
 	Done    bool
 	Batches []*line.Batch
-	// Lines answers Weigh, or CountBefore. Unless Done, the latter is only a lower bound.
+	// Lines answers CountBefore. Unless Done, it is only a lower bound.
 	Lines int64
-	// Found answers Find, by the batches' indexes in it.
-	Found []uint32
-	// Arrivals has the arrival of each of Found.
-	Arrivals []int64
 	// Further answers SinceAgo.
 	Further time.Duration
 	// Deletions are those that the replica hides, and Blanks is how many lines of Batches they have.
@@ -79,13 +69,11 @@ func (m *Exported) Walk(c *pb.Codec) {
 	pb.Bool(c, 3, &m.Done)
 	pb.Batches(c, 4, &m.Batches)
 	pb.Int(c, 5, &m.Lines)
-	pb.Uints(c, 6, &m.Found)
 	pb.Int(c, 7, &m.Further)
 	pb.Bool(c, 20, &m.Estimated)
 	pb.Int(c, 21, &m.ColdLines)
 	pb.List(c, 30, &m.Deletions, walkDeletionID)
 	pb.Uint(c, 31, &m.Blanks)
-	pb.Uints(c, 32, &m.Arrivals)
 }
 
 func walkDeletionID(c *pb.Codec, id *deletion.ID) { pb.Array(c, 1, id[:]) }

@@ -7,7 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// Loss sums up a shard's accepted losses and restores. It is zero if there never was one.
+// Loss sums up a shard's accepted losses. It is zero if there never was one.
 type Loss struct {
 	// Reason says why saved lines may be gone. It is empty once an operator has acknowledged that.
 	Reason string

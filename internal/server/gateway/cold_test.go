@@ -191,7 +191,6 @@ func TestColdLinesAreReadOnce(t *testing.T) {
 
 	a.Cluster = clustertest.Start(t, clustertest.Options{InMemory: true})
 	a.expect(0, "", "restore", backup, "--yes")
-	a.expect(0, "", "admin", "acknowledge", "--yes")
 	a.check()
 }
 

@@ -166,7 +166,6 @@ func TestBackupsAndDeletesKeepToTheirDatasets(t *testing.T) {
 	}
 	applySettings(t, other, file, "--yes")
 	mustSucceed(t, other, "restore", backup, later, "--yes")
-	mustSucceed(t, other, "admin", "acknowledge", "--yes")
 	expectCounts(t, other, map[string]int{"default": 10, "audit": 10})
 }
 

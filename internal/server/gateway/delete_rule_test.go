@@ -69,6 +69,5 @@ func TestARestoreNeedsTheKeyOfItsDeletes(t *testing.T) {
 		t.Fatal(err)
 	}
 	second.patiently("restore", "--yes", before, after)
-	second.patiently("admin", "acknowledge", "--yes")
 	second.expectHidden(96)
 }

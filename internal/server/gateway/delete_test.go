@@ -165,9 +165,13 @@ func TestALeakedSecretIsDeletedForGood(t *testing.T) {
 	s.expectHidden(576)
 	s.awaitHealthy()
 	s.save(leakyRequest("key-0", began))
-	s.patiently("restore", backups+"/before", "--yes")
-	s.patiently("admin", "acknowledge", "--yes")
 	s.expectHidden(576)
+	if err := os.WriteFile(backups+"/settings.yaml", []byte("datasets: {restored: {}}"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s.patiently("admin", "apply", backups+"/settings.yaml", "--yes")
+	s.patiently("restore", backups+"/before", "--into", "restored", "--yes")
+	s.expectHidden(2 * 576)
 	clustertest.Eventually(t, "the old disk to be erased", func() error {
 		if found := s.holders(s.members...); len(found) > 0 {
 			return fmt.Errorf("the secret is in %v", found)

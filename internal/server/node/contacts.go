@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 const (
@@ -26,13 +25,6 @@ func (n *Node) observeContacts() {
 	for _, d := range n.replicas.All() {
 		a := n.replicas.Assignment()
 		n.contacts.Observe(a.Map, a.Entry(d.Shard), a.Self, d.Report(), time.Now().UnixNano())
-	}
-}
-
-// noteWrite looks out for a restore that is still writing after it has been acknowledged.
-func (n *Node) noteWrite(w *msg.Write) {
-	if len(n.replicas.Assignment().Entry(w.Shard).Doubts) > 0 {
-		n.contacts.NoteWrite(w.Shard, w.Batch.Arrival, time.Now().UnixNano())
 	}
 }
 

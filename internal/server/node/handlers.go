@@ -65,7 +65,6 @@ func (h ingestHandler) write(c *wire.Conn, id uint64, w *msg.Write) {
 	case queued > maxWriteBytes:
 		reply(&msg.Refuse{Reason: msg.ReasonBusy})
 	default:
-		h.noteWrite(w)
 		d.Write(w, func(m msg.Message) { h.backpressure.reply(w, d.Store.Behind, c, func() { reply(m) }) })
 	}
 }

@@ -128,7 +128,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	})
 	defer searches.Close()
 	n.backpressure.headroom = newHeadroom(runtime.GOMAXPROCS(0), searches.Searched, machine.ProcessCPU)
-	backups := backup.NewSource(backupReplicas{n}, n.contacts, env.Credentials, n.deletions.Handler(n.withLineage(n.archive.Handler(ctx, n.agent.Handler()))))
+	backups := backup.NewSource(backupReplicas{n}, n.contacts, n.deletions.Handler(n.withLineage(n.archive.Handler(ctx, n.agent.Handler()))))
 	defer backups.Close()
 
 	group.Go(n.agent.Wait)

@@ -28,13 +28,13 @@ func TestADiskThatIsPutBackAfterARestoreDoublesNoCount(t *testing.T) {
 	s.save(10)
 	putBack := s.loseEveryDisk()
 	s.succeed("admin", "shards", "5", "--yes")
-	s.succeed("restore", "--yes", backup)
+	s.restoreAfterLoss(backup)
 	s.succeed("admin", "acknowledge", "--yes")
 	putBack()
 	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 	s.WaitHealthy()
 	lines, _, err := s.Client().SearchAll(t.Context(), search)
-	if err != nil || len(lines) != len(saved) {
+	if err != nil || len(lines) != 2*len(saved) { // once in each dataset
 		t.Fatalf("%d of %d lines are found: %v", len(lines), len(saved), err)
 	}
 	count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute})

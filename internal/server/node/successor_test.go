@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,22 +28,31 @@ func TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount(t *testing.T) {
 	s.succeed("backup", own)
 	successor := &shard{Cluster: clustertest.Start(t, clustertest.Options{Shards: 1}), t: t}
 	successor.succeed("restore", "--yes", own)
-	successor.succeed("admin", "acknowledge", "--yes")
 	successor.succeed("backup", later)
 	successor.Stop()
 	s.save(10)
 	putBack := s.loseEveryDisk()
-	s.succeed("restore", "--yes", later)
+	s.restoreAfterLoss(later)
 	s.succeed("admin", "acknowledge", "--yes")
 	putBack()
 	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 	s.WaitHealthy()
 	lines, _, err := s.Client().SearchAll(t.Context(), search)
-	if err != nil || len(lines) != len(saved) {
+	if err != nil || len(lines) != 2*len(saved) { // once in each dataset
 		t.Fatalf("%d of %d lines are found: %v", len(lines), len(saved), err)
 	}
 	count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute})
 	if err != nil || count.Total != int64(len(lines)) {
 		t.Errorf("%d lines are counted as %+v: %v", len(lines), count, err)
 	}
+}
+
+// restoreAfterLoss expects the cluster, though empty, to take a backup only into a dataset of its own.
+func (s *shard) restoreAfterLoss(backup string) {
+	s.t.Helper()
+	if r := s.Run("restore", "--yes", backup); r.Code != 1 || !strings.Contains(r.Stderr, "has lost lines") {
+		s.t.Fatalf("%+v", r)
+	}
+	s.SetDatasets("restored")
+	s.succeed("restore", "--yes", "--into", "restored", backup)
 }

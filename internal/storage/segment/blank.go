@@ -22,7 +22,9 @@ type Erased struct {
 }
 
 // Erase is Blanked for a caller that needs the counts, and so has to decode more batches.
-func Erase(b *line.Batch, set deletion.Set) (Erased, error) {
+func Erase(b *line.Batch, set deletion.Set) (Erased, error) { return erase(b, set, false) }
+
+func erase(b *line.Batch, set deletion.Set, forCopy bool) (Erased, error) {
 	erased := Erased{Batch: b}
 	if !set.MayHaveErased(b) {
 		return erased, nil
@@ -31,10 +33,19 @@ func Erase(b *line.Batch, set deletion.Set) (Erased, error) {
 	if err != nil {
 		return erased, err
 	}
-	erased.Deleted, erased.Changed = set.Blank(b, records)
-	if erased.Changed > 0 {
+	blank := set.Blank
+	if forCopy {
+		blank = set.BlankForCopy
+	}
+	erased.Deleted, erased.Changed = blank(b, records)
+	if erased.Changed > 0 || forCopy && erased.Deleted > 0 {
 		erased.Batch = new(*b)
 		erased.Batch.Payload = EncodeBatch(records)
 	}
 	return erased, nil
+}
+
+// EraseForCopy is Erase, for a batch that will get another ID. See deletion.Set.BlankForCopy.
+func EraseForCopy(b *line.Batch, set deletion.Set) (Erased, error) {
+	return erase(b, set, true)
 }

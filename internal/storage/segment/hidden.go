@@ -55,14 +55,6 @@ func (h *Hidden) Set() deletion.Set {
 	return h.set
 }
 
-// With returns what hides one more delete's lines too.
-func (h *Hidden) With(r *deletion.Record) *Hidden {
-	if h == nil {
-		return Hide(deletion.Set{r}, nil)
-	}
-	return Hide(append(slices.Clip(h.set), r), h.progress)
-}
-
 // Anywhere returns what hides the same lines in tables that are not the log's, to which no rule may have been applied.
 func (h *Hidden) Anywhere() *Hidden {
 	if h == nil {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -63,30 +62,6 @@ func (s *Store) unerased(pos line.Pos) deletion.Set {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.hidden.Remaining(pos)
-}
-
-// Weigh counts the lines that the snapshot shows, and that one more delete would remove.
-func (n *Snapshot) Weigh(r *deletion.Record) (int64, error) {
-	shown, err := n.countHiding(n.hidden)
-	if err != nil {
-		return 0, err
-	}
-	left, err := n.countHiding(n.hidden.With(r))
-	return shown - left, err
-}
-
-func (n *Snapshot) countHiding(hidden *segment.Hidden) (lines int64, err error) {
-	view, counts := *n, new(segment.Counts)
-	view.hidden = hidden
-	counter := view.Count(segment.NewPlan(syntax.MustParse("*").Plan), line.MinKey.Time, line.MaxKey.Time, counts)
-	defer counter.Close()
-	for done := false; !done && err == nil; {
-		done, err = counter.Next()
-	}
-	for _, inBucket := range counts.Buckets {
-		lines += int64(inBucket)
-	}
-	return lines, err
 }
 
 // Erased returns the number of deletes whose lines are in none of the store's files, but for those of

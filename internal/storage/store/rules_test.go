@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 	"github.com/shardlight/shardlight/internal/testing/residue"
@@ -103,16 +104,7 @@ func (m *ruledModel) delete(t *rapid.T) {
 	}
 	r, err := deletion.New(deletion.Rule{Scope: scope, Filter: deletion.Filter{Query: syntax.MustParse(q)}}, listed, nil)
 	must(t, err)
-	n, err := m.store.Snapshot()
-	must(t, err)
-	defer n.Release()
-	weight, err := n.Weigh(r)
-	must(t, err)
-	shown := len(m.left())
 	m.set, m.plain = append(m.set, r), append(m.plain, takes)
-	if removed := shown - len(m.left()); weight != int64(removed) {
-		t.Fatalf("the delete is said to remove %d lines, and removes %d", weight, removed)
-	}
 	m.store.Delete(m.set)
 }
 
@@ -150,7 +142,7 @@ func (m *ruledModel) check(t *rapid.T) {
 	defer n.Release()
 	got, err := scan(n, syntax.MustParse("*"), everything, false)
 	must(t, err)
-	counted, err := n.countHiding(n.hidden)
+	counted, err := countAll(n)
 	must(t, err)
 	if !slices.Equal(got, want) || counted != int64(len(want)) {
 		t.Fatalf("a count has %d lines, and a scan\n%q, want\n%q", counted, got, want)
@@ -213,4 +205,17 @@ func TestAFinishedRuleIsNotRunAgainAfterAStart(t *testing.T) {
 		t.Errorf("the progress is %v", s.progress)
 	}
 	checkHidden(t, s, 20, "-"+doomed)
+}
+
+func countAll(n *Snapshot) (lines int64, err error) {
+	counts := new(segment.Counts)
+	counter := n.Count(segment.NewPlan(syntax.MustParse("*").Plan), line.MinKey.Time, line.MaxKey.Time, counts)
+	defer counter.Close()
+	for done := false; !done && err == nil; {
+		done, err = counter.Next()
+	}
+	for _, inBucket := range counts.Buckets {
+		lines += int64(inBucket)
+	}
+	return lines, err
 }

@@ -151,7 +151,7 @@ func (r *restorer) save(file shardBackup, b *line.Batch, tries int, saved func()
 	if r.layout == nil || !known {
 		return
 	}
-	write, err := backup.WriteFor(r.layout, backup.Origin{Cluster: ourCluster, Shards: file.shards}, file.shard, r.erased(b), now)
+	write, err := backup.WriteFor(r.layout, r.erased(b), now)
 	if err != nil {
 		return
 	}

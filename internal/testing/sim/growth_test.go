@@ -40,7 +40,7 @@ func init() {
 		plant("a survey that goes on forgets what it had found", "replication/replica/fence.go",
 			"next.times, next.end = last.times, last.end", "next.end = last.end"),
 		plant("a restore ignores a later growth", "cluster/backup/place.go",
-			" || homes > origin.Shards", ""),
+			"home, decided := m.HomeOf(b.BatchRef)", "home, decided := b.Home, int(b.Home) < m.Written()"),
 		plant("new shards are searched while they form", "model/shardmap/growth.go",
 			"\tif g.Forming() {\n", "\tif false {\n"),
 	)

@@ -97,6 +97,9 @@ type Round struct {
 	CaughtUp bool `json:",omitempty"`
 }
 
+// RestoredPrefix starts the name of each dataset that a backup is restored into.
+const RestoredPrefix = "restored-"
+
 // Tailed is the filter of the run's live tail.
 var Tailed = Filter{Errors: true}
 
@@ -110,7 +113,7 @@ type Span struct {
 	Gateway int `json:",omitempty"`
 	// Limit goes with SlowSync, Recovery and Retention.
 	Limit time.Duration `json:",omitempty"`
-	// Dataset goes with Retention, and is as in Batch.
+	// Dataset goes with Retention and Restore, and is as in Batch.
 	Dataset string `json:",omitempty"`
 	// Shards goes with Growth.
 	Shards int `json:",omitempty"`
@@ -150,11 +153,11 @@ const (
 	Recovery Kind = "recovery"
 	// Retention: the lines of Dataset could be deleted Limit after they were first sent.
 	Retention Kind = "retention"
-	// Doubt: a loss or a restore had yet to be acknowledged, so no answer may be complete.
+	// Doubt: a loss had yet to be acknowledged, so no answer may be complete.
 	Doubt Kind = "doubt"
 	// WriteOff: the operator acknowledged the loss of disks, which happened during Earlier.
 	WriteOff Kind = "write-off"
-	// Restore: a backup was restored, which was taken during Earlier.
+	// Restore: a backup was restored into Dataset, which was taken during Earlier.
 	Restore Kind = "restore"
 	// Uninformed: a gateway was beyond a cut, with nodes that the operator gave up.
 	// It owed nothing that other gateways saved meanwhile.

@@ -29,6 +29,10 @@ type Question struct {
 	Fields   []string `json:",omitempty"`
 	Values   int      `json:",omitempty"`
 
+	// Datasets, unless empty, lists the only ones to read. Restored marks the one that a backup was restored into.
+	Datasets string `json:",omitempty"`
+	Restored bool   `json:",omitempty"`
+
 	// Final marks the read-back that ends a run.
 	Final bool `json:",omitempty"`
 }
@@ -88,6 +92,7 @@ func (q *Question) Path(h *Header) string {
 	set(q.Descending && !q.Overview, "order", "desc")
 	set(q.Cursor != "", "cursor", q.Cursor)
 	set(q.Step > 0, "step", q.Step.String())
+	set(q.Datasets != "", "dataset", q.Datasets)
 	set(q.By != "", "by", q.By)
 	if q.Overview {
 		form.Set("names", "100")

@@ -99,7 +99,7 @@ func (j *judge) checkSummary(a *answer) {
 		j.wrong(Named, a, "of %d shards, %v answered and %v are missing", j.Shards, s.Answered, s.Missing)
 	}
 	if s.Status == complete && slices.ContainsFunc(j.spans[history.Doubt], func(d history.Span) bool { return d.Holds(a.Period) }) {
-		j.wrong(Present, a, "a loss or a restore had not been acknowledged")
+		j.wrong(Present, a, "a loss had not been acknowledged")
 	}
 	if a.judged() && a.Page == 0 {
 		j.checkRange(a)

@@ -9,6 +9,11 @@ import (
 
 // due reports whether a complete answer to a question sent at that time owes the batch.
 func (j *judge) due(f *fate, a *answer, sent time.Duration) bool {
+	if a.Restored { // Its lines are on other shards, so a partial answer owes none.
+		return a.summary.Status == complete && slices.ContainsFunc(j.spans[history.Restore], func(s history.Span) bool {
+			return s.Dataset == a.Datasets && j.kept(f, s.Earlier)
+		})
+	}
 	if cut := a.beyondCut; cut != nil {
 		savedOnThisSide := func(ack history.Exchange) bool { return ack.Gateway == cut.Gateway && ack.To < sent }
 		if f.saved >= cut.From && !slices.ContainsFunc(f.acks, savedOnThisSide) {
@@ -55,14 +60,13 @@ func expires(retention history.Span, f *fate, at time.Duration) bool {
 	return retention.Dataset == f.dataset && retention.From < at && f.sent < min(at, retention.To)-retention.Limit+clockSlack
 }
 
-// arrivedAnew reports whether the batch may have expired, and been sent again, or restored within p.
+// arrivedAnew reports whether the batch may have expired, and been sent again.
 func (j *judge) arrivedAnew(f *fate, p history.Period) bool {
 	expired := slices.ContainsFunc(j.spans[history.Retention], func(s history.Span) bool { return expires(s, f, p.To) })
-	return expired && (f.attempts > 1 || j.during(history.Restore, p))
+	return expired && f.attempts > 1
 }
 
-// renewed reports whether the batch was saved again within p, by its sender or by a restore.
+// renewed reports whether the batch was saved again within p.
 func (j *judge) renewed(f *fate, p history.Period) bool {
-	return slices.ContainsFunc(f.acks, func(ack history.Exchange) bool { return p.Holds(ack.Period) }) ||
-		slices.ContainsFunc(j.spans[history.Restore], func(s history.Span) bool { return p.Holds(s.Period) && j.kept(f, s.Earlier) })
+	return slices.ContainsFunc(f.acks, func(ack history.Exchange) bool { return p.Holds(ack.Period) })
 }

@@ -8,7 +8,8 @@
 //	otherwise                                   it must not be there
 //
 // A retention or an acknowledged loss releases lines from the first row, until
-// they are sent again or restored. A delete moves the lines that it matches to the last row, for good.
+// they are sent again. A delete moves the lines that it matches to the last row, for good.
+// A restored dataset owes what a search would have, at the time of its backup.
 package judge
 
 import (

@@ -103,6 +103,12 @@ func (s *sample) after(kind history.Kind, earlier time.Duration) {
 	s.Spans = append(s.Spans, history.Span{Kind: kind, Period: exchange(15 * time.Second).Period, Earlier: exchange(earlier).Period})
 }
 
+// restoreNothing restores a backup from that time, and finds its dataset empty.
+func (s *sample) restoreNothing(taken time.Duration) {
+	s.after(history.Restore, taken)
+	s.read(history.Question{Restored: true}, nil, nil).Exchange = exchange(20 * time.Second)
+}
+
 // deleteBatch0 deletes that batch's lines at 15 s, and returns the others.
 func (s *sample) deleteBatch0() (left []int) {
 	s.Spans = append(s.Spans, history.Span{
@@ -214,9 +220,9 @@ func TestEachRuleAndItsEdge(t *testing.T) {
 			s.Writes = append(s.Writes, history.Write{Exchange: exchange(15 * second), Accepted: batchSize})
 			s.searchAt(20*second, nil)
 		}},
-		"expired, and restored":    {Present, func(s *sample) { s.retain(second); s.after(history.Restore, 3*second); s.searchAt(20*second, nil) }},
-		"saved after the backup":   {fine, func(s *sample) { s.retain(second); s.after(history.Restore, 0); s.searchAt(20*second, nil) }},
-		"expired before a backup":  {fine, func(s *sample) { s.retain(second); s.after(history.Restore, 12*second); s.searchAt(20*second, nil) }},
+		"expired, and restored":    {Present, func(s *sample) { s.retain(second); s.restoreNothing(3 * second) }},
+		"saved after the backup":   {fine, func(s *sample) { s.retain(second); s.restoreNothing(0) }},
+		"expired before a backup":  {fine, func(s *sample) { s.retain(second); s.restoreNothing(12 * second) }},
 		"written off":              {fine, func(s *sample) { s.after(history.WriteOff, 3*second); s.searchAt(20*second, nil) }},
 		"not yet written off":      {Present, func(s *sample) { s.after(history.WriteOff, 3*second); s.searchAt(9*second, nil) }},
 		"saved after the loss":     {Present, func(s *sample) { s.after(history.WriteOff, 0); s.searchAt(20*second, nil) }},

@@ -33,6 +33,8 @@ type sighting struct {
 	history.Line
 	id    string
 	shard int
+	// restored marks a copy in a dataset of its own, which has another ID and shard than the line.
+	restored bool
 	// flaw says why it is no line that was sent.
 	flaw error
 }
@@ -62,6 +64,9 @@ func (j *judge) checkLines() {
 			j.violate(Once, j.sending(at), "%v and %v have the same ID, %s", at, owner, s.id)
 		}
 		owners[s.id] = at
+		if s.restored {
+			continue
+		}
 		if f := &j.fates[at.batch]; !slices.Contains(f.shards, s.shard) {
 			f.shards = append(f.shards, s.shard)
 		}
@@ -115,7 +120,8 @@ func (j *judge) identify(raw json.RawMessage, s *sighting) error {
 	if got.Time.UnixNano() != s.Time || got.Message != s.Message() || !maps.Equal(got.Fields, fields) {
 		return errors.New("it differs from what was sent")
 	}
-	if cmp.Or(got.Dataset, "default") != cmp.Or(j.Batches[batch].Dataset, "default") {
+	s.restored = strings.HasPrefix(got.Dataset, history.RestoredPrefix)
+	if !s.restored && cmp.Or(got.Dataset, "default") != cmp.Or(j.Batches[batch].Dataset, "default") {
 		return errors.New("it was sent to another dataset")
 	}
 	return nil

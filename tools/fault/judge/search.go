@@ -69,6 +69,8 @@ func (j *judge) takeLines(c *chain, a *answer) {
 			j.wrong(Ordered, a, "%v belongs on an earlier page", at)
 		case !a.Filter.Matches(&s.Line) || j.Batches[s.Batch].Bulk != a.Filter.Bulk || c.first.judged() && (s.Time < since || s.Time >= until):
 			j.wrong(Genuine, a, "%v does not match", at)
+		case s.restored != a.Restored:
+			j.wrong(Genuine, a, "%v is from a dataset that was not asked for", at)
 		case j.mustBeDeleted(&s.Line, a):
 			j.wrong(Deleted, a, "%v had been deleted", at)
 		case j.fates[s.Batch].sent > a.To:
@@ -109,6 +111,9 @@ func (j *judge) checkPresent(c *chain, a *answer, bounded bool) {
 		f := j.fates[l.Batch]
 		j.wrong(Present, a, "%d saved lines are absent, such as %v (sent at %.3f s, saved at %.3f s, %d attempts, ID and shard %v); shards %v answered",
 			len(absent), refOf(&l), f.sent.Seconds(), f.saved.Seconds(), f.attempts, j.known[refOf(&l)], a.summary.Answered)
+	}
+	if a.Restored && a.summary.Status == complete {
+		j.report.Tally["lines restored"] += len(c.got)
 	}
 	if a.Final && a.summary.Status == complete && a.summary.Next == "" {
 		j.report.Tally[ReadBack] = len(c.got)

@@ -20,10 +20,10 @@ func deleteScenes() []Scene {
 			d.awaitErased()
 		}},
 		{Name: "delete/restore", weight: 2, isolated: true, play: func(d *Director) {
-			restore := d.backUp()
-			d.deleteSome(d.someLines())
-			restore()
-			d.acknowledge(nil)
+			d.restoreAfter(func() *history.Period {
+				d.deleteSome(d.someLines())
+				return nil
+			})
 			d.awaitErased()
 		}},
 	}

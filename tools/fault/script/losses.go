@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -132,36 +133,64 @@ func (d *Director) commandBeside(args ...string) (took history.Period) {
 	return took
 }
 
-// backUp takes a backup, and returns the function that restores and then deletes it.
-func (d *Director) backUp() (restore func()) {
-	dir := filepath.Join(d.Dir, "disks", "backup")
+// restoreAfter takes a backup, lets something befall its lines, and restores it into a dataset of its own. That is read
+// through, and removed. The restore excuses no answer about the other datasets. befall returns when disks were lost, if any were.
+func (d *Director) restoreAfter(befall func() (lost *history.Period)) {
+	d.await(d.readStatus)
+	var others []string
+	for _, dataset := range d.status.Datasets {
+		if dataset.Name != "default" {
+			others = append(others, dataset.Name)
+		}
+	}
+	setDatasets := func(added ...string) {
+		for _, name := range others {
+			added = append(added, name+": {}")
+		}
+		d.insist("apply", api.AdminRequest{Settings: "datasets: {" + strings.Join(added, ", ") + "}", Confirm: true})
+	}
+	d.t.AskOnly(append([]string{"default"}, others...)...)
+	defer d.t.AskOnly()
+
+	dir, into := filepath.Join(d.Dir, "disks", "backup"), fmt.Sprint(history.RestoredPrefix, d.t.Now().Milliseconds())
+	setDatasets(into + ": {retention: 1s}") // Its horizon stays there, so the earlier lines must arrive anew.
+	setDatasets(into + ": {}")
 	taken := d.commandBeside("backup", dir)
 	d.recover("healthy after the last fault")
-	return func() {
-		d.allowOutage() // a restore makes every answer partial
-		restored := d.commandBeside("restore", "--yes", dir)
-		d.t.AddSpan(history.Span{Kind: history.Restore, Period: restored, Earlier: taken})
-		d.check(os.RemoveAll(dir))
+	lost := befall()
+	restored := d.commandBeside("restore", "--yes", "--into", into, dir)
+	d.t.AddSpan(history.Span{Kind: history.Restore, Dataset: into, Period: restored, Earlier: taken})
+	d.check(os.RemoveAll(dir))
+	if lost != nil {
+		d.acknowledge(lost)
 	}
+	d.recover("healthy after the last fault")
+
+	ctx, cancel := context.WithTimeout(d.ctx, giveUpAfter)
+	defer cancel()
+	if d.going() {
+		d.check(d.t.ReadRestored(ctx, into))
+	}
+	setDatasets()
+	d.sleep(spreadsWithin)
 }
 
-// restoreExpired undoes a retention that was set far too short.
+// restoreExpired gets back the lines of a retention that was set far too short.
 func (d *Director) restoreExpired() {
-	restore := d.backUp()
-	end := d.retain(time.Second)
-	d.sleep(hold(d.r))
-	d.endRetention()
-	end()
-	restore()
-	d.acknowledge(nil)
+	d.restoreAfter(func() *history.Period {
+		defer d.retain(time.Second)()
+		d.sleep(hold(d.r))
+		d.endRetention()
+		return nil
+	})
 }
 
 // restoreLost empties every disk of a shard, and restores what the backup has.
 func (d *Director) restoreLost() {
-	restore := d.backUp()
-	var lost history.Period
-	d.inflict(emptyDisk, d.replicas(), d.r, func() { lost.To = d.t.Now() })
-	d.acceptLosses(d.whole)
-	restore()
-	d.acknowledge(&lost)
+	d.restoreAfter(func() *history.Period {
+		var lost history.Period
+		d.inflict(emptyDisk, d.replicas(), d.r, func() { lost.To = d.t.Now() })
+		d.acceptLosses(d.whole)
+		return &lost
+	})
 }

@@ -74,8 +74,9 @@ func (t *Traffic) ask(q history.Question, r *rand.Rand) {
 		pages = maxPages
 	}
 	for page := range pages {
-		summary := t.read(t.anyGateway(r), &history.Read{Question: q, Chain: chain, Page: page})
-		q.Cursor = summary.Next
+		read := &history.Read{Question: q, Chain: chain, Page: page}
+		summary := t.read(t.anyGateway(r), read)
+		q.Cursor, q.Datasets = summary.Next, read.Datasets
 		if q.Cursor == "" {
 			break
 		}
@@ -92,6 +93,9 @@ func (t *Traffic) newChain() int { return int(t.chains.Add(1)) }
 
 // read fills in and records a read. It returns the summary, or zero if none came.
 func (t *Traffic) read(gateway int, read *history.Read) api.Summary {
+	if read.Page == 0 && read.Datasets == "" {
+		read.Datasets = t.askedDatasets()
+	}
 	var body bytes.Buffer
 	// The reply is taken whole before any work on it, so that its time is the gateway's.
 	read.Exchange = t.exchange(request{
@@ -127,9 +131,18 @@ func (t *Traffic) read(gateway int, read *history.Read) api.Summary {
 // ReadBack reads every line of the run in pages, and counts them by batch. It
 // starts over while the answer is not complete, until ctx ends.
 func (t *Traffic) ReadBack(ctx context.Context) error {
-	whole := history.Question{Since: t.Wall(-time.Hour), Until: t.Wall(t.Now() + time.Hour), Timeout: time.Minute, Final: true}
+	return t.readBack(ctx, history.Question{Final: true}, 50_000)
+}
+
+// ReadRestored is ReadBack for the dataset of a restore. It takes one page, since the judge knows no order among its IDs.
+func (t *Traffic) ReadRestored(ctx context.Context, dataset string) error {
+	return t.readBack(ctx, history.Question{Datasets: dataset, Restored: true}, 0)
+}
+
+func (t *Traffic) readBack(ctx context.Context, whole history.Question, pageLines int) error {
+	whole.Since, whole.Until, whole.Timeout = t.Wall(-time.Hour), t.Wall(t.Now()+time.Hour), time.Minute
 	pages, count := whole, whole
-	pages.Oldest = 50_000
+	pages.Oldest = pageLines
 	count.Count, count.By = true, "batch"
 	bulk := count
 	bulk.Filter = history.Filter{Bulk: true, Scan: 1}

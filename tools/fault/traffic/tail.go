@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/client"
@@ -20,8 +21,10 @@ func (t *Traffic) follow(loadEnded context.Context) {
 	err := t.tails.Tail(ctx, client.TailRequest{Query: history.Tailed.Query(&t.Header)}, func(r client.Round) error {
 		if r.Interrupted == nil {
 			round := history.Round{At: t.Now(), Gaps: r.Gaps}
-			for _, raw := range r.Raw {
-				round.Lines = append(round.Lines, t.AddLine(raw))
+			for i, raw := range r.Raw {
+				if !strings.HasPrefix(r.Lines[i].Dataset, history.RestoredPrefix) {
+					round.Lines = append(round.Lines, t.AddLine(raw))
+				}
 			}
 			t.AddRound(round)
 		}

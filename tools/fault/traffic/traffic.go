@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ type Traffic struct {
 	mu       sync.Mutex
 	keyed    []history.Batch // those acknowledged, which may be sent again
 	datasets []string        // those among which new batches are dealt
+	asked    string          // as in history.Question's Datasets
 }
 
 // SendTo deals new batches among datasets, of which "" is the default one. With none, all go to that.
@@ -46,6 +48,19 @@ func (t *Traffic) SendTo(datasets ...string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.datasets = datasets
+}
+
+// AskOnly keeps new questions to some datasets. With none, they read all.
+func (t *Traffic) AskOnly(datasets ...string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.asked = strings.Join(datasets, ",")
+}
+
+func (t *Traffic) askedDatasets() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.asked
 }
 
 // Open checks that the cluster is there, and starts a record in dir.

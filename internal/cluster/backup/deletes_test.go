@@ -56,7 +56,6 @@ func rebuilt(t *testing.T, backup string) *clustertest.Cluster {
 	t.Helper()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	run(t, c, 0, "Restored", "restore", "--yes", backup)
-	acknowledgeSoon(t, c)
 	return c
 }
 
@@ -73,8 +72,11 @@ func TestARestoreDeletesNoLostLineUnasked(t *testing.T) {
 	scratch.Stop()
 
 	loseEveryDisk(t, c)
-	run(t, c, 1, "--apply-deletes", "restore", "--yes", scrubbed)
-	run(t, c, 0, "Restored 200 lines", "restore", "--yes", whole)
+	run(t, c, 0, "Shard 0 may lack saved lines, and so may this backup", "backup", t.TempDir())
+	run(t, c, 1, "has lost lines", "restore", "--yes", scrubbed)
+	c.SetDatasets("scrubbed", "whole")
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--into", "scrubbed", scrubbed)
+	run(t, c, 0, "Restored 200 lines", "restore", "--yes", "--into", "whole", whole)
 	expectCount(t, c, "orders", 100)
 }
 
@@ -88,10 +90,9 @@ func TestARestoreThatIsRunAgainLeavesOutNoLine(t *testing.T) {
 	run(t, first, 0, "", "backup", dir)
 	first.Stop()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
-	send(t, c, "own")
 	mark(t, c)() // so its horizon is past the backup's lines
 	for range 2 {
-		run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--apply-deletes", dir)
+		run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
 	}
 }
 
@@ -109,7 +110,6 @@ func TestADeleteKeepsNoOtherClustersLinesOut(t *testing.T) {
 	mark(t, c)()
 	deleteSoon(t, c, "other")
 	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", early)
-	acknowledgeSoon(t, c)
 	send(t, c, "another")
 	deleteSoon(t, c, "another")
 	run(t, c, 0, "Restored 200 lines", "restore", "--yes", late)
@@ -128,8 +128,8 @@ func TestABackupsDeleteKeepsNoExpiredLineOut(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	send(t, c, "own")
 	run(t, c, 0, "Backed up 100 lines", "backup", own)
-	mark(t, c)()
-	run(t, c, 0, "Restored 0 lines", "restore", "--yes", "--apply-deletes", foreign)
+	expireAll(t, c)
+	run(t, c, 0, "Restored 0 lines", "restore", "--yes", foreign)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", own)
 	expectCount(t, c, "own", 100)
 }
@@ -144,16 +144,16 @@ func TestARestoreCountsNoDeletedLine(t *testing.T) {
 	deleteSoon(t, c, "7")
 	run(t, c, 0, "Backed up 198 lines", "backup", later)
 	deleteSoon(t, c, "second")
-	mark(t, c)()
 	for dir, deleted := range map[string]int{older: 101, later: 99} {
+		expireAll(t, c)
 		r := c.Run("restore", "--yes", dir)
 		for _, want := range []string{"Restored 99 lines", fmt.Sprintf("Another %d lines", deleted), "\n99 lines had passed the retention"} {
 			if !strings.Contains(r.Stdout, want) {
 				t.Errorf("got %+v, want %q", r, want)
 			}
 		}
+		expectCount(t, c, "*", 99)
 	}
-	expectCount(t, c, "*", 99)
 }
 
 // The first cluster gets lines with earlier arrivals after its first backup.
@@ -167,10 +167,12 @@ func TestADeleteKeepsOutNoLineThatABackupLacked(t *testing.T) {
 	other.Stop()
 	send(t, first, "late")
 	run(t, first, 0, "Backed up 200 lines", "backup", monday)
-	run(t, first, 0, "Restored 100 lines", "restore", "--yes", side)
+	first.SetDatasets("side")
+	run(t, first, 0, "Restored 100 lines", "restore", "--yes", "--into", "side", side)
 	run(t, first, 0, "Backed up 300 lines", "backup", tuesday)
 	first.Stop()
 	c := rebuilt(t, monday)
+	c.SetDatasets("side")
 	mark(t, c)()
 	deleteSoon(t, c, "early OR late")
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", tuesday)
@@ -191,9 +193,8 @@ func liveAtADelete(t *testing.T) (c *clustertest.Cluster, foreign, own string) {
 	mark(t, c)()
 	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", foreign)
 	run(t, c, 0, "Backed up 100 lines", "backup", own)
-	mark(t, c)()
+	expireAll(t, c)
 	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", own)
-	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "other")
 	expectCount(t, c, "kept", 100)
 	return c, foreign, own
@@ -202,6 +203,7 @@ func liveAtADelete(t *testing.T) (c *clustertest.Cluster, foreign, own string) {
 func TestLinesThatWereLiveAtADeleteComeFromAPredecessorsBackup(t *testing.T) {
 	t.Parallel()
 	c, foreign, _ := liveAtADelete(t)
+	expireAll(t, c)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", foreign)
 }
 
@@ -209,7 +211,6 @@ func TestLinesThatWereLiveAtADeleteComeFromTheClustersOwnBackup(t *testing.T) {
 	t.Parallel()
 	c, _, own := liveAtADelete(t)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", own)
-	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "7")
 	mark(t, c)()
 	run(t, c, 0, "Restored 99 lines", "restore", "--yes", own)
@@ -222,9 +223,8 @@ func TestALineThatWasLostAtADeleteStaysDeleted(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1})
 	send(t, c, "secret")
 	run(t, c, 0, "Backed up 100 lines", "backup", dir)
-	mark(t, c)()
+	expireAll(t, c)
 	run(t, c, 0, "100 lines had passed the retention", "restore", "--yes", dir)
-	acknowledgeSoon(t, c)
 	loseEveryDisk(t, c)
 	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "secret")
@@ -241,7 +241,9 @@ func TestLinesThatWereSentAgainBeforeADeleteComeFromTheClustersOwnBackup(t *test
 	mark(t, c)()
 	send(t, c, "kept")
 	deleteSoon(t, c, "other")
-	run(t, c, 0, "Restored 100 lines", "restore", "--yes", dir)
+	c.SetDatasets("old")
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--into", "old", dir)
+	expectCountIn(t, c, "old", "kept", 100)
 }
 
 // The two backups have the same lines, and the first cluster's says nothing of its successor.
@@ -256,11 +258,11 @@ func TestLinesThatWereLiveAtADeleteComeFromASuccessorsBackup(t *testing.T) {
 	run(t, second, 0, "Backed up 100 lines", "backup", later)
 	second.Stop()
 	c := rebuilt(t, later)
-	mark(t, c)()
-	run(t, c, 0, "Their age now counts from this restore", "restore", "--yes", older)
-	acknowledgeSoon(t, c)
+	expireAll(t, c)
+	run(t, c, 0, "had passed the retention", "restore", "--yes", older)
 	deleteSoon(t, c, "other")
 	expectCount(t, c, "kept", 100)
+	expireAll(t, c)
 	run(t, c, 0, "Restored 100 lines", "restore", "--yes", later)
 }
 
@@ -270,13 +272,12 @@ func TestASecondRestoreClaimsNoNewAge(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	send(t, c, "kept")
 	run(t, c, 0, "Backed up 100 lines", "backup", dir)
-	mark(t, c)()
-	run(t, c, 0, "100 lines had passed the retention. Their age now counts from this restore", "restore", "--yes", dir)
-	c.WaitHealthy()
-	r := c.Run("restore", "--yes", dir)
-	if !strings.Contains(r.Stdout, "100 lines had passed the retention, but") || strings.Contains(r.Stdout, "counts from this restore") {
-		t.Errorf("got %+v", r)
-	}
+	expireAll(t, c)
+	run(t, c, 0, "counts from when they were first restored", "restore", "--yes", dir)
+	expireUpTo := mark(t, c)
+	run(t, c, 0, "counts from when they were first restored", "restore", "--yes", dir)
+	expireUpTo()
+	awaitLines(t, c, 0)
 }
 
 // deletedAfterAnUnrelatedRestore returns a cluster in which the foreign backup's lines expired, and never came back before a delete.
@@ -288,26 +289,26 @@ func deletedAfterAnUnrelatedRestore(t *testing.T, flags ...string) (c *clusterte
 	run(t, first, 0, "Backed up 100 lines", "backup", foreign)
 	first.Stop()
 	c = rebuilt(t, foreign)
-	mark(t, c)()
+	expireAll(t, c)
 	send(t, c, "own")
 	run(t, c, 0, "Backed up", "backup", own)
-	mark(t, c)()
+	expireAll(t, c)
 	run(t, c, 0, "had passed the retention", "restore", "--yes", own)
-	acknowledgeSoon(t, c)
 	deleteSoon(t, c, "secret", flags...)
+	c.SetDatasets("old")
 	return c, foreign
 }
 
 func TestARestoreThatMayBringBackASecretSaysSo(t *testing.T) {
 	t.Parallel()
 	c, foreign := deletedAfterAnUnrelatedRestore(t, "--forget-query")
-	run(t, c, 0, "repeat the delete", "restore", "--yes", foreign)
+	run(t, c, 0, "repeat the delete", "restore", "--yes", "--into", "old", foreign)
 }
 
 func TestAnUnrelatedRestoreBringsBackNoSecret(t *testing.T) {
 	t.Parallel()
 	c, foreign := deletedAfterAnUnrelatedRestore(t)
-	run(t, c, 0, "Another 100 lines were deleted", "restore", "--yes", foreign)
+	run(t, c, 0, "Another 100 lines were deleted", "restore", "--yes", "--into", "old", foreign)
 	expectCount(t, c, "secret", 0)
 }
 
@@ -325,7 +326,7 @@ func TestASecondRestoreBringsBackNoExpiredSecret(t *testing.T) {
 	run(t, c, 0, "Backed up 100 lines", "backup", later)
 	c.Stop()
 	another := rebuilt(t, later)
-	mark(t, another)()
+	expireAll(t, another)
 	for range 2 {
 		run(t, another, 0, "Restored 100 lines", "restore", "--yes", older)
 		expectCount(t, another, "secret", 0)
@@ -343,9 +344,32 @@ func TestARuleFromAnotherClusterDeletesNoLineUnasked(t *testing.T) {
 	send(t, c, "later orders")
 	run(t, other, 0, "Backed up 0 lines", "backup", dir)
 	other.Stop()
-	run(t, c, 1, "remove 100 of its lines", "restore", "--yes", dir)
+	run(t, c, 1, "holds lines", "restore", "--yes", dir)
+	c.SetDatasets("old")
+	run(t, c, 0, "Restored 0 lines", "restore", "--yes", "--into", "old", dir)
 	expectCount(t, c, "orders", 200)
-	run(t, c, 0, "Restored 0 lines", "restore", "--yes", "--apply-deletes", dir)
-	expectCount(t, c, "orders", 100)
-	expectCount(t, c, "later", 100)
+}
+
+// The secret had expired at its delete, which so lists none of its lines. Only the later backup knows of that delete.
+func TestAChainCannotBeSplitAcrossADelete(t *testing.T) {
+	t.Parallel()
+	older, later := t.TempDir(), t.TempDir()
+	first := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, first, "secret")
+	run(t, first, 0, "Backed up 100 lines", "backup", older)
+	expireAll(t, first)
+	deleteSoon(t, first, "secret")
+	send(t, first, "kept")
+	run(t, first, 0, "Backed up 100 lines", "backup", later)
+	first.Stop()
+
+	c := rebuilt(t, older)
+	run(t, c, 1, "other deletes", "restore", "--yes", later)
+	run(t, c, 1, "other deletes", "restore", "--yes", older, later)
+	c.SetDatasets("old")
+	run(t, c, 0, "Restored 100 lines", "restore", "--yes", "--into", "old", later)
+	run(t, c, 1, "name that restore's too", "restore", "--yes", "--into", "old", older)
+	run(t, c, 0, "Another 100 lines were deleted", "restore", "--yes", "--into", "old", older, later)
+	expectCountIn(t, c, "old", "*", 100)
+	expectCountIn(t, c, "old", "kept", 100)
 }

@@ -13,8 +13,8 @@ type carried struct {
 	// record is what the cluster is given. If that is without its query, id is the one in the backup.
 	record *deletion.Record
 	id     deletion.ID
-	// listed is as in recordTransfer.
-	listed bool
+	// own means that the cluster lists the record.
+	own bool
 }
 
 var errNoKey = errors.New("these backups carry a delete whose query is encrypted with other credentials, and without it deleted lines could come back. " +
@@ -36,7 +36,7 @@ func carriedDeletes(ctx context.Context, c *shardCaller, backups []*Manifest, ma
 	}
 	for i, each := range all {
 		reply, err := sendRecord(ctx, c, "unlock-deletion", each.record)
-		all[i].listed = reply.Listed
+		all[i].own = reply.Listed && !reply.Locked
 		switch {
 		case err != nil:
 		case reply.Locked && mayForget:
@@ -56,18 +56,31 @@ func sendRecord(ctx context.Context, c *shardCaller, endpoint string, r *deletio
 	return reply, err
 }
 
-// commitDeletes makes the backups' deletes those of a cluster that was empty. Beside live lines, which they must not
-// touch, it supplies only the records of the cluster's own deletes, which its members may have lost.
-func (r *restore) commitDeletes(ctx context.Context) error {
-	var records deletion.Set
+// ownDeletes returns the records of deletes that the cluster has had. Its members may have lost them, and then answer nothing.
+func (r *restore) ownDeletes() (records deletion.Set) {
 	for _, d := range r.deletes {
-		if r.Into == "" || d.listed && d.id == d.record.ID() {
+		if d.own {
 			records = append(records, d.record)
 		}
 	}
-	if len(records) < len(r.deletes) {
-		records = append(records, deletion.OfTombstones(r.request.Restore.Latest))
+	return records
+}
+
+// newDeletes returns the other records to commit. A cluster that was empty takes them over. Beside live lines, which they
+// must not touch, they only leave tombstones.
+func (r *restore) newDeletes() (records deletion.Set) {
+	for _, d := range r.deletes {
+		if !d.own {
+			records = append(records, d.record)
+		}
 	}
+	if r.Into != "" && len(records) > 0 {
+		return deletion.Set{deletion.OfTombstones(r.request.Restore.Latest)}
+	}
+	return records
+}
+
+func (r *restore) commit(ctx context.Context, records deletion.Set) error {
 	for _, record := range records {
 		if _, err := sendRecord(ctx, r.caller, "commit-deletion", record); err != nil {
 			return err

@@ -87,7 +87,7 @@ func (g Gateway) commitDeletion(ctx context.Context, in recordTransfer) (any, er
 		return nil, invalid{err}
 	}
 	audit.EntryOf(ctx).Request = "id=" + r.ID().String()
-	if len(g.Maps.Current().Settings.UnfinishedRestores()) == 0 {
+	if m := g.Maps.Current(); !m.HasDeletion(r.ID()) && len(m.Settings.UnfinishedRestores()) == 0 {
 		return nil, errNotRestoring
 	}
 	err = g.Deletes.Adopt(ctx, r)

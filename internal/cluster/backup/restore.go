@@ -96,11 +96,14 @@ func (r *restore) begin(ctx context.Context) (err error) {
 	if info.Restores != restoreVersion {
 		return ErrOtherRelease
 	}
-	if err := r.askControl(ctx, "restore"); err != nil {
+	r.deletes, err = carriedDeletes(ctx, r.caller, r.backups, r.ForgetQuery)
+	if err == nil && r.Confirm {
+		err = r.commit(ctx, r.ownDeletes())
+	}
+	if err != nil {
 		return err
 	}
-	r.deletes, err = carriedDeletes(ctx, r.caller, r.backups, r.ForgetQuery)
-	if err != nil {
+	if err := r.askControl(ctx, "restore"); err != nil {
 		return err
 	}
 	if mayUndoADelete(r.backups, r.deletes, info) {
@@ -122,7 +125,7 @@ func (r *restore) begin(ctx context.Context) (err error) {
 }
 
 func (r *restore) write(ctx context.Context) (counts []Restored, err error) {
-	if err := r.commitDeletes(ctx); err != nil {
+	if err := r.commit(ctx, r.newDeletes()); err != nil {
 		return nil, err
 	}
 	for _, m := range r.backups {

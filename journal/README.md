@@ -130,6 +130,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A gateway stores its marks, and says when it is cut off](stored-marks.md)
 - [A delete keeps its query](delete-rules.md)
 - [One lock on restores](restore-lock.md)
+- [Restoring only into an empty cluster or dataset](restore.md)
 - [One kind of setting, and one cluster version](settings.md)
 - [A dataset is a property of the batch](datasets.md)
 - [Rules at ingest, and retries that cross a change](ingest-rules.md)

@@ -1,6 +1,6 @@
 # A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts
 
-State: undecidable
+State: fixed
 
 **Found by** a developer, by reading, while fixing [the same for the cluster's own backup](bug-restore-and-disk-double-a-count.md). It was then shown on real processes.
 
@@ -21,6 +21,6 @@ Both cases counted right on real processes, and so did about 990 counts of an in
 **The two histories.** What remains is a batch that an earlier release placed. In one history its round robin chose the home of its ID, and in the other a different shard.
 The successor's backup is the same in both, and only the lost disk knows.
 
-**Safe behaviour.** A cluster that an earlier release created, and that has accepted a loss, [refuses](restore-lock.md) a backup that another cluster has taken since that creation. That entry names the one order of events that the refusal cannot see.
+**Fix.** A cluster that has accepted a loss takes new backups [only into a dataset of their own](restore.md), where the batches have other IDs. So the question no longer arises.
 
-**Test.** `TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount` in `internal/server/node`, and `TestAnOlderClusterRefusesABackupThatMayHaveItsLostLines` in `internal/model/shardmap`.
+**Test.** `TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount` in `internal/server/node`, and `TestWhichClustersMayTakeARestore` in `internal/cluster/control`.

@@ -1,5 +1,7 @@
 # One lock on restores
 
+The lock is gone: [a restore now needs an empty target](restore.md).
+
 ## The problem
 
 A batch with no key used to lie on whichever shard a round robin gave it. Its own cluster's backup puts it back there, and any other cluster's puts it at the home of its ID.

@@ -88,11 +88,8 @@ func (c *controller) mayTakeOver(ctx context.Context, m *shardmap.Map, inheritan
 			return fmt.Errorf("this cluster needs the old one's credentials, to read its deletes: %w", err)
 		}
 	}
-	if m.Settings.HasArchive() { // It is refused for that.
-		return nil
-	}
 	holds, err := backup.HoldsLines(ctx, c.member.env.Security, m, settings.Datasets.Names(m.Settings))
-	if err != nil {
+	if err != nil && !m.Settings.HasArchive() { // With one, it is refused for that.
 		return unavailable{err}
 	} else if holds {
 		return errors.New("this cluster holds lines; only one that holds none can take over an archive")

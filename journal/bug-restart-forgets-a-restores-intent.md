@@ -12,3 +12,5 @@ The other restore then writes the batch to another shard, and the late write lan
 **Fix.** Every new batch's home follows from its ID, so restores agree. A cluster that may have older batches has [a lock in its map](restore-lock.md), which lasts until the restore has finished. Claims and intents are gone.
 
 **Test.** `TestAnOlderClusterNeverHasWritesOfTwoClustersBackupsOnTheirWay` in `internal/model/shardmap`, and `TestTwoRestoresAtOnceStoreNoLineTwice` in `internal/cluster/backup`.
+
+**Since then,** a restore has come to [need an empty target](restore.md), and the test is `TestTwoRestoresAtOnceStoreNoLineTwice`.

@@ -13,3 +13,5 @@ State: fixed
 **What was weighed.** Moving every batch that lies beyond its time's homes would also move unkeyed ones in a sound cluster, away from a given-up node's copy.
 
 **Test.** `TestABackupFitsItsOwnClusterThatHasMadeAGrowthAgain` in `internal/cluster/backup`.
+
+**Since then,** a restore has come to [need an empty target](restore.md), and the test is `TestEveryRestoreAgreesOnTheHomeOfABatch`.

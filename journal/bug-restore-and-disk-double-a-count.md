@@ -21,3 +21,5 @@ It also widened [the bug with another cluster's backup](bug-successor-and-disk-d
 
 **Test.** `TestADiskThatIsPutBackAfterARestoreDoublesNoCount` in `internal/server/node`, on real processes, and `TestARestoredBatchAndItsLostCopyAgreeOnTheirHomeAfterGrowths`
 and `TestABackupFromBeforeAGrowthWaitsForAnEarlierReleasesRestoreOfIt` in `internal/cluster/backup`.
+
+**Since then,** a restore has come to [need an empty target](restore.md), and the test is `TestWhichClustersMayTakeARestore`.

@@ -9,3 +9,5 @@ Release 0.1.0 deleted their lines when the cut healed.
 **Fix.** `Shard.Question` records the doubt in a new epoch with the same members. The shard never stops serving, and only the usual transitions can drop a member.
 **Cost.** None. A restore no longer interrupts the shards.
 **Test.** `TestARestoreLeavesEveryShardServingOnItsMembers` in `internal/cluster/control/restore_test.go`.
+
+**Since then,** a restore has come to [need an empty target](restore.md), and the test is `TestARestoreIsUnfinishedUntilEachOfItsBackupsIsSaved`.

@@ -14,3 +14,5 @@ after a loss, once lines may have expired, or after an acknowledged restore, who
 **Cost.** Some harmless restores need that flag. The first one into a new cluster does not, unless that is older than its retention. With a retention, its repeat does if it stopped before every record was committed.
 
 **Test.** `TestARestoreDeletesNoLostLineUnasked` in `internal/cluster/backup`, and `TestWhichClustersMayHaveHadMoreLines` in `internal/model/shardmap`.
+
+**Since then,** a restore has come to [need an empty target](restore.md), and the test is `TestARestoreDeletesNoLostLineUnasked`.

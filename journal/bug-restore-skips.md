@@ -13,3 +13,5 @@ State: fixed
 **Cost.** Such lines are kept for a whole retention again.
 
 **Test.** `TestRestoreUndoesAMistakenRetention`, `TestRestoreReplacesExpiredCopies` in `internal/cluster/backup`.
+
+**Since then,** a restore has come to [need an empty target](restore.md), and the test is `TestRestoreUndoesAMistakenRetention`.

@@ -150,5 +150,5 @@ A nonce in the boundary would close that gap too, but every reader would then ha
 
 ## What is left
 
-Cold lines never return to the nodes, even if `hot` is raised. A replaced node copies its hot lines before it answers, while its peers answer for it.
+Cold lines never return to the nodes, even if `hot` is raised. A replaced node copies its hot lines before it answers, while its peers answer for it. With 200,000 hot lines, an emptied node was proven in 0.2 s, both with no cold lines and with 2 million, and then held 27 and 28 MB.
 It could raise its boundary over them instead, but listings would carry that to its peers, and hot searches would then wait for the store.

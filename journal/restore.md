@@ -40,7 +40,9 @@ The command learns that timestamp by reading the backups through first. That als
 
 ## What it gained and cost
 
-The code is about as long as before. The six mechanisms above went, and `--into`, the record and the check for emptiness came. Most of the old restore's bulk had already gone with [delete rules](delete-rules.md) and [homes by ID](own-keys.md#homes).
+The product lost about 790 lines and gained about 865. The six mechanisms above went, and `--into`, the record and the check for emptiness came. Most of the old restore's bulk had already gone with [delete rules](delete-rules.md) and [homes by ID](own-keys.md#homes).
+
+It is no quicker at a small size. A million lines in 5,000 batches took 1.8 to 2.1 s before, and 1.7 to 1.9 s after, in three runs each, into 12 shards on three cores. Larger clusters were not timed.
 
 Lost or expired lines can no longer be put back among live ones. They come back in another dataset, with the rest of their backup, so a search of all datasets shows the survivors twice.
 A restore that an earlier program left unfinished cannot be continued, since nothing says that its target was empty. Its doubt stays until it is acknowledged.

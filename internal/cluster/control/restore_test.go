@@ -16,7 +16,7 @@ import (
 
 func restorableMap(t *testing.T) *shardmap.Map {
 	m := formedMap(t, 6)
-	m.ClusterVersion = shardmap.SecondClusterVersion
+	m.ClusterVersion = shardmap.ThirdClusterVersion
 	return m
 }
 
@@ -77,5 +77,5 @@ func TestWhichClustersMayTakeARestore(t *testing.T) {
 	f("", "has lost lines", doubt("lost"))
 	f("old", "", doubt("lost"))
 	f("payments", "of their own", func(*shardmap.Map) {})
-	f("old", "upgraded", func(m *shardmap.Map) { m.ClusterVersion = shardmap.FirstClusterVersion })
+	f("old", "upgraded", func(m *shardmap.Map) { m.ClusterVersion = shardmap.SecondClusterVersion })
 }

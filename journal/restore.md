@@ -37,6 +37,8 @@ The command learns that timestamp by reading the backups through first. That als
 
 - The first version asked whether the target was empty, and then committed records. A cluster that has lost a delete's record answers no question, and a backup is the way to supply it. `TestARestoreSuppliesARecordThatEveryMemberHasLost` failed. The cluster's own records now go first.
 - Removing the two old questions from `msg.Export` made a new node ignore them. During an upgrade, an old gateway would have read that as "these deletes remove no line". That was found by reading. Nodes now refuse them.
+- `backup` had warned of an unfinished restore through its doubt, and fell silent when that went. It copied 5,460 of a dataset's 45,000 lines without a word, and now warns again.
+- In a rolling upgrade from cluster version 2, an old controller refused a restore only as an unknown JSON field. The gateway now refuses it first.
 
 ## What it gained and cost
 

@@ -51,8 +51,10 @@ type clusterInfo struct {
 	Shards  int       `json:"shards"`
 	Revoked []string  `json:"revoked"`
 	Now     time.Time `json:"now"`
-	// Restores is the gateway's restoreVersion.
+	// Restores is the gateway's restoreVersion, or 0 until every member has been upgraded.
 	Restores int `json:"restores"`
+	// Restoring means that a restore is unfinished.
+	Restoring bool `json:"restoring,omitempty"`
 	// GrowthStep is as in msg.Export.
 	GrowthStep uint64 `json:"growth_step"`
 	// InDoubt names the shards that may lack saved lines.
@@ -191,14 +193,17 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	}
 	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: settings.Revoked.Names(m.Settings), Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
-	info.Strays, info.Restores = m.Strays(), restoreVersion
+	info.Strays, info.Restoring = m.Strays(), len(m.Settings.UnfinishedRestores()) > 0
+	if m.ClusterVersion >= shardmap.ThirdClusterVersion {
+		info.Restores = restoreVersion
+	}
 	for _, d := range m.Deletions {
 		if d.Before == 0 && d.Lines > 0 || d.Lost {
 			info.WithoutQuery = append(info.WithoutQuery, d.ID)
 		}
 	}
 	restored := m.Settings.LastRestore()
-	if len(m.Settings.UnfinishedRestores()) > 0 {
+	if info.Restoring {
 		restored = now
 	}
 	for _, s := range m.Shards {

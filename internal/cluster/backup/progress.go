@@ -59,6 +59,9 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 	if len(info.InDoubt) > 0 {
 		notices.Printf("%s may lack saved lines, and so may this backup; `shardlight status` says why", diagnose.Subject("shard", info.InDoubt))
 	}
+	if info.Restoring {
+		notices.Print("a restore is unfinished, so this backup may lack some of its lines")
+	}
 	if resuming {
 		if p.Cluster == info.Cluster && p.Shards < info.Shards {
 			return nil, fmt.Errorf("%s holds an unfinished backup from before shards were added; use a new directory", dir)

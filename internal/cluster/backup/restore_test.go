@@ -102,6 +102,7 @@ func TestAnInterruptedRestoreMakesOnlyItsOwnAnswersPartial(t *testing.T) {
 			if r := c.Run("status"); !strings.Contains(r.Stdout, "a restore is unfinished") {
 				t.Errorf("the status is %+v", r)
 			}
+			run(t, c, 0, "a restore is unfinished", "backup", t.TempDir())
 			run(t, c, 1, "other backups is unfinished", append([]string{"restore", "--yes", "testdata/v1"}, flags...)...)
 
 			run(t, c, 0, "Restored", restore...)

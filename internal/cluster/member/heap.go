@@ -30,6 +30,16 @@ func (r Role) pace(limit int64) (headroomBytes, percent int64) {
 	return least, 50
 }
 
+// hugeBytes returns how much of the heap should lie in huge pages: about what a busy node
+// never gives back. The rest comes and goes with merges, which suits small pages, as does a small limit.
+func (r Role) hugeBytes(limit int64) int {
+	const leastLimit, share, most = 2 << 30, 5, 1536 << 20
+	if r != Node || limit < leastLimit {
+		return 0
+	}
+	return int(min(limit/share, most))
+}
+
 // memoryLimit returns the limit that GOMEMLIMIT has given, or else three quarters of the
 // machine's memory, if that is known. The rest is for the system and its page cache.
 func memoryLimit(given, machineBytes int64) int64 {
@@ -39,7 +49,7 @@ func memoryLimit(given, machineBytes int64) int64 {
 	return machineBytes / 4 * 3
 }
 
-// paceCollector sets the memory limit. It also applies the role's pace, unless the operator has set GOGC.
+// paceCollector sets the memory limit, and asks for huge pages. It also applies the role's pace, unless the operator has set GOGC.
 func paceCollector(role Role) {
 	paceOnce.Do(func() {
 		limit := debug.SetMemoryLimit(-1)
@@ -47,6 +57,9 @@ func paceCollector(role Role) {
 			limit = memoryLimit(limit, machine.MemoryBytes())
 		}
 		debug.SetMemoryLimit(limit)
+		if bytes := role.hugeBytes(limit); bytes > 0 {
+			gosched.PreferHugePages(bytes)
+		}
 		if os.Getenv("GOGC") == "" {
 			gosched.SetHeadroom(role.pace(limit)) // for the life of the process
 		}

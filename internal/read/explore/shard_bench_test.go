@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -48,6 +49,7 @@ const (
 //
 //	GOMAXPROCS=2 go test ./internal/read/explore -run '^$' -bench Shard/container -benchtime 2000x -shard-dir /tmp/shard
 func BenchmarkShard(b *testing.B) {
+	gosched.PreferHugePages(600 << 20) // as a node does
 	for _, shape := range gen.WorkloadShapes {
 		b.Run(string(shape), func(b *testing.B) { benchmarkShard(b, shape) })
 	}

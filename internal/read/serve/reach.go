@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -51,6 +52,18 @@ func (r *reach) holdsBack(key line.Key, given, credit int) bool {
 		r.share.add(key.ID.Batch)
 	}
 	return false
+}
+
+// wouldGive returns how many of the next lines holdsBack would let pass, if no others came between them. It changes nothing.
+func (r *reach) wouldGive(next []line.Key, given, credit int) int {
+	trial := *r
+	trial.share.byBatch = maps.Clone(r.share.byBatch)
+	for i, key := range next {
+		if trial.holdsBack(key, given+i, credit) {
+			return i
+		}
+	}
+	return len(next)
 }
 
 func (r *reach) isTooFar(time int64, given, credit int) bool {

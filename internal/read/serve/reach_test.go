@@ -176,6 +176,27 @@ func TestFewShardsStopAtTheirShareAndStillTakeOneRound(t *testing.T) {
 	}
 }
 
+func TestAReachForeseesWhatItGives(t *testing.T) {
+	t.Parallel()
+	const credit = 30
+	for range 500 {
+		keys, batches := make([]line.Key, sceneLimit), 1+rand.IntN(200)
+		for i := range keys {
+			keys[i] = line.Key{Time: int64(-i), ID: line.ID{Batch: line.BatchID{byte(rand.IntN(batches))}}}
+		}
+		r := &reach{first: -rand.Int64N(99), oldest: -rand.Int64N(99), stale: -rand.Int64N(9), fresh: 5 - rand.Int64N(9), total: 9999, share: share{limit: sceneLimit, shards: 30}}
+		foreseen, given := r.wouldGive(keys, 0, credit), 0
+		for ; given < len(keys) && !r.holdsBack(keys[given], given, credit); given++ {
+			if again := given + 1 + r.wouldGive(keys[given+1:], given+1, credit); again != foreseen {
+				t.Fatalf("it foresaw %d lines, and then %d", foreseen, again)
+			}
+		}
+		if given != foreseen {
+			t.Fatalf("it foresaw %d lines, and gave %d", foreseen, given)
+		}
+	}
+}
+
 // BenchmarkShare is BenchmarkReach for the rule of a shard's share.
 func BenchmarkShare(b *testing.B) {
 	for _, shards := range []int{3, 30, 600} {

@@ -32,8 +32,9 @@ type openScan struct {
 	holdsMatch bool // the scanner stands on a line that has not been sent
 	// failed is set once the archive has failed the scanner. A new one goes on from the watermark.
 	failed bool
-	// pause is that of the round that is stepping the scanner.
-	pause query.Pause
+	// pause and wanted are those of the round that is stepping the scanner.
+	pause  query.Pause
+	wanted func(next []line.Key) int
 	// charged is the scan's part of the server's scanBytes.
 	charged int
 }
@@ -84,7 +85,7 @@ func newScanJob(m *msg.Scan, plan *segment.Plan, pause query.Pause, s *session) 
 	if o := s.scan; o == nil || o.plan != m.Plan || o.order != order || o.at != m.Start || order.Before(&o.end, &m.End) {
 		j.open(m.Start)
 	}
-	s.scan.pause = pause
+	s.scan.pause, s.scan.wanted = pause, j.wanted
 	return j
 }
 
@@ -96,7 +97,8 @@ func (j *scanJob) open(at line.Key) {
 		keys = segment.Range{After: m.End, Before: at}
 	}
 	o := &openScan{plan: m.Plan, order: merge.Order(m.Descending), at: at, end: m.End}
-	o.Scanner = s.snapshot.Scan(j.plan.Pausing(func() error { return o.pause() }), keys, m.Descending)
+	plan := j.plan.Pausing(func() error { return o.pause() }).Wanting(func(next []line.Key) int { return o.wanted(next) })
+	o.Scanner = s.snapshot.Scan(plan, keys, m.Descending)
 	s.scan = o
 }
 
@@ -113,7 +115,7 @@ func (j *scanJob) Close() {
 func (j *scanJob) Step() (msg.Reply, error) {
 	if old := j.session.scan; old.failed {
 		j.open(old.at)
-		j.session.scan.pause = old.pause
+		j.session.scan.pause, j.session.scan.wanted = old.pause, old.wanted
 	}
 	reply, err := j.fill()
 	if s := j.session; s.scan != nil {
@@ -176,6 +178,16 @@ func (j *scanJob) expected() int {
 		lines = max(lines, j.lines+j.lines/3) + 1
 	}
 	return min(lines-j.lines, 1+(j.request.Bytes-len(j.reply.Data))/lineBytes)
+}
+
+// wanted returns how many of the lines that follow the one being added will probably be sent too.
+// A first round mostly has no second, so the lines that it holds back would be put together for nothing.
+func (j *scanJob) wanted(next []line.Key) int {
+	if j.reach == nil {
+		return len(next)
+	}
+	given := j.lines + 1
+	return j.reach.wouldGive(next[:min(len(next), max(j.request.Limit-given, 0))], given, j.request.Lines)
 }
 
 // add puts the scanner's line in the frame if it fits, and reports whether the

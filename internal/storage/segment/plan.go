@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -31,7 +32,9 @@ type Plan struct {
 	// conditions are those of the aggregate's functions.
 	conditions []*node
 	pause      query.Pause
-	memo       *memo
+	// wanted is nil unless Wanting has set it.
+	wanted func(next []line.Key) int
+	memo   *memo
 	// datasets are the only ones that match. The memo is of those.
 	datasets *Datasets
 	// hidden is nil unless lines have been deleted.
@@ -68,7 +71,16 @@ func (p *Plan) Query() *query.Plan { return p.query }
 // returns an error, so does the step, and the Scanner or Counter can only be closed.
 func (p *Plan) Pausing(pause query.Pause) *Plan {
 	own := *p
-	own.pause = pause
+	own.pause, own.wanted = pause, nil
+	return &own
+}
+
+// Wanting returns a Plan whose Scanners ask before they read lines ahead. Record gives wanted the keys of some
+// matches that follow its own in the same table, and wanted returns how many of those will probably be read too.
+// Pausing undoes it, since that is how work moves to another goroutine.
+func (p *Plan) Wanting(wanted func(next []line.Key) int) *Plan {
+	own := *p
+	own.wanted = wanted
 	return &own
 }
 

@@ -274,7 +274,7 @@ func (s *scanner) storedRecord(r *line.Record) error {
 	return nil
 }
 
-// readRecords reads the chunk's lines from the current one up to the next that is remembered.
+// readRecords reads the chunk's lines from the current one up to the next that is remembered or unwanted.
 func (s *scanner) readRecords() error {
 	s.dropRecords()
 	var records *table.Records
@@ -286,6 +286,9 @@ func (s *scanner) readRecords() error {
 	}
 	if next := slices.IndexFunc(s.chunk[s.at:end], func(row uint32) bool { return s.remembered.find(row) != nil }); next >= 0 {
 		end = s.at + next
+	}
+	if next := s.chunkKeys[s.at+1 : end]; len(next) > 0 && s.plan.wanted != nil {
+		end = s.at + 1 + s.plan.wanted(next)
 	}
 	err := table.Use(s.table, s.plan.pause, func(c table.Cursor, _ *rowset.Arena) { records.Read(c, s.chunk[s.at:end]) })
 	if err == nil {

@@ -39,7 +39,7 @@ func (j *findPassedJob) Step() (msg.Reply, error) {
 	if j.next < len(m.Batches) {
 		return nil, nil
 	}
-	j.reply.Horizon = j.log.Horizon() / millisecond
+	j.reply.Horizon = horizonOf(j.log)
 	return &j.reply, nil
 }
 

@@ -28,13 +28,13 @@ const (
 
 func wasShown(f msg.Forgotten) bool { return f.Kind == msg.ShownPast || f.Kind == msg.ShownAhead }
 
-// mayHaveExpired reports whether a batch could be one that was shown and forgotten, and that had arrived before the horizon.
-func (p *progress) mayHaveExpired(shard line.ShardID, b *msg.TailedBatch, horizon int64) bool {
-	if p.began-p.early >= horizon {
+// mayHaveExpired reports whether a batch could be one that was shown and forgotten, and has since expired or gone cold.
+func (p *progress) mayHaveExpired(shard line.ShardID, b *msg.TailedBatch, horizon msg.LogHorizon) bool {
+	if p.began-p.early >= horizon.Arrival {
 		return false
 	}
 	for _, f := range p.spansOf(shard, b, true) {
-		if earliestArrival(f, b) < horizon {
+		if earliestArrival(f, b) < horizon.Arrival-horizon.ColdMillis || b.Time <= horizon.Arrival {
 			return true
 		}
 	}

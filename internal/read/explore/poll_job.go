@@ -94,7 +94,7 @@ func (j *pollJob) begin() error {
 		return errUnproven
 	}
 	r, end := &j.reply, j.log.End()
-	r.After, r.Marks, r.Horizon = end, marksAtEnd(j.logs, end, j.peers), j.log.Horizon()/millisecond
+	r.After, r.Marks, r.Horizon = end, marksAtEnd(j.logs, end, j.peers), horizonOf(j.log)
 	r.Held, r.Settled = append(j.logs.Held(0), r.Marks[0]), j.logs.Held(rememberFor)
 	after := resumeAt(j.logs, j.request.Marks, end)
 	if len(j.request.Marks) == 0 || end-after > maxPolledBatches || j.log.LinesAfter(after) > maxPolledLines {

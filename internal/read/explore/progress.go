@@ -176,8 +176,8 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 // catchUp notes how far a reply has brought the tail. It returns the reason for a gap if lines may have
 // expired first, which leaves no hole in the log of a replica that never had them.
 func (s *shardProgress) catchUp(m *msg.Tailed, now int64) (gap string) {
-	if s.caughtUp != 0 && s.caughtUp < m.Horizon/1000 {
-		gap, s.caughtUp = gapAway, m.Horizon/1000
+	if s.caughtUp != 0 && s.caughtUp < m.Horizon.Arrival/1000 {
+		gap, s.caughtUp = gapAway, m.Horizon.Arrival/1000
 	}
 	if m.More {
 		now = min(now, m.Reached)

@@ -53,3 +53,36 @@ func TestTailDoesNotShowColdLinesThatARepairBringsBack(t *testing.T) {
 		})
 	}
 }
+
+// A sender in the wrong zone leaves the tail a span of forgotten timestamps, through which the present then passes.
+// Its batches may have expired by then, but they cannot be cold.
+func TestAClockThatIsAheadByMoreThanHotAffectsNoOthers(t *testing.T) {
+	w := newWorld(t)
+	a := w.shards[0][0]
+	w.drain(0, a)
+	w.drain(1, w.shards[1][0])
+	first := w.write(w.batch("error", -3*time.Hour), a)
+	w.write(w.batch("error", -4*time.Hour), a)
+	w.drain(0, a)
+	w.forgetAll()
+	w.now = w.now.Add(2 * time.Hour)
+	w.write(w.batch("fine", 0), a)
+	w.pullAll(w.shards[0][:]...)
+	w.now = w.now.Add(time.Hour)
+	w.drain(0, a)
+	for _, r := range w.shards[0] {
+		w.evict(r, time.Hour/2)
+	}
+
+	w.write(w.batch("error", 0), a)
+	w.drain(0, a)
+	w.divert(w.batch("error", 0))
+	w.expect(4)
+
+	w.now = w.now.Add(2 * time.Hour)
+	w.drain(0, a)
+	w.evict(a, time.Hour/2)
+	w.retry(first, a)
+	w.drain(0, a)
+	w.expect(4, gapResent)
+}

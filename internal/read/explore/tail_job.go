@@ -61,6 +61,11 @@ func holding(log *store.Snapshot, logs logMapping, prefix msg.Cursor) (by line.P
 	return by, known
 }
 
+func horizonOf(log *store.Snapshot) msg.LogHorizon {
+	dropped, expired := log.Horizon()/millisecond, log.RetentionHorizon()/millisecond
+	return msg.LogHorizon{Arrival: dropped, ColdMillis: max(dropped-expired, 0)}
+}
+
 // resumeAt returns how much of a log some marks have passed.
 func resumeAt(logs logMapping, marks []msg.Cursor, end line.Pos) (at line.Pos) {
 	for _, mark := range marks {
@@ -145,7 +150,7 @@ func (j *tailJob) Step() (msg.Reply, error) {
 	}
 	j.reply.Matching = j.slow != nil && !j.slow.finished && j.lines == 0
 	j.park() // before the reply, which the next round follows closely
-	j.reply.Marks, j.reply.Horizon = j.marks(), j.log.Horizon()/millisecond
+	j.reply.Marks, j.reply.Horizon = j.marks(), horizonOf(j.log)
 	j.reply.Held = append(j.logs.Held(0), j.reply.Marks[0])
 	// While the tail is behind, its other marks stand still, so all is worth remembering.
 	if !j.reply.More {

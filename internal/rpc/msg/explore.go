@@ -144,9 +144,17 @@ type Tailed struct {
 	NextBytes int
 	// Matching means that the whole round went on one batch, which is not finished.
 	Matching bool
-	// Reached is the arrival of the last batch that was passed, and Horizon is
-	// the replica's. Both are in Unix milliseconds, or 0.
-	Reached, Horizon int64
+	// Reached is the arrival of the last batch that was passed, in Unix milliseconds, or 0.
+	Reached int64
+	Horizon LogHorizon
+}
+
+// LogHorizon says which batches a replica may have dropped.
+type LogHorizon struct {
+	// Arrival is that from which none has expired or is cold, in Unix milliseconds, or 0.
+	Arrival int64
+	// ColdMillis is how far the retention's horizon lies before that. Between the two, a batch stays if its timestamp is after Arrival.
+	ColdMillis int64
 }
 
 func (*Tailed) Kind() Kind { return 61 }
@@ -163,7 +171,8 @@ func (m *Tailed) Walk(c *pb.Codec) {
 	pb.Structs(c, 16, &m.Held)
 	pb.Bool(c, 17, &m.Matching)
 	pb.Int(c, 18, &m.Reached)
-	pb.Int(c, 19, &m.Horizon)
+	pb.Int(c, 19, &m.Horizon.Arrival)
+	pb.Int(c, 20, &m.Horizon.ColdMillis)
 }
 
 // TailedBatch is the matches of one batch.
@@ -216,16 +225,16 @@ func (m *FindPassed) Walk(c *pb.Codec) {
 type FoundPassed struct {
 	Answer
 	// Absent lists, in ascending order, the indexes of the batches that are surely not in their prefixes, unless they have expired.
-	Absent []int
-	// Horizon is the replica's, in Unix milliseconds.
-	Horizon int64
+	Absent  []int
+	Horizon LogHorizon
 }
 
 func (*FoundPassed) Kind() Kind { return 65 }
 func (m *FoundPassed) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)
 	pb.Uints(c, 8, &m.Absent)
-	pb.Int(c, 9, &m.Horizon)
+	pb.Int(c, 9, &m.Horizon.Arrival)
+	pb.Int(c, 10, &m.Horizon.ColdMillis)
 }
 
 // ListFields asks for the names of the fields of lines with From <= time < To.

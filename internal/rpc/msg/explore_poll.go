@@ -37,7 +37,7 @@ type Polled struct {
 	After line.Pos
 	// These are as in a Tailed with no More. Marks has only those of the present replicas.
 	Marks, Settled, Held []Cursor
-	Horizon              int64
+	Horizon              LogHorizon
 	// Matches has an element for each plan, in their order, unless that surely matches nothing.
 	Matches []PolledMatches
 }
@@ -49,8 +49,9 @@ func (m *Polled) Walk(c *pb.Codec) {
 	pb.Structs(c, 9, &m.Marks)
 	pb.Structs(c, 10, &m.Settled)
 	pb.Structs(c, 11, &m.Held)
-	pb.Int(c, 12, &m.Horizon)
+	pb.Int(c, 12, &m.Horizon.Arrival)
 	pb.Structs(c, 13, &m.Matches)
+	pb.Int(c, 14, &m.Horizon.ColdMillis)
 }
 
 // PolledMatches is what a Poll found for the plan with an index.

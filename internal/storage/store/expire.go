@@ -75,6 +75,19 @@ func (n *Snapshot) Horizon() (latest int64) {
 	return latest
 }
 
+// RetentionHorizon is Horizon, for expired batches alone.
+func (n *Snapshot) RetentionHorizon() (latest int64) {
+	n.store.mu.Lock()
+	defer n.store.mu.Unlock()
+	if n.datasets == nil {
+		return max(n.store.latestHorizon(), 0)
+	}
+	for _, d := range n.datasets.Numbers() {
+		latest = max(latest, n.store.horizonOf(d))
+	}
+	return latest
+}
+
 // hasExpired reports whether a batch arrived before its horizon.
 func (s *Store) hasExpired(b *line.Batch) bool {
 	horizon := s.HorizonOf(b.Dataset)

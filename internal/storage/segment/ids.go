@@ -11,10 +11,7 @@ import (
 
 // WriteWithIDs is Write, and returns the keys of the segment's IDs, in no order and with repeats.
 func WriteWithIDs(w io.Writer, pause query.Pause, sources ...Source) (keys []uint64, err error) {
-	tables, err := tablesOf(sources)
-	if err == nil {
-		err = columnar.WriteWithIDs(w, pause, &keys, tables...)
-	}
+	err = write(w, pause, columnar.Options{IDKeys: &keys}, sources)
 	return keys, err
 }
 

@@ -66,6 +66,7 @@ type Shared struct {
 	unused                chan []*file // for closeUnused
 	goroutines            sync.WaitGroup
 	searched, behind      event
+	indexesGrams          atomic.Bool
 	shortOfMemory         atomic.Bool
 	sealed                atomic.Pointer[time.Time] // the last moment of work on a table
 	scrubbed              atomic.Pointer[time.Time] // the start of the last scrub that read every file

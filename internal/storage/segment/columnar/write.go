@@ -84,15 +84,18 @@ type input struct {
 // part returns the input's items of a list that is by input number.
 func (in *input) part(list []uint32) []uint32 { return list[in.first:][:in.info.Lines] }
 
+// Options are those of Write.
+type Options struct {
+	// IDKeys, unless it is nil, is set to the keys of the file's ID filter.
+	IDKeys *[]uint64
+	// Grams asks for the index of pieces of IDs.
+	Grams bool
+}
+
 // Write writes tables, which are in log order, as one file. w should be buffered.
 // pause, which may be nil, is called about every millisecond, and stops the work by returning an error.
 // The error may be ErrTooLarge if there are several tables.
-func Write(w io.Writer, pause query.Pause, tables ...table.Table) error {
-	return WriteWithIDs(w, pause, nil, tables...)
-}
-
-// WriteWithIDs is Write. Unless keys is nil, it sets that to the keys of the file's ID filter.
-func WriteWithIDs(w io.Writer, pause query.Pause, keys *[]uint64, tables ...table.Table) (err error) {
+func Write(w io.Writer, pause query.Pause, options Options, tables ...table.Table) (err error) {
 	if len(tables) == 0 {
 		return errors.New("a segment needs a source")
 	}
@@ -104,6 +107,9 @@ func WriteWithIDs(w io.Writer, pause query.Pause, keys *[]uint64, tables ...tabl
 	defer b.arena.Close()
 	b.out.Meter, b.sorter.Meter, b.sorter.Arena = b.meter, b.meter, b.arena
 	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, &b.idWriter, b.arena, b.meter), text.NewWriter(b.out, &b.idWriter, b.meter)
+	if options.Grams {
+		b.groupWriter.IndexGrams()
+	}
 	b.info = table.Info{First: tables[0].Info().First, Last: tables[0].Info().First - 1}
 	var sets rowset.Arena
 	for _, t := range tables {
@@ -117,8 +123,8 @@ func WriteWithIDs(w io.Writer, pause query.Pause, keys *[]uint64, tables ...tabl
 	b.arena.FreeAll()
 	b.textWriter.Flush()
 	b.ids = b.idWriter.Write(b.out, b.meter)
-	if keys != nil {
-		*keys = b.idWriter.Keys()
+	if options.IDKeys != nil {
+		*options.IDKeys = b.idWriter.Keys()
 	}
 	b.groups = b.groupWriter.Finish(b.textWriter)
 	// Sorting the vocabulary takes the most memory, so everything else is let go first.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
 )
 
 // Dense reports whether WriteDense wrote the file.
@@ -15,7 +16,7 @@ func (s *Segment) Dense() bool { return s.frames.Count > 0 }
 //
 // It sorts and indexes nothing. The text gets larger blocks, and the rest is compressed
 // in frames, where it keeps its offsets. The filter of IDs stays outside the
-// frames, so that ruling the segment out still takes one read.
+// frames, so that ruling the segment out still takes one read. The index of grams is dropped.
 func (s *Segment) WriteDense(w io.Writer, pause query.Pause) (err error) {
 	if s.Dense() {
 		return errors.New("the segment is dense already")
@@ -26,7 +27,9 @@ func (s *Segment) WriteDense(w io.Writer, pause query.Pause) (err error) {
 	file.Meter = newMeter(out, pause)
 	texts := s.texts.Open(&file)
 	defer texts.Close()
-	dense.frames = out.WriteFrames(&file, append(texts.BlockRanges(), s.ids.Range()), s.busyRanges())
+	omitted := append(texts.BlockRanges(), s.groups.Grams.Ranges(&file)...)
+	dense.frames = out.WriteFrames(&file, append(omitted, s.ids.Range()), s.busyRanges())
+	dense.groups.Grams = pattern.Grams{}
 	out.Follow(dense.frames)
 	dense.texts = texts.WriteDense(out)
 	dense.ids = s.ids.Copy(out, &file)

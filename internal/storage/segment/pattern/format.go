@@ -18,6 +18,7 @@ type Store struct {
 	Text int64
 	// FirstWord is the number, in the segment's text, of the first word that slots refer to.
 	FirstWord, Words int
+	Grams            Grams
 }
 
 // Walk encodes or decodes the Store's description.
@@ -27,6 +28,9 @@ func (s *Store) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &s.Text)
 	pb.Uint(c, 4, &s.FirstWord)
 	pb.Uint(c, 5, &s.Words)
+	if c.Decoding() || s.Grams.Zones.Len > 0 {
+		pb.Struct(c, 6, &s.Grams)
+	}
 }
 
 // A group's values lie in two areas, one after the other. Each area has a block

@@ -25,6 +25,8 @@ type Matcher struct {
 	// words and pieces remember which of the segment's slot words fit each of the leaf's terms.
 	words  map[string][]uint64
 	pieces []fittingWords
+	// ruledOut remembers what the index of grams says of each piece.
+	ruledOut []ruledOut
 	// lastNumbers is what words has for lastWord.
 	lastWord    *piece
 	lastNumbers []uint64

@@ -47,6 +47,8 @@ type holder struct {
 	piece *piece
 }
 
+func (h holder) isHex() bool { return h.slot.isHex() }
+
 // addHolders adds to holders the slots in which some words may have the piece. It reports whether all of one slot's do.
 func (m *Matcher) addHolders(p *piece) (always bool) {
 	for i := range m.slots {
@@ -229,5 +231,12 @@ func (m *Matcher) keepIDsWith(p *piece, s *slot, first int, masks rowset.Set) {
 	} else if p.Starts {
 		to = 1
 	}
-	m.narrowIDs(s, first, masks, func(ids packed.IDs, masks []uint64) { ids.KeepWith(p.hexDigits, from, to, masks) })
+	keep := func(first int, masks rowset.Set) {
+		m.narrowIDs(s, first, masks, func(ids packed.IDs, masks []uint64) { ids.KeepWith(p.hexDigits, from, to, masks) })
+	}
+	if m.isIndexed(p) {
+		m.eachPartWith(p, first, masks, keep)
+	} else {
+		keep(first, masks)
+	}
 }

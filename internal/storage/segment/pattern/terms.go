@@ -13,6 +13,8 @@ import (
 type termTest struct {
 	holders     []holder
 	comparisons []comparison
+	// indexed says that some holders are IDs, and that the index of grams serves all those.
+	indexed bool
 }
 
 // matchByTerms finds the entries that have a word for each of the leaf's terms, and checks those.
@@ -33,7 +35,7 @@ func (m *Matcher) matchByTerms() {
 		// A walk's sieves are quicker than a search for a piece in every slot, so it asks for that only where it has none.
 		m.eachPassingRun(w.hops[0].slot.isHex(), func(first int, masks []uint64) { m.followRun(w, first, masks) })
 	default:
-		readsIDs := slices.ContainsFunc(m.holders, func(h holder) bool { return h.slot.isHex() })
+		readsIDs := slices.ContainsFunc(m.holders, holder.isHex)
 		m.eachPassingRun(readsIDs, func(first int, masks []uint64) {
 			m.keepWithPieces(first, masks, len(m.holders))
 			for i := 0; i < len(masks) && !m.leaf.IsOneTerm(); i++ {
@@ -68,27 +70,37 @@ func (m *Matcher) addTest(pieces []piece) (possible bool) {
 			return true
 		}
 	}
-	test := termTest{m.holders[holders:], m.comparisons[comparisons:]}
+	test := termTest{holders: m.holders[holders:], comparisons: m.comparisons[comparisons:]}
+	test.indexed = slices.ContainsFunc(test.holders, holder.isHex) &&
+		!slices.ContainsFunc(test.holders, func(h holder) bool { return h.isHex() && !m.isIndexed(h.piece) })
 	m.tests = append(m.tests, test)
 	return len(test.holders)+len(test.comparisons) > 0
 }
 
-// eachPassingRun is eachRun for the entries that pass the tests for whole words.
+// eachPassingRun is eachRun for the entries that pass the tests for whole words, and the indexed ones.
 func (m *Matcher) eachPassingRun(readsIDs bool, then func(first int, masks []uint64)) {
-	m.eachRun([areas]bool{near: m.group.width[near] > 0, far: readsIDs}, func(first int, masks []uint64) {
+	read := [areas]bool{near: m.group.width[near] > 0, far: readsIDs}
+	if i := slices.IndexFunc(m.tests, func(t termTest) bool { return t.indexed }); i >= 0 {
+		read = [areas]bool{near: slices.ContainsFunc(m.tests[i].holders, func(h holder) bool { return !h.isHex() })}
+	}
+	m.eachRun(read, func(first int, masks []uint64) {
 		for _, t := range m.tests {
 			if len(t.comparisons) > 0 {
 				m.compareRun(t.comparisons, first, masks)
+			} else if t.indexed {
+				m.keepWithPiece(t.holders, first, masks)
 			}
 		}
-		then(first, masks)
+		if !rowset.Set(masks).Empty() {
+			then(first, masks)
+		}
 	})
 }
 
-// keepWithPieces keeps in the masks of a run of blocks the entries that pass the tests for pieces. It leaves out those with too many holders.
+// keepWithPieces keeps in the masks of a run of blocks the entries that pass the other tests for pieces. It leaves out those with too many holders.
 func (m *Matcher) keepWithPieces(first int, masks rowset.Set, mostHolders int) {
 	for _, t := range m.tests {
-		if len(t.holders) > 0 && len(t.holders) <= mostHolders {
+		if !t.indexed && len(t.holders) > 0 && len(t.holders) <= mostHolders {
 			m.keepWithPiece(t.holders, first, masks)
 		}
 	}

@@ -27,6 +27,7 @@ type Writer struct {
 	meter *query.Meter
 	ids   *idfilter.Builder
 	arena *intern.Arena
+	grams *gramWriter // or nil
 
 	groups, slots, text []byte
 	words               intern.Table
@@ -47,12 +48,18 @@ type Writer struct {
 type baseLimb struct {
 	limb
 	base uint64
+	// If indexed is set, the limb has digits of an ID for the index of grams, from firstDigit on.
+	indexed    bool
+	firstDigit int
 }
 
 // NewWriter returns a Writer of no groups. It will tell ids of the words that it stores. Add takes its memory from the arena.
 func NewWriter(out *page.Writer, ids *idfilter.Builder, arena *intern.Arena, meter *query.Meter) *Writer {
 	return &Writer{out: out, ids: ids, arena: arena, meter: meter, words: intern.Table{Meter: meter}}
 }
+
+// IndexGrams gives the Store a Grams, if it gets enough IDs. It must come before any group.
+func (w *Writer) IndexGrams() { w.grams = &gramWriter{out: w.out} }
 
 // Len returns the number that the next group will get.
 func (w *Writer) Len() int { return len(w.groups) / groupBytes }
@@ -86,6 +93,9 @@ func (w *Writer) startGroup(pattern string, first, entries int) group {
 
 func (w *Writer) endGroup(g *group) {
 	w.writeBlocks(g)
+	if w.grams != nil && g.width[far] > 0 {
+		w.addGrams(g)
+	}
 	w.groups = g.appendTo(w.groups)
 }
 
@@ -148,7 +158,7 @@ func (w *Writer) addSlot(g *group, words []lex.Word) {
 	s.bit = g.width
 	s.limbs(func(l limb, from int) {
 		w.addCells(words, s.kind, from, l.width/4)
-		w.limbs = append(w.limbs, baseLimb{limb: l})
+		w.limbs = append(w.limbs, baseLimb{limb: l, indexed: s.digits >= minIndexedDigits, firstDigit: from})
 		g.width[l.area] += l.width
 	})
 	w.slots = s.appendTo(w.slots)
@@ -158,7 +168,7 @@ func (w *Writer) addSlot(g *group, words []lex.Word) {
 func (w *Writer) addNearSlot(g *group, s slot) {
 	least, greatest := packed.Bounds(w.cells[len(w.cells)-g.entries:])
 	s.bit, s.base, s.width = g.width, least, bits.Len64(greatest-least)
-	w.limbs = append(w.limbs, baseLimb{s.nearLimb(), s.base})
+	w.limbs = append(w.limbs, baseLimb{limb: s.nearLimb(), base: s.base})
 	g.width[near] += s.width
 	w.slots = s.appendTo(w.slots)
 }
@@ -325,10 +335,26 @@ func (w *Writer) writeBlocks(g *group) {
 	}
 }
 
+func (w *Writer) addGrams(g *group) {
+	for block := range g.blocks() {
+		from := block * packed.LaneValues
+		for k, l := range w.limbs {
+			if l.indexed {
+				w.grams.addDigits(w.cells[k*g.entries:][from:min(from+packed.LaneValues, g.entries)], l.firstDigit, l.width/packed.DigitBits)
+			}
+		}
+		w.grams.endBlock(g.blockOffset(far, block), g.blockOffset(far, block+1))
+	}
+	w.grams.writeTiles()
+}
+
 // Finish writes the tables, and adds the words that slots refer to to the segment's text.
 func (w *Writer) Finish(texts *text.Writer) Store {
 	texts.EndBlock()
 	s := Store{FirstWord: texts.Len(), Words: w.words.Len()}
+	if w.grams != nil {
+		s.Grams = w.grams.finish()
+	}
 	for i := range w.words.Len() {
 		texts.Add(w.words.At(i))
 		w.scanner.Scan(w.words.At(i))

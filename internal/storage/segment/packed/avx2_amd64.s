@@ -469,6 +469,97 @@ reciprocal:
 	VZEROUPPER
 	RET
 
+// ADD_SHARE adds to sixteen rough fractions what 16 bits of their values bring. Y8 and Y9 have the two halves of those bits' factor.
+#define ADD_SHARE(offset, sums) \
+	VPMULLW  offset(R10), Y8, Y10; \
+	VPMULHUW offset(R10), Y9, Y11; \
+	VPADDW   Y10, sums, sums;      \
+	VPADDW   Y11, sums, sums
+
+// func keepRoughly(data *byte, width, stride int, masks *uint64, lanes int, reciprocals []roughReciprocal, span int)
+//
+// It lists the values on the stack, 16 bits of each at a time, up to R12. Y4 to Y7 get each value's least fraction.
+TEXT ·keepRoughly(SB), 0, $512-72
+	MOVQ data+0(FP), R13
+	MOVQ masks+24(FP), DI
+	MOVQ lanes+32(FP), CX
+
+next:
+	CMPQ (DI), $0
+	JEQ  skip
+	MOVQ R13, SI
+	MOVQ width+8(FP), BX
+	MOVQ SP, R12
+
+unpack:
+	MOVL    $16, R11
+	CMPQ    BX, R11
+	CMOVQLT BX, R11
+	SET_WIDTH
+	UNPACK
+	VMOVDQU Y0, (R12)
+	VMOVDQU Y1, 32(R12)
+	VMOVDQU Y2, 64(R12)
+	VMOVDQU Y3, 96(R12)
+	ADDQ    $128, SI
+	ADDQ    $128, R12
+	SUBQ    $16, BX
+	JG      unpack
+
+	VPCMPEQW Y4, Y4, Y4
+	VMOVDQA  Y4, Y5
+	VMOVDQA  Y4, Y6
+	VMOVDQA  Y4, Y7
+	MOVQ     reciprocals_base+40(FP), AX
+	MOVQ     reciprocals_len+48(FP), DX
+
+reciprocal:
+	VPBROADCASTD roughReciprocal_start(AX), Y0
+	VMOVDQA      Y0, Y1
+	VMOVDQA      Y0, Y2
+	VMOVDQA      Y0, Y3
+	LEAQ         roughReciprocal_factors(AX), BX
+	MOVQ         SP, R10
+
+share:
+	VPBROADCASTD (BX), Y8
+	VPBROADCASTD 4(BX), Y9
+	ADD_SHARE(0, Y0)
+	ADD_SHARE(32, Y1)
+	ADD_SHARE(64, Y2)
+	ADD_SHARE(96, Y3)
+	ADDQ         $8, BX
+	ADDQ         $128, R10
+	CMPQ         R10, R12
+	JB           share
+	VPMINUW      Y0, Y4, Y4
+	VPMINUW      Y1, Y5, Y5
+	VPMINUW      Y2, Y6, Y6
+	VPMINUW      Y3, Y7, Y7
+	ADDQ         $roughReciprocal__size, AX
+	DECQ         DX
+	JNZ          reciprocal
+
+	MOVQ      span+64(FP), AX
+	SPREAD(Y8)
+	VPXOR     Y9, Y9, Y9
+	VPSUBUSW  Y8, Y4, Y0
+	VPSUBUSW  Y8, Y5, Y1
+	VPSUBUSW  Y8, Y6, Y2
+	VPSUBUSW  Y8, Y7, Y3
+	EACH(VPCMPEQW, Y9)
+	VPACKSSWB Y1, Y0, Y0
+	VPACKSSWB Y3, Y2, Y2
+	KEEP(Y0, Y2)
+
+skip:
+	ADDQ stride+16(FP), R13
+	ADDQ $8, DI
+	DECQ CX
+	JNZ  next
+	VZEROUPPER
+	RET
+
 // LOAD_DIGIT loads the digit at the place DX, or the last if that lies past it, and goes on to the next place.
 #define LOAD_DIGIT(to) \
 	CMPQ    DX, R12;         \

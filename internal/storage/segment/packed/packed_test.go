@@ -108,13 +108,17 @@ func testPiecesAreFound(t *testing.T) {
 
 func testFractionsFindRemainders(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 10))
-	for range 2000 {
+	for range 5000 {
 		live, base := randomMasks(random), random.Uint64()>>random.IntN(65)
 		values, lanes := spacedLanes(random, len(live), random.IntN(65))
 		f, moduli := Fractions{Low: random.Uint64(), Span: random.Uint64() >> random.IntN(6)}, make([]uint64, 1+random.IntN(4))
 		for i := range moduli {
 			moduli[i] = max(2, random.Uint64()>>random.IntN(64))
 			f.Reciprocals = append(f.Reciprocals, ReciprocalOf(moduli[i]))
+		}
+		if random.IntN(2) == 0 { // A narrow span has some value at one of its ends.
+			f.Span >>= 10 + random.IntN(55)
+			f.Low = f.Reciprocals[random.IntN(len(moduli))].Fraction(base+values[random.IntN(len(values))]) - f.Span*random.Uint64N(2)
 		}
 		kept := slices.Clone(live)
 		lanes.KeepFractions(&f, base, kept)

@@ -36,6 +36,7 @@ func (l Lanes) KeepFractions(f *Fractions, base uint64, masks []uint64) {
 		keepFractions(l.first(len(masks)), l.Width, l.Stride, &masks[0], len(masks), base, f)
 		return
 	}
+	l.narrowRoughly(f, base, masks)
 	var values Values
 	for i, mask := range masks {
 		if mask != 0 {
@@ -43,6 +44,35 @@ func (l Lanes) KeepFractions(f *Fractions, base uint64, masks []uint64) {
 			masks[i] &= f.passing(&values)
 		}
 	}
+}
+
+// roughReciprocal gives about the first 16 bits of a Fraction, less some bound, by arithmetic of 16 bits. Each number stands twice, to be loaded as 32.
+type roughReciprocal struct {
+	// start is the result for a value of 0.
+	start [2]uint16
+	// factors has, for each 16 bits of a value, the first and second 16 of the fraction that their lowest brings.
+	factors [4][2][2]uint16
+}
+
+// narrowRoughly keeps at least the values that KeepFractions does. AVX2 takes four times as many numbers of 16 bits as of 64, and can multiply them.
+func (l Lanes) narrowRoughly(f *Fractions, base uint64, masks []uint64) {
+	// A rough fraction is short by under 1 for the base and 2 for each 16 bits. Past maxSpan, most lanes would keep a value.
+	const slack, maxSpan = 12, 1 << 53
+	if !hasVectors || l.Width == 0 || l.Width == 64 || base >= 1<<63 || f.Span > maxSpan {
+		return
+	}
+	twice := func(x uint64) [2]uint16 { return [2]uint16{uint16(x), uint16(x)} }
+	rough := make([]roughReciprocal, 0, 20)
+	for _, r := range f.Reciprocals {
+		next := roughReciprocal{start: twice((r.Fraction(base)-f.Low)>>48 + slack)}
+		for i := range next.factors {
+			factor := r.Fraction(1 << (16 * i))
+			next.factors[i] = [2][2]uint16{twice(factor >> 48), twice(factor >> 32)}
+		}
+		rough = append(rough, next)
+	}
+	_ = rough[0]
+	keepRoughly(l.first(len(masks)), l.Width, l.Stride, &masks[0], len(masks), rough, int(f.Span>>48)+slack+2)
 }
 
 func (f *Fractions) passing(values *Values) (passed uint64) {

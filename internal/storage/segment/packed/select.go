@@ -47,6 +47,8 @@ func (c *Cursor) keepWithin(r run, masks *Masks) {
 	case r.low <= c.base && greatest <= r.high:
 	case hasVectors && c.width <= vectorBits:
 		keepBetween(&c.current()[0], c.width, 8*c.width, &masks[0], BlockLanes, int(low), int(high-low))
+	case hasVectors && low == high:
+		Lanes{c.current(), c.width, 8 * c.width}.KeepEqual(low, masks[:])
 	default:
 		*masks = c.current().between(low, high, *masks)
 	}
@@ -98,11 +100,13 @@ func (c *Cursor) In(set, live, out rowset.Set) {
 	if byVectors {
 		set, runs = Padded(set), nil
 	}
-	folded := fold(set)
+	work, folded := workOf(runs), foldedSet{}
+	if hasAVX512 || runs == nil || work >= blockValues/2 {
+		folded = fold(set)
+	}
 	if folded.width > 0 {
 		runs = nil
 	}
-	work := workOf(runs)
 	var masks Masks
 	defer c.beginPass(!isSparse(live))()
 	p := pass{low: whole.low, high: whole.high, set: &set[0], last: uint64(64*len(set) - 1)}

@@ -61,6 +61,11 @@ func unpackWideAVX2(data *byte, width int, base uint64, out *Values) //nolint:un
 //go:noescape
 func passingFractions(f *Fractions, values *Values) (passed uint64)
 
+// keepRoughly keeps the values whose rough fraction is at most span for some reciprocal. It takes at least one of those, and one lane of 1 to 64 bits.
+//
+//go:noescape
+func keepRoughly(data *byte, width, stride int, masks *uint64, lanes int, reciprocals []roughReciprocal, span int)
+
 // keepWithDigits is IDs.KeepWith, for at least one lane and one digit.
 //
 //go:noescape

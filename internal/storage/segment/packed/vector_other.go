@@ -22,3 +22,5 @@ func keepAccepted(*IDs, *Machine, *uint64, int) {}
 func passingFractions(*Fractions, *Values) uint64 { return 0 }
 
 func runMachine(*Machine, *[LaneValues]uint8, *byte, int) {}
+
+func keepRoughly(_ *byte, _, _ int, _ *uint64, _ int, _ []roughReciprocal, _ int) {}

@@ -117,7 +117,12 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	}
 	n.machine = msg.MachineNamed(n.agent.Machine())
 	n.agent.Subscribe(n.deletions.Follow)
-	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })
+	n.agent.Subscribe(func(m *shardmap.Map) {
+		if m.ClusterVersion >= shardmap.ThirdClusterVersion {
+			n.stores.IndexGrams()
+		}
+		n.wake()
+	})
 	env.SetReady(n.ready)
 
 	neighbours := relay.New(env.Security, env.Metrics)

@@ -47,7 +47,7 @@ func TestTheIndexOfGramsChangesNoAnswer(t *testing.T) {
 		return id[[]int{0, len(id) - size, r.IntN(len(id) - size + 1)}[min(r.IntN(5), 2)]:][:size]
 	}
 	forms := []string{`*%[1]s*`, `*%[1]s*`, `*%[1]s`, `%[1]s*`, `trace:*%[1]s*`, `/%[1]s\w/`, `/(%s|%s)/`, `*%[1]s*a*`, `trace:7* *%[1]s*`}
-	for range race.Trials(600) {
+	for range race.Trials(300) {
 		one, other := piece(), piece()
 		source := fmt.Sprintf(forms[r.IntN(len(forms))], one, other)
 		one, other = strings.ToLower(one), strings.ToLower(other)

@@ -48,3 +48,30 @@ func TestPiecesOfManyTokensChangeNoAnswer(t *testing.T) {
 		}
 	}
 }
+
+// A field of tokens makes so many slot words that the early ones, which the messages have, are searched by themselves.
+func TestPiecesOfEarlyAndLateSlotWordsChangeNoAnswer(t *testing.T) {
+	w := newWorld(4)
+	word := func(size int) string { return "9" + w.Letters("ghjkXY", size) }
+	records := make([]line.Record, 70_000)
+	for i := range records {
+		token := word(9) + []string{"", " 5", "=5"}[max(0, w.IntN(20)-17)]
+		message := []string{"early " + word(4), "early " + word(5), "late " + word(8)}[i%3]
+		records[i] = line.Record{Message: fmt.Sprint(message, " ", w.IntN(9)), Fields: []line.Field{{Name: "token", Value: token}}}
+	}
+	sealed := segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))
+	UseCache(sealed, NewCache(256<<20))
+	forms := []string{"*%s*", "message:*%s*", "token:*%s", `/%s \d/`, `/%s=\d/`, `*"%s 5"`, `/early \w+%s/`}
+	for range race.Trials(50) {
+		source := fmt.Sprintf(forms[w.IntN(len(forms))], word(3 + w.IntN(4))[1:])
+		q, want := syntax.MustParse(source), uint64(0)
+		for i := range records {
+			if q.Filter.Match(&records[i]) {
+				want++
+			}
+		}
+		if got := countOf(t, sealed, source); got != want {
+			t.Errorf("query %s: %d lines, want %d", source, got, want)
+		}
+	}
+}

@@ -33,6 +33,16 @@ func (s *Store) Walk(c *pb.Codec) {
 	}
 }
 
+// earlyWords returns how many of the first slot words are worth a list of their own, which is all unless they are very many.
+// Words are numbered as they first appear, from the messages on. So most that recur come before a field of random tokens.
+func (s *Store) earlyWords() int {
+	const early, many = 16 << 10, 64 << 10
+	if s.Words > many {
+		return early
+	}
+	return s.Words
+}
+
 // A group's values lie in two areas, one after the other. Each area has a block
 // for every 64 entries, and a block has the lanes of all the slots side by side.
 // So one value is spelled from two reads, however many slots it has.

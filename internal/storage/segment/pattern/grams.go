@@ -119,7 +119,9 @@ func (m *Matcher) eachPartWith(p *piece, first int, masks rowset.Set, visit func
 		}
 		if part := masks[from:max(from, to)]; !part.Empty() {
 			if !slices.Contains(part, 0) {
-				m.areas[far].At(start+int64(from*size), min(len(part)*size, bytesAtOnce))
+				for area, width := range m.group.width {
+					m.areas[area].At(m.group.blockOffset(area, first+from), min(8*width*len(part), bytesAtOnce))
+				}
 			}
 			visit(first+from, part)
 		}

@@ -120,9 +120,12 @@ func (m *Matcher) needle() query.Term {
 		return query.Term{Word: l.pattern, Starts: true, Ends: true}
 	case l.literal != "":
 		return query.Term{Word: l.literal, Starts: true, Ends: true}
+	case m.store.earlyWords() < m.store.Words && (l.Field != "" || len(l.outlines) > 0):
+		// Entering every group is quicker than searching so many words, and the groups that have those may be ruled out.
+		return query.Term{}
 	}
 	for i := range l.pieces {
-		if p := &l.pieces[i]; !p.Whole() && len(p.Word) >= tellingBytes && !p.isHex && m.wordsFitting(p) == nil {
+		if p := &l.pieces[i]; !p.Whole() && len(p.Word) >= tellingBytes && !p.isHex && m.wordsFitting(p, m.store.Words) == nil {
 			return p.Term
 		}
 	}

@@ -73,16 +73,19 @@ func (m *Matcher) hasOutline(o outline) (has bool) {
 		return m.patternHas(o.text, false, false)
 	}
 	// The text, such as "_ _", may stand at most slots, but few of them can end with the head.
+	// So that is asked first, unless it may take a search of very many words.
 	at, passed := -1, 0
 	for i := 0; i < len(m.slots) && !has; i++ {
-		if !m.mayHold(&m.slots[i], o.head) {
+		s := &m.slots[i]
+		dear := s.kind == kindWord && m.wordsOf(s) > m.store.earlyWords()
+		if !dear && !m.mayHold(s, o.head) {
 			continue
 		}
 		for ; passed <= i; passed++ {
 			at += 1 + bytes.IndexByte(m.pattern[at+1:], slotMark)
 		}
 		m.file.Meter.Spend(len(o.text))
-		has = find.HasPrefix(m.pattern[at:], o.text)
+		has = find.HasPrefix(m.pattern[at:], o.text) && m.mayHold(s, o.head)
 	}
 	return has
 }

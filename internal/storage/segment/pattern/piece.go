@@ -76,7 +76,7 @@ func (m *Matcher) keepWithPiece(holders []holder, first int, masks rowset.Set) {
 		case kindNumber:
 			m.keepNumbersWith(p, s, first, part)
 		case kindWord:
-			m.sift(&sieve{limb: limb{near, s.bit[near], s.width}, base: s.base, set: m.wordsFitting(p)}, first, part)
+			m.sift(&sieve{limb: limb{near, s.bit[near], s.width}, base: s.base, set: m.wordsFitting(p, m.wordsOf(s))}, first, part)
 		default:
 			m.keepIDsWith(p, s, first, part)
 		}
@@ -103,7 +103,7 @@ func (m *Matcher) mayHold(s *slot, p *piece) bool {
 	case kindNumber:
 		return p.isNumber && p.value <= s.greatest() && len(p.Word) <= s.longest()
 	case kindWord:
-		words := m.wordsFitting(p)
+		words := m.wordsFitting(p, m.wordsOf(s))
 		return words != nil && words.AnyIn(int(s.base), min(int(s.greatest())+1, m.store.Words))
 	}
 	return p.isHex && len(p.Word) <= s.digits
@@ -111,21 +111,30 @@ func (m *Matcher) mayHold(s *slot, p *piece) bool {
 
 type fittingWords struct {
 	piece *piece
+	among int
 	words rowset.Set
 }
 
-// wordsFitting returns the set of the segment's slot words that have a piece, or nil if none does.
-func (m *Matcher) wordsFitting(p *piece) rowset.Set {
+// wordsOf returns how many of the slot words must be looked at for a slot.
+func (m *Matcher) wordsOf(s *slot) int {
+	if early := m.store.earlyWords(); s.greatest() < uint64(early) {
+		return early
+	}
+	return m.store.Words
+}
+
+// wordsFitting returns the set of those among the segment's first slot words that have a piece, or nil if none does. It may have later ones too.
+func (m *Matcher) wordsFitting(p *piece, among int) rowset.Set {
 	for _, known := range m.pieces {
-		if known.piece == p || known.piece.Term == p.Term {
+		if known.among >= among && (known.piece == p || known.piece.Term == p.Term) {
 			return known.words
 		}
 	}
 	var set rowset.Set
-	if found := m.texts.Fitting(m.store.FirstWord, m.store.FirstWord+m.store.Words, p.Term, m.sets); !found.Empty() {
+	if found := m.texts.Fitting(m.store.FirstWord, m.store.FirstWord+among, p.Term, m.sets); !found.Empty() {
 		set = packed.Padded(found)
 	}
-	m.pieces = append(m.pieces, fittingWords{p, set})
+	m.pieces = append(m.pieces, fittingWords{p, among, set})
 	return set
 }
 

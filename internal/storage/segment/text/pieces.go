@@ -38,7 +38,7 @@ func (c *Cursor) chunksFor(t query.Term) []run {
 // pieceSource is sourceOf for a term that need not start its word.
 func (c *Cursor) pieceSource(t *wantedTerm) source {
 	s := source{term: t}
-	if words, ok := c.cachedWordsWith(t.Term, nil, page.Never); ok {
+	if words, ok := c.cachedWordsWith(s, page.Never); ok {
 		s.words, s.cost = words, cost(len(words))*costOfRead
 		return s
 	}
@@ -56,7 +56,7 @@ func (c *Cursor) pieceSource(t *wantedTerm) source {
 // eachWordOf calls visit with each word of a pieceSource.
 func (c *Cursor) eachWordOf(s source, visit func(foundWord)) {
 	if s.chunks != nil && s.cost >= minCachedCost {
-		if words, ok := c.cachedWordsWith(s.term.Term, s.chunks, page.AtOnce); ok {
+		if words, ok := c.cachedWordsWith(s, page.AtOnce); ok {
 			s.words, s.chunks = words, nil
 		}
 	}
@@ -232,10 +232,10 @@ func (c *Cursor) fitPiece(from, to int, s source, visit func(number int)) {
 	})
 }
 
-// CachedList returns the strings with from <= number < to, which are the words that slots refer to, or nil if the cache lacks them.
+// CachedList returns the strings with from <= number < to, which are the first or all of the words that slots refer to, or nil if the cache lacks them.
 func (c *Cursor) CachedList(from, to int, when page.When) *intern.List {
 	const usualWordBytes = 20
-	words, _ := page.DerivedWhen(c.file, page.SlotWords, from, (to-from)*usualWordBytes, when, func() (*intern.List, int) { return c.list(from, to) })
+	words, _ := page.DerivedWhen(c.file, page.SlotWords, to, (to-from)*usualWordBytes, when, func() (*intern.List, int) { return c.list(from, to) })
 	return words
 }
 

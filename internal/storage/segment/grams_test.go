@@ -12,7 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
-func fileWithGrams(t *testing.T, sources ...Source) []byte {
+func fileWithGrams(t testing.TB, sources ...Source) []byte {
 	var file bytes.Buffer
 	if err := WriteWithGrams(&file, nil, sources...); err != nil {
 		t.Fatal(err)

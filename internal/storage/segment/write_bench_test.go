@@ -55,6 +55,10 @@ func BenchmarkWrite(b *testing.B) {
 			b.Run("merge", func(b *testing.B) {
 				benchmarkStage(b, lines, func(pause func() error) error { return Write(io.Discard, pause, sealed...) })
 			})
+			b.Run("merge-with-grams", func(b *testing.B) {
+				benchmarkStage(b, lines, func(pause func() error) error { return WriteWithGrams(io.Discard, pause, sealed...) })
+				b.ReportMetric(float64(len(fileWithGrams(b, sealed...))-len(fileOf(b, sealed...)))/float64(lines), "more-B/line")
+			})
 			b.Run("check-seal", func(b *testing.B) { benchmarkDigest(b, sealed[0].Info().Lines, tables[0], sealed[0]) })
 			b.Run("check-merge", func(b *testing.B) { benchmarkDigest(b, lines, segmentOf(b, sealed...)) })
 			b.Run("compress", func(b *testing.B) {

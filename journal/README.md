@@ -13,6 +13,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Count a field's values by number, once for a job](value-numbers.md)
 - [Share work between different queries, and keep the format](shared-work.md)
 - [Make the costliest queries cheaper, and keep the format](costly-queries.md)
+- [Pieces of IDs, and processors without AVX-512](pieces-of-ids.md)
 - [A segment is built with one scan of each value, and no table of IDs](building.md)
 - [A bulk load is built once, and a batch's repeats are found once](ingest-cpu.md)
 - [A merge takes groups and streams as they are, and a check reads whole columns](split-merge.md)

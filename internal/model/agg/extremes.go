@@ -30,6 +30,14 @@ func (e *extremes) Add(v *Value, _ uint32) {
 	}
 }
 
+func (e *extremes) addEach(values []*Value, indexes []uint16) {
+	for _, i := range indexes {
+		if v := values[i]; v != nil && (!v.parsed || v.number <= e.least || v.number >= e.most) { // Both are 0 until there is a number.
+			e.Add(v, 1)
+		}
+	}
+}
+
 func (e *extremes) include(number float64) {
 	if !e.valid {
 		*e = extremes{number, number, true}

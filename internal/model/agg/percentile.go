@@ -3,6 +3,7 @@ package agg
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"regexp"
 	"strconv"
 
@@ -53,6 +54,36 @@ func (h *histogram) Add(v *Value, lines uint32) {
 	h.counts.add(v.bin, uint64(lines))
 }
 
+func (h *histogram) addEach(values []*Value, indexes []uint16) {
+	h.counts.expect(len(indexes))
+	for len(indexes) > 0 {
+		if v := values[indexes[0]]; v != nil {
+			h.Add(v, 1)
+		}
+		indexes = indexes[1:]
+		if h.counts.dense != nil {
+			indexes = indexes[h.addUsual(values, indexes):]
+		}
+	}
+}
+
+// addUsual adds values for as long as each changes only a count of the array, and returns how many.
+func (h *histogram) addUsual(values []*Value, indexes []uint16) int {
+	dense, first, least, most := h.counts.dense, h.counts.first, h.extremes.least, h.extremes.most
+	for added, i := range indexes {
+		v := values[i]
+		if v == nil {
+			continue
+		}
+		at := uint(v.bin - first)
+		if v.bin == 0 || v.number < least || v.number > most || at >= uint(len(dense)) || dense[at] == math.MaxUint32 {
+			return added
+		}
+		dense[at]++
+	}
+	return len(indexes)
+}
+
 // numberOf returns the number that stands for a signed bin.
 func numberOf(bin int) float64 {
 	if bin == 0 {
@@ -88,9 +119,22 @@ func middleOf(index int) float64 {
 func (h *histogram) Append(dst []byte) []byte {
 	dst = h.extremes.Append(dst)
 	last := 0
-	for each := range h.counts.all {
-		dst = binary.AppendUvarint(binary.AppendVarint(dst, int64(each.bin-last)), each.count)
-		last = each.bin
+	appendBin := func(bin int, count uint64) {
+		if distance := uint(bin - last); distance < 0x40 && count < 0x80 { // Both varints mostly have one byte.
+			dst = append(dst, byte(distance<<1), byte(count))
+		} else {
+			dst = binary.AppendUvarint(binary.AppendVarint(dst, int64(bin-last)), count)
+		}
+		last = bin
+	}
+	for from := 0; from < len(h.counts.dense); from += 64 {
+		for used := h.counts.usedFrom(from); used != 0; used &= used - 1 {
+			i := from + bits.TrailingZeros64(used)
+			appendBin(h.counts.first+i, uint64(h.counts.dense[i]))
+		}
+	}
+	for _, each := range h.counts.listed {
+		appendBin(each.bin, each.count)
 	}
 	return dst
 }
@@ -102,19 +146,30 @@ func (h *histogram) Merge(encoded []byte) error {
 	if err := h.extremes.Merge(encoded[:extremesBytes]); err != nil {
 		return err
 	}
-	bin := 0
+	var room [2 * denseFrom]binCount
+	bin, bins := 0, room[:0]
 	for encoded = encoded[extremesBytes:]; len(encoded) > 0; {
-		distance, n := binary.Varint(encoded)
-		if n <= 0 {
+		var count uint64
+		if len(encoded) >= 2 && encoded[0]|encoded[1] < 0x80 { // Both varints mostly have one byte.
+			bin += int(encoded[0]>>1) ^ -int(encoded[0]&1)
+			count, encoded = uint64(encoded[1]), encoded[2:]
+		} else {
+			distance, n := binary.Varint(encoded)
+			long, m := binary.Uvarint(encoded[max(n, 0):])
+			if n <= 0 || m <= 0 {
+				return ErrMalformed
+			}
+			bin += int(distance)
+			count, encoded = long, encoded[n+m:]
+		}
+		if bin > infiniteBin-zeroBin || bin < zeroBin-infiniteBin {
 			return ErrMalformed
 		}
-		count, m := binary.Uvarint(encoded[n:])
-		bin += int(distance)
-		if m <= 0 || bin > infiniteBin-zeroBin || bin < zeroBin-infiniteBin {
-			return ErrMalformed
+		bins = append(bins, binCount{bin, count})
+		if len(bins) == len(room) || len(encoded) == 0 {
+			h.counts.addAll(bins)
+			bins = bins[:0]
 		}
-		h.counts.add(bin, count)
-		encoded = encoded[n+m:]
 	}
 	return nil
 }
@@ -123,10 +178,7 @@ func (h *histogram) Bytes() int { return h.extremes.Bytes() + h.counts.bytes() }
 
 // percentile returns the least of the numbers that at least this percentage of them do not exceed.
 func (h *histogram) percentile(percent float64) Result {
-	bins, total := make([]binCount, 0, denseFrom), 0.0
-	for each := range h.counts.all {
-		bins, total = append(bins, each), total+float64(each.count)
-	}
+	total := float64(h.counts.total())
 	const roundingRoom = 1 - 1e-14 // keeps 99.9% of 1,000 from coming to just over 999
 	rank := math.Ceil(percent * total / 100 * roundingRoom)
 	result := Result{Number: h.extremes.least, Valid: h.extremes.valid, Error: percentileError}
@@ -134,7 +186,7 @@ func (h *histogram) percentile(percent float64) Result {
 	case rank >= total:
 		result.Number = h.extremes.most
 	case rank > 1:
-		result.Number = max(h.extremes.least, min(roundToFourDigits(numberOf(binAt(bins, uint64(rank)))), h.extremes.most))
+		result.Number = max(h.extremes.least, min(roundToFourDigits(numberOf(h.counts.at(uint64(rank)))), h.extremes.most))
 	}
 	return result
 }

@@ -2,6 +2,7 @@ package agg
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -10,8 +11,8 @@ import (
 type binCounts struct {
 	// listed is in any order, and may have a bin more than once.
 	listed []binCount
-	// dense has the counts of the bins from first on.
-	dense []uint64
+	// dense has the counts of the bins from first on. One that outgrows its 32 bits moves to the list.
+	dense []uint32
 	first int
 }
 
@@ -22,24 +23,69 @@ type binCount struct {
 
 const (
 	// A list of denseFrom entries turns into an array. That has at most maxDenseBins, which span 16 powers of ten.
-	denseFrom, maxDenseBins = 128, 2048
+	denseFrom, maxDenseBins = 64, 2048
 	// spareBins are added to an array that must grow, so that it seldom does.
 	spareBins = 48
 )
 
+// addToArray reports whether the array had room for the count.
+func (b *binCounts) addToArray(bin int, count uint64) bool {
+	i := uint(bin - b.first)
+	if i >= uint(len(b.dense)) || count > uint64(math.MaxUint32-b.dense[i]) {
+		return false
+	}
+	b.dense[i] += uint32(count)
+	return true
+}
+
 func (b *binCounts) add(bin int, count uint64) {
-	if i := uint(bin - b.first); i < uint(len(b.dense)) {
-		b.dense[i] += count
+	if b.addToArray(bin, count) {
 		return
 	}
-	if b.dense != nil && b.cover(bin-spareBins, bin+spareBins) {
-		b.dense[bin-b.first] += count
+	if i := uint(bin - b.first); i < uint(len(b.dense)) {
+		count += uint64(b.dense[i])
+		b.dense[i] = 0
+	} else if b.dense != nil && b.cover(bin-spareBins, bin+spareBins) && b.addToArray(bin, count) {
 		return
 	}
 	if len(b.listed) == cap(b.listed) {
 		b.makeRoom()
+		if b.addToArray(bin, count) {
+			return
+		}
 	}
 	b.listed = append(b.listed, binCount{bin, count})
+}
+
+// addAll is add for each of some counts. It makes room for them all at once.
+func (b *binCounts) addAll(list []binCount) {
+	if b.dense == nil && len(b.listed)+len(list) <= denseFrom {
+		b.listed = append(b.listed, list...)
+		return
+	}
+	if b.dense == nil {
+		b.moveToArray(spanOf(list))
+	}
+	for _, each := range list {
+		if !b.addToArray(each.bin, each.count) {
+			b.add(each.bin, each.count)
+		}
+	}
+}
+
+// expect makes room in the list for so many more counts, as far as they will be listed.
+func (b *binCounts) expect(counts int) {
+	if size := min(len(b.listed)+counts, denseFrom); b.dense == nil && size > cap(b.listed) {
+		b.listed = append(make([]binCount, 0, min(max(size, 4*len(b.listed)), denseFrom)), b.listed...)
+	}
+}
+
+// usedFrom has a bit for each of up to 64 counts of the array, which is set unless that is 0. A branch for each would often be mispredicted.
+func (b *binCounts) usedFrom(from int) (used uint64) {
+	for _, count := range slices.Backward(b.dense[from:min(from+64, len(b.dense))]) {
+		used = used<<1 | -uint64(count)>>63
+	}
+	return used
 }
 
 // cover extends the array to some bins, unless it would be too long.
@@ -48,7 +94,7 @@ func (b *binCounts) cover(low, high int) bool {
 	if high-low >= maxDenseBins {
 		return false
 	}
-	dense := make([]uint64, high-low+1)
+	dense := make([]uint32, high-low+1)
 	copy(dense[b.first-low:], b.dense)
 	b.dense, b.first = dense, low
 	return true
@@ -56,10 +102,10 @@ func (b *binCounts) cover(low, high int) bool {
 
 func (b *binCounts) makeRoom() {
 	if len(b.listed) < denseFrom {
-		b.listed = append(make([]binCount, 0, max(8, 4*len(b.listed))), b.listed...)
+		b.expect(8)
 		return
 	}
-	if b.dense == nil && b.moveToArray() {
+	if b.dense == nil && b.moveToArray(spanOf(nil)) {
 		return
 	}
 	all := combined(b.listed)
@@ -74,23 +120,48 @@ func (b *binCounts) makeRoom() {
 	}
 }
 
-// moveToArray makes the first array, if one has room for all the listed bins, and reports whether it has.
-func (b *binCounts) moveToArray() bool {
+// moveToArray makes the first array, if one has room for all the listed bins and some that are coming, and reports whether it has.
+func (b *binCounts) moveToArray(comingLow, comingHigh int) bool {
 	low, high := spanOf(b.listed)
-	b.first = low
-	if !b.cover(low-spareBins, high+spareBins) {
+	b.first = min(low, comingLow)
+	if !b.cover(b.first-spareBins, max(high, comingHigh)+spareBins) {
 		return false
 	}
-	for _, each := range b.listed {
-		b.dense[each.bin-b.first] += each.count
-	}
+	listed := b.listed
 	b.listed = nil
+	b.addAll(listed)
 	return true
 }
 
-// spanOf returns the lowest and the highest bin of a list that is not empty.
+func (b *binCounts) total() (total uint64) {
+	for _, count := range b.dense {
+		total += uint64(count)
+	}
+	for _, each := range b.listed {
+		total += each.count
+	}
+	return total
+}
+
+// at returns the bin of the number with a rank from 1 to the total.
+func (b *binCounts) at(rank uint64) int {
+	if len(b.listed) > 0 {
+		list := make([]binCount, 0, denseFrom)
+		for each := range b.all {
+			list = append(list, each)
+		}
+		return binAt(list, rank)
+	}
+	i := 0
+	for ; rank > uint64(b.dense[i]); i++ {
+		rank -= uint64(b.dense[i])
+	}
+	return b.first + i
+}
+
+// spanOf returns the lowest and the highest bin of a list.
 func spanOf(list []binCount) (low, high int) {
-	low, high = list[0].bin, list[0].bin
+	low, high = math.MaxInt, math.MinInt
 	for _, each := range list {
 		low, high = min(low, each.bin), max(high, each.bin)
 	}
@@ -136,7 +207,7 @@ func combined(list []binCount) []binCount {
 // all yields the counts in any order. A bin may come more than once.
 func (b *binCounts) all(yield func(binCount) bool) {
 	for i, count := range b.dense {
-		if count > 0 && !yield(binCount{b.first + i, count}) {
+		if count > 0 && !yield(binCount{b.first + i, uint64(count)}) {
 			return
 		}
 	}
@@ -147,4 +218,4 @@ func (b *binCounts) all(yield func(binCount) bool) {
 	}
 }
 
-func (b *binCounts) bytes() int { return 56 + 16*cap(b.listed) + 8*len(b.dense) }
+func (b *binCounts) bytes() int { return 56 + 16*cap(b.listed) + 4*len(b.dense) }

@@ -53,6 +53,20 @@ func (s *sum) Add(v *Value, lines uint32) {
 	}
 }
 
+func (s *sum) addEach(values []*Value, indexes []uint16) {
+	isSmall := func(units int64) bool { return -maxUnits < units && units < maxUnits }
+	for _, i := range indexes {
+		switch v := values[i]; {
+		case v == nil:
+		case v.short && v.decimals == s.decimals && isSmall(v.units) && isSmall(s.units):
+			s.numbers++
+			s.units += v.units
+		default:
+			s.Add(v, 1)
+		}
+	}
+}
+
 func (s *sum) addShort(units int64, decimals uint8) {
 	common := max(s.decimals, decimals)
 	old, oldFits := scale(s.units, common-s.decimals)

@@ -253,6 +253,29 @@ func (t *Table) Add(cell, slot int, v *Value, lines uint32) {
 	t.Change(cell, slot, func(state State) { state.Add(v, lines) })
 }
 
+// bulkState is a State that has a quicker way to take many values than one by one.
+type bulkState interface {
+	addEach(values []*Value, indexes []uint16)
+}
+
+// AddEach is Add for one line of each of the values with these indexes. It passes over those that are nil.
+func (t *Table) AddEach(cell, slot int, values []*Value, indexes []uint16) {
+	t.Change(cell, slot, func(state State) {
+		if bulk, ok := state.(bulkState); ok {
+			bulk.addEach(values, indexes)
+			return
+		}
+		for from, to := 0, 0; from < len(indexes); from = to {
+			for to < len(indexes) && indexes[to] == indexes[from] {
+				to++
+			}
+			if v := values[indexes[from]]; v != nil {
+				state.Add(v, uint32(to-from))
+			}
+		}
+	})
+}
+
 // Change lets a function change one of a cell's states.
 func (t *Table) Change(cell, slot int, change func(State)) {
 	state := t.State(cell, slot)

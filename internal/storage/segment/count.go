@@ -218,9 +218,7 @@ func (n *counter) addCellsByDictionary(c table.Cursor) bool {
 		some = some[1:]
 	}
 	n.counts.sums.add(values, some)
-	if !n.counts.settlesLater || len(n.counts.sums.sums) > maxSums {
-		n.counts.settle()
-	}
+	n.counts.settleIfDue()
 	return true
 }
 

@@ -15,141 +15,11 @@ import (
 // Where a table's rows make few groups, statistics never look at a row's values. They tally each
 // field's codes by group, and then give a state each distinct value once, with its number of lines.
 
-// A table is divided so only if its groups fit a uint16, and each division takes a grid of at most maxDivisionGrid.
-const maxDivisionGrid = 1 << 20
-
-// maxCachedGrid is about the largest grid of groups and codes that stays in a processor's cache.
-const maxCachedGrid = 128 << 10
-
-// rowGroups divides rows by step and by the codes of some columns. It is a table.Steps whose steps are those groups.
-type rowGroups struct {
-	of     []uint16 // by row, or nil if there is one group
-	groups []rowGroup
-}
-
-type rowGroup struct {
-	time  int64
-	codes []uint32
-	lines uint32
-}
-
-func (g *rowGroups) Single() bool { return g.of == nil }
-
-func (g *rowGroups) Start(group int) int64 { return int64(group) }
-
-func (g *rowGroups) Count(rows rowset.Set, add func(group int, lines uint32)) {
-	table.CountBySplitting(g, rows, add)
-}
-
-func (g *rowGroups) Split(dst []table.Part, lane int, mask uint64) []table.Part {
-	if g.of == nil {
-		return append(dst, table.Part{Mask: mask})
-	}
-	of := (*[64]uint16)(g.of[64*lane:])
-	if *(*[63]uint16)(of[:]) == *(*[63]uint16)(of[1:]) { // All its rows are in one group.
-		return append(dst, table.Part{Step: int(of[0]), Mask: mask})
-	}
-	for mask != 0 {
-		end := bits.TrailingZeros64(mask) & 63
-		group := of[end]
-		for end < 64 && of[end] == group {
-			end++
-		}
-		dst = append(dst, table.Part{Step: int(group), Mask: mask & rowset.Below(end)})
-		mask &^= rowset.Below(end)
-	}
-	return dst
-}
-
-// divideBySteps makes the first division, and reports whether that makes few enough groups.
-func (g *rowGroups) divideBySteps(rows rowset.Set, steps table.Steps) bool {
-	if steps.Single() {
-		g.groups = []rowGroup{{time: steps.Start(0), lines: uint32(rows.Count())}}
-		return true
-	}
-	g.of = make([]uint16, 64*len(rows))
-	var parts []table.Part
-	for lane, mask := range rows {
-		if mask == 0 {
-			continue
-		}
-		parts = steps.Split(parts[:0], lane, mask)
-		for _, p := range parts {
-			if p.Step > math.MaxUint16 {
-				return false
-			}
-			for len(g.groups) <= p.Step {
-				g.groups = append(g.groups, rowGroup{})
-			}
-			g.groups[p.Step].time = steps.Start(p.Step)
-			g.groups[p.Step].lines += uint32(bits.OnesCount64(p.Mask))
-			for rest := p.Mask; rest != 0; rest &= rest - 1 {
-				g.of[64*lane+bits.TrailingZeros64(rest)] = uint16(p.Step)
-			}
-		}
-	}
-	return true
-}
-
-// divideByColumn splits the groups by a column's codes, and reports whether that makes few enough.
-func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) bool {
-	if column == noColumn {
-		for i := range g.groups {
-			g.groups[i].codes = append(g.groups[i].codes, 0)
-		}
-		return true
-	}
-	width := 1 + c.Columns()[column].Entries
-	if len(g.groups)*width > maxDivisionGrid {
-		return false
-	}
-	if g.of == nil {
-		g.of = make([]uint16, 64*len(rows))
-	}
-	places := make([]uint32, len(g.groups)*width) // each is a new group plus one
-	divided := make([]rowGroup, 0, min(len(places), rows.Count(), math.MaxUint16))
-	allCodes := make([]uint32, 0, cap(divided))
-	var codes packed.Values
-	for lane, mask := range rows {
-		if mask == 0 {
-			continue
-		}
-		laneCodes(c, column, lane, mask, &codes)
-		of := (*[64]uint16)(g.of[64*lane:])
-		for mask != 0 {
-			// The rows of a run have the same group and code.
-			from := bits.TrailingZeros64(mask) & 63
-			old, code, end := of[from], codes[from], from+1
-			for end < 64 && of[end] == old && codes[end] == code {
-				end++
-			}
-			place := &places[int(old)*width+int(code)]
-			if *place == 0 {
-				first := len(allCodes)
-				allCodes = append(append(allCodes, g.groups[old].codes...), uint32(code))
-				divided = append(divided, rowGroup{time: g.groups[old].time, codes: slices.Clip(allCodes[first:])})
-				*place = uint32(len(divided))
-			}
-			for i, group := from, uint16(*place-1); i < end; i++ {
-				of[i&63] = group
-			}
-			divided[*place-1].lines += uint32(bits.OnesCount64(mask & rowset.Below(end)))
-			mask &^= rowset.Below(end)
-		}
-		if len(divided) > math.MaxUint16 {
-			return false
-		}
-	}
-	g.groups = divided
-	return true
-}
-
 // codedStats is what a table's tallies have yet to add to the statistics.
 type codedStats struct {
 	// by lists the columns that divide the rows into groups.
-	by      []int
-	groups  []rowGroup
-	groupOf []uint16 // as in rowGroups
+	by []int
+	rowGroups
 	// keys and numbers have the keys and cells of the first groups, whose lines have been added. The numbers are those of one generation.
 	keys       intern.List
 	numbers    []int
@@ -162,6 +32,8 @@ type codedField struct {
 	input  agg.Input
 	column int
 	cells  []cell
+	// sorted, if set, takes the place of cells.
+	sorted *sortedCodes
 	// If the input's only state needs just the hashes of its values, and those are at hand, rows takes the place of cells. Those before lane have been added.
 	hashes []uint64
 	rows   rowset.Set
@@ -178,7 +50,6 @@ func columnOrNone(c table.Cursor, name string) int {
 // tallyStats tallies rows that have each field in its own column, if at all. It returns nil if they make too many groups, or each must be looked at.
 func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set) *codedStats {
 	stats, s := n.counts.Stats, new(codedStats)
-	var g rowGroups
 	if stats.NeedsKeys || stats.Query.Ranking != nil {
 		return nil
 	}
@@ -196,20 +67,9 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 	if n.tallyAsHistogram(c, sets, rows, s) {
 		return s
 	}
-	rows, bare := n.splitBare(c, sets, rows)
-	if !g.divideBySteps(rows, c.Steps(n.span, n.counts.Step, n.counts.phase())) {
+	rows, ok := n.divideRows(c, sets, rows, s)
+	if !ok {
 		return nil
-	}
-	for _, column := range s.by {
-		if !g.divideByColumn(c, rows, column) {
-			return nil
-		}
-	}
-	s.groups, s.groupOf = g.groups, g.of
-	if bare != nil {
-		for _, cell := range tally(c, sets, bare, bare.Count(), c.Steps(n.span, 0, 0), s.by[0]) {
-			s.groups = append(s.groups, rowGroup{codes: []uint32{cell.code}, lines: cell.lines})
-		}
 	}
 	for slot, in := range stats.Inputs {
 		column, taken := noColumn, rows
@@ -231,25 +91,44 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 				continue
 			}
 		}
-		var cells []cell
-		if count := taken.Count(); column != noColumn && len(g.groups) > 1 && len(g.groups)*c.Columns()[column].Entries > min(2*count, maxCachedGrid) {
-			cells = n.listCells(c, taken, &g, column)
-		} else {
-			cells = tally(c, sets, taken, count, &g, column)
+		f := codedField{input: in, column: column}
+		n.tallyField(c, sets, taken, &s.rowGroups, &f)
+		if column != noColumn {
+			f.cells = slices.DeleteFunc(f.cells, func(c cell) bool { return c.code == 0 })
 		}
-		for column != noColumn && len(cells) > 0 && cells[0].code == 0 {
-			cells = cells[1:]
-		}
-		s.fields = append(s.fields, codedField{input: in, column: column, cells: cells})
+		s.fields = append(s.fields, f)
 	}
 	return s
 }
 
+// divideRows fills in the groups, and reports whether they are few enough. It returns the rows whose groups
+// can then be looked up, which include all that give a state a value.
+func (n *counter) divideRows(c table.Cursor, sets *rowset.Arena, rows rowset.Set, s *codedStats) (valued rowset.Set, ok bool) {
+	if n.counts.Step == 0 && s.divideByStreams(c, rows, s.by) {
+		return rows, true
+	}
+	valued, bare := n.splitBare(c, sets, rows)
+	if !s.divideBySteps(valued, c.Steps(n.span, n.counts.Step, n.counts.phase())) {
+		return nil, false
+	}
+	for _, column := range s.by {
+		if !s.divideByColumn(c, valued, column) {
+			return nil, false
+		}
+	}
+	if bare != nil {
+		for _, cell := range tally(c, sets, bare, bare.Count(), c.Steps(n.span, 0, 0), s.by[0]) {
+			s.groups = append(s.groups, rowGroup{codes: []uint32{cell.code}, lines: cell.lines})
+		}
+	}
+	return valued, true
+}
+
 // tallyAsHistogram fills in the groups, if the statistics only count lines by step and by one of this table's columns. A plan remembers such a tally.
 func (n *counter) tallyAsHistogram(c table.Cursor, sets *rowset.Arena, rows rowset.Set, s *codedStats) bool {
-	stats, exists := n.counts.Stats, func(column int) bool { return column != noColumn }
-	k := slices.IndexFunc(s.by, exists)
-	if len(stats.Inputs) > 0 || n.counts.Step == 0 || k < 0 || s.by[k] == table.Message || slices.ContainsFunc(s.by[k+1:], exists) {
+	stats := n.counts.Stats
+	k := slices.IndexFunc(s.by, isColumn)
+	if len(stats.Inputs) > 0 || n.counts.Step == 0 || k < 0 || s.by[k] == table.Message || slices.ContainsFunc(s.by[k+1:], isColumn) {
 		return false
 	}
 	cells := n.plan.tally(n.table, c, sets, rows, n.span, tallyKey{n.counts.Step, stats.By[k].Field, n.counts.phase()}, s.by[k])
@@ -283,13 +162,8 @@ func (n *counter) splitBare(c table.Cursor, sets *rowset.Arena, rows rowset.Set)
 		}
 	}
 	valued = sets.New(lines)
-	var codes packed.Values
 	for _, column := range columns {
-		for lane, mask := range rows {
-			if mask != 0 && (!c.LaneCodes(column, lane, mask, &codes) || codes[0] != 0) {
-				valued[lane] = mask // Whole lanes are close enough.
-			}
-		}
+		valued.Or(mayHaveValue(c, sets, rows, column))
 	}
 	bare = sets.Clone(rows)
 	bare.AndNot(valued)
@@ -314,6 +188,10 @@ func (n *counter) addCoded(c table.Cursor) {
 		if done := n.addHashes(c, &s.fields[0]); done {
 			s.fields = s.fields[1:]
 		}
+	case len(s.fields) > 0 && s.fields[0].sorted != nil:
+		if done := n.addSorted(c, &s.fields[0]); done {
+			s.fields = s.fields[1:]
+		}
 	case len(s.fields) > 0:
 		f := &s.fields[0]
 		some := f.cells[:min(len(f.cells), most)]
@@ -331,7 +209,7 @@ func (n *counter) addCoded(c table.Cursor) {
 func (n *counter) addGroups(c table.Cursor, groups []rowGroup) {
 	s, counts := n.tallies, n.counts
 	codes, texts := make([]uint32, len(groups)), make([][]string, len(s.by))
-	var text, key []byte
+	var text []byte
 	for k, column := range s.by {
 		for i := range groups {
 			codes[i] = groups[i].codes[k]
@@ -341,6 +219,8 @@ func (n *counter) addGroups(c table.Cursor, groups []rowGroup) {
 			c.Values(column, codes, texts[k], &text)
 		}
 	}
+	s.keys.Ends, s.numbers = intern.Grow(s.keys.Ends, len(groups)), intern.Grow(s.numbers, len(groups))
+	var key []byte
 	for i, g := range groups {
 		key = key[:0]
 		for k, code := range g.codes {
@@ -417,11 +297,14 @@ func (n *counter) addHashes(c table.Cursor, f *codedField) (done bool) {
 			continue
 		}
 		rows += bits.OnesCount64(mask)
-		for laneCodes(c, f.column, f.lane, mask, &codes); mask != 0; mask &= mask - 1 {
+		if !laneCodes(c, f.column, f.lane, mask, &codes) {
+			continue
+		}
+		for of := s.ofLane(c, f.lane, mask); mask != 0; mask &= mask - 1 {
 			bit := bits.TrailingZeros64(mask) & 63
-			if s.groupOf != nil && s.groupOf[64*f.lane+bit] != group {
+			if of[bit] != group {
 				flush()
-				group = s.groupOf[64*f.lane+bit]
+				group = of[bit]
 			}
 			if codes[bit] != 0 {
 				run = append(run, f.hashes[codes[bit]-1])
@@ -432,11 +315,13 @@ func (n *counter) addHashes(c table.Cursor, f *codedField) (done bool) {
 	return f.lane == len(f.rows)
 }
 
-// laneCodes is the Cursor's LaneCodes, but sets every code of the mask.
-func laneCodes(c table.Cursor, column, lane int, mask uint64, codes *packed.Values) {
-	if same := c.LaneCodes(column, lane, mask, codes); same {
-		for i := range codes {
-			codes[i] = codes[0]
-		}
+// laneCodes is the Cursor's LaneCodes, but sets every code of the mask. If it reports false, they are all 0.
+func laneCodes(c table.Cursor, column, lane int, mask uint64, codes *packed.Values) (mayHaveValues bool) {
+	if same := c.LaneCodes(column, lane, mask, codes); !same {
+		return true
 	}
+	for i := range codes {
+		codes[i] = codes[0]
+	}
+	return codes[0] != 0
 }

@@ -85,6 +85,10 @@ func (n *counter) valuesByText(c table.Cursor, rows []uint32) []fieldValues {
 // addRare takes some of the rows of a count by one field that no code describes, and looks up each of their buckets once.
 func (n *counter) addRare(c table.Cursor) {
 	rows := n.takeRows(&n.rare)
+	if n.counts.Step == 0 && n.plan.query.MayMake(n.counts.By) {
+		n.addMade(c, rows)
+		return
+	}
 	counts, f, groups := n.counts, n.valuesByText(c, rows)[0], newGroups(len(rows))
 	groups.divide(f.numbers, len(f.values))
 	origins := make([]table.Origin, len(rows))
@@ -104,6 +108,25 @@ func (n *counter) addRare(c table.Cursor) {
 		}
 		add(&counts.Buckets, b, lines)
 	}
+}
+
+// addMade is addRare for a field that the stages may make, in a count with no steps. Each line takes one look-up, in the sums.
+func (n *counter) addMade(c table.Cursor, rows []uint32) {
+	counts, absent := n.counts, len(rows)
+	n.plan.readFields(c, counts.fields(), rows, func(_, _ int, text string) {
+		absent--
+		switch value := counts.text(0, text); {
+		case counts.sifts(value, 1):
+		case len(value) > shortValue:
+			add(&counts.Buckets, Bucket{Value: counts.own(value)}, 1)
+		default:
+			counts.sums.addLine(value)
+		}
+	})
+	if absent > 0 {
+		add(&counts.Buckets, Bucket{Absent: true}, uint64(absent))
+	}
+	counts.settleIfDue()
 }
 
 // addValues divides rows into the groups that share a cell, so that each cell is looked up once.

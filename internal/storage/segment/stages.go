@@ -2,6 +2,7 @@ package segment
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -29,10 +30,25 @@ func (p *Plan) runStages(c table.Cursor, wanted query.Fields, rows []uint32, vis
 	p.runStagesAt(c, wanted, rows, nil, visit)
 }
 
+// The stages read stagedAtOnce lines at a time, which mostly stay in the processor's cache until they have run.
+const stagedAtOnce = 1024
+
+var stagedRecords = sync.Pool{New: func() any { return new(table.Records) }}
+
+func releaseStaged(lines *table.Records) {
+	const maxKeptBytes = 1 << 20
+	if lines.Bytes() <= maxKeptBytes {
+		lines.Reset()
+		lines.Wants = nil
+		stagedRecords.Put(lines)
+	}
+}
+
 // runStagesAt is runStages for records with their times, unless origins is nil.
 func (p *Plan) runStagesAt(c table.Cursor, wanted query.Fields, rows []uint32, origins []table.Origin, visit stagedVisitor) {
-	lines := table.Records{Wants: p.query.Needs(wanted).DependOn}
-	lines.Read(c, rows)
+	lines := stagedRecords.Get().(*table.Records)
+	lines.Wants = p.query.Needs(wanted).DependOn
+	defer releaseStaged(lines)
 	pipeline := p.query.NewPipeline(p.pause)
 	var record line.Record
 	var datasets []line.Dataset
@@ -41,11 +57,14 @@ func (p *Plan) runStagesAt(c table.Cursor, wanted query.Fields, rows []uint32, o
 		c.DatasetsOf(rows, datasets)
 	}
 	for i := range rows {
+		if i%stagedAtOnce == 0 {
+			lines.Read(c, rows[i:min(i+stagedAtOnce, len(rows))])
+		}
 		if datasets != nil {
 			pipeline.Dataset = p.datasets.Name(datasets[i])
 		}
 		record.Fields = record.Fields[:0]
-		lines.Get(i, &record)
+		lines.Get(i%stagedAtOnce, &record)
 		if origins != nil {
 			record.Time = origins[i].Time
 		}

@@ -1,6 +1,10 @@
 package segment
 
-import "github.com/shardlight/shardlight/internal/storage/segment/table"
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/table"
+)
 
 // valueSums adds up lines by value, for values whose hashes are known. Each segment has mostly the same
 // few thousand hosts, and this takes a fifth of the time that adding each to Counts.Buckets does.
@@ -15,25 +19,50 @@ type valueSum struct {
 	hash, lines uint64
 }
 
-// maxSums bounds the memory of the sums, which no limit of a count sees, to half a megabyte.
-const maxSums = 8 << 10
+// maxSums, at about sumBytes each, bounds the memory of the sums, which no limit of a count sees.
+const maxSums, sumBytes = 16 << 10, 128
 
 // add adds the lines of cells, whose codes are not 0, and whose values the sums may keep.
 func (s *valueSums) add(values *table.Dictionary, cells []cell) {
 	s.reserve(len(s.sums) + len(cells))
-	mask := uint64(len(s.places) - 1)
 	for _, c := range cells {
-		value, hash := values.At(int(c.code-1)), values.Hashes[c.code-1]
-		at := hash & mask
-		for s.places[at] != 0 && (s.sums[s.places[at]-1].hash != hash || s.sums[s.places[at]-1].value != value) {
-			at = (at + 1) & mask
-		}
-		if s.places[at] == 0 {
-			s.sums = append(s.sums, valueSum{value: value, hash: hash})
-			s.places[at] = uint32(len(s.sums))
-		}
-		s.sums[s.places[at]-1].lines += uint64(c.lines)
+		s.sumOf(values.At(int(c.code-1)), values.Hashes[c.code-1]).lines += uint64(c.lines)
 	}
+}
+
+// addLine adds one line. It copies the value, if that is new.
+func (s *valueSums) addLine(value string) {
+	s.reserve(len(s.sums) + 1)
+	sum := s.sumOf(value, table.DictionaryHash(value))
+	if sum.lines == 0 {
+		sum.value = strings.Clone(value)
+	}
+	sum.lines++
+}
+
+// absorb adds other sums, and takes over their memory.
+func (s *valueSums) absorb(other *valueSums) {
+	if len(s.sums) < len(other.sums) {
+		*s, *other = *other, *s
+	}
+	s.reserve(len(s.sums) + len(other.sums))
+	for _, sum := range other.sums {
+		s.sumOf(sum.value, sum.hash).lines += sum.lines
+	}
+}
+
+// sumOf returns that of a value, for which room has been reserved.
+func (s *valueSums) sumOf(value string, hash uint64) *valueSum {
+	mask := uint64(len(s.places) - 1)
+	at := hash & mask
+	for s.places[at] != 0 && (s.sums[s.places[at]-1].hash != hash || s.sums[s.places[at]-1].value != value) {
+		at = (at + 1) & mask
+	}
+	if s.places[at] == 0 {
+		s.sums = append(s.sums, valueSum{value: value, hash: hash})
+		s.places[at] = uint32(len(s.sums))
+	}
+	return &s.sums[s.places[at]-1]
 }
 
 // reserve keeps the hash table at most half full with so many values.
@@ -45,7 +74,7 @@ func (s *valueSums) reserve(values int) {
 	for size < 3*values {
 		size *= 2
 	}
-	s.places, s.sums = make([]uint32, size), append(make([]valueSum, 0, values), s.sums...)
+	s.places, s.sums = make([]uint32, size), append(make([]valueSum, 0, size/2), s.sums...)
 	mask := uint64(size - 1)
 	for i, sum := range s.sums {
 		at := sum.hash & mask
@@ -53,6 +82,12 @@ func (s *valueSums) reserve(values int) {
 			at = (at + 1) & mask
 		}
 		s.places[at] = uint32(i + 1)
+	}
+}
+
+func (c *Counts) settleIfDue() {
+	if !c.settlesLater || len(c.sums.sums) > maxSums {
+		c.settle()
 	}
 }
 

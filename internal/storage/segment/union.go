@@ -41,7 +41,7 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 		if filling || stats != nil && stats.FindsCeilings { // The sieve is then for one goroutine, and ceilings are too large for a helper.
 			return nil, false
 		}
-		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Omitted: omitted, Sieve: sieve}
+		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Omitted: omitted, Sieve: sieve, settlesLater: true}
 		if blank != nil {
 			own.Cells = blank.Blank()
 		}
@@ -49,7 +49,7 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 			if own.Cells != nil && own.Cells.Bytes() > maxPrefetchedBytes {
 				return false
 			}
-			return len(own.Buckets)+len(own.Diverted) < maxPrefetchedCells && own.LongBytes+own.DivertedBytes < maxPrefetchedBytes
+			return len(own.Buckets)+len(own.Diverted) < maxPrefetchedCells && own.LongBytes+own.DivertedBytes+sumBytes*len(own.sums.sums) < maxPrefetchedBytes
 		}
 		return func() { c.merge(own) }, runToEnd(s.Count(p.Pausing(w.Pause), from, to, own), small)
 	}))
@@ -63,6 +63,8 @@ func (c *Counts) merge(other *Counts) {
 		}
 		add(&c.Buckets, b, lines)
 	}
+	c.sums.absorb(&other.sums)
+	c.settleIfDue()
 	if c.Stats != nil {
 		c.Cells.Absorb(other.Cells)
 		c.Cells.Trim()

@@ -111,16 +111,10 @@ func (c *codesCursor) lane(lane int, mask uint64, out *packed.Values) (same bool
 		out[0] = least + 1
 		return true
 	}
-	c.entries.Values(lane, present, out)
-	if present == ^uint64(0) {
-		for i := range out {
-			out[i]++
-		}
-		return false
-	}
-	for ; mask != 0; mask &= mask - 1 {
-		i := bits.TrailingZeros64(mask) & 63
-		out[i] = (out[i] + 1) & -(present >> i & 1)
+	entries, base := c.entries.Lane(lane)
+	entries.Some(present, base+1, out)
+	for absent := mask &^ present; absent != 0; absent &= absent - 1 {
+		out[bits.TrailingZeros64(absent)&63] = 0
 	}
 	return false
 }
@@ -241,16 +235,26 @@ func (c *cursor) Values(column int, codes []uint32, out []string, text *[]byte) 
 		return
 	}
 	order := packed.Sequence(len(codes))
-	if !slices.IsSorted(codes) {
+	sorted := slices.IsSorted(codes)
+	if !sorted {
 		packed.SortBy(order, codes)
 	}
 	col := &c.segment.columns[column]
 	var previous uint32
 	var value string
-	for k, i := range order {
-		if k%pattern.PrefetchedEntries == 0 {
+	for k, prefetched := 0, 0; k < len(order); {
+		i := order[k]
+		if sorted && codes[i] != previous && pattern.MayBeNeighbours(codes[k:]) {
+			if spelled := c.spellNeighbours(col, codes[k:], out[k:], text); spelled > 0 {
+				k += spelled
+				previous, value = codes[k-1], out[k-1]
+				continue
+			}
+		}
+		if k >= prefetched {
 			var next [pattern.PrefetchedEntries]uint32
-			c.groups.Prefetch(col.groups, packed.PickInto(next[:], codes, order[k:min(k+len(next), len(order))], nil))
+			prefetched = min(k+len(next), len(order))
+			c.groups.Prefetch(col.groups, packed.PickInto(next[:], codes, order[k:prefetched], nil))
 		}
 		if codes[i] != previous {
 			previous = codes[i]
@@ -261,7 +265,25 @@ func (c *cursor) Values(column int, codes []uint32, out []string, text *[]byte) 
 			c.file.Meter.Spend(1 + len(value)/2)
 		}
 		out[i] = value
+		k++
 	}
+}
+
+// spellNeighbours is Values for the first of some ascending codes, if those can be spelled together. It returns how many.
+func (c *cursor) spellNeighbours(col *column, codes []uint32, out []string, text *[]byte) int {
+	for _, r := range col.runs {
+		if uint(int(codes[0]-1)-r.entry) < uint(r.count) {
+			return 0
+		}
+	}
+	return c.groups.SpellNeighbours(col.groups, codes, func(values []string) {
+		kept := *text
+		for i, value := range values {
+			kept = append(withRoom(kept), value...)
+			out[i] = intern.String(kept[len(kept)-len(value):])
+		}
+		*text = kept
+	})
 }
 
 // touch has the processor load some short strings side by side.

@@ -1,7 +1,6 @@
 package columnar
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -11,8 +10,6 @@ import (
 
 // A dictionary of up to so many entries and bytes is kept whole in the cache, once searches have come back to it.
 const maxKeptEntries, maxKeptBytes = 16 << 10, 1 << 20
-
-var dictionarySeed = maphash.MakeSeed()
 
 func (c *cursor) Dictionary(column int) *table.Dictionary {
 	const usualEntryBytes = 32
@@ -30,7 +27,7 @@ func (c *cursor) Dictionary(column int) *table.Dictionary {
 		for entry := range col.Entries {
 			list.Text = c.appendEntry(list.Text, col, entry)
 			list.End()
-			list.Hashes[entry] = maphash.String(dictionarySeed, list.At(entry))
+			list.Hashes[entry] = table.DictionaryHash(list.At(entry))
 			c.file.Meter.Spend(1 + len(list.At(entry))/2)
 			if len(list.Text) > maxKeptBytes {
 				return nil, 0

@@ -93,6 +93,10 @@ func (c *cursor) tallyStreams(rows rowset.Set, counts []uint32) []uint32 {
 	return counts
 }
 
+func (c *cursor) LaneStreams(lane int, mask uint64, out *packed.Values) {
+	c.streams.Values(lane, mask, out)
+}
+
 func (c *cursor) StreamCodes(column int, streams []table.StreamCount) []uint32 {
 	codes := make([]uint32, len(streams))
 	for i, s := range streams {

@@ -102,11 +102,16 @@ func (c *Cursor) lane(l limb, block int) packed.Lane {
 
 // AppendEntry appends the value of an entry, which must be in one of the groups. Ascending entries are the cheapest.
 func (c *Cursor) AppendEntry(dst []byte, groups Range, entry int) []byte {
+	c.enterAt(groups, entry)
+	return c.appendValue(dst, entry-c.group.first)
+}
+
+// enterAt makes the group that has an entry the current one.
+func (c *Cursor) enterAt(groups Range, entry int) {
 	if c.dictionary != groups || !c.group.holds(entry) {
 		c.enter(c.groups(groups).lastFrom(entry))
 		c.dictionary = groups
 	}
-	return c.appendValue(dst, entry-c.group.first)
 }
 
 // appendValue spells entry i of the current group.

@@ -15,6 +15,8 @@ import (
 type Speller struct {
 	c      *Cursor
 	atOnce int
+	// searching says that slot words come from the cursor, which may have them cached, and not from recent.
+	searching bool
 
 	// slots has the indexes of the group's slots that are spelled.
 	slots []uint32
@@ -47,10 +49,18 @@ func (c *Cursor) NewSpeller(atOnce int) *Speller {
 
 // Spell calls visit with a group's values, in order. They are valid only during the call. It returns how many there are.
 func (s *Speller) Spell(group int, visit func(values []string)) (entries int) {
-	for part := range strings.SplitSeq(s.enter(group), oneSlot) {
+	s.enter(group)
+	s.cutPattern()
+	return s.spellGroup(visit)
+}
+
+// cutPattern prepares to spell whole values of the cursor's group.
+func (s *Speller) cutPattern() {
+	s.parts.Reset()
+	s.slots = everySlot[:len(s.c.slots)]
+	for part := range strings.SplitSeq(intern.String(s.c.pattern), oneSlot) {
 		s.parts.Append(part)
 	}
-	return s.spellGroup(visit)
 }
 
 // Split is Spell for the values' split forms.
@@ -133,6 +143,9 @@ func (s *Speller) makeRoom(block, from, n, bytes int) {
 
 // word returns a slot word, which is valid until the next call.
 func (s *Speller) word(number uint32) string {
+	if s.searching {
+		return s.c.word(int(number))
+	}
 	if s.recent == nil {
 		s.recent = make([]recentWord, 1<<bits.Len(min(uint(s.c.store.Words), maxRecentWords-1)))
 	}

@@ -1,7 +1,10 @@
 package table
 
 import (
+	"hash/maphash"
+
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
@@ -14,6 +17,8 @@ type Streams interface {
 	TallyStreams(rows rowset.Set) []StreamCount
 	// AppendStreams appends the streams that have some of the rows, in any order. It may name a stream more than once.
 	AppendStreams(dst []StreamCount, rows rowset.Frozen) []StreamCount
+	// LaneStreams sets out[i] to the stream of row 64*lane+i, for each bit i of the mask.
+	LaneStreams(lane int, mask uint64, out *packed.Values)
 	// StreamCodes returns each stream's code in such a column.
 	StreamCodes(column int, streams []StreamCount) []uint32
 }
@@ -32,6 +37,11 @@ type Dictionary struct {
 	intern.List
 	Hashes []uint64
 }
+
+var dictionarySeed = maphash.MakeSeed()
+
+// DictionaryHash returns the hash that a Dictionary has for a value.
+func DictionaryHash(value string) uint64 { return maphash.String(dictionarySeed, value) }
 
 // Trimmer is a Cursor that may have a list of the few rows outside a span.
 type Trimmer interface {

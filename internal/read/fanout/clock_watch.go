@@ -10,9 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	clockRetry   = 20 * time.Millisecond
 	clockSample  = 7 // machines
 	majorityWait = time.Second
+	// After clockBurst machines, a routine poll asks the others one by one over clockSpread, so that searches do not wait behind its packets.
+	clockBurst, clockSpread = 32, 500 * time.Millisecond
 	// jumpPatience is how long after a jump of its own clock, and from the first answer, a gateway waits for a majority.
 	// It then goes on with the time that it had if some node still has that, and otherwise does as at a start.
 	jumpPatience = 10 * time.Second
@@ -209,13 +213,9 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand, most int) (
 	if v == nil {
 		return p
 	}
-	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type answer struct {
-		offset int64 // 0 from a node that fails
-		took   time.Duration
-	}
-	answers, began := make(chan answer, len(v.nodes)), Now()
+	answers, began := make(chan clockAnswer, len(v.nodes)), Now()
 	elsewhere := func(n shardmap.Node) bool { return cmp.Or(n.Machine, n.Name) != v.machines[0] }
 	oneName := len(v.machines) == 0 || !slices.ContainsFunc(v.Nodes, elsewhere)
 	machines, asked := map[string]bool{}, 0
@@ -232,15 +232,10 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand, most int) (
 			continue
 		}
 		asked++
-		c.wg.Go(func() {
-			sent := Now()
-			reply, _ := l.Call(ctx, &msg.Clock{})
-			a := answer{took: Now() - sent}
-			if clock, ok := reply.(*msg.Clock); ok && a.took < clockTimeout {
-				a.offset = clock.UnixNano - int64(sent+a.took/2)
-			}
-			answers <- a
-		})
+		if asked > clockBurst && c.clock.isSettled() {
+			sleep.For(ctx, clockSpread*time.Duration(asked)/time.Duration(len(v.nodes))-(Now()-began))
+		}
+		c.wg.Go(func() { answers <- askClock(ctx, l) })
 	}
 	p.majority, p.whole = min(len(machines), most)/2+1, len(machines) <= most
 	p.machines = len(machines)
@@ -248,22 +243,57 @@ func (c *Cluster) readClocks(ctx context.Context, random *rand.Rand, most int) (
 	if len(machines) == 1 && len(v.Nodes) > 1 {
 		p.majority = 2
 	}
-	ok := false
+	var heard []clockAnswer
+	var offsets []int64
 	for range asked {
-		a := <-answers
-		if a.offset == 0 {
+		if a := <-answers; a.offset != 0 {
+			heard, offsets = append(heard, a), append(offsets, a.offset)
+		}
+		if c.clock.offset.Load() != 0 {
 			continue
 		}
+		if _, ok := agreed(offsets, p.majority); ok {
+			break
+		}
+	}
+	p.addAll(heard)
+	return p
+}
+
+// isSettled reports whether the gateway has a time that it can use, so that nothing waits for a poll.
+func (c *clock) isSettled() bool {
+	return c.offset.Load() != 0 && !c.round.Load().precedesJump(ownOffset())
+}
+
+// clockAnswer is one machine's reading. It is zero if its node failed to answer.
+type clockAnswer struct {
+	offset int64
+	took   time.Duration
+}
+
+func askClock(ctx context.Context, l *wire.Link) clockAnswer {
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	sent := Now()
+	reply, _ := l.Call(ctx, &msg.Clock{})
+	took := Now() - sent
+	if clock, ok := reply.(*msg.Clock); ok && took < clockTimeout {
+		return clockAnswer{clock.UnixNano - int64(sent+took/2), took}
+	}
+	return clockAnswer{}
+}
+
+// addAll takes the quickest answers first, since the first majority that agrees sets the slack.
+func (p *poll) addAll(answers []clockAnswer) {
+	slices.SortFunc(answers, func(a, b clockAnswer) int { return cmp.Compare(a.took, b.took) })
+	ok := false
+	for _, a := range answers {
 		if !ok {
-			p.slack = (Now() - began) / 2
+			p.slack = a.took / 2
 		}
 		p.add(a.offset, a.took/2)
 		if !ok {
 			_, ok = agreed(p.offsets, p.majority)
 		}
-		if ok && c.clock.offset.Load() == 0 {
-			break
-		}
 	}
-	return p
 }

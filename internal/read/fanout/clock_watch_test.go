@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -22,11 +24,13 @@ type timeTeller struct {
 	ahead atomic.Int64
 	mute  atomic.Bool
 	// pause is how long it waits before it reads its clock.
-	pause atomic.Int64
+	pause   atomic.Int64
+	askedAt atomic.Int64
 }
 
 func (n *timeTeller) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	if _, ok := m.(*msg.Clock); ok && !n.mute.Load() {
+		n.askedAt.Store(time.Now().UnixNano())
 		time.Sleep(time.Duration(n.pause.Load()))
 		_ = c.Send(id, &msg.Clock{UnixNano: time.Now().UnixNano() + n.ahead.Load()})
 	}
@@ -203,4 +207,28 @@ func (c *Cluster) jumpUnheard(nodes []timeTeller, by int64) {
 		<-c.clock.round.Load().replaced
 	}
 	c.clock.endRound(ownOffset() - by)
+}
+
+// A question to each of 600 machines at once would hold up the searches that share the gateway's link.
+func TestAPollOfManyMachinesIsSpreadOutAndStaysExact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pause = 10 * time.Millisecond
+		nodes := make([]timeTeller, 5*clockBurst)
+		for i := range nodes {
+			nodes[i].pause.Store(int64(pause + time.Duration(i%10/9)*200*time.Millisecond))
+		}
+		c := gatewayOf(t, nodes)
+		time.Sleep(clockTimeout)
+		p := c.readClocks(t.Context(), rand.New(rand.NewPCG(1, 2)), len(nodes))
+		if len(p.offsets) != len(nodes) || p.slack > pause {
+			t.Errorf("%d clocks were read, to within %v", len(p.offsets), p.slack)
+		}
+		together := map[int64]int{}
+		for i := range nodes {
+			together[nodes[i].askedAt.Load()]++
+		}
+		if most := slices.Max(slices.Collect(maps.Values(together))); most > clockBurst {
+			t.Errorf("%d machines were asked at once", most)
+		}
+	})
 }

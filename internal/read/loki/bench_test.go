@@ -16,7 +16,10 @@ import (
 	"github.com/shardlight/shardlight/internal/read/loki"
 )
 
-var gateway = flag.String("gateway", "", "the URL of a cluster that tools/load has filled in the last half hour")
+var (
+	gateway = flag.String("gateway", "", "the URL of a cluster that tools/load has filled")
+	epoch   = flag.Int64("epoch", time.Now().Unix(), "where its half hour of lines ends, in Unix seconds")
+)
 
 // BenchmarkExplore times the page's one request, and then Explore's two at once, for the same lines and steps.
 func BenchmarkExplore(b *testing.B) {
@@ -24,6 +27,9 @@ func BenchmarkExplore(b *testing.B) {
 		b.Skip("it needs -gateway")
 	}
 	defer http.DefaultClient.CloseIdleConnections()
+	to := time.Unix(*epoch, 0).UTC().Truncate(30 * time.Second)
+	from := to.Add(-30 * time.Minute)
+	page := "/api/v1/overview?newest=500&step=30s&by=level&names=200&field=service&field=host&from=" + from.Format(time.RFC3339) + "&to=" + to.Format(time.RFC3339)
 	for _, q := range []struct{ name, ours, theirs string }{
 		{"service", "service:=payments", `{service_name="payments"}`},
 		{"level", "level:error", `{service_name=~".+"} | detected_level="error"`},
@@ -39,9 +45,9 @@ func BenchmarkExplore(b *testing.B) {
 				for b.Loop() {
 					fresh := strings.NewReplacer("NEW", fmt.Sprint(1000+rand.IntN(9000)))
 					ours, theirs := fresh.Replace(q.ours), fresh.Replace(q.theirs)
-					own = append(own, timeAll(b, "/api/v1/overview?from=30m&newest=500&step=30s&by=level&names=200&field=service&field=host&q="+url.QueryEscape(ours)))
+					own = append(own, timeAll(b, page+"&q="+url.QueryEscape(ours)))
 					volume := fmt.Sprintf("sum by (level, detected_level) (count_over_time(%s | drop __error__[%s]))", theirs, size.step)
-					path := fmt.Sprintf("%squery_range?start=%d&limit=%s&step=%s&query=", loki.Prefix, time.Now().Add(-30*time.Minute).Truncate(30*time.Second).UnixNano(), size.lines, size.step)
+					path := fmt.Sprintf("%squery_range?start=%d&end=%d&limit=%s&step=%s&query=", loki.Prefix, from.UnixNano(), to.UnixNano(), size.lines, size.step)
 					explore = append(explore, timeAll(b, path+url.QueryEscape(theirs), path+url.QueryEscape(volume)))
 				}
 				b.ReportMetric(median(own), "page-ms")

@@ -31,7 +31,7 @@ func (r *request) eachSample(visit func(*line.Record)) error {
 	if err != nil {
 		return err
 	}
-	records, err := r.lines(plan, during, "newest", limit)
+	records, err := (&answer{request: r}).lines(plan, during, "newest", limit)
 	if err != nil {
 		return err
 	}

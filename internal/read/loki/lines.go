@@ -32,23 +32,24 @@ func serveLines(r *request, logs *logql.Logs, during span) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	records, err := r.lines(plan, during, ends[direction], limit)
-	if err != nil {
-		return nil, err
-	}
 	streams := r.newStreams(plan)
-	streams.text = r.buffer(len(records))
-	if err := streams.addAll(records); err != nil {
+	a := &answer{request: r, take: func(records []byte) error {
+		if streams.text == nil {
+			streams.text = r.buffer(len(records))
+		}
+		return streams.addAll(records)
+	}}
+	if _, err := a.lines(plan, during, ends[direction], limit); err != nil {
 		return nil, err
 	}
-	return closeResult(streams.appendTo(append(r.buffer(len(records)), openResult("streams", streams.flags())...))), nil
+	return closeResult(streams.appendTo(append(r.buffer(streams.size()), openResult("streams", streams.flags())...))), nil
 }
 
 // lines returns a search's records of the newest or the oldest lines, from that end on.
-func (r *request) lines(plan *query.Plan, during span, end string, limit int) ([]byte, error) {
+func (a *answer) lines(plan *query.Plan, during span, end string, limit int) ([]byte, error) {
 	form := url.Values{end: {strconv.Itoa(limit)}}
 	if end == "newest" {
 		form.Set("order", "desc")
 	}
-	return r.ask("search", during, form, nil, search.WithPlan(plan, search.Search))
+	return a.ask("search", during, form, nil, search.WithPlan(plan, search.Search))
 }

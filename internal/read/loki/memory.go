@@ -34,8 +34,8 @@ func (r *request) release() {
 	r.buffers = nil
 }
 
-// bufferBytes holds Grafana's usual thousand lines. A page of lines needs maxBuffers: as it came, by entry, and by stream.
-const bufferBytes, maxBuffers = 2 << 20, 3
+// bufferBytes holds Grafana's usual thousand lines. A page of lines needs maxBuffers: by entry, and by stream.
+const bufferBytes, maxBuffers = 2 << 20, 2
 
 var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 

@@ -93,8 +93,10 @@ func (r *request) run(ctx context.Context, name string, form url.Values, timeout
 // answer gathers what a call sends.
 type answer struct {
 	request *request
-	text    []byte
-	err     error
+	// take, if it is set, gets every record but the last as it arrives, and text then has only the last.
+	take func(records []byte) error
+	text []byte
+	err  error
 }
 
 func (*answer) Begin(search.Head) {}
@@ -102,20 +104,47 @@ func (*answer) Begin(search.Head) {}
 func (a *answer) Send(part []byte, _ bool) error {
 	const copies = 2 // this one, and the reply that is made from it
 	a.err = a.request.hold(copies * len(part))
-	if a.err == nil {
-		if a.text == nil {
-			a.text = a.request.buffer(len(part))
-		}
+	switch {
+	case a.err != nil:
+	case a.take != nil:
+		a.err = a.pass(part)
+	case a.text == nil:
+		a.text = append(a.request.buffer(len(part)), part...)
+	default:
 		a.text = append(a.text, part...)
 	}
 	return a.err
 }
 
+// pass holds back a part's last record, which may be unfinished, or the answer's last.
+func (a *answer) pass(part []byte) error {
+	last := bytes.LastIndexByte(bytes.TrimSuffix(part, []byte("\n")), '\n') + 1
+	if last > 0 {
+		second := 0
+		if len(a.text) > 0 {
+			second = bytes.IndexByte(part, '\n') + 1
+			if err := a.take(append(a.text, part[:second]...)); err != nil {
+				return err
+			}
+		}
+		if err := a.take(part[second:last]); err != nil {
+			return err
+		}
+		a.text = a.text[:0]
+	}
+	a.text = append(a.text, part[last:]...)
+	return nil
+}
+
 // ask makes a call about a span, which must be complete. It decodes the answer's last record into last, unless that is nil, and returns those before it.
 func (r *request) ask(name string, during span, form url.Values, last any, serve func(*search.Call) error) ([]byte, error) {
+	return (&answer{request: r}).ask(name, during, form, last, serve)
+}
+
+func (a *answer) ask(name string, during span, form url.Values, last any, serve func(*search.Call) error) ([]byte, error) {
+	r := a.request
 	form.Set("from", time.Unix(0, during.from).UTC().Format(time.RFC3339Nano))
 	form.Set("to", time.Unix(0, during.to).UTC().Format(time.RFC3339Nano))
-	a := &answer{request: r}
 	if err := r.run(r.Context(), name, form, r.timeLeft(), a, serve); err != nil || a.err != nil {
 		return nil, cmp.Or(a.err, err)
 	}

@@ -1,6 +1,8 @@
 package loki
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,7 +16,7 @@ const categorizeLabels = "categorize-labels"
 
 // streams divides lines by their labels, and encodes them.
 type streams struct {
-	// category is empty if every label goes in the stream. Otherwise only the reader's leading ones do, and each entry has the others under this name.
+	// category is empty if every label goes in the stream. Otherwise only the stream labels do, and each entry has the others under this name.
 	category string
 	reader   *lineReader
 
@@ -33,12 +35,12 @@ type stream struct {
 
 func (r *request) newStreams(plan *query.Plan) *streams {
 	s := &streams{byLabels: map[string]*stream{}, reader: newLineReader(plan)}
-	switch {
-	case !strings.Contains(r.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeLabels):
-	case logql.HasLabels(plan): // Grafana then puts a filter on such a label after the stages, where any label can be tested.
-		s.category, s.reader.leading = "parsed", r.stream
-	default:
-		s.category, s.reader.leading = "structuredMetadata", r.stream
+	if !strings.Contains(r.Header.Get("X-Loki-Response-Encoding-Flags"), categorizeLabels) {
+		return s
+	}
+	s.category, s.reader.isOfStream = "structuredMetadata", func(label string) bool { return slices.Contains(r.stream, label) }
+	if logql.HasLabels(plan) { // Grafana then puts a filter on such a label after the stages, where any label can be tested.
+		s.category = "parsed"
 	}
 	return s
 }
@@ -53,15 +55,19 @@ func (s *streams) flags() string {
 
 // addAll takes the records of a search.
 func (s *streams) addAll(records []byte) error {
-	return s.reader.each(records, func(r *line.Record) { s.add(r, s.reader.led, s.reader.plain) })
+	for text := range bytes.Lines(records) {
+		layout, err := s.reader.read(scan.String(text))
+		if err != nil {
+			return err
+		}
+		s.add(&s.reader.spelled, layout)
+	}
+	return nil
 }
 
-// add takes a line, of whose labels so many are those of its stream. plain says that none of its text needs escapes.
-func (s *streams) add(r *line.Record, ofStream int, plain bool) {
-	if s.category == "" {
-		ofStream = len(r.Fields)
-	}
-	s.key = appendLabels(s.key[:0], r.Fields[:ofStream], plain)
+// add takes a line whose message and values are spelled as in JSON.
+func (s *streams) add(r *line.Record, labels *layout) {
+	s.key = appendLabels(s.key[:0], labels.ofStream, r.Fields)
 	own := s.byLabels[string(s.key)]
 	if own == nil {
 		own = &stream{labels: string(s.key)}
@@ -69,37 +75,31 @@ func (s *streams) add(r *line.Record, ofStream int, plain bool) {
 		s.labelBytes += len(own.labels)
 	}
 	text := strconv.AppendInt(append(s.text, `["`...), r.Time, 10)
-	text = appendQuoted(append(text, `",`...), r.Message, plain)
+	text = append(append(append(text, `","`...), r.Message...), '"')
 	if s.category != "" {
 		text = append(append(append(text, `,{"`...), s.category...), `":`...)
-		text = append(appendLabels(text, r.Fields[ofStream:], plain), '}')
+		text = append(appendLabels(text, labels.others, r.Fields), '}')
 	}
 	text = append(text, ']')
 	own.entries = append(own.entries, [2]int{len(s.text), len(text)})
 	s.text = text
 }
 
-func appendLabels(text []byte, labels []line.Field, plain bool) []byte {
-	text = append(text, '{')
-	for i, l := range labels {
-		if i > 0 {
-			text = append(text, ',')
-		}
-		text = append(append(append(text, '"'), l.Name...), `":`...) // A label's name needs no escapes.
-		text = appendQuoted(text, l.Value, plain)
+func appendLabels(text []byte, slots []slot, fields []line.Field) []byte {
+	if len(slots) == 0 {
+		return append(text, "{}"...)
 	}
-	return append(text, '}')
-}
-
-func appendQuoted(text []byte, value string, plain bool) []byte {
-	if plain {
-		return append(append(append(text, '"'), value...), '"')
+	for i := range slots {
+		text = append(append(text, slots[i].opening...), slots[i].valueIn(fields)...)
 	}
-	return scan.AppendQuoted(text, value)
+	return append(text, `"}`...)
 }
 
 // size is about what appendTo would add.
-func (s *streams) size() int { return len(s.text) + s.labelBytes }
+func (s *streams) size() int {
+	const streamBytes, replyBytes = 32, 128
+	return len(s.text) + len(s.text)/16 + s.labelBytes + len(s.all)*streamBytes + replyBytes
+}
 
 // appendTo encodes the streams, and forgets them.
 func (s *streams) appendTo(text []byte) []byte {

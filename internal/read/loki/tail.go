@@ -16,6 +16,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/search"
@@ -152,7 +153,7 @@ func (t *tail) flush() error {
 func (t *tail) accept() error {
 	t.earlier.to = max(t.earlier.to, t.searches.Now())
 	t.budget.Timeout -= max(t.timeLeft()-search.DefaultTimeout, 0) // New lines wait meanwhile.
-	stored, err := t.lines(t.plan, t.earlier, "newest", t.limit)
+	stored, err := (&answer{request: t.request}).lines(t.plan, t.earlier, "newest", t.limit)
 	if err != nil {
 		t.notify("the lines from before this tail began are left out: " + err.Error())
 	}
@@ -186,6 +187,7 @@ func (t *tail) takeCheckpoint(c *api.Checkpoint) {
 
 // notify adds a line of our own, since a tail's messages have no other place for a warning.
 func (t *tail) notify(text string) {
-	labels := []line.Field{{Name: query.DetectedLevelLabel, Value: "warn"}, {Name: query.ServiceLabel, Value: "shardlight"}}
-	t.streams.add(&line.Record{Time: t.searches.Now(), Message: "shardlight: " + text, Fields: labels}, len(labels), false)
+	labels := appendSlot(appendSlot(nil, slot{label: query.DetectedLevelLabel, fixed: "warn"}), slot{label: query.ServiceLabel, fixed: "shardlight"})
+	quoted := scan.AppendQuoted(nil, "shardlight: "+text)
+	t.streams.add(&line.Record{Time: t.searches.Now(), Message: string(quoted[1 : len(quoted)-1])}, &layout{ofStream: labels})
 }

@@ -58,7 +58,6 @@ func (t *Table) Order() []int32 {
 		ends[hash>>shift]++
 	}
 	order := make([]int32, 0, t.Len())
-	byStep := func(a, b int32) int { return cmp.Compare(t.Step(int(a)), t.Step(int(b))) }
 	for _, end := range ends {
 		run, first := sorted[len(order):end], len(order)
 		slices.Sort(run)
@@ -66,12 +65,42 @@ func (t *Table) Order() []int32 {
 			t.spend()
 			order = append(order, int32(each))
 			if i+1 == len(run) || run[i+1]>>32 != each>>32 {
-				slices.SortFunc(order[first:], byStep)
+				t.sortBySteps(order[first:])
 				first = len(order)
 			}
 		}
 	}
 	return order
+}
+
+// sortBySteps uses a counting sort where the cells are many and their steps are close together, as in a chart.
+func (t *Table) sortBySteps(cells []int32) {
+	const fewCells, stepsPerCell = 32, 16
+	byStep := func(a, b int32) int { return cmp.Compare(t.Step(int(a)), t.Step(int(b))) }
+	if len(cells) <= fewCells {
+		slices.SortFunc(cells, byStep)
+		return
+	}
+	first, last := t.Step(int(cells[0])), t.Step(int(cells[0]))
+	for _, cell := range cells {
+		first, last = min(first, t.Step(int(cell))), max(last, t.Step(int(cell)))
+	}
+	if uint64(last-first) > uint64(stepsPerCell*len(cells)) {
+		slices.SortFunc(cells, byStep)
+		return
+	}
+	starts := make([]int32, last-first+2)
+	for _, cell := range cells {
+		starts[t.Step(int(cell))-first+1]++
+	}
+	for i := 1; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	for _, cell := range slices.Clone(cells) {
+		at := &starts[t.Step(int(cell))-first]
+		cells[*at] = cell
+		*at++
+	}
 }
 
 // Groups yields the cells of each group.

@@ -6,8 +6,22 @@ type Timeline struct {
 	Steps []StepResults
 }
 
-// StepResults has the result of each of a plan's functions, in the step with this number from the Unix epoch.
+// StepResults is about the step with this number from the Unix epoch.
 type StepResults struct {
-	Step    int64
+	Step  int64
+	Lines uint64
+	// Results has that of each of the plan's functions. It is nil if they only count lines.
 	Results []Result
+}
+
+// Steps returns those of some cells.
+func (t *Table) Steps(cells []int32) []StepResults {
+	steps := make([]StepResults, len(cells))
+	for i, cell := range cells {
+		steps[i] = StepResults{Step: t.Step(int(cell)), Lines: t.Lines(int(cell))}
+		if len(t.plan.Inputs) > 0 {
+			steps[i].Results = t.Results(0, cell)
+		}
+	}
+	return steps
 }

@@ -84,10 +84,7 @@ func (t *timelines) add(table *agg.Table) error {
 		if err != nil {
 			return err
 		}
-		own := agg.Timeline{By: by, Steps: make([]agg.StepResults, len(cells))}
-		for i, cell := range cells {
-			own.Steps[i] = agg.StepResults{Step: table.Step(int(cell)), Results: table.Results(0, cell)}
-		}
+		own := agg.Timeline{By: by, Steps: table.Steps(cells)}
 		t.all, t.bytes = append(t.all, own), t.bytes+groupBytes+len(key)+len(cells)*stepBytes
 	}
 	if t.bytes > query.MaxHeldBytes {

@@ -108,7 +108,7 @@ func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
 		key := plan.seriesOf(group.By)
 		own := slices.Grow(parts[key], len(group.Steps))
 		for _, step := range group.Steps {
-			p := r.partOf(group.By, step.Results)
+			p := r.partOf(group.By, step)
 			p.time = from
 			if length > 0 {
 				p.time = step.Step*length + plan.Aggregate.Phase
@@ -125,11 +125,14 @@ func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
 }
 
 // partOf takes the number of lines, and then the result of the function's state if it has one.
-func (r *Range) partOf(by map[string]string, results []agg.Result) part {
-	p := part{lines: results[0].Number, value: results[0].Number}
+func (r *Range) partOf(by map[string]string, step agg.StepResults) part {
+	p := part{lines: float64(step.Lines), value: float64(step.Lines)}
 	if r.hasValues() {
-		text, _ := results[len(results)-1].Text()
-		p.value, _ = strconv.ParseFloat(cmp.Or(by[query.SampleField], text), 64)
+		text := by[query.SampleField]
+		if len(step.Results) > 0 {
+			text, _ = step.Results[len(step.Results)-1].Text()
+		}
+		p.value, _ = strconv.ParseFloat(text, 64)
 	}
 	return p
 }

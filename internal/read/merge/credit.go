@@ -29,6 +29,8 @@ const (
 
 	// guessLineBytes sizes credit until a shard has shown its lines.
 	guessLineBytes = 1 << 10
+	// firstLineBytes is more, since a container platform's lines often pass 1 KiB, and a page of them would always take a second round.
+	firstLineBytes = 1536
 	minFrameBytes  = 4 << 10
 	// maxFrameBytes keeps a frame from delaying others on its connection.
 	maxFrameBytes = 1536 << 10
@@ -63,7 +65,7 @@ func (c *Config) firstLines() int {
 }
 
 func (c *Config) firstBytes() int {
-	return frameBytes(c.firstLines()*guessLineBytes, firstRoundBytes/c.Shards)
+	return frameBytes(c.firstLines()*firstLineBytes, firstRoundBytes/c.Shards)
 }
 
 func frameBytes(want, share int) int {

@@ -44,7 +44,7 @@ func (p *Plan) Encode() (Encoded, error) {
 // Key returns a string that two leaves share only if they match the same values. It is empty if the leaf cannot be encoded.
 func (n *Node) Key() string {
 	encoded, _ := (&Plan{Filter: n}).Encode()
-	if n.coloured {
+	if n.coloured && encoded != "" {
 		return string(encoded) + "\x1b"
 	}
 	return string(encoded)

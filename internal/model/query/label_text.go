@@ -24,8 +24,11 @@ func (s *AsPushed) String() string { return s.kind() }
 func (*AsPushed) start(p *Pipeline) func(*line.Record) bool {
 	var text []byte
 	return func(r *line.Record) bool {
-		r.Message, p.knowsText = pushed.Text(r, &text)
-		r.Fields = pushed.WithoutHidden(r.Fields)
+		p.knowsText = false
+		if pushed.HasHidden(r.Fields) {
+			r.Message, p.knowsText = pushed.Text(r, &text)
+			r.Fields = pushed.WithoutHidden(r.Fields)
+		}
 		p.meter.Spend(len(r.Message))
 		return true
 	}

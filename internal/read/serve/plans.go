@@ -31,8 +31,10 @@ const (
 
 // planCache keeps plans for the sake of what they have found.
 type planCache struct {
-	mu              sync.Mutex
-	plans           map[planKey]*cachedPlan
+	mu    sync.Mutex
+	plans map[planKey]*cachedPlan
+	// byFilter has the latest plan of each filter.
+	byFilter        map[filterKey]*cachedPlan
 	fresh, repeated planKind
 	hashes          [rememberedQueries]uint64
 }
@@ -49,9 +51,15 @@ type planKey struct {
 	datasets line.DatasetList
 }
 
+type filterKey struct {
+	filter   string
+	datasets line.DatasetList
+}
+
 type cachedPlan struct {
 	*segment.Plan
-	key planKey
+	key    planKey
+	filter filterKey
 	// search is the last one that used the plan, and used is when that began.
 	search uint64
 	used   time.Time
@@ -103,18 +111,22 @@ func (c *planCache) keep(search uint64, now time.Time) {
 
 // add returns the plan, or one that another request has added meanwhile.
 func (c *planCache) add(key planKey, search uint64, plan *segment.Plan) *segment.Plan {
+	filter := filterKey{plan.FilterKey(), key.datasets}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p := c.plans[key]; p != nil {
 		return p.Plan
 	}
 	if c.plans == nil {
-		c.plans = map[planKey]*cachedPlan{}
+		c.plans, c.byFilter = map[planKey]*cachedPlan{}, map[filterKey]*cachedPlan{}
 	}
 	hash := xxh3.HashString(string(key.plan))
 	remembered := &c.hashes[hash%rememberedQueries]
-	p := &cachedPlan{Plan: plan, key: key}
-	c.plans[key] = p
+	p := &cachedPlan{Plan: plan, key: key, filter: filter}
+	if twin := c.byFilter[filter]; twin != nil && filter.filter != "" {
+		plan.ShareMatches(twin.Plan)
+	}
+	c.plans[key], c.byFilter[filter] = p, p
 	c.use(p, search, *remembered == hash)
 	*remembered = hash
 	return plan
@@ -161,4 +173,7 @@ func (c *planCache) drop(p *cachedPlan) {
 	p.kind.Remove(p.place)
 	p.ChargeTo(nil)
 	delete(c.plans, p.key)
+	if c.byFilter[p.filter] == p {
+		delete(c.byFilter, p.filter)
+	}
 }

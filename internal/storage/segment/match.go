@@ -17,7 +17,7 @@ func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, sp
 	lines := int(t.Info().Lines)
 	// A range that ends now moves with each search, but its part in a sealed table mostly stays the same.
 	span = t.Info().Spans.Tighten(span)
-	found, known := p.memo.get(t.ID())
+	found, known := p.memo.getOrBorrow(t.ID())
 	current := known && found.lines == lines && found.covered.Contains(span)
 	switch {
 	case !current:

@@ -3,6 +3,7 @@ package segment
 import (
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -18,6 +19,8 @@ type memo struct {
 	bytes atomic.Int64
 	// account, if set, also gets each change of bytes.
 	account *atomic.Int64
+	// twin, if it is set and still alive, is the memo of another Plan with the same matches.
+	twin weak.Pointer[memo]
 }
 
 // maxMemoBytes holds an hour or two of a busy shard if most lines match, and a day if few do.

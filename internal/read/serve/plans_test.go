@@ -103,3 +103,21 @@ func TestALargePlanDisplacesOtherLargeOnesFirst(t *testing.T) {
 		t.Error("only the earlier large plan should have been dropped")
 	}
 }
+
+func TestOnlyPlansWithTheSameRowsShareAFilter(t *testing.T) {
+	var cache planCache
+	filterOf := func(source string, datasets *segment.Datasets) filterKey {
+		if _, err := cache.get(syntax.MustEncode(source), datasets, 1); err != nil {
+			t.Fatal(err)
+		}
+		return cache.plans[planKey{syntax.MustEncode(source), datasets.List()}].filter
+	}
+	usual := segment.Only(line.DefaultDataset)
+	lines := filterOf("timeout", usual)
+	if filterOf("timeout | stats count()", usual) != lines || filterOf("refused", usual) == lines || filterOf("timeout", segment.Only("other")) == lines {
+		t.Error("plans should share a filter just when it and their datasets are equal")
+	}
+	if key := filterOf("timeout | json | where a:1", usual); key.filter != "" {
+		t.Error("a plan whose stages drop lines should share nothing")
+	}
+}

@@ -103,13 +103,15 @@ func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
 	if err != nil {
 		return nil, err
 	}
-	parts := map[string][]part{}
+	parts, hasValues := map[string][]part{}, r.hasValues()
 	for _, group := range groups {
 		key := plan.seriesOf(group.By)
 		own := slices.Grow(parts[key], len(group.Steps))
 		for _, step := range group.Steps {
-			p := r.partOf(group.By, step)
-			p.time = from
+			p := part{time: from, lines: float64(step.Lines), value: float64(step.Lines)}
+			if hasValues {
+				p.value = valueOf(group.By, step.Results)
+			}
 			if length > 0 {
 				p.time = step.Step*length + plan.Aggregate.Phase
 			}
@@ -118,21 +120,25 @@ func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
 		parts[key] = own
 	}
 	for _, key := range slices.Sorted(maps.Keys(parts)) {
-		slices.SortFunc(parts[key], func(a, b part) int { return cmp.Or(cmp.Compare(a.time, b.time), lowestFirst(a, b)) })
+		slices.SortFunc(parts[key], earliestFirst)
 		all = append(all, storedSeries{key: key, parts: parts[key], failure: query.SplitSeries(key)[query.ErrorLabel]})
 	}
 	return all, nil
 }
 
-// partOf takes the number of lines, and then the result of the function's state if it has one.
-func (r *Range) partOf(by map[string]string, step agg.StepResults) part {
-	p := part{lines: float64(step.Lines), value: float64(step.Lines)}
-	if r.hasValues() {
-		text := by[query.SampleField]
-		if len(step.Results) > 0 {
-			text, _ = step.Results[len(step.Results)-1].Text()
-		}
-		p.value, _ = strconv.ParseFloat(text, 64)
+func earliestFirst(a, b part) int {
+	if a.time != b.time {
+		return cmp.Compare(a.time, b.time)
 	}
-	return p
+	return lowestFirst(a, b)
+}
+
+// valueOf returns the result of the function's state, or else the value that the lines were counted by.
+func valueOf(by map[string]string, results []agg.Result) float64 {
+	text := by[query.SampleField]
+	if len(results) > 0 {
+		text, _ = results[len(results)-1].Text()
+	}
+	value, _ := strconv.ParseFloat(text, 64)
+	return value
 }

@@ -118,22 +118,23 @@ func (a *answer) Send(part []byte, _ bool) error {
 
 // pass holds back a part's last record, which may be unfinished, or the answer's last.
 func (a *answer) pass(part []byte) error {
-	last := bytes.LastIndexByte(bytes.TrimSuffix(part, []byte("\n")), '\n') + 1
-	if last > 0 {
-		second := 0
-		if len(a.text) > 0 {
-			second = bytes.IndexByte(part, '\n') + 1
-			if err := a.take(append(a.text, part[:second]...)); err != nil {
-				return err
-			}
-		}
-		if err := a.take(part[second:last]); err != nil {
+	second := bytes.IndexByte(part, '\n') + 1
+	if second == 0 {
+		a.text = append(a.text, part...)
+		return nil
+	}
+	a.text = append(a.text, part[:second]...)
+	records := a.text
+	if second < len(part) {
+		if err := a.take(records); err != nil {
 			return err
 		}
-		a.text = a.text[:0]
+		records = part[second:]
 	}
-	a.text = append(a.text, part[last:]...)
-	return nil
+	last := bytes.LastIndexByte(records[:len(records)-1], '\n') + 1
+	err := a.take(records[:last])
+	a.text = append(a.text[:0], records[last:]...)
+	return err
 }
 
 // ask makes a call about a span, which must be complete. It decodes the answer's last record into last, unless that is nil, and returns those before it.

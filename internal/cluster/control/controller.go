@@ -194,6 +194,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		c.createIfDue(draft)
 	} else {
 		view := c.roster.view()
+		view.ControlWhole = len(c.controls) >= len(c.member.env.Control)
 		for _, s := range placement.Upkeep(view, c.planner.Plan(view, c.roster.calm)) {
 			draft.edit().Shards[s.ID] = s
 		}

@@ -58,7 +58,8 @@ func (p *Planner) AcceptLoss(v View, doubt shardmap.Doubt, unheard ...shardmap.N
 		}
 		absent := slices.DeleteFunc(slices.Clone(s.Sources()), func(n nodeID) bool { return v.Nodes[n].Up && !v.useless(&s, n) })
 		if len(absent) > 0 && !slices.Contains(unheard, absent[0]) {
-			if next, ok := s.Abandon(absent[0], v.Reports[i]); ok {
+			pair, reports := p.committed(s, v.Reports[i])
+			if next, ok := pair.Abandon(absent[0], reports); ok {
 				changes = append(changes, next)
 				continue
 			}

@@ -64,6 +64,8 @@ type View struct {
 	ShardBytes []uint64
 	// LeftBytes is what each node, by ID, has of shards of which it is no member, as after an interrupted copy.
 	LeftBytes []map[int]uint64
+	// ControlWhole means that every control member answers.
+	ControlWhole bool
 }
 
 // sizeOf returns the room that a copy of the shard needs. A small one is growing towards the mean.
@@ -136,8 +138,10 @@ type watch struct {
 
 	// members and deletions are how many the epoch has.
 	members, deletions int
-	// graceFrom is, in an epoch that only brought a delete, the start of the grace period that was under way.
+	// graceFrom is, in an epoch that only brought a delete or a deferred commit, the start of the grace period that was under way.
 	graceFrom *time.Duration
+	// deferred are the reports that allow a shrink to commit, while that is put off.
+	deferred shardmap.Reports
 
 	// These two outlast an epoch.
 	displaced bool          // a learner has made way for a retired node, since the shard was last healthy
@@ -213,17 +217,22 @@ func (r *round) observe(shard int) {
 	}
 	if w.epoch != s.Epoch {
 		var graceFrom *time.Duration
-		if s.Deletions > w.deletions && len(s.Members) == w.members {
+		if (s.Deletions > w.deletions || w.deferred != nil) && len(s.Members) == w.members {
 			graceFrom = new(w.graceStart())
 		}
+		var deferred shardmap.Reports
+		if s.Leaving != 0 && s.Deletions > w.deletions && s.Epoch == w.epoch+1 { // This epoch only brought a delete.
+			deferred = carried(w.deferred, w.epoch)
+		}
 		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, useful: r.now, displaced: w.displaced, retryAt: w.retryAt}
-		w.members, w.deletions, w.graceFrom = len(s.Members), s.Deletions, graceFrom
+		w.members, w.deletions, w.graceFrom, w.deferred = len(s.Members), s.Deletions, graceFrom, deferred
 	}
 	w.displaced = w.displaced && !s.Healthy(reports)
 	if !slices.Equal(out, w.out) {
 		w.out, w.outSince = out, r.now
 	}
 	r.observeSilence(s)
+	r.observeDeferral(s)
 	if !r.hasUseless(s) {
 		w.useful = r.now
 	}
@@ -247,6 +256,8 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 	}
 	drop := r.toDrop(s)
 	switch {
+	case w.deferred != nil:
+		return r.settleDeferred(s)
 	case !s.Settled():
 		return r.settle(s)
 	case drop != 0:

@@ -1,0 +1,86 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// A shrink that drops C from A B C can end in two ways, and each survives a different second fault:
+//
+//	Commit     A B      B may reboot or lose its disk, and prove itself from A alone
+//	Restore    A B C    B may be away, once C is back
+//
+// No configuration survives both. So while C is expected back, the planner defers the
+// commit, and lets the next event choose. Meanwhile the pair serves as it would after a commit.
+//
+// It keeps the reports that allowed the commit, which is as safe as their arriving late. They must
+// never be stored: control on an old disk could then commit a shrink that has since been undone.
+
+// observeDeferral remembers the reports that let a shrink commit, if the node that it drops is down.
+func (r *round) observeDeferral(s *shardmap.Shard) {
+	w := &r.shards[s.ID]
+	if w.deferred != nil || s.Leaving == 0 || len(s.Members) != 2 || r.Nodes[s.Leaving].Up {
+		return
+	}
+	if _, ok := s.Commit(r.Reports[s.ID]); ok {
+		w.deferred = maps.Clone(r.Reports[s.ID])
+	}
+}
+
+// settleDeferred ends a shrink whose commit is deferred, once there is a reason to choose.
+func (r *round) settleDeferred(s shardmap.Shard) (shardmap.Shard, bool) {
+	w, dropped := &r.shards[s.ID], r.Reports[s.ID][s.Leaving]
+	if !r.mayDefer(s) {
+		return s.Commit(w.deferred)
+	}
+	if dropped.Proven && dropped.Epoch == s.Epoch && len(w.out) < len(s.Members) {
+		return s.Restore()
+	}
+	return s, false
+}
+
+// mayDefer reports whether the dropped node is still worth more to the shard than a commit.
+func (r *round) mayDefer(s shardmap.Shard) bool {
+	reports, waited := r.Reports[s.ID], r.now-r.shards[s.ID].graceStart()
+	needsCommit := func(n nodeID) bool {
+		report, reported := reports[n]
+		return reported && (!report.Proven || report.Failing)
+	}
+	away := func(n nodeID) bool {
+		_, reported := reports[n]
+		return !reported
+	}
+	switch {
+	case slices.ContainsFunc(s.Members, needsCommit), r.draining(s.Leaving), r.Nodes[s.Leaving].Unfit, reports[s.Leaving].Lost:
+		return false
+	case slices.ContainsFunc(s.Members, away):
+		return waited < r.policy.OutageReplaceAfter // The pair serves nothing, committed or not.
+	default:
+		// With a control member down, the second fault could leave no controller to choose.
+		return r.ControlWhole && s.Learner == 0 && !r.avoided(s.Leaving) && waited < r.policy.ReplaceAfter
+	}
+}
+
+// committed returns the shard and its reports as they would be had no commit been deferred.
+func (p *Planner) committed(s shardmap.Shard, reports shardmap.Reports) (shardmap.Shard, shardmap.Reports) {
+	if deferred := p.shards[s.ID].deferred; deferred != nil {
+		if next, ok := s.Commit(deferred); ok {
+			return next, carried(reports, s.Epoch)
+		}
+	}
+	return s, reports
+}
+
+// carried returns the reports of one epoch as if they were of the next, which must have the same members.
+func carried(reports shardmap.Reports, from shardmap.Epoch) shardmap.Reports {
+	next := maps.Clone(reports)
+	for n, report := range next {
+		if report.Epoch == from {
+			report.Epoch++
+			next[n] = report
+		}
+	}
+	return next
+}

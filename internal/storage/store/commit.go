@@ -186,6 +186,9 @@ func (s *Store) write(ch *change, rewrite bool) (err error) {
 	} else if err = s.wal.Append(ch.appendTo); err != nil {
 		s.dropLog()
 	}
+	if err == nil {
+		s.keepHeadroom()
+	}
 	return err
 }
 

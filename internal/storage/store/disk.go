@@ -30,6 +30,18 @@ func CanSpare(d vfs.Space, bytes int64) bool {
 	return d.TotalBytes == 0 || d.FreeBytes-bytes >= 2*reserveBytes(d)
 }
 
+// maxHeadroomBytes is for the batches that a shard saves between a disk's filling and control's reaction, a few seconds later.
+const maxHeadroomBytes = 8 << 20
+
+// keepHeadroom allocates room beyond the log's end, which no other program can take. A replica on a full disk can then still
+// catch up and store the epochs that move its shard away. A log that has never been long gets little. The caller holds syncMu.
+func (s *Store) keepHeadroom() {
+	s.headroomBytes = min(max(s.headroomBytes, s.wal.Bytes()), maxHeadroomBytes)
+	if CanSpare(s.shared.space(s.dir), s.headroomBytes) {
+		s.wal.Reserve(s.headroomBytes)
+	}
+}
+
 // LogPath returns where the store in dir keeps its log, which exists from its first Sync on.
 func LogPath(dir string) string { return filepath.Join(dir, logName) }
 

@@ -84,6 +84,8 @@ type Store struct {
 	memtable *segment.Memtable // the active table's; under appendMu
 	freezeAt float64           // the fullness at which to freeze it; under appendMu
 	wal      *wal.Writer       // nil if the log must be rewritten; under syncMu
+	// headroomBytes is the room to keep allocated beyond the log's end.
+	headroomBytes int64
 
 	view   *view // nil once closed
 	active table

@@ -14,3 +14,7 @@ func allocate(f File, bytes int64) error {
 	}
 	return unix.Fallocate(int(real.Fd()), 0, 0, bytes)
 }
+
+func (f osFile) Reserve(offset, bytes int64) error {
+	return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, bytes)
+}

@@ -43,7 +43,11 @@ type inode struct {
 	data    []byte
 	durable []byte
 	dirty   []span // written since the last sync
+	// reserved is how far the file may grow on a full disk. A crash forgets it.
+	reserved int64
 }
+
+func (n *inode) allocated() int64 { return max(int64(len(n.data)), n.reserved) }
 
 type span struct{ from, to int }
 
@@ -79,7 +83,7 @@ func (m *Mem) Clone() *Mem {
 	copyNames := func(dst, src map[string]*inode) {
 		for path, n := range src {
 			if copies[n] == nil {
-				copies[n] = &inode{bytes.Clone(n.data), bytes.Clone(n.durable), slices.Clone(n.dirty)}
+				copies[n] = &inode{bytes.Clone(n.data), bytes.Clone(n.durable), slices.Clone(n.dirty), n.reserved}
 			}
 			dst[path] = copies[n]
 		}
@@ -307,7 +311,7 @@ func (m *Mem) Space(string) (Space, error) {
 func (m *Mem) free() int64 {
 	free := m.capacity
 	for _, n := range m.files {
-		free -= int64(len(n.data))
+		free -= n.allocated()
 	}
 	return max(free, 0)
 }
@@ -341,7 +345,7 @@ func (f *memFile) ReadAt(p []byte, off int64) (read int, err error) {
 
 func (f *memFile) WriteAt(p []byte, off int64) (written int, err error) {
 	err = f.do(OpWrite, func(n *inode) error {
-		room := max(int64(len(n.data))+f.fs.free()-off, 0)
+		room := max(n.allocated()+f.fs.free()-off, 0)
 		written = int(min(int64(len(p)), room))
 		if written > 0 {
 			n.data = writeAt(n.data, p[:written], int(off))
@@ -353,6 +357,16 @@ func (f *memFile) WriteAt(p []byte, off int64) (written int, err error) {
 		return nil
 	})
 	return written, err
+}
+
+func (f *memFile) Reserve(offset, bytes int64) error {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	if offset+bytes > f.inode.allocated()+f.fs.free() {
+		return syscall.ENOSPC
+	}
+	f.inode.reserved = max(f.inode.reserved, offset+bytes)
+	return nil
 }
 
 func (f *memFile) Sync() error {

@@ -40,6 +40,8 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Size() (int64, error)
+	// Reserve gives the file the disk's room for so many bytes from offset on. Its length and contents stay as they are.
+	Reserve(offset, bytes int64) error
 	// Sync makes the file's bytes and length durable. After it fails, what was
 	// written before may be lost even if a later Sync succeeds.
 	Sync() error

@@ -118,6 +118,7 @@ func recordAt(data []byte, at int) (body []byte, ok bool) {
 type Writer struct {
 	file      vfs.File
 	end, size int64 // of the records, and of the file with its padding
+	reserved  int64 // where the room that was last asked for ends
 	records   int
 	unmarked  bool // the log is of version 1, and has no room for a mark
 }
@@ -213,6 +214,14 @@ func (w *Writer) write(b []byte, pad bool) error {
 		_, _ = w.file.WriteAt(encodeMark(w.end), fixedBytes)
 	}
 	return nil
+}
+
+// Reserve keeps most of so many bytes of the disk allocated beyond the last record, as far as the file system can.
+func (w *Writer) Reserve(bytes int64) {
+	if w.reserved-w.end < bytes/4*3 {
+		w.reserved = w.end + bytes
+		_ = w.file.Reserve(w.end, bytes) // The log works without.
+	}
 }
 
 // Bytes is the length of the log, without its padding.

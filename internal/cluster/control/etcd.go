@@ -41,6 +41,9 @@ const (
 	etcdTimeout = 3 * time.Second
 	// revisionsKept bounds etcd's memory and disk: each revision is a whole map.
 	revisionsKept = 64
+	// snapshotEntries is fewer than a founding makes, so that every leader has a snapshot.
+	// One that has none panics at a follower whose log is longer than its own: see divergence.
+	snapshotEntries = 4
 )
 
 var (
@@ -80,7 +83,7 @@ func (m *Member) startEtcd(d decision) (_ *etcd, err error) {
 	c.ListenPeerUrls, c.AdvertisePeerUrls = []url.URL{*listen}, []url.URL{*advertise}
 	c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil
 	c.TickMs, c.ElectionMs = 100, 1000
-	c.SnapshotCount, c.SnapshotCatchUpEntries = revisionsKept, revisionsKept
+	c.SnapshotCount, c.SnapshotCatchUpEntries = snapshotEntries, revisionsKept
 	c.MaxRequestBytes = 16 << 20
 	c.MaxLearners = 8
 	// The strict checks make a member that has just restarted wait 5 seconds.

@@ -137,6 +137,9 @@ func (m *Member) checkedStanding() *msg.Standing {
 		s.EtcdID, s.Voting = uint64(e.Server.MemberID()), e.voting() && m.hasData()
 		s.Claims = e.leading()
 		s.Leading = s.Claims && e.confirmQuorum(m.ctx) == nil
+		if s.Leading {
+			s.Revision = e.Server.KV().Rev()
+		}
 		if testimony := e.testimony.Load(); testimony != nil {
 			s.Testimony = *testimony
 		}
@@ -287,7 +290,9 @@ func (m *Member) warnIfMoved(e *etcd) {
 func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 	m.warnIfMoved(e)
 	var leaderless time.Duration // counted in probes, so that a pause adds nothing
+	var history divergence
 	for ; ctx.Err() == nil; sleep.For(ctx, probeInterval) {
+		revision := e.Server.KV().Rev() // before the leader is asked for its own
 		d, err := m.look(ctx)
 		if _, fatal := errors.AsType[fatalError](err); fatal {
 			return err
@@ -298,6 +303,9 @@ func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 		// A learner never times out, so it goes on naming a leader that is long gone.
 		if e.leading() || d.entry == rejoin && d.leader.EtcdID == uint64(e.Server.Leader()) {
 			leaderless = 0
+			if history.observe(revision, d.leader.Revision) && !e.stalled.Load() {
+				return errors.New("this member's etcd does not follow the leader's history")
+			}
 			m.bearWitness(ctx, e, d)
 			if err := m.followMap(ctx, e); err != nil {
 				return err

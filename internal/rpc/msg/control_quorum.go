@@ -58,6 +58,8 @@ type Standing struct {
 	// Sure means that it is the controller, and has no reason to think that control has forgotten a delete.
 	Sure      bool
 	Testimony Testimony
+	// Revision is etcd's, if the member is Leading.
+	Revision int64
 }
 
 // Testimony is what a control member remembers, if its etcd has run without a break since it followed a controller that was sure.
@@ -84,6 +86,7 @@ func (m *Standing) Walk(c *pb.Codec) {
 	pb.Uint(c, 12, &m.Testimony.Deletions)
 	pb.Uint(c, 13, &m.ClusterVersion)
 	pb.Uint(c, 14, &m.Supports)
+	pb.Int(c, 15, &m.Revision)
 }
 
 // Rejoin asks the leader to forget the member and add it again as a learner.

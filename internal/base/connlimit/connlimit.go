@@ -35,12 +35,13 @@ type listener struct {
 	limit    int
 	requests bool // the listener was made by ForRequests
 
-	mu        sync.Mutex
-	open      int                           // the connections that are not surplus
-	byAddress map[string]map[*Conn]struct{} // the same connections
-	surplus   list.List                     // of *Conn, oldest first
-	borrowers list.List                     // of *Conn, oldest first
-	borrowed  int
+	mu          sync.Mutex
+	open        int                           // the connections that are not surplus
+	byAddress   map[string]map[*Conn]struct{} // the same connections
+	surplus     list.List                     // of *Conn, oldest first
+	borrowers   list.List                     // of *Conn, oldest first
+	borrowed    int
+	multiplexed int // the connections that LimitHTTP2 has let have HTTP/2
 }
 
 // Conn is what the listeners accept.
@@ -58,9 +59,10 @@ type Conn struct {
 	http2 http2Charge
 
 	// These are guarded by listener.mu.
-	owed int
-	loan *list.Element
-	gone bool
+	owed        int
+	loan        *list.Element
+	gone        bool
+	multiplexed bool
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -167,6 +169,9 @@ func (l *listener) remove(c *Conn) {
 		return
 	}
 	c.gone = true
+	if c.multiplexed {
+		l.multiplexed--
+	}
 	l.repay(c)
 	if c.surplus != nil {
 		l.surplus.Remove(c.surplus)

@@ -58,6 +58,39 @@ func WatchForHTTP2(config *tls.Config, maxHeaderBytes int) *tls.Config {
 	return config
 }
 
+// LimitHTTP2 makes config choose HTTP/1.1 for each client that offers it, while limit connections have HTTP/2. It returns config.
+// An HTTP/2 server takes in a connection's whole window whether or not anything reads it, so only their number can bound that memory.
+func LimitHTTP2(config *tls.Config, limit int) *tls.Config {
+	choose, plain := config.GetConfigForClient, config.Clone()
+	plain.NextProtos = []string{"http/1.1"}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if choose != nil {
+			if chosen, err := choose(hello); chosen != nil || err != nil {
+				return chosen, err
+			}
+		}
+		c, offered := under(hello.Conn), hello.SupportedProtos
+		if c == nil || !slices.Contains(offered, "h2") || c.multiplex(limit, slices.Contains(offered, "http/1.1")) {
+			return nil, nil
+		}
+		c.http2.headerBytes.Store(0)
+		return plain, nil
+	}
+	return config
+}
+
+// multiplex counts c as having HTTP/2, unless it has a choice and the limit is reached. It reports whether it did.
+func (c *Conn) multiplex(limit int, hasChoice bool) bool {
+	l := c.listener
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !c.gone && !c.multiplexed && (l.multiplexed < limit || !hasChoice) {
+		c.multiplexed = true
+		l.multiplexed++
+	}
+	return c.multiplexed
+}
+
 // ChargeRequest charges a connection for an HTTP/2 request until the connection is idle. A stranger
 // can keep many waiting, even after their handlers have returned, by not reading the replies.
 func ChargeRequest(conn net.Conn, r *http.Request) {

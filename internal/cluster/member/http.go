@@ -25,6 +25,8 @@ const (
 	bodyTimeout = 10 * time.Second
 	// http2WindowBytes is a stream's window. A connection has two, so that one request may be left unread and block no other.
 	http2WindowBytes = 1 << 20
+	// maxHTTP2Connections keeps the sum of those windows to 256 MiB. Further clients get HTTP/1.1, which leaves unread bodies in the sockets.
+	maxHTTP2Connections = 128
 )
 
 // ServeHTTP serves handler on listener, over TLS if the member has credentials.
@@ -84,7 +86,8 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 			stopped <- server.Serve(listener)
 			return
 		}
-		server.TLSConfig = connlimit.WatchForHTTP2(e.PaceHandshakes(e.Credentials.PublicTLS()), maxHeaderBytes)
+		watched := connlimit.WatchForHTTP2(e.PaceHandshakes(e.Credentials.PublicTLS()), maxHeaderBytes)
+		server.TLSConfig = connlimit.LimitHTTP2(watched, maxHTTP2Connections)
 		stopped <- server.ServeTLS(listener, "", "")
 	}()
 	return server, stopped

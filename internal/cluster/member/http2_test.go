@@ -2,16 +2,11 @@ package member
 
 import (
 	"context"
-	"crypto/tls"
-	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/auth/creds"
 )
 
 // freezingConn reads nothing once it is frozen, as in a process that is suspended.
@@ -30,22 +25,9 @@ func (c freezingConn) Read(p []byte) (int, error) {
 
 func TestAWriteDeadlineEndsAnHTTP2ReplyThatNobodyReads(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	if _, err := creds.Create(dir, []string{"localhost"}); err != nil {
-		t.Fatal(err)
-	}
-	credentials, err := creds.LoadMember(filepath.Join(dir, creds.MemberDir))
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
 	var frozen atomic.Bool
 	ended := make(chan int, 1)
-	env := &Env{Log: slog.New(slog.DiscardHandler), Credentials: credentials}
-	server, _ := env.ServeHTTP(listener, 8, LetIn(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	address, config := serveTLS(t, 8, LetIn(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		frozen.Store(true)
 		err := http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Second))
 		for block := make([]byte, 1<<20); err == nil; {
@@ -53,10 +35,9 @@ func TestAWriteDeadlineEndsAnHTTP2ReplyThatNobodyReads(t *testing.T) {
 		}
 		ended <- r.ProtoMajor
 	})))
-	defer server.Close()
 
 	client := &http.Client{Transport: &http.Transport{
-		TLSClientConfig: &tls.Config{RootCAs: credentials.SenderTLS().ClientCAs, ServerName: "localhost"}, ForceAttemptHTTP2: true,
+		TLSClientConfig: config, ForceAttemptHTTP2: true,
 		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1 << 30},
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -64,7 +45,7 @@ func TestAWriteDeadlineEndsAnHTTP2ReplyThatNobodyReads(t *testing.T) {
 		},
 	}}
 	go func() {
-		if reply, err := client.Get("https://" + listener.Addr().String()); err == nil {
+		if reply, err := client.Get("https://" + address); err == nil {
 			<-t.Context().Done()
 			reply.Body.Close()
 		}

@@ -102,3 +102,36 @@ func TestNodesThatWereGivenUpBeyondACutStopAnsweringOnceItEnds(t *testing.T) {
 		t.Errorf("a node that was given up still answers: %+v", v)
 	}
 }
+
+// c has come back whole, but the shrink has committed.
+func TestACommittedPairWaitsForBothOfItsMembers(t *testing.T) {
+	w := newWorld(t, 1)
+	w.save(a, b, c)
+	w.crash(c)
+	w.shrink(c)
+	w.start(c)
+	w.run(time.Second)
+	w.nodes[b].cut = true
+	w.run(time.Minute)
+	w.expectRead(a, msg.ReasonAlone)
+	w.nodes[b].cut = false
+	w.run(10 * time.Second)
+	w.expectRead(a, 0)
+}
+
+func TestEvidenceThatIsOlderThanEveryRememberedProofStrandsTheShard(t *testing.T) {
+	w := newWorld(t, 1)
+	w.run(time.Second)
+	oldB := w.nodes[b].disk.Clone()
+	marks := w.restoreUnnoticed()
+	for range maxProofs {
+		w.empty(c)
+		w.reboot(a)
+	}
+	w.restart(b, oldB)
+	w.awaitHealthy()
+	for _, id := range w.shard.Members {
+		w.show(id, marks)
+	}
+	w.expectStranded()
+}

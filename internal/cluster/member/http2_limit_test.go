@@ -1,0 +1,70 @@
+package member
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/auth/creds"
+)
+
+// serveTLS returns the address of a server, and the configuration of a client that trusts it.
+func serveTLS(t *testing.T, maxConnections int, handler http.Handler) (address string, client *tls.Config) {
+	dir := t.TempDir()
+	if _, err := creds.Create(dir, []string{"localhost"}); err != nil {
+		t.Fatal(err)
+	}
+	credentials, err := creds.LoadMember(filepath.Join(dir, creds.MemberDir))
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	env := &Env{Log: slog.New(slog.DiscardHandler), Credentials: credentials}
+	server, _ := env.ServeHTTP(listener, maxConnections, handler)
+	t.Cleanup(func() { server.Close() })
+	return listener.Addr().String(), &tls.Config{RootCAs: credentials.SenderTLS().ClientCAs, ServerName: "localhost"}
+}
+
+func TestClientsBeyondTheLimitOfHTTP2AreServedOverHTTP1(t *testing.T) {
+	t.Parallel()
+	address, config := serveTLS(t, 100*maxHTTP2Connections, LetIn(http.NotFoundHandler()))
+	connect := func() (version int, leave func()) {
+		client := &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true}}
+		t.Cleanup(client.CloseIdleConnections)
+		reply, err := client.Head("https://" + address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		reply.Body.Close()
+		return reply.ProtoMajor, client.CloseIdleConnections
+	}
+	_, leave := connect()
+	for open := 1; open < maxHTTP2Connections+3; open++ {
+		if version, _ := connect(); (version == 2) != (open < maxHTTP2Connections) {
+			t.Fatalf("beside %d connections, a client got HTTP/%d", open, version)
+		}
+	}
+
+	leave()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if version, _ := connect(); version == 2 {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("a connection that has closed still counts")
+		}
+	}
+
+	config.NextProtos = []string{"h2"}
+	conn, err := tls.Dial("tcp", address, config)
+	if err != nil {
+		t.Fatalf("a client that has only HTTP/2: %v", err)
+	}
+	conn.Close()
+}

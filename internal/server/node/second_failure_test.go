@@ -1,0 +1,32 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+// Control on old disks would look the same, and there the absent member may have saved more.
+func TestOneOfAPairIsDoubtedAfterAllOfControlRestarts(t *testing.T) {
+	s := startShard(t)
+	s.c.Kill()
+	s.awaitMembers(s.a, s.b)
+	s.b.Kill()
+	clustertest.KillAll(s.Controls)
+	s.control((*clustertest.Member).Start)
+	var said string
+	s.WaitFor("the loss to be accepted", func(c *api.Cluster) bool {
+		said += s.Run("admin", "accept-loss", "--yes").Stdout
+		return strings.Contains(said, "shard 0 will") && len(c.Shards) > 0
+	})
+	if !strings.Contains(said, "start over") {
+		t.Fatal(said)
+	}
+	s.c.Start()
+	s.WaitFor("the shard to serve", func(c *api.Cluster) bool { return len(c.Shards) > 0 && c.Shards[0].Available })
+	s.expectMissing()
+	s.WaitFor("the loss to be acknowledged", func(*api.Cluster) bool { return s.Run("admin", "acknowledge", "--yes").Code == 0 })
+	s.expectComplete()
+}

@@ -120,6 +120,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Whose word drops a member](silent-members.md)
 - [Telling a restart from an old disk](receipts.md)
 - [A planned move with no pair in it](swap.md)
+- [Letting the second fault choose how a shrink ends](deferred-commit.md)
 - [Placement](placement.md)
 - [What a recovered control may do](recovered-settings.md)
 - [The transport between members](transport.md)

@@ -1,6 +1,6 @@
 # A shard with one dead node and one disk that stores nothing is not moved to empty nodes
 
-State: open
+State: undecidable
 
 **Found by** an independent tester of the core.
 
@@ -11,7 +11,14 @@ Writes resumed 0.2 s after the disk was given room. Two runs in which the progra
 **Cause.** Control drops the dead member, and the two that are left must store that epoch before a copy can join them. The [ballast](slow-and-full-disks.md#full-disks) is for that,
 but the other program takes each piece that is given up, and the node spends the pieces on batches that it fetches before the death.
 
-**What a fix needs.** Room that no other program can take, for the epoch and for the batches that only the good replica has. Neither has been built.
-Going on with the one good replica is what `accept-loss` does: the dead node and the full one may be the only two that hold a saved batch.
+**The full disk is fixed.** Each log keeps room allocated beyond its end, with `fallocate`, which no other program can take (`store/disk.go`). It is as much as the log's greatest length since it was opened, up to 8 MiB,
+so that the idle logs of a large cluster on one disk cost little. Zeros would have written every byte twice. Claiming a piece of ballast just after giving it up would still race with the other program.
 
-**Test.** `TestEmptyNodesTakeOverFromADeadOneAndOneThatStoresNothing` in `internal/testing/sim`.
+On six real nodes, with about 10,000 lines a second, a program kept one tmpfs full, and a second member was killed 2 s later. Before, nothing was written in the 25 s watched. Now writes resumed 3.5 s after the kill. That is one run each.
+
+**What is left** is a disk that really stores nothing: a broken one, a full one that copies on write or lacks `fallocate`, or one whose shard saved more than that room before the death.
+
+**The two histories.** A is good, B is dead, and C stores nothing. Say that A went on with a new member, and the two saved a line. A then restarts on an old disk, beside B and a restarted C, and out of the others' reach.
+None of the three has stored the later epoch, so they look as if the shard had waited, and would answer complete without the line. So the shard does wait, for B or for C's disk. Searches stay complete, and writes go to other shards.
+
+**Tests.** `TestEmptyNodesTakeOverFromADeadOneAndOneThatIsKeptFull` and `TestADeadNodeBesideADiskThatStoresNothingWaitsForEither` in `internal/testing/sim`.

@@ -10,7 +10,7 @@ State: fixed
 So 11,000 were waiting for that queue's lock at once, each with two goroutines, and with its body in the connection's window.
 
 **Fix.** A waiting request is charged those 32 KiB. One whose connection and token have both used up their room is refused before it joins any queue (`intake/unread.go`).
-With requests of 10, 30, 60, 100 and 1,000 KiB, the gateway peaked at 882 to 942 MiB. [Many more connections](bug-http2-windows-add-up.md) still take it further.
+With requests of 10, 30, 60, 100 and 1,000 KiB, the gateway peaked at 882 to 942 MiB. [Many more connections](bug-http2-windows-add-up.md) took it further.
 
 **Cost.** Fewer small requests wait: 32 on a connection, and about 4,000 more for a token. Further ones get 503 at once, so a sender that does not back off tries more often.
 

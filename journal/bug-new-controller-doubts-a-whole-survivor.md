@@ -1,6 +1,6 @@
 # After a change of controller, `accept-loss` doubts a survivor that holds everything
 
-State: open
+State: undecidable
 
 **Found by** an independent tester of [the fix for a pair on an old map](bug-pair-on-a-recovered-map.md), which brought it in.
 
@@ -8,7 +8,7 @@ State: open
 
 **Cause.** Only the present controller remembers whom it has heard.
 
-**Why the fix stays.** A controller whose disks went back sees the same: a pair, and one of it absent. There the absent one had gone on and saved more, and trusting the survivor deleted saved lines.
+**The two histories.** A controller whose disks went back sees the same: a pair, and one of it absent. There the absent one had gone on and saved more, and trusting the survivor deleted saved lines.
 
 **If most of control has restarted, no fix is possible.** That is the test's case. Nothing is then left of control but its disks, and those are the same in both histories. So are the survivor and every other node that is up.
 
@@ -16,4 +16,6 @@ State: open
 That alone is not safe here. A follower can store a map without hearing it committed, and lose it to a leader that an old disk helped to elect. If that map accepted a loss, the survivor would be trusted wrongly, and saved lines deleted.
 So such a map would have to be committed twice before anybody is given it, by every build that may lead. That was not built, since all that it saves is one `acknowledge`.
 
-**Test.** `TestOneOfAPairIsKnownToHoldEverythingAfterControlRestarts` in `internal/server/node`.
+**It fails safe.** The survivor's lines are all kept, and answers are complete again after `acknowledge`.
+
+**Test.** `TestOneOfAPairIsDoubtedAfterAllOfControlRestarts` in `internal/server/node`.

@@ -1,6 +1,6 @@
 # Two control members that go back to old copies crash
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the whole system, in a random run of faults. The release before does the same.
 
@@ -10,7 +10,12 @@ The third is alone, so there is no repair and no delete. No line is lost. When t
 **Cause.** By reading: with no leader, `decide` lets all three resume, and the old disks elect one of themselves. The third answers with a commit index that is past that leader's last entry, so the leader tries to send a snapshot, which it lacks.
 That is a bare panic on a goroutine of etcd's, which only the next start can act on.
 
-**What was weighed.** Nothing was built, for lack of time to test it. Each member could tell the others its commit index, and one that is behind could give up its data.
-But members differ by some entries after any ordinary stop, and an earlier release tells none. A rule that took those for old disks would discard a good quorum, which is worse than this crash.
+**Fix.** etcd takes a snapshot every 5 entries, and not every 65, so a member has one from its founding on. That alone would leave the third confirming entries that it does not store, as it must already have done in clusters old enough to have a snapshot.
+So a leader tells its revision when it is probed. A follower that was past that revision before it asked, or that stands still at another for 8 s, leaves and rejoins as a learner (`control/divergence.go`).
+That is what any restarted member does beside a leader, so a false alarm costs no quorum. The nodes bring back the later map. A leader of an earlier release tells no revision, and nobody leaves it.
 
-**Test.** `TestTwoOldDisksCrashNoControlMember` in `internal/cluster/control`, on real processes. It showed in 3 of 5 runs.
+**Cost.** A snapshot's few fsyncs for every fifth map. That was not measured.
+
+**What was weighed.** Comparing commit indexes before resuming would take an ordinary stop for old disks. Letting only a bare majority resume would miss a third member that was only paused. etcd's `ForceSnapshot` races with its own goroutine.
+
+**Tests.** `TestTwoOldDisksCrashNoControlMember` in `internal/cluster/control`, on real processes, which now also pauses the third so that an old disk is sure to lead. `TestOnlyAFollowerThatIsAheadOrStuckHasDiverged` has the rule.

@@ -55,3 +55,29 @@ func TestZonesThatFailInTurnLeaveEveryShardAvailable(t *testing.T) {
 		w.run(6 * time.Second)
 	}
 }
+
+func TestADeadZoneOfThreeIsReplacedOnlyAfterTheLongWait(t *testing.T) {
+	w := worldOf(12, 3)
+	w.setUp(false, func(n shardmap.Node) bool { return n.Zone == "z0" })
+	w.run(DefaultPolicy.OutageReplaceAfter - time.Minute)
+	if w.copies > 0 {
+		t.Errorf("%d copies have been started", w.copies)
+	}
+	w.run(2*time.Minute + 12*copyTime)
+	if n := w.unhealthy(); n > 0 {
+		t.Errorf("%d shards are not healthy", n)
+	}
+}
+
+func TestAZoneOfOneNodeIsLeftOutRatherThanOverloaded(t *testing.T) {
+	nodes := fleet(21, 1, 2)
+	nodes[0].Zone = "small"
+	shards, _ := Initial(nodes, len(nodes))
+	held := 0
+	for _, s := range shards {
+		held += count(s.IsMember(nodes[0].ID))
+	}
+	if zones := surveyOf(nodes, shards).minZones; held != 2*shardmap.Copies || zones != 2 {
+		t.Errorf("the node holds %d replicas, and a shard spans %d zones", held, zones)
+	}
+}

@@ -115,7 +115,7 @@ func TestACommittedPairWaitsForBothOfItsMembers(t *testing.T) {
 	w.run(time.Minute)
 	w.expectRead(a, msg.ReasonAlone)
 	w.nodes[b].cut = false
-	w.run(10 * time.Second)
+	w.run(maxRequestTimeout) // The cut has lost the last barrier's request.
 	w.expectRead(a, 0)
 }
 

@@ -92,6 +92,7 @@ func TestProtocolIsSafe(t *testing.T) {
 		{nodes: 3, faults: 3, full: 1 << 2},
 		{nodes: 3, faults: 2, receipts: true},
 		{nodes: 4, script: wholeMove, faults: 1, receipts: true},
+		{nodes: 3, script: "drops C, restores", faults: 1, receipts: true},
 		{nodes: 3, faults: 2, full: 1 << 2, noRoom: 1 << 2},
 	}
 	if *long {
@@ -116,6 +117,7 @@ func TestProtocolIsSafe(t *testing.T) {
 			size{nodes: 3, faults: 2, receipts: true, ghosts: true},
 			size{nodes: 3, faults: 3, receipts: true, full: 1 << 2},
 			size{nodes: 3, script: "drops C, commits", faults: 2, receipts: true},
+			size{nodes: 3, script: "drops C, restores", faults: 2, receipts: true},
 			size{nodes: 4, script: swap, faults: 1, receipts: true},
 			size{nodes: 3, faults: 4},
 			size{nodes: 3, faults: 3, rollbacks: true},

@@ -9,7 +9,7 @@ third is back with every line.
 
 **Cause.** The remaining member cannot know that it has not been replaced, and a dropped replica is no part of a barrier.
 
-**What is fixed.** Control now [puts off the commit](deferred-commit.md) for 30 s. A second node that goes away in that time costs nothing once the first is back, unless the first has rebooted or lost its disk.
+**What is fixed.** Control now [puts off the commit](deferred-commit.md) for 20 s. A second node that goes away in that time costs nothing once the first is back, unless the first has rebooted or lost its disk.
 What is left is a second absence that begins after the commit.
 
 **The two histories.** Say that the pair is A and B, and C has been dropped. Two things would have to hold:

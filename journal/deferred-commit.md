@@ -32,7 +32,7 @@ Only the last was built.
 | --- | --- |
 | a member reports that it is unproven or failing | it needs the commit |
 | the dropped node is drained, unfit or unreliable, or returns empty | nobody waits for it |
-| `--replace-after` passes | a copy is due. The wait runs alongside that one, so no copy starts later |
+| 20 s pass, or `--replace-after` if that is less | a process has restarted by then, and a longer wait widens the first cost below. It runs alongside the wait for a copy, so none starts later |
 | a control member is down, and both members are well | the next fault could leave no controller. So when one of three machines dies whole, nothing is put off |
 | a member has been away for `--outage-replace-after` | the controller will not last for ever |
 
@@ -45,6 +45,6 @@ Now they were complete and writable 1.1 s after the start. Both runs ended with 
 
 ## Costs
 
-- If the controller changes while a member is away, the reports are gone. Should that member return with no receipt, the shard waits for the dropped node. That takes three faults, the first two within 35 s, or a loss of power everywhere within 35 s of a node's death for good. The window used to be about 5 s.
+- If the controller changes while a member is away, the reports are gone. Should that member return with no receipt, the shard waits for the dropped node. That takes three faults, the first two within 25 s, or a loss of power everywhere within 25 s of a node's death for good. The window used to be about 5 s.
 - A controller that is frozen through an undoing still has its reports. Its commit fails unless a quorum of etcd has also gone back to within its term. That was always so, for 0.1 s, and now for the length of the wait.
 - A restore is refused, and adding shards waits, while a commit is put off.

@@ -3,6 +3,7 @@ package placement
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
@@ -17,6 +18,10 @@ import (
 //
 // It keeps the reports that allowed the commit, which is as safe as their arriving late. They must
 // never be stored: control on an old disk could then commit a shrink that has since been undone.
+
+// commitAfter is how long a commit is deferred while both members are well. That covers a process's restart,
+// and bounds the time for which a reboot of either depends on this controller's memory.
+func (p Policy) commitAfter() time.Duration { return min(20*time.Second, p.ReplaceAfter) }
 
 // observeDeferral remembers the reports that let a shrink commit, if the node that it drops is down.
 func (r *round) observeDeferral(s *shardmap.Shard) {
@@ -59,7 +64,7 @@ func (r *round) mayDefer(s shardmap.Shard) bool {
 		return waited < r.policy.OutageReplaceAfter // The pair serves nothing, committed or not.
 	default:
 		// With a control member down, the second fault could leave no controller to choose.
-		return r.ControlWhole && s.Learner == 0 && !r.avoided(s.Leaving) && waited < r.policy.ReplaceAfter
+		return r.ControlWhole && s.Learner == 0 && !r.avoided(s.Leaving) && waited < r.policy.commitAfter()
 	}
 }
 

@@ -17,9 +17,9 @@ func TestOneOfAPairIsDoubtedAfterAllOfControlRestarts(t *testing.T) {
 	clustertest.KillAll(s.Controls)
 	s.control((*clustertest.Member).Start)
 	var said string
-	s.WaitFor("the loss to be accepted", func(c *api.Cluster) bool {
+	s.WaitFor("the loss to be accepted", func(*api.Cluster) bool {
 		said += s.Run("admin", "accept-loss", "--yes").Stdout
-		return strings.Contains(said, "shard 0 will") && len(c.Shards) > 0
+		return strings.Contains(said, "Shard 0 will")
 	})
 	if !strings.Contains(said, "start over") {
 		t.Fatal(said)

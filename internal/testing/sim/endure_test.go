@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -43,8 +44,24 @@ func (r *nodeRun) tendDisk() vfs.FS {
 			r.syncTime()
 		}
 	})
-	return r.node.ballast(0).For(store.IsLog)
+	files := r.node.ballast(0).For(store.IsLog)
+	if r.w.plan.noHeadroom {
+		return unreserving{files}
+	}
+	return files
 }
+
+// unreserving is a file system that cannot allocate room ahead of a file's end.
+type unreserving struct{ vfs.FS }
+
+type unreservingFile struct{ vfs.File }
+
+func (u unreserving) Create(path string) (vfs.File, error) {
+	f, err := u.FS.Create(path)
+	return unreservingFile{f}, err
+}
+
+func (unreservingFile) Reserve(int64, int64) error { return errors.ErrUnsupported }
 
 // syncTime draws how much longer than other operations an fsync takes, and lets the node see that.
 func (r *nodeRun) syncTime() (took time.Duration) {

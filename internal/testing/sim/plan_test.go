@@ -40,10 +40,11 @@ type plan struct {
 	policy                  placement.Policy
 	retention               time.Duration // 0 is off
 	sealLines               int64
-	searchBytes             int // a gateway's pool; 0 is the default
-	sectorSize              int // above 1, the nodes relay for each other
-	burst                   int // the searches that may run beside a gateway's first
-	backlog                 int // the writes that may wait on one connection
+	noHeadroom              bool // logs get no room of their own, so a full disk has only its ballast
+	searchBytes             int  // a gateway's pool; 0 is the default
+	sectorSize              int  // above 1, the nodes relay for each other
+	burst                   int  // the searches that may run beside a gateway's first
+	backlog                 int  // the writes that may wait on one connection
 
 	// The longest that each usually takes.
 	hop, fsync, pace time.Duration

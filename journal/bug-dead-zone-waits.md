@@ -1,6 +1,6 @@
 # After a zone dies, shards stay on two copies for 15 minutes
 
-State: undecidable
+State: open
 
 **Found by** a review of the guarantees.
 
@@ -17,7 +17,7 @@ for 45 s, and another 6 s after its return.
 | 15 min | no | 0 of 9 |
 | 30 s | yes | 5 of 9 |
 
-**The two histories.** With three zones the two goals exclude each other. A third copy within a minute must go to a zone that has one already, and the shard then cannot lose that zone
+With three zones the two goals exclude each other. A third copy within a minute must go to a zone that has one already, and the shard then cannot lose that zone
 until a planned move has undone it. Control cannot tell a zone that is gone for good from one that returns just before the next goes, as in maintenance zone by zone.
 Complete searches come first, so the wait stays.
 
@@ -32,4 +32,4 @@ It has not been run under heavy load, or with large replicas. With five equal zo
 **What a fix needs.** For three zones there is none. A learner that copies early, and joins only after the wait, would keep the spread. It was not built: the shard would still need both members,
 and a replica of 14 days takes longer to copy than the wait lasts, all of it at the searches' cost.
 
-**Test.** `TestADeadZoneOfThreeIsReplacedOnlyAfterTheLongWait` in `internal/cluster/placement`. `TestZonesThatFailInTurnLeaveEveryShardAvailable` there shows what the wait protects, and `outage_test.go` covers four zones.
+**Test.** `TestShardsAreHealthyAMinuteAfterAZoneDies` in `internal/cluster/placement`. `TestADeadZoneOfThreeIsReplacedOnlyAfterTheLongWait` there has the wait, `TestZonesThatFailInTurnLeaveEveryShardAvailable` shows what it protects, and `outage_test.go` covers four zones.

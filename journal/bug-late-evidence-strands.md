@@ -1,6 +1,6 @@
 # Late evidence of old disks strands a shard that has every line
 
-State: undecidable
+State: open
 
 **Found by** the simulation.
 
@@ -16,10 +16,7 @@ plain restarts push out none. It takes four or more rebuilds of a peer, each fol
 **What failed.** Keeping every proof was built, and the test passed. But each rebuild of a peer that a restart follows then adds to the record for good.
 After 101 of them, two replicas' records had 14.5 and 27.3 kB, against 1.7 and 2.0 kB, so it was dropped. A higher bound was not tried.
 
-**The two histories.** In one, A's old disk was made good from B before B went back. In the other, B had gone back first, and a saved batch is gone. Only the record of A's proof tells them apart.
-Once the disk with that record is lost, nothing does. Nor does anything once it has been pushed out, and to keep and hand on every record [grows without bound](remembered-proofs.md#left).
-Finding the batch that a gateway's mark names is not enough, since an earlier one may be gone.
+**What a fix needs.** Keeping every proof's record, and handing it on, which [grows without bound](remembered-proofs.md#left). Finding the batch that a
+gateway's mark names is not enough, since an earlier one may be gone.
 
-**It fails safe.** The shard is named as missing, and `accept-loss` keeps every line that it has.
-
-**Tests.** `TestEvidenceThatIsOlderThanEveryRememberedProofStrandsTheShard` in `internal/replication/replica`. `TestRestartsPushOutNoProofThatMadeARollbackGood` has the part that is mended.
+**Test.** `TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing` in `internal/replication/replica`. `TestRestartsPushOutNoProofThatMadeARollbackGood` has the part that is mended, and `TestEvidenceThatIsOlderThanEveryRememberedProofStrandsTheShard` shows that the rest fails safe.

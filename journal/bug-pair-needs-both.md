@@ -1,6 +1,6 @@
 # A shard that has shrunk to two is missing while either is away
 
-State: undecidable
+State: cannot be fixed
 
 **Found by** the simulation.
 
@@ -12,7 +12,7 @@ third is back with every line.
 **What is fixed.** Control now [puts off the commit](deferred-commit.md) for 20 s. A second node that goes away in that time costs nothing once the first is back, unless the first has rebooted or lost its disk.
 What is left is a second absence that begins after the commit.
 
-**The two histories.** Say that the pair is A and B, and C has been dropped. Two things would have to hold:
+**Why the rest cannot be fixed.** Say that the pair is A and B, and C has been dropped. Two things would have to hold:
 
 1. While B is away, control joins C to A, and the two save lines. That is the fix.
 2. With control and C out of reach, A restarts, proves itself from B, and the pair answers. That is what a shrink is for, and nodes may restart while control is down.
@@ -25,4 +25,4 @@ Nor can A answer alone, or with the dropped C: it cannot know that a second proc
 
 Planned moves do not pass through a pair. `accept-loss` continues from the remaining member with no loss, on an operator's word that B is gone.
 
-**Tests.** `TestADroppedNodeStandsInForASecondThatIsAway` in `internal/testing/sim` has what is fixed, and `TestACommittedPairWaitsForBothOfItsMembers` in `internal/replication/replica` what is left.
+**Tests.** `TestADroppedNodeStandsInForASecondThatIsAway` in `internal/testing/sim` has what is fixed, and `TestAPairThatLosesAMemberUsesTheOneThatReturned` in `internal/replication/replica` what is left. `TestACommittedPairWaitsForBothOfItsMembers` shows that it fails safe.

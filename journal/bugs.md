@@ -6,10 +6,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
+- [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
+- [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
+- [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
+- [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
+- [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
@@ -18,6 +23,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
 - [An operator's own certificate that lists `localhost` fails the documented Prometheus configuration](bug-own-certificate-hides-localhost.md)
+- [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
+- [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)
 - [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)
 
@@ -31,17 +38,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A search that comes before the evidence of a rollback is complete without saved lines](bug-answer-before-evidence.md)
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [A shard with one dead node and one disk that stores nothing is not moved to empty nodes](bug-dead-beside-a-disk-that-stores-nothing.md)
-- [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [A syslog file's host and a message's first word can look alike](bug-host-and-first-word-look-alike.md)
 - [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
-- [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
-- [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
-- [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
 - [A machine that reboots just after another has died leaves their shards missing](bug-reboot-beside-dead-peer.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
@@ -58,7 +61,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
 - [`ship` takes a replay that was cut short for a copy of the next](bug-ship-skips-shorter-replay.md)
 - [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
-- [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
 
@@ -165,7 +167,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With `hot`, beside a sender whose clock was ahead, a tail left out lines that were on time](bug-hot-makes-a-tail-skip.md)
 - [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
 - [An HTTP/2 sender with a backlog stops for 8 s at a time, and so do searches on its connection](bug-http2-sender-deadlocks.md)
-- [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A gateway whose disk hangs takes no new map, and honours revoked tokens](bug-hung-disk-stops-a-gateways-maps.md)
 - [`status` calls a cluster healthy whose disks are full, until a write is tried](bug-idle-full-disks-look-healthy.md)
 - [One node's death strands a shard, if a gateway that has been idle searches just then](bug-idle-gateway-strands-a-shard.md)

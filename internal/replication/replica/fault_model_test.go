@@ -103,8 +103,8 @@ func TestNodesThatWereGivenUpBeyondACutStopAnsweringOnceItEnds(t *testing.T) {
 	}
 }
 
-// c has come back whole, but the shrink has committed.
-func TestACommittedPairWaitsForBothOfItsMembers(t *testing.T) {
+// pairWithOneCutOff cuts b off from a. c has come back whole, but its shrink has committed.
+func pairWithOneCutOff(t *testing.T) *world {
 	w := newWorld(t, 1)
 	w.save(a, b, c)
 	w.crash(c)
@@ -113,13 +113,19 @@ func TestACommittedPairWaitsForBothOfItsMembers(t *testing.T) {
 	w.run(time.Second)
 	w.nodes[b].cut = true
 	w.run(time.Minute)
+	return w
+}
+
+func TestACommittedPairWaitsForBothOfItsMembers(t *testing.T) {
+	w := pairWithOneCutOff(t)
 	w.expectRead(a, msg.ReasonAlone)
 	w.nodes[b].cut = false
 	w.run(maxRequestTimeout) // The cut has lost the last barrier's request.
 	w.expectRead(a, 0)
 }
 
-func TestEvidenceThatIsOlderThanEveryRememberedProofStrandsTheShard(t *testing.T) {
+// rollbackMadeGoodLongAgo returns marks of a rollback whose repair no replica remembers any more.
+func rollbackMadeGoodLongAgo(t *testing.T) (*world, shardmap.Marks) {
 	w := newWorld(t, 1)
 	w.run(time.Second)
 	oldB := w.nodes[b].disk.Clone()
@@ -130,6 +136,11 @@ func TestEvidenceThatIsOlderThanEveryRememberedProofStrandsTheShard(t *testing.T
 	}
 	w.restart(b, oldB)
 	w.awaitHealthy()
+	return w, marks
+}
+
+func TestEvidenceThatIsOlderThanEveryRememberedProofStrandsTheShard(t *testing.T) {
+	w, marks := rollbackMadeGoodLongAgo(t)
 	for _, id := range w.shard.Members {
 		w.show(id, marks)
 	}

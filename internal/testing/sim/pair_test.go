@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/cluster/placement"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // pairOrdeal runs f on a shard of three nodes with no spare, once control has dropped a, which was killed.
@@ -47,5 +48,18 @@ func TestOneOfAPairIsRebuiltWhileTheDroppedNodeIsAway(t *testing.T) {
 		o.run(5 * time.Second)
 		o.replaceDisk(o.b)
 		o.expectWrites("one of a pair is rebuilt from the other")
+	})
+}
+
+func TestOneOfAPairRebootsAlongWithTheController(t *testing.T) {
+	known.Bug(t, "bug-reboot-with-the-controller-strands.md", func(t *testing.T) {
+		pairOrdeal(t, func(o *ordeal) {
+			o.cutPower(o.b)
+			o.control.die(false)
+			o.run(5 * time.Second)
+			o.startControl()
+			o.startNode(o.b)
+			o.expectWrites("one of a pair reboots along with the controller")
+		})
 	})
 }

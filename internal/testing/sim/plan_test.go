@@ -41,6 +41,7 @@ type plan struct {
 	retention               time.Duration // 0 is off
 	sealLines               int64
 	noHeadroom              bool // logs get no room of their own, so a full disk has only its ballast
+	controlShort            bool // a control member is down throughout, so no commit is deferred
 	searchBytes             int  // a gateway's pool; 0 is the default
 	sectorSize              int  // above 1, the nodes relay for each other
 	burst                   int  // the searches that may run beside a gateway's first

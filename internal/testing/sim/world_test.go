@@ -64,6 +64,7 @@ func newWorld(seed uint64, adjust func(*plan)) *world {
 	w.plan.deletes = adjust == nil && (*alwaysDelete || seed >= firstDeletingSeed && seed%7 == 3)
 	w.plan.ships = adjust == nil && !w.plan.deletes && (*alwaysShip || seed%3 == 2)
 	w.plan.noHeadroom = seed%4 >= 2
+	w.plan.controlShort = seed%11 >= 7
 	w.plan.datasets = adjust == nil && (*alwaysDatasets || seed >= firstDatasetSeed && seed < firstDatasetSeed+datasetSeeds)
 	if w.plan.datasets && w.plan.retention == 0 {
 		w.plan.retention = w.between(2*time.Second, 6*time.Second)

@@ -1,0 +1,21 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+// c has come back whole, but control has yet to add it.
+func TestAPairThatLosesAMemberUsesTheOneThatReturned(t *testing.T) {
+	known.Bug(t, "bug-pair-needs-both.md", func(t *testing.T) {
+		pairWithOneCutOff(t).expectRead(a, 0)
+	})
+}
+
+func TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing(t *testing.T) {
+	known.Bug(t, "bug-late-evidence-strands.md", func(t *testing.T) {
+		w, marks := rollbackMadeGoodLongAgo(t)
+		w.expectExcused(marks)
+	})
+}

@@ -16,6 +16,9 @@ so that the idle logs of a large cluster on one disk cost little. Zeros would ha
 
 On six real nodes, with about 10,000 lines a second, a program kept one tmpfs full, and a second member was killed 2 s later. Before, nothing was written in the 25 s watched. Now writes resumed 3.5 s after the kill. That is one run each.
 
+**Cost.** On ext4, a durable append of 4 or 64 KiB takes the same time, within 5%, and one of 256 KiB takes 8% longer. Three nodes on three shared cores took 415,000 to 445,000 lines a second in six runs, against 423,000 to 523,000 without the room.
+The medians differ by 4%, which is less than the runs do. At 6,000 and 60,000 lines a second no difference showed.
+
 **What is left** is a disk that really stores nothing: a broken one, a full one that copies on write or lacks `fallocate`, or one whose shard saved more than that room before the death.
 
 **The two histories.** A is good, B is dead, and C stores nothing. Say that A went on with a new member, and the two saved a line. A then restarts on an old disk, beside B and a restarted C, and out of the others' reach.

@@ -14,7 +14,16 @@ That is a bare panic on a goroutine of etcd's, which only the next start can act
 So a leader tells its revision when it is probed. A follower that was past that revision before it asked, or that stands still at another for 8 s, leaves and rejoins as a learner (`control/divergence.go`).
 That is what any restarted member does beside a leader, so a false alarm costs no quorum. The nodes bring back the later map. A leader of an earlier release tells no revision, and nobody leaves it.
 
-**Cost.** A snapshot's few fsyncs for every fifth map. That was not measured.
+**Cost.** A snapshot's few fsyncs for every fifth map. A snapshot is 8 kB whatever the cluster's size, since the map is not in it. Three members on one ext4 disk stored 100 maps at control's top rate of ten a second, three times each way in turn.
+
+| nodes | map | snapshot every | p50 ms | p90 ms | worst ms | kB written a map, by each member |
+| --- | --- | --- | --- | --- | --- | --- |
+| 600 | 44 kB | 65 | 2.8 to 3.8 | 5.8 to 9.3 | 33 | 350 to 396 |
+| 600 | 44 kB | 5 | 3.6 to 4.1 | 9.5 to 10.9 | 68 | 372 to 393 |
+| 2,000 | 155 kB | 65 | 6.3 to 8.2 | 13 to 16 | 44 | 1,185 to 1,276 |
+| 2,000 | 155 kB | 5 | 7.5 to 8.6 | 14 to 20 | 46 | 1,132 to 1,301 |
+
+Slow disks were not timed.
 
 **What was weighed.** Comparing commit indexes before resuming would take an ordinary stop for old disks. Letting only a bare majority resume would miss a third member that was only paused. etcd's `ForceSnapshot` races with its own goroutine.
 

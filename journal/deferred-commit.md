@@ -43,6 +43,18 @@ Only the last was built.
 Three real nodes took a line every 2 ms or so. One was killed, a second 10 s later, and the first was started 5 s after that. Before, all three shards were missing for the 20 s watched.
 Now they were complete and writable 1.1 s after the start. Both runs ended with a count equal to the lines acknowledged. That is one run each, on a crowded machine.
 
+An independent tester found the same, 1.4 s, and compared the longest time without an acknowledgement or a complete answer with the release before, in one run each.
+
+| scene | before | deferred |
+| --- | --- | --- |
+| a rolling restart, each node down for 7 s | 0.15 s | 0.14 s |
+| a zone of two nodes is frozen for 8, 18 and 30 s | 0.22 s | 0.26 s |
+| a member is killed and started at once, 10 s after a death | 0.43 s | 0.62 s |
+| a member returns with no receipt, 15 s after a death | 1.3 s | 0.33 s |
+| the same, and the controller went with it | 0.34 s | until the dead node returned |
+
+It needs no cluster version: every earlier node and controller already handles a shrink that has not committed. Four rolling upgrades, with kills and changes of controller during the wait, gave no wrong count.
+
 ## Costs
 
 - If the controller changes while a member is away, the reports are gone. Should that member return with no receipt, the shard waits for the dropped node. So within 25 s of a node's death, [a reboot of a machine that has both a member and the controller](bug-reboot-with-the-controller-strands.md) strands the shard, as does a loss of power everywhere. The window used to be about 5 s.

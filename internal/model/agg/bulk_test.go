@@ -74,3 +74,22 @@ func TestBinsCountBeyond32Bits(t *testing.T) {
 		t.Errorf("%d numbers, want %d", got, below)
 	}
 }
+
+func TestACellRanksAsItsResultDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 0))
+	table := planOf(t, "p90(v)").NewTable()
+	for i := range 60 {
+		cell := table.AddLines(fmt.Sprint(i), 0, 1)
+		for range random.IntN(4) {
+			table.Add(cell, 0, &Value{Text: []string{"-1e999", "-2", "0", "3", "3.01", "1e999"}[random.IntN(6)]}, 1+random.Uint32N(20))
+		}
+	}
+	for cell := range table.All {
+		for other := range table.All {
+			a, b := table.Results(0, int32(cell))[0], table.Results(0, int32(other))[0]
+			if want := b.Valid && (!a.Valid || a.Number < b.Number); table.RanksBelow(0, cell, b) != want {
+				t.Fatalf("%+v follows %+v: want %v", a, b, want)
+			}
+		}
+	}
+}

@@ -43,28 +43,50 @@ type histogram struct {
 }
 
 func (h *histogram) Add(v *Value, lines uint32) {
-	number, ok := v.Number()
-	if !ok {
-		return
+	if v.bin != 0 || v.findBin() {
+		h.extremes.include(v.number)
+		h.counts.add(v.bin, uint64(lines))
 	}
-	if v.bin == 0 && number != 0 {
+}
+
+// findBin sets the value's bin, and reports whether it is a number.
+func (v *Value) findBin() bool {
+	number, ok := v.Number()
+	if ok && number != 0 {
 		v.bin = int(math.Copysign(float64(indexOf(math.Abs(number))-zeroBin), number))
 	}
-	h.extremes.include(number)
-	h.counts.add(v.bin, uint64(lines))
+	return ok
 }
 
 func (h *histogram) addEach(values []*Value, indexes []uint16) {
-	h.counts.expect(len(indexes))
-	for len(indexes) > 0 {
-		if v := values[indexes[0]]; v != nil {
-			h.Add(v, 1)
-		}
-		indexes = indexes[1:]
-		if h.counts.dense != nil {
-			indexes = indexes[h.addUsual(values, indexes):]
-		}
+	for len(indexes) > 0 && h.counts.dense == nil {
+		some := indexes[:min(len(indexes), binsAtOnce)]
+		h.addGathered(values, some)
+		indexes = indexes[len(some):]
 	}
+	for indexes = indexes[h.addUsual(values, indexes):]; len(indexes) > 0; {
+		h.Add(values[indexes[0]], 1)
+		indexes = indexes[1+h.addUsual(values, indexes[1:]):]
+	}
+}
+
+// A histogram gathers binsAtOnce bins before it counts them. That is enough to make an array with no list first.
+const binsAtOnce = 2 * denseFrom
+
+// addGathered adds up to binsAtOnce values.
+func (h *histogram) addGathered(values []*Value, indexes []uint16) {
+	bins := make([]binCount, 0, binsAtOnce)
+	for _, i := range indexes {
+		v := values[i]
+		if v == nil || v.bin == 0 && !v.findBin() {
+			continue
+		}
+		if v.number <= h.extremes.least || v.number >= h.extremes.most { // Both are 0 until there is a number.
+			h.extremes.include(v.number)
+		}
+		bins = append(bins, binCount{v.bin, 1})
+	}
+	h.counts.addAll(bins)
 }
 
 // addUsual adds values for as long as each changes only a count of the array, and returns how many.
@@ -146,7 +168,7 @@ func (h *histogram) Merge(encoded []byte) error {
 	if err := h.extremes.Merge(encoded[:extremesBytes]); err != nil {
 		return err
 	}
-	var room [2 * denseFrom]binCount
+	var room [binsAtOnce]binCount
 	bin, bins := 0, room[:0]
 	for encoded = encoded[extremesBytes:]; len(encoded) > 0; {
 		var count uint64

@@ -73,17 +73,11 @@ func (b *binCounts) addAll(list []binCount) {
 	}
 }
 
-// expect makes room in the list for so many more counts, as far as they will be listed.
-func (b *binCounts) expect(counts int) {
-	if size := min(len(b.listed)+counts, denseFrom); b.dense == nil && size > cap(b.listed) {
-		b.listed = append(make([]binCount, 0, min(max(size, 4*len(b.listed)), denseFrom)), b.listed...)
-	}
-}
-
 // usedFrom has a bit for each of up to 64 counts of the array, which is set unless that is 0. A branch for each would often be mispredicted.
 func (b *binCounts) usedFrom(from int) (used uint64) {
-	for _, count := range slices.Backward(b.dense[from:min(from+64, len(b.dense))]) {
-		used = used<<1 | -uint64(count)>>63
+	counts := b.dense[from:min(from+64, len(b.dense))]
+	for i := len(counts) - 1; i >= 0; i-- {
+		used = 2*used + -uint64(counts[i])>>63
 	}
 	return used
 }
@@ -102,7 +96,7 @@ func (b *binCounts) cover(low, high int) bool {
 
 func (b *binCounts) makeRoom() {
 	if len(b.listed) < denseFrom {
-		b.expect(8)
+		b.listed = append(make([]binCount, 0, min(max(8, 4*len(b.listed)), denseFrom)), b.listed...)
 		return
 	}
 	if b.dense == nil && b.moveToArray(spanOf(nil)) {
@@ -124,7 +118,7 @@ func (b *binCounts) makeRoom() {
 func (b *binCounts) moveToArray(comingLow, comingHigh int) bool {
 	low, high := spanOf(b.listed)
 	b.first = min(low, comingLow)
-	if !b.cover(b.first-spareBins, max(high, comingHigh)+spareBins) {
+	if !b.cover(b.first-spareBins/2, max(high, comingHigh)+spareBins/2) {
 		return false
 	}
 	listed := b.listed

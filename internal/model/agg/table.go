@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 // Table sums cells. A cell is the lines of one group in one step of time, with their states. Nodes sum lines in
@@ -284,9 +286,15 @@ func (t *Table) Change(cell, slot int, change func(State)) {
 	t.stateBytes += state.Bytes() - before
 }
 
-// FirstResult returns the first function's result for one cell.
-func (t *Table) FirstResult(span time.Duration, cell int) Result {
-	return t.plan.columns[0].resultOf(t.States(cell), t.Lines(cell), span)
+// RanksBelow reports whether the first function's result for one cell follows another result, with the highest first.
+func (t *Table) RanksBelow(span time.Duration, cell int, other Result) bool {
+	first := &t.plan.columns[0]
+	if first.slot != None { // No percentile is above the maximum, which takes no walk through the bins.
+		if h, ok := t.State(cell, first.slot).(*histogram); ok && other.Valid && h.extremes.valid && h.extremes.most < other.Number {
+			return true
+		}
+	}
+	return query.HighestFirst(first.resultOf(t.States(cell), t.Lines(cell), span), other) > 0
 }
 
 // Results returns the result of each function for the lines of some cells, which lie in a span of time.

@@ -4,6 +4,9 @@ import (
 	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/shardlight/shardlight/internal/base/find"
+	"github.com/shardlight/shardlight/internal/base/scan"
 )
 
 // An expression treats many characters alike, such as all digits. Two texts that differ only in such characters
@@ -14,11 +17,15 @@ type alphabet struct {
 	classes [256]byte
 	// prefix starts every match.
 	prefix string
+	probe  find.Probe
 }
 
 func newAlphabet(program *syntax.Prog) *alphabet {
 	a, numbers := new(alphabet), map[string]byte{}
 	a.prefix, _ = program.Prefix()
+	if a.prefix != "" {
+		a.probe = find.NewProbe(a.prefix)
+	}
 	for r := range rune(utf8.RuneSelf) {
 		traits := []bool{syntax.IsWordChar(r), r == '\n'}
 		for i := range program.Inst {
@@ -37,8 +44,32 @@ func newAlphabet(program *syntax.Prog) *alphabet {
 		}
 		a.classes[r] = numbers[string(key)]
 	}
-	a.classes[escape] = 0 // It may start something that the expression does not see.
 	return a
+}
+
+// startIn returns the first offset of the prefix in a text, or -1.
+func (a *alphabet) startIn(text string) int {
+	if a.prefix == "" {
+		return 0
+	}
+	start := a.probe.Next(scan.Bytes(text))
+	if start < 0 || strings.HasPrefix(text[start:], a.prefix) {
+		return start
+	}
+	return strings.Index(text, a.prefix)
+}
+
+// isSpelledFrom reports whether an alphabet has all of a text from an offset on. An escape anywhere may start something that the expression does not see.
+func isSpelledFrom(text string, start int) bool {
+	return find.BareASCII(scan.Bytes(text[start:])) == len(text)-start && strings.IndexByte(text[:start], escape) < 0
+}
+
+// spell sets each byte of dst to the class of the text's.
+func (a *alphabet) spell(dst []byte, text string) {
+	classes, dst := &a.classes, dst[:len(text)]
+	for i := range dst {
+		dst[i] = classes[text[i]]
+	}
 }
 
 // A text of up to maxRecalledBytes is remembered. A groupFinder stops doing so once it has had maxMisses more misses than hits.
@@ -47,6 +78,7 @@ const maxRecalledBytes, maxRecalled, maxMisses = 512, 1024, 256
 // groupFinder finds the groups of one expression in one text after another.
 type groupFinder struct {
 	*expression
+	letters *alphabet // nil until it is needed
 	// places has the result for each text that has been seen, as spelled in the alphabet.
 	places  map[string][]int
 	spelled [maxRecalledBytes]byte
@@ -59,19 +91,16 @@ func (f *groupFinder) find(text string, meter *Meter) (string, []int) {
 	if f.misses > maxMisses {
 		return f.findAfresh(text, meter)
 	}
-	a := f.alphabet()
-	start := strings.Index(text, a.prefix)
-	if start < 0 || len(text)-start > maxRecalledBytes || strings.IndexByte(text[:start], escape) >= 0 {
+	if f.letters == nil {
+		f.letters = f.alphabet()
+	}
+	start := f.letters.startIn(text)
+	if start < 0 || len(text)-start > maxRecalledBytes || !isSpelledFrom(text, start) {
 		return f.findAfresh(text, meter)
 	}
 	text = text[start:]
 	spelled := f.spelled[:len(text)]
-	for i := range spelled {
-		spelled[i] = a.classes[text[i]]
-		if spelled[i] == 0 {
-			return f.findAfresh(text, meter)
-		}
-	}
+	f.letters.spell(spelled, text)
 	places, known := f.places[string(spelled)]
 	if known {
 		f.misses = max(f.misses-1, -maxMisses)

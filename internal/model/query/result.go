@@ -72,8 +72,14 @@ func SpellNumber(number float64) string {
 
 // HighestFirst compares two results as a descending sort does.
 func HighestFirst(a, b Result) int {
-	if a.Valid && b.Valid && a.Texts == nil && b.Texts == nil {
+	switch {
+	case a.Texts != nil || b.Texts != nil:
+	case a.Valid && b.Valid:
 		return cmp.Compare(b.Number, a.Number)
+	case b.Valid:
+		return 1
+	case a.Valid:
+		return -1
 	}
 	return bytes.Compare(a.appendHighestFirst(nil), b.appendHighestFirst(nil))
 }

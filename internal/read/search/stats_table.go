@@ -77,7 +77,7 @@ func (t *statsTable) add(cells *agg.Table) error {
 // isTooLow reports whether addRow would surely drop a cell's row, which then need not be made.
 func (t *statsTable) isTooLow(cells *agg.Table, cell int) bool {
 	return t.dropped && !t.call.overdue(valueWork+cells.States(cell).Bytes()/bytesPerWork) &&
-		query.HighestFirst(cells.FirstResult(t.spanOf(cells.Step(cell)), cell), t.rows[t.maxRows()-1].results[0]) > 0
+		cells.RanksBelow(t.spanOf(cells.Step(cell)), cell, t.rows[t.maxRows()-1].results[0])
 }
 
 func (t *statsTable) rowOf(cells *agg.Table, cell int) statsRow {

@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -303,7 +304,11 @@ func (j *countJob) prune() bool {
 func (j *countJob) finish() (msg.Reply, error) {
 	reply, rows := &j.reply, j.rows(j.counts.Buckets)
 	reply.Total += j.counts.Sifted
-	pruned := reply.MaxUndercount > 0
+	pruned, bytes := reply.MaxUndercount > 0, 0
+	for i := range rows {
+		bytes += msg.CountRowBytes(len(rows[i].value), rows[i].total)
+	}
+	reply.Table = slices.Grow(reply.Table, bytes)
 	for i := range rows {
 		r := &rows[i]
 		if len(r.cells) > msg.MaxCountSteps {

@@ -104,7 +104,7 @@ func (n *counter) tallyStats(c table.Cursor, sets *rowset.Arena, rows rowset.Set
 // divideRows fills in the groups, and reports whether they are few enough. It returns the rows whose groups
 // can then be looked up, which include all that give a state a value.
 func (n *counter) divideRows(c table.Cursor, sets *rowset.Arena, rows rowset.Set, s *codedStats) (valued rowset.Set, ok bool) {
-	if n.counts.Step == 0 && s.divideByStreams(c, rows, s.by) {
+	if n.counts.Step == 0 && s.divideByStreams(c, sets, rows, s.by) {
 		return rows, true
 	}
 	valued, bare := n.splitBare(c, sets, rows)
@@ -220,24 +220,42 @@ func (n *counter) addGroups(c table.Cursor, groups []rowGroup) {
 		}
 	}
 	s.keys.Ends, s.numbers = intern.Grow(s.keys.Ends, len(groups)), intern.Grow(s.numbers, len(groups))
-	var key []byte
-	for i, g := range groups {
-		key = key[:0]
-		for k, code := range g.codes {
-			if code == 0 {
-				key = agg.AppendKey(key, n.columns[k].values[0])
-			} else {
-				key = agg.AppendKey(key, &agg.Value{Text: counts.Stats.Text(k, texts[k][i])})
+	var keys []byte
+	var wanted [32]agg.EncodedCell
+	var numbers [len(wanted)]int
+	for first := 0; first < len(groups); first += len(wanted) {
+		some := groups[first:min(first+len(wanted), len(groups))]
+		keys = keys[:0]
+		cells := wanted[:0]
+		for i, g := range some {
+			start := len(keys)
+			for k, code := range g.codes {
+				if code == 0 {
+					keys = agg.AppendKey(keys, n.columns[k].values[0])
+				} else {
+					keys = agg.AppendKey(keys, &agg.Value{Text: counts.Stats.Text(k, texts[k][first+i])})
+				}
+			}
+			if g.lines > 0 {
+				cells = append(cells, agg.EncodedCell{Key: intern.String(keys[start:]), Step: counts.StepOf(g.time), Lines: uint64(g.lines)})
 			}
 		}
-		number := agg.None
+		counts.Cells.AddLinesOf(cells, numbers[:])
+		s.noteCells(some, cells, numbers[:])
+	}
+}
+
+// noteCells keeps the keys and the numbers of the next groups, given the cells of those that have lines.
+func (s *codedStats) noteCells(groups []rowGroup, cells []agg.EncodedCell, numbers []int) {
+	for _, g := range groups {
+		key, number := "", agg.None
 		if g.lines > 0 {
-			number = counts.Cells.AddLines(intern.String(key), counts.StepOf(g.time), uint64(g.lines))
+			if number = numbers[0]; number != agg.None {
+				key = cells[0].Key
+			}
+			cells, numbers = cells[1:], numbers[1:]
 		}
-		if number == agg.None {
-			key = key[:0]
-		}
-		s.keys.Append(intern.String(key))
+		s.keys.Append(key)
 		s.numbers = append(s.numbers, number)
 	}
 }
@@ -320,8 +338,6 @@ func laneCodes(c table.Cursor, column, lane int, mask uint64, codes *packed.Valu
 	if same := c.LaneCodes(column, lane, mask, codes); !same {
 		return true
 	}
-	for i := range codes {
-		codes[i] = codes[0]
-	}
+	packed.Lane(nil).Unpack(codes[0], codes)
 	return codes[0] != 0
 }

@@ -15,12 +15,23 @@ const maxDivisionGrid = 1 << 20
 
 // rowGroups divides rows by step and by the codes of some columns.
 type rowGroups struct {
-	// Either of has each row's group, or ofStream has each stream's, or there is at most one group.
-	of, ofStream []uint16
-	groups       []rowGroup
+	// Either of has each row's group, or sections say how to find it, or there is at most one group.
+	of       []uint16
+	sections []streamSection
+	groups   []rowGroup
 	// lane and streams are memory for ofLane.
 	lane    [64]uint16
 	streams packed.Values
+}
+
+// streamSection is the rows, from <= row < to, whose groups follow from their streams in one way.
+type streamSection struct {
+	from, to int
+	// code is that of them all in the column that has sections, if the groups go by one.
+	code uint32
+	// ofStream is nil if they are all in one group, which is first.
+	ofStream []uint16
+	first    uint16
 }
 
 type rowGroup struct {
@@ -34,59 +45,104 @@ func (g *rowGroups) ofLane(c table.Cursor, lane int, mask uint64) *[64]uint16 {
 	if g.of != nil {
 		return (*[64]uint16)(g.of[64*lane:])
 	}
-	streams, ok := c.(table.Streams)
-	if !ok || g.ofStream == nil {
+	if g.sections == nil {
 		return &g.lane
 	}
-	streams.LaneStreams(lane, mask, &g.streams)
-	ofStream := g.ofStream
-	if mask == ^uint64(0) {
-		for i := range g.lane {
-			g.lane[i] = ofStream[g.streams[i]]
+	for k := 0; mask != 0; k++ {
+		s := &g.sections[k]
+		if s.to <= 64*lane {
+			continue
 		}
-		return &g.lane
-	}
-	for ; mask != 0; mask &= mask - 1 {
-		i := bits.TrailingZeros64(mask) & 63
-		g.lane[i] = ofStream[g.streams[i]]
+		own := mask & rowset.Below(min(s.to-64*lane, 64))
+		mask &^= own
+		if s.ofStream != nil {
+			c.(table.Streams).LaneStreams(lane, own, &g.streams)
+		}
+		for ; own != 0; own &= own - 1 {
+			i := bits.TrailingZeros64(own) & 63
+			g.lane[i] = s.first
+			if s.ofStream != nil {
+				g.lane[i] = s.ofStream[g.streams[i]]
+			}
+		}
 	}
 	return &g.lane
 }
 
-// divideByStreams makes the whole division, if the streams decide the codes of all the columns, and reports whether they do.
-// It looks up no row's codes, and there are never too many streams.
-func (g *rowGroups) divideByStreams(c table.Cursor, rows rowset.Set, columns []int) bool {
+// divideByStreams makes the whole division with no look at any row's codes. It reports whether it could: the
+// streams must decide the codes of all the columns but one that has sections, and make few enough groups.
+func (g *rowGroups) divideByStreams(c table.Cursor, sets *rowset.Arena, rows rowset.Set, columns []int) bool {
 	streams, ok := c.(table.Streams)
-	isByRow := func(column int) bool { return isColumn(column) && !streams.ByStream(column) }
-	if !ok || !slices.ContainsFunc(columns, isColumn) || slices.ContainsFunc(columns, isByRow) {
+	if !ok || !slices.ContainsFunc(columns, isColumn) {
 		return false
 	}
-	counted := streams.TallyStreams(rows)
-	if len(counted) == 0 {
-		return true
+	var sections []streamSection
+	addSection := func(from, to int, code uint32) {
+		sections = append(sections, streamSection{from: from, to: to, code: code})
+	}
+	for _, column := range columns {
+		if isColumn(column) && !streams.ByStream(column) && (sections != nil || !c.Sections(column, addSection)) {
+			return false
+		}
+	}
+	if sections == nil {
+		addSection(0, 64*len(rows), 0)
+	}
+	var groups []rowGroup
+	own := sets.New(64 * len(rows))
+	for i := range sections {
+		clear(own)
+		own.OrRange(rows, sections[i].from, sections[i].to)
+		if !own.Empty() {
+			groups = sections[i].appendGroups(groups, c, own, columns)
+		}
+		if len(groups) > math.MaxUint16 {
+			return false
+		}
+	}
+	g.sections, g.groups = sections, groups
+	return true
+}
+
+// appendGroups appends those of some of the section's rows, and notes how to find them.
+func (s *streamSection) appendGroups(groups []rowGroup, c table.Cursor, rows rowset.Set, columns []int) []rowGroup {
+	streams := c.(table.Streams)
+	isByStream := func(column int) bool { return isColumn(column) && streams.ByStream(column) }
+	counted := []table.StreamCount{{Rows: uint32(rows.Count())}}
+	if slices.ContainsFunc(columns, isByStream) {
+		counted = streams.TallyStreams(rows)
 	}
 	divided, codes := newGroups(len(counted)), make([][]uint32, len(columns))
 	for k, column := range columns {
-		if column == noColumn {
-			codes[k] = make([]uint32, len(counted))
-			continue
-		}
-		codes[k] = streams.StreamCodes(column, counted)
-		divided.divide(codes[k], 1+c.Columns()[column].Entries)
-	}
-	g.groups, g.ofStream = make([]rowGroup, len(divided.first)), make([]uint16, counted[len(counted)-1].Stream+1)
-	allCodes := make([]uint32, len(g.groups)*len(columns))
-	for group, first := range divided.first {
-		g.groups[group].codes = allCodes[group*len(columns):][:len(columns)]
-		for k := range columns {
-			g.groups[group].codes[k] = codes[k][first]
+		if isByStream(column) {
+			codes[k] = streams.StreamCodes(column, counted)
+			divided.divide(codes[k], 1+c.Columns()[column].Entries)
 		}
 	}
+	before, allCodes := len(groups), make([]uint32, len(divided.first)*len(columns))
+	groups = slices.Grow(groups, len(divided.first))
+	for i, first := range divided.first {
+		own := allCodes[i*len(columns):][:len(columns)]
+		for k, column := range columns {
+			if codes[k] != nil {
+				own[k] = codes[k][first]
+			} else if isColumn(column) {
+				own[k] = s.code
+			}
+		}
+		groups = append(groups, rowGroup{codes: own})
+	}
+	if len(divided.first) == 1 {
+		s.first, groups[before].lines = uint16(before), uint32(rows.Count())
+		return groups
+	}
+	s.ofStream = make([]uint16, counted[len(counted)-1].Stream+1)
 	for i, each := range counted {
-		g.ofStream[each.Stream] = uint16(divided.of[i])
-		g.groups[divided.of[i]].lines += each.Rows
+		group := before + int(divided.of[i])
+		s.ofStream[each.Stream] = uint16(group)
+		groups[group].lines += each.Rows
 	}
-	return true
+	return groups
 }
 
 func isColumn(column int) bool { return column != noColumn }
@@ -136,9 +192,15 @@ func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) 
 	if g.of == nil {
 		g.of = make([]uint16, 64*len(rows))
 	}
-	places := make([]uint32, len(g.groups)*width) // each is a new group plus one
+	places := make([]newPlace, len(g.groups)*width)
 	divided := make([]rowGroup, 0, min(len(places), rows.Count(), math.MaxUint16))
 	allCodes := make([]uint32, 0, cap(divided))
+	begin := func(old uint16, code uint64) uint32 {
+		first := len(allCodes)
+		allCodes = append(append(allCodes, g.groups[old].codes...), uint32(code))
+		divided = append(divided, rowGroup{time: g.groups[old].time, codes: slices.Clip(allCodes[first:])})
+		return uint32(len(divided))
+	}
 	var codes packed.Values
 	for lane, mask := range rows {
 		if mask == 0 {
@@ -146,23 +208,36 @@ func (g *rowGroups) divideByColumn(c table.Cursor, rows rowset.Set, column int) 
 		}
 		laneCodes(c, column, lane, mask, &codes)
 		of := (*[64]uint16)(g.of[64*lane:])
-		for ; mask != 0; mask &= mask - 1 {
+		for mask = moveRows(of, &codes, mask, places, width); mask != 0; mask = moveRows(of, &codes, mask, places, width) {
 			row := bits.TrailingZeros64(mask) & 63
-			old, code := of[row], codes[row]
-			place := &places[int(old)*width+int(code)]
-			if *place == 0 {
-				first := len(allCodes)
-				allCodes = append(append(allCodes, g.groups[old].codes...), uint32(code))
-				divided = append(divided, rowGroup{time: g.groups[old].time, codes: slices.Clip(allCodes[first:])})
-				*place = uint32(len(divided))
-			}
-			of[row] = uint16(*place - 1)
-			divided[*place-1].lines++
+			places[int(of[row])*width+int(codes[row])].group = begin(of[row], codes[row])
 		}
 		if len(divided) > math.MaxUint16 {
 			return false
 		}
 	}
+	for _, place := range places {
+		if place.group != 0 {
+			divided[place.group-1].lines = place.lines
+		}
+	}
 	g.groups = divided
 	return true
+}
+
+// newPlace is where the rows of one group go that have one code. group is the new one plus one, or 0 until it has begun.
+type newPlace struct{ group, lines uint32 }
+
+// moveRows gives the rows of a lane their new groups, until one has none yet. It returns the rows that are left.
+func moveRows(of *[64]uint16, codes *packed.Values, mask uint64, places []newPlace, width int) uint64 {
+	for ; mask != 0; mask &= mask - 1 {
+		row := bits.TrailingZeros64(mask) & 63
+		place := &places[int(of[row])*width+int(codes[row])]
+		if place.group == 0 {
+			break
+		}
+		of[row] = uint16(place.group - 1)
+		place.lines++
+	}
+	return mask
 }

@@ -1,5 +1,7 @@
 package segment
 
+import "slices"
+
 // groups divides a list of rows. Groups are numbered from 0.
 type groups struct {
 	of    []uint32 // each row's group
@@ -15,7 +17,7 @@ func (g *groups) divide(numbers []uint32, limit int) {
 		return
 	}
 	places := make([]uint32, len(g.first)*limit) // each is a new group plus one
-	g.first = g.first[:0]
+	g.first = slices.Grow(g.first[:0], min(len(places), len(numbers)))
 	for i, number := range numbers {
 		place := &places[int(g.of[i])*limit+int(number)]
 		if *place == 0 {

@@ -3,6 +3,7 @@ package segment
 import (
 	"math/bits"
 
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -38,7 +39,7 @@ func (n *counter) tallyField(c table.Cursor, sets *rowset.Arena, taken rowset.Se
 // cellsOfGrid counts the pairs of a column whose codes are below width.
 func (n *counter) cellsOfGrid(c table.Cursor, rows rowset.Set, g *rowGroups, column, width int) (cells []cell) {
 	grid := make([]uint32, len(g.groups)*width)
-	n.eachPair(c, rows, g, column, func(groups []uint16, codes []uint64) {
+	n.eachPair(c, rows, g, column, func(groups, codes []uint16) {
 		for i, code := range codes[:len(groups)] {
 			grid[int(groups[i])*width+int(code)]++
 		}
@@ -56,8 +57,8 @@ func (n *counter) cellsOfGrid(c table.Cursor, rows rowset.Set, g *rowGroups, col
 // mayHaveValue returns at least those of the rows that have a value in a column.
 func mayHaveValue(c table.Cursor, sets *rowset.Arena, rows rowset.Set, column int) rowset.Set {
 	valued := sets.New(64 * len(rows))
-	if presence, ok := c.(table.Presence); ok {
-		presence.WithValue(column, rows, valued)
+	if lister, ok := c.(table.CodeLister); ok {
+		lister.WithValue(column, rows, valued)
 		return valued
 	}
 	var codes packed.Values
@@ -69,39 +70,68 @@ func mayHaveValue(c table.Cursor, sets *rowset.Arena, rows rowset.Set, column in
 	return valued
 }
 
-// eachPair calls visit with the pairs of some of the rows at a time. The column may be noColumn.
-func (n *counter) eachPair(c table.Cursor, rows rowset.Set, g *rowGroups, column int, visit func(groups []uint16, codes []uint64)) {
-	var codes packed.Values
-	var picked [64]uint16
+// eachPair calls visit with the pairs of some of the rows at a time. Unless the column
+// is noColumn, it has up to maxKnownValues entries, and the rows come from mayHaveValue.
+func (n *counter) eachPair(c table.Cursor, rows rowset.Set, g *rowGroups, column int, visit func(groups, codes []uint16)) {
+	if lister, ok := c.(table.CodeLister); ok && g.sections != nil && column != noColumn && lister.ListsCodes(column) {
+		for i := range g.sections {
+			eachListedPair(lister, c.Meter(), rows, &g.sections[i], column, visit)
+		}
+		return
+	}
+	var read packed.Values
+	var groups, codes [64]uint16
 	n.inTurns(64*len(rows), func(from, to int) {
 		for lane := from / 64; lane < to/64; lane++ {
 			mask := rows[lane]
-			if mask == 0 || column != noColumn && !laneCodes(c, column, lane, mask, &codes) {
+			if mask == 0 || column != noColumn && !laneCodes(c, column, lane, mask, &read) {
 				continue
 			}
-			groups, count := g.ofLane(c, lane, mask), bits.OnesCount64(mask)
-			if count < 64 {
-				for k := range count {
-					i := bits.TrailingZeros64(mask) & 63
-					picked[k&63], codes[k&63] = groups[i], codes[i]
-					mask &= mask - 1
-				}
-				groups = &picked
+			of, count := g.ofLane(c, lane, mask), bits.OnesCount64(mask)
+			for k := range count {
+				i := bits.TrailingZeros64(mask) & 63
+				groups[k&63], codes[k&63] = of[i], uint16(read[i])
+				mask &= mask - 1
 			}
 			visit(groups[:count], codes[:count])
 		}
 	})
 }
 
+// eachListedPair is eachPair for one section, where the table can list many rows' codes and streams at once.
+func eachListedPair(lister table.CodeLister, meter *query.Meter, rows rowset.Set, s *streamSection, column int, visit func(groups, codes []uint16)) {
+	const rowsAtOnce = 4 << 10
+	var groups, codes []uint16
+	for from := rows.Next(s.from, s.to); from < s.to; from = rows.Next(min(from+rowsAtOnce, s.to), s.to) {
+		to := min(from+rowsAtOnce, s.to)
+		codes = lister.ListCodes(codes[:0], column, rows, from, to)
+		if ofStream := s.ofStream; ofStream != nil {
+			groups = lister.ListStreams(groups[:0], rows, from, to)
+			for i, stream := range groups {
+				groups[i] = ofStream[stream]
+			}
+		}
+		for len(groups) < len(codes) {
+			groups = append(groups, s.first)
+		}
+		visit(groups[:len(codes)], codes)
+		meter.Spend(len(codes))
+	}
+}
+
 // cellsByCode is for a column with too many values to remember. Its cells come by code, so that each value is spelled once. It may give a cell more than once.
 func (n *counter) cellsByCode(c table.Cursor, rows rowset.Set, g *rowGroups, column int) []cell {
 	codes, groups := make([]uint32, 0, rows.Count()), make([]uint16, 0, rows.Count())
-	n.eachPair(c, rows, g, column, func(someGroups []uint16, someCodes []uint64) {
-		groups = append(groups, someGroups...)
-		for _, code := range someCodes {
-			codes = append(codes, uint32(code))
+	var read packed.Values
+	for lane, mask := range rows {
+		if mask == 0 || !laneCodes(c, column, lane, mask, &read) {
+			continue
 		}
-	})
+		for of := g.ofLane(c, lane, mask); mask != 0; mask &= mask - 1 {
+			i := bits.TrailingZeros64(mask) & 63
+			codes, groups = append(codes, uint32(read[i])), append(groups, of[i])
+		}
+	}
 	order, cells := n.orderOf(codes, c.Columns()[column].Entries), make([]cell, 0, len(codes))
 	n.inTurns(len(order), func(from, to int) {
 		for _, i := range order[from:to] {

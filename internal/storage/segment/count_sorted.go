@@ -41,7 +41,7 @@ func (n *counter) sortByGroup(c table.Cursor, rows rowset.Set, g *rowGroups, col
 	}
 	s.codes = slices.Grow(s.codes, int(lines))[:lines]
 	sorted, runs, occurs := s.codes, s.runs, make([]bool, 1+c.Columns()[column].Entries)
-	n.eachPair(c, rows, g, column, func(groups []uint16, codes []uint64) {
+	n.eachPair(c, rows, g, column, func(groups, codes []uint16) {
 		for i, code := range codes[:len(groups)] {
 			own := &runs[groups[i]]
 			at := own.to

@@ -93,7 +93,7 @@ func TestStatisticsInBulkAgreeWithAddingEachLine(t *testing.T) {
 	t.Parallel()
 	w := newWorld(5)
 	all, sources := measuredSources(t, w)
-	for _, by := range []string{"", " by service", " by host", " by zone, nothing, service", " by host, level", " by status", " by nothing"} {
+	for _, by := range []string{"", " by service", " by host", " by zone, nothing, service", " by host, level", " by level", " by level, nothing", " by nothing, level", " by status", " by status, level, host", " by nothing"} {
 		for _, functions := range []string{
 			"p0(took), p10(took), p50(took), p99(took), p100(took), min(took), max(took), sum(took), avg(took)",
 			"distinct(took), values(took), count() if (level:error), avg(status) if (level:warn), max(zone)",

@@ -26,6 +26,18 @@ type Streams interface {
 // StreamCount is how many rows a stream has.
 type StreamCount struct{ Stream, Rows uint32 }
 
+// CodeLister is a Cursor with Streams that reads many rows at once more quickly than lane by lane.
+type CodeLister interface {
+	// WithValue adds to out the rows of live that have a value in a column. Unless ListsCodes, it may add others of them.
+	WithValue(column int, live, out rowset.Set)
+	// ListsCodes reports whether ListCodes takes a column.
+	ListsCodes(column int) bool
+	// ListCodes appends, in order, the codes of the rows with from <= row < to. Each must have a value.
+	ListCodes(dst []uint16, column int, rows rowset.Set, from, to int) []uint16
+	// ListStreams does the same for their streams.
+	ListStreams(dst []uint16, rows rowset.Set, from, to int) []uint16
+}
+
 // Dictionaries is a Cursor that may have all of a column's entries at hand.
 type Dictionaries interface {
 	// Dictionary returns them, or nil. They are small, and never change, so the caller may keep them.

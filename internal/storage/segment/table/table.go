@@ -164,12 +164,6 @@ type Prober interface {
 	AnyHas(column int, rows rowset.Set) bool
 }
 
-// Presence is a Cursor that can tell which rows have a value in a column, without reading their codes.
-type Presence interface {
-	// WithValue adds to out at least the rows of live that have one.
-	WithValue(column int, live, out rowset.Set)
-}
-
 // Steps divides rows by time.
 type Steps interface {
 	// Split appends the steps of those rows of a lane that are in the mask.

@@ -59,6 +59,9 @@ func (v *Value) findBin() bool {
 }
 
 func (h *histogram) addEach(values []*Value, indexes []uint16) {
+	if len(indexes) > len(h.counts.dense)/8 {
+		h.counts.fetch()
+	}
 	for len(indexes) > 0 && h.counts.dense == nil {
 		some := indexes[:min(len(indexes), binsAtOnce)]
 		h.addGathered(values, some)

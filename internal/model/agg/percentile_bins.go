@@ -73,6 +73,20 @@ func (b *binCounts) addAll(list []binCount) {
 	}
 }
 
+// fetch reads each cache line of the array, and the start of the list, so that the processor waits for them side by side.
+//
+//go:noinline
+func (b *binCounts) fetch() (sum uint32) {
+	const countsInALine = 16
+	for i := 0; i < len(b.dense); i += countsInALine {
+		sum += b.dense[i]
+	}
+	if len(b.listed) > 0 {
+		sum += uint32(b.listed[0].count)
+	}
+	return sum
+}
+
 // usedFrom has a bit for each of up to 64 counts of the array, which is set unless that is 0. A branch for each would often be mispredicted.
 func (b *binCounts) usedFrom(from int) (used uint64) {
 	counts := b.dense[from:min(from+64, len(b.dense))]

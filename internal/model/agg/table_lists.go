@@ -66,6 +66,11 @@ func (l *listOf[T, P]) fetch(cells []int32) {
 	for _, cell := range cells {
 		l.fetched = *l.at(int(cell))
 	}
+	if histograms, ok := any(l).(*listOf[histogram, *histogram]); ok {
+		for _, cell := range cells {
+			histograms.at(int(cell)).counts.fetch()
+		}
+	}
 }
 
 // keyStore has keys end to end in blocks, which never change once written.

@@ -250,7 +250,8 @@ func (s *codedStats) noteCells(groups []rowGroup, cells []agg.EncodedCell, numbe
 	for _, g := range groups {
 		key, number := "", agg.None
 		if g.lines > 0 {
-			if number = numbers[0]; number != agg.None {
+			number = numbers[0]
+			if number != agg.None {
 				key = cells[0].Key
 			}
 			cells, numbers = cells[1:], numbers[1:]

@@ -45,7 +45,7 @@ func (n *counter) sortByGroup(c table.Cursor, rows rowset.Set, g *rowGroups, col
 		for i, code := range codes[:len(groups)] {
 			own := &runs[groups[i]]
 			at := own.to
-			sorted[at], occurs[code], own.to = uint16(code), true, at+1
+			sorted[at], occurs[code], own.to = code, true, at+1
 		}
 	})
 	for code := 1; code < len(occurs); code++ {

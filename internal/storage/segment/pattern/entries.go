@@ -40,7 +40,8 @@ func (c *Cursor) SpellNeighbours(groups Range, codes []uint32, visit func(values
 		visit(values[:wanted])
 	})
 	const maxKeptBytes = 64 << 10
-	if s.c = nil; cap(s.text) <= maxKeptBytes {
+	s.c = nil
+	if cap(s.text) <= maxKeptBytes {
 		searchSpellers.Put(s)
 	}
 	return wanted

@@ -2,9 +2,7 @@ package loki
 
 import (
 	"bytes"
-	"math"
-	"slices"
-	"strconv"
+	"errors"
 	"strings"
 	"time"
 
@@ -18,51 +16,44 @@ import (
 type lineReader struct {
 	// asLabels is nil if the nodes have turned the fields into labels.
 	asLabels *query.Pipeline
-	// isOfStream says which labels to put first.
+	// isOfStream says which labels are a stream's.
 	isOfStream func(label string) bool
-	// layouts are by a hash of the names of a line's fields. Most lines share theirs with many others.
-	layouts map[uint64]*layout
+	// start is the root of a tree of names. Each line is a path in it, which it mostly shares with many others.
+	start fieldName
+	// names counts those in the tree and in its layouts.
+	names int
 
-	// spelled is the present line. Its message and values still have their escapes.
-	spelled line.Record
-	marks   scan.Specials // scratch space, as is the arena
-	arena   scan.Arena
+	line spelledLine
 }
 
-// layout says what labels the lines have whose fields have some names. Both lists are in order of label.
-type layout struct {
-	names            []string
-	ofStream, others []slot
+// spelledLine has a line's message, and those of its values that are not empty, still with their escapes.
+type spelledLine struct {
+	time    int64
+	message string
+	values  []string
 }
 
-// slot says where a label's value is: in the field with this index, or else fixed.
-type slot struct {
-	label, fixed string
-	// opening is the JSON from the end of the value before, or from the object's start, up to this value.
-	opening string
-	field   int
-	lower   bool
+// fieldName is a name that has followed some others.
+type fieldName struct {
+	// opening is the JSON from the name's start up to its value's.
+	name, opening string
+	before        *fieldName
+	next          []*fieldName
+	// layout is that of the lines whose last name this is, once there has been one.
+	layout *layout
 }
 
-const maxLayouts = 256
+// These bound the tree, and the search for one name in it.
+const maxNames, maxNextNames = 8192, 16
+
+var errBadLine = errors.New("a node's line cannot be read")
 
 func newLineReader(plan *query.Plan) *lineReader {
-	l := &lineReader{layouts: map[uint64]*layout{}, isOfStream: func(string) bool { return true }}
+	l := &lineReader{isOfStream: func(string) bool { return true }}
 	if !logql.HasLabels(plan) {
 		l.asLabels = (&query.Plan{Stages: []query.LineStage{new(query.AsLabels)}}).NewPipeline(nil)
 	}
 	return l
-}
-
-// valueIn returns the label's value as it is spelled. A node's escapes are in lower case already.
-func (s *slot) valueIn(fields []line.Field) string {
-	switch {
-	case s.fixed != "":
-		return s.fixed
-	case s.lower:
-		return strings.ToLower(fields[s.field].Value)
-	}
-	return fields[s.field].Value
 }
 
 // each visits the lines, with their labels as their fields, in order of name. A record is valid only during the call.
@@ -73,121 +64,97 @@ func (l *lineReader) each(records []byte, visit func(*line.Record)) error {
 		if err != nil {
 			return err
 		}
-		r = line.Record{Time: l.spelled.Time, Message: l.unescaped(l.spelled.Message), Fields: r.Fields[:0]}
+		r = line.Record{Time: l.line.time, Message: unescaped(l.line.message), Fields: r.Fields[:0]}
 		for _, s := range layout.ofStream {
-			r.Fields = append(r.Fields, line.Field{Name: s.label, Value: l.unescaped(s.valueIn(l.spelled.Fields))})
+			r.Fields = append(r.Fields, line.Field{Name: s.label, Value: unescaped(s.valueIn(l.line.values))})
 		}
 		visit(&r)
 	}
 	return nil
 }
 
-func (l *lineReader) unescaped(spelled string) string {
+func unescaped(spelled string) string {
 	if !strings.Contains(spelled, `\`) {
 		return spelled
 	}
-	j := scan.NewJSON(`"`+spelled+`"`, &l.arena)
+	j := scan.NewJSON(`"`+spelled+`"`, new(scan.Arena))
 	return j.String()
 }
 
-// read makes an api.Line the present line.
+// read takes an api.Line as a node writes it: with no spaces, and with the time, the message and the fields in a row.
 func (l *lineReader) read(text string) (*layout, error) {
-	l.arena.Reset()
-	l.marks.Find(text)
-	l.spelled = line.Record{Fields: l.spelled.Fields[:0]}
-	j := scan.NewJSON(text, &l.arena)
-	for ok := j.Enter('{'); ok; ok = j.More('}') {
-		switch j.Key() {
-		case "time":
-			t, err := time.Parse(time.RFC3339, j.String())
-			if err != nil {
-				return nil, err
+	_, rest, _ := strings.Cut(text, `"time":"`)
+	stamp, rest := cutString(rest)
+	t, err := time.Parse(time.RFC3339, stamp)
+	rest, hasMessage := strings.CutPrefix(rest, `,"message":"`)
+	message, rest := cutString(rest)
+	rest, hasFields := strings.CutPrefix(rest, `,"fields":{`)
+	if err != nil || !hasMessage || !hasFields {
+		return nil, errBadLine
+	}
+	if l.names > maxNames {
+		l.start, l.names = fieldName{}, 0
+	}
+	last, values := &l.start, l.line.values[:0]
+	for !strings.HasPrefix(rest, "}") {
+		name := l.nameAfter(last, rest)
+		if name == nil {
+			return nil, errBadLine
+		}
+		var value string
+		value, rest = cutString(rest[len(name.opening):])
+		if value != "" {
+			last, values = name, append(values, value)
+		}
+		rest = strings.TrimPrefix(rest, ",")
+	}
+	l.line = spelledLine{t.UnixNano(), message, values}
+	if last.layout == nil {
+		last.layout = newLayout(last.path(len(values)), l.asLabels, l.isOfStream)
+		l.names += len(values)
+	}
+	return last.layout, nil
+}
+
+// cutString returns a JSON string up to its closing quote, and what follows that. Both are empty if it has none.
+func cutString(text string) (spelled, rest string) {
+	end := strings.IndexByte(text, '"')
+	if end > 0 && text[end-1] == '\\' {
+		for end = strings.IndexByte(text, '\\'); end < len(text) && text[end] != '"'; end++ {
+			if text[end] == '\\' {
+				end++
 			}
-			l.spelled.Time = t.UnixNano()
-		case "message":
-			l.spelled.Message = spelledString(&j)
-		case "fields":
-			l.spelled.Fields = l.appendFields(l.spelled.Fields, &j)
-		default:
-			j.Raw()
 		}
 	}
-	return l.layout(), j.Err()
+	if end < 0 || end >= len(text) {
+		return "", ""
+	}
+	return text[:end], text[end+1:]
 }
 
-func (l *lineReader) appendFields(fields []line.Field, j *scan.JSON) []line.Field {
-	for ok := j.Enter('{'); ok; ok = j.More('}') {
-		var afterValue bool
-		fields, afterValue = scan.AppendPlainMembers(fields, math.MaxInt, j, &l.marks)
-		if !afterValue {
-			fields = append(fields, line.Field{Name: j.Key(), Value: spelledString(j)})
+// nameAfter returns the name that a text starts with, or nil if no string follows that.
+func (l *lineReader) nameAfter(before *fieldName, text string) *fieldName {
+	for _, known := range before.next {
+		if strings.HasPrefix(text, known.opening) {
+			return known
 		}
 	}
-	for i := len(fields) - 1; i >= 0; i-- {
-		if fields[i].Value == "" { // An empty label is absent.
-			fields = slices.Delete(fields, i, i+1)
-		}
+	spelled, _ := cutString(strings.TrimPrefix(text, `"`))
+	name := &fieldName{opening: `"` + spelled + `":"`, before: before}
+	if !strings.HasPrefix(text, name.opening) {
+		return nil
 	}
-	return fields
+	name.name = unescaped(name.opening[1 : 1+len(spelled)])
+	before.next = append(before.next[:min(len(before.next), maxNextNames-1)], name)
+	l.names++
+	return name
 }
 
-// spelledString reads a string, and returns what is between its quotes.
-func spelledString(j *scan.JSON) string {
-	return strings.TrimSuffix(strings.TrimPrefix(j.Raw(), `"`), `"`)
-}
-
-func (l *lineReader) layout() *layout {
-	var hash uint64
-	for _, f := range l.spelled.Fields {
-		if last := len(f.Name) - 1; last >= 0 {
-			hash = (hash + uint64(last)<<16 + uint64(f.Name[0])<<8 + uint64(f.Name[last])) * 0x9e3779b97f4a7c15
-		}
+// path returns the names from the root up to n, which are so many.
+func (n *fieldName) path(length int) []string {
+	names := make([]string, length)
+	for i := length - 1; i >= 0; i, n = i-1, n.before {
+		names[i] = n.name
 	}
-	known := l.layouts[hash]
-	if known == nil || !slices.EqualFunc(known.names, l.spelled.Fields, func(name string, f line.Field) bool { return name == f.Name }) {
-		if len(l.layouts) == maxLayouts {
-			clear(l.layouts)
-		}
-		known = l.newLayout()
-		l.layouts[hash] = known
-	}
-	return known
-}
-
-// newLayout sees what becomes of the present line's fields if each has its index as its value.
-func (l *lineReader) newLayout() *layout {
-	count := len(l.spelled.Fields)
-	probe := line.Record{Fields: make([]line.Field, count, count+len(query.DerivedLabels))}
-	made := &layout{names: make([]string, count)}
-	for i, f := range l.spelled.Fields {
-		made.names[i] = strings.Clone(f.Name)
-		probe.Fields[i] = line.Field{Name: made.names[i], Value: strconv.Itoa(i)}
-	}
-	if l.asLabels != nil {
-		l.asLabels.Run(&probe)
-	}
-	slices.SortFunc(probe.Fields, func(a, b line.Field) int { return strings.Compare(a.Name, b.Name) })
-	for _, f := range probe.Fields {
-		label, isLabel := query.LabelOfField(f.Name)
-		field, err := strconv.Atoi(f.Value)
-		s := slot{label: label, field: field, lower: l.asLabels != nil && label == query.DetectedLevelLabel}
-		if err != nil {
-			s.fixed = f.Value
-		}
-		if isLabel && l.isOfStream(label) {
-			made.ofStream = appendSlot(made.ofStream, s)
-		} else if isLabel {
-			made.others = appendSlot(made.others, s)
-		}
-	}
-	return made
-}
-
-func appendSlot(slots []slot, s slot) []slot {
-	before := `","`
-	if len(slots) == 0 {
-		before = `{"`
-	}
-	s.opening = before + s.label + `":"` // A label's name needs no escapes.
-	return append(slots, s)
+	return names
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/logql"
 )
@@ -60,37 +59,36 @@ func (s *streams) addAll(records []byte) error {
 		if err != nil {
 			return err
 		}
-		s.add(&s.reader.spelled, layout)
+		s.add(&s.reader.line, layout)
 	}
 	return nil
 }
 
-// add takes a line whose message and values are spelled as in JSON.
-func (s *streams) add(r *line.Record, labels *layout) {
-	s.key = appendLabels(s.key[:0], labels.ofStream, r.Fields)
+func (s *streams) add(l *spelledLine, labels *layout) {
+	s.key = appendLabels(s.key[:0], labels.ofStream, l.values)
 	own := s.byLabels[string(s.key)]
 	if own == nil {
 		own = &stream{labels: string(s.key)}
 		s.byLabels[own.labels], s.all = own, append(s.all, own)
 		s.labelBytes += len(own.labels)
 	}
-	text := strconv.AppendInt(append(s.text, `["`...), r.Time, 10)
-	text = append(append(append(text, `","`...), r.Message...), '"')
+	text := strconv.AppendInt(append(s.text, `["`...), l.time, 10)
+	text = append(append(append(text, `","`...), l.message...), '"')
 	if s.category != "" {
 		text = append(append(append(text, `,{"`...), s.category...), `":`...)
-		text = append(appendLabels(text, labels.others, r.Fields), '}')
+		text = append(appendLabels(text, labels.others, l.values), '}')
 	}
 	text = append(text, ']')
 	own.entries = append(own.entries, [2]int{len(s.text), len(text)})
 	s.text = text
 }
 
-func appendLabels(text []byte, slots []slot, fields []line.Field) []byte {
+func appendLabels(text []byte, slots []slot, values []string) []byte {
 	if len(slots) == 0 {
 		return append(text, "{}"...)
 	}
 	for i := range slots {
-		text = append(append(text, slots[i].opening...), slots[i].valueIn(fields)...)
+		text = append(append(text, slots[i].opening...), slots[i].valueIn(values)...)
 	}
 	return append(text, `"}`...)
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/scan"
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/search"
 )
@@ -189,5 +188,5 @@ func (t *tail) takeCheckpoint(c *api.Checkpoint) {
 func (t *tail) notify(text string) {
 	labels := appendSlot(appendSlot(nil, slot{label: query.DetectedLevelLabel, fixed: "warn"}), slot{label: query.ServiceLabel, fixed: "shardlight"})
 	quoted := scan.AppendQuoted(nil, "shardlight: "+text)
-	t.streams.add(&line.Record{Time: t.searches.Now(), Message: string(quoted[1 : len(quoted)-1])}, &layout{ofStream: labels})
+	t.streams.add(&spelledLine{time: t.searches.Now(), message: string(quoted[1 : len(quoted)-1])}, &layout{ofStream: labels})
 }

@@ -18,7 +18,7 @@ func (h *Shared) CachedBytes() int {
 }
 
 // SetCacheRoom says how much memory the rest of the process leaves for the cache, until the next call.
-// As that runs short, fewer tables may wait to be sealed. Then the cache shrinks, by up to half.
+// As that runs short, fewer tables may wait to be sealed. Then the cache shrinks, to as little as a quarter.
 func (h *Shared) SetCacheRoom(bytes int64) {
 	const inFlightBytes = 96 << 20 // About four tables may arrive before senders stop.
 	h.shortOfMemory.Store(bytes < int64(h.CachedBytes())+inFlightBytes)

@@ -173,7 +173,7 @@ func (c *Cache) Bytes() (bytes int) {
 	return bytes
 }
 
-// Limit holds the cache to so many bytes until the next call, though to no less than half of its size and no more than all.
+// Limit holds the cache to so many bytes until the next call, though to no less than a quarter of its size and no more than all.
 func (c *Cache) Limit(bytes int64) {
 	for i := range c.shards {
 		for !c.shards[i].shrink(bytes/cacheShards, c.clock.Load()) {
@@ -187,7 +187,7 @@ func (s *cacheShard) shrink(room int64, now uint64) (fits bool) {
 	const itemsAtOnce = 64
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.room = int(min(max(room, int64(s.size/2)), int64(s.size)))
+	s.room = int(min(max(room, int64(s.size/4)), int64(s.size)))
 	for i := 0; i < itemsAtOnce && s.bytes > s.room; i++ {
 		s.remove(s.victim(now))
 	}

@@ -118,15 +118,52 @@ func TestAStoreIsBehindWhileTablesQueue(t *testing.T) {
 	if s.Behind() || s.shared.sealed.Load() == nil {
 		t.Fatal("sealing a table was not noticed")
 	}
-	for _, room := range []int64{0, 1 << 30, 0} {
-		s.shared.SetCacheRoom(room)
-		if s.Behind() != (room == 0) {
-			t.Fatalf("with one frozen table and %d bytes to spare, Behind = %v", room, s.Behind())
-		}
+}
+
+func TestSearchesAndShortMemoryHoldSendersSooner(t *testing.T) {
+	for name, c := range map[string]struct {
+		set  func(*Shared)
+		want bool
+	}{
+		"searched":         {func(h *Shared) { h.searched.at.Store(new(time.Now().Add(time.Hour))) }, true},
+		"short of memory":  {func(h *Shared) { h.SetCacheRoom(0) }, true},
+		"with memory back": {func(h *Shared) { h.SetCacheRoom(0); h.SetCacheRoom(1 << 30) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const tableLines = 200
+			s, err := NewShared(SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: tableLines}).Open(testDir, nil)
+			must(t, err)
+			defer s.Close()
+			c.set(s.shared)
+			// Live logs add only a few lines during a seal, and must not wait for it.
+			for n := 0; len(s.view.frozen) == 0 || s.active.source.Info().Lines < tableLines/4; n++ {
+				if s.Behind() || s.shared.behind.at.Load() != nil {
+					t.Fatalf("behind with %d frozen tables, and %d lines more", len(s.view.frozen), s.active.source.Info().Lines)
+				}
+				_, _, err := s.Append(testBatch(n))
+				must(t, err)
+			}
+			if hurried := s.shared.behind.at.Load() != nil; s.Behind() != c.want || hurried != c.want {
+				t.Fatalf("with a table and a quarter, senders wait: %v, and the seal is hurried: %v", s.Behind(), hurried)
+			}
+			settle(t, s)
+			if s.Behind() {
+				t.Fatal("senders are held back, though no table waits")
+			}
+		})
 	}
-	_, err = s.Step()
-	must(t, err)
-	if s.Behind() {
-		t.Fatal("short memory holds senders back, though no table waits")
+}
+
+func TestOnlyAppendsThatFollowEachOtherMakeATurn(t *testing.T) {
+	var run appendRun
+	now := time.Now()
+	const each = workFor / 2
+	for i, c := range []struct{ rest, want time.Duration }{{0, 0}, {0, each}, {0, workFor}, {workFor, 0}, {workFor, 0}, {0, each}} {
+		now = now.Add(c.rest)
+		if got := run.worked(now); got != c.want {
+			t.Errorf("before append %d the turn has lasted %v, want %v", i, got, c.want)
+		}
+		now = now.Add(each)
+		run.ended = now
 	}
 }

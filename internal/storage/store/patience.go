@@ -26,7 +26,7 @@ type patience struct {
 	began, last time.Time
 }
 
-// nextWait notes a turn of the work, and returns the longest that it may now wait for searches.
+// nextWait notes a turn of the work, and returns how long it may now wait for searches, even if it owes them nothing.
 func (p *patience) nextWait(now time.Time) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()

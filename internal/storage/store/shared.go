@@ -141,14 +141,17 @@ func (h *Shared) sleep(d time.Duration) error {
 	}
 }
 
+// workFor is a turn of work that can wait.
+const workFor = time.Millisecond
+
 // newPause returns what long work calls to let searches and writes go first. It yields, as Go looks
 // at the sockets only every 10 ms while every processor has work. While tables queue to be sealed,
 // senders are held back, so it yields only if the node is being searched.
 func (h *Shared) newPause() func() { return h.newPauseWith(&h.mergePatience, false) }
 
 func (h *Shared) newPauseWith(p *patience, urgent bool) func() {
-	const workFor = time.Millisecond
 	rested := time.Now()
+	var share gosched.Share
 	return func() {
 		if h.manual || time.Since(rested) < workFor {
 			return
@@ -156,9 +159,9 @@ func (h *Shared) newPauseWith(p *patience, urgent bool) func() {
 		wait := p.nextWait(time.Now())
 		switch {
 		case !urgent && !h.behind.recent():
-			gosched.GiveWayFor(wait)
+			share.GiveWay(time.Since(rested), wait)
 		case h.searched.recent():
-			gosched.GiveWay()
+			share.GiveWay(time.Since(rested), 0)
 		}
 		rested = time.Now()
 	}

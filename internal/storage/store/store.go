@@ -83,6 +83,7 @@ type Store struct {
 
 	memtable *segment.Memtable // the active table's; under appendMu
 	freezeAt float64           // the fullness at which to freeze it; under appendMu
+	appends  appendRun         // under appendMu
 	wal      *wal.Writer       // nil if the log must be rewritten; under syncMu
 	// headroomBytes is the room to keep allocated beyond the log's end.
 	headroomBytes int64
@@ -133,6 +134,7 @@ type table struct {
 	batches      []*line.Batch
 	payloadBytes int64
 	minArrival   int64
+	fullness     float64 // 1 is full
 }
 
 func (t *table) last() line.Pos { return t.source.Info().Last }
@@ -165,6 +167,10 @@ type Held struct {
 func (s *Store) AppendUnlessHeld(b *line.Batch, since int64) (_ Held, fresh bool, err error) {
 	s.appendMu.Lock()
 	defer s.appendMu.Unlock()
+	if !s.shared.manual && s.shared.searched.recent() {
+		s.appends.pause()
+		defer s.appends.end()
+	}
 	snap, err := s.Snapshot()
 	if err != nil {
 		return Held{}, false, err
@@ -211,11 +217,15 @@ func (s *Store) add(batch *line.Batch, replaced ...segment.MaskedBatch) error {
 	active.source, active.batches = source, append(active.batches, &b)
 	active.payloadBytes += int64(len(b.Payload))
 	active.minArrival = min(active.minArrival, b.Arrival)
-	limit := s.shared.sealLines
-	if max(s.memtable.Fullness(), float64(active.payloadBytes)/fullPayloadBytes) >= s.freezeAt || limit > 0 && source.Info().Lines >= limit {
+	active.fullness = max(s.memtable.Fullness(), float64(active.payloadBytes)/fullPayloadBytes)
+	if limit := s.shared.sealLines; limit > 0 {
+		active.fullness = max(active.fullness, float64(source.Info().Lines)/float64(limit))
+	}
+	if active.fullness >= s.freezeAt {
 		s.freezeAt = 1
 		s.retireActive()
 	}
+	s.noteIfOutrun()
 	s.watchIdle()
 	return nil
 }
@@ -232,10 +242,8 @@ func (s *Store) freeze() {
 // retireActive makes the active table the last of the frozen ones. The caller holds appendMu and mu.
 func (s *Store) retireActive() {
 	s.setView(s.view.files, append(slices.Clip(s.view.frozen), s.active))
-	if len(s.view.frozen) > 1 {
-		s.shared.behind.note()
-	}
 	s.startTable(s.active.last() + 1)
+	s.noteIfOutrun()
 	s.start(&s.sealing)
 }
 
@@ -269,17 +277,6 @@ func (s *Store) Writable() error {
 		return s.sealing.err
 	}
 	return ErrBusy
-}
-
-// Behind reports whether a table waits behind another to be sealed, or any waits while memory is short, and that will pass.
-func (s *Store) Behind() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	allowed := 1
-	if s.shared.shortOfMemory.Load() {
-		allowed = 0
-	}
-	return s.usable() == nil && len(s.view.frozen) > allowed && s.sealing.err == nil
 }
 
 // End is the last position given out.

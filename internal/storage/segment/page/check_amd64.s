@@ -2,6 +2,9 @@
 
 #include "textflag.h"
 
+// Bytes leave this state just if they end with the CRC of the others.
+#define RIGHT_STATE 0xb798b438
+
 // FOLD moves the 64 bytes at an offset, and folds them into Z0, whose CRC is that of the page so far.
 #define FOLD(offset) \
 	VMOVDQU64  offset(SI), Z2    \
@@ -58,8 +61,7 @@ page:
 	CRC32Q    48(SP), AX
 	CRC32Q    56(SP), AX
 
-	// Bytes leave this state just if they end with the CRC of the others.
-	CMPL AX, $0xb798b438
+	CMPL AX, $RIGHT_STATE
 	JNE  done
 	ADDQ $1024, SI
 	ADDQ $1020, DI
@@ -71,4 +73,33 @@ page:
 done:
 	VZEROUPPER
 	MOVQ BX, right+24(FP)
+	RET
+
+// func fourAreRight(pages *byte, first int64) bool
+TEXT ·fourAreRight(SB), NOSPLIT, $0-17
+	MOVQ pages+0(FP), SI
+	LEAQ 1024(SI), DI
+	MOVQ first+8(FP), AX
+	NOTL AX
+	LEAL -1(AX), BX
+	LEAL -2(AX), CX
+	LEAL -3(AX), DX
+
+next:
+	CRC32Q (SI), AX
+	CRC32Q 1024(SI), BX
+	CRC32Q 2048(SI), CX
+	CRC32Q 3072(SI), DX
+	ADDQ   $8, SI
+	CMPQ   SI, DI
+	JB     next
+
+	XORL  AX, BX
+	XORL  AX, CX
+	XORL  AX, DX
+	XORL  $RIGHT_STATE, AX
+	ORL   BX, AX
+	ORL   CX, AX
+	ORL   DX, AX
+	SETEQ ret+16(FP)
 	RET

@@ -106,6 +106,8 @@ func (m *Matcher) stretchesWithout(p *piece) (stretches []page.Range) {
 
 // eachPartWith calls visit with each part of a run of blocks in which IDs may have an indexed piece, and clears the other masks.
 func (m *Matcher) eachPartWith(p *piece, first int, masks rowset.Set, visit func(first int, masks rowset.Set)) {
+	// A part is read at once, since a window would take several reads to guess its size.
+	const bytesAtOnce = 60 << 10
 	start, size := m.group.blockOffset(far, first), 8*m.group.width[far]
 	blockAt := func(offset int64) int { return min(int(max(offset-start, 0))/size, len(masks)) }
 	stretches := m.stretchesWithout(p)
@@ -118,7 +120,7 @@ func (m *Matcher) eachPartWith(p *piece, first int, masks rowset.Set, visit func
 		if part := masks[from:max(from, to)]; !part.Empty() {
 			if !slices.Contains(part, 0) {
 				for area, width := range m.group.width {
-					m.areas[area].ReadOnce(m.group.blockOffset(area, first+from), 8*width*len(part))
+					m.areas[area].At(m.group.blockOffset(area, first+from), min(8*width*len(part), bytesAtOnce))
 				}
 			}
 			visit(first+from, part)

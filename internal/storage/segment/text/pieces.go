@@ -90,8 +90,6 @@ func isShortenedKey(key string) bool { return len(key) == keptBytes+4 && key[kep
 func (c *Cursor) eachChunk(runs []run, visit func(chunk []byte) bool) {
 	// Some chunks are read at once, which takes fewer system calls than the window's own guesses.
 	const bytesAtOnce, prefetchedBytes = 48 << 10, 2 * page.Payload
-	// A vocabulary of over manyChunks would only churn the cache, since each piece wants other parts of it.
-	const manyChunks = 4 << 10
 	var offsets packed.Values
 	lane := -1
 	offsetOf := func(chunk uint32) int64 {
@@ -107,11 +105,7 @@ func (c *Cursor) eachChunk(runs []run, visit func(chunk []byte) bool) {
 			c.chunks.Prefetch(next, int(min(c.offsets.Get(int(runs[i+1].to))-uint64(next), prefetchedBytes)))
 		}
 		start := offsetOf(r.from)
-		if size := min(int(int64(c.offsets.Get(int(r.to)))-start), bytesAtOnce); c.starts.Len() > manyChunks {
-			c.chunks.ReadOnce(start, size)
-		} else {
-			c.chunks.At(start, size)
-		}
+		c.chunks.At(start, min(int(int64(c.offsets.Get(int(r.to)))-start), bytesAtOnce))
 		for chunk := r.from; chunk < r.to; chunk++ {
 			end := offsetOf(chunk + 1)
 			c.file.Meter.Spend(int(end - start))

@@ -141,9 +141,9 @@ func (c *Cursor) word(number int) string {
 		if c.store.Words <= fewWords {
 			when = page.Soon
 		}
-		c.words, c.wordsSought = c.texts.CachedList(c.store.FirstWord, c.store.FirstWord+c.store.Words, when), true
+		c.words, c.wordsSought = c.texts.CachedList(c.store.FirstWord, c.store.FirstWord+c.store.earlyWords(), when), true
 	}
-	if c.words == nil {
+	if c.words == nil || number >= c.words.Len() {
 		return c.texts.Get(c.store.FirstWord + number)
 	}
 	return c.words.At(number)

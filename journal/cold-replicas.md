@@ -113,4 +113,4 @@ So six peers serve about 10 to 15% more. But two failures [meet three times as o
 ## What is left
 
 - **A hedge has no large part left.** Reading the file is 23%, scanning the memory table 15%, and listing its fields' names 5%, or 25% on untidy lines. It also remembers few repeated queries.
-- **A piece of an ID reads about 190 MB** on a fleet's container shard, and takes 40 to 50 CPU-ms here. [The goal of 20](costly-queries.md) was measured on the smaller shard.
+- **A piece of an ID reads about 190 MB** on a fleet's container shard, and takes 40 to 50 CPU-ms here. [The goal of 20](costly-queries.md) was measured on the smaller shard. [An index](pieces-of-ids.md) has since cut that.

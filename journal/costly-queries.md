@@ -93,4 +93,4 @@ One core read scattered cached chunks at about 12 GB/s, and the file, with its c
 - **Free text is read** for an expression with no telling word, for `\b`, which an index cannot take for a word's edge, and for words of over 24 bytes, such as the names of exceptions.
   On untidy lines that takes 0.2 to 1.6 s.
 - **Decimal numbers are followed one by one** if the wanted ones are scattered, as for `/5\d\d/`.
-- Without AVX-512 the same steps run in plain Go. That is tested, but was not timed.
+- [Later work](pieces-of-ids.md) gave these steps AVX2 forms, and found a smaller index of pieces.

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -29,7 +30,7 @@ import (
 // BenchmarkGateway measures a real gateway's part in the main job, on 600 shards that all reply as BenchmarkShard's one does.
 // They are behind 21 connections, as relays are. Their lines get IDs of their own, and say that there are no more, so only
 // values can take a second round. Each job runs twice, and is timed when its replies are at hand. The CPU time includes
-// reading the requests and writing those replies, which is about a third of it. It takes BenchmarkShard's flags.
+// reading the requests and writing those replies, which is about a third of it. It takes BenchmarkShard's flags: give it -shard-spread 600.
 func BenchmarkGateway(b *testing.B) {
 	fleet := &replayingFleet{b: b, shard: openShard(b, gen.Container)}
 	service, mux := search.New(search.Config{Maps: shardmap.Fixed{Map: fleet.listen()}}), http.NewServeMux()
@@ -44,14 +45,14 @@ func BenchmarkGateway(b *testing.B) {
 		body.Reset()
 		mux.ServeHTTP(&httptest.ResponseRecorder{Body: &body}, httptest.NewRequest(http.MethodGet, "/api/v1/overview?"+form.Encode(), nil))
 	}
-	for _, job := range fleet.shard.drawJobs(^*shardSeed, *shardWarm/4) {
+	for _, job := range fleet.drawJobs(^*shardSeed, *shardWarm/4) {
 		fleet.replies.Clear()
 		ask(job)
 	}
 	defer profile(b, gen.Container)()
 	var spent time.Duration
 	var n, moved, secondRounds float64
-	for jobs := fleet.shard.drawJobs(*shardSeed, maxJobs); b.Loop(); n++ {
+	for jobs := fleet.drawJobs(*shardSeed, maxJobs); b.Loop(); n++ {
 		fleet.replies.Clear()
 		ask(jobs[int(n)%maxJobs])
 		before := cpuTime()
@@ -81,6 +82,16 @@ type replayingFleet struct {
 	shard *benchShard
 	// replies has the parts of the current job's replies, by replayed.
 	replies sync.Map
+}
+
+// drawJobs takes its queries from lines that the shard lacks, as all shards but one do. Otherwise each of them would have every rare ID.
+func (f *replayingFleet) drawJobs(seed uint64, n int) (jobs []shardJob) {
+	queries, elsewhere := f.shard.lines.Queries(seed), shardEnd.Add(jobRange)
+	for i := range n {
+		drawn := queries.Next(elsewhere, elsewhere.Add(jobRange), strings.Fields(*shardKind)...)
+		jobs = append(jobs, newShardJob(drawn.Filter.String(), shardEnd.Add(-time.Duration(n-i)**shardApart)))
+	}
+	return jobs
 }
 
 // replayed names a round by its number of parts, and the end of its range. The shard is fleetShards for the real one.

@@ -78,6 +78,19 @@ func (c *Config) LeastBytes() int { return c.Shards * c.firstBytes() }
 // Grant returns a shard's unanswered grant.
 func (m *Merge) Grant(shard line.ShardID) *Grant { return &m.streams[shard].grant }
 
+// Revise is for a first grant that is about to be sent again, as a hedge. If most shards have replied by now, it
+// reports true, and the grant becomes one for just the lines that can still count. The reply to either form may be added.
+func (m *Merge) Revise(shard line.ShardID) bool {
+	s := &m.streams[shard]
+	if !m.config.Narrow() || s.replied || !m.mostHaveReplied() {
+		return false
+	}
+	s.grant.End, s.grant.Lines = m.end(), m.cutoff.size
+	return true
+}
+
+func (m *Merge) mostHaveReplied() bool { return m.unheard <= len(m.streams)/8 }
+
 // Ask issues the grants that are due, and appends their shards to dst. Call it
 // whenever Next has returned false, and now and then between. A slow reader
 // leaves the buffers full, which stops the credit.
@@ -143,7 +156,7 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 	switch {
 	case !spent: // a scan that paused to report progress
 		g.Lines = s.grant.Lines - s.gaveLines
-	case m.unheard > len(m.streams)/8 && !m.hurried: // too early to know who matters
+	case !m.mostHaveReplied() && !m.hurried: // too early to know who matters
 		return false
 	case s.heldBack && (s.gaveLines == 0 || m.cutoff.key() == nil): // Every shard may have guessed wrong alike.
 		window *= heldBackGrowth

@@ -167,7 +167,11 @@ func TestMergeEqualsSort(t *testing.T) {
 			i := rng.IntN(len(asked))
 			shard := asked[i]
 			asked = slices.Delete(asked, i, i+1)
-			f := shards[shard].answer(*m.Grant(shard), config.Order, rng.IntN(80))
+			grant := *m.Grant(shard)
+			if rng.IntN(2) == 0 && m.Revise(shard) && rng.IntN(2) == 0 { // a hedge, which wins
+				grant = *m.Grant(shard)
+			}
+			f := shards[shard].answer(grant, config.Order, rng.IntN(80))
 			if excluding && rng.IntN(20) == 0 {
 				m.Exclude(shard) // and its frame arrives too late
 			}
@@ -252,6 +256,23 @@ func TestSilentShardHoldsBackUntilExcluded(t *testing.T) {
 	}
 	if got := drain(&m); !slices.Equal(got, []int64{7}) || m.Gave(2, m.Last()) || !m.Gave(1, m.Last()) {
 		t.Fatalf("emitted %v after the exclusion", got)
+	}
+}
+
+func TestAHedgeAsksForJustTheLinesThatCanCount(t *testing.T) {
+	var m Merge
+	m.Reset(Config{Shards: 8, Order: Ascending, Start: line.MinKey, End: line.MaxKey, Limit: 7}, &account{size: 1 << 30})
+	m.Ask(nil)
+	for shard := range line.ShardID(7) {
+		if m.Revise(7) {
+			t.Fatalf("the grant was revised after %d replies", shard)
+		}
+		if _, err := m.Add(shard, frameOf(100, 10+int64(shard))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if revised, g := m.Revise(7), m.Grant(7); !revised || g.End != key(16, 0, 0) || g.Lines != 7 {
+		t.Errorf("revised: %v, to %+v", revised, g)
 	}
 }
 

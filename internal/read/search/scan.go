@@ -92,10 +92,15 @@ func (s *scanner) free() {
 
 func (s *scanner) Request(shard line.ShardID) msg.Request {
 	g, r := s.merge.Grant(shard), &s.request
+	reaches := s.reachLimit > 0 && g.Start == s.start
+	// A shard that is asked late has newer lines than the others had, so its own estimate would hold back too many.
+	revised := reaches && s.merge.Revise(shard)
 	r.Start, r.End, r.Lines, r.Bytes, r.Overdraw, r.Keep = g.Start, g.End, g.Lines, g.Bytes, g.Overdraw, g.Likely
 	r.Limit, r.Shards, r.LeastBytes, r.Horizon = 0, 0, g.LeastBytes, g.Horizon
-	if s.reachLimit > 0 && g.Start == s.start {
+	if reaches && !revised {
 		r.Limit, r.Shards = s.reachLimit, s.call.Shards
+	}
+	if reaches {
 		r.Bytes = max(g.Bytes, min(reachBytes/s.call.Shards, maxShardReachBytes))
 	}
 	return r

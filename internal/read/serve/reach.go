@@ -82,9 +82,8 @@ func (r *reach) isTooFar(time int64, given, credit int) bool {
 // Its rate then says little of the other shards, most of which may have none. See journal/six-hundred-shards.md.
 func (r *reach) hasFewClumps() bool {
 	const few = 8
-	// Each line has about so many others in its batch.
-	company := float64(r.share.squares)/float64(max(r.share.lines, 1)) - 1
-	return float64(r.total) < few*company
+	clump := float64(r.share.squares) / float64(max(r.share.lines, 1))
+	return float64(r.total) < few*clump
 }
 
 func (r *reach) covers(time int64) bool { return r.first <= time && time <= r.last }
@@ -116,7 +115,9 @@ func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock i
 		}
 	})
 	span := float64(count.To) - float64(count.From)
-	rate := max(float64(counts.Total+1)/span, float64(nearEdge)/min(span, 2*float64(count.Step)))
+	// Some of many shards are busy there by chance, and those have the most of the page. So only what chance cannot explain counts.
+	surelyNear := float64(nearEdge) - sureDeviations*math.Sqrt(float64(nearEdge))
+	rate := max(float64(counts.Total+1)/span, surelyNear/min(span, 2*float64(count.Step)))
 
 	// The fewer lines are a shard's share, the less its own rate says, and the wider the margin.
 	margin := 1 + math.Sqrt(float64(scan.Shards))/3.5

@@ -14,6 +14,13 @@ func TestAFewClumpsTakeOneRound(t *testing.T) {
 	}
 }
 
+func TestShardsThatAreBusyByChanceStillTakeOneRound(t *testing.T) {
+	t.Parallel()
+	if got, _ := (reachScene{hosts: 10, rate: 4}).run(30); got.enough < 0.99 {
+		t.Errorf("%+v", got)
+	}
+}
+
 // BenchmarkClumps is BenchmarkReach for matches that come many to a batch.
 func BenchmarkClumps(b *testing.B) {
 	for _, c := range []reachScene{

@@ -109,7 +109,7 @@ func (j *severalJob) reachOf(scan *msg.Scan) *reach {
 	if !isCount || !answered || count.Step <= 0 || count.From >= count.To {
 		return nil
 	}
-	return estimateReach(scan, count, counts, time.Now().UnixNano(), j.recent)
+	return estimateReach(scan, count, counts, j.began.UnixNano(), j.recent) // The snapshot is as of then.
 }
 
 func (j *severalJob) Close() {

@@ -71,7 +71,7 @@ func TestReachFollowsTheRateAtTheEdge(t *testing.T) {
 		return time.Duration(to - estimateReach(scan, count, counts, now, nil).first).Round(50 * time.Millisecond)
 	}
 	got := fmt.Sprint(reachOf(10, 2*to), reachOf(59, 2*to), reachOf(59, to))
-	if want := "19.95s 650ms 800ms"; got != want {
+	if want := "19.95s 750ms 900ms"; got != want {
 		t.Errorf("an old burst, a new one, and one under way reach %s, want %s", got, want)
 	}
 }

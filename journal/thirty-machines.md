@@ -10,6 +10,7 @@ One machine cannot give 30 nodes two cores and 3.6 million lines each, so [the t
 4. What makes [the group that sets the limit](busy-groups.md) slow: its host, its seals and merges, or cold caches? How far have cheaper jobs and compressed replies moved the capacity?
 5. Three pinned nodes now meet their goals. Do shared barriers, early merges and the cache's new policy carry machines that differ, and pay for each packet, to 500 jobs a second?
 6. With merges that wait for idle time, and cheaper substrings, are all of 350 jobs a second complete through a zone's cut? One machine has too few cores to show the slowest of ten pairs.
+7. Pieces of IDs now have an index, the kernels have AVX2 forms, and fewer lines are built. Do all the goals for thirty machines hold, so that 600 are worth running? Processors without AVX-512 can only be imitated here.
 
 [Scale](../docs/scale.md#thirty-machines) has the method, and the latest run. Each run had fresh machines.
 

@@ -198,9 +198,12 @@ func (b *builder) seal() error {
 	if err != nil {
 		return err
 	}
-	source, data, err := inMemory(func(w io.Writer) error { return segment.Write(w, b.pause, table) })
-	b.sealed, b.bytes = append(b.sealed, sealedTable{source, digest}), b.bytes+len(data)
-	return err
+	source, err := inMemory(func(w io.Writer) error { return segment.Write(w, b.pause, table) })
+	if err != nil {
+		return err
+	}
+	b.sealed, b.bytes = append(b.sealed, sealedTable{source, digest}), b.bytes+int(source.Info().Bytes)
+	return nil
 }
 
 // merge makes one segment of the tables, or else of each half of them.
@@ -243,7 +246,7 @@ func (b *builder) mergeWhole(tables []sealedTable) (built, error) {
 		return built{}, segment.ErrTooLarge
 	}
 	var keys []uint64
-	merged, _, err := inMemory(func(w io.Writer) (err error) {
+	merged, err := inMemory(func(w io.Writer) (err error) {
 		keys, err = segment.WriteWithIDs(w, b.pause, sources...)
 		return err
 	})
@@ -254,7 +257,7 @@ func (b *builder) mergeWhole(tables []sealedTable) (built, error) {
 	if err != nil {
 		return built{}, err
 	}
-	dense, data, err := inMemory(func(w io.Writer) error { return segment.WriteDense(w, b.pause, merged) })
+	dense, data, err := b.makeDense(merged)
 	if err != nil {
 		return built{}, err
 	}
@@ -286,13 +289,25 @@ func hashNames(source segment.Source, pause query.Pause) (hash uint64, err error
 	return xxh3.Hash(fmt.Appendf(nil, "%q", names)), nil
 }
 
-func inMemory(write func(io.Writer) error) (segment.Segment, []byte, error) {
-	var file bytes.Buffer
+func inMemory(write func(io.Writer) error) (segment.Segment, error) {
+	var file memFile
 	if err := write(&file); err != nil {
+		return nil, err
+	}
+	return segment.Open(&file, file.size)
+}
+
+// makeDense returns the bytes to upload, and a segment that reads those very bytes.
+func (b *builder) makeDense(merged segment.Segment) (dense segment.Segment, data []byte, err error) {
+	var file memFile
+	if err := segment.WriteDense(&file, b.pause, merged); err != nil {
 		return nil, nil, err
 	}
-	source, err := segment.Open(bytes.NewReader(file.Bytes()), int64(file.Len()))
-	return source, file.Bytes(), err
+	data, err = file.join(b.pause)
+	if err == nil {
+		dense, err = segment.Open(bytes.NewReader(data), int64(len(data)))
+	}
+	return dense, data, err
 }
 
 func describe(source segment.Source, batches []copied) (*catalog.Segment, error) {

@@ -38,10 +38,15 @@ type builtIndex struct {
 func indexKeys(keys []uint64, pause query.Pause) (x builtIndex, err error) {
 	// Sorting them all at once could not pause.
 	var byTopByte [256]idindex.List
-	for _, key := range keys {
-		byTopByte[key>>56] = append(byTopByte[key>>56], idindex.NewEntry(key, 0))
+	for some := range slices.Chunk(keys, 1<<14) {
+		for _, key := range some {
+			byTopByte[key>>56] = append(byTopByte[key>>56], idindex.NewEntry(key, 0))
+		}
+		if err := pause(); err != nil {
+			return x, err
+		}
 	}
-	var all idindex.List
+	all := make(idindex.List, 0, len(keys))
 	for _, list := range byTopByte {
 		slices.Sort(list)
 		all = append(all, slices.Compact(list)...)

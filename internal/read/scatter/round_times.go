@@ -12,7 +12,7 @@ const (
 	blindHedges = 2
 	// With under fewShards, a search learns only its median before the last reply. But a node that lives
 	// speaks within a few milliseconds of its peers, whatever the search costs.
-	fewShards, fewShardsSlack = 10, 4 * time.Millisecond
+	fewShards, fewShardsSlack = 10, 1500 * time.Microsecond
 	// A search whose later rounds outnumber its first by streamRounds is a stream.
 	// Its first rounds, which opened its scans, no longer say what is slow.
 	streamRounds = 32

@@ -55,6 +55,24 @@ func TestTheHeadroomFollowsTheLiveHeap(t *testing.T) {
 	}
 }
 
+func TestLimitedGarbageTakesThePlaceOfTheHeadroom(t *testing.T) {
+	const mib = 1 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer SetHeadroom(256*mib, 25)()
+	defer LimitGarbage(0)
+	LimitGarbage(32 * mib)
+	live, room := make([]byte, 64*mib), uint64(0)
+	near := func() bool { return room > 24*mib && room < 40*mib }
+	for end := time.Now().Add(time.Minute); !near() && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		runtime.GC()
+		room = counter("/gc/heap/goal:bytes") - counter("/gc/heap/live:bytes")
+	}
+	if !near() {
+		t.Errorf("the heap may grow by %d MiB", room/mib)
+	}
+	runtime.KeepAlive(live)
+}
+
 func counter(name string) uint64 {
 	sample := []metrics.Sample{{Name: name}}
 	metrics.Read(sample)

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 )
 
 // maxPercent bounds the growth of a tiny heap. It also bounds the excess when
@@ -23,6 +24,13 @@ func SetHeadroom(bytes, percent int64) (stop func()) {
 		h.stopped = true
 	}
 }
+
+// mostGarbageBytes is 0 unless LimitGarbage has set it.
+var mostGarbageBytes atomic.Int64
+
+// LimitGarbage lets the heap grow by at most so many bytes between collections, whatever SetHeadroom allows, from the next
+// collection on. 0 lifts that. Unlike a memory limit, it does not make the runtime give back scattered pages, which breaks up huge ones.
+func LimitGarbage(bytes int64) { mostGarbageBytes.Store(bytes) }
 
 type headroom struct {
 	bytes, percent int64
@@ -46,6 +54,9 @@ func (h *headroom) review() {
 		base += int64(s.Value.Uint64())
 	}
 	want := min(h.percent+100*h.bytes/base, maxPercent)
+	if most := mostGarbageBytes.Load(); most > 0 {
+		want = min(want, 1+100*most/base)
+	}
 	if 10*max(want-h.set, h.set-want) > want { // Each change stops the world.
 		debug.SetGCPercent(int(want))
 		h.set = want

@@ -14,11 +14,16 @@ func (n *Node) boundMemory(ctx context.Context) {
 	// A merge can grow by the margin before a collection has measured it.
 	const least, margin = 1 << 30, 96 << 20
 	bound := memoryBound{bytes: max(least, debug.SetMemoryLimit(-1)/3) - margin}
+	defer gosched.LimitGarbage(0)
 	gosched.ReviewLimit(ctx, func(heap gosched.Memory) int64 {
 		cached := n.stores.CachedBytes()
 		heapBytes, cacheBytes := bound.review(heap, machine.ResidentBytes(), int64(cached))
 		n.stores.SetCacheRoom(cacheBytes)
-		return min(heapBytes, heap.LimitFor(heapBudget(cached, segment.BuildingBytes())))
+		budget := min(heapBytes, heap.LimitFor(heapBudget(cached, segment.BuildingBytes())))
+		// From 95% of its limit the runtime gives back scattered pages. So where searches need huge
+		// ones, collections keep the heap within the budget, and the limit lies further off. See journal/huge-pages.md.
+		gosched.LimitGarbage(budget - budget/20 - heap.InUseBytes)
+		return min(heapBytes, budget+int64(cached/2))
 	})
 }
 

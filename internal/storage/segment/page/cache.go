@@ -131,7 +131,7 @@ type miss struct {
 
 type cacheShard struct {
 	mu sync.Mutex
-	// room is the size, unless Limit has lowered it.
+	// room is the size, unless Limit has changed it.
 	size, room, bytes int
 	byKey             map[key]*item
 	// items has them all again, and files has the file of each, which is quicker to go through.
@@ -173,7 +173,10 @@ func (c *Cache) Bytes() (bytes int) {
 	return bytes
 }
 
-// Limit holds the cache to so many bytes until the next call, though to no less than a quarter of its size and no more than all.
+// Size returns the room that the cache began with.
+func (c *Cache) Size() int { return cacheShards * c.shards[0].size }
+
+// Limit holds the cache to so many bytes until the next call, though to no less than a quarter of its size and no more than twice that size.
 func (c *Cache) Limit(bytes int64) {
 	for i := range c.shards {
 		for !c.shards[i].shrink(bytes/cacheShards, c.clock.Load()) {
@@ -187,7 +190,7 @@ func (s *cacheShard) shrink(room int64, now uint64) (fits bool) {
 	const itemsAtOnce = 64
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.room = int(min(max(room, int64(s.size/4)), int64(s.size)))
+	s.room = int(min(max(room, int64(s.size/4)), 2*int64(s.size)))
 	for i := 0; i < itemsAtOnce && s.bytes > s.room; i++ {
 		s.remove(s.victim(now))
 	}

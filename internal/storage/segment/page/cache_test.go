@@ -75,10 +75,10 @@ func TestCachedReadsAreRightAndBounded(t *testing.T) {
 	}
 }
 
-func TestALimitLeavesAQuarterOfTheCacheUntilItIsLifted(t *testing.T) {
+func TestALimitLeavesFromAQuarterOfTheCacheToTwiceIt(t *testing.T) {
 	const size = 2 << 20
-	f, random := newTestFile(t, 4001, size), rand.New(rand.NewPCG(1, 2))
-	for _, c := range []struct{ limit, want int }{{2 * size, size}, {size * 3 / 4, size * 3 / 4}, {size / 2, size / 2}, {-size, size / 4}, {size, size}} {
+	f, random := newTestFile(t, 8001, size), rand.New(rand.NewPCG(1, 2))
+	for _, c := range []struct{ limit, want int }{{size, size}, {3 * size, 2 * size}, {size * 3 / 4, size * 3 / 4}, {size / 2, size / 2}, {-size, size / 4}, {size, size}} {
 		f.cache.Limit(int64(c.limit))
 		for range 1000 {
 			if f.cache.Bytes() > c.want {

@@ -84,6 +84,26 @@ Faults at random moments seldom fall between an upload and its commit. So the fa
 The catalog counts each segment's masked and erased lines. Retention's preview uses only that, and takes a segment's lines to have arrived evenly, so it never waits for the store.
 A mask's sizes come from the later copy. They can be off if a delete falls between the two, until that delete rewrites the older segment.
 
+## A replaced node
+
+A cluster recovered the 70,000 segments, and then took container lines. One node was emptied and started, and timed until it was proven and a count was complete with one peer paused. The machine was busy.
+
+| hot lines | a peer's disk | two runs |
+| --- | --- | --- |
+| almost none | 6 MiB | 2.1 and 1.1 s |
+| 3.6 million | 189 MiB | 1.4 and 2.4 s |
+| 14.5 million | 733 MiB | 5.8 and 7.2 s |
+
+That is 102 to 126 MiB a second, so `--repair-mib` sets the time, and cold history adds only its 5 MB snapshot. The goal's 2 minutes are about 13 GB, by arithmetic.
+A node that confirmed writes before it had copied would do better, but that changes what a proof means, and was not built.
+
+## An independent check of excerpts
+
+Six clusters took 128,000 to 243,000 lines each, in all four shapes and three datasets, with resends and deletes. Five began on an earlier program, and one of those was upgraded by rolling with its archive on.
+After a recovery, each had the same lines, IDs, fields and counts. Three deleted secrets each, in messages, values and names, were in no object, dictionary or index, while the same scan found them before their deletes.
+
+One difference showed. A keyed resend of a cold batch takes its place, so a batch that release 0.1.0 had stored got the fields that the present parser gives. Each line was still there once.
+
 ## What is left
 
 A delete opens each segment of its range in turn: by arithmetic about two hours for 400 busy days. The index could rule most out for an ID. A flush lists every segment.

@@ -1,5 +1,6 @@
 # Fifty datasets and twenty rules, for pinned. Every rule is tried on every line, and the routes match many.
 # The masks and drops match none of the generated lines, so that answers can still be checked.
+# Use ROLE=teams, CONNECTIONS=60 and FLAGS="--datasets 50", since that role cannot read the dataset default.
 datasets:
   d0: {retention: 14d}
   d1: {retention: 30d}

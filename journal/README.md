@@ -80,6 +80,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Statistics work once for many lines](statistics-speed.md)
 - [Statistics are merged page by page](statistics-pages.md)
 - [Rankings settle ties on the nodes, and bound sums by partition](statistics-rankings.md)
+- [Statistics take groups from streams, and values in bulk](statistics-bulk.md)
 - [A gateway sums counts, statistics and patterns in one kind of table](statistics-one-table.md)
 - [A line's template is its own, and the gateway folds templates into patterns](patterns.md)
 - [A plan on the wire](query-plan.md)

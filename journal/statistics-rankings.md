@@ -29,10 +29,9 @@ cancel, or where groups far outnumber the partitions. A sum of a field that hard
 
 ## What is left
 
-- Half of ClickHouse's CPU is missed by both percentiles and one `extract`: see [the figures](#speed-beside-two-other-stores). With a nullable float column and a range in nanoseconds,
+- Both percentiles and one `extract` missed half of ClickHouse's CPU in [these figures](#speed-beside-two-other-stores), until they [worked in bulk](statistics-bulk.md). With a nullable float column and a range in nanoseconds,
   ClickHouse took three to five times as long for the percentiles, which then seemed to meet the goal. The figures use its quicker table.
-- A percentile by host has a flat profile, at about 50 ms. Finding a rank by halving, with no sort, removed a ninth of it. Sorting its rows straight into cells gained nothing, and was dropped.
-- The slow `extract` spends a fifth of its time in the node's map of buckets, and a fifth spelling messages.
+- For a percentile by host, finding a rank by halving, with no sort, removed a ninth of its 50 ms. Sorting its rows straight into cells gained nothing, and was dropped.
 - `avg` and percentiles by an ID still move every group.
 
 **Tests.** `TestRankingsThatFindTheirGroupsFirst` and `stats_sums_test.go` in `internal/read/search`.

@@ -87,6 +87,10 @@ func (h handler) deliver(node *scatter.Node, id uint64, e event) {
 	noteReply(node, e.reply, e.at)
 	_, refusal := e.reply.(*msg.ReadRefused)
 	if in, ok := h.inboxes.Load(id); ok {
+		// The readers run on all cores, and an export's merge on one.
+		if lines, ok := e.reply.(*msg.Lines); ok {
+			_ = lines.Expand() // If that fails, the search finds out.
+		}
 		in.(*inbox).put(id, e, refusal)
 	}
 }

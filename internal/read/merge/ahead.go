@@ -2,8 +2,9 @@ package merge
 
 import (
 	"cmp"
-	"slices"
+	"iter"
 
+	"github.com/shardlight/shardlight/internal/base/rank"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
@@ -64,15 +65,19 @@ func (m *Merge) askAhead(dst []line.ShardID) []line.ShardID {
 		return dst
 	}
 
-	first, horizon, waiting := len(dst), m.config.End, m.byWatermark()
-	heldBefore := m.held
-	for i, e := range waiting {
+	first, horizon, heldBefore := len(dst), m.config.End, m.held
+	passedOver := 0
+	for _, e := range m.byWatermark() {
 		s := &m.streams[e.stream]
-		if a.burstBytes > 0 && m.held-heldBefore >= a.burstBytes || !m.issueAhead(s, s == blocker) {
-			horizon = m.streams[waiting[min(i+horizonShards, len(waiting)-1)].stream].watermark
+		if passedOver == 0 && (a.burstBytes <= 0 || m.held-heldBefore < a.burstBytes) && m.issueAhead(s, s == blocker) {
+			dst = append(dst, line.ShardID(e.stream))
+			continue
+		}
+		horizon = s.watermark
+		passedOver++
+		if passedOver > horizonShards {
 			break
 		}
-		dst = append(dst, line.ShardID(e.stream))
 	}
 	for _, shard := range dst[first:] {
 		m.streams[shard].grant.Horizon = horizon
@@ -81,26 +86,27 @@ func (m *Merge) askAhead(dst []line.ShardID) []line.ShardID {
 }
 
 // byWatermark lists the shards that could be asked, in the order in which the merge will need them.
-func (m *Merge) byWatermark() []entrant {
+func (m *Merge) byWatermark() iter.Seq2[int, *entrant] {
 	order, waiting := m.config.Order, m.ahead.waiting[:0]
 	front, _ := m.tree.winner()
-	for k := range m.streams { // The front shard comes first, and stays ahead of those with the same watermark.
-		i := (front + k) % len(m.streams)
+	for i := range m.streams {
 		if s := &m.streams[i]; !s.asked && s.open() && s.bytes <= maxAheadBytes && order.Before(&s.watermark, &m.config.End) {
 			waiting = append(waiting, entrant{order.rank(s.watermark.Time), int32(i)})
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b entrant) int {
+	m.ahead.waiting = waiting
+	// The front shard stays ahead of those with the same watermark.
+	turn := func(e *entrant) int { return (int(e.stream) - front + len(m.streams)) % len(m.streams) }
+	return rank.Sorted(waiting, func(a, b *entrant) int {
 		if a.rank != b.rank {
 			return cmp.Compare(a.rank, b.rank)
 		}
+		byKey := m.streams[a.stream].watermark.Compare(m.streams[b.stream].watermark)
 		if order == Descending {
-			a, b = b, a
+			byKey = -byKey
 		}
-		return m.streams[a.stream].watermark.Compare(m.streams[b.stream].watermark)
+		return cmp.Or(byKey, turn(a)-turn(b))
 	})
-	m.ahead.waiting = waiting
-	return waiting
 }
 
 // issueAhead gives a stream its next grant, but for the Horizon, if the budget has room.

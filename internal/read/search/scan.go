@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -111,7 +112,7 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 	if !ok {
 		return fmt.Errorf("a scan was answered with a %T", reply)
 	}
-	credit, bytes := s.merge.Grant(shard).Lines, len(m.Data)
+	credit, bytes := s.merge.Grant(shard).Lines, cmp.Or(m.ExpandedFrom, len(m.Data))
 	if err := m.Expand(); err != nil {
 		return fmt.Errorf("the replica's lines cannot be read: %w", err)
 	}

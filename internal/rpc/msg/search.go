@@ -192,6 +192,8 @@ type Lines struct {
 	NextBytes int
 	// HeldBack says that the scan left credit unused, since its next line is past the Horizon, or unlikely to be within the Limit.
 	HeldBack bool
+	// ExpandedFrom is not sent. It is the size that Data had before Expand, or 0.
+	ExpandedFrom int
 	// Buffer is not sent. In a message that was received, it is the memory that
 	// Data lies in, which the one user of Data may give to scratch.Free.
 	Buffer []byte

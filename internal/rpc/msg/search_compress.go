@@ -39,6 +39,7 @@ func (m *Lines) Expand() error {
 		return pb.ErrMalformed
 	}
 	scratch.Free(m.Buffer)
+	m.ExpandedFrom = len(m.Data)
 	m.Data, m.Buffer, m.Compressed = data, buffer, false
 	return nil
 }

@@ -39,6 +39,7 @@ Runs differ by up to a half, so the small gains are from profiles.
 | List codes and streams with vector instructions | About a twentieth, which is within the noise |
 | Fetch a state's counts side by side | Adding and encoding, from 17% of the profile to 11% |
 | A column with sections, such as `level`, beside the streams | `count() by host, level`, 66 to 30 |
+| Take a row's step from its interval, unless a step's edge cuts that | A p99 by service for each minute, 65 to 49 |
 | Spell messages by block, in reused memory | 5.6 to 2.5 ms of the `extract` |
 | Count extracted values in the open table of sums, and fill the map once | About 7.5 to 3.2 ms of it |
 
@@ -57,7 +58,7 @@ A hint about values that are no numbers may now come from a group that a ranking
 
 ## What is left
 
-- With steps, each row's step and group are still looked up. A p99 by service for each minute takes 0.9 to 1.3 times ClickHouse's CPU.
+- With steps, each row's step and group are still looked up. A p99 by service for each minute takes 0.7 to 0.9 of ClickHouse's CPU.
 - `distinct` of an ID that is extracted from a large share of the lines takes 0.6 of it. Two fifths of that is finding the groups, and a quarter numbering the values.
 
 **Tests.** `count_stats_test.go` in `internal/storage/segment`, `bulk_test.go` in `internal/model/agg`, and `TestPipelinesAgreeWithTheNaiveEvaluator`.

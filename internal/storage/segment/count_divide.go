@@ -153,28 +153,42 @@ func (g *rowGroups) divideBySteps(rows rowset.Set, steps table.Steps) bool {
 		g.groups = []rowGroup{{time: steps.Start(0), lines: uint32(rows.Count())}}
 		return true
 	}
-	g.of = make([]uint16, 64*len(rows))
+	few := true
+	steps.Count(rows, func(step int, lines uint32) {
+		few = few && step <= math.MaxUint16
+		if few {
+			g.groups = append(g.groups, make([]rowGroup, max(step+1-len(g.groups), 0))...)
+			g.groups[step].time = steps.Start(step)
+			g.groups[step].lines += lines
+		}
+	})
+	if few {
+		g.of = stepsOfRows(rows, steps)
+	}
+	return few
+}
+
+// stepsOfRows returns the step of each of the rows, by row.
+func stepsOfRows(rows rowset.Set, steps table.Steps) []uint16 {
+	all := make([]uint16, 64*len(rows))
+	filler, fills := steps.(table.StepFiller)
 	var parts []table.Part
 	for lane, mask := range rows {
+		of := (*[64]uint16)(all[64*lane:])
+		if mask != 0 && fills {
+			mask = filler.Fill(lane, mask, of)
+		}
 		if mask == 0 {
 			continue
 		}
 		parts = steps.Split(parts[:0], lane, mask)
 		for _, p := range parts {
-			if p.Step > math.MaxUint16 {
-				return false
-			}
-			for len(g.groups) <= p.Step {
-				g.groups = append(g.groups, rowGroup{})
-			}
-			g.groups[p.Step].time = steps.Start(p.Step)
-			g.groups[p.Step].lines += uint32(bits.OnesCount64(p.Mask))
 			for rest := p.Mask; rest != 0; rest &= rest - 1 {
-				g.of[64*lane+bits.TrailingZeros64(rest)] = uint16(p.Step)
+				of[bits.TrailingZeros64(rest)&63] = uint16(p.Step)
 			}
 		}
 	}
-	return true
+	return all
 }
 
 // divideByColumn splits the groups by a column's codes, and reports whether that makes few enough.

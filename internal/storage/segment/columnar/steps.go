@@ -13,6 +13,8 @@ type steps struct {
 	*cursor
 	bounds []uint64
 	starts []int64
+	// ofInterval has each interval's step, or -1 if the edge of a step cuts it. It is nil until Fill needs it.
+	ofInterval []int
 }
 
 func (c *cursor) Steps(span table.Span, length, phase int64) table.Steps {
@@ -69,18 +71,41 @@ func (s *steps) Count(rows rowset.Set, add func(step int, lines uint32)) {
 
 // addIntervals adds the lines of each interval that lies within one step, and returns a bit for each other one that has lines.
 func (s *steps) addIntervals(lines *[maxIntervals]uint32, add func(step int, lines uint32)) (cut uint64) {
-	for number, i := range s.segment.intervals {
+	for number := range s.segment.intervals {
 		if lines[number] == 0 {
 			continue
 		}
-		step := s.stepOf(uint64(s.segment.firstRank(number)))
-		if step == s.stepOf(uint64(i.end-1)) {
+		if step := s.stepOfInterval(number); step >= 0 {
 			add(step, lines[number])
 		} else {
 			cut |= 1 << number
 		}
 	}
 	return cut
+}
+
+// stepOfInterval returns -1 unless the interval lies within one step.
+func (s *steps) stepOfInterval(number int) int {
+	step := s.stepOf(uint64(s.segment.firstRank(number)))
+	if step != s.stepOf(uint64(s.segment.intervals[number].end-1)) {
+		return -1
+	}
+	return step
+}
+
+// Fill implements table.StepFiller, for the rows whose intervals lie within one step.
+func (s *steps) Fill(lane int, mask uint64, out *[64]uint16) (left uint64) {
+	for number := len(s.ofInterval); number < len(s.segment.intervals); number++ {
+		s.ofInterval = append(s.ofInterval, s.stepOfInterval(number))
+	}
+	s.intervalOf.Values(lane, mask, &s.values)
+	for ofInterval, intervals := s.ofInterval, &s.values; mask != 0; mask &= mask - 1 {
+		i := bits.TrailingZeros64(mask) & 63
+		step := ofInterval[intervals[i]]
+		out[i] = uint16(step)
+		left |= mask & -mask & uint64(int64(step)>>63)
+	}
+	return left
 }
 
 func (s *steps) Split(dst []table.Part, lane int, mask uint64) []table.Part {

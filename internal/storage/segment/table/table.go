@@ -176,6 +176,12 @@ type Steps interface {
 	Start(step int) int64
 }
 
+// StepFiller is Steps that can find most rows' steps more quickly than by splitting.
+type StepFiller interface {
+	// Fill sets out[i] to the step of row 64*lane+i, for some bits i of the mask, and returns the others. Their steps must fit 16 bits.
+	Fill(lane int, mask uint64, out *[64]uint16) (left uint64)
+}
+
 // Part is some rows of one lane that lie in one step. Steps are numbered from 0, in no particular order.
 type Part struct {
 	Step int

@@ -49,6 +49,16 @@ The same test was repeated with 500,000 lines, for 8 s. Each entry is one run's 
 
 The last would also starve rules on any cluster that is in use. 1 and 2 stay for nodes that are full, which this test did not reach. Where members share cores, a search that meets a run still waits for it.
 
+A later test had 200 new rules, which made 10 runs a second over 1.8 million container lines, beside 50 of the page's jobs a second. Each entry is p50/p99 in ms over 9 s, in alternating runs. Every job was complete.
+
+| rules | two cores for each node, and for the gateway | all, and the client, on two cores |
+| --- | --- | --- |
+| none (the first just after a start) | 4.9/24, 5.0/12, 4.5/9.5 | 8.5/66, 6.0/18, 5.9/23 |
+| a word, counted by service | 4.5/16, 3.9/7.5, 4.0/8.4 | 6.6/38, 6.4/25, 4.9/17 |
+| a substring, and `distinct(message)` | 5.0/13, 4.3/11, 4.3/9.5 | 7.2/32, 7.4/33, 6.0/34 |
+
+An unfinished pinned run before it had p99s of 7 and 8 with no rules, and of 12 to 16 with them. Nothing was changed.
+
 ## What real processes found
 
 - **A rule with a subquery ended every gateway,** as soon as a shard was missing. The partial subquery's reply was written to a client, and a rule has none. The rule then passed to the next gateway.

@@ -83,19 +83,35 @@ For the rare ID, 83% of the nodes' time is matching the substring, once for each
 
 **Tests.** `TestRandomQueriesAgreeWithTheNaiveEvaluator`, `TestAnswersEqualThoseOfOurOwnAPI` and `external_test.go` in `internal/read/loki`, and `FuzzQuery` in `internal/model/query/logql`.
 
-## Speed beside the page
+## Explore at Grafana's size
 
-These are Explore's two queries at once, the lines and the volume chart, as a multiple of the time of [our page](../docs/web.md)'s one request for 500 lines and 60 steps. That took 4 to 7 ms in the first two rows.
-They ran on 1.8 million container lines in 3 shards, with every member and the client on 2 cores of a crowded AMD EPYC. Line filters then tested only messages, and [now cost more](pushed-text.md#filters).
+[The guide](../docs/loki.md#speed) has the method. The goal of 1.5 times the page is still missed for 1,000 lines and 900 steps. These are three alternating runs, and the later build also has other work on nodes:
 
-| filter | 500 lines, 60 steps | 1,000 lines, 900 steps |
+| filter | container, before | after | plain, before | after |
+| --- | --- | --- | --- | --- |
+| a service | 1.4 to 1.6 | 1.0 to 1.3 | 1.8 to 2.1 | 2.5 to 3.1 |
+| a level | 2.4 to 2.7 | 2.2 to 2.3 | 1.9 to 2.2 | 2.1 to 2.8 |
+| a common word | 2.3 to 2.8 | 1.6 to 1.9 | 1.5 to 2.1 | 1.5 to 1.9 |
+| a rare ID, beside our substring | 1.4 to 1.5 | 1.4 to 1.5 | 1.4 to 1.9 | 1.2 to 1.3 |
+| the same, beside our word | 4.6 to 6.5 | 3.4 to 5.0 | 4.2 to 5.2 | 3.8 to 5.0 |
+
+Twenty replies of each shape had the same bytes in both builds.
+
+The two plain rows that got worse were timed in a node's first seconds, and the likely cause is the first touch of its huge pages. With all members on two cores, those rows were
+2.0 to 2.9 just after a start, 1.9 to 2.1 with huge pages off, and 1.8 to 2.0 once warm. The earlier build had 2.0 to 2.3.
+
+What each change gained, from one profile or run, with all members on two cores:
+
+| change | before | after |
 | --- | --- | --- |
-| a service, or a level | 1.2 to 1.4 | 2.1 to 2.3 |
-| a common word: alone, in any case, or with a service | 1.1 to 1.4 | 1.9 to 2.1 |
-| a rare ID, beside our substring `*88-4123*` (42 ms) | 0.4 | 0.4 |
-| the same, beside our word `88-4123` (2 to 3 ms) | 6.0 to 7.6 | 7.8 to 8.4 |
+| A first round allows 1.5 KiB a line, not 1. Container lines always took a second, and the lines that a plan remembers were copied anew each time. A page on few shards reserves half as much again | 9.4 ms for the lines | 6.3 |
+| Lines become entries as they arrive, with their escapes left in | 2.3 ms of the gateway's CPU | 1.7 |
+| Their names are read along a tree, in place of a hash and a comparison (`BenchmarkAThousandEntries`, three runs) | 0.77 to 0.86 ms | 0.62 to 0.67 |
+| A chart's steps get a counting sort, and counts no list of results | 2.0 ms of the gateway's CPU | 1.3 |
+| Plans with one filter borrow each other's matches. That saves CPU, and so time only where cores are short | 1.7 times our substring | 1.2 |
+| Not kept: a node makes each key of a chart once | 0.94 ms of the nodes' CPU | 0.90 |
 
-```sh
-go run ./tools/load backfill --url "$URL" --out records --seed 1 --epoch "$(date +%s)" --rate 1000 --shape container --bad-clocks=false
-go test ./internal/read/loki -run none -bench Explore -benchtime 40x -gateway "$URL"
-```
+Waiting for the other plan's matches was rejected by reasoning: it may be paused, and need the waiter's permit.
+
+**What is left.** For plain lines, the log query takes as long as our own search for 1,000 lines, which is as long as the whole page. Where one shard has more than its share of the lines, a second round adds
+about 1.5 ms. The page avoids that by sizing its credit from its histogram. A rare ID spends three quarters of the nodes' time in the groups whose slots might hold it.

@@ -51,6 +51,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Lend spare memory to the cache, build no line for nothing, and hedge sooner](spare-cache.md)
 - [Fewer trips in a row](early-start.md)
 - [600 shards on real processes, and relays that sum or merge](six-hundred-shards.md)
+- [600 node processes, second rounds, and an export's one goroutine](six-hundred-nodes.md)
 - [Replies are compressed as zstd or gzip](compressed-replies.md)
 - [When to hedge](hedging.md)
 - [Hedges that cannot win, and slow machines](slow-groups.md)

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"path/filepath"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/auth/creds/credstest"
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/web"
@@ -56,15 +56,7 @@ func TestPageNeverPassesTroubleForAnAnswer(t *testing.T) {
 
 // guardedGateway serves the scripted API to those with a token.
 func guardedGateway(t *testing.T) (url string, authority *creds.Authority, tokens *guard.Guard) {
-	dir := t.TempDir()
-	authority, err := creds.Create(dir, []string{"localhost"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	member, err := creds.LoadMember(filepath.Join(dir, creds.MemberDir))
-	if err != nil {
-		t.Fatal(err)
-	}
+	authority, member := credstest.New(t)
 	tokens = guard.New(member)
 	tokens.SetSettings(settings.Set{})
 	gateway := httptest.NewServer(web.Public(tokens.Wrap(creds.Search, scriptedAPI())))

@@ -43,10 +43,7 @@ func parseDeleteKeys(data []byte) (keys [][32]byte, err error) {
 }
 
 func (m *Member) loadDeleteKeys() (err error) {
-	m.deleteKeys, err = newReloading(filepath.Join(m.Dir, DeleteKeyFile), parseDeleteKeys)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	m.deleteKeys, err = newOptional(filepath.Join(m.Dir, DeleteKeyFile), parseDeleteKeys)
 	return err
 }
 

@@ -2,9 +2,7 @@ package creds
 
 import (
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -55,10 +53,7 @@ func (a *Authority) demandGeneration() error {
 
 // loadGeneration reads the oldest generation that is let in, which a directory need not name.
 func (m *Member) loadGeneration() (err error) {
-	m.generation, err = newReloading(filepath.Join(m.Dir, generationFile), parseGeneration)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	m.generation, err = newOptional(filepath.Join(m.Dir, generationFile), parseGeneration)
 	return err
 }
 

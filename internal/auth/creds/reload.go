@@ -1,7 +1,9 @@
 package creds
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"sync"
 )
@@ -33,6 +35,15 @@ type reloading[T any] struct {
 func newReloading[T any](path string, parse func([]byte) (T, error)) (*reloading[T], error) {
 	value, err := load(path, parse)
 	return &reloading[T]{path: path, parse: parse, value: value}, err
+}
+
+// newOptional is newReloading for a file that need not exist yet.
+func newOptional[T any](path string, parse func([]byte) (T, error)) (*reloading[T], error) {
+	r, err := newReloading(path, parse)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	}
+	return r, err
 }
 
 func (r *reloading[T]) get() T {

@@ -75,10 +75,7 @@ func (m *Member) loadRevoked() (err error) {
 	if err := m.loadGeneration(); err != nil {
 		return err
 	}
-	m.revoked, err = newReloading(filepath.Join(m.Dir, RevokedMembersFile), x509.ParseRevocationList)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
+	m.revoked, err = newOptional(filepath.Join(m.Dir, RevokedMembersFile), x509.ParseRevocationList)
 	if err == nil && m.isRevoked(m.member.get().Leaf) {
 		return fmt.Errorf("%s in %s has been revoked: copy all of the %q directory again. If it is the latest, "+
 			"put this directory's %q into the credentials' %[3]q, and renew them with this release", MemberCertFile, m.Dir, MemberDir, generationFile)

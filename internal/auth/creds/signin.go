@@ -90,10 +90,7 @@ func parseSignInKey(data []byte) (cipher.AEAD, error) {
 }
 
 func (m *Member) loadSignInKey() (err error) {
-	m.signInKey, err = newReloading(filepath.Join(m.Dir, SignInKeyFile), parseSignInKey)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	m.signInKey, err = newOptional(filepath.Join(m.Dir, SignInKeyFile), parseSignInKey)
 	return err
 }
 

@@ -4,11 +4,11 @@ import (
 	"encoding/base64"
 	"net/http"
 	"net/http/httptest"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/auth/creds/credstest"
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
@@ -54,15 +54,7 @@ func TestOtherSitesAreRefusedOnLoopback(t *testing.T) {
 }
 
 func newCluster(t *testing.T) (*guard.Guard, func(creds.Scope) (token, id string)) {
-	dir := t.TempDir()
-	authority, err := creds.Create(dir, []string{"localhost"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	member, err := creds.LoadMember(filepath.Join(dir, creds.MemberDir))
-	if err != nil {
-		t.Fatal(err)
-	}
+	authority, member := credstest.New(t)
 	return guard.New(member), func(scope creds.Scope) (string, string) {
 		token, grant, err := authority.NewToken("on.call", scope)
 		if err != nil {

@@ -1,13 +1,13 @@
 package guard_test
 
 import (
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/auth/creds/credstest"
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
@@ -18,15 +18,7 @@ var withRoles = settings.Of(settings.Datasets.Put("pay", settings.Dataset{}),
 
 // guardWithRoles returns a guard, its credentials, and a function that makes the Authorization header of a new token.
 func guardWithRoles(t *testing.T) (*guard.Guard, *creds.Member, func(roles string) string) {
-	dir := t.TempDir()
-	authority, err := creds.Create(dir, []string{"localhost"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	member, err := creds.LoadMember(filepath.Join(dir, creds.MemberDir))
-	if err != nil {
-		t.Fatal(err)
-	}
+	authority, member := credstest.New(t)
 	g := guard.New(member)
 	g.SetSettings(withRoles)
 	return g, member, func(roles string) string {

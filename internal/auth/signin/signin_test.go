@@ -21,25 +21,13 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/auth/creds/credstest"
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	testprovider "github.com/shardlight/shardlight/internal/testing/provider"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
-
-func newMember(t *testing.T) (*creds.Authority, *creds.Member) {
-	dir := t.TempDir()
-	authority, err := creds.Create(dir, []string{"localhost"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	member, err := creds.LoadMember(filepath.Join(dir, creds.MemberDir))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return authority, member
-}
 
 // site is a gateway's sign-in routes, and a provider.
 type site struct {
@@ -54,7 +42,7 @@ func newSite(t *testing.T) *site { return newSiteBehind(t, "") }
 
 func newSiteBehind(t *testing.T, redirectURL string) *site {
 	s := &site{t: t, provider: testprovider.Start(t)}
-	s.authority, s.member = newMember(t)
+	s.authority, s.member = credstest.New(t)
 	g, roles := guard.New(s.member), settings.Of(settings.Roles.Put("search", settings.Role{Groups: []string{"team"}}))
 	g.SetSettings(roles)
 	service, err := New(Config{Issuer: s.provider.Issuer(), ClientID: s.provider.ClientID, ClientSecretFile: s.provider.SecretFile, RedirectURL: redirectURL}, s.member, g, quiet)
@@ -249,7 +237,7 @@ func TestWhatEndsASignIn(t *testing.T) {
 
 	old := creds.NewSignIn("ana", []string{"team"})
 	old.Expires = time.Now()
-	_, foreign := newMember(t)
+	_, foreign := credstest.New(t)
 	for _, token := range []string{
 		s.member.SignInToken(old), foreign.SignInToken(creds.NewSignIn("ana", nil)), "sls.", "sls.AAAA",
 		s.member.SignInToken(creds.Grant{ID: "a", Name: "ana", Scope: creds.Admin}),
@@ -268,8 +256,8 @@ func TestWhatEndsASignIn(t *testing.T) {
 }
 
 func TestMistakesInTheFlags(t *testing.T) {
-	_, member := newMember(t)
-	_, keyless := newMember(t)
+	_, member := credstest.New(t)
+	_, keyless := credstest.New(t)
 	if err := os.Remove(filepath.Join(keyless.Dir, creds.SignInKeyFile)); err != nil {
 		t.Fatal(err)
 	}

@@ -83,11 +83,7 @@ func (a *archiver) saveUncovered(ctx context.Context, s *catalog.Segment) error 
 	if s.Deletes > len(a.store.Deleted()) {
 		return errors.New("this node is still fetching the records of deletes")
 	}
-	source, err := a.log.Load(ctx, s)
-	if err != nil {
-		return a.suspect(s, err)
-	}
-	entries, err := source.Entries(nil, source.Info().First, source.Info().Batches())
+	source, entries, err := a.loadEntries(ctx, s)
 	if err != nil {
 		return err
 	}

@@ -106,11 +106,7 @@ func mayTouch(deleted deletion.Set, s *catalog.Segment) bool {
 // rewrite replaces a segment by one with nothing that is expired or deleted.
 // A masked batch stays, since searches need it until its later copy is cold.
 func (a *archiver) rewrite(ctx context.Context, s *catalog.Segment) error {
-	source, err := a.log.Load(ctx, s)
-	if err != nil {
-		return a.suspect(s, err)
-	}
-	entries, err := source.Entries(nil, source.Info().First, source.Info().Batches())
+	source, entries, err := a.loadEntries(ctx, s)
 	if err != nil {
 		return err
 	}
@@ -185,4 +181,14 @@ func (a *archiver) sweep(ctx context.Context) (worked bool, err error) {
 		a.sweepIn = a.log.Edition + 1
 	}
 	return false, nil
+}
+
+// loadEntries fetches a segment, and lists all of its batches.
+func (a *archiver) loadEntries(ctx context.Context, s *catalog.Segment) (segment.Segment, []segment.Entry, error) {
+	source, err := a.log.Load(ctx, s)
+	if err != nil {
+		return nil, nil, a.suspect(s, err)
+	}
+	entries, err := source.Entries(nil, source.Info().First, source.Info().Batches())
+	return source, entries, err
 }

@@ -5,23 +5,15 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/auth/creds/credstest"
 )
 
 // serveTLS returns the address of a server, and the configuration of a client that trusts it.
 func serveTLS(t *testing.T, maxConnections int, handler http.Handler) (address string, client *tls.Config) {
-	dir := t.TempDir()
-	if _, err := creds.Create(dir, []string{"localhost"}); err != nil {
-		t.Fatal(err)
-	}
-	credentials, err := creds.LoadMember(filepath.Join(dir, creds.MemberDir))
-	if err != nil {
-		t.Fatal(err)
-	}
+	_, credentials := credstest.New(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

@@ -8,14 +8,6 @@ import (
 	"time"
 )
 
-func withFile(s Set, text string) (Set, error) {
-	file, err := ParseFile(text)
-	if err != nil {
-		return s, err
-	}
-	return file.Apply(s, 1)
-}
-
 func TestABadAlertIsRefused(t *testing.T) {
 	var many string
 	for i := range 17 {
@@ -36,7 +28,7 @@ func TestABadAlertIsRefused(t *testing.T) {
 		"alerts:" + many:                   "1000 times a minute",
 		"notify: {webhook: 'localhost:9'}": "must be a URL",
 	} {
-		if _, err := withFile(Set{}, text); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := applied(Set{}, text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gives %v, want %q", text, err, want)
 		}
 	}
@@ -44,7 +36,7 @@ func TestABadAlertIsRefused(t *testing.T) {
 
 func TestAFileLeavesATeamsAlertUnlessItStatesIt(t *testing.T) {
 	own := Alert{Name: "Own", Query: "a", Role: "team"}
-	s, err := withFile(Set{}, "roles: {team: {read: [default]}}\nalerts: [{name: B, query: b, for: 90s}]\nnotify: {webhook: 'http://localhost/a'}")
+	s, err := applied(Set{}, "roles: {team: {read: [default]}}\nalerts: [{name: B, query: b, for: 90s}]\nnotify: {webhook: 'http://localhost/a'}")
 	s, addErr := s.ChangeAlert(2, AlertChange{AddAlert, own}, true)
 	if err != nil || addErr != nil {
 		t.Fatal(err, addErr)
@@ -53,7 +45,7 @@ func TestAFileLeavesATeamsAlertUnlessItStatesIt(t *testing.T) {
 		Print(s): "search/B=b team/Own=a ", "alerts: []": "team/Own=a ", "roles: {}": "search/B=b ",
 		"alerts: [{name: Own, query: c}]": "search/Own=c team/Own=a ", "alerts: [{name: Own, query: c, role: team}]": "team/Own=c ",
 	} {
-		next, err := withFile(s, text)
+		next, err := applied(s, text)
 		var got string
 		for _, a := range next.Alerts() {
 			got += a.Key() + "=" + a.Query + " "

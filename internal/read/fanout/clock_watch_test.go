@@ -110,12 +110,7 @@ func TestTheNodesClocksAreReadAgainWhenTheGatewaysHasJumped(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				nodes := make([]timeTeller, 3)
-				for i := range nodes {
-					nodes[i].ahead.Store(-slept)
-				}
-				c := gatewayOf(t, nodes)
-				c.jumpUnheard(nodes, slept)
+				c, nodes := wokenGateway(t, slept)
 				for i := range nodes {
 					nodes[i].ahead.Store(0)
 				}
@@ -141,12 +136,7 @@ func TestOneNodeAfterAJumpConfirmsOnlyTheOldTime(t *testing.T) {
 	}{"it has jumped too": {0, Alone}, "it has not": {-slept, Agreed}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				nodes := make([]timeTeller, 3)
-				for i := range nodes {
-					nodes[i].ahead.Store(-slept)
-				}
-				c := gatewayOf(t, nodes)
-				c.jumpUnheard(nodes, slept)
+				c, nodes := wokenGateway(t, slept)
 				nodes[0].ahead.Store(test.ahead)
 				nodes[0].mute.Store(false)
 				at, trust := int64(0), Unchecked
@@ -165,12 +155,7 @@ func TestOneNodeAfterAJumpConfirmsOnlyTheOldTime(t *testing.T) {
 func TestClocksThatDifferALittleAfterAJumpDateLines(t *testing.T) {
 	const slept = int64(20 * time.Second)
 	synctest.Test(t, func(t *testing.T) {
-		nodes := make([]timeTeller, 3)
-		for i := range nodes {
-			nodes[i].ahead.Store(-slept)
-		}
-		c := gatewayOf(t, nodes)
-		c.jumpUnheard(nodes, slept)
+		c, nodes := wokenGateway(t, slept)
 		for i := range 2 {
 			nodes[i].ahead.Store(int64(i) * int64(5*time.Second))
 			nodes[i].mute.Store(false)
@@ -231,4 +216,15 @@ func TestAPollOfManyMachinesIsSpreadOutAndStaysExact(t *testing.T) {
 			t.Errorf("%d machines were asked at once", most)
 		}
 	})
+}
+
+// wokenGateway returns a gateway whose clock has jumped, and its three nodes, which it has not heard since.
+func wokenGateway(t *testing.T, slept int64) (*Cluster, []timeTeller) {
+	nodes := make([]timeTeller, 3)
+	for i := range nodes {
+		nodes[i].ahead.Store(-slept)
+	}
+	c := gatewayOf(t, nodes)
+	c.jumpUnheard(nodes, slept)
+	return c, nodes
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/bounded"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/fanout"
@@ -32,20 +33,16 @@ const maxSightedLists = 32
 
 // sightingsByList keeps apart what was found in different datasets, since a hint may quote it.
 type sightingsByList struct {
-	mu    sync.Mutex
-	lists map[line.DatasetList]*sightings
+	lists bounded.Map[line.DatasetList, *sightings]
 }
 
 func (s *sightingsByList) of(datasets line.DatasetList) *sightings {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.lists[datasets] == nil {
-		if s.lists == nil || len(s.lists) >= maxSightedLists {
-			s.lists = map[line.DatasetList]*sightings{}
+	return s.lists.Update(datasets, maxSightedLists, func(known *sightings) *sightings {
+		if known == nil {
+			return new(sightings)
 		}
-		s.lists[datasets] = new(sightings)
-	}
-	return s.lists[datasets]
+		return known
+	})
 }
 
 // subject is something to know about a field.

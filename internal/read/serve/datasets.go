@@ -2,8 +2,8 @@ package serve
 
 import (
 	"errors"
-	"sync"
 
+	"github.com/shardlight/shardlight/internal/base/bounded"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -14,20 +14,16 @@ const maxDatasetLists = 256
 
 // datasetCache spares each request the preparing of its list of datasets.
 type datasetCache struct {
-	mu    sync.Mutex
-	lists map[line.DatasetList]*segment.Datasets
+	lists bounded.Map[line.DatasetList, *segment.Datasets]
 }
 
 func (c *datasetCache) get(list line.DatasetList) *segment.Datasets {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.lists == nil || len(c.lists) >= maxDatasetLists {
-		c.lists = map[line.DatasetList]*segment.Datasets{}
-	}
-	if c.lists[list] == nil {
-		c.lists[list] = segment.Only(list)
-	}
-	return c.lists[list]
+	return c.lists.Update(list, maxDatasetLists, func(known *segment.Datasets) *segment.Datasets {
+		if known == nil {
+			return segment.Only(list)
+		}
+		return known
+	})
 }
 
 var errOldDatasets = errors.New("the gateway had yet to learn of a dataset: ask again, or name the datasets")

@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"net"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/auth/creds/credstest"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
@@ -60,14 +59,7 @@ func awaitUp(t testing.TB, link *wire.Link) {
 }
 
 func newSecurity(t testing.TB) wire.Security {
-	dir := t.TempDir()
-	if _, err := creds.Create(dir, []string{"localhost"}); err != nil {
-		t.Fatal(err)
-	}
-	member, err := creds.LoadMember(filepath.Join(dir, creds.MemberDir))
-	if err != nil {
-		t.Fatal(err)
-	}
+	_, member := credstest.New(t)
 	return wire.Security{Server: member.PeerTLS(), Client: member.PeerTLS()}
 }
 

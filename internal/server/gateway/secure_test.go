@@ -82,11 +82,7 @@ func (s *secured) run(args ...string) clustertest.Result {
 
 func (s *secured) mustRun(args ...string) string {
 	s.t.Helper()
-	r := s.run(args...)
-	if r.Code != 0 {
-		s.t.Fatalf("%v: exit %d: %s", args, r.Code, r.Stderr)
-	}
-	return strings.TrimSpace(r.Stdout)
+	return s.run(args...).MustSucceed(s.t, args)
 }
 
 func (s *secured) awaitHealthy() {

@@ -33,12 +33,17 @@ func TestADiskThatIsPutBackAfterARestoreDoublesNoCount(t *testing.T) {
 	putBack()
 	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 	s.WaitHealthy()
-	lines, _, err := s.Client().SearchAll(t.Context(), search)
-	if err != nil || len(lines) != 2*len(saved) { // once in each dataset
-		t.Fatalf("%d of %d lines are found: %v", len(lines), len(saved), err)
+	s.expectFoundAndCounted(search, 2*len(saved)) // once in each dataset
+}
+
+func (s *shard) expectFoundAndCounted(search client.SearchRequest, want int) {
+	s.t.Helper()
+	lines, _, err := s.Client().SearchAll(s.t.Context(), search)
+	if err != nil || len(lines) != want {
+		s.t.Fatalf("%d of %d lines are found: %v", len(lines), want, err)
 	}
-	count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "ahead", To: client.Time(ahead.Add(time.Hour)), Timeout: time.Minute})
-	if err != nil || count.Total != int64(len(lines)) {
-		t.Errorf("%d lines are counted as %+v: %v", len(lines), count, err)
+	count, err := s.Client().Count(s.t.Context(), client.CountRequest{Query: search.Query, From: search.From, To: search.To, Timeout: search.Timeout})
+	if err != nil || count.Total != int64(want) {
+		s.t.Errorf("%d lines are counted as %+v: %v", want, count, err)
 	}
 }

@@ -37,14 +37,7 @@ func TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount(t *testing.T) {
 	putBack()
 	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 	s.WaitHealthy()
-	lines, _, err := s.Client().SearchAll(t.Context(), search)
-	if err != nil || len(lines) != 2*len(saved) { // once in each dataset
-		t.Fatalf("%d of %d lines are found: %v", len(lines), len(saved), err)
-	}
-	count, err := s.Client().Count(t.Context(), client.CountRequest{Query: "unkeyed", From: client.Time(s.start), Timeout: time.Minute})
-	if err != nil || count.Total != int64(len(lines)) {
-		t.Errorf("%d lines are counted as %+v: %v", len(lines), count, err)
-	}
+	s.expectFoundAndCounted(search, 2*len(saved)) // once in each dataset
 }
 
 // restoreAfterLoss expects the cluster, though empty, to take a backup only into a dataset of its own.

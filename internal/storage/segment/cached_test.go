@@ -159,14 +159,6 @@ func TestManyPatternsChangeNoAnswer(t *testing.T) {
 		words := strings.Fields(records[w.IntN(len(records))].Message)
 		from := []int{0, 1, 2, 2, 2}[w.IntN(5)]
 		source := query.Quote(strings.Join(words[from:min(from+1+w.IntN(3)/2, len(words))], " "))
-		q, want := syntax.MustParse(source), uint64(0)
-		for i := range records {
-			if q.Filter.Match(&records[i]) {
-				want++
-			}
-		}
-		if got := countOf(t, s, source); got != want {
-			t.Errorf("query %s: %d lines, want %d", source, got, want)
-		}
+		checkCountIn(t, map[string]Source{"cached": s}, records, source)
 	}
 }

@@ -64,14 +64,6 @@ func TestPiecesOfEarlyAndLateSlotWordsChangeNoAnswer(t *testing.T) {
 	forms := []string{"*%s*", "message:*%s*", "token:*%s", `/%s \d/`, `/%s=\d/`, `*"%s 5"`, `/early \w+%s/`}
 	for range race.Trials(50) {
 		source := fmt.Sprintf(forms[w.IntN(len(forms))], word(3 + w.IntN(4))[1:])
-		q, want := syntax.MustParse(source), uint64(0)
-		for i := range records {
-			if q.Filter.Match(&records[i]) {
-				want++
-			}
-		}
-		if got := countOf(t, sealed, source); got != want {
-			t.Errorf("query %s: %d lines, want %d", source, got, want)
-		}
+		checkCountIn(t, map[string]Source{"cached": sealed}, records, source)
 	}
 }

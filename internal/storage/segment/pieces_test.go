@@ -52,19 +52,12 @@ func TestPiecesAndExpressionsInALargeVocabulary(t *testing.T) {
 			queries = append(queries, "*"+long[130:138]+"*")
 		}
 	}
+	records := make([]line.Record, len(messages))
+	for i, message := range messages {
+		records[i].Message = message
+	}
 	for _, source := range queries {
-		var want uint64
-		leaf := syntax.MustParse(source).Filter
-		for _, message := range messages {
-			if leaf.Match(&line.Record{Message: message}) {
-				want++
-			}
-		}
-		for name, s := range sources {
-			if got := countOf(t, s, source); got != want {
-				t.Errorf("%s, query %s: %d lines, want %d", name, source, got, want)
-			}
-		}
+		checkCountIn(t, sources, records, source)
 	}
 }
 

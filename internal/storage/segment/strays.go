@@ -1,8 +1,7 @@
 package segment
 
 import (
-	"sync"
-
+	"github.com/shardlight/shardlight/internal/base/bounded"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
@@ -11,9 +10,8 @@ import (
 // Strayless remembers the tables in which a rule for strays changes no batch, so that they are counted as if there were no rule.
 // It is safe for concurrent use, and its zero value is empty.
 type Strayless struct {
-	mu sync.Mutex
 	// first is how many of a table's first batches are known to be unchanged. A memory table gains more.
-	first map[ruledTable]int
+	first bounded.Map[ruledTable, int]
 }
 
 type ruledTable struct {
@@ -23,21 +21,6 @@ type ruledTable struct {
 
 // maxStrayless is a number of tables, at about 50 bytes each.
 const maxStrayless = 1 << 17
-
-func (s *Strayless) get(t ruledTable) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.first[t]
-}
-
-func (s *Strayless) raise(t ruledTable, first int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.first == nil || len(s.first) >= maxStrayless {
-		s.first = map[ruledTable]int{}
-	}
-	s.first[t] = max(s.first[t], first)
-}
 
 type rehoming struct {
 	rehome    func(*line.Batch)
@@ -59,7 +42,7 @@ func (p *Plan) hasStrays(t table.Table, c table.Cursor) bool {
 		return false
 	}
 	key, batches := ruledTable{p.rehoming.rule, t.ID()}, t.Info().Batches()
-	known := p.rehoming.strayless.get(key)
+	known := p.rehoming.strayless.first.Get(key)
 	first := known
 	for ; first < batches; first++ {
 		b := c.Batch(uint32(first))
@@ -70,7 +53,7 @@ func (p *Plan) hasStrays(t table.Table, c table.Cursor) bool {
 		}
 	}
 	if first > known {
-		p.rehoming.strayless.raise(key, first)
+		p.rehoming.strayless.first.Update(key, maxStrayless, func(old int) int { return max(old, first) })
 	}
 	return first < batches
 }

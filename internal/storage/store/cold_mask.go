@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
@@ -15,12 +14,6 @@ import (
 
 // maxColdMasks are remembered, of up to maxMaskSteps each. At that many, all are forgotten.
 const maxColdMasks, maxMaskSteps = 256, 16
-
-// coldMasks remembers the masks of the archive's segments, by name.
-type coldMasks struct {
-	mu    sync.Mutex
-	masks map[string]coldMask
-}
 
 // coldMask is a segment's mask in the snapshots that have the same maskBasis, and whose logs end from its first step up to through.
 type coldMask struct {
@@ -44,21 +37,6 @@ type maskStep struct {
 	mask *segment.Mask
 }
 
-func (c *coldMasks) get(name string) coldMask {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.masks[name]
-}
-
-func (c *coldMasks) put(name string, m coldMask) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.masks == nil || len(c.masks) >= maxColdMasks {
-		c.masks = map[string]coldMask{}
-	}
-	c.masks[name] = m
-}
-
 func (v *coldView) openMasked(s *catalog.Segment, w segment.Worker) (opened segment.Segment, mask *segment.Mask, err error) {
 	err = v.read(s, w, func(source segment.Segment) error {
 		opened = source
@@ -74,7 +52,7 @@ func (v *coldView) openMasked(s *catalog.Segment, w segment.Worker) (opened segm
 		return opened, nil, err
 	}
 	end, basis := v.own.End(), maskBasis{v.boundary, v.catalog.Load().Version, v.own.holes(), expiry}
-	known := v.own.store.coldMasks.get(s.Name)
+	known := v.own.store.coldMasks.Get(s.Name)
 	if known.maskBasis != basis || end < known.steps[0].from {
 		mask, err = v.findMask(s, segment.Waiting(opened, w), w)
 		known = coldMask{basis, []maskStep{{end, mask}}, end}
@@ -85,7 +63,7 @@ func (v *coldView) openMasked(s *catalog.Segment, w segment.Worker) (opened segm
 		return nil, nil, err
 	}
 	if len(v.failures()) == 0 {
-		v.own.store.coldMasks.put(s.Name, known)
+		v.own.store.coldMasks.Update(s.Name, maxColdMasks, func(coldMask) coldMask { return known })
 	}
 	for _, step := range known.steps {
 		if step.from <= end {

@@ -30,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/bounded"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/cold"
@@ -71,8 +72,8 @@ type Store struct {
 	done      chan struct{}  // closed by Close
 	jobs      sync.WaitGroup // background goroutines
 	names     segment.NameCache
-	coldMasks coldMasks
-	searches  atomic.Int64 // counts the searches of its snapshots, and is halved at each seal
+	coldMasks bounded.Map[string, coldMask] // of the archive's segments, by name
+	searches  atomic.Int64                  // counts the searches of its snapshots, and is halved at each seal
 
 	// Locks are taken in this order. Only mu is never held across I/O.
 	appendMu sync.Mutex // the right to add to the log, or to freeze a table

@@ -83,9 +83,14 @@ func (s *Secured) Run(args ...string) Result {
 // MustRun is Run for a command that must succeed, and returns what it printed.
 func (s *Secured) MustRun(args ...string) string {
 	s.t.Helper()
-	r := s.Run(args...)
+	return s.Run(args...).MustSucceed(s.t, args)
+}
+
+// MustSucceed ends the test if the command with these arguments failed, and returns what it printed.
+func (r Result) MustSucceed(t testing.TB, args []string) string {
+	t.Helper()
 	if r.Code != 0 {
-		s.t.Fatalf("%v: exit %d: %s", args, r.Code, r.Stderr)
+		t.Fatalf("%v: exit %d: %s", args, r.Code, r.Stderr)
 	}
 	return strings.TrimSpace(r.Stdout)
 }

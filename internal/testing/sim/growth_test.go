@@ -155,9 +155,7 @@ func (w *world) vouchesFor(s *api.Summary, shard line.ShardID) bool {
 // Its shards were repaired, but it may have known that the growth had opened.
 func TestAGrowthWaitsForAnUnheardNodeUntilAnOperatorGivesItUp(t *testing.T) {
 	simulate(t, func() {
-		w := newWorld(0, func(p *plan) {
-			*p = plan{weather: storm, nodes: 4, shards: 1, gateways: 1, policy: p.policy, hop: time.Millisecond, tie: 1, backlog: 100, auditOneIn: 1}
-		})
+		w := newScriptedWorld(4, 1)
 		defer w.close()
 		w.awaitHealthy("the start")
 		w.keepGrowing()

@@ -21,15 +21,20 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 	})
 }
 
+// newScriptedWorld returns a cluster of one shard, with no faults or workload but those that a test adds.
+func newScriptedWorld(nodes, gateways int) *world {
+	return newWorld(0, func(p *plan) {
+		*p = plan{
+			weather: storm, nodes: nodes, shards: 1, gateways: gateways, policy: p.policy,
+			hop: time.Millisecond, tie: 1, backlog: 100, auditOneIn: 1,
+		}
+	})
+}
+
 // script runs f on a cluster of one shard on three nodes, and then requires recovery.
 func script(t *testing.T, f func(w *world)) {
 	simulate(t, func() {
-		w := newWorld(0, func(p *plan) {
-			*p = plan{
-				weather: storm, nodes: 3, shards: 1, gateways: 1, policy: p.policy,
-				hop: time.Millisecond, tie: 1, backlog: 100, auditOneIn: 1,
-			}
-		})
+		w := newScriptedWorld(3, 1)
 		defer w.close()
 		f(w)
 		w.recover()

@@ -20,12 +20,7 @@ func TestAGatewayLeavesARevivedEpochOnceItsCutEnds(t *testing.T) {
 // and on the third, saves a request, ends the cut, and calls read. The second gateway keeps the first map.
 func afterARevivedEpoch(t *testing.T, read func(w *world, dropped *node)) {
 	simulate(t, func() {
-		w := newWorld(0, func(p *plan) {
-			*p = plan{
-				weather: storm, nodes: 4, shards: 1, gateways: 2, policy: p.policy,
-				hop: time.Millisecond, tie: 1, backlog: 100, auditOneIn: 1,
-			}
-		})
+		w := newScriptedWorld(4, 2)
 		defer w.close()
 		w.awaitHealthy("the start")
 		w.run(time.Second)
@@ -101,9 +96,7 @@ func TestARevivedEpochLooksLikeTwoRestarts(t *testing.T) {
 // cutOffSide describes what a shard's first members know, once two of them have started on copies of their disks beyond a cut.
 func cutOffSide(t *testing.T, moved bool) (knowledge string) {
 	simulate(t, func() {
-		w := newWorld(0, func(p *plan) {
-			*p = plan{weather: storm, nodes: 6, shards: 1, gateways: 1, policy: p.policy, hop: time.Millisecond, tie: 1, backlog: 100, auditOneIn: 1}
-		})
+		w := newScriptedWorld(6, 1)
 		defer w.close()
 		w.awaitHealthy("the start")
 		w.run(time.Second)

@@ -9,12 +9,7 @@ import (
 // besideSpares runs f on two members of a shard that has three empty nodes beside it.
 func besideSpares(t *testing.T, f func(o *ordeal)) {
 	simulate(t, func() {
-		w := newWorld(0, func(p *plan) {
-			*p = plan{
-				weather: storm, nodes: 6, shards: 1, gateways: 1, policy: p.policy,
-				hop: time.Millisecond, tie: 1, backlog: 100, auditOneIn: 1,
-			}
-		})
+		w := newScriptedWorld(6, 1)
 		defer w.close()
 		w.awaitHealthy("the start")
 		members := w.control.layout.Shards[0].Members

@@ -16,8 +16,20 @@ These are mean CPU-ms a job in `BenchmarkShard`, with `-shard-fleet 30 -shard-sp
 | 512 | 0.74 | 1.05 | 1.29 | 18% less |
 
 The cache passes its size only while 160 MiB of its room stay free, so it slows no sender. With a limit of 3 GiB it had about 400 MiB, and 255 to 360 between the merges of four times the usual ingest.
-With 6 GiB it can double. The price is that a busy node is nearer its bound: it peaked at 875 to 925 MiB, against about 790.
+With 6 GiB it can double. The price is that a busy node is nearer its bound: it peaked at 871 to 952 MiB, against 787 to 909.
 With a flood of untidy lines on top of a full cache, two nodes peaked at 961 and 965 MiB, and one of the old build beside them at 957.
+
+### On real nodes
+
+Two nodes with TLS, a limit of 3 GiB and a fleet's container lines served 200 pages of 60 lines a second, with the third dead. One had this page's changes and [huge pages](huge-pages.md), and the other lacked only those.
+They shared three cores, and changed places between runs. **The gain was 7%, far less than the benchmark's.** Each run lasted only 43 s from a cold start, and at that limit a merge takes back the spare cache. We did not trace the gap.
+
+| CPU-ms | without | with |
+| --- | --- | --- |
+| the work of a request | 1.34, 1.39 | 1.25, 1.30 |
+| the whole node for a job, with its ingest and merges | 3.59, 2.98, 3.32, 2.93 | 2.83, 2.94, 3.05, 3.14 |
+
+Of 910 answers of another run with the changes, none was wrong.
 
 ## Lines built for nothing
 

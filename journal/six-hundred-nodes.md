@@ -50,10 +50,29 @@ A gateway logged the reason for each later request. **None was for values or nam
 The last row is the price. The model ignores a shard's 110 KB, so a busy host's page still takes two rounds.
 
 On four overloaded cores, the three changes took second rounds from 38% of 131 jobs to 18% of 227, of which 35 were busy. Those runs had different lines, and 100 and 300 senders.
-With eight cores for the nodes, they were 6% of 307 jobs. The old code was not run there. [It had given 25%](six-hundred-shards.md) on a like cluster.
+With eight cores for the nodes, they were 6% of 307 jobs, and later 3% of 249. Full shards should add the 5% that ask for one host. The old code was not run there. [It had given 25%](six-hundred-shards.md) on a like cluster.
 
 ## Exports
 
 The merging goroutine took 2.3 µs a line: a third to expand frames, and a fifth to sort all shards each time that one needed credit.
 Expanding in the readers and a quicker sort made that 1.5, and sorting only as far as the credit goes 1.3. Each is one profile, on a crowded machine.
 The writer takes as long. The export's rate did not change there, since the nodes took 10 µs a line on the same four cores.
+
+## The goals, on one machine
+
+36 nodes, control, a second gateway for 1,200 live lines a second and the rig's switch shared eight cores. The measured gateway and its clients had four. The machine was busy.
+There were 600 shards of 3,600 container lines, relays, TLS, a round trip of 2 ms, and 1% of requests stalling. Each row is three runs.
+A run of jobs has 43 to 69 of them, at 4 a second, so its p99 is its slowest. Calm, their p50 was 133, 112 and 113 ms, and their p99 553, 287 and 204. Tests shared the gateway's cores at the start.
+
+| work | result | goal |
+| --- | --- | --- |
+| jobs beside 20 exports that run flat out | all complete; p99 677, 656, 636 ms, or 1.2, 2.3 and 3.1 times calm | 2 times: **missed** |
+| jobs beside 100 tails | all complete; p50 108, 121, 122 ms, or 0.8 to 1.1 times calm | 1.5 times: met |
+| 200 tails on 1,000 shards of 73 lines | all began in 5 to 7 s, with no gap or missing shard. The 18 that were counted had as many lines as they should. The gateway peaked at 541 MiB | met |
+| a sorted export of 2 million lines to `curl`, in thousands a second | 734, 701, 672 | 1,000: **missed** |
+| the same, with a round trip of 20 ms | 412, 421, 410 | 500: **missed** |
+| the same, beside two jobs a second | 635, 713, 598 | 500: met |
+| the gateway's peak | 350 MiB after one export, and 814 after the 20 and all the rest | 1 GB: met |
+
+In the first export row the nodes and the switch used over six of their eight cores, the gateway 2.2, and `curl` 0.8 of its one thread. Piped into `wc`, it gave 392 to 422.
+The nodes cannot yield to each other's searches on shared cores, which may be part of the first miss.

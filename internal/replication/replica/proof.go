@@ -171,7 +171,7 @@ func (r *Replica) announceAgain() {
 		if p.told && !r.proven {
 			p.pullAt = r.now
 		}
-		p.told, p.pulled, p.unfetched = false, false, unfetched{}
+		p.told, p.proofPull, p.unfetched = false, notPulled, unfetched{}
 	}
 }
 
@@ -199,14 +199,14 @@ func (r *Replica) mayRestOn(p *peer, m *msg.Listing) bool {
 	}
 	if m.Unstored {
 		// That peer forgets the proof if it restarts, so all the others must remember.
-		another := slices.ContainsFunc(r.peers, func(o *peer) bool { return o != p && o.pulled && o.unstored })
+		another := slices.ContainsFunc(r.peers, func(o *peer) bool { return o != p && o.proofPull == pulledUnstored })
 		if another || len(r.peers) < 2 {
 			return false
 		}
 	}
 	// Two lost replicas may have been the two that held a batch, so a proof has at most one, itself
 	// included. Only a forming shard, which owes nothing or has had its loss accepted, goes on regardless.
-	anotherLost := r.lost || slices.ContainsFunc(r.peers, func(o *peer) bool { return o != p && o.pulled && o.wasLost })
+	anotherLost := r.lost || slices.ContainsFunc(r.peers, func(o *peer) bool { return o != p && o.pulled() && o.wasLost })
 	return !m.Lost || !anotherLost || r.config.Forming
 }
 
@@ -245,12 +245,12 @@ func (r *Replica) advanceProof() {
 	if r.claiming || r.synced || r.stopped || r.checking() || alone && !byRecord {
 		return
 	}
-	proven := r.proven || byRecord || r.isSource() && r.enoughPeers(func(p *peer) bool { return p.pulled })
+	proven := r.proven || byRecord || r.isSource() && r.enoughPeers(func(p *peer) bool { return p.pulled() })
 	synced := (proven || r.isLearner()) && r.caughtUp()
 	if proven == r.proven && !synced {
 		return
 	}
-	withoutAPeer := r.intact() && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.pulled })
+	withoutAPeer := r.intact() && slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.pulled() })
 	if !r.proven && !byRecord && !withoutAPeer {
 		r.noteProof()
 	}

@@ -56,7 +56,7 @@ func (r *Replica) pullFinished(t *transfer) {
 	}
 	r.noteMadeGood(t)
 	if t.second && r.mayRestOn(p, m) {
-		p.pulled, p.unstored, p.wasLost = true, m.Unstored, m.Lost
+		p.proofPull, p.wasLost = pulledBy(m), m.Lost
 		r.restOn(p, m)
 	}
 	quick := !r.isLearner() || r.now.Sub(t.started) < caughtUpWithin
@@ -65,7 +65,7 @@ func (r *Replica) pullFinished(t *transfer) {
 	if proving && !t.second && r.allTold() {
 		return // the second round starts at once
 	}
-	if !p.synced || proving && !p.pulled {
+	if !p.synced || proving && !p.pulled() {
 		r.retryPull(p)
 		return
 	}

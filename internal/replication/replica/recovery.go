@@ -28,7 +28,7 @@ func (r *Replica) lookForGivenUp() {
 func (r *Replica) advanceRecovery() {
 	for _, p := range r.givenUp {
 		r.step(p.pull)
-		if r.proven && !p.pulled && p.pull == nil && r.stored() && r.due(p.pullAt) {
+		if r.proven && !p.pulled() && p.pull == nil && r.stored() && r.due(p.pullAt) {
 			r.startPull(p)
 		}
 	}
@@ -40,11 +40,12 @@ func (r *Replica) recoveryFinished(p *peer, m *msg.Listing) {
 		r.retryPull(p) // the node has more to list, or after a restart could be back in its old epoch
 		return
 	}
-	p.pulled = true
+	p.proofPull = pulledStored
 	r.changed() // so that the next sync, which covers the batches, is awaited
 	r.whenStored(func(stored bool) {
-		p.pulled, p.synced = stored, stored
+		p.proofPull, p.synced = pulledStored, stored
 		if !stored {
+			p.proofPull = notPulled
 			r.retryPull(p)
 		}
 	})

@@ -41,15 +41,12 @@ type Replica struct {
 	receipts
 	writes
 	reads
-	oldMarks
-	debts
+	pendingEvidence
 	release
 
 	peers []*peer
 	// givenUp has a peer for each node in the configuration's GivenUp, in that order.
 	givenUp []*peer
-	// displaced has marks of the peers, by node.
-	displaced map[shardmap.NodeID]displaced
 
 	recent  recent
 	survey  survey
@@ -61,53 +58,6 @@ type Replica struct {
 	stats   Stats
 
 	now, wakeAt time.Time
-}
-
-// peer is what a replica knows of another, in this epoch and incarnation.
-type peer struct {
-	id            shardmap.NodeID
-	givenUp       bool      // it is no source, and its log is being recovered
-	pull, barrier *transfer // under way, or nil
-
-	pullAt time.Time
-	// endAtPull is where this replica's own log ended, when the last pull began or the last barrier passed.
-	endAtPull line.Pos
-	// copiedSince is the ownEnd of the latest transfer that reached the end of the peer's log.
-	copiedSince line.Pos
-	interval    time.Duration // between pulls
-	failures    int           // of pulls, in a row
-	timeouts    int           // of requests, in a row
-	// lag counts the peer's batches that this replica is known to lack.
-	lag uint64
-	// told means that the peer has stored this epoch and these incarnations.
-	// pulled means that a pull begun once all were told reached the end of its
-	// log, and synced that any pull did while it was proven.
-	told, pulled, synced bool
-	// unstored means that the pull behind pulled was answered from memory.
-	unstored bool
-	// sound means that the peer was not lost when it last answered a replica that is withholding.
-	sound bool
-	// remembers means that the peer was proven or intact at its latest listing, and had stored all that it said.
-	remembers bool
-	// wasLost means that the peer was lost when it answered that pull.
-	wasLost bool
-	// unanswered means that the latest request got no answer from a proven replica.
-	unanswered bool
-	// restores is as msg.Proof's Since, for this peer alone.
-	restores msg.Incarnation
-	// proofs are those that the peer had behind it when it answered the pull behind pulled.
-	proofs []msg.Proof
-	// earlier are the prefixes of its earlier incarnations' logs that this one holds.
-	earlier []msg.Cursor
-	// charges are those of its latest pull, until it is known not to be lost.
-	charges shardmap.Marks
-	// lastDebt is the last batch that was owed before all of its log was copied.
-	lastDebt  uint64
-	unfetched unfetched
-
-	askAt         time.Time // no barrier goes to it before this
-	failedThrough uint64    // the last read for which its barrier failed
-	failure       msg.Reason
 }
 
 // Stats counts a replica's work since it started.
@@ -128,9 +78,9 @@ func New(c Config) (*Replica, error) {
 	}
 	r := &Replica{
 		self: c.Self, log: c.Log, host: c.Host, rand: c.Rand, state: s,
-		displaced: map[shardmap.NodeID]displaced{},
-		logger:    cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
-		request:   c.Rand.Uint64N(1 << 34), // so that no reply to an earlier run matches
+		pendingEvidence: pendingEvidence{displaced: map[shardmap.NodeID]displaced{}},
+		logger:          cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
+		request:         c.Rand.Uint64N(1 << 34), // so that no reply to an earlier run matches
 	}
 	r.now, r.memory = r.host.Now(), c.Memory
 	r.history.notAfter(r.now)
@@ -228,7 +178,7 @@ func (r *Replica) Report() shardmap.Report {
 		report.Unanswered = r.unanswered()
 	}
 	for _, p := range r.peers {
-		awaited := !p.told || !p.pulled && r.allTold()
+		awaited := !p.told || !p.pulled() && r.allTold()
 		if awaited && !r.proven && !r.isLearner() && report.Awaiting == 0 {
 			report.Awaiting = p.id
 		}

@@ -30,23 +30,7 @@ type state struct {
 	end line.Pos
 	// whole is each cursor as it last stood while its peer was not lost.
 	whole map[shardmap.NodeID]msg.Cursor
-	// seen is the latest mark of each of the other sources.
-	seen shardmap.Marks
-	// repaired is the incarnation that last made a loss good. That excuses the lack of any earlier mark.
-	repaired msg.Incarnation
-	// repairedFrom is what the peers' histories were at that repair.
-	repairedFrom histories
-	// peersProofs are those that the peers had behind them at that repair.
-	peersProofs []msg.Proof
-	// proofs are the latest that would have made a rollback good, oldest first.
-	proofs []msg.Proof
-	// charges are as in msg.Pull, for as long as the replica is lost.
-	charges shardmap.Marks
-	// evidence is what a lost replica shows its peers beside their latest marks: any that those
-	// have overtaken, and the marks that first told against itself.
-	evidence shardmap.Marks
-	// accusers are as in msg.Pull's Saved, for as long as the replica is lost.
-	accusers []shardmap.Marks
+	storedEvidence
 	// unannounced means that no peer has been told of this disk since it was empty, or joined while it was lost.
 	unannounced bool
 	// alone is the configuration's Lone, as it was when the replica was last proven.

@@ -58,7 +58,7 @@ var mutants = []mutant{
 	plant("a shrink commits at once", "model/shardmap/shard.go",
 		"if s.Settled() || !s.mayCommit(reports) {", "if s.Settled() || s.Forming && !s.mayCommit(reports) {"),
 	plant("a proof leaves out the leaving member", "replication/replica/proof.go",
-		"return p.pulled }", "return p.pulled || p.id == r.config.Leaving }",
+		"return p.pulled() }", "return p.pulled() || p.id == r.config.Leaving }",
 		"return p.told }", "return p.told || p.id == r.config.Leaving }"),
 	plant("an accepted loss is not recorded", "model/shardmap/shard_loss.go",
 		"s.Doubts = append(slices.Clone(s.Doubts), doubt)", ""),

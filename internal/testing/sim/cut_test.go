@@ -23,7 +23,7 @@ func init() {
 			"r.Reports[s.ID][out].Failing || w.gone", "w != nil || w.gone"),
 		plant("one fellow's word drops a member", "model/shardmap/shard_peer_liveness.go",
 			"\t\t\treturn Answering\n", ""),
-		plant("a replica misses no fellow", "replication/replica/hearsay.go",
+		plant("a replica misses no fellow", "replication/replica/peer_liveness.go",
 			"slot >= 0 && p.unanswered", "slot > 8 && p.unanswered"),
 	)
 }

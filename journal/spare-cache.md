@@ -53,3 +53,9 @@ The slack in that delay changed every second within one run. Cells are the p99 i
 | 0 | 12.1, 1.2% | 16.7, 2.1% | 34, 3.5% |
 
 The median hedged job took 11.0, 10.0 and 9.4 ms at 50 a second, and 14.7, 12.2 and 10.0 at 900. Each cell of the last column is only five seconds, and we did not trace its 74 ms.
+
+## Against the goals
+
+One run on three nodes of two cores, with TLS, container lines and 12 lines a job, had all of this and that hour's changes to matching. Every job was complete.
+The p99 was 17.9 ms at 50 jobs a second. At 1,000 it was 57, and a job took a node 1.18 to 1.34 CPU-ms. At 500 with a node dead it was 121.
+But the build from before that hour also met the first two goals, on the same lines, with 18.6 ms and 1.43 to 1.46. So the host's speed decides as much as these changes do.

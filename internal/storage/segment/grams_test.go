@@ -2,7 +2,10 @@ package segment
 
 import (
 	"bytes"
+	"crypto/sha512"
+	"encoding/hex"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -91,5 +94,35 @@ func TestTheIndexOfGramsSparesMostIDsUntilTheFileIsDense(t *testing.T) {
 		if got := countOf(t, openBytes(t, dense.Bytes()), source); got != 1 {
 			t.Errorf("%s found %d lines in the dense file", source, got)
 		}
+	}
+}
+
+// gramsSampleRecords have just enough digits for an index of grams. They must never change.
+func gramsSampleRecords() []line.Record {
+	records := make([]line.Record, 3900)
+	for i := range records {
+		sum := sha512.Sum512(fmt.Append(nil, i))
+		records[i].Message = fmt.Sprintf("layer %x of %X", sum[:32], sum[32:40])
+		records[i].Fields = []line.Field{{Name: "trace", Value: hex.EncodeToString(sum[40:56])}}
+	}
+	return records
+}
+
+// A search trusts the index, so a change to the order of its bits would lose the matches in stored files.
+func TestTheSampleOfGramsIsSearchedRightly(t *testing.T) {
+	records, r := gramsSampleRecords(), querytest.NewRandom(6)
+	table := tableOf(t, len(records), func(i int) line.Record { return records[i] })
+	if *writeSample {
+		if err := os.WriteFile("testdata/segment-v3-grams", fileWithGrams(t, table), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sample := checkDigest(t, openBytes(t, readSample(t, "segment-v3-grams")), table)
+	sources := map[string]Source{"sample": sample}
+	for range race.Trials(100) {
+		record := records[r.IntN(len(records))]
+		words := strings.Fields(record.Message)
+		id, size := []string{words[1], words[3], record.Fields[0].Value}[r.IntN(3)], 5+r.IntN(8)
+		checkCountIn(t, sources, records, "*"+id[r.IntN(len(id)-size+1):][:size]+"*")
 	}
 }

@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"path"
@@ -23,9 +22,10 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/storage/objstore/objtest"
 	"github.com/shardlight/shardlight/internal/testing/race"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
-var seeds = flag.Int("seeds", race.Trials(20), "how many random histories to run")
+var seeds = race.TrialsFlag[int]("seeds", 20, "how many random histories to run")
 
 func pass(d time.Duration) {
 	time.Sleep(d)
@@ -78,6 +78,7 @@ func TestALineIsUploadedOnceAndCheckedWithin15Minutes(t *testing.T) {
 }
 
 func TestTheCatalogKnowsSinceWhenItMayLackLines(t *testing.T) {
+	short.Skip(t)
 	inWorld(t, func(w *world) {
 		tr := &trial{world: w, rand: rand.New(rand.NewPCG(1, 2))}
 		for range 400 { // The datasets have segments of their own, so a later batch is often uploaded before an earlier one.
@@ -169,7 +170,7 @@ type trial struct {
 
 // TestRandomFaults pauses, fails and kills replicas at any request, among resends, deletes, retention and flushes.
 func TestRandomFaults(t *testing.T) {
-	for seed := range *seeds {
+	for seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				tr := &trial{world: w, rand: rand.New(rand.NewPCG(uint64(seed), 0)), flushed: map[line.BatchRef]int64{}}

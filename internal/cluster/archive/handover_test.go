@@ -63,7 +63,7 @@ func newHandover(w *world, seed int) *handover {
 
 // TestHandOver checks that every search either fails for the store's sake, or has each saved line once.
 func TestHandOver(t *testing.T) {
-	for seed := range *seeds {
+	for seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				h := newHandover(w, seed)

@@ -18,6 +18,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/store"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func orderOf(day int) string { return fmt.Sprintf("88-%04d", day) }
@@ -97,6 +98,7 @@ func (w *world) checkWideReads(r *testReplica, snap *store.Snapshot) {
 }
 
 func TestARareIDIsFoundInFewRequests(t *testing.T) {
+	short.Skip(t)
 	inWorld(t, func(w *world) {
 		const segments = 191 // which leaves 16 indexes
 		r := w.replicas[0]

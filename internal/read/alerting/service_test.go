@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 const firing, resolved = api.AlertFiring, api.AlertResolved
@@ -254,7 +255,7 @@ func TestAPreviewAgreesWithWhatHappened(t *testing.T) {
 // TestRandomFaults has one fault at a time, while storms come and go. Each receiver must hear of every storm and of its end, in order, and of nothing else.
 func TestRandomFaults(t *testing.T) {
 	services := []string{"a", "b", "c"}
-	for seed := range *seeds {
+	for seed := range uint64(short.Trials(int(*seeds))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, 3, storm, func(w *world) {
 				random := rand.New(rand.NewPCG(seed, 0))

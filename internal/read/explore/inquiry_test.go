@@ -17,7 +17,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed of TestEachBatchIsShownOrAnnounced")
-	seeds     = flag.Uint64("seeds", uint64(race.Trials(4)), "how many seeds it runs")
+	seeds     = race.TrialsFlag[uint64]("seeds", 4, "how many seeds it runs")
 )
 
 // In each case a diverted batch was shown and forgotten. round fails the test if its retry is shown.
@@ -136,7 +136,7 @@ func TestAShortTailGetsPastALargeDoubtfulBatch(t *testing.T) {
 // Batches are late, dated ahead, diverted and sent again, the tail forgets them early, and costly matches cut its rounds short.
 // A batch that is not shown must have been passed in a round with a gap. While replicas keep in touch and nothing is sent twice, there is none.
 func TestEachBatchIsShownOrAnnounced(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seeds(); seed++ {
 		rng, w, calm := rand.New(rand.NewPCG(seed, 1)), newWorld(t), seed%2 == 0
 		w.query, w.tick = costlyQuery, time.Duration(rng.IntN(3))*20*time.Millisecond
 		w.drain(0, w.shards[0][0])

@@ -17,6 +17,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // fakeReplica is a real store, with a cursor into each peer's log.
@@ -287,7 +288,7 @@ func (w *world) drain(shard line.ShardID, r *fakeReplica) {
 // there is still no repeat, and no loss without a gap.
 func TestTailAcrossReplicas(t *testing.T) {
 	gaps := 0
-	for seed := range uint64(40) {
+	for seed := range uint64(short.Trials(40)) {
 		rng, w, healthy := rand.New(rand.NewPCG(seed, 0)), newWorld(t), seed%2 == 0
 		want := map[line.BatchID]bool{}
 		var sent []*line.Batch

@@ -17,6 +17,7 @@ import (
 	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // onPages lets a test see and change each request for a page of cells.
@@ -146,6 +147,7 @@ func TestACopyThatReachesItsHomeBetweenPagesCountsOnce(t *testing.T) {
 
 // A where that drops nothing makes a ranking read every group. Without it the rows are the same, and far fewer groups move unless many tie.
 func TestRankingsThatFindTheirGroupsFirst(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	seed := rand.Uint64()
 	t.Log("seed", seed)
@@ -302,6 +304,7 @@ func TestASumThatRunsOutOfTimeGivesWholeGroupsAsPartial(t *testing.T) {
 
 // The tables have enough values to be taken in the order of their codes, and later questions find their hashes in the cache.
 func TestStatsOfWideColumnsAgreeWithMaps(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	seed := rand.Uint64()
 	t.Log("seed", seed)

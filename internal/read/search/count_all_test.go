@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // saveLongValues gives each of 40 shards more values than its credits, which together pass what a second pass may move.
@@ -41,6 +42,7 @@ func saveLongValues(r *rig) (lines int) {
 
 // Each node queues 13 large counts. On a real clock, whatever the timeout, a shard that waits 15 s for its turn would be given up.
 func TestMoreValuesThanFitInMemoryAreRanked(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	onFakeClock(t, rigConfig{shards: 40}, func(t *testing.T, r *rig) {
 		lines := saveLongValues(r)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // Among far more IDs than a shard keeps, the commonest are found with all their lines: in columns, among rare fields and in diverted batches.
@@ -102,6 +103,7 @@ func expectSpreadValues(t *testing.T, s api.Statistics) {
 }
 
 func TestTheHighestRowsAreFoundThoughTheyLeadOnNoShard(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, rigConfig{shards: 2})
 	saveSpreadValues(r)
@@ -114,6 +116,7 @@ func TestTheHighestRowsAreFoundThoughTheyLeadOnNoShard(t *testing.T) {
 
 // All groups are read after the shards' leading ones, and that may run out of time.
 func TestRowsThatMayNotBeTheHighestAreNotComplete(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, rigConfig{shards: 2})
 	saveSpreadValues(r)

@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func (r *rig) saveValues(shard int, values []string) {
@@ -69,6 +70,7 @@ func TestCountByManyValues(t *testing.T) {
 }
 
 func TestCountWithMoreCellsThanANodeHolds(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, rigConfig{shards: 1})
 	values := make([]string, 3*msg.MaxCountSteps)
@@ -168,6 +170,7 @@ func TestSecondPassDoesNotWaitForASilentShard(t *testing.T) {
 
 // The lines with no value and those of each value have over half the limit of steps each.
 func TestACountByValueWithManySteps(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const steps = msg.MaxCountSteps * 3 / 4
 	r := newRig(t, rigConfig{shards: 1})

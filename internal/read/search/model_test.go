@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/serve"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // randomRig has ties, late lines, uneven shards, diverted batches, and stalls
@@ -43,6 +44,7 @@ func randomRig(t *rapid.T) (r *rig, q string, from, to int64) {
 }
 
 func TestPagesEqualFilterAndSort(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		r, q, from, to := randomRig(t)

@@ -17,6 +17,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // Random pipelines agree with the naive evaluator on any number of shards. Some batches are diverted,
@@ -27,7 +28,7 @@ func TestPipelinesAgreeWithTheNaiveEvaluator(t *testing.T) {
 		shards, questions int
 		cramped           bool
 	}{{1, 120, false}, {7, 80, false}, {600, 10, false}, {1, 40, true}, {7, 60, true}, {600, 10, true}} {
-		questions, config := c.questions, rigConfig{shards: c.shards, cacheBytes: 16 << 20, stall: serve.Stall{Probability: 0.02, For: 5 * time.Millisecond}}
+		questions, config := short.Trials(c.questions), rigConfig{shards: c.shards, cacheBytes: 16 << 20, stall: serve.Stall{Probability: 0.02, For: 5 * time.Millisecond}}
 		if c.cramped {
 			config = cramped(config)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func (r *rig) refuses(endpoint, reason string, params ...any) {
@@ -22,6 +23,7 @@ func (r *rig) refuses(endpoint, reason string, params ...any) {
 
 // The rarest groups are the first that a cut list loses. With little memory they come in several ranges.
 func TestStagesAfterStatsSeeEveryRow(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, memory := range []int{DefaultMemoryBytes, firstCountBytes} {
 		onFakeClock(t, rigConfig{shards: 4, config: Config{MemoryBytes: memory}}, func(t *testing.T, r *rig) {

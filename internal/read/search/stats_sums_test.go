@@ -12,10 +12,12 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // A where that drops nothing makes a ranking read every group.
 func TestTheHighestSumsAreThoseOfAllGroups(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, config := range []rigConfig{
 		{shards: 3, sealLines: 12_000, cacheBytes: 32 << 20},

@@ -66,7 +66,7 @@ func TestAFullDiskIsNotProvenWhileOnePeerAloneHasABatch(t *testing.T) {
 // Disks store a new incarnation and then little more, among the faults of TestRandomFaults.
 func TestRandomRestartsWithNoRoom(t *testing.T) {
 	provenWithoutRoom := 0
-	for seed := range max(*seeds/8, 1) {
+	for seed := range max(seeds()/8, 1) {
 		tr := &trial{world: newWorld(t, seed), backups: map[shardmap.NodeID]backup{}}
 		tr.delay = func() time.Duration { return time.Duration(tr.rand.Int64N(int64(hop) << tr.rand.IntN(8))) }
 		for range 5 {

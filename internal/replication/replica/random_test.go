@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -14,7 +13,7 @@ import (
 )
 
 var (
-	seeds   = flag.Uint64("seeds", uint64(race.Trials(200)), "how many random histories to run")
+	seeds   = race.TrialsFlag[uint64]("seeds", 200, "how many random histories to run")
 	errDisk = errors.New("the disk failed")
 )
 
@@ -22,7 +21,7 @@ var (
 // disk at a time, the shard must then recover with every saved batch. With many,
 // it need only never be wrong.
 func TestRandomFaults(t *testing.T) {
-	for seed := range *seeds {
+	for seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			tr := &trial{world: newWorld(t, seed), backups: map[shardmap.NodeID]backup{}, many: seed%3 == 2}

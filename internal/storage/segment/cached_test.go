@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	"github.com/shardlight/shardlight/internal/testing/race"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // fleetRecord is a line of some minutes of a small fleet, in which one host's clock is behind and another's a year ahead.
@@ -46,6 +47,7 @@ func fleetRecord(w *world, i int) line.Record {
 // Different queries share a few terms and nearly one range, so they come to use all that is cached for those: a leaf's
 // rows, a needle's groups, inverted lists and edges. They meet a growing memory table's snapshots in any order, and its segment.
 func TestWhatQueriesShareChangesNoAnswer(t *testing.T) {
+	short.Skip(t)
 	w, m, memory := newWorld(1), new(model), NewMemtable(1)
 	var snapshots []Source
 	for len(m.lines) < 27000 {

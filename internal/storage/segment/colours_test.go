@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 var (
@@ -46,6 +47,7 @@ func expressionFrom(random *rand.Rand, text string) string {
 }
 
 func TestAVerbatimLeafMatchesTheBytesOfColouredValues(t *testing.T) {
+	short.Skip(t)
 	seed := rand.Uint64()
 	random := rand.New(rand.NewPCG(seed, 0))
 	records := make([]line.Record, 4000)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestExcerptsHaveTheirBatchesAndNothingElse(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+uint64(seeds()); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w, m := newWorld(seed), new(model)

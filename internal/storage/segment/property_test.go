@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	seeds     = flag.Int("seeds", race.Trials(24), "how many random sources to test")
+	seeds     = race.TrialsFlag[int]("seeds", 24, "how many random sources to test")
 	firstSeed = flag.Uint64("first", 0, "the first seed")
 )
 
@@ -179,7 +179,7 @@ func (w *world) keys(m *model) Range {
 }
 
 func TestSourcesAgreeWithThePlainMatcher(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+uint64(seeds()); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(seed)

@@ -143,7 +143,7 @@ func checkRepeatedTerms(t *testing.T, w *world, records []line.Record, queries i
 }
 
 func TestRepetitiveLinesAgreeWithThePlainMatcher(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds+5)/6; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+uint64(seeds()+5)/6; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(seed)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // oldDisk holds a store of format version 1, with two segments and a batch in
@@ -88,6 +89,7 @@ func TestConversionGoesNewestFirst(t *testing.T) {
 
 // The power fails before every single operation, also on a disk that fails one write in thirty.
 func TestConversionSurvivesACrashAtEveryOperation(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(2) {
 		fs, rng := oldDisk(t), rand.New(rand.NewPCG(seed, 0))
 		operations := 0

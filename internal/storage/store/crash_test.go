@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // checkRecovery opens a crashed disk, on which batches 0, 1, ... were appended,
@@ -65,7 +66,7 @@ func runWorkload(t *testing.T, fs *vfs.Mem, rng *rand.Rand, confirmed *int) *Sto
 // The power fails before every single operation, also on a disk that is failing
 // one write in ten, and also just after the process was killed and restarted.
 func TestCrashAtEveryOperation(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(short.Trials(6)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			fs, rng := vfs.NewMem(), rand.New(rand.NewPCG(seed, 0))

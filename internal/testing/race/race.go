@@ -2,7 +2,12 @@
 // for which of them do not run under it.
 package race
 
-import "testing"
+import (
+	"flag"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
+)
 
 // Reason is why a test does not run under the race detector. Only those below count.
 type Reason string
@@ -26,10 +31,21 @@ func Skip(t testing.TB, why Reason) {
 }
 
 // Trials returns how many random trials a test makes: the usual number, or an
-// eighth of it under the race detector.
+// eighth of it under the race detector or -short.
 func Trials(usual int) int {
 	if Enabled {
 		return (usual + 7) / 8
 	}
-	return usual
+	return short.Trials(usual)
+}
+
+// TrialsFlag defines a flag for a number of trials. Unless it is given, the number is Trials(usual).
+func TrialsFlag[T int | uint64](name string, usual int, usage string) func() T {
+	given := flag.Int(name, -1, usage)
+	return func() T {
+		if *given < 0 {
+			return T(Trials(usual))
+		}
+		return T(*given)
+	}
 }

@@ -27,7 +27,7 @@ func (w *world) askInBurst() {
 func TestBurstsOfSearches(t *testing.T) {
 	refused := false
 	simulate(t, func() {
-		for i := range max(*seeds/5, 1) {
+		for i := range max(seeds()/5, 1) {
 			w := newWorld(*first+i, func(p *plan) { p.burst = 100 })
 			w.live()
 			for _, g := range w.gateways {
@@ -42,7 +42,7 @@ func TestBurstsOfSearches(t *testing.T) {
 			refused = refused || w.paths[burstRefused]
 		}
 	})
-	if !refused && *seeds >= 60 {
+	if !refused && seeds() >= 60 {
 		t.Error("no burst was large enough to be refused")
 	}
 }

@@ -24,7 +24,7 @@ func (w *world) describeCrowding(v *placement.View) {
 // Of five nodes, n3 is alone in its zone and holds every shard. A storm begins as it starts to shed one.
 func TestSeedsWithACrowdedNode(t *testing.T) {
 	simulate(t, func() {
-		for i := range max(*seeds/10, 1) {
+		for i := range max(seeds()/10, 1) {
 			seed := *first + i
 			w := newWorld(seed, func(p *plan) {
 				p.weather, p.nodes, p.shards = storm, 5, 5

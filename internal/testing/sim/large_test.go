@@ -14,7 +14,7 @@ func TestLargeCluster(t *testing.T) {
 		t.Skip("give -tags large and -nodes")
 	}
 	simulate(t, func() {
-		for seed := *first; seed < *first+*seeds; seed++ {
+		for seed := *first; seed < *first+seeds(); seed++ {
 			w := newWorld(seed, func(p *plan) { p.nodes, p.shards, p.sectorSize, p.searchBytes = *largeNodes, *largeNodes, 0, 0 })
 			w.liveAndRecover()
 			if !w.stopped && len(w.doubted()) == 0 {

@@ -28,7 +28,7 @@ func TestShare(t *testing.T) {
 		t.Skip("only a long run starts this")
 	}
 	simulate(t, func() {
-		for i := uint64(0); i < *seeds; i += *stride {
+		for i := uint64(0); i < seeds(); i += *stride {
 			if err := json.NewEncoder(os.Stdout).Encode(runSeed(*first + i)); err != nil {
 				t.Error(err)
 				return

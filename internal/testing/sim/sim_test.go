@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", uint64(race.Trials(80)), "how many histories to run")
+	seeds = race.TrialsFlag[uint64]("seeds", 80, "how many histories to run")
 	first = flag.Uint64("first", 0, "the first seed")
 	trace = flag.Bool("trace-events", false, "print every message, fault and answer")
 )
@@ -65,7 +65,7 @@ func (o outcome) check(t *testing.T) {
 
 func TestSeeds(t *testing.T) {
 	simulate(t, func() {
-		for i := range *seeds {
+		for i := range seeds() {
 			runSeed(*first + i).check(t)
 		}
 	})
@@ -82,7 +82,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 	simulate(t, func() {
-		for i := range max(*seeds/10, 1) {
+		for i := range max(seeds()/10, 1) {
 			replay(*first+i, 1)
 		}
 		// In 327 and 2050, a clock request and a search share a connection and an instant.

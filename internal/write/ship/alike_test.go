@@ -39,7 +39,7 @@ func TestRandomCrashLoopsThatMakeTheirOwnLogs(t *testing.T) { randomCrashLoops(t
 
 func randomCrashLoops(t *testing.T, directive string) {
 	copies := directive == "renamecopy"
-	for seed := range seeds(2 * *histories) {
+	for seed := range seeds(2 * histories()) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 5))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 const cutText = "order 1 paid by ann\n{\"message\":\"order 2\"}\norder 3 paid by bob\n"
@@ -105,6 +106,7 @@ func TestALastLineThatIsSentBeforeItGrowsIsMarked(t *testing.T) {
 }
 
 func TestBothPartsOfALineThatAStopCutsAreMarked(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	atEveryByte(t, len(cutText), func(t *testing.T, at int) {
 		r := newRig(t)
@@ -193,7 +195,7 @@ func TestAPackedPipeThatIsCutAtAnyByteAddsNoLines(t *testing.T) {
 }
 
 func TestTheRestOfAStoppedRunsPackedPipeIsRefused(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	for name, pack := range map[string]func([]byte) []byte{"gzip": gzipped, "UTF-16": wide, "tar in gzip": packers["tar in gzip"]} {
 		for _, short := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " on a full disk: ", short), func(t *testing.T) {

@@ -2,7 +2,6 @@ package ship
 
 import (
 	"bytes"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -17,7 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
-var histories = flag.Int("histories", race.Trials(100), "how many random histories to try")
+var histories = race.TrialsFlag[int]("histories", 100, "how many random histories to try")
 
 var compressors = map[string]func([]byte) []byte{
 	".gz":  gzipped,
@@ -209,7 +208,7 @@ func randomHistories(t *testing.T, times dating, kept ...uint64) {
 		func(n int) string { return fmt.Sprintf("app_%d.log", n) },
 		func(n int) string { return fmt.Sprintf("app-03-17-2026-%d.log", n) },
 	}
-	for _, seed := range slices.AppendSeq(kept, seeds(*histories)) {
+	for _, seed := range slices.AppendSeq(kept, seeds(histories())) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))

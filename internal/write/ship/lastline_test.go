@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func (r *rig) age(name string, by time.Duration) {
@@ -12,6 +14,7 @@ func (r *rig) age(name string, by time.Duration) {
 }
 
 func TestOneRunLeavesALineThatIsBeingWritten(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, "app.log")
 	program, err := os.Create(r.path("app.log"))
@@ -30,6 +33,7 @@ func TestOneRunLeavesALineThatIsBeingWritten(t *testing.T) {
 }
 
 func TestOneRunEndsThoughItsLogNeverRests(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, "app.log")
 	program, err := os.Create(r.path("app.log"))
@@ -88,7 +92,7 @@ func TestAContainersLineIsJoinedAcrossARotation(t *testing.T) {
 }
 
 func TestALastLineWithNoNewlineStaysInItsEvent(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	const event = "2027-01-05 09:00:01 ERROR query failed:\nduplicate key"
 	record := func(message string) string { return strings.TrimSpace(tied(message)) }
 	for _, c := range []struct {

@@ -7,12 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/testing/short"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
 // The lines are live when they are read, and are not by the time that their request is sent again.
 func TestARequestThatIsRetriedAfterARestartIsStoredOnce(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	r, written := newRig(t, "app.log"), time.Date(2025, 12, 31, 23, 55, 0, 0, time.UTC)
 	r.config.Zone = time.UTC
 	for _, text := range []string{"2026-01-01 07:55:00 CST up", "2026-01-01 02:55:00 +03 apples", "Dec 31 23:55:00 web-1 cron[7]: up"} {

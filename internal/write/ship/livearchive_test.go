@@ -64,7 +64,7 @@ func TestArchivesWithTheSameTextAreEachSent(t *testing.T) {
 
 // As TestRandomHistories, for a log that is written compressed.
 func TestRandomHistoriesOfACompressedLog(t *testing.T) {
-	for seed := range seeds(*histories) {
+	for seed := range seeds(histories()) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 7))

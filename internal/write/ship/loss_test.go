@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // oldLines have different times, from long before any file.
@@ -137,7 +139,7 @@ func TestALogThatWasEmptyWhenLastSeenIsNotLostByCompression(t *testing.T) {
 
 // The state is copied while a run reads, which is what a kill leaves.
 func TestAKillBeyondTheBoundOfAPackedSpoolIsReported(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	for _, samePipe := range []bool{true, false} {
 		t.Run(fmt.Sprint("same pipe: ", samePipe), func(t *testing.T) {
 			t.Parallel()

@@ -157,7 +157,7 @@ func (r *rig) keepTime(from, to string) {
 // Generations are shifted by copying, appended to one file, unpacked beside their archives, or moved with
 // their directory. No line may be lost, and none repeated unless it could be a new generation.
 func TestRandomHistoriesOfCopies(t *testing.T) {
-	for _, seed := range slices.AppendSeq([]uint64{81000905, 81002147, 93000542}, seeds(2**histories)) { // the first few once failed
+	for _, seed := range slices.AppendSeq([]uint64{81000905, 81002147, 93000542}, seeds(2*histories())) { // the first few once failed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 8))

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func unfinished(text []byte) []byte {
@@ -23,7 +25,7 @@ func unfinished(text []byte) []byte {
 
 // A supervisor keeps the pipe, and restarts both the service and ship.
 func TestANewWritersTextIsReadAfterAStoppedRunsPackedStream(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	for name, packs := range map[string][2]func([]byte) []byte{
 		"gzip after unfinished gzip": {unfinished, gzipped},
 		"text after unfinished gzip": {unfinished, func(text []byte) []byte { return append([]byte("\n"), text...) }},

@@ -11,11 +11,13 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/testing/short"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
 // The pipe outlives each ship, as under a supervisor, and its writer never rests.
 func TestAStopLeavesEachLineInThePipeOrTheOutbox(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t)
 	reader, writer, err := os.Pipe()
@@ -75,7 +77,7 @@ func TestEveryFreeOutboxIsSentByTheNextRun(t *testing.T) {
 }
 
 func TestAFollowedNamedPipeOutlivesItsWriters(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	for _, late := range []bool{false, true} {
 		t.Run(fmt.Sprint("late=", late), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func (r *rig) spare(name string) string {
@@ -115,6 +117,7 @@ func TestARunWaitsForTheDirectoryThatHasItsSpool(t *testing.T) {
 
 // One killed run had two pipes, and each now has a run of its own.
 func TestARunDoesNotWaitForEverForOneThatReadsAnotherPipe(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t)
 	other, dir, err := lock(t.Context(), filepath.Dir(r.spare("0")), true, nil, nil)
@@ -136,7 +139,7 @@ func TestARunTakesNoDirectoryThatAnotherMayComeBackTo(t *testing.T) {
 
 // The supervisor keeps the pipe, and the writer leaves while no ship runs.
 func TestAResumedNamedPipeEndsWithItsWriter(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	for rest, want := range map[string]string{"": "cut sho", "rt": "cut short"} {
 		r := newRig(t, "fifo")
 		r.must(syscall.Mkfifo(r.path("fifo"), 0o600))

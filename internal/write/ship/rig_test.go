@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/testing/short"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
@@ -176,9 +177,7 @@ var firstSeed = flag.Uint64("seed", 0, "the first seed of the random tests")
 
 // seeds returns the seeds of some trials, or of an eighth of them under -short.
 func seeds(trials int) iter.Seq[uint64] {
-	if testing.Short() {
-		trials = (trials + 7) / 8
-	}
+	trials = short.Trials(trials)
 	return func(yield func(uint64) bool) {
 		for n := 0; n < trials && yield(*firstSeed+uint64(n)); n++ {
 		}
@@ -289,12 +288,4 @@ func (p *stepper) poll() {
 	p.scan()
 	p.readAll()
 	p.must(p.s.batch.commit())
-}
-
-// SkipIfShort leaves out of -short a test that waits for seconds on the real clock, as real pipes and files need.
-func SkipIfShort(t *testing.T) {
-	t.Helper()
-	if testing.Short() {
-		t.Skip("-short waits for no real seconds")
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/testing/short"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
@@ -62,6 +63,7 @@ func TestASplitRequestIsStoredOnceWhateverTheLimitBecomes(t *testing.T) {
 }
 
 func TestARequestStoredBeforeTheLimitIsNotRepeated(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logNoise(1200) // too much for Snappy, but not for zstd

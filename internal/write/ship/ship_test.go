@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/short"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
@@ -39,6 +40,7 @@ func TestOrderHoldsAcrossRequestsWhoseRepliesAreLost(t *testing.T) {
 }
 
 func TestAnOutageIsWaitedOutInABoundedOutbox(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, "app.log")
 	r.config.OutboxBytes = 1
@@ -58,6 +60,7 @@ func TestAnOutageIsWaitedOutInABoundedOutbox(t *testing.T) {
 }
 
 func TestFollowWaitsForFilesAndForWholeLines(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, "*.log")
 	stop := r.follow()
@@ -112,6 +115,7 @@ func TestMistakesAreCaughtFirst(t *testing.T) {
 }
 
 func TestPipesRunSideBySideAndSendTheirLastWords(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t)
 	r.config.Inputs, r.config.Shared = []string{"-"}, true

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func TestALargeNamedPipeThatIsTooFullToMarkGoesOn(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	for _, reads := range []int{1, 2, 4, 6} {
 		r := newRig(t, "fifo")
 		r.must(syscall.Mkfifo(r.path("fifo"), 0o600))

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func (r *rig) spooledBytes() (total int64) {
@@ -129,7 +131,7 @@ func TestAWriterThatWaitsAtANamedPipeMayBeNew(t *testing.T) {
 }
 
 func TestANamedPipesOldWriterFinishesItsLine(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	r := newRig(t, "fifo")
 	r.written = []string{"cut short"}
 	r.restartOnNamedPipe("rt\n", false)

@@ -26,7 +26,7 @@ func (r *rig) lostAndExtra() (lost, extra []string) {
 // Every run of a program starts with one banner, and some say no more. Its log is rotated unseen, and then its directory
 // is replaced, perhaps by a copy. No line may be lost, and only a copy that nothing proves may be repeated, with a notice.
 func TestRandomHistoriesOfBannersInRenamedDirectories(t *testing.T) {
-	for seed := range seeds(*histories) {
+	for seed := range seeds(histories()) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 12))

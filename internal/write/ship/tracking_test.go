@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func TestAFileSeenButNotReadSurvivesRotation(t *testing.T) {
@@ -44,7 +46,7 @@ func TestAnEmptyFileIsFollowedToAnyName(t *testing.T) {
 }
 
 func TestEqualGenerationsAreAllSent(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	for _, pattern := range []string{"app.log", "app.log*"} {
 		for _, copyTruncate := range []bool{false, true} {
 			t.Run(fmt.Sprint(pattern, copyTruncate), func(t *testing.T) {

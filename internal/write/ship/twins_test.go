@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
@@ -38,7 +40,7 @@ func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
 }
 
 func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
-	SkipIfShort(t)
+	short.Skip(t)
 	r := newRig(t, "worker*")
 	names := []string{"worker", "worker-1"}
 	for _, name := range names {
@@ -57,7 +59,7 @@ func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
 
 // Jobs rewrite numbered logs with texts that their neighbours have, or had. Every line must be stored once.
 func TestRandomHistoriesOfTwins(t *testing.T) {
-	for seed := range seeds(*histories) {
+	for seed := range seeds(histories()) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 6))

@@ -10,6 +10,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // shippedByVersion1 writes the state that release 0.1.0 left after sending a
@@ -97,6 +99,7 @@ func TestAWiderGlobKeepsALogsGenerations(t *testing.T) {
 }
 
 func TestVersion1RequestThatNoGatewayTakesIsMended(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t)
 	hole := strings.Repeat(`\u0000`, 6<<20)

@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/text"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // groupFile is a file of just groups and their words.
@@ -94,7 +95,7 @@ func (s statement) values(r *rand.Rand, n int) (values []string) {
 func TestMergedGroupsAreThoseOfTheSpelledValues(t *testing.T) {
 	defer func(usual int) { intern.LeastMappedBytes = usual }(intern.LeastMappedBytes)
 	intern.LeastMappedBytes = 256 // A list that is used after it is freed then faults.
-	for seed := range uint64(600) {
+	for seed := range uint64(short.Trials(600)) {
 		r, arena := rand.New(rand.NewPCG(seed, 0)), new(intern.Arena)
 		statements, most := []statement{randomStatement(r, r.IntN(3)), randomStatement(r, r.IntN(8))}, 150
 		if seed%300 == 0 { // These make several groups.

@@ -130,6 +130,8 @@ type idSorter struct {
 
 	key, postings []byte
 	runs          []run
+	// ordered has the list's runs in the order of their keys.
+	ordered []run
 }
 
 func (s *idSorter) sortShort() {
@@ -142,15 +144,20 @@ func (s *idSorter) sortShort() {
 
 func (s *idSorter) visitSpelled(l *idList) {
 	order := s.spelled.Order(&l.keys)
-	for i := 0; i < len(order); {
-		rest := l.keys.At(int(order[i]))
-		s.visitShortBefore(rest)
-		for ; i < len(order) && l.keys.At(int(order[i])) == rest; i++ {
-			s.runs = append(s.runs, l.runs[order[i]])
+	s.ordered = packed.PickInto(slices.Grow(s.ordered[:0], len(order))[:len(order)], l.runs, order, s.short.Meter)
+	i := 0
+	for rest := range l.keys.Each(order) {
+		if i > 0 && rest != string(s.key[len(s.mark):]) {
+			s.endKey()
 		}
-		s.key = append(append(s.key[:0], s.mark...), rest...)
-		s.endKey()
+		if len(s.runs) == 0 {
+			s.visitShortBefore(rest)
+			s.key = append(append(s.key[:0], s.mark...), rest...)
+		}
+		s.runs = append(s.runs, s.ordered[i])
+		i++
 	}
+	s.endKey() // A list is never empty.
 }
 
 func (s *idSorter) visitShortBefore(rest string) {

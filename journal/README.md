@@ -19,6 +19,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A merge takes groups and streams as they are, and a check reads whole columns](split-merge.md)
 - [The index of the text is built eight words at a time](vector-index.md)
 - [A merge copies its groups' columns, and every line is still built twice](building-less.md)
+- [Writing stands aside for a short rush of searches](replays.md)
 - [What background work adds to a shard's waits](background-tail.md)
 - [Pieces of words are found in the vocabulary, and expressions by an automaton over patterns](matching.md)
 - [Phrases are found by a filter of joints, and stack frames by their own postings](joints.md)

@@ -9,7 +9,7 @@ State: fixed
 **Cause with a full cache.** The cache, the queued tables and a merge each had a limit, and nothing bounded their sum. Live data reached about 750 MiB, the collector added a quarter, and the merge had 190 more outside the heap.
 
 **Fix with a full cache.** A node reads its resident memory ten times a second (`server/node/heap.go`). Near the bound, garbage gets an eighth and not a quarter, senders wait while any table does, and the cache gives up as much as half.
-A merge also sorts its postings a million at a time. They had taken 96 MiB, and now take about a third of that.
+A merge also sorts its postings a million at a time. They had taken 96 MiB, and now take about a third of that. The rule for senders and the floor of the cache [changed later](replays.md#memory).
 
 These are the peaks in MiB of two nodes, with the third dead, `GOMEMLIMIT=3GiB`, and `load feed --burst` of 15 times for about a minute. All processes shared three cores of a busy machine, so CPU was short too.
 

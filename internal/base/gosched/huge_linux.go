@@ -16,8 +16,9 @@ import (
 // marks the addresses of a large object that it never touches, and frees it. The runtime keeps
 // the mapping, and always uses the lowest free addresses first. See journal/huge-pages.md.
 func PreferHugePages(bytes int) {
-	adviseHuge(untouched(bytes))
+	first := adviseHuge(untouched(bytes))
 	debug.FreeOSMemory()
+	hugeHeap.set(first, first+uintptr(bytes), readMemory().HeldBytes)
 }
 
 // untouched allocates bytes without clearing them, which make may do.
@@ -28,7 +29,14 @@ func untouched(bytes int) []byte {
 	return unsafe.Slice(unsafe.StringData(b.String()), bytes)
 }
 
-func adviseHuge(memory []byte) {
-	toPage := int(-uintptr(unsafe.Pointer(&memory[0])) % uintptr(os.Getpagesize()))
+func adviseHuge(memory []byte) (address uintptr) {
+	address = uintptr(unsafe.Pointer(&memory[0]))
+	toPage := int(-address % uintptr(os.Getpagesize()))
 	_ = unix.Madvise(memory[toPage:], unix.MADV_HUGEPAGE) // It fails if the system has no huge pages.
+	return address
+}
+
+// populate has the system provide a huge page, as a write would. It changes no byte, so the page may be in use.
+func populate(page uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePageBytes, unix.MADV_POPULATE_WRITE) // It fails before Linux 5.14.
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shardlight/shardlight/internal/base/machine"
 )
 
@@ -46,4 +48,29 @@ func TestLaterObjectsGetHugePagesAndNoMemoryIsTakenUntilThen(t *testing.T) {
 		t.Errorf("a later object lies in a mapping with the flags %q", flags)
 	}
 	runtime.KeepAlive(later)
+}
+
+func TestPopulateProvidesAPageAndChangesNoByte(t *testing.T) {
+	memory, err := unix.Mmap(-1, 0, hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Munmap(memory) }()
+	if err := unix.Madvise(memory[:1], unix.MADV_POPULATE_WRITE); err != nil {
+		t.Skip(err)
+	}
+	want := make([]byte, len(memory))
+	memory[7], want[7] = 1, 1
+	address := uintptr(unsafe.Pointer(&memory[0]))
+	populate(address)
+	resident := make([]byte, len(memory)/os.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, address, hugePageBytes, uintptr(unsafe.Pointer(&resident[0]))); errno != 0 {
+		t.Skip(errno)
+	}
+	if at := slices.Index(resident, 0); at >= 0 {
+		t.Errorf("page %d is not in memory", at)
+	}
+	if !slices.Equal(memory, want) {
+		t.Error("the bytes have changed")
+	}
 }

@@ -4,3 +4,5 @@ package gosched
 
 // PreferHugePages does nothing on this system.
 func PreferHugePages(int) {}
+
+func populate(uintptr) {}

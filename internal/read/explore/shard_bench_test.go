@@ -44,12 +44,13 @@ const (
 // replies, in both rounds. The queries are the workload's mix. Each range ends 2 ms after the last, as at
 // 500 jobs a second. There is no barrier or socket, and no ingest without -shard-live.
 //
-// It reports the process's CPU time, which includes the collector's. The first run for a -shard-dir builds
-// the store, and counts the answers of some jobs plainly. That takes minutes, and later runs take seconds.
+// It reports the process's CPU time, which includes the collector's and that of touching memory ahead.
+// The first run for a -shard-dir builds the store, and counts the answers of some jobs plainly. That takes minutes, and later runs take seconds.
 //
 //	GOMAXPROCS=2 go test ./internal/read/explore -run '^$' -bench Shard/container -benchtime 2000x -shard-dir /tmp/shard
 func BenchmarkShard(b *testing.B) {
 	gosched.PreferHugePages(600 << 20) // as a node does
+	go gosched.TouchAhead(b.Context())
 	for _, shape := range gen.WorkloadShapes {
 		b.Run(string(shape), func(b *testing.B) { benchmarkShard(b, shape) })
 	}
@@ -66,7 +67,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	runBeside := s.warmBeside(b, len(jobs))
 	runtime.GC()
 	defer profile(b, shape)()
-	var spent []time.Duration
+	var spent, waited []time.Duration
 	var besideCPU time.Duration
 	var secondRounds int
 	byKind := map[string]time.Duration{}
@@ -79,7 +80,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 			s.append(b, batch)
 		}
 		besideCPU += runBeside()
-		last := cpuTime()
+		start, last := time.Now(), cpuTime()
 		if s.run(b, job) {
 			secondRounds++
 		}
@@ -88,7 +89,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 			b.Logf("%v: %.200s", now-last, job.text)
 		}
 		byKind[job.kind] += now - last
-		spent = append(spent, now-last)
+		spent, waited = append(spent, now-last), append(waited, time.Since(start))
 	}
 	runtime.ReadMemStats(&after)
 	var total time.Duration
@@ -96,6 +97,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 		total += d
 	}
 	slices.Sort(spent)
+	slices.Sort(waited)
 	n := float64(len(spent))
 	b.ReportMetric(0, "ns/op")
 	for kind, share := range byKind { // These add up to the mean.
@@ -108,6 +110,8 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	b.ReportMetric(spent[len(spent)/2].Seconds()*1000, "p50-CPU-ms")
 	b.ReportMetric(spent[len(spent)*99/100].Seconds()*1000, "p99-CPU-ms")
 	b.ReportMetric(spent[len(spent)*999/1000].Seconds()*1000, "p99.9-CPU-ms")
+	b.ReportMetric(waited[len(waited)*99/100].Seconds()*1000, "p99-wait-ms")
+	b.ReportMetric(waited[len(waited)*999/1000].Seconds()*1000, "p99.9-wait-ms")
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/1000/n, "garbage-KB")
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/n, "allocs")
 	b.ReportMetric(float64(s.sentBytes)/1000/n, "sent-KB")

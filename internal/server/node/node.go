@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/base/machine"
 	"github.com/shardlight/shardlight/internal/base/throttle"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
@@ -135,6 +136,10 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	group.Go(n.agent.Wait)
 	group.Go(func() error {
 		n.boundMemory(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		gosched.TouchAhead(ctx)
 		return nil
 	})
 	group.Go(func() error {

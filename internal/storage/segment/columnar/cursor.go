@@ -36,6 +36,8 @@ type cursor struct {
 	lastRows, lastStreams []uint32
 	// values is memory for steps.
 	values packed.Values
+	// helpedInvert says that this piece of work has done its step of an inverted list.
+	helpedInvert bool
 }
 
 // codesCursor reads a list of codes.

@@ -88,10 +88,10 @@ func (c *Cursor) In(set, live, out rowset.Set) {
 		return
 	}
 	runs, whole := runsOf(set), run{uint64(set.Next(0, 64*len(set))), uint64(set.Last())}
-	// A pass that compares takes about as long as looking in this many of the set's pages.
+	// A pass that compares takes about as long as looking in this many of the set's pages. But each pass reads again what is not cached.
 	const pagesPerPass = 3
 	byVectors := hasVectors && len(set) <= maxPages*pageWords
-	if len(runs) == 1 || byVectors && runs != nil && len(runs)*pagesPerPass <= len(set)/pageWords {
+	if len(runs) == 1 || byVectors && runs != nil && len(runs)*pagesPerPass <= len(set)/pageWords && c.SeemsCached() {
 		for _, r := range runs {
 			c.Between(r.low, r.high, live, out)
 		}

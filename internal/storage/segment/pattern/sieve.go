@@ -87,7 +87,6 @@ const (
 
 // listOf returns the words of a hop that lead from one state to one of those that are wanted. It calls fill unless it knows them.
 func (m *Matcher) listOf(h *hop, from query.State, form listForm, wanted func(query.State) bool, fill func(*lister, reachKey)) *wordList {
-	l := lister{runner: m.runner, alphabet: alphabets[h.slot.kind], wanted: map[query.State]bool{}}
 	reached := m.reach(from, h.slot)
 	flags := make([]byte, len(reached))
 	for i, state := range reached {
@@ -97,6 +96,7 @@ func (m *Matcher) listOf(h *hop, from query.State, form listForm, wanted func(qu
 	if known := m.runner.lists[key]; known != nil {
 		return known
 	}
+	l := lister{runner: m.runner, alphabet: alphabets[h.slot.kind], wanted: map[query.State]bool{}}
 	for i, state := range reached {
 		l.wanted[state] = flags[i] != 0
 	}

@@ -2,6 +2,7 @@ package pattern
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
@@ -50,8 +51,15 @@ func (m *Matcher) followRun(w walk, first int, masks rowset.Set) {
 		}
 		return
 	}
-	var partRoom, passedRoom runMasks
-	part, passed := rowset.Set(partRoom[:len(masks)]), rowset.Set(passedRoom[:len(masks)])
+	if len(f.sieves) == 1 && f.rest == query.Rejected { // Most forks are so, and need no further masks.
+		m.sift(&f.sieves[0], first, masks)
+		m.followRun(walk{f.sieves[0].to, w.hops[1:]}, first, masks)
+		return
+	}
+	room := forkRooms.Get().(*[2]runMasks)
+	defer forkRooms.Put(room)
+	part, passed := rowset.Set(room[0][:len(masks)]), rowset.Set(room[1][:len(masks)])
+	clear(passed)
 	for i := range f.sieves {
 		copy(part, masks)
 		m.sift(&f.sieves[i], first, part)
@@ -62,6 +70,8 @@ func (m *Matcher) followRun(w walk, first int, masks rowset.Set) {
 	m.followRun(walk{f.rest, w.hops[1:]}, first, masks)
 	masks.Or(passed)
 }
+
+var forkRooms = sync.Pool{New: func() any { return new([2]runMasks) }}
 
 // forkOf works out a fork once for each group.
 func (m *Matcher) forkOf(h *hop, from query.State) *fork {

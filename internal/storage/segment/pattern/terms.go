@@ -25,7 +25,7 @@ func (m *Matcher) matchByTerms() {
 	}
 	w := walk{start: query.Overflowed}
 	if walks {
-		w = m.planWalk()
+		w = m.walkOf()
 	}
 	switch {
 	case w.start == query.Rejected:

@@ -117,7 +117,7 @@ func (l *Leaf) newRunner(meter *query.Meter) *runner {
 		if automaton == nil {
 			return nil
 		}
-		r = &runner{Automaton: automaton, reached: map[reachKey][]query.State{}, walks: map[string]walk{}}
+		r = &runner{Automaton: automaton, reached: map[reachKey][]query.State{}}
 	}
 	r.Meter = meter
 	return r

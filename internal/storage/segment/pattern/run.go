@@ -16,10 +16,6 @@ type runner struct {
 	reached   map[reachKey][]query.State
 	lists     map[listKey]*wordList
 	listBytes int
-	// walks are by appendWalkKey, and walkKey is memory for that.
-	walks     map[string]walk
-	walkKey   []byte
-	walkBytes int
 	// numbers has, for each state, the state after each string of one, two or three digits.
 	numbers []*[10 + 100 + 1000]query.State
 }
@@ -27,7 +23,7 @@ type runner struct {
 // bytes is about the memory of what has been worked out.
 func (r *runner) bytes() int {
 	const reachBytes, numbersBytes = 96, 2304
-	bytes := r.listBytes + r.walkBytes
+	bytes := r.listBytes
 	for _, reached := range r.reached {
 		bytes += reachBytes + 2*cap(reached)
 	}

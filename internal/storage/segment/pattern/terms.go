@@ -25,7 +25,7 @@ func (m *Matcher) matchByTerms() {
 	}
 	w := walk{start: query.Overflowed}
 	if walks {
-		w = m.walkOf()
+		w = m.planWalk()
 	}
 	switch {
 	case w.start == query.Rejected:

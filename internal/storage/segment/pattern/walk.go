@@ -21,8 +21,6 @@ import (
 // hop is a slot, and the text after it.
 type hop struct {
 	slot *slot
-	// place is the slot's among those of its pattern.
-	place int
 	// The automaton may come to the slot in any of the states before. The text then takes it from from[i] to to[i].
 	before, from, to []query.State
 	// These are by state. after gives the same as from and to. fixed gives the
@@ -92,7 +90,7 @@ func (m *Matcher) followPattern() walk {
 	// The lists of all the hops lie end to end.
 	lists := append(m.hopLists[:0], w.start)
 	for before := lists; len(before) > 0 && before[0] >= query.Initial; {
-		h := hop{slot: &m.slots[len(w.hops)], place: len(w.hops), before: before}
+		h := hop{slot: &m.slots[len(w.hops)], before: before}
 		text, rest, more = bytes.Cut(rest, []byte{slotMark})
 		first := len(lists)
 		for _, s := range before {

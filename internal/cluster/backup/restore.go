@@ -139,7 +139,7 @@ func (r *restore) write(ctx context.Context) (counts []Restored, err error) {
 }
 
 func (r *restore) writeBackup(ctx context.Context, m *Manifest) (Restored, error) {
-	t, id := &tally{counted: map[line.BatchID]bool{}}, m.id()
+	t, id := &restoreCounts{counted: map[line.BatchID]bool{}}, m.id()
 	group, writing := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for _, f := range m.Files {

@@ -178,7 +178,7 @@ func (p *Plan) slotFor(f function, call query.Function) int {
 	case f.takes == nothing && call.If == nil:
 		return None
 	case f.takes == nothing:
-		f.newList = newList[tally]
+		f.newList = newList[lineCount]
 	case f.takes != theTime:
 		in.Field = slices.Index(p.Fields, call.Field)
 	}
@@ -234,7 +234,7 @@ func (c *column) resultOf(states States, lines uint64, span time.Duration) Resul
 	if c.slot != None {
 		own.state = states[c.slot]
 	}
-	if met, ok := own.state.(*tally); ok {
+	if met, ok := own.state.(*lineCount); ok {
 		own.lines = uint64(*met)
 	}
 	return c.result(own)

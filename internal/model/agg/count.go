@@ -43,19 +43,19 @@ var countPlan = sync.OnceValue(func() *Plan {
 // NewCounts returns an empty table whose cells have only their numbers of lines. Any text can be a key.
 func NewCounts() *Table { return countPlan().NewTable() }
 
-// tally counts the lines that meet a condition. It is encoded as a varint.
-type tally uint64
+// lineCount counts the lines that meet a condition. It is encoded as a varint.
+type lineCount uint64
 
-func (t *tally) Add(_ *Value, lines uint32) { *t += tally(lines) }
-func (t *tally) Append(dst []byte) []byte   { return binary.AppendUvarint(dst, uint64(*t)) }
-func (*tally) Bytes() int                   { return 8 }
+func (t *lineCount) Add(_ *Value, lines uint32) { *t += lineCount(lines) }
+func (t *lineCount) Append(dst []byte) []byte   { return binary.AppendUvarint(dst, uint64(*t)) }
+func (*lineCount) Bytes() int                   { return 8 }
 
-func (t *tally) Merge(encoded []byte) error {
+func (t *lineCount) Merge(encoded []byte) error {
 	lines, n := binary.Uvarint(encoded)
 	if n <= 0 {
 		return ErrMalformed
 	}
-	*t += tally(lines)
+	*t += lineCount(lines)
 	return nil
 }
 

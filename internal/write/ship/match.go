@@ -1,33 +1,13 @@
 package ship
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 )
-
-// openedFile is a candidate that has been opened, and has no cursor yet.
-type openedFile struct {
-	candidate
-	file *file
-	head []byte
-	born int64
-	// repeats is how many bytes at its start were sent before, perhaps from another file.
-	repeats int64
-	// inTransit says that it has a temporary name, or may be the copy of a generation that has. That is newer than any archive.
-	inTransit bool
-	// isOrphan says that it has left with its directory, and that its path is the one that it had.
-	isOrphan bool
-}
-
-func (a *openedFile) id() fileID { return fileID{identityOf(a.info), a.born} }
 
 // verdict is what a rule makes of an opened file.
 type verdict int
@@ -104,86 +84,8 @@ func (t *tracker) applyAmong(opened []*openedFile, rule func(a *openedFile, riva
 	return t.apply(opened, (*openedFile).claim, func(a *openedFile) verdict { return rule(a, rivals) })
 }
 
-// distance counts the steps of rotation between a file and the original.
-func (a *openedFile) distance() int {
-	switch {
-	case isBackup(a.path):
-		return 4
-	case a.original() && !a.file.packed:
-		return 0
-	case !a.file.packed:
-		return 1
-	case a.archive == nil:
-		return 2
-	}
-	return 3
-}
-
-// claim ranks the files that fit one cursor.
-func (a *openedFile) claim() int {
-	if a.inTransit && a.distance() == 1 {
-		return 2
-	}
-	return [...]int{2, 0, 1, 1, 3}[a.distance()]
-}
-
 // minCompressedBytes is the longest magic number of a compressed format.
 const minCompressedBytes = 10
-
-func (t *tracker) openCandidate(c candidate) *openedFile {
-	complain := func(err error) {
-		// A file that ends too soon is still being compressed, unless one run was to read it by name.
-		unfinished := errors.Is(err, io.ErrUnexpectedEOF) && (t.follow || c.named == "")
-		if c.wanted() && !errors.Is(err, fs.ErrNotExist) && !unfinished {
-			t.report.problem(c.path, err)
-		}
-	}
-	handle, err := t.descriptors.open(c.path)
-	if err != nil {
-		if errors.Is(err, fs.ErrNotExist) {
-			t.moving[c.family] = true
-		}
-		complain(err)
-		return nil
-	}
-	info, err := handle.Stat()
-	if err != nil || !os.SameFile(info, c.info) {
-		t.moving[c.family] = true
-		handle.Close()
-		return nil
-	}
-	source, temporary := strings.CutSuffix(c.path, temporarySuffix)
-	mayBePacked := withoutCompression(c.path) != c.path || c.archive != nil ||
-		temporary && !missing(filename(source)) && (info.Size() == 0 || !content{handle: handle}.holds([]byte("\n"), info.Size()-1))
-	if mayBePacked && info.Size() < minCompressedBytes && !newContent(handle).packed { // too little to show that it is compressed
-		handle.Close()
-		return nil
-	}
-	c.info = info
-	a := &openedFile{candidate: c, born: handle.id.Born, file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
-	a.inTransit = temporary || !a.original() && c.derived && t.watches.lineageOf(string(c.log)+temporarySuffix).shaped && !missing(c.log+temporarySuffix)
-	a.head, a.file.marked, err = a.file.head(info.Size())
-	// An archive that is being appended to has finished parts, which may be shorter than a head.
-	appending := errors.Is(err, io.ErrUnexpectedEOF) && slices.ContainsFunc(t.idle, func(own *cursor) bool {
-		return a.hasInodeOf(own) && own.Rotated && len(own.Head) > 0 && bytes.HasPrefix(a.head, own.Head)
-	})
-	if err != nil && !appending && (t.follow || len(a.head) == 0) {
-		switch {
-		case errors.Is(err, errMoved):
-			t.moving[c.family] = true
-		case a.file.packed:
-			t.dismissed[identityOf(info)] = info
-			complain(err)
-		case errors.Is(err, io.EOF): // truncated just now
-			t.moving[c.family] = true
-		default:
-			complain(err)
-		}
-		handle.Close()
-		return nil
-	}
-	return a
-}
 
 // take starts reading a file that has its cursor.
 func (t *tracker) take(a *openedFile) {
@@ -214,22 +116,6 @@ func (t *tracker) take(a *openedFile) {
 	}
 	t.learnName(f)
 	t.report.resolved(a.path)
-}
-
-// resume gives a file a cursor, at the place up to which its text is known to be sent.
-func (a *openedFile) resume(c *cursor, p prefixMatch) {
-	c.moveTo(p)
-	a.file.cursor, a.file.window = c, p.before
-}
-
-// hasInodeOf reports whether a is the file that a cursor was last in. Device
-// numbers may change when a machine restarts, and the time of birth then stands in.
-func (a *openedFile) hasInodeOf(c *cursor) bool {
-	id := a.id()
-	if c.Born != 0 && id.Born != 0 {
-		return c.Inode == id.Inode && c.Born == id.Born
-	}
-	return c.identity == id.identity && (len(c.Head) > 0 || strings.HasPrefix(a.path, stemOf(c.Family)))
 }
 
 // asksFor reports whether this run is to read a file, if it has a cursor's text.
@@ -381,18 +267,6 @@ func (t *tracker) byElimination(a *openedFile) verdict {
 	return taken
 }
 
-// prefers chooses between cursors that have read the same text. Files choose the
-// oldest first, so one that has neither's name leaves the newer to those after it.
-func (a *openedFile) prefers(c, other *cursor) bool {
-	if a.compresses(c) != a.compresses(other) {
-		return a.compresses(c)
-	}
-	if a.distance() == 1 { // Plain generations choose before archives, which are older.
-		return c.Born > other.Born
-	}
-	return c.Born < other.Born
-}
-
 // inherit gives a file an idle cursor to whose content it has the wanted
 // likeness: the one that has read most, and of those the one that it prefers.
 func (t *tracker) inherit(a *openedFile, want likeness, only func(*cursor) bool) verdict {
@@ -421,7 +295,7 @@ func (t *tracker) inherit(a *openedFile, want likeness, only func(*cursor) bool)
 
 // handOver gives a copy the idle cursor of its source.
 func (t *tracker) handOver(a *openedFile, c *cursor, p prefixMatch) verdict {
-	if p.doubtful {
+	if p.ambiguous {
 		t.report.notice("%s is a copy of %s as far as byte %d. The rest cannot be checked, so it is sent, and may repeat lines", a.path, c.Path, p.sent.last().offset)
 	}
 	a.resume(c, p)

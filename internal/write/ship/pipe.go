@@ -166,7 +166,7 @@ func (p *pipe) pumpWriter(from *source) error {
 // end ends a stream, and with it its spool.
 func (p *pipe) end(from *source, st *stream, how ending) {
 	if f, isFile := from.from.(*os.File); isFile && st.spool != nil {
-		st.spool.unmark(f)
+		st.spool.restoreSize(f)
 	}
 	p.send(chunk{stream: st, ending: how})
 }

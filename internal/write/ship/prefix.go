@@ -29,11 +29,11 @@ type prefixMatch struct {
 	like likeness
 	// sent are the checkpoints up to which the text is, byte for byte, what the cursor has passed.
 	sent checkpoints
-	// doubtful says that a shorter text has whole lines after the last of them.
-	doubtful bool
-	before   []byte   // up to tailBytes before the last of them
-	rest     unpacked // if the text is the same, what follows the cursor
-	err      error    // why it is undecided
+	// ambiguous says that a shorter text has whole lines after the last of them.
+	ambiguous bool
+	before    []byte   // up to tailBytes before the last of them
+	rest      unpacked // if the text is the same, what follows the cursor
+	err       error    // why it is undecided
 }
 
 func headsAgree(a, b []byte) bool { return bytes.HasPrefix(a, b) || bytes.HasPrefix(b, a) }
@@ -57,7 +57,7 @@ func (c content) compare(head []byte, cur *cursor) prefixMatch {
 // isShorterCopy reports whether a text that ends early matches far enough to count as a copy.
 func (p prefixMatch) isShorterCopy() bool {
 	matched := p.sent.last().offset
-	return p.like == shorter && matched > 0 && (!p.doubtful || matched >= longBytes)
+	return p.like == shorter && matched > 0 && (!p.ambiguous || matched >= longBytes)
 }
 
 // matchPrefix reads c's text for as long as it is what a cursor has passed.
@@ -102,7 +102,7 @@ func (c content) matchPrefix(cur *cursor) prefixMatch {
 		if copyEnd.offset > p.sent.last().offset && copyEnd.offset == w.textEnd { // it may lie inside a line
 			p.sent, p.before = append(p.sent, copyEnd), beforeCopyEnd
 		}
-		p.like, p.doubtful = shorter, w.lineEnd > p.sent.last().offset
+		p.like, p.ambiguous = shorter, w.lineEnd > p.sent.last().offset
 	} else if err != nil {
 		p.like, p.err = undecided, err
 	}

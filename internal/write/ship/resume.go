@@ -13,7 +13,7 @@ import (
 
 // A run that has the pipe of an earlier one goes on where that stopped, as if it had only paused, unless the text is packed.
 // An unnamed pipe is known by its inode. A named pipe's inode outlives it: once nobody has it open, the kernel
-// drops the pipe, and makes a new one for the next writer. So a run marks a named pipe by changing its capacity, which goes with it.
+// drops the pipe, and makes a new one for the next writer. So a run changes a named pipe's capacity, which goes with it.
 
 // foreignPatience is how long the end of a spool waits for a pipe whose holders cannot be seen.
 const foreignPatience = 24 * time.Hour
@@ -40,37 +40,37 @@ func linkOf(f *os.File) (link string) {
 
 func isNamedLink(link string) bool { return filepath.IsAbs(link) }
 
-// markFor returns the capacity that marks a pipe which had another. Only root may go beyond 1 MiB.
-func markFor(capacity int) int {
+// changedCapacity returns what a run makes of a pipe's capacity. Only root may go beyond 1 MiB.
+func changedCapacity(capacity int) int {
 	if capacity < 1<<20 {
 		return 2 * capacity
 	}
 	return capacity / 2
 }
 
-// mark marks a named pipe. That fails while it holds more than would fit, so each read tries again.
-func (s *spool) mark(pipe *os.File) {
-	if s.marked || !isNamedLink(string(s.origin.Link)) {
+// resize changes a named pipe's capacity. That fails while it holds more than would fit, so each read tries again.
+func (s *spool) resize(pipe *os.File) {
+	if s.resized || !isNamedLink(string(s.origin.Link)) {
 		return
 	}
 	if !s.made {
 		s.origin.Capacity = capacityOf(pipe)
 	}
-	s.marked = s.origin.Capacity > 0 && setCapacity(pipe, markFor(s.origin.Capacity)) == nil
+	s.resized = s.origin.Capacity > 0 && setCapacity(pipe, changedCapacity(s.origin.Capacity)) == nil
 }
 
-// unmark says that the text has ended, before any commit can.
-func (s *spool) unmark(pipe *os.File) {
+// restoreSize says that the text has ended, before any commit can.
+func (s *spool) restoreSize(pipe *os.File) {
 	if s.origin.Capacity > 0 {
 		_ = setCapacity(pipe, s.origin.Capacity) // if it is too full, its writer has not ended
 	}
 }
 
 // goesOnIn reports whether a pipe with the spool's inode may be the very one, and has more to give.
-// A large pipe cannot be marked while it is over half full, but a new pipe is seldom as large.
+// A large pipe cannot be resized while it is over half full, but a new pipe is seldom as large.
 func (s *spool) goesOnIn(pipe *os.File) bool {
 	was, is := s.origin.Capacity, capacityOf(pipe)
-	return !isNamedLink(linkOf(pipe)) || was > 0 && (is == markFor(was) || is == was && was > markFor(was)) && !hasEnded(pipe)
+	return !isNamedLink(linkOf(pipe)) || was > 0 && (is == changedCapacity(was) || is == was && was > changedCapacity(was)) && !hasEnded(pipe)
 }
 
 func (s *spool) isFrom(pipes map[identity]bool) bool {

@@ -39,8 +39,8 @@ func TestALargeNamedPipeThatIsTooFullToMarkGoesOn(t *testing.T) {
 			r.must(err)
 		}
 		left.close()
-		if left.marked || !left.goesOnIn(pipe) {
-			t.Fatalf("after %d reads, marked is %t, or the pipe counts as new", reads, left.marked)
+		if left.resized || !left.goesOnIn(pipe) {
+			t.Fatalf("after %d reads, marked is %t, or the pipe counts as new", reads, left.resized)
 		}
 		stop := r.follow()
 		r.await()

@@ -44,7 +44,7 @@ type spool struct {
 	landing        *landing
 	partStart, end int64
 	made, dropped  bool
-	marked         bool      // its named pipe has been given the mark
+	resized        bool      // its named pipe has its changedCapacity
 	probeAt        int64     // where isTooLarge next looks for a quota
 	written        time.Time // when an earlier run last added to it
 }
@@ -58,7 +58,7 @@ type origin struct {
 	// Link is what /proc shows for the pipe, and Foreign says that it is another user's, whose processes /proc hides.
 	Link    filename `json:"link,omitempty"`
 	Foreign bool     `json:"foreign,omitempty"`
-	// Capacity is what a named pipe's was before it was marked.
+	// Capacity is what a named pipe's was before it was resized.
 	Capacity int `json:"capacity,omitempty"`
 }
 
@@ -153,7 +153,7 @@ func (s *spool) take(from *os.File, p []byte) (int, error) {
 	if s.dropped {
 		return from.Read(p)
 	}
-	s.mark(from)
+	s.resize(from)
 	if err := s.makeRoom(); err != nil {
 		return 0, err
 	}

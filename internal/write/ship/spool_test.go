@@ -84,7 +84,7 @@ func (r *rig) leaveSpool(dir string, pipe *os.File, boot, text string) *spool {
 	from.Boot, from.Name = boot, "-"
 	r.must(os.MkdirAll(dir, 0o700))
 	left := newSpool(dir, from)
-	left.mark(pipe)
+	left.resize(pipe)
 	r.must(left.makeRoom())
 	_, err := left.part.WriteString(text)
 	r.must(err)

@@ -9,9 +9,9 @@ const (
 	magic   = "SLOG"
 	version = 3
 	// The fixed part of the header is all that version 1 has.
-	fixedBytes  = 16
-	markBytes   = 16
-	headerBytes = fixedBytes + markBytes
+	fixedBytes     = 16
+	syncPointBytes = 16
+	headerBytes    = fixedBytes + syncPointBytes
 )
 
 // header is what a log's first bytes say.
@@ -25,15 +25,15 @@ type header struct {
 func appendHeader(dst []byte) []byte {
 	fixed := binary.LittleEndian.AppendUint64([]byte(magic), version)
 	fixed = binary.LittleEndian.AppendUint32(fixed, checksum(fixed))
-	return append(append(dst, fixed...), encodeMark(0)...)
+	return append(append(dst, fixed...), encodeSyncPoint(0)...)
 }
 
-// encodeMark returns the part of the header that is rewritten after each sync.
-func encodeMark(synced int64) []byte {
-	mark := make([]byte, markBytes)
-	binary.LittleEndian.PutUint64(mark, uint64(synced))
-	binary.LittleEndian.PutUint32(mark[12:], checksum(mark[:12]))
-	return mark
+// encodeSyncPoint returns the part of the header that is rewritten after each sync.
+func encodeSyncPoint(synced int64) []byte {
+	syncPoint := make([]byte, syncPointBytes)
+	binary.LittleEndian.PutUint64(syncPoint, uint64(synced))
+	binary.LittleEndian.PutUint32(syncPoint[12:], checksum(syncPoint[:12]))
+	return syncPoint
 }
 
 func decodeHeader(data []byte) (header, error) {
@@ -46,7 +46,7 @@ func decodeHeader(data []byte) (header, error) {
 		return header{size: fixedBytes}, nil
 	case 2, version: // They differ only in what a record may say.
 		h := header{size: headerBytes}
-		// A crash may tear the mark, which then says nothing.
+		// A crash may tear the sync point, which then says nothing.
 		if len(data) >= headerBytes && endsInChecksum(data[fixedBytes:headerBytes]) {
 			h.synced = binary.LittleEndian.Uint64(data[fixedBytes:])
 		}

@@ -1,16 +1,16 @@
 // Package wal is a write-ahead log in one file: a header, then records, each
 // made durable before the next is written. Numbers are little-endian.
 //
-//	header  | "SLOG" | version 4 | 0 4 | CRC of the 12 bytes before 4 | mark |
-//	mark    | synced offset 8 | 0 4 | CRC of the 12 bytes before 4 |
-//	record  | length 4 | CRC of body 4 | CRC of (offset 8, the 8 bytes before) 4 | body | zeros to a multiple of 8 |
+//	header     | "SLOG" | version 4 | 0 4 | CRC of the 12 bytes before 4 | sync point |
+//	sync point | synced offset 8 | 0 4 | CRC of the 12 bytes before 4 |
+//	record     | length 4 | CRC of body 4 | CRC of (offset 8, the 8 bytes before) 4 | body | zeros to a multiple of 8 |
 //
 // The CRC is CRC-32C. Zeros may follow the last record.
 //
 // A crash can tear only the last record, and never the first, since a log gets
-// its name once that is durable. After each sync the mark is moved to the end of
+// its name once that is durable. After each sync the sync point is moved to the end of
 // the records, and it reaches the disk with the next sync at the latest. So a bad
-// or missing record is corruption if it is the first, if it lies before the mark,
+// or missing record is corruption if it is the first, if it lies before the sync point,
 // or if a good one follows it. Otherwise it is a torn tail.
 package wal
 
@@ -116,11 +116,11 @@ func recordAt(data []byte, at int) (body []byte, ok bool) {
 // Writer appends to a log. After any error it must be closed and replaced with
 // Create, because a failed sync may have dropped earlier writes unnoticed.
 type Writer struct {
-	file      vfs.File
-	end, size int64 // of the records, and of the file with its padding
-	reserved  int64 // where the room that was last asked for ends
-	records   int
-	unmarked  bool // the log is of version 1, and has no room for a mark
+	file        vfs.File
+	end, size   int64 // of the records, and of the file with its padding
+	reserved    int64 // where the room that was last asked for ends
+	records     int
+	noSyncPoint bool // the log is of version 1, and has no room for a sync point
 }
 
 // Create durably replaces the log at path with a new one. A crash leaves
@@ -158,7 +158,7 @@ func Resume(fs vfs.FS, path string) (*Writer, error) {
 		return nil, err
 	}
 	h, _ := decodeHeader(data) // Decode has checked it
-	w := &Writer{end: int64(h.size), size: int64(len(data)), records: len(bodies), unmarked: h.size < headerBytes}
+	w := &Writer{end: int64(h.size), size: int64(len(data)), records: len(bodies), noSyncPoint: h.size < headerBytes}
 	for _, body := range bodies {
 		w.end += int64(recordSize(body))
 	}
@@ -209,9 +209,9 @@ func (w *Writer) write(b []byte, pad bool) error {
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
-	if !w.unmarked {
-		// The record is durable, whatever becomes of the mark. A disk that cannot take it fails the next record too.
-		_, _ = w.file.WriteAt(encodeMark(w.end), fixedBytes)
+	if !w.noSyncPoint {
+		// The record is durable, whatever becomes of the sync point. A disk that cannot take it fails the next record too.
+		_, _ = w.file.WriteAt(encodeSyncPoint(w.end), fixedBytes)
 	}
 	return nil
 }

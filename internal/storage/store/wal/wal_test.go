@@ -81,7 +81,7 @@ func expectCorruptBefore(t *testing.T, data []byte, ends []int, synced int) {
 			t.Errorf("cut at %d: %d records and %v", at, len(bodies), err)
 		}
 		if at >= fixedBytes && at < headerBytes {
-			good = 3 // a torn mark costs no record
+			good = 3 // a torn sync point costs no record
 		}
 		flipped := slices.Clone(data)
 		flipped[at] ^= 0x10
@@ -93,8 +93,8 @@ func expectCorruptBefore(t *testing.T, data []byte, ends []int, synced int) {
 }
 
 func TestTornTailIsNotCorruption(t *testing.T) {
-	data, ends := write(t, "1234", "abcd", "ABCD")      // sizes that need no alignment
-	copy(data[fixedBytes:], encodeMark(int64(ends[1]))) // the last sync never ended
+	data, ends := write(t, "1234", "abcd", "ABCD")           // sizes that need no alignment
+	copy(data[fixedBytes:], encodeSyncPoint(int64(ends[1]))) // the last sync never ended
 	expectCorruptBefore(t, data, ends, 2)
 }
 
@@ -110,7 +110,7 @@ func TestLosingSyncedBytesIsCorruption(t *testing.T) {
 func TestLogInsideATornRecord(t *testing.T) {
 	inner, _ := write(t, "a", "b")
 	data, ends := write(t, "first", "1234"+string(inner))
-	copy(data[fixedBytes:], encodeMark(int64(ends[0])))
+	copy(data[fixedBytes:], encodeSyncPoint(int64(ends[0])))
 	data[ends[0]]++
 	if bodies, err := Decode(data); err != nil || len(bodies) != 1 {
 		t.Fatalf("%d records and %v", len(bodies), err)

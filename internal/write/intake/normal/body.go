@@ -52,7 +52,7 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	b.gatherEvidence(&b.reader.Evidence)
 	body := b.reader.Read(b.message, b.clock, &b.Arena)
 	leveled = leveled || b.addLevel(body.Level)
-	when, timed := body.Stamp, body.Timed && (body.Start == text.Marked || len(body.Fields) > 0 || body.Payload)
+	when, timed := body.Stamp, body.Timed && (body.Start == text.Headed || len(body.Fields) > 0 || body.Payload)
 	if timed && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
 		timed = false
 	}
@@ -153,7 +153,7 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 		b.fit()
 	}
 	b.survey(&s)
-	if body.Object == "" && (body.Timed || body.Level != "" || body.Start != text.Marked) {
+	if body.Object == "" && (body.Timed || body.Level != "" || body.Start != text.Headed) {
 		// Pairs after prose are details, and none is the line's time or message.
 		unsure = s.HasTime() || s.HasMessage()
 		s.at[timeKind], s.at[messageKind] = 0, 0

@@ -59,7 +59,7 @@ type chunks struct {
 	// A chunk that closes before any time is seen cannot be finished. Run then
 	// reads on just to find the first time, and starts again.
 	searching bool
-	// Nor can one with a doubtful line, until all its neighbours have been read.
+	// Nor can one with an ambiguous line, until all its neighbours have been read.
 	postponed bool
 
 	// hasPushedText is set while EndPushed closes a record, if the options say to keep that text.
@@ -167,7 +167,7 @@ func (b *Builder) lendTimes(next int64) {
 
 func (b *Builder) flush(last bool) {
 	b.searching = b.searching || !b.anyTime
-	b.postponed = !b.layouts.Closed && (b.layouts.Doubted || b.unsettled > 0)
+	b.postponed = !b.layouts.Closed && (b.layouts.UsedVotes || b.unsettled > 0)
 	switch {
 	case b.err != nil:
 	case b.number == MaxChunks:

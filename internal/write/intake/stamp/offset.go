@@ -95,9 +95,9 @@ func (r *reader) shortOffset() bool {
 	return true
 }
 
-// numericOffset reads +01, +0100 or +01:00. A doubtful one might instead be a
+// numericOffset reads +01, +0100 or +01:00. An ambiguous one might instead be a
 // number at the start of the message, so it has to be an offset in real use.
-func (r *reader) numericOffset(doubtful bool) bool {
+func (r *reader) numericOffset(ambiguous bool) bool {
 	sign, hours, minutes := 1, 0, 0
 	attached := r.i > 0 && isDigit(r.s[r.i-1])
 	if r.take('-') {
@@ -112,7 +112,7 @@ func (r *reader) numericOffset(doubtful bool) bool {
 	if colon && short {
 		r.i--
 	}
-	if hours > 23 || minutes > 59 || isDigit(r.peek()) || doubtful && (hours > 14 || minutes%15 != 0 || !attached && isLetter(r.peek()) || isQuantity(r.s[r.i:], short && !attached)) {
+	if hours > 23 || minutes > 59 || isDigit(r.peek()) || ambiguous && (hours > 14 || minutes%15 != 0 || !attached && isLetter(r.peek()) || isQuantity(r.s[r.i:], short && !attached)) {
 		return false
 	}
 	r.offset, r.hasOffset = sign*(hours*3600+minutes*60), true

@@ -41,7 +41,7 @@ func (r *Reader) readHead(first string) {
 	leads := level != "" && levelLeads(before[:at])
 	if end == 0 {
 		if leads || startsWithClock(head) {
-			l.Start = Marked
+			l.Start = Headed
 		}
 		if startsWithClock(head) {
 			_, r.message, _ = strings.Cut(first, " ")
@@ -55,7 +55,7 @@ func (r *Reader) readHead(first string) {
 	after := first[end:]
 	switch {
 	case leads, timeLeads(before):
-		l.Start = Marked
+		l.Start = Headed
 	case !strings.HasSuffix(before, "'"): // A time in single quotes is a value in SQL or in code.
 		l.Start = Dated
 	}
@@ -65,7 +65,7 @@ func (r *Reader) readHead(first string) {
 		after, tagged = r.cutSyslogTag(head[:end], after)
 		r.rest = after
 	}
-	isPlaced := l.Timed && l.Start == Marked
+	isPlaced := l.Timed && l.Start == Headed
 	if l.Level == "" && (!isPlaced || !r.SkipLateLevel) {
 		l.Level = r.levelAfterTime(before, after[:min(len(after), headBytes)], tagged)
 	}
@@ -160,7 +160,7 @@ func (r *Reader) readKlog(head string) bool {
 		l.Stamp, _, l.Timed = r.clock.Prefix(head[1:]) // Newer versions write the year.
 	}
 	if l.Timed {
-		l.Level, l.Start = letterLevels[head[0]], Marked
+		l.Level, l.Start = letterLevels[head[0]], Headed
 	}
 	return l.Timed
 }

@@ -70,8 +70,8 @@ const maxLayouts = 4096
 type Layouts struct {
 	// Closed says that the lines now being read have voted already.
 	Closed bool
-	// Doubted says that some line's reading rested on the votes.
-	Doubted bool
+	// UsedVotes says that some line's reading rested on the votes.
+	UsedVotes bool
 
 	all     []layout
 	indexes map[layoutKey]int

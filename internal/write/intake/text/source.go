@@ -91,7 +91,7 @@ func (r *Reader) hasHost(written string, rfc3339, repeated bool, h Header) bool 
 	r.vote(hostAndTag, likely)
 	// journalctl and others spell an offset otherwise. Their hosts are seldom a word with a capital.
 	alone := likely || !strings.HasSuffix(written, "Z") && (h.Host[0] >= 'a' || h.Host[1:] != strings.ToLower(h.Host[1:]))
-	r.line.DoubtedHost = true
+	r.line.GuessedHost = true
 	return r.decide(hostAndTag, readings{undecided: alone, present: true, absent: bySyslog && repeated}, readings{undecided: true})
 }
 

@@ -65,29 +65,29 @@ type Line struct {
 	Counted bool
 	// GuessedTime says that the time has another reading, and nothing decides between them.
 	GuessedTime bool
-	// WantsVotes says that the line is doubtful, and that few lines of its layout have been read.
+	// WantsVotes says that the line is ambiguous, and that few lines of its layout have been read.
 	WantsVotes bool
-	// DoubtedHost says that a reader with other Evidence might not find the same host.
-	DoubtedHost bool
+	// GuessedHost says that a reader with other Evidence might not find the same host.
+	GuessedHost bool
 }
 
 // Start grades the signs that a line begins an event.
 type Start uint8
 
 const (
-	// Unmarked lines have neither a time nor a leading level.
-	Unmarked Start = iota
+	// Headless lines have neither a time nor a leading level.
+	Headless Start = iota
 	// Dated lines have a time, but in a later column.
 	Dated
-	// Marked lines start with a time or a level, or are a record.
-	Marked
+	// Headed lines start with a time or a level, or are a record.
+	Headed
 )
 
 // Reader holds the space that reading needs. The zero value is ready to use.
 type Reader struct {
 	// Layout, if set, is tried before the usual spellings of a time.
 	Layout *stamp.Layout
-	// SkipLateLevel leaves out a level that follows the time of a Marked line. It
+	// SkipLateLevel leaves out a level that follows the time of a Headed line. It
 	// is for a caller that needs levels only to tell where events start.
 	SkipLateLevel bool
 	Evidence
@@ -152,7 +152,7 @@ func (r *Reader) ReadHead(body string, clock stamp.Context, arena *scan.Arena) *
 	whole := l.Body
 	certain := r.cutSource()
 	r.readBody()
-	if l.Source != "" && !certain && !l.Timed && l.Start != Marked {
+	if l.Source != "" && !certain && !l.Timed && l.Start != Headed {
 		*l = Line{Fields: l.Fields[:0], Source: l.Source, Body: whole}
 		r.readBody()
 	}
@@ -164,7 +164,7 @@ func (r *Reader) readBody() {
 	l := &r.line
 	r.rest = ""
 	if startsObject(l.Body) {
-		l.Object, l.Whole, l.Start = strings.TrimSpace(l.Body), true, Marked
+		l.Object, l.Whole, l.Start = strings.TrimSpace(l.Body), true, Headed
 		return
 	}
 	first, more := l.Body, ""
@@ -176,7 +176,7 @@ func (r *Reader) readBody() {
 	run, pairs := r.readPairs(first)
 	if pairs >= 2 {
 		l.Whole = run.Rest == "" && more == ""
-		l.Start = Marked
+		l.Start = Headed
 		if pairs < maxPairs {
 			l.Aside = run.Rest
 		}
@@ -215,7 +215,7 @@ func (r *Reader) ReadAside(aside string) *Line {
 	if !r.readObject(aside) && !r.readRequest(aside) {
 		r.readLoosePairs(aside)
 	}
-	l.Start = Unmarked
+	l.Start = Headless
 	return l
 }
 

@@ -121,22 +121,22 @@ func (e *event) takes(next *entry, blanks int) bool {
 		return true
 	}
 	e.loose++
-	return !starts && head.start != text.Unmarked && e.loose <= maxLooseLines && !startsGoTrace(next.written)
+	return !starts && head.start != text.Headless && e.loose <= maxLooseLines && !startsGoTrace(next.written)
 }
 
 // startsAnother reports whether a line starts an event. A time in a later
 // column does so only if that is where the head has its own, or with a level.
 func (e *event) startsAnother(next *entry) bool {
-	if next.start != text.Marked && isOtherHead(next) {
+	if next.start != text.Headed && isOtherHead(next) {
 		return true
 	}
 	if next.start != text.Dated {
-		return next.start == text.Marked
+		return next.start == text.Headed
 	}
 	if isIndented(next.written) && !isIndented(e.head.written) {
 		return next.level != ""
 	}
-	return e.head.start != text.Marked || next.level != ""
+	return e.head.start != text.Headed || next.level != ""
 }
 
 // isOtherHead recognises two layouts that start with neither a time nor a level: log4j's default,

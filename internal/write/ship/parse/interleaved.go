@@ -20,7 +20,7 @@ func (p *Parser) takeInterleaved(e *event, from int) bool {
 	prefix := head.written[:min(nameAt+len(head.source)+1, len(head.written))]
 	for at, n := from, 0; n <= maxInterleavedLines; n++ {
 		raw, end, ok := p.physical(at)
-		if !ok || end-p.marked > maxInterleavedBytes || p.in.Torn && end == len(p.in.Data) {
+		if !ok || end-p.lastStop > maxInterleavedBytes || p.in.Torn && end == len(p.in.Data) {
 			return false
 		}
 		if !strings.HasPrefix(raw, prefix) {

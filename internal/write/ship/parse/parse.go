@@ -184,7 +184,7 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 		in.Flush = max(in.Flush, Quiet)
 	}
 	p.begin(out, in)
-	done := p.mark(0)
+	done := p.progressAt(0)
 	head, next := new(entry), new(entry)
 	end, ok := p.read(0, head)
 	for start := 0; ok && done.bytes < limit; {
@@ -196,7 +196,7 @@ func (p *Parser) Append(out []byte, limit int, in Input) (_ []byte, used, lines 
 		head.cut = head.cut || p.isCut(head, start, end)
 		p.emit(head, end)
 		if !p.insideRegrouped(end) {
-			done, p.marked = p.mark(end), end
+			done, p.lastStop = p.progressAt(end), end
 		}
 		start, end, head, next = end, after, next, head
 	}
@@ -245,7 +245,7 @@ type progress struct {
 	carry Carry
 }
 
-func (p *Parser) mark(used int) progress {
+func (p *Parser) progressAt(used int) progress {
 	return progress{used, len(p.out), p.lines, p.Counts, *p.in.Carry}
 }
 

@@ -81,8 +81,8 @@ func mayContinueTrace(text string) bool {
 func (p *Parser) eventBehind(head *entry) *event {
 	inner := p.recogniseBehind(head, &p.innerHead)
 	p.innerEvent = event{head: inner, trace: newTrace(inner)}
-	if !inner.timed || inner.start != text.Marked {
-		inner.start, p.innerEvent.trace.timed = text.Unmarked, inner.level != "" || head.level != ""
+	if !inner.timed || inner.start != text.Headed {
+		inner.start, p.innerEvent.trace.timed = text.Headless, inner.level != "" || head.level != ""
 	}
 	p.innerEvent.trace.closed = inner.json
 	return &p.innerEvent

@@ -111,7 +111,7 @@ func (p *Parser) recogniseLogfmt(e *entry, l *text.Line) {
 func (p *Parser) recognisePlain(e *entry, l *text.Line) {
 	e.stamp, e.timed, e.start, e.level = l.Stamp, l.Timed, l.Start, l.Level
 	e.prefix = prefix{l.Body, l.TimeAt, l.TimeEnd, l.MessageAt}
-	if l.DoubtedHost && hasField(l.Fields[:l.SourceFields], "host") {
+	if l.GuessedHost && hasField(l.Fields[:l.SourceFields], "host") {
 		// The gateway sees fewer of the file's lines.
 		e.fields = append(e.fields, l.Fields[l.SourceFields-2:l.SourceFields]...)
 	}
@@ -119,7 +119,7 @@ func (p *Parser) recognisePlain(e *entry, l *text.Line) {
 		// The gateway does not know the layout, so it might not find where the level stands.
 		e.fields = append(e.fields, line.Field{Name: "level", Value: l.Level})
 	}
-	if !l.Timed || l.Start != text.Marked || p.TimeField != "" || len(p.in.Fields) > usualFields {
+	if !l.Timed || l.Start != text.Headed || p.TimeField != "" || len(p.in.Fields) > usualFields {
 		p.surveyInner(e, l)
 	}
 	e.guessed, e.wantsVotes = l.GuessedTime, l.WantsVotes
@@ -156,17 +156,17 @@ func (p *Parser) surveyInner(e *entry, l *text.Line) {
 	var inner entry
 	hasMessage := p.survey(&inner)
 	// Pairs after prose are its details, unless they have a message or a level of their own.
-	details := l.Object == "" && (l.Timed || l.Level != "" || l.Start != text.Marked) && !hasMessage && !inner.leveled
+	details := l.Object == "" && (l.Timed || l.Level != "" || l.Start != text.Headed) && !hasMessage && !inner.leveled
 	for i, f := range p.in.Fields {
 		if f.Name != "host" { // In prose, host=db-1 is more often the other end.
 			e.has |= inner.has & (1 << i)
 		}
 	}
 	switch {
-	case inner.timed && (inner.overruled || !details && (!l.Timed || l.Start != text.Marked) && p.reader.HasRecordTime(inner.stamp, hasMessage || inner.leveled)):
+	case inner.timed && (inner.overruled || !details && (!l.Timed || l.Start != text.Headed) && p.reader.HasRecordTime(inner.stamp, hasMessage || inner.leveled)):
 		e.stamp, e.timed = inner.stamp, true
 		e.start = max(e.start, text.Dated)
-	case l.Object == "" && !l.Timed && l.Start == text.Marked && l.Level == "":
+	case l.Object == "" && !l.Timed && l.Start == text.Headed && l.Level == "":
 		p.findTime(e, l.Body)
 	}
 }
@@ -187,9 +187,9 @@ func (p *Parser) survey(e *entry) (hasMessage bool) {
 	if hasMessage && !e.timed {
 		e.message = p.builder.Message(&survey)
 	}
-	e.start = text.Unmarked
+	e.start = text.Headless
 	if e.timed || hasMessage || e.leveled {
-		e.start = text.Marked
+		e.start = text.Headed
 	}
 	if p.TimeField != "" || p.TimeLayout != nil || !e.timed && !p.lookedForOrder {
 		p.chooseTime(e, p.builder.Listed())

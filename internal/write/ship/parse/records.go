@@ -19,7 +19,7 @@ func (p *Parser) emitArray(e *entry, end int) bool {
 	}
 	p.records = slices.AppendSeq(p.records[:0], records)
 	defer clear(p.records)
-	before := p.mark(end)
+	before := p.progressAt(end)
 	for i, object := range p.records {
 		object = strings.ReplaceAll(object, "\n", " ")
 		record := entry{text: object, container: e.container, fields: e.fields}

@@ -25,8 +25,8 @@ const (
 type regrouping struct {
 	copied    []byte
 	stretches []stretch // in order
-	// marked is the last offset at which the call can stop.
-	marked int
+	// lastStop is the last offset at which the call can stop.
+	lastStop int
 }
 
 type stretch struct{ start, end int }

@@ -17,7 +17,7 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	if !e.timed && e.message != "" && e.container.time == 0 {
 		inner := entry{text: strings.TrimRight(e.message, "\r\n")}
 		p.recognise(&inner)
-		if inner.timed && inner.start == text.Marked && !p.isDeadline(inner.stamp.Nanos) {
+		if inner.timed && inner.start == text.Headed && !p.isDeadline(inner.stamp.Nanos) {
 			e.stamp, e.timed, e.overruled = inner.stamp, true, true
 			p.noteTime(inner.stamp.Nanos)
 		}
@@ -120,7 +120,7 @@ func (p *Parser) chooseTime(e *entry, fields []line.Field) {
 		if p.TimeLayout != nil && (f.Name == wanted || wanted == "") {
 			found, n, ok := p.TimeLayout.Prefix(p.clock, f.Value)
 			if ok && n == len(f.Value) {
-				e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Marked
+				e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Headed
 				return
 			}
 		}
@@ -129,7 +129,7 @@ func (p *Parser) chooseTime(e *entry, fields []line.Field) {
 		}
 		found, ok := p.clock.Parse(f.Value)
 		if named && ok {
-			e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Marked
+			e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Headed
 			return
 		}
 		e.stamp.Ambiguous = e.stamp.Ambiguous || found.Ambiguous
@@ -166,6 +166,6 @@ func (p *Parser) isDeadline(nanos int64) bool {
 func (p *Parser) findTime(e *entry, body string) {
 	found, ok := p.reader.FindTime(body, p.clock)
 	if ok && !p.isDeadline(found.Nanos) {
-		e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Marked
+		e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Headed
 	}
 }

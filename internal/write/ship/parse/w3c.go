@@ -55,7 +55,7 @@ func (p *Parser) recogniseRow(e *entry) bool {
 		}
 	}
 	e.stamp, e.timed = p.reader.FindTime(e.text, clock)
-	e.row, e.start = true, text.Marked
+	e.row, e.start = true, text.Headed
 	if p.TimeField != "" {
 		p.chooseTime(e, e.fields)
 	}

@@ -90,7 +90,7 @@ func (r *Reader) isSupported(t trait) bool {
 	if r.layout == nil || r.layout.verdict(t) != present {
 		return false
 	}
-	r.Layouts.Doubted = true
+	r.Layouts.UsedVotes = true
 	r.layout.polls[t].overruledBy[undecided], r.layout.polls[t].overruledBy[absent] = true, true
 	return true
 }
@@ -110,7 +110,7 @@ func (r *Reader) decide(t trait, has, isGuess readings) bool {
 			votes.guesses[v]++
 		}
 	}
-	r.Layouts.Doubted = true
+	r.Layouts.UsedVotes = true
 	r.line.WantsVotes = r.line.WantsVotes || r.layout.lines < fewVoters
 	r.line.GuessedTime = r.line.GuessedTime || isGuess[majority] && t <= recordTime
 	return has[majority]

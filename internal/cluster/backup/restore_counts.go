@@ -14,8 +14,8 @@ type Restored struct {
 	Deleted int64
 }
 
-// tally follows the restore of one backup. It is safe for concurrent use.
-type tally struct {
+// restoreCounts follows the restore of one backup. It is safe for concurrent use.
+type restoreCounts struct {
 	mu sync.Mutex
 	Restored
 	// counted has the batches with lines in Deleted, since a diverted one may come again.
@@ -23,7 +23,7 @@ type tally struct {
 }
 
 // add counts a page that has been written.
-func (t *tally) add(p *page, reply written) {
+func (t *restoreCounts) add(p *page, reply written) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.Renewed += reply.Renewed

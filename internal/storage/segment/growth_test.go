@@ -15,6 +15,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 	"github.com/shardlight/shardlight/internal/testing/race"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // tableAt returns a memory table of batches of so many lines each, which give makes by their numbers.
@@ -189,6 +190,7 @@ func TestTablesWithTooManyWordsAreNotJoined(t *testing.T) {
 }
 
 func TestTablesWithTooManyNamesAreNotJoined(t *testing.T) {
+	short.Skip(t)
 	race.Skip(t, race.MeasuresMemory)
 	keyedByIDs := func(first line.Pos) Source {
 		return tableAt(t, first, 7, 100, func(n int) line.Record {

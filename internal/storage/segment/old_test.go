@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/testing/race"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // The samples below were written by the last release of format version 1, from these functions. They must never change.
@@ -139,6 +140,7 @@ func liveHeap() int64 {
 }
 
 func TestRepeatedLongLinesTakeBoundedMemory(t *testing.T) {
+	short.Skip(t)
 	race.Skip(t, race.MeasuresMemory)
 	s, _ := openSample(t, "segment-v1-repeats")
 	want, before := repeatedRecords()[0], liveHeap()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/testing/race"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 // floodAfterAQuietSpell returns a segment of tiny batches, and then of large ones with one line each.
@@ -33,6 +34,7 @@ func floodAfterAQuietSpell(t *testing.T, large int, message func(number int) str
 }
 
 func TestLargeBatchesAreNotAllDecodedAtOnce(t *testing.T) {
+	short.Skip(t)
 	race.Skip(t, race.MeasuresMemory)
 	const large = 200
 	s, _ := floodAfterAQuietSpell(t, large, func(number int) string { return fmt.Sprint(number, strings.Repeat("z", 1<<20)) })

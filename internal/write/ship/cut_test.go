@@ -89,6 +89,7 @@ func TestBothPartsOfALineThatTruncationCutsAreMarked(t *testing.T) {
 }
 
 func TestALastLineThatIsSentBeforeItGrowsIsMarked(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	atEveryByte(t, len(cutText), func(t *testing.T, at int) {
 		r := newRig(t, "app.log")
@@ -118,6 +119,7 @@ func TestBothPartsOfALineThatAStopCutsAreMarked(t *testing.T) {
 
 // The pipe shows the same whether its writer has finished the line, or a new writer has begun another.
 func TestALineThatSpansAKillIsWholeAndMarked(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	atEveryByte(t, len(cutText), func(t *testing.T, at int) {
 		r := newRig(t)
@@ -160,6 +162,7 @@ var packers = map[string]func([]byte) []byte{
 
 // The pipe goes on with the rest of the stream, or with a new writer's text.
 func TestAPackedPipeThatIsCutAtAnyByteAddsNoLines(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const next = "a new writer's first line"
 	for name, pack := range packers {

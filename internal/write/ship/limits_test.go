@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func TestTheGatewayTakesWhateverALineHolds(t *testing.T) {
+	short.Skip(t)
 	hole := strings.Repeat("\x00", 6<<20)
 	var members strings.Builder
 	for n := range 20_000 {

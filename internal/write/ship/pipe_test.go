@@ -54,6 +54,7 @@ func TestAStopLeavesEachLineInThePipeOrTheOutbox(t *testing.T) {
 }
 
 func TestEveryFreeOutboxIsSentByTheNextRun(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, "app.log")
 	root := r.config.StateDir

@@ -46,6 +46,7 @@ func TestAnotherRunLeavesASpoolWhosePipeGoesOn(t *testing.T) {
 }
 
 func TestAnotherRunSendsTheWholeLinesOfASpoolWhosePipeGoesOn(t *testing.T) {
+	short.Skip(t)
 	for name, pack := range map[string]func([]byte) []byte{"plain": func(text []byte) []byte { return text }, "gzip": gzipped, "UTF-16": wide} {
 		for _, shared := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {

@@ -95,6 +95,7 @@ func TestALineTooLargeForTheProxyWaitsAlone(t *testing.T) {
 }
 
 func TestARotatedTokenIsReadAgain(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, "app.log")
 	var inFile, valid atomic.Value

@@ -24,6 +24,7 @@ func numbers(n int) (messages []string) {
 }
 
 func TestOrderHoldsAcrossRequestsWhoseRepliesAreLost(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, "app.log")
 	writes := 0

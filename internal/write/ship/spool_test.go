@@ -33,6 +33,7 @@ func randomText(words int) (text string) {
 }
 
 func TestASpoolDoesNotGrowWithItsStream(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t)
 	var text strings.Builder

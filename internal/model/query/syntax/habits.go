@@ -10,6 +10,8 @@ import (
 // habit is a way to write a term in another tool. Its pattern matches at the term's start.
 type habit struct {
 	pattern *regexp.Regexp
+	// needs has sets of characters. A text that has none of some set cannot match.
+	needs []characters
 	// inFilter limits the habit to the values of filters on a field.
 	inFilter bool
 	// respell returns our spelling, the term itself if we have none, or "" if the term is not this habit after all.
@@ -19,7 +21,8 @@ type habit struct {
 
 // newHabit takes a pattern for a whole term. parts[0] is then the term, without what ends it.
 func newHabit(pattern string, inFilter bool, respell func(parts []string) string, message string) habit {
-	return habit{regexp.MustCompile(`^(` + pattern + `)(?:[\s)]|$)`), inFilter, respell, message}
+	whole := `^(` + pattern + `)(?:[\s)]|$)`
+	return habit{regexp.MustCompile(whole), neededBy(whole), inFilter, respell, message}
 }
 
 const (

@@ -96,11 +96,13 @@ func (p *parser) suspectHabits(list []habit, field string) {
 		return
 	}
 	rest := p.rest()
+	rest = rest[:min(len(rest), maxHabitLength)]
+	has := charactersOf(rest)
 	for _, h := range list {
-		if h.inFilter && !query.IsFilterField(field) {
+		if h.inFilter && !query.IsFilterField(field) || !has.meets(h.needs) {
 			continue
 		}
-		parts := h.pattern.FindStringSubmatch(rest[:min(len(rest), maxHabitLength)])
+		parts := h.pattern.FindStringSubmatch(rest)
 		if parts == nil || len(parts[1]) >= maxHabitLength {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"time"
 )
 
 // ManifestFile appears in the cluster's directory once the cluster is ready.
@@ -30,7 +31,7 @@ type Member struct {
 	Env  []string `json:"env,omitempty"`
 	Log  string   `json:"log"`
 
-	oversubscribed bool // it is one of many nodes for each core
+	timerSlack time.Duration // or 0 for the system's own
 
 	// The first gateway's other ports.
 	OTLPGRPC string `json:"otlp_grpc,omitempty"`

@@ -79,11 +79,13 @@ func (c *Config) plan(program string) *Manifest {
 		control := member("control", "c"+strconv.Itoa(i), addr, controls,
 			"--nodes", strconv.Itoa(c.Nodes), "--shards", strconv.Itoa(c.Shards), "--one-machine")
 		control.Env = []string{fmt.Sprintf("GOMAXPROCS=%d", min(cores, 4))}
+		control.timerSlack = usualSlack
 		m.Controls = append(m.Controls, control)
 	}
 	for i := range c.Gateways {
 		gateway := member("gateway", "g"+strconv.Itoa(i), c.address(i), withNodes(i))
 		gateway.URL = "http://" + c.address(i)
+		gateway.timerSlack = usualSlack
 		m.Gateways = append(m.Gateways, gateway)
 	}
 	first := m.Gateways[0]
@@ -99,7 +101,9 @@ func (c *Config) plan(program string) *Manifest {
 			node.Argv = append(node.Argv, "--stall", c.Stall)
 		}
 		node.Env = []string{fmt.Sprintf("GOMAXPROCS=%d", threads), fmt.Sprintf("GOMEMLIMIT=%dMiB", memoryMiB)}
-		node.oversubscribed = oversubscribed(c.Nodes, cores)
+		if oversubscribed(c.Nodes, cores) {
+			node.timerSlack = oversubscribedSlack
+		}
 		m.Nodes = append(m.Nodes, node)
 	}
 	return m

@@ -70,8 +70,8 @@ func (s *supervisor) start(m *Member) error {
 		return err
 	}
 	defer log.Close()
-	if m.oversubscribed {
-		defer slackenTimers()()
+	if m.timerSlack > 0 {
+		defer slackenTimers(m.timerSlack)()
 	}
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", m.Name, err)

@@ -328,7 +328,11 @@ func (f *Fanout) act() (failed bool) {
 			}
 		}
 		for _, conn := range f.held {
-			conn.Flush()
+			if len(f.held) == 1 { // One write costs less than waking a thread for it.
+				conn.FlushNow()
+			} else {
+				conn.Flush()
+			}
 		}
 		clear(f.held)
 		f.held = f.held[:0]

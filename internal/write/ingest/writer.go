@@ -74,6 +74,9 @@ type Writer struct {
 	mu     sync.Mutex
 	router *Router
 	links  links
+	// ticker has slowed down if idle is set.
+	ticker *time.Ticker
+	idle   bool
 }
 
 // NewWriter connects to every node. The caller must Close it.
@@ -90,7 +93,7 @@ func NewWriter(config Config) *Writer {
 	w.router.OnDivert = w.metrics.diverted.Inc
 	w.pool = wire.NewPool(wire.PoolConfig{Security: config.Security, Lane: wire.Ingest, Handler: replies{w}, Heartbeat: heartbeat, Log: config.Log})
 	ctx, stop := context.WithCancel(context.Background())
-	w.stop = stop
+	w.stop, w.ticker = stop, time.NewTicker(TickEvery)
 	w.ticking.Go(func() { w.tick(ctx) })
 	config.Maps.Subscribe(w.setMap)
 	return w
@@ -166,6 +169,7 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 		b.Arrival = arrival
 		w.mu.Lock()
 		pending++
+		w.setIdle(false)
 		w.router.StartUnless(unless, time.Since(w.began), deadline.Sub(w.began), b, done)
 		part++
 		w.mu.Unlock()
@@ -222,18 +226,29 @@ func (w *Writer) setMap(m *shardmap.Map) {
 }
 
 func (w *Writer) tick(ctx context.Context) {
-	ticker := time.NewTicker(TickEvery)
-	defer ticker.Stop()
+	defer w.ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-w.ticker.C:
 		}
 		w.mu.Lock()
 		w.router.Tick(time.Since(w.began))
+		w.setIdle(len(w.router.flights) == 0)
 		w.mu.Unlock()
 	}
+}
+
+// setIdle spares a gateway with no batch in flight most of its ticks. The caller holds mu.
+func (w *Writer) setIdle(idle bool) {
+	switch {
+	case idle && !w.idle:
+		w.ticker.Reset(heartbeat)
+	case !idle && w.idle:
+		w.ticker.Reset(TickEvery)
+	}
+	w.idle = idle
 }
 
 // replies feeds the router from the connections.

@@ -136,11 +136,7 @@ func (m *Merge) Add(shard line.ShardID, f Frame) (lines int, err error) {
 	s.gaveLines, s.gaveBytes, s.nextBytes, s.heldBack = lines, len(fresh), f.NextBytes, f.HeldBack
 	m.ahead.usualBytes += (len(fresh) - m.ahead.usualBytes) / 16
 
-	for ; len(fresh) > 0; fresh = fresh[lineBytes(fresh):] {
-		if key := line.KeyFromBytes(fresh); !m.cutoff.offer(&key) {
-			break
-		}
-	}
+	m.cutoff.offer(fresh)
 	return lines, nil
 }
 

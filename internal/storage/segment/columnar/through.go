@@ -23,6 +23,6 @@ type through struct {
 func (t through) Open(sets *rowset.Arena, meter *query.Meter) table.Cursor {
 	c := t.Segment.Open(sets, meter)
 	file := &c.(*cursor).file
-	file.Reader, file.Passing, file.Eager = t.reader, t.passing, !t.passing
+	file.Reader, file.Passing = t.reader, t.passing
 	return c
 }

@@ -31,8 +31,6 @@ const (
 	// Admitting a chunk takes ten times as long as reading a page. So that no search pays for many, each
 	// piece of work earns the cache so many bytes of admissions, and it saves up no more than maxCredit.
 	creditPerWork, maxCredit = 24 << 10, 1 << 20
-	// eagerDiscount divides what a File that is Eager pays, while the cache is mostly empty.
-	eagerDiscount = 4
 	// A shard remembers a miss for every bytesPerMiss of its room.
 	bytesPerMiss = 4 << 10
 	// itemOverhead is about the memory of an item's entries in a shard.
@@ -219,10 +217,10 @@ func (c *Cache) shortcutFor(k key) *atomic.Pointer[item] {
 }
 
 // getDerived is get for a derived item.
-func (c *Cache) getDerived(k key, bytes int, when When, eager bool, now uint64) (found *item, admit bool) {
+func (c *Cache) getDerived(k key, bytes int, when When, now uint64) (found *item, admit bool) {
 	found = c.shortcutFor(k).Load()
 	if found == nil || found.key != k {
-		return c.get(k, bytes, when, eager, now, nil)
+		return c.get(k, bytes, when, now, nil)
 	}
 	markUsed(&found.used, now)
 	return found, false
@@ -239,7 +237,7 @@ func markUsed(used *atomic.Uint64, now uint64) {
 
 // get returns an item, and makes slot, which may be nil, point to it until it is evicted.
 // If there is none, it reports whether the caller should put one of about this size.
-func (c *Cache) get(k key, bytes int, when When, eager bool, now uint64, slot *slot) (found *item, admit bool) {
+func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found *item, admit bool) {
 	hash := k.hash()
 	s := &c.shards[hash%cacheShards]
 	s.mu.Lock()
@@ -254,8 +252,7 @@ func (c *Cache) get(k key, bytes int, when When, eager bool, now uint64, slot *s
 		}
 		return found, false
 	}
-	eager = eager && s.isMostlyEmpty() && !c.keepsFrames // The archive's further bytes may have to be fetched.
-	return nil, when != Never && bytes <= s.room/4 && (when == AtOnce || s.noteMiss(k, bytes, when, eager, now))
+	return nil, when != Never && bytes <= s.room/4 && (when == AtOnce || s.noteMiss(hash, bytes, when, now))
 }
 
 // missOf returns the place for an item's misses. Those that must be remembered for long have places of their own.
@@ -271,15 +268,11 @@ func (s *cacheShard) missOf(hash uint64, when When) *miss {
 }
 
 // noteMiss reports whether this miss earns the item a place.
-func (s *cacheShard) noteMiss(k key, bytes int, when When, eager bool, now uint64) bool {
+func (s *cacheShard) noteMiss(hash uint64, bytes int, when When, now uint64) bool {
 	if when == soonIfRoom && s.isNearlyFull() {
 		when = Late
 	}
-	hash := k.hash()
-	m, needed, price := s.missOf(hash, when), when.misses(hash), bytes
-	if eager {
-		price /= eagerDiscount
-	}
+	m, needed := s.missOf(hash, when), when.misses(hash)
 	if m.hash != hash {
 		*m = miss{hash: hash, first: now}
 	}
@@ -291,8 +284,7 @@ func (s *cacheShard) noteMiss(k key, bytes int, when When, eager bool, now uint6
 		s.credit = min(s.credit+int(now-s.credited)*creditPerWork/cacheShards, maxCredit/cacheShards)
 		s.credited = now
 	}
-	isDue := m.count >= needed || eager && k.pages == chunkPages+overlapPages
-	if !isDue || s.credit <= 0 {
+	if m.count < needed || s.credit <= 0 {
 		return false
 	}
 	// An item that has had to wait for more misses is judged by the time that admitAfter of them took.
@@ -308,7 +300,7 @@ func (s *cacheShard) noteMiss(k key, bytes int, when When, eager bool, now uint6
 			break
 		}
 	}
-	s.credit -= price
+	s.credit -= bytes
 	return true
 }
 

@@ -87,7 +87,7 @@ func (f *File) find(k key, size int, slot *slot, when When) []byte {
 			return data[:]
 		}
 	}
-	found, admit := f.cache.get(k, size, when, f.Eager, now, slot)
+	found, admit := f.cache.get(k, size, when, now, slot)
 	if admit {
 		found = &item{key: k, data: f.read(make([]byte, size), k.first), bytes: size}
 		f.cache.put(found, now)
@@ -169,7 +169,7 @@ func DerivedWhen[T any](f *File, kind Kind, number, bytes int, when When, build 
 	if when == AtOnce && f.Passing { // One search over days would add thousands.
 		when = Soon
 	}
-	found, admit := f.cache.getDerived(k, bytes, when, f.Eager, now)
+	found, admit := f.cache.getDerived(k, bytes, when, now)
 	if admit {
 		both := new(struct { // They lie together, to be loaded together.
 			item

@@ -52,7 +52,7 @@ func (f *File) cachedFrames(first, last int64) []byte {
 	}
 	k := key{f.id, first, (last/framePages+1)*framePages - first}
 	size := int(k.pages) * Size
-	found, admit := f.cache.get(k, size, Soon, false, f.now, nil)
+	found, admit := f.cache.get(k, size, Soon, f.now, nil)
 	if admit {
 		found = &item{key: k, data: f.readFrames(make([]byte, size), first/framePages), bytes: size}
 		f.cache.put(found, f.now)

@@ -21,9 +21,6 @@ type File struct {
 	Meter *query.Meter
 	// Passing says that the work is part of a search over very many files.
 	Passing bool
-	// Eager says that it is part of an ordinary search. While the cache is mostly empty,
-	// that has a chunk admitted at its first miss. See journal/new-query.md.
-	Eager bool
 
 	// These are set by UseCache. now is the cache's clock when the work began.
 	cache   *Cache

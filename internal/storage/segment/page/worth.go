@@ -22,6 +22,4 @@ func (w *Window) whenToCache(first, last int64) When {
 	return Soon
 }
 
-func (s *cacheShard) isMostlyEmpty() bool { return s.bytes < min(s.size, s.room)/2 }
-
 func (s *cacheShard) isNearlyFull() bool { return s.bytes > s.room-s.room/16 }

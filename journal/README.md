@@ -167,7 +167,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A node, measured again after the work on speed](node-remeasured.md)
 - [Where a job waits](critical-path.md)
 - [Thirty machines, traced](thirty-machines.md)
-- [Six hundred machines of two cores](six-hundred-machines.md)
+- [480 machines of two cores](large-fleet.md)
 - [600 nodes with container-platform lines](container-fleet.md)
 - [600 nodes, one to a machine](one-core-fleet.md)
 - [Getting to 600 nodes on separate machines](fleet-run.md)

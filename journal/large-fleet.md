@@ -1,4 +1,4 @@
-# Six hundred machines of two cores
+# 480 machines of two cores
 
 ## The questions
 
@@ -9,3 +9,5 @@ A job waits for the slowest of 200 groups and passes through 20 relays, so no sm
 2. Does that hold within 300 ms from the first second of a zone's cut, its loss of power, a slow gateway, or six slow nodes?
 3. How soon is all normal after every node loses power, and does the count then equal the lines acknowledged?
 4. How many bytes and second rounds does a job take at full depth, and how many jobs a second can the fleet serve?
+
+No more than 500 machines were available. So the run has 480 nodes, each with the same load, and 600 remain unmeasured.

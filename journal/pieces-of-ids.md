@@ -89,8 +89,14 @@ These are single runs or profiles.
 | Reading zones and vocabulary without offering them to the cache | nothing for IDs, and untidy substrings took 9% longer. See the commit "Read what a filter leaves without offering it to the cache" |
 | Making a run's masks in one shifting pass | nothing, though the profile gave that loop 4% of a short number |
 
+## A check on real processes
+
+A cluster was rolled from 29e918e1 while it took 990,000 new lines with many kinds of ID. About 1,500 queries for pieces of 1 to 64 characters then agreed with a separate plain filter:
+with AVX-512, with AVX2, and with neither. So did some hundreds after a delete, in a day-old segment and in the archive. The index added about a tenth to those segments.
+
 ## What is left
 
+- **A rewrite drops the index,** as for a delete or a dataset's retention. So a deleted ID leaves no grams, but pieces cost that segment as much as before.
 - **Six hexadecimal digits** must still read about 35 MB, which would take 7 ms at 5 GB/s. IDs are two fifths of the job, the vocabulary a fifth, and turning entries into rows a tenth.
 - **Six decimal digits** also pass over every wide number, and take 19 to 25 ms. A piece of under five digits gains nothing from the index.
 - **A short number,** such as `"15"`, takes 10 to 14 ms. It may be in most slots and columns, and no kernel is a tenth of it with AVX-512.

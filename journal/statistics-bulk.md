@@ -56,6 +56,9 @@ Nor was running an expression once for a pattern. A slot's text can decide a mat
 Sorting takes 2 bytes for each matching row of one segment, where it took about 28 for each with a value. A count's sums may take 2 MiB, where they took half of one.
 A hint about values that are no numbers may now come from a group that a ranking's second round leaves out.
 
+Searches and exports also spell by block. Beside 29e918e1, on 900,000 lines, the nodes took 1.8 to 2.2 CPU-ms for a page and its histogram, in place of 2.5 to 3.0. That includes other changes.
+Three kinds of export differed by less than their runs did.
+
 ## What is left
 
 - With steps, each row's step and group are still looked up. A p99 by service for each minute takes 0.7 to 0.9 of ClickHouse's CPU.

@@ -37,7 +37,7 @@ func BenchmarkTailJob(b *testing.B) {
 		b.Run(q, func(b *testing.B) {
 			for b.Loop() {
 				for at, snapshot := range snapshots {
-					request := &msg.Tail{Plan: syntax.MustEncode(q), Bytes: 1 << 30, Marks: []msg.Cursor{{Incarnation: 1, Pos: line.Pos(at)}}}
+					request := &msg.Tail{Plan: syntax.MustEncode(q), Bytes: 1 << 30, Bookmarks: []msg.Cursor{{Incarnation: 1, Pos: line.Pos(at)}}}
 					request.Budget = time.Second
 					job := &tailJob{request: request, log: snapshot, logs: &fakeReplica{incarnation: 1}, pause: neverPause, parked: &parked, now: time.Now}
 					if _, err := run(job); err != nil {

@@ -58,7 +58,7 @@ func (n *fakeNode) Watch(l *wire.Link) {
 
 func (n *fakeNode) replyTo(m msg.Request) msg.Reply {
 	if _, isPoll := m.(*msg.Poll); isPoll && !n.answersPolls {
-		return &msg.Polled{Marks: []msg.Cursor{{Incarnation: 99}}}
+		return &msg.Polled{Bookmarks: []msg.Cursor{{Incarnation: 99}}}
 	}
 	return n.answer(m)
 }
@@ -94,10 +94,10 @@ func TestCheckpointsComeEverySecondWheneverAShardStalls(t *testing.T) {
 			stallsAt := time.Now().Add(stall)
 			node := &fakeNode{shards: 1, answersPolls: stall%(100*time.Millisecond) != 0, answer: func(m msg.Request) msg.Reply {
 				if _, ok := m.(*msg.Poll); ok && time.Now().Before(stallsAt) {
-					return &msg.Polled{Marks: []msg.Cursor{{Incarnation: 1}}}
+					return &msg.Polled{Bookmarks: []msg.Cursor{{Incarnation: 1}}}
 				}
 				if _, ok := m.(*msg.Tail); ok && time.Now().Before(stallsAt) {
-					return &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 1}}}
+					return &msg.Tailed{Bookmarks: []msg.Cursor{{Incarnation: 1}}}
 				}
 				return nil
 			}}

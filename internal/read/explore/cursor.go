@@ -14,7 +14,7 @@ import (
 // A tail's cursor is URL-safe base64 of varints, and then their CRC-32:
 //
 //	version | CRC-32 of the query | shards | began* | for each shard:
-//	    caught up* | loss epoch* | marks | position...
+//	    caught up* | loss epoch* | bookmarks | position...
 //	    | forgotten | (position, first, last, kind*, at*, lead*)...
 //	    | shown | (tag, time, flags*, position)...
 //	| for each batch that was shown in part: tag*, next* | unless early is 0: earlyTag + early*, 0*
@@ -66,8 +66,8 @@ func (p *progress) cursor(query string) string {
 			putOffset(c)
 		}
 		b, caughtUp = binary.AppendVarint(b, s.caughtUp-caughtUp), s.caughtUp
-		put(uint64(s.lossEpoch), uint64(len(s.marks)))
-		for _, m := range s.marks {
+		put(uint64(s.lossEpoch), uint64(len(s.bookmarks)))
+		for _, m := range s.bookmarks {
 			putPosition(m)
 		}
 		put(uint64(len(s.forgotten)))
@@ -156,7 +156,7 @@ func parseCursor(text, query string) (*progress, error) {
 			return getOffset()
 		}
 		for n := get(); n > 0 && ok; n-- {
-			s.marks = append(s.marks, getPosition())
+			s.bookmarks = append(s.bookmarks, getPosition())
 		}
 		for n := get(); n > 0 && ok; n-- {
 			f := msg.Forgotten{In: getPosition(), First: getTime(), Last: getTime()}
@@ -184,7 +184,7 @@ func parseCursor(text, query string) (*progress, error) {
 			shown.settled = shown.settled || version == 1 && shown.from.Incarnation == 0
 			s.shown = append(s.shown, shown)
 		}
-		ok = ok && len(s.marks) <= maxMarks && len(s.shown) <= rememberedBatches
+		ok = ok && len(s.bookmarks) <= maxBookmarks && len(s.shown) <= rememberedBatches
 	}
 	for ok && len(b) > 0 {
 		if begun := (msg.BegunBatch{Tag: get(), Next: uint32(get())}); begun.Tag < earlyTag {

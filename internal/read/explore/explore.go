@@ -12,9 +12,9 @@
 //	A's log   x y z        the tail has read all of this
 //	B's log   x z w y      and A is known to hold B's first two
 //
-// So the tail keeps a mark in every replica's log: its own place in A's, and
-// A's cursor into B's. All that lies before a mark has been passed, so moving
-// to B skips nothing. Past B's mark lie w, which is new, and y, which is not.
+// So the tail keeps a bookmark in every replica's log: its own place in A's, and
+// A's cursor into B's. All that lies before a bookmark has been passed, so moving
+// to B skips nothing. Past B's bookmark lie w, which is new, and y, which is not.
 // To tell them apart the tail remembers the batches that it showed lately.
 //
 // That memory is bounded. A batch is settled once the log being read has held it
@@ -25,7 +25,7 @@
 // has passed a barrier since takes its place, as that log has every batch that two replicas held.
 // Batches that a flood pushed out before they settled get no such new place, so a flood spares those of a log that the tail has left.
 //
-// A batch between the mark and that position may or may not have been shown,
+// A batch between the bookmark and that position may or may not have been shown,
 // unless its timestamp settles it. A replica that would have to send one refuses
 // while another might answer. If none does, the tail leaves the batch out and
 // announces a gap.
@@ -41,7 +41,7 @@
 //
 // All of this is in the cursor, so a gateway keeps nothing between connections.
 //
-// A gateway's tails share a poller, which has marks of its own, and asks each shard about all of their queries at once. From its
+// A gateway's tails share a poller, which has bookmarks of its own, and asks each shard about all of their queries at once. From its
 // reply each tail works out the one that it would have got by asking. Where it cannot, it does ask. So a poll only saves requests.
 package explore
 

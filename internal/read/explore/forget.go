@@ -17,8 +17,8 @@ const (
 	pastBatches, aheadBatches = 1024, 2048
 	// Those whose time comes within aheadSoon also have whatever room is spare, as lines on time will soon bear their timestamps.
 	aheadSoon = 10 * time.Minute
-	// strayBatches is how many strays a flood cannot push out of the lists.
-	strayBatches = 2048
+	// strandedBatches is how many stranded batches a flood cannot push out of the lists.
+	strandedBatches = 2048
 	// maxForgotten bounds the logs by which a shard's other batches of one kind are known.
 	// It allows for three replicas that restart twice before anything settles.
 	maxForgotten = 9
@@ -63,15 +63,15 @@ func (s *shardProgress) settle(prefixes []msg.Cursor) {
 // read holds. The tail has just read it to its end, after a barrier, so all that two replicas held lie before that.
 // A batch that never settled may have had one copy, which its replica or its sender can bring back at any time.
 func (s *shardProgress) adopt(held []msg.Cursor, now int64) {
-	strayed := func(place msg.Cursor) bool { return place.Incarnation != 0 && !place.Within(held) }
+	unheld := func(place msg.Cursor) bool { return place.Incarnation != 0 && !place.Within(held) }
 	s.changeForgotten(func(f *msg.Forgotten) {
-		if strayed(f.In) && (f.Kind == msg.JumpedOver || f.Settled && now-f.At >= uncertainFor.Milliseconds()) {
-			f.In = s.marks[0]
+		if unheld(f.In) && (f.Kind == msg.JumpedOver || f.Settled && now-f.At >= uncertainFor.Milliseconds()) {
+			f.In = s.bookmarks[0]
 		}
 	})
 	for i := range s.shown {
-		if b := &s.shown[i]; b.settled && strayed(b.from) {
-			b.from = s.marks[0]
+		if b := &s.shown[i]; b.settled && unheld(b.from) {
+			b.from = s.bookmarks[0]
 		}
 	}
 }
@@ -178,14 +178,14 @@ func (p *progress) trim(now int64) {
 	}
 }
 
-// cutLongest cuts the longest lists, so that all fit in rememberedBatches. It spares the oldest strays.
+// cutLongest cuts the longest lists, so that all fit in rememberedBatches. It spares the oldest stranded batches.
 func (p *progress) cutLongest(now int64) {
-	mostStrays := p.fairShare(strayBatches, func(s *shardProgress) int { return count(s.shown, s.isStray) })
+	mostStranded := p.fairShare(strandedBatches, func(s *shardProgress) int { return count(s.shown, s.isStranded) })
 	spared, room := make([][]shownBatch, len(p.shards)), rememberedBatches
 	for i := range p.shards {
 		s := &p.shards[i]
 		s.shown = slices.DeleteFunc(s.shown, func(b shownBatch) bool {
-			spare := len(spared[i]) < mostStrays && s.isStray(b)
+			spare := len(spared[i]) < mostStranded && s.isStranded(b)
 			if spare {
 				spared[i], room = append(spared[i], b), room-1
 			}
@@ -202,10 +202,10 @@ func (p *progress) cutLongest(now int64) {
 	}
 }
 
-// isStray reports whether a batch has yet to settle in a log that the tail has left, and the one that it reads is not known to hold it.
+// isStranded reports whether a batch has yet to settle in a log that the tail has left, and the one that it reads is not known to hold it.
 // If that log is gone it never will, and to forget it would leave its timestamp in doubt for good.
-func (s *shardProgress) isStray(b shownBatch) bool {
-	return !b.settled && b.from.Incarnation != 0 && len(s.marks) > 0 && b.from.Incarnation != s.marks[0].Incarnation && !b.from.Within(s.held)
+func (s *shardProgress) isStranded(b shownBatch) bool {
+	return !b.settled && b.from.Incarnation != 0 && len(s.bookmarks) > 0 && b.from.Incarnation != s.bookmarks[0].Incarnation && !b.from.Within(s.held)
 }
 
 // keepNearest keeps the n chosen batches whose timestamps are nearest to now, and forgets the other chosen ones.

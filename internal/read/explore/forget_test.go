@@ -92,8 +92,8 @@ func TestLinesDatedAheadAffectNoOthers(t *testing.T) {
 				pos++
 				m.Batches = append(m.Batches, msg.TailedBatch{BatchRef: line.BatchRef{ID: line.BatchID{byte(pos), byte(pos >> 8)}}, Pos: pos, Time: time, Diverted: shard == 1})
 			}
-			m.Marks = []msg.Cursor{{Incarnation: 1, Pos: pos}}
-			m.Held = m.Marks
+			m.Bookmarks = []msg.Cursor{{Incarnation: 1, Pos: pos}}
+			m.Held = m.Bookmarks
 			show, gap, _ := p.advance(shard, m, now, nil)
 			p.trim(now)
 			return len(show), gap
@@ -329,7 +329,7 @@ func TestATailThatIsYoungerThanTheRetentionShowsOldLines(t *testing.T) {
 
 func TestACursorOfTheFirstVersionIsRead(t *testing.T) {
 	p, err := parseCursor("AdvM5E0DA9vv1aoWAruon-sPAOn7yVIAAAHE0-fRrq50nu_X5N1o0tPWuQ8AA6ruy4wbAtrXl8kFALDojrAMAAABuJzJ8aH0Vgjqv5n5CQAD_K_5jBgCwajodQC4853HCgAAAYPf976vnDkG-dv1sgoAWsbuQw", "*")
-	if err != nil || len(p.shards) != 3 || len(p.shards[0].marks) == 0 {
+	if err != nil || len(p.shards) != 3 || len(p.shards[0].bookmarks) == 0 {
 		t.Fatalf("%+v, %v", p, err)
 	}
 }
@@ -415,8 +415,8 @@ func besideASteadyClock(t *testing.T, ahead time.Duration, homeAnswers bool) {
 			pos++
 			m.Batches = append(m.Batches, msg.TailedBatch{BatchRef: line.BatchRef{ID: line.BatchID{byte(pos), byte(pos >> 8)}}, Pos: pos, Time: now + ahead.Milliseconds() - i})
 		}
-		m.Marks = []msg.Cursor{{Incarnation: 1, Pos: pos}}
-		m.Held, sent = m.Marks, append(sent, m.Batches...)
+		m.Bookmarks = []msg.Cursor{{Incarnation: 1, Pos: pos}}
+		m.Held, sent = m.Bookmarks, append(sent, m.Batches...)
 		p.advance(0, m, now, nil)
 		p.trim(now)
 		if listed := len(p.shards[0].shown); listed > rememberedBatches {
@@ -440,7 +440,7 @@ func besideASteadyClock(t *testing.T, ahead time.Duration, homeAnswers bool) {
 			batches[i].Diverted, batches[i].Arrival = true, now
 		}
 		p.seen = seen{} // as on a new connection
-		m := &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 2, Pos: 1}}, Batches: batches}
+		m := &msg.Tailed{Bookmarks: []msg.Cursor{{Incarnation: 2, Pos: 1}}, Batches: batches}
 		show, gap, _ := p.advance(1, m, now, inquire(p, shardReply{1, m}, home))
 		return len(show), gap
 	}
@@ -512,7 +512,7 @@ func TestADeathInAFloodLeavesNoLastingDoubt(t *testing.T) {
 	w := newWorld(t)
 	a, b, c := w.shards[0][0], w.shards[0][1], w.shards[0][2]
 	w.drain(0, a)
-	for range strayBatches {
+	for range strandedBatches {
 		w.write(w.batch("error", 0), a, b)
 	}
 	w.pullAll(a, b, c)
@@ -530,7 +530,7 @@ func TestADeathInAFloodLeavesNoLastingDoubt(t *testing.T) {
 	w.write(w.batch("error", 2*time.Hour), b)
 	w.retry(alone, b)
 	w.drain(0, b)
-	w.expect(strayBatches + rememberedBatches + 3)
+	w.expect(strandedBatches + rememberedBatches + 3)
 }
 
 func TestABatchFromBeforeTheTailIsShownIfItExpiresAndIsSavedAgain(t *testing.T) {

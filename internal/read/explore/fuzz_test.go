@@ -11,7 +11,7 @@ import (
 
 // A client can send any cursor, with a good checksum.
 func FuzzCursor(f *testing.F) {
-	sample := &progress{shards: []shardProgress{{marks: []msg.Cursor{{Incarnation: 5, Pos: 9}}, shown: []shownBatch{{}}}, {}}}
+	sample := &progress{shards: []shardProgress{{bookmarks: []msg.Cursor{{Incarnation: 5, Pos: 9}}, shown: []shownBatch{{}}}, {}}}
 	sample.shards[1].forget(msg.Forgotten{First: 1, Last: 2})
 	sealed, err := base64.RawURLEncoding.DecodeString(sample.cursor("q"))
 	if err != nil {

@@ -25,8 +25,8 @@ type shardReply struct {
 
 // needsInquiry reports whether a reply has a batch that the tail may have shown and forgotten.
 func (p *progress) needsInquiry(reply shardReply) bool {
-	doubtful := func(b msg.TailedBatch) bool { return len(p.placesOf(reply, &b)) > 0 }
-	return !reply.Jumped && slices.ContainsFunc(reply.Batches, doubtful)
+	undecided := func(b msg.TailedBatch) bool { return len(p.placesOf(reply, &b)) > 0 }
+	return !reply.Jumped && slices.ContainsFunc(reply.Batches, undecided)
 }
 
 // placesOf returns where the tail may have read one of a reply's batches before, if it no longer lists it.
@@ -43,7 +43,7 @@ func (p *progress) placesOf(reply shardReply, b *msg.TailedBatch) (places []plac
 	}
 	for i := 0; onStandIns && i < len(p.shards); i++ {
 		for _, f := range p.shards[i].forgotten {
-			liesPast := line.ShardID(i) == reply.shard && f.In.Incarnation == reply.Marks[0].Incarnation && f.In.Pos < b.Pos
+			liesPast := line.ShardID(i) == reply.shard && f.In.Incarnation == reply.Bookmarks[0].Incarnation && f.In.Pos < b.Pos
 			if f.Kind == msg.ReadDiverted && f.Covers(b) && !liesPast {
 				places = append(places, place{line.ShardID(i), f.In})
 			}

@@ -73,16 +73,16 @@ func TestAnInquiryJustAfterAChangeOfReplicas(t *testing.T) {
 		w.write(next, w.shards[1][:]...)
 		w.pullAll(w.shards[1][:]...)
 		w.drain(1, b)
-		w.expect(2, gapUnsure) // for the first batch, which b also has past its mark
+		w.expect(2, gapUnsure) // for the first batch, which b also has past its bookmark
 	}
 }
 
-// A doubtful batch comes to shard 1 after a second. Its home answers no inquiry for a while.
+// A undecided batch comes to shard 1 after a second. Its home answers no inquiry for a while.
 func TestATailWaitsALittleForAnInquiry(t *testing.T) {
-	for silence, want := range map[time.Duration]string{0: "doubtful", 2 * time.Second: "doubtful", time.Hour: gapUnsure} {
+	for silence, want := range map[time.Duration]string{0: "undecided", 2 * time.Second: "undecided", time.Hour: gapUnsure} {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Second - fanout.Now())
-			comesAt, marks := time.Now().Add(time.Second), []msg.Cursor{{Incarnation: 1}}
+			comesAt, bookmarks := time.Now().Add(time.Second), []msg.Cursor{{Incarnation: 1}}
 			node := &fakeNode{shards: 2, answer: func(m msg.Request) msg.Reply {
 				tail, ok := m.(*msg.Tail)
 				switch {
@@ -90,42 +90,42 @@ func TestATailWaitsALittleForAnInquiry(t *testing.T) {
 					return nil
 				case !ok:
 					return &msg.FoundPassed{Absent: []int{0}}
-				case tail.Shard == 0 || tail.Marks[0].Pos > 0 || time.Now().Before(comesAt):
-					return &msg.Tailed{Marks: []msg.Cursor{tail.Marks[0]}, Held: marks}
+				case tail.Shard == 0 || tail.Bookmarks[0].Pos > 0 || time.Now().Before(comesAt):
+					return &msg.Tailed{Bookmarks: []msg.Cursor{tail.Bookmarks[0]}, Held: bookmarks}
 				}
-				b := msg.TailedBatch{Pos: 1, Time: 5, Diverted: true, Times: []int64{5}, Lines: []byte("doubtful\n")}
-				return &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 1, Pos: 1}}, Batches: []msg.TailedBatch{b}}
+				b := msg.TailedBatch{Pos: 1, Time: 5, Diverted: true, Times: []int64{5}, Lines: []byte("undecided\n")}
+				return &msg.Tailed{Bookmarks: []msg.Cursor{{Incarnation: 1, Pos: 1}}, Batches: []msg.TailedBatch{b}}
 			}}
-			p := &progress{shards: []shardProgress{{marks: marks, forgotten: []msg.Forgotten{{In: marks[0], Last: 9}}}, {marks: marks}}}
+			p := &progress{shards: []shardProgress{{bookmarks: bookmarks, forgotten: []msg.Forgotten{{In: bookmarks[0], Last: 9}}}, {bookmarks: bookmarks}}}
 			w := node.tail(t, "q=*&timeout=10s&cursor="+p.cursor("*"))
 			body := w.Body.String()
-			if strings.Count(body, "doubtful")+strings.Count(body, `"gaps"`) != 1 || !strings.Contains(body, want) || w.longest > time.Second {
+			if strings.Count(body, "undecided")+strings.Count(body, `"gaps"`) != 1 || !strings.Contains(body, want) || w.longest > time.Second {
 				t.Errorf("with the home silent for %v, the tail was quiet for %v: %s", silence, w.longest, body)
 			}
 		})
 	}
 }
 
-// Shard 0 is silent. A doubtful batch on shard 1 is too large for a connection's first round.
+// Shard 0 is silent. A undecided batch on shard 1 is too large for a connection's first round.
 func TestAShortTailGetsPastALargeDoubtfulBatch(t *testing.T) {
 	for _, timeout := range []string{"3s", "5s"} {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Second - fanout.Now())
-			marks := []msg.Cursor{{Incarnation: 1}}
+			bookmarks := []msg.Cursor{{Incarnation: 1}}
 			node := &fakeNode{shards: 2, answer: func(m msg.Request) msg.Reply {
 				tail, ok := m.(*msg.Tail)
 				switch {
 				case !ok || tail.Shard == 0:
 					return nil
-				case tail.Marks[0].Pos > 0:
-					return &msg.Tailed{Marks: []msg.Cursor{tail.Marks[0]}, Held: marks}
+				case tail.Bookmarks[0].Pos > 0:
+					return &msg.Tailed{Bookmarks: []msg.Cursor{tail.Bookmarks[0]}, Held: bookmarks}
 				case tail.Bytes < pollBytes:
-					return &msg.Tailed{Marks: marks, More: true, NextBytes: pollBytes}
+					return &msg.Tailed{Bookmarks: bookmarks, More: true, NextBytes: pollBytes}
 				}
-				b := msg.TailedBatch{Pos: 1, Time: 5, Diverted: true, Times: []int64{5}, Lines: []byte("doubtful\n")}
-				return &msg.Tailed{Marks: []msg.Cursor{{Incarnation: 1, Pos: 1}}, Batches: []msg.TailedBatch{b}}
+				b := msg.TailedBatch{Pos: 1, Time: 5, Diverted: true, Times: []int64{5}, Lines: []byte("undecided\n")}
+				return &msg.Tailed{Bookmarks: []msg.Cursor{{Incarnation: 1, Pos: 1}}, Batches: []msg.TailedBatch{b}}
 			}}
-			p := &progress{shards: []shardProgress{{marks: marks, forgotten: []msg.Forgotten{{In: marks[0], Last: 9}}}, {marks: marks}}}
+			p := &progress{shards: []shardProgress{{bookmarks: bookmarks, forgotten: []msg.Forgotten{{In: bookmarks[0], Last: 9}}}, {bookmarks: bookmarks}}}
 			if body := node.tail(t, "q=*&timeout="+timeout+"&cursor="+p.cursor("*")).Body.String(); !strings.Contains(body, gapUnsure) {
 				t.Errorf("in %s the tail did not move on: %s", timeout, body)
 			}
@@ -151,7 +151,7 @@ func TestEachBatchIsShownOrAnnounced(t *testing.T) {
 			}
 			for i := 0; i < len(sent) && len(w.gaps) > gaps; i++ {
 				pos, _ := r.Find(sent[i].BatchRef)
-				announced[sent[i].ID] = announced[sent[i].ID] || pos != 0 && pos <= w.last.Marks[0].Pos
+				announced[sent[i].ID] = announced[sent[i].ID] || pos != 0 && pos <= w.last.Bookmarks[0].Pos
 			}
 			return more
 		}

@@ -61,7 +61,7 @@ func (j *pollJob) Close() {
 
 func (j *pollJob) Step() (msg.Reply, error) {
 	start := j.now()
-	if j.reply.Marks == nil {
+	if j.reply.Bookmarks == nil {
 		if err := j.begin(); err != nil {
 			return nil, err
 		}
@@ -94,10 +94,10 @@ func (j *pollJob) begin() error {
 		return errUnproven
 	}
 	r, end := &j.reply, j.log.End()
-	r.After, r.Marks, r.Horizon = end, marksAtEnd(j.logs, end, j.peers), horizonOf(j.log)
-	r.Held, r.Settled = append(j.logs.Held(0), r.Marks[0]), j.logs.Held(rememberFor)
-	after := resumeAt(j.logs, j.request.Marks, end)
-	if len(j.request.Marks) == 0 || end-after > maxPolledBatches || j.log.LinesAfter(after) > maxPolledLines {
+	r.After, r.Bookmarks, r.Horizon = end, bookmarksAtEnd(j.logs, end, j.peers), horizonOf(j.log)
+	r.Held, r.Settled = append(j.logs.Held(0), r.Bookmarks[0]), j.logs.Held(rememberFor)
+	after := resumeAt(j.logs, j.request.Bookmarks, end)
+	if len(j.request.Bookmarks) == 0 || end-after > maxPolledBatches || j.log.LinesAfter(after) > maxPolledLines {
 		return nil
 	}
 	entries, _, err := j.log.Refs(after, maxPolledBatches)

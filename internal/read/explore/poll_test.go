@@ -10,8 +10,8 @@ import (
 )
 
 // poll has the replica of a tail's job answer a poll of some plans.
-func (w *world) poll(own *tailJob, marks []msg.Cursor, plans ...string) *msg.Polled {
-	request := &msg.Poll{Ask: own.request.Ask, Plans: plans, Marks: marks, Bytes: maxShardPollBytes}
+func (w *world) poll(own *tailJob, bookmarks []msg.Cursor, plans ...string) *msg.Polled {
+	request := &msg.Poll{Ask: own.request.Ask, Plans: plans, Bookmarks: bookmarks, Bytes: maxShardPollBytes}
 	job := &pollJob{request: request, log: own.log, logs: own.logs, peers: own.peers, pause: neverPause, now: func() time.Time { return w.now }}
 	defer job.Close()
 	reply, err := job.Step()
@@ -23,9 +23,9 @@ func (w *world) poll(own *tailJob, marks []msg.Cursor, plans ...string) *msg.Pol
 func (w *world) checkPoll(own *tailJob, ownErr error) {
 	w.t.Helper()
 	shard := own.request.Shard
-	polled := w.poll(own, w.pollMarks[shard], string(syntax.MustEncode("other")), "unreadable", string(own.request.Plan))
+	polled := w.poll(own, w.pollBookmarks[shard], string(syntax.MustEncode("other")), "unreadable", string(own.request.Plan))
 	if w.sent%3 != 0 { // The poller is sometimes behind the tail. It is ahead when the tail runs out of credit.
-		w.pollMarks[shard] = polled.Marks
+		w.pollBookmarks[shard] = polled.Bookmarks
 	}
 	got := w.progress.ownReply(shard, polled, matchesOf(polled, 2))
 	if got == nil || ownErr == nil && w.last.More {

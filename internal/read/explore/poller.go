@@ -73,9 +73,9 @@ type poll struct {
 	began, ended scatter.Time
 	now          int64 // when it began, in the cluster's Unix milliseconds
 	request      msg.Poll
-	// marks and replies have an element for each shard. The reply of one that did not answer is nil.
-	marks   [][]msg.Cursor
-	replies []*msg.Polled
+	// bookmarks and replies have an element for each shard. The reply of one that did not answer is nil.
+	bookmarks [][]msg.Cursor
+	replies   []*msg.Polled
 	// late has the reason for each shard that ran out of time. Any other failure may be due to one of the plans.
 	late map[line.ShardID]string
 }
@@ -131,25 +131,25 @@ func (p *poller) since(began scatter.Time) (*poll, <-chan struct{}) {
 }
 
 func (p *poller) run(ctx context.Context, shards int) {
-	for last := (&poll{began: fanout.Now(), marks: make([][]msg.Cursor, shards)}); ; {
+	for last := (&poll{began: fanout.Now(), bookmarks: make([][]msg.Cursor, shards)}); ; {
 		p.all.mu.Lock()
-		interval := pollInterval(p.all.tails, len(last.marks))
+		interval := pollInterval(p.all.tails, len(last.bookmarks))
 		p.all.mu.Unlock()
 		if !sleep.For(ctx, last.began+interval-fanout.Now()) || ctx.Err() != nil {
 			return
 		}
-		last = p.poll(ctx, last.marks)
+		last = p.poll(ctx, last.bookmarks)
 		p.publish(last)
 	}
 }
 
-func (p *poller) poll(ctx context.Context, marks [][]msg.Cursor) *poll {
+func (p *poller) poll(ctx context.Context, bookmarks [][]msg.Cursor) *poll {
 	next := &poll{began: fanout.Now(), now: p.all.service.Now() / millisecond}
 	budget := scatter.Budget{Arrival: next.began, Timeout: roundTimeout}
 	f := p.all.service.StartShared(ctx, p.datasets, budget)
 	defer f.Close()
-	next.request, next.marks, next.replies = p.newRequest(f.Shards()), make([][]msg.Cursor, f.Shards()), make([]*msg.Polled, f.Shards())
-	copy(next.marks, marks)
+	next.request, next.bookmarks, next.replies = p.newRequest(f.Shards()), make([][]msg.Cursor, f.Shards()), make([]*msg.Polled, f.Shards())
+	copy(next.bookmarks, bookmarks)
 	f.Use(next)
 	f.AskAll()
 	for f.Open() > 0 {
@@ -204,7 +204,7 @@ func (p *poller) publish(ended *poll) {
 }
 
 func (p *poll) Request(shard line.ShardID) msg.Request {
-	p.request.Marks = p.marks[shard]
+	p.request.Bookmarks = p.bookmarks[shard]
 	return &p.request
 }
 
@@ -212,9 +212,9 @@ func (p *poll) Excluded(line.ShardID) {}
 
 func (p *poll) Reply(shard line.ShardID, reply msg.Reply) error {
 	m, ok := reply.(*msg.Polled)
-	if !ok || len(m.Marks) == 0 {
+	if !ok || len(m.Bookmarks) == 0 {
 		return fmt.Errorf("a poll was answered with a bad %T", reply)
 	}
-	p.replies[shard], p.marks[shard] = m, m.Marks
+	p.replies[shard], p.bookmarks[shard] = m, m.Bookmarks
 	return nil
 }

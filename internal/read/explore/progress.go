@@ -50,7 +50,7 @@ type progress struct {
 }
 
 type shardProgress struct {
-	marks []msg.Cursor // none until the shard has first answered
+	bookmarks []msg.Cursor // none until the shard has first answered
 	// shown lists the latest batches that were shown and have their home here,
 	// wherever they were read, and those that were jumped over here, oldest first.
 	shown []shownBatch
@@ -79,7 +79,7 @@ func (p *progress) extend(shards int, begun bool) {
 	for len(p.shards) < shards {
 		var added shardProgress
 		if begun {
-			added.marks, added.caughtUp = []msg.Cursor{{}}, p.lastCaughtUp()
+			added.bookmarks, added.caughtUp = []msg.Cursor{{}}, p.lastCaughtUp()
 		}
 		p.shards = append(p.shards, added)
 	}
@@ -96,7 +96,7 @@ func (p *progress) lastCaughtUp() (seconds int64) {
 // request fills in the shard's part of m.
 func (p *progress) request(shard line.ShardID, m *msg.Tail) {
 	s := &p.shards[shard]
-	m.Marks, m.Forgotten, m.Begun, m.Shown = s.marks, m.Forgotten[:0], p.begun, m.Shown[:0]
+	m.Bookmarks, m.Forgotten, m.Begun, m.Shown = s.bookmarks, m.Forgotten[:0], p.begun, m.Shown[:0]
 	m.Began, m.Early = p.began, p.early
 	for _, f := range s.forgotten {
 		if !f.Diverted && f.Kind != msg.ReadDiverted { // The others are for an inquiry.
@@ -113,14 +113,14 @@ func (p *progress) request(shard line.ShardID, m *msg.Tail) {
 func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inquiry) (show []msg.TailedBatch, gap string, more bool) {
 	s := &p.shards[shard]
 	p.began = cmp.Or(p.began, now)
-	lost := len(s.marks) > 0 && m.Loss.Epoch > s.lossEpoch
+	lost := len(s.bookmarks) > 0 && m.Loss.Epoch > s.lossEpoch
 	s.lossEpoch = max(s.lossEpoch, m.Loss.Epoch)
 	if lost { // The replica went by positions that no longer hold, so it is asked again.
 		s.unplace()
 		return nil, gapLoss, true
 	}
 	gap = cmp.Or(m.Gap, s.catchUp(m, now))
-	s.marks, s.held = m.Marks, m.Held
+	s.bookmarks, s.held = m.Bookmarks, m.Held
 	for _, passed := range m.Passed {
 		passed.At = now
 		s.forget(passed)
@@ -157,7 +157,7 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 				p.early = max(p.early, p.began-b.Arrival)
 			}
 		}
-		in := msg.Cursor{Incarnation: m.Marks[0].Incarnation, Pos: b.Pos}
+		in := msg.Cursor{Incarnation: m.Bookmarks[0].Incarnation, Pos: b.Pos}
 		if b.Diverted {
 			s.forget(msg.Forgotten{In: in, Kind: msg.ReadDiverted, First: b.Time, Last: b.Time, At: now})
 		} else {

@@ -93,9 +93,9 @@ type world struct {
 	strays shardmap.Strays
 	// away has the replicas that answer no inquiry.
 	away map[*fakeReplica]bool
-	// pollMarks are those of a poller, and polled counts the batches for which its replies could stand in.
-	pollMarks [2][]msg.Cursor
-	polled    int
+	// pollBookmarks are those of a poller, and polled counts the batches for which its replies could stand in.
+	pollBookmarks [2][]msg.Cursor
+	polled        int
 	// takeLines, if set, replaces the check that each batch shows once, with one line.
 	takeLines func([]byte)
 }
@@ -369,7 +369,7 @@ func TestReturningReplicaWaitsItsTurn(t *testing.T) {
 	w.forgetSettled()
 	w.pull(c, a)
 	if _, err := w.round(0, c, 1<<20, false); !errors.Is(err, errStale) {
-		t.Fatalf("a replica with a stale mark answered with %v", err)
+		t.Fatalf("a replica with a stale bookmark answered with %v", err)
 	}
 	w.pull(a, c)
 	w.drain(0, a)

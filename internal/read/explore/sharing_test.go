@@ -44,9 +44,9 @@ func TestTailsShareRequestsAndKeepTheirOwnPace(t *testing.T) {
 		const shards, tails, batches = 40, 20, 20
 		time.Sleep(time.Second - fanout.Now())
 		start, hit, costly := time.Now(), string(syntax.MustEncode("hit")), string(syntax.MustEncode("costly"))
-		since := func(shard line.ShardID, marks []msg.Cursor) (end []msg.Cursor, after line.Pos, found []msg.TailedBatch) {
+		since := func(shard line.ShardID, bookmarks []msg.Cursor) (end []msg.Cursor, after line.Pos, found []msg.TailedBatch) {
 			end = []msg.Cursor{{Incarnation: 1, Pos: line.Pos(min(time.Since(start)/time.Second, batches))}}
-			after = slices.Concat(marks, end)[0].Pos
+			after = slices.Concat(bookmarks, end)[0].Pos
 			for pos := after + 1; pos <= end[0].Pos; pos++ {
 				ref := line.BatchRef{ID: line.BatchID{byte(shard), byte(pos)}}
 				found = append(found, msg.TailedBatch{BatchRef: ref, Pos: pos, Times: []int64{1}, Lines: fmt.Appendf(nil, "<%d %d>\n", shard, pos)})
@@ -56,18 +56,18 @@ func TestTailsShareRequestsAndKeepTheirOwnPace(t *testing.T) {
 		var ownRequests atomic.Int64
 		node := &fakeNode{shards: shards, answersPolls: true, answer: func(m msg.Request) msg.Reply {
 			if m, ok := m.(*msg.Tail); ok {
-				end, _, found := since(m.Shard, m.Marks)
+				end, _, found := since(m.Shard, m.Bookmarks)
 				if string(m.Plan) != costly {
 					ownRequests.Add(1)
 				}
 				if string(m.Plan) != hit {
 					found = nil
 				}
-				return &msg.Tailed{Marks: end, Batches: found}
+				return &msg.Tailed{Bookmarks: end, Batches: found}
 			}
 			poll := m.(*msg.Poll)
-			end, after, found := since(poll.Shard, poll.Marks)
-			reply := &msg.Polled{After: after, Marks: end}
+			end, after, found := since(poll.Shard, poll.Bookmarks)
+			reply := &msg.Polled{After: after, Bookmarks: end}
 			for i, plan := range poll.Plans {
 				switch plan {
 				case hit:

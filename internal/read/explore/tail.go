@@ -57,8 +57,8 @@ type tail struct {
 	now     int64             // when this round began, in the cluster's Unix milliseconds
 	batches []msg.TailedBatch // of this round
 	gaps    []api.Gap
-	// doubtful are the round's replies that await an inquiry.
-	doubtful []shardReply
+	// undecided are the round's replies that await an inquiry.
+	undecided []shardReply
 
 	lastCursor string
 	advanced   bool // A reply has been taken since lastCursor was made.
@@ -221,13 +221,13 @@ func (t *tail) ask(shards []line.ShardID) error {
 // inquire runs the round's inquiry, and takes the replies that await it. If a shard does not answer, a reply
 // may be put off, which is to drop it and ask again. None is before its shard has moved, so that a short connection moves on too.
 func (t *tail) inquire() error {
-	if len(t.doubtful) == 0 {
+	if len(t.undecided) == 0 {
 		return nil
 	}
 	if err := t.writeRound(); err != nil {
 		return err
 	}
-	q := newInquiry(t.progress, t.doubtful)
+	q := newInquiry(t.progress, t.undecided)
 	for shards := q.nextPass(); len(shards) > 0; shards = q.nextPass() {
 		t.renew(t.roundBudget())
 		t.call.Fanout.Use(q)
@@ -235,7 +235,7 @@ func (t *tail) inquire() error {
 			return err
 		}
 	}
-	for _, reply := range t.doubtful {
+	for _, reply := range t.undecided {
 		switch s := &t.shards[reply.shard]; {
 		case len(q.silent) == 0:
 			s.putOff = 0
@@ -245,7 +245,7 @@ func (t *tail) inquire() error {
 		}
 		t.take(reply.shard, reply.Tailed, q)
 	}
-	t.doubtful = nil
+	t.undecided = nil
 	return nil
 }
 
@@ -298,7 +298,7 @@ func (t *tail) grant(backlog int) (asked []line.ShardID) {
 	for k := range t.shards {
 		i := (first + k) % len(t.shards)
 		s := &t.shards[i]
-		if s.behind && slices.ContainsFunc(t.doubtful, func(r shardReply) bool { return int(r.shard) == i }) {
+		if s.behind && slices.ContainsFunc(t.undecided, func(r shardReply) bool { return int(r.shard) == i }) {
 			continue // Its reply to the poll awaits the inquiry.
 		}
 		if s.behind {
@@ -329,7 +329,7 @@ func (t *tail) Excluded(line.ShardID) {}
 
 func (t *tail) Reply(shard line.ShardID, reply msg.Reply) error {
 	m, ok := reply.(*msg.Tailed)
-	if !ok || len(m.Marks) == 0 {
+	if !ok || len(m.Bookmarks) == 0 {
 		return fmt.Errorf("a tail was answered with a bad %T", reply)
 	}
 	t.hear(shard, m, fanout.Now())
@@ -344,7 +344,7 @@ func (t *tail) hear(shard line.ShardID, m *msg.Tailed, by scatter.Time) {
 	if t.progress.needsInquiry(shardReply{shard, m}) {
 		s := &t.shards[shard]
 		s.owed, s.missing, s.behind = false, "", true
-		t.doubtful = append(t.doubtful, shardReply{shard, m})
+		t.undecided = append(t.undecided, shardReply{shard, m})
 	} else {
 		t.take(shard, m, nil)
 	}
@@ -353,7 +353,7 @@ func (t *tail) hear(shard line.ShardID, m *msg.Tailed, by scatter.Time) {
 // take moves the tail past a reply.
 func (t *tail) take(shard line.ShardID, m *msg.Tailed, q *inquiry) {
 	s := &t.shards[shard]
-	late := t.begun && len(t.progress.shards[shard].marks) == 0
+	late := t.begun && len(t.progress.shards[shard].bookmarks) == 0
 	show, gap, more := t.progress.advance(shard, m, t.now, q)
 	s.owed, s.missing, s.behind, s.nextBytes = false, "", more, m.NextBytes
 	t.advanced = true

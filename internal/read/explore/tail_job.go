@@ -1,9 +1,7 @@
 package explore
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -27,9 +25,9 @@ const (
 	stepPauses = 64
 	// A job replies with what it has after replyAfter, or a quarter of its budget.
 	replyAfter = 100 * time.Millisecond
-	// maxMarks is enough for three replicas that have each just restarted.
-	maxMarks = 6
-	replicas = 3
+	// maxBookmarks is enough for three replicas that have each just restarted.
+	maxBookmarks = 6
+	replicas     = 3
 
 	millisecond = int64(time.Millisecond)
 
@@ -43,50 +41,12 @@ var (
 	errLongStep = errors.New("the step is too long")
 )
 
-// logMapping is a replica.LogMapping.
-type logMapping interface {
-	Incarnation() msg.Incarnation
-	Resume(msg.Cursor) line.Pos
-	Holding(msg.Cursor) (line.Pos, bool)
-	Held(time.Duration) []msg.Cursor
-}
-
-// holding is logs.Holding, which allows for a repair before the replica's first milestone.
-// A prefix of the log itself needs no such allowance while all of its batches are in their places.
-func holding(log *store.Snapshot, logs logMapping, prefix msg.Cursor) (by line.Pos, known bool) {
-	by, known = logs.Holding(prefix)
-	if known && 0 < prefix.Pos && prefix.Pos < by && logs.Resume(prefix) == prefix.Pos && log.Unbroken(prefix.Pos) {
-		by = prefix.Pos
-	}
-	return by, known
-}
-
 func horizonOf(log *store.Snapshot) msg.LogHorizon {
 	dropped, expired := log.Horizon()/millisecond, log.RetentionHorizon()/millisecond
 	return msg.LogHorizon{Arrival: dropped, ColdMillis: max(dropped-expired, 0)}
 }
 
-// resumeAt returns how much of a log some marks have passed.
-func resumeAt(logs logMapping, marks []msg.Cursor, end line.Pos) (at line.Pos) {
-	for _, mark := range marks {
-		at = max(at, min(logs.Resume(mark), end))
-	}
-	return at
-}
-
-// indexOfLog returns the index of the mark that is in the same log as another, or -1.
-func indexOfLog(marks []msg.Cursor, other msg.Cursor) int {
-	return slices.IndexFunc(marks, func(m msg.Cursor) bool { return m.Incarnation == other.Incarnation })
-}
-
-// marksAtEnd returns the marks of a reader that has passed all of a log, and so the prefixes of its peers' that it holds.
-func marksAtEnd(logs logMapping, end line.Pos, peers []msg.Cursor) []msg.Cursor {
-	marks := append([]msg.Cursor{{Incarnation: logs.Incarnation(), Pos: end}}, peers...)
-	slices.SortFunc(marks[1:], func(a, b msg.Cursor) int { return cmp.Compare(b.Incarnation, a.Incarnation) })
-	return marks
-}
-
-// tailJob reads one replica's log onwards from a tail's mark.
+// tailJob reads one replica's log onwards from a tail's bookmark.
 type tailJob struct {
 	request *msg.Tail
 	log     *store.Snapshot
@@ -150,9 +110,9 @@ func (j *tailJob) Step() (msg.Reply, error) {
 	}
 	j.reply.Matching = j.slow != nil && !j.slow.finished && j.lines == 0
 	j.park() // before the reply, which the next round follows closely
-	j.reply.Marks, j.reply.Horizon = j.marks(), horizonOf(j.log)
-	j.reply.Held = append(j.logs.Held(0), j.reply.Marks[0])
-	// While the tail is behind, its other marks stand still, so all is worth remembering.
+	j.reply.Bookmarks, j.reply.Horizon = j.bookmarks(), horizonOf(j.log)
+	j.reply.Held = append(j.logs.Held(0), j.reply.Bookmarks[0])
+	// While the tail is behind, its other bookmarks stand still, so all is worth remembering.
 	if !j.reply.More {
 		j.reply.Settled = j.logs.Held(rememberFor)
 	}
@@ -181,10 +141,10 @@ func (j *tailJob) begin() error {
 	}
 	j.plan = segment.NewPlan(q).Within(j.log.Datasets()).Pausing(j.pauseStep)
 	j.replyAt, j.stepBatches = j.now().Add(min(replyAfter, m.Budget/4)), stepLines
-	if len(m.Marks) == 0 {
+	if len(m.Bookmarks) == 0 {
 		return j.jump()
 	}
-	j.at = resumeAt(j.logs, m.Marks, j.log.End())
+	j.at = resumeAt(j.logs, m.Bookmarks, j.log.End())
 	if j.at < j.log.End() {
 		j.shown = make(map[uint64]bool, len(m.Shown))
 		for _, tag := range m.Shown {
@@ -192,7 +152,7 @@ func (j *tailJob) begin() error {
 		}
 	}
 	j.farBehind, err = j.log.SurelyHasAfter(j.at, maxBacklogLines)
-	if err == nil && j.farBehind && m.Marks[0].Incarnation != j.logs.Incarnation() && !m.LastResort {
+	if err == nil && j.farBehind && m.Bookmarks[0].Incarnation != j.logs.Incarnation() && !m.LastResort {
 		return errStale
 	}
 	return err
@@ -210,7 +170,7 @@ func (j *tailJob) stopCatchingUp() error {
 }
 
 // jump goes to the end of the log. It stops short by the batches that a peer's
-// log may have past its mark, so that the tail can be told to count them as shown.
+// log may have past its bookmark, so that the tail can be told to count them as shown.
 func (j *tailJob) jump() error {
 	end := j.log.End()
 	j.reply.Jumped, j.shown = true, nil
@@ -469,24 +429,4 @@ func (j *tailJob) mayBeForgotten(b *msg.TailedBatch, first line.Pos, cold bool) 
 		unsure = unsure || !known || b.Pos <= by || first <= by && f.Kind != msg.JumpedOver
 	}
 	return unsure, true
-}
-
-// marks returns the tail's marks once it has taken the reply. The peers' count
-// only if it has then passed all of this log, which holds those prefixes.
-func (j *tailJob) marks() []msg.Cursor {
-	marks := []msg.Cursor{{Incarnation: j.logs.Incarnation(), Pos: j.at}}
-	if !j.reply.More {
-		marks = marksAtEnd(j.logs, j.at, j.peers)
-	}
-	current := len(marks)
-	for _, old := range j.request.Marks {
-		i := indexOfLog(marks, old)
-		switch {
-		case i > 0:
-			marks[i].Pos = max(marks[i].Pos, old.Pos)
-		case i < 0 && current < replicas && j.logs.Resume(old) == 0:
-			marks = append(marks, old) // it may be the only one for its log
-		}
-	}
-	return marks[:min(len(marks), maxMarks)]
 }

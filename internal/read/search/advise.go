@@ -108,14 +108,14 @@ func (a *advisor) wasSeenLately(probe string) bool {
 
 func (a *advisor) judge(field syntax.Field) {
 	use := a.query.Use(field.Name)
-	inDoubt := a.empty || use.Negated || !use.Required && !field.MayBeText
+	suspect := a.empty || use.Negated || !use.Required && !field.MayBeText
 	if use.Comparison != nil {
-		if inDoubt && a.lacks(subject{field: field.Name, kind: use.Comparison.Kind}, syntax.Readable(use.Comparison), field) {
+		if suspect && a.lacks(subject{field: field.Name, kind: use.Comparison.Kind}, syntax.Readable(use.Comparison), field) {
 			a.explainAbsence(field, use.Comparison)
 		} else if !field.MayBeText || a.isListed(field.Name) {
 			a.checkValues(use.Comparison)
 		}
-	} else if inDoubt && a.lacks(subject{field: field.Name}, query.Quote(field.Name)+":*", field) {
+	} else if suspect && a.lacks(subject{field: field.Name}, query.Quote(field.Name)+":*", field) {
 		a.explainName(field)
 	}
 }

@@ -81,8 +81,8 @@ type Call struct {
 	// work is how much has been done since overdue last looked at the clock.
 	work   int
 	gaveUp bool
-	// rangeInDoubt says that From or To rests on one machine's clock.
-	rangeInDoubt bool
+	// rangeUnconfirmed says that From or To rests on one machine's clock.
+	rangeUnconfirmed bool
 	// ranged says that From and To are settled.
 	ranged bool
 	// spent is the time that subqueries took, by which the Budget starts later than the request.
@@ -173,8 +173,8 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	c.Fanout.Expect(c.permit.search.Expected)
 	c.Fanout.Record(c.path, "")
 	c.path.Spent(critpath.Admission, fanout.Now())
-	if c.rangeInDoubt {
-		c.Fanout.DoubtRange()
+	if c.rangeUnconfirmed {
+		c.Fanout.DistrustRange()
 	}
 	return nil
 }

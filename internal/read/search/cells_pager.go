@@ -142,11 +142,11 @@ func (p *pager) joinFirstPages() error {
 	n, eager := p.firsts, fanout.Now() >= p.mergeFrom
 	for i := range p.shards {
 		s, reply := &p.shards[i], n.shards[i].reply
-		inDoubt := !n.settled && n.owes(&n.shards[i])
+		unresolved := !n.settled && n.owes(&n.shards[i])
 		switch {
-		case p.mustStartOver || s.first != nil && (s.first != reply || inDoubt):
+		case p.mustStartOver || s.first != nil && (s.first != reply || unresolved):
 			return errStartOver
-		case s.joined || reply == nil || inDoubt:
+		case s.joined || reply == nil || unresolved:
 			continue
 		case reply.Outcome != msg.Counted:
 			return refusalIn(reply)

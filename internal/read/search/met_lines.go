@@ -10,7 +10,7 @@ import (
 )
 
 // metLineBytes is a line's hash, and its share of the key that starts its run.
-const runMarks, metLineBytes = 32, 10
+const metRunLines, metLineBytes = 32, 10
 
 // metLines remembers which lines one scan met, for a second that runs the other way.
 // They are kept in short runs, so that looking one up costs the same however many tie in time.
@@ -27,7 +27,7 @@ func hashOf(key line.Key) uint64 {
 
 // add takes keys in the order of the first scan.
 func (m *metLines) add(key line.Key) {
-	if len(m.hashes)%runMarks == 0 {
+	if len(m.hashes)%metRunLines == 0 {
 		m.firsts = append(m.firsts, key)
 	}
 	m.hashes = append(m.hashes, hashOf(key))
@@ -37,9 +37,9 @@ func (m *metLines) add(key line.Key) {
 func (m *metLines) has(key line.Key, order merge.Order) bool {
 	for run := len(m.firsts) - 1; run >= 0; run-- {
 		if !order.Before(&m.firsts[run], &key) {
-			return slices.Contains(m.hashes[run*runMarks:], hashOf(key))
+			return slices.Contains(m.hashes[run*metRunLines:], hashOf(key))
 		}
-		m.firsts, m.hashes = m.firsts[:run], m.hashes[:run*runMarks]
+		m.firsts, m.hashes = m.firsts[:run], m.hashes[:run*metRunLines]
 	}
 	return false
 }

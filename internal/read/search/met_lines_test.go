@@ -13,8 +13,8 @@ import (
 // Lines come and go between the scans, and most tie in time.
 func TestMarksEqualASet(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		keys := make([]line.Key, rapid.IntRange(0, 10*runMarks).Draw(t, "lines"))
-		ties := rapid.IntRange(1, 5*runMarks).Draw(t, "ties")
+		keys := make([]line.Key, rapid.IntRange(0, 10*metRunLines).Draw(t, "lines"))
+		ties := rapid.IntRange(1, 5*metRunLines).Draw(t, "ties")
 		for i := range keys {
 			keys[i] = line.Key{Time: int64(i / ties), ID: line.ID{Index: uint32(i % ties)}}
 		}
@@ -30,7 +30,7 @@ func TestMarksEqualASet(t *testing.T) {
 				m.add(key)
 			}
 		}
-		oneIn := rapid.IntRange(1, 3*runMarks).Draw(t, "the second scan meets one in")
+		oneIn := rapid.IntRange(1, 3*metRunLines).Draw(t, "the second scan meets one in")
 		for i, key := range slices.Backward(keys) {
 			if i%oneIn == 0 && m.has(key, !first) != met[key] {
 				t.Fatalf("%v: want %t", key, met[key])

@@ -130,7 +130,7 @@ func (c *Call) Range() (err error) {
 	if err != nil {
 		return err
 	}
-	c.rangeInDoubt = trust == fanout.Alone
+	c.rangeUnconfirmed = trust == fanout.Alone
 	switch {
 	case trust == fanout.Unchecked: // nodes may yet connect, and answer in full for the wrong range
 		c.From, c.To = 0, 0

@@ -26,7 +26,7 @@ func (c *Call) inner(from, to int64) (_ innerCall, end func()) {
 	ctx, cancel := context.WithCancel(audit.Unrecorded(c.ctx))
 	own := c.service.newCall(ctx, Request{c.name, url.Values{}, c.Budget})
 	own.Datasets, own.Shards = c.Datasets, c.Shards
-	own.From, own.To, own.ranged, own.rangeInDoubt = from, to, true, c.rangeInDoubt
+	own.From, own.To, own.ranged, own.rangeUnconfirmed = from, to, true, c.rangeUnconfirmed
 	own.path = c.path.Fork()
 	return innerCall{own, cancel}, func() { own.close(); cancel() }
 }

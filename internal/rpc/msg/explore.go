@@ -80,10 +80,10 @@ func (f *Forgotten) Walk(c *pb.Codec) {
 type Tail struct {
 	Ask
 	Plan query.Encoded
-	// Marks are prefixes of the replicas' logs that the tail has passed. The
+	// Bookmarks are prefixes of the replicas' logs that the tail has passed. The
 	// first is in the log that it read last. With none, it starts at the end.
-	Marks []Cursor
-	// Shown holds the tags of batches that the tail has, perhaps past the Marks.
+	Bookmarks []Cursor
+	// Shown holds the tags of batches that the tail has, perhaps past the Bookmarks.
 	Shown []uint64
 	// Forgotten covers those that it has and does not list.
 	Forgotten []Forgotten
@@ -111,7 +111,7 @@ func (*Tail) Kind() Kind { return 60 }
 func (m *Tail) Walk(c *pb.Codec) {
 	m.WalkAsk(c)
 	pb.String(c, 8, &m.Plan)
-	pb.Structs(c, 9, &m.Marks)
+	pb.Structs(c, 9, &m.Bookmarks)
 	pb.Uints(c, 10, &m.Shown)
 	pb.Structs(c, 11, &m.Forgotten)
 	pb.Uint(c, 12, &m.Bytes)
@@ -123,9 +123,9 @@ func (m *Tail) Walk(c *pb.Codec) {
 // Tailed answers a Tail.
 type Tailed struct {
 	Answer
-	// Marks replace those of the request.
-	Marks   []Cursor
-	Batches []TailedBatch
+	// Bookmarks replace those of the request.
+	Bookmarks []Cursor
+	Batches   []TailedBatch
 	// Jumped means that the replica went straight to the end of its log. Batches
 	// then lists the last ones that it passed, without lines, and Passed covers
 	// those before them.
@@ -160,7 +160,7 @@ type LogHorizon struct {
 func (*Tailed) Kind() Kind { return 61 }
 func (m *Tailed) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)
-	pb.Structs(c, 8, &m.Marks)
+	pb.Structs(c, 8, &m.Bookmarks)
 	pb.Structs(c, 9, &m.Batches)
 	pb.Bool(c, 10, &m.Jumped)
 	pb.Structs(c, 11, &m.Passed)

@@ -17,8 +17,8 @@ type Poll struct {
 	Ask
 	// Plans are each a query.Encoded.
 	Plans []string
-	// Marks are those of the last reply. With none, the replica starts at its end.
-	Marks []Cursor
+	// Bookmarks are those of the last reply. With none, the replica starts at its end.
+	Bookmarks []Cursor
 	// Bytes is the credit of all the plans together.
 	Bytes int
 }
@@ -27,7 +27,7 @@ func (*Poll) Kind() Kind { return 66 }
 func (m *Poll) Walk(c *pb.Codec) {
 	m.WalkAsk(c)
 	pb.Strings(c, 8, &m.Plans)
-	pb.Structs(c, 9, &m.Marks)
+	pb.Structs(c, 9, &m.Bookmarks)
 	pb.Uint(c, 10, &m.Bytes)
 }
 
@@ -35,9 +35,9 @@ func (m *Poll) Walk(c *pb.Codec) {
 type Polled struct {
 	Answer
 	After line.Pos
-	// These are as in a Tailed with no More. Marks has only those of the present replicas.
-	Marks, Settled, Held []Cursor
-	Horizon              LogHorizon
+	// These are as in a Tailed with no More. Bookmarks has only those of the present replicas.
+	Bookmarks, Settled, Held []Cursor
+	Horizon                  LogHorizon
 	// Matches has an element for each plan, in their order, unless that surely matches nothing.
 	Matches []PolledMatches
 }
@@ -46,7 +46,7 @@ func (*Polled) Kind() Kind { return 67 }
 func (m *Polled) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)
 	pb.Uint(c, 8, &m.After)
-	pb.Structs(c, 9, &m.Marks)
+	pb.Structs(c, 9, &m.Bookmarks)
 	pb.Structs(c, 10, &m.Settled)
 	pb.Structs(c, 11, &m.Held)
 	pb.Int(c, 12, &m.Horizon.Arrival)

@@ -141,7 +141,7 @@ func TestDamageIsNeverAnAnswer(t *testing.T) {
 	}
 }
 
-// textSampleRecords make a filter of joints, a refrain, ordered rare fields and pairs after escapes. They must never change.
+// textSampleRecords make a filter of word pairs, a repeated line, ordered rare fields and pairs after escapes. They must never change.
 func textSampleRecords() []line.Record {
 	records := make([]line.Record, 600)
 	for i := range records {

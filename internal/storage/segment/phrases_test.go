@@ -14,7 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
-// freeText draws words from a small vocabulary, so that their postings say little and their joints much.
+// freeText draws words from a small vocabulary, so that their postings say little and their word pairs much.
 func freeText(r querytest.Random, words int) string {
 	gaps := []string{" ", " ", " ", "=", ", ", ".", "%20", "%2F", `\n`, "#012", " é ", "\u0301 ", "\x1b[31m ", "\ufe0f", "\n"}
 	var b strings.Builder
@@ -25,7 +25,7 @@ func freeText(r querytest.Random, words int) string {
 	return b.String()
 }
 
-// The property test's tables are too small to have refrains.
+// The property test's tables are too small to have repeated lines.
 func TestPhrasesInALargeText(t *testing.T) {
 	r := querytest.NewRandom(1)
 	frames := []string{`["a b", 12]`, "10.20.30.40", "1500.000ms"}

@@ -68,7 +68,7 @@ func (w *world) startGateway(g *gateway) {
 				r.heard = id
 				r.router.Reply(w.now, n.id, id, m)
 			}
-			for _, m := range r.router.ProbeTargets(n.id) {
+			for _, m := range r.router.Greetings(n.id) {
 				e.send(0, m)
 			}
 		}))

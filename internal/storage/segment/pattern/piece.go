@@ -76,7 +76,7 @@ func (m *Matcher) keepWithPiece(holders []holder, first int, masks rowset.Set) {
 		case kindNumber:
 			m.keepNumbersWith(p, s, first, part)
 		case kindWord:
-			m.sift(&sieve{limb: limb{near, s.bit[near], s.width}, base: s.base, set: m.wordsFitting(p, m.wordsOf(s))}, first, part)
+			m.keepPassing(&predicate{limb: limb{near, s.bit[near], s.width}, base: s.base, set: m.wordsFitting(p, m.wordsOf(s))}, first, part)
 		default:
 			m.keepIDsWith(p, s, first, part)
 		}

@@ -32,7 +32,7 @@ func (m *Matcher) matchByTerms() {
 	case w.start == query.Accepted:
 		m.found.AddRange(m.group.first, m.group.first+m.group.entries)
 	case w.start != query.Overflowed:
-		// A walk's sieves are quicker than a search for a piece in every slot, so it asks for that only where it has none.
+		// A walk's predicates are quicker than a search for a piece in every slot, so it asks for that only where it has none.
 		m.eachPassingRun(w.hops[0].slot.isHex(), func(first int, masks []uint64) { m.followRun(w, first, masks) })
 	default:
 		readsIDs := slices.ContainsFunc(m.holders, holder.isHex)

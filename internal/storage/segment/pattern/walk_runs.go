@@ -9,17 +9,17 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
-// follow takes an entry at a time. But entries that come to a hop in one state can be divided 64 at a time, by sieves
+// follow takes an entry at a time. But entries that come to a hop in one state can be divided 64 at a time, by predicates
 // that are worked out beforehand. For /took 5\d\d ms/, the numbers from 500 to 599 are accepted and the rest rejected.
 
-// fork divides the entries that come to a hop in one state. Those that pass none of its sieves go to rest.
+// fork divides the entries that come to a hop in one state. Those that pass none of its predicates go to rest.
 type fork struct {
 	// Entries that fail the filter, if there is one, are rejected first.
-	filter *sieve
+	filter *predicate
 	// byEntry says that the others must be followed one by one.
-	byEntry bool
-	sieves  []sieve
-	rest    query.State
+	byEntry    bool
+	predicates []predicate
+	rest       query.State
 }
 
 const (
@@ -40,7 +40,7 @@ func (m *Matcher) followRun(w walk, first int, masks rowset.Set) {
 	}
 	f := m.forkOf(&w.hops[0], w.start)
 	if f.filter != nil {
-		m.sift(f.filter, first, masks)
+		m.keepPassing(f.filter, first, masks)
 	}
 	if f.byEntry {
 		// Looking for a piece in one slot of a block takes as long as following this many entries over one slot.
@@ -51,20 +51,20 @@ func (m *Matcher) followRun(w walk, first int, masks rowset.Set) {
 		}
 		return
 	}
-	if len(f.sieves) == 1 && f.rest == query.Rejected { // Most forks are so, and need no further masks.
-		m.sift(&f.sieves[0], first, masks)
-		m.followRun(walk{f.sieves[0].to, w.hops[1:]}, first, masks)
+	if len(f.predicates) == 1 && f.rest == query.Rejected { // Most forks are so, and need no further masks.
+		m.keepPassing(&f.predicates[0], first, masks)
+		m.followRun(walk{f.predicates[0].to, w.hops[1:]}, first, masks)
 		return
 	}
 	room := forkRooms.Get().(*[2]runMasks)
 	defer forkRooms.Put(room)
 	part, passed := rowset.Set(room[0][:len(masks)]), rowset.Set(room[1][:len(masks)])
 	clear(passed)
-	for i := range f.sieves {
+	for i := range f.predicates {
 		copy(part, masks)
-		m.sift(&f.sieves[i], first, part)
+		m.keepPassing(&f.predicates[i], first, part)
 		masks.AndNot(part)
-		m.followRun(walk{f.sieves[i].to, w.hops[1:]}, first, part)
+		m.followRun(walk{f.predicates[i].to, w.hops[1:]}, first, part)
 		passed.Or(part)
 	}
 	m.followRun(walk{f.rest, w.hops[1:]}, first, masks)
@@ -104,20 +104,20 @@ func (m *Matcher) newFork(h *hop, from query.State) *fork {
 		branches = append(branches, h.after[s])
 	}
 	branches = rejectedFirst(branches)
-	f, sieveOf := &fork{rest: branches[0]}, m.numberSieve
+	f, predicateOf := &fork{rest: branches[0]}, m.numberPredicate
 	if h.slot.isHex() {
-		f.filter, sieveOf = m.prefixSieve(h, from), m.idSieve
+		f.filter, predicateOf = m.prefixPredicate(h, from), m.idPredicate
 	}
 	f.byEntry = len(branches) > maxBranches
 	for i := 1; i < len(branches) && !f.byEntry; i++ {
-		s, ok := sieveOf(h, from, branches[i])
+		s, ok := predicateOf(h, from, branches[i])
 		f.byEntry = !ok
-		f.sieves = append(f.sieves, s)
+		f.predicates = append(f.predicates, s)
 	}
 	return f
 }
 
-// rejectedFirst returns each of some states once. The first needs no sieve, so that is Rejected if they have it.
+// rejectedFirst returns each of some states once. The first needs no predicate, so that is Rejected if they have it.
 func rejectedFirst(states []query.State) []query.State {
 	_, states = endSet(states, 0)
 	if at := slices.Index(states, query.Rejected); at > 0 {
@@ -135,18 +135,18 @@ func (m *Matcher) wordFork(h *hop, from query.State) *fork {
 		return &entryByEntry
 	}
 	m.file.Meter.Spend(words)
-	var sieves []sieve
+	var predicates []predicate
 	for i := range words {
 		to := h.after[m.overWord(from, int(s.base)+i)]
-		at := slices.IndexFunc(sieves, func(s sieve) bool { return s.to == to })
+		at := slices.IndexFunc(predicates, func(s predicate) bool { return s.to == to })
 		if at < 0 {
-			if len(sieves) == maxBranches {
+			if len(predicates) == maxBranches {
 				return &entryByEntry
 			}
-			at = len(sieves)
-			sieves = append(sieves, sieve{limb: limb{near, s.bit[near], s.width}, set: packed.Padded(rowset.New(words)), to: to})
+			at = len(predicates)
+			predicates = append(predicates, predicate{limb: limb{near, s.bit[near], s.width}, set: packed.Padded(rowset.New(words)), to: to})
 		}
-		sieves[at].set.Add(i)
+		predicates[at].set.Add(i)
 	}
-	return &fork{rest: sieves[0].to, sieves: sieves[1:]}
+	return &fork{rest: predicates[0].to, predicates: predicates[1:]}
 }

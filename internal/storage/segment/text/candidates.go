@@ -56,7 +56,7 @@ func (c *Cursor) costOfTesting(found Candidates, wanted int, sets *rowset.Arena)
 	return cost(count)*costOfString + cost(min(count, blocks))*costOfBlock
 }
 
-// source is a way to the strings that have one term, or a label, or some joints.
+// source is a way to the strings that have one term, or a label, or some word pairs.
 type source struct {
 	term *wantedTerm
 	cost cost
@@ -128,12 +128,12 @@ func (c *Cursor) Candidates(search *Search, wanted int, sets *rowset.Arena) Cand
 	if testing > costOfRead {
 		sources = byCost(c.appendWholeWords(sources, search))
 	}
-	// What is far cheaper than the tests comes before the refrains, and leaves fewer of those to try.
+	// What is far cheaper than the tests comes before the repeated lines, and leaves fewer of those to try.
 	const farCheaper = 256
 	for ; len(sources) > 0 && farCheaper*sources[0].cost < testing; sources = sources[1:] {
 		narrow(sources[0])
 	}
-	if search.leaf != nil && search.leaf.MatchesByLine() && c.addRefrained(found, search.leaf, testing) {
+	if search.leaf != nil && search.leaf.MatchesByLine() && c.addByRepeatedLines(found, search.leaf, testing) {
 		testing = c.costOfTesting(found, wanted, sets)
 	}
 	const worthAChain = 64 * costOfRead
@@ -164,9 +164,9 @@ func (c *Cursor) sourcesOf(search *Search) (sources []source, possible bool) {
 	for i := 0; i < len(search.labels) && c.store.Vocabulary.Contexts; i++ {
 		sources = append(sources, c.labelSource(search.labels[i]))
 	}
-	if c.store.Joints.exists() && len(search.joints().rows) > 0 {
-		addTo := func(set rowset.Set) { c.addWithJoints(set, search.joints()) }
-		sources = append(sources, source{cost: cost(len(search.joints().rows)+4) * costOfRead, addTo: addTo})
+	if c.store.WordPairs.exists() && len(search.wordPairs().rows) > 0 {
+		addTo := func(set rowset.Set) { c.addWithWordPairs(set, search.wordPairs()) }
+		sources = append(sources, source{cost: cost(len(search.wordPairs().rows)+4) * costOfRead, addTo: addTo})
 	}
 	return byCost(sources), true
 }

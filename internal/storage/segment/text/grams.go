@@ -2,7 +2,7 @@ package text
 
 import "encoding/binary"
 
-// This file is the Sieve that tells which chunks of the vocabulary may have a piece of a word.
+// This file is the BloomIndex that tells which chunks of the vocabulary may have a piece of a word.
 //
 // A gram is four consecutive bytes of a key, with a space after the key. Each gram
 // sets its zone's bit in the row of its hash. About a third of the bits are set. So
@@ -20,7 +20,7 @@ const (
 func rowOf(gram uint32) uint32 { return max(gram*0x9e3779b1>>20, shortenedRow+1) }
 
 // addGrams takes a key of the latest chunk. The grams within the bytes that it shares with the key before are set already.
-func addGrams(w *sieveWriter, key string, shared int) {
+func addGrams(w *bloomWriter, key string, shared int) {
 	if key < hexMark {
 		return
 	}

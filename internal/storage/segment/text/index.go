@@ -24,7 +24,7 @@ import (
 type Vocabulary struct {
 	// Starts has the sortKey of each chunk's first key. Offsets has each chunk's offset, and then the end.
 	Starts, Offsets packed.Array
-	Grams           Sieve
+	Grams           BloomIndex
 	// Contexts is false in version 2, which has no labels or divided postings. Its keys end with just the size of their postings.
 	Contexts bool
 	Colours  Colours
@@ -160,7 +160,7 @@ type vocabularyWriter struct {
 	previous        []byte
 	chunks          []byte
 	starts, offsets []uint64
-	grams           sieveWriter
+	grams           bloomWriter
 }
 
 func (v *vocabularyWriter) add(key string, postings []byte, divided bool, meter *query.Meter) {

@@ -15,8 +15,8 @@ type Search struct {
 	// leaf is nil if the terms are all that is known.
 	leaf *query.Node
 	// oneTerm says that a string matches exactly when one of its words fits the one term.
-	oneTerm bool
-	joints  func() joints
+	oneTerm   bool
+	wordPairs func() wordPairs
 	// chain is nil unless the leaf is a phrase that a chain of contexts may prove.
 	chain *chain
 	// provers has idle ones.
@@ -39,7 +39,7 @@ func NewSearch(leaf *query.Node, terms []query.Term) *Search {
 		phrases, s.oneTerm = leaf.Phrases, leaf.IsOneTerm() && leaf.Kind == query.Untyped
 	}
 	s.labels, s.chain = labelsOf(phrases), chainOf(leaf)
-	s.joints = sync.OnceValue(func() joints { return jointsOf(phrases) })
+	s.wordPairs = sync.OnceValue(func() wordPairs { return wordPairsOf(phrases) })
 	for i, t := range terms {
 		s.terms[i] = placeIn(phrases, t)
 	}

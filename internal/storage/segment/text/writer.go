@@ -44,9 +44,9 @@ type Store struct {
 	Vocabulary Vocabulary
 	// Dense says that the blocks are larger, and are zstd.
 	Dense bool
-	// Joints, which only version 2 has, tells which strings may have two words side by side.
-	Joints   Sieve
-	Refrains Refrains
+	// WordPairs, which only version 2 has, tells which strings may have two words side by side.
+	WordPairs     BloomIndex
+	RepeatedLines RepeatedLines
 }
 
 // Walk encodes or decodes the Store's description.
@@ -56,8 +56,8 @@ func (s *Store) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &s.Places)
 	pb.Struct(c, 4, &s.Vocabulary)
 	pb.Bool(c, 5, &s.Dense)
-	pb.Struct(c, 6, &s.Joints)
-	pb.Struct(c, 7, &s.Refrains)
+	pb.Struct(c, 6, &s.WordPairs)
+	pb.Struct(c, 7, &s.RepeatedLines)
 }
 
 // Writer writes a Store. Other things may be written to its file between any two calls.
@@ -74,7 +74,7 @@ type Writer struct {
 	places            []byte
 	index             indexWriter
 	parts             []wordPart
-	refrains          refrainWriter
+	repeatedLines     repeatedLineWriter
 	scanner           lex.Scanner
 }
 
@@ -108,7 +108,7 @@ func (w *Writer) IndexValue(v string) {
 	w.meter.Spend(64 + len(v))
 	plain := w.scanner.Scan(v)
 	w.indexKind(v, plain)
-	w.refrains.add(v, uint32(w.count-1))
+	w.repeatedLines.add(v, uint32(w.count-1))
 	if plain {
 		w.indexScanned(v)
 	} else {
@@ -258,9 +258,9 @@ func (w *Writer) EndBlock() {
 
 // Finish writes the index.
 func (w *Writer) Finish() Store {
-	refrains := w.writeRefrains()
+	repeatedLines := w.writeRepeatedLines()
 	w.EndBlock()
-	s := Store{Len: w.count, Firsts: packed.Write(w.out, w.firsts), Refrains: refrains}
+	s := Store{Len: w.count, Firsts: packed.Write(w.out, w.firsts), RepeatedLines: repeatedLines}
 	s.Places = w.out.Write(w.places)
 	s.Vocabulary = w.index.write(w.out, w.meter)
 	s.Vocabulary.Colours = max(w.colours, coloursAbsent)

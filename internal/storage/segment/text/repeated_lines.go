@@ -12,32 +12,32 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 )
 
-// Refrains says where the lines are that many strings of several lines repeat, such as the frames of stack traces.
+// RepeatedLines says where the lines are that many strings of several lines repeat, such as the frames of stack traces.
 //
 // Each is a string of the text itself, and has postings of strings that have it. A phrase that is found
-// in a refrain is in all of those, so they need not be read. The postings may leave any string out.
-type Refrains struct {
-	// First is the number of the first refrain in the text.
+// in a repeated line is in all of those, so they need not be read. The postings may leave any string out.
+type RepeatedLines struct {
+	// First is the number of the first repeated line in the text.
 	First int
-	// Offsets has the offset of each refrain's postings, and then the end of the last.
+	// Offsets has the offset of each repeated line's postings, and then the end of the last.
 	Offsets packed.Array
 }
 
-// Walk encodes or decodes the description of the refrains.
-func (r *Refrains) Walk(c *pb.Codec) {
+// Walk encodes or decodes the description of the repeated lines.
+func (r *RepeatedLines) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &r.First)
 	pb.Struct(c, 2, &r.Offsets)
 }
 
 const (
 	// A line is listed from its minRepeats-th string on, and is stored if it is then listed as often again.
-	minRepeats                       = 12
-	minRefrainBytes, maxRefrainBytes = 8, 512
-	maxRefrains                      = 1 << 15
+	minRepeats                                 = 12
+	minRepeatedLineBytes, maxRepeatedLineBytes = 8, 512
+	maxRepeatedLines                           = 1 << 15
 )
 
-// refrainWriter finds the refrains.
-type refrainWriter struct {
+// repeatedLineWriter finds the repeated lines.
+type repeatedLineWriter struct {
 	// seen counts lines by their hashes. A line wears down another's count before it takes that one's place.
 	seen  []lineCount
 	lines intern.Table
@@ -48,7 +48,7 @@ type refrainWriter struct {
 type lineCount struct{ hash, count uint16 }
 
 // add takes a value of the numbered string.
-func (w *refrainWriter) add(v string, number uint32) {
+func (w *repeatedLineWriter) add(v string, number uint32) {
 	// Text matches such a value if it matches one of its plain lines. An array is taken apart, and an escape may hide a line.
 	if strings.IndexByte(v, '\n') < 0 || strings.IndexByte(v, '\x1b') >= 0 || lex.MayBeArray(v) {
 		return
@@ -57,7 +57,7 @@ func (w *refrainWriter) add(v string, number uint32) {
 		w.seen = make([]lineCount, 1<<16)
 	}
 	for line := range strings.SplitSeq(v, "\n") {
-		if len(line) < minRefrainBytes || len(line) > maxRefrainBytes {
+		if len(line) < minRepeatedLineBytes || len(line) > maxRepeatedLineBytes {
 			continue
 		}
 		hash := xxh3.HashString(line)
@@ -69,7 +69,7 @@ func (w *refrainWriter) add(v string, number uint32) {
 			*s = lineCount{uint16(hash), 1}
 		case s.count < minRepeats:
 			s.count++
-		case w.lines.Len() < maxRefrains:
+		case w.lines.Len() < maxRepeatedLines:
 			at, fresh := w.lines.Add(line)
 			if fresh {
 				w.strings = append(w.strings, nil)
@@ -79,12 +79,12 @@ func (w *refrainWriter) add(v string, number uint32) {
 	}
 }
 
-// writeRefrains adds the refrains to the text, and writes their postings.
-func (w *Writer) writeRefrains() Refrains {
+// writeRepeatedLines adds the repeated lines to the text, and writes their postings.
+func (w *Writer) writeRepeatedLines() RepeatedLines {
 	w.EndBlock()
-	found := w.refrains
-	w.refrains = refrainWriter{}
-	r := Refrains{First: w.count}
+	found := w.repeatedLines
+	w.repeatedLines = repeatedLineWriter{}
+	r := RepeatedLines{First: w.count}
 	var postings []byte
 	var runs []run
 	offsets := []uint64{0}
@@ -105,7 +105,7 @@ func (w *Writer) writeRefrains() Refrains {
 		offsets = append(offsets, uint64(len(postings)))
 	}
 	if len(postings) == 0 {
-		return Refrains{}
+		return RepeatedLines{}
 	}
 	base := uint64(w.out.Write(postings))
 	for i := range offsets {
@@ -115,10 +115,10 @@ func (w *Writer) writeRefrains() Refrains {
 	return r
 }
 
-// addRefrained makes sure of some candidates that have a line which the leaf matches, and reports whether it has.
-// It tests the refrains that are among the candidates, unless that is a good part of what testing all of those costs.
-func (c *Cursor) addRefrained(found Candidates, leaf *query.Node, testing cost) (added bool) {
-	r := &c.store.Refrains
+// addByRepeatedLines makes sure of some candidates that have a line which the leaf matches, and reports whether it has.
+// It tests the repeated lines that are among the candidates, unless that is a good part of what testing all of those costs.
+func (c *Cursor) addByRepeatedLines(found Candidates, leaf *query.Node, testing cost) (added bool) {
+	r := &c.store.RepeatedLines
 	end := min(r.First+r.Offsets.Len-1, c.store.Len)
 	if end <= r.First || cost(found.Set[r.First/64:].Count())*costOfBlock >= testing {
 		return false

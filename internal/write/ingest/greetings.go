@@ -6,9 +6,9 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
-// ProbeTargets returns what to send first on a new connection to a node. A rollback
+// Greetings returns what to send first on a new connection to a node. A rollback
 // breaks every connection, so this shows it up even while the gateway is idle.
-func (r *Router) ProbeTargets(node shardmap.NodeID) (witnesses []*msg.ShowMarks) {
+func (r *Router) Greetings(node shardmap.NodeID) (greetings []*msg.ShowMarks) {
 	if r.layout == nil {
 		return nil
 	}
@@ -16,10 +16,10 @@ func (r *Router) ProbeTargets(node shardmap.NodeID) (witnesses []*msg.ShowMarks)
 		shard := &r.layout.Shards[i]
 		m := msg.ShowMarks{Shard: shard.ID, Marks: r.Saved.Of(shard.ID), WithEnded: r.Saved.WithEnded(shard)}
 		if m.Marks.Of(node).Node != 0 || m.WithEnded.Of(node).Node != 0 {
-			witnesses = append(witnesses, &m)
+			greetings = append(greetings, &m)
 		}
 	}
-	return witnesses
+	return greetings
 }
 
 // Opened implements wire.Opener.
@@ -30,7 +30,7 @@ func (w replies) Opened(c *wire.Conn) {
 	if !known {
 		return
 	}
-	for _, m := range w.router.ProbeTargets(node) {
+	for _, m := range w.router.Greetings(node) {
 		_ = c.Send(0, m) // if the connection has closed, the next one gets them
 	}
 }

@@ -8,13 +8,13 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
-// sieve keeps the entries whose value in one limb, plus base, is in the set or else in one of the ranges.
-type sieve struct {
+// predicate keeps the entries whose value in one limb, plus base, is in the set or else in one of the ranges.
+type predicate struct {
 	limb
 	base   uint64
 	set    rowset.Set
 	ranges []numberRange
-	// If machine is set, the sieve instead keeps the IDs of a slot that it accepts.
+	// If machine is set, the predicate instead keeps the IDs of a slot that it accepts.
 	machine *packed.Machine
 	ids     *slot
 	// to is the state that those entries go to.
@@ -24,8 +24,8 @@ type sieve struct {
 // numberRange is the numbers with low <= number <= high.
 type numberRange struct{ low, high uint64 }
 
-// sift keeps in the masks of a run of blocks the entries that pass a sieve.
-func (m *Matcher) sift(s *sieve, first int, masks []uint64) {
+// keepPassing keeps in the masks of a run of blocks the entries that pass a predicate.
+func (m *Matcher) keepPassing(s *predicate, first int, masks []uint64) {
 	if s.machine != nil {
 		m.file.Meter.Spend(len(masks) * s.ids.digits)
 		m.narrowIDs(s.ids, first, masks, func(ids packed.IDs, masks []uint64) { ids.KeepAccepted(s.machine, masks) })
@@ -81,7 +81,7 @@ const (
 	maxListRanges, maxWideRanges = 1024, 64
 	// maxListBytes bounds the lists that are remembered.
 	maxListBytes = 1 << 20
-	// prefixDigits is how many of an ID's first digits are sieved.
+	// prefixDigits is how many of an ID's first digits a predicate tests.
 	prefixDigits = 3
 )
 
@@ -111,8 +111,8 @@ func (m *Matcher) listOf(h *hop, from query.State, form listForm, wanted func(qu
 	return list
 }
 
-// numberSieve returns the sieve of the numbers that take a hop from one state to another, unless they are too scattered.
-func (m *Matcher) numberSieve(h *hop, from, to query.State) (sieve, bool) {
+// numberPredicate returns the predicate of the numbers that take a hop from one state to another, unless they are too scattered.
+func (m *Matcher) numberPredicate(h *hop, from, to query.State) (predicate, bool) {
 	s := h.slot
 	numbers := m.listOf(h, from, asRanges, func(after query.State) bool { return after == to }, func(l *lister, key reachKey) {
 		for digits := int(key.shortest); digits <= int(key.longest); digits++ {
@@ -124,9 +124,9 @@ func (m *Matcher) numberSieve(h *hop, from, to query.State) (sieve, bool) {
 		}
 	})
 	if numbers.tooMany {
-		return sieve{}, false
+		return predicate{}, false
 	}
-	found := sieve{limb: limb{near, s.bit[near], s.width}, base: s.base, to: to}
+	found := predicate{limb: limb{near, s.bit[near], s.width}, base: s.base, to: to}
 	for _, r := range numbers.ranges {
 		if r.high >= s.base && r.low <= s.greatest() && len(found.ranges) <= fewRanges {
 			found.ranges = append(found.ranges, numberRange{max(r.low, s.base), min(r.high, s.greatest())})
@@ -156,16 +156,16 @@ func (n *wordList) asSet() rowset.Set {
 	return n.set
 }
 
-// idSieve returns the sieve of the IDs that take a hop from one state to another, unless they lead through too many.
-func (m *Matcher) idSieve(h *hop, from, to query.State) (sieve, bool) {
+// idPredicate returns the predicate of the IDs that take a hop from one state to another, unless they lead through too many.
+func (m *Matcher) idPredicate(h *hop, from, to query.State) (predicate, bool) {
 	ids := m.listOf(h, from, asMachine, func(after query.State) bool { return after == to }, func(l *lister, _ reachKey) {
 		l.machine = l.machineOf(from, h.slot.digits)
 	})
-	return sieve{machine: ids.machine, ids: h.slot, to: to}, ids.machine != nil
+	return predicate{machine: ids.machine, ids: h.slot, to: to}, ids.machine != nil
 }
 
-// prefixSieve returns the sieve of the IDs whose first digits do not doom them, or nil if it would keep most.
-func (m *Matcher) prefixSieve(h *hop, from query.State) *sieve {
+// prefixPredicate returns the predicate of the IDs whose first digits do not doom them, or nil if it would keep most.
+func (m *Matcher) prefixPredicate(h *hop, from query.State) *predicate {
 	const prefixes = 1 << (4 * prefixDigits)
 	s := h.slot
 	if s.farDigits() < prefixDigits {
@@ -178,7 +178,7 @@ func (m *Matcher) prefixSieve(h *hop, from query.State) *sieve {
 	if list.tooMany || list.set.Count() > prefixes/2 {
 		return nil
 	}
-	return &sieve{limb: limb{far, s.bit[far], 4 * prefixDigits}, set: list.set}
+	return &predicate{limb: limb{far, s.bit[far], 4 * prefixDigits}, set: list.set}
 }
 
 // fates says whether some words lead to a state that is wanted, and whether some do not.

@@ -13,11 +13,11 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
-// This file reads the Sieve by which a segment of version 2 tells which strings may have two words side by side.
+// This file reads the BloomIndex by which a segment of version 2 tells which strings may have two words side by side.
 // The postings of "not" and "the" meet in nearly every block, but "not the" is in few.
 //
-// A joint is the gap between two runs of ASCII letters and digits in folded text,
-// with a little of each. It leaves out whatever would differ from one ID to the next.
+// A word pair is two neighbouring runs of ASCII letters and digits in folded text. Its key is their gap,
+// with a little of each. That leaves out whatever would differ from one ID to the next.
 //
 //	text                left    gap    right
 //	could not connect   uld     " "    not          up to three bytes of each
@@ -26,27 +26,27 @@ import (
 //	8f3a07 x9b          an ID   " "    an ID        three bytes with a digit among them
 
 const (
-	jointBytes = 3
-	// Each joint sets jointProbes bits.
-	jointProbes = 4
-	// someID stands for either side of a joint. No letters or digits have this value.
+	wordPairBytes = 3
+	// Each word pair sets wordPairProbes bits.
+	wordPairProbes = 4
+	// someID stands for either side of a word pair. No letters or digits have this value.
 	someID = 1
 )
 
 // letterBits has the bit that is set in each of three folded letters, and clear in a digit.
 const letterBits = 0x404040
 
-// leftOf returns the left side of a joint, from the last few bytes before text[end].
+// leftOf returns the left side of a word pair, from the last few bytes before text[end].
 func leftOf(text []byte, end, size uint32) uint64 {
-	size = min(size, jointBytes)
+	size = min(size, wordPairBytes)
 	side := loadPadded(text, end-size) & (1<<(8*size&63) - 1)
-	if size == jointBytes && side&letterBits != letterBits {
+	if size == wordPairBytes && side&letterBits != letterBits {
 		return someID
 	}
 	return side
 }
 
-// rightOf returns the right side of a joint.
+// rightOf returns the right side of a word pair.
 func rightOf(text []byte, w lex.Word) uint64 {
 	const eighthLetterBits = 0x4040404040404040
 	head, size := loadPadded(text, w.Start), w.End-w.Start
@@ -54,7 +54,7 @@ func rightOf(text []byte, w lex.Word) uint64 {
 		digits := min(uint32(bits.TrailingZeros64(head&eighthLetterBits)/8), size)
 		return head&0xff | uint64(digits)<<8
 	}
-	mask := uint64(1)<<(8*min(size, jointBytes)&63) - 1
+	mask := uint64(1)<<(8*min(size, wordPairBytes)&63) - 1
 	if ^head&mask&letterBits != 0 {
 		return someID
 	}
@@ -67,27 +67,29 @@ const maxLeadingDigits = 8
 // loadPadded returns eight bytes of a lex.Scanner's text, which may run into its padding.
 func loadPadded(text []byte, at uint32) uint64 { return binary.LittleEndian.Uint64(text[at:][:8]) }
 
-// jointOf returns the hash of a joint. It has a row of the Sieve in each twelve of its high bits.
-func jointOf(text []byte, left uint64, gapStart uint32, right lex.Word) uint64 {
+// wordPairOf returns the hash of a word pair. It has a row of the BloomIndex in each twelve of its high bits.
+func wordPairOf(text []byte, left uint64, gapStart uint32, right lex.Word) uint64 {
 	gap := uint64(text[gapStart]) | uint64(right.Start-gapStart)<<8
 	hash := (left | rightOf(text, right)<<24 | gap<<48) * 0x9e3779b97f4a7c15
 	return (hash ^ hash>>32) * 0x9e3779b97f4a7c15
 }
 
-func jointRow(joint uint64, probe int) uint32 { return uint32(joint>>(52-12*probe)) % sieveRows }
+func wordPairRow(wordPair uint64, probe int) uint32 {
+	return uint32(wordPair>>(52-12*probe)) % bloomRows
+}
 
-// joints is what the phrases of one leaf ask of the filter.
-type joints struct {
+// wordPairs is what the phrases of one leaf ask of the filter.
+type wordPairs struct {
 	rows []uint32
-	// countsDigits says that a joint relies on a phrase's NoMoreDigits.
+	// countsDigits says that a word pair relies on a phrase's NoMoreDigits.
 	countsDigits bool
 }
 
-// jointsOf returns the joints that every string with all of the phrases has.
-func jointsOf(phrases []query.Term) (j joints) {
+// wordPairsOf returns the word pairs that every string with all of the phrases has.
+func wordPairsOf(phrases []query.Term) (j wordPairs) {
 	// More would leave hardly fewer zones.
-	const maxJoints = 4
-	var joints []uint64
+	const maxWordPairs = 4
+	var wordPairs []uint64
 	var s lex.Scanner
 	for _, p := range phrases {
 		if p.Digits > 0 && !isLetterOrDigit(p.Word[len(p.Word)-1]) { // The first digit is not known.
@@ -98,19 +100,19 @@ func jointsOf(phrases []query.Term) (j joints) {
 		for i := 1; i < len(words); i++ {
 			left, right := words[i-1], words[i]
 			size := left.End - left.Start
-			knowsLeft := left.Start > 0 || size >= jointBytes || p.Starts
+			knowsLeft := left.Start > 0 || size >= wordPairBytes || p.Starts
 			knowsRight := int(right.End) < len(text) || p.Ends || settlesRight(text[right.Start:])
 			if knowsLeft && (knowsRight || p.NoMoreDigits) {
-				joints = append(joints, jointOf(text, leftOf(text, left.End, size), left.End, right))
+				wordPairs = append(wordPairs, wordPairOf(text, leftOf(text, left.End, size), left.End, right))
 				j.countsDigits = j.countsDigits || !knowsRight
 			}
 		}
 	}
-	slices.Sort(joints)
-	joints = slices.Compact(joints)
-	for _, joint := range joints[:min(len(joints), maxJoints)] {
-		for probe := range jointProbes {
-			j.rows = append(j.rows, jointRow(joint, probe))
+	slices.Sort(wordPairs)
+	wordPairs = slices.Compact(wordPairs)
+	for _, wordPair := range wordPairs[:min(len(wordPairs), maxWordPairs)] {
+		for probe := range wordPairProbes {
+			j.rows = append(j.rows, wordPairRow(wordPair, probe))
 		}
 	}
 	return j
@@ -119,17 +121,17 @@ func jointsOf(phrases []query.Term) (j joints) {
 // settlesRight reports whether all the words that start so make the same right side.
 func settlesRight(start []byte) bool {
 	if start[0] > '9' {
-		return len(start) >= jointBytes
+		return len(start) >= wordPairBytes
 	}
 	return len(start) >= maxLeadingDigits || slices.Max(start) > '9'
 }
 
-// addWithJoints adds to set the strings that may have the joints.
-func (c *Cursor) addWithJoints(set rowset.Set, j joints) {
-	sieve := &c.store.Joints
-	for _, r := range sieve.thingsOf(c.file, sieve.zonesIn(c.file, j.rows...)) {
+// addWithWordPairs adds to set the strings that may have the word pairs.
+func (c *Cursor) addWithWordPairs(set rowset.Set, j wordPairs) {
+	bloom := &c.store.WordPairs
+	for _, r := range bloom.thingsOf(c.file, bloom.zonesIn(c.file, j.rows...)) {
 		if int(r.to) > c.store.Len {
-			page.Fail(codec.Unreadable("the filter of joints"))
+			page.Fail(codec.Unreadable("the filter of word pairs"))
 		}
 		set.AddRange(int(r.from), int(r.to))
 	}

@@ -9,69 +9,69 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 )
 
-// Sieve says where a filter is that tells which of some numbered things may have a key.
+// BloomIndex says where a filter is that tells which of some numbered things may have a key.
 //
 // The things are divided into zones of consecutive ones, and each zone has a Bloom filter of
-// sieveRows bits. Those are stored on their side, as rows with a bit for every zone. So one
+// bloomRows bits. Those are stored on their side, as rows with a bit for every zone. So one
 // short read tests one bit of all the zones. The zero value is no filter.
-type Sieve struct {
+type BloomIndex struct {
 	Rows int64
 	// Zones has the first thing of each zone, and then the number of things.
 	Zones packed.Array
 }
 
 const (
-	sieveRows = 4096
+	bloomRows = 4096
 	// Fewer zones get no filter.
 	minZones = 4
 )
 
 // Walk encodes or decodes the filter's description.
-func (s *Sieve) Walk(c *pb.Codec) {
+func (s *BloomIndex) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &s.Rows)
 	pb.Struct(c, 2, &s.Zones)
 }
 
-// sieveWriter takes the things in order.
-type sieveWriter struct {
+// bloomWriter takes the things in order.
+type bloomWriter struct {
 	zones []uint32
 	// tiles has one byte of each row for every eight zones. The latest zone is the bit place of tile.
-	tiles []*[sieveRows]byte
-	tile  *[sieveRows]byte
+	tiles []*[bloomRows]byte
+	tile  *[bloomRows]byte
 	place uint
 	// filled counts the bits of the latest zone.
 	filled int
 }
 
 // start begins a thing. It begins a zone too, if the latest has set gramZoneBits.
-func (w *sieveWriter) start(number int) {
+func (w *bloomWriter) start(number int) {
 	if len(w.zones) > 0 && w.filled < gramZoneBits {
 		return
 	}
 	w.place = uint(len(w.zones) % 8)
 	if w.place == 0 {
-		w.tile = new([sieveRows]byte)
+		w.tile = new([bloomRows]byte)
 		w.tiles = append(w.tiles, w.tile)
 	}
 	w.zones, w.filled = append(w.zones, uint32(number)), 0
 }
 
 // set sets the latest zone's bit in a row.
-func (w *sieveWriter) set(row uint32) {
-	cell := &w.tile[row%sieveRows]
+func (w *bloomWriter) set(row uint32) {
+	cell := &w.tile[row%bloomRows]
 	w.filled += int(^*cell >> (w.place & 7) & 1)
 	*cell |= 1 << (w.place & 7)
 }
 
-func (w *sieveWriter) finish(out *page.Writer, things int) Sieve {
+func (w *bloomWriter) finish(out *page.Writer, things int) BloomIndex {
 	if len(w.zones) < minZones {
-		return Sieve{}
+		return BloomIndex{}
 	}
 	// The rows are gathered a cache line of each tile at a time.
 	const rowsAtOnce = 64
-	s, size := Sieve{Rows: out.Offset()}, len(w.tiles)
+	s, size := BloomIndex{Rows: out.Offset()}, len(w.tiles)
 	rows := make([]byte, rowsAtOnce*size)
-	for first := 0; first < sieveRows; first += rowsAtOnce {
+	for first := 0; first < bloomRows; first += rowsAtOnce {
 		for i, tile := range w.tiles {
 			for k, cell := range tile[first:][:rowsAtOnce] {
 				rows[k*size+i] = cell
@@ -83,14 +83,14 @@ func (w *sieveWriter) finish(out *page.Writer, things int) Sieve {
 	return s
 }
 
-func (s *Sieve) exists() bool { return s.Zones.Len > 0 }
+func (s *BloomIndex) exists() bool { return s.Zones.Len > 0 }
 
-func (s *Sieve) rowBytes() int { return (s.Zones.Len - 1 + 7) / 8 }
+func (s *BloomIndex) rowBytes() int { return (s.Zones.Len - 1 + 7) / 8 }
 
 // zonesIn returns a bit for each zone, which is set if the zone is in all of some rows. There must be at least one.
-func (s *Sieve) zonesIn(file *page.File, rows ...uint32) (passed []byte) {
+func (s *BloomIndex) zonesIn(file *page.File, rows ...uint32) (passed []byte) {
 	size := s.rowBytes()
-	if int64(size)*sieveRows > file.Bytes() {
+	if int64(size)*bloomRows > file.Bytes() {
 		page.Fail(codec.Unreadable("a filter of the text"))
 	}
 	window := file.Window()
@@ -108,7 +108,7 @@ func (s *Sieve) zonesIn(file *page.File, rows ...uint32) (passed []byte) {
 }
 
 // thingsOf returns the things of some zones, a run for each.
-func (s *Sieve) thingsOf(file *page.File, zones []byte) (runs []run) {
+func (s *BloomIndex) thingsOf(file *page.File, zones []byte) (runs []run) {
 	firsts := s.Zones.Open(file)
 	defer firsts.Close()
 	var values packed.Values

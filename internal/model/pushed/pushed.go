@@ -105,7 +105,8 @@ func Surroundings(r *line.Record, field string) (part, text string) {
 func Slot(field string) string { return slotStart + field + slotEnd }
 
 func isJSON(value string) bool {
-	j := scan.NewJSON(value, nil)
+	var arena scan.Arena // for keys with escapes
+	j := scan.NewJSON(value, &arena)
 	j.Raw()
 	return j.Done()
 }

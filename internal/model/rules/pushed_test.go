@@ -21,6 +21,8 @@ func TestAMaskReachesThePushedText(t *testing.T) {
 		{`{"msg":"paid","k":"\u0034` + n[1:] + `"}`, record("paid", "k", n), `{"msg":"paid","k":"[card]"}`},
 		{`{"msg":"paid","k":1,"k":` + n + `}`, record("paid", "k", `["1","`+n+`"]`), `{"msg":"paid","k":1,"k":"[card]"}`},
 		{`{"msg":"paid","k":[1],"k":[` + n + `]}`, record("paid", "k", `[1,`+n+`]`), "paid"},
+		{`{"msg":"paid","k":[{"\u00e9":1}]}`, record("paid", "k", `[{"\u00e9":1}]`), `{"msg":"paid","k":[{"\u00e9":1}]}`},
+		{`{"msg":"\u0070aid","k":[{"\t":"` + n + `"}]}`, record("paid", "k", `[{"\t":"`+n+`"}]`), `{"msg":"\u0070aid","k":[{"\t":"[card]"}]}`},
 		{`{"msg":"paid","` + n + `":1}`, record("paid", n, "1"), "paid"},
 		{`{"msg":"paid","` + n + `":null}`, record("paid"), "paid"},
 		{`{"msg":"paid","\t":1,"` + n + `":{"a":null}}`, record("paid", "\t", "1"), "paid"},

@@ -16,6 +16,8 @@ const (
 	minBytes = 1024
 	// windowBytes keeps a zstd encoder under 1 MiB, like a gzip one. Four times as much would save under a tenth of the bytes.
 	windowBytes = 256 << 10
+	// So many bulk replies at once are each compressed on bulkCores, with about 16 MiB. Further ones get one core.
+	bulkAtOnce, bulkCores = 2, 4
 )
 
 type encoder interface {
@@ -26,25 +28,38 @@ type encoder interface {
 
 // The constructors fail only on a bad option.
 var encoders = map[string]*sync.Pool{
-	Zstd: {New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(windowBytes), zstd.WithLowerEncoderMem(true))
-		return e
-	}},
+	Zstd: {New: func() any { return newZstd(1) }},
 	gzipName: {New: func() any {
 		e, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed)
 		return e
 	}},
 }
 
+func newZstd(cores int) *zstd.Encoder {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(cores),
+		zstd.WithConcurrentBlocks(cores > 1), zstd.WithWindowSize(windowBytes), zstd.WithLowerEncoderMem(true))
+	return e
+}
+
+// ExpectBulk says, before a reply's first write, that it may be long enough to be worth compressing on several cores.
+// Several MiB of it can then be held back until the next flush.
+func ExpectBulk(w http.ResponseWriter) {
+	switch w := w.(type) {
+	case *responseWriter:
+		w.bulk = true
+	case interface{ Unwrap() http.ResponseWriter }:
+		ExpectBulk(w.Unwrap())
+	}
+}
+
 // Compress compresses next's successful replies for the clients that accept that.
 // Each holds about 1 MiB from its first byte to its end, so while atOnce of them are open, further replies go uncompressed.
 func Compress(next http.Handler, atOnce int64) http.Handler {
-	slots := semaphore.NewWeighted(atOnce)
+	slots, bulkSlots := semaphore.NewWeighted(atOnce), semaphore.NewWeighted(bulkAtOnce)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Add("Vary", "Accept-Encoding")
 		if coding := choose(r); coding != identity && r.Method != http.MethodHead && r.Header.Get("Upgrade") == "" {
-			compressing := &responseWriter{ResponseWriter: w, coding: coding, slots: slots}
+			compressing := &responseWriter{ResponseWriter: w, coding: coding, slots: slots, bulkSlots: bulkSlots}
 			defer compressing.close()
 			w = compressing
 		}
@@ -55,10 +70,12 @@ func Compress(next http.Handler, atOnce int64) http.Handler {
 // responseWriter decides whether to compress once the header is known.
 type responseWriter struct {
 	http.ResponseWriter
-	coding  string
-	slots   *semaphore.Weighted
-	decided bool
-	encoder encoder // nil if the reply is not compressed
+	coding           string
+	slots, bulkSlots *semaphore.Weighted
+	bulk             bool
+	decided          bool
+	encoder          encoder    // nil if the reply is not compressed
+	pool             *sync.Pool // nil for a bulk encoder, which is too large to keep
 }
 
 func (w *responseWriter) decide(status int) {
@@ -75,7 +92,12 @@ func (w *responseWriter) decide(status int) {
 	}
 	header.Del("Content-Length")
 	header.Set("Content-Encoding", w.coding)
-	w.encoder = encoders[w.coding].Get().(encoder)
+	if w.bulk && w.coding == Zstd && w.bulkSlots.TryAcquire(1) {
+		w.encoder = newZstd(bulkCores)
+	} else {
+		w.pool = encoders[w.coding]
+		w.encoder = w.pool.Get().(encoder)
+	}
 	w.encoder.Reset(w.ResponseWriter)
 }
 
@@ -112,6 +134,10 @@ func (w *responseWriter) close() {
 	}
 	_ = w.encoder.Close() // The client may be gone.
 	w.encoder.Reset(io.Discard)
-	encoders[w.coding].Put(w.encoder)
+	if w.pool != nil {
+		w.pool.Put(w.encoder)
+	} else {
+		w.bulkSlots.Release(1)
+	}
 	w.slots.Release(1)
 }

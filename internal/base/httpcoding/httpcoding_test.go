@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"compress/gzip"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"pgregory.net/rapid"
 )
@@ -49,9 +51,12 @@ func TestChoose(t *testing.T) {
 func TestEachFlushedPartCanBeReadAtOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		coding := rapid.SampledFrom([]string{Zstd, gzipName}).Draw(t, "coding")
-		parts := make(chan []byte)
+		parts, bulk := make(chan []byte), rapid.Bool().Draw(t, "bulk")
 		server := httptest.NewServer(Compress(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Type", "text/plain")
+			if bulk {
+				ExpectBulk(w)
+			}
 			for part := []byte{}; part != nil; part = <-parts {
 				_, _ = w.Write(part)
 				_ = http.NewResponseController(w).Flush()
@@ -88,6 +93,52 @@ func TestEachFlushedPartCanBeReadAtOnce(t *testing.T) {
 		parts <- nil
 		if rest, err := io.ReadAll(body); len(rest) > 0 || (err != nil) != cut {
 			t.Fatalf("the reply ends with %d more bytes, and %v", len(rest), err)
+		}
+	})
+}
+
+// stuckClient takes a frame's header, and fails the next write once it is gone.
+type stuckClient struct {
+	*httptest.ResponseRecorder
+	gone chan struct{}
+}
+
+func (c stuckClient) Write(p []byte) (int, error) {
+	if c.Body.Len() == 0 {
+		return c.ResponseRecorder.Write(p)
+	}
+	<-c.gone
+	return 0, io.ErrClosedPipe
+}
+
+// An encoder on several cores shows itself by running ahead of its client.
+func TestAFewBulkRepliesAreCompressedAheadWithinABound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		taken := make(chan int)
+		handler := Compress(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "text/plain")
+			ExpectBulk(w)
+			n, _ := io.Copy(w, rand.NewChaCha8([32]byte{}))
+			taken <- int(n)
+		}), 2*bulkAtOnce)
+		for range 2 {
+			gone, ahead := make(chan struct{}), 0
+			for range 2 * bulkAtOnce {
+				go handler.ServeHTTP(stuckClient{httptest.NewRecorder(), gone}, accepting(Zstd))
+			}
+			synctest.Wait()
+			close(gone)
+			for range 2 * bulkAtOnce {
+				if n := <-taken; n > 8<<20 {
+					t.Errorf("a reply held %d bytes", n)
+				} else if n > bulkCores<<20 {
+					ahead++
+				}
+			}
+			if ahead != bulkAtOnce {
+				t.Errorf("%d replies ran ahead", ahead)
+			}
+			synctest.Wait() // for their places to be free
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/httpcoding"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -129,6 +130,8 @@ func (s httpSink) Begin(h Head) {
 	header.Set("Content-Type", h.MediaType)
 	if h.Bytes >= 0 {
 		header.Set("Content-Length", strconv.Itoa(h.Bytes))
+	} else if h.Bulk {
+		httpcoding.ExpectBulk(s.w)
 	}
 	_ = http.NewResponseController(s.w).SetWriteDeadline(h.Deadline) // only a test's recorder lacks one
 	if h.Failed {
@@ -136,8 +139,13 @@ func (s httpSink) Begin(h Head) {
 	}
 }
 
+func (s httpSink) queue(part []byte) error {
+	_, err := s.w.Write(part)
+	return err
+}
+
 func (s httpSink) Send(part []byte, last bool) error {
-	if _, err := s.w.Write(part); err != nil || last {
+	if err := s.queue(part); err != nil || last {
 		return err
 	}
 	return http.NewResponseController(s.w).Flush()

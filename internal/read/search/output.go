@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -33,6 +34,8 @@ type Head struct {
 	MediaType string
 	// Bytes is the answer's size, or -1 if that is not yet known.
 	Bytes int
+	// Bulk marks lines that have no small limit.
+	Bulk bool
 	// Deadline is when a slow reader is cut off.
 	Deadline time.Time
 	// Failed marks an answer that has no place for a verdict, and only says why it is not complete.
@@ -53,6 +56,8 @@ type output struct {
 	text bytes.Buffer
 	// behind, while it is set, has the use of the sink.
 	behind *writeBehind
+	// sentBehind counts the bytes that have gone that way.
+	sentBehind atomic.Int64
 }
 
 var outputBuffers = sync.Pool{New: func() any { return new([outputBytes]byte) }}

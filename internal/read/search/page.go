@@ -84,6 +84,7 @@ func (c *Call) AdmitPages(pages ...Page) error {
 		least += config.LeastBytes()
 		bulk = bulk || !config.Narrow()
 	}
+	c.out.head.Bulk = bulk
 	return c.Admit(least, bulk)
 }
 

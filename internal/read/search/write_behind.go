@@ -6,14 +6,23 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
 )
 
 const (
 	// behindBuffers is enough for the writes to go on while the merge takes a run of replies.
 	behindBuffers = 4
 	// A slow reader must have taken those by the deadline, so none is filled in the last behindMargin, or the second half of the time.
-	behindMargin = 20 * time.Second
+	// One is not slow while its rate so far would take another spareBytes, which is many times what can be waiting for it.
+	behindMargin, spareBytes = 20 * time.Second, 128 << 20
+	// A sink's queue is still more for a slow reader to take, so it is used only once the reader has taken queueAfterBytes.
+	queueAfterBytes = 16 << 20
 )
+
+// queueingSink is a Sink that can hold parts until the next Send, and so compress several at once.
+type queueingSink interface {
+	queue(part []byte) error
+}
 
 // writeBehind sends a stream's full buffers from a goroutine of its own, since that costs as much as the merge.
 type writeBehind struct {
@@ -26,7 +35,7 @@ type writeBehind struct {
 func (c *Call) flushFull() error {
 	o, start := &c.out, fanout.Now()
 	isStream := o.started && c.permit != nil && c.permit.search.Flow.Bulk
-	if !isStream || len(o.buf) > outputBytes || c.Budget.Stop()-start < min(behindMargin, c.Budget.Timeout/2) || o.behind == nil && !c.startWritingBehind() {
+	if !isStream || len(o.buf) > outputBytes || !timeToWriteBehind(c.Budget, o.sentBehind.Load(), start) || o.behind == nil && !c.startWritingBehind() {
 		return c.Flush()
 	}
 	o.behind.full <- o.buf
@@ -34,6 +43,12 @@ func (c *Call) flushFull() error {
 	o.pooled = (*[outputBytes]byte)(o.buf[:outputBytes])
 	c.noteWrite(start)
 	return o.behind.err()
+}
+
+// timeToWriteBehind reports whether a reader that has taken so many bytes can catch up by the deadline.
+func timeToWriteBehind(b scatter.Budget, taken int64, now scatter.Time) bool {
+	left := b.Stop() - now
+	return left >= min(behindMargin, b.Timeout/2) || float64(taken)*left.Seconds() > spareBytes*(now-b.Arrival).Seconds()
 }
 
 // startWritingBehind reports false if there is no memory for the buffers.
@@ -48,8 +63,7 @@ func (c *Call) startWritingBehind() bool {
 	w.sending.Go(func() {
 		for part := range w.full {
 			if w.err() == nil {
-				c.auditSent(part)
-				if err := c.out.sink.Send(part, false); err != nil {
+				if err := c.sendBehind(part); err != nil {
 					w.failure.Store(&err)
 				}
 			}
@@ -60,7 +74,18 @@ func (c *Call) startWritingBehind() bool {
 	return true
 }
 
-// stopWritingBehind waits until the full buffers have been sent.
+// sendBehind passes on a full buffer. Another has been begun, whose Flush will empty the sink's queue.
+func (c *Call) sendBehind(part []byte) error {
+	o := &c.out
+	c.auditSent(part)
+	sent := o.sentBehind.Add(int64(len(part)))
+	if sink, ok := o.sink.(queueingSink); ok && sent > queueAfterBytes {
+		return sink.queue(part)
+	}
+	return o.sink.Send(part, false)
+}
+
+// stopWritingBehind waits until the sink has taken the full buffers.
 func (c *Call) stopWritingBehind() error {
 	w := c.out.behind
 	if w == nil {

@@ -1,0 +1,71 @@
+package search
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/httpcoding"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+)
+
+// flushCounter counts the flushes of a reply.
+type flushCounter struct {
+	*httptest.ResponseRecorder
+	flushes int
+}
+
+func (w *flushCounter) Flush() { w.flushes++ }
+
+// A flush waits for the encoder, so one for each buffer would keep compression to one core.
+func TestALongExportIsNotFlushedAfterEachBuffer(t *testing.T) {
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
+		r.fill(4000, strings.Repeat("a long line ", 500))
+		form := url.Values{"from": {rfc(at(0))}, "to": {rfc(at(1e9))}, "timeout": {"1h"}}
+		request := httptest.NewRequest(http.MethodGet, "/?"+form.Encode(), nil)
+		request.Header.Set("Accept-Encoding", httpcoding.Zstd)
+		reply := &flushCounter{ResponseRecorder: httptest.NewRecorder()}
+		httpcoding.Compress(r.service.Endpoint("search", search), 1).ServeHTTP(reply, request)
+
+		response := reply.Result()
+		defer response.Body.Close()
+		httpcoding.Decompress(response)
+		body, err := io.ReadAll(response.Body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if lines, s := r.parse(body); s.Status != api.Complete || !slices.Equal(gotIDs(lines), r.allIDs()) {
+			t.Errorf("%d lines, %+v", len(lines), s)
+		}
+		if buffers := len(body) / outputBytes; reply.flushes > buffers/2 {
+			t.Errorf("%d flushes for %d buffers", reply.flushes, buffers)
+		}
+	})
+}
+
+func TestOnlyAFastReaderIsWrittenBehindNearTheDeadline(t *testing.T) {
+	budget := scatter.Budget{Arrival: time.Hour, Timeout: 20 * time.Second}
+	for _, c := range []struct {
+		seconds, bytesASecond int64
+		want                  bool
+	}{
+		{9, 1 << 10, true},
+		{10, 1 << 10, false},
+		{10, 10 << 20, false},
+		{10, 200 << 20, true},
+		{18, 200 << 20, true},
+		{19, 200 << 20, false},
+		{20, 1 << 40, false},
+	} {
+		if timeToWriteBehind(budget, c.seconds*c.bytesASecond, budget.Arrival+time.Duration(c.seconds)*time.Second) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}

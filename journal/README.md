@@ -44,6 +44,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Rounds, watermarks and the fan-out](merge.md)
 - [The first credit, and how it grows](credit.md)
 - [An export asks the shards whose lines come next](exports.md)
+- [A remote client's export is compressed on four cores](remote-exports.md)
 - [One request a shard, sized from the shard's own histogram](overview.md)
 - [One round, and a quarter of the bytes](first-round-bytes.md)
 - [Build fewer of a page's lines, and wait for them together](page-lines.md)

@@ -164,3 +164,27 @@ func TestLeavingOutPackedValuesKeepsTheLargest(t *testing.T) {
 		}
 	}
 }
+
+// A retry can leave a batch on its home and on a stand-in. The stand-in then counts it apart for as long as it is in range.
+func TestListsTakeOneRoundBesideBatchesOnTwoShards(t *testing.T) {
+	t.Parallel()
+	const shards = 6
+	onFakeClock(t, rigConfig{shards: shards}, func(t *testing.T, r *rig) {
+		rng := rand.New(rand.NewPCG(1, 2))
+		for i := range 10 * shards {
+			r.saveHosts(rng, 800, i%shards, i%shards)
+		}
+		for shard := range shards {
+			r.saveHosts(rng, 900, shard, shard, (shard+1)%shards)
+		}
+		for range 30 {
+			time.Sleep(time.Second)
+			r.listHosts(t, "*")
+		}
+		for _, q := range []string{"*", "seldom", "often"} {
+			if !r.listHosts(t, q) {
+				t.Errorf("%s: the list did not come whole in one round", q)
+			}
+		}
+	})
+}

@@ -61,14 +61,16 @@ type countJob struct {
 	// sieve may be nil. No value that it keeps out has over floor lines.
 	sieve *segment.Sieve
 	floor uint64
-	reply msg.Counts
+	// mayPack lets a count that stands in for a valuesJob use the request's dictionary.
+	mayPack bool
+	reply   msg.Counts
 }
 
 func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session, largeCounts *semaphore) Job {
 	if m.Aggregate == msg.CountStates {
 		return newCountOrList(newCellsJob(m, plan, stats, known, s), m, plan, s)
 	}
-	byBuckets := func() largeJob { return newBucketCount(m, plan, stats, known, s, largeCounts) }
+	byBuckets := func() *countJob { return newBucketCount(m, plan, stats, known, s, largeCounts) }
 	if countsValues(m) {
 		return newCountOrList(newValuesJob(m, plan, known, s, byBuckets), m, plan, s)
 	}
@@ -305,6 +307,10 @@ func (j *countJob) finish() (msg.Reply, error) {
 	reply, rows := &j.reply, j.rows(j.counts.Buckets)
 	reply.Total += j.counts.Sifted
 	pruned, bytes := reply.MaxUndercount > 0, 0
+	var packed msg.PackedCounts
+	if j.mayPack && !pruned && j.sieve == nil {
+		packed, rows = j.session.server.dictionaries.packRows(reply, rows, &j.request.Dictionary)
+	}
 	for i := range rows {
 		bytes += msg.CountRowBytes(len(rows[i].value), rows[i].total)
 	}
@@ -321,6 +327,7 @@ func (j *countJob) finish() (msg.Reply, error) {
 	if j.only == nil && reply.Size() > j.request.Bytes {
 		j.cut(rows)
 	}
+	reply.Packed = packed // It has a credit of its own.
 	if j.floor > 0 {
 		reply.MaxUndercount, reply.NeedBytes = max(reply.MaxUndercount, j.floor), 0
 	}

@@ -23,8 +23,8 @@ type valuesJob struct {
 	holdings holdings
 	reply    msg.Counts
 	// fallback is nil until the tally has failed.
-	fallback    largeJob
-	newFallback func() largeJob
+	fallback    *countJob
+	newFallback func() *countJob
 }
 
 // countsValues reports whether a ValueTally can answer a request.
@@ -33,7 +33,7 @@ func countsValues(m *msg.Count) bool {
 }
 
 // newValuesJob returns the fallback at once if the field's values have no numbers.
-func newValuesJob(m *msg.Count, plan *segment.Plan, known *diversions, s *session, newFallback func() largeJob) largeJob {
+func newValuesJob(m *msg.Count, plan *segment.Plan, known *diversions, s *session, newFallback func() *countJob) largeJob {
 	j := &valuesJob{request: m, question: questionOf(m), session: s, newFallback: newFallback}
 	j.holdings = newHoldings(m, known, s)
 	if kept := s.takeTally(j.question, m.By); kept != nil {
@@ -84,6 +84,7 @@ func (j *valuesJob) Step() (msg.Reply, error) {
 		case j.count.Tallies[0].Failed:
 			j.keepTally() // A second round then does not try again.
 			j.fallback = j.newFallback()
+			j.fallback.mayPack = j.request.Dictionary.ID != 0 && len(j.request.Only) == 0
 		case !j.holdings.done():
 			if err := j.holdings.step(&j.reply); err != nil {
 				return nil, err

@@ -35,6 +35,23 @@ func (c *dictionaries) numbersOf(m *msg.Dictionary, numbering *table.Numbering) 
 	numbered := numbering.Values()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	d := c.learn(m)
+	if len(d.numbers) != len(d.values) || d.numbering != numbering.ID() || d.numberedAt < numbered.Len() {
+		d.numbers, d.numbering, d.numberedAt = make([]table.Number, len(d.values)), numbering.ID(), numbered.Len()
+		numbering.Find(d.values, d.numbers)
+	}
+	return d.numbers
+}
+
+// valuesOf is numbersOf, but returns the values themselves.
+func (c *dictionaries) valuesOf(m *msg.Dictionary) []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.learn(m).values
+}
+
+// learn adds a request's values to its dictionary. The caller holds mu.
+func (c *dictionaries) learn(m *msg.Dictionary) *dictionary {
 	d := c.use(m.ID)
 	if known := len(d.values) - m.From; m.From >= 0 && 0 <= known && known < len(m.More) && m.From+len(m.More) <= msg.MaxDictionaryValues {
 		for _, value := range m.More[known:] {
@@ -47,11 +64,7 @@ func (c *dictionaries) numbersOf(m *msg.Dictionary, numbering *table.Numbering) 
 		c.bytes -= c.byID[oldest].bytes
 		delete(c.byID, oldest)
 	}
-	if len(d.numbers) != len(d.values) || d.numbering != numbering.ID() || d.numberedAt < numbered.Len() {
-		d.numbers, d.numbering, d.numberedAt = make([]table.Number, len(d.values)), numbering.ID(), numbered.Len()
-		numbering.Find(d.values, d.numbers)
-	}
-	return d.numbers
+	return d
 }
 
 func (c *dictionaries) use(id uint64) *dictionary {
@@ -97,6 +110,32 @@ func (c *dictionaries) listValues(reply *msg.Counts, tally *segment.ValueTally, 
 	p.rest.Numbering = nil
 	reply.Packed = slices.Clone(p.packed)
 	reply.Total += lines
+}
+
+// packRows is for a count by buckets. It packs the rows whose values are in the dictionary, adds their lines to the reply's total, and returns the others.
+func (c *dictionaries) packRows(reply *msg.Counts, rows []row, m *msg.Dictionary) (_ msg.PackedCounts, rest []row) {
+	values := c.valuesOf(m)
+	reply.UsesDictionary, reply.DictionaryLength = true, len(values)
+	values = values[:min(len(values), max(m.Length, 0))]
+	places := make(map[string]int, len(values))
+	for place, value := range values {
+		places[value] = place
+	}
+	var lines uint64
+	counts := make([]uint32, msg.PackedPlaces(len(values)))
+	for _, r := range rows {
+		if place, known := places[r.value]; known && r.present && r.total <= msg.MaxPackedCount {
+			counts[place], lines = uint32(r.total), lines+r.total
+		} else {
+			rest = append(rest, r)
+		}
+	}
+	packed := msg.PackCounts(nil, counts)
+	if len(packed) > m.Bytes {
+		return nil, rows
+	}
+	reply.Total += lines
+	return packed, rest
 }
 
 // split puts the lines of some numbers in counts, and the others in rest. It returns the sum of the former.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // inFlight is how far back from the present the stored lines are still sparse, because most are on their way.
@@ -14,7 +15,7 @@ const inFlight = 150 * time.Millisecond
 
 // present returns the time up to which lines have been written, for a range that ends at to. That is the clock's, unless
 // the shard's recent batches end at about to while the clock is further on, as where senders lag or logs are replayed.
-func present(clock, to int64, recent []*line.Batch) int64 {
+func present(clock, to int64, recent []store.RecentBatch) int64 {
 	const near = 2 * time.Second // Batches that end further away are from hosts with bad clocks, or say nothing of this range.
 	newest := int64(math.MinInt64)
 	for _, b := range recent[max(0, len(recent)-leastBatches):] {
@@ -89,7 +90,7 @@ func (r *reach) hasFewClumps() bool {
 func (r *reach) covers(time int64) bool { return r.first <= time && time <= r.last }
 
 // estimateReach returns the reach of a scan, given this shard's histogram of the same range, and its last batches.
-func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock int64, recent []*line.Batch) *reach {
+func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock int64, recent []store.RecentBatch) *reach {
 	edge := count.From
 	if scan.Descending {
 		edge = count.To

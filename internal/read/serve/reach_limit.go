@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // Of 600 shards' first credits, five lines in six are not needed. A shard whose matches come steadily can tell which:
@@ -18,10 +18,12 @@ const (
 	limitMargin, sureDeviations = 1.6, 3
 	// A shard whose first match is as late as staleClumps of them should take distrusts its estimate.
 	staleClumps = 4
-	// It takes leastSteps of a histogram, leastClumps of matches, and leastBatches of the last recentBatches, to tell anything.
-	leastSteps, leastClumps, leastBatches, recentBatches = 8, 50, 4, 32
+	// It takes leastSteps of a histogram, leastClumps of matches, and leastBatches, to tell anything.
+	leastSteps, leastClumps, leastBatches = 8, 50, 4
 	// storing is about the longest that a batch takes from a gateway into a snapshot.
 	storing = 20 * time.Millisecond
+	// A node's clock may be clockError from the cluster's. Senders may bunch, so that none sends for lullShare of their interval.
+	clockError, lullShare = 50 * time.Millisecond, 0.25
 	// Batches that take over maxUsualLag are a backlog, and say nothing of the newest lines.
 	maxUsualLag = 10 * time.Second
 	// Within its limit a shard gives up to creditsWithinLimit times its credit.
@@ -61,17 +63,17 @@ func steadyRateOf(steps []float64, step int64) steadyRate {
 // delivery is how lines usually reach a shard: in batches that cover span, and arrive lag after their last line.
 type delivery struct{ lag, span float64 }
 
-func deliveryOf(recent []*line.Batch) delivery {
+func deliveryOf(recent []store.RecentBatch) delivery {
 	return delivery{
-		lag:  usual(recent, func(b *line.Batch) float64 { return float64(b.Arrival) - float64(b.MaxTime) }) + float64(storing),
-		span: usual(recent, func(b *line.Batch) float64 { return float64(b.MaxTime) - float64(b.MinTime) }),
+		lag:  usual(recent, func(b store.RecentBatch) float64 { return float64(b.Arrival) - float64(b.MaxTime) }) + float64(storing),
+		span: usual(recent, func(b store.RecentBatch) float64 { return b.Span }),
 	}
 }
 
 // usual returns the least value that two thirds of the batches' lines do not exceed.
-func usual(batches []*line.Batch, value func(*line.Batch) float64) float64 {
-	sorted := append(make([]*line.Batch, 0, recentBatches), batches...)
-	slices.SortFunc(sorted, func(a, b *line.Batch) int { return cmp.Compare(value(a), value(b)) })
+func usual(batches []store.RecentBatch, value func(store.RecentBatch) float64) float64 {
+	sorted := append(make([]store.RecentBatch, 0, store.MaxRecentBatches), batches...)
+	slices.SortFunc(sorted, func(a, b store.RecentBatch) int { return cmp.Compare(value(a), value(b)) })
 	left := 0
 	for _, b := range sorted {
 		left += 2 * int(b.Lines)
@@ -86,17 +88,18 @@ func usual(batches []*line.Batch, value func(*line.Batch) float64) float64 {
 }
 
 // limit sets the time before which a scan of the newest lines is unlikely to need any, if it can tell.
-func (r *reach) limit(scan *msg.Scan, rate steadyRate, to, clock int64, recent []*line.Batch) {
+func (r *reach) limit(scan *msg.Scan, rate steadyRate, to, clock int64, recent []store.RecentBatch) {
 	if rate.lines == 0 || len(recent) < leastBatches {
 		return
 	}
 	// Ages count back from the newest lines that are stored. The share that is stored grows evenly, to all at an age of span.
 	d := deliveryOf(recent)
 	newest := float64(clock) - d.lag
-	firstAge := max(0, newest-float64(to))
+	surely := newest - float64(clockError) - lullShare*d.span // See journal/stragglers-and-lulls.md.
+	firstAge := max(0, surely-float64(to))
 	// worth is for how long lines would have to be stored in full, for enough of them.
 	worth := limitMargin * float64(scan.Limit) / float64(scan.Shards) / rate.lines
-	timeOf := func(worth float64) int64 { return int64(max(newest-d.ageAfter(firstAge, worth), math.MinInt64)) }
+	timeOf := func(worth float64) int64 { return int64(max(surely-d.ageAfter(firstAge, worth), math.MinInt64)) }
 	r.oldest, r.stale = timeOf(worth), timeOf(max(worth, staleClumps/rate.clumps))
 	if float64(to)-newest < float64(maxUsualLag) {
 		r.fresh = int64(min(newest+float64(2*storing), float64(clock)))

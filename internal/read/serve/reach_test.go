@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // reachScene is one query's matches in a fleet. Its times are seconds before the search.
@@ -22,6 +23,8 @@ type reachScene struct {
 	rate, began, ended float64
 	// All hosts send every flush seconds, and their batches take lag. The query's take ownLag more.
 	flush, lag, ownLag float64
+	// No host has sent for the last lull of a flush. Each shard's clock is up to skew ahead.
+	lull, skew float64
 	// to is the end of the range.
 	to float64
 	// shards is 600 if it is 0. ignoresShare leaves that rule out.
@@ -65,7 +68,7 @@ func (c reachScene) deal(rng *rand.Rand, at func(age float64) int64) []sceneShar
 	batchLines, stepOf := c.rate/float64(c.hosts)*c.flush, func(age float64) int64 { return at(age) / (sceneStep * 1e9) }
 	var batches uint64
 	for range c.hosts {
-		for end := c.lag + c.ownLag + c.flush*(rng.Float64()+math.Floor(max(0, newest-c.lag-c.ownLag-c.flush)/c.flush)); end < horizon; end += c.flush {
+		for end := c.lag + c.ownLag + c.flush*(c.lull+(1-c.lull)*rng.Float64()+math.Floor(max(0, newest-c.lag-c.ownLag-c.flush)/c.flush)); end < horizon; end += c.flush {
 			s := &shards[rng.IntN(c.shards)]
 			var batch line.BatchID
 			batches++
@@ -106,7 +109,7 @@ func (c reachScene) run(searches int) (limited, unlimited firstRound) {
 		keyOf := func(l sceneLine) line.Key { return line.Key{Time: at(l.age), ID: line.ID{Batch: l.batch}} }
 		count := &msg.Count{From: at(c.to + sceneRange), To: at(c.to), Step: sceneStep * 1e9}
 		scan := &msg.Scan{Descending: true, Limit: sceneLimit, Shards: c.shards}
-		recent := slices.Repeat([]*line.Batch{{Lines: 300, Arrival: clock, MaxTime: at(c.lag), BatchRef: line.BatchRef{MinTime: at(c.lag + c.flush)}}}, leastBatches)
+		recent := slices.Repeat([]store.RecentBatch{{Lines: 300, Arrival: clock, MaxTime: at(c.lag), Span: c.flush * 1e9}}, leastBatches)
 		shards, all := c.deal(rng, at), []float64{math.MaxInt32}
 		for _, s := range shards {
 			for _, l := range s.newest {
@@ -117,13 +120,13 @@ func (c reachScene) run(searches int) (limited, unlimited firstRound) {
 		cutoff := all[min(sceneLimit, len(all))-1]
 		for _, round := range []*firstRound{&limited, &unlimited} {
 			enough := 1.0
-			for _, s := range shards {
+			for i, s := range shards {
 				counts, cells := new(msg.Counts), []msg.Cell(nil)
 				for step, lines := range s.steps {
 					cells, counts.Total = append(cells, msg.Cell{Step: step, Count: lines}), counts.Total+lines
 				}
 				counts.Table = counts.Table.AppendRow("", false, cells)
-				r, given := estimateReach(scan, count, counts, clock, recent), 0
+				r, given := estimateReach(scan, count, counts, clock+int64(c.skew*1e9)*int64(i)/int64(c.shards), recent), 0
 				if round == &unlimited {
 					r.oldest, r.fresh = math.MinInt64, math.MinInt64
 				}
@@ -146,9 +149,22 @@ func (c reachScene) run(searches int) (limited, unlimited firstRound) {
 
 func TestSteadyMatchesTakeOneRoundAndFewLines(t *testing.T) {
 	t.Parallel()
-	for _, c := range []reachScene{{hosts: 4000, rate: 300}, {hosts: 4000, rate: 30_000}, {hosts: 4000, rate: 1000, flush: 5, lag: 2}, {hosts: 4000, rate: 3000, to: 60}} {
-		if limited, unlimited := c.run(3); limited.enough < 0.99 && limited.enough < unlimited.enough || limited.lines > 1400 || unlimited.lines < 2500 {
+	for c, mostLines := range map[reachScene]float64{
+		{hosts: 4000, rate: 300}: 1400, {hosts: 4000, rate: 3000, to: 60}: 1400, {hosts: 4000, rate: 30_000, to: 60}: 1400,
+		// These pay most for allowing for a lull.
+		{hosts: 4000, rate: 30_000}: 4700, {hosts: 4000, rate: 1000, flush: 5, lag: 2}: 2000,
+	} {
+		if limited, unlimited := c.run(3); limited.enough < 0.99 && limited.enough < unlimited.enough || limited.lines > mostLines || unlimited.lines < 2500 {
 			t.Errorf("%+v: %+v, and %+v without the limit", c, limited, unlimited)
+		}
+	}
+}
+
+func TestLullsAndUnevenClocksStillTakeOneRound(t *testing.T) {
+	t.Parallel()
+	for _, c := range []reachScene{{hosts: 4000, rate: 30_000, lull: 0.25}, {hosts: 4000, rate: 100_000, flush: 0.1, skew: 0.05}} {
+		if got, _ := c.run(3); got.enough < 0.99 {
+			t.Errorf("%+v: %+v", c, got)
 		}
 	}
 }
@@ -167,7 +183,7 @@ func TestFewShardsStopAtTheirShareAndStillTakeOneRound(t *testing.T) {
 	for _, c := range []struct {
 		reachScene
 		mostLines float64
-	}{{reachScene{shards: 3, hosts: 100, rate: 1}, 630}, {reachScene{shards: 3, hosts: 20, rate: 6000}, 1300}, {reachScene{shards: 30, hosts: 100, rate: 1}, 1050}} {
+	}{{reachScene{shards: 3, hosts: 100, rate: 1}, 630}, {reachScene{shards: 3, hosts: 20, rate: 6000}, 1330}, {reachScene{shards: 30, hosts: 100, rate: 1}, 1050}} {
 		got, _ := c.run(20)
 		c.ignoresShare = true
 		if without, _ := c.run(20); got.lines > c.mostLines || got.enough < without.enough-0.051 {

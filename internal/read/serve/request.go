@@ -214,7 +214,7 @@ func (r *request) jobFor(message msg.Request) (Job, error) {
 	switch m := message.(type) {
 	case *msg.Several:
 		job := newSeveralJob(m, r.session.stopwatch(), r.jobFor)
-		job.recent = r.session.snapshot.RecentBatches(recentBatches)
+		job.recent = r.session.snapshot.RecentBatches()
 		return job, nil
 	case *msg.Scan:
 		plan, err := r.server.plans.get(m.Plan, r.session.snapshot.Datasets(), r.id.search)

@@ -3,8 +3,8 @@ package serve
 import (
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // The other parts of a request may work for maxScanDelay before its scan, or for an eighth of its budget if that
@@ -25,7 +25,7 @@ type severalJob struct {
 	// worked is how long the request has held permits.
 	worked func() time.Duration
 	// recent has the snapshot's last batches.
-	recent []*line.Batch
+	recent []store.RecentBatch
 	// countBytes is the size of the counts in reply.
 	countBytes int
 	reply      msg.SeveralReplies

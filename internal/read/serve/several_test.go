@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // timedJob takes so many steps of a millisecond, and then ends with err.
@@ -107,9 +107,9 @@ func TestThePresentFollowsBatchesThatEndWithTheRange(t *testing.T) {
 		{[]int64{to - 300*ms, 100 * clock}, to},
 		{[]int64{0, to + 400*ms, to - ms}, to + 400*ms},
 	} {
-		var batches []*line.Batch
+		var batches []store.RecentBatch
 		for _, end := range c.recent {
-			batches = append(batches, &line.Batch{MaxTime: end})
+			batches = append(batches, store.RecentBatch{MaxTime: end})
 		}
 		if got := present(clock, to, batches); got != c.want {
 			t.Errorf("after batches that end at %v, the present is %d", c.recent, got)

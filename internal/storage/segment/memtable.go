@@ -61,3 +61,6 @@ func (m *Memtable) Fullness() float64 {
 	info := m.Info()
 	return max(float64(info.Lines)/fullLines, float64(info.Batches())/fullBatches, float64(info.Bytes)/fullBytes)
 }
+
+// LastSpan estimates over how many nanoseconds the batch that was just added was written, but for stragglers.
+func (m *Memtable) LastSpan() float64 { return m.table.LastSpan() }

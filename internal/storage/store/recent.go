@@ -1,9 +1,16 @@
 package store
 
-import "github.com/shardlight/shardlight/internal/model/line"
+// MaxRecentBatches is how many a store remembers.
+const MaxRecentBatches = 32
 
-// RecentBatches returns the last batches in the log's order, without I/O. It gives at most
-// limit, and none of those that have left the active table. The caller must not change them.
-func (n *Snapshot) RecentBatches(limit int) []*line.Batch {
-	return n.active.batches[max(len(n.active.batches)-limit, 0):]
+// RecentBatch says when a batch's lines were written, and when they came.
+type RecentBatch struct {
+	// These are as in line.Batch.
+	Arrival, MaxTime int64
+	Lines            uint32
+	// Span is about how many nanoseconds before MaxTime its lines begin, but for stragglers.
+	Span float64
 }
+
+// RecentBatches describes the last batches that were appended or replayed, oldest first. The caller must not change them.
+func (n *Snapshot) RecentBatches() []RecentBatch { return n.active.recent }

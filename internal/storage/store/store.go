@@ -133,6 +133,7 @@ type Store struct {
 type table struct {
 	source       segment.Source
 	batches      []*line.Batch
+	recent       []RecentBatch // begins with those of earlier tables
 	payloadBytes int64
 	minArrival   int64
 	fullness     float64 // 1 is full
@@ -210,12 +211,14 @@ func (s *Store) add(batch *line.Batch, replaced ...segment.MaskedBatch) error {
 	if err := s.memtable.Add(s.End()+1, &b); err != nil {
 		return err
 	}
-	source := s.memtable.Snapshot()
+	source, span := s.memtable.Snapshot(), s.memtable.LastSpan()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.maskBatches(replaced)
 	active := &s.active
 	active.source, active.batches = source, append(active.batches, &b)
+	active.recent = active.recent[max(len(active.recent)+1-MaxRecentBatches, 0):]
+	active.recent = append(active.recent, RecentBatch{Arrival: b.Arrival, MaxTime: b.MaxTime, Lines: b.Lines, Span: span})
 	active.payloadBytes += int64(len(b.Payload))
 	active.minArrival = min(active.minArrival, b.Arrival)
 	active.fullness = max(s.memtable.Fullness(), float64(active.payloadBytes)/fullPayloadBytes)
@@ -255,7 +258,7 @@ func (s *Store) startTable(first line.Pos) {
 		s.memtable.Close()
 		s.memtable = s.memtable.Next(first)
 	}
-	s.active = table{source: s.memtable.Snapshot(), minArrival: math.MaxInt64}
+	s.active = table{source: s.memtable.Snapshot(), recent: s.active.recent, minArrival: math.MaxInt64}
 }
 
 // Writable reports whether senders' writes should be taken: nil, ErrDiskFull,

@@ -51,6 +51,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Visit fewer segments, and keep what is worth most](ordinary-job.md)
 - [Ask for huge pages, and keep them whole](huge-pages.md)
 - [What a new query costs beside its matching](new-query.md)
+- [First touches, and short numbers](first-touch.md)
 - [Lend spare memory to the cache, build no line for nothing, and hedge sooner](spare-cache.md)
 - [Fewer trips in a row](early-start.md)
 - [600 shards on real processes, and relays that sum or merge](six-hundred-shards.md)

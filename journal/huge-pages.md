@@ -36,5 +36,5 @@ The kernel joins pages again at about 1.6 MB a second.
 ## The price
 
 - **A flood still breaks up half of them,** since the bound then binds.
-- **Growing the heap probably stalls for longer at a time,** where the host gives memory only on first touch. In a node's first 10 s, at 200 jobs a second, the p99 was 43, 42, 25 and 74 ms, against 26 in one run without.
+- **Growing the heap probably stalls for longer at a time,** where the host gives memory only on first touch. In a node's first 10 s, at 200 jobs a second, the p99 was 43, 42, 25 and 74 ms, against 26 in one run without. Nodes now [touch them ahead](first-touch.md).
 - The peak of memory did not change: 791 to 820 MiB, against 781 to 799.

@@ -45,7 +45,7 @@ For the mix of 3,000 jobs, both builds shared one core at the same time. A job o
 | | AVX2 | 1.56, 1.57, 1.46 | 1.45, 1.38, 1.29 | 13, 13, 12 | 13, 11, 11 | 35, 30, 35 | 24, 19, 20 |
 
 **The third row's p99 got worse.** After only 600 jobs the heap is still growing, and over a third of the slowest jobs' time is the first touch of memory.
-We suspect that the cache now fills later, without the lists of tokens, but did not confirm that.
+The cause was [huge pages](first-touch.md), which only the later build had. They are now touched ahead.
 
 ## The index
 

@@ -24,7 +24,7 @@ type inverted struct {
 	counted, placed int
 }
 
-// stepRows is how many rows a step of making an inverted list takes, in about a quarter of a millisecond.
+// stepRows is how many rows a step of making an inverted list takes, in a millisecond or less.
 const stepRows = 64 << 10
 
 // These are about nanoseconds. A pass waits for memory at each live row that is by itself, and otherwise takes 64 rows at a time.

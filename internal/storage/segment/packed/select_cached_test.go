@@ -10,7 +10,9 @@ import (
 )
 
 // In takes one pass over an array in the file, and one for each of a few values once it is cached.
-func TestFewValuesAreFoundAlikeBeforeAndAfterCaching(t *testing.T) {
+func TestFewValuesAreFoundCachedOrNot(t *testing.T) { everyWay(t, testFewValuesAreFoundCachedOrNot) }
+
+func testFewValuesAreFoundCachedOrNot(t *testing.T) {
 	random, cached := rand.New(rand.NewPCG(5, 6)), map[bool]int{}
 	for range 40 {
 		values, limit := make([]uint32, 20000+random.IntN(20000)), 6000+random.IntN(30000)

@@ -37,14 +37,11 @@ func TestANewWritersTextIsReadAfterAStoppedRunsPackedStream(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t)
-			reader, writer, err := os.Pipe()
-			r.must(err)
-			defer reader.Close()
-			r.config.Inputs, r.config.Stdin = []string{"-"}, reader
+			reader, writer := r.pipeToStdin()
 			ctx, stop := context.WithCancel(t.Context())
 			var running sync.WaitGroup
 			running.Go(func() { _, _ = Run(ctx, r.config) }) // it reports the stop
-			_, err = writer.Write(packs[0](r.randomLines(5000)))
+			_, err := writer.Write(packs[0](r.randomLines(5000)))
 			r.must(err)
 			r.eventually("the first text begins to arrive", func() bool { return len(r.store.Messages()) > 0 })
 			stop()

@@ -20,10 +20,7 @@ func TestAStopLeavesEachLineInThePipeOrTheOutbox(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	r := newRig(t)
-	reader, writer, err := os.Pipe()
-	r.must(err)
-	defer reader.Close()
-	r.config.Inputs, r.config.Stdin = []string{"-"}, reader
+	_, writer := r.pipeToStdin()
 	writing, stopWriting := context.WithCancel(t.Context())
 	defer stopWriting()
 	var written []string

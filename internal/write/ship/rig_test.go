@@ -289,3 +289,12 @@ func (p *stepper) poll() {
 	p.readAll()
 	p.must(p.s.batch.commit())
 }
+
+// pipeToStdin makes a new pipe the only input. The caller closes its writer.
+func (r *rig) pipeToStdin() (reader, writer *os.File) {
+	reader, writer, err := os.Pipe()
+	r.must(err)
+	r.t.Cleanup(func() { _ = reader.Close() })
+	r.config.Inputs, r.config.Stdin = []string{"-"}, reader
+	return reader, writer
+}

@@ -188,10 +188,7 @@ func TestAnUnfinishedLineDoesNotHoldBackTheOtherStream(t *testing.T) {
 func TestAPipesUnfinishedLineHoldsBackOnlyAThousandOthers(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	reader, writer, err := os.Pipe()
-	r.must(err)
-	defer reader.Close()
-	r.config.Inputs, r.config.Stdin = []string{"-"}, reader
+	_, writer := r.pipeToStdin()
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer writer.Close()
@@ -204,7 +201,7 @@ func TestAPipesUnfinishedLineHoldsBackOnlyAThousandOthers(t *testing.T) {
 	for n := range 1100 {
 		records = append(records, fmt.Sprint("stderr F error ", n))
 	}
-	_, err = writer.WriteString(cri(records...))
+	_, err := writer.WriteString(cri(records...))
 	r.must(err)
 	r.eventually("the errors are stored", func() bool { return len(r.store.Messages()) >= len(records) })
 }

@@ -159,6 +159,8 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 ## Testing and measuring
 
 - [End losses by their causes, and specify what cannot be decided](losses-by-cause.md)
+- [The quick tests make fewer random trials](quick-tests.md)
+- [One meaning for each word](one-word-each.md)
 - [Simulating the real code, goroutines included](simulation.md)
 - [The node and the simulation share their hosting, and the checkers share little](one-host.md)
 - [A hundred thousand fresh seeds, and the 14 that failed](hundred-thousand-seeds.md)

@@ -221,6 +221,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Over HTTP, a message that starts with a far-off date gives that date to its neighbours](bug-message-dates-its-neighbours.md)
 - [The metrics call shards healthy that `status` calls out of service](bug-metrics-call-unsearchable-shards-healthy.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
+- [Adding shards repeated retried lines that were dated ahead](bug-growth-repeats-lines-dated-ahead.md)
 - [A gateway that missed a delete acknowledged lines that stayed hidden](bug-missed-delete-swallows-resend.md)
 - [A loss accepted on a map that missed a growth makes counts too high](bug-missed-growth-counts-retries-twice.md)
 - [A stage that we lack is searched for as text](bug-missing-stage-is-text.md)

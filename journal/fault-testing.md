@@ -438,3 +438,13 @@ This run missed 2 deadlines in 36,930, and reported two breaches. Each was then 
 
 - **A partial answer lacked six lines.** Their batches were on a shard that it listed as missing. The checker goes by where each line was ever seen, and had seen these only in copies that resends made 37 s later.
 - **A tail showed a line that was acknowledged 1.8 s before it began.** That write had been diverted during a cut, and the tail showed the home's copy, once. We infer that this copy arrived late, by TCP's retries. No log shows when it was stored.
+
+The checker now excuses each of those only if it has seen the batch on the other shard, and six planted errors of those kinds are still caught.
+
+## Restores, deferred commits and pieces of IDs
+
+A later run added restores into a dataset, faults while a [commit is put off](deferred-commit.md), rolling to cluster version 3, and pieces of IDs in merged segments.
+It had 321 scenes and 4.8 million acknowledged lines, and found one wrong answer: [a retry that a growth repeated](bug-growth-repeats-lines-dated-ahead.md).
+With every core busy, it also missed 43 deadlines in 30,362. Under one fault, 84 reads in 18,041 were not complete, and 2 writes in 61,753 failed. Those were not traced.
+
+`pause-builders` once got stuck at 10,000 lines a second, with three clusters on three cores: for 90 s no flush ended within the tool's 10 s. Alone on those cores, the same seed passed. We infer that it lacked CPU.

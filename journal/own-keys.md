@@ -69,8 +69,8 @@ Now every home follows from the ID. That has three costs. A dead shard's share o
 And a home may be undecided at a growth's fence, for as long as control is stopped.
 
 At first every request waited there: with control killed, none was saved. Sending a random ID past the fence to any old shard would have broken the rule on homes. So at a fence, the gateway draws IDs until one has the same home with
-and without the growth. A precise request that the fence would hold gives up its key, and takes such an ID too. Its retry may then be stored twice, but otherwise most shippers would stop with control.
-A fence names a time 2 s ahead and lasts about 0.1 s, so in an ordinary growth that happens only to a sender whose clock is fast.
+and without the growth. Once a fence has held precise requests for 2 s, they give up their keys, and take such IDs too. A retry may then be stored twice, but otherwise most shippers would stop with control.
+A fence names a time 2 s ahead and lasts about 0.1 s, so in an ordinary growth only lines that are dated ahead wait. At first those [gave up their keys at once](bug-growth-repeats-lines-dated-ahead.md).
 
 Twelve senders with coarse times wrote to nine nodes on one machine, for 12 s of each fault. Every count equalled the lines acknowledged, and no request was refused.
 

@@ -7,7 +7,9 @@ import (
 	"encoding/binary"
 	"net/http"
 	"slices"
+	"time"
 
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -42,15 +44,37 @@ func (s *Service) ownKey(ctx context.Context, j *job, whole [32]byte) (key *[32]
 	return new(sha256.Sum256(b)), unlessDeletes, nil
 }
 
-// heldByFence reports whether a key would make the chunk wait for a growth's outcome, and so for control.
-// It then goes without one, like a chunk with coarse times, and a retry may be stored twice.
-func (s *Service) heldByFence(chunk normal.Chunk) bool {
-	layout := s.config.Map()
-	if layout == nil || !layout.LastGrowth().Fenced() {
-		return false
+// A fence lasts about 0.1 s. One that has held requests for fencePatience suggests that control has stopped.
+const fencePatience, fencePoll = 2 * time.Second, 10 * time.Millisecond
+
+// fenceWait says since when requests have waited at one step of a growth to so many shards.
+type fenceWait struct {
+	shards int
+	step   uint32
+	since  time.Time
+}
+
+// heldByFence waits for a growth that has yet to decide the chunk's home, and reports whether it has given up.
+// The chunk then goes without a key, like one with coarse times, and a retry may be stored twice.
+func (s *Service) heldByFence(ctx context.Context, chunk normal.Chunk) bool {
+	for {
+		layout := s.config.Map()
+		if layout == nil || !layout.LastGrowth().Fenced() {
+			return false
+		}
+		if _, decided := layout.HomesFor(slices.MaxFunc(chunk.Records, byTime).Time); decided {
+			return false
+		}
+		growth, wait := layout.LastGrowth(), s.fence.Load()
+		if wait == nil || wait.shards != growth.After || wait.step != growth.Step {
+			s.fence.CompareAndSwap(wait, &fenceWait{growth.After, growth.Step, time.Now()})
+		} else if time.Since(wait.since) >= fencePatience {
+			return true
+		}
+		if !sleep.For(ctx, fencePoll) {
+			return false // Its sender will retry, so it must keep its key.
+		}
 	}
-	_, decided := layout.HomesFor(slices.MaxFunc(chunk.Records, byTime).Time)
-	return !decided
 }
 
 func byTime(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }

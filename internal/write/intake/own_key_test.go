@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -151,6 +152,32 @@ func TestAPreciseRequestGivesUpItsKeyOnlyWhereAFenceWouldHoldIt(t *testing.T) {
 	layout.OpenNewShards(nil)
 	g.expect(g.post(ingestPath, later), http.StatusOK, "", 160)
 	g.expect(g.post(ingestPath, later), http.StatusOK, "", 160)
+}
+
+func TestAPreciseRequestKeepsItsKeyAtAFenceThatOpens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		records := preciseLines(1, 40)[:40]
+		time.Sleep(time.Until(time.Unix(0, records[0].Time))) // Text that is dated decades ahead would not keep its times.
+		newFenced := func() *shardmap.Map {
+			layout := &shardmap.Map{Shards: make([]shardmap.Shard, 2)}
+			layout.BeginGrowth(make([]shardmap.Shard, 1))
+			layout.SearchNewShards()
+			layout.FenceOldShards(records[0].Time)
+			return layout
+		}
+		g, fenced, open, opensAt := newGateway(t), newFenced(), newFenced(), time.Now().Add(time.Second)
+		open.OpenNewShards(nil)
+		g.service = intake.New(intake.Config{Writer: g.store, Map: func() *shardmap.Map {
+			if time.Now().Before(opensAt) {
+				return fenced
+			}
+			return open
+		}})
+		body := string(textLines.Encode(records))
+		g.expect(g.post(ingestPath, body), http.StatusOK, "", 40)
+		time.Sleep(time.Second)
+		g.expect(g.post(ingestPath, body), http.StatusOK, "", 40)
+	})
 }
 
 // With coarse times, a retry and a second event are the same bytes at the same moments.

@@ -149,7 +149,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			request.Stream, request.StreamIsHash = string(whole[:]), true // keeps the chunks in order
 		}
 		keyed := j.key != "" || identified()
-		if !keyed && own == nil && ingest.CannotRecur(chunk.Records) && !s.heldByFence(chunk) {
+		if !keyed && own == nil && ingest.CannotRecur(chunk.Records) && !s.heldByFence(ctx, chunk) {
 			var err error
 			own, unlessDeletes, err = s.ownKey(ctx, j, digest())
 			if err != nil {

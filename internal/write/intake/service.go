@@ -88,6 +88,7 @@ type Service struct {
 	merges      merges
 	rates       tokenRates
 	book        atomic.Pointer[rulebook]
+	fence       atomic.Pointer[fenceWait]
 	overQuota   byteBudget // the bytes that wait in awaitOtherQuotas, by dataset
 	metrics     *metrics
 }

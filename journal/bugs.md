@@ -159,6 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
 - [Lines saved beyond a cut are deleted after `accept-loss`](bug-given-up-nodes-delete-lines.md)
+- [Adding shards repeated retried lines that were dated ahead](bug-growth-repeats-lines-dated-ahead.md)
 - [OTLP over gRPC is refused if it is compressed with `snappy`](bug-grpc-snappy-is-refused.md)
 - [Beside a dead machine, a gateway dates lines by its own wrong clock, and a retention deletes them](bug-guessed-time-deletes-new-lines.md)
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
@@ -221,7 +222,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Over HTTP, a message that starts with a far-off date gives that date to its neighbours](bug-message-dates-its-neighbours.md)
 - [The metrics call shards healthy that `status` calls out of service](bug-metrics-call-unsearchable-shards-healthy.md)
 - [Times, levels and wrapped records are misread, and differently by each route](bug-misread-inputs.md)
-- [Adding shards repeated retried lines that were dated ahead](bug-growth-repeats-lines-dated-ahead.md)
 - [A gateway that missed a delete acknowledged lines that stayed hidden](bug-missed-delete-swallows-resend.md)
 - [A loss accepted on a map that missed a growth makes counts too high](bug-missed-growth-counts-retries-twice.md)
 - [A stage that we lack is searched for as text](bug-missing-stage-is-text.md)

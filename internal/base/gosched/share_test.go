@@ -33,3 +33,18 @@ func TestWorkThatHasRunFreelyWaitsOutOneRush(t *testing.T) {
 		t.Errorf("after a long wait, it would wait for %v", wait)
 	}
 }
+
+func TestWorkGetsItsTurnThoughSearchesNeverEnd(t *testing.T) {
+	defer busyUntil.Store(0)
+	busyUntil.Store(int64(time.Since(epoch) + time.Hour))
+	turn := make(chan struct{})
+	go func() {
+		new(Share).GiveWay(time.Hour, 0)
+		close(turn)
+	}()
+	select {
+	case <-turn:
+	case <-time.After(time.Minute):
+		t.Fatal("the work is starved")
+	}
+}

@@ -80,6 +80,9 @@ func TestALimitLeavesFromAQuarterOfTheCacheToTwiceIt(t *testing.T) {
 	f, random := newTestFile(t, 8001, size), rand.New(rand.NewPCG(1, 2))
 	for _, c := range []struct{ limit, want int }{{size, size}, {3 * size, 2 * size}, {size * 3 / 4, size * 3 / 4}, {size / 2, size / 2}, {-size, size / 4}, {size, size}} {
 		f.cache.Limit(int64(c.limit))
+		if f.cache.Size() != size { // The next limit is worked out from it.
+			t.Fatalf("%+v: the size has become %d", c, f.cache.Size())
+		}
 		for range 1000 {
 			if f.cache.Bytes() > c.want {
 				t.Fatalf("%+v: the cache holds %d bytes", c, f.cache.Bytes())

@@ -37,4 +37,6 @@ The kernel joins pages again at about 1.6 MB a second.
 
 - **A flood still breaks up half of them,** since the bound then binds.
 - **Growing the heap probably stalls for longer at a time,** where the host gives memory only on first touch. In a node's first 10 s, at 200 jobs a second, the p99 was 43, 42, 25 and 74 ms, against 26 in one run without. Nodes now [touch them ahead](first-touch.md).
+  With that, at 100 jobs a second, a restart's first 10 s had a p99 of 30, 33 and 30 ms. It was 28 twice with huge pages refused, and 35, 36 and 33 at 29e918e1.
+- An idle node takes 57 MiB, against 45 at 29e918e1.
 - The peak of memory did not change: 791 to 820 MiB, against 781 to 799.

@@ -43,12 +43,13 @@ A node that was short of memory had also held senders whenever a table waited, t
 ## Why the overload scenes miss
 
 `overload-ingest-nodes` served 102% of its capacity before these changes, and 62 and 68% after. Earlier runs gave 34 to 128%. The nodes' core was 99% busy throughout.
+The changes are not the cause. In runs by turns on four busy cores, it served 51, 68 and 59% with them, and 50 and 31% with the shares and the table and a quarter taken out. 29e918e1 served 63%, of a smaller capacity.
 
 - **Merges.** Every replica's first is due at about 4 million lines, which is during the flood. In two profiles, merges had none of the core while capacity was measured, and then 7 and 15%.
   With each phase lengthened to 70 s, which holds a round of merges, one run served 95%. Putting merges off would pass the scene, but gain no lasting rate, and slow searches.
 - **Drift.** With the flood replaced by the very load that measures capacity, `ingest-nodes` served 102% and `burst-nodes` 119%. That load's rate doubled within a run. We had expected both to fall short as the floods do.
 - **Lines that are stored and then refused** were 1 to 9% of those scenes' floods, but for one run with almost none. This is a real waste. A batch may be sent with 2 s left, and a starved node holds its reply for longer.
-  A keyed retry finds the lines already there. To avoid it, a node would have to confirm a batch and yet keep the gateway's window full, which needs a new message.
+  A keyed retry finds the lines already there: of 125 refused requests, 6 had stored lines, and after the retries every count was exact. To avoid it, a node would have to confirm a batch and yet keep the gateway's window full, which needs a new message.
 
 The scenes' tokens all begin with one letter, so they made one list of IDs that was too long for the processor's cache. Fetching its keys ahead took writing them from 31% of a seal to 18%. Plain, real and untidy lines did not change.
 

@@ -46,7 +46,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [An export asks the shards whose lines come next](exports.md)
 - [A remote client's export is compressed on four cores](remote-exports.md)
 - [One request a shard, sized from the shard's own histogram](overview.md)
-- [One round, and a quarter of the bytes](first-round-bytes.md)
+- [One round, and fewer bytes](first-round-bytes.md)
 - [Build fewer of a page's lines, and wait for them together](page-lines.md)
 - [Visit fewer segments, and keep what is worth most](ordinary-job.md)
 - [Ask for huge pages, and keep them whole](huge-pages.md)
@@ -56,6 +56,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Fewer trips in a row](early-start.md)
 - [600 shards on real processes, and relays that sum or merge](six-hundred-shards.md)
 - [600 node processes, second rounds, and an export's one goroutine](six-hundred-nodes.md)
+- [Why 480 machines moved twice the bytes that we predicted](stragglers-and-lulls.md)
 - [Replies are compressed as zstd or gzip](compressed-replies.md)
 - [When to hedge](hedging.md)
 - [Hedges that cannot win, and slow machines](slow-groups.md)

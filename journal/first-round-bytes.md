@@ -1,8 +1,8 @@
-# One round, and a quarter of the bytes
+# One round, and fewer bytes
 
 **Decision.** Three changes take a container page on 600 shards from 5.6 MB to 1.5, and its second rounds from over half to about 8%.
 Values are counted by their places in a gateway's *dictionary*. A shard with steady matches holds back the lines that others almost surely beat. And lines are compressed.
-The figures come from a replay and a model, and not from 600 machines.
+The figures come from a replay and a model, and **real machines did not bear them out**: [480 moved 2.9 MB, with 18% second rounds](stragglers-and-lulls.md). The rule for lines has changed since.
 
 ## The problem
 

@@ -26,7 +26,7 @@ They now come from other lines. A page then moves 826 lines, and the model of th
 | the shard's own queries, 200 jobs | 865 | 562 | 96 | 18 | 1 | 1,519 |
 | others' queries, 400 jobs | 498 | 659 | 97 | 16 | 1 | 1,251 |
 
-With 0.1 MB of envelopes, that meets the goal of 1.5, so no format was changed. It is still a replay, and was taken before the changes below. Hosts would be next: `*` moves 2.8 MB of their counts.
+With 0.1 MB of envelopes, that seemed to meet the goal of 1.5, so no format was changed. **It was wrong: [480 machines moved 2.9 MB](stragglers-and-lulls.md).** A replay has no lines on their way. Hosts would be next: `*` moves 2.8 MB of their counts.
 
 ## Second rounds
 
@@ -50,7 +50,7 @@ A gateway logged the reason for each later request. **None was for values or nam
 The last row is the price. The model ignores a shard's 110 KB, so a busy host's page still takes two rounds.
 
 On four overloaded cores, the three changes took second rounds from 38% of 131 jobs to 18% of 227, of which 35 were busy. Those runs had different lines, and 100 and 300 senders.
-With eight cores for the nodes, they were 6% of 307 jobs, and later 3% of 249. Full shards should add the 5% that ask for one host. The old code was not run there. [It had given 25%](six-hundred-shards.md) on a like cluster.
+With eight cores for the nodes, they were 6% of 307 jobs, and later 3% of 249. We expected full shards to add only the 5% that ask for one host, but [480 machines had 18%](stragglers-and-lulls.md). The old code was not run there. [It had given 25%](six-hundred-shards.md) on a like cluster.
 
 ## Exports
 

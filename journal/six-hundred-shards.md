@@ -19,7 +19,7 @@ A second gateway took the live lines. Bytes are those of the gateway's network d
 | 300 senders | 228 | 1.11, 0.56 | 39 | 33% |
 | the same, with the rule for clumps, from a cold start | 646 | 1.09, 0.74 | 36 | 25% |
 
-- **Envelopes are 0.1 MB.** The replay of a full shard gave 1.5 MB without them, so we expected 1.6. [That replay was too high](six-hundred-nodes.md#bytes).
+- **Envelopes are 0.1 MB.** The replay of a full shard gave 1.5 MB without them, so we expected 1.6. [480 machines moved 2.9](stragglers-and-lulls.md).
 - **A gateway is not the limit.** Its CPU includes 5 to 7 ms of idling for each job. At 40 ms, nine gateways carry 500 jobs a second on 2.2 cores each. That is arithmetic: the nodes here could not serve that rate.
   Deciphering, expanding and compressing, which no design avoids, are about 4 ms. The rest is flat: a tenth each for decoding, sending, system calls and the scheduler.
 - **Relaying is 2% of the nodes' CPU,** or about 9 ms a job, without its socket reads. With one shard to a node it would send five times the packets.

@@ -33,7 +33,28 @@ func TestADiskThatIsPutBackAfterARestoreDoublesNoCount(t *testing.T) {
 	putBack()
 	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 	s.WaitHealthy()
+	s.awaitCopiesBack(search, len(saved))
 	s.expectFoundAndCounted(search, 2*len(saved)) // once in each dataset
+}
+
+// awaitCopiesBack waits until every shard has copied the saved lines from the disk that was put back. Each does so in its own time,
+// and their loss was acknowledged, so a complete answer may lack them meanwhile. It may never lack a restored line.
+func (s *shard) awaitCopiesBack(search client.SearchRequest, saved int) {
+	s.t.Helper()
+	clustertest.Eventually(s.t, "the lines of the disk that was put back", func() error {
+		lines, summary, err := s.Client().SearchAll(s.t.Context(), search)
+		found := map[string]int{}
+		for _, l := range lines {
+			found[l.Dataset]++
+		}
+		if err != nil || found["restored"] != saved || found["default"] > saved {
+			s.t.Fatalf("of %d lines in each dataset, %v are found: %+v, %v", saved, found, summary, err)
+		}
+		if found["default"] < saved {
+			return fmt.Errorf("%d of %d are back", found["default"], saved)
+		}
+		return nil
+	})
 }
 
 func (s *shard) expectFoundAndCounted(search client.SearchRequest, want int) {

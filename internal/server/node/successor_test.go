@@ -37,6 +37,7 @@ func TestADiskThatIsPutBackAfterASuccessorsBackupDoublesNoCount(t *testing.T) {
 	putBack()
 	s.awaitLines(client.SearchRequest{Query: "line"}, s.saved, api.Complete)
 	s.WaitHealthy()
+	s.awaitCopiesBack(search, len(saved))
 	s.expectFoundAndCounted(search, 2*len(saved)) // once in each dataset
 }
 

@@ -17,6 +17,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
+- [Text that is stuck to quotes and a wildcard is searched for as another term](bug-stuck-text-is-another-term.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 
 ## Cannot be fixed

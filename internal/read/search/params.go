@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -65,7 +66,7 @@ func (c *Call) parse() (*query.Plan, error) {
 		return nil, fmt.Errorf("the stage dataset %w", shardmap.ErrAwaitsUpgrade)
 	}
 	plan, levelHints := parsed.WithStoredLevels()
-	c.parsed, c.Hints = parsed, append(parsed.Hints(), levelHints...)
+	c.parsed, c.Hints = parsed, slices.Concat(parsed.Hints(), parsed.StuckTextHints(), levelHints)
 	return plan, nil
 }
 

@@ -103,6 +103,9 @@ func (p *parser) takePieces(field string) ([]query.Piece, error) {
 		}
 		text, rest, isSingleQuoted := p.cutSingleQuoted(p.rest())
 		if afterText && p.at == start || !isSingleQuoted && !startsQuote(p.rest()) {
+			if p.at > start {
+				p.noteStuckText(field)
+			}
 			return pieces, nil
 		}
 		p.at = len(p.src) - len(rest)

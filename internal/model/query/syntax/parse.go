@@ -54,6 +54,7 @@ type Query struct {
 	amounts  []amount
 	// asTyped has the nodes that are a term's second reading, as pasted text.
 	asTyped []*query.Node
+	stuck   []edit
 }
 
 // Parse reads a query. A blank one matches every line. Errors are of type *Error.
@@ -93,6 +94,7 @@ func (p *parser) parse() (*Query, error) {
 		return nil, p.errorAt(p.at, `this ")" closes nothing; to search for it, put the text in quotes`)
 	}
 	q.mentions, q.amounts, q.asTyped, q.subqueryAt = append(p.mentions, p.inner...), p.amounts, p.asTyped, p.subqueryAt
+	q.stuck = p.stuck
 	slices.SortStableFunc(q.mentions, func(a, b mention) int { return a.Start - b.Start })
 	return q, nil
 }
@@ -174,6 +176,8 @@ type progress struct {
 	amounts    []amount
 	mentions   []mention
 	suspicions []suspicion
+	// stuck has the edits of noteStuckText.
+	stuck []edit
 }
 
 func (p *parser) errorAt(offset int, format string, args ...any) error {

@@ -1,6 +1,9 @@
 package syntax
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Not every question takes every query. Each function here returns an *Error with the place of the part that is not taken, or nil.
 
@@ -53,7 +56,9 @@ func (q *Query) RefuseSteps() error {
 }
 
 // RefuseForDelete is for a delete, which takes whole lines, and each by what it says itself.
-func (q *Query) RefuseForDelete() error { return q.refuseAllButFilters("a delete") }
+func (q *Query) RefuseForDelete() error {
+	return cmp.Or(q.refuseAllButFilters("a delete"), q.refuseStuckText())
+}
 
 // RefuseForRule is the same for a rule at ingest.
 func (q *Query) RefuseForRule() error { return q.refuseAllButFilters("a rule") }

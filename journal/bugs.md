@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
+- [A resend of cold lines is stored twice if the rules have changed](bug-cold-resend-across-rules.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)

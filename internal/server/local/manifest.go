@@ -5,9 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/storage/vfs"
-	"time"
 )
 
 // ManifestFile appears in the cluster's directory once the cluster is ready.

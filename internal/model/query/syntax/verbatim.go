@@ -35,13 +35,14 @@ func (q *Query) hasFilter() bool {
 	return slices.ContainsFunc(q.mentions, func(m mention) bool { return !m.MayBeText })
 }
 
-// missesOwnText is false for a query that would be costly to try.
+// missesOwnText is false for a query with an expression, which would be costly to try,
+// or with a pattern("…"), which nobody pastes from a line.
 func (q *Query) missesOwnText() bool {
 	return len(q.Source) <= maxOfferedLength && !q.hasExpression(q.Filter) && !q.Match(&line.Record{Message: q.Source})
 }
 
 func (q *Query) hasExpression(n *query.Node) bool {
-	return n.Op == query.Regexp || !slices.Contains(q.asTyped, n) && slices.ContainsFunc(n.Children, q.hasExpression)
+	return n.Op == query.Regexp || n.Op == query.OfPattern || !slices.Contains(q.asTyped, n) && slices.ContainsFunc(n.Children, q.hasExpression)
 }
 
 // commandOption is what follows the "-" of a command's or a compiler's option, of a time zone, or of a lone dash.

@@ -25,7 +25,7 @@ func TestPastedTextThatWasReadAsSyntaxIsOfferedInQuotes(t *testing.T) {
 	for _, pasted := range []string{`-jar`, `user ""sam"" does not exist`, `"C:\\Program Files",`, `NOT FOUND`} {
 		f(pasted, MustParse(pasted).HintsIfEmpty())
 	}
-	for _, meant := range []string{`level:error -db`, `"say \"hi\""`, `$"a\nb"`, `/\d+ ms/`, `a OR b`, `order=88-4123`} {
+	for _, meant := range []string{`level:error -db`, `"say \"hi\""`, `$"a\nb"`, `/\d+ ms/`, `a OR b`, `order=88-4123`, `pattern("order <#> left <_>")`} {
 		q := MustParse(meant)
 		if hints := append(q.Hints(), q.HintsIfEmpty()...); hints != nil {
 			t.Errorf("%s has the hints %q", meant, hints)

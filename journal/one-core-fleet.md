@@ -84,7 +84,7 @@ But early lines lie in few jobs' ranges, and the parts that hold a burst have th
 
 ## Every phase
 
-The machines were those of [the later run](../docs/scale.md#method), and the lines were plain. "2 s" means that the percentile falls on a job that was not complete.
+The machines were those of [the later run](container-fleet.md#method), and the lines were plain. "2 s" means that the percentile falls on a job that was not complete.
 
 | phase | jobs/s | s | p50 ms | p99 ms | complete | hedges | ack p99 ms |
 | --- | --- | --- | --- | --- | --- | --- | --- |

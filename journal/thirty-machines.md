@@ -54,7 +54,7 @@ Over all those lines, distinct traces by service took 1.8 s, a p99 by host 0.4 s
 
 ## The third and fourth runs
 
-The third had [cheaper page lines](page-lines.md), compressed replies and the first changes to [costly queries](costly-queries.md). The fourth, in [scale](../docs/scale.md#thirty-machines),
+The third had [cheaper page lines](page-lines.md), compressed replies and the first changes to [costly queries](costly-queries.md). The fourth
 also had [shared barriers](busy-groups.md), and [early merges and the cache's new policy](ordinary-job.md). The machines were fresh each time, so these runs cannot divide the gain between the code and luck.
 
 | | third | fourth |
@@ -76,14 +76,20 @@ also had [shared barriers](busy-groups.md), and [early merges and the cache's ne
 It had older processors, and its hosts took over 10% of a core from several nodes. Two builds took turns on the same machines and data, with a restart between them.
 The trial build lets merges wait for idle time, and searches a vocabulary once for each substring.
 
-| | trial | the present build | trial |
+| | trial | the fourth run's build | trial |
 | --- | --- | --- | --- |
 | p99 ms at 50 jobs/s | 89, soon after the load | 85 | 69 |
 | complete at 500 | 67% | 76% | 71% |
 | complete at 350, from a zone's cut on | 79% | 62% | 70% |
 
 So the fourth run's machines were part of its success. The trial seems to help through a cut, and not at 500 a second. Only builds that take turns on one set can be compared.
-The goals for thirty machines do not hold yet, so 600 have not been run.
+The trial's changes were kept.
+
+## The sixth run
+
+[Scale](../docs/scale.md#thirty-machines) has it. It added [the index of pieces](pieces-of-ids.md), [huge pages](huge-pages.md) and [a larger cache](spare-cache.md), and all its processors had AVX-512.
+For the first time all of 350 jobs a second were complete through a cut, with the busiest machine at 1.6 cores. The calm figures were the fourth run's, although three hosts took 0.2 to 0.5 of a core.
+The hosts were new again, so it cannot say what each change gained, and older processors remain an open question. It was enough to go on to [480 machines](large-fleet.md).
 
 ## Release 0.2.0, on one core
 

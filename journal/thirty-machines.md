@@ -87,7 +87,7 @@ The trial's changes were kept.
 
 ## The sixth run
 
-[Scale](../docs/scale.md#thirty-machines) has it. It added [the index of pieces](pieces-of-ids.md), [huge pages](huge-pages.md) and [a larger cache](spare-cache.md), and all its processors had AVX-512.
+[Scale](../docs/scale.md#thirty-machines) has it. It added [the index of pieces](pieces-of-ids.md) and [huge pages](huge-pages.md), and all its processors had AVX-512.
 For the first time all of 350 jobs a second were complete through a cut, with the busiest machine at 1.6 cores. The calm figures were the fourth run's, although three hosts took 0.2 to 0.5 of a core.
 The hosts were new again, so it cannot say what each change gained, and older processors remain an open question. It was enough to go on to [480 machines](large-fleet.md).
 

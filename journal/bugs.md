@@ -12,6 +12,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
+- [One confirmation from a newer epoch holds up a write that two others have confirmed](bug-lone-newer-confirmation-blocks-a-write.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)

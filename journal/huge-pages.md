@@ -1,6 +1,6 @@
 # Ask for huge pages, and keep them whole
 
-**Decision.** A node with a memory limit of 2 GiB or more asks for huge pages for the first fifth of that limit. Its collections, and no longer the runtime's memory limit, hold the heap to its budget.
+**Decision.** A node with a memory limit of 2 GiB or more asks for huge pages for the first fifth of that limit, up to 640 MiB. Its collections, and no longer the runtime's memory limit, hold the heap to its budget.
 A shard's work takes 11 to 12% less CPU.
 
 ## The problem
@@ -35,6 +35,8 @@ The kernel joins pages again at about 1.6 MB a second.
 
 ## The price
 
+- **The marked addresses stay mapped.** The most was 1.5 GiB at first, as we thought that untouched memory was free. Under a limit of 1.5 GiB on their data, nodes then died at once, which `TestLimitsUnderAMemoryCap` caught.
+  Nodes of 4 GB mark 614 MiB either way. Those of 8 GB marked twice that in the runs on 30 and 480 machines, and have not been measured since.
 - **A flood still breaks up half of them,** since the bound then binds.
 - **Growing the heap probably stalls for longer at a time,** where the host gives memory only on first touch. In a node's first 10 s, at 200 jobs a second, the p99 was 43, 42, 25 and 74 ms, against 26 in one run without. Nodes now [touch them ahead](first-touch.md).
   With that, at 100 jobs a second, a restart's first 10 s had a p99 of 30, 33 and 30 ms. It was 28 twice with huge pages refused, and 35, 36 and 33 at 29e918e1.

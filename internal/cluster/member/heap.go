@@ -32,8 +32,10 @@ func (r Role) pace(limit int64) (headroomBytes, percent int64) {
 
 // hugeBytes returns how much of the heap should lie in huge pages: about what a busy node
 // never gives back. The rest comes and goes with merges, which suits small pages, as does a small limit.
+//
+// Those bytes stay mapped, and `ulimit -d` and strict overcommit count them even untouched. So they must leave a merge room within 1 GiB.
 func (r Role) hugeBytes(limit int64) int {
-	const leastLimit, share, most = 2 << 30, 5, 1536 << 20
+	const leastLimit, share, most = 2 << 30, 5, 640 << 20
 	if r != Node || limit < leastLimit {
 		return 0
 	}

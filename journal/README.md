@@ -174,6 +174,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Where a job waits](critical-path.md)
 - [Thirty machines, traced](thirty-machines.md)
 - [480 machines of two cores](large-fleet.md)
+- [The figures of release 0.2.0](figures-0.2.0.md)
 - [What the archive costs the main job](archive-beside-searches.md)
 - [600 nodes with container-platform lines](container-fleet.md)
 - [600 nodes, one to a machine](one-core-fleet.md)

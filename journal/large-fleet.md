@@ -42,3 +42,5 @@ Mean ms on the critical path, at 50 jobs a second.
 | MB into the gateway for a job | 1.35 | 2.9 |
 | jobs with a second round | 3 to 11% | 18% |
 | a sorted export, in lines a second | 700,000 | 100,000 to 123,000, with the gateway at 1.2 cores |
+
+The causes were [late lines and lulls](stragglers-and-lulls.md), which the model lacked, and [compression on one core](remote-exports.md), which loopback skips. For the export we had first blamed stalls.

@@ -20,10 +20,12 @@ const (
 	SecondClusterVersion ClusterVersion = 2
 	// ThirdClusterVersion allows what docs/formats/map.md lists for it.
 	ThirdClusterVersion ClusterVersion = 3
+	// FourthClusterVersion allows what docs/formats/map.md lists for it.
+	FourthClusterVersion ClusterVersion = 4
 )
 
 // SupportedClusterVersion is the highest that this program supports. It supports every earlier one too.
-var SupportedClusterVersion = max(ThirdClusterVersion, linkedClusterVersion())
+var SupportedClusterVersion = max(FourthClusterVersion, linkedClusterVersion())
 
 // laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.
 var laterClusterVersion string

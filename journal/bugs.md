@@ -142,7 +142,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [An election while most nodes are down hides a lone replica's lines](bug-election-hides-a-lone-replica.md)
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
+- [Nodes keep the plan of every tail that has ended](bug-ended-tails-fill-nodes.md)
 - [Of equal unkeyed requests that are retried at two gateways at once, one can be stored twice](bug-equal-retries-race.md)
+- [Statistics by a repeated stack trace kill every node](bug-error-loop-statistics-kill-all-nodes.md)
 - [A quoted query with `\"~0` in it is refused](bug-escaped-quote-ends-a-phrase.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
 - [The test of expiring tokens fails by chance if the tail is slow to start](bug-expiry-test-races-its-token.md)
@@ -213,6 +215,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
 - [A line that was lost at the time of a delete comes back from a backup](bug-lost-line-escapes-a-delete.md)
 - [A keyed request waits for the records of deletes, for ever if one has been given up](bug-lost-record-refuses-ingest.md)
+- [One metric by a long made label kills every node](bug-made-labels-kill-all-nodes.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [A table of very many groups is partial at any timeout](bug-many-groups-are-partial.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
@@ -539,6 +542,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
 - [A gateway that is upgraded after a restore takes backups with no lineage](bug-upgraded-gateway-lacks-the-lineage.md)
+- [`values(message)` over large lines kills every node](bug-values-of-large-lines-kill-nodes.md)
 - ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
 - [A record's message is not read when the record itself comes as text](bug-wrapped-message-is-not-read.md)

@@ -203,6 +203,19 @@ func (p *Plan) conditionFor(filter *query.Node) int {
 // IsNumeric reports whether one of a cell's States reads its values as numbers, so that they belong in a Census.
 func (p *Plan) IsNumeric(state int) bool { return p.slots[state].takes == numbers }
 
+// Copies returns how many copies of a line's value of one of Fields its cell may keep.
+func (p *Plan) Copies(field int) (copies int) {
+	if field < len(p.By) {
+		copies++
+	}
+	for slot, in := range p.Inputs {
+		if in.Field == field && p.slots[slot].takes == anyText {
+			copies++
+		}
+	}
+	return copies
+}
+
 // Text returns a value of one of Fields as the statistics take it.
 func (p *Plan) Text(field int, value string) string {
 	if p.KeepsCase {

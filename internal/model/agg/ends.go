@@ -3,6 +3,7 @@ package agg
 import (
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
@@ -59,7 +60,7 @@ func (e *End) Append(dst []byte) []byte {
 func (e *End) Merge(encoded []byte) error {
 	switch {
 	case len(encoded) >= line.KeySize:
-		e.AddAt(line.KeyFromBytes(encoded), string(encoded[line.KeySize:]))
+		e.AddAt(line.KeyFromBytes(encoded), scan.String(encoded[line.KeySize:]))
 	case len(encoded) > 0:
 		return ErrMalformed
 	}

@@ -56,6 +56,9 @@ func (r *Ranked) LeaveOut(place string) {
 
 // AddLine takes a line.
 func (r *Ranked) AddLine(place string, dataset line.Dataset, record *line.Record) {
+	if r.Beyond(place) {
+		return
+	}
 	encoded := binary.LittleEndian.AppendUint64(make([]byte, 0, record.Size()+64), uint64(record.Time))
 	encoded = appendSized(binary.LittleEndian.AppendUint32(encoded, uint32(dataset)), record.Message)
 	for _, f := range record.Fields {

@@ -24,8 +24,8 @@ type Table struct {
 	Leading Leading
 	// Pause, if set, is called every so often during long work.
 	Pause func()
-	// Generation changes whenever the cells get other numbers.
-	Generation int
+	// Tracked, if set, lists cells by their numbers, which Keep brings up to date. One that is dropped becomes None.
+	Tracked *[]int
 
 	plan   *Plan
 	cells  chunked[tableCell]
@@ -77,6 +77,9 @@ func (t *Table) Len() int { return t.cells.length }
 
 // Bytes is about the table's memory.
 func (t *Table) Bytes() int { return t.Len()*cellBytes + t.keys.bytes + t.stateBytes }
+
+// CellBytes is about the memory of one cell.
+func (t *Table) CellBytes(cell int) int { return cellBytes + len(t.Key(cell)) + t.States(cell).Bytes() }
 
 // All yields each cell, and pauses now and then.
 func (t *Table) All(yield func(cell int) bool) {
@@ -216,9 +219,16 @@ func (t *Table) putSlot(slot uint64) {
 func (t *Table) Keep(wanted func(cell int) bool) {
 	keys, kept := keyStore{}, 0
 	t.stateBytes = 0
+	var moved []int32
+	if t.Tracked != nil {
+		moved = slices.Repeat([]int32{None}, t.Len())
+	}
 	for cell := range t.All {
 		if !wanted(cell) {
 			continue
+		}
+		if moved != nil {
+			moved[cell] = int32(kept)
 		}
 		c := *t.cells.at(cell)
 		c.key = keys.add(t.keys.at(c.key), c.hash)
@@ -235,7 +245,11 @@ func (t *Table) Keep(wanted func(cell int) bool) {
 		list.truncate(kept)
 	}
 	t.index()
-	t.Generation++
+	for i := 0; t.Tracked != nil && i < len(*t.Tracked); i++ {
+		if cell := &(*t.Tracked)[i]; *cell != None {
+			*cell = int(moved[*cell])
+		}
+	}
 }
 
 // State returns one of a cell's states, to be read before another cell is added.

@@ -77,6 +77,8 @@ func (l *listOf[T, P]) fetch(cells []int32) {
 type keyStore struct {
 	blocks [][]byte
 	bytes  int
+	// open is the block that takes the next key. A large key has one of its own, so that little room is wasted.
+	open int
 	// long has the last long key with each hash, so that a group's steps share one copy.
 	long map[uint32]keyRef
 }
@@ -103,13 +105,17 @@ func (s *keyStore) add(key string, hash uint32) keyRef {
 }
 
 func (s *keyStore) append(key string) keyRef {
-	last := len(s.blocks) - 1
-	if last < 0 || len(s.blocks[last])+len(key) > cap(s.blocks[last]) {
-		s.blocks = append(s.blocks, make([]byte, 0, max(len(key), min(s.bytes, keyBlockBytes))))
-		last++
+	block := s.open
+	if len(s.blocks) == 0 || len(s.blocks[block])+len(key) > cap(s.blocks[block]) {
+		size := len(key)
+		block = len(s.blocks)
+		if len(key) <= keyBlockBytes/8 {
+			s.open, size = block, max(len(key), min(s.bytes, keyBlockBytes))
+		}
+		s.blocks = append(s.blocks, make([]byte, 0, size))
 	}
-	start := len(s.blocks[last])
-	s.blocks[last] = append(s.blocks[last], key...)
+	start := len(s.blocks[block])
+	s.blocks[block] = append(s.blocks[block], key...)
 	s.bytes += len(key)
-	return keyRef{uint32(last), uint32(start), uint32(start + len(key))}
+	return keyRef{uint32(block), uint32(start), uint32(start + len(key))}
 }

@@ -87,3 +87,13 @@ func invertIf(invert bool, b []byte) {
 func (p *Pipeline) AppendOrder(dst []byte, r *line.Record) []byte {
 	return appendTimeOrder(append(dst, p.order...), time.Unix(0, r.Time), false)
 }
+
+// OrderBytes is about the most that AppendOrder appends for a line of the plan.
+func (p *Plan) OrderBytes() (bytes int) {
+	for _, stage := range p.Stages {
+		if sort, ok := stage.(*Sort); ok {
+			bytes += len(sort.Keys) * MaxSortedBytes
+		}
+	}
+	return bytes
+}

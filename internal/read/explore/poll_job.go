@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/base/scratch"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/serve"
@@ -20,17 +19,10 @@ const (
 	pollPauses = stepPauses / 2
 	// One plan may use one part in pollCreditPart of the credit, or its equal share if that is more.
 	pollCreditPart = 4
-	// maxPreparedPlans is far more than the tails of a cluster have. At that many, all are forgotten.
-	maxPreparedPlans = 2048
 )
 
-// preparedPlans spares each poll the preparing of the plans that the last one had.
-var preparedPlans scratch.Pool[map[preparedKey]*segment.Plan]
-
-type preparedKey struct {
-	plan     query.Encoded
-	datasets *segment.Datasets // A node prepares each list once.
-}
+// polledPlans spares each poll the preparing of the plans that the last one had. It serves all of the process's stores.
+var polledPlans serve.PolledPlans
 
 // pollJob matches many plans against the last batches of one replica's log.
 type pollJob struct {
@@ -44,7 +36,6 @@ type pollJob struct {
 	// entries are the batches to be matched, which lie at positions.
 	entries   []segment.Entry
 	positions []line.Pos
-	plans     *map[preparedKey]*segment.Plan
 	// next is the index of the next plan to be matched, and bytes is the credit that is spent.
 	next, bytes int
 	// worked leaves out the waits between steps, or a busy node would send every tail to ask for itself.
@@ -53,11 +44,7 @@ type pollJob struct {
 	renderer serve.Renderer
 }
 
-func (j *pollJob) Close() {
-	if j.plans != nil {
-		preparedPlans.Put(j.plans)
-	}
-}
+func (*pollJob) Close() {}
 
 func (j *pollJob) Step() (msg.Reply, error) {
 	start := j.now()
@@ -115,8 +102,8 @@ func (j *pollJob) begin() error {
 
 // match returns an error only if no other plan could be matched either.
 func (j *pollJob) match(encoded query.Encoded) (found msg.PolledMatches, err error) {
-	plan := j.prepare(encoded)
-	if plan == nil {
+	plan, err := polledPlans.Get(encoded, j.log.Datasets())
+	if err != nil { // The tail's own request gets the error.
 		return msg.PolledMatches{Outcome: msg.PollSkipped}, nil
 	}
 	pauses, bytes, entries := 0, 0, j.entries
@@ -154,25 +141,4 @@ func (j *pollJob) match(encoded query.Encoded) (found msg.PolledMatches, err err
 	}
 	j.bytes += bytes
 	return found, nil
-}
-
-// prepare returns nil for a plan that cannot be read.
-func (j *pollJob) prepare(encoded query.Encoded) *segment.Plan {
-	if j.plans == nil {
-		j.plans = preparedPlans.Get()
-	}
-	if *j.plans == nil || len(*j.plans) >= maxPreparedPlans {
-		*j.plans = map[preparedKey]*segment.Plan{}
-	}
-	key := preparedKey{encoded, j.log.Datasets()}
-	plan := (*j.plans)[key]
-	if plan == nil {
-		q, err := encoded.Decode()
-		if err != nil {
-			return nil
-		}
-		plan = segment.NewPlan(q).Within(j.log.Datasets())
-		(*j.plans)[key] = plan
-	}
-	return plan
 }

@@ -35,7 +35,7 @@ const reasonUnranked = "there are too many groups to rank them all, so higher on
 
 var errTooManySteps = fmt.Errorf("more than %d steps have a match: use a longer step or a shorter range", msg.MaxCountSteps)
 
-var errTooLarge = errors.New("the statistics take too much memory: use a longer step, a shorter range, or fewer percentiles and distinct counts")
+var errTooLarge = errors.New("the statistics take too much memory: use a longer step, a shorter range, or fewer percentiles, distinct counts and lists of long values")
 
 // refusalIn returns the error of a reply that has no counts because they would pass a limit.
 func refusalIn(reply *msg.Counts) error {

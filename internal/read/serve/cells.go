@@ -7,18 +7,26 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
 // cellsJob answers a request for a page of a stats stage's cells. It sums every cell from the page's start on, and
 // leaves them in the node's cellMemory for the pages that follow. If they outgrow its share of that memory, it
-// gives up those with the last places, which a later request then sums. So it never waits for another job.
+// gives up those with the last places, which a later request then sums.
+//
+// One cell cannot be divided, and nor can the diverted batches. If either outgrows the share, the job needs
+// one of a few permits. With none free, it drops what it has, and starts again once it gets one.
 type cellsJob struct {
 	request *msg.Count
 	session *session
 	memory  *cellMemory
-	// large is set while the job counts among those that share the memory.
-	large    bool
+	// charged is the job's account with the memory.
+	charged int
+	// oversized is set while the job has one of the memory's permits, and waiting until it can have one.
+	oversized, waiting bool
+	// begin starts the count from nothing.
+	begin    func()
 	counts   segment.Counts
 	counter  segment.Counter // nil once it has finished
 	holdings holdings
@@ -36,19 +44,22 @@ type summedCells struct {
 
 func newCellsJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session) *cellsJob {
 	j := &cellsJob{request: m, session: s, memory: &s.server.cells}
-	j.summed = j.memory.take(m)
-	if j.summed == nil {
-		if m.Page.Ceilings {
-			stats = cmp.Or(stats.ForCeilings(), stats)
-		}
+	if m.Page.Ceilings {
+		stats = cmp.Or(stats.ForCeilings(), stats)
+	}
+	j.begin = func() {
 		table := stats.NewTable()
-		table.Partitions = agg.NewPartitionSet(m.Page.Partitions)
+		table.Partitions, table.Pause = agg.NewPartitionSet(m.Page.Partitions), s.giveWay
 		table.From, table.Only, table.Leading = m.Page.From, agg.SetOf(m.Page.Only), m.Page.Leading
 		j.summed = &summedCells{table: table}
 		j.holdings = newHoldings(m, known, s)
 		j.counts = segment.Counts{Step: m.Step, Stats: stats, Cells: table}
 		j.counts.Folded, j.counts.Omitted = foldedAndOmitted(m, known)
 		j.counter = s.snapshot.Count(plan, m.From, m.To, &j.counts)
+	}
+	j.summed = j.memory.take(m)
+	if j.summed == nil {
+		j.begin()
 	}
 	j.summed.table.Pause = s.giveWay
 	return j
@@ -58,11 +69,16 @@ func newCellsJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 func (s *session) giveWay() { _ = s.Pause() }
 
 func (j *cellsJob) Step() (msg.Reply, error) {
+	if j.waiting && !j.takePermit() {
+		return nil, errNoRoom
+	}
 	for start := time.Now(); time.Since(start) < stepTime; {
 		var err error
 		switch s := j.summed; {
 		case j.request.Page.MaxCells > 0 && (s.table.Len() > j.request.Page.MaxCells || s.table.To != agg.LastPlace):
 			return &msg.Counts{Outcome: msg.ManyCells}, nil
+		case j.hasUnsendableCell():
+			return &msg.Counts{Outcome: msg.TooLarge}, nil
 		case j.counter != nil:
 			err = j.countSome()
 		case !j.holdings.done():
@@ -88,18 +104,48 @@ func (j *cellsJob) countSome() error {
 	case j.counts.DivertedBytes > maxDivertedBytes:
 		return errManyDiverted
 	case done:
-		j.counter.Close()
-		j.counter = nil
+		j.closeCounter()
 	}
+	return j.fit()
+}
+
+// fit brings the job within its share of the memory, or else under a permit.
+func (j *cellsJob) fit() error {
 	table := j.summed.table
-	if table.Bytes() > leastCellBytes && !j.large {
-		j.large = true
-		j.memory.sharers.Add(1)
-	}
-	for narrowed := true; narrowed && table.Bytes() > j.memory.share(); {
+	j.memory.charge(&j.charged, table.Bytes()+j.counts.DivertedBytes)
+	share := j.memory.share(j.charged)
+	for narrowed := true; narrowed && table.Bytes() > share; {
 		narrowed = table.Narrow()
 	}
+	if max(table.Bytes(), j.counts.DivertedBytes) > max(share, leastCellBytes) && !j.oversized && !j.takePermit() {
+		j.Close()
+		j.begin()
+		return errNoRoom
+	}
+	j.memory.charge(&j.charged, table.Bytes()+j.counts.DivertedBytes)
 	return nil
+}
+
+func (j *cellsJob) takePermit() bool {
+	j.oversized = j.memory.oversized.tryAcquire(maxOversized)
+	j.waiting = !j.oversized
+	return j.oversized
+}
+
+// hasUnsendableCell reports whether a cell is surely too large for any page. Until the count ends, a cell may yet shrink.
+func (j *cellsJob) hasUnsendableCell() bool {
+	table := j.summed.table
+	if j.counter != nil {
+		return table.Bytes() > max(maxOversizedBytes, j.memory.bytes/2)
+	}
+	if j.summed.order == nil && j.holdings.done() && table.Bytes() > wire.MaxFrameBytes {
+		for cell := range table.All {
+			if table.CellBytes(cell) > wire.MaxFrameBytes {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (j *cellsJob) page() (msg.Reply, error) {
@@ -141,15 +187,21 @@ func (s *session) keepCells() {
 }
 
 func (j *cellsJob) shrink() {
-	if j.large {
-		j.large = false
-		j.memory.sharers.Add(-1)
+	j.memory.charge(&j.charged, 0)
+	if j.oversized {
+		j.oversized = false
+		j.memory.oversized.release()
+	}
+}
+
+func (j *cellsJob) closeCounter() {
+	if j.counter != nil {
+		j.counter.Close()
+		j.counter = nil
 	}
 }
 
 func (j *cellsJob) Close() {
-	if j.counter != nil {
-		j.counter.Close()
-	}
+	j.closeCounter()
 	j.shrink()
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// defaultCellBytes is the default of Config.CellBytes. However many jobs share that, each may use leastCellBytes.
 	defaultCellBytes, leastCellBytes = 192 << 20, 2 << 20
+	// maxOversized jobs at a time may have a cell that is larger than their share, of up to maxOversizedBytes.
+	maxOversized, maxOversizedBytes = 2, defaultCellBytes / 2
 	// keepCellsFor is how long cells wait for their next page. That is as long as a gateway waits for another shard that is stuck.
 	keepCellsFor = 15 * time.Second
 )
@@ -25,8 +27,10 @@ const (
 type cellMemory struct {
 	// bytes is Config.CellBytes.
 	bytes int
-	// sharers counts the running jobs that have passed leastCellBytes.
-	sharers atomic.Int32
+	// sharers counts the running jobs that have passed leastCellBytes, and shared adds up their memory.
+	sharers   atomic.Int32
+	shared    atomic.Int64
+	oversized semaphore
 
 	mu   sync.Mutex
 	kept map[cellsID]*keptCells
@@ -54,9 +58,25 @@ func cellsIDOf(m *msg.Count) cellsID {
 	return cellsID{m.Shard, xxh3.Hash128(pb.Append(nil, &question))}
 }
 
-// share is how much one running job may use now.
-func (c *cellMemory) share() int {
-	return min(max(c.bytes/max(int(c.sharers.Load()), 1), leastCellBytes), c.bytes/2)
+// charge notes a running job's memory in its account, which is 0 until that passes leastCellBytes. The job is then a sharer until it has none.
+func (c *cellMemory) charge(account *int, bytes int) {
+	switch {
+	case *account == 0 && bytes <= leastCellBytes:
+		return
+	case *account == 0:
+		c.sharers.Add(1)
+	case bytes == 0:
+		c.sharers.Add(-1)
+	}
+	c.shared.Add(int64(bytes - *account))
+	*account = bytes
+}
+
+// share is how much a running job with this account may use now. The others give up
+// their excess only in their own turns, so meanwhile all may have half as much again as they should.
+func (c *cellMemory) share(account int) int {
+	even, left := c.bytes/max(int(c.sharers.Load()), 1), c.bytes+c.bytes/2-(int(c.shared.Load())-account)
+	return min(max(min(even, left), leastCellBytes), c.bytes/2)
 }
 
 // take removes and returns the cells that a page starts among, or returns nil. A first page never finds any.

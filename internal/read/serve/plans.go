@@ -177,3 +177,15 @@ func (c *planCache) drop(p *cachedPlan) {
 		delete(c.byFilter, p.filter)
 	}
 }
+
+// PolledPlans keeps the plans of tails between polls, within the same bounds as those of searches, which they so cannot displace.
+// The zero value is empty.
+type PolledPlans struct {
+	cache planCache
+	uses  atomic.Uint64
+}
+
+// Get returns the prepared plan that has these bytes.
+func (p *PolledPlans) Get(encoded query.Encoded, datasets *segment.Datasets) (*segment.Plan, error) {
+	return p.cache.get(encoded, datasets, p.uses.Add(1))
+}

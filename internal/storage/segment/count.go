@@ -10,10 +10,6 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// One step of a count spells at most this many values, or about this many bytes.
-// Its caller can so bound the count's memory between steps.
-const maxStepValues, maxStepBytes = 4096, 4 << 20
-
 // counter counts one table. Its first step tallies the matches by code, and
 // the later ones spell those codes, and take the rows that no code describes.
 type counter struct {
@@ -23,6 +19,9 @@ type counter struct {
 	counts *Counts
 	// dataset, unless it is empty, is that of every match. See count_datasets.go.
 	dataset string
+
+	// likelyRows, unless it is 0, is about how many rows fill a step. See count_step.go.
+	likelyRows int
 
 	tallied bool
 	column  int
@@ -222,31 +221,21 @@ func (n *counter) addCellsByDictionary(c table.Cursor) bool {
 	return true
 }
 
-// takeRows removes from a list as many rows as one step may read.
-func (n *counter) takeRows(left *[]uint32) []uint32 {
-	rows := (*left)[:min(len(*left), rowsPerStep(n.table.Info()))]
-	*left = (*left)[len(rows):]
-	return rows
-}
-
 func listRows(rows rowset.Set) []uint32 { return rows.AppendTo(make([]uint32, 0, rows.Count())) }
-
-func rowsPerStep(info *Info) int { return info.RowsIn(maxStepValues, maxStepBytes) }
 
 // addDiverted takes some of the rows of diverted batches.
 func (n *counter) addDiverted(c table.Cursor) {
-	rows := n.takeRows(&n.diverted)
+	rows := n.nextRows(n.diverted)
 	origins, buckets := make([]table.Origin, len(rows)), make([]Bucket, len(rows))
 	c.Origins(rows, origins)
 	for i, o := range origins {
 		buckets[i] = Bucket{Time: table.StepStart(o.Time, n.counts.Step), Absent: n.counts.By != ""}
 	}
-	if n.counts.By != "" {
-		n.plan.readFields(c, []string{n.counts.By}, rows, func(i, _ int, value string) {
-			buckets[i].Value, buckets[i].Absent = strings.Clone(agg.GroupOf(n.counts.By, value)), false
-		})
-	}
-	for i, o := range origins {
+	taken := n.readFields(c, rows, func(i, _ int, value string) {
+		buckets[i].Value, buckets[i].Absent = strings.Clone(agg.GroupOf(n.counts.By, value)), false
+	})
+	n.diverted = n.diverted[taken:]
+	for i, o := range origins[:taken] {
 		n.counts.addDiverted(n.divertedCounts(c, o.Batch), buckets[i], 1)
 	}
 }

@@ -20,11 +20,9 @@ type codedStats struct {
 	// by lists the columns that divide the rows into groups.
 	by []int
 	rowGroups
-	// keys and numbers have the keys and cells of the first groups, whose lines have been added. The numbers are those of one generation.
-	keys       intern.List
-	numbers    []int
-	generation int
-	fields     []codedField
+	// numbers has the cells of the first groups, whose lines have been added. While there are fields, it is the table's Tracked.
+	numbers []int
+	fields  []codedField
 }
 
 // codedField has the cells of an input that states take. A cell's time is its group. An input with no field has noColumn.
@@ -172,14 +170,9 @@ func (n *counter) splitBare(c table.Cursor, sets *rowset.Arena, rows rowset.Set)
 
 // addCoded adds some of what is left of the tallies to the count.
 func (n *counter) addCoded(c table.Cursor) {
-	s, most := n.tallies, rowsPerStep(n.table.Info())
-	if cells := n.counts.Cells; s.generation != cells.Generation && len(s.fields) > 0 {
-		s.generation = cells.Generation
-		for i, number := range s.numbers {
-			if number != agg.None {
-				s.numbers[i] = cells.AddLines(s.keys.At(i), n.counts.StepOf(s.groups[i].time), 0)
-			}
-		}
+	s, most := n.tallies, n.mostRows()
+	if len(s.fields) > 0 {
+		n.counts.Cells.Tracked = &s.numbers
 	}
 	switch {
 	case len(s.numbers) < len(s.groups):
@@ -194,15 +187,13 @@ func (n *counter) addCoded(c table.Cursor) {
 		}
 	case len(s.fields) > 0:
 		f := &s.fields[0]
-		some := f.cells[:min(len(f.cells), most)]
-		n.addField(c, f, some)
-		f.cells = f.cells[len(some):]
+		f.cells = f.cells[n.addField(c, f, f.cells[:min(len(f.cells), most)]):]
 		if len(f.cells) == 0 {
 			s.fields = s.fields[1:]
 		}
 	}
 	if len(s.numbers) == len(s.groups) && len(s.fields) == 0 {
-		n.tallies = nil
+		n.tallies, n.counts.Cells.Tracked = nil, nil
 	}
 }
 
@@ -219,49 +210,47 @@ func (n *counter) addGroups(c table.Cursor, groups []rowGroup) {
 			c.Values(column, codes, texts[k], &text)
 		}
 	}
-	s.keys.Ends, s.numbers = intern.Grow(s.keys.Ends, len(groups)), intern.Grow(s.numbers, len(groups))
+	s.numbers = intern.Grow(s.numbers, len(groups))
 	var keys []byte
 	var wanted [32]agg.EncodedCell
 	var numbers [len(wanted)]int
-	for first := 0; first < len(groups); first += len(wanted) {
-		some := groups[first:min(first+len(wanted), len(groups))]
+	taken, made := 0, 0
+	for ; taken < len(groups) && made < maxMadeBytes; made += len(keys) {
 		keys = keys[:0]
-		cells := wanted[:0]
-		for i, g := range some {
-			start := len(keys)
+		cells, first := wanted[:0], taken
+		for ; taken < min(first+len(wanted), len(groups)) && made+len(keys) < maxMadeBytes; taken++ {
+			g, start := &groups[taken], len(keys)
+			if g.lines == 0 {
+				continue
+			}
 			for k, code := range g.codes {
 				if code == 0 {
 					keys = agg.AppendKey(keys, n.columns[k].values[0])
 				} else {
-					keys = agg.AppendKey(keys, &agg.Value{Text: counts.Stats.Text(k, texts[k][first+i])})
+					keys = agg.AppendKey(keys, &agg.Value{Text: counts.Stats.Text(k, texts[k][taken])})
 				}
 			}
-			if g.lines > 0 {
-				cells = append(cells, agg.EncodedCell{Key: intern.String(keys[start:]), Step: counts.StepOf(g.time), Lines: uint64(g.lines)})
-			}
+			cells = append(cells, agg.EncodedCell{Key: intern.String(keys[start:]), Step: counts.StepOf(g.time), Lines: uint64(g.lines)})
 		}
 		counts.Cells.AddLinesOf(cells, numbers[:])
-		s.noteCells(some, cells, numbers[:])
+		s.noteCells(groups[first:taken], numbers[:])
 	}
+	n.noteStep(taken, made)
 }
 
-// noteCells keeps the keys and the numbers of the next groups, given the cells of those that have lines.
-func (s *codedStats) noteCells(groups []rowGroup, cells []agg.EncodedCell, numbers []int) {
+// noteCells keeps the numbers of the next groups' cells, given those of the groups that have lines.
+func (s *codedStats) noteCells(groups []rowGroup, numbers []int) {
 	for _, g := range groups {
-		key, number := "", agg.None
+		number := agg.None
 		if g.lines > 0 {
-			number = numbers[0]
-			if number != agg.None {
-				key = cells[0].Key
-			}
-			cells, numbers = cells[1:], numbers[1:]
+			number, numbers = numbers[0], numbers[1:]
 		}
-		s.keys.Append(key)
 		s.numbers = append(s.numbers, number)
 	}
 }
 
-func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
+// addField gives the states the first of some cells, and returns how many.
+func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) (taken int) {
 	counts := n.counts
 	var read fieldValues
 	if f.column != noColumn {
@@ -270,6 +259,7 @@ func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
 			codes[i] = cells[i].code
 		}
 		read = n.columns[f.input.Field].read(c, codes)
+		cells = cells[:n.rowsThatFit(len(cells), f.input.Field, read)]
 	}
 	for slot, in := range counts.Stats.Inputs {
 		if in != f.input {
@@ -296,6 +286,7 @@ func (n *counter) addField(c table.Cursor, f *codedField, cells []cell) {
 			})
 		}
 	}
+	return len(cells)
 }
 
 // addHashes gives the states the hashes of some of a field's rows, and reports whether those were the last.

@@ -11,6 +11,9 @@ import (
 // A codedColumn remembers the values of a column with up to this many, until it has this many bytes of them.
 const maxKnownValues, maxKnownBytes = 32 << 10, 2 << 20
 
+// maxAllKnownBytes is shared by all of a count's fields.
+const maxAllKnownBytes = 4 * maxKnownBytes
+
 // codedColumn reads one field of a table by its codes, so that each distinct value is spelled and parsed once.
 type codedColumn struct {
 	stats   *agg.Plan
@@ -42,7 +45,7 @@ func newCodedColumn(c table.Cursor, stats *agg.Plan, field int) codedColumn {
 // read returns the values of some codes. They are valid until the next call.
 func (k *codedColumn) read(c table.Cursor, codes []uint32) fieldValues {
 	k.numbers = slices.Grow(k.numbers[:0], len(codes))[:len(codes)]
-	if k.known == nil || k.bytes > maxKnownBytes {
+	if k.known == nil || k.bytes > min(maxKnownBytes, maxAllKnownBytes/len(k.stats.Fields)) {
 		k.values, k.bytes = k.values[:1], 0
 		clear(k.known)
 	}

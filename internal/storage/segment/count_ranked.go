@@ -49,16 +49,17 @@ func (n *counter) addToRanked(c table.Cursor, some *statsRows) {
 
 func (n *counter) contenders(c table.Cursor, some *statsRows, stateOf func(at int) *agg.Ranked) (contenders []contender) {
 	var place []byte
-	n.plan.runStagesAt(c, query.Fields{}, some.rows, some.origins, func(i int, r *line.Record, pipeline *query.Pipeline) {
+	n.plan.runStagesAt(c, query.Fields{}, some.rows, some.origins, func(i int, r *line.Record, pipeline *query.Pipeline) bool {
 		place = pipeline.AppendOrder(place[:0], r)
 		if stateOf(i).Beyond(scan.String(place)) {
-			return
+			return true
 		}
 		id := keyOf(c, some.origins[i]).ID.Bytes()
 		place = append(place, id[:]...)
 		if scan.String(place) > n.plan.query.Ranking.After {
 			contenders = append(contenders, contender{string(place), i})
 		}
+		return true
 	})
 	return contenders
 }

@@ -25,13 +25,18 @@ func (n *counter) addCodedRows(c table.Cursor) {
 	if len(n.read.rows) == 0 {
 		n.readCodes(c)
 	}
-	rows := n.takeRows(&n.read.rows)
+	rows := n.nextRows(n.read.rows)
 	if len(rows) == 0 {
 		return
 	}
 	fields := make([]fieldValues, len(n.columns))
 	for i := range fields {
-		fields[i] = n.columns[i].read(c, n.takeRows(&n.read.codes[i]))
+		fields[i] = n.columns[i].read(c, n.read.codes[i][:len(rows)])
+	}
+	rows = rows[:n.rowsThatFit(len(rows), 0, fields...)]
+	n.read.rows = n.read.rows[len(rows):]
+	for i := range fields {
+		fields[i].numbers, n.read.codes[i] = fields[i].numbers[:len(rows)], n.read.codes[i][len(rows):]
 	}
 	n.addValues(c, rows, fields, false)
 }

@@ -19,9 +19,9 @@ type sortedCodes struct {
 	runs  []run
 	// unspelled lists the codes that occur, and that no pass has had.
 	unspelled []uint32
-	// values has those of this pass by code, and is nil elsewhere. bytes is their size.
-	values []*agg.Value
-	bytes  int
+	// values has those of this pass by code, and is nil elsewhere. bytes is their size, and longest that of one.
+	values         []*agg.Value
+	bytes, longest int
 	// This pass has added the runs before next, and so many codes of that one.
 	next, added int
 }
@@ -66,7 +66,7 @@ func (n *counter) addSorted(c table.Cursor, f *codedField) (done bool) {
 		n.addRuns(f)
 	case len(s.unspelled) > 0:
 		clear(s.values)
-		s.bytes, s.next = 0, 0
+		s.bytes, s.longest, s.next = 0, 0, 0
 	default:
 		clear(s.values)
 		*s, f.sorted = sortedCodes{codes: s.codes[:0], runs: s.runs[:0], values: s.values[:0]}, nil
@@ -83,7 +83,7 @@ func (n *counter) spellSorted(c table.Cursor, f *codedField) {
 	for i, code := range codes {
 		values[i] = *read.values[read.numbers[i]]
 		s.values[code] = &values[i]
-		s.bytes += len(values[i].Text)
+		s.bytes, s.longest = s.bytes+len(values[i].Text), max(s.longest, len(values[i].Text))
 	}
 	for slot, in := range n.counts.Stats.Inputs {
 		for i := 0; in == f.input && i < len(values); i++ {
@@ -93,12 +93,13 @@ func (n *counter) spellSorted(c table.Cursor, f *codedField) {
 }
 
 func (n *counter) addRuns(f *codedField) {
-	s := f.sorted
-	for left := maxStepValues; left > 0 && s.next < len(s.runs); {
+	s, full := f.sorted, n.counts.Cells.Bytes()+maxMadeBytes
+	atOnce := 1 + maxMadeBytes/(1+s.longest*n.counts.Stats.Copies(f.input.Field))
+	for left := maxStepValues; left > 0 && s.next < len(s.runs) && n.counts.Cells.Bytes() < full; {
 		own, number := s.runs[s.next], n.tallies.numbers[s.next]
 		codes := s.codes[own.from:own.to][s.added:]
-		if len(codes) > left {
-			codes, s.added = codes[:left], s.added+left
+		if most := min(left, atOnce); len(codes) > most {
+			codes, s.added = codes[:most], s.added+most
 		} else {
 			s.next, s.added = s.next+1, 0
 		}

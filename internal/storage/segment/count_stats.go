@@ -49,29 +49,31 @@ func (n *counter) addStats(c table.Cursor) {
 	case len(n.coded)+len(n.read.rows) > 0:
 		n.addCodedRows(c)
 	case len(n.rare) > 0:
-		rows := n.takeRows(&n.rare)
-		n.addValues(c, rows, n.valuesByText(c, rows), false)
+		rows, fields := n.valuesByText(c, &n.rare)
+		n.addValues(c, rows, fields, false)
 	case len(n.diverted) > 0:
-		rows := n.takeRows(&n.diverted)
-		n.addValues(c, rows, n.valuesByText(c, rows), true)
+		rows, fields := n.valuesByText(c, &n.diverted)
+		n.addValues(c, rows, fields, true)
 	}
 	if n.tallies == nil { // Until then some cells lack their values.
 		n.counts.Cells.Trim()
 	}
 }
 
-// valuesByText reads any rows.
-func (n *counter) valuesByText(c table.Cursor, rows []uint32) []fieldValues {
-	names := n.counts.fields()
+// valuesByText removes one step's rows from a list, and reads them.
+func (n *counter) valuesByText(c table.Cursor, left *[]uint32) ([]uint32, []fieldValues) {
+	names, rows := n.counts.fields(), n.nextRows(*left)
 	fields, texts := make([]fieldValues, len(names)), make([]intern.Table, len(names))
 	for i := range fields {
 		fields[i].numbers = make([]uint32, len(rows))
 	}
-	n.plan.readFields(c, names, rows, func(i, field int, text string) {
+	taken := n.readFields(c, rows, func(i, field int, text string) {
 		number, _ := texts[field].Add(n.counts.text(field, text))
 		fields[field].numbers[i] = uint32(number + 1)
 	})
+	*left = (*left)[taken:]
 	for i := range fields {
+		fields[i].numbers = fields[i].numbers[:taken]
 		values := make([]agg.Value, texts[i].Len())
 		fields[i].values = make([]*agg.Value, 1, 1+len(values))
 		for k := range values {
@@ -79,17 +81,17 @@ func (n *counter) valuesByText(c table.Cursor, rows []uint32) []fieldValues {
 			fields[i].values = append(fields[i].values, &values[k])
 		}
 	}
-	return fields
+	return rows[:taken], fields
 }
 
 // addRare takes some of the rows of a count by one field that no code describes, and looks up each of their buckets once.
 func (n *counter) addRare(c table.Cursor) {
-	rows := n.takeRows(&n.rare)
 	if n.counts.Step == 0 && n.plan.query.MayMake(n.counts.By) {
-		n.addMade(c, rows)
+		n.addMade(c)
 		return
 	}
-	counts, f, groups := n.counts, n.valuesByText(c, rows)[0], newGroups(len(rows))
+	rows, fields := n.valuesByText(c, &n.rare)
+	counts, f, groups := n.counts, fields[0], newGroups(len(rows))
 	groups.divide(f.numbers, len(f.values))
 	origins := make([]table.Origin, len(rows))
 	if counts.Step != 0 {
@@ -111,10 +113,10 @@ func (n *counter) addRare(c table.Cursor) {
 }
 
 // addMade is addRare for a field that the stages may make, in a count with no steps. Each line takes one look-up, in the sums.
-func (n *counter) addMade(c table.Cursor, rows []uint32) {
-	counts, absent := n.counts, len(rows)
-	n.plan.readFields(c, counts.fields(), rows, func(_, _ int, text string) {
-		absent--
+func (n *counter) addMade(c table.Cursor) {
+	counts, present := n.counts, 0
+	taken := n.readFields(c, n.nextRows(n.rare), func(_, _ int, text string) {
+		present++
 		switch value := counts.text(0, text); {
 		case counts.sifts(value, 1):
 		case len(value) > shortValue:
@@ -123,7 +125,8 @@ func (n *counter) addMade(c table.Cursor, rows []uint32) {
 			counts.sums.addLine(value)
 		}
 	})
-	if absent > 0 {
+	n.rare = n.rare[taken:]
+	if absent := taken - present; absent > 0 {
 		add(&counts.Buckets, Bucket{Absent: true}, uint64(absent))
 	}
 	counts.settleIfDue()

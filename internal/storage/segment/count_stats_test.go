@@ -78,10 +78,12 @@ func addLine(counts *Counts, r *line.Record) {
 	}
 	cell := counts.Cells.AddLines(string(key), counts.StepOf(table.StepStart(r.Time, counts.Step)), 1)
 	for slot, in := range counts.Stats.Inputs {
-		switch {
+		switch end, isEnd := counts.Cells.State(cell, slot).(*agg.End); {
 		case in.Condition != agg.None && !counts.Stats.Conditions[in.Condition].Match(r):
 		case in.Field == agg.None:
 			counts.Cells.Add(cell, slot, nil, 1)
+		case valueOf(in.Field) != nil && isEnd:
+			end.AddAt(line.Key{Time: r.Time}, valueOf(in.Field).Text)
 		case valueOf(in.Field) != nil:
 			counts.Cells.Add(cell, slot, valueOf(in.Field), 1)
 		}

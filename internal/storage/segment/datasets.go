@@ -39,7 +39,12 @@ func newDatasets(list line.DatasetList) *Datasets {
 }
 
 // List returns what Only was given.
-func (d *Datasets) List() line.DatasetList { return d.list }
+func (d *Datasets) List() line.DatasetList {
+	if d == nil {
+		return ""
+	}
+	return d.list
+}
 
 // Has reports whether a dataset is one of them.
 func (d *Datasets) Has(dataset line.Dataset) bool {

@@ -27,7 +27,10 @@ type stagedVisitor func(i int, r *line.Record, ran *query.Pipeline)
 
 // runStages visits the rows that the stages keep. The record has at least the wanted fields, if the line does, but no time.
 func (p *Plan) runStages(c table.Cursor, wanted query.Fields, rows []uint32, visit stagedVisitor) {
-	p.runStagesAt(c, wanted, rows, nil, visit)
+	p.runStagesAt(c, wanted, rows, nil, func(i int, r *line.Record, ran *query.Pipeline) bool {
+		visit(i, r, ran)
+		return true
+	})
 }
 
 // The stages read stagedAtOnce lines at a time, which mostly stay in the processor's cache until they have run.
@@ -44,52 +47,42 @@ func releaseStaged(lines *table.Records) {
 	}
 }
 
-// runStagesAt is runStages for records with their times, unless origins is nil.
-func (p *Plan) runStagesAt(c table.Cursor, wanted query.Fields, rows []uint32, origins []table.Origin, visit stagedVisitor) {
-	lines := stagedRecords.Get().(*table.Records)
-	lines.Wants = p.query.Needs(wanted).DependOn
-	defer releaseStaged(lines)
+// runStagesAt is runStages for records with their times, unless origins is nil. It stops once visit reports false, and returns how many rows it has been through.
+func (p *Plan) runStagesAt(c table.Cursor, wanted query.Fields, rows []uint32, origins []table.Origin, visit func(int, *line.Record, *query.Pipeline) bool) int {
 	pipeline := p.query.NewPipeline(p.pause)
-	var record line.Record
 	var datasets []line.Dataset
 	if pipeline.NeedsDataset() {
 		datasets = make([]line.Dataset, len(rows))
 		c.DatasetsOf(rows, datasets)
 	}
+	return readRecords(c, p.query.Needs(wanted), rows, func(i int, record *line.Record) bool {
+		if datasets != nil {
+			pipeline.Dataset = p.datasets.Name(datasets[i])
+		}
+		if origins != nil {
+			record.Time = origins[i].Time
+		}
+		return !pipeline.Run(record) || visit(i, record, pipeline)
+	})
+}
+
+// readRecords visits the stored lines of some rows until that reports false, and returns how many it has visited. They have at least the wanted fields.
+func readRecords(c table.Cursor, wanted query.Fields, rows []uint32, visit func(i int, r *line.Record) bool) int {
+	lines := stagedRecords.Get().(*table.Records)
+	lines.Wants = wanted.DependOn
+	defer releaseStaged(lines)
+	var record line.Record
 	for i := range rows {
 		if i%stagedAtOnce == 0 {
 			lines.Read(c, rows[i:min(i+stagedAtOnce, len(rows))])
 		}
-		if datasets != nil {
-			pipeline.Dataset = p.datasets.Name(datasets[i])
-		}
 		record.Fields = record.Fields[:0]
 		lines.Get(i%stagedAtOnce, &record)
-		if origins != nil {
-			record.Time = origins[i].Time
-		}
-		if pipeline.Run(&record) {
-			visit(i, &record, pipeline)
+		if !visit(i, &record) {
+			return i + 1
 		}
 	}
-}
-
-// readFields calls visit with each value that some matching rows have for the named fields, after the stages.
-// It gives the row and the field by their indexes. A value is valid only during the call.
-func (p *Plan) readFields(c table.Cursor, names []string, rows []uint32, visit func(i, field int, value string)) {
-	if !slices.ContainsFunc(names, p.query.MayMake) {
-		for field, name := range names {
-			table.ReadField(c, name, rows, func(i int, value string) { visit(i, field, value) })
-		}
-		return
-	}
-	p.runStages(c, query.Fields{Names: names}, rows, func(i int, r *line.Record, _ *query.Pipeline) {
-		for field, name := range names {
-			if value, ok := query.ValueOf(r, name); ok {
-				visit(i, field, value)
-			}
-		}
-	})
+	return len(rows)
 }
 
 // addStageFields gives a line that the scanner has found the fields that the stages make.

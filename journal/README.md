@@ -111,6 +111,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A request with precise times is its own key](own-keys.md)
 - [A key never changes how a body is read](one-reading.md)
 - [A doubtful reading needs support from outside its line](doubtful-readings.md)
+- [A waiting line keeps its destination](ship-destinations.md)
 - [Skip a lasting copy only if it is dated, and mark what was cut](ship-dated-text.md)
 
 ## Replication and control

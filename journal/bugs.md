@@ -366,6 +366,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
 - [`ship` exits 1 after ordinary rotation, and 0 when unread files vanish](bug-ship-exit-status-misjudges-loss.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
+- [`ship --follow` says nothing of an archive that was cut short](bug-ship-follow-hides-cut-archive.md)
+- [`ship --follow` never sends a last line that has no newline](bug-ship-follow-holds-last-line.md)
 - [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)
 - [`ship` garbles one line in each read of ISO-2022-JP](bug-ship-garbles-shifting-encodings.md)
 - [`ship` reads a zone such as CST as the machine's own, and says nothing](bug-ship-guesses-zone-in-silence.md)
@@ -401,11 +403,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a full disk, `ship` fails at every start and never sends its outbox](bug-ship-never-sends-on-full-disk.md)
 - [`ship` skips a new file's first lines if a deleted file had the same](bug-ship-new-file-takes-dead-cursor.md)
 - [`ship` skips compressed generations after an upgrade, or when a name is widened to a glob](bug-ship-new-glob-hides-generations.md)
+- [`ship` sends waiting lines to the next command's dataset](bug-ship-outbox-goes-to-another-dataset.md)
 - [`ship` gives the time of shipping to records whose message has a time](bug-ship-overrides-inner-time.md)
 - [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
+- [`ship < FILE` advises a command that repeats its lines](bug-ship-redirected-file-starts-again.md)
 - [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
 - [`ship` repeats generations of an archive that is half written at several looks](bug-ship-repeats-archive-seen-half-written.md)
+- [`ship` repeats a log that is archived in another directory](bug-ship-repeats-archived-generations.md)
 - [`ship` repeats generations that rotation shifts by copying](bug-ship-repeats-chain-of-copies.md)
 - [`ship` repeats a log whose renamed directory is compressed](bug-ship-repeats-compressed-old-directory.md)
 - [`ship` repeats the archives of a directory that is replaced by `cp -r`](bug-ship-repeats-copied-archives.md)
@@ -422,12 +427,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a generation of a small archive that is half written when it starts](bug-ship-repeats-small-half-written-archive.md)
 - [`ship` repeats a generation when a log's directory is replaced by its copy a second time](bug-ship-repeats-twice-copied-generation.md)
 - [`ship` repeats a backup that was made while it was stopped](bug-ship-repeats-unseen-backup.md)
+- [`ship` replaces the host of a JSON line that has a trailing comma](bug-ship-replaces-broken-records-host.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
 - [`ship` sends copies that it had rightly skipped](bug-ship-resends-skipped-copies.md)
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
 - [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
+- [`ship` takes other hosts' archives for copies](bug-ship-skips-other-hosts-archives.md)
 - [`ship` loses unseen lines that are left only in a tar archive of a renamed directory](bug-ship-skips-tar-in-renamed-directory.md)
 - [`ship` skips a generation as the copy of a log in a directory that was renamed earlier](bug-ship-skips-twin-of-earlier-directory.md)
 - [`ship` never sends a file that it had seen but not read, once that file rotates](bug-ship-skips-unread-rotated.md)

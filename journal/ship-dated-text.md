@@ -34,8 +34,9 @@ All were exact but for two groups. Undated logs under `copy` repeated, with a no
 
 - Fewer than eight times may be a banner's. They count only if one is from after the source's text began.
 - Workers that start together write the same seconds. A named `worker-1` needs a fraction.
+- So do hosts on one schedule. A file that is no known generation of the same log needs [a time finer than a millisecond, or eight different fractions](bug-ship-skips-other-hosts-archives.md).
 - A copied directory is still known by the times of modification that `cp -a` keeps, or by one line from the old file's life.
-- A copy that an earlier release had skipped stays skipped, so an upgrade repeats nothing.
+- A copy that an earlier release had skipped beside its source stays skipped, so an upgrade does not repeat it.
 
 The first rule doubted only a single time among other lines, so a crash loop that printed two fixed dates, or only its time of build, lost generations: 12 of 18 histories failed.
 The file's birth is no measure either, since a log that is truncated is older than every build, and a copy is younger than its lines. So a cursor notes when the generation before it ended.

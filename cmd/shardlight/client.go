@@ -26,24 +26,33 @@ func (f *clientFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.caFile, "ca", "", "trust the certificate authority in this PEM `FILE`")
 }
 
-// client returns a client of the gateways. A token is never a flag's value,
-// which any user of the machine could read from the process list. With none, it uses the sign-in that login saved.
+// client returns a client of the gateways.
 func (f *clientFlags) client() (*client.Client, error) {
+	token, err := f.token()
+	if err != nil {
+		return nil, err
+	}
+	return f.clientWith(token)
+}
+
+// token is never a flag's value, which any user of the machine could read
+// from the process list. With none, it is the sign-in that login saved.
+func (f *clientFlags) token() (string, error) {
 	token := os.Getenv("SHARDLIGHT_TOKEN")
 	if f.tokenFile != "" {
 		data, err := os.ReadFile(f.tokenFile)
 		if err != nil {
-			return nil, fmt.Errorf("reading the token: %w", err)
+			return "", fmt.Errorf("reading the token: %w", err)
 		}
 		token = strings.TrimPrefix(string(data), "\ufeff")
 		if strings.TrimSpace(token) == "" {
-			return nil, fmt.Errorf("%s holds no token", f.tokenFile)
+			return "", fmt.Errorf("%s holds no token", f.tokenFile)
 		}
 	}
 	if token == "" {
 		token = savedSignIn(f.urls)
 	}
-	return f.clientWith(strings.TrimSpace(token))
+	return strings.TrimSpace(token), nil
 }
 
 func (f *clientFlags) clientWith(token string) (*client.Client, error) {

@@ -43,7 +43,8 @@ func newShipCommand() *cobra.Command {
 	}
 	f.register(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.dataset, "dataset", "", "send the lines to the dataset of this `NAME` (default: default, or the only one that the token may write)")
+	flags.StringVar(&f.config.Dataset, "dataset", "", "send the lines to the dataset of this `NAME` (default: default, or the only one that the token may write)")
+	flags.StringVar(&f.config.Redirect, "redirect", "", "send the lines that wait for the dataset `NAME` to this command's instead")
 	flags.BoolVarP(&f.config.Follow, "follow", "f", false, "keep sending as files grow, rotate and appear")
 	flags.StringVar(&f.config.StateDir, "state", "", "keep progress in `DIR` (default: under ~/.local/state/shardlight)")
 	flags.StringArrayVar(&f.fields, "field", nil, "add `NAME=VALUE` to lines that lack it; NAME= leaves out host or log_file")
@@ -83,7 +84,12 @@ func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
 			return err
 		}
 	}
-	config.Client, err = f.client()
+	config.TokenFile = f.tokenFile
+	config.Token, err = f.token()
+	if err != nil {
+		return err
+	}
+	config.Client, err = f.clientWith(config.Token)
 	if err != nil {
 		return err
 	}

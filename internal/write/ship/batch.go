@@ -21,7 +21,9 @@ const requestBytes = 2 << 20
 type batch struct {
 	dir              string
 	state            *state
+	to               destination // of the lines being added
 	outbox           *outbox
+	others           []*outbox // what earlier runs have left for other destinations
 	parser           parse.Parser
 	report           *reporter
 	untimed, unzoned untimed
@@ -38,15 +40,15 @@ type batch struct {
 	committed        time.Time
 }
 
-func newBatch(dir string, config *Config, report *reporter) (*batch, error) {
+func newBatch(dir string, config *Config, to destination, report *reporter) (*batch, error) {
 	loaded, existed, err := loadState(dir)
 	if err != nil {
 		return nil, err
 	}
-	b := &batch{dir: dir, state: loaded, report: report, parser: config.parser(), zoneNamed: config.ZoneNamed, describe: func(*state) {}}
+	b := &batch{dir: dir, state: loaded, to: to, report: report, parser: config.parser(), zoneNamed: config.ZoneNamed, describe: func(*state) {}}
 	b.untimed.notice, b.unzoned.notice, b.unread.notice = untimedNotice, unzonedNotice, unreadNotice
 	b.guessed.notice, b.split.notice = guessedNotice, splitNotice
-	b.outbox, err = openOutbox(dir, loaded.Next, existed)
+	b.outbox, b.others, err = openOutboxes(dir, loaded, to, existed)
 	return b, err
 }
 
@@ -111,6 +113,7 @@ func (b *batch) commit() (err error) {
 	if b.lines > 0 {
 		b.compressed = s2.EncodeSnappy(slices.Grow(b.compressed[:0], s2.MaxEncodedLen(len(b.text))), b.text)
 		size, err = b.outbox.write(number, b.lines, b.compressed)
+		b.state.direct(number, b.to)
 		b.state.Next += sequenceStep
 	}
 	b.describe(b.state)

@@ -56,6 +56,9 @@ func (t *tracker) kinship(a *openedFile, c *cursor) kinship {
 	case a.file.packed && a.shaped && a.log == t.watches.lineageOf(string(c.Log)).log: // c was taken for a log before the name was learnt
 		return likely
 	case !strings.HasPrefix(a.path, dir) || strings.Contains(a.path[len(dir):], "/"):
+		if isNumbered(t.watches.asIfBeside(a.path, c.Log), c.Log) {
+			return possible
+		}
 		return unrelated
 	case isNumbered(a.path, c.Log), a.file.packed && c.Rotated && shapeAfter(dir, plain) == shapeAfter(dir, string(c.At)):
 		return possible
@@ -148,7 +151,7 @@ func (t *tracker) descends(a *openedFile, c *cursor) bool {
 	case a.inPlaceOf(c) && c.Deleted: // its file was seen to end, with nothing in its place
 		a.repeats = c.Offset
 		return false
-	case a.inPlaceOf(c) && (!c.Rotated || a.file.packed == c.Packed), a.named != "" && t.kinship(a, c) == possible && !isNumbered(a.path, c.Log):
+	case a.inPlaceOf(c) && (!c.Rotated || a.file.packed == c.Packed), a.named != "" && t.kinship(a, c) == possible && !isNumbered(t.watches.asIfBeside(a.path, c.Log), c.Log):
 		return t.continues(a, c)
 	}
 	return true
@@ -230,7 +233,7 @@ func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 			withoutCompression(a.path) == withoutCompression(string(source.At)) && a.file.packed != source.packed
 		// A file with the log's own name is no copy, but one that is being unpacked has yet to get its archive's time.
 		isLog := a.path == string(source.Log) && (!source.Packed || !t.stillGrowing(a))
-		if kin == unrelated && a.mayBeInOldDirectoryOf(source) {
+		if kin == unrelated && (a.mayBeInOldDirectoryOf(source) || t.mayBeCompressing(a, source)) {
 			kin = possible
 		}
 		if source.remnant || !known && (source.heir != nil && !isBackup(a.path) || kin == unrelated || isLog || !t.couldBeMadeFrom(a, source.cursor) && !mayBeInTheMaking) {
@@ -253,6 +256,8 @@ func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 		rewritten := source.isRewrittenSince(a, end.offset)
 		// Version 1 of the state skipped the copies of a live log, and kept no record of them.
 		skipped := slices.Contains(source.Copies, copied{a.id(), end.offset, end.sum}) || kin == likely && source.isLive() && changeOf(a.info).Before(t.batch.state.upgraded)
+		// Earlier releases also took another host's log for a copy.
+		skipped = skipped && (a.log == source.Log || filepath.Dir(a.path) == filepath.Dir(string(source.Log)))
 		switch {
 		case deleted(source.info) && !rewritten:
 			return dismiss
@@ -265,6 +270,11 @@ func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 		}
 	}
 	return result
+}
+
+// mayBeCompressing reports whether a, whatever its name, is a new archive that starts with an open log's own text.
+func (t *tracker) mayBeCompressing(a *openedFile, source *file) bool {
+	return a.file.packed && !source.packed && len(source.Head) > 0 && t.isUnique(a, timesBytes)
 }
 
 // isRewrittenSince reports whether a file was emptied and written again: it has changed after a, which is its start and has some length, and is no longer.

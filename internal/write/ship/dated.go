@@ -9,8 +9,11 @@ import (
 )
 
 // Dated text has a time with a fraction, or two different times, and they are not a banner's, which a
-// program prints at each start. It is written only once. So a generation whose dated start fits a cursor
-// is a copy of that cursor's file, in any directory or archive, and whatever has become of that file.
+// program prints at each start. One log has it only once. So a generation whose dated start fits a cursor
+// of its log is a copy of that cursor's file, whatever has become of that file.
+//
+// Hosts that run one job on one schedule write the same dated text, each to its own log. So a file that
+// is not known for a generation of the same log needs unique text, whose times are too fine for that.
 
 // stampLead is how long before a file begins its first line may have been stamped.
 const stampLead = time.Second
@@ -47,8 +50,24 @@ func (t *tracker) isDated(a *openedFile, c *cursor, offset int64) bool {
 	return current || backdated
 }
 
+// isUnique reports whether a's text before an offset has a time that is finer than a millisecond, or many different fractions of a second.
+func (t *tracker) isUnique(a *openedFile, offset int64) bool {
+	lines, _ := t.lineTimes(a, offset)
+	fractions := map[int64]bool{}
+	for _, l := range lines {
+		if l.time%int64(time.Millisecond) != 0 {
+			return true
+		}
+		fractions[l.time%int64(time.Second)] = true
+	}
+	return len(fractions) >= manyLines
+}
+
 // isDatedCopy is isDated for a file that may be another generation. Backdated text counts only if copying explains the file.
 func (t *tracker) isDatedCopy(a *openedFile, c *cursor, offset int64) bool {
+	if a.log != c.Log && !t.isUnique(a, offset) {
+		return false
+	}
 	current, backdated := t.datesOf(a, c, offset)
 	if current || !backdated {
 		return current
@@ -100,7 +119,12 @@ func (t *tracker) mayCopy(a *openedFile, c *cursor) bool {
 	case slices.ContainsFunc(a.ancestors, hasLogsName):
 		return true
 	}
-	return isNumbered(a.path, c.Log) || !a.original() && t.kinship(a, c) == likely
+	return isNumbered(a.path, c.Log) || mayBeInOldDirectory(a.path, c.Log) || !a.original() && t.kinship(a, c) == likely
+}
+
+// mayArchive reports whether a, whatever its name, is an archive that starts as a log did which has just been lost.
+func (t *tracker) mayArchive(a *openedFile, c *cursor) bool {
+	return a.file.packed && !c.Packed && !a.derived && len(a.head) > 0 && len(c.Head) > 0 && headsAgree(a.head, c.Head) && t.isSearchedFor(c)
 }
 
 // byDates gives a dated copy the idle cursor that has read most of it.
@@ -108,7 +132,7 @@ func (t *tracker) byDates(a *openedFile) verdict {
 	var best *cursor
 	var bestMatch prefixMatch
 	for _, c := range t.idle {
-		if !t.mayCopy(a, c) || t.stillExists(c) {
+		if !t.mayCopy(a, c) && !t.mayArchive(a, c) || t.stillExists(c) {
 			continue
 		}
 		p := a.file.compare(a.head, c)

@@ -66,13 +66,13 @@ type file struct {
 	unsearched bool
 	unsynced   int // lines read since the file was last synced
 	// waiting is since when one run has waited for the end of the last line.
-	waiting     time.Time
-	toldWaiting bool // the user knows that its last line waits
+	waiting time.Time
 	// For a packed file: the text being read, and the file as it was when that began.
 	text     io.Reader
 	opened   os.FileInfo
 	compared os.FileInfo // the file as it was when it was last found intact
-	broken   bool        // it ran out in the middle of its compressed data
+	broken   bool        // it could not be unpacked to its end
+	cutShort bool        // it ran out in the middle of its compressed data
 }
 
 // position is how far the file has been read.
@@ -132,7 +132,7 @@ func (f *file) readPacked(work []byte) ([]byte, error) {
 		if f.opened != nil && unchanged(f.opened, info) && changeOf(f.opened).Equal(changeOf(info)) {
 			return work, io.EOF
 		}
-		f.opened, f.Finished, f.broken = info, 0, true
+		f.opened, f.Finished, f.broken, f.cutShort = info, 0, true, false
 		version := versionOf(info, time.Now())
 		head, _, _ := f.head(info.Size()) // a failure shows again in the comparison
 		p := f.compare(head, f.cursor)

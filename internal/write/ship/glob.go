@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -37,8 +38,27 @@ func matchNames(pattern, names []string) bool {
 
 // matchName lets a name match itself, even if it has brackets or is a malformed glob.
 func matchName(pattern, name string) bool {
-	matched, _ := filepath.Match(pattern, name)
+	matched, _ := filepath.Match(withCarets(pattern), name)
 	return matched || pattern == name
+}
+
+// globPart is an escaped character, or a class of characters.
+var globPart = regexp.MustCompile(`\\.|\[(\\.|[^]])*\]`)
+
+// namedClass is one of the shell's, such as [[:digit:]], which filepath.Match would take for its letters.
+var namedClass = regexp.MustCompile(`\[[^]/]*\[:[a-z]+:\]`)
+
+// withCarets spells the shell's [!a] as filepath.Match does.
+func withCarets(pattern string) string {
+	if !strings.Contains(pattern, "[!") {
+		return pattern
+	}
+	return globPart.ReplaceAllStringFunc(pattern, func(part string) string {
+		if rest, negated := strings.CutPrefix(part, "[!"); negated {
+			return "[^" + rest
+		}
+		return part
+	})
 }
 
 // listing expands globs. Unlike filepath.Glob, it reports the directories that it cannot look into.

@@ -86,3 +86,16 @@ func TestWhatAGlobCannotReadIsReported(t *testing.T) {
 		})
 	}
 }
+
+func TestAClassMeansWhatItDoesInTheShell(t *testing.T) {
+	for pattern, names := range map[string][2]string{"[!d]*": {"app", "debug"}, "[^d]*": {"app", "debug"}, `\[!d]`: {"[!d]", "[^d]"}, "[a[!]": {"!", "^"}} {
+		if !matchName(pattern, names[0]) || matchName(pattern, names[1]) {
+			t.Errorf("%s must match %s, and not %s", pattern, names[0], names[1])
+		}
+	}
+	r := newRig(t, "[[:digit:]]*")
+	r.log("d].log", "not asked for")
+	if _, err := Run(t.Context(), r.config); err == nil {
+		t.Error("a named class was taken for its letters")
+	}
+}

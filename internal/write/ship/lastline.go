@@ -46,23 +46,25 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 	if torn {
 		t.noteTorn(f)
 	}
-	if t.follow && !f.rotated && !f.Packed {
+	followed := t.follow && !f.rotated && !f.Packed
+	awaitsCut := !f.endsInsideLine() && time.Since(f.info.ModTime()) < writerPatience
+	if followed && (awaitsCut || f.mayBeWritten(true)) {
 		return false, nil
 	}
-	if t.follow && time.Since(f.lastData) <= staleAfter {
+	silence := time.Since(f.lastData)
+	if followed {
+		silence = max(silence, time.Since(f.info.ModTime()))
+	}
+	if t.follow && silence <= staleAfter {
 		return !deleted(f.info), nil
 	}
 	// A deleted file, which the next run cannot open, waits only for as long as this one keeps it.
 	last := deleted(f.info) && (!t.follow || time.Since(f.lastData) > deletedGrace)
-	if !last && !f.Packed && f.mayBeWritten() {
+	if !last && !f.Packed && f.mayBeWritten(false) {
 		f.waiting = cmp.Or(f.waiting, time.Now())
 		if !t.follow && time.Since(f.waiting) < 2*quietAfter && time.Since(f.info.ModTime()) < 2*quietAfter {
 			t.undecided = true
 			return true, nil
-		}
-		if !t.follow && !f.toldWaiting {
-			f.toldWaiting = true
-			t.report.notice("the last line of %s is still being written, and waits for the next run", f.path)
 		}
 		return false, nil
 	}
@@ -75,9 +77,9 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 	return false, f.deliver(t.batch, f.window, parse.End)
 }
 
-// mayBeWritten reports whether more of a file is to be expected. Where the system
-// does not say if it has a writer, that is while it changes, or ends at a block.
-func (f *file) mayBeWritten() bool {
+// mayBeWritten reports whether more of a file is to be expected. Where the system does not say
+// if it has a writer, one is assumed if the caller can wait, the file changes, or it ends at a block.
+func (f *file) mayBeWritten(canWait bool) bool {
 	has, known := true, false
 	_ = f.handle.use(func(open *os.File) error { has, known = hasWriter(open); return nil }) // a failure leaves it unknown
 	was := f.info
@@ -85,7 +87,7 @@ func (f *file) mayBeWritten() bool {
 		return true
 	}
 	age := time.Since(f.info.ModTime()).Abs()
-	if !known && f.info.Size()%blockBytes != 0 {
+	if !known && !canWait && f.info.Size()%blockBytes != 0 {
 		return age < quietAfter
 	}
 	return has && age < writerPatience

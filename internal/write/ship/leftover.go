@@ -12,12 +12,16 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// leftover is the outbox of a shared state directory that no ship was using.
-// Which directory a run gets is chance, so every run sends them all.
+// leftover is what earlier runs have left unsent in a state directory.
+// Which shared directory a run gets is chance, so every run sends all that are free.
 type leftover struct {
-	lock   *os.File
-	outbox *outbox
-	stream string
+	lock     *os.File // nil if the caller holds it
+	outboxes []*outbox
+	stream   string
+}
+
+func (b *batch) asLeftover(lock *os.File) leftover {
+	return leftover{lock, append(b.others, b.outbox), b.state.Stream}
 }
 
 // stateDirs returns the directories whose outboxes this run answers for.
@@ -55,7 +59,7 @@ func (s *shipper) sendFreeOutboxes(ctx context.Context, root string) error {
 func (s *shipper) sendOutbox(ctx context.Context, dir string) error {
 	b, err := s.reopen(dir)
 	if err == nil {
-		err = leftover{outbox: b.outbox, stream: b.state.Stream}.empty(ctx, s.link)
+		err = b.asLeftover(nil).send(ctx, s.link)
 	}
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -102,7 +106,7 @@ func (s *shipper) openLeftover(ctx context.Context, dir string, pipes map[identi
 		locked.Close()
 		return leftover{}, err
 	}
-	return leftover{locked, b.outbox, b.state.Stream}, nil
+	return b.asLeftover(locked), nil
 }
 
 func hasRequests(dir string) bool {
@@ -117,11 +121,7 @@ func hasSpools(dir string) bool {
 
 // reopen returns a batch that reads no files, for a directory that is locked.
 func (s *shipper) reopen(dir string) (*batch, error) {
-	b, err := newBatch(dir, new(Config), s.report)
-	if err != nil {
-		return nil, err
-	}
-	return b, syncDir(dir) // the state that counts the last request may never have been synced
+	return newBatch(dir, new(Config), s.link.to, s.report)
 }
 
 // recoverSpools drains a directory's spools. If the disk is full, it sends the outbox to make
@@ -154,22 +154,28 @@ func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// send empties the outbox, and lets its directory go.
+// send empties the outboxes, and lets their directory go.
 func (l leftover) send(ctx context.Context, link *link) error {
-	defer l.lock.Close()
-	return l.empty(ctx, link)
+	if l.lock != nil {
+		defer l.lock.Close()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, o := range l.outboxes {
+		group.Go(func() error { return l.empty(ctx, link, o) })
+	}
+	return group.Wait()
 }
 
-func (l leftover) empty(ctx context.Context, link *link) error {
+func (l leftover) empty(ctx context.Context, link *link, o *outbox) error {
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	group, sending := errgroup.WithContext(sending)
 	for range senders {
-		group.Go(func() error { return link.send(sending, l.outbox, l.stream) })
+		group.Go(func() error { return link.send(sending, o, l.stream) })
 	}
-	for l.outbox.bytes.Load() > 0 && sending.Err() == nil {
+	for o.bytes.Load() > 0 && sending.Err() == nil {
 		select {
-		case <-l.outbox.changed:
+		case <-o.changed:
 		case <-sending.Done():
 		}
 	}

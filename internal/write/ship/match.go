@@ -191,9 +191,11 @@ func (c content) recognise(a *openedFile, own *cursor) prefixMatch {
 
 // postpone deals with a file that could not be read as far as its size promised.
 func (t *tracker) postpone(a *openedFile, why error) verdict {
-	// A compressed file that ends too soon is still being written, unless it has rested.
-	unfinished := errors.Is(why, io.ErrUnexpectedEOF) && (t.follow || time.Since(a.info.ModTime()).Abs() < t.patience)
-	if a.wanted() && !unfinished && !errors.Is(why, errMoved) && !errors.Is(why, io.EOF) {
+	switch {
+	case !a.wanted(), errors.Is(why, errMoved), errors.Is(why, io.EOF):
+	case errors.Is(why, io.ErrUnexpectedEOF):
+		t.noteCutShort(a.path, a.info)
+	default:
 		t.report.problem(a.path, why)
 	}
 	if info, err := a.file.handle.Stat(); a.file.packed || err != nil || unchanged(a.info, info) {

@@ -21,6 +21,8 @@ var (
 	digits         = regexp.MustCompile(`\d+`)
 	// nameDate is a date with the year first, and perhaps a time of day.
 	nameDate = regexp.MustCompile(`^[._-]20\d\d-?[01]\d-?[0-3]\d([T_-]?[0-2]\d-?[0-5]\d-?[0-5]\d\b)?`)
+	// leadingDate is such a date before a name.
+	leadingDate = regexp.MustCompile(`^20\d\d[._-]?[01]\d[\d._T-]*[._-]`)
 	// generationSuffix is a name that passes from each generation to the next.
 	generationSuffix = regexp.MustCompile(`\.\d{1,3}$`)
 	// rsyncName is the name under which rsync builds the next version of a file.
@@ -109,10 +111,15 @@ func shapeAfter(prefix, path string) filename {
 	return filename(digits.ReplaceAllString(withoutCompression(rest), "#"))
 }
 
-// isNumbered reports whether a path is a log's with only numbers added, such as app_1.log.
+// isNumbered reports whether a path is a log's with only numbers added, such as app_1.log or 2027-01-05-app.log.
 func isNumbered(path string, log filename) bool {
 	if !strings.HasPrefix(path, stemOf(log)) {
-		return false
+		dir, name := filepath.Split(path)
+		if !strings.HasPrefix(name, "20") {
+			return false
+		}
+		undated := dir + name[len(leadingDate.FindString(name)):]
+		return undated != path && (withoutCompression(undated) == string(log) || isNumbered(undated, log))
 	}
 	added, ok := strings.CutPrefix(string(shapeOf(path, log)), stemOf(log))
 	added = strings.TrimSuffix(added, filepath.Ext(string(log)))

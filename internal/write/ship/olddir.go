@@ -72,7 +72,7 @@ func (t *tracker) isRotatedTo(c *cursor, path string) bool {
 
 // mayBeInOldDirectory reports whether a path is named as a log's generation, in a directory that has no log of that name.
 func mayBeInOldDirectory(path string, log filename) bool {
-	if !strings.HasPrefix(filepath.Base(path), filepath.Base(stemOf(log))) || filepath.Dir(path) == filepath.Dir(string(log)) {
+	if !strings.Contains(filepath.Base(path), filepath.Base(stemOf(log))) || filepath.Dir(path) == filepath.Dir(string(log)) {
 		return false
 	}
 	there := inDirectory(filepath.Dir(path), log)

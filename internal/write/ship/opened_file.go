@@ -27,9 +27,11 @@ type openedFile struct {
 
 func (t *tracker) openCandidate(c candidate) *openedFile {
 	complain := func(err error) {
-		// A file that ends too soon is still being compressed, unless one run was to read it by name.
-		unfinished := errors.Is(err, io.ErrUnexpectedEOF) && (t.follow || c.named == "")
-		if c.wanted() && !errors.Is(err, fs.ErrNotExist) && !unfinished {
+		switch {
+		case !c.wanted(), errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, io.ErrUnexpectedEOF) && (t.follow || c.named == ""): // One run does not wait for a file that it was to read by name.
+			t.noteCutShort(c.path, c.info)
+		default:
 			t.report.problem(c.path, err)
 		}
 	}
@@ -51,6 +53,9 @@ func (t *tracker) openCandidate(c candidate) *openedFile {
 	mayBePacked := withoutCompression(c.path) != c.path || c.archive != nil ||
 		temporary && !missing(filename(source)) && (info.Size() == 0 || !content{handle: handle}.holds([]byte("\n"), info.Size()-1))
 	if mayBePacked && info.Size() < minCompressedBytes && !newContent(handle).packed { // too little to show that it is compressed
+		if c.wanted() && info.Size() > 0 && isArchive(filename(c.path)) {
+			t.noteCutShort(c.path, info)
+		}
 		handle.Close()
 		return nil
 	}

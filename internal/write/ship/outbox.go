@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -23,8 +24,10 @@ import (
 // of one state share the keys of the requests that were copied, and no others.
 type outbox struct {
 	dir     string
+	to      destination
 	bytes   atomic.Int64 // of the requests not yet acknowledged
 	changed chan struct{}
+	told    sync.Once // that its requests do not go where they were read for
 
 	mu     sync.Mutex
 	queue  []uint64      // requests that no sender has taken, oldest first
@@ -39,13 +42,19 @@ const (
 	requestName        = "%016d.request"
 )
 
-// openOutbox finds the requests below next. One numbered next or higher was
-// never committed, so never sent, and its lines will be read again.
-func openOutbox(dir string, next uint64, committed bool) (*outbox, error) {
-	o := &outbox{dir: dir, changed: make(chan struct{}, 1), queued: make(chan struct{}, 1)}
+func newOutbox(dir string, to destination) *outbox {
+	return &outbox{dir: dir, to: to, changed: make(chan struct{}, 1), queued: make(chan struct{}, 1)}
+}
+
+// openOutboxes sorts a directory's requests by destination, so that none waits for another's quota. One
+// numbered s.Next or higher was never committed, so never sent, and its lines will be read again.
+func openOutboxes(dir string, s *state, run destination, committed bool) (own *outbox, others []*outbox, _ error) {
+	own = newOutbox(dir, run)
+	outboxes := map[destination]*outbox{run: own}
+	var waiting []uint64
 	entries, err := os.ReadDir(dir)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, entry := range entries {
 		var number uint64
@@ -53,25 +62,33 @@ func openOutbox(dir string, next uint64, committed bool) (*outbox, error) {
 			continue
 		}
 		if entry.Name() != fmt.Sprintf(requestName, number) { // the request's splits
-			if missing(filename(o.path(number))) {
+			if missing(filename(own.path(number))) {
 				_ = os.Remove(filepath.Join(dir, entry.Name())) // a leftover does no harm
 			}
 			continue
 		}
 		if !committed {
-			return nil, fmt.Errorf("%s has unsent requests but no state file. To start afresh, which sends every file again, delete the directory", dir)
+			return nil, nil, fmt.Errorf("%s has unsent requests but no state file. To start afresh, which sends every file again, delete the directory", dir)
 		}
 		info, err := entry.Info()
-		if err == nil && number >= next {
-			err = os.Remove(o.path(number))
+		if err == nil && number >= s.Next {
+			err = os.Remove(own.path(number))
 		} else if err == nil {
-			o.release(number, info.Size())
+			to := s.destinationOf(number, run)
+			if outboxes[to] == nil {
+				outboxes[to] = newOutbox(dir, to)
+				others = append(others, outboxes[to])
+			}
+			outboxes[to].release(number, info.Size())
+			waiting = append(waiting, number)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return o, nil
+	s.Destinations = slices.DeleteFunc(s.Destinations, func(r requestRange) bool { return !slices.ContainsFunc(waiting, r.contains) })
+	// No request may come back once its destination is forgotten, and the state that counts the last may never have been synced.
+	return own, others, syncDir(dir)
 }
 
 func (o *outbox) path(number uint64) string {

@@ -38,6 +38,8 @@ type pipe struct {
 	carry    parse.Carry
 	lastData time.Time
 	ended    bool
+	// whole says that it ended before any stop. A later end may come of the same signal.
+	whole bool
 }
 
 // stream is one writer's text. It does not change once a chunk has it.
@@ -88,15 +90,23 @@ func (p *pipe) start(read func() error) {
 }
 
 // identity returns what the input is, if it is a pipe or a socket.
-func (p *pipe) identity() (_ identity, ok bool) {
+func (p *pipe) identity() (_ identity, ok bool) { return pipeIdentity(p.stat()) }
+
+// isFile reports whether the input is a file that was redirected.
+func (p *pipe) isFile() bool {
+	info, err := p.stat()
+	return err == nil && info.Mode().IsRegular()
+}
+
+func (p *pipe) stat() (fs.FileInfo, error) {
 	if p.name != "-" {
-		return pipeIdentity(os.Stat(p.name))
+		return os.Stat(p.name)
 	}
 	f, isFile := p.config.Stdin.(*os.File)
 	if !isFile {
-		return identity{}, false
+		return nil, errors.ErrUnsupported
 	}
-	return pipeIdentity(f.Stat())
+	return f.Stat()
 }
 
 // file returns an input that has an identity. It stays open, since to close a named pipe would fail its writer.
@@ -146,7 +156,7 @@ func (p *pipe) pumpWriter(from *source) error {
 	from.midLine = kept != nil // for all that is known
 	if f, isFile := from.from.(*os.File); isFile && kept == nil {
 		if o, isPipe := originOf(f); isPipe {
-			o.Name, o.Settings = filename(p.name), p.config.settings()
+			o.Name, o.Settings, o.To = filename(p.name), p.config.settings(), new(p.config.destination())
 			kept = newSpool(p.dir, o)
 		}
 	}

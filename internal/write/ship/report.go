@@ -28,11 +28,15 @@ func (r *reporter) problem(path string, err error) {
 
 // notUTF8 is no failure: a stray byte must not stop a log, and the cluster keeps any bytes.
 func (r *reporter) notUTF8(name string) {
-	if name == "-" {
-		name = "standard input"
-	}
 	r.once("%s is not UTF-8, so its bytes are stored as they are, and some words cannot be found. "+
-		"Name its encoding, as in --encoding windows-1252, or say --encoding utf-8 if these are stray bytes", name)
+		"Name its encoding, as in --encoding windows-1252, or say --encoding utf-8 if these are stray bytes", shownName(name))
+}
+
+func shownName(input string) string {
+	if input == "-" {
+		return "standard input"
+	}
+	return input
 }
 
 func (r *reporter) once(format string, args ...any) {

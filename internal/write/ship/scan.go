@@ -56,6 +56,7 @@ func (t *tracker) scan() error {
 		sortOldestFirst(t.files)
 	}
 	t.tryAppended()
+	t.judgeCutShort()
 	err := t.settle()
 	t.lastScan = t.looked.UnixNano()
 	t.scanned, t.batch.dirty, t.watches.changed = true, t.batch.dirty || t.watches.changed, false
@@ -148,7 +149,12 @@ func (t *tracker) list() []candidate {
 	open := make(map[identity]*file, len(t.files))
 	families := map[filename]bool{}
 	unlinked := map[string][]filename{} // by directory, the logs of the open files that are deleted
-	globs := newListing(t.report.problem)
+	failed := map[string]bool{}
+	defer t.noteUnlisted(failed)
+	globs := newListing(func(path string, err error) {
+		failed[path] = true
+		t.report.problem(path, err)
+	})
 	dirs := t.watches.begin(t.looked, globs)
 	for _, f := range t.files {
 		open[f.identity], families[f.Family], f.rotated = f, true, true
@@ -167,9 +173,9 @@ func (t *tracker) list() []candidate {
 		switch {
 		case err == nil:
 		case !errors.Is(err, fs.ErrNotExist) && (named || t.watches.lineageOf(path).owner != ""):
-			t.report.problem(path, err)
+			globs.failed(path, err)
 		case named && isLink(path):
-			t.report.problem(path, err)
+			globs.failed(path, err)
 		case errors.Is(err, fs.ErrNotExist) && !named && families[t.watches.lineageOf(path).family]:
 			t.moving[t.watches.lineageOf(path).family] = true
 		}
@@ -227,7 +233,12 @@ func (t *tracker) list() []candidate {
 	for _, c := range t.idle {
 		if dir := filepath.Dir(string(c.Log)); t.patterns.match(c.Path) {
 			families[c.Family], dirs = true, append(dirs, dir)
-			searched[dir] = searched[dir] || t.isSearchedFor(c)
+			if t.isSearchedFor(c) {
+				searched[dir] = true
+				for _, old := range t.watches.oldDirectoriesOf(c.Log) {
+					searched[string(old)] = true
+				}
+			}
 		}
 	}
 	dirs = append(dirs, t.watches.directories()...)
@@ -275,6 +286,16 @@ func (t *tracker) list() []candidate {
 	}
 	t.outdated = false
 	return slices.DeleteFunc(found, t.isDismissed)
+}
+
+// noteUnlisted takes the paths that a listing could not look at. Those of the one before are no longer problems.
+func (t *tracker) noteUnlisted(failed map[string]bool) {
+	for path := range t.unlisted {
+		if !failed[path] {
+			t.report.resolved(path)
+		}
+	}
+	t.unlisted = failed
 }
 
 func (t *tracker) isDismissed(c candidate) bool {

@@ -17,6 +17,11 @@ import (
 
 var retryDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 5 * time.Second}
 
+var (
+	errMisdirected = errors.New("this run cannot send them there")
+	errWithheld    = errors.New("another command's lines still wait, as reported above")
+)
+
 const (
 	// senders is how many requests may be on their way at once.
 	senders = 4
@@ -32,6 +37,9 @@ type link struct {
 	// reconnect, if set, makes a client with the token that its file holds now.
 	reconnect func() (*client.Client, error)
 	follow    bool
+	to        destination // the run's own
+	redirect  string      // as in Config
+	withheld  atomic.Bool // a request is left for a run that can reach its destination
 	answered  atomic.Bool // a request has succeeded
 	// refusedBytes is the size of the last request that was too large, or 0.
 	refusedBytes atomic.Int64
@@ -58,6 +66,9 @@ func (l *link) persist(ctx context.Context, attempt func(context.Context, *clien
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		if errors.Is(err, errMisdirected) {
+			return err
 		}
 		delay := retryDelays.Doubled(failures)
 		if refusal, ok := errors.AsType[*client.Error](err); ok {
@@ -102,6 +113,26 @@ func (l *link) clusterID(ctx context.Context) (string, error) {
 	return info.Cluster, err
 }
 
+// route sends a request to its destination. It waits for the run's own, which an operator may be about to add, and for no other.
+func (l *link) route(ctx context.Context, d *delivery, body []byte) error {
+	to := d.outbox.to
+	if to != l.to && to.name() != l.redirect {
+		err := fmt.Errorf("%w: another token chose their dataset", errMisdirected)
+		if to.isKnownTo(l.to) {
+			d.to = to
+			err = d.send(ctx, body)
+		}
+		if !errors.Is(err, errMisdirected) || !to.hasInputsOf(l.to) {
+			return err
+		}
+		d.outbox.told.Do(func() {
+			l.notice("lines of the same input that were read for %q go with the rest, since %v", to.name(), err)
+		})
+	}
+	d.to = l.to
+	return d.send(ctx, body)
+}
+
 // send empties the outbox until ctx ends.
 func (l *link) send(ctx context.Context, o *outbox, stream string) error {
 	for {
@@ -117,7 +148,13 @@ func (l *link) send(ctx context.Context, o *outbox, stream string) error {
 		if len(r.nonce) > 0 {
 			d.key += fmt.Sprintf("-%x", r.nonce)
 		}
-		switch err = d.send(ctx, r.body); {
+		switch err = l.route(ctx, d, r.body); {
+		case errors.Is(err, errMisdirected):
+			l.withheld.Store(true)
+			o.told.Do(func() {
+				l.notice("lines that another command read for %q wait in %s, since %v. Run that command again, or send them to this one's dataset with --redirect %s",
+					o.to.name(), o.dir, err, o.to.name())
+			})
 		case errors.Is(err, errLineTooLarge):
 			l.stuck.Store(true)
 			l.notice("%v (413). It waits in %s: raise the limit, such as nginx's client_max_body_size, and start ship again", err, o.path(number))

@@ -46,7 +46,14 @@ const (
 
 // Config says what to ship, and where.
 type Config struct {
+	// Client must name no dataset.
 	Client *client.Client
+	// Dataset is where this run's lines go. If it is empty, the token chooses.
+	Dataset string
+	// Token is the client's, and TokenFile is where it was read from, if from a file.
+	Token, TokenFile string
+	// Redirect names a destination whose waiting lines go to this run's instead.
+	Redirect string
 	// Reconnect, if set, is called when the token is refused. It returns a
 	// client with the token that its file holds by then.
 	Reconnect func() (*client.Client, error)
@@ -109,7 +116,7 @@ type shipper struct {
 func newShipper(config Config) *shipper {
 	config.OutboxBytes = cmp.Or(config.OutboxBytes, DefaultOutboxBytes)
 	report := &reporter{tell: config.Notice, problems: map[string]string{}, told: map[string]bool{}}
-	link := &link{reconnect: config.Reconnect, follow: config.Follow, notice: report.notice}
+	link := &link{reconnect: config.Reconnect, follow: config.Follow, notice: report.notice, to: config.destination(), redirect: config.Redirect}
 	link.client.Store(config.Client)
 	return &shipper{Config: config, report: report, link: link, wake: make(chan struct{}, 1)}
 }
@@ -160,6 +167,7 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 			return Progress{}, err
 		}
 	}
+	s.leftovers = append(s.leftovers, leftover{outboxes: s.batch.others, stream: s.batch.state.Stream})
 	err = s.run(ctx)
 	s.batch.untimed.tellTotals(s.report)
 	s.batch.unzoned.tellTotals(s.report)
@@ -199,6 +207,8 @@ func (s *shipper) sortInputs() (files patterns, pipes []string, _ error) {
 			continue
 		case err == nil && info.IsDir():
 			return nil, nil, fmt.Errorf("%s is a directory: name its files, as in '%s'", input, filepath.Join(input, "*.log"))
+		case err != nil && namedClass.MatchString(input):
+			return nil, nil, fmt.Errorf("%s has a named class: list its characters, as in [0-9]", input)
 		}
 		path, failure := filepath.Abs(input)
 		if failure != nil {
@@ -221,7 +231,7 @@ func (s *shipper) sortInputs() (files patterns, pipes []string, _ error) {
 }
 
 func (s *shipper) open(dir string, files patterns) error {
-	b, err := newBatch(dir, &s.Config, s.report)
+	b, err := newBatch(dir, &s.Config, s.link.to, s.report)
 	if err != nil {
 		return err
 	}
@@ -262,6 +272,9 @@ func (s *shipper) openPipes(ids map[identity]bool) error {
 		id, _ := p.identity()
 		p.dir, p.resumed = s.batch.dir, resumed[id]
 		delete(resumed, id)
+		if p.resumed != nil {
+			err = errors.Join(err, p.resumed.redirect(s.link.to))
+		}
 	}
 	return err
 }
@@ -285,7 +298,7 @@ func (s *shipper) run(ctx context.Context) error {
 	}
 
 	err := s.read(reading)
-	finished := reading.Err() == nil
+	stopped := reading.Err() != nil
 	if err == nil {
 		err = s.finish()
 	}
@@ -303,28 +316,19 @@ func (s *shipper) run(ctx context.Context) error {
 	if failure := group.Wait(); !errors.Is(failure, context.Canceled) {
 		err = errors.Join(err, failure)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case s.report.lost && (finished || s.Follow):
-		return errors.New("some lines may be lost, as reported above")
-	case s.Follow && !finished && !s.pipeFailed():
-		return nil
-	case !finished || s.unsent() > 0:
-		return errors.New("stopped before the end: run the same command to go on")
-	case s.link.stuck.Load():
-		return errLineTooLarge
-	case len(s.report.problems) > 0:
-		return errors.New("some input could not be read")
 	}
-	return nil
+	return s.owed(stopped)
 }
 
 // unsent returns the bytes of the requests that this run has yet to send.
 func (s *shipper) unsent() int64 {
 	bytes := s.batch.outbox.bytes.Load()
 	for _, l := range s.leftovers {
-		bytes += l.outbox.bytes.Load()
+		for _, o := range l.outboxes {
+			bytes += o.bytes.Load()
+		}
 	}
 	return bytes
 }
@@ -401,6 +405,12 @@ func (s *shipper) read(ctx context.Context) error {
 func (s *shipper) finish() error {
 	// The signal that stops a pipeline reaches the writer too, which may have last words.
 	deadline := time.Now().Add(quietAfter)
+	for _, p := range s.pipes {
+		p.whole = p.ended
+		if p.isFile() {
+			p.stop()
+		}
+	}
 	for open := true; open; {
 		arrived, late := false, time.Now().After(deadline)
 		open = false
@@ -418,10 +428,17 @@ func (s *shipper) finish() error {
 			s.wait(context.Background(), pollMillis*time.Millisecond, s.wake)
 		}
 	}
+	s.tracker.judgeCutShort()
+	for path := range s.tracker.cutShort {
+		s.report.notice("%s is still being written, and its end waits for the next run", path)
+	}
 	for _, f := range s.tracker.files {
 		if f.caughtUp {
 			if err := f.deliver(s.batch, f.window, parse.Quiet); err != nil {
 				return err
+			}
+			if f.held > 0 && !f.broken {
+				s.report.notice("the last line of %s is still being written, and waits for the next run", f.path)
 			}
 		}
 		was := f.Pending

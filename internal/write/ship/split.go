@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
+	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -50,6 +52,7 @@ type splits struct {
 type delivery struct {
 	link   *link
 	outbox *outbox
+	to     destination
 	stream string
 	number uint64
 	key    string
@@ -142,13 +145,24 @@ func (d *delivery) middle(p part) int {
 	return p.From + bytes.LastIndexByte(d.text[p.From:half], '\n') + 1
 }
 
+// datasetRefusal is how a gateway refuses a dataset. Its status is that of an outage.
+var datasetRefusal = regexp.MustCompile(`(there is no|its credentials may not write to the) dataset ".*"`)
+
 func (d *delivery) post(ctx context.Context, body []byte, encoding, keySuffix string, step uint64) error {
 	request := client.IngestRequest{
 		Body: body, Encoding: encoding, Stream: d.stream, Sequence: d.number + step,
 		Key: d.key + keySuffix,
 	}
+	if d.to.Dataset != "" {
+		request.Params = url.Values{"dataset": {d.to.Dataset}}
+	}
 	return d.link.persist(ctx, func(ctx context.Context, c *client.Client) error {
 		_, err := c.Ingest(ctx, request)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && d.to != d.link.to {
+			if reason := datasetRefusal.FindString(refusal.Message); reason != "" {
+				return fmt.Errorf("%w: %s", errMisdirected, reason)
+			}
+		}
 		return err
 	})
 }

@@ -55,6 +55,8 @@ type origin struct {
 	Boot     string   `json:"boot"` // a pipe's number means nothing once the machine has restarted
 	Name     filename `json:"name"`
 	Settings settings `json:"settings"`
+	// To is nil if an earlier release made the spool.
+	To *destination `json:"destination,omitempty"`
 	// Link is what /proc shows for the pipe, and Foreign says that it is another user's, whose processes /proc hides.
 	Link    filename `json:"link,omitempty"`
 	Foreign bool     `json:"foreign,omitempty"`
@@ -67,6 +69,19 @@ func newSpool(stateDir string, from origin) *spool {
 }
 
 func (s *spool) name() string { return filepath.Base(s.dir) }
+
+func (s *spool) saveOrigin() error {
+	return saveSealed(filepath.Join(s.dir, originFile), originKind, s.origin)
+}
+
+// redirect gives a spool the destination of the run that goes on with its pipe. Like a file's, its unread text follows the command.
+func (s *spool) redirect(to destination) error {
+	if s.origin.To != nil && *s.origin.To == to {
+		return nil
+	}
+	s.origin.To = &to
+	return s.saveOrigin()
+}
 
 // findSpools returns those that earlier runs have left, the oldest first.
 func findSpools(dir string, progress map[string]spooled) (found []*spool, _ error) {
@@ -196,12 +211,9 @@ func (s *spool) makeRoom() (err error) {
 		return &fs.PathError{Op: "write", Path: s.dir, Err: syscall.ENOSPC}
 	}
 	if !s.made {
-		body, err := json.Marshal(s.origin)
+		err := os.Mkdir(s.dir, 0o700)
 		if err == nil {
-			err = os.Mkdir(s.dir, 0o700)
-		}
-		if err == nil {
-			err = os.WriteFile(filepath.Join(s.dir, originFile), append(headerFor(originKind, body), body...), 0o600)
+			err = s.saveOrigin()
 		}
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -82,7 +83,10 @@ func (b *batch) drainSpools(pipes map[identity]bool) error {
 			b.report.loss("an earlier run ended inside a packed stream from %s that was too large to keep, so the last lines that it took may be lost", s.origin.Name)
 		}
 	}
+	own := b.to
+	defer func() { b.to = own }()
 	for _, s := range rest {
+		b.to = *cmp.Or(s.origin.To, &own)
 		if s.start.Ended {
 			b.note(s, s.start)
 		} else if err := b.drain(s); err != nil {

@@ -30,6 +30,8 @@ type state struct {
 	Watches []watch   `json:"watches"`
 	// Spools says how far each has been read, by its name.
 	Spools map[string]spooled `json:"spools,omitempty"`
+	// Destinations are those of the requests, oldest first.
+	Destinations []requestRange `json:"destinations,omitempty"`
 	// upgraded is when the state was saved, if that was in version 1.
 	upgraded time.Time
 }

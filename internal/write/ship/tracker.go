@@ -54,6 +54,10 @@ type tracker struct {
 	// dismissed holds files that need no second look until they change, or
 	// until a cursor falls idle.
 	dismissed map[identity]fs.FileInfo
+	// cutShort holds the compressed files that end too soon, and have not been reported, by their paths.
+	cutShort map[string]fs.FileInfo
+	// unlisted are the paths that the last listing could not look at.
+	unlisted map[string]bool
 	// homes are the logs' directories as a scan began.
 	homes map[place]*departure
 	// abandoned holds replaced files' last bytes, in case no copy has them.
@@ -70,7 +74,7 @@ type tracker struct {
 }
 
 func (t *tracker) restore(s *state) {
-	t.idle = slices.Clone(s.Cursors)
+	t.idle, t.cutShort = slices.Clone(s.Cursors), map[string]fs.FileInfo{}
 	t.watches, t.descriptors = newWatchlist(s, t.patterns), newDescriptors()
 	t.dismissed, t.moving, t.homes = map[identity]fs.FileInfo{}, map[filename]bool{}, map[place]*departure{}
 }
@@ -183,9 +187,14 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		return true, err
 	}
 	ended := errors.Is(err, io.EOF)
-	// A followed file that ends too soon is still being compressed.
-	if err != nil && !ended && (!t.follow || !errors.Is(err, io.ErrUnexpectedEOF)) {
-		t.report.problem(f.handle.path, err)
+	f.cutShort = f.cutShort || f.packed && errors.Is(err, io.ErrUnexpectedEOF)
+	switch {
+	case f.cutShort && t.follow:
+		t.noteCutShort(string(f.At), f.opened)
+	case err != nil && !ended:
+		t.report.problem(string(f.At), err)
+	case ended && !f.broken:
+		t.report.resolved(string(f.At))
 	}
 	if work == nil {
 		return false, nil

@@ -198,9 +198,7 @@ func targetsOf(dir, path filename) targets {
 // new kind of name. Generations that ship never saw can then be known by theirs.
 func (l *watchlist) learn(path string, log filename) bool {
 	w := l.ofLog(log)
-	if w != nil && slices.Contains(w.OldDirs, filename(filepath.Dir(path))) {
-		path = string(inDirectory(filepath.Dir(string(log)), filename(path)))
-	}
+	path = l.asIfBeside(path, log)
 	from := l.lineageOf(path)
 	if w == nil || path == string(log) || path == string(w.Path) || filepath.Dir(path) != filepath.Dir(string(log)) ||
 		from.shaped || from.log == log || from.log != filename(withoutCompression(path)) || slices.Contains(from.ancestors, log) {
@@ -221,6 +219,21 @@ func (l *watchlist) forget(needed map[filename]bool) {
 func (l *watchlist) ofLog(log filename) *watch {
 	l.index()
 	return l.byLog[log]
+}
+
+func (l *watchlist) oldDirectoriesOf(log filename) []filename {
+	if w := l.ofLog(log); w != nil {
+		return w.OldDirs
+	}
+	return nil
+}
+
+// asIfBeside moves a path from one of a log's old directories to the log's own. It leaves any other as it is.
+func (l *watchlist) asIfBeside(path string, log filename) string {
+	if dirs := l.oldDirectoriesOf(log); len(dirs) == 0 || !slices.Contains(dirs, filename(filepath.Dir(path))) {
+		return path
+	}
+	return string(inDirectory(filepath.Dir(string(log)), filename(path)))
 }
 
 func (l *watchlist) isInOldDirectory(path filename) bool {

@@ -247,3 +247,17 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestABrokenRecordKeepsItsOwnHost(t *testing.T) {
+	for text, want := range map[string]string{
+		`{"time":"` + at + `","host":"own","message":"m",}`: "own",
+		`{"hostname":"own","message":"m", }`:                "own",
+		`{"host":"own","message":"cut of`:                   "own",
+		`{"message":"m",}`:                                  "here",
+		`INFO connecting {"host":"db-1",}`:                  "here",
+	} {
+		if got, _ := convert(t, text, 1000, line.Field{Name: "host", Value: "here"})[0].Field("host"); got != want {
+			t.Errorf("%s has the host %q, want %q", text, got, want)
+		}
+	}
+}

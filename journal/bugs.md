@@ -173,6 +173,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With `hot`, beside a sender whose clock was ahead, a tail left out lines that were on time](bug-hot-makes-a-tail-skip.md)
 - [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
 - [An HTTP/2 sender with a backlog stops for 8 s at a time, and so do searches on its connection](bug-http2-sender-deadlocks.md)
+- [A command that failed ran later, and deleted a newer dataset](bug-hung-directory-replays-old-apply.md)
 - [A gateway whose disk hangs takes no new map, and honours revoked tokens](bug-hung-disk-stops-a-gateways-maps.md)
 - [`status` calls a cluster healthy whose disks are full, until a write is tried](bug-idle-full-disks-look-healthy.md)
 - [One node's death strands a shard, if a gateway that has been idle searches just then](bug-idle-gateway-strands-a-shard.md)
@@ -257,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another cluster's lines come back as a complete answer](bug-other-clusters-node-answers.md)
 - [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
 - [If every shard has an outlived copy, a retry gets 200 and its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
+- [A change that ended its caller's access was reported as failed](bug-own-change-is-audited-as-failed.md)
 - [A record's own `line` is taken for logcli's wrapping](bug-own-line-is-unwrapped.md)
 - [After signing out, Back shows the lines again](bug-page-after-sign-out.md)
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
@@ -321,6 +323,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore leaves out lines that an earlier restore had brought back before a delete](bug-restore-leaves-out-revived-lines.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
+- [The parts of one restore refused each other's lines](bug-restored-parts-refuse-each-other.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
 - [The dry run of a retention counts lines that were deleted](bug-retention-counts-deleted-lines.md)

@@ -36,6 +36,8 @@ type Entry struct {
 	From, To time.Time
 	// Verdict, if left empty, follows from the HTTP status.
 	Verdict string
+	// MayHaveActed means that a change was sent to control, and not refused. A failure of the request then does not show that nothing changed.
+	MayHaveActed bool
 	// Lines is the number of log lines in the reply.
 	Lines int64
 }
@@ -64,7 +66,10 @@ var verdicts = map[int]string{
 	http.StatusServiceUnavailable: "unavailable",
 }
 
-func verdictOf(status int) string {
+func (e *Entry) verdictOf(status int) string {
+	if status >= http.StatusInternalServerError && e.MayHaveActed {
+		return "unknown"
+	}
 	if status >= http.StatusInternalServerError {
 		return cmp.Or(verdicts[status], "failed")
 	}

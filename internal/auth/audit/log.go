@@ -64,7 +64,7 @@ func (l *Log) Wrap(next http.Handler) http.Handler {
 }
 
 func (l *Log) write(r *http.Request, entry *Entry, status int, started time.Time) {
-	entry.Verdict = cmp.Or(entry.Verdict, verdictOf(status))
+	entry.Verdict = cmp.Or(entry.Verdict, entry.verdictOf(status))
 	if entry.Who == "" && entry.Verdict == "denied" && !l.unnamed.Allow() {
 		return
 	}

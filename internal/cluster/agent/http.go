@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -25,12 +24,9 @@ const (
 	// statusTimeout is how long it takes to give up on a dead controller. One that
 	// is only slow is worth the wait: a survey connects to every node.
 	statusTimeout = heartbeatInterval + replyTimeout
-	adminTimeout  = 15 * time.Second
 	// maxAdminBytes has room for the names of every node of the largest cluster.
 	maxAdminBytes = 1 << 20
 )
-
-var errNoController = errors.New("control cannot be reached; `shardlight status` says more")
 
 // Routes adds /api/v1/cluster, /api/v1/searches and /api/v1/admin/... to a gateway.
 func (a *Agent) Routes(mux *http.ServeMux) {
@@ -70,7 +66,7 @@ func visibleTo(access settings.Access, cluster api.Cluster) api.Cluster {
 }
 
 func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * adminTimeout))
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * msg.AdminPatience))
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxAdminBytes))
 	if err != nil {
 		writeJSON(w, http.StatusBadRequest, api.Error{Error: "reading the request: " + err.Error()})
@@ -92,9 +88,9 @@ func (a *Agent) administer(ctx context.Context, request *msg.Admin) *msg.AdminRe
 	for deadline := time.Now().Add(replyTimeout); a.controller.Load() == nil && time.Now().Before(deadline); {
 		sleep.For(a.ctx, retryDelays.Min) // an election may be about to end
 	}
-	reply, err := a.askController(ctx, request, adminTimeout)
+	reply, err := a.AskController(ctx, request)
 	if err != nil {
-		body, _ := json.Marshal(api.Error{Error: errNoController.Error()}) // It is plain data.
+		body, _ := json.Marshal(api.Error{Error: err.Error()}) // It is plain data.
 		return &msg.AdminReply{Status: http.StatusServiceUnavailable, Body: body}
 	}
 	// The new map came ahead of the reply. Once it is in force, a token revoked
@@ -105,23 +101,6 @@ func (a *Agent) administer(ctx context.Context, request *msg.Admin) *msg.AdminRe
 	a.publishing.Lock()
 	a.publishing.Unlock() //nolint:staticcheck // waits for the subscribers
 	return reply
-}
-
-// AskController puts an operator's request to the controller, once.
-func (a *Agent) AskController(ctx context.Context, request *msg.Admin) (*msg.AdminReply, error) {
-	return a.askController(ctx, request, adminTimeout)
-}
-
-func (a *Agent) askController(ctx context.Context, request *msg.Admin, timeout time.Duration) (*msg.AdminReply, error) {
-	link := a.controller.Load()
-	if link == nil {
-		return nil, errNoController
-	}
-	reply, err := call(ctx, link, request, timeout)
-	if reply, ok := reply.(*msg.AdminReply); ok {
-		return reply, nil
-	}
-	return nil, errors.Join(errNoController, err)
 }
 
 // survey gathers what the controller would know, from the nodes themselves.

@@ -54,6 +54,7 @@ type adminCall struct {
 	name      string
 	run       operation
 	request   api.AdminRequest
+	ticket    *ticket
 	message   string
 	err       error
 	committed chan struct{}
@@ -68,6 +69,12 @@ func (call *adminCall) apply(c *controller, d *draft) {
 		call.refuse(errUncreated)
 		return
 	}
+	if call.ticket != nil && call.ticket.expired() {
+		call.refuse(errLate)
+		return
+	}
+	d.ticket = call.ticket
+	defer func() { d.ticket = nil }()
 	var before settings.Set
 	if d.base != nil {
 		before = d.read().Settings
@@ -83,8 +90,8 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	if m.Operation == "status" {
 		return jsonReply(http.StatusOK, diagnose.Describe(c.facts()))
 	}
-	if m.Operation == msg.DeleteOperation || m.Operation == msg.AdoptDeleteOperation {
-		return c.administerDelete(m)
+	if m.Operation == msg.TicketOperation {
+		return &msg.AdminReply{Status: http.StatusOK, Body: []byte("{}"), Ticket: c.issueTicket()}
 	}
 	if m.Operation == msg.AwaitDeletesOperation {
 		return c.awaitDeletes()
@@ -92,13 +99,20 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	if m.Operation == msg.ExchangeAlertsOperation {
 		return c.alerts.exchange(m.Request)
 	}
+	t := c.redeem(m.Ticket)
+	if t.expired() {
+		return errorReply(errLate)
+	}
+	if m.Operation == msg.DeleteOperation || m.Operation == msg.AdoptDeleteOperation {
+		return c.administerDelete(t, m)
+	}
 	if m.Operation == msg.ChangeAlertOperation {
-		return c.changeAlert(m.Request)
+		return c.changeAlert(t, m.Request)
 	}
 	if m.Operation == "restore/lock" { // with which an earlier command begins
 		return errorReply(badRequest{backup.ErrOtherRelease})
 	}
-	call := &adminCall{name: m.Operation, run: operations[m.Operation], committed: make(chan struct{})}
+	call := &adminCall{name: m.Operation, run: operations[m.Operation], ticket: &t}
 	if err := strictjson.Decode(bytes.NewReader(m.Request), &call.request); err != nil && len(m.Request) > 0 {
 		return jsonReply(http.StatusBadRequest, api.Error{Error: "the request is not the expected JSON object: " + err.Error()})
 	}
@@ -108,11 +122,11 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	case m.Operation == "controls/remove":
 		call.message, err = c.removeControl(call.request)
 	case m.Operation == applyOperation:
-		return c.applyFile(call.request)
+		return c.applyFile(t, call.request)
 	case m.Operation == recoverOperation:
-		call.message, err = c.takeOver(call.request)
+		call.message, err = c.takeOver(t, call.request)
 	case m.Operation == restoreOperation:
-		call.message, err = c.beginRestore(call.request)
+		call.message, err = c.beginRestore(t, call.request)
 	case operations[m.Operation] == nil:
 		return jsonReply(http.StatusNotFound, api.Error{Error: fmt.Sprintf("there is no operation %q", m.Operation)})
 	default:
@@ -159,6 +173,7 @@ func (c *controller) perform(call *adminCall) error {
 
 // submit has the next tick apply a call. It reports false if the controller stopped before that tick had ended.
 func (c *controller) submit(call *adminCall) bool {
+	call.committed = make(chan struct{})
 	c.mu.Lock()
 	c.requests = append(c.requests, call)
 	c.mu.Unlock()

@@ -37,7 +37,7 @@ func (b *alertBoard) exchange(request []byte) *msg.AdminReply {
 }
 
 // changeAlert saves or removes a role's own rule.
-func (c *controller) changeAlert(request []byte) *msg.AdminReply {
+func (c *controller) changeAlert(t ticket, request []byte) *msg.AdminReply {
 	var change settings.AlertChange
 	if err := json.Unmarshal(request, &change); err != nil {
 		return errorReply(badRequest{err})
@@ -55,7 +55,7 @@ func (c *controller) changeAlert(request []byte) *msg.AdminReply {
 		}
 		return "", c.putSettings(d, next, false)
 	}
-	if err := c.perform(&adminCall{name: msg.ChangeAlertOperation, run: run, committed: make(chan struct{})}); err != nil {
+	if err := c.perform(&adminCall{name: msg.ChangeAlertOperation, run: run, ticket: &t}); err != nil {
 		return errorReply(err)
 	}
 	c.member.env.Log.Info("an alert rule was changed", "action", change.Action, "rule", change.Rule.Key())

@@ -15,7 +15,7 @@ import (
 const applyOperation = "apply"
 
 // applyFile says what a settings file would change, and changes that if the request confirms it.
-func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
+func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminReply {
 	file, err := settings.ParseFile(request.Settings)
 	if err != nil {
 		return errorReply(badRequest{err})
@@ -32,6 +32,12 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 		if err != nil {
 			return "", badRequest{err}
 		}
+		// The file, and the checks above, went by the settings as a whole.
+		if request.Confirm && len(settings.Diff(before, after)) > 0 {
+			if err := t.overtaken(before, func(string) bool { return true }); err != nil {
+				return "", err
+			}
+		}
 		if err := refuseEarlyAlerts(d.read().ClusterVersion, after); err != nil {
 			return "", err
 		}
@@ -46,7 +52,7 @@ func (c *controller) applyFile(request api.AdminRequest) *msg.AdminReply {
 		}
 		return "", c.putSettings(d, after, true)
 	}
-	if err := c.perform(&adminCall{name: applyOperation, run: run, committed: make(chan struct{})}); err != nil {
+	if err := c.perform(&adminCall{name: applyOperation, run: run, ticket: &t}); err != nil {
 		return errorReply(err)
 	}
 

@@ -50,6 +50,7 @@ type controller struct {
 	quotas      quotas
 	heardAt     time.Duration // the last heartbeat while the controller was not cut off
 	requests    []*adminCall  // waiting for the next tick
+	tickets     map[uint64]ticket
 	// storedSettings are the last that this controller wrote. Those that it loaded may have been in a map of an earlier format.
 	storedSettings settings.Set
 	// offered is what members know beyond current, since control lost state.
@@ -83,7 +84,7 @@ func newController(m *Member, e *etcd, revision int64) *controller {
 	return &controller{
 		member: m, etcd: e, done: make(chan struct{}), revision: revision, supports: shardmap.SupportedClusterVersion,
 		roster: newRoster(), notices: newNotices(), planner: placement.NewPlanner(m.config.Policy), known: map[uint64]uint64{},
-		quarantiner: placement.NewQuarantiner(m.config.Policy),
+		quarantiner: placement.NewQuarantiner(m.config.Policy), tickets: map[uint64]ticket{},
 	}
 }
 
@@ -228,6 +229,8 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 // draft is the next map, copied from the committed one at the first change.
 type draft struct {
 	base, changed *shardmap.Map
+	// ticket is that of the operator's request that is being applied, or nil.
+	ticket *ticket
 }
 
 func (d *draft) read() *shardmap.Map {
@@ -242,6 +245,13 @@ func (d *draft) edit() *shardmap.Map {
 		d.changed = d.base.Clone()
 	}
 	return d.changed
+}
+
+// committed returns the current map, to a caller that does not hold the lock.
+func (c *controller) committed() *shardmap.Map {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current
 }
 
 // install makes a committed map the current one, and sends it to those it concerns.

@@ -18,8 +18,8 @@ import (
 var errTooSoon = errors.New("a shard is being repaired, and the last delete was only a moment ago")
 
 // administerDelete answers msg.DeleteOperation and msg.AdoptDeleteOperation.
-func (c *controller) administerDelete(m *msg.Admin) *msg.AdminReply {
-	status, err := c.listDeletion(m.Operation, m.Request)
+func (c *controller) administerDelete(t ticket, m *msg.Admin) *msg.AdminReply {
+	status, err := c.listDeletion(t, m.Operation, m.Request)
 	if err != nil {
 		return jsonReply(status, api.Error{Error: err.Error()})
 	}
@@ -38,7 +38,7 @@ func (c *controller) awaitDeletes() *msg.AdminReply {
 
 // listDeletion stores a record, so that it outlives the nodes' disks, and then commits a map that lists it.
 // That map's horizon is at least that of any replica whose lines the record lists.
-func (c *controller) listDeletion(operation string, data []byte) (status int, err error) {
+func (c *controller) listDeletion(t ticket, operation string, data []byte) (status int, err error) {
 	add := (*shardmap.Map).AddDeletion
 	if operation == msg.AdoptDeleteOperation {
 		add = (*shardmap.Map).AdoptDeletion
@@ -51,11 +51,11 @@ func (c *controller) listDeletion(operation string, data []byte) (status int, er
 		return http.StatusServiceUnavailable, err
 	}
 	list := func(c *controller, d *draft, _ api.AdminRequest) (string, error) { return addDeletion(c, d, r, add) }
-	call := &adminCall{name: operation, run: list, committed: make(chan struct{})}
+	call := &adminCall{name: operation, run: list, ticket: &t}
 	if !c.submit(call) {
 		return http.StatusServiceUnavailable, errors.New("the controller changed")
 	}
-	if errors.Is(call.err, errTooSoon) || errors.Is(call.err, errRecovering) {
+	if errors.Is(call.err, errTooSoon) || errors.Is(call.err, errRecovering) || errors.Is(call.err, errLate) {
 		return http.StatusServiceUnavailable, call.err
 	}
 	if call.err == nil {

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"reflect"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/member"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
@@ -78,4 +81,45 @@ func TestWhichClustersMayTakeARestore(t *testing.T) {
 	f("old", "", doubt("lost"))
 	f("payments", "of their own", func(*shardmap.Map) {})
 	f("old", "upgraded", func(m *shardmap.Map) { m.ClusterVersion = shardmap.SecondClusterVersion })
+}
+
+func TestAPartIsNotRefusedForTheLinesOfOneThatBeganMeanwhile(t *testing.T) {
+	nodes, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer nodes.Close()
+	m := restorableMap(t)
+	for i := range m.Nodes {
+		m.Nodes[i].Address = nodes.Addr().String()
+	}
+	ctx, endCheck := context.WithCancel(t.Context())
+	defer endCheck()
+	c := &controller{member: &Member{ctx: ctx, env: new(member.Env)}, roster: newRoster(), current: m}
+	c.roster.adopt(m)
+	part := func(id string) api.AdminRequest {
+		return api.AdminRequest{Restore: &api.Restore{Source: "s", Backups: []string{id}}}
+	}
+	refusal := make(chan error)
+	go func() {
+		_, err := c.beginRestore(ticket{}, part("late"))
+		refusal <- err
+	}()
+
+	checking, err := nodes.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer checking.Close()
+	d := &draft{base: m}
+	if err := c.recordRestore(d, part("early")); err != nil {
+		t.Fatal(err)
+	}
+	c.mu.Lock()
+	c.current = d.read()
+	c.mu.Unlock()
+	endCheck() // It has not shown the cluster to be empty.
+	if err := <-refusal; err != nil {
+		t.Error(err)
+	}
 }

@@ -20,14 +20,12 @@ const restoreOperation = "restore"
 const restoreElsewhere = "Restore into a new cluster, or add a dataset with `shardlight admin apply`, and give its name to --into"
 
 // beginRestore runs before a restore writes anything. The target must be empty, unless it has been given backups of the same source.
-func (c *controller) beginRestore(request api.AdminRequest) (string, error) {
+func (c *controller) beginRestore(t ticket, request api.AdminRequest) (string, error) {
 	r := request.Restore
 	if r == nil || r.Source == "" || len(r.Backups) == 0 {
 		return "", badRequest{backup.ErrOtherRelease}
 	}
-	c.mu.Lock()
-	m := c.current
-	c.mu.Unlock()
+	m := c.committed()
 	if m == nil {
 		return "", errUncreated
 	}
@@ -35,7 +33,8 @@ func (c *controller) beginRestore(request api.AdminRequest) (string, error) {
 		return "", err
 	}
 	if !continuesRestore(m, r) {
-		if err := c.checkEmpty(m, r); err != nil {
+		// Another part of the same restore may have begun meanwhile, and written the lines that the check finds.
+		if err := c.checkEmpty(m, r); err != nil && !continuesRestore(c.committed(), r) {
 			return "", err
 		}
 	}
@@ -48,7 +47,7 @@ func (c *controller) beginRestore(request api.AdminRequest) (string, error) {
 		}
 		return "", c.recordRestore(d, request)
 	}
-	return "The restore may begin.", c.perform(&adminCall{name: restoreOperation, run: run, request: request, committed: make(chan struct{})})
+	return "The restore may begin.", c.perform(&adminCall{name: restoreOperation, run: run, request: request, ticket: &t})
 }
 
 func continuesRestore(m *shardmap.Map, r *api.Restore) bool {

@@ -43,6 +43,11 @@ func (c *controller) changeTime() int64 {
 
 // putSettings is the one way in which settings change, so that every command has the same safeguards.
 func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) error {
+	if d.ticket != nil {
+		if err := d.ticket.mayChange(d.read().Settings, next); err != nil {
+			return err
+		}
+	}
 	expiring, err := c.expiryBy(d, next)
 	if err != nil {
 		return err

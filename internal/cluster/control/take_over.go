@@ -24,7 +24,7 @@ const recoverOperation = "recover"
 var errNoColdLines = errors.New("`hot` and `recover` need cluster version 2. Upgrade every member first: `shardlight status` names those that hold it back")
 
 // takeOver makes a cluster that holds no lines take over an archive. Its replicas then find their lines there.
-func (c *controller) takeOver(request api.AdminRequest) (string, error) {
+func (c *controller) takeOver(t ticket, request api.AdminRequest) (string, error) {
 	const patience = 8 * time.Second
 	ctx, cancel := context.WithTimeout(c.member.ctx, patience)
 	defer cancel()
@@ -58,7 +58,7 @@ func (c *controller) takeOver(request api.AdminRequest) (string, error) {
 		run := func(c *controller, d *draft, _ api.AdminRequest) (string, error) {
 			return "", c.inherit(d, old, request.Archive, confirm)
 		}
-		return c.perform(&adminCall{name: recoverOperation, run: run, committed: make(chan struct{})})
+		return c.perform(&adminCall{name: recoverOperation, run: run, ticket: &t})
 	}
 	if err := inherit(false); err != nil {
 		return "", err

@@ -19,7 +19,7 @@ func TestColdLinesWaitForTheClusterVersion(t *testing.T) {
 	if err := w.c.claimArchive(file, true); !errors.Is(err, errNoColdLines) {
 		t.Errorf("hot gives %v", err)
 	}
-	if _, err := w.c.takeOver(api.AdminRequest{Archive: url, Confirm: true}); !errors.Is(err, errNoColdLines) {
+	if _, err := w.c.takeOver(w.c.newTicket(), api.AdminRequest{Archive: url, Confirm: true}); !errors.Is(err, errNoColdLines) {
 		t.Errorf("recover gives %v", err)
 	}
 }

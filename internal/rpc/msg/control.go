@@ -233,22 +233,39 @@ type Admin struct {
 	// Operation is the path after /api/v1/admin/, or "status".
 	Operation string
 	Request   []byte // JSON
+	// Ticket is from the reply to TicketOperation, or 0.
+	Ticket uint64
+}
+
+// TicketOperation gives a ticket, by which the controller tells how long the next request was held up, and what has changed meanwhile.
+const TicketOperation = "ticket"
+
+// AdminPatience is how long a gateway waits for a reply, from when it asks for the ticket.
+const AdminPatience = 15 * time.Second
+
+// NeedsTicket reports whether the request could change the map.
+func (m *Admin) NeedsTicket() bool {
+	return m.Operation != ExchangeAlertsOperation && m.Operation != AwaitDeletesOperation
 }
 
 func (*Admin) Kind() Kind { return 76 }
 func (m *Admin) Walk(c *pb.Codec) {
 	pb.String(c, 1, &m.Operation)
 	pb.Bytes(c, 2, &m.Request)
+	pb.Uint(c, 3, &m.Ticket)
 }
 
 // AdminReply is the HTTP reply that the gateway should give.
 type AdminReply struct {
 	Status int
 	Body   []byte // JSON
+	// Ticket answers TicketOperation.
+	Ticket uint64
 }
 
 func (*AdminReply) Kind() Kind { return 77 }
 func (m *AdminReply) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &m.Status)
 	pb.Bytes(c, 2, &m.Body)
+	pb.Uint(c, 3, &m.Ticket)
 }

@@ -24,7 +24,12 @@ func (d Directory) path(name string) string {
 }
 
 // Create implements Store.
-func (d Directory) Create(_ context.Context, name string, data []byte) error {
+func (d Directory) Create(ctx context.Context, name string, data []byte) error {
+	_, err := detached(ctx, d, func() (any, error) { return nil, d.create(ctx, name, data) })
+	return err
+}
+
+func (d Directory) create(ctx context.Context, name string, data []byte) error {
 	dir, base := filepath.Split(d.path(name))
 	if err := makeDurably(filepath.Clean(dir)); err != nil {
 		return err
@@ -35,7 +40,8 @@ func (d Directory) Create(_ context.Context, name string, data []byte) error {
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	// A caller that has given up may have reused data.
+	if err := errors.Join(err, file.Sync(), file.Close(), ctx.Err()); err != nil {
 		return err
 	}
 	if err := os.Link(file.Name(), d.path(name)); errors.Is(err, fs.ErrExist) {
@@ -60,7 +66,11 @@ func makeDurably(dir string) error {
 }
 
 // Read implements Store.
-func (d Directory) Read(_ context.Context, name string, offset, length int64) ([]byte, error) {
+func (d Directory) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return detached(ctx, d, func() ([]byte, error) { return d.read(name, offset, length) })
+}
+
+func (d Directory) read(name string, offset, length int64) ([]byte, error) {
 	file, err := vfs.OS.Open(d.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrAbsent
@@ -84,13 +94,13 @@ func (d Directory) Read(_ context.Context, name string, offset, length int64) ([
 }
 
 // List implements Store. It leaves out unfinished files.
-func (d Directory) List(_ context.Context, folder, after string) ([]string, error) {
-	names, err := d.files(folder)
+func (d Directory) List(ctx context.Context, folder, after string) ([]string, error) {
+	names, err := d.files(ctx, folder)
 	return slices.DeleteFunc(names, func(name string) bool { return name <= after || strings.Contains(name, partialMark) }), err
 }
 
-func (d Directory) files(folder string) ([]string, error) {
-	names, err := vfs.OS.List(d.path(folder))
+func (d Directory) files(ctx context.Context, folder string) ([]string, error) {
+	names, err := detached(ctx, d, func() ([]string, error) { return vfs.OS.List(d.path(folder)) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -99,7 +109,12 @@ func (d Directory) files(folder string) ([]string, error) {
 }
 
 // Remove implements Store.
-func (d Directory) Remove(_ context.Context, name string) error {
+func (d Directory) Remove(ctx context.Context, name string) error {
+	_, err := detached(ctx, d, func() (any, error) { return nil, d.remove(name) })
+	return err
+}
+
+func (d Directory) remove(name string) error {
 	if err := os.Remove(d.path(name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -111,7 +126,7 @@ func (d Directory) Remove(_ context.Context, name string) error {
 // ListWithUnfinished is List, with what interrupted calls of Create have left. Such a name starts with its object's, and Remove takes it.
 func ListWithUnfinished(ctx context.Context, s Store, folder string) ([]string, error) {
 	if d, ok := s.(Directory); ok {
-		return d.files(folder)
+		return d.files(ctx, folder)
 	}
 	return s.List(ctx, folder, "")
 }

@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+)
+
+var (
+	errNoController = errors.New("control cannot be reached; `shardlight status` says more")
+	errNoReply      = errors.New("control did not answer, so the request may or may not have taken effect; `shardlight status` says more")
+)
+
+// AskController puts an operator's request to the controller, once. A change is sent only while ctx lasts.
+// Once sent, it is waited for even if ctx ends, since it may be what ended its own caller's access.
+func (a *Agent) AskController(ctx context.Context, request *msg.Admin) (*msg.AdminReply, error) {
+	if !request.NeedsTicket() {
+		return a.askController(ctx, request, msg.AdminPatience)
+	}
+	waiting, cancel := context.WithTimeout(context.WithoutCancel(ctx), msg.AdminPatience)
+	defer cancel()
+	defer context.AfterFunc(a.ctx, cancel)()
+
+	// A controller of an earlier release knows no such operation, so its reply has no ticket.
+	issued, err := a.askController(ctx, &msg.Admin{Operation: msg.TicketOperation}, msg.AdminPatience)
+	if err != nil || ctx.Err() != nil {
+		return nil, errNoController
+	}
+	ticketed := *request
+	ticketed.Ticket = issued.Ticket
+	reply, err := a.askController(waiting, &ticketed, msg.AdminPatience)
+	if err != nil || reply.Status == http.StatusServiceUnavailable || reply.Status < http.StatusMultipleChoices {
+		audit.EntryOf(ctx).MayHaveActed = true
+	}
+	if err != nil {
+		return nil, errNoReply
+	}
+	return reply, nil
+}
+
+func (a *Agent) askController(ctx context.Context, request *msg.Admin, timeout time.Duration) (*msg.AdminReply, error) {
+	link := a.controller.Load()
+	if link == nil {
+		return nil, errNoController
+	}
+	reply, err := call(ctx, link, request, timeout)
+	if reply, ok := reply.(*msg.AdminReply); ok {
+		return reply, nil
+	}
+	return nil, errors.Join(errNoController, err)
+}

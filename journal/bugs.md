@@ -203,11 +203,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`level>=warning` gets a hint about times](bug-level-comparison-hints-at-times.md)
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
 - [`[Error 1234] TRACE /x`, and `severity=critical` in a sentence, give a wrong level](bug-level-from-a-message-word.md)
+- [Subqueries with a limit kill a gateway](bug-limited-subquery-kills-gateway.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [Under "Live", the chart and the fields go by one machine's clock](bug-live-chart-goes-by-the-date-header.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A Python logger named `alert` makes every line fatal](bug-logger-is-the-level.md)
+- [One LogQL join kills a gateway](bug-logql-join-kills-gateway.md)
 - [A line filter misses text that overlaps a colour code](bug-logql-misses-text-in-colour-codes.md)
 - [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
@@ -484,6 +486,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Parsing a legal query took seconds or minutes, past its deadline](bug-slow-parsing.md)
 - [A gateway whose link has turned slow misses a step of the middle clock, and hides lines that were just saved](bug-slow-poll-hides-a-step.md)
 - [An Elasticsearch client that discovers nodes stops sending](bug-sniffing-finds-no-node.md)
+- [Slow readers of sorted lines kill a gateway](bug-sorted-searches-bury-the-merger.md)
 - [Files with right checksums were taken for damage, or changed before they were refused](bug-sound-bytes-called-damage.md)
 - [One value's spellings are split, or two values joined](bug-spellings-split-or-joined.md)
 - [A cut that spreads link by link makes control drop healthy replicas](bug-spreading-cut-drops-healthy.md)
@@ -552,7 +555,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
 - [A gateway that is upgraded after a restore takes backups with no lineage](bug-upgraded-gateway-lacks-the-lineage.md)
+- [`stats values(f) by g` passes its deadline](bug-values-by-group-passes-deadline.md)
 - [`values(message)` over large lines kills every node](bug-values-of-large-lines-kill-nodes.md)
+- [The stages after `stats` heed neither the deadline nor a client that has left](bug-where-after-stats-passes-deadline.md)
 - ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
 - [A record's message is not read when the record itself comes as text](bug-wrapped-message-is-not-read.md)

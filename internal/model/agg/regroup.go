@@ -41,8 +41,8 @@ func (s *Regroup) Over(stepped bool, whole time.Duration, census *[]Census) quer
 }
 
 // Feed is for rows with steps.
-func (s *Regroup) Feed(next query.RowSink) query.RowSink {
-	return s.Over(true, 0, new([]Census)).Feed(next)
+func (s *Regroup) Feed(next query.RowSink, meter *query.Meter) query.RowSink {
+	return s.Over(true, 0, new([]Census)).Feed(next, meter)
 }
 
 type regrouping struct {
@@ -52,6 +52,7 @@ type regrouping struct {
 	census  *[]Census
 
 	next  query.RowSink
+	meter *query.Meter
 	reads query.Fields
 	table *Table
 	// steps lists those of the rows, and stepOf has the index of each by its start.
@@ -70,8 +71,8 @@ type rowStep struct {
 	span  time.Duration
 }
 
-func (r regrouping) Feed(next query.RowSink) query.RowSink {
-	r.next, r.table, r.stepOf = next, r.Plan.NewTable(), map[time.Time]int64{}
+func (r regrouping) Feed(next query.RowSink, meter *query.Meter) query.RowSink {
+	r.next, r.meter, r.table, r.stepOf = next, meter, r.Plan.NewTable(), map[time.Time]int64{}
 	r.errors, r.values = make([]float64, len(r.Plan.Fields)), make([]*Value, len(r.Plan.Fields))
 	r.reads = (&query.Node{Op: query.And, Children: r.Plan.Conditions}).Fields()
 	r.reads.Names = append(r.reads.Names, r.Plan.Fields...)
@@ -87,23 +88,29 @@ func (r *regrouping) Add(row *query.Row) error {
 	clear(values)
 	for i, name := range p.Fields {
 		if text, ok := row.Text(name); ok {
+			r.meter.Spend(len(text))
 			values[i], r.errors[i] = &Value{Text: text}, max(r.errors[i], row.Values[name].Error)
 		}
 	}
 	r.key = r.key[:0]
 	for i := range p.By {
 		r.key = AppendKey(r.key, p.GroupOf(i, values[i]))
+		if len(r.key) > query.MaxHeldBytes/4 { // It is yet to be copied three times.
+			return query.ErrRowsTooLarge
+		}
 	}
 	cell := r.table.AddLines(scan.String(r.key), r.stepFor(row.Time, row.Span), 1)
 	if len(p.Conditions) > 0 {
-		row.AsLine(&r.record)
+		row.AsLine(&r.record, r.meter)
 	}
 	for slot, in := range p.Inputs {
 		switch {
-		case in.Condition != None && !p.Conditions[in.Condition].Match(&r.record):
+		case r.table.Bytes() > query.MaxHeldBytes:
+		case in.Condition != None && !p.Conditions[in.Condition].MatchLine(&r.record, r.meter):
 		case in.Field == None:
 			r.table.Add(cell, slot, nil, 1)
 		case values[in.Field] != nil:
+			r.meter.Spend(query.ColumnWork + len(values[in.Field].Text))
 			r.table.Add(cell, slot, values[in.Field], 1)
 			if p.IsNumeric(slot) {
 				(*r.census)[in.Field].Note(values[in.Field])
@@ -134,6 +141,7 @@ func (r *regrouping) Close() error {
 	}
 	for cell := range r.table.All {
 		step, key := r.steps[r.table.Step(cell)], r.table.Key(cell)
+		r.meter.Spend(r.table.CellBytes(cell))
 		results := r.table.Results(step.span, int32(cell))
 		for i, f := range p.Functions {
 			if results[i].Valid && p.columns[i].takes == numbers {
@@ -148,5 +156,6 @@ func (r *regrouping) Close() error {
 			return err
 		}
 	}
+	r.table, r.key = p.NewTable(), nil // A later stage may hold as much again.
 	return r.next.Close()
 }

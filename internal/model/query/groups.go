@@ -122,9 +122,25 @@ func (e *expression) findAfresh(text string, meter *Meter) (string, []int) {
 	if !e.seesEscapes {
 		text = Shown(text)
 	}
-	if work := len(text) * e.cost; work <= maxUnbroken {
+	return text, e.groupsIn(text, meter)
+}
+
+// groupsIn returns where the groups of the first match lie, or nil. Each step of the expression may copy the places of them all.
+func (e *expression) groupsIn(text string, meter *Meter) []int {
+	const groupsPerStep = 16
+	cost := e.cost * (1 + e.re.NumSubexp()/groupsPerStep)
+	if work := len(text) * cost; work <= maxUnbroken {
 		meter.Spend(work)
-		return text, e.re.FindStringSubmatchIndex(text)
+		return e.re.FindStringSubmatchIndex(text)
 	}
-	return text, e.re.FindReaderSubmatchIndex(&meteredReader{text, e.cost, meter})
+	return e.re.FindReaderSubmatchIndex(&meteredReader{text, cost, meter})
+}
+
+// Expand fills in a template, as package regexp does, from a Regexp leaf's first match in a text as it is stored.
+func (n *Node) Expand(template, text string, meter *Meter) (expanded string, found bool) {
+	places := n.expression.groupsIn(text, meter)
+	if places == nil {
+		return "", false
+	}
+	return string(n.expression.re.ExpandString(nil, template, text, places)), true
 }

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -27,39 +26,50 @@ const (
 // The leaf matches no line, and cannot be encoded.
 func NewSubquery(field string, sub *Plan) *Node { return &Node{Op: In, Field: field, Subquery: sub} }
 
-// Members returns the different values that a subquery's results stand for: an array stands for its elements. It fails past MaxMembers.
-func Members(results []string) (values []string, ok bool) {
-	set := map[string]bool{}
-	overflows := func(value string) bool {
-		set[value] = true
-		return len(set) > MaxMembers
-	}
-	tooMany := slices.ContainsFunc(results, func(result string) bool {
-		if isArray(result) {
-			return anyElement(result, "", overflows)
-		}
-		return overflows(result)
-	})
-	return slices.Sorted(maps.Keys(set)), !tooMany
+// Members gathers the different values that a subquery's results stand for. It keeps only their hashes, and a few short ones.
+type Members struct {
+	leaf   Node
+	hashes map[[memberBytes]byte]bool
+	// spelled has every value, unless one is unfit or there are too many.
+	spelled []string
 }
 
-// NewIn returns the node for a field that has one of some values, whole and exactly, or as an element. A level is in any letter case.
-func NewIn(field string, values []string) *Node {
-	n := &Node{Op: In, Field: field}
-	members := make([]string, len(values))
-	for i, value := range values {
-		hash := n.hashOf(value)
-		members[i] = string(hash[:])
+// NewMembers returns the empty set of a field's values.
+func NewMembers(field string) *Members {
+	return &Members{leaf: Node{Op: In, Field: field}, hashes: map[[memberBytes]byte]bool{}}
+}
+
+// Add takes a result. An array stands for its elements. It reports false past MaxMembers.
+func (m *Members) Add(result string) bool {
+	if isArray(result) {
+		return !anyElement(result, "", m.overflows)
+	}
+	return !m.overflows(result)
+}
+
+func (m *Members) overflows(value string) bool {
+	hash := m.leaf.hashOf(value)
+	if !m.hashes[hash] && len(m.spelled) < maxSpelledMembers && len(value) <= maxSpelledBytes && !isArray(value) {
+		m.spelled = append(m.spelled, strings.Clone(value))
+	}
+	m.hashes[hash] = true
+	return len(m.hashes) > MaxMembers
+}
+
+// In returns the node for a field that has one of the values, whole and exactly, or as an element. A level is in any letter case.
+func (m *Members) In() *Node {
+	var members []string
+	for hash := range m.hashes {
+		members = append(members, string(hash[:]))
 	}
 	slices.Sort(members)
-	n.members = strings.Join(slices.Compact(members), "")
-	isUnfit := func(value string) bool { return len(value) > maxSpelledBytes || isArray(value) }
-	if len(values) == 0 || len(values) > maxSpelledMembers || field == unpack.LevelField || slices.ContainsFunc(values, isUnfit) {
+	n := &Node{Op: In, Field: m.leaf.Field, members: strings.Join(members, "")}
+	if len(members) == 0 || len(m.spelled) < len(members) || n.Field == unpack.LevelField {
 		return n
 	}
 	var spelled []*Node
-	for _, value := range values {
-		spelled = append(spelled, NewExact(field, value))
+	for _, value := range slices.Sorted(slices.Values(m.spelled)) {
+		spelled = append(spelled, NewExact(n.Field, value))
 	}
 	return AllOf(AnyOf(spelled...), n)
 }

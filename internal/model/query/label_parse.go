@@ -265,7 +265,7 @@ func (s *RegexpLabels) start(p *Pipeline) func(*line.Record) bool {
 		if strings.IndexByte(text, escape) < 0 {
 			text, places = finder.find(text, &p.meter)
 		} else {
-			places = finder.re.FindReaderSubmatchIndex(&meteredReader{text, finder.cost, &p.meter})
+			places = finder.groupsIn(text, &p.meter)
 		}
 		for i, name := range finder.re.SubexpNames() {
 			if name != "" && places != nil && places[2*i] >= 0 {

@@ -46,9 +46,12 @@ func (m *Meter) pause() {
 		return
 	}
 	if err := m.Pause(); err != nil {
-		panic(abandoned{err})
+		Abandon(err)
 	}
 }
+
+// Abandon ends the work at hand as a Pause's error would.
+func Abandon(err error) { panic(abandoned{err}) }
 
 // Catch, when deferred, sets *err to the error that a match was abandoned with.
 func Catch(err *error) {

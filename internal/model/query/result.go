@@ -6,6 +6,7 @@ import (
 	"math"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 )
@@ -43,7 +44,10 @@ func TimeResult(unixNano int64) Result {
 func (r Result) IsCut() bool { return r.Texts != nil && r.Texts.More }
 
 // Text spells a result as a field would hold it. A list is a JSON array.
-func (r Result) Text() (text string, ok bool) {
+func (r Result) Text() (text string, ok bool) { return r.spell(math.MaxInt32) }
+
+// spell is Text, but only so many of a list's first bytes need be right.
+func (r Result) spell(bytes int) (text string, ok bool) {
 	switch {
 	case !r.Valid:
 		return "", false
@@ -57,7 +61,10 @@ func (r Result) Text() (text string, ok bool) {
 		if i > 0 {
 			array = append(array, ',')
 		}
-		array = scan.AppendQuoted(array, value)
+		array = scan.AppendQuoted(array, value[:min(len(value), bytes+utf8.UTFMax)])
+		if len(array) >= bytes {
+			break
+		}
 	}
 	return string(append(array, ']')), true
 }
@@ -81,11 +88,12 @@ func HighestFirst(a, b Result) int {
 	case a.Valid:
 		return -1
 	}
-	return bytes.Compare(a.appendHighestFirst(nil), b.appendHighestFirst(nil))
+	return bytes.Compare(a.AppendHighestFirst(nil), b.AppendHighestFirst(nil))
 }
 
-func (r Result) appendHighestFirst(dst []byte) []byte {
-	text, ok := r.Text()
+// AppendHighestFirst appends bytes that compare as HighestFirst does.
+func (r Result) AppendHighestFirst(dst []byte) []byte {
+	text, ok := r.spell(MaxSortedBytes)
 	return appendOrder(dst, text, ok, true)
 }
 

@@ -53,8 +53,9 @@ func (s *Keep) start(p *Pipeline) func(*line.Record) bool {
 	}
 }
 
-func (s *Keep) Feed(next RowSink) RowSink {
+func (s *Keep) Feed(next RowSink, meter *Meter) RowSink {
 	return EachRow(next, func(r *Row) bool {
+		meter.Spend((len(r.By) + len(r.Values)) * len(s.Names))
 		maps.DeleteFunc(r.By, func(name, _ string) bool { return s.drops(name) })
 		r.eachValues(func(values map[string]Result) {
 			maps.DeleteFunc(values, func(name string, _ Result) bool { return s.drops(name) })

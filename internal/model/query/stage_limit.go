@@ -8,9 +8,9 @@ const MaxLimit, DefaultLimit = 10_000, 500
 // Limit keeps the first N rows. A limit on lines is the plan's own.
 type Limit struct{ N int }
 
-func (s *Limit) String() string            { return "limit " + strconv.Itoa(s.N) }
-func (*Limit) Columns(c Columns) Columns   { return c }
-func (s *Limit) Feed(next RowSink) RowSink { return &limiter{FirstRows{N: s.N}, next} }
+func (s *Limit) String() string                      { return "limit " + strconv.Itoa(s.N) }
+func (*Limit) Columns(c Columns) Columns             { return c }
+func (s *Limit) Feed(next RowSink, _ *Meter) RowSink { return &limiter{FirstRows{N: s.N}, next} }
 
 type limiter struct {
 	FirstRows
@@ -30,7 +30,9 @@ func (l *limiter) Close() error {
 func (f *FirstRows) passTo(next RowSink) error {
 	err := f.Close()
 	for i := 0; i < len(f.Rows) && err == nil; i++ {
-		err = next.Add(f.Rows[i])
+		row := f.Rows[i]
+		f.Rows[i], f.bytes = nil, f.bytes-row.Bytes() // Later stages may make it far larger.
+		err = next.Add(row)
 	}
 	return err
 }

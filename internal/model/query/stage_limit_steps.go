@@ -10,7 +10,7 @@ type StepLimit struct{ N int }
 
 func (s *StepLimit) String() string          { return "limit " + strconv.Itoa(s.N) + " per step" }
 func (*StepLimit) Columns(c Columns) Columns { return c }
-func (s *StepLimit) Feed(next RowSink) RowSink {
+func (s *StepLimit) Feed(next RowSink, _ *Meter) RowSink {
 	return &stepLimiter{n: s.N, steps: map[time.Time]*FirstRows{}, next: next}
 }
 
@@ -56,6 +56,7 @@ func (l *stepLimiter) Close() error {
 		return err
 	}
 	for _, own := range l.steps {
+		l.bytes -= own.Bytes()
 		if err := own.passTo(l.next); err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ func TestOnlyTheRowsThatAStepLimitKeepsCanBeTooLarge(t *testing.T) {
 	by := map[string]string{"id": strings.Repeat("x", rowBytes)}
 	for spare, want := range map[int]error{1: nil, 0: ErrRowsTooLarge, -100: ErrRowsTooLarge} {
 		first := &FirstRows{N: 1}
-		sink, steps := (&StepLimit{N: kept}).Feed(first), MaxHeldBytes/rowBytes/kept-spare
+		sink, steps := (&StepLimit{N: kept}).Feed(first, nil), MaxHeldBytes/rowBytes/kept-spare
 		var err error
 		for i := 0; i < 10*kept*steps && err == nil; i++ {
 			err = sink.Add(&Row{Time: time.Unix(int64(i%steps), 0), By: by})

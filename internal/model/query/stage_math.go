@@ -57,9 +57,17 @@ func (s *Math) Makes() (fields Fields) {
 }
 
 func (s *Math) Columns(c Columns) Columns {
+	isNew := map[string]bool{}
 	for _, f := range s.Formulas {
-		if !slices.Contains(c.Values, f.Name) {
-			c.Values = append(slices.Clip(c.Values), f.Name)
+		isNew[f.Name] = true
+	}
+	for _, name := range c.Values {
+		delete(isNew, name)
+	}
+	c.Values = slices.Clip(c.Values)
+	for _, f := range s.Formulas {
+		if isNew[f.Name] {
+			c.Values, isNew[f.Name] = append(c.Values, f.Name), false
 		}
 	}
 	return c
@@ -124,7 +132,7 @@ func (s *Math) start(p *Pipeline) func(*line.Record) bool {
 	}
 }
 
-func (s *Math) Feed(next RowSink) RowSink {
+func (s *Math) Feed(next RowSink, meter *Meter) RowSink {
 	evaluators := s.evaluators()
 	return EachRow(next, func(r *Row) bool {
 		r.eachValues(func(values map[string]Result) {
@@ -132,9 +140,12 @@ func (s *Math) Feed(next RowSink) RowSink {
 				if result := values[name]; result.Valid && result.Texts == nil {
 					return amount{number: result.Number, slack: math.Abs(result.Number) * result.Error / max(1-result.Error, result.Error)}
 				}
-				return amountOf((&Row{By: r.By, Values: values}).Text(name))
+				text, ok := (&Row{By: r.By, Values: values}).sortedText(name) // No list is a number.
+				meter.Spend(len(text))
+				return amountOf(text, ok)
 			}
 			for i, f := range s.Formulas {
+				meter.Spend(ColumnWork * (1 + len(f.Expr)))
 				values[f.Name] = evaluators[i].result(read)
 			}
 		})

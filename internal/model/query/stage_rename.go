@@ -75,9 +75,10 @@ func (s *Rename) start(p *Pipeline) func(*line.Record) bool {
 	}
 }
 
-func (s *Rename) Feed(next RowSink) RowSink {
+func (s *Rename) Feed(next RowSink, meter *Meter) RowSink {
 	return EachRow(next, func(r *Row) bool {
 		for _, n := range s.Pairs {
+			meter.Spend(ColumnWork)
 			renameKey(r.By, n)
 			r.eachValues(func(values map[string]Result) { renameKey(values, n) })
 		}

@@ -84,9 +84,14 @@ func (s *Sort) start(p *Pipeline) func(*line.Record) bool {
 	}
 }
 
-func (s *Sort) Feed(next RowSink) RowSink {
+func (s *Sort) Feed(next RowSink, meter *Meter) RowSink {
 	return EachRow(next, func(r *Row) bool {
-		r.Order = append(s.appendOrder(nil, r.Time, r.Text), r.Order...)
+		read := func(name string) (string, bool) {
+			text, ok := r.sortedText(name)
+			meter.Spend(len(text) + len(r.Order))
+			return text, ok
+		}
+		r.Order = append(s.appendOrder(nil, r.Time, read), r.Order...)
 		return true
 	})
 }

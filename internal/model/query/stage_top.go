@@ -17,6 +17,6 @@ func (s *Top) String() string          { return "top " + strconv.Itoa(s.N) }
 func (*Top) Columns(c Columns) Columns { return c }
 
 // Feed is for rows with no steps.
-func (s *Top) Feed(next RowSink) RowSink {
-	return Feed([]TableStage{&Sort{Keys: []SortKey{{s.Column, true}}}, &Limit{s.N}}, next)
+func (s *Top) Feed(next RowSink, meter *Meter) RowSink {
+	return Feed([]TableStage{&Sort{Keys: []SortKey{{s.Column, true}}}, &Limit{s.N}}, next, meter)
 }

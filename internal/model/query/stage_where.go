@@ -26,32 +26,34 @@ func (s *Where) WithLeaves(change func(*Node) *Node) TableStage {
 	return &Where{s.Filter.mapLeaves(change)}
 }
 
-func (s *Where) Feed(next RowSink) RowSink {
-	return &whereSink{RowSink: next, filter: s.Filter, reads: s.Reads()}
+func (s *Where) Feed(next RowSink, meter *Meter) RowSink {
+	return &whereSink{RowSink: next, filter: s.Filter, reads: s.Reads(), meter: meter}
 }
 
 type whereSink struct {
 	RowSink
 	filter *Node
 	reads  Fields
+	meter  *Meter
 	record line.Record // scratch space
 }
 
 func (s *whereSink) Add(r *Row) error {
-	r.AsLine(&s.record)
-	if err := r.RefuseCutLists(s.reads); err != nil || !s.filter.Match(&s.record) {
+	r.AsLine(&s.record, s.meter)
+	if err := r.RefuseCutLists(s.reads); err != nil || !s.filter.match(&s.record, s.meter) {
 		return err
 	}
 	return s.RowSink.Add(r)
 }
 
 // AsLine sets a record to one with the row's columns as its fields, for a filter to test.
-func (r *Row) AsLine(record *line.Record) {
+func (r *Row) AsLine(record *line.Record, meter *Meter) {
 	*record = line.Record{Fields: record.Fields[:0]}
 	for name, text := range r.By {
 		AddColumn(record, name, text)
 	}
 	for name, result := range r.Values {
+		meter.Spend(result.Bytes())
 		if text, ok := result.Text(); ok {
 			AddColumn(record, name, text)
 		}

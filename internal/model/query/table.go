@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -18,9 +19,13 @@ type TableStage interface {
 	String() string
 	// Columns returns those of the rows that the stage passes on, given those that it takes.
 	Columns(Columns) Columns
-	// Feed returns the sink that runs the stage, and passes its rows to next.
-	Feed(next RowSink) RowSink
+	// Feed returns the sink that runs the stage, and passes its rows to next. It tells the meter of any
+	// work on a row that takes more than a look at each of its columns, before that is done.
+	Feed(next RowSink, meter *Meter) RowSink
 }
+
+// ColumnWork is what looking up or setting one of a row's columns costs on a Meter.
+const ColumnWork = 8
 
 // RowSink takes rows, which are then its own, and after the last one is closed.
 type RowSink interface {
@@ -51,7 +56,14 @@ type Row struct {
 
 // Place gives a row its first Order: by time, then by one result from the highest, and then by its group's key.
 func (r *Row) Place(first Result, key string) {
-	r.Order = append(first.appendHighestFirst(appendTimeOrder(make([]byte, 0, 32+len(key)), r.Time, false)), key...)
+	r.Order = append(first.AppendHighestFirst(appendTimeOrder(make([]byte, 0, 32+len(key)), r.Time, false)), key...)
+}
+
+// Clone returns a row that stages can change without changing r.
+func (r *Row) Clone() *Row {
+	own := *r
+	own.By, own.Values, own.Before = maps.Clone(r.By), maps.Clone(r.Values), maps.Clone(r.Before)
+	return &own
 }
 
 // Text returns the value of any column as a field would hold it.
@@ -60,6 +72,14 @@ func (r *Row) Text(column string) (text string, ok bool) {
 		return text, true
 	}
 	return r.Values[column].Text()
+}
+
+// sortedText is Text, but may end where the rest could not change the row's place.
+func (r *Row) sortedText(column string) (text string, ok bool) {
+	if text, ok := r.By[column]; ok {
+		return text, true
+	}
+	return r.Values[column].spell(MaxSortedBytes)
 }
 
 // RefuseCutLists fails if a stage that reads some columns would get only a part of a list, and so might answer wrongly.
@@ -80,7 +100,8 @@ func (r *Row) eachValues(change func(values map[string]Result)) {
 	}
 }
 
-func (r *Row) bytes() int {
+// Bytes is about the row's memory.
+func (r *Row) Bytes() int {
 	size := 256 + len(r.Order)
 	for _, text := range r.By {
 		size += 64 + len(text)
@@ -109,9 +130,9 @@ func (s eachRow) Add(r *Row) error {
 }
 
 // Feed returns the sink that runs some stages in order, and passes their rows to last.
-func Feed(stages []TableStage, last RowSink) RowSink {
+func Feed(stages []TableStage, last RowSink, meter *Meter) RowSink {
 	for _, s := range slices.Backward(stages) {
-		last = s.Feed(last)
+		last = s.Feed(last, meter)
 	}
 	return last
 }
@@ -140,7 +161,7 @@ func (f *FirstRows) Add(r *Row) error {
 	if f.Cut && bytes.Compare(r.Order, f.Rows[f.N-1].Order) > 0 {
 		return nil
 	}
-	f.Rows, f.bytes = append(f.Rows, r), f.bytes+r.bytes()
+	f.Rows, f.bytes = append(f.Rows, r), f.bytes+r.Bytes()
 	if len(f.Rows) > 2*f.N || f.bytes > maxUntrimmedBytes {
 		return f.Close()
 	}
@@ -155,7 +176,7 @@ func (f *FirstRows) Close() error {
 	slices.SortFunc(f.Rows, func(a, b *Row) int { return bytes.Compare(a.Order, b.Order) })
 	if len(f.Rows) > f.N {
 		for _, r := range f.Rows[f.N:] {
-			f.bytes -= r.bytes()
+			f.bytes -= r.Bytes()
 		}
 		f.Rows, f.Cut = slices.Delete(f.Rows, f.N, len(f.Rows)), true
 	}

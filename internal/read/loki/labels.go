@@ -171,9 +171,12 @@ func serveVolume(r *request) (any, error) {
 		return nil, err
 	}
 	all, err := r.totals(logs, during, labels, ofBytes)
+	if err != nil {
+		return nil, err
+	}
 	all = slices.DeleteFunc(all, func(s logql.Series) bool { return len(s.Labels) == 0 && len(labels) > 0 })
 	slices.SortStableFunc(all, func(a, b logql.Series) int { return cmp.Compare(b.Points[0].Value, a.Points[0].Value) })
-	return seriesResult("vector", all[:min(limit, len(all))], func(text []byte, points []logql.Point) []byte {
+	return r.seriesResult("vector", all[:min(limit, len(all))], func(text []byte, points []logql.Point) []byte {
 		return appendPoint(append(text, `"value":`...), logql.Point{Time: during.to, Value: points[0].Value})
-	}), err
+	})
 }

@@ -35,7 +35,7 @@ func serveLines(r *request, logs *logql.Logs, during span) (any, error) {
 	streams := r.newStreams(plan)
 	a := &answer{request: r, take: func(records []byte) error {
 		if streams.text == nil {
-			streams.text = r.buffer(r.heldBytes) // That has room for what has come so far.
+			streams.text = r.buffer(r.held.bytes) // That has room for what has come so far.
 		}
 		return streams.addAll(records)
 	}}

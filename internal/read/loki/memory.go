@@ -1,33 +1,48 @@
 package loki
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/read/search"
 )
 
-// hold takes some bytes from the search memory until the request ends, since a reply is held whole after its calls have given back theirs.
-func (r *request) hold(bytes int) error {
+// lease is some of the search memory that a request has outside its calls.
+type lease struct {
+	// what names its use, unless that is the answer.
+	what  string
+	held  *search.Held
+	bytes int
+}
+
+func (l *lease) take(r *request, bytes int) error {
 	// Its own search may have three fifths, and a request must not be busy by itself.
-	if most := r.searches.MemoryBytes() / 5; r.heldBytes+bytes > most {
-		return fmt.Errorf("the answer takes over %d MiB: use a smaller limit, fewer labels or a longer step", most>>20)
+	if most := r.searches.MemoryBytes() / 5; l.bytes+bytes > most {
+		return fmt.Errorf("%s takes over %d MiB: use a smaller limit, fewer labels or a longer step", cmp.Or(l.what, "the answer"), most>>20)
 	}
-	if r.held == nil {
-		r.held = r.searches.Hold(r.Context())
+	if l.held == nil {
+		l.held = r.searches.Hold(r.Context())
 	}
-	if !r.held.Take(bytes) {
+	if !l.held.Take(bytes) {
 		return search.ErrBusy
 	}
-	r.heldBytes += bytes
+	l.bytes += bytes
 	return nil
 }
 
-func (r *request) release() {
-	if r.held != nil {
-		r.held.Release()
+func (l *lease) release() {
+	if l.held != nil {
+		l.held.Release()
 	}
-	r.held, r.heldBytes = nil, 0
+	l.held, l.bytes = nil, 0
+}
+
+// hold takes some bytes until the request ends, since a reply is held whole after its calls have given back theirs.
+func (r *request) hold(bytes int) error { return r.held.take(r, bytes) }
+
+func (r *request) release() {
+	r.held.release()
 	for _, b := range r.buffers {
 		buffers.Put(b)
 	}

@@ -25,9 +25,12 @@ func serveQuery(r *request) (any, error) {
 		return closeResult(appendPoint(openResult("scalar", ""), logql.Point{Time: at, Value: float64(e)})), nil
 	}
 	all, err := r.evaluate(e, span{at, at}, time.Second)
-	return seriesResult("vector", all, func(text []byte, points []logql.Point) []byte {
+	if err != nil {
+		return nil, err
+	}
+	return r.seriesResult("vector", all, func(text []byte, points []logql.Point) []byte {
 		return appendPoint(append(text, `"value":`...), points[0])
-	}), err
+	})
 }
 
 func serveQueryRange(r *request) (any, error) {
@@ -47,9 +50,9 @@ func serveQueryRange(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return seriesResult("matrix", all, func(text []byte, points []logql.Point) []byte {
+	return r.seriesResult("matrix", all, func(text []byte, points []logql.Point) []byte {
 		return appendList(append(text, `"values":`...), points, appendPoint)
-	}), nil
+	})
 }
 
 func (r *request) step(during span) (time.Duration, error) {
@@ -64,17 +67,26 @@ func openResult(resultType, members string) []byte {
 
 func closeResult(text []byte) encoded { return append(text, "}}"...) }
 
-func seriesResult(resultType string, all []logql.Series, appendPoints func([]byte, []logql.Point) []byte) encoded {
+func (r *request) seriesResult(resultType string, all []logql.Series, appendPoints func([]byte, []logql.Point) []byte) (_ any, err error) {
 	const usualLabelsBytes, usualPointBytes = 128, 20
 	size := 0
 	for _, s := range all {
 		size += usualLabelsBytes + len(s.Points)*usualPointBytes
 	}
-	return closeResult(appendList(slices.Grow(openResult(resultType, ""), size), all, func(text []byte, s logql.Series) []byte {
+	text := closeResult(appendList(slices.Grow(openResult(resultType, ""), size), all, func(text []byte, s logql.Series) []byte {
+		if err != nil {
+			return text
+		}
 		labels, _ := json.Marshal(s.Labels)
+		escapes := len(labels)
+		for name, value := range s.Labels {
+			escapes -= len(name) + len(value) + len(`{"":""}`)
+		}
+		err = r.hold(max(escapes, 0))
 		text = append(append(append(text, `{"metric":`...), labels...), ',')
 		return append(appendPoints(text, s.Points), '}')
 	}))
+	return text, err
 }
 
 func appendList[T any](text []byte, items []T, appendItem func([]byte, T) []byte) []byte {

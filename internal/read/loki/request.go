@@ -34,10 +34,9 @@ type request struct {
 	budget   scatter.Budget
 	datasets []string
 	// stream has the labels that make a line's stream, sorted.
-	stream    []string
-	held      *search.Held
-	heldBytes int
-	buffers   []*[bufferBytes]byte
+	stream  []string
+	held    lease
+	buffers []*[bufferBytes]byte
 }
 
 // span is the times from one up to another, in Unix nanoseconds.
@@ -171,11 +170,18 @@ var errManySums = fmt.Errorf("maximum number of series reached: the query needs 
 
 // evaluate works out a metric at the start of a span, and at each step up to and including its end.
 func (r *request) evaluate(e logql.Expr, during span, step time.Duration) ([]logql.Series, error) {
+	working := &lease{what: "working out the metric"}
+	defer working.release()
 	v := logql.Evaluator{Start: during.from, End: during.to, Step: step, Sums: r.sums, Hold: r.hold}
+	v.Borrow = func(bytes int) error { return working.take(r, bytes) }
 	v.SchemaOf = func(from, to int64) logql.Schema { return r.schemaOf(span{from, to}) }
 	ctx, cancel := context.WithTimeout(r.Context(), r.timeLeft())
 	defer cancel()
-	return v.Evaluate(ctx, e)
+	all, err := v.Evaluate(ctx, e)
+	if err != nil && errors.Is(err, ctx.Err()) {
+		return nil, fmt.Errorf("the metric was not worked out in time: go by fewer labels, or give a longer timeout (%w)", err)
+	}
+	return all, err
 }
 
 func (r *request) sums(plan *query.Plan, from, to int64, step time.Duration) (all []agg.Timeline, err error) {

@@ -78,6 +78,7 @@ func (c *Call) newPager(q cellQuestion, mergeFrom scatter.Time) *pager {
 	page := &q.request.Page
 	page.Ticket, page.To, page.Bytes = rand.Uint64(), agg.LastPlace, min(firstCountBytes/c.Shards, maxPageBytes)
 	p := &pager{cellQuestion: q, call: c, group: c.NewGroup(), shards: make([]pagedShard, c.Shards), mergeFrom: mergeFrom, memory: reservation{call: c}}
+	p.largeMemory.call = c
 	p.firsts = p.group.newCounter(q.request, CountLimits{OnePass: true})
 	p.part = p.group.add(p)
 	return p
@@ -159,6 +160,7 @@ func (p *pager) close() {
 	c := p.call
 	p.group.Close()
 	p.memory.release()
+	p.largeMemory.release()
 	c.permit.Give(p.firsts.forced)
 	if p.sharing {
 		c.service.pagers.sharing.Add(-1)

@@ -48,6 +48,9 @@ type pager struct {
 	arrived []shardCells
 	census  []agg.Census
 	memory  reservation
+	// largeBytes is how far large cells take the pages that have been asked for, and not yet merged, past their credit. largeMemory covers that.
+	largeBytes  int
+	largeMemory reservation
 	// sharing is set once the pager counts among the service's pagers.
 	sharing bool
 	// mustStartOver is set by a page that disagrees with its shard's first. In the lastTry that shard is excluded instead.
@@ -65,6 +68,8 @@ type pagedShard struct {
 	// joined says that the first page is in the range at hand. The table then has all the shard's cells before next, or will once they are merged.
 	joined bool
 	next   agg.Place
+	// nextBytes is the size of the cell at next, if that is large. askedBytes is the awaited page's part of largeBytes.
+	nextBytes, askedBytes int
 	// short says that a range lacks some of its cells.
 	short bool
 }
@@ -72,6 +77,8 @@ type pagedShard struct {
 type shardCells struct {
 	shard line.ShardID
 	cells []byte
+	// largeBytes is the page's part of the pager's.
+	largeBytes int
 }
 
 // shareBytes is the memory that the pager may use now.
@@ -107,7 +114,9 @@ func (p *pager) sumRange() error {
 		}
 		queued := p.turn.isAwaited()
 		if !queued {
-			p.ask()
+			if err := p.ask(); err != nil {
+				return err
+			}
 		}
 		now, until := fanout.Now(), c.Budget.Deadline()
 		switch {
@@ -155,15 +164,16 @@ func (p *pager) joinFirstPages() error {
 		}
 		s.first, s.joined, s.next = reply, true, p.table.From
 		p.turn.wanted = p.turn.wanted || isOfLargeSum(reply)
+		s.nextBytes = max(s.nextBytes, reply.NeedBytes)
 		if s.next.Before(reply.Next) {
-			s.next, p.arrived = reply.Next, append(p.arrived, shardCells{line.ShardID(i), reply.States})
+			s.next, p.arrived = reply.Next, append(p.arrived, shardCells{shard: line.ShardID(i), cells: reply.States})
 		}
 	}
 	return nil
 }
 
 // ask gives out the credit that is free.
-func (p *pager) ask() {
+func (p *pager) ask() error {
 	for i := range p.shards {
 		s, shard := &p.shards[i], line.ShardID(i)
 		if !s.joined || !s.next.Before(p.table.To) || p.group.owes(p.part, shard) {
@@ -172,8 +182,13 @@ func (p *pager) ask() {
 		p.beginSharing()
 		credit := p.shareBytes() - p.tableBytes()
 		pageBytes := min(max(credit/len(p.shards)/2, leastPageBytes), maxPageBytes)
-		if (p.group.owed[p.part]+len(p.arrived))*pageBytes >= max(credit, 1) {
-			return
+		if (p.group.owed[p.part]+len(p.arrived))*pageBytes+p.largeBytes >= max(credit, 1) {
+			return nil
+		}
+		s.askedBytes = max(s.nextBytes-pageBytes, 0)
+		p.largeBytes += s.askedBytes
+		if err := p.largeMemory.grow(p.largeBytes); err != nil {
+			return err
 		}
 		if s.request == nil {
 			s.request = new(*p.firsts.Request(shard).(*msg.Count))
@@ -182,16 +197,22 @@ func (p *pager) ask() {
 		page.Later, page.From, page.To, page.Bytes, page.MaxCells = true, s.next, p.table.To, pageBytes, 0
 		p.group.want(p.part, shard)
 	}
+	return nil
 }
 
 func (p *pager) Request(shard line.ShardID) msg.Request { return p.shards[shard].request }
 
 func (*pager) Reason(line.ShardID) critpath.Reason { return critpath.Values }
 
-func (*pager) Excluded(line.ShardID) {}
+func (p *pager) Excluded(shard line.ShardID) { p.stopAwaiting(&p.shards[shard]) }
+
+func (p *pager) stopAwaiting(s *pagedShard) {
+	p.largeBytes, s.askedBytes = p.largeBytes-s.askedBytes, 0
+}
 
 func (p *pager) Reply(shard line.ShardID, reply msg.Reply) error {
 	s := &p.shards[shard]
+	defer p.stopAwaiting(s)
 	switch m, ok := reply.(*msg.Counts); {
 	case !ok:
 		return fmt.Errorf("a count was answered with a %T", reply)
@@ -208,7 +229,8 @@ func (p *pager) Reply(shard line.ShardID, reply msg.Reply) error {
 		return errors.New("the replica's page ends where it began")
 	default:
 		p.call.Fanout.Received(shard, 0, len(m.States))
-		s.next, p.arrived = m.Next, append(p.arrived, shardCells{shard, m.States})
+		s.next, p.arrived = m.Next, append(p.arrived, shardCells{shard, m.States, s.askedBytes})
+		s.nextBytes, s.askedBytes = m.NeedBytes, 0
 		p.census = agg.MergeCensuses(p.census, m.Census)
 	}
 	return nil
@@ -223,6 +245,7 @@ func (p *pager) mergeSome() error {
 	pages, most := 0, (p.shareBytes()-p.tableBytes())/3
 	for bytes := 0; pages < len(p.arrived) && bytes < most; pages++ {
 		bytes += len(p.arrived[pages].cells)
+		p.largeBytes -= p.arrived[pages].largeBytes
 	}
 	err := p.merge(p.arrived[:pages]...)
 	p.arrived = slices.Delete(p.arrived, 0, pages)
@@ -292,6 +315,6 @@ func (p *pager) endRange() error {
 		s.short = s.short || s.next.Before(p.table.To)
 	}
 	return p.firsts.eachDiverted(func(holder line.ShardID, d *msg.DivertedCounts) error {
-		return p.merge(shardCells{holder, d.States})
+		return p.merge(shardCells{shard: holder, cells: d.States})
 	})
 }

@@ -45,11 +45,13 @@ func (c *Call) compared(q tableQuestion, shift time.Duration) (*tableAnswer, err
 	var earlierErr error
 	var running sync.WaitGroup
 	inner, stop := c.inner(c.From-int64(shift), c.To-int64(shift))
+	defer stop() // Until then its rows have their memory.
 	running.Go(func() {
-		defer stop()
 		before, earlierErr = inner.resolvedTable(earlier)
 		if earlierErr == nil {
 			verdict = inner.conclude(before.missing)
+		} else {
+			stop()
 		}
 	})
 	answer, err := c.resolvedTable(now)
@@ -73,9 +75,13 @@ func (c *Call) compared(q tableQuestion, shift time.Duration) (*tableAnswer, err
 		}
 	}
 	run := c.newTableRun(rest, q)
-	for _, row := range join(last, answer.rows, before.rows, !picked) {
-		_ = run.add(row) // finish returns the error.
-	}
+	_ = run.do(func() (err error) { // finish returns the error.
+		rows := join(last, answer.rows, before.rows, !picked, run.meter)
+		for i := 0; i < len(rows) && err == nil; i++ {
+			err = run.add(rows[i].Clone()) // The stages may make it far larger, and count only the rows that they keep.
+		}
+		return err
+	})
 	err = run.finish()
 	return &tableAnswer{rows: run.Rows, truncated: answer.truncated || run.Cut, missing: alsoMissing(answer.missing, &verdict, "in the earlier range: ", c.Shards)}, err
 }
@@ -98,19 +104,26 @@ func withTable(plan *query.Plan, stages []query.TableStage) *query.Plan {
 }
 
 // join gives each row its Before. Where one range has no row, it gets the results of no lines. The groups that have gone are added if withGone is set.
-func join(stats *agg.Plan, rows, earlier []*query.Row, withGone bool) []*query.Row {
+func join(stats *agg.Plan, rows, earlier []*query.Row, withGone bool, meter *query.Meter) []*query.Row {
 	type id struct {
 		time time.Time
 		key  string
 	}
-	none := func(r *query.Row) []agg.Result { return stats.Results(stats.NewStates(), 0, r.Span) }
+	idOf := func(r *query.Row) id {
+		meter.Spend(r.Bytes())
+		return id{r.Time, stats.KeyOf(r.By)}
+	}
+	none := func(r *query.Row) []agg.Result {
+		meter.Spend(r.Bytes())
+		return stats.Results(stats.NewStates(), 0, r.Span)
+	}
 	gone := make(map[id]*query.Row, len(earlier))
 	for _, r := range earlier {
-		gone[id{r.Time, stats.KeyOf(r.By)}] = r
+		gone[idOf(r)] = r
 	}
 	groups := map[string]bool{}
 	for _, r := range rows {
-		own := id{r.Time, stats.KeyOf(r.By)}
+		own := idOf(r)
 		if before := gone[own]; before != nil {
 			r.Before = before.Values
 		} else {

@@ -170,9 +170,10 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		return fmt.Errorf("the replica's counts cannot be read: %w", err)
 	}
 	n.call.Fanout.Received(shard, 0, size)
-	excess := max(size-n.held, 0)
-	n.call.permit.Force(excess)
-	n.held, n.forced = n.held+excess-size, n.forced+excess
+	if err := n.charge(size); err != nil {
+		n.group.refusal = err
+		return err
+	}
 	first, unfolded := s.reply == nil, s.answered.fold && !s.asked.fold
 	s.reply, s.answered = m, s.asked
 	if first {
@@ -196,6 +197,26 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		return errors.New("the shard's values outgrew their credit")
 	}
 	n.askIfOwed(shard)
+	return nil
+}
+
+// maxUncreditedBytes bounds what a count's replies may bring beyond their credit. Each has at least one value or line, and all of its diverted batches.
+const maxUncreditedBytes = 384 << 20
+
+var errLongValues = fmt.Errorf("the shards' replies take over %d MiB: narrow the query, or leave out its longest values", maxUncreditedBytes>>20)
+
+// charge has the pool count a reply. What passes the credit, and what the call was admitted with, needs room like any other memory.
+func (n *counter) charge(size int) error {
+	permit, excess := n.call.permit, max(size-n.held, 0)
+	switch {
+	case n.forced+excess <= max(permit.search.LeastBytes, firstCountBytes)+reserveAtOnce:
+		permit.Force(excess)
+	case n.forced+excess > maxUncreditedBytes:
+		return errLongValues
+	case !permit.takeOrOverdraw(excess):
+		return ErrBusy
+	}
+	n.held, n.forced = n.held+excess-size, n.forced+excess
 	return nil
 }
 

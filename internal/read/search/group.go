@@ -33,6 +33,8 @@ type Group struct {
 	owed    [maxParts]int
 	asks    []line.ShardID
 	several msg.Several
+	// refusal is why a reply could not be kept. It ends a call that has sent nothing yet. In any other, that shard is missing.
+	refusal error
 }
 
 // partSet has a bit for each of a Group's parts.
@@ -173,6 +175,9 @@ func (g *Group) wait(until scatter.Time) error {
 	err := g.call.Wait(until)
 	if errors.Is(err, fanout.ErrDeadline) {
 		g.abandon()
+	}
+	if g.refusal != nil && !g.call.out.started {
+		return g.refusal
 	}
 	return err
 }

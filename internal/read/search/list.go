@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 )
 
@@ -20,14 +21,25 @@ const (
 	valueWork, bytesPerWork = 16, 16
 )
 
-// overdue notes some work, and reports whether the rest must be given up. It
-// leaves half of the summary's reserve. Once true, it stays so.
+// overdue notes some work, and reports whether the rest must be given up, for the deadline or because the
+// client has left. It leaves half of the summary's reserve. Once true, it stays so.
 func (c *Call) overdue(work int) bool {
 	c.work += work
 	if c.work >= lookAfterWork {
-		c.work, c.gaveUp = 0, fanout.Now() > cmp.Or(c.sumUntil, (c.Budget.Stop()+c.Budget.Deadline())/2)
+		c.work, c.gaveUp = 0, c.ctx.Err() != nil || fanout.Now() > cmp.Or(c.sumUntil, (c.Budget.Stop()+c.Budget.Deadline())/2)
 	}
 	return c.gaveUp
+}
+
+// meter returns a Meter that abandons its work with errOverdue.
+func (c *Call) meter() *query.Meter {
+	const workBetweenPauses = lookAfterWork / 16
+	return &query.Meter{Pause: func() error {
+		if c.overdue(workBetweenPauses) {
+			return errOverdue
+		}
+		return nil
+	}}
 }
 
 // FinishList sends a reply that is one JSON object, and fills in the summary inside it. The

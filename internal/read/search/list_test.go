@@ -53,7 +53,7 @@ func TestALargeTallyIsGivenUpAtTheDeadline(t *testing.T) {
 	for i := range lookAfterWork {
 		table = table.AppendRow(fmt.Sprint(i), true, []msg.Cell{{Count: 1}})
 	}
-	inTime, late := &Call{}, &Call{}
+	inTime, late := &Call{ctx: t.Context()}, &Call{ctx: t.Context()}
 	inTime.Budget.Timeout, late.Budget.Arrival = 100*MaxTimeout, -MaxTimeout
 	tally := newTally(nil, nil, late.overdue)
 	if _, err := tally.add(table); !errors.Is(err, errOverdue) || tally.values.Len() > lookAfterWork/valueWork {

@@ -20,15 +20,20 @@ func (r *reservation) grow(bytes int) error {
 		return nil
 	}
 	bytes += reserveAtOnce
-	switch permit := r.call.permit; {
-	case permit.Take(bytes - r.bytes):
-		r.bytes = bytes
-	case permit.mayOverdraw():
-		r.force(bytes)
-	default:
+	if !r.call.permit.takeOrOverdraw(bytes - r.bytes) {
 		return ErrBusy
 	}
+	r.bytes = bytes
 	return nil
+}
+
+// take sets the size, and reports true, if the pool has the room.
+func (r *reservation) take(bytes int) bool {
+	if !r.call.permit.Take(bytes - r.bytes) {
+		return false
+	}
+	r.bytes = bytes
+	return true
 }
 
 // force sets the size, whatever room the pool has.
@@ -38,6 +43,18 @@ func (r *reservation) force(bytes int) {
 }
 
 func (r *reservation) release() { r.force(0) }
+
+// takeOrOverdraw is Take, but a few permits need no room in the pool.
+func (t *permit) takeOrOverdraw(bytes int) bool {
+	if t.Take(bytes) {
+		return true
+	}
+	if !t.mayOverdraw() {
+		return false
+	}
+	t.Force(bytes)
+	return true
+}
 
 // mayOverdraw makes the permit one of those that overdraw, until it leaves, unless there are too many.
 func (t *permit) mayOverdraw() bool {

@@ -16,10 +16,14 @@ import (
 // Sorted lines are a count whose one cell has an agg.Ranked, so each line is met once, diverted or not. Each shard gives a few times
 // its even share of the lines, and says where it stopped. Those before the earliest such place are surely the first of all. If that
 // is too few, as when one shard has them all, another round goes on from there with larger shares.
+//
+// A round's replies have their memory from the pool before they are asked for, and its lines keep theirs until they are sent. A crowded pool means more rounds.
 
 const (
 	// The replies of one round share sortedBytes, and one may take maxShardSortedBytes.
 	sortedBytes, maxShardSortedBytes = 32 << 20, 8 << 20
+	// The first round takes memory for lines of usualLineBytes.
+	usualLineBytes = 4 << 10
 	// A shard is first asked for shareFactor times its even share and spareLines more, and in each later round for shareFactor times that.
 	shareFactor, spareLines = 4, 16
 )
@@ -56,12 +60,13 @@ func searchSorted(c *Call, plan *query.Plan) error {
 // sorted admits the call, and gives emit the first lines of a plan, in its order. It reports whether more follow.
 func (c *Call) sorted(plan *query.Plan, emit func(*agg.RankedLine, *line.Line) error) (more bool, _ func(line.ShardID) string, err error) {
 	left := cmp.Or(plan.Limit, query.DefaultLimit)
-	ask := query.Ranking{Lines: shareFactor*left/c.Shards + spareLines, Bytes: min(sortedBytes/c.Shards, maxShardSortedBytes)}
+	ask := query.Ranking{Lines: shareFactor*left/c.Shards + spareLines}
 	reasons := make([]string, c.Shards)
 	missing := func(shard line.ShardID) string { return reasons[shard] }
+	memory := &reservation{call: c}
 	for ; ; ask.Lines *= shareFactor {
 		ask.Lines = min(ask.Lines, left)
-		first, err := c.sortedRound(plan, ask, left, reasons)
+		first, err := c.sortedRound(plan, ask, left, reasons, memory)
 		if err != nil {
 			return false, nil, err
 		}
@@ -69,6 +74,7 @@ func (c *Call) sorted(plan *query.Plan, emit func(*agg.RankedLine, *line.Line) e
 		for i := range lines {
 			l, err := lines[i].Decode()
 			if err == nil {
+				memory.force(max(memory.bytes, first.Bytes()+sentCopies*l.Size()))
 				err = emit(&lines[i], &l)
 			}
 			if err != nil {
@@ -86,18 +92,35 @@ func (c *Call) sorted(plan *query.Plan, emit func(*agg.RankedLine, *line.Line) e
 	}
 }
 
+// takeForRound sets the memory to what the pool can spare for a round's replies, but to no less than the call was admitted with.
+func (c *Call) takeForRound(ask query.Ranking, memory *reservation) {
+	each := maxShardSortedBytes
+	if ask.After == "" {
+		each = min(each, ask.Lines*usualLineBytes)
+	}
+	memory.force(firstCountBytes)
+	for bytes := min(each*c.Shards, sortedBytes); bytes > memory.bytes && !memory.take(bytes); {
+		bytes /= 2
+	}
+}
+
 // sortedRound merges what the shards give into at most so many lines, and notes why any shard is missing.
-func (c *Call) sortedRound(plan *query.Plan, ask query.Ranking, lines int, reasons []string) (*agg.Ranked, error) {
+func (c *Call) sortedRound(plan *query.Plan, ask query.Ranking, lines int, reasons []string, memory *reservation) (*agg.Ranked, error) {
 	own := plan.Lines()
 	own.Ranking = &ask
-	encoded, err := c.Encode(own)
-	if err != nil {
-		return nil, err
-	}
 	if c.permit == nil {
+		if _, err := c.Encode(own); err != nil { // Admission goes by its size.
+			return nil, err
+		}
 		if err := c.Admit(firstCountBytes, false); err != nil {
 			return nil, err
 		}
+	}
+	c.takeForRound(ask, memory)
+	ask.Bytes = min(memory.bytes/c.Shards, maxShardSortedBytes)
+	encoded, err := c.Encode(own)
+	if err != nil {
+		return nil, err
 	}
 	stats, err := agg.NewPlan(own)
 	if err != nil {
@@ -107,6 +130,7 @@ func (c *Call) sortedRound(plan *query.Plan, ask query.Ranking, lines int, reaso
 	defer g.Close()
 	page := msg.CellPage{To: agg.LastPlace, Bytes: math.MaxInt32}
 	n := g.newCounter(msg.Count{Plan: encoded, From: c.From, To: c.To, Aggregate: msg.CountStates, Page: page}, CountLimits{OnePass: true})
+	n.held = memory.bytes
 	defer func() { c.permit.Give(n.forced) }()
 	if err := n.await(); err != nil {
 		return nil, err
@@ -114,9 +138,12 @@ func (c *Call) sortedRound(plan *query.Plan, ask query.Ranking, lines int, reaso
 	for i := range reasons {
 		reasons[i] = cmp.Or(reasons[i], n.missing(line.ShardID(i)))
 	}
-	first := agg.NewRanked(query.Ranking{Lines: lines, Bytes: sortedBytes})
-	return first, n.eachPart(func(part countPart) error {
+	first := agg.NewRanked(query.Ranking{Lines: lines, Bytes: memory.bytes})
+	err = n.eachPart(func(part countPart) error {
 		first.From = part.shard
 		return stats.EachCell(part.states, func(cell agg.EncodedCell) error { return agg.States{first}.Merge(cell.States) })
 	})
+	first.Lines() // That drops those for which there is no room.
+	memory.force(max(first.Bytes(), firstCountBytes))
+	return first, err
 }

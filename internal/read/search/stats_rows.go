@@ -17,7 +17,7 @@ func (j *statsJob) maxStepRows() int { return j.stepper.maxRows(len(j.plan.Funct
 
 // highestFirst orders rows by their first function.
 func (j *statsJob) highestFirst(a, b statsRow) int {
-	switch order := query.HighestFirst(a.results[0], b.results[0]); {
+	switch order := a.compareFirst(b); {
 	case order != 0:
 		return order
 	case a.step != b.step:
@@ -26,6 +26,13 @@ func (j *statsJob) highestFirst(a, b statsRow) int {
 	aRank, aText := j.tieOf(a.key)
 	bRank, bText := j.tieOf(b.key)
 	return cmp.Or(strings.Compare(aRank, bRank), strings.Compare(aText, bText))
+}
+
+func (r statsRow) compareFirst(other statsRow) int {
+	if r.textOrder != "" && other.textOrder != "" {
+		return strings.Compare(r.textOrder, other.textOrder)
+	}
+	return query.HighestFirst(r.results[0], other.results[0])
 }
 
 // tieOf returns the two parts of what settles a tie between groups. A plain count goes by its values, as /api/v1/count does, and then has the lines with none.
@@ -58,8 +65,8 @@ func (t *statsTable) mayLackHigherRows() bool {
 func (t *statsTable) answer() (*tableAnswer, error) {
 	t.trim() // The time may have run out before that.
 	for _, row := range t.replyRows() {
-		if err := t.pass(row); err != nil {
-			return nil, err
+		if t.pass(row) != nil {
+			break // finish returns the error.
 		}
 	}
 	if err := t.run.finish(); err != nil {
@@ -75,6 +82,8 @@ func (t *statsTable) answer() (*tableAnswer, error) {
 	case t.run.outOfRange:
 		answer.missing = allMissing(t.missing, reasonOutOfRange)
 	}
+	t.rows = nil
+	t.memory.release()
 	return answer, nil
 }
 
@@ -82,15 +91,18 @@ var errTooManyTopSteps = errors.New("the groups that top keeps have too many ste
 
 // pass gives a finished row to the table stages.
 func (t *statsTable) pass(row statsRow) error {
-	if t.failsWhere(row) {
-		return nil
-	}
-	by, err := t.plan.SplitKey(row.key)
-	if err != nil {
-		return err
-	}
-	rank, text := t.tieOf(row.key)
-	return t.run.add(t.plan.NewRow(t.stepper.timeOf(row.step), t.spanOf(row.step), by, rank+text, row.results))
+	return t.run.do(func() error {
+		t.run.meter.Spend(len(row.key))
+		if t.failsWhere(row) {
+			return nil
+		}
+		by, err := t.plan.SplitKey(row.key)
+		if err != nil {
+			return err
+		}
+		rank, text := t.tieOf(row.key)
+		return t.run.add(t.plan.NewRow(t.stepper.timeOf(row.step), t.spanOf(row.step), by, rank+text, row.results))
+	})
 }
 
 // failsWhere reports whether the first table stage is a where that would drop a row. That takes a fraction of the time that making a query.Row does.
@@ -109,11 +121,12 @@ func (t *statsTable) failsWhere(row statsRow) bool {
 			return false // The stage itself may refuse that.
 		}
 		t.run.watch(result)
+		t.run.meter.Spend(result.Bytes())
 		if text, ok := result.Text(); ok {
 			query.AddColumn(&t.record, t.plan.Functions[i].Label, text)
 		}
 	}
-	return err == nil && !where.Filter.Match(&t.record)
+	return err == nil && !where.Filter.MatchLine(&t.record, t.run.meter)
 }
 
 func (j *statsJob) spanOf(step int64) time.Duration { return j.stepper.spanOf(j.stepper.timeOf(step)) }

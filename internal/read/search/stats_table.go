@@ -29,6 +29,8 @@ type statsRow struct {
 	step    int64
 	key     string
 	results []agg.Result
+	// textOrder is set if the first result is text, whose place would take long to work out for each comparison.
+	textOrder string
 	// If top ranks groups over the whole range, the row itself is not in the reply, but those of its steps are.
 	// cells has the group's cells while their table is at hand, and width counts them. steps is nil if there is no room for their rows.
 	cells []int32
@@ -36,12 +38,8 @@ type statsRow struct {
 	steps []statsRow
 }
 
-const (
-	// maxStatsValues bounds the results of a reply with steps, over all its functions.
-	maxStatsValues = 200_000
-	// resultBytes is about the memory of one result in a reply.
-	resultBytes = 400
-)
+// maxStatsValues bounds the results of a reply with steps, over all its functions.
+const maxStatsValues = 200_000
 
 func (j *statsJob) newTable() *statsTable {
 	return &statsTable{statsJob: j, run: j.call.newTableRun(j.stages, j.question), memory: reservation{call: j.call}}
@@ -87,11 +85,15 @@ func (t *statsTable) rowOf(cells *agg.Table, cell int) statsRow {
 
 func (t *statsTable) addRow(row statsRow) error {
 	switch {
-	case t.call.overdue(rowWork):
+	case t.call.overdue(4*valueWork + len(row.key)/bytesPerWork):
 		return errOverdue
 	case t.streams:
 		return t.pass(row)
-	case t.dropped && t.highestFirst(row, t.rows[t.maxRows()-1]) > 0:
+	case row.results[0].Texts != nil:
+		row.textOrder = string(row.results[0].AppendHighestFirst(nil))
+		t.call.overdue(len(row.textOrder) / 4) // The next row heeds that.
+	}
+	if t.dropped && t.highestFirst(row, t.rows[t.maxRows()-1]) > 0 {
 		return nil
 	}
 	t.rows = append(t.rows, row)
@@ -121,9 +123,14 @@ func (t *statsTable) keepRows() error {
 			own = strings.Clone(row.key)
 			keys[own], bytes = own, bytes+len(own)
 		}
-		row.key, row.cells, bytes = own, nil, bytes+rowBytes*(1+len(row.steps))
+		row.key, row.cells, bytes = own, nil, bytes+len(row.textOrder)+rowBytes*(1+len(row.steps))
 		for _, result := range row.results {
 			bytes += result.Bytes()
+		}
+		for _, step := range row.steps {
+			for _, result := range step.results {
+				bytes += result.Bytes()
+			}
 		}
 	}
 	if bytes > query.MaxHeldBytes {

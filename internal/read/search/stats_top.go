@@ -14,7 +14,9 @@ func (t *statsTable) ranksGroups() bool { return t.plan.Top > 0 && t.request.Ste
 // addHighestGroups adds a row for each group, keeps the highest, and gives those their steps.
 func (t *statsTable) addHighestGroups(cells *agg.Table) error {
 	for own := range cells.Groups {
-		t.call.overdue(len(own) * valueWork) // addRow heeds that.
+		for _, cell := range own {
+			t.call.overdue(valueWork + cells.States(int(cell)).Bytes()/bytesPerWork) // addRow heeds that.
+		}
 		group := statsRow{key: cells.Key(int(own[0])), results: cells.Results(t.stepper.to.Sub(t.stepper.from), own...), cells: own, width: len(own)}
 		if err := t.addRow(group); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -28,7 +29,7 @@ func (c *Call) inner(from, to int64) (_ innerCall, end func()) {
 	own.Datasets, own.Shards = c.Datasets, c.Shards
 	own.From, own.To, own.ranged, own.rangeUnconfirmed = from, to, true, c.rangeUnconfirmed
 	own.path = c.path.Fork()
-	return innerCall{own, cancel}, func() { own.close(); cancel() }
+	return innerCall{own, cancel}, sync.OnceFunc(func() { own.close(); cancel() })
 }
 
 // conclude gives the verdict.
@@ -85,11 +86,11 @@ func (c *Call) resolve(plan *query.Plan) (*query.Plan, error) {
 	}
 	resolved := map[*query.Node]*query.Node{}
 	for _, leaf := range leaves {
-		values, err := c.valuesOf(leaf.Subquery)
-		if err != nil {
+		values := query.NewMembers(leaf.Field)
+		if err := c.gather(values, leaf.Subquery); err != nil {
 			return nil, err
 		}
-		resolved[leaf] = query.NewIn(leaf.Field, values)
+		resolved[leaf] = values.In()
 	}
 	return plan.MapLeaves(func(leaf *query.Node) *query.Node {
 		if leaf.Subquery != nil {
@@ -99,26 +100,26 @@ func (c *Call) resolve(plan *query.Plan) (*query.Plan, error) {
 	}), nil
 }
 
-// valuesOf runs a subquery, and takes its time from the call's budget.
-func (c *Call) valuesOf(sub *query.Plan) (values []string, err error) {
+// gather runs a subquery, and takes its time from the call's budget.
+func (c *Call) gather(values *query.Members, sub *query.Plan) error {
 	inner, end := c.inner(c.From, c.To)
 	defer end()
-	sub, err = inner.resolve(sub)
+	sub, err := inner.resolve(sub)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var missing func(line.ShardID) string
+	gather := inner.gatherFromRows
 	if sub.Limit > 0 {
-		values, missing, err = inner.valuesOfLines(sub)
-	} else {
-		values, missing, err = inner.valuesOfRows(sub)
+		gather = inner.gatherFromLines
 	}
+	missing, err := gather(sub, func(value string) error {
+		if !inner.overdue(len(value)/bytesPerWork) && !values.Add(value) { // conclude heeds the first.
+			return errTooManyMembers
+		}
+		return nil
+	})
 	if err != nil {
-		return nil, err
-	}
-	values, ok := query.Members(values)
-	if !ok {
-		return nil, errTooManyMembers
+		return err
 	}
 	now := fanout.Now()
 	if c.Budget.Stop()-now < c.Budget.Timeout/20 {
@@ -127,26 +128,26 @@ func (c *Call) valuesOf(sub *query.Plan) (values []string, err error) {
 	summary := inner.conclude(missing)
 	c.path.Join(inner.path)
 	if summary.Status != api.Complete {
-		return nil, newEmptyAnswer(summary)
+		return newEmptyAnswer(summary)
 	}
 	c.spent += now - c.Budget.Arrival
 	c.Budget.Arrival, c.Budget.Timeout = now, c.Budget.Deadline()-now
 	c.valueHints = append(c.valueHints, inner.valueHints...)
-	return values, nil
+	return nil
 }
 
-func (c innerCall) valuesOfLines(sub *query.Plan) (values []string, missing func(line.ShardID) string, err error) {
+func (c innerCall) gatherFromLines(sub *query.Plan, add func(value string) error) (missing func(line.ShardID) string, err error) {
 	_, missing, err = c.sorted(sub, func(_ *agg.RankedLine, l *line.Line) error {
 		if value, ok := query.ValueOf(&l.Record, sub.OnlyField()); ok {
-			values = append(values, value)
+			return add(value)
 		}
 		return nil
 	})
-	return values, missing, err
+	return missing, err
 }
 
-// valuesOfRows counts the subquery's lines or rows by its field.
-func (c innerCall) valuesOfRows(sub *query.Plan) (values []string, missing func(line.ShardID) string, err error) {
+// gatherFromRows counts the subquery's lines or rows by its field.
+func (c innerCall) gatherFromRows(sub *query.Plan, add func(value string) error) (missing func(line.ShardID) string, err error) {
 	field, plan := sub.OnlyField(), sub.Lines()
 	if sub.Aggregate == nil {
 		plan.Stages, plan.Aggregate = plan.Stages[:len(plan.Stages)-1], agg.CountBy(field)
@@ -158,14 +159,14 @@ func (c innerCall) valuesOfRows(sub *query.Plan) (values []string, missing func(
 	span := steps{from: time.Unix(0, c.From), to: time.Unix(0, c.To)}
 	answer, err := c.table(tableQuestion{plan: plan, steps: span, rows: query.MaxMembers + 1, whole: true})
 	if errors.Is(err, errManyRows) {
-		return nil, nil, errTooManyMembers
+		return nil, errTooManyMembers
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	for _, row := range answer.rows {
-		if value, ok := row.By[field]; ok {
-			values = append(values, value)
+	for i := 0; i < len(answer.rows) && err == nil; i++ {
+		if value, ok := answer.rows[i].By[field]; ok {
+			err = add(value)
 		}
 	}
-	return values, answer.missing, nil
+	return answer.missing, err
 }

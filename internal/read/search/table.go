@@ -57,7 +57,9 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 		return nil, nil, err
 	}
 	columns := q.plan.Columns()
-	c.permit.Force(len(answer.rows) * len(columns.Values) * resultBytes)
+	if err := c.reserveForReply(answer.rows, len(columns.Values)); err != nil {
+		return nil, nil, err
+	}
 	reply := replyOf(columns, answer.rows)
 	reply.Truncated = answer.truncated
 	if c.Form.Get("zone") != "" && q.steps.length > 0 {

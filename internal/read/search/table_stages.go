@@ -22,7 +22,10 @@ type tableRun struct {
 	first query.RowSink
 	query.FirstRows
 	whole bool
-	// memory is that of what the stages hold.
+	meter *query.Meter
+	// closing is set once the stages pass on the rows that they have held.
+	closing bool
+	// memory is that of what the stages hold, and in the end of the rows.
 	memory reservation
 	// censuses has those of each later stats stage.
 	censuses map[*agg.Plan]*[]agg.Census
@@ -32,57 +35,66 @@ type tableRun struct {
 }
 
 func (c *Call) newTableRun(stages []query.TableStage, q tableQuestion) *tableRun {
-	run := &tableRun{FirstRows: query.FirstRows{N: q.rows}, whole: q.whole, memory: reservation{call: c}, censuses: map[*agg.Plan]*[]agg.Census{}}
+	run := &tableRun{FirstRows: query.FirstRows{N: q.rows}, whole: q.whole, meter: c.meter(), memory: reservation{call: c}, censuses: map[*agg.Plan]*[]agg.Census{}}
 	sink := query.RowSink(&run.FirstRows)
 	for _, stage := range slices.Backward(stages) {
 		if regroup, ok := stage.(*agg.Regroup); ok {
 			run.censuses[regroup.Plan] = new([]agg.Census)
-			stage, sink = regroup.Over(q.steps.length > 0, q.steps.to.Sub(q.steps.from), run.censuses[regroup.Plan]), inTime{run.watching(sink), c}
+			stage, sink = regroup.Over(q.steps.length > 0, q.steps.to.Sub(q.steps.from), run.censuses[regroup.Plan]), run.watching(sink)
 		}
-		sink = stage.Feed(sink)
+		sink = stage.Feed(between{sink, run}, run.meter)
 	}
-	run.first = run.watching(sink)
+	run.first = between{run.watching(sink), run}
 	return run
 }
 
-// inTime is a sink that gives up at a call's deadline.
-type inTime struct {
+// between is a sink between two stages. It counts a look at each of a row's columns, and has the pool charged as held rows move on.
+type between struct {
 	query.RowSink
-	call *Call
+	run *tableRun
 }
 
-func (s inTime) Add(row *query.Row) error {
-	if s.call.overdue(rowWork) {
-		return errOverdue
+func (s between) Add(row *query.Row) error {
+	s.run.meter.Spend(query.ColumnWork * (1 + len(row.By) + len(row.Values) + len(row.Before)))
+	err := s.RowSink.Add(row)
+	if err == nil && s.run.closing {
+		return s.run.charge()
 	}
-	return s.RowSink.Add(row)
+	return err
 }
 
-// rowWork is what a row costs in the table stages.
-const rowWork = 4 * valueWork
+func (r *tableRun) charge() error { return r.memory.grow(r.first.Bytes()) }
+
+// do runs some of the stages' work, unless they have failed, and returns their first error.
+func (r *tableRun) do(work func() error) error {
+	if r.err == nil {
+		r.note(metered(work))
+	}
+	return r.err
+}
+
+func metered(work func() error) (err error) {
+	defer query.Catch(&err)
+	return work()
+}
 
 func (r *tableRun) add(row *query.Row) error {
-	if r.err == nil {
-		r.note(r.first.Add(row))
-	}
-	if r.err == nil {
-		r.err = r.memory.grow(r.first.Bytes())
-	}
-	return r.err
+	return r.do(func() error { return cmp.Or(r.first.Add(row), r.charge()) })
 }
 
-// finish returns no error if the call has given up, since its answer then has no rows.
+// finish returns no error if the call has given up, since its answer then has no rows. They keep their memory until the call ends.
 func (r *tableRun) finish() error {
-	if r.err == nil {
-		r.note(r.first.Close())
-	}
+	r.closing = true
+	err := r.do(r.first.Close)
 	r.first = nil
-	r.memory.release() // Whoever sends the rows accounts for them.
-	if errors.Is(r.err, errOverdue) {
-		r.Rows = nil
+	if err != nil {
+		r.FirstRows = query.FirstRows{Cut: r.Cut}
+	}
+	r.memory.force(r.Bytes())
+	if errors.Is(err, errOverdue) {
 		return nil
 	}
-	return r.err
+	return err
 }
 
 func (r *tableRun) note(err error) {

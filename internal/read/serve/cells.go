@@ -158,6 +158,9 @@ func (j *cellsJob) page() (msg.Reply, error) {
 	reply.States, reply.Next = cells, table.To
 	if first+taken < len(order) {
 		reply.Next = table.Place(int(order[first+taken]))
+		if bytes := table.CellBytes(int(order[first+taken])); bytes > msg.LargeCellBytes {
+			reply.NeedBytes = bytes
+		}
 	}
 	for i := 0; i < len(j.counts.Diverted) && !page.Later; i++ {
 		d := &j.counts.Diverted[i]

@@ -38,3 +38,6 @@ func (p *CellPage) Walk(c *pb.Codec) {
 	pb.Bool(c, 9, &p.Ceilings)
 	pb.String(c, 10, &p.Partitions)
 }
+
+// LargeCellBytes is the size from which a page announces the cell that follows it.
+const LargeCellBytes = 64 << 10

@@ -133,6 +133,7 @@ type Counts struct {
 	// WholeRows comes with MaxUndercount if only the values that Table lacks are short.
 	WholeRows bool
 	// NeedBytes is the credit that would leave no MaxUndercount, or 0 if none would.
+	// With a page, it is about the size of the cell at Next, if that is over LargeCellBytes.
 	NeedBytes int
 	Diverted  []DivertedCounts
 	// Held lists the indexes in Holds of the batches that the shard has.

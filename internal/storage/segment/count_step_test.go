@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
 // repeatedTraces has lines that each have their own ID, and one of a few long stack traces.
@@ -56,6 +57,7 @@ func largestStep(t *testing.T, c Counter) (most uint64) {
 }
 
 func TestAStepEndsByTheBytesThatItMakes(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
 	const allowed = 16 << 20
 	var lists []string
 	for i := range 12 {

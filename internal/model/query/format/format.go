@@ -97,7 +97,12 @@ func (t *Template) Run(message string, labels map[string]string) (text string, w
 	t.message, t.work, t.out = message, 0, t.out[:0]
 	err = t.parsed.Execute(&t.out, labels)
 	const stepCost = 32
-	return string(t.out), t.work + len(t.out) + t.size*stepCost, err
+	text = string(t.out)
+	t.message = ""
+	if cap(t.out) > maxTemplateBytes { // A query may have hundreds of templates.
+		t.out = nil
+	}
+	return text, t.work + len(text) + t.size*stepCost, err
 }
 
 type boundedBuffer []byte

@@ -28,7 +28,7 @@ func (t *Template) newFunctions() template.FuncMap {
 		"ToLower":    counted(strings.ToLower),
 		"ToUpper":    counted(strings.ToUpper),
 		"TrimSpace":  counted(strings.TrimSpace),
-		"trimAll":    textLast(t, strings.Trim),
+		"trimAll":    textLast(t, trimAll),
 		"trimPrefix": textLast(t, strings.TrimPrefix),
 		"trimSuffix": textLast(t, strings.TrimSuffix),
 		"contains":   textLast(t, strings.Contains),
@@ -42,36 +42,58 @@ func (t *Template) newFunctions() template.FuncMap {
 		"printf":     t.printf,
 		"alignLeft":  t.alignLeft,
 		"alignRight": t.alignRight,
-		"int":        func(a any) int { return int(whole(a)) },
-		"float64":    number,
-		"add":        func(a, b any) int64 { return whole(a) + whole(b) },
-		"sub":        func(a, b any) int64 { return whole(a) - whole(b) },
-		"mul":        func(a, b any) int64 { return whole(a) * whole(b) },
-		"div":        func(a, b any) int64 { return whole(a) / whole(b) },
-		"mod":        func(a, b any) int64 { return whole(a) % whole(b) },
+		"int":        func(a any) int { return int(t.whole(a)) },
+		"float64":    t.number,
+		"add":        func(a, b any) int64 { return t.whole(a) + t.whole(b) },
+		"sub":        func(a, b any) int64 { return t.whole(a) - t.whole(b) },
+		"mul":        func(a, b any) int64 { return t.whole(a) * t.whole(b) },
+		"div":        func(a, b any) int64 { return t.whole(a) / t.whole(b) },
+		"mod":        func(a, b any) int64 { return t.whole(a) % t.whole(b) },
 	}
 }
 
 // textLast swaps a function's arguments, so that the text can be piped in.
 func textLast[T any](t *Template, f func(s, operand string) T) func(operand, s string) T {
 	return func(operand, s string) T {
-		t.spend(len(s))
+		t.spend(len(s) + len(operand))
 		return f(s, operand)
 	}
 }
 
+// trimAll is strings.Trim, which would look through all of the set for each character.
+func trimAll(s, set string) string {
+	const shortSet = 64
+	if len(set) <= shortSet {
+		return strings.Trim(s, set)
+	}
+	members := map[rune]bool{}
+	for _, r := range set {
+		members[r] = true
+	}
+	return strings.TrimFunc(s, func(r rune) bool { return members[r] })
+}
+
+// spell returns the text of an operand that is to be read.
+func (t *Template) spell(a any) string {
+	if s, ok := a.(string); ok {
+		t.spend(len(s))
+		return s
+	}
+	return fmt.Sprint(a)
+}
+
 // number is 0 for what is no number.
-func number(a any) float64 {
-	n, _ := strconv.ParseFloat(fmt.Sprint(a), 64)
+func (t *Template) number(a any) float64 {
+	n, _ := strconv.ParseFloat(t.spell(a), 64)
 	return n
 }
 
 // whole keeps the digits that a float64 would lose, as those of a time in nanoseconds.
-func whole(a any) int64 {
-	if n, err := strconv.ParseInt(fmt.Sprint(a), 10, 64); err == nil {
+func (t *Template) whole(a any) int64 {
+	if n, err := strconv.ParseInt(t.spell(a), 10, 64); err == nil {
 		return n
 	}
-	return int64(number(a))
+	return int64(t.number(a))
 }
 
 func trunc(n int, s string) string {
@@ -111,7 +133,8 @@ func (t *Template) alignRight(width int, s string) string {
 }
 
 func (t *Template) printf(layout string, operands ...any) (string, error) {
-	t.spend(len(layout))
+	const layoutCost = 16 // It is searched by an expression.
+	t.spend(layoutCost * len(layout))
 	if unboundedVerb.MatchString(strings.ReplaceAll(layout, "%%", "")) {
 		return "", errors.New("printf takes widths up to 999, and no * or [index]")
 	}

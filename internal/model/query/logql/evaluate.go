@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -30,10 +29,25 @@ type Evaluator struct {
 	Sums func(plan *query.Plan, from, to int64, step time.Duration) ([]agg.Timeline, error)
 	// Hold asks for more memory, for the results and their text. Its error ends the evaluation.
 	Hold func(bytes int) error
+	// Borrow is Hold for memory that is needed only until the evaluation ends.
+	Borrow func(bytes int) error
+
+	meter query.Meter
+	// keys has each key that the evaluation has made.
+	keys map[string]string
 }
 
-// The memory of a result, beside the text of its labels.
-const seriesBytes, pointBytes = 400, 56
+// The memory of a result, beside the text of its labels, of which it has up to usualLabels. entryBytes is that of two strings in a map.
+const seriesBytes, pointBytes, usualLabels, entryBytes = 400, 56, 8, 48
+
+var errManySeries = fmt.Errorf("maximum number of series (%d) or points (%d) reached: go by fewer labels, or use a longer step", maxSeries, maxPoints)
+
+// must ends the evaluation with an error, unless that is nil.
+func must(err error) {
+	if err != nil {
+		query.Abandon(err)
+	}
+}
 
 // Series is one of a metric's results.
 type Series struct {
@@ -57,7 +71,9 @@ type sample struct {
 type metric func(time int64) ([]sample, error)
 
 // Evaluate returns the series of an expression that is no *Logs.
-func (v *Evaluator) Evaluate(ctx context.Context, e Expr) ([]Series, error) {
+func (v *Evaluator) Evaluate(ctx context.Context, e Expr) (_ []Series, err error) {
+	defer query.Catch(&err)
+	v.meter, v.keys = query.Meter{Pause: ctx.Err}, map[string]string{}
 	if (v.End-v.Start)/int64(v.Step) > MaxSteps {
 		return nil, fmt.Errorf("a query may have %d steps: use a longer step", MaxSteps)
 	}
@@ -71,12 +87,22 @@ func (v *Evaluator) Evaluate(ctx context.Context, e Expr) ([]Series, error) {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		bytes := len(samples) * pointBytes
+		points += len(samples)
+		if points > maxPoints {
+			return nil, errManySeries
+		}
+		must(v.Hold(len(samples) * pointBytes))
 		for _, s := range samples {
 			place, known := places[s.series]
 			if !known {
-				place, bytes = len(all), bytes+seriesBytes+len(s.series)
-				places[s.series], all = place, append(all, Series{Labels: query.SplitSeries(s.series)})
+				place = len(all)
+				if place == maxSeries {
+					return nil, errManySeries
+				}
+				labels := query.SplitSeries(s.series)
+				must(v.Hold(seriesBytes + len(s.series)))
+				must(v.Borrow(max(len(labels)-usualLabels, 0) * entryBytes))
+				places[s.series], all = place, append(all, Series{Labels: labels})
 			}
 			own := &all[place]
 			if known && own.Points[len(own.Points)-1].Time == t {
@@ -84,19 +110,24 @@ func (v *Evaluator) Evaluate(ctx context.Context, e Expr) ([]Series, error) {
 			}
 			own.Points = append(own.Points, Point{t, s.value})
 		}
-		points += len(samples)
-		if len(all) > maxSeries || points > maxPoints {
-			return nil, fmt.Errorf("maximum number of series (%d) or points (%d) reached: go by fewer labels, or use a longer step", maxSeries, maxPoints)
-		}
-		if err := v.Hold(bytes); err != nil {
-			return nil, err
-		}
 	}
 	return all, nil
 }
 
-// prepare fetches the sums that an expression needs.
+// prepare fetches the sums that an expression needs. Its samples are metered for whoever takes them, who may look up each a few times.
 func (v *Evaluator) prepare(e Expr) (metric, error) {
+	const sampleWork = 32
+	at, err := v.prepareUnmetered(e)
+	return func(t int64) ([]sample, error) {
+		samples, err := at(t)
+		for _, s := range samples {
+			v.meter.Spend(sampleWork + len(s.series)/sampleWork)
+		}
+		return samples, err
+	}, err
+}
+
+func (v *Evaluator) prepareUnmetered(e Expr) (metric, error) {
 	switch e := e.(type) {
 	case Scalar:
 		return v.prepare(Vector(e))
@@ -105,13 +136,13 @@ func (v *Evaluator) prepare(e Expr) (metric, error) {
 	case *Range:
 		return v.prepareRange(e)
 	case *Aggregation:
-		return v.prepareOver(e.of, e.start())
+		return v.prepareOver(e.of, e.start(v))
 	case *LabelReplace:
-		match, err := regexp.Compile(anchored(e.match))
+		match, err := query.NewRegexp("", anchored(e.match), new(query.Budget))
 		if err != nil {
 			return nil, err
 		}
-		return v.prepareOver(e.of, e.start(match))
+		return v.prepareOver(e.of, e.start(v, match))
 	case *Binary:
 		return v.prepareBinary(e)
 	}
@@ -130,18 +161,37 @@ func (v *Evaluator) prepareOver(e Expr, change func([]sample) ([]sample, error))
 }
 
 // relabeling returns a function from one key to another, which works each out once.
-func relabeling(change func(labels map[string]string)) func(series string) string {
+func (v *Evaluator) relabeling(change func(labels map[string]string)) func(series string) string {
 	known := map[string]string{}
 	return func(series string) string {
 		changed, ok := known[series]
 		if !ok {
-			labels := query.SplitSeries(series)
+			must(v.Borrow(entryBytes))
+			labels := v.labelsOf(series)
 			change(labels)
-			changed = keyOf(labels)
+			changed = v.keyOf(labels)
 			known[series] = changed
 		}
 		return changed
 	}
+}
+
+// labelsOf also counts the work of making a key from them again.
+func (v *Evaluator) labelsOf(series string) map[string]string {
+	const byteWork = 4
+	v.meter.Spend(byteWork * len(series))
+	return query.SplitSeries(series)
+}
+
+// keyOf makes every key that an operator does. Each is charged before it is kept, and kept once.
+func (v *Evaluator) keyOf(labels map[string]string) string {
+	key := keyOf(labels)
+	if kept, known := v.keys[key]; known {
+		return kept
+	}
+	must(v.Borrow(entryBytes + len(key)))
+	v.keys[key] = key
+	return key
 }
 
 func keyOf(labels map[string]string) string {
@@ -155,33 +205,34 @@ func keyOf(labels map[string]string) string {
 }
 
 // start returns the function that gives a series' group.
-func (g grouping) start() func(series string) string {
-	return relabeling(func(labels map[string]string) {
+func (g grouping) start(v *Evaluator) func(series string) string {
+	return v.relabeling(func(labels map[string]string) {
+		v.meter.Spend(len(labels) * len(g.labels))
 		maps.DeleteFunc(labels, func(name, _ string) bool { return slices.Contains(g.labels, name) == g.without })
 	})
 }
 
-func (r *LabelReplace) start(match *regexp.Regexp) func([]sample) ([]sample, error) {
+func (r *LabelReplace) start(v *Evaluator, match *query.Node) func([]sample) ([]sample, error) {
 	room := maxReplacedBytes
-	replaced := relabeling(func(labels map[string]string) {
+	replaced := v.relabeling(func(labels map[string]string) {
 		room -= len(r.replacement) + strings.Count(r.replacement, "$")*len(labels[r.source])
-		if places := match.FindStringSubmatchIndex(labels[r.source]); places != nil && room >= 0 {
-			labels[r.label] = string(match.ExpandString(nil, r.replacement, labels[r.source], places))
+		if room < 0 {
+			query.Abandon(fmt.Errorf("label_replace may make %d bytes of labels", maxReplacedBytes))
+		}
+		if text, found := match.Expand(r.replacement, labels[r.source], &v.meter); found {
+			labels[r.label] = text
 		}
 	})
 	return func(samples []sample) ([]sample, error) {
 		for i := range samples {
 			samples[i].series = replaced(samples[i].series)
 		}
-		if room < 0 {
-			return nil, fmt.Errorf("label_replace may make %d bytes of labels", maxReplacedBytes)
-		}
 		return samples, nil
 	}
 }
 
-func (a *Aggregation) start() func([]sample) ([]sample, error) {
-	groupOf, reduce := a.grouping.start(), overSeries[a.function]
+func (a *Aggregation) start(v *Evaluator) func([]sample) ([]sample, error) {
+	groupOf, reduce := a.grouping.start(v), overSeries[a.function]
 	if reduce == nil {
 		return func(samples []sample) ([]sample, error) { return a.rank(samples, groupOf), nil }
 	}

@@ -42,7 +42,7 @@ func (v *Evaluator) prepareBinary(b *Binary) (metric, error) {
 	rightAt, err := v.prepare(b.right)
 	_, leftIsScalar := b.left.(Scalar)
 	_, rightIsScalar := b.right.(Scalar)
-	signature := b.matching.start()
+	signature := b.matching.start(v)
 	return func(t int64) ([]sample, error) {
 		left, leftErr := leftAt(t)
 		right, rightErr := rightAt(t)
@@ -58,7 +58,7 @@ func (v *Evaluator) prepareBinary(b *Binary) (metric, error) {
 		case b.op == "and" || b.op == "unless":
 			return whetherAmong(b.op == "and", left, right, signature), nil
 		}
-		return b.match(left, right, signature)
+		return b.match(v, left, right, signature)
 	}, err
 }
 
@@ -85,7 +85,7 @@ func whetherAmong(wanted bool, samples, others []sample, signature func(string) 
 	return slices.DeleteFunc(samples, func(s sample) bool { return among[signature(s.series)] != wanted })
 }
 
-func (b *Binary) match(many, one []sample, signature func(string) string) (results []sample, err error) {
+func (b *Binary) match(v *Evaluator, many, one []sample, signature func(string) string) (results []sample, err error) {
 	apply := b.apply
 	if b.many == "group_right" {
 		many, one = one, many
@@ -111,20 +111,21 @@ func (b *Binary) match(many, one []sample, signature func(string) string) (resul
 			matched[shared], s.series = true, shared
 		}
 		if value, kept := apply(s.value, partner.value); kept {
-			results = append(results, sample{b.include(s.series, partner.series), value})
+			results = append(results, sample{b.include(v, s.series, partner.series), value})
 		}
 	}
 	return results, nil
 }
 
 // include gives a series its partner's values of the included labels.
-func (b *Binary) include(series, partner string) string {
+func (b *Binary) include(v *Evaluator, series, partner string) string {
 	if len(b.included) == 0 {
 		return series
 	}
-	labels, from := query.SplitSeries(series), query.SplitSeries(partner)
+	labels, from := v.labelsOf(series), v.labelsOf(partner)
 	for _, name := range b.included {
+		v.meter.Spend(query.ColumnWork)
 		labels[name] = from[name]
 	}
-	return keyOf(labels)
+	return v.keyOf(labels)
 }

@@ -40,6 +40,7 @@ func (v *Evaluator) prepareRange(r *Range) (metric, error) {
 		for i := range all {
 			s := &all[i]
 			parts := s.advance(end-int64(r.window), end)
+			v.meter.Spend(1 + len(parts))
 			if len(parts) == 0 {
 				continue
 			}
@@ -106,6 +107,7 @@ func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
 	parts, hasValues := map[string][]part{}, r.hasValues()
 	for _, group := range groups {
 		key := plan.seriesOf(group.By)
+		v.meter.Spend(len(key) + query.ColumnWork*len(group.Steps))
 		own := slices.Grow(parts[key], len(group.Steps))
 		for _, step := range group.Steps {
 			p := part{time: from, lines: float64(step.Lines), value: float64(step.Lines)}
@@ -121,7 +123,7 @@ func (v *Evaluator) fetch(r *Range) (all []storedSeries, err error) {
 	}
 	for _, key := range slices.Sorted(maps.Keys(parts)) {
 		slices.SortFunc(parts[key], earliestFirst)
-		all = append(all, storedSeries{key: key, parts: parts[key], failure: query.SplitSeries(key)[query.ErrorLabel]})
+		all = append(all, storedSeries{key: key, parts: parts[key], failure: v.labelsOf(key)[query.ErrorLabel]})
 	}
 	return all, nil
 }

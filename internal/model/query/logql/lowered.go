@@ -1,9 +1,11 @@
 package logql
 
 import (
+	"fmt"
 	"regexp"
 	"regexp/syntax"
 	"slices"
+	"strings"
 	"unicode"
 )
 
@@ -17,7 +19,46 @@ func onceLowered(value string, isExpression bool) string {
 		return value // Whoever compiles it reports that.
 	}
 	admitCapitals(tree)
-	return tree.String()
+	return spell(tree)
+}
+
+// spell is String, which takes milliseconds for each wide class, to see whether case matters to it. It spoils the tree.
+func spell(tree *syntax.Regexp) string {
+	const placeholder = "(?P<class>)"
+	var classes []string
+	var takeClasses func(re *syntax.Regexp)
+	takeClasses = func(re *syntax.Regexp) {
+		for _, sub := range re.Sub {
+			takeClasses(sub)
+		}
+		re.Name = ""
+		if re.Op == syntax.OpCharClass && len(re.Rune) > 0 {
+			classes = append(classes, spellClass(re.Rune))
+			*re = syntax.Regexp{Op: syntax.OpCapture, Name: "class", Sub: []*syntax.Regexp{{Op: syntax.OpEmptyMatch}}}
+		}
+	}
+	takeClasses(tree)
+	parts := strings.Split(tree.String(), placeholder)
+	for i, class := range classes {
+		parts[i] += class
+	}
+	return strings.Join(parts, "")
+}
+
+// spellClass names what a wide class lacks, since wide ranges count as costly.
+func spellClass(ranges []rune) string {
+	text := []byte("(?-i:[")
+	if last := len(ranges) - 1; last > 1 && ranges[0] == 0 && ranges[last] == unicode.MaxRune {
+		var gaps []rune
+		for bounds := range slices.Chunk(ranges[1:last], 2) {
+			gaps = append(gaps, bounds[0]+1, bounds[1]-1)
+		}
+		text, ranges = append(text, '^'), gaps
+	}
+	for bounds := range slices.Chunk(ranges, 2) {
+		text = fmt.Appendf(text, `\x{%x}-\x{%x}`, bounds[0], bounds[1])
+	}
+	return string(text) + "])"
 }
 
 // admitCapitals has an expression treat each capital as it does the small letter.

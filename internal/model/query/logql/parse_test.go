@@ -53,6 +53,7 @@ func plansOf(t *testing.T, text string) (plans []*query.Plan, err error) {
 	}
 	v := logql.Evaluator{End: int64(time.Minute), Step: time.Minute, Sums: send, SchemaOf: func(_, _ int64) logql.Schema { return schema }}
 	v.Hold = func(int) error { return nil }
+	v.Borrow = v.Hold
 	_, err = v.Evaluate(t.Context(), e)
 	return plans, err
 }

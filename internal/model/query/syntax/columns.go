@@ -67,10 +67,12 @@ func (p *parser) parseStageField(q *Query) (string, error) {
 
 // unclearColumn returns a function's label that is also a group's name or the rows' time, or "" if there is none.
 func unclearColumn(columns []string) string {
-	for i, name := range columns {
-		if name == query.TimeField || slices.Contains(columns[:i], name) {
+	seen := make(map[string]bool, len(columns))
+	for _, name := range columns {
+		if name == query.TimeField || seen[name] {
 			return name
 		}
+		seen[name] = true
 	}
 	return ""
 }

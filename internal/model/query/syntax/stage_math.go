@@ -20,6 +20,10 @@ func init() {
 //	factor  = "-" factor | [ "round" | "floor" | "abs" ] "(" sum ")" | number | duration | field
 func (p *parser) parseMath(q *Query, _ int) error {
 	s := new(query.Math)
+	var columns query.Columns
+	if q.Aggregate != nil {
+		columns = q.Columns()
+	}
 	q.add(s) // Each formula can use those before it.
 	return p.parseList("math", func() error {
 		e := exprParser{parser: p, q: q}
@@ -34,8 +38,10 @@ func (p *parser) parseMath(q *Query, _ int) error {
 		if q.Aggregate == nil {
 			return nil
 		}
-		p.columns = q.Columns().Names()
-		if slices.Contains(q.Columns().By, name) {
+		if !slices.Contains(p.columns, name) {
+			p.columns = append(p.columns, name)
+		}
+		if slices.Contains(columns.By, name) {
 			return p.errorAt(offset, "the rows go by %s, so the result needs another name", spellName(name))
 		}
 		return nil

@@ -34,7 +34,7 @@ func (p *parser) parseRename(q *Query, _ int) error {
 		}
 		s.Pairs = append(s.Pairs, query.NewName{From: from, To: to})
 		if q.Aggregate != nil {
-			p.columns = q.Columns().Names()
+			p.columns = (&query.Rename{Pairs: s.Pairs[len(s.Pairs)-1:]}).Columns(query.Columns{Values: p.columns}).Values
 		}
 		return nil
 	})

@@ -1,0 +1,182 @@
+package search
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/testing/race"
+)
+
+// saveTraces deals out lines with different long messages, and the numbers from 0 in the field n.
+func saveTraces(r *rig, lines, bytes int) {
+	for i := range lines {
+		record := line.Record{Time: at(i), Message: fmt.Sprint(i, strings.Repeat(" at pay.", bytes/8)), Fields: fieldsOf("n", fmt.Sprint(i))}
+		r.save([]line.Record{record}, i%len(r.stores), i%len(r.stores))
+	}
+}
+
+func memoryStats() (stats runtime.MemStats) {
+	runtime.GC()
+	runtime.GC() // This one empties the pools.
+	runtime.ReadMemStats(&stats)
+	return stats
+}
+
+func TestWhatASlowReaderHoldsIsInThePool(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	const pool, readers = 64 << 20, 30
+	for _, c := range []struct{ endpoint, q string }{
+		{"search", "* | sort by n | limit 1000"},
+		{"stats", "* | stats count() by message"},
+		{"stats", "* | stats count() as c by message | where c:>0"},
+		{"stats", "* | stats values(message) as v | fields v"},
+	} {
+		onFakeClock(t, rigConfig{shards: 3, config: Config{MemoryBytes: pool}, cellBytes: 8 << 20}, func(t *testing.T, r *rig) {
+			saveTraces(r, 100, 80<<10)
+			before := memoryStats().HeapAlloc
+			var served []io.Reader
+			for range readers {
+				response := r.open(c.endpoint, "q", c.q, "timeout", "1h")
+				defer response.Body.Close()
+				synctest.Wait()
+				if response.StatusCode != http.StatusOK {
+					break
+				}
+				served = append(served, response.Body)
+			}
+			held, counted := int64(memoryStats().HeapAlloc-before), r.service.Load().MemoryBytes
+			if len(served) < 2 || len(served) == readers || held > counted+pool {
+				t.Fatalf("%s: %d readers hold %d MiB, and the pool counts %d", c.q, len(served), held>>20, counted>>20)
+			}
+			body, _ := io.ReadAll(served[len(served)-1]) // It had the least memory.
+			if n := strings.Count(string(body), `at pay."`); n != 100 || !strings.Contains(string(body), `"status":"complete"`) {
+				t.Errorf("%s: %d traces, and then %s", c.q, n, body[max(len(body)-900, 0):])
+			}
+		})
+	}
+}
+
+// onCounts calls see, one call at a time, as each count reaches a node.
+func onCounts(see func(*msg.Count)) func(wire.Handler) wire.Handler {
+	var mu sync.Mutex
+	return filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
+		if count, ok := m.(*msg.Count); ok {
+			mu.Lock()
+			defer mu.Unlock()
+			see(count)
+		}
+		return true
+	})
+}
+
+func TestASubqueryKeepsNoLongValues(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	var most uint64
+	wrap := onCounts(func(*msg.Count) { most = max(most, memoryStats().HeapAlloc) })
+	onFakeClock(t, rigConfig{shards: 1, wrap: wrap, cacheBytes: 1 << 20}, func(t *testing.T, r *rig) {
+		saveTraces(r, 400, 256<<10)
+		before := memoryStats().HeapAlloc
+		c := r.count("q", "message:in(* | sort by n | limit 399 | fields message)")
+		if c.Total != 399 || c.Summary.Status != api.Complete || most > before+64<<20 {
+			t.Errorf("%d lines, %s, in %d MiB", c.Total, c.Summary.Status, (most-before)>>20)
+		}
+	})
+}
+
+func TestALargeCellHasItsMemoryBeforeItIsAskedFor(t *testing.T) {
+	const traces, traceBytes = 100, 200 << 10
+	var service *Service
+	pages := 0
+	wrap := onCounts(func(m *msg.Count) {
+		if !m.Page.Later {
+			return
+		}
+		pages++
+		if counted := service.Load().MemoryBytes; counted < traces*traceBytes-maxPageBytes {
+			t.Errorf("the pool counts %d MiB", counted>>20)
+		}
+	})
+	onFakeClock(t, rigConfig{shards: 1, wrap: wrap}, func(t *testing.T, r *rig) {
+		service = r.service
+		saveTraces(r, traces, traceBytes)
+		if s := r.stats("q", "* | stats values(message)"); s.Summary.Status != api.Complete || pages == 0 {
+			t.Errorf("%d later pages: %+v", pages, s.Summary)
+		}
+	})
+}
+
+func TestRepliesBeyondTheirCreditNeedRoom(t *testing.T) {
+	onFakeClock(t, rigConfig{shards: 20, config: Config{MemoryBytes: 8 << 20}}, func(t *testing.T, r *rig) {
+		saveTraces(r, 20, 900<<10)
+		for _, c := range []struct{ overdrawing, want int }{{maxOverdrawing, http.StatusTooManyRequests}, {0, http.StatusOK}} {
+			r.service.admission.apply(func(scatter.Time) { r.service.admission.overdrawing = c.overdrawing })
+			if status, body := r.get("search", "q", "* | sort by n | limit 1"); status != c.want {
+				t.Errorf("while %d calls overdraw: %d %.200s", c.overdrawing, status, body)
+			}
+		}
+	})
+}
+
+// tableOfGroups returns the empty table of a call, and cells for it. Each group has one long value of g, and the same few of v.
+func tableOfGroups(ctx context.Context, t *testing.T, r *rig, stages string, groups, valueBytes int) (*statsTable, *agg.Table) {
+	c := r.service.newCall(ctx, Request{Name: "stats", Budget: scatter.Budget{Arrival: fanout.Now(), Timeout: MaxTimeout}})
+	c.Shards, c.Datasets = 1, line.DefaultDataset
+	t.Cleanup(c.close)
+	job, err := c.newStatsJob(tableQuestion{plan: syntax.MustParse("* | " + stages).Plan, rows: MaxValues})
+	if err != nil || c.Admit(0, false) != nil {
+		t.Fatal("the call did not start", err)
+	}
+	cells := job.plan.NewTable()
+	for i := range groups {
+		value := &agg.Value{Text: fmt.Sprint(i*7919%groups, strings.Repeat("x", valueBytes))}
+		cells.Add(cells.AddLines(string(agg.AppendKey(nil, value)), 0, 1), 0, value, 1)
+	}
+	return job.newTable(), cells
+}
+
+func TestTableStagesStopWhenTheClientLeaves(t *testing.T) {
+	formulas := strings.Repeat("c+c+c+c+c+c+c+c as m, ", 60) + "c as m"
+	terms := strings.Repeat("g:*no*such* OR ", 500) + "c:1"
+	onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
+		for _, stages := range []string{
+			"where " + terms, "rename v as w | where " + terms, "stats count() if (" + terms + ")", "top 500 | where " + terms,
+			"limit 500" + strings.Repeat(" | math "+formulas, 10), "sort by g | limit 500 | where " + terms,
+		} {
+			ctx, leave := context.WithCancel(t.Context())
+			table, cells := tableOfGroups(ctx, t, r, "stats distinct(v) as v, count() as c by g | "+stages, 300, 100)
+			leave()
+			_ = table.add(cells) // The answer tells whether it gave up.
+			if answer, err := table.answer(); err != nil || len(answer.rows) > 0 || !table.call.gaveUp {
+				t.Errorf("%.40s ran to its end (%v)", stages, err)
+			}
+		}
+	})
+}
+
+func TestRankingByAListSpellsEachListOnce(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	const groups, valueBytes = 2000, 4000
+	onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
+		table, cells := tableOfGroups(t.Context(), t, r, "stats values(v) by g", groups, valueBytes)
+		before := memoryStats().TotalAlloc
+		err := table.add(cells)
+		if made := memoryStats().TotalAlloc - before; err != nil || made > 8*groups*valueBytes {
+			t.Errorf("it made %d MiB (%v)", made>>20, err)
+		}
+	})
+}

@@ -85,11 +85,13 @@ func decide(self msg.Standing, others []msg.Standing, total int) decision {
 // doomed reports whether an etcd can never elect a leader, since half or more
 // of its voters, given by ID and peer URL, have lost the data that they voted
 // with. One lost disk is enough while another member is still a learner.
+//
+// A voter that has gained or lost its credentials counts as lost too: etcd goes on calling it under the old scheme.
 func doomed(voters map[uint64]string, members []msg.Standing) bool {
 	lost := 0
 	for id, url := range voters {
 		if slices.ContainsFunc(members, func(s msg.Standing) bool {
-			return s.PeerURL == url && (s.Empty || s.EtcdID != 0 && s.EtcdID != id)
+			return etcdAddress(s.PeerURL) == etcdAddress(url) && (s.PeerURL != url || s.Empty || s.EtcdID != 0 && s.EtcdID != id)
 		}) {
 			lost++
 		}

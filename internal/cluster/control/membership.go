@@ -49,7 +49,7 @@ func (m *Member) replaceMember(joiner msg.ControlMember) (*msg.Founding, error) 
 	defer cancel()
 	for _, old := range e.Server.Cluster().Members() {
 		if old.Name == joiner.Name || old.PeerURLs[0] == joiner.PeerURL {
-			if err := e.remove(ctx, old); err != nil {
+			if err := e.retire(ctx, old); err != nil {
 				return nil, err
 			}
 		}
@@ -95,23 +95,29 @@ func (m *Member) removeMember(ctx context.Context, e *etcd, name string) error {
 	m.reconfiguring.Lock()
 	defer m.reconfiguring.Unlock()
 	for _, each := range e.Server.Cluster().Members() {
-		if each.Name != name {
-			continue
+		if each.Name == name {
+			return e.retire(ctx, each)
 		}
-		if _, err := e.client.Put(ctx, removedPrefix+addressOf(each), ""); err != nil {
-			return err
-		}
-		return e.remove(ctx, each)
 	}
 	return fmt.Errorf("there is no control member named %q", name)
 }
 
+// retire removes a member from etcd, and notes that nobody is expected at its address.
+func (e *etcd) retire(ctx context.Context, member *membership.Member) error {
+	if _, err := e.client.Put(ctx, removedPrefix+addressOf(member), ""); err != nil {
+		return err
+	}
+	return e.remove(ctx, member)
+}
+
 // addressOf returns the address that an etcd member's process advertises.
 func addressOf(member *membership.Member) string {
-	_, etcdAddress, _ := strings.Cut(member.PeerURLs[0], "://")
-	addr, _ := shiftPort(etcdAddress, -etcdPortOffset) // etcd has checked the URL
+	addr, _ := shiftPort(etcdAddress(member.PeerURLs[0]), -etcdPortOffset) // etcd has checked the URL
 	return addr
 }
+
+// etcdAddress returns a peer URL without its scheme.
+func etcdAddress(peerURL string) string { return peerURL[strings.LastIndexByte(peerURL, '/')+1:] }
 
 // describeMembers asks the members themselves. One that has just restarted is still
 // a voter to etcd, and a rolling restart must not go on until it really is.
@@ -142,7 +148,7 @@ func (m *Member) describeMembers(e *etcd) []api.ControlStatus {
 		if s == nil || slices.ContainsFunc(statuses, func(seen api.ControlStatus) bool { return seen.Address == s.Address }) {
 			continue
 		}
-		at := slices.IndexFunc(members, func(each *membership.Member) bool { return each.PeerURLs[0] == s.PeerURL })
+		at := slices.IndexFunc(members, func(each *membership.Member) bool { return etcdAddress(each.PeerURLs[0]) == etcdAddress(s.PeerURL) })
 		caughtUp := s.Voting && s.Cluster == m.cluster() && at >= 0 && !members[at].IsLearner && uint64(members[at].ID) == s.EtcdID
 		statuses = append(statuses, api.ControlStatus{Name: s.Name, Address: s.Address, Up: true, Voting: caughtUp, Release: s.Release, Supports: int(s.Supports)})
 		if at >= 0 {

@@ -39,3 +39,39 @@ func TestControlThatHasMovedSaysWhatToDo(t *testing.T) {
 	c.WaitFor("control to recover", diagnose.Settled)
 	l.check()
 }
+
+func TestAMemberThatHasMovedIsNotAwaitedAtItsOldAddress(t *testing.T) {
+	c, _ := start(t, clustertest.Options{})
+	controller := c.WaitFor("control to settle", diagnose.Settled).Controller
+	m := c.Controls[slices.IndexFunc(c.Controls, func(m *clustertest.Member) bool { return m.Name != controller })]
+	move := strings.NewReplacer(m.Flag("--listen"), clustertest.Address(clustertest.Ports(t, 3)))
+	m.Stop()
+	for i, arg := range m.Argv {
+		m.Argv[i] = move.Replace(arg)
+	}
+	m.Start()
+	c.WaitFor("the member to vote at its new address", diagnose.Settled)
+}
+
+func TestAClusterThatHasRunCanBeSecured(t *testing.T) {
+	c, _ := start(t, clustertest.Options{})
+	dir := t.TempDir() + "/credentials"
+	for _, args := range [][]string{{"admin", "retention", "14d", "--yes"}, {"credentials", "create", dir, "--hosts", "127.0.0.1"}} {
+		clustertest.Run(t, []string{"SHARDLIGHT_URL=" + c.URL()}, args...).MustSucceed(t, args)
+	}
+	clustertest.KillAll(c.Members())
+	for _, m := range c.Members() {
+		m.Argv = append(m.Argv, "--credentials", dir+"/member")
+		m.Start()
+	}
+	run := func(args ...string) string {
+		env := []string{"SHARDLIGHT_URL=" + strings.Replace(c.URL(), "http:", "https:", 1), "SHARDLIGHT_CA=" + dir + "/ca.pem", "SHARDLIGHT_TOKEN_FILE=" + dir + "/admin.token"}
+		return clustertest.Run(t, env, args...).MustSucceed(t, args)
+	}
+	run("status", "--wait", "2m")
+	run("token", "create", dir, "leaver", "--scope", "search")
+	run("token", "revoke", dir, "leaver")
+	if settings := run("admin", "settings"); !strings.Contains(settings, "14d") {
+		t.Error("the retention is gone:", settings)
+	}
+}

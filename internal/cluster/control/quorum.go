@@ -280,7 +280,7 @@ func (m *Member) warnIfMoved(e *etcd) {
 	m.mu.Unlock()
 	cluster := e.Server.Cluster()
 	self := cluster.Member(e.Server.MemberID())
-	if self != nil && self.PeerURLs[0] != own && len(cluster.Members()) > 1 {
+	if self != nil && etcdAddress(self.PeerURLs[0]) != etcdAddress(own) && len(cluster.Members()) > 1 {
 		m.env.Log.Warn("this member's address has changed, and the others know only the old one", "was", addressOf(self),
 			"action", "if there is a controller, restart this member; if not, go back to the old addresses, or start all control members with empty directories")
 	}

@@ -34,4 +34,6 @@ type SignInToken struct {
 type SignInOffer struct {
 	// Provider is the issuer's host, or empty if the gateway has none.
 	Provider string `json:"provider,omitempty"`
+	// Page is the address at which every sign-in ends, if the gateway has --oidc-redirect-url.
+	Page string `json:"page,omitempty"`
 }

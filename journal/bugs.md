@@ -205,6 +205,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`[Error 1234] TRACE /x`, and `severity=critical` in a sentence, give a wrong level](bug-level-from-a-message-word.md)
 - [Subqueries with a limit kill a gateway](bug-limited-subquery-kills-gateway.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
+- [A link's query was lost at a sign-in that ended under another name](bug-link-is-lost-at-sign-in.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [Under "Live", the chart and the fields go by one machine's clock](bug-live-chart-goes-by-the-date-header.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
@@ -238,9 +239,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Part way through an upgrade, complete counts are too high or too low once a shard is marked as strayed](bug-mixed-builds-miscount-strays.md)
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
+- [`status --wait` waited for a moved control member's old address](bug-moved-control-blocks-status-wait.md)
 - [Control members that all get new addresses elect no controller, and do not say why](bug-moved-control-says-nothing.md)
 - [A secret that a restore leaves out of one backup comes back from the next in the same command](bug-named-backup-keeps-no-secret-out.md)
 - [Times with a named zone or "p.m." are stored hours off](bug-named-zones-are-ignored.md)
+- [A new `signin.key` that could not be read was ignored in silence](bug-new-sign-in-key-is-ignored.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [A signed number after a time with no zone is read as its offset](bug-number-is-an-offset.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
@@ -349,6 +352,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
+- [Turning on credentials stopped control for good](bug-securing-a-cluster-ends-control.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
 - [Half-sent handshakes can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
 - [One bad disk or unreachable node keeps a shard "forming" for good](bug-shard-stays-forming.md)
@@ -473,6 +477,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Common shippers lose or repeat lines, some with our own configurations](bug-shippers-lose-lines.md)
 - [A log that is cut short gives a complete answer with half the lines](bug-short-log.md)
 - [A tail with short connections stalls on a healthy shard while another is silent](bug-short-tail-stalls.md)
+- [Engineers were signed in without their groups, and without a word](bug-sign-in-drops-groups-in-silence.md)
+- [Signing in failed behind nginx](bug-sign-in-fails-behind-nginx.md)
+- [`admin sign-out` missed a leaver, and exited 0](bug-sign-out-misses-leaver.md)
 - [The simulation demands a lost batch because a survivor has an expired copy](bug-simulation-owes-a-lost-renewal.md)
 - [Restored lines are in no later `--since` backup](bug-since-misses-restored-lines.md)
 - [Lines that are saved after a cut are in neither a backup nor the next](bug-since-misses-retried-lines.md)
@@ -515,6 +522,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`tail --newest` prints nothing and exits 0 while a shard is down](bug-tail-exits-0-without-backlog.md)
 - [A tail that is one million lines behind skips them all](bug-tail-gap-under-two-million.md)
 - [A resumed tail skips expired lines with no gap](bug-tail-misses-expired.md)
+- [A tail outlived the key of its sign-in](bug-tail-outlives-sign-in-key.md)
 - [A tail shows a line again, when a growth that a loss had missed comes back](bug-tail-repeats-a-stray.md)
 - [A tail repeats expired lines that are sent again after shards were added](bug-tail-repeats-after-growth.md)
 - [A busy tail repeats a line when the only node that had it returns](bug-tail-repeats-after-node-returns.md)

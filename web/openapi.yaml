@@ -836,7 +836,7 @@ components:
         expires: {type: string, format: date-time}
     SignInOffer:
       type: object
-      properties: {provider: {type: string}}
+      properties: {provider: {type: string}, page: {type: string, description: "Where every sign-in ends, if the gateway has --oidc-redirect-url."}}
     SignInProof:
       type: object
       required: [code, verifier]

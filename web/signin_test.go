@@ -76,3 +76,26 @@ func TestSignInThroughAProvider(t *testing.T) {
 	b.expect(".sign-in", "Sign in with")
 	b.expectNo("body", "the parcel is late")
 }
+
+func TestALinkSurvivesASignInThatEndsUnderAnotherName(t *testing.T) {
+	p := provider.Start(t)
+	c := clustertest.StartSecured(t, p.Flags()...)
+	c.Apply("roles: {search: {groups: [devs]}}")
+	other := c.Gateways[1]
+	other.Stop()
+	other.Argv = append(other.Argv, "--oidc-redirect-url", c.URLs[0]+"/api/v1/signin/callback")
+	other.Start()
+	c.MustRun("status", "--wait", "2m", "--url", other.URL)
+
+	b := openBrowser(t, "about:blank")
+	_, err := chromedp.CallBrowser(b.ctx, security.SetIgnoreCertificateErrors, security.SetIgnoreCertificateErrorsParams{Ignore: true})
+	b.must(err)
+	b.do(chromedp.Navigate(other.URL + "/?q=needle"))
+	p.Next("ana", "devs")
+	b.box(".sign-in a", "Sign in with")
+	b.press("\r")
+	b.until("the sign-in", `!!document.querySelector('[title^="Signed in as"]')`)
+	if b.query() != "needle" {
+		t.Errorf("the query is now %q", b.query())
+	}
+}

@@ -2,7 +2,6 @@ package creds
 
 import (
 	"cmp"
-	"crypto/cipher"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -27,7 +26,7 @@ type Member struct {
 	revoked            *reloading[*x509.RevocationList] // likewise
 	generation         *reloading[int]                  // 0 while it has none
 	deleteKeys         *reloading[[][32]byte]           // holds nil while it has none
-	signInKey          *reloading[cipher.AEAD]          // likewise
+	signInKey          *reloading[*signInKey]
 	tokenKey           ed25519.PublicKey
 	verified           sync.Map // token → Grant; no larger than the tokens issued
 }
@@ -45,10 +44,11 @@ func LoadMember(dir string) (*Member, error) {
 	m.gateway, errs[3] = newReloading(filepath.Join(dir, GatewayCertFile), parsePair)
 	m.tokenKey, errs[4] = load(filepath.Join(dir, tokenPublicFile), parseKey)
 	m.localhost = &reloading[*tls.Certificate]{path: filepath.Join(dir, localhostCertFile), parse: parsePair}
+	m.signInKey = &reloading[*signInKey]{path: filepath.Join(dir, SignInKeyFile), parse: parseSignInKey}
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(m.loadRevoked(), m.loadDeleteKeys(), m.loadSignInKey()); err != nil {
+	if err := errors.Join(m.loadRevoked(), m.loadDeleteKeys()); err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -130,6 +130,16 @@ func (m *Member) Verified() (grants []Grant) {
 		}
 	}
 	return grants
+}
+
+// Unusable says which of the files that the member follows it has been unable to read for a while, and why.
+func (m *Member) Unusable() (reasons []string) {
+	for _, file := range []interface{ failure() error }{m.member, m.gateway, m.localhost, m.revoked, m.generation, m.deleteKeys, m.signInKey} {
+		if err := file.failure(); err != nil {
+			reasons = append(reasons, err.Error())
+		}
+	}
+	return reasons
 }
 
 // Expiry returns when the first of the member's certificates runs out.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"time"
 )
 
 func load[T any](path string, parse func([]byte) (T, error)) (T, error) {
@@ -30,7 +31,13 @@ type reloading[T any] struct {
 	mu    sync.Mutex
 	seen  os.FileInfo
 	value T
+	// err is why the file has been unusable since failingSince, or nil.
+	err          error
+	failingSince time.Time
 }
+
+// copyTime is how long a file may be unusable and still pass for one that is being copied.
+const copyTime = 2 * time.Second
 
 func newReloading[T any](path string, parse func([]byte) (T, error)) (*reloading[T], error) {
 	value, err := load(path, parse)
@@ -49,12 +56,31 @@ func newOptional[T any](path string, parse func([]byte) (T, error)) (*reloading[
 func (r *reloading[T]) get() T {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	info, err := os.Stat(r.path)
-	if err != nil || (r.seen != nil && os.SameFile(info, r.seen) && info.ModTime().Equal(r.seen.ModTime())) {
-		return r.value
-	}
-	if value, err := load(r.path, r.parse); err == nil {
-		r.value, r.seen = value, info
-	}
+	r.reload()
 	return r.value
+}
+
+// failure returns why the file cannot be used, once that has lasted. One that has never been there is no failure.
+func (r *reloading[T]) failure() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reload()
+	if r.seen == nil && errors.Is(r.err, fs.ErrNotExist) || r.seen != nil && time.Since(r.failingSince) < copyTime {
+		return nil
+	}
+	return r.err
+}
+
+func (r *reloading[T]) reload() {
+	info, err := os.Stat(r.path)
+	if err == nil && (r.seen == nil || !os.SameFile(info, r.seen) || !info.ModTime().Equal(r.seen.ModTime()) || info.Size() != r.seen.Size()) {
+		var value T
+		if value, err = load(r.path, r.parse); err == nil {
+			r.value, r.seen = value, info
+		}
+	}
+	if r.err == nil && err != nil {
+		r.failingSince = time.Now()
+	}
+	r.err = err
 }

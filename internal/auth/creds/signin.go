@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,18 +40,45 @@ func NewSignIn(name string, groups []string) Grant {
 	return Grant{ID: newID(), Name: name, Groups: groups, Issued: now, Expires: now.Add(settings.SignInLife).Truncate(time.Second)}
 }
 
+// Names returns every name that a sign-in's engineer has.
+func (g Grant) Names() []string { return append([]string{g.Name}, g.Aliases...) }
+
 // SignInToken returns the secret form of a sign-in, which serves as a cookie or as a bearer token.
 func (m *Member) SignInToken(g Grant) string { return signInPrefix + m.Seal(signInPrefix, g) }
 
 func (m *Member) verifySignIn(sealed string) (g Grant, _ error) {
-	if !m.Open(signInPrefix, sealed, &g) || !g.IsSignIn() {
+	key := m.usableSignInKey()
+	if !key.open(signInPrefix, sealed, &g) || !g.IsSignIn() {
 		return Grant{}, errors.New("the sign-in is not one of this cluster's; sign in again")
 	}
+	g.keySum = key.sum
 	return g, nil
+}
+
+// HasKeyOf reports whether Verify would still open a sign-in that it has returned.
+func (m *Member) HasKeyOf(g Grant) bool {
+	key := m.usableSignInKey()
+	return key != nil && key.sum == g.keySum
+}
+
+type signInKey struct {
+	cipher.AEAD
+	sum [sha256.Size]byte
+}
+
+// usableSignInKey returns nil if the file has been spoilt or removed. Whoever did that meant to end the old key.
+func (m *Member) usableSignInKey() *signInKey {
+	if m.signInKey.failure() != nil {
+		return nil
+	}
+	return m.signInKey.get()
 }
 
 // CheckSignInKey returns an error unless the member can Seal.
 func (m *Member) CheckSignInKey() error {
+	if err := m.signInKey.failure(); err != nil {
+		return err
+	}
 	if m.signInKey.get() == nil {
 		return fmt.Errorf("%s has no %s: run `shardlight credentials renew`, and copy %q to every gateway again", m.Dir, SignInKeyFile, MemberDir)
 	}
@@ -68,7 +96,10 @@ func (m *Member) Seal(purpose string, value any) string {
 
 // Open reports whether a member sealed the text for that purpose, and if so fills in value.
 func (m *Member) Open(purpose, text string, value any) bool {
-	key := m.signInKey.get()
+	return m.usableSignInKey().open(purpose, text, value)
+}
+
+func (key *signInKey) open(purpose, text string, value any) bool {
 	sealed, err := signatureText.DecodeString(text)
 	if err != nil || key == nil {
 		return false
@@ -77,7 +108,7 @@ func (m *Member) Open(purpose, text string, value any) bool {
 	return err == nil && json.Unmarshal(plain, value) == nil
 }
 
-func parseSignInKey(data []byte) (cipher.AEAD, error) {
+func parseSignInKey(data []byte) (*signInKey, error) {
 	key, err := parseKey(data)
 	if err != nil {
 		return nil, err
@@ -86,12 +117,8 @@ func parseSignInKey(data []byte) (cipher.AEAD, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cipher.NewGCMWithRandomNonce(block)
-}
-
-func (m *Member) loadSignInKey() (err error) {
-	m.signInKey, err = newOptional(filepath.Join(m.Dir, SignInKeyFile), parseSignInKey)
-	return err
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	return &signInKey{aead, sha256.Sum256(key)}, err
 }
 
 // keepSignInKey makes SignInKeyFile unless it exists, so that renewing signs nobody out.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
@@ -37,10 +38,17 @@ type Grant struct {
 	Scope Scope    `json:"scope"`
 	Roles []string `json:"roles,omitempty"`
 	// Groups are those of an engineer who signed in.
-	Groups []string  `json:"groups,omitempty"`
-	Issued time.Time `json:"issued"` // not part of a token
+	Groups []string `json:"groups,omitempty"`
+	// Aliases are the engineer's other names at the provider.
+	Aliases []string `json:"aliases,omitempty"`
+	// Issued is not part of a token. In a sign-in it comes from no clock: it is just after
+	// the engineer's last sign-out that the gateway knew of, so that every other sign-out ends it.
+	Issued time.Time `json:"issued"`
 	// Expires is zero for a token that lasts until it is revoked.
 	Expires time.Time `json:"expires,omitzero"`
+
+	// keySum names the key that opened a sign-in.
+	keySum [sha256.Size]byte
 }
 
 // AllRoles returns a new list of the grant's scope and roles.
@@ -158,11 +166,11 @@ func verifyToken(key ed25519.PublicKey, token string) (Grant, error) {
 	return grant, nil
 }
 
-// parseKey reads a public key or a private key's seed: 32 bytes, in hex.
+// parseKey reads a public key or a private key's seed: 32 bytes, in hex, however that is spaced or wrapped.
 func parseKey(data []byte) ([]byte, error) {
-	key, err := hex.AppendDecode(nil, bytes.TrimSpace(data))
+	key, err := hex.AppendDecode(nil, bytes.Join(bytes.Fields(bytes.TrimPrefix(data, []byte("\ufeff"))), nil))
 	if err != nil || len(key) != ed25519.SeedSize {
-		return nil, errors.New("not a token key")
+		return nil, errors.New("not a key of 32 bytes in hex, as `openssl rand -hex 32` prints one")
 	}
 	return key, nil
 }

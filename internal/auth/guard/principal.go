@@ -61,7 +61,7 @@ func (p *policy) principal(grant creds.Grant, scope creds.Scope) Principal {
 // check returns a *Refusal unless the principal may do what it asks.
 func (p *policy) check(who Principal) error {
 	switch grant := who.grant; {
-	case grant.IsSignIn() && (grant.Expired(time.Now()) || settings.IsSignedOut(p.settings, grant.ID, grant.Name, grant.Issued)):
+	case grant.IsSignIn() && (grant.Expired(time.Now()) || settings.IsSignedOut(p.settings, grant.ID, grant.Names(), grant.Issued)):
 		return &Refusal{http.StatusUnauthorized, "the sign-in has ended; sign in again, in the page or with `shardlight login`"}
 	case grant.RevokedBy(p.revoked):
 		return &Refusal{http.StatusUnauthorized, "the token has been revoked, by its ID or by its name"}

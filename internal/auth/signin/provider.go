@@ -1,9 +1,7 @@
 package signin
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,8 +12,6 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 	"golang.org/x/sync/singleflight"
-
-	"github.com/shardlight/shardlight/internal/auth/creds"
 )
 
 // providerPatience bounds each request to the provider.
@@ -65,12 +61,6 @@ func (p *provider) address(a attempt) (string, error) {
 	return p.oauth(found, a.Redirect).AuthCodeURL(a.State, oidc.Nonce(a.Nonce), oauth2.S256ChallengeOption(a.Verifier)), nil
 }
 
-// engineer is whom the provider vouches for.
-type engineer struct {
-	subject, name string
-	groups        []string
-}
-
 // identify exchanges the code that the browser came back with.
 func (p *provider) identify(ctx context.Context, a attempt, code string) (engineer, error) {
 	found, err := p.discover()
@@ -96,40 +86,27 @@ func (p *provider) identify(ctx context.Context, a attempt, code string) (engine
 	if err := id.Claims(&stated); err != nil {
 		return engineer{}, err
 	}
-	if stated[p.config.GroupsClaim] == nil && found.UserInfoEndpoint() != "" { // Some providers keep ID tokens small.
-		info, err := found.UserInfo(ctx, oauth2.StaticTokenSource(token))
-		if err != nil {
-			return engineer{}, err
-		}
-		if info.Subject != id.Subject || info.Claims(&stated) != nil {
-			return engineer{}, errors.New("its user information does not match its ID token")
-		}
+	if party := stated.text("azp"); party != "" && party != p.config.ClientID {
+		return engineer{}, errors.New("its ID token was made for another client")
 	}
-	return stated.engineer(p.config.GroupsClaim)
+	more, err := userInfo(ctx, found, token, id.Subject)
+	// Some providers refuse every request for it, and put all in the ID token.
+	if err != nil && (stated.get("email") == nil || stated.get(p.config.GroupsClaim) == nil) {
+		return engineer{}, err
+	}
+	return engineerOf(stated, more, p.config.GroupsClaim)
 }
 
-// claims are what the provider states of an engineer.
-type claims map[string]json.RawMessage
-
-func (c claims) text(name string) (text string) {
-	_ = json.Unmarshal(c[name], &text) // A claim of another type counts as absent.
-	return text
-}
-
-// engineer does not go by an e-mail address that the provider has not verified, since that could be anybody's.
-func (c claims) engineer(groupsClaim string) (engineer, error) {
-	email := c.text("email")
-	if string(c["email_verified"]) == "false" || c.text("email_verified") == "false" {
-		email = ""
+func userInfo(ctx context.Context, found *oidc.Provider, token *oauth2.Token, subject string) (stated claims, _ error) {
+	if found.UserInfoEndpoint() == "" {
+		return claims{}, nil
 	}
-	e := engineer{subject: c.text("sub"), name: cmp.Or(email, c.text("preferred_username"), c.text("sub"))}
-	if !creds.IsEngineerName(e.name) {
-		return engineer{}, fmt.Errorf("the name that it gave is not 1 to %d bytes of text", creds.MaxEngineerNameBytes)
+	info, err := found.UserInfo(ctx, oauth2.StaticTokenSource(token))
+	if err != nil {
+		return nil, err
 	}
-	if only := c.text(groupsClaim); only != "" {
-		e.groups = []string{only}
-	} else if list := c[groupsClaim]; list != nil && json.Unmarshal(list, &e.groups) != nil {
-		return engineer{}, fmt.Errorf("its claim %q is not a list of names", groupsClaim)
+	if info.Subject != subject || info.Claims(&stated) != nil {
+		return nil, errors.New("its user information does not match its ID token")
 	}
-	return e, nil
+	return stated, nil
 }

@@ -50,7 +50,9 @@ const (
 	codePurpose   = "code"
 	// maxTokenBytes leaves room for the cookie's name in the 4,096 bytes that a browser keeps.
 	maxTokenBytes = 3900
-	maxProofBytes = 16 << 10
+	// roomyTokenBytes leaves room for the other headers in the 4,096 bytes that nginx allows all of a reply's.
+	roomyTokenBytes = 3400
+	maxProofBytes   = 16 << 10
 	// maxExchanges bounds the callbacks that wait for the provider, since anybody can cause one.
 	maxExchanges = 64
 )
@@ -123,6 +125,9 @@ func (s *Service) serveOffer(w http.ResponseWriter, _ *http.Request) {
 	if s.provider != nil {
 		issuer, _ := url.Parse(s.provider.config.Issuer) // New has checked it.
 		offer.Provider = issuer.Host
+		if page, ok := strings.CutSuffix(s.provider.config.RedirectURL, CallbackPath); ok {
+			offer.Page = page + "/"
+		}
 	}
 	writeJSON(w, offer)
 }
@@ -133,7 +138,9 @@ func (s *Service) step(serve func(http.ResponseWriter, *http.Request) *guard.Ref
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Referrer-Policy", "no-referrer")
 		refused := refusal(http.StatusNotFound, "this gateway has no --oidc-issuer, so it takes only tokens")
-		if s.provider != nil {
+		if s.provider != nil && s.credentials.CheckSignInKey() != nil {
+			refused = refusal(http.StatusServiceUnavailable, "this gateway cannot use its %s; its log says why. Tokens still work", creds.SignInKeyFile)
+		} else if s.provider != nil {
 			refused = serve(w, r)
 		}
 		if refused == nil {
@@ -169,7 +176,7 @@ var validChallenge = regexp.MustCompile(`^[A-Za-z0-9_-]{43}$`)
 func (s *Service) start(w http.ResponseWriter, r *http.Request) *guard.Refusal {
 	a := attempt{
 		State: rand.Text(), Nonce: rand.Text(), Verifier: oauth2.GenerateVerifier(),
-		Redirect: cmp.Or(s.provider.config.RedirectURL, "https://"+r.Host+CallbackPath), Expires: time.Now().Add(attemptLife),
+		Redirect: cmp.Or(s.provider.config.RedirectURL, "https://"+browsersHost(r)+CallbackPath), Expires: time.Now().Add(attemptLife),
 	}
 	query := r.URL.Query()
 	if query.Has("port") || query.Has("challenge") {
@@ -184,7 +191,7 @@ func (s *Service) start(w http.ResponseWriter, r *http.Request) *guard.Refusal {
 		a.Port, a.Challenge = int(port), query.Get("challenge")
 	}
 	// The attempt's cookie must be set on the host that the browser will come back to.
-	if back, _ := url.Parse(s.provider.config.RedirectURL); back.Host != "" && back.Host != r.Host && !query.Has("moved") {
+	if back, _ := url.Parse(s.provider.config.RedirectURL); back.Host != "" && back.Host != browsersHost(r) && !query.Has("moved") {
 		query.Set("moved", "1")
 		return redirect(w, strings.TrimSuffix(a.Redirect, "/callback")+"?"+query.Encode())
 	}
@@ -197,9 +204,19 @@ func (s *Service) start(w http.ResponseWriter, r *http.Request) *guard.Refusal {
 	return redirect(w, address)
 }
 
+// browsersHost returns the host that the browser asked for. A client can forge X-Forwarded-Host just as it can
+// Host, and gains nothing by either: the provider sends browsers back only to addresses that are registered there.
+func browsersHost(r *http.Request) string {
+	forwarded, _, _ := strings.Cut(r.Header.Get("X-Forwarded-Host"), ",")
+	return strings.TrimSuffix(cmp.Or(strings.TrimSpace(forwarded), r.Host), ":443")
+}
+
 func (s *Service) providerFailed(err error) *guard.Refusal {
 	if s.failures.Allow() {
 		s.log.Warn("a sign-in failed at the provider", "issuer", s.provider.config.Issuer, "error", err.Error())
+	}
+	if _, ok := errors.AsType[unreadable](err); ok {
+		return refusal(http.StatusForbidden, "the provider's answer cannot be used: %v", err)
 	}
 	return refusal(http.StatusServiceUnavailable, "the provider cannot be reached, or did not confirm the sign-in; the gateway's log says why. Tokens still work")
 }
@@ -220,18 +237,19 @@ func (s *Service) finish(w http.ResponseWriter, r *http.Request) *guard.Refusal 
 		return refused
 	}
 	grant := creds.NewSignIn(who.name, who.groups)
+	grant.Aliases = who.aliases
+	grant.Issued = s.guard.LastSignOut(grant.Names()).Add(time.Nanosecond)
 	entry := audit.EntryOf(r.Context())
 	entry.Who, entry.TokenID, entry.Request = grant.Name, grant.ID, url.Values{"subject": {who.subject}, "group": who.groups}.Encode()
-	token, refused := s.tokenOf(grant)
+	secret, refused := s.secretOf(grant, a)
 	if refused != nil {
 		return refused
 	}
 	entry.Verdict = "done"
 	if a.Port != 0 {
-		code := s.credentials.Seal(codePurpose, handOver{Token: token, Challenge: a.Challenge, Expires: time.Now().Add(codeLife)})
-		return redirect(w, fmt.Sprintf("http://127.0.0.1:%d/?code=%s", a.Port, code))
+		return redirect(w, fmt.Sprintf("http://127.0.0.1:%d/?code=%s", a.Port, secret))
 	}
-	setCookie(w, guard.CookieName, token, time.Until(grant.Expires), http.SameSiteStrictMode)
+	setCookie(w, guard.CookieName, secret, time.Until(grant.Expires), http.SameSiteStrictMode)
 	return redirect(w, "../../../") // The page, under whatever path a proxy gives it.
 }
 
@@ -249,17 +267,23 @@ func (s *Service) identify(ctx context.Context, a attempt, code string) (enginee
 	return who, nil
 }
 
-// tokenOf keeps every group that fits, so that a role which is given to one later needs no new sign-in.
-func (s *Service) tokenOf(grant creds.Grant) (string, *guard.Refusal) {
-	token := s.credentials.SignInToken(grant)
-	if len(token) > maxTokenBytes {
-		grant.Groups = s.guard.GroupsWithRoles(grant.Groups)
-		token = s.credentials.SignInToken(grant)
+// secretOf returns the page's cookie, or a terminal's code. It keeps every group
+// that fits, so that a role which is given to one later needs no new sign-in.
+func (s *Service) secretOf(grant creds.Grant, a attempt) (string, *guard.Refusal) {
+	seal := func() string {
+		token := s.credentials.SignInToken(grant)
+		if a.Port == 0 {
+			return token
+		}
+		return s.credentials.Seal(codePurpose, handOver{Token: token, Challenge: a.Challenge, Expires: time.Now().Add(codeLife)})
 	}
-	if len(token) > maxTokenBytes {
+	if len(seal()) > roomyTokenBytes {
+		grant.Groups = s.guard.GroupsWithRoles(grant.Groups)
+	}
+	if len(s.credentials.SignInToken(grant)) > maxTokenBytes {
 		return "", refusal(http.StatusForbidden, "%s is in %d groups that have roles, and their names do not fit in a cookie", grant.Name, len(grant.Groups))
 	}
-	return token, nil
+	return seal(), nil
 }
 
 // handOver is what a terminal's code holds.

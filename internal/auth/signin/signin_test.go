@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/cookiejar"
 	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -36,6 +37,7 @@ type site struct {
 	provider  *testprovider.Provider
 	authority *creds.Authority
 	member    *creds.Member
+	guard     *guard.Guard
 }
 
 func newSite(t *testing.T) *site { return newSiteBehind(t, "") }
@@ -45,6 +47,7 @@ func newSiteBehind(t *testing.T, redirectURL string) *site {
 	s.authority, s.member = credstest.New(t)
 	g, roles := guard.New(s.member), settings.Of(settings.Roles.Put("search", settings.Role{Groups: []string{"team"}}))
 	g.SetSettings(roles)
+	s.guard = g
 	service, err := New(Config{Issuer: s.provider.Issuer(), ClientID: s.provider.ClientID, ClientSecretFile: s.provider.SecretFile, RedirectURL: redirectURL}, s.member, g, quiet)
 	if err != nil {
 		t.Fatal(err)
@@ -179,22 +182,69 @@ func TestGroups(t *testing.T) {
 }
 
 func TestClaims(t *testing.T) {
-	for text, want := range map[string]*engineer{
-		`{"sub":"1","email":"a@b","groups":["x","y"]}`:                                {"1", "a@b", []string{"x", "y"}},
-		`{"sub":"1","email":"a@b","email_verified":false,"groups":"x"}`:               {"1", "1", []string{"x"}},
-		`{"sub":"1","email":"a@b","email_verified":"false","preferred_username":"a"}`: {"1", "a", nil},
-		`{"sub":"1","groups":null}`:                                                   {"1", "1", nil},
-		`{"sub":"1","groups":{"x":1}}`:                                                nil,
-		`{"sub":"a\nb"}`:                                                              nil,
-		`{}`:                                                                          nil,
-	} {
-		var c claims
-		if err := json.Unmarshal([]byte(text), &c); err != nil {
+	f := func(id, info, groupsClaim string, want *engineer) {
+		t.Helper()
+		var stated [2]claims
+		if err := json.Unmarshal([]byte("["+id+","+info+"]"), &stated); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := c.engineer("groups"); (err != nil) != (want == nil) || want != nil && !reflect.DeepEqual(got, *want) {
-			t.Errorf("%s: got %+v, %v", text, got, err)
+		if got, err := engineerOf(stated[0], stated[1], groupsClaim); (err != nil) != (want == nil) || want != nil && !reflect.DeepEqual(got, *want) {
+			t.Errorf("%s and %s: got %+v, %v", id, info, got, err)
 		}
+	}
+	f(`{"sub":"1","email":"a@b","groups":["x","y"]}`, `{}`, "groups", &engineer{"1", "a@b", []string{"1"}, []string{"x", "y"}})
+	f(`{"sub":"1","email":"a@b","email_verified":false,"groups":"x"}`, `{}`, "groups", &engineer{"1", "1", []string{"a@b"}, []string{"x"}})
+	f(`{"sub":"1","email":"a@b","email_verified":"false","preferred_username":"a"}`, `{}`, "groups", &engineer{"1", "a", []string{"1", "a@b"}, nil})
+	f(`{"sub":"1","groups":null}`, `{}`, "groups", &engineer{"1", "1", nil, nil})
+	f(`{"sub":"1","groups":{"x":1}}`, `{}`, "groups", nil)
+	f(`{"sub":"a\nb"}`, `{}`, "groups", nil)
+	f(`{}`, `{}`, "groups", nil)
+
+	f(`{"sub":"1","groups":["x"]}`, `{"email":"a@b","preferred_username":"a"}`, "groups", &engineer{"1", "a@b", []string{"1", "a"}, []string{"x"}})
+	f(`{"sub":"1","email":"a@b"}`, `{"email_verified":false}`, "groups", &engineer{"1", "1", []string{"a@b"}, nil})
+	f(`{"sub":"1","groups":null}`, `{"groups":["x"]}`, "groups", &engineer{"1", "1", nil, []string{"x"}})
+	f(`{"sub":"1","access":{"a.b":{"roles":["x"]}}}`, `{}`, "access.a.b.roles", &engineer{"1", "1", nil, []string{"x"}})
+	f(`{"sub":"1","https://a.example/groups":["x"]}`, `{}`, "https://a.example/groups", &engineer{"1", "1", nil, []string{"x"}})
+	f(`{"sub":"1","_claim_names":{"groups":"src1"}}`, `{}`, "groups", nil)
+}
+
+func TestASignOutEndsEverySignInThatDidNotKnowOfIt(t *testing.T) {
+	for _, name := range []string{"ana@example.com", "ID-Ana"} {
+		for _, controlsClock := range []time.Duration{-time.Hour, time.Hour} {
+			s := newSite(t)
+			b, known := s.browser(), settings.Set{}
+			for range 2 {
+				s.provider.Next("ana")
+				s.signIn(b)
+				controlsClock -= time.Minute
+				known = known.With(1, settings.SignOuts.Put(settings.EverySignInOf(name), settings.NextSignOut(known, time.Now().Add(controlsClock))))
+				s.guard.SetSettings(known)
+				s.visit(b, s.URL, 401)
+			}
+		}
+	}
+}
+
+func TestASignInFitsBehindAProxy(t *testing.T) {
+	s := newSite(t)
+	if to := s.visit(s.browser(), s.URL+"/api/v1/signin", 302, "X-Forwarded-Host", "logs.example:443"); !strings.Contains(to, url.QueryEscape("https://logs.example"+CallbackPath)) {
+		t.Error("the browser was sent to", to)
+	}
+	groups := []string{"team"}
+	for len(groups) < 80 {
+		for _, query := range []string{"", "?port=16001&challenge=" + oauth2.S256ChallengeFromVerifier("v")} {
+			s.provider.Next("ana", groups...)
+			b := s.browser()
+			reply, err := b.Get(s.toCallback(b, query, nil))
+			if err != nil {
+				t.Fatal(err)
+			}
+			reply.Body.Close()
+			if head, _ := httputil.DumpResponse(reply, false); reply.StatusCode != http.StatusFound || len(head) > 4000 {
+				t.Errorf("%d groups, %q: %s, with %d bytes of headers", len(groups), query, reply.Status, len(head))
+			}
+		}
+		groups = append(groups, strings.Repeat("a", 36), strings.Repeat("b", 36), strings.Repeat("c", 36))
 	}
 }
 

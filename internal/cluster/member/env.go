@@ -77,6 +77,9 @@ func Start(f Flags) (_ *Env, err error) {
 		return nil, err
 	}
 	e.Guard = guard.New(e.Credentials)
+	if e.Credentials != nil {
+		e.closers = append(e.closers, e.followCredentials())
+	}
 	e.Metrics = e.newRegistry(f.Role)
 	e.Listener, err = e.Listen(f.Listen)
 	if err != nil {

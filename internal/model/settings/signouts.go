@@ -14,11 +14,30 @@ var SignOuts = register(Kind[time.Time]{Name: "signouts", Shape: Unlisted, Max: 
 // EverySignInOf names the entry of SignOuts that covers one engineer.
 func EverySignInOf(engineer string) string { return "@" + strings.ToLower(engineer) }
 
-// IsSignedOut reports whether a sign-in has been ended.
-func IsSignedOut(s Set, id, engineer string, began time.Time) bool {
+// IsSignedOut reports whether a sign-in has been ended, by its ID or under any of its engineer's names.
+func IsSignedOut(s Set, id string, names []string, began time.Time) bool {
 	_, ended := SignOuts.Get(s, id)
-	until, all := SignOuts.Get(s, EverySignInOf(engineer))
-	return ended || all && !began.After(until)
+	return ended || !began.After(LastSignOut(s, names))
+}
+
+// LastSignOut returns the zero time if none of an engineer's names has been signed out.
+func LastSignOut(s Set, names []string) (last time.Time) {
+	for _, name := range names {
+		if at, _ := SignOuts.Get(s, EverySignInOf(name)); at.After(last) {
+			last = at
+		}
+	}
+	return last
+}
+
+// NextSignOut dates the sign-out of a name after every other, whatever the clock did meanwhile.
+func NextSignOut(s Set, now time.Time) time.Time {
+	for _, name := range SignOuts.Names(s) {
+		if at, _ := SignOuts.Get(s, name); !now.After(at) {
+			now = at.Add(time.Nanosecond)
+		}
+	}
+	return now
 }
 
 // ForgetOldSignOuts returns a change that drops the entries whose sign-ins have all run out, once there

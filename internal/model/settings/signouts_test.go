@@ -17,7 +17,7 @@ func TestSignOutsEndOnlyWhatTheyName(t *testing.T) {
 		{"id1", "ana", time.Minute, true}, {"id2", "ana", -time.Hour, false}, {"id2", "id1", -time.Hour, false},
 		{"id2", "bo@example.com", -time.Hour, true}, {"id2", "bo@example.com", time.Second, false},
 	} {
-		if got := IsSignedOut(s, c.id, c.name, noon.Add(c.after)); got != c.want {
+		if got := IsSignedOut(s, c.id, []string{c.name}, noon.Add(c.after)); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
@@ -30,7 +30,7 @@ func TestSignOutsDoNotPileUp(t *testing.T) {
 		now = now.Add(time.Hour)
 		s = s.With(now.UnixNano(), append(ForgetOldSignOuts(s, now), SignOuts.Put(fmt.Sprint(i), now))...)
 		behind = Merge(behind, s.Since(behind.Latest()))
-		if !IsSignedOut(s, fmt.Sprint(max(0, i-12)), "ana", now) || len(s.entries) > 130 || !behind.Equal(s) {
+		if !IsSignedOut(s, fmt.Sprint(max(0, i-12)), []string{"ana"}, now) || len(s.entries) > 130 || !behind.Equal(s) {
 			t.Fatalf("after %d sign-outs there are %d entries, and a copy has %d", i+1, len(s.entries), len(behind.entries))
 		}
 	}

@@ -4,7 +4,7 @@ import { ask, messageOf, Refusal, session } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { currentEngineer, currentToken, dropRefusedToken, isSignedIn, setEngineer, setToken, signOut, whyRefused } from '../lib/session.js';
 import { dialog, toast } from '../lib/widgets.js';
-import { keepForReturn } from './state.js';
+import { keepForReturn, signInAddress } from './state.js';
 
 export async function learnWhoIsSignedIn() {
   if (currentToken()) return;
@@ -70,9 +70,9 @@ function showSignIn(onSignedIn) {
     submit));
   token.focus();
 
-  fetch('api/v1/signin/offer').then((reply) => reply.json()).then(({ provider }) => {
+  fetch('api/v1/signin/offer').then((reply) => reply.json()).then(({ provider, page }) => {
     if (!provider) return;
-    const go = h('a', { class: 'button primary', href: 'api/v1/signin', onclick: keepForReturn }, `Sign in with ${provider}`);
+    const go = h('a', { class: 'button primary', href: signInAddress(page), onclick: keepForReturn }, `Sign in with ${provider}`);
     intro.before(go);
     fill(intro, 'Or use a token, which works while the provider is down.');
     submit.classList.remove('primary');

@@ -47,8 +47,22 @@ function fromURL() {
 /** Keeps the view while this tab is away at the provider, which sends it back to the bare page. */
 export const keepForReturn = () => remember('return-to', location.search + location.hash, 'tab');
 
+const signInMark = '#sign-in=';
+
+/**
+ * Where to begin a sign-in. Each origin has its own storage, so the view goes first to the page at which the sign-in will end.
+ * @param {string} [page]
+ */
+export const signInAddress = (page) =>
+  page && new URL(page).origin !== location.origin ? page + signInMark + encodeURIComponent(location.search + location.hash) : 'api/v1/signin';
+
 const returnTo = recall('return-to', '');
 remember('return-to', null);
+if (location.hash.startsWith(signInMark)) {
+  const view = new URLSearchParams(location.hash.slice(1)).get('sign-in') ?? '';
+  if (/^[?#]/.test(view)) remember('return-to', view, 'tab');
+  location.replace('api/v1/signin');
+}
 if (returnTo && !location.search && !location.hash) history.replaceState(null, '', returnTo);
 
 /** Read it freely; change it with go. */

@@ -75,7 +75,8 @@ func (r *reloading[T]) reload() {
 	info, err := os.Stat(r.path)
 	if err == nil && (r.seen == nil || !os.SameFile(info, r.seen) || !info.ModTime().Equal(r.seen.ModTime()) || info.Size() != r.seen.Size()) {
 		var value T
-		if value, err = load(r.path, r.parse); err == nil {
+		value, err = load(r.path, r.parse)
+		if err == nil {
 			r.value, r.seen = value, info
 		}
 	}

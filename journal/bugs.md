@@ -139,6 +139,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Switching off drained nodes stops the retention](bug-drained-nodes-stop-retention.md)
 - [An attribute that holds a duration dates a record decades ago](bug-duration-beats-observed-time.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
+- [A threshold on a computed duration matched nothing](bug-duration-threshold-after-stats-finds-nothing.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [An election while most nodes are down hides a lone replica's lines](bug-election-hides-a-lone-replica.md)
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
@@ -279,6 +280,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`accept-loss` takes one of a pair to hold everything on an old map, and the lines saved since are deleted](bug-pair-on-a-recovered-map.md)
 - [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
+- [A pattern's own query got 400 after a stage](bug-pattern-query-refused-after-a-stage.md)
 - [Opposite outcomes are one pattern, and lines with no message are all one](bug-patterns-hide-what-happened.md)
 - [A pattern's query gets HTTP 400 if its text closes a slash or quote of the search](bug-patterns-query-is-refused.md)
 - [An object in a line's message replaces the line's time](bug-payload-gives-the-time.md)

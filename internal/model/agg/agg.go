@@ -142,6 +142,15 @@ func Check(call query.Function) error {
 	return nil
 }
 
+// TakesNumbers reports whether a function computes a number that has the unit of its field's values.
+func TakesNumbers(call query.Function) bool {
+	f, ok := lookUp(call)
+	return ok && f.takes == numbers
+}
+
+// Counts reports whether a function counts lines or values.
+func Counts(call query.Function) bool { return call.Field == "" || call.Name == "distinct" }
+
 // NewPlan prepares a plan's aggregate. A plan without one means count(). With a Ranking, each cell also has a Ranked as its only state.
 func NewPlan(q *query.Plan) (*Plan, error) {
 	p := &Plan{Stats: q.Aggregate, Query: q}

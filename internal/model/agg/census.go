@@ -2,6 +2,7 @@ package agg
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/api"
@@ -84,4 +85,15 @@ func (p *Plan) Hints(fields []Census) (hints []api.Hint) {
 		}
 	}
 	return hints
+}
+
+// CheckUnits refuses to compare with a duration a result of bare numbers, which may as well be milliseconds as seconds.
+func (p *Plan) CheckUnits(fields []Census) error {
+	for _, f := range p.Functions {
+		if at := slices.Index(p.Fields, f.Field); f.IsTime && at < len(fields) && fields[at].Number != "" && fields[at].Duration == "" {
+			return fmt.Errorf("%s cannot be compared with a duration, since the field %s has bare numbers, such as %s, whose unit is not known; compare it with a number in their unit",
+				f.Label, query.Quote(f.Field), fields[at].Number)
+		}
+	}
+	return nil
 }

@@ -70,10 +70,10 @@ func (p *Plan) Conditions() []*Node {
 
 // MapLeaves returns a new plan, in each of whose filters each leaf is replaced. It does not enter subqueries.
 func (p *Plan) MapLeaves(change func(leaf *Node) *Node) *Plan {
-	mapped := &Plan{Filter: p.Filter.mapLeaves(change), Stages: slices.Clone(p.Stages), Limit: p.Limit, Table: slices.Clone(p.Table)}
+	mapped := &Plan{Filter: p.Filter.MapLeaves(change), Stages: slices.Clone(p.Stages), Limit: p.Limit, Table: slices.Clone(p.Table)}
 	for i, s := range mapped.Stages {
 		if isConditional(s) {
-			mapped.Stages[i] = &Where{s.Condition().mapLeaves(change)}
+			mapped.Stages[i] = &Where{s.Condition().MapLeaves(change)}
 		}
 	}
 	if p.Aggregate != nil {
@@ -89,13 +89,14 @@ func (p *Plan) MapLeaves(change func(leaf *Node) *Node) *Plan {
 	return mapped
 }
 
-func (n *Node) mapLeaves(change func(leaf *Node) *Node) *Node {
+// MapLeaves returns a filter with each leaf replaced.
+func (n *Node) MapLeaves(change func(leaf *Node) *Node) *Node {
 	if n.IsLeaf() {
 		return change(n)
 	}
 	mapped := &Node{Op: n.Op}
 	for _, child := range n.Children {
-		mapped.Children = append(mapped.Children, child.mapLeaves(change))
+		mapped.Children = append(mapped.Children, child.MapLeaves(change))
 	}
 	return mapped
 }

@@ -41,6 +41,8 @@ type Function struct {
 	If *Node
 	// Label names the results.
 	Label string
+	// IsTime says that a later stage compares the results with a duration. Only the gateway knows it.
+	IsTime bool
 }
 
 func (s *Stats) walk(c *codec) {
@@ -114,7 +116,7 @@ func (s *Stats) MapLeaves(change func(leaf *Node) *Node) *Stats {
 	mapped := &Stats{Functions: slices.Clone(s.Functions), By: s.By, KeepsCase: s.KeepsCase, Phase: s.Phase}
 	for i, f := range s.Functions {
 		if f.If != nil {
-			mapped.Functions[i].If = f.If.mapLeaves(change)
+			mapped.Functions[i].If = f.If.MapLeaves(change)
 		}
 	}
 	return mapped

@@ -23,7 +23,7 @@ func (*Where) Columns(c Columns) Columns { return c }
 
 // WithLeaves returns the stage with each leaf replaced.
 func (s *Where) WithLeaves(change func(*Node) *Node) TableStage {
-	return &Where{s.Filter.mapLeaves(change)}
+	return &Where{s.Filter.MapLeaves(change)}
 }
 
 func (s *Where) Feed(next RowSink, meter *Meter) RowSink {

@@ -138,3 +138,23 @@ func (n *Node) Reads(v string) bool {
 	}
 	return reads(v) || isArray(v) && anyElement(v, "", reads)
 }
+
+// As returns a leaf that tests for the same amount in values of a Kind, with a number for as many seconds.
+// The leaf is a comparison, or MatchesAnySpelling. It stays as it is if the amount has no such spelling.
+func (n *Node) As(kind Kind) *Node {
+	var amount string
+	switch {
+	case n.Kind == Duration && kind == Number:
+		amount = SpellNumber(float64(n.operand.duration) / 1e9)
+	case n.Kind == Number && kind == Duration:
+		seconds, _ := Float(cmp.Or(n.WholeValue(), n.Value))
+		amount = SpellNumber(seconds) + "s"
+	}
+	switch {
+	case KindOf(amount) != kind:
+		return n
+	case n.Op == Compare:
+		return NewCompare(n.Field, n.relation, amount)
+	}
+	return NewText(n.Field, amount, true, true)
+}

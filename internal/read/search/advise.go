@@ -48,6 +48,9 @@ func (c *Call) advise(summary *api.Summary) {
 	operands := a.query.StoredOperands()
 	for _, field := range operands[:min(len(operands), maxAdvisedFields)] {
 		a.checkOperand(field)
+		if slices.Contains(a.query.TimedFields(), field) {
+			a.checkUnit(field)
+		}
 	}
 	if a.empty {
 		a.hints = append(a.hints, a.query.HintsIfEmpty()...)
@@ -231,6 +234,15 @@ func (a *advisor) checkOperand(field string) {
 	if example := a.example(subject{field, query.Untyped, unreadableValues}, probe, isUnreadable); example != "" {
 		a.hints = append(a.hints, api.Hint{Message: fmt.Sprintf(
 			"The field %s has values, such as %s, that are neither numbers nor durations. math and bin give nothing for those.", name, query.Quote(example))})
+	}
+}
+
+// checkUnit tells of bare numbers that a comparison with a duration has taken for seconds.
+func (a *advisor) checkUnit(field string) {
+	name := query.Quote(field)
+	if found, _ := a.newest(name + ":(>0 OR <0)"); found != nil {
+		a.hints = append(a.hints, api.Hint{Message: fmt.Sprintf(
+			"The field %s has bare numbers, such as %s. Beside a duration, they count as seconds.", name, exampleIn(found, field))})
 	}
 }
 

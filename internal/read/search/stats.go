@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 
@@ -28,7 +29,7 @@ func (c *Call) table(q tableQuestion) (*tableAnswer, error) {
 	answer, err := t.answer()
 	c.matched = int64(t.lines)
 	c.valueHints = append(append(c.valueHints, t.plan.Hints(t.census)...), t.run.hints()...)
-	return answer, err
+	return answer, cmp.Or(err, t.plan.CheckUnits(t.census))
 }
 
 // statsJob is what all the tries at one question share.

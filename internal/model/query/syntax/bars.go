@@ -200,14 +200,17 @@ var (
 	call       = regexp.MustCompile(`^(?i:is_?(?:not_?)?(?:null|empty)|like|match|contains|has|exists|(?:starts|ends)_?with|cidrmatch)\(`)
 )
 
+// quotedText is never syntax, whatever it holds. It may have been cut short.
+var quotedText = regexp.MustCompile(`(?s)"(?:[^"\\]|\\.)*"?`)
+
 // judgeArithmetic judges the term that comes next. In a where stage it is no pasted text.
 func (p *parser) judgeArithmetic() error {
 	if !p.inWhere && !p.suspicious {
 		return nil
 	}
-	rest := p.rest()[:min(len(p.rest()), maxHabitLength)]
+	rest := quotedText.ReplaceAllLiteralString(p.rest()[:min(len(p.rest()), maxHabitLength)], `""`)
 	for _, name := range p.columns { // A label such as count() is a name, and no function.
-		if after, ok := strings.CutPrefix(rest, name); ok && strings.HasSuffix(name, ")") {
+		if after, ok := strings.CutPrefix(rest, quotedText.ReplaceAllLiteralString(name, `""`)); ok && strings.HasSuffix(name, ")") {
 			rest = "column" + after
 		}
 	}

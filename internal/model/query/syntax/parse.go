@@ -52,6 +52,7 @@ type Query struct {
 	mentions []mention
 	made     []MadeField
 	amounts  []amount
+	timed    []string
 	// asTyped has the nodes that are a term's second reading, as pasted text.
 	asTyped []*query.Node
 	stuck   []edit

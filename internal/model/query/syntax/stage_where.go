@@ -22,7 +22,7 @@ func (p *parser) parseWhere(q *Query, start int) error {
 
 // parseCondition reads a filter on the lines or rows that reach the stage which starts at an offset.
 func (p *parser) parseCondition(q *Query, start int) (*query.Node, error) {
-	known, amounts := len(p.mentions), len(p.amounts)
+	known, amounts, offset := len(p.mentions), len(p.amounts), p.at
 	p.textParens, p.textBars, p.previous, p.inWhere = 0, 0, noShape, true
 	filter, err := p.parseOr("")
 	if err != nil {
@@ -43,5 +43,5 @@ func (p *parser) parseCondition(q *Query, start int) (*query.Node, error) {
 	if q.Aggregate != nil {
 		p.amounts = p.amounts[:amounts]
 	}
-	return filter, nil
+	return p.respellAmounts(q, filter, offset)
 }

@@ -148,6 +148,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Rules at ingest, and retries that cross a change](ingest-rules.md)
 - [An archive that the replicas do not adopt](archive.md)
 - [Cold lines: one boundary, and the replica's own copy wins](cold.md)
+- [One archive and one history](one-history.md)
 - [The archive at full size: 70,000 segments, and building by column](archive-at-size.md)
 
 ## The page and the audit

@@ -76,6 +76,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A delete that names two queries removes the lines of the second](bug-admin-takes-the-last-of-two.md)
 - [A delete that a restore brings removes the cluster's expired lines, and keeps them out of later restores](bug-adopted-delete-takes-a-horizon.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
+- [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
 - [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)
 - [After the clocks go back, a chart labels each day with the day before](bug-axis-dates-are-a-day-early.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
@@ -156,11 +157,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
 - [A message's first word becomes the line's host](bug-first-word-is-the-host.md)
+- [`flush` passed an archive that `recover` could not use](bug-flush-passes-unrecoverable-archive.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
 - [An HTTP/2 reader that stops reading is never cut off](bug-frozen-http2-reader-keeps-memory.md)
+- [With two datasets, a full disk never freed its expired lines](bug-full-disk-keeps-expired-datasets.md)
 - [Two full disks leave a shard unwritable for good, beside empty nodes](bug-full-disk-stores-no-epoch.md)
 - [Writes do not resume after two disks fill, though there is room again](bug-full-disks-block-writes.md)
+- [A full store never dropped its expired lines](bug-full-store-keeps-expired-lines.md)
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
@@ -193,9 +197,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
 - [klog lines that `ship` sends have no level](bug-klog-has-no-level.md)
 - [One large machine's wrong clock makes a new retention delete new lines](bug-large-machine-sets-the-horizon.md)
+- [An object's last other copy could go while nobody knew it to be sound](bug-last-copy-goes-unchecked.md)
 - [A node that pauses briefly moves "now", and a search lacks a line that was just saved](bug-late-reading-moves-now.md)
 - [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
 - [A shard is missing beside two good replicas, if its hedges have just lost and its node then falls silent](bug-late-silence-is-not-raced.md)
+- [An upload that landed after its timeout left deleted text in the store](bug-late-upload-outlasts-erasure.md)
 - [After the clocks jump, "now" is the old time again if most nodes are heard late](bug-late-wakers-leave-stale-now.md)
 - [A later full backup hides a gap whose lines had expired](bug-later-full-backup-hides-a-gap.md)
 - [The check for leaked goroutines fails by chance on the runtime's own](bug-leak-check-blames-the-runtime.md)
@@ -217,6 +223,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)
+- [A store that went back forked the catalog, and a recovered cluster counted lines twice](bug-lost-commits-fork-the-catalog.md)
 - [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
 - [A line that was lost at the time of a delete comes back from a backup](bug-lost-line-escapes-a-delete.md)
 - [A keyed request waits for the records of deletes, for ever if one has been given up](bug-lost-record-refuses-ingest.md)
@@ -239,6 +246,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A delete with a mistyped path writes its secret to the audit](bug-mistyped-delete-is-audited.md)
 - [Part way through an upgrade, complete counts are too high or too low once a shard is marked as strayed](bug-mixed-builds-miscount-strays.md)
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
+- [Moving an archive made lines go cold in the one that was left](bug-move-evicts-into-the-old-archive.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [`status --wait` waited for a moved control member's old address](bug-moved-control-blocks-status-wait.md)
 - [Control members that all get new addresses elect no controller, and do not say why](bug-moved-control-says-nothing.md)
@@ -251,6 +259,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An object after an access log's request replaces its status](bug-object-replaces-status.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
 - [After a delete, the backup command of 0.1.0 makes backups that nothing can restore](bug-old-backup-command-ignores-deletes.md)
+- [A cluster whose archive was emptied removed the next cluster's cold segments](bug-old-cluster-sweeps-new-clusters-archive.md)
 - [After an upgrade, every node ran out of memory while it opened its logs](bug-old-log-fills-memory.md)
 - [A minute of 0.1.0 takes the deletes and growths out of an upgraded cluster's map](bug-old-release-strips-the-map.md)
 - [With no fault at all, an error loop of wide lines made every replica set a segment aside](bug-old-wide-blocks.md)
@@ -283,6 +292,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A pattern's own query got 400 after a stage](bug-pattern-query-refused-after-a-stage.md)
 - [Opposite outcomes are one pattern, and lines with no message are all one](bug-patterns-hide-what-happened.md)
 - [A pattern's query gets HTTP 400 if its text closes a slash or quote of the search](bug-patterns-query-is-refused.md)
+- [A node that was paused during a move dropped lines by the old archive](bug-paused-node-evicts-into-left-archive.md)
 - [An object in a line's message replaces the line's time](bug-payload-gives-the-time.md)
 - [Some of other tools' habits are searched for as text, with no hint](bug-plain-looking-habits-get-no-hint.md)
 - [The test of queries fails by chance on a network with two stars](bug-plain-matcher-knows-one-star.md)
@@ -294,11 +304,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
 - [A range between two times of day in one second lasts a day](bug-range-within-a-second.md)
 - [One replica's odd read error was reported as a malformed batch](bug-read-error-called-bad-batch.md)
+- [The lines of a dataset that was removed and added again stayed in the archive](bug-readded-dataset-stays-in-archive.md)
+- [After one recovery, every later replica needed the store before it answered](bug-recovered-shard-needs-store-for-good.md)
+- [After `recover`, retention lagged by the age of the last change of settings](bug-recovery-turns-retention-back.md)
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
 - [Some 503s lack `Retry-After`, and the API's description differs from the gateway](bug-reference-contradicts-gateway.md)
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
+- [Removing a dataset made replicas forgive a lost batch of any dataset](bug-removed-dataset-hides-rollback.md)
 - [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
@@ -347,6 +361,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
 - [A test of patterns fails by chance, with a count that is too low](bug-search-tests-share-a-port.md)
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
+- [Lines that went cold in a second archive could not be read](bug-second-archive-orphans-cold-lines.md)
 - [A lost disk that is put back doubles a count for good, if the shard has had another loss since the growth](bug-second-loss-hides-strays.md)
 - [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
 - [A test of a count's second pass fails on a crowded machine](bug-second-pass-test-needs-a-quick-machine.md)
@@ -509,6 +524,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Statistics leave values out in silence](bug-stats-skip-values.md)
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
+- [The archive took four things about its store on trust](bug-store-is-taken-at-its-word.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
@@ -533,6 +549,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail repeats a line that was dated ahead, expired, and was sent again](bug-tail-repeats-resent-ahead.md)
 - [After a repair, a tail showed cold lines from before it began](bug-tail-shows-cold-lines-after-repair.md)
 - [A tail skips a line with no gap on its shard](bug-tail-skipped-once.md)
+- [One dataset's expiry made a tail leave out another's new lines](bug-tail-skips-after-dataset-removal.md)
 - [While a shard is down, a tail skips its diverted lines](bug-tail-skips-diverted.md)
 - [A tail skips a request that was saved just before it began, expired, and was saved again](bug-tail-skips-resent-after-start.md)
 - [After a node gets a new disk, a tail drops all of a shard's new lines](bug-tail-stays-blind.md)
@@ -559,6 +576,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`level:warning`, `a=b&&c=d` and other typed queries are complete and wrong, with no hint](bug-typed-queries-get-no-hint.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
+- [Any `apply` began a new archive on a bare mount point](bug-unmounted-archive-is-begun-anew.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)

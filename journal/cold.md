@@ -146,7 +146,7 @@ Copies share the archive's ID, and the old one had enough commits for the bounda
 
 Nodes now report the version that they need, and `apply` compares that commit's nonce in both places: two requests a shard. Comparing whole catalogs would take up to 512.
 `hot` must be off meanwhile, or a boundary could rise after the check. If the present archive cannot be read, the copy need only have a commit of that number.
-A nonce in the boundary would close that gap too, but every reader would then have to look up an old commit.
+A nonce in the boundary would close that gap too, but every reader would then have to look up an old commit. [That was done later](one-history.md).
 
 ## What is left
 

@@ -84,8 +84,6 @@ about half at each gateway. Every acknowledged line was found, and no request to
 
 ## What is left
 
-- **Marks name no dataset.** A replica takes a missing position or batch for expired if any horizon has passed it. So the [evidence of a rollback](stored-marks.md) lasts for the shortest retention, and a removal ends it.
-  A dataset in each mark would not be enough: a gateway would have to keep its latest mark for each retention.
 - After an outage, the horizons catch up only once the longest retention has passed, since they share one count of time.
 - A line is rewritten once for each shorter retention that is more than a fifth from the next. Classes of segments would bound that, and need the [batch index](batch-index.md).
 - A delete that forgets its query is refused where another dataset has a horizon. It would need a horizon for each in its record.

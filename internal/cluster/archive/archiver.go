@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/replication/host"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
@@ -49,12 +51,20 @@ type archiver struct {
 	// credentials and barrier are the Node's.
 	credentials string
 	barrier     func(line.ShardID) (line.Pos, error)
+	// url and revision are those of the setting which named the objects, and evicting is the Node's.
+	url      string
+	revision settings.Revision
+	evicting *atomic.Int32
 	// progressPath is the file that has the progress.
 	progressPath  string
 	wake, stopped chan struct{}
 
 	// These are run's own.
 	log *catalog.Log // nil until the charter has been read
+	// identified says that its commits have been found beside the cluster's charter.
+	identified bool
+	// proof is the latest boundary whose commits have been found among them, or nil.
+	proof *line.Boundary
 	backlog
 	upkeep
 	eviction
@@ -94,8 +104,8 @@ type Status struct {
 
 func newArchiver(h Host, objects objstore.Store, shard line.ShardID, s *store.Store, progressPath string) *archiver {
 	a := &archiver{host: h, objects: objects, shard: shard, store: s, progressPath: progressPath, wake: make(chan struct{}, 1), passed: make(chan struct{}), stopped: make(chan struct{})}
-	a.checkAt, a.suspects, a.unreadable = map[string]time.Time{}, map[string]error{}, map[*catalog.Segment]error{}
-	a.noteEnd()
+	a.unreadable, a.evicting = map[*catalog.Segment]error{}, new(atomic.Int32)
+	a.forget()
 	a.status.WaitingSince, a.publishedAt = a.waitingSince(), time.Now()
 	return a
 }
@@ -105,11 +115,15 @@ func (a *archiver) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		flushes := a.sweepIfFlushed()
 		worked, err := a.pass(ctx)
-		if err != nil || len(a.suspects) > 0 {
+		if err != nil || len(a.suspects) > 0 || a.hasUnreadCopies() {
 			flushes = 0
 		}
 		if errors.Is(err, catalog.ErrOvertaken) {
 			worked, err = true, nil
+		} else if errors.Is(err, catalog.ErrRewound) {
+			a.logger.Warn("the archive's catalog will be read anew", "shard", a.shard, "error", err)
+			a.forget()
+			a.reader.Forget()
 		}
 		a.publish(err, flushes)
 		wait := a.hurried(calmPass)
@@ -133,8 +147,11 @@ func (a *archiver) run(ctx context.Context) {
 func (a *archiver) sweepIfFlushed() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.flushes > a.audited {
+	if a.flushes > a.audited && !a.hasUnreadCopies() {
 		a.sweptAt = time.Time{}
+	}
+	if a.flushes > a.flushesSeen {
+		a.flushesSeen, a.sweptAt, a.rereadAt, a.recordedAt = a.flushes, time.Time{}, time.Time{}, time.Time{}
 	}
 	return a.flushes
 }
@@ -147,20 +164,9 @@ func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
 		}
 	}()
 	a.noteEnd()
-	if a.log == nil {
-		c, err := readCharter(ctx, a.objects, a.host.Assignment().Cluster)
-		if err != nil {
-			return false, err
-		}
-		a.log = catalog.NewLog(a.objects, a.shard, c.Owner)
-		a.loadProgress(c.ID)
-	}
-	boundary := a.store.Boundary()
-	if err := a.log.Follow(ctx); err != nil {
+	// An archive that never had the cold lines can still take the others. But new commits would keep lost ones from being put back.
+	if err = a.checkHistory(ctx); err != nil && !errors.Is(err, errElsewhere) {
 		return false, err
-	}
-	if boundary != nil && boundary.Archive == a.progress.Archive && boundary.Version > a.log.Version { // New commits would hide that.
-		return false, fmt.Errorf("shard %d has lost its commits from number %d on. Put them back", a.shard, a.log.Version+1)
 	}
 	a.adopt()
 	if time.Since(a.sweptAt) >= sweepEvery {
@@ -168,18 +174,22 @@ func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
 			return false, err
 		}
 	}
-	for _, work := range []func(context.Context) (bool, error){a.recover, a.sweep, a.repair, a.upload, a.check, a.erase, a.expire, a.index, a.evict} {
+	for _, work := range []func(context.Context) (bool, error){a.recover, a.audit, a.sweep, a.repair, a.readCopies, a.upload, a.check, a.erase, a.expire, a.index, a.evict} {
 		did, failure := work(ctx)
+		if errors.Is(failure, catalog.ErrRewound) {
+			return false, failure
+		}
 		worked = worked || did
 		if err == nil || errors.Is(err, catalog.ErrOvertaken) && failure != nil {
 			err = failure
 		}
 	}
+	a.suspectDamaged()
 	return worked, err
 }
 
 func (a *archiver) publish(err error, audited int) {
-	status := Status{WaitingSince: a.waitingSince(), Err: err, Erased: a.swept, ColdLines: a.coldLines}
+	status := Status{WaitingSince: a.waitingSince(), Err: err, Erased: a.erasedForSure(), ColdLines: a.coldLines}
 	if a.log != nil {
 		status.Gap = a.log.Gap
 		for _, s := range a.log.Segments {
@@ -218,7 +228,10 @@ func (a *archiver) flushing(pos line.Pos) bool {
 }
 
 func (a *archiver) urgent() bool {
-	return a.flushing(a.progress.Pos+1) || len(unerased(a.store.Deleted(), a.swept)) > 0 && a.place() >= 0
+	a.mu.Lock()
+	awaitsAudit := a.flushes > a.audited
+	a.mu.Unlock()
+	return awaitsAudit && a.hasUnreadCopies() || a.flushing(a.progress.Pos+1) || len(unerased(a.store.Deleted(), a.swept)) > 0 && a.place() >= 0
 }
 
 func (a *archiver) rouse() {
@@ -295,15 +308,6 @@ func (a *archiver) hasTurn(work string, place int) bool {
 	return place >= 0 && time.Since(a.dueSince[work]) >= time.Duration(place)*turn
 }
 
-func (a *archiver) checkCharter(ctx context.Context) error {
-	if c, err := readCharter(ctx, a.objects, a.host.Assignment().Cluster); err != nil {
-		return err
-	} else if c.ID != a.progress.Archive {
-		return errors.New("the archive has been begun anew: apply the settings again")
-	}
-	return nil
-}
-
 // checkCatalog fails if a new cluster would not find the catalog that this replica has read.
 func (a *archiver) checkCatalog(ctx context.Context) error {
 	if err := a.checkCharter(ctx); err != nil {
@@ -311,9 +315,17 @@ func (a *archiver) checkCatalog(ctx context.Context) error {
 	}
 	err := a.log.CheckCommits(ctx)
 	if errors.Is(err, catalog.ErrMissing) {
-		return fmt.Errorf("%w. Put it back, or apply settings that name an empty archive", err)
+		return fmt.Errorf("%w. Put it back, or remove the shard's commits and snapshots from that number on", err)
 	}
 	return err
+}
+
+// annotate commits a change that makes no edition.
+func (a *archiver) annotate(ctx context.Context, change catalog.Change) error {
+	if err := a.checkCharter(ctx); err != nil {
+		return err
+	}
+	return a.log.Commit(ctx, change)
 }
 
 // commit uploads some segments, and adds them with the rest of a change.
@@ -330,16 +342,24 @@ func (a *archiver) commit(ctx context.Context, change catalog.Change, segments .
 	a.sweptAt = time.Time{} // A failure from here on may leave garbage.
 	for _, s := range segments {
 		if err := a.log.Upload(ctx, s.Segment, s.data); err != nil {
-			return err
+			return a.uploadFailed(err)
+		}
+		if s.Cold { // The segment that it replaces is the only other copy.
+			if _, err := a.log.Load(ctx, s.Segment); err != nil {
+				return err
+			}
 		}
 		change.Add = append(change.Add, s.Segment)
 		if a.host.Assignment().AllowsColdLines() {
 			index, err := a.uploadIndex(ctx, s)
 			if err != nil {
-				return err
+				return a.uploadFailed(err)
 			}
 			change.AddIndexes = append(change.AddIndexes, index)
 		}
+	}
+	if len(a.log.Segments) == 0 && a.log.Place != a.url {
+		change.Place = a.url
 	}
 	change.RemoveIndexes = append(change.RemoveIndexes, a.ownIndexes(change.Remove)...)
 	if err := a.log.Commit(ctx, change); err != nil {

@@ -40,8 +40,8 @@ type backlog struct {
 // progress says that an archive has every batch of a log, up to Pos.
 type progress struct {
 	Archive string
-	// Version and Losses are those of the catalog that showed it.
-	Version, Losses uint64
+	// Version, Losses and the sum of the Nonce are those of the catalog that showed it.
+	Version, Losses, Nonce uint64
 	// Pos is not stored, since it counts only once the Anchor has been found in the log.
 	Pos line.Pos `json:"-"`
 	// Anchor is the last batch up to there. It tells the log from an old copy, or from one that was built anew.
@@ -182,7 +182,7 @@ func (a *archiver) findPending(ctx context.Context, snap *store.Snapshot) (list 
 		a.progress.Pos = upTo
 	}
 	if a.progress != before {
-		a.progress.Version = a.log.Version
+		a.progress.Version, a.progress.Nonce = a.log.Version, catalog.Sum(a.log.Nonce)
 		a.saveProgress()
 	}
 	return list, upTo < min(snap.End(), a.store.Durable()) && len(entries) > 0, nil

@@ -26,7 +26,7 @@ const (
 	charterFormat   = 1
 )
 
-var errUnclaimed = errors.New("the archive is empty, as this member sees it. If it is a directory, every member must share it. To begin it anew, apply the settings again")
+var errUnclaimed = errors.New("the archive is empty, as this member sees it. If it is a directory, every member must have it mounted. If it is lost for good, `shardlight admin accept-loss` begins it anew")
 
 // charter says whose an archive is, and has what a new cluster needs beside the lines. Each change is a new record, and the last counts.
 type charter struct {
@@ -86,6 +86,8 @@ func claim(ctx context.Context, store objstore.Store, cluster string, confirm bo
 		return fmt.Errorf("it belongs to the cluster %s", c.Cluster)
 	} else if stored, _ := shardmap.Decode(c.Map); stored != nil && stored.Cluster != cluster {
 		return errors.New("its recovery is unfinished: run `shardlight admin recover` again")
+	} else if err == nil && confirm { // It may be a copy, in another kind of store.
+		return checkExclusive(ctx, store)
 	} else if !errors.Is(err, errUnclaimed) {
 		return err
 	}
@@ -143,7 +145,7 @@ func recordOnce(ctx context.Context, store objstore.Store, m *shardmap.Map, dele
 	}
 	if stored.Cluster == m.Cluster { // Otherwise m has inherited all of it.
 		if !addsTo(m, stored) && c.Credentials == credentials {
-			return nil
+			return objstore.Settle(ctx, store, chartersFolder)
 		}
 		next = shardmap.Merge(m, stored) // Each may know of something that the other does not.
 	}
@@ -154,12 +156,21 @@ func recordOnce(ctx context.Context, store objstore.Store, m *shardmap.Map, dele
 		if stored.HasDeletion(r.ID()) {
 			continue
 		}
-		if err := store.Create(ctx, deletionsFolder+"/"+r.ID().String(), r.Bytes()); err != nil && !errors.Is(err, objstore.ErrExists) {
+		if err := storeDeletion(ctx, store, r); err != nil {
 			return err
 		}
 	}
 	c.Map, c.Credentials = next.Encode(), credentials
 	return objstore.CreateRecord(ctx, store, chartersFolder, c.number+1, c)
+}
+
+func deletionName(id deletion.ID) string { return deletionsFolder + "/" + id.String() }
+
+func storeDeletion(ctx context.Context, store objstore.Store, r *deletion.Record) error {
+	if err := store.Create(ctx, deletionName(r.ID()), r.Bytes()); !errors.Is(err, objstore.ErrExists) {
+		return err
+	}
+	return nil
 }
 
 // addsTo reports whether a new cluster would need something of m's that an earlier map lacks.

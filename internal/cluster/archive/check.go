@@ -78,7 +78,7 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 		return err
 	}
 	if _, different := s.CountVotes(); equal || different == 0 || !mayRebuild {
-		return a.log.Commit(ctx, catalog.Change{Vote: &catalog.Vote{Segment: s.Name, Node: a.self(), Equal: equal}})
+		return a.annotate(ctx, catalog.Change{Vote: &catalog.Vote{Segment: s.Name, Node: a.self(), Equal: equal}})
 	}
 	takeArrivals(ours, theirs)
 	segments, _, err := a.build(ctx, snap.PartAt, ours, math.MaxInt)

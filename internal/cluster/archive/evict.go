@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/replication/host"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -71,7 +73,10 @@ func (a *archiver) evict(ctx context.Context) (worked bool, failure error) {
 	if time.Since(a.settlingSince) >= settleTime {
 		a.settled, a.settling, a.settlingSince = a.settling, a.store.End(), began
 	}
-	if m.Settings.ShortestHot() == 0 {
+	if named, _ := m.Settings.Archive(); m.Settings.HasArchive() && named.MayHoldAlone() != nil { // as after a recovery from a directory
+		return false, nil
+	}
+	if m.Settings.ShortestHot() == 0 || !a.isNamedBy(m) || a.proof == nil && a.store.HasCold() {
 		return false, nil
 	}
 	snap, err := a.store.Snapshot()
@@ -101,7 +106,7 @@ func (a *archiver) evict(ctx context.Context) (worked bool, failure error) {
 			if err := a.markCold(ctx, func(s *catalog.Segment) bool { return read[s.Name] != nil }); err != nil {
 				return err
 			}
-			evicted, err := a.evictFrom(ctx, due, before)
+			evicted, err := a.evictFrom(ctx, due, before, hot)
 			if err != nil {
 				return err
 			}
@@ -119,11 +124,30 @@ func (a *archiver) evict(ctx context.Context) (worked bool, failure error) {
 	return worked, cmp.Or(err, failure)
 }
 
-func (a *archiver) evictFrom(ctx context.Context, due store.Eviction, before line.Horizons) (evicted bool, err error) {
+// isNamedBy reports whether the archiver's store is the one in a map's settings.
+func (a *archiver) isNamedBy(m *host.Assignment) bool {
+	_, revision := m.Settings.Archive()
+	return revision == a.revision
+}
+
+// evictFrom does nothing if the node's settings have come to name another archive or other hot periods.
+func (a *archiver) evictFrom(ctx context.Context, due store.Eviction, before line.Horizons, hot map[line.Dataset]time.Duration) (evicted bool, err error) {
+	boundary, err := a.boundaryFor(ctx, before)
+	if err != nil {
+		return false, err
+	}
 	err = a.host.InBackground(ctx, func(query.Pause) (err error) {
-		evicted, err = a.store.Evict(due, a.boundaryAt(before))
+		a.evicting.Add(1)
+		defer a.evicting.Add(-1)
+		if m := a.host.Assignment(); a.isNamedBy(m) && maps.Equal(m.Settings.HotPeriods(), hot) {
+			evicted, err = a.store.Evict(due, boundary)
+		}
 		return err
 	})
+	if evicted {
+		a.proof = a.proof.Join(boundary)
+		a.adopt()
+	}
 	return evicted, err
 }
 

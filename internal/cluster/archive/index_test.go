@@ -26,7 +26,9 @@ func orderOf(day int) string { return fmt.Sprintf("88-%04d", day) }
 // findOrder returns how many lines a replica finds, with an empty cache.
 func (w *world) findOrder(r *testReplica, text string) (lines int, requests int64, took time.Duration) {
 	r.start()
-	pass(time.Minute)
+	for version := uint64(0); version != w.catalog().Version; pass(time.Minute) { // A search that meets a rewrite is told to try again.
+		version = w.catalog().Version
+	}
 	snap, err := r.store.Snapshot()
 	w.must(err)
 	defer snap.Release()

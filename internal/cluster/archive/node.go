@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
@@ -35,6 +37,9 @@ type Node struct {
 	Credentials string
 	// Barrier returns where a replica's log ends, once that has every saved batch.
 	Barrier func(line.ShardID) (line.Pos, error)
+
+	// evicting counts the archivers that may be dropping batches by an earlier map than the Host's.
+	evicting atomic.Int32
 
 	mu       sync.Mutex
 	revision settings.Revision
@@ -70,7 +75,7 @@ func (n *Node) follow(ctx context.Context, m *host.Assignment) {
 		if revision != n.revision || !slices.ContainsFunc(replicas, func(held *host.Replica) bool { return held.Store == r.store }) {
 			r.stop()
 			delete(n.archivers, shard)
-		} else if len(m.Deleted) != len(n.followed.Deleted) || !m.Settings.Equal(n.followed.Settings) {
+		} else if len(m.Deleted) != len(n.followed.Deleted) || !m.Settings.Equal(n.followed.Settings) || m.Entry(shard).GivesUpSegments() && m != n.followed {
 			r.rouse()
 		}
 	}
@@ -93,13 +98,14 @@ func (n *Node) follow(ctx context.Context, m *host.Assignment) {
 		a.logger, a.proven = n.Log, func() bool { return replica.Report().Proven }
 		ctx, stop := context.WithCancel(ctx)
 		a.replica, a.barrier, a.credentials = replica, n.Barrier, n.Credentials
+		a.url, a.revision, a.evicting = archive.URL, revision, &n.evicting
 		a.openReader(ctx, n.Cache)
 		n.archivers[replica.Shard] = running{a, stop}
 		go a.run(ctx)
 	}
 }
 
-// keepCharter has the members of the first shard record each change of the settings, the shards and the deletes.
+// keepCharter has the members of the first shard record each change of the settings, the shards and the deletes, and the passing of time.
 func (n *Node) keepCharter(ctx context.Context) {
 	recorded := new(shardmap.Map)
 	for sleep.For(ctx, retryPass) {
@@ -110,8 +116,11 @@ func (n *Node) keepCharter(ctx context.Context) {
 			continue
 		}
 		var err error
-		if len(m.Shards) > 0 && m.Shards[0].IsMember(m.Self) && addsTo(m.Map, recorded) {
+		if len(m.Shards) > 0 && m.Shards[0].IsMember(m.Self) && (addsTo(m.Map, recorded) || clockIsDue(m.Map, recorded.Present)) {
 			err = record(ctx, objects, m.Map, m.Deleted, n.Credentials)
+			if err == nil && clockIsDue(m.Map, 0) {
+				err = recordClock(ctx, objects, m.Map)
+			}
 			if err == nil {
 				recorded = m.Map
 			}
@@ -129,6 +138,7 @@ func (n *Node) Report() (report msg.Archiving) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	err := n.err
+	report.Settled, report.Needs = n.needs()
 	for _, shard := range slices.Sorted(maps.Keys(n.archivers)) {
 		if !n.followed.Entry(shard).IsMember(n.followed.Self) {
 			continue
@@ -137,6 +147,7 @@ func (n *Node) Report() (report msg.Archiving) {
 		archived := msg.Archived{Shard: shard, Lines: uint64(status.Lines), Bytes: uint64(status.Bytes), Disputed: status.Disputed}
 		archived.Cold, archived.ColdLines, archived.LostLines = n.archivers[shard].store.HasCold(), status.ColdLines, uint64(status.LostLines)
 		archived.GapFrom, archived.GapUntil = status.Gap.From, status.Gap.Until
+		archived.Empty, archived.LostHistory = errors.Is(status.Err, errUnclaimed), errors.Is(status.Err, errLost)
 		if archived.Cold {
 			archived.ColdVersion = n.archivers[shard].store.Boundary().Version
 		}
@@ -152,6 +163,23 @@ func (n *Node) Report() (report msg.Archiving) {
 		report.Error = fmt.Sprintf("%.300s", err)
 	}
 	return report
+}
+
+// needs goes by the replicas' own stores, so it is true whether or not the archive can be opened. The order of its steps matters.
+func (n *Node) needs() (settled settings.Revision, needs []msg.ArchiveNeed) {
+	m := n.Host.Assignment()
+	if m == nil || !m.Settings.HasArchive() || m.Settings.ShortestHot() > 0 || n.evicting.Load() > 0 {
+		return settled, nil
+	}
+	for _, replica := range n.Replicas() {
+		need := msg.ArchiveNeed{Shard: replica.Shard, Recovering: replica.Report().Recovering}
+		if replica.Store.HasCold() {
+			need.Boundary = replica.Store.Boundary()
+		}
+		needs = append(needs, need)
+	}
+	slices.SortFunc(needs, func(a, b msg.ArchiveNeed) int { return cmp.Compare(a.Shard, b.Shard) })
+	return m.Settings.Latest(), needs
 }
 
 // Erased reports whether the lines of all of a map's deletes have left the archive of this node's shards.

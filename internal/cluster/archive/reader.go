@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
@@ -17,23 +18,33 @@ func (a *archiver) openReader(ctx context.Context, cache *cold.Cache) {
 
 // followForReader is a cold.Follow. A search cannot wait for the next pass, so it has a Log of its own.
 func (a *archiver) followForReader(ctx context.Context, earlier *cold.Catalog) (*cold.Catalog, error) {
+	boundary := a.store.Boundary()
 	c, err := readCharter(ctx, a.objects, a.host.Assignment().Cluster)
 	if err != nil {
 		return nil, err
 	}
 	log := catalog.NewLog(a.objects, a.shard, c.Owner)
-	if earlier != nil && earlier.Archive != c.ID {
-		return nil, errors.New("it has been begun anew")
-	} else if earlier != nil {
-		log.State = earlier.State
+	var proven *line.Boundary
+	if earlier != nil {
+		log.State, proven = earlier.State, earlier.Proven
 	}
 	err = log.Follow(ctx)
-	return &cold.Catalog{State: log.State, Files: log.Files, Archive: c.ID}, err
+	if earlier != nil && errors.Is(err, catalog.ErrRewound) {
+		a.reader.Forget()
+		a.rouse()
+		return a.followForReader(ctx, nil)
+	} else if err == nil {
+		err = prove(ctx, log, c.ID, boundary, proven)
+	}
+	if errors.Is(err, errLost) {
+		return nil, fmt.Errorf("it %w", err)
+	}
+	return &cold.Catalog{State: log.State, Files: log.Files, Proven: boundary}, err
 }
 
 // adopt gives searches the latest version. It comes before each sweep, so that the cache has no line that status calls erased.
 func (a *archiver) adopt() {
-	a.reader.Adopt(&cold.Catalog{State: a.log.State, Files: a.log.Files, Archive: a.progress.Archive})
+	a.reader.Adopt(&cold.Catalog{State: a.log.State, Files: a.log.Files, Proven: a.proof})
 }
 
 // markCold must come before a boundary that rests on some segments.
@@ -45,15 +56,10 @@ func (a *archiver) markCold(ctx context.Context, chosen func(*catalog.Segment) b
 		}
 	}
 	if change.Cold != nil {
-		if err := a.log.Commit(ctx, change); err != nil {
+		if err := a.annotate(ctx, change); err != nil {
 			return err
 		}
 	}
 	a.adopt()
 	return nil
-}
-
-// boundaryAt returns a boundary that rests on the present version.
-func (a *archiver) boundaryAt(before line.Horizons) *line.Boundary {
-	return &line.Boundary{Before: before, Archive: a.progress.Archive, Version: a.log.Version}
 }

@@ -33,7 +33,7 @@ func (a *archiver) recover(ctx context.Context) (worked bool, err error) {
 	if recovery.Before == 0 {
 		return false, nil
 	}
-	if err := a.log.Follow(ctx); err != nil { // The pass may have read the catalog before the loss.
+	if _, err := a.followAndProve(ctx); err != nil { // The pass may have read the catalog before the loss.
 		return false, err
 	}
 	if err := a.log.BeginRecovery(ctx, recovery.Before); err != nil {
@@ -57,7 +57,11 @@ func (a *archiver) recover(ctx context.Context) (worked bool, err error) {
 		return false, err
 	}
 	if before != nil {
-		a.store.RaiseBoundary(a.boundaryAt(before))
+		boundary, err := a.boundaryFor(ctx, before)
+		if err != nil {
+			return false, err
+		}
+		a.store.RaiseBoundary(boundary)
 	}
 	for _, s := range recovered {
 		if err := a.saveUncovered(ctx, s); err != nil {

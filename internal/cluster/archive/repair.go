@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/objstore"
 )
 
 // A segment that the store has lost or damaged may no longer say which batches it had. So it is taken out of the catalog as a loss.
@@ -28,6 +29,15 @@ func (a *archiver) suspect(s *catalog.Segment, err error) error {
 		a.suspects[s.Name] = nil
 	}
 	return err
+}
+
+// suspectDamaged takes up what other replicas have found.
+func (a *archiver) suspectDamaged() {
+	for _, s := range a.log.Segments {
+		if s.Damaged && !a.putBack[s.Name] && !a.hasExpired(s) {
+			_ = a.suspect(s, objstore.ErrDamaged) // It is for repair to report.
+		}
+	}
 }
 
 // searchFailed is suspect, for a search's goroutine.
@@ -48,16 +58,17 @@ func (a *archiver) repair(ctx context.Context) (worked bool, err error) {
 	}
 	clear(a.unreadable)
 	a.mu.Unlock()
+	a.suspectDamaged()
 	if len(a.suspects) == 0 || a.place() < 0 {
 		return false, nil
 	}
-	recovering, givesUp := a.replica.Recovery().Before != 0, a.host.Assignment().Entry(a.shard).GivesUpSegments()
+	recovering, givesUp := a.replica.Recovery().Before != 0, a.givesUp()
 	mayBeBack := givesUp || time.Since(a.examinedAt) > calmPass
 	left, lost := map[string]error{}, map[string]error{}
 	var damaged []string
 	for _, s := range a.log.Segments {
 		damage, suspected := a.suspects[s.Name]
-		if !suspected {
+		if !suspected || a.hasExpired(s) {
 			continue
 		}
 		if recovering && !s.Cold { // It may be about to become so.
@@ -76,6 +87,8 @@ func (a *archiver) repair(ctx context.Context) (worked bool, err error) {
 		}
 		if damage != nil || failure != nil {
 			left[s.Name] = damage
+		} else if s.Damaged {
+			a.putBack[s.Name] = true
 		}
 		if damage != nil && failure == nil {
 			lost[s.Name] = damage

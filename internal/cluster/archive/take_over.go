@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,6 +50,9 @@ func inspect(ctx context.Context, store objstore.Store) (*Inheritance, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := readClock(ctx, store, c, m); err != nil {
+		return nil, err
+	}
 	const atOnce = 32
 	records := make([]*deletion.Record, len(m.Deletions))
 	var group errgroup.Group
@@ -68,12 +72,12 @@ func inspect(ctx context.Context, store objstore.Store) (*Inheritance, error) {
 }
 
 func readDeletion(ctx context.Context, store objstore.Store, id deletion.ID) (r *deletion.Record, err error) {
-	data, err := store.Read(ctx, deletionsFolder+"/"+id.String(), 0, objstore.Whole)
+	data, err := store.Read(ctx, deletionName(id), 0, objstore.Whole)
 	if err == nil {
 		r, err = deletion.Decode(data)
-	}
-	if err == nil && r.ID() != id {
-		err = deletion.ErrDamaged
+		if err != nil || r.ID() != id {
+			return nil, fmt.Errorf("%s is %w: %w", deletionName(id), objstore.ErrDamaged, cmp.Or(err, deletion.ErrDamaged))
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the record of delete %s: %w", id, err)
@@ -87,16 +91,27 @@ func (h *Inheritance) Owner() string { return h.charter.Cluster }
 // Credentials returns the fingerprint of those that the archive's cluster had.
 func (h *Inheritance) Credentials() string { return h.charter.Credentials }
 
-// CheckCatalogs fails if some shard's has lost a commit, since that shard could not recover.
+// CheckCatalogs fails if some shard's has lost a commit, since that shard could not recover. It looks for damaged ones
+// only for a while, so that a slow store cannot keep a large cluster from recovering.
 func (h *Inheritance) CheckCatalogs(ctx context.Context) error {
-	const atOnce = 64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
-	for _, s := range h.Map.Shards {
-		group.Go(func() error { return catalog.NewLog(h.store, s.ID, h.charter.Owner).CheckCommits(ctx) })
+	const patience = 3 * time.Second
+	each := func(ctx context.Context, atOnce int, check func(*catalog.Log, context.Context) error) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(atOnce)
+		for _, s := range h.Map.Shards {
+			group.Go(func() error { return check(catalog.NewLog(h.store, s.ID, h.charter.Owner), ctx) })
+		}
+		return group.Wait()
 	}
-	err := group.Wait()
-	if errors.Is(err, catalog.ErrMissing) {
+	err := each(ctx, 64, (*catalog.Log).CheckCommits)
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if err = each(ctx, 16, (*catalog.Log).ReadCommits); ctx.Err() != nil {
+			return nil
+		}
+	}
+	if errors.Is(err, catalog.ErrMissing) || errors.Is(err, objstore.ErrDamaged) {
 		return fmt.Errorf("%w. Put it back. Or give up what that shard uploaded since, by removing its commits and snapshots from that number on", err)
 	}
 	return err
@@ -108,6 +123,9 @@ func (h *Inheritance) Take(ctx context.Context, cluster string) error {
 	c := h.charter
 	if c.Cluster == cluster {
 		return nil
+	}
+	if err := checkExclusive(ctx, h.store); err != nil {
+		return err
 	}
 	c.Cluster = cluster
 	c.Owner++

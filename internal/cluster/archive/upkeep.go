@@ -1,13 +1,17 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -20,6 +24,10 @@ const (
 	examinedAtOnce = 64
 	// trimAfter is how long a segment may outlive its oldest batch before it is written again. Only a change of retention, or a restore, brings that about.
 	trimAfter = 6 * time.Hour
+	// lateUpload is how long a failed upload keeps a delete from counting as erased, since the store may yet complete it.
+	lateUpload = 2 * time.Minute
+	// A store that refuses refusalsWhenFull commits in a row, and can be read, is taken to be full.
+	refusalsWhenFull = 8
 )
 
 // upkeep is the work on segments that are in the store.
@@ -28,6 +36,8 @@ type upkeep struct {
 	checkAt map[string]time.Time
 	// suspects has the segments that could not be read, each with its damage once that is certain.
 	suspects map[string]error
+	// putBack names those that the catalog calls damaged, and that this replica has since found sound.
+	putBack map[string]bool
 	// examinedAt is when those that are cold were last downloaded.
 	examinedAt time.Time
 	// clean names the segments that have no line of the deletes in cleanOf.
@@ -40,6 +50,33 @@ type upkeep struct {
 	sweptAt time.Time
 	// sweepIn, unless 0, is the edition that decides on a segment which the last sweep had to leave.
 	sweepIn uint64
+	// resweepAfter, unless 0, is the wait for the next sweep. It doubles from each erasure and each failed upload on,
+	// since nothing bounds how late a store completes an upload, and its sender may have died.
+	resweepAfter time.Duration
+	// uploadFailedAt is when one last did, and sweptBefore is swept from before that.
+	uploadFailedAt time.Time
+	sweptBefore    []deletion.ID
+	// refusals counts the commits of expire that have failed in a row.
+	refusals int
+	// These are for audit. flushesSeen is how many flushes have asked for one.
+	rereadAt, recordedAt time.Time
+	flushesSeen          int
+}
+
+// uploadFailed returns its argument.
+func (a *archiver) uploadFailed(err error) error {
+	if _, isFinal := errors.AsType[*fs.PathError](err); !isFinal {
+		a.sweptBefore = a.erasedForSure()
+		a.uploadFailedAt, a.resweepAfter = time.Now(), retryPass
+	}
+	return err
+}
+
+func (a *archiver) erasedForSure() []deletion.ID {
+	if time.Since(a.uploadFailedAt) < lateUpload {
+		return a.sweptBefore
+	}
+	return a.swept
 }
 
 func unerased(deleted deletion.Set, erased []deletion.ID) deletion.Set {
@@ -133,40 +170,60 @@ func (a *archiver) expire(ctx context.Context) (worked bool, err error) {
 	var change catalog.Change
 	var toTrim *catalog.Segment
 	for _, s := range a.log.Segments {
-		gone, overdue := true, false
-		for _, share := range s.Shares {
+		isOverdue := func(share catalog.Share) bool {
 			horizon := a.store.HorizonOf(share.Dataset)
-			gone = gone && share.MaxArrival < horizon
-			overdue = overdue || share.MinArrival < horizon-int64(trimAfter) || share.MaxArrival < horizon && a.outlives(s, share)
+			return share.MinArrival < horizon &&
+				(share.MinArrival < horizon-int64(trimAfter) || a.horizonStands(share.Dataset) || share.MaxArrival < horizon && a.outlives(s, share))
 		}
-		if gone {
+		if a.hasExpired(s) {
 			change.Remove = append(change.Remove, s.Name)
-		} else if overdue {
+		} else if slices.ContainsFunc(s.Shares, isOverdue) && a.suspects[s.Name] == nil {
 			toTrim = s
 		}
 	}
 	switch {
 	case change.Remove == nil && toTrim == nil:
 		delete(a.dueSince, "expire")
+		a.refusals = 0
 		return false, nil
 	case !a.hasTurn("expire", a.place()):
 		return false, nil
 	case change.Remove == nil:
 		return true, a.rewrite(ctx, toTrim)
 	}
-	return true, a.commit(ctx, change)
+	if a.refusals >= refusalsWhenFull && a.checkCharter(ctx) == nil {
+		if err := a.log.RemoveEarly(ctx, change.Remove); err != nil {
+			return false, err
+		}
+	}
+	a.refusals++
+	if err = a.commit(ctx, change); err == nil || errors.Is(err, catalog.ErrOvertaken) {
+		a.refusals = 0
+	}
+	return true, err
+}
+
+// hasExpired reports whether all of a segment's batches have. The store may then lack it.
+func (a *archiver) hasExpired(s *catalog.Segment) bool {
+	return !slices.ContainsFunc(s.Shares, func(share catalog.Share) bool { return share.MaxArrival >= a.store.HorizonOf(share.Dataset) })
+}
+
+// horizonStands reports whether a dataset's is not moving with the clock, as after a removal or a longer retention.
+func (a *archiver) horizonStands(d line.Dataset) bool {
+	m := a.host.Assignment()
+	retention := m.RetentionOf(d)
+	return retention == 0 || m.HorizonOf(d) > shardmap.HorizonAt(m.Present, retention)
 }
 
 // outlives reports whether a segment has a dataset that is now kept otherwise than one of its shares.
 func (a *archiver) outlives(s *catalog.Segment, share catalog.Share) bool {
 	m := a.host.Assignment()
-	_, exists := m.Settings.NumberedDataset(share.Dataset)
-	return !exists || slices.ContainsFunc(s.Shares, func(other catalog.Share) bool { return m.RetentionOf(other.Dataset) != m.RetentionOf(share.Dataset) })
+	return slices.ContainsFunc(s.Shares, func(other catalog.Share) bool { return m.RetentionOf(other.Dataset) != m.RetentionOf(share.Dataset) })
 }
 
 // sweep removes garbage, which may have deleted lines, and notes the segments that are missing.
 func (a *archiver) sweep(ctx context.Context) (worked bool, err error) {
-	if time.Since(a.sweptAt) < sweepEvery && len(a.swept) == len(a.log.Erased) && (a.sweepIn == 0 || a.log.Edition < a.sweepIn) {
+	if time.Since(a.sweptAt) < cmp.Or(a.resweepAfter, sweepEvery) && len(a.swept) == len(a.log.Erased) && (a.sweepIn == 0 || a.log.Edition < a.sweepIn) {
 		return false, nil
 	}
 	missing, undecided, err := a.log.Sweep(ctx)
@@ -175,6 +232,10 @@ func (a *archiver) sweep(ctx context.Context) (worked bool, err error) {
 	}
 	if err != nil {
 		return false, err
+	}
+	a.resweepAfter = min(2*a.resweepAfter, sweepEvery)
+	if len(a.swept) != len(a.log.Erased) {
+		a.resweepAfter = calmPass / 2
 	}
 	a.swept, a.sweptAt, a.sweepIn = a.log.Erased, time.Now(), 0
 	if undecided {

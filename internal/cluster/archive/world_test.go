@@ -33,7 +33,10 @@ import (
 type world struct {
 	t       *testing.T
 	objects objtest.Store
-	layout  *shardmap.Map
+	layout  atomic.Pointer[shardmap.Map]
+	// listed has the records of the layout's deletes, and url is the archive's for the replicas that start.
+	listed atomic.Pointer[deletion.Set]
+	url    string
 	// recoverBefore is as in the shard's epoch.
 	recoverBefore atomic.Int64
 	replicas      []*testReplica
@@ -58,11 +61,13 @@ type testReplica struct {
 
 func newWorld(t *testing.T, outside chan<- func(), change ...settings.Entry) *world {
 	w := &world{t: t, outside: outside, objects: objtest.Store{Objects: new(objtest.Objects)}}
-	w.layout = &shardmap.Map{Cluster: "ours", ClusterVersion: shardmap.SupportedClusterVersion, Shards: []shardmap.Shard{shardmap.NewShard(0, []shardmap.NodeID{1, 2, 3})}}
-	w.layout.Settings = w.layout.Settings.With(1, change...)
+	layout := &shardmap.Map{Cluster: "ours", ClusterVersion: shardmap.SupportedClusterVersion, Shards: []shardmap.Shard{shardmap.NewShard(0, []shardmap.NodeID{1, 2, 3})}}
+	layout.Settings = layout.Settings.With(1, change...)
+	w.layout.Store(layout)
+	w.listed.Store(new(deletion.Set))
 	w.must(claim(t.Context(), w.objects, "ours", true))
-	for _, id := range w.layout.Shards[0].Members {
-		w.layout.Nodes = append(w.layout.Nodes, shardmap.Node{ID: id, Name: fmt.Sprint("n", id)})
+	for _, id := range layout.Shards[0].Members {
+		layout.Nodes = append(layout.Nodes, shardmap.Node{ID: id, Name: fmt.Sprint("n", id)})
 		w.replicas = append(w.replicas, &testReplica{w: w, id: id, dir: t.TempDir(), store: w.newStore()})
 	}
 	for _, r := range w.replicas {
@@ -94,7 +99,7 @@ func (w *world) openStore(disk vfs.FS) (s *store.Store) {
 }
 
 func (r *testReplica) Assignment() *host.Assignment {
-	return &host.Assignment{Map: r.w.layout, Self: r.id}
+	return &host.Assignment{Map: r.w.layout.Load(), Self: r.id, Deleted: *r.w.listed.Load()}
 }
 
 func (r *testReplica) InBackground(_ context.Context, work func(query.Pause) error) (err error) {
@@ -118,6 +123,8 @@ func (r *testReplica) start() {
 	r.running = running{newArchiver(r, objects, 0, r.store, filepath.Join(r.dir, "progress")), stop}
 	r.logger, r.proven = slog.New(slog.DiscardHandler), func() bool { return true }
 	r.replica, r.cache = r, cold.NewCache(r.dir, 40<<10, segment.NewDenseCache(16<<20))
+	r.url = r.w.url
+	_, r.revision = r.w.layout.Load().Settings.Archive()
 	own := r.store
 	r.barrier = func(line.ShardID) (line.Pos, error) { return own.End(), nil } // That is right only if every batch is saved to every replica.
 	r.openReader(ctx, r.cache)

@@ -133,7 +133,7 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 		err = c.perform(call)
 	}
 	if err == nil && m.Operation == acceptLossOperation {
-		c.awaitGivenUpSegments()
+		err = c.finishGivingUp(call.message)
 	}
 
 	if err == nil {

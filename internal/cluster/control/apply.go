@@ -75,7 +75,7 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 }
 
 // claimArchive refuses a file that names a new archive which the cluster cannot have. One
-// that it has already may be down, and must not then stop a change of the other settings.
+// that it has already is left alone: it may be down, or look empty since it is unmounted.
 func (c *controller) claimArchive(file *settings.File, confirm bool) error {
 	const patience = 5 * time.Second
 	c.mu.Lock()
@@ -90,8 +90,8 @@ func (c *controller) claimArchive(file *settings.File, confirm bool) error {
 	} else if after.ShortestHot() > 0 && !m.AllowsColdLines() {
 		return errNoColdLines
 	}
-	old, statedBefore := m.Settings.Archive()
-	next, stated := after.Archive()
+	old, _ := m.Settings.Archive()
+	next, _ := after.Archive()
 	ctx, cancel := context.WithTimeout(c.member.ctx, patience)
 	defer cancel()
 	if old.URL != "" && next.URL != old.URL {
@@ -99,10 +99,10 @@ func (c *controller) claimArchive(file *settings.File, confirm bool) error {
 			return fmt.Errorf("some lines may be only in the archive %s, and %w", old.URL, err)
 		}
 	}
-	if next.URL == "" || stated == statedBefore {
+	if next.URL == "" || next.URL == old.URL {
 		return nil
 	}
-	if err := archive.Claim(ctx, next, m.Cluster, confirm); err != nil && next.URL != old.URL {
+	if err := archive.Claim(ctx, next, m.Cluster, confirm); err != nil {
 		return fmt.Errorf("cannot use the archive %s: %w", next.URL, err)
 	}
 	return nil

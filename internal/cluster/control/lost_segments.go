@@ -1,19 +1,32 @@
 package control
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// giveUpSegments records a doubt about each shard that has lost cold segments, which lets its replicas drop those. It returns "" if there is none.
+const beginsAnew = "The archive is empty, and will be begun anew. If it is only unmounted, mount it instead"
+
+// giveUpSegments records a doubt about each shard whose cold lines the archive has lost, which lets its replicas go on without those.
+// It returns "" if there is none, and the archive is not empty.
 func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
-	shards, lines := diagnose.LostColdLines(c.roster.heard(nil))
+	heard := c.roster.heard(nil)
+	shards, lines := diagnose.LostColdLines(heard)
+	what := fmt.Sprintf("the archive's missing and damaged segments, of which those that have been found so far had %d lines", lines)
+	if histories := diagnose.LostHistories(heard); histories != nil && !d.read().AllowsNewEras() {
+		return "", errors.New("an archive's cold lines can be given up only once every member has been upgraded: `shardlight status` names those that have not")
+	} else if histories != nil {
+		shards, what = append(shards, histories...), "the cold lines that the archive now lacks, which may be all"
+	}
 	var changes []shardmap.Shard
 	var names []string
 	now := c.newDoubt("").Until
@@ -23,11 +36,17 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 			changes, names = append(changes, s.Question(doubt)), append(names, fmt.Sprint(s.ID))
 		}
 	}
-	if changes == nil {
+	var effects []string
+	if diagnose.ArchiveIsEmpty(heard) {
+		effects = append(effects, beginsAnew)
+	}
+	if changes != nil {
+		effects = append(effects, fmt.Sprintf("%s will go on without %s. "+
+			"Any that the nodes lack are lost for good. Every answer stays partial until you run `shardlight admin acknowledge`", diagnose.Subject("shard", names), what))
+	} else if effects == nil {
 		return "", nil
 	}
-	effect := fmt.Sprintf("%s will go on without the archive's missing and damaged segments, of which those that have been found so far had %d lines. "+
-		"Any that the nodes lack are lost for good. Every answer stays partial until you run `shardlight admin acknowledge`", diagnose.Subject("shard", names), lines)
+	effect := strings.Join(effects, ". ")
 	if !confirm {
 		return "", unconfirmed("%s", effect)
 	}
@@ -37,17 +56,30 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 	return effect + ".", nil
 }
 
-// awaitGivenUpSegments returns once the replicas have dropped them, since an acknowledgement would stop that.
-func (c *controller) awaitGivenUpSegments() {
-	for deadline := time.Now().Add(confirmPatience); time.Now().Before(deadline); {
+// finishGivingUp does what accept-loss has announced, and a tick cannot wait for. It returns
+// once the replicas have given up their lines, since an acknowledgement would stop that.
+func (c *controller) finishGivingUp(announced string) error {
+	ctx, cancel := context.WithTimeout(c.member.ctx, confirmPatience)
+	defer cancel()
+	if strings.HasPrefix(announced, beginsAnew) {
 		c.mu.Lock()
-		shards, _ := diagnose.LostColdLines(c.roster.heard(nil))
-		waits := slices.ContainsFunc(shards, func(id line.ShardID) bool {
+		m := c.current
+		c.mu.Unlock()
+		present, _ := m.Settings.Archive()
+		if err := archive.Claim(ctx, present, m.Cluster, true); err != nil {
+			return fmt.Errorf("cannot begin the archive anew, and it is safe to repeat the request: %w", err)
+		}
+	}
+	for {
+		c.mu.Lock()
+		heard := c.roster.heard(nil)
+		shards, _ := diagnose.LostColdLines(heard)
+		waits := slices.ContainsFunc(append(shards, diagnose.LostHistories(heard)...), func(id line.ShardID) bool {
 			return int(id) < len(c.current.Shards) && c.current.Shards[id].GivesUpSegments()
 		})
 		c.mu.Unlock()
-		if !waits || !sleep.For(c.member.ctx, confirmInterval) {
-			return
+		if !waits || !sleep.For(ctx, confirmInterval) {
+			return nil
 		}
 	}
 }

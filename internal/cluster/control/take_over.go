@@ -14,7 +14,6 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
@@ -141,43 +140,4 @@ func (c *controller) awaitRecovery(ctx context.Context, done string) (string, er
 		}
 	}
 	return done + " Some shards are not ready yet: see `shardlight status`.", nil
-}
-
-// mayLeaveArchive returns why a cluster cannot change its archive for next, which may be none.
-func (c *controller) mayLeaveArchive(ctx context.Context, m *shardmap.Map, next settings.Archive) error {
-	needed, err := c.coldVersions(m)
-	old, _ := m.Settings.Archive()
-	switch {
-	case m.Settings.ShortestHot() > 0: // More lines could leave the nodes after the check.
-		return errors.New("`hot` may add to them. Remove every `hot` first, in a change of its own")
-	case err != nil || len(needed) == 0:
-		return err
-	case next.URL == "":
-		return errors.New("it can be given up only once they have expired")
-	}
-	if err := archive.CheckCopy(ctx, old, next, m.Cluster, needed); err != nil {
-		return fmt.Errorf("only a copy of it can take its place. %s cannot: %w", next.URL, err)
-	}
-	return nil
-}
-
-// coldVersions returns the version of the catalog that each shard with cold lines needs.
-func (c *controller) coldVersions(m *shardmap.Map) (map[line.ShardID]uint64, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	needed, heard := map[line.ShardID]uint64{}, map[shardmap.NodeID]bool{}
-	for _, beat := range c.roster.heard(nil) {
-		heard[beat.Node] = true
-		for _, s := range beat.Archiving.Shards {
-			if s.Cold {
-				needed[s.Shard] = max(needed[s.Shard], s.ColdVersion)
-			}
-		}
-	}
-	for _, s := range m.Shards {
-		if !slices.ContainsFunc(s.Members, func(n shardmap.NodeID) bool { return heard[n] }) {
-			return nil, fmt.Errorf("no replica of shard %d is up to say", s.ID)
-		}
-	}
-	return needed, nil
 }

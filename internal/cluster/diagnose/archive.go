@@ -51,11 +51,21 @@ func (d *description) describeArchive() {
 	if len(failing) > 0 {
 		warn("Check the store, and the nodes' keys for it.", "The archive fails on %d of the nodes. %s says: %s.", len(failing), failing[0].Name, failing[0].Archiving.Error)
 	}
+	if d.Map.Settings.ShortestHot() > 0 && archive.MayHoldAlone() != nil {
+		warn("If it is replicated, apply `durable: true` beside its url.", "No line leaves the nodes, in spite of `hot`, since the archive's directory is not known to be durable.")
+	}
 	if shards, lines := LostColdLines(d.Heard); lines > 0 {
 		d.out.Problems = append(d.out.Problems, api.Problem{
 			Severity: Critical,
 			Message:  fmt.Sprintf("The archive has lost or damaged segments with %d cold lines, in %d of the shards. Searches of their times are partial.", lines, len(shards)),
 			Action:   "Put good copies back, or give the lines up: shardlight admin accept-loss",
+		})
+	}
+	if shards := LostHistories(d.Heard); len(shards) > 0 {
+		d.out.Problems = append(d.out.Problems, api.Problem{
+			Severity: Critical,
+			Message:  fmt.Sprintf("The archive is empty, has gone back or is another one, so %d of the shards cannot find their cold lines. Searches of their times are partial.", len(shards)),
+			Action:   "Mount it or put it back, or give the lines up: shardlight admin accept-loss",
 		})
 	}
 	var recovering []string
@@ -108,6 +118,32 @@ func LostColdLines(heard []*msg.Heartbeat) (shards []line.ShardID, lines uint64)
 		}
 	}
 	return slices.Sorted(maps.Keys(byShard)), lines
+}
+
+// LostHistories returns the shards with cold lines of which no replica finds the catalog that those went to.
+func LostHistories(heard []*msg.Heartbeat) (shards []line.ShardID) {
+	lost, found := map[line.ShardID]bool{}, map[line.ShardID]bool{}
+	for _, beat := range heard {
+		for _, s := range beat.Archiving.Shards {
+			lost[s.Shard] = lost[s.Shard] || s.Cold
+			found[s.Shard] = found[s.Shard] || !s.LostHistory && !s.Empty
+		}
+	}
+	maps.DeleteFunc(lost, func(shard line.ShardID, cold bool) bool { return !cold || found[shard] })
+	return slices.Sorted(maps.Keys(lost))
+}
+
+// ArchiveIsEmpty reports whether every replica finds it so.
+func ArchiveIsEmpty(heard []*msg.Heartbeat) (empty bool) {
+	for _, beat := range heard {
+		for _, s := range beat.Archiving.Shards {
+			if !s.Empty {
+				return false
+			}
+			empty = true
+		}
+	}
+	return empty
 }
 
 // RecoveryGap says when the lines were saved that the shards which are in doubt lost at their latest recoveries. It returns "" if none can tell.

@@ -5,6 +5,7 @@ package diagnose
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -152,6 +153,7 @@ func (d *description) describeShards() {
 			status.Replicas = append(status.Replicas, d.Map.Name(n))
 		}
 		status.Available = health >= shardmap.Degraded
+		status.Healthy = status.Healthy && !slices.ContainsFunc(s.Members, func(n shardmap.NodeID) bool { return reports[n].Recovering })
 		if s.InDoubt() {
 			status.DoubtUntil = timeOf(s.LastDoubt().Until)
 		}
@@ -186,6 +188,8 @@ func (d *description) detail(s shardmap.Shard, reports shardmap.Reports) string 
 			say("%s waits to catch up from %s", name, d.Map.Name(report.Awaiting))
 		case !report.Proven || !report.Synced || report.Epoch != s.Epoch:
 			say("%s is catching up", name)
+		case report.Recovering:
+			say("%s is recovering from the archive", name)
 		case report.Unreached:
 			say("a peer has yet to reach %s", name)
 		case report.Slow:

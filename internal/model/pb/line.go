@@ -75,5 +75,12 @@ func Boundary(c *Codec, num Number, boundary **line.Boundary) {
 		String(c, 2, &b.Archive)
 		Uint(c, 3, &b.Version)
 		Horizons(c, 4, &b.Orphaned)
+		List(c, 5, &b.Commits, func(c *Codec, commit *line.Commit) {
+			Uint(c, 1, &commit.Node)
+			Uint(c, 2, &commit.Version)
+			Uint(c, 3, &commit.Nonce)
+		})
+		Uint(c, 6, &b.Era)
+		Horizons(c, 7, &b.Waived)
 	})
 }

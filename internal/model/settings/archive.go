@@ -18,7 +18,7 @@ var archives = register(Kind[Archive]{Name: archiveKind, Shape: Whole, Check: fu
 		_, err = a.Location()
 	}
 	if err == nil && all.ShortestHot() > 0 {
-		err = a.mayHoldAlone()
+		err = a.MayHoldAlone()
 	}
 	return err
 }})
@@ -54,8 +54,8 @@ func (s Set) HasArchive() bool {
 	return a.URL != ""
 }
 
-// mayHoldAlone returns why the archive cannot have the only copy of a line.
-func (a Archive) mayHoldAlone() error {
+// MayHoldAlone returns why the archive cannot have the only copy of a line.
+func (a Archive) MayHoldAlone() error {
 	location, err := a.Location()
 	switch {
 	case a.URL == "":
@@ -77,6 +77,9 @@ func (s Set) HotPeriods() map[line.Dataset]time.Duration {
 	return periods
 }
 
+// HotRevision returns the last at which the HotPeriods may have changed.
+func (s Set) HotRevision() Revision { return Set{entries: s.ofKind(datasetsKind)}.Latest() }
+
 // ShortestHot returns the shortest of the HotPeriods, or 0.
 func (s Set) ShortestHot() (shortest time.Duration) {
 	for _, hot := range s.HotPeriods() {
@@ -88,7 +91,7 @@ func (s Set) ShortestHot() (shortest time.Duration) {
 // Inherit returns the set with every setting of old's in place of its own, and with old's archive at a URL. now is as for With.
 func (s Set) Inherit(old Set, url string, now int64) Set {
 	archive, _ := old.Archive()
-	archive.URL = url
+	archive = Archive{URL: url, Durable: archive.Durable && path.Clean(url) == path.Clean(archive.URL)}
 	change := slices.DeleteFunc(slices.Clone(old.entries), func(e Entry) bool { return e.Kind == archiveKind })
 	return Merge(s, old).With(now, append(change, archives.Put(archiveKind, archive))...)
 }

@@ -45,7 +45,7 @@ func checkDataset(all Set, name string, d Dataset) error {
 		return fmt.Errorf("a dataset's name is 1 to 63 letters, digits or characters from _.- and starts with a letter or digit, which %q does not", name)
 	}
 	if a, _ := all.Archive(); d.Hot > 0 {
-		if err := a.mayHoldAlone(); err != nil {
+		if err := a.MayHoldAlone(); err != nil {
 			return err
 		}
 	}

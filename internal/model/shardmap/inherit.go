@@ -17,13 +17,16 @@ const RecoveryReason = "recovered from the archive, which lacks the lines that h
 // LostSegmentsReason is the Reason of the doubt about a shard whose lost cold segments an operator has given up.
 const LostSegmentsReason = "an operator gave up the cold segments that the archive had lost"
 
-// GivesUpSegments reports whether the shard's replicas may take lost cold segments out of the catalog. That ends with the acknowledgement.
+// GivesUpSegments reports whether the shard's replicas may go on without the cold segments and commits that the archive has lost. That ends with the acknowledgement.
 func (s Shard) GivesUpSegments() bool {
 	return s.InDoubt() && s.LastDoubt().Reason == LostSegmentsReason
 }
 
 // AllowsColdLines reports whether every member knows of boundaries, recoveries and the archive's indexes.
 func (m *Map) AllowsColdLines() bool { return m.ClusterVersion >= SecondClusterVersion }
+
+// AllowsNewEras reports whether every member knows of a boundary's Era.
+func (m *Map) AllowsNewEras() bool { return m.ClusterVersion >= FourthClusterVersion }
 
 // MayInherit returns why a cluster that holds no lines cannot take the place of the one whose map is old.
 func (m *Map) MayInherit(old *Map, now int64) error {

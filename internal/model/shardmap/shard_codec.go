@@ -42,6 +42,8 @@ const (
 	savedBytes = len(line.BatchID{}) + 16
 	// arrivedShift is where that number has Arrived.
 	arrivedShift = 33
+	// The first number has the datasets above the node, where earlier releases do not look.
+	datasetShift, savedDatasetShift = 32, 48
 )
 
 // Field walks the marks as a field of a larger message: one packed list of varints.
@@ -66,7 +68,8 @@ func (m Mark) appendTo(packed []byte) []byte {
 	if m.Saved != (SavedBatch{}) {
 		last |= withSaved
 	}
-	for _, n := range [markNumbers]uint64{uint64(m.Node), m.Incarnation, uint64(m.Epoch), uint64(m.Pos), last} {
+	first := uint64(m.Node) | uint64(m.Dataset)<<datasetShift | uint64(m.Saved.Dataset)<<savedDatasetShift
+	for _, n := range [markNumbers]uint64{first, m.Incarnation, uint64(m.Epoch), uint64(m.Pos), last} {
 		packed = binary.AppendUvarint(packed, n)
 	}
 	if last&withSaved != 0 {
@@ -95,13 +98,14 @@ func (marks *Marks) unpack(packed []byte) (ok bool) {
 		}
 		m := Mark{Node: NodeID(numbers[0]), Incarnation: numbers[1], Epoch: Epoch(numbers[2]), Pos: line.Pos(numbers[3]), Tag: uint32(numbers[4])}
 		m.Arrived = RoughTime(numbers[4] >> arrivedShift)
+		m.Dataset = RoughDataset(numbers[0] >> datasetShift)
 		if numbers[4]&withSaved != 0 {
 			if len(packed) < savedBytes {
 				return false
 			}
 			times := packed[copy(m.Saved.ID[:], packed):]
 			m.Saved.MinTime, m.Saved.Until = int64(binary.LittleEndian.Uint64(times)), int64(binary.LittleEndian.Uint64(times[8:]))
-			packed = packed[savedBytes:]
+			m.Saved.Dataset, packed = RoughDataset(numbers[0]>>savedDatasetShift), packed[savedBytes:]
 		}
 		*marks = append(*marks, m)
 	}

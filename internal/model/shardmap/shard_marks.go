@@ -2,6 +2,7 @@ package shardmap
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -18,8 +19,9 @@ type Mark struct {
 	// Tag, unless 0, is a hash of the batch at Pos and of when it was appended. A process that was put back with
 	// its memory keeps its incarnation, and may reach that position again.
 	Tag uint32
-	// Arrived, unless 0, is about when the batch at Pos arrived. The log has that position until the horizon passes it.
+	// Arrived, unless 0, is about when the batch at Pos arrived. The log has that position until the horizon of its Dataset passes it.
 	Arrived RoughTime
+	Dataset RoughDataset
 	// Saved, unless zero, is the batch that the replica was confirming. Only a gateway can tell that it was saved.
 	Saved SavedBatch
 }
@@ -38,7 +40,24 @@ type SavedBatch struct {
 	line.BatchRef
 	// Until is the earlier of the two copies' arrivals. A copy that arrived before it does not count,
 	// and none is owed once the horizon has passed it.
-	Until int64
+	Until   int64
+	Dataset RoughDataset
+}
+
+// RoughDataset is a dataset's number, cut to 16 bits. 0, which earlier releases give, may be any.
+type RoughDataset uint16
+
+// RoughDatasetOf cuts a number.
+func RoughDatasetOf(d line.Dataset) RoughDataset { return RoughDataset(d%math.MaxUint16) + 1 }
+
+// Latest returns the latest time of any dataset that d may be, or 0.
+func (d RoughDataset) Latest(times ...line.Horizon) (latest int64) {
+	for _, h := range times {
+		if d == 0 || d == RoughDatasetOf(h.Dataset) {
+			latest = max(latest, h.Arrival)
+		}
+	}
+	return latest
 }
 
 // Marks holds the latest mark of each of some nodes, in order of node. Treat it as immutable.
@@ -83,7 +102,7 @@ func (marks Marks) With(m Mark) (_ Marks, changed bool) {
 	if m.Incarnation == old.Incarnation {
 		m.Epoch = max(m.Epoch, old.Epoch)
 		if m.Pos <= old.Pos {
-			m.Pos, m.Tag, m.Arrived, m.Saved = old.Pos, old.Tag, old.Arrived, old.Saved
+			m.Pos, m.Tag, m.Arrived, m.Dataset, m.Saved = old.Pos, old.Tag, old.Arrived, old.Dataset, old.Saved
 		}
 	}
 	if m.Incarnation < old.Incarnation || m == old {

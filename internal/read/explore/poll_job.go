@@ -120,7 +120,7 @@ func (j *pollJob) match(encoded query.Encoded) (found msg.PolledMatches, err err
 			entries = entries[1:]
 		}
 		if n := len(found.Batches); n == 0 || found.Batches[n-1].Pos != pos {
-			found.Batches = append(found.Batches, withoutLines(&entries[0]))
+			found.Batches = append(found.Batches, withoutLines(j.log, &entries[0]))
 		}
 		b := &found.Batches[len(found.Batches)-1]
 		bytes -= len(b.Lines)

@@ -137,7 +137,7 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 			}
 		case !p.takePart(&b), p.lists(listed, shard, &b):
 			continue
-		case p.mayHaveExpired(shard, &b, m.Horizon):
+		case p.mayHaveExpired(shard, &b, b.HorizonIn(m.Horizon)):
 			gap = gapResent // a log takes a batch again once it has expired
 			continue
 		case !q.isNew(&m.Batches[i]) && len(p.placesOf(shardReply{shard, m}, &b)) > 0:

@@ -86,3 +86,22 @@ func TestAClockThatIsAheadByMoreThanHotAffectsNoOthers(t *testing.T) {
 	w.drain(0, a)
 	w.expect(4, gapResent)
 }
+
+func TestAnotherDatasetsExpiryMakesATailSkipNothing(t *testing.T) {
+	w := newWorld(t)
+	a := w.shards[0][0]
+	w.drain(0, a)
+	for range 2 {
+		w.now = w.now.Add(time.Minute)
+		w.write(w.batch("error", 0), a)
+		w.drain(0, a)
+	}
+	shownUntil := w.now
+	w.forgetAll()
+	w.now = w.now.Add(time.Minute)
+	w.drain(0, a)
+	a.Expire(0, line.Horizon{Dataset: line.DatasetNamed("debug"), Arrival: shownUntil.UnixNano()})
+	w.write(w.batch("error", w.now.Sub(shownUntil)+30*time.Second), a)
+	w.drain(0, a)
+	w.expect(3)
+}

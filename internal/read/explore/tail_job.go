@@ -42,7 +42,11 @@ var (
 )
 
 func horizonOf(log *store.Snapshot) msg.LogHorizon {
-	dropped, expired := log.Horizon()/millisecond, log.RetentionHorizon()/millisecond
+	return newHorizon(log.Horizon(), log.RetentionHorizon())
+}
+
+func newHorizon(dropped, expired int64) msg.LogHorizon {
+	dropped, expired = dropped/millisecond, expired/millisecond
 	return msg.LogHorizon{Arrival: dropped, ColdMillis: max(dropped-expired, 0)}
 }
 
@@ -317,15 +321,17 @@ func (j *tailJob) matchSlowly(e *segment.Entry) (matched []msg.TailedBatch, done
 
 // named returns the next part of a batch, without its lines.
 func (j *tailJob) named(e *segment.Entry) msg.TailedBatch {
-	b := withoutLines(e)
+	b := withoutLines(j.log, e)
 	b.From = nextPart(j.request.Begun, e.ID)
 	return b
 }
 
-func withoutLines(e *segment.Entry) msg.TailedBatch {
+func withoutLines(log *store.Snapshot, e *segment.Entry) msg.TailedBatch {
+	expired := log.Store().HorizonOf(e.Dataset)
+	horizon := newHorizon(max(expired, log.Store().Boundary().Of(e.Dataset)), expired)
 	return msg.TailedBatch{
 		BatchRef: e.BatchRef, Pos: e.Pos, Time: e.MinTime / millisecond, Arrival: e.Arrival / millisecond,
-		Diverted: e.Diverted, Home: e.Home,
+		Diverted: e.Diverted, Home: e.Home, Horizon: horizon, HasHorizon: true,
 	}
 }
 

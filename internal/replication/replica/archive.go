@@ -7,7 +7,8 @@ import (
 // A replica may lack the batches that its log's boundary covers, since the archive has them. So a cursor means
 // "I hold everything in your log up to here, or my boundary covers it", and every listing carries the sender's boundary.
 //
-// After a loss no peer may have the boundary. The epoch then has a RecoverBefore, and each member gets the boundary from the archive itself.
+// After a loss no peer may have the boundary. The epoch then has a RecoverBefore, and each member gets the boundary from the archive itself,
+// or from a fellow that has.
 
 // Recovery is a replica's need to take in its shard's archive. It answers no search until it has.
 type Recovery struct {
@@ -34,4 +35,12 @@ func (r *Replica) Recovered(done Recovery) {
 		r.changed()
 	}
 	r.advance()
+}
+
+// noteRecovered is for a transfer all of whose listing is now in the log. A fellow's whole log has all that its recovery gave it.
+func (r *Replica) noteRecovered(t *transfer) {
+	if m := t.listing; m.RecoveredBefore > r.recoveredBefore && m.Left == 0 && m.Proven && !m.Lost && !m.Unstored && r.config.IsMember(t.peer.id) {
+		r.recoveredBefore = m.RecoveredBefore
+		r.changed()
+	}
 }

@@ -47,7 +47,6 @@ type Log interface {
 	Horizon() int64
 	Horizons() line.Horizons
 	HorizonOf(d line.Dataset) int64
-	LatestHorizon() int64
 	Boundary() *line.Boundary
 	RaiseBoundary(to *line.Boundary)
 	Sync() (line.Pos, error)

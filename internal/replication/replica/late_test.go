@@ -163,8 +163,8 @@ func TestALateQuorumLeavesNoMarkOfARunThatHasEnded(t *testing.T) {
 	w.awaitHealthy()
 	later := w.write(b, c)
 	w.await("saved", func() bool { return later.saved })
-	saved.Record(0, later.batch.BatchRef, &later.quorum)
-	saved.Record(0, late.batch.BatchRef, &late.quorum)
+	saved.Record(0, later.batch, &later.quorum)
+	saved.Record(0, late.batch, &late.quorum)
 	w.restart(c, vfs.NewMem())
 	w.expectExcused(saved.Of(0))
 }
@@ -239,11 +239,11 @@ func TestAGatewayKeepsTheMarkOfARunThatHasEnded(t *testing.T) {
 			w.nodes[c].cut = true
 			first := w.write(a, b)
 			w.await("saved", func() bool { return first.saved })
-			saved.Record(0, first.batch.BatchRef, &first.quorum)
+			saved.Record(0, first.batch, &first.quorum)
 			later := first.quorum.votes[slices.IndexFunc(first.quorum.votes, func(v vote) bool { return v.from == b })]
 			later.Known, later.End = slices.Clone(later.Known), later.End+1
 			later.Known[0] += 1 << 32
-			saved.Record(0, first.batch.BatchRef, &Quorum{votes: []vote{later}})
+			saved.Record(0, first.batch, &Quorum{votes: []vote{later}})
 			if saved.Of(0).Of(a).Node != 0 {
 				t.Fatal("the mark of a run that has ended passes for simultaneous")
 			}
@@ -265,7 +265,7 @@ func TestAHolderThatCameBackBeforeTheMarkIsNotOutlived(t *testing.T) {
 	first := w.write(a, b)
 	w.await("saved", func() bool { return first.saved })
 	var saved SavedMarks
-	saved.Record(0, first.batch.BatchRef, &first.quorum)
+	saved.Record(0, first.batch, &first.quorum)
 	w.nodes[c].cut = false
 	for _, id := range []shardmap.NodeID{b, c} {
 		w.shrink(id)
@@ -279,7 +279,7 @@ func TestAHolderThatCameBackBeforeTheMarkIsNotOutlived(t *testing.T) {
 	old := w.nodes[c].disk.Clone()
 	second := w.write(a, c)
 	w.await("saved", func() bool { return second.saved })
-	saved.Record(0, second.batch.BatchRef, &second.quorum)
+	saved.Record(0, second.batch, &second.quorum)
 	w.restart(c, old)
 	w.awaitHealthy()
 	w.expectExcused(saved.Of(0))

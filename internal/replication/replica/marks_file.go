@@ -102,6 +102,7 @@ func (s *storedMarks) Walk(c *pb.Codec) {
 		pb.List(c, 2, &shard.votes, walkVote)
 		shard.marks.Field(c, 3)
 		shard.ended.Field(c, 4)
+		shardmap.MarkLists(c, 5, &shard.others)
 	})
 }
 
@@ -122,7 +123,7 @@ func walkVote(c *pb.Codec, v *vote) {
 		return
 	}
 	m := mark[0]
-	v.from, v.Epoch, v.End, v.Tag, v.Arrived, v.saved = m.Node, m.Epoch, m.Pos, m.Tag, m.Arrived, m.Saved
+	v.from, v.Epoch, v.End, v.Tag, v.Arrived, v.Dataset, v.saved = m.Node, m.Epoch, m.Pos, m.Tag, m.Arrived, m.Dataset, m.Saved
 }
 
 func (s *storedMarks) encode() []byte {

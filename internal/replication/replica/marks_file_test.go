@@ -51,8 +51,8 @@ func TestAGatewayThatRestartsHasTheMarksOfOneThatDidNot(t *testing.T) {
 		for i := range rapid.IntRange(1, 20).Draw(t, "batches") {
 			id, q := line.ShardID(rapid.IntRange(0, 1).Draw(t, "shard")), drawQuorum(t)
 			ref := line.BatchRef{ID: line.BatchID{byte(i + 1)}, MinTime: int64(i)}
-			running.Record(id, ref, q)
-			file.Marks.Record(id, ref, q)
+			running.Record(id, &line.Batch{BatchRef: ref, Dataset: line.Dataset(ref.ID[0] % 3)}, q)
+			file.Marks.Record(id, &line.Batch{BatchRef: ref, Dataset: line.Dataset(ref.ID[0] % 3)}, q)
 			if rapid.Bool().Draw(t, "restart") {
 				file = restarted(t, file)
 			}

@@ -73,11 +73,20 @@ func (r *Replica) tagAt(pos line.Pos) (at oldTag, known bool) {
 	return at, known
 }
 
+// heldFrom returns the arrival from which none of a dataset's batches has expired or is cold, or 0.
+func (r *Replica) heldFrom(d shardmap.RoughDataset) int64 {
+	from := max(d.Latest(line.Horizon{Arrival: r.log.Horizon()}), d.Latest(r.log.Horizons()...))
+	if boundary := r.log.Boundary(); boundary != nil {
+		return max(from, d.Latest(boundary.Before...))
+	}
+	return from
+}
+
 // diverged reports whether the log is known to have another batch in a mark's position, or the same one appended anew.
 func (r *Replica) diverged(m shardmap.Mark) bool {
 	at, _ := r.tagAt(m.Pos)
 	if at.gone { // Only damage takes a batch before its time.
-		return m.Arrived != 0 && r.log.LatestHorizon() <= m.Arrived.Nanos() && msg.Incarnation(m.Incarnation) > r.damagedIn
+		return m.Arrived != 0 && r.heldFrom(m.Dataset) <= m.Arrived.Nanos() && msg.Incarnation(m.Incarnation) > r.damagedIn
 	}
 	return at.tag != 0 && m.Tag != 0 && at.tag != m.Tag
 }

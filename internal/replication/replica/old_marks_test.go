@@ -295,7 +295,7 @@ func (w *world) revertBehindALateBatch() (gateways, peers shardmap.Marks) {
 	lost.send(a, b)
 	w.await("saved", func() bool { return lost.saved })
 	var saved SavedMarks
-	saved.Record(0, lost.batch.BatchRef, &lost.quorum)
+	saved.Record(0, lost.batch, &lost.quorum)
 	gateways, peers = saved.Of(0), w.nodes[a].replica.marks().Only(a)
 
 	w.nodes[b].cut, w.nodes[c].cut = true, false
@@ -405,7 +405,7 @@ func TestAnIdleGatewaysMarkCostsNoAnswerWhenAPeerHandsItOn(t *testing.T) {
 	wr := w.write(a, c)
 	w.await("saved", func() bool { return wr.saved })
 	var saved SavedMarks
-	saved.Record(0, wr.batch.BatchRef, &wr.quorum)
+	saved.Record(0, wr.batch, &wr.quorum)
 	w.expireThrough(wr.batch, a, c)
 	w.outrun()
 	w.run(10 * time.Second)

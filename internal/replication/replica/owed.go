@@ -95,9 +95,9 @@ func (r *Replica) lacksSavedBatch() bool {
 }
 
 // forgiven reports whether a batch may have expired, or was saved before a loss or a restore,
-// or in an epoch that this replica has not heard of though it should have the batch by now. A mark names no dataset, so any horizon counts.
+// or in an epoch that this replica has not heard of though it should have the batch by now.
 func (r *Replica) forgiven(d *debt) bool {
-	return r.log.LatestHorizon() > d.Until || d.epoch < r.config.Doubted || d.copies > 0 && d.epoch > r.config.Epoch
+	return r.heldFrom(d.Dataset) > d.Until || d.epoch < r.config.Doubted || d.copies > 0 && d.epoch > r.config.Epoch
 }
 
 func (r *Replica) advanceDebts() {

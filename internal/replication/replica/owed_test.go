@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
@@ -78,7 +80,7 @@ func TestOneOldDiskThatLostAnUnsavedBatchIsRepaired(t *testing.T) {
 	w.await("a later confirmation", func() bool { return wr.replies[a].(*msg.Confirm).End == 2 })
 	wr.quorum.Add(a, wr.replies[a].(*msg.Confirm))
 	var saved SavedMarks
-	saved.Record(0, wr.batch.BatchRef, &wr.quorum)
+	saved.Record(0, wr.batch, &wr.quorum)
 	w.restart(a, old)
 	w.nodes[c].cut = false
 	w.expectExcused(saved.Of(0))
@@ -147,7 +149,7 @@ func expectNoExpiredBatchOwed(t *testing.T, retryAfter time.Duration, rebuilt ..
 	wr.send(a, b)
 	w.await("saved", func() bool { return wr.saved })
 	var saved SavedMarks
-	saved.Record(0, wr.batch.BatchRef, &wr.quorum)
+	saved.Record(0, wr.batch, &wr.quorum)
 	w.nodes[c].cut = false
 	w.run(time.Minute)
 	for _, id := range rebuilt {
@@ -205,4 +207,58 @@ func TestARepairFromMemoryThatWasRevertedLaterStands(t *testing.T) {
 	w.nodes[b].cut = false
 	w.expectExcused(marks)
 	w.expectExcused(early)
+}
+
+func TestAnotherDatasetsHorizonForgivesNoBatch(t *testing.T) {
+	other := line.DatasetNamed("other")
+	for name, drop := range map[string]func(*Replica, line.Horizon){
+		"removed": func(r *Replica, h line.Horizon) { r.Expire(0, h) },
+		"cold":    func(r *Replica, h line.Horizon) { r.log.RaiseBoundary(&line.Boundary{Before: line.Horizons{h}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			marks := w.rollBackUnnoticed()
+			w.empty(a, b, a, b, c)
+			for _, id := range w.shard.Members {
+				drop(w.nodes[id].replica, line.Horizon{Dataset: other, Arrival: w.now.UnixNano()})
+			}
+			w.expectNoAnswer(c, marks)
+		})
+	}
+}
+
+func TestAGatewayKeepsTheMarksOfEachDataset(t *testing.T) {
+	w := newWorld(t, 1)
+	file := newMarksFile(vfs.NewMem())
+	var first shardmap.Marks
+	for _, dataset := range []string{"default", "debug", "debug"} {
+		wr := w.write()
+		wr.batch.Dataset = line.DatasetNamed(dataset)
+		wr.send(a, b)
+		w.await("saved", func() bool { return wr.saved })
+		if file.Marks.Record(0, wr.batch, &wr.quorum); first == nil {
+			first = file.Marks.Of(0)
+		}
+	}
+	if got := restarted(t, file).Marks.OfOtherDatasets(0); len(got) != 1 || !slices.Equal(got[0], first) {
+		t.Errorf("got %+v, want %+v", got, first)
+	}
+}
+
+func TestANewReplicaTakesARecoveryFromItsFellows(t *testing.T) {
+	w := newWorld(t, 1)
+	w.shard.Epoch++
+	w.shard.RecoverBefore = w.now.UnixNano()
+	w.publish()
+	w.run(time.Minute)
+	if v, _ := w.read(a); v.Refusal == 0 {
+		t.Fatal("a search passed before the recovery")
+	}
+	for _, id := range w.shard.Members {
+		p := w.nodes[id].process
+		p.after(0, func() { p.replica.Recovered(p.replica.Recovery()) })
+	}
+	w.run(time.Second)
+	w.empty(a, b, c)
+	w.expectRead(c, 0)
 }

@@ -50,9 +50,9 @@ func (q *Quorum) Stale() (resend []shardmap.NodeID) {
 }
 
 // naming returns the votes of a quorum that has just saved a batch. Those of the epoch in which it did so name the batch.
-func (q *Quorum) naming(ref line.BatchRef) []vote {
+func (q *Quorum) naming(b *line.Batch) []vote {
 	last := q.votes[len(q.votes)-1]
-	saved := shardmap.SavedBatch{BatchRef: ref, Until: last.Until}
+	saved := shardmap.SavedBatch{BatchRef: b.BatchRef, Until: last.Until, Dataset: shardmap.RoughDatasetOf(b.Dataset)}
 	for _, v := range q.votes {
 		saved.Until = min(saved.Until, v.Until)
 	}
@@ -67,7 +67,7 @@ func (q *Quorum) naming(ref line.BatchRef) []vote {
 
 // mark is the state in which the confirmation left its sender.
 func (v vote) mark() shardmap.Mark {
-	return shardmap.Mark{Node: v.from, Incarnation: uint64(v.Known[v.Slot]), Epoch: v.Epoch, Pos: v.End, Tag: v.Tag, Arrived: v.Arrived, Saved: v.saved}
+	return shardmap.Mark{Node: v.from, Incarnation: uint64(v.Known[v.Slot]), Epoch: v.Epoch, Pos: v.End, Tag: v.Tag, Arrived: v.Arrived, Dataset: v.Dataset, Saved: v.saved}
 }
 
 // outdates reports whether v shows o to come from an earlier epoch, or from a

@@ -28,6 +28,7 @@ type recent struct {
 type stamp struct {
 	tag     uint32
 	arrived shardmap.RoughTime
+	dataset shardmap.RoughDataset
 }
 
 // add records a new batch. A gap in positions starts the list again.
@@ -44,7 +45,7 @@ func (r *recent) add(pos line.Pos, b *line.Batch) {
 		r.after++
 	}
 	r.refs, r.arrivals = append(r.refs, b.BatchRef), append(r.arrivals, b.Arrival)
-	r.stamps = append(r.stamps, stamp{b.Tag, shardmap.Roughly(b.Arrival)})
+	r.stamps = append(r.stamps, stamp{b.Tag, shardmap.Roughly(b.Arrival), shardmap.RoughDatasetOf(b.Dataset)})
 	r.ids[b.ID] = store.Held{Pos: pos, Arrival: b.Arrival}
 }
 
@@ -80,7 +81,7 @@ func (r *recent) stamp(pos line.Pos) stamp {
 
 // lastToOutlive returns the last position up to end that expires no sooner than pos. A mark of a later one would say nothing once that had expired.
 func (r *recent) lastToOutlive(pos, end line.Pos) line.Pos {
-	for end > pos && r.stamp(end).arrived < r.stamp(pos).arrived {
+	for end > pos && (r.stamp(end).arrived < r.stamp(pos).arrived || r.stamp(pos).dataset != 0 && r.stamp(end).dataset != r.stamp(pos).dataset) {
 		end--
 	}
 	return end

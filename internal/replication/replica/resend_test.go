@@ -100,7 +100,7 @@ func TestAnEarlierCopyDoesNotHideTheLossOfAResend(t *testing.T) {
 	wr.send(a, b)
 	w.await("saved", func() bool { return wr.saved })
 	var saved SavedMarks
-	saved.Record(0, again.BatchRef, &wr.quorum)
+	saved.Record(0, &again, &wr.quorum)
 	w.restart(a, oldA)
 	w.restart(b, oldB)
 	w.nodes[c].cut = false

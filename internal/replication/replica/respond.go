@@ -174,7 +174,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 		Route: q.route, Known: r.incarnations(), Marks: r.marks(), Proven: r.proven, Intact: !r.proven && r.intact(), Lost: r.lost, Horizon: r.log.Horizon(), Horizons: r.log.Horizons(),
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end}, Unstored: q.unstored, Charges: r.chargesAgainst(q.route.Asker),
 	}
-	m.Boundary = r.log.Boundary()
+	m.Boundary, m.RecoveredBefore = r.log.Boundary(), r.recoveredBefore
 	m.Marks = r.withUnlisted(q.route.Asker, m.Marks)
 	m.Unstored = m.Unstored || r.hasMoreToGive()
 	if q.queue != Urgent || cursor.Incarnation != r.chain.last() {

@@ -131,7 +131,7 @@ func (r *Replica) marks() shardmap.Marks {
 	}
 	last := r.recent.stamp(r.vouched())
 	marks, _ := r.seen.With(shardmap.Mark{
-		Node: r.self, Incarnation: uint64(r.chain.last()), Epoch: r.storedEpoch, Pos: r.vouched(), Tag: last.tag, Arrived: last.arrived,
+		Node: r.self, Incarnation: uint64(r.chain.last()), Epoch: r.storedEpoch, Pos: r.vouched(), Tag: last.tag, Arrived: last.arrived, Dataset: last.dataset,
 	})
 	return marks
 }

@@ -27,7 +27,7 @@ func (w *world) saveBehindC() shardmap.Marks {
 	wr := w.write(a, b)
 	w.await("saved", func() bool { return wr.saved })
 	var saved SavedMarks
-	saved.Record(0, wr.batch.BatchRef, &wr.quorum)
+	saved.Record(0, wr.batch, &wr.quorum)
 	return saved.Of(0)
 }
 
@@ -138,7 +138,7 @@ func TestALaterQuorumKeepsTheThirdMembersMark(t *testing.T) {
 	for _, quorum := range [][]shardmap.NodeID{{a, b}, {b, c}} {
 		wr := w.write(quorum...)
 		w.await("saved", func() bool { return wr.saved })
-		saved.Record(0, wr.batch.BatchRef, &wr.quorum)
+		saved.Record(0, wr.batch, &wr.quorum)
 	}
 	if marks := saved.Of(0); len(marks) != 3 || marks.Of(a).Pos != 1 || marks.Of(b).Pos != 2 {
 		t.Errorf("got %+v", marks)

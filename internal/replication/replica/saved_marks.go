@@ -24,18 +24,45 @@ type confirmed struct {
 	votes []vote
 	// Their marks are in ended if another's confirmation shows that run to be over, and otherwise in marks.
 	marks, ended shardmap.Marks
+	// others has the last marks of each dataset but the latest batch's, the newest first. They may outlive that one's.
+	others []shardmap.Marks
+}
+
+// maxOtherDatasets bounds a shard's others.
+const maxOtherDatasets = 4
+
+// othersThan returns the others that follow a batch of some dataset.
+func (c confirmed) othersThan(dataset shardmap.RoughDataset) []shardmap.Marks {
+	of := func(d shardmap.RoughDataset) func(shardmap.Marks) bool {
+		return func(marks shardmap.Marks) bool { return len(marks) == 0 || marks[0].Saved.Dataset == d }
+	}
+	var others []shardmap.Marks
+	for _, v := range c.votes {
+		if i := slices.IndexFunc(others, of(v.saved.Dataset)); i >= 0 {
+			others[i], _ = others[i].With(v.mark())
+		} else if v.saved.Dataset != dataset && v.saved.Dataset != 0 {
+			others = append(others, shardmap.Marks{v.mark()})
+		}
+	}
+	for _, marks := range c.others {
+		if !of(dataset)(marks) && !slices.ContainsFunc(others, of(marks[0].Saved.Dataset)) {
+			others = append(others, marks)
+		}
+	}
+	return others[:min(len(others), maxOtherDatasets)]
 }
 
 // Record notes a quorum that has just saved a batch.
-func (s *SavedMarks) Record(shard line.ShardID, ref line.BatchRef, q *Quorum) {
+func (s *SavedMarks) Record(shard line.ShardID, b *line.Batch, q *Quorum) {
 	if s == nil {
 		return
 	}
-	votes := append(q.naming(ref), s.load(shard).votes...)
+	earlier := s.load(shard)
+	votes := append(q.naming(b), earlier.votes...)
 	slices.SortFunc(votes, func(a, b vote) int {
 		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Known[b.Slot], a.Known[a.Slot]), cmp.Compare(b.End, a.End))
 	})
-	next := new(confirmed)
+	next := &confirmed{others: earlier.othersThan(shardmap.RoughDatasetOf(b.Dataset))}
 	for _, v := range votes {
 		later := slices.ContainsFunc(next.votes, func(o vote) bool { return o.from == v.from })
 		if later || len(next.votes) == maxHistories {
@@ -66,6 +93,14 @@ func (s *SavedMarks) WithEnded(shard *shardmap.Shard) shardmap.Marks {
 		return nil
 	}
 	return append(ended, latest.marks...)
+}
+
+// OfOtherDatasets returns the last marks of some datasets that were written before the latest one. No list is simultaneous.
+func (s *SavedMarks) OfOtherDatasets(shard line.ShardID) []shardmap.Marks {
+	if s == nil {
+		return nil
+	}
+	return s.load(shard).others
 }
 
 // Of returns a shard's marks, which are none until a batch has been saved there. It leaves out the runs that

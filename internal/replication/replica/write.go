@@ -111,7 +111,7 @@ func (r *Replica) confirmDurable() {
 			last := r.recent.stamp(end)
 			r.answer(w, &msg.Confirm{
 				Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations(), End: end, Tag: last.tag, Arrived: last.arrived,
-				Until: w.held.Arrival,
+				Dataset: last.dataset, Until: w.held.Arrival,
 			})
 		default:
 			return false

@@ -34,12 +34,34 @@ func (m *Flush) Walk(c *pb.Codec) {
 type Archiving struct {
 	Error  string
 	Shards []Archived
+	// Settled, unless it is zero, is a revision of the settings that has no hot period. Until they get one, Needs will not grow.
+	Settled settings.Revision
+	// Needs then has an entry for each open replica.
+	Needs []ArchiveNeed
 }
 
 // Walk implements pb.Walker.
 func (a *Archiving) Walk(c *pb.Codec) {
 	pb.String(c, 1, &a.Error)
 	pb.Structs(c, 2, &a.Shards)
+	pb.Uint(c, 3, &a.Settled.Era)
+	pb.Int(c, 4, &a.Settled.At)
+	pb.Structs(c, 5, &a.Needs)
+}
+
+// ArchiveNeed is what one replica needs the archive for.
+type ArchiveNeed struct {
+	Shard line.ShardID
+	// Boundary is nil if it has no cold lines.
+	Boundary   *line.Boundary
+	Recovering bool
+}
+
+// Walk implements pb.Walker.
+func (a *ArchiveNeed) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &a.Shard)
+	pb.Boundary(c, 2, &a.Boundary)
+	pb.Bool(c, 3, &a.Recovering)
 }
 
 // Archived is one replica's view of its shard's part of the archive.
@@ -52,12 +74,14 @@ type Archived struct {
 	// Cold means that the replica needs the archive for some of its lines. ColdLines says for about how many.
 	Cold      bool
 	ColdLines []Holding
-	// ColdVersion is that of the catalog which those lines need.
+	// ColdVersion is that of the catalog which those lines need. Only a control of an earlier release reads it.
 	ColdVersion uint64
 	// LostLines are in the cold segments that the replica has found missing or damaged.
 	LostLines uint64
 	// GapFrom and GapUntil are as in catalog.Gap.
 	GapFrom, GapUntil int64
+	// Empty means that the replica finds no charter. LostHistory means that it finds one, but not the commits that its cold lines rest on.
+	Empty, LostHistory bool
 }
 
 // Walk implements pb.Walker.
@@ -73,4 +97,6 @@ func (a *Archived) Walk(c *pb.Codec) {
 	pb.Int(c, 13, &a.GapFrom)
 	pb.Int(c, 14, &a.GapUntil)
 	pb.Uint(c, 15, &a.ColdVersion)
+	pb.Bool(c, 16, &a.Empty)
+	pb.Bool(c, 17, &a.LostHistory)
 }

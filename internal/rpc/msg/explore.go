@@ -188,6 +188,9 @@ type TailedBatch struct {
 	Lines []byte
 	// These are the matches from the index From on. If they are cut short, Rest is the index of the next.
 	From, Rest uint32
+	// Horizon is that of its own dataset, if HasHorizon. Otherwise the log's stands for it.
+	Horizon    LogHorizon
+	HasHorizon bool
 }
 
 // Walk lists the fields.
@@ -203,6 +206,17 @@ func (b *TailedBatch) Walk(c *pb.Codec) {
 	pb.Uint(c, 9, &b.From)
 	pb.Uint(c, 10, &b.Rest)
 	pb.Int(c, 11, &b.MinTime)
+	pb.Bool(c, 12, &b.HasHorizon)
+	pb.Int(c, 13, &b.Horizon.Arrival)
+	pb.Int(c, 14, &b.Horizon.ColdMillis)
+}
+
+// HorizonIn returns the batch's own, given that of the log in which it was read.
+func (b *TailedBatch) HorizonIn(log LogHorizon) LogHorizon {
+	if b.HasHorizon {
+		return b.Horizon
+	}
+	return log
 }
 
 // FindPassed asks whether batches lie in prefixes of a shard's logs that a tail has passed.

@@ -89,10 +89,11 @@ type Confirm struct {
 	// Known is the newest incarnation that the sender knows of each of that
 	// epoch's Sources, which begin with its members.
 	Known []Incarnation
-	// The sender's log is durable at least up to End, which is no earlier than the batch, and Tag and Arrived are as in shardmap.Mark.
+	// The sender's log is durable at least up to End, which is no earlier than the batch, and Tag, Arrived and Dataset are as in shardmap.Mark.
 	End     line.Pos
 	Tag     uint32
 	Arrived shardmap.RoughTime
+	Dataset shardmap.RoughDataset
 	// Until is the arrival of the sender's copy, which it keeps until the horizon passes that.
 	Until int64
 	// Machine is where the sender runs. The node fills it in.
@@ -111,6 +112,7 @@ func (m *Confirm) Walk(c *pb.Codec) {
 	pb.Uint(c, 9, &m.Tag)
 	pb.Int(c, 10, &m.Until)
 	pb.Uint(c, 12, &m.Arrived)
+	pb.Uint(c, 13, &m.Dataset)
 	pb.Uint(c, 15, &m.Machine)
 }
 

@@ -163,6 +163,8 @@ type Listing struct {
 	Intact bool
 	// Boundary is the sender's. It accounts for the batches that have left its log for the archive.
 	Boundary *line.Boundary
+	// RecoveredBefore is the last RecoverBefore for which the sender's log has taken in the archive.
+	RecoveredBefore int64
 }
 
 // Kind implements Message.
@@ -191,6 +193,7 @@ func (m *Listing) Walk(c *pb.Codec) {
 	pb.Horizons(c, 33, &m.Horizons)
 	pb.Bool(c, 40, &m.Intact)
 	pb.Boundary(c, 41, &m.Boundary)
+	pb.Int(c, 42, &m.RecoveredBefore)
 }
 
 // Fetch asks for listed batches, from the incarnation that listed them.

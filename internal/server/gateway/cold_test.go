@@ -395,3 +395,24 @@ func TestOnlyACopyWithTheColdLinesTakesTheArchivesPlace(t *testing.T) {
 	})
 	a.apply(1, "no replica of shard 0", "archive: {}")
 }
+
+func TestAnEmptyArchiveIsBegunAnewOnlyByAcceptLoss(t *testing.T) {
+	a := startArchived(t, clustertest.Options{Shards: 1}, "{default: {hot: 1s}}")
+	a.save(1, 0)
+	a.awaitHotLines(0)
+	a.must(os.Rename(a.dir, a.dir+".away"))
+	a.apply(0, "Applied", fmt.Sprintf("archive: {url: %q, durable: true}\ndatasets: {default: {hot: 2s}}", a.location()))
+	if _, err := os.Stat(filepath.Join(a.dir, "charters")); err == nil {
+		t.Fatal("apply has begun the archive anew")
+	}
+	a.WaitFor("the loss to be reported", func(c *api.Cluster) bool {
+		return strings.Contains(fmt.Sprint(c.Problems), "cannot find their cold lines")
+	})
+	a.expect(0, "begun anew", "admin", "accept-loss", "--yes")
+	a.expect(0, "", "admin", "flush")
+	a.expect(0, "", "admin", "acknowledge", "--yes")
+	a.save(1, 0)
+	if got := a.complete("1h"); !slices.Contains(got, a.want[linesPerRequest]) {
+		t.Errorf("got %v", got)
+	}
+}

@@ -129,6 +129,8 @@ func (s *Segment) Checked() bool {
 // State is one version of a catalog. It is immutable, and the zero value is version 0.
 type State struct {
 	Version uint64 `json:"version"`
+	// Nonce is that of the commit which made it. It stands for the whole history.
+	Nonce string `json:"nonce,omitempty"`
 	// Edition counts the commits that had neither Vote nor Cold. A segment is named after the only edition that can add it.
 	Edition uint64 `json:"edition"`
 	// Owner numbers the clusters that have had the archive. It never falls.
@@ -147,6 +149,10 @@ type State struct {
 	SavedBefore int64 `json:"saved_before,omitempty"`
 	// Gap is that of the latest recovery.
 	Gap Gap `json:"gap,omitzero"`
+	// Place is the URL at which the catalog was last used. The segments whose names
+	// sort up to Unread were copied there, and have not been read since.
+	Place  string `json:"place,omitempty"`
+	Unread string `json:"unread,omitempty"`
 }
 
 // Gap is when the lines were saved that a recovery may lack, in Unix nanoseconds. From is 0 if it is not known.
@@ -173,6 +179,9 @@ type Change struct {
 	SavedBefore   int64       `json:"saved_before,omitempty"`
 	// Recovered, unless 0, is the time of a recovery that begins.
 	Recovered int64 `json:"recovered,omitempty"`
+	// Place, unless it is empty, sets the State's, and its Unread.
+	Place  string `json:"place,omitempty"`
+	Unread string `json:"unread,omitempty"`
 	// Cold or Vote, if it is set, is all that the change does.
 	Cold []string `json:"cold,omitempty"`
 	Vote *Vote    `json:"vote,omitempty"`
@@ -185,9 +194,14 @@ type Vote struct {
 	Equal   bool   `json:"equal"`
 }
 
-func (s *State) after(owner uint64, c Change) *State {
-	next := &State{Version: s.Version + 1, Edition: s.Edition, Owner: owner, Erased: slices.Concat(s.Erased, c.Erased), Losses: s.Losses}
+func (s *State) after(commit record) *State {
+	c := commit.Change
+	next := &State{Version: s.Version + 1, Nonce: commit.Nonce, Edition: s.Edition, Owner: commit.Owner, Erased: slices.Concat(s.Erased, c.Erased), Losses: s.Losses}
 	next.SavedBefore, next.Gap = max(s.SavedBefore, c.SavedBefore), s.Gap
+	next.Place, next.Unread = s.Place, s.Unread
+	if c.Place != "" {
+		next.Place, next.Unread = c.Place, c.Unread
+	}
 	if c.Lost {
 		next.Losses++
 		next.SavedBefore = 0

@@ -112,17 +112,21 @@ func (l *Log) MissingIndexes(ctx context.Context) (names []string, err error) {
 // SweepIndexes is Sweep, for the indexes alone.
 func (l *Log) SweepIndexes(ctx context.Context) (undecided bool, err error) {
 	objects, err := objstore.ListWithUnfinished(ctx, l.store, l.indexes())
+	if err != nil {
+		return false, err
+	}
 	wanted := map[string]bool{l.Reserved.Name: true}
 	for _, x := range l.Indexes {
 		wanted[x.Name] = true
 	}
-	for i := 0; i < len(objects) && err == nil; i++ {
-		name, _, _ := strings.Cut(objects[i], ".")
+	var garbage []string
+	for _, object := range objects {
+		name, _, _ := strings.Cut(object, ".")
 		if edition := editionOf(name); edition > l.Edition {
 			undecided = true
 		} else if edition != 0 && !wanted[name] {
-			err = l.store.Remove(ctx, l.indexes()+"/"+objects[i])
+			garbage = append(garbage, l.indexes()+"/"+object)
 		}
 	}
-	return undecided, err
+	return undecided, l.remove(ctx, garbage)
 }

@@ -35,7 +35,9 @@ type record struct {
 	Format int    `json:"format"`
 	Owner  uint64 `json:"owner"`
 	// Nonce tells a commit's maker that it is its own, after a lost reply.
-	Nonce  string `json:"nonce,omitempty"`
+	Nonce string `json:"nonce,omitempty"`
+	// Parent is the Nonce of the commit before. Earlier releases leave it out.
+	Parent string `json:"parent,omitempty"`
 	Change Change `json:"change,omitzero"`
 	State  *State `json:"state,omitempty"`
 }
@@ -45,8 +47,7 @@ type Log struct {
 	// State is the latest version that has been read.
 	*State
 	Files
-	owner     uint64
-	lastNonce string
+	owner uint64
 }
 
 // NewLog returns a Log at version 0. owner is that of the caller's cluster.
@@ -65,13 +66,7 @@ func (l *Log) read(ctx context.Context, folder string, number uint64) (r record,
 	return r, err
 }
 
-// Nonce returns that of a commit. Two copies of a catalog that have the same one have the same history up to there.
-func (l *Log) Nonce(ctx context.Context, version uint64) (string, error) {
-	r, err := l.read(ctx, l.commits(), version)
-	return r.Nonce, err
-}
-
-// Follow reads every commit that was made before the call.
+// Follow reads every commit that was made before the call, and finds the last of them in the store.
 func (l *Log) Follow(ctx context.Context) error {
 	if l.Version == 0 {
 		if err := l.readSnapshot(ctx); err != nil {
@@ -81,18 +76,22 @@ func (l *Log) Follow(ctx context.Context) error {
 	// Most calls find a commit or two. One that finds more is probably far behind.
 	const oneByOne, atOnce = 4, 32
 	var err error
-	for began, count := l.Version, 1; err == nil && l.Owner <= l.owner; {
+	began, nonce := l.Version, l.Nonce
+	for count := 1; err == nil && l.Owner <= l.owner; {
 		if l.Version-began >= oneByOne {
 			count = atOnce
 		}
 		err = l.readNext(ctx, count)
 	}
-	if l.Owner > l.owner {
+	switch {
+	case l.Owner > l.owner:
 		return ErrTaken
-	} else if errors.Is(err, objstore.ErrAbsent) {
-		return nil
+	case !errors.Is(err, objstore.ErrAbsent):
+		return err
+	case l.Nonce == nonce:
+		return l.Confirm(ctx)
 	}
-	return err
+	return nil
 }
 
 // CheckCommits fails if the store has lost a commit since the last snapshot. Follow would take that gap for the end.
@@ -133,7 +132,7 @@ func (l *Log) lastSnapshot(ctx context.Context) (uint64, error) {
 	return numbers[len(numbers)-1], err
 }
 
-// readSnapshot passes over one that stays damaged. All the commits then serve in its place, which can take minutes.
+// readSnapshot passes over one that stays damaged, or is of another history. All the commits then serve in its place, which can take minutes.
 func (l *Log) readSnapshot(ctx context.Context) error {
 	const tries = 3
 	for range tries {
@@ -142,8 +141,12 @@ func (l *Log) readSnapshot(ctx context.Context) error {
 			return err
 		}
 		r, err := l.read(ctx, l.snapshots(), number)
-		if err == nil && r.State != nil {
-			l.State = r.State
+		var commit record
+		if err == nil {
+			commit, err = l.read(ctx, l.commits(), number)
+		}
+		if err == nil && r.State != nil && cmp.Or(r.State.Nonce, commit.Nonce) == commit.Nonce {
+			l.State, r.State.Nonce = r.State, commit.Nonce
 			l.linkIndexes()
 		}
 		if !errors.Is(err, objstore.ErrDamaged) && !errors.Is(err, objstore.ErrAbsent) {
@@ -161,11 +164,21 @@ func (l *Log) readNext(ctx context.Context, count int) error {
 		reads.Go(func() { records[i], errs[i] = l.read(ctx, l.commits(), l.Version+1+uint64(i)) })
 	}
 	reads.Wait()
+	if errs[0] == nil {
+		errs[0] = objstore.Settle(ctx, l.store, l.commits())
+	}
 	for i, r := range records {
 		if errs[i] != nil {
 			return errs[i]
 		}
-		l.State, l.lastNonce = l.after(r.Owner, r.Change), r.Nonce
+		if r.Parent != l.Nonce && (i == 0 || r.Parent != "") { // Without a Parent, those that were read together are taken to belong together.
+			if err := l.Confirm(ctx); err != nil {
+				return err
+			} else if r.Parent != "" {
+				return fmt.Errorf("%s is of another history than the commit before it. Remove the shard's commits and snapshots from that number on", objstore.RecordName(l.commits(), l.Version+1))
+			}
+		}
+		l.State = l.after(r)
 	}
 	return nil
 }
@@ -174,15 +187,19 @@ func (l *Log) readNext(ctx context.Context, count int) error {
 // After another error than ErrOvertaken or ErrTaken, it may have been made.
 func (l *Log) Commit(ctx context.Context, change Change) error {
 	r := record{Format: format, Owner: l.owner, Nonce: rand.Text(), Change: change}
-	for edition, version := l.Edition, l.Version; l.lastNonce != r.Nonce; {
+	for edition, version := l.Edition, l.Version; l.Nonce != r.Nonce; {
 		if l.Owner > l.owner {
 			return ErrTaken
 		} else if l.Edition != edition && change.Vote == nil || l.Version != version && change.Remove != nil {
 			return ErrOvertaken
 		}
+		if err := l.Confirm(ctx); err != nil {
+			return err
+		}
+		r.Parent = l.Nonce
 		err := objstore.CreateRecord(ctx, l.store, l.commits(), l.Version+1, r)
 		if err == nil {
-			l.State, l.lastNonce = l.after(r.Owner, change), r.Nonce
+			l.State = l.after(r)
 		} else if errors.Is(err, objstore.ErrExists) {
 			err = l.readNext(ctx, 1)
 		}
@@ -249,8 +266,11 @@ func (l *Log) Sweep(ctx context.Context) (missing []*Segment, undecided bool, er
 			missing = append(missing, s)
 		}
 	}
-	return missing, undecided || slices.ContainsFunc(names, func(name string) bool { return editionOf(name) > l.Edition }), l.Discard(ctx, names)
+	return missing, undecided || slices.ContainsFunc(names, l.mayAdd), l.Discard(ctx, names)
 }
+
+// mayAdd reports whether a later edition may add a segment.
+func (l *Log) mayAdd(name string) bool { return editionOf(name) > l.Edition }
 
 // editionOf returns 0 for a name that is no segment's.
 func editionOf(name string) uint64 {
@@ -261,13 +281,20 @@ func editionOf(name string) uint64 {
 
 // Discard is Sweep for the given segments alone.
 func (l *Log) Discard(ctx context.Context, names []string) error {
+	var garbage []string
 	for _, name := range names {
-		if edition := editionOf(name); edition == 0 || edition > l.Edition || l.Find(name) != nil {
-			continue
-		}
-		if err := l.store.Remove(ctx, l.path(name)); err != nil {
-			return err
+		if edition := editionOf(name); edition != 0 && edition <= l.Edition && l.Find(name) == nil {
+			garbage = append(garbage, l.path(name))
 		}
 	}
-	return nil
+	return l.remove(ctx, garbage)
+}
+
+// RemoveEarly removes segments that the catalog still lists, to make room for the commit that drops them.
+func (l *Log) RemoveEarly(ctx context.Context, names []string) error {
+	paths := make([]string, len(names))
+	for i, name := range names {
+		paths[i] = l.path(name)
+	}
+	return l.remove(ctx, paths)
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -33,5 +34,19 @@ func TestASegmentThatHasJustBecomeColdIsNotRemoved(t *testing.T) {
 				t.Errorf("between %+v and %+v, the removal gives %v", before, after, err)
 			}
 		}
+	}
+}
+
+type unsynced struct{ objtest.Store }
+
+func (unsynced) Settle(context.Context, string) error { return errors.New("the sync failed") }
+
+func TestACommitCountsOnlyOnceItIsDurable(t *testing.T) {
+	store := objtest.Store{Objects: new(objtest.Objects)}
+	if err := NewLog(store, 0, 1).Commit(t.Context(), Change{}); err != nil {
+		t.Fatal(err)
+	}
+	if log := NewLog(unsynced{store}, 0, 1); log.Follow(t.Context()) == nil || log.Version != 0 {
+		t.Errorf("a reader has come to version %d", log.Version)
 	}
 }

@@ -32,8 +32,8 @@ func (e *Error) Error() string {
 type Catalog struct {
 	*catalog.State
 	catalog.Files
-	// Archive is the archive's ID.
-	Archive string
+	// Proven is a boundary whose commits have been found in this version's history, or nil.
+	Proven *line.Boundary
 }
 
 // Shard is one replica's reader of its shard's archive. It is safe for concurrent use.
@@ -51,7 +51,7 @@ type Shard struct {
 	lookups   map[lookupKey]*lookup
 }
 
-// Follow returns the latest version of a catalog, given an earlier one or nil.
+// Follow returns the latest version of a catalog, given an earlier one or nil. It fails unless it can prove the replica's boundary.
 type Follow func(context.Context, *Catalog) (*Catalog, error)
 
 // NewShard returns a reader that lasts until ctx ends. It tells damaged of each segment that it finds missing or damaged.
@@ -69,10 +69,17 @@ func (c *Cache) NewShard(ctx context.Context, follow Follow, damaged func(*catal
 func (s *Shard) Adopt(c *Catalog) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.current == nil || c.Version > s.current.Version {
+	if s.current == nil || c.Version > s.current.Version || c.Version == s.current.Version && !s.current.Proven.Proves(c.Proven) {
 		s.current = c
 		s.removeAllBut(c.State)
 	}
+}
+
+// Forget is for a version that the store has lost. Any other may then be adopted.
+func (s *Shard) Forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.current = nil
 }
 
 func (s *Shard) removeAllBut(listed *catalog.State) {
@@ -89,23 +96,15 @@ func (s *Shard) Catalog(boundary *line.Boundary) (*Catalog, error) {
 	s.mu.Lock()
 	current := s.current
 	s.mu.Unlock()
-	suffices := func(c *Catalog) error {
-		if c.Archive != boundary.Archive {
-			return &Error{Err: errors.New("it is not the one that the lines went to")}
-		} else if c.Version < boundary.Version {
-			return &Error{Err: errors.New("it has lost some of its commits")}
-		}
-		return nil
-	}
-	if current != nil && suffices(current) == nil {
+	suffices := func(c *Catalog) bool { return c != nil && c.Version >= boundary.Version && c.Proven.Proves(boundary) }
+	if suffices(current) {
 		return current, nil
 	}
 	return nil, start(s.ctx, func(context.Context) error {
-		latest, err := s.latest()
-		if err != nil {
+		if latest, err := s.latest(); err != nil || suffices(latest) {
 			return err
 		}
-		return suffices(latest)
+		return &Error{Err: ErrOutOfDate}
 	})
 }
 
@@ -133,6 +132,9 @@ func (s *Shard) latest() (*Catalog, error) {
 	<-following.Done
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.current == nil && following.Err == nil {
+		return nil, &Error{Err: ErrOutOfDate}
+	}
 	return s.current, following.Err
 }
 
@@ -159,7 +161,7 @@ func (s *Shard) explain(about *catalog.Segment, err error) error {
 func (s *Shard) Open(about *catalog.Segment) (segment.Segment, error) {
 	s.mu.Lock()
 	f := s.files[about.Name]
-	if f == nil && s.ctx.Err() == nil && s.current.Find(about.Name) != nil {
+	if f == nil && s.ctx.Err() == nil && s.current != nil && s.current.Find(about.Name) != nil {
 		f = &file{shard: s, files: s.current.Files, about: about}
 		s.files[about.Name] = f
 	}

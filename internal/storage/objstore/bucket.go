@@ -82,7 +82,9 @@ func (b *bucket) Read(ctx context.Context, name string, offset, length int64) ([
 	ctx, cancel := allow(ctx, expected)
 	defer cancel()
 	body, info, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if reply := minio.ToErrorResponse(err); reply.Code == minio.NoSuchKey && reply.XMLName.Local == "" { // The library makes that code up.
+		return nil, errors.New("the reply is a 404 that does not come from an S3 store, as from a proxy")
+	} else if reply.Code == minio.NoSuchKey {
 		return nil, ErrAbsent
 	} else if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil, ErrShort

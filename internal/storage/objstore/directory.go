@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -45,7 +46,7 @@ func (d Directory) create(ctx context.Context, name string, data []byte) error {
 		return err
 	}
 	if err := os.Link(file.Name(), d.path(name)); errors.Is(err, fs.ErrExist) {
-		return ErrExists
+		return cmp.Or(vfs.OS.SyncDir(dir), ErrExists)
 	} else if err != nil {
 		return err
 	}
@@ -129,4 +130,20 @@ func ListWithUnfinished(ctx context.Context, s Store, folder string) ([]string, 
 		return d.files(ctx, folder)
 	}
 	return s.List(ctx, folder, "")
+}
+
+// Settle makes the objects durable that have been seen in a folder. A Directory shows one before its creator has done that.
+func Settle(ctx context.Context, s Store, folder string) error {
+	if early, ok := s.(interface {
+		Settle(context.Context, string) error
+	}); ok {
+		return early.Settle(ctx, folder)
+	}
+	return nil
+}
+
+// Settle is for the function of that name.
+func (d Directory) Settle(ctx context.Context, folder string) error {
+	_, err := detached(ctx, d, func() (any, error) { return nil, vfs.OS.SyncDir(d.path(folder)) })
+	return err
 }

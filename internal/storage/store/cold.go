@@ -49,7 +49,12 @@ func (s *Store) RaiseBoundary(to *line.Boundary) {
 // HasCold reports whether any line that has not expired may be only in the archive.
 func (s *Store) HasCold() bool {
 	boundary := s.Boundary()
-	return boundary != nil && slices.ContainsFunc(boundary.Before, func(h line.Horizon) bool { return s.HorizonOf(h.Dataset) < h.Arrival })
+	return boundary != nil && s.KeepsBefore(boundary.Before)
+}
+
+// KeepsBefore reports whether any batch that arrived before its dataset's time may not have expired.
+func (s *Store) KeepsBefore(times line.Horizons) bool {
+	return slices.ContainsFunc(times, func(h line.Horizon) bool { return s.HorizonOf(h.Dataset) < h.Arrival })
 }
 
 // maxLeftOut is how many segments a search leaves out one by one. Each makes it start over.

@@ -25,7 +25,7 @@ type coldMask struct {
 // maskBasis is all that a mask rests on, but for the batches that are appended.
 type maskBasis struct {
 	boundary *line.Boundary
-	version  uint64
+	nonce    string // the catalog's
 	holes    int
 	// expiry is the sum of the horizons that have reached the segment's batches.
 	expiry int64
@@ -51,7 +51,7 @@ func (v *coldView) openMasked(s *catalog.Segment, w segment.Worker) (opened segm
 	if err != nil || !s.MayRepeat() && expiry == 0 && s.IsCoveredBy(v.boundary) && !v.mayHoldSome(s) {
 		return opened, nil, err
 	}
-	end, basis := v.own.End(), maskBasis{v.boundary, v.catalog.Load().Version, v.own.holes(), expiry}
+	end, basis := v.own.End(), maskBasis{v.boundary, v.catalog.Load().Nonce, v.own.holes(), expiry}
 	known := v.own.store.coldMasks.Get(s.Name)
 	if known.maskBasis != basis || end < known.steps[0].from {
 		mask, err = v.findMask(s, segment.Waiting(opened, w), w)

@@ -34,7 +34,7 @@ func (s *Store) Expire(horizon int64, others ...line.Horizon) {
 	if s.activeIsOld() || slices.ContainsFunc(s.view.summaries, mayHaveExpired) {
 		s.start(&s.sealing)
 	}
-	if s.nextToTrim(s.view) != nil {
+	if s.mayTrim() {
 		s.start(&s.merging)
 	}
 }

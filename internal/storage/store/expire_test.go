@@ -107,3 +107,27 @@ func TestLinesMergedBeforeARetentionWasSetExpireInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewLinesThatAreKeptDoNotKeepAFullDiskFull(t *testing.T) {
+	fs := vfs.NewMem()
+	s, err := NewShared(SharedConfig{FS: fs, Manual: true}).Open(testDir, nil)
+	must(t, err)
+	defer s.Close()
+	for n := range 3000 {
+		b := testBatch(n)
+		if n == 7 {
+			b.Dataset = 1
+		}
+		_, _, err := s.Append(b)
+		must(t, err)
+	}
+	must(t, s.Flush())
+	settle(t, s)
+	space, _ := fs.Space(testDir)
+	fs.SetCapacity(space.TotalBytes - space.FreeBytes + s.view.files[0].bytes/2)
+	s.Expire(testBatch(3000).Arrival)
+	settle(t, s)
+	if entries, _, err := s.Refs(0, 3000); len(entries) != 1 {
+		t.Errorf("%d batches are left (%v)", len(entries), err)
+	}
+}

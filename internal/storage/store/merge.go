@@ -98,7 +98,7 @@ func (s *Store) nextToMerge(files []*file) []*file {
 // startMerging starts the merge job if it has work. The caller holds mu.
 func (s *Store) startMerging() {
 	files := s.view.files
-	if s.nextToTrim(s.view) != nil || newestOld(files) != nil || s.nextToMerge(files) != nil || s.nextToCompress(files) != nil {
+	if s.mayTrim() || newestOld(files) != nil || s.nextToMerge(files) != nil || s.nextToCompress(files) != nil {
 		s.start(&s.merging)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // A segment goes as a whole once all its batches have expired. Until then it may have to be trimmed:
@@ -45,11 +46,11 @@ func (s *Store) noteSlack(before line.Horizons) {
 	}
 }
 
-// nextToTrim returns the first file that has not expired, but may have a batch that is overdue, or nil. The caller holds mu.
+// nextToTrim returns the first file that has not expired, but may have a batch that is overdue, and whose rest fits in the space, or nil. The caller holds mu.
 //
 // A file of only the default dataset gets that far if it was merged under no retention, or a longer one. It
 // does not record its first arrival, so only the earliest of those files is looked at.
-func (s *Store) nextToTrim(v *view) *file {
+func (s *Store) nextToTrim(v *view, space vfs.Space) *file {
 	latest, sawDefault := s.latestHorizon(), false
 	for i := 0; i < len(v.summaries) && latest > 0; i++ {
 		if sawDefault && v.summaries[i].firstMixed >= latest {
@@ -60,13 +61,16 @@ func (s *Store) nextToTrim(v *view) *file {
 			if f.info.Datasets == nil {
 				overdue, sawDefault = !sawDefault && f.firstArrival.Load() < s.overdueBefore(0), true
 			}
-			if overdue && !s.expired(f) && !f.unwritable.Load() {
+			if overdue && !s.expired(f) && !f.unwritable.Load() && s.hasRoomToTrim(f, space) {
 				return f
 			}
 		}
 	}
 	return nil
 }
+
+// mayTrim reports whether some file is due, whatever the room. The caller holds mu.
+func (s *Store) mayTrim() bool { return s.nextToTrim(s.view, vfs.Space{}) != nil }
 
 // isOverdue reports whether a file with other datasets than the default one has a batch that is overdue. The caller holds mu.
 func (s *Store) isOverdue(info *segment.Info) bool {
@@ -80,16 +84,17 @@ func (s *Store) trim() (worked bool, err error) {
 		return false, err
 	}
 	defer snap.Release()
+	space := s.shared.space(s.dir)
 	next := func() *file {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.usable() != nil {
 			return nil
 		}
-		return s.nextToTrim(snap.view)
+		return s.nextToTrim(snap.view, space)
 	}
 	old := next()
-	if old == nil || !s.hasRoomToTrim(old) {
+	if old == nil {
 		return false, nil // the next horizon asks again
 	}
 	r := &rewrite{store: s, old: old}
@@ -110,11 +115,19 @@ func (s *Store) trim() (worked bool, err error) {
 }
 
 // hasRoomToTrim lets a segment of several datasets use the reserve. On a full disk, nothing else may free its bytes.
-func (s *Store) hasRoomToTrim(f *file) bool {
-	if f.info.Datasets != nil {
-		return s.hasRoomFor(f.bytes)
+// One that keeps only a small part may take half of whatever is free. The caller holds mu.
+func (s *Store) hasRoomToTrim(f *file, space vfs.Space) bool {
+	if f.info.Datasets == nil || space.TotalBytes == 0 {
+		space.FreeBytes -= f.bytes
+		return !isFull(space)
 	}
-	space := s.shared.space(s.dir)
-	space.FreeBytes -= f.bytes
-	return !isFull(space)
+	var all, kept float64
+	for _, share := range f.info.Datasets {
+		weight := float64(share.TextBytes + share.Lines)
+		all += weight
+		if share.MaxArrival >= s.horizonOf(share.Dataset) {
+			kept += weight
+		}
+	}
+	return space.FreeBytes-f.bytes >= reserveBytes(space)/2 || 2*kept <= all && 2*kept*float64(f.bytes) < all*float64(space.FreeBytes)
 }

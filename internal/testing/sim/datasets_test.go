@@ -27,7 +27,7 @@ func init() {
 			"share.MaxArrival >= s.horizonOf(share.Dataset) {", "share.MaxArrival >= s.latestHorizon() {"),
 		plant("datasets: a trim goes by the latest horizon", "storage/store/expire.go", "horizon := s.HorizonOf(b.Dataset)", "horizon := s.LatestHorizon()"),
 		plant("datasets: a fetch goes by the default one's horizon", "replication/replica/transfer.go", "r.log.HorizonOf(b.Dataset)", "r.log.Horizon()"),
-		plant("datasets: a mark goes by the default one's horizon", "replication/replica/old_marks.go", "r.log.LatestHorizon()", "r.log.Horizon()"),
+		plant("datasets: a mark goes by the default one's horizon", "replication/replica/old_marks.go", "r.heldFrom(m.Dataset)", "r.log.Horizon()"),
 	)
 }
 

@@ -18,6 +18,11 @@ func (r *Router) Greetings(node shardmap.NodeID) (greetings []*msg.ShowMarks) {
 		if m.Marks.Of(node).Node != 0 || m.WithEnded.Of(node).Node != 0 {
 			greetings = append(greetings, &m)
 		}
+		for _, marks := range r.Saved.OfOtherDatasets(shard.ID) {
+			if shard.IsMember(node) {
+				greetings = append(greetings, &msg.ShowMarks{Shard: shard.ID, WithEnded: marks})
+			}
+		}
 	}
 	return greetings
 }

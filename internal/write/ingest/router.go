@@ -156,7 +156,7 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 			g.confirmed()
 		}
 		if f.quorum.Add(from, m) {
-			r.Saved.Record(f.write.Shard, f.write.Batch.BatchRef, &f.quorum)
+			r.Saved.Record(f.write.Shard, &f.write.Batch, &f.quorum)
 			delete(r.outages, f.write.Shard)
 			r.finish(f, nil)
 			return

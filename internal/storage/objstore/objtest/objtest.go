@@ -40,6 +40,13 @@ func (o *Objects) All() map[string][]byte {
 	return maps.Clone(o.byName)
 }
 
+// Replace puts other objects in the place of all, in one step.
+func (o *Objects) Replace(byName map[string][]byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.byName = maps.Clone(byName)
+}
+
 // Store is one client's way to some Objects. It implements objstore.Store.
 type Store struct {
 	*Objects

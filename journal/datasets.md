@@ -84,6 +84,7 @@ about half at each gateway. Every acknowledged line was found, and no request to
 
 ## What is left
 
+- [A mark names its dataset](bug-removed-dataset-hides-rollback.md), and is excused once that one's horizon or boundary has passed it. A look in the archive would have searches of hot lines wait for the store. A gateway keeps the marks of five datasets a shard.
 - After an outage, the horizons catch up only once the longest retention has passed, since they share one count of time.
 - A line is rewritten once for each shorter retention that is more than a fifth from the next. Classes of segments would bound that, and need the [batch index](batch-index.md).
 - A delete that forgets its query is refused where another dataset has a horizon. It would need a horizon for each in its record.

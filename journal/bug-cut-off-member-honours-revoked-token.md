@@ -10,5 +10,6 @@ State: cannot be fixed
 
 **Why no fix is possible.** Such members are in the same state as if nothing had been revoked and control were down, in which searches and ingest must
 go on without limit. A token's `--expires` bounds the harm.
+Such a revocation is not confirmed, and its command exits 1. One that is confirmed holds at every gateway, by [their leases](leases.md).
 
 **Test.** `TestMembersThatMissedARevocationRefuseTheToken` in `internal/server/gateway`.

@@ -93,6 +93,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A capped rsyslog with a large backlog has RELP messages stored twice](bug-capped-rsyslog-blocked-in-a-write.md)
 - [Syslog senders that are over their rate hold the memory that other senders need](bug-capped-syslog-holds-memory.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
+- [A chain of backups lacks the lines of a gateway that was frozen](bug-chain-misses-lines-of-woken-gateway.md)
 - [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
 - [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
@@ -211,6 +212,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
 - [`[Error 1234] TRACE /x`, and `severity=critical` in a sentence, give a wrong level](bug-level-from-a-message-word.md)
 - [Subqueries with a limit kill a gateway](bug-limited-subquery-kills-gateway.md)
+- [A line that is sent after a delete is erased by it](bug-line-after-delete-is-erased.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
 - [A link's query was lost at a sign-in that ended under another name](bug-link-is-lost-at-sign-in.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
@@ -292,6 +294,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A pattern's own query got 400 after a stage](bug-pattern-query-refused-after-a-stage.md)
 - [Opposite outcomes are one pattern, and lines with no message are all one](bug-patterns-hide-what-happened.md)
 - [A pattern's query gets HTTP 400 if its text closes a slash or quote of the search](bug-patterns-query-is-refused.md)
+- [A gateway that was paused goes by old datasets and roles](bug-paused-gateway-keeps-old-datasets.md)
+- [A paused machine stores text that a new rule masks](bug-paused-machine-skips-new-rules.md)
 - [A node that was paused during a move dropped lines by the old archive](bug-paused-node-evicts-into-left-archive.md)
 - [An object in a line's message replaces the line's time](bug-payload-gives-the-time.md)
 - [Some of other tools' habits are searched for as text, with no hint](bug-plain-looking-habits-get-no-hint.md)
@@ -312,6 +316,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
+- [An upload is acknowledged into a dataset that has been removed](bug-removed-dataset-acknowledges-upload.md)
 - [Removing a dataset made replicas forgive a lost batch of any dataset](bug-removed-dataset-hides-rollback.md)
 - [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
@@ -357,8 +362,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
 - [After a recovery, a member keeps a map that is not control's](bug-rival-map-keeps-its-version.md)
+- [An open tail skips a dataset that its role has gained](bug-role-tail-skips-new-dataset.md)
 - [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
 - [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
+- [Control on old disks accepts a stale edit of a saved search](bug-saved-search-edit-undone-by-old-control.md)
 - [A test of patterns fails by chance, with a count that is too low](bug-search-tests-share-a-port.md)
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
 - [Lines that went cold in a second archive could not be read](bug-second-archive-orphans-cold-lines.md)
@@ -517,6 +524,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
 - [A stage reads by other rules than ingest](bug-stage-spoils-stored-fields.md)
 - [A check says that a part may be missing when the parts are spread over the day](bug-staggered-parts-look-missing.md)
+- [A gateway that has missed new shards passes a flush without them](bug-stale-gateway-flushes-old-shards.md)
+- [A paused gateway answers without a dataset that was added again](bug-stale-gateway-omits-readded-dataset.md)
 - [After the clocks jump, "now" is the old time for up to 2 s](bug-stale-now-after-a-jump.md)
 - [While its output is blocked, `search` or `tail` ignores Ctrl-C and SIGTERM](bug-stalled-reader-blocks-signals.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)

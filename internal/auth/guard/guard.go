@@ -25,6 +25,8 @@ import (
 type Guard struct {
 	// UserHeader is where a proxy names the engineer. It may be changed only before the first request.
 	UserHeader string
+	// Vouch, which may be nil, returns nil once SetSettings has been given every confirmed change. Set it before serving.
+	Vouch func(context.Context) error
 
 	credentials *creds.Member          // nil on loopback
 	policy      atomic.Pointer[policy] // nil until the settings are known
@@ -74,7 +76,7 @@ func (g *Guard) recheck(r *running) {
 // Watch returns the context of a request or a connection that who has been admitted for. It ends when
 // the grant is revoked or expires, or loses a dataset. The caller must call stop.
 func (g *Guard) Watch(ctx context.Context, who Principal) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, principalKey{}, who))
+	ctx, cancel := context.WithCancel(context.WithValue(context.WithValue(ctx, principalKey{}, who), guardKey{}, g))
 	if who.grant.ID == "" {
 		return ctx, cancel
 	}

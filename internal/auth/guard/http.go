@@ -102,6 +102,13 @@ func (g *Guard) admit(r *http.Request, scope creds.Scope) (client, error) {
 		token = cookie.Value
 	}
 	principal, err := g.authorizeToken(token, scope)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Status == http.StatusForbidden && g.Vouch != nil {
+		if unvouched := g.Vouch(r.Context()); unvouched != nil { // Its role may have just been given more.
+			err = &Refusal{http.StatusServiceUnavailable, unvouched.Error()}
+		} else {
+			principal, err = g.authorizeToken(token, scope)
+		}
+	}
 	who := client{Principal: principal}
 	if who.grant.Scope == creds.Proxy {
 		var userErr error

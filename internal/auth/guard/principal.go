@@ -23,6 +23,8 @@ type Principal struct {
 	grant creds.Grant
 	// scope is what the client was admitted for.
 	scope creds.Scope
+	// policy is what it was judged by, or nil if it is no client of a guard.
+	policy *policy
 }
 
 // Grant returns what the client's token, certificate or sign-in states.
@@ -55,7 +57,7 @@ func (p *policy) principal(grant creds.Grant, scope creds.Scope) Principal {
 	}
 	slices.Sort(roles)
 	roles = slices.Compact(roles)
-	return Principal{Name: grant.Name, Roles: roles, Access: settings.AccessOf(p.settings, roles...), grant: grant, scope: scope}
+	return Principal{Name: grant.Name, Roles: roles, Access: settings.AccessOf(p.settings, roles...), grant: grant, scope: scope, policy: p}
 }
 
 // check returns a *Refusal unless the principal may do what it asks.

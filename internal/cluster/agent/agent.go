@@ -96,7 +96,6 @@ type Agent struct {
 	identity   atomic.Pointer[identity.Identity]
 	controller atomic.Pointer[wire.Link] // nil while it cannot be reached
 	accepted   atomic.Bool               // as in msg.Heartbeat
-	answered   atomic.Pointer[time.Time] // when the last heartbeat that the controller answered was sent
 	disk       atomic.Pointer[diskSpace]
 	stopwatch  stopwatch
 	reportNow  chan struct{}
@@ -113,11 +112,17 @@ type Agent struct {
 	arrived   chan struct{}
 	savedSum  atomic.Uint64 // as in msg.Heartbeat
 
+	// A gateway holds the leases, and a node gives them.
+	controlLease, nodesLease lease
+	leaseWanted              chan struct{}
+	grants                   grants
+
 	// surveys joins requests that would each connect to every node.
 	surveys singleflight.Group
 
 	publishing  sync.Mutex
 	subscribers []func(*shardmap.Map)
+	published   atomic.Pointer[shardmap.Map] // the last that every subscriber has taken
 }
 
 // exitError is a reason for which the member must stop.
@@ -126,7 +131,7 @@ type exitError struct{ error }
 // Start returns at once, with the saved map if there is one. The agent runs
 // until ctx ends.
 func Start(ctx context.Context, config Config) (*Agent, error) {
-	a := &Agent{config: config, reportNow: make(chan struct{}, 1), arrived: make(chan struct{}, 1)}
+	a := &Agent{config: config, reportNow: make(chan struct{}, 1), arrived: make(chan struct{}, 1), leaseWanted: make(chan struct{}, 1)}
 	a.config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	if err := a.checkConfig(); err != nil {
 		return nil, err
@@ -225,7 +230,8 @@ func (a *Agent) publish(m *shardmap.Map) {
 	for _, f := range a.subscribers {
 		f(m)
 	}
-	if old != nil && !old.Settings.Equal(m.Settings) {
+	a.published.Store(m)
+	if old != nil && old.CommonSum() != m.CommonSum() {
 		a.ReportNow() // An operator is waiting for the change to be confirmed.
 	}
 }

@@ -92,7 +92,7 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 				a.noteUncreated()
 			}
 			if reply.Refusal == "" && !reply.WantMap && !reply.Unsure {
-				a.answered.Store(&sent)
+				a.controlLease.asked.Store(&sent)
 			}
 			a.controller.Store(link)
 			a.catchUp()
@@ -124,6 +124,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	if m != nil {
 		beat.ClusterVersion, beat.CommonSum, beat.SavedSum = m.ClusterVersion, m.CommonSum(), a.savedSum.Load()
 		beat.Horizon, beat.Nodes, beat.Deletions, beat.Counted = m.LatestHorizon(), len(m.Nodes), len(m.Deletions), a.counted()
+	}
+	if !beat.Gateway {
+		beat.Leased = a.grants.before(beat.CommonSum)
 	}
 	if first && m != nil {
 		beat.Sum = m.Sum()

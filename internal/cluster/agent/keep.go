@@ -63,7 +63,9 @@ func (a *Agent) load() error {
 	if a.admit(m) {
 		a.received.Store(m)
 		a.current.Store(m)
+		a.published.Store(m)
 		a.savedSum.Store(m.CommonSum())
+		a.grants.ends = time.Now().Add(msg.LeaseTime) // The last run may have given some.
 	}
 	return nil
 }

@@ -77,6 +77,10 @@ func (a *Agent) fetchMap() {
 	}
 }
 
+func (a *Agent) fetchMapFrom(ctx context.Context, m *shardmap.Map, node shardmap.NodeID) {
+	a.askNodes(ctx, []wire.Target{wire.NodeTarget(m, node)})
+}
+
 func everyNode(m *shardmap.Map) (targets []wire.Target) {
 	for _, n := range m.Nodes {
 		if n.State != shardmap.Removed {

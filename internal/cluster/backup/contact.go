@@ -29,19 +29,24 @@ import (
 //
 // So each replica keeps the times for which it was apart from a fellow, and a backup whose --since falls into
 // such a time reads from the start of it. Any two replicas can tell: had both had the batch, so would every backup.
+//
+// A batch can also reach all its replicas late, from a gateway that was frozen or a network that held it. A replica
+// adds the time since its arrival to the same list, on disk, before it takes such a batch.
 
 const (
 	contactsFile = "contacts"
 	// A fellow counts as apart after minApart. That leaves most of the overlap that backups must have for a batch to reach it.
 	minApart = 30 * time.Second
-	// writeLag is more than passes between a batch's arrival and its last attempt to reach a replica.
-	writeLag = 2 * time.Minute
-	maxApart = 32
+	// A batch is late if it reaches a replica over lateAfter since its arrival. writeLag is more than any other takes.
+	lateAfter = time.Minute
+	writeLag  = 2 * lateAfter
+	maxApart  = 32
 )
 
 // Contacts is what a node knows of when its replicas were in touch with their fellows. All times are by its own clock.
 type Contacts struct {
 	path   string
+	saving sync.Mutex // keeps an earlier state from replacing a later one
 	mu     sync.Mutex
 	shards map[line.ShardID]*contact
 }
@@ -67,6 +72,8 @@ func LoadContacts(dir string) *Contacts {
 
 // Save writes the file, without the shards that the node no longer has.
 func (c *Contacts) Save(has func(line.ShardID) bool) error {
+	c.saving.Lock()
+	defer c.saving.Unlock()
 	c.mu.Lock()
 	maps.DeleteFunc(c.shards, func(shard line.ShardID, _ *contact) bool { return !has(shard) })
 	body, err := json.Marshal(c.shards)
@@ -104,6 +111,22 @@ func (c *Contacts) Observe(m *shardmap.Map, s shardmap.Shard, self shardmap.Node
 			state.Heard[fellow] = now
 		}
 	}
+}
+
+// Receive must be called before a replica takes a batch. It reports whether Save must be too, which is rare.
+func (c *Contacts) Receive(shard line.ShardID, arrival, now int64) (changed bool) {
+	if now-arrival <= int64(lateAfter) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	state := c.of(shard)
+	// The slack at both ends lets one entry serve for a run of late batches.
+	if slices.ContainsFunc(state.Apart, func(s shardmap.Span) bool { return s.Has(arrival) && s.Has(now-int64(minApart)) }) {
+		return false
+	}
+	state.Apart = shardmap.AddSpan(slices.Clone(state.Apart), shardmap.Span{First: max(0, arrival-int64(lateAfter)), Last: now}, maxApart)
+	return true
 }
 
 // withSilenceOf returns Apart, with the time since the fellow was last heard if that is long.

@@ -94,3 +94,18 @@ func TestAShardIsReadWholeIfItsPastIsUnknown(t *testing.T) {
 	c.run(time.Hour, 0, 1, 2, 4)
 	c.expect(90*time.Minute, wholeShard)
 }
+
+func TestABackupReachesBackToABatchThatCameLate(t *testing.T) {
+	c := newTouch(t)
+	if c.Receive(0, c.clock()-int64(lateAfter), c.clock()) {
+		t.Error("a batch that is on time needs a sync")
+	}
+	arrival := c.clock() - int64(10*time.Minute)
+	if !c.Receive(0, arrival, c.clock()) || c.Receive(0, arrival-1, c.clock()+1) {
+		t.Error("two late batches need one sync")
+	}
+	c.restart(0)
+	c.run(time.Hour, 0, 1, 2, 3)
+	c.expect(57*time.Minute, 7*time.Minute+lateAfter)
+	c.expect(61*time.Minute, 0)
+}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
@@ -158,7 +159,11 @@ func errorReply(err error) *msg.AdminReply {
 
 // perform returns once a call is committed, and any settings that it changed are confirmed.
 func (c *controller) perform(call *adminCall) error {
-	if !c.submit(call) {
+	submitted := c.submit(call)
+	for began := time.Now(); submitted && errors.Is(call.err, errNoQuorum) && time.Since(began) < quietAfter; {
+		submitted = c.submit(call) // The nodes may be about to find a new controller.
+	}
+	if !submitted {
 		return unavailable{errors.New("the controller changed, and the request may or may not have taken effect; it is safe to repeat")}
 	}
 	if call.err != nil || call.settingsVersion == 0 {

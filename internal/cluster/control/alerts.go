@@ -43,6 +43,9 @@ func (c *controller) changeAlert(t ticket, request []byte) *msg.AdminReply {
 		return errorReply(badRequest{err})
 	}
 	run := func(c *controller, d *draft, _ api.AdminRequest) (string, error) {
+		if !c.knowsConfirmed() {
+			return "", errNoQuorum
+		}
 		next, err := d.read().Settings.ChangeAlert(c.changeTime(), change, c.offered == nil && len(d.read().Unheard()) == 0)
 		switch {
 		case errors.Is(err, settings.ErrAlertInFile), errors.Is(err, settings.ErrAlertExists), errors.Is(err, settings.ErrNoAlert):

@@ -72,6 +72,8 @@ type controller struct {
 	controlsExpected int
 	// tooOld is set once a member has shown that this program is.
 	tooOld error
+	// ledAt is when etcd was last asked whether this is the controller, and said so.
+	ledAt time.Time
 	// heardMost is set once this controller has heard most of the nodes at one time.
 	heardMost bool
 	// vouchedFor is set once most control members have been witnesses that its map lacks no delete.
@@ -113,6 +115,12 @@ func (m *Member) lead(ctx context.Context, e *etcd) error {
 		defer c.mu.Unlock()
 		c.roster.disconnectAll()
 	}()
+
+	leading, stop := context.WithCancel(ctx)
+	var keeping sync.WaitGroup
+	keeping.Go(func() { c.keepLead(leading) })
+	defer keeping.Wait()
+	defer stop()
 
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()

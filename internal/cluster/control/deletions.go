@@ -111,22 +111,11 @@ func (c *controller) awaitedByDeletions() error {
 	if !c.current.DeletionsInForce(count, c.roster.reports) {
 		return errors.New("some shard lacks two working replicas")
 	}
-	return c.roster.awaitedGateway(count)
-}
-
-// awaitedGateway says which gateway may take itself to know of every delete, and knows of fewer than count.
-// One that knows of a delete takes no answer from a replica that does not. One that has been
-// silent for quietAfter, even on a broken connection, takes none from a replica that reaches no peer.
-func (r *roster) awaitedGateway(count int) error {
-	if count > 0 && r.now <= quietAfter {
-		return errors.New("some gateways may have yet to find the new controller")
+	if count == 0 {
+		return nil
 	}
-	for _, s := range r.gateways {
-		if r.now-s.heard <= quietAfter && s.beat.Deletions < count {
-			return errors.New("gateway " + s.beat.Name + " has yet to hear of it")
-		}
-	}
-	return nil
+	// A gateway that knows of a delete takes no answer from a replica that does not, and dates new lines after it.
+	return c.roster.awaitedBy(func(beat *msg.Heartbeat) bool { return beat.Deletions >= count })
 }
 
 // advanceDeletions makes new shards, and those of a recovered map, demand every delete. It also notes which are erased.

@@ -11,12 +11,12 @@ func TestADeleteOutwaitsAGatewayThatMayThinkItselfInformed(t *testing.T) {
 	r, conn := newRoster(), new(wire.Conn)
 	expect := func(when string, waits bool) {
 		t.Helper()
-		if err := r.awaitedGateway(1); (err != nil) != waits {
+		if err := r.awaitedGateway(func(beat *msg.Heartbeat) bool { return beat.Deletions >= 1 }); (err != nil) != waits {
 			t.Errorf("%s: %v", when, err)
 		}
 	}
 	expect("just after an election", true)
-	r.advance(quietAfter + tickInterval)
+	r.advance(leadTime + leaseEnd + tickInterval)
 	expect("with no gateway", false)
 	r.record(conn, &msg.Heartbeat{Gateway: true, Name: "g"})
 	r.disconnect(conn)

@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // addShards begins a growth, which later ticks finish.
@@ -79,7 +80,13 @@ func (c *controller) advanceGrowth(d *draft) {
 	if !known {
 		clock = time.Now().UnixNano()
 	}
-	if change := c.grower.Step(d.read(), c.roster.reports, c.roster.now, clock); change != nil {
+	change := c.grower.Step(d.read(), c.roster.reports, c.roster.now, clock)
+	if change == nil {
+		return
+	}
+	// No line may go to the new shards while a gateway could flush or back up without them.
+	searches := func(beat *msg.Heartbeat) bool { return c.known[beat.CommonSum] >= d.base.Version }
+	if g := d.read().LastGrowth(); g.Forming() || g.Fenced() || c.roster.awaitedBy(searches) == nil {
 		change(d.edit())
 	}
 }

@@ -55,7 +55,7 @@ func (c *controller) hear(conn *wire.Conn, beat *msg.Heartbeat) *msg.HeartbeatRe
 		s.nextWant, s.ahead = c.roster.now+wantInterval, forked || c.isAhead(beat)
 		return &msg.HeartbeatReply{WantMap: true}
 	}
-	reply := &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == "", Unsure: beat.Gateway && c.mayHaveForgotten()}
+	reply := &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == "", Unsure: beat.Gateway && !c.mayLease()}
 	if beat.Gateway && c.current != nil {
 		reply.Allowances = c.quotas.hear(c.current.Settings, beat, c.roster.now)
 		reply.Slow = c.roster.slowGateways.hear(gatewayKey(beat), beat.Delay, c.roster.now)
@@ -260,6 +260,7 @@ func (c *controller) create(d *draft, shards int) error {
 	if err != nil {
 		return err
 	}
+	c.roster.founded = true
 	var id [8]byte
 	rand.Read(id[:])
 	d.changed = &shardmap.Map{

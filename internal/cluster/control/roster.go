@@ -60,6 +60,8 @@ type roster struct {
 	mostlySilent bool
 	// reserved is set once this controller has left room for forgotten nodes.
 	reserved bool
+	// founded is set if this controller created the cluster, so that there was no earlier one.
+	founded bool
 
 	current  *shardmap.Map
 	ids      map[string]shardmap.NodeID // of the nodes not removed

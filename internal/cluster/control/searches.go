@@ -30,8 +30,8 @@ func (c *controller) changeSearch(d *draft, request api.AdminRequest, changeOf f
 	if request.Search == nil {
 		return badRequest{errors.New("give a search")}
 	}
-	if c.offered != nil { // It may have yet to hear of the latest version.
-		return unavailable{errors.New("control is recovering its state, so saved searches cannot be changed yet; `shardlight status` says more")}
+	if !c.knowsConfirmed() {
+		return errNoQuorum
 	}
 	change, err := changeOf(d.read().Settings, *request.Search)
 	switch {

@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // A change of settings is in force once etcd has it. It is confirmed to the operator only once most of the
@@ -67,15 +68,43 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 
 // awaitConfirmation waits for the members to take the settings of the map of that version.
 func (c *controller) awaitConfirmation(version uint64) error {
+	awaited := confirmation{version: version}
 	for deadline := time.Now().Add(confirmPatience); ; {
 		c.mu.Lock()
-		err, heard := c.confirm(version), c.gatewaysHave(version)
+		err := awaited.check(c)
 		c.mu.Unlock()
-		// A gateway has no say in what is durable. It is waited for so that the next request finds the change at any gateway.
-		if err == nil && heard || errors.Is(err, errCaughtUp) || time.Now().After(deadline) || !sleep.For(c.member.ctx, confirmInterval) {
+		if err == nil || errors.Is(err, errCaughtUp) || !awaited.saved && time.Now().After(deadline) || !sleep.For(c.member.ctx, confirmInterval) {
 			return err
 		}
+		select {
+		case <-c.done:
+			return err
+		default:
+		}
 	}
+}
+
+// confirmation is a change on its way to being both durable, and in force at every gateway.
+type confirmation struct {
+	version uint64
+	// saved says that the nodes have it, since savedAt. No lease on an earlier map has been given since then.
+	saved   bool
+	savedAt time.Duration
+}
+
+func (w *confirmation) check(c *controller) error {
+	if err := c.confirm(w.version); err != nil {
+		w.saved = false
+		return err
+	}
+	if !w.saved {
+		w.saved, w.savedAt = true, c.roster.now
+	}
+	err := c.roster.awaitedBy(func(beat *msg.Heartbeat) bool { return c.known[beat.CommonSum] >= w.version })
+	if err == nil || c.roster.now-w.savedAt > leadTime+leaseEnd {
+		return nil
+	}
+	return fmt.Errorf("the change is in force, but is not confirmed, since %w. It is safe to repeat the request", err)
 }
 
 // confirm returns nil if the settings of the map of that version can no longer be lost or outranked.
@@ -89,14 +118,17 @@ func (c *controller) confirm(version uint64) error {
 			holds[id] = true
 		}
 	}
+	saved := func(id shardmap.NodeID) bool {
+		s := c.roster.nodes[c.current.Name(id)]
+		return s != nil && c.known[s.beat.SavedSum] >= version
+	}
 	var lacking []string
 	for id := range holds {
-		name := c.current.Name(id)
-		if s := c.roster.nodes[name]; s == nil || c.known[s.beat.SavedSum] < version {
-			lacking = append(lacking, name)
+		if !saved(id) {
+			lacking = append(lacking, c.current.Name(id))
 		}
 	}
-	if 2*len(lacking) >= len(holds) {
+	if 2*len(lacking) >= len(holds) || !c.current.IsQuorum(saved) {
 		slices.Sort(lacking)
 		return fmt.Errorf("the change is in force, but is not confirmed until most nodes have saved it, and a loss of control's disks could undo it. "+
 			"%s: down, or unable to write. It is safe to repeat the request", diagnose.Subject("node", lacking))
@@ -105,14 +137,4 @@ func (c *controller) confirm(version uint64) error {
 		return errRecovering
 	}
 	return nil
-}
-
-// gatewaysHave reports whether every gateway that is up goes by the settings of that version, or later ones.
-func (c *controller) gatewaysHave(version uint64) bool {
-	for _, s := range c.roster.gateways {
-		if s.up && c.known[s.beat.CommonSum] < version {
-			return false
-		}
-	}
-	return true
 }

@@ -37,7 +37,11 @@ const (
 	maxPutOff = 3
 
 	missingMatching = "the query is costly, and is still being matched against a batch of new lines"
+	missingSettings = "the settings may have changed while the shard was asked"
 )
+
+// errOtherDatasets ends a tail early. Its client is told why when it asks again.
+var errOtherDatasets = errors.New("the tail's datasets are no longer those that it named")
 
 // tail is a gateway's side of one connection of a live tail.
 type tail struct {
@@ -82,6 +86,9 @@ type tailShard struct {
 	moved bool
 }
 
+// leaveOut ends the shard's part in a round, and keeps its place.
+func (s *tailShard) leaveOut(reason string) { s.owed, s.behind, s.missing = false, false, reason }
+
 // serveTail serves /api/v1/tail.
 func serveTail(c *search.Call, all *pollers) (err error) {
 	t := &tail{call: c, pollers: all, shards: make([]tailShard, c.Shards), progress: &progress{shards: make([]shardProgress, c.Shards)}}
@@ -103,7 +110,7 @@ func serveTail(c *search.Call, all *pollers) (err error) {
 	if err := c.Admit(leastBacklogBytes+pollBytes, true); err != nil {
 		return err
 	}
-	if err := t.follow(); err != nil {
+	if err := t.follow(); err != nil && !errors.Is(err, errOtherDatasets) {
 		return err
 	}
 	summary := c.Fanout.Summary(math.MaxInt64, func(shard line.ShardID) string {
@@ -142,9 +149,19 @@ func (t *tail) renew(budget scatter.Budget) {
 // round asks the shards that are behind. After a poll, which may be nil, it also asks those that the poll cannot speak for.
 func (t *tail) round(p *poll) error {
 	c := t.call
+	if !c.Rechoose(t.roundBudget()) {
+		return errOtherDatasets
+	}
 	t.renew(t.roundBudget())
 	t.oweAll(p != nil)
-	if p != nil {
+	if c.Unvouched() {
+		for i := range t.shards {
+			t.shards[i].leaveOut(search.ReasonUnvouched)
+		}
+		if p != nil {
+			t.polledAt = p.began
+		}
+	} else if p != nil && (t.poller == nil || t.poller.datasets == c.Datasets) {
 		borrowed := t.takePoll(p)
 		defer c.Repay(borrowed)
 	}
@@ -332,7 +349,11 @@ func (t *tail) Reply(shard line.ShardID, reply msg.Reply) error {
 	if !ok || len(m.Bookmarks) == 0 {
 		return fmt.Errorf("a tail was answered with a bad %T", reply)
 	}
-	t.hear(shard, m, fanout.Now())
+	if t.call.ChoiceStands() {
+		t.hear(shard, m, fanout.Now())
+	} else { // The reply may have passed over lines of a dataset that the tail now has.
+		t.shards[shard].leaveOut(missingSettings)
+	}
 	return nil
 }
 

@@ -13,7 +13,6 @@ import (
 
 // nextPoll is poller.since, for the poller of the tail's present datasets.
 func (t *tail) nextPoll() (*poll, <-chan struct{}) {
-	t.call.AddNewDatasets()
 	if t.poller == nil || t.poller.datasets != t.call.Datasets {
 		t.leavePoller()
 		t.poller = t.pollers.join(t.call.Datasets, t.request.Plan, t.call.Shards)

@@ -148,7 +148,7 @@ type Trust uint8
 const (
 	// Unchecked is a time that may be wrong, while shards may yet answer in full.
 	Unchecked Trust = iota
-	// Alone is the time of the only machine that is heard. An answer that rests on it needs Fanout.DistrustRange.
+	// Alone is the time of the only machine that is heard. An answer that rests on it needs Fanout.Distrust.
 	Alone
 	// Agreed is the cluster's time.
 	Agreed

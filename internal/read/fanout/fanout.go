@@ -59,7 +59,7 @@ type Fanout struct {
 	heard scatter.Time
 	told  int // the most shards that a replica has said that there are
 
-	rangeUnconfirmed bool
+	distrust string
 	// restores were unfinished at the start. One that ends meanwhile may do so after a shard has answered.
 	restores []settings.Restore
 
@@ -96,7 +96,7 @@ func (c *Cluster) Start(ctx context.Context, datasets line.DatasetList, shards i
 	f := c.spare.Get().(*Fanout)
 	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
 	f.datasets, f.restores = datasets, c.Map().Settings.UnfinishedRestores()
-	f.heard, f.told, f.detourAt, f.rangeUnconfirmed = 0, 0, 0, false
+	f.heard, f.told, f.detourAt, f.distrust = 0, 0, 0, ""
 	f.shards = append(f.shards[:0], make([]shardState, shards)...)
 	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})
 	f.id = c.lastID.Add(1)

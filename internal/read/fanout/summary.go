@@ -15,12 +15,12 @@ const ReasonDeadline = "the deadline came before the shard had finished"
 // ReasonOneClock is why a shard is missing from a search whose range may be the wrong one.
 const ReasonOneClock = "only one machine told the time, so the range may be wrong: give from and to as absolute times"
 
-// DistrustRange makes every shard missing, as the range comes from a time that is Alone.
-func (f *Fanout) DistrustRange() { f.rangeUnconfirmed = true }
+// Distrust makes every shard missing, for a reason that lies in the question.
+func (f *Fanout) Distrust(reason string) { f.distrust = reason }
 
-// Unproven reports whether a shard has answered as a last resort, for a range that is unconfirmed, or to a gateway that fails when cut off.
+// Unproven reports whether a shard has answered as a last resort, to a question that is distrusted, or to a gateway that fails when cut off.
 func (f *Fanout) Unproven(shard line.ShardID) bool {
-	return f.rangeUnconfirmed || f.scatter.Report(shard).Unproven || f.cluster.failWhenCutOff && f.cluster.isCutOff()
+	return f.distrust != "" || f.scatter.Report(shard).Unproven || f.cluster.failWhenCutOff && f.cluster.isCutOff()
 }
 
 // Excluded reports whether the search has given up on a shard.
@@ -63,9 +63,7 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		if reason == "" && report.Unproven {
 			reason = cmp.Or(f.shards[i].leftOut, scatter.ReasonUnproven)
 		}
-		if reason == "" && f.rangeUnconfirmed {
-			reason = ReasonOneClock
-		}
+		reason = cmp.Or(reason, f.distrust)
 		if reason == "" && cutOff && f.cluster.failWhenCutOff {
 			reason = cutOffNotice
 		}

@@ -51,6 +51,14 @@ func (r *request) open() (err error) {
 	delete(others, "query")
 	r.auditEntry().Query, r.auditEntry().Request = r.Form.Get("query"), others.Encode()
 
+	r.budget.Timeout, err = r.duration("timeout", defaultTimeout)
+	if err != nil {
+		return err
+	}
+	r.budget.Timeout = min(r.budget.Timeout, search.MaxTimeout)
+	if !r.searches.Vouch(r.Context(), r.budget) {
+		return search.ErrUnvouched
+	}
 	known := r.settings()
 	r.stream, r.datasets = known.StreamLabels(), r.Form["dataset"]
 	if tenants := r.Header.Get("X-Scope-OrgID"); tenants != "" && known.HasOtherDatasets() {
@@ -59,9 +67,7 @@ func (r *request) open() (err error) {
 		}
 		r.datasets = strings.Split(tenants, "|")
 	}
-	r.budget.Timeout, err = r.duration("timeout", defaultTimeout)
-	r.budget.Timeout = min(r.budget.Timeout, search.MaxTimeout)
-	return err
+	return nil
 }
 
 func (r *request) auditEntry() *audit.Entry { return audit.EntryOf(r.Context()) }

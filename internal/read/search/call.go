@@ -31,6 +31,7 @@ const (
 var (
 	// ErrBusy refuses a call that there is no room or time for.
 	ErrBusy  = errors.New("busy")
+	errEnded = errors.New("the request was cancelled, or what its credentials may read has changed: ask again")
 	errNoMap = errors.New("the gateway has no shard map yet: the cluster is starting, or has not been created")
 )
 
@@ -78,6 +79,8 @@ type Call struct {
 	path *critpath.Recorder
 	// namesDatasets says that Datasets came from the parameter.
 	namesDatasets bool
+	// unvouched says that the settings by which Datasets were chosen may be out of date.
+	unvouched bool
 	// work is how much has been done since overdue last looked at the clock.
 	work   int
 	gaveUp bool
@@ -144,12 +147,20 @@ func (c *Call) open() (err error) {
 			return errors.New("trace must be true or false")
 		}
 	}
-	m := c.service.cluster.Map()
-	if m == nil || len(m.Shards) == 0 {
+	if m := c.service.cluster.Map(); m == nil || len(m.Shards) == 0 {
 		return errNoMap
 	}
+	c.unvouched = !c.service.Vouch(c.ctx, c.Budget)
+	m := c.service.cluster.Map()
 	c.Shards = m.Searched()
-	return c.chooseDatasets(m.Settings)
+	if c.unvouched && c.service.config.Guarded {
+		return ErrBusy
+	}
+	c.Datasets, c.namesDatasets, err = c.chooseDatasets(m.Settings)
+	if c.unvouched && err != nil { // The dataset may be new.
+		return ErrBusy
+	}
+	return err
 }
 
 // Admit waits for admission with leastBytes of memory beside that of its requests, and starts the Fanout.
@@ -169,12 +180,12 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	if err := c.awaitProcessor(ctx); err != nil {
 		return err
 	}
-	c.Fanout = c.service.cluster.Start(ctx, c.Datasets, c.Shards, c.Budget, c.trace)
+	c.Fanout = c.start(c.Budget, c.trace)
 	c.Fanout.Expect(c.permit.search.Expected)
 	c.Fanout.Record(c.path, "")
 	c.path.Spent(critpath.Admission, fanout.Now())
 	if c.rangeUnconfirmed {
-		c.Fanout.DistrustRange()
+		c.Fanout.Distrust(fanout.ReasonOneClock)
 	}
 	return nil
 }
@@ -203,7 +214,15 @@ func (c *Call) Renew(budget scatter.Budget) {
 	c.Fanout.Close()
 	c.path = nil
 	c.Shards = c.service.cluster.Map().Searched()
-	c.Fanout = c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, false)
+	c.Fanout = c.start(budget, false)
+}
+
+func (c *Call) start(budget scatter.Budget, trace bool) *fanout.Fanout {
+	f := c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, trace)
+	if c.unvouched {
+		f.Distrust(ReasonUnvouched)
+	}
+	return f
 }
 
 // LeaveWindow lets other searches take the call's room in the window, before it waits for something other than the shards.
@@ -257,6 +276,9 @@ func (c *Call) fail(err error) *Refusal {
 	case c.out.started || c.ctx.Err() != nil:
 		refusal, outcome = nil, "abandoned"
 		c.auditAbandoned()
+		if !c.out.started && errors.Is(c.ctx.Err(), context.Canceled) { // Its client may still be there.
+			refusal = &Refusal{Err: errEnded}
+		}
 	case errors.Is(err, ErrForbidden):
 		outcome = "denied"
 	case errors.Is(err, errNoMap):
@@ -268,7 +290,12 @@ func (c *Call) fail(err error) *Refusal {
 	return refusal
 }
 
-func (c *Call) busy() any { return c.emptyReply(c.busySummary("the gateway is busy")) }
+func (c *Call) busy() any {
+	if c.unvouched {
+		return c.emptyReply(c.busySummary(ReasonUnvouched))
+	}
+	return c.emptyReply(c.busySummary("the gateway is busy"))
+}
 
 // busySummary lists every shard as missing.
 func (c *Call) busySummary(reason string) api.Summary {

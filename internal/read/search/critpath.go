@@ -13,7 +13,7 @@ import (
 
 // startAside starts a Fanout beside the call's own, whose rounds are on the same critical path.
 func (c *Call) startAside(budget scatter.Budget, reason critpath.Reason) *fanout.Fanout {
-	f := c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, false)
+	f := c.start(budget, false)
 	if c.permit != nil {
 		f.Expect(c.permit.search.Expected)
 	}

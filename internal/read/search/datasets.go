@@ -15,7 +15,7 @@ var ErrForbidden = errors.New("access is denied")
 
 // chooseDatasets reads the dataset parameter, whose default is all that the caller may read. Somebody who may not
 // read them all gets the same refusal for a name that is forbidden and one that is unknown, and so cannot list them.
-func (c *Call) chooseDatasets(known settings.Set) error {
+func (c *Call) chooseDatasets(known settings.Set) (_ line.DatasetList, named bool, _ error) {
 	access := c.service.config.Access(c.ctx)
 	var names []string
 	for _, list := range c.Form["dataset"] {
@@ -25,44 +25,32 @@ func (c *Call) chooseDatasets(known settings.Set) error {
 			case exists && access.MayRead(name):
 				names = append(names, name)
 			case access.All:
-				return fmt.Errorf("there is no dataset %.80q; the datasets are: %s", asked, strings.Join(settings.Datasets.Names(known), ", "))
+				return "", false, fmt.Errorf("there is no dataset %.80q; the datasets are: %s", asked, strings.Join(settings.Datasets.Names(known), ", "))
 			default:
-				return fmt.Errorf("%w: you may read no dataset named %.80q", ErrForbidden, asked)
+				return "", false, fmt.Errorf("%w: you may read no dataset named %.80q", ErrForbidden, asked)
 			}
 		}
 	}
-	c.namesDatasets = names != nil
-	if !c.namesDatasets {
+	named = names != nil
+	if !named {
 		names = readable(known, access)
 	}
 	if len(names) == 0 {
-		return fmt.Errorf("%w: you may read no dataset", ErrForbidden)
+		return "", false, fmt.Errorf("%w: you may read no dataset", ErrForbidden)
 	}
-	c.listDatasets(known, access, names)
-	return nil
+	list := line.ListDatasets(names...)
+	// Lines can be saved in a new dataset before it is confirmed, so nodes check a list that should have them all.
+	if removed := known.RemovedDatasets(); access.All && !named && len(removed) <= maxRemovedListed {
+		list = list.AsEvery(line.ListDatasets(removed...))
+	}
+	return list, named, nil
 }
 
 // maxRemovedListed keeps requests small. Past it, nodes do not check that a list has every dataset.
 const maxRemovedListed = 256
 
-// listDatasets sets Datasets. If those should be all that there are, nodes are to check that, since the gateway's map may be stale.
-func (c *Call) listDatasets(known settings.Set, access settings.Access, names []string) {
-	c.Datasets = line.ListDatasets(names...)
-	if removed := known.RemovedDatasets(); access.All && !c.namesDatasets && len(removed) <= maxRemovedListed {
-		c.Datasets = c.Datasets.AsEvery(line.ListDatasets(removed...))
-	}
-}
-
 func readable(known settings.Set, access settings.Access) []string {
 	return slices.DeleteFunc(settings.Datasets.Names(known), func(name string) bool { return !access.MayRead(name) })
-}
-
-// AddNewDatasets has a call that named none read those that were added since it began, from its next Renew.
-func (c *Call) AddNewDatasets() {
-	if known := c.service.cluster.Map().Settings; !c.namesDatasets && known.HasOtherDatasets() {
-		access := c.service.config.Access(c.ctx)
-		c.listDatasets(known, access, append(c.Datasets.Names(), readable(known, access)...))
-	}
 }
 
 // CursorSubject returns what a cursor must be sent again with: the query, and the datasets if the caller named any.

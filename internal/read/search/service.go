@@ -33,6 +33,10 @@ type Config struct {
 	Maps shardmap.Source
 	// Informed, which may be nil, is as in fanout.Cluster.SetInformed.
 	Informed func() bool
+	// Vouch, which may be nil, returns nil once Maps and Access have every change that was confirmed before the call.
+	Vouch func(context.Context) error
+	// Guarded says that the settings decide who may read what. A call that is not vouched for is then busy, and otherwise partial.
+	Guarded bool
 	// PartialWhenCutOff is as in fanout.Cluster.FailWhenCutOff.
 	PartialWhenCutOff bool
 	// Saved, which may be nil, is shared with the gateway's ingest.
@@ -94,6 +98,9 @@ func New(config Config) *Service {
 	}
 	if config.Access == nil {
 		config.Access = settings.FullAccess
+	}
+	if config.Vouch == nil {
+		config.Vouch = func(context.Context) error { return nil }
 	}
 	if config.PlainName == nil {
 		config.PlainName = func(string) string { return "" }

@@ -26,7 +26,7 @@ type innerCall struct {
 func (c *Call) inner(from, to int64) (_ innerCall, end func()) {
 	ctx, cancel := context.WithCancel(audit.Unrecorded(c.ctx))
 	own := c.service.newCall(ctx, Request{c.name, url.Values{}, c.Budget})
-	own.Datasets, own.Shards = c.Datasets, c.Shards
+	own.Datasets, own.Shards, own.unvouched = c.Datasets, c.Shards, c.unvouched
 	own.From, own.To, own.ranged, own.rangeUnconfirmed = from, to, true, c.rangeUnconfirmed
 	own.path = c.path.Fork()
 	return innerCall{own, cancel}, sync.OnceFunc(func() { own.close(); cancel() })

@@ -23,6 +23,9 @@ func init() {
 	)
 }
 
+// LeaseTime is how long a gateway takes its map to lack no confirmed change, from when it asked the controller or the nodes.
+const LeaseTime = 2 * time.Second
+
 // Heartbeat goes from a node or a gateway to the controller, every second and
 // whenever a report changes. The first one on a connection registers the member.
 type Heartbeat struct {
@@ -48,6 +51,8 @@ type Heartbeat struct {
 	Nodes, Deletions int
 	// SavedSum is the CommonSum of the map on the member's disk.
 	SavedSum uint64
+	// Leased is how much longer a gateway may go by a map with an earlier CommonSum, on this node's word.
+	Leased time.Duration
 
 	Clock     int64 // Unix nanoseconds
 	DiskUsed  uint64
@@ -124,6 +129,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 33, &m.Nodes)
 	pb.Uint(c, 34, &m.Deletions)
 	pb.Uint(c, 35, &m.SavedSum)
+	pb.Uint(c, 36, &m.Leased)
 	pb.String(c, 40, &m.Release)
 	pb.Uint(c, 41, &m.Supports)
 	pb.Uint(c, 50, &m.Erased)
@@ -162,7 +168,7 @@ type HeartbeatReply struct {
 	WantMap bool
 	// Uncreated means that there is no cluster yet, and so no map to wait for.
 	Uncreated bool
-	// Unsure tells a gateway that control may have lost the record of a delete.
+	// Unsure tells a gateway that the controller's map may lack a confirmed change. It then gives no lease.
 	Unsure bool
 	// Allowances give a gateway its part of each quota.
 	Allowances []Allowance

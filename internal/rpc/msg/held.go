@@ -4,6 +4,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 func init() {
@@ -15,6 +16,8 @@ func init() {
 type AskHeld struct {
 	Shard line.ShardID
 	Refs  []line.BatchRef
+	// Lease asks only for the node's Progress, by which the gateway will go for LeaseTime.
+	Lease bool
 }
 
 // Kind implements Message.
@@ -24,6 +27,7 @@ func (*AskHeld) Kind() Kind { return 30 }
 func (m *AskHeld) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &m.Shard)
 	pb.Refs(c, 2, &m.Refs)
+	pb.Bool(c, 10, &m.Lease)
 }
 
 // Held answers AskHeld.
@@ -33,6 +37,8 @@ type Held struct {
 	Proven bool
 	// Rules is the revision of the node's rules at ingest.
 	Rules settings.Revision
+	// Progress is that of the node's map, if a lease was asked for.
+	Progress shardmap.Progress
 }
 
 // Kind implements Message.
@@ -44,4 +50,5 @@ func (m *Held) Walk(c *pb.Codec) {
 	pb.Bool(c, 2, &m.Proven)
 	pb.Uint(c, 3, &m.Rules.Era)
 	pb.Int(c, 4, &m.Rules.At)
+	pb.Struct(c, 5, &m.Progress)
 }

@@ -26,6 +26,9 @@ func newAlerting(env *member.Env, maps *agent.Agent, searches *search.Service) *
 			return m == nil || m.ClusterVersion >= shardmap.SecondClusterVersion
 		},
 		Query: func(ctx context.Context, role, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error) {
+			if err := vouch(ctx, maps); err != nil {
+				return nil, err
+			}
 			return searches.Evaluate(guard.AsRole(ctx, current(), role, alertCaller), query, from, to, timeout)
 		},
 	})

@@ -110,6 +110,8 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		return err
 	}
 
+	env.Guard.Vouch = func(ctx context.Context) error { return vouch(ctx, maps) }
+
 	saved, stopMarks, err := keepMarks(env, maps)
 	if err != nil {
 		return err
@@ -117,7 +119,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	defer stopMarks()
 	searches := search.New(search.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller, Informed: maps.Informed,
-		PlainName: normal.PlainName, Access: guard.Access,
+		PlainName: normal.PlainName, Access: guard.Access, Vouch: maps.Vouch, Guarded: env.Credentials != nil,
 		MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
 		PartialWhenCutOff: config.PartialWhenCutOff, LeftToOthers: health.leavesToOthers,
 	})
@@ -125,12 +127,12 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	serving.Store(searches)
 	writer := ingest.NewWriter(ingest.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, MemoryBytes: config.IngestMemoryBytes,
-		Now: searches.ArrivalTime, Saved: saved,
+		Now: searches.ArrivalTime, Saved: saved, Vouch: maps.Vouch,
 	})
 	defer writer.Close()
 	senders = intake.New(intake.Config{
 		Writer: writer, Stored: writer.Stored, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
-		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion,
+		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion, Vouch: maps.Vouch,
 		Token: guard.GrantName, Access: guard.Access, Meter: meter, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
 		Rate: func(token string) uint64 {
 			if m := maps.Current(); m != nil {
@@ -178,6 +180,10 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		return nil
 	})
 	group.Go(maps.Wait)
+	group.Go(func() error {
+		maps.KeepLease(writer.CallNode)
+		return nil
+	})
 	group.Go(func() error {
 		gosched.KeepWithin(ctx, config.budgetBytes)
 		return nil

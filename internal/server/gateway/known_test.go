@@ -31,16 +31,14 @@ func TestMembersThatMissedARevocationRefuseTheToken(t *testing.T) {
 		for _, m := range cutOff {
 			m.Stop()
 		}
-		other := clustertest.NewMember(t, "g1", s.role("gateway")[0].Argv[1:]...)
-		other.Argv = append(other.Argv, "--name", "g1", "--dir", other.Dir)
-		other.Start()
+		s.startGateway("g1")
 		clustertest.Eventually(t, "the revocation", func() error {
-			if r := s.run("token", "revoke", strings.Split(token, ".")[2]); r.Code != 0 {
+			if r := s.run("token", "revoke", strings.Split(token, ".")[2]); !strings.Contains(r.Stderr, "in force") {
 				return errors.New(r.Stderr)
 			}
 			return nil
 		})
-		clustertest.KillAll(append(s.role("control"), other))
+		clustertest.KillAll(append(s.role("control"), s.role("gateway")[1]))
 		for _, m := range cutOff {
 			m.Start()
 		}

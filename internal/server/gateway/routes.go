@@ -51,6 +51,7 @@ func apiRoutes(maps *agent.Agent, searches *search.Service, alerts *alerting.Ser
 
 // scopedRoutes is the one place that says which scope each path needs, and which paths are audited.
 // A new path under /api/ needs the search scope, and is audited. It must keep to the datasets of guard.Access.
+// A search.Call waits for the latest settings within its own deadline. Any other path that goes by them must be vouched here.
 func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches *search.Service, signIns *signin.Service, trail *audit.Log) *http.ServeMux {
 	small := member.LetInWhole(http.MaxBytesHandler(compressed(api), maxFormBytes))
 
@@ -63,18 +64,24 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	scoped := http.NewServeMux()
 	env.StatusRoutes(scoped)
 	signIns.Routes(scoped, trail)
-	scoped.Handle("GET /api/v1/me", env.Guard.Wrap(guard.Known, signin.Me(settingsOf(maps))))
+	scoped.Handle("GET /api/v1/me", vouchedIfPossible(maps, env.Guard.Wrap(guard.Known, signin.Me(settingsOf(maps)))))
 	scoped.Handle("POST /api/v1/signout", trail.Wrap(env.Guard.Wrap(guard.Known, signin.SignOut(endSignIn(maps)))))
-	scoped.Handle(backup.Prefix, trail.Wrap(env.Guard.Wrap(creds.Admin, member.LetIn(backups.Handler()))))
-	scoped.Handle("/api/v1/admin/", trail.Wrap(env.Guard.Wrap(creds.Admin, small)))
-	scoped.Handle("POST "+deletePath, trail.Wrap(env.Guard.Wrap(creds.Admin, deleting)))
-	scoped.Handle("POST /api/v1/admin/flush", trail.Wrap(env.Guard.Wrap(creds.Admin, member.LetInWhole(serveFlush(archives, maps.Current)))))
+	scoped.Handle(backup.Prefix, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetIn(backups.Handler())))))
+	scoped.Handle("/api/v1/admin/", trail.Wrap(vouchedIfPossible(maps, env.Guard.Wrap(creds.Admin, small))))
+	scoped.Handle("POST "+deletePath, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, deleting))))
+	scoped.Handle("POST /api/v1/admin/flush", trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetInWhole(serveFlush(archives, maps.Current))))))
 	searching := env.Guard.Wrap(creds.Search, small)
 	scoped.Handle("/api/", trail.Wrap(searching))
 	scoped.Handle(loki.Prefix, trail.Wrap(searching))
+	for _, route := range []string{
+		"GET /api/v1/searches", "POST /api/v1/searches", "POST /api/v1/searches/delete",
+		"GET /api/v1/alerts", "POST /api/v1/alerts", "POST /api/v1/alerts/remove", "POST /api/v1/alerts/preview",
+	} {
+		scoped.Handle(route, trail.Wrap(vouchedIfGuarded(env, maps, searching)))
+	}
 	// The page asks for these two all the time, and they read no lines.
 	scoped.Handle("/api/v1/parse", searching)
-	scoped.Handle("/api/v1/cluster", searching)
+	scoped.Handle("/api/v1/cluster", vouchedIfPossible(maps, searching))
 	scoped.Handle("/", searching)
 	return scoped
 }

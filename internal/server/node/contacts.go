@@ -6,6 +6,8 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/replication/replica"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 const (
@@ -32,9 +34,28 @@ func (n *Node) observeContacts() {
 func (n *Node) saveContacts(ctx context.Context) error {
 	for running := true; running; {
 		running = sleep.For(ctx, contactSave)
-		if a := n.replicas.Assignment(); a != nil {
-			_ = n.contacts.Save(func(shard line.ShardID) bool { return a.Entry(shard).Holds(a.Self) }) // an older file will do
-		}
+		n.writeContacts()
 	}
 	return nil
+}
+
+func (n *Node) writeContacts() {
+	if a := n.replicas.Assignment(); a != nil {
+		_ = n.contacts.Save(func(shard line.ShardID) bool { return a.Entry(shard).Holds(a.Self) }) // The next one makes up for a failure.
+	}
+}
+
+// watchedLog is a replica's log, which tells the node's contacts of each batch that it is about to take.
+type watchedLog struct {
+	replica.Log
+	node  *Node
+	shard line.ShardID
+}
+
+// AppendUnlessHeld implements replica.Log.
+func (l watchedLog) AppendUnlessHeld(b *line.Batch, since int64) (store.Held, bool, error) {
+	if l.node.contacts.Receive(l.shard, b.Arrival, time.Now().UnixNano()) {
+		l.node.writeContacts()
+	}
+	return l.Log.AppendUnlessHeld(b, since)
 }

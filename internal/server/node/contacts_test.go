@@ -34,6 +34,20 @@ func TestABackupHasALineThatWasSavedLongAfterItArrived(t *testing.T) {
 	}
 }
 
+func TestABackupHasALineThatAFrozenGatewaySentLate(t *testing.T) {
+	s := startShard(t)
+	s.WaitHealthy()
+	arrival := time.Now().Add(-3 * time.Minute)
+	s.succeed("backup", t.TempDir())
+	for _, node := range []*clustertest.Member{s.a, s.b, s.c} {
+		s.writeArrived(node, "late", arrival)
+	}
+	r := s.Run("backup", t.TempDir(), "--since", "150s")
+	if !regexp.MustCompile(`Backed up 1001 line`).MatchString(r.Stdout) {
+		t.Errorf("%+v", r)
+	}
+}
+
 // strandOnC leaves a line on c alone, and kills c.
 func (s *shard) strandOnC(message string) {
 	s.WaitHealthy()
@@ -47,6 +61,10 @@ func (s *shard) strandOnC(message string) {
 
 // writeTo stores a line on one node, as a gateway does that dies before it reaches the others.
 func (s *shard) writeTo(node *clustertest.Member, message string) {
+	s.writeArrived(node, message, time.Now())
+}
+
+func (s *shard) writeArrived(node *clustertest.Member, message string, arrival time.Time) {
 	saved, readErr := os.ReadFile(filepath.Join(node.Dir, agent.MapFile))
 	m, err := shardmap.Decode(saved)
 	if err != nil {
@@ -56,7 +74,7 @@ func (s *shard) writeTo(node *clustertest.Member, message string) {
 	defer pool.Close()
 	request := ingest.Request{Records: []line.Record{{Time: s.start.UnixNano(), Message: message}}}
 	for b := range ingest.Batches(request, line.BatchID{1}) {
-		b.Arrival = time.Now().UnixNano()
+		b.Arrival = arrival.UnixNano()
 		clustertest.Eventually(s.t, node.Name+" takes the line", func() error {
 			reply, err := pool.Link(wire.NodeTarget(m, m.NodeNamed(node.Name).ID)).Call(s.t.Context(), &msg.Write{Batch: *b})
 			if refusal, refused := reply.(*msg.Refuse); refused {

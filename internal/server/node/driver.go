@@ -51,7 +51,7 @@ func openReplica(n *Node, dir string, a *host.Assignment, shard shardmap.Shard) 
 		return nil, err
 	}
 	d.log = &checkedStore{Store: d.Store, dir: dir, opened: opened}
-	if err := d.Start(d, d.log, a, shard, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), n.env.Log); err != nil {
+	if err := d.Start(d, watchedLog{d.log, n, shard.ID}, a, shard, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), n.env.Log); err != nil {
 		d.timer.Stop()
 		return nil, errors.Join(err, d.Store.Close())
 	}

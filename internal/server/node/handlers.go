@@ -29,7 +29,11 @@ func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	case *msg.Write:
 		h.write(c, id, m)
 	case *msg.AskHeld:
-		go func() { _ = c.SendNow(id, h.held(m)) }() // It may read the disk. The gateway sees a closed connection.
+		if !m.Lease {
+			go func() { _ = c.SendNow(id, h.held(m)) }() // It may read the disk. The gateway sees a closed connection.
+		} else if progress := h.agent.GrantLease(); progress.Version > 0 {
+			_ = c.Send(id, &msg.Held{Progress: progress}) // The gateway asks again.
+		}
 	}
 }
 

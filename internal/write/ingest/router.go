@@ -285,7 +285,7 @@ func (r *Router) advance(now time.Duration, f *flight) {
 		}
 		return
 	}
-	if !r.findHome(f) || !r.begin(now, f) {
+	if now >= f.deadline || !r.findHome(f) || !r.begin(now, f) {
 		return
 	}
 	f.write.Batch.Arrival = r.layout.Unexpired(&f.write.Batch, r.layout.Present)

@@ -248,3 +248,12 @@ func TestMissedRulesAreReportedOnceNoLiveNodeMayStillStoreTheBatch(t *testing.T)
 	s.confirm(2, 1, 1, 1)
 	s.expect(ErrMissedRules)
 }
+
+func TestABatchIsNotSentPastItsDeadline(t *testing.T) {
+	s := newScene(t)
+	clear(s.inbox)
+	s.router.Start(3*time.Minute, time.Minute, &line.Batch{Lines: 1}, func(error) {})
+	if len(s.inbox) > 0 {
+		t.Error("a gateway that was frozen sends a batch with its old arrival")
+	}
+}

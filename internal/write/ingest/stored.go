@@ -2,12 +2,9 @@ package ingest
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -61,30 +58,15 @@ func (w *Writer) liveLinks(nodes []shardmap.NodeID) (live []*wire.Link) {
 	return live
 }
 
-// checkRules takes the place of a write whose lines the rules have all dropped. It returns nil once two nodes know of no later rules.
-func (w *Writer) checkRules(ctx context.Context, rules settings.Revision) error {
-	for ; ctx.Err() == nil; sleep.For(ctx, TickEvery) {
-		layout := w.layout.Load()
-		if layout == nil || layout.Written() == 0 {
-			continue
-		}
-		shard := layout.Shards[rand.N(layout.Written())]
-		members := w.liveLinks(shard.Members)
-		answers, agreed := askEach(ctx, members, &msg.AskHeld{Shard: shard.ID}), 0
-		for range members {
-			answer := <-answers
-			if answer == (msg.Held{}) {
-				continue
-			} else if answer.Rules.Compare(rules) > 0 {
-				return Unsent{ErrMissedRules}
-			}
-			agreed++
-			if agreed == 2 {
-				return nil
-			}
-		}
+// CallNode puts a question to a node, on the connection that carries its writes.
+func (w *Writer) CallNode(ctx context.Context, node shardmap.NodeID, question msg.Message) (msg.Message, error) {
+	w.mu.Lock()
+	link := w.links.of(node)
+	w.mu.Unlock()
+	if link == nil {
+		return nil, wire.ErrDown
 	}
-	return Unsent{ErrUnavailable}
+	return link.Call(ctx, question)
 }
 
 func askEach(ctx context.Context, members []*wire.Link, question *msg.AskHeld) <-chan msg.Held {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -50,6 +51,8 @@ type Config struct {
 	// Now returns the cluster's time in Unix nanoseconds, or an error if ctx ends
 	// before that is known. Nil means this machine's.
 	Now func(ctx context.Context) (int64, error)
+	// Vouch, which may be nil, returns nil once Maps has given out every change that was confirmed before the call.
+	Vouch func(context.Context) error
 	// MemoryBytes bounds what Admit hands out. 0 means DefaultMemoryBytes.
 	MemoryBytes int
 }
@@ -57,6 +60,7 @@ type Config struct {
 // Writer drives a Router with real sockets and time.
 type Writer struct {
 	now     func(context.Context) (int64, error)
+	vouch   func(context.Context) error
 	room    *fair.Semaphore
 	pool    *wire.Pool
 	metrics *metrics
@@ -85,6 +89,10 @@ func NewWriter(config Config) *Writer {
 	w.now = config.Now
 	if w.now == nil {
 		w.now = func(context.Context) (int64, error) { return time.Now().UnixNano(), nil }
+	}
+	w.vouch = config.Vouch
+	if w.vouch == nil {
+		w.vouch = func(context.Context) error { return nil }
 	}
 	rand.Read(w.stream[:])
 	w.metrics = newMetrics(config.Metrics, w.room)
@@ -136,14 +144,21 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	case <-ctx.Done():
 		return Unsent{ErrUnavailable}
 	}
-	if req.Rules != nil && len(req.Records)+len(req.Parts) == 0 {
-		ctx, cancel := context.WithDeadline(ctx, deadline)
-		defer cancel()
-		return w.checkRules(ctx, *req.Rules)
+	if len(req.Records)+len(req.Parts) == 0 {
+		return nil
 	}
 	arrival, err := w.now(ctx)
 	if err != nil {
 		return Unsent{ErrUnavailable}
+	}
+	// Vouching comes after the dating. So a batch of a dataset that is being removed is either refused or before the horizon.
+	if err := w.vouch(ctx); err != nil {
+		return Unsent{err}
+	}
+	for _, part := range req.AllParts() {
+		if name, exists := w.layout.Load().Settings.NumberedDataset(part.Dataset); name != "" && !exists {
+			return Unsent{fmt.Errorf("the dataset %q has been removed", name)}
+		}
 	}
 
 	// The fields below are guarded by w.mu. The request itself counts as one.

@@ -55,7 +55,7 @@ func chooseDataset(known settings.Set, access settings.Access, named naming) (to
 	return to, nil
 }
 
-// direct chooses a job's dataset. A refusal is one to retry, since shippers discard their lines on any other,
+// direct chooses a job's dataset, by the latest settings. A refusal is one to retry, since shippers discard their lines on any other,
 // and an operator can mend it meanwhile.
 func (s *Service) direct(ctx context.Context, j *job) (err error) {
 	layout, err := s.awaitMap(ctx, j.hold)
@@ -71,20 +71,36 @@ func (s *Service) direct(ctx context.Context, j *job) (err error) {
 		})
 		return retry(err)
 	}
+	if to.dataset != j.dataset {
+		s.settleQuota(j, 0)
+	}
 	j.destination = to
 	return nil
 }
 
-// awaitMap waits up to hold for the gateway's first map.
+// awaitMap waits up to hold for a map with every change that has been confirmed.
 func (s *Service) awaitMap(ctx context.Context, hold time.Duration) (*shardmap.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, hold)
+	defer cancel()
 	if s.config.Map() == nil {
-		_, _ = s.clusterTime(ctx, time.Now(), hold) // It waits for the first map.
+		_, _ = s.config.Now(ctx) // It waits for the first map.
 	}
-	layout := s.config.Map()
-	if layout == nil {
+	if s.config.Map() == nil {
 		return nil, ingest.ErrUnavailable
 	}
-	return layout, nil
+	if err := s.config.Vouch(ctx); err != nil {
+		return nil, err
+	}
+	return s.config.Map(), nil
+}
+
+// hasDataset reports whether a dataset, whose name may be empty, still exists.
+func (s *Service) hasDataset(name string) bool {
+	if name == "" {
+		return false
+	}
+	_, exists := settings.Datasets.Get(s.config.Map().Settings, name)
+	return exists
 }
 
 // scoped returns a name that no other dataset's sender shares. That of the default dataset is the name itself.

@@ -143,6 +143,9 @@ func (s *Service) receive(ctx context.Context, u upload, held *heldBody, j *job,
 	if err == nil {
 		err = memory.cover(waiting, normal.WorkingBytes(len(body)))
 	}
+	if err == nil {
+		err = s.direct(ctx, j) // The settings may have changed while the body came.
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -59,7 +59,9 @@ type Config struct {
 	Now func(ctx context.Context) (int64, error)
 	// Map returns the shard map. It is nil until the first has come.
 	Map func() *shardmap.Map
-	// Informed, which may be nil, reports whether Map lists every delete that has returned.
+	// Vouch returns nil once Map and Access have every change that was confirmed before the call.
+	Vouch func(context.Context) error
+	// Informed, which may be nil, reports whether the controller vouches for Map.
 	Informed func() bool
 	// CutOff reports whether this gateway is out of reach of the nodes.
 	CutOff func() bool
@@ -118,6 +120,9 @@ func New(config Config) *Service {
 	}
 	if config.Map == nil {
 		config.Map = func() *shardmap.Map { return new(shardmap.Map) }
+	}
+	if config.Vouch == nil {
+		config.Vouch = func(context.Context) error { return nil }
 	}
 	if config.CutOff == nil {
 		config.CutOff = func() bool { return false }

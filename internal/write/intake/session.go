@@ -311,7 +311,7 @@ func (c *session) save(ctx context.Context, data string, decode func(*normal.Bui
 	}
 	for {
 		var err error
-		if j.dataset == "" { // A round that may be stored in part stays in its dataset.
+		if !c.service.hasDataset(j.dataset) { // A round that may be stored in part stays in its dataset.
 			err = c.service.direct(ctx, j)
 		}
 		if err == nil {

@@ -1,0 +1,61 @@
+package shardmap
+
+import (
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
+
+// Progress says how far a map has come, in each of the orders that its parts have.
+type Progress struct {
+	Version    uint64
+	Settings   settings.Revision
+	Deletions  int
+	GrowthStep uint64
+}
+
+// Progress returns the map's.
+func (m *Map) Progress() Progress {
+	return Progress{m.Version, m.Settings.Latest(), len(m.Deletions), m.GrowthStep()}
+}
+
+// Covers reports whether p is behind other in nothing.
+func (p Progress) Covers(other Progress) bool {
+	return p.Version >= other.Version && p.Settings.Compare(other.Settings) >= 0 && p.Deletions >= other.Deletions && p.GrowthStep >= other.GrowthStep
+}
+
+// Walk implements pb.Walker.
+func (p *Progress) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &p.Version)
+	pb.Uint(c, 2, &p.Settings.Era)
+	pb.Int(c, 3, &p.Settings.At)
+	pb.Uint(c, 4, &p.Deletions)
+	pb.Uint(c, 5, &p.GrowthStep)
+}
+
+// IsQuorum reports whether some nodes can speak for the cluster. They can if they include two members of every
+// shard, or else two of some shard and most of the nodes that hold replicas. Any two such sets share a node.
+// Of a shard with one member, that one will do.
+func (m *Map) IsQuorum(includes func(NodeID) bool) bool {
+	seen := make([]bool, len(m.Nodes)+1)
+	var holders, included, shards int
+	for _, s := range m.Shards[:m.Searched()] {
+		members := 0
+		for _, n := range s.Sources() {
+			in := includes(n)
+			if in && s.IsMember(n) {
+				members++
+			}
+			if !seen[n] {
+				seen[n] = true
+				holders++
+				if in {
+					included++
+				}
+			}
+		}
+		if members >= min(2, len(s.Members)) {
+			shards++
+		}
+	}
+	return shards > 0 && (shards == m.Searched() || 2*included > holders)
+}

@@ -159,6 +159,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [The audit, and how a proxy proves itself](audit.md)
 - [Roles, and a sign-in that needs nobody once it is made](sign-in.md)
 - [Alert rules that outlive their gateway](alert-rules.md)
+- [Observe every run in order, and record a notice before sending it](alert-order-and-notices.md)
 
 ## Testing and measuring
 

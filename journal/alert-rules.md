@@ -9,7 +9,7 @@ Gateways keep no state and have no connections to each other, and control may be
 | every gateway runs every rule | 167 a second | three times the 50 a second that a cluster is sized for, and ten copies of each webhook |
 | one gateway by hash, which rebuilds the state by running past ranges | 17 | it cannot learn what the receivers were told, so a webhook misses the end of an alert |
 | states in etcd | 17 | 17 synced writes a second beside the map, with values from the logs on disks that a delete does not reach |
-| **one gateway by hash; states copied through the controller's memory** | 17, or 33 with control down | states are lost if control and all gateways restart at once |
+| **one gateway by hash; states copied through the controller's memory** | 17, or 33 with control down | it needs [a copy on disk](alert-order-and-notices.md), for when control and all gateways restart at once |
 
 Only the last was built. The figures are arithmetic.
 

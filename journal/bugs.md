@@ -75,6 +75,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An admin request's text after its first JSON object is ignored, and audited](bug-admin-ignores-a-second-request.md)
 - [A delete that names two queries removes the lines of the second](bug-admin-takes-the-last-of-two.md)
 - [A delete that a restore brings removes the cluster's expired lines, and keeps them out of later restores](bug-adopted-delete-takes-a-horizon.md)
+- [An edit runs a rule in the past, and resolves its alert](bug-alert-edit-resolves-falsely.md)
+- [An edit, or a long outage, forgets all missed runs](bug-alert-forgets-missed-ranges.md)
+- [A new webhook is not told of firing alerts](bug-alert-new-webhook-is-not-told.md)
+- [Refused notices hold up a rule's others](bug-alert-refused-notices-hold-up-others.md)
+- [After an outage a rule skips most of its runs](bug-alert-skips-missed-runs.md)
+- [One machine's reboot loses every alert's state](bug-alert-state-lost-with-controller.md)
+- [One range that cannot be answered blinds a rule](bug-alert-sticks-on-a-past-range.md)
+- [After a takeover a webhook's last notice stays wrong](bug-alert-takeover-leaves-webhook-wrong.md)
+- [A woken gateway makes an alert fire with no notice](bug-alert-woken-gateway-swallows-notice.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
 - [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)

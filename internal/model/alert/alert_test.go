@@ -79,7 +79,8 @@ func TestATruncatedAnswerResolvesNothing(t *testing.T) {
 }
 
 func TestAMergeResolvesWhatOnlyACutOffGatewayHasFired(t *testing.T) {
-	var cutOff, other State
+	rule := settings.Alert{}.WithDefaults()
+	cutOff, other := State{Rule: rule}, State{Rule: rule}
 	cutOff.Observe(answerAt(1, "gone", "both"))
 	cutOff.Fail(time.Unix(2, 0))
 	cutOff.Acknowledge(Webhook, cutOff.Owed(Webhook, false))
@@ -89,6 +90,21 @@ func TestAMergeResolvesWhatOnlyACutOffGatewayHasFired(t *testing.T) {
 		if got := spell(merged.Owed(Webhook, true)); got != "gone resolved; AlertRuleFailing resolved; both firing; " {
 			t.Error(got)
 		}
+	}
+}
+
+func TestAMergeRevivesNoAlertThatHasEndedSince(t *testing.T) {
+	paused := State{Rule: settings.Alert{Every: settings.Span(time.Second), For: settings.Span(time.Second)}}
+	paused.Observe(answerAt(1, "a"))
+	paused.Observe(answerAt(2, "a"))
+	paused.Acknowledge(Webhook, paused.Owed(Webhook, false))
+	other := Merge(paused, paused)
+	other.Observe(answerAt(3))
+	other.Forget(settings.Notify{})
+	other.Observe(answerAt(9, "a"))
+	merged := Merge(paused, other)
+	if got := spell(merged.Alerts); got != "a resolved; a pending; " {
+		t.Error(got)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
@@ -38,26 +40,88 @@ func (s *State) Owed(to Receiver, repeat bool) (owed []Alert) {
 			taken = map[string]bool{}
 		}
 		taken[a.Fingerprint] = true
-		owed = append(owed, a)
+		if a.Recall.IsZero() {
+			owed = append(owed, a)
+		}
 	}
 	return owed
 }
 
-// Acknowledge notes that a receiver has taken a result of Owed.
+// doubt has a receiver told again, if it has been told.
+func (a *Alert) doubt(by Receiver) {
+	switch {
+	case a.State == api.AlertFiring:
+		a.Told[by] = ""
+	case a.Told[by] == api.AlertResolved:
+		a.Told[by] = api.AlertFiring
+	}
+}
+
+// IsAddressed reports whether what a receiver has been told is about this URL.
+func (s *State) IsAddressed(to Receiver, url string) bool {
+	return s.Addresses[to] == xxh3.HashString(url)
+}
+
+// Address has each new URL told of the firing alerts, and reports whether there is one.
+func (s *State) Address(n settings.Notify) (changed bool) {
+	for to := range Receivers {
+		if s.IsAddressed(to, to.URL(n)) {
+			continue
+		}
+		s.Addresses[to], s.NotifyErrors[to], changed = xxh3.HashString(to.URL(n)), "", true
+		for i := range s.Alerts {
+			s.Alerts[i].doubt(to)
+		}
+	}
+	return changed
+}
+
+// Acknowledge notes that a receiver has taken a result of Owed. That may be old, and
+// have undone what another gateway has said since, which is then owed again.
 func (s *State) Acknowledge(by Receiver, sent []Alert) {
-	told := map[string]Alert{}
+	told, kept := map[string]Alert{}, map[string]bool{}
 	for _, a := range sent {
 		told[a.Fingerprint] = a
 	}
+	// Runs that are made again can fire an alert twice at one time. A notice is about the first of them that is still owed.
+	subjects := map[string]*Alert{}
 	for i := range s.Alerts {
-		a := &s.Alerts[i]
-		if notice, ok := told[a.Fingerprint]; ok && notice.Fired.Equal(a.Fired) {
-			a.Told[by] = notice.State
-		} else if notice.State == api.AlertResolved && a.State == api.AlertFiring {
-			a.Told[by] = "" // A receiver goes by labels, so it takes this later alert for resolved too.
+		a, first := &s.Alerts[i], subjects[s.Alerts[i].Fingerprint]
+		if notice, ok := told[a.Fingerprint]; ok && notice.Fired.Equal(a.Fired) && (first == nil || first.Told[by] == api.AlertResolved) {
+			subjects[a.Fingerprint] = a
 		}
 	}
-	s.NotifyErrors[by] = ""
+	for i := range s.Alerts {
+		a := &s.Alerts[i]
+		switch notice := told[a.Fingerprint]; {
+		case a == subjects[a.Fingerprint]:
+			a.Told[by], kept[a.Fingerprint] = notice.State, true
+		case a.State != api.AlertFiring:
+		case notice.State == api.AlertResolved:
+			a.doubt(by) // A receiver goes by labels, so it takes this later alert for resolved too.
+		default:
+			kept[a.Fingerprint] = true
+		}
+	}
+	var ended []Alert
+	for _, a := range sent {
+		if a.State == api.AlertFiring && !kept[a.Fingerprint] {
+			a.end(s.Evaluated)
+			a.Told = [Receivers]api.AlertState{api.AlertResolved, api.AlertResolved}
+			a.doubt(by)
+			ended = append(ended, a)
+		}
+	}
+	s.Alerts = slices.Insert(s.Alerts, 0, ended...)
+}
+
+// Suspect notes that a receiver may have taken a result of Owed, though it has not said so.
+func (s *State) Suspect(by Receiver, sent []Alert) {
+	owed := map[string]bool{}
+	for _, a := range s.Alerts {
+		owed[a.Fingerprint] = owed[a.Fingerprint] || a.State != api.AlertPending && a.Told[by] != a.State
+	}
+	s.Acknowledge(by, slices.DeleteFunc(slices.Clone(sent), func(a Alert) bool { return owed[a.Fingerprint] }))
 }
 
 // Forget drops the resolved alerts that no receiver has yet to hear of, and reports whether it changed the state.

@@ -24,10 +24,9 @@ import (
 
 const (
 	// MaxAlerts and maxBytes bound a rule's pending and firing alerts. As many resolved ones may await a receiver.
-	MaxAlerts = 1000
-	maxBytes  = 512 << 10
-	// maxCatchUp is how far back a rule makes up for runs that it has missed.
-	maxCatchUp = 10 * time.Minute
+	MaxAlerts  = 1000
+	maxBytes   = 512 << 10
+	alertsLink = "?view=alerts"
 )
 
 // Alert is one row, from when it appears until the receivers know that it has gone. Its maps never change.
@@ -37,6 +36,12 @@ type Alert struct {
 	Fingerprint string `json:"fingerprint"`
 	// Told is the last state that each receiver has acknowledged, if any.
 	Told [Receivers]api.AlertState `json:"told"`
+	// Recall, if set, says that the alert came from a disk, and which run has its labels.
+	Recall time.Time `json:"recall,omitzero"`
+}
+
+func (a *Alert) describe(row api.Alert) {
+	a.Labels, a.Values, a.Link, a.Recall = row.Labels, row.Values, row.Link, time.Time{}
 }
 
 func newAlert(row api.Alert, at time.Time) Alert {
@@ -95,6 +100,15 @@ type State struct {
 	Evaluated time.Time  `json:"evaluated,omitzero"`
 	Datasets  []string   `json:"datasets,omitempty"`
 	Hints     []api.Hint `json:"hints,omitempty"`
+	// Began is the first such time. No run is owed up to Passed. Edited is the time of one more run, for the rule's last change.
+	Began  time.Time `json:"began,omitzero"`
+	Passed time.Time `json:"passed,omitzero"`
+	Edited time.Time `json:"edited,omitzero"`
+	// Skipped encloses the runs that were given up when the rule last failed.
+	Skipped Span `json:"skipped,omitzero"`
+	// Addresses are hashes of the URLs that each Alert.Told is about.
+	Addresses [Receivers]uint64 `json:"addresses"`
+	Stamps    Stamps            `json:"stamps,omitempty"`
 	// Error says why the last run failed, and NotifyErrors why the last notice to each receiver did.
 	Error        string            `json:"error,omitempty"`
 	NotifyErrors [Receivers]string `json:"notify_errors"`
@@ -106,43 +120,25 @@ type State struct {
 // Alerts outlast a change of their rule, so that a new threshold does not page again.
 func (s *State) Follow(rule *settings.Alert, revision settings.Revision, now time.Time) bool {
 	switch {
-	case revision.Compare(s.Revision) < 0, rule == nil && s.Removed, rule != nil && !s.Removed && *rule == s.Rule:
+	case revision.Compare(s.Revision) < 0, rule == nil && s.Removed:
 		return false
 	case rule == nil:
 		for i := range s.Alerts {
 			s.Alerts[i].end(now)
 		}
 		s.tidy()
-	default:
-		s.Rule = *rule
+		s.Evaluated, s.Passed, s.Edited, s.Skipped = time.Time{}, time.Time{}, time.Time{}, Span{}
+	case s.Position().IsZero():
+		s.Rule, s.Passed = *rule, LatestRun(*rule, now).Add(-1)
+	case *rule == s.Rule:
+		return false
+	default: // The new schedule owes nothing from before the old one's next run.
+		s.Passed = latest(s.Passed, earliest(s.next(), now).Add(-1))
+		s.Rule, s.Edited = *rule, now
 	}
 	s.Removed, s.Revision = rule == nil, revision
-	s.Evaluated, s.Error, s.Hints = time.Time{}, "", nil
+	s.Error, s.Hints = "", nil
 	return true
-}
-
-// LatestRun returns the last of a rule's times that is not after now. They are the same at every gateway, and differ between rules.
-func LatestRun(rule settings.Alert, now time.Time) time.Time {
-	phase := time.Duration(xxh3.HashString(rule.Key()) % uint64(rule.Every)).Truncate(time.Millisecond)
-	return now.Add(-phase).Truncate(time.Duration(rule.Every)).Add(phase).UTC()
-}
-
-// Stride is the longest time between two runs that leaves out no line which the runs between them would have seen.
-func Stride(rule settings.Alert) time.Duration {
-	return time.Duration(max(rule.Over/rule.Every, 1) * rule.Every)
-}
-
-// Due returns the time of the run that is to be made now, if there is one.
-func (s *State) Due(now time.Time) (at time.Time, due bool) {
-	latest := LatestRun(s.Rule, now)
-	behind, every := latest.Sub(s.Evaluated), time.Duration(s.Rule.Every)
-	switch {
-	case s.Removed:
-		return at, false
-	case behind > Stride(s.Rule) && behind <= maxCatchUp+every:
-		return s.Evaluated.Add(Stride(s.Rule)), true
-	}
-	return latest, behind > 0 || s.Evaluated.Sub(now) > time.Minute // The clock that made the last run may have been wrong.
 }
 
 // Answer is a complete answer to a rule's query.
@@ -157,6 +153,9 @@ type Answer struct {
 
 // Observe takes the answer of a run. It sets Error if there are more rows than it can follow.
 func (s *State) Observe(answer Answer) {
+	if s.Evaluated.IsZero() {
+		s.Began = answer.At
+	}
 	s.Evaluated, s.Datasets, s.Hints, s.Error = answer.At, answer.Datasets, answer.Hints, ""
 	rows, unmatched := make([]Alert, len(answer.Rows)), map[string]*Alert{}
 	for i, row := range answer.Rows {
@@ -168,7 +167,7 @@ func (s *State) Observe(answer Answer) {
 		switch a, row := &s.Alerts[i], unmatched[s.Alerts[i].Fingerprint]; {
 		case a.State == api.AlertResolved || a.IsFailure():
 		case row != nil:
-			a.Values, a.Link = row.Values, row.Link
+			a.describe(row.Alert)
 			delete(unmatched, a.Fingerprint)
 			used.take(*a)
 		case answer.Truncated && a.State == api.AlertFiring: // Its row may be among those that were left out.
@@ -189,9 +188,7 @@ func (s *State) Observe(answer Answer) {
 		s.Alerts = append(s.Alerts, row)
 	}
 	for i := range s.Alerts {
-		if a := &s.Alerts[i]; a.IsFailure() && whole {
-			a.end(answer.At)
-		} else if a.State == api.AlertPending && answer.At.Sub(a.Since) >= time.Duration(s.Rule.For) {
+		if a := &s.Alerts[i]; a.State == api.AlertPending && answer.At.Sub(a.Since) >= time.Duration(s.Rule.For) {
 			a.State, a.Fired = api.AlertFiring, answer.At
 		}
 	}
@@ -202,8 +199,14 @@ func (s *State) Observe(answer Answer) {
 }
 
 // Failing reports whether the rule's own alert is firing.
-func (s *State) Failing() bool {
-	return slices.ContainsFunc(s.Alerts, func(a Alert) bool { return a.IsFailure() && a.State == api.AlertFiring })
+func (s *State) Failing() bool { return s.failure() != nil }
+
+func (s *State) failure() *Alert {
+	i := slices.IndexFunc(s.Alerts, func(a Alert) bool { return a.IsFailure() && a.State == api.AlertFiring })
+	if i < 0 {
+		return nil
+	}
+	return &s.Alerts[i]
 }
 
 // Patience is how long a rule may go without a sound run before it should Fail. One busy answer pages nobody.
@@ -222,7 +225,7 @@ func (s *State) Fail(now time.Time) bool {
 	}
 	a := newAlert(api.Alert{
 		Labels: map[string]string{nameLabel: settings.FailingAlert, roleLabel: s.Rule.Role, "rule": s.Rule.Name},
-		Values: map[string]string{"error": s.Error}, Link: "?view=alerts",
+		Values: map[string]string{"error": s.Error}, Link: alertsLink,
 	}, now)
 	a.State, a.Fired = api.AlertFiring, now
 	s.Alerts = append(s.Alerts, a)
@@ -235,40 +238,4 @@ func (s *State) tidy() {
 	slices.Reverse(s.Alerts)
 	s.Alerts = slices.DeleteFunc(s.Alerts, func(a Alert) bool { return a.State == api.AlertResolved && (a.Fired.IsZero() || !used.take(a)) })
 	slices.Reverse(s.Alerts)
-}
-
-// Merge joins two states of a rule that two gateways have both run. The one with the later answer says which rows there are.
-// Whatever the other has fired is kept, as resolved if its row has gone. So a receiver may be told twice, and is never left untold.
-func Merge(own, other State) State {
-	later, earlier := own, other
-	if order := other.Revision.Compare(own.Revision); own.Rule == other.Rule && own.Removed == other.Removed {
-		if other.Evaluated.After(own.Evaluated) {
-			later, earlier = other, own
-		}
-	} else if order > 0 {
-		later, earlier = other, own
-	}
-	later.Alerts = slices.Clone(later.Alerts)
-	places := map[string][]int{}
-	for i, a := range later.Alerts {
-		places[a.Fingerprint] = append(places[a.Fingerprint], i)
-	}
-	var ended []Alert
-	for _, a := range earlier.Alerts {
-		known := a.State == api.AlertPending
-		for _, i := range places[a.Fingerprint] {
-			b := &later.Alerts[i]
-			if a.State == api.AlertFiring && b.State == api.AlertPending {
-				*b = a
-			}
-			known = known || b.Fired.Equal(a.Fired) || a.State == api.AlertFiring && b.State == api.AlertFiring
-		}
-		if !known {
-			a.end(later.Evaluated)
-			ended = append(ended, a)
-		}
-	}
-	later.Alerts = append(ended, later.Alerts...)
-	later.tidy()
-	return later
 }

@@ -2,9 +2,11 @@ package alerting
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/guard"
@@ -12,6 +14,9 @@ import (
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
+
+// skippedShown is how long the list tells of runs that a rule has skipped.
+const skippedShown = 24 * time.Hour
 
 // rolesOf returns the roles that somebody may make rules for, their own first.
 func rolesOf(who guard.Principal, all settings.Set) []string {
@@ -63,6 +68,9 @@ func (s *Service) statusOf(rule settings.Alert, access settings.Access) api.Aler
 	readable := len(settings.Without(state.Datasets, access.MayRead)) == 0
 	if readable {
 		status.Hints = state.Hints
+	}
+	if skipped := state.Skipped; !skipped.To.IsZero() && state.Position().Sub(skipped.To) < skippedShown {
+		status.Hints = append(slices.Clip(status.Hints), api.Hint{Message: fmt.Sprintf("The rule skipped runs %v, so it may have missed an alert.", skipped)})
 	}
 	has := map[api.AlertState]bool{}
 	for _, a := range state.Alerts {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -39,29 +38,41 @@ var noticeClient = &http.Client{
 // startDeliveries sends each receiver what a rule owes it.
 func (s *Service) startDeliveries(ctx context.Context, e *entry, notify settings.Notify) {
 	for to := range alert.Receivers {
-		delivery, address := &e.deliveries[to], to.URL(notify)
-		if address == "" || !delivery.mayBegin() || s.sending[to] >= maxSending {
+		q, address := &e.queues[to], to.URL(notify)
+		if address == "" {
 			continue
 		}
-		owed := e.state.Owed(to, false)
-		if to == alert.Alertmanager && (len(owed) > 0 || delivery.failures > 0 || s.ticked.Sub(delivery.began) >= repeatInterval) {
-			owed = e.state.Owed(to, true)
+		s.enqueue(e, to)
+		if !q.mayBegin() || s.sending[to] >= maxSending {
+			continue
+		}
+		owed := s.ready(e, q)
+		if to == alert.Alertmanager && (len(owed) > 0 || q.failures > 0 || s.ticked.Sub(q.began) >= repeatInterval) {
+			isQueued := func(a alert.Alert) bool { return q.notices[idOf(a)] != nil }
+			owed = append(owed, slices.DeleteFunc(e.state.Owed(to, true), isQueued)...)
 		}
 		if len(owed) == 0 {
 			continue
 		}
-		delivery.begin()
+		q.begin()
+		q.sent = owed
 		s.sending[to]++
 		rule, page := e.state.Rule, strings.TrimSuffix(cmp.Or(notify.Page, s.config.URL), "/")+"/"
 		s.tasks.Go(func() {
-			taken, err := s.deliver(ctx, to, address, page, rule, owed)
-			s.update(func() { s.finishDelivery(e, to, taken, err) })
+			d := s.deliver(ctx, to, address, page, rule, owed)
+			s.update(func() { s.finishDelivery(e, to, address, d) })
 		})
 	}
 }
 
-// deliver returns the alerts that the receiver took, and why it did not take the others.
-func (s *Service) deliver(ctx context.Context, to alert.Receiver, address, page string, rule settings.Alert, owed []alert.Alert) (taken []alert.Alert, _ error) {
+// delivery is what became of one turn at sending notices.
+type delivery struct {
+	taken, failed []alert.Alert
+	// err is the last failure, and outage is the same if it was the whole receiver's.
+	err, outage error
+}
+
+func (s *Service) deliver(ctx context.Context, to alert.Receiver, address, page string, rule settings.Alert, owed []alert.Alert) (d delivery) {
 	post := func(address string, body any) error {
 		err := s.config.Post(ctx, address, encode(body))
 		s.notices.WithLabelValues(to.String(), outcomeOf(err)).Inc()
@@ -71,32 +82,55 @@ func (s *Service) deliver(ctx context.Context, to alert.Receiver, address, page 
 	if to == alert.Alertmanager {
 		const path = "/api/v2/alerts"
 		if err := post(strings.TrimSuffix(strings.TrimSuffix(address, "/"), path)+path, forAlertmanager(notices, s.now())); err != nil {
-			return nil, err
+			return delivery{failed: owed, err: err, outage: err}
 		}
-		return owed, nil
+		return delivery{taken: owed}
 	}
-	// A turn is short, so that other rules get theirs. Its order is random, so that a notice which always fails holds up no other.
-	for _, i := range rand.Perm(len(owed)) {
-		if err := post(address, forWebhook(notices[i], page)); err != nil {
-			return taken, err
+	// A turn is short, so that other rules get theirs.
+	for i := 0; i < len(owed) && d.outage == nil && time.Since(began) <= syncInterval; i++ {
+		err := post(address, forWebhook(notices[i], page))
+		if err == nil {
+			d.taken = append(d.taken, owed[i])
+			continue
 		}
-		taken = append(taken, owed[i])
-		if time.Since(began) > syncInterval {
-			break
+		d.failed, d.err = append(d.failed, owed[i]), err
+		if refused, ok := errors.AsType[refusedError](err); !ok || refused.isOutage() {
+			d.outage = err
 		}
 	}
-	return taken, nil
+	return d
 }
 
-func (s *Service) finishDelivery(e *entry, to alert.Receiver, taken []alert.Alert, err error) {
+func (s *Service) finishDelivery(e *entry, to alert.Receiver, address string, d delivery) {
 	s.sending[to]--
-	if len(taken) > 0 {
-		e.deliveries[to].failures = 0
-		e.state.Acknowledge(to, taken)
-		e.edited()
+	q, err := &e.queues[to], d.err
+	q.sent = nil
+	if !e.state.IsAddressed(to, address) {
+		q.end(nil)
+		return
 	}
-	e.deliveries[to].end(err)
+	if len(d.taken) > 0 {
+		q.failures = 0
+	}
+	q.end(d.outage)
+	for _, a := range d.taken {
+		delete(q.notices, idOf(a))
+	}
+	for _, a := range d.failed {
+		if n := q.notices[idOf(a)]; n != nil {
+			n.end(err)
+		}
+	}
+	e.state.Acknowledge(to, d.taken)
+	e.state.Suspect(to, d.failed)
+	s.stamp(e)
+	if to == alert.Webhook && len(d.taken) > 0 {
+		s.record(e)
+	}
 	if err == nil {
+		if !slices.ContainsFunc(slices.Collect(maps.Values(q.notices)), func(n *queued) bool { return n.failures > 0 }) {
+			e.state.NotifyErrors[to] = ""
+		}
 		return
 	}
 	reason := fmt.Sprintf("the %v cannot be reached", to) // Its address is for administrators only.
@@ -106,7 +140,6 @@ func (s *Service) finishDelivery(e *entry, to alert.Receiver, taken []alert.Aler
 	if e.state.NotifyErrors[to] != reason {
 		s.config.Log.Warn("a notice was not delivered, and will be sent again", "rule", e.state.Rule.Key(), "receiver", to.String(), "error", err)
 		e.state.NotifyErrors[to] = reason
-		e.edited()
 	}
 }
 
@@ -114,6 +147,11 @@ func (s *Service) finishDelivery(e *entry, to alert.Receiver, taken []alert.Aler
 type refusedError int
 
 func (e refusedError) Error() string { return fmt.Sprintf("answers with HTTP %d", int(e)) }
+
+// isOutage reports whether the receiver can take no notice at present. Any other refusal delays only its own.
+func (e refusedError) isOutage() bool {
+	return e == http.StatusTooManyRequests || e >= http.StatusBadGateway && e <= http.StatusGatewayTimeout
+}
 
 // Post sends JSON to a receiver. Its error leaves out the URL, which may hold a secret.
 func Post(ctx context.Context, address string, body []byte) error {
@@ -159,6 +197,9 @@ func noticesOf(rule settings.Alert, alerts []alert.Alert, page string) (notices 
 
 // summaryOf gives, for example, "PaymentErrors: n=130 over 5m for service=checkout".
 func summaryOf(rule settings.Alert, a alert.Alert) string {
+	if skipped := a.Values[alert.SkippedAnnotation]; a.IsFailure() && skipped != "" {
+		return fmt.Sprintf("%s has skipped runs %s: %s", rule.Name, skipped, a.Values["error"])
+	}
 	if a.IsFailure() {
 		return fmt.Sprintf("%s cannot be evaluated: %s", rule.Name, a.Values["error"])
 	}

@@ -23,7 +23,7 @@ const (
 // the newest run to the oldest, one at a time, so that a limit only shortens the range.
 func (s *Service) preview(ctx context.Context, rule settings.Alert, past time.Duration) (*api.AlertPreview, error) {
 	every := time.Duration(rule.Every)
-	step := min((past/every/previewRuns+1)*every, alert.Stride(rule))
+	step := min(past/every/previewRuns+1, max(time.Duration(rule.Over)/every, 1)) * every // No line falls between two runs.
 	reply := &api.AlertPreview{Alerts: []api.Alert{}, To: s.now().Truncate(time.Millisecond), Step: api.FormatDuration(step)}
 	warn := func(format string, args ...any) {
 		reply.Warnings = append(reply.Warnings, fmt.Sprintf(format, args...))

@@ -23,13 +23,15 @@ const (
 	// Runs start at up to headroom times the rate that the gateway's rules need, or at leastRate a second.
 	// So the rules that are due together, as after an outage, do not take the cluster just when engineers want it.
 	headroom, leastRate = 1.25, 10
+	// Missed runs start catchUpFactor times as often, which makes up ten minutes in under three.
+	catchUpFactor = 4
 )
 
 // startRuns gives the free slots to the rules whose turns are first. needed is the runs a second of all the gateway's rules.
 func (s *Service) startRuns(ctx context.Context, due []*entry, needed float64, now time.Time) {
 	slices.SortFunc(due, func(a, b *entry) int { return a.turn().Compare(b.turn()) })
 	for _, e := range due {
-		rule, last := e.state.Rule, e.state.Evaluated
+		rule := e.state.Rule
 		if !s.hasSlot(rule.Role) {
 			continue
 		}
@@ -37,18 +39,32 @@ func (s *Service) startRuns(ctx context.Context, due []*entry, needed float64, n
 			s.paced.Reset(wait)
 			return
 		}
-		s.nextStart = time.Now().Add(time.Duration(float64(time.Second) / max(headroom*needed, leastRate)))
-		at, _ := e.state.Due(now)
+		at, probe := e.nextRun(now)
+		rate := max(headroom*needed, leastRate)
+		if e.state.IsLate(now) && e.run.failures == 0 {
+			rate *= catchUpFactor
+		}
+		s.nextStart = time.Now().Add(time.Duration(float64(time.Second) / rate))
 		e.run.begin()
 		s.running = append(s.running, rule.Role)
 		s.tasks.Go(func() {
 			began := time.Now()
 			answer, err := s.evaluate(ctx, rule, at)
 			s.runs.WithLabelValues(outcomeOf(err)).Inc()
+			ended := s.now()
 			s.update(func() {
 				e.run.end(err)
-				if overtaken := e.state.Removed || e.state.Rule != rule || !e.state.Evaluated.Equal(last); !overtaken {
-					e.finishRun(answer, err)
+				switch wanted, isDue := e.state.Due(now); {
+				case ctx.Err() != nil, e.state.Rule != rule:
+				case probe:
+					e.finishProbe(at, err)
+				case !isDue || !wanted.Equal(at): // Another gateway's state has come meanwhile.
+				case err != nil:
+					e.failRun(at, time.Since(began), err, ended)
+					e.edited()
+				default:
+					e.finishRun(answer, ended)
+					e.edited()
 				}
 			})
 			s.rest(ctx, time.Since(began))
@@ -73,18 +89,6 @@ func (s *Service) hasSlot(role string) bool {
 		}
 	}
 	return len(s.running) < slots && own < slotsPerRole
-}
-
-func (e *entry) finishRun(answer alert.Answer, err error) {
-	e.edited()
-	if err != nil {
-		e.state.Error = err.Error()
-		return
-	}
-	e.state.Observe(answer)
-	if e.state.Error == "" {
-		e.soundAt = time.Now()
-	}
 }
 
 // evaluate runs a rule over the range that ends at a time.

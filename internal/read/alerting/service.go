@@ -2,7 +2,8 @@
 //
 // Every gateway has a copy of every rule's state, which it exchanges with the controller each second (sync.go).
 // The reply lists the gateways that are doing so. Each rule is run by one of them, chosen by a hash, which also sends
-// its notices (run.go, notify.go). When that gateway goes, the next carries on from its copy.
+// its notices (run.go, notify.go). When that gateway goes, the next carries on from its copy. Each also keeps
+// the states on its disk, for when no other copy is left (disk.go).
 //
 // A gateway that cannot reach the controller cannot tell who else is alive. It then also runs the rules for which it is next
 // in line. Notices may so come twice, and the states are merged afterwards. journal/alert-rules.md has the reasons.
@@ -22,6 +23,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 const tickInterval = 200 * time.Millisecond
@@ -42,18 +44,21 @@ type Config struct {
 	// Control puts a request to the controller.
 	Control func(context.Context, *msg.Admin) (*msg.AdminReply, error)
 	// Post sends a notice. It is the function Post, but in tests.
-	Post    func(ctx context.Context, address string, body []byte) error
+	Post func(ctx context.Context, address string, body []byte) error
+	// Path is the file in FS that keeps the states across a restart.
+	FS      vfs.FS
+	Path    string
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
 
 // Service is one gateway's part in alerting.
 type Service struct {
-	config        Config
-	runs, notices *prometheus.CounterVec
-	previews      chan struct{}
-	wake          chan struct{}
-	tasks         sync.WaitGroup
+	config                    Config
+	runs, notices             *prometheus.CounterVec
+	previews                  chan struct{}
+	wake, shareSoon, saveSoon chan struct{}
+	tasks                     sync.WaitGroup
 
 	mu sync.Mutex
 	// rules are those of settings. They and entries are by settings.Alert.Key.
@@ -73,6 +78,8 @@ type Service struct {
 	// running has the role of each run that holds a slot.
 	running []string
 	sending [alert.Receivers]int
+	// snapshots counts those that were taken for the disk, and saved is the number of the last that reached it.
+	snapshots, saved int
 }
 
 // entry is a gateway's copy of one rule's state, and its own work on it.
@@ -87,10 +94,11 @@ type entry struct {
 
 	// soundAt is when the rule last ran well, or became this gateway's to run. It is zero while it is another's.
 	soundAt time.Time
-	// firstRun is the time of the latest run that was due when it became so.
-	firstRun   time.Time
-	run        attempt
-	deliveries [alert.Receivers]attempt
+	// takenAt is the cluster's time when it became so.
+	takenAt time.Time
+	run     attempt
+	catchUp
+	queues [alert.Receivers]queue
 }
 
 // attempt is the progress of something that is tried until it works, one try at a time.
@@ -125,7 +133,8 @@ func New(config Config) *Service {
 	metrics := promauto.With(config.Metrics)
 	s := &Service{
 		config: config, entries: map[string]*entry{}, synced: time.Now(), ticked: time.Now(),
-		wake: make(chan struct{}, 1), previews: make(chan struct{}, maxPreviews), paced: time.NewTimer(0),
+		wake: make(chan struct{}, 1), shareSoon: make(chan struct{}, 1), saveSoon: make(chan struct{}, 1),
+		previews: make(chan struct{}, maxPreviews), paced: time.NewTimer(0),
 		runs: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlight_alert_runs_total", Help: "Runs of alert rules at this gateway, by outcome: done or failed.",
 		}, []string{"outcome"}),
@@ -138,6 +147,9 @@ func New(config Config) *Service {
 		for to := range alert.Receivers {
 			s.notices.WithLabelValues(to.String(), outcome)
 		}
+	}
+	if err := s.load(); err != nil {
+		config.Log.Warn("the saved states of alert rules cannot be read, so only other members' copies count", "error", err)
 	}
 	return s
 }
@@ -154,7 +166,20 @@ func outcomeOf(err error) string {
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer noticeClient.CloseIdleConnections()
-	defer s.tasks.Wait()
+	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	saved := make(chan struct{})
+	go func() {
+		defer close(saved)
+		s.keepOnDisk(saving)
+	}()
+	defer func() {
+		s.tasks.Wait()
+		stopSaving()
+		select {
+		case <-saved:
+		case <-time.After(diskPatience):
+		}
+	}()
 	s.tasks.Go(func() { s.keepInSync(ctx) })
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
@@ -174,8 +199,12 @@ func (s *Service) update(change func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	change()
+	signal(s.wake)
+}
+
+func signal(c chan<- struct{}) {
 	select {
-	case s.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -200,7 +229,7 @@ func (s *Service) tick(ctx context.Context) {
 		s.setGateways(nil)
 	}
 	s.ticked = began
-	if len(s.entries) == 0 {
+	if len(s.entries) == 0 || s.rules == nil { // The settings have yet to come.
 		return
 	}
 	revision, notify, cutOff := s.settings.Latest(), s.settings.Notify(), s.cutOff()
@@ -213,13 +242,18 @@ func (s *Service) tick(ctx context.Context) {
 		}
 		if ours := e.rank == 0 || cutOff && e.rank <= 1; !ours {
 			e.soundAt = time.Time{}
+			e.dropQueued()
 			continue
 		}
 		if e.soundAt.IsZero() {
-			e.soundAt, e.firstRun = time.Now(), alert.LatestRun(e.state.Rule, now)
+			e.soundAt, e.takenAt, e.catchUp = time.Now(), now, catchUp{}
 		}
 		if e.state.Follow(s.rules[key], revision, now) {
-			e.soundAt, e.run.retryAt = time.Now(), time.Time{}
+			e.soundAt, e.run.retryAt, e.catchUp = time.Now(), time.Time{}, catchUp{}
+			e.edited()
+		}
+		if e.state.Address(notify) {
+			e.dropQueued()
 			e.edited()
 		}
 		if began.Sub(e.soundAt) > e.state.Patience() && e.state.Fail(now) {
@@ -234,7 +268,8 @@ func (s *Service) tick(ctx context.Context) {
 		}
 		_, isDue := e.state.Due(now)
 		// A copy that has just been taken over may still have an alert which the last gateway has resolved. To repeat that would page again.
-		if stale := isDue && e.state.Error == "" && e.state.Evaluated.Before(e.firstRun); !stale {
+		justTaken := now.Sub(e.takenAt).Abs() < 2*alert.Absence
+		if stale := justTaken && isDue && e.state.Error == "" && e.state.Lag(e.takenAt) >= 0; !stale {
 			s.startDeliveries(ctx, e, notify)
 		}
 		if isDue && e.run.mayBegin() {

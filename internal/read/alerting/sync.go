@@ -25,8 +25,18 @@ func (s *Service) keepInSync(ctx context.Context) {
 		if s.exchange(ctx) {
 			sleep.For(ctx, hurriedInterval)
 		} else {
-			sleep.For(ctx, syncInterval)
+			awaitTurn(ctx, syncInterval, s.shareSoon)
 		}
+	}
+}
+
+// awaitTurn waits for an interval, or only for tickInterval if it is asked to hurry.
+func awaitTurn(ctx context.Context, interval time.Duration, hurry <-chan struct{}) {
+	sleep.For(ctx, tickInterval)
+	select {
+	case <-time.After(interval - tickInterval):
+	case <-hurry:
+	case <-ctx.Done():
 	}
 }
 
@@ -50,6 +60,11 @@ func (s *Service) exchange(ctx context.Context) (more bool) {
 		}
 		for _, r := range update.Records {
 			s.take(r)
+		}
+		if !update.More {
+			for _, e := range s.entries {
+				s.settleSuspects(e)
+			}
 		}
 		// A new gateway runs no rule before it has all the states.
 		if len(update.Gateways) > 0 && (!update.More || s.gateways != nil) {
@@ -98,10 +113,11 @@ func (s *Service) take(r alert.Record) {
 	case e.base == r.Version:
 		e.board = s.cursor.Board
 		return
-	case r.Restored && r.Generation < e.generation:
+	case r.Restored && r.Generation < e.generation && !e.state.Lacks(&state):
 		return
-	case e.edits != e.shared:
+	case e.edits != e.shared && !state.Position().After(e.state.Position()), state.Lacks(&e.state):
 		state = alert.Merge(e.state, state)
+		e.edited()
 	}
 	if state.Error == "" && state.Evaluated.After(e.state.Evaluated) {
 		e.soundAt = time.Time{} // Another gateway has run it well.

@@ -1,6 +1,7 @@
 package alerting
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 const (
@@ -39,8 +41,11 @@ type world struct {
 	t        *testing.T
 	gateways []*Service
 	kills    []func()
+	disks    []*vfs.Mem
 	// pause is how long the next gateway to read the time then stands still.
 	pause atomic.Int64
+	// latency is how long a notice takes each way.
+	latency atomic.Int64
 
 	mu       sync.Mutex
 	settings settings.Set
@@ -50,25 +55,40 @@ type world struct {
 	// storms has, for each service, the times at which its row comes and goes.
 	storms map[string][]time.Time
 	// An answer that is not complete has no true row, and one false one.
-	status   api.Status
-	took     map[string]time.Duration // by role
-	strain   float64
-	deaf     bool // the receivers are down
+	status api.Status
+	took   map[string]time.Duration // by role
+	strain float64
+	deaf   bool // the receivers are down
+	// cut has the gateways that cannot reach control, and frozen until when each stands still in any call.
+	cut    map[int]bool
+	frozen map[int]time.Time
+	// tooLarge is the runs that always fail, and refusals is the webhook's status for some services.
+	tooLarge alert.Span
+	refusals map[string]int
+	// answered has the time of each run that had a complete answer.
+	answered map[time.Time]bool
 	runs     map[string]int
 	running  int
 	mostRuns int
 	// heard has each receiver's notices, by service, or else by the alert's name.
 	heard  [alert.Receivers]map[string][]api.AlertState
 	leases map[string]time.Time
+	// skipped is the last that a notice has said of skipped runs.
+	skipped string
 }
 
 func newWorld(t *testing.T, gateways int, file string) *world {
 	w := &world{
 		t: t, gateways: make([]*Service, gateways), kills: make([]func(), gateways), status: api.Complete,
+		cut: map[int]bool{}, frozen: map[int]time.Time{}, answered: map[time.Time]bool{},
 		storms: map[string][]time.Time{}, runs: map[string]int{}, leases: map[string]time.Time{}, heard: [alert.Receivers]map[string][]api.AlertState{{}, {}},
 	}
 	w.startControl()
 	for i := range gateways {
+		w.disks = append(w.disks, vfs.NewMem())
+		if err := w.disks[i].MkdirAll("/gateway"); err != nil {
+			t.Fatal(err)
+		}
 		w.start(i)
 		t.Cleanup(func() { w.kills[i]() })
 	}
@@ -109,13 +129,37 @@ func (w *world) toggle(service string) {
 
 func (w *world) start(i int) {
 	ctx, cancel := context.WithCancel(context.Background())
+	thaw := func() (cut bool) {
+		var until time.Time
+		w.do(func() { until, cut = w.frozen[i], w.cut[i] })
+		sleep.For(ctx, time.Until(until))
+		return cut
+	}
 	s := New(Config{
 		Name: fmt.Sprint(i), URL: "http://localhost", Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Now: func() int64 {
+			thaw()
 			defer time.Sleep(time.Duration(w.pause.Swap(0)))
 			return time.Now().UnixNano()
 		},
-		Query: w.query, Control: w.control, Post: w.post,
+		FS: w.disks[i], Path: "/gateway/alerts",
+		Query: func(ctx context.Context, role, _ string, _, to time.Time, _ time.Duration) (*api.Statistics, error) {
+			defer thaw()
+			return w.query(ctx, role, to)
+		},
+		Control: func(ctx context.Context, m *msg.Admin) (*msg.AdminReply, error) {
+			if thaw() {
+				return nil, errDown
+			}
+			return w.control(ctx, m)
+		},
+		Post: func(ctx context.Context, address string, body []byte) error {
+			sleep.For(ctx, time.Duration(w.latency.Load()))
+			thaw()
+			err := w.post(ctx, address, body)
+			sleep.For(ctx, time.Duration(w.latency.Load()))
+			return cmp.Or(err, ctx.Err())
+		},
 		Upgraded: func() bool { return true },
 		Settings: func() (s settings.Set) {
 			w.do(func() { s = w.settings })
@@ -129,8 +173,10 @@ func (w *world) start(i int) {
 	var running sync.WaitGroup
 	running.Go(func() { s.Run(ctx) })
 	w.gateways[i], w.kills[i] = s, func() {
+		w.disks[i].SetHook(func(vfs.Op, string) error { return errDown }) // A kill saves nothing.
 		cancel()
 		running.Wait()
+		w.disks[i].SetHook(nil)
 	}
 }
 
@@ -144,7 +190,7 @@ func (w *world) control(ctx context.Context, m *msg.Admin) (*msg.AdminReply, err
 	return &msg.AdminReply{Status: http.StatusOK, Body: encode(w.board.Exchange(offer, time.Now()))}, nil
 }
 
-func (w *world) query(ctx context.Context, role, _ string, _, to time.Time, _ time.Duration) (*api.Statistics, error) {
+func (w *world) query(ctx context.Context, role string, to time.Time) (*api.Statistics, error) {
 	took := 30 * time.Millisecond
 	w.do(func() {
 		w.runs[role]++
@@ -159,6 +205,9 @@ func (w *world) query(ctx context.Context, role, _ string, _, to time.Time, _ ti
 	add := func(service string) {
 		reply.Rows = append(reply.Rows, api.Row{By: map[string]string{"service": service}, Results: api.Results{Values: map[string]*float64{"n": new(101.0)}}})
 	}
+	if to.After(w.tooLarge.From) && !to.After(w.tooLarge.To) {
+		return nil, errors.New("the subquery has too many values")
+	}
 	switch w.status {
 	case api.Busy:
 		return nil, errors.New("the cluster is busy")
@@ -167,6 +216,7 @@ func (w *world) query(ctx context.Context, role, _ string, _, to time.Time, _ ti
 	case api.Partial:
 		add("false")
 	default:
+		w.answered[to] = true
 		for service, times := range w.storms {
 			if toggles, _ := slices.BinarySearchFunc(times, to, time.Time.Compare); toggles%2 == 1 {
 				add(service)
@@ -195,6 +245,10 @@ func (w *world) post(ctx context.Context, address string, body []byte) error {
 		if !ok {
 			name = n.Labels["alertname"]
 		}
+		if status := w.refusals[name]; status != 0 && to == alert.Webhook {
+			return refusedError(status)
+		}
+		w.skipped = cmp.Or(n.Annotations[alert.SkippedAnnotation], w.skipped)
 		if to == alert.Alertmanager {
 			w.expire(name)
 			n.Status = api.AlertResolved

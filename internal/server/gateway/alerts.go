@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -11,15 +12,19 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/alerting"
 	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // alertCaller gives all rules and previews one share of the searches between them, which is what one engineer has.
 const alertCaller = "alert rules"
 
+// alertsFile keeps the rules' states, in a gateway's directory.
+const alertsFile = "alerts"
+
 func newAlerting(env *member.Env, maps *agent.Agent, searches *search.Service) *alerting.Service {
 	current := settingsOf(maps)
 	return alerting.New(alerting.Config{
-		Name: env.Name, URL: publicURL(env), Log: env.Log, Metrics: env.Metrics,
+		Name: env.Name, URL: publicURL(env), Log: env.Log, Metrics: env.Metrics, FS: vfs.OS, Path: filepath.Join(env.Dir, alertsFile),
 		Settings: current, Now: searches.Now, Strain: searches.Strain, Control: maps.AskController, Post: alerting.Post,
 		Upgraded: func() bool {
 			m := maps.Current()

@@ -1,0 +1,82 @@
+package alerting
+
+import (
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/alert"
+)
+
+// A rule that is behind makes up its runs in order. It gives some up only where they would keep it from the present:
+// if a past range fails while the present answers, or if it gains too little.
+
+const (
+	// maxStrikes is how often in a row a past range must fail, each time just after the present has answered.
+	maxStrikes = 4
+	// skipFactor times as much is skipped as such a failure took, so that slow ones let the rule catch up too.
+	skipFactor = 4
+	// gainPeriod is the time over which a late rule's gain is measured. outageFailures in a row begin it again.
+	gainPeriod, outageFailures = 30 * time.Second, 3
+)
+
+// catchUp is a gateway's progress in making up a rule's runs.
+type catchUp struct {
+	// probe says that the next run only tries the present. answered is that run's time, if it has just worked.
+	probe    bool
+	answered time.Time
+	strikes  int
+	// The rule had lag at lateSince.
+	lateSince time.Time
+	lag       time.Duration
+}
+
+// nextRun returns the time of the rule's next run, and whether that is a probe.
+func (e *entry) nextRun(now time.Time) (at time.Time, probe bool) {
+	at, _ = e.state.Due(now)
+	if present := alert.LatestRun(e.state.Rule, now); e.probe && present.After(at) {
+		return present, true
+	}
+	return at, false
+}
+
+func (e *entry) finishProbe(at time.Time, err error) {
+	e.probe, e.answered = false, at
+	if err != nil {
+		e.answered, e.strikes = time.Time{}, 0
+	}
+}
+
+func (e *entry) failRun(at time.Time, took time.Duration, err error, now time.Time) {
+	present := e.answered
+	e.state.Error, e.probe, e.answered = err.Error(), true, time.Time{}
+	if e.run.failures >= outageFailures {
+		e.lateSince = time.Time{}
+	}
+	if !present.After(at) {
+		return
+	}
+	e.strikes++
+	if e.strikes >= maxStrikes {
+		e.state.Skip(at.Add(min(skipFactor*took, present.Sub(at)-1)), err.Error(), now)
+		e.run.retryAt = time.Time{}
+	}
+}
+
+func (e *entry) finishRun(answer alert.Answer, now time.Time) {
+	e.state.Advance(answer, now)
+	e.probe, e.answered, e.strikes = false, time.Time{}, 0
+	lag, elapsed := e.state.Lag(now), time.Since(e.lateSince)
+	switch {
+	case !e.state.Evaluated.Equal(answer.At): // It has only recalled labels.
+	case !e.state.IsLate(now):
+		e.lateSince = time.Time{}
+		if e.state.Error == "" {
+			e.soundAt = time.Now()
+		}
+	case !e.lateSince.IsZero() && elapsed < gainPeriod:
+	case e.lateSince.IsZero(), (e.lag-lag).Seconds()/elapsed.Seconds() > lag.Seconds()/alert.MaxCatchUp.Seconds():
+		e.lateSince, e.lag = time.Now(), lag
+	case lag >= time.Duration(e.state.Rule.Every):
+		e.state.Skip(alert.LatestRun(e.state.Rule, now).Add(-1), "its runs cannot keep up: the cluster is busy, or rules are slow", now)
+		e.lateSince = time.Time{}
+	}
+}

@@ -1,0 +1,29 @@
+# Observe every run in order, and record a notice before sending it
+
+**Decision.** A rule observes each of its times in order, or says which it skipped. A notice leaves only once the state that owes it is on the gateway's disk, and on the controller's board unless that is out of reach. Any doubt causes a repeat.
+
+## Runs
+
+Striding over missed runs showed each line to one run, which is not enough for a threshold or a `for`. Making up every run has a danger of its own: the past can keep a rule from the present.
+
+| obstacle | what the rule does |
+| --- | --- |
+| over 10 minutes were missed | makes up the last 10 |
+| a range fails four times, each just after the present has answered | skips it, and gives each next range one such try |
+| at its gain over 30 s, catching up would take over 10 minutes | skips to the present |
+
+Missed runs start four times as often as others. At the usual pace, ten minutes would take forty to make up. They still rest while engineers' searches wait.
+
+## Notices
+
+`TestOverlappingFaults` kills, pauses and cuts off gateways, replaces the board, and edits the rule, all among short storms.
+
+1. Recording on the board and the disk failed 5 of 1,500 seeds. A board can be lost before anybody reads it, so a later generation need not know what was sent. States now carry a version vector, and merge if one lacks the other's.
+2. That failed 1 of 4,000. A gateway's late notice can land after another has finished with the alert, and the first then dies. The disk now lists the notices that may be on their way.
+
+A gateway that never comes back, or a receiver that acts on a request after its sender has given up, can still leave a webhook's last notice wrong. Only repeating every alert for ever would mend that, as Alertmanager's lease does.
+
+## Values stay off the disk
+
+A delete does not reach a gateway that is down, so the file has fingerprints and times, and no logged text. After a restart the gateway runs the rule again at a time when each row was there, and matches fingerprints.
+Storing the labels would be simpler, but would break the promise that an alert which shows a secret is on no disk. A fingerprint is a 64-bit hash, so it can confirm a guess.

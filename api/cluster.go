@@ -149,6 +149,8 @@ type ShardStatus struct {
 // AdminReply is the reply of each POST /api/v1/admin/... request.
 type AdminReply struct {
 	Message string `json:"message"`
+	// LeftOut, for restore, says which of the backups' settings the cluster cannot take.
+	LeftOut []string `json:"left_out,omitempty"`
 }
 
 // AdminRequest is the body of each POST /api/v1/admin/... request.
@@ -193,6 +195,9 @@ type Restore struct {
 	Backups []string `json:"backups"`
 	// Datasets names those that have lines in the backups, but for the default one.
 	Datasets []string `json:"datasets,omitempty"`
+	// Settings and Retries are as in a backup's manifest.
+	Settings []byte `json:"settings,omitempty"`
+	Retries  []byte `json:"retries,omitempty"`
 	// Latest is the latest timestamp of their lines, in Unix nanoseconds.
 	Latest int64 `json:"latest,omitempty"`
 }

@@ -17,6 +17,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
+- [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [Text that is stuck to quotes and a wildcard is searched for as another term](bug-stuck-text-is-another-term.md)
@@ -89,6 +90,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)
 - [After the clocks go back, a chart labels each day with the day before](bug-axis-dates-are-a-day-early.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
+- [A backup hid a loss that nobody had acknowledged](bug-backup-hides-accepted-loss.md)
+- [A backup never ended while cold segments expired](bug-backup-never-ends-beside-cold-expiry.md)
 - [Two parts of a backup in one directory both succeed, and half the lines are gone](bug-backup-parts-share-a-directory.md)
 - [Six parts of a backup starve each other, and all fail](bug-backup-parts-starve.md)
 - [`backup s3://bucket/x` succeeds, and writes to a local folder](bug-backup-to-a-url.md)
@@ -102,7 +105,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A capped rsyslog with a large backlog has RELP messages stored twice](bug-capped-rsyslog-blocked-in-a-write.md)
 - [Syslog senders that are over their rate hold the memory that other senders need](bug-capped-syslog-holds-memory.md)
 - [A replica that catches up on large batches kills both of its peers](bug-catch-up-kills-peers.md)
+- [A chain of backups erased lines that were sent after a delete](bug-chain-erases-lines-sent-after-delete.md)
 - [A chain of backups lacks the lines of a gateway that was frozen](bug-chain-misses-lines-of-woken-gateway.md)
+- [A chain of backups brought back a removed dataset](bug-chain-revives-removed-dataset.md)
 - [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
 - [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
@@ -135,6 +140,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)
 - [A delete leaves a secret that is the name of a field](bug-delete-misses-field-names.md)
 - [A delete or a growth does not wait for nodes that 0.1.0 gave up](bug-delete-misses-nodes-given-up-before-an-upgrade.md)
+- [A delete took the dataset that its query seemed to spare](bug-delete-takes-excluded-dataset.md)
 - [A given-up node brings back lines that a delete should have removed](bug-delete-undone-by-given-up-node.md)
 - [A node whose folder is deleted confirms lines into the deleted log, and is never refilled](bug-deleted-folder.md)
 - [A run of deletes keeps a dead node from being replaced](bug-deletes-hold-back-repair.md)
@@ -240,6 +246,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A keyed request waits for the records of deletes, for ever if one has been given up](bug-lost-record-refuses-ingest.md)
 - [One metric by a long made label kills every node](bug-made-labels-kill-all-nodes.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
+- [Hundreds of deletes kept a restore from finishing](bug-many-deletes-block-restore.md)
 - [A table of very many groups is partial at any timeout](bug-many-groups-are-partial.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
@@ -332,6 +339,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
 - [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
 - [A delete that is repeated after its record was given up awaits no node](bug-repeated-delete-is-not-fenced.md)
+- [Members lost a control whose machines had all been replaced](bug-replaced-control-is-lost-to-members.md)
 - [Lines that a replaced node gives back are counted twice, if shards were added meanwhile](bug-replaced-node-doubles-a-count.md)
 - [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
 - [A replaced node with a damaged log deletes the last copy of lost lines](bug-replaced-node-without-its-record.md)
@@ -348,18 +356,26 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
 - [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
 - [A restore while a node is down makes a grown cluster's counts slow, and partial](bug-restore-beside-a-down-node-slows-counts.md)
+- [A restore that began during a delete escaped it](bug-restore-beside-delete-escapes-it.md)
 - [A restore brings back lines that had expired when they were to be deleted](bug-restore-brings-back-expired-secret.md)
 - [A restore counts deleted lines as restored](bug-restore-counts-deleted-lines.md)
 - [A restore deletes the cluster's own lines, and does not say so](bug-restore-deletes-live-lines.md)
 - [After a loss, a restore applies another cluster's deletes unasked](bug-restore-deletes-lost-lines.md)
+- [Under rules, a restore forgot its idempotency keys](bug-restore-forgets-keys-under-rules.md)
 - [A backup cannot be restored into its own cluster, if that has gone back to fewer shards](bug-restore-into-own-smaller-cluster.md)
 - [A restore gives a request that was sent again its first arrival, so its lines go early](bug-restore-keeps-first-arrival.md)
 - [A restore leaves out lines that were never in the cluster, and that no delete touched](bug-restore-leaves-out-lines-never-imported.md)
 - [A restore leaves out lines that an earlier restore had brought back before a delete](bug-restore-leaves-out-revived-lines.md)
+- [A restore lost the page's alert rules](bug-restore-loses-page-alerts.md)
+- [A part with no shard could not be restored](bug-restore-refuses-empty-part.md)
+- [A restore undid a delete that had found no line, without its notice](bug-restore-silently-undoes-empty-delete.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
+- [A damaged manifest brought deleted lines back](bug-restore-trusts-damaged-manifest.md)
+- [A restore undid a sign-out](bug-restore-undoes-sign-out.md)
 - [The parts of one restore refused each other's lines](bug-restored-parts-refuse-each-other.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
+- [A resumed backup kept part of a removed dataset](bug-resumed-backup-keeps-removed-dataset.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
 - [The dry run of a retention counts lines that were deleted](bug-retention-counts-deleted-lines.md)
 - [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
@@ -541,6 +557,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stats` leaves out very large and very long numbers, in a complete answer](bug-stats-leaves-out-vast-numbers.md)
 - [Statistics leave values out in silence](bug-stats-skip-values.md)
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
+- [`status` named a hidden dataset that was being restored](bug-status-names-hidden-dataset.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
 - [The archive took four things about its store on trust](bug-store-is-taken-at-its-word.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)

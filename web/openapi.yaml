@@ -822,6 +822,8 @@ components:
         source: {type: string, description: "A hash of the backups' clusters and deletes."}
         backups: {type: array, items: {type: string}, description: "A hash of each manifest."}
         datasets: {type: array, items: {type: string}, description: "Those with lines in the backups, but for the default one."}
+        settings: {type: string, format: byte, description: "Their sign-outs, alert rules and saved searches, as in a manifest."}
+        retries: {type: string, format: byte, description: "What the IDs of their lines follow from, as in a manifest."}
         latest: {type: integer, description: "The latest timestamp of their lines, in Unix nanoseconds."}
     Me:
       type: object
@@ -1005,6 +1007,7 @@ components:
       required: [message]
       properties:
         message: {type: string}
+        left_out: {type: array, items: {type: string}, description: "For restore, which of the backups' settings the cluster cannot take."}
     Cluster:
       type: object
       required: [id, version, healthy, controller, problems, controls, gateways, nodes, shards]

@@ -49,6 +49,10 @@ func TestSchemasMatchTheGoTypes(t *testing.T) {
 			compare(reflect.TypeFor[api.RowJSON](), schema)
 		case typ.Kind() == reflect.Pointer:
 			compare(typ.Elem(), schema)
+		case typ == reflect.TypeFor[[]byte]():
+			if schema.Format != "byte" {
+				t.Errorf("bytes are base64, and their schema has the format %q", schema.Format)
+			}
 		case typ.Kind() == reflect.Slice:
 			compare(typ.Elem(), schema.Items.Value)
 		case typ.Kind() == reflect.Struct && typ != reflect.TypeFor[time.Time]():

@@ -50,7 +50,7 @@ func newDeleteCommand() *cobra.Command {
 		if err := a.client.Call(ctx, http.MethodPost, "/api/v1/admin/delete", request, &reply); err != nil {
 			return err
 		}
-		return a.showDelete(cmd.OutOrStdout(), &reply)
+		return a.showDelete(cmd.OutOrStdout(), &reply, request.ForgetQuery)
 	})
 	shared.register(cmd)
 	registerRange(cmd, &request.From, &request.To)
@@ -69,7 +69,7 @@ func newDeleteCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply) error {
+func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply, forgetsQuery bool) error {
 	defer a.notices.Hints(reply.Hints)
 	defer a.notices.CheckClock(a.clock, reply.From, reply.To)
 	if a.printer.Format == term.JSON {
@@ -86,6 +86,9 @@ func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply) error {
 	switch {
 	case reply.Lines == 0 && reply.Deleted:
 		_, err := fmt.Fprintf(out, "0 lines match, %s. The delete is recorded.\n", span)
+		return err
+	case reply.Lines == 0 && forgetsQuery:
+		_, err := fmt.Fprintf(out, "0 lines match, %s. Nothing was deleted. Only a delete that keeps its query can keep such lines from coming back from a backup.\n", span)
 		return err
 	case reply.Lines == 0:
 		_, err := fmt.Fprintf(out, "0 lines match, %s. Nothing was deleted. To keep such lines from coming back from a backup, add --yes.\n", span)

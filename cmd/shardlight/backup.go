@@ -140,7 +140,7 @@ func printRestored(w io.Writer, backups []*backup.Manifest, counts []backup.Rest
 		fmt.Fprintf(w, "Another %d lines were deleted after their backup was taken, and stay deleted.\n", total.Deleted)
 	}
 	if total.Renewed > 0 {
-		fmt.Fprintf(w, "%d lines had passed the retention. Their age now counts from when they were first restored.\n", total.Renewed)
+		fmt.Fprintf(w, "%d lines had passed the retention, or are older than a removal of their dataset's name. Their age now counts from when they were first restored.\n", total.Renewed)
 	}
 }
 

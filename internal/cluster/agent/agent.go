@@ -101,6 +101,8 @@ type Agent struct {
 	reportNow  chan struct{}
 	// located is set once this run has met one of its own control members. It is locate's.
 	located bool
+	// controls are the addresses that locate asks.
+	controls []string
 
 	// caughtUp ends at the controller's first reply, or after noticePatience.
 	caughtUp context.Context
@@ -142,6 +144,7 @@ func Start(ctx context.Context, config Config) (*Agent, error) {
 	if config.OnSettings != nil {
 		a.Subscribe(func(m *shardmap.Map) { config.OnSettings(m.Settings) })
 	}
+	a.controls = identity.ControlAddresses(config.Dir, config.Control)
 	a.registerMetrics()
 	a.ctx, a.fail = context.WithCancelCause(ctx)
 	a.caughtUp, a.catchUp = context.WithTimeout(a.ctx, noticePatience)

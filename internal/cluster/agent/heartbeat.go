@@ -88,6 +88,7 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 			if a.config.OnSlow != nil {
 				a.config.OnSlow(reply.Slow)
 			}
+			a.learnControls(reply.Controls)
 			if reply.Uncreated {
 				a.noteUncreated()
 			}

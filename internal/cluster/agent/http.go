@@ -26,6 +26,8 @@ const (
 	statusTimeout = heartbeatInterval + replyTimeout
 	// maxAdminBytes has room for the names of every node of the largest cluster.
 	maxAdminBytes = 1 << 20
+	// maxRestoreBytes has room for every kind of setting that a backup carries, in base64.
+	maxRestoreBytes = 8 << 20
 )
 
 // Routes adds /api/v1/cluster, /api/v1/searches and /api/v1/admin/... to a gateway.
@@ -67,7 +69,11 @@ func visibleTo(access settings.Access, cluster api.Cluster) api.Cluster {
 
 func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * msg.AdminPatience))
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxAdminBytes))
+	limit := int64(maxAdminBytes)
+	if r.PathValue("operation") == "restore" {
+		limit = maxRestoreBytes
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
 	if err != nil {
 		writeJSON(w, http.StatusBadRequest, api.Error{Error: "reading the request: " + err.Error()})
 		return

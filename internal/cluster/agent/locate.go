@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,7 +63,7 @@ func (a *Agent) locate(pool *wire.Pool) *wire.Link {
 			}
 		})
 	}
-	for _, addr := range a.config.Control {
+	for _, addr := range a.controls {
 		ask(addr)
 	}
 
@@ -90,7 +91,7 @@ func (a *Agent) locate(pool *wire.Pool) *wire.Link {
 				// Another cluster may have taken over one of control's addresses. Only a
 				// member that has never met its own control was started in the wrong place.
 				asking[addr] = fmt.Errorf("%s is a member of another cluster, %s", addr, got.peer.Cluster)
-				if got.redirect.Here && !a.located && time.Since(started) > replyTimeout {
+				if got.redirect.Here && !a.located && slices.Contains(a.config.Control, addr) && time.Since(started) > replyTimeout {
 					a.exitf("%s", identity.OtherCluster(own, got.peer.Cluster))
 				}
 				continue
@@ -102,4 +103,17 @@ func (a *Agent) locate(pool *wire.Pool) *wire.Link {
 			ask(got.redirect.Controller)
 		}
 	}
+}
+
+// learnControls takes the addresses that the controller has given. It runs in locate's goroutine.
+func (a *Agent) learnControls(addresses []string) {
+	if !slices.ContainsFunc(addresses, func(addr string) bool { return !slices.Contains(a.controls, addr) }) {
+		return
+	}
+	a.controls = slices.Concat(a.config.Control, addresses)
+	a.wg.Go(func() { // A slow disk must hold up no heartbeat.
+		if err := identity.SaveControlAddresses(a.config.Dir, addresses); err != nil {
+			a.config.Log.Warn("cannot save control's addresses, so a restart needs one that works in --control", "error", err)
+		}
+	})
 }

@@ -31,6 +31,12 @@ func Cover(backups []*Manifest) Coverage {
 		if shards := m.unlisted(); len(shards) > 0 {
 			c.Gaps = append(c.Gaps, fmt.Sprintf("%s: left out of the manifest in %s, since two backups were written to that one directory.", diagnose.Subject("shard", shards), m.dir))
 		}
+		if len(m.InDoubt) > 0 {
+			c.Notes = append(c.Notes, fmt.Sprintf("%s: had a loss that nobody had acknowledged, so %s may lack saved lines.", diagnose.Subject("shard", m.InDoubt), m.dir))
+		}
+		if m.Restoring {
+			c.Notes = append(c.Notes, fmt.Sprintf("%s was taken while a restore was unfinished, so it may lack some of that restore's lines.", m.dir))
+		}
 	}
 	groups := byCluster(backups)
 	for _, cluster := range slices.Sorted(maps.Keys(groups)) {

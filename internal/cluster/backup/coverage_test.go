@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"log"
+	"strings"
 	"testing"
 	"time"
 )
@@ -18,5 +20,16 @@ func TestALaterBackupFillsAGapOnlyIfItsLinesHadNotExpired(t *testing.T) {
 				t.Errorf("with a last backup since %v, and its horizon on day %d: %q", since, horizon, c)
 			}
 		}
+	}
+}
+
+func TestALossThatABackupHearsOfAtAnyTimeIsTold(t *testing.T) {
+	var said strings.Builder
+	p := &progress{Manifest: Manifest{Shards: 1, Files: []ShardFile{{}}}}
+	for _, info := range []clusterInfo{{}, {InDoubt: []string{"0"}}, {}} {
+		p.note(info, log.New(&said, "", 0))
+	}
+	if notes := Cover([]*Manifest{&p.Manifest}).Notes; len(notes) != 1 || !strings.Contains(notes[0], "may lack saved lines") || said.Len() == 0 {
+		t.Errorf("the backup says %q, and a restore %q", said.String(), notes)
 	}
 }

@@ -69,6 +69,12 @@ type clusterInfo struct {
 	Refilled map[line.ShardID]int64 `json:"refilled,omitempty"`
 	// Strays is the map's.
 	Strays shardmap.Strays `json:"strays,omitzero"`
+	// Records names those of the deletes.
+	Records []deletion.ID `json:"records,omitempty"`
+	Removed Removals      `json:"removed,omitempty"`
+	KeptSettings
+	// TakesSettings says that every member can restore KeptSettings.
+	TakesSettings bool `json:"takes_settings,omitempty"`
 }
 
 // snapshotPosition is a place in one replica's snapshot of a shard.
@@ -197,8 +203,13 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	if m.ClusterVersion >= shardmap.ThirdClusterVersion {
 		info.Restores = restoreVersion
 	}
+	info.Removed, info.KeptSettings = removalsOf(m), keptSettings(m.Settings, g.Records.Keys.DeleteKeys())
+	info.TakesSettings = m.ClusterVersion >= shardmap.FourthClusterVersion
 	for _, d := range m.Deletions {
-		if d.Before == 0 && d.Lines > 0 || d.Lost {
+		if d.NeedsRecord() {
+			info.Records = append(info.Records, d.ID)
+		}
+		if d.Before == 0 && d.HasRecord() || d.Lost {
 			info.WithoutQuery = append(info.WithoutQuery, d.ID)
 		}
 	}

@@ -20,7 +20,7 @@ import (
 const (
 	// manifestFile is written last, so a backup without one is unfinished.
 	manifestFile  = "backup.json"
-	formatVersion = 1
+	formatVersion = 2
 	// maxShards is far more than any cluster has.
 	maxShards = 1 << 16
 )
@@ -45,6 +45,14 @@ type Manifest struct {
 	Horizon int64 `json:"horizon,omitempty"`
 	// Repeated is how many of the files' lines are further copies, of batches that were diverted.
 	Repeated int64 `json:"repeated_lines,omitempty"`
+	// Removed are the datasets that the cluster had removed when the backup ended.
+	Removed Removals `json:"removed,omitempty"`
+	// InDoubt names the shards with a loss that nobody had acknowledged, and Restoring says that a restore was unfinished.
+	InDoubt   []string `json:"in_doubt,omitempty"`
+	Restoring bool     `json:"restoring,omitempty"`
+	KeptSettings
+	// Checksum covers the other keys.
+	Checksum string `json:"checksum,omitempty"`
 
 	dir string
 }
@@ -88,14 +96,18 @@ func Open(dir string) (*Manifest, error) {
 		return nil, err
 	}
 	m := &Manifest{dir: dir}
-	err := readJSON(filepath.Join(dir, manifestFile), m)
+	var text json.RawMessage
+	err := readJSON(filepath.Join(dir, manifestFile), m, &text)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s, so it is not a finished backup", dir, manifestFile)
 	} else if err != nil {
 		return nil, err
 	}
-	if m.Version != formatVersion {
-		return nil, fmt.Errorf("%s is a backup of format %d, and this release reads format %d", dir, m.Version, formatVersion)
+	if m.Version < 1 || m.Version > formatVersion {
+		return nil, fmt.Errorf("%s is a backup of format %d, and this release reads up to format %d", dir, m.Version, formatVersion)
+	}
+	if err := m.checkText(text); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", filepath.Join(dir, manifestFile), err)
 	}
 	if m.Shards < 1 || m.Shards > maxShards {
 		return nil, fmt.Errorf("%s is damaged: it gives %d shards", filepath.Join(dir, manifestFile), m.Shards)
@@ -122,13 +134,15 @@ func checkIsPath(dir string) error {
 	return nil
 }
 
-func readJSON(path string, into any) error {
+func readJSON(path string, into ...any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(data, into); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	for _, each := range into {
+		if err := json.Unmarshal(data, each); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 	}
 	return nil
 }
@@ -143,26 +157,26 @@ func writeJSON(path string, from any) error {
 
 // Verify reads every page, and checks it and the totals.
 func (m *Manifest) Verify() error {
-	if _, err := m.latestTime(context.Background()); err != nil {
+	if err := m.readThrough(context.Background(), func(*line.Batch) {}); err != nil {
 		return err
 	}
 	return m.eachDeletion(func(*deletion.Record) error { return nil })
 }
 
-// latestTime reads every page, checks it and the totals, and returns the latest timestamp of any line, or else 0.
-func (m *Manifest) latestTime(ctx context.Context) (latest int64, err error) {
+// readThrough visits every batch, and checks each page and the totals.
+func (m *Manifest) readThrough(ctx context.Context, visit func(*line.Batch)) error {
 	for _, f := range m.Files {
 		err := m.eachPage(f, func(p *page, _ []byte) error {
 			for _, b := range p.batches {
-				latest = max(latest, b.MaxTime)
+				visit(b)
 			}
 			return ctx.Err()
 		})
 		if err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return latest, nil
+	return nil
 }
 
 // eachPage passes on the checked pages of one file.

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -56,36 +58,60 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 		return nil, err
 	}
 	p.growthStep, p.refilled, p.strays = info.GrowthStep, info.Refilled, info.Strays
-	if len(info.InDoubt) > 0 {
-		notices.Printf("%s may lack saved lines, and so may this backup; `shardlight status` says why", diagnose.Subject("shard", info.InDoubt))
-	}
-	if info.Restoring {
-		notices.Print("a restore is unfinished, so this backup may lack some of its lines")
-	}
 	if resuming {
 		if p.Cluster == info.Cluster && p.Shards < info.Shards {
 			return nil, fmt.Errorf("%s holds an unfinished backup from before shards were added; use a new directory", dir)
 		}
-		if p.Version != formatVersion || p.Cluster != info.Cluster || p.Options != options {
+		if p.Version > formatVersion || p.Cluster != info.Cluster || p.Options != options {
 			return nil, fmt.Errorf("%s holds an unfinished backup of another cluster, or with another --since or --part; repeat that command, or use a new directory", dir)
 		}
-		p.Revoked = info.Revoked
+		p.Version = formatVersion
 		p.Files = slices.DeleteFunc(p.Files, p.isCutShort)
-		if p.Deletes != info.Deletes && len(p.Files) > 0 {
+		if (p.Deletes != info.Deletes || !maps.Equal(p.Removed, info.Removed)) && len(p.Files) > 0 {
 			notices.Print("lines have been deleted since this backup began, so every shard is read again")
 			p.Files = p.Files[:0]
 		}
 		p.Deletes, p.DeletedBefore = info.Deletes, info.DeletedBefore
+		p.note(info, notices)
 		return p, nil
 	}
 
-	p.Manifest = Manifest{Version: formatVersion, Cluster: info.Cluster, Shards: info.Shards, Started: info.Now, Revoked: info.Revoked, Files: []ShardFile{}, dir: dir}
+	p.Manifest = Manifest{Version: formatVersion, Cluster: info.Cluster, Shards: info.Shards, Started: info.Now, Files: []ShardFile{}, dir: dir}
 	p.Options = options
 	p.Deletes, p.DeletedBefore = info.Deletes, info.DeletedBefore
+	p.note(info, notices)
 	if options.Since > 0 {
 		p.Since = info.Now.Add(-options.Since)
 	}
 	return p, writeJSON(filepath.Join(dir, progressFile), p)
+}
+
+// note takes what the cluster says of itself, as the backup begins, resumes or ends.
+func (p *progress) note(info clusterInfo, notices *log.Logger) {
+	inDoubt := slices.DeleteFunc(info.InDoubt, func(shard string) bool { return slices.Contains(p.InDoubt, shard) })
+	if len(inDoubt) > 0 {
+		notices.Printf("%s may lack saved lines, and so may this backup; `shardlight status` says why", diagnose.Subject("shard", inDoubt))
+	}
+	if info.Restoring && !p.Restoring {
+		notices.Print("a restore is unfinished, so this backup may lack some of its lines")
+	}
+	p.InDoubt, p.Restoring = append(p.InDoubt, inDoubt...), p.Restoring || info.Restoring
+	p.Revoked, p.Removed, p.KeptSettings = info.Revoked, info.Removed, info.KeptSettings
+}
+
+// noteEnd takes what has happened in the cluster while the shards were read.
+func (p *progress) noteEnd(ctx context.Context, c *shardCaller) error {
+	return c.retry(ctx, func() error {
+		var info clusterInfo
+		if err := c.call(ctx, "info", struct{}{}, &info); err != nil {
+			return err
+		}
+		p.note(info, c.notices)
+		if len(p.Files) > 0 {
+			return nil
+		}
+		return p.keepDeletions(ctx, c, info.Records) // A part with no shard must carry the same ones as the others.
+	})
 }
 
 // noteHorizon is safe for concurrent use.
@@ -146,6 +172,11 @@ func (p *progress) finish() (*Manifest, error) {
 		return nil, err
 	}
 	p.Repeated = repeated
+	text, err := json.Marshal(&p.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	p.Checksum = checksumOf(text)
 	if err := writeJSON(filepath.Join(p.dir, manifestFile), &p.Manifest); err != nil {
 		return nil, err
 	}

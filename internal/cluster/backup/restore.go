@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 // ErrOtherRelease refuses a restore whose command and cluster would not understand each other.
@@ -58,7 +59,9 @@ func requestFor(backups []*Manifest, into string) api.AdminRequest {
 	r := &api.Restore{Into: into}
 	var revoked, source []string
 	for _, m := range backups {
-		r.Backups, r.Datasets = append(r.Backups, m.id()), append(r.Datasets, m.Datasets...)
+		removed := removedFrom(m, backups).since(m)
+		r.Backups = append(r.Backups, m.id())
+		r.Datasets = append(r.Datasets, settings.Without(m.Datasets, func(name string) bool { return slices.Contains(removed, name) })...)
 		revoked, source = append(revoked, m.Revoked...), append(source, m.Cluster)
 		for _, id := range m.Deletions {
 			source = append(source, id.String())
@@ -81,9 +84,16 @@ func fingerprint(text string) string {
 func sortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
 
 func (r *restore) askControl(ctx context.Context, operation string) error {
-	return r.caller.retry(ctx, func() error {
-		return r.caller.client.Call(ctx, http.MethodPost, "/api/v1/admin/"+operation, r.request, nil)
+	var reply api.AdminReply
+	err := r.caller.retry(ctx, func() error {
+		return r.caller.client.Call(ctx, http.MethodPost, "/api/v1/admin/"+operation, r.request, &reply)
 	})
+	if !r.request.Confirm {
+		for _, note := range reply.LeftOut {
+			r.caller.notices.Print(note)
+		}
+	}
+	return err
 }
 
 // begin makes the quick checks first. It then reads the backups through, since damage that
@@ -93,9 +103,14 @@ func (r *restore) begin(ctx context.Context) (err error) {
 	if err := r.caller.retry(ctx, func() error { return r.caller.call(ctx, "info", struct{}{}, &info) }); err != nil {
 		return err
 	}
-	if info.Restores != restoreVersion {
+	kept, err := keptIn(r.backups)
+	if err != nil {
+		return err
+	}
+	if info.Restores != restoreVersion || len(kept.Settings)+len(kept.Retries) > 0 && !info.TakesSettings {
 		return ErrOtherRelease
 	}
+	r.request.Restore.Settings, r.request.Restore.Retries = kept.Settings, kept.Retries
 	r.deletes, err = carriedDeletes(ctx, r.caller, r.backups, r.ForgetQuery)
 	if err == nil && r.Confirm {
 		err = r.commit(ctx, r.ownDeletes())
@@ -114,38 +129,71 @@ func (r *restore) begin(ctx context.Context) (err error) {
 		return errors.New("the cluster can take these backups. Searches that could find their lines are partial until the restore has finished. To go ahead, add --yes")
 	}
 	for _, m := range r.backups {
-		latest, err := m.latestTime(ctx)
-		if err != nil {
+		if err := r.readThrough(ctx, m); err != nil {
 			return err
 		}
-		r.request.Restore.Latest = max(r.request.Restore.Latest, latest)
 	}
 	r.request.Confirm = true
 	return r.askControl(ctx, "restore")
+}
+
+// readThrough adds to the request what only a backup's batches tell: their latest
+// timestamp, and whether a dataset that was removed has had other lines since.
+func (r *restore) readThrough(ctx context.Context, m *Manifest) error {
+	request, isRemoved := r.request.Restore, removedFrom(m, r.backups).takes()
+	kept, removed := map[line.Dataset]bool{}, map[line.Dataset]bool{}
+	err := m.readThrough(ctx, func(b *line.Batch) {
+		if isRemoved(b) {
+			removed[b.Dataset] = true
+		} else {
+			kept[b.Dataset], request.Latest = true, max(request.Latest, b.MaxTime)
+		}
+	})
+	for _, name := range m.Datasets {
+		if kept[line.DatasetNamed(name)] {
+			request.Datasets = sortedSet(append(request.Datasets, name))
+		}
+		if removed[line.DatasetNamed(name)] {
+			r.caller.notices.Printf("the dataset %s was removed after %s began, so the lines that it had then stay deleted", name, m.dir)
+		}
+	}
+	return err
+}
+
+// newestFirst is the order of writing. A batch that has expired arrives anew, so an older copy of it would otherwise stand for a later one.
+func newestFirst(backups []*Manifest) []*Manifest {
+	return slices.SortedStableFunc(slices.Values(backups), func(a, b *Manifest) int { return b.Started.Compare(a.Started) })
 }
 
 func (r *restore) write(ctx context.Context) (counts []Restored, err error) {
 	if err := r.commit(ctx, r.newDeletes()); err != nil {
 		return nil, err
 	}
-	for _, m := range r.backups {
-		restored, err := r.writeBackup(ctx, m)
+	counts = make([]Restored, len(r.backups))
+	for _, m := range newestFirst(r.backups) {
+		counts[slices.Index(r.backups, m)], err = r.writeBackup(ctx, m)
 		if err != nil {
 			return nil, err
 		}
-		counts = append(counts, restored)
 	}
+	r.request.Restore.Settings, r.request.Restore.Retries = nil, nil
 	return counts, r.askControl(ctx, "restore/finish")
 }
 
 func (r *restore) writeBackup(ctx context.Context, m *Manifest) (Restored, error) {
 	t, id := &restoreCounts{counted: map[line.BatchID]bool{}}, m.id()
+	isRemoved := removedFrom(m, r.backups).takes()
 	group, writing := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for _, f := range m.Files {
 		group.Go(func() error {
 			shard := newShardCaller(r.caller.client, f.Shard, r.caller.notices)
 			return m.eachPage(f, func(p *page, data []byte) error {
+				if slices.ContainsFunc(p.batches, isRemoved) {
+					t.addRemoved(p, isRemoved)
+					p = &page{shard: p.shard, batches: slices.DeleteFunc(p.batches, isRemoved)}
+					data = p.encode()
+				}
 				var reply written
 				request := pageWrite{Page: data, Backup: id, Into: r.Into, Deletes: r.deletesOf(p)}
 				err := shard.retry(writing, func() error { return shard.call(writing, "write", request, &reply) })

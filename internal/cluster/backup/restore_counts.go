@@ -33,3 +33,16 @@ func (t *restoreCounts) add(p *page, reply written) {
 		}
 	}
 }
+
+// addRemoved counts the batches of a page that went with their dataset.
+func (t *restoreCounts) addRemoved(p *page, isRemoved func(*line.Batch) bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var lines int64
+	for _, b := range p.batches {
+		if isRemoved(b) && !t.counted[b.ID] {
+			lines, t.counted[b.ID] = lines+int64(b.Lines), true
+		}
+	}
+	t.Deleted += min(lines, p.lines()) // A page does not say which batches have its blanks.
+}

@@ -76,7 +76,11 @@ func Take(ctx context.Context, c *client.Client, dir string, options Options, no
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err = group.Wait()
+	if err == nil {
+		err = p.noteEnd(ctx, newShardCaller(c, 0, notices))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the backup in %s is unfinished, and the same command resumes it (shards left: %d): %w", dir, len(p.remaining()), err)
 	}
 	return p.finish()

@@ -118,6 +118,7 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 		return jsonReply(http.StatusBadRequest, api.Error{Error: "the request is not the expected JSON object: " + err.Error()})
 	}
 
+	var reply api.AdminReply
 	var err error
 	switch {
 	case m.Operation == "controls/remove":
@@ -127,7 +128,8 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	case m.Operation == recoverOperation:
 		call.message, err = c.takeOver(t, call.request)
 	case m.Operation == restoreOperation:
-		call.message, err = c.beginRestore(t, call.request)
+		reply, err = c.beginRestore(t, call.request)
+		call.message = reply.Message
 	case operations[m.Operation] == nil:
 		return jsonReply(http.StatusNotFound, api.Error{Error: fmt.Sprintf("there is no operation %q", m.Operation)})
 	default:
@@ -139,7 +141,8 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 
 	if err == nil {
 		c.member.env.Log.Info("operator request", "operation", call.name, "outcome", call.message)
-		return jsonReply(http.StatusOK, api.AdminReply{Message: call.message})
+		reply.Message = call.message
+		return jsonReply(http.StatusOK, reply)
 	}
 	if refused, ok := errors.AsType[*expiry](err); ok {
 		refused.measure(c.member)

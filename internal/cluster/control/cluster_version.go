@@ -48,7 +48,11 @@ func (c *controller) hearControls(answers []msg.Standing) {
 			}
 		}
 	}
+	var addresses []string
+	for _, each := range members {
+		addresses = append(addresses, addressOf(each))
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.controls, c.controlsExpected = controls, len(members)
+	c.controls, c.controlsExpected, c.controlAddresses = controls, len(members), addresses
 }

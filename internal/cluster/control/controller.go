@@ -70,6 +70,7 @@ type controller struct {
 	// controls has the highest cluster version of each control member that answered last time, of controlsExpected.
 	controls         map[uint64]shardmap.ClusterVersion
 	controlsExpected int
+	controlAddresses []string
 	// tooOld is set once a member has shown that this program is.
 	tooOld error
 	// ledAt is when etcd was last asked whether this is the controller, and said so.

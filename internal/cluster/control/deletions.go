@@ -19,7 +19,7 @@ var errTooSoon = errors.New("a shard is being repaired, and the last delete was 
 
 // administerDelete answers msg.DeleteOperation and msg.AdoptDeleteOperation.
 func (c *controller) administerDelete(t ticket, m *msg.Admin) *msg.AdminReply {
-	status, err := c.listDeletion(t, m.Operation, m.Request)
+	status, err := c.listDeletion(t, m)
 	if err != nil {
 		return jsonReply(status, api.Error{Error: err.Error()})
 	}
@@ -38,20 +38,26 @@ func (c *controller) awaitDeletes() *msg.AdminReply {
 
 // listDeletion stores a record, so that it outlives the nodes' disks, and then commits a map that lists it.
 // That map's horizon is at least that of any replica whose lines the record lists.
-func (c *controller) listDeletion(t ticket, operation string, data []byte) (status int, err error) {
+func (c *controller) listDeletion(t ticket, m *msg.Admin) (status int, err error) {
 	add := (*shardmap.Map).AddDeletion
-	if operation == msg.AdoptDeleteOperation {
+	if m.Operation == msg.AdoptDeleteOperation {
 		add = (*shardmap.Map).AdoptDeletion
 	}
-	r, err := deletion.Decode(bytes.Clone(data))
+	r, err := deletion.Decode(bytes.Clone(m.Request))
 	if err != nil {
 		return http.StatusBadRequest, err
 	}
 	if err := c.member.deletions.Store(r); err != nil {
 		return http.StatusServiceUnavailable, err
 	}
-	list := func(c *controller, d *draft, _ api.AdminRequest) (string, error) { return addDeletion(c, d, r, add) }
-	call := &adminCall{name: operation, run: list, ticket: &t}
+	list := func(c *controller, d *draft, _ api.AdminRequest) (string, error) {
+		// Its search has not seen that restore's lines, and they may arrive anew, too late for its rule.
+		if m.RestoresBefore != 0 && d.read().Settings.LastRestore() >= m.RestoresBefore && !d.read().InForce(r.ID()) {
+			return "", errors.New("a restore has begun or ended meanwhile; run the delete again")
+		}
+		return addDeletion(c, d, r, add)
+	}
+	call := &adminCall{name: m.Operation, run: list, ticket: &t}
 	if !c.submit(call) {
 		return http.StatusServiceUnavailable, errors.New("the controller changed")
 	}

@@ -108,7 +108,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	m.ctx = ctx
-	m.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control}, env.Credentials, env.Log)
+	m.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control, Dir: env.Dir}, env.Credentials, env.Log)
 	m.tasks.Go(func() { m.deletions.Run(ctx, func() {}) })
 	group.Go(func() error {
 		self := func() wire.Identity { return wire.Identity{Cluster: m.cluster()} }

@@ -1,11 +1,13 @@
 package control_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -74,4 +76,39 @@ func TestAClusterThatHasRunCanBeSecured(t *testing.T) {
 	if settings := run("admin", "settings"); !strings.Contains(settings, "14d") {
 		t.Error("the retention is gone:", settings)
 	}
+}
+
+func TestMembersFollowAControlThatHasBeenReplacedOneByOne(t *testing.T) {
+	c, l := start(t, clustertest.Options{})
+	port := clustertest.Ports(t, 3*len(c.Controls))
+	for i, moved := range c.Controls {
+		c.WaitFor("control to settle", diagnose.Settled)
+		move := strings.NewReplacer(moved.Flag("--listen"), clustertest.Address(port+3*i))
+		moved.Stop()
+		for _, m := range c.Controls {
+			for k, arg := range m.Argv {
+				m.Argv[k] = move.Replace(arg)
+			}
+		}
+		moved.Start()
+		for _, m := range slices.Concat(c.Nodes, c.Gateways) {
+			clustertest.Eventually(t, m.Name+" to learn the address", func() error {
+				if known := identity.ControlAddresses(m.Dir, nil); !slices.Contains(known, moved.Flag("--listen")) {
+					return fmt.Errorf("it knows %v", known)
+				}
+				return nil
+			})
+		}
+		for _, m := range c.Controls {
+			if m != moved {
+				c.WaitFor("control to settle", diagnose.Settled)
+				m.Stop()
+				m.Start()
+			}
+		}
+	}
+	c.Gateways[0].Stop()
+	c.Gateways[0].Start()
+	c.WaitFor("the gateway to find control", diagnose.Settled)
+	l.check()
 }

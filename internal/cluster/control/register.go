@@ -56,6 +56,7 @@ func (c *controller) hear(conn *wire.Conn, beat *msg.Heartbeat) *msg.HeartbeatRe
 		return &msg.HeartbeatReply{WantMap: true}
 	}
 	reply := &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == "", Unsure: beat.Gateway && !c.mayLease()}
+	reply.Controls = c.controlAddresses
 	if beat.Gateway && c.current != nil {
 		reply.Allowances = c.quotas.hear(c.current.Settings, beat, c.roster.now)
 		reply.Slow = c.roster.slowGateways.hear(gatewayKey(beat), beat.Delay, c.roster.now)

@@ -20,26 +20,28 @@ const restoreOperation = "restore"
 const restoreElsewhere = "Restore into a new cluster, or add a dataset with `shardlight admin apply`, and give its name to --into"
 
 // beginRestore runs before a restore writes anything. The target must be empty, unless it has been given backups of the same source.
-func (c *controller) beginRestore(t ticket, request api.AdminRequest) (string, error) {
+func (c *controller) beginRestore(t ticket, request api.AdminRequest) (reply api.AdminReply, err error) {
 	r := request.Restore
 	if r == nil || r.Source == "" || len(r.Backups) == 0 {
-		return "", badRequest{backup.ErrOtherRelease}
+		return reply, badRequest{backup.ErrOtherRelease}
 	}
 	m := c.committed()
 	if m == nil {
-		return "", errUncreated
+		return reply, errUncreated
 	}
 	if err := mayRestore(m, r); err != nil {
-		return "", err
+		return reply, err
 	}
 	if !continuesRestore(m, r) {
 		// Another part of the same restore may have begun meanwhile, and written the lines that the check finds.
 		if err := c.checkEmpty(m, r); err != nil && !continuesRestore(c.committed(), r) {
-			return "", err
+			return reply, err
 		}
 	}
-	if !request.Confirm {
-		return "The cluster can take these backups. Nothing was changed.", nil
+	_, reply.LeftOut, err = c.restoredSettings(m, r, time.Now().UnixNano())
+	if err != nil || !request.Confirm {
+		reply.Message = "The cluster can take these backups. Nothing was changed."
+		return reply, err
 	}
 	run := func(c *controller, d *draft, request api.AdminRequest) (string, error) {
 		if !continuesRestore(d.read(), r) && d.read().Settings.LastRestore() != m.Settings.LastRestore() {
@@ -47,7 +49,15 @@ func (c *controller) beginRestore(t ticket, request api.AdminRequest) (string, e
 		}
 		return "", c.recordRestore(d, request)
 	}
-	return "The restore may begin.", c.perform(&adminCall{name: restoreOperation, run: run, request: request, ticket: &t})
+	reply.Message = "The restore may begin."
+	return reply, c.perform(&adminCall{name: restoreOperation, run: run, request: request, ticket: &t})
+}
+
+func (c *controller) restoredSettings(m *shardmap.Map, r *api.Restore, now int64) (_ settings.Set, leftOut []string, _ error) {
+	if len(r.Settings)+len(r.Retries) == 0 {
+		return m.Settings, nil, nil
+	}
+	return backup.RestoreSettings(m.Settings, r, !continuesRestore(m, r), c.member.env.Credentials.DeleteKeys(), now)
 }
 
 func continuesRestore(m *shardmap.Map, r *api.Restore) bool {
@@ -129,13 +139,21 @@ func (c *controller) recordRestore(d *draft, request api.AdminRequest) error {
 	}
 	target := settings.RestoreTarget(r.Into)
 	last, _ := settings.Restores.Get(m.Settings, target)
-	return c.changeSettings(d, false, append(change, settings.Restores.Put(target, settings.Restore{
+	next, _, err := c.restoredSettings(m, r, c.changeTime())
+	if err != nil {
+		return err
+	}
+	next, err = next.Change(c.changeTime(), append(change, settings.Restores.Put(target, settings.Restore{
 		Source:     r.Source,
 		Unfinished: slices.Compact(slices.Sorted(slices.Values(slices.Concat(last.Unfinished, r.Backups)))),
 		Datasets:   line.ListDatasets(slices.Concat(last.Datasets, restoredDatasets(r))...).Names(),
 		Latest:     max(last.Latest, r.Latest),
 		Changed:    c.newDoubt("").Until,
 	}))...)
+	if err != nil {
+		return badRequest{err}
+	}
+	return c.putSettings(d, next, false)
 }
 
 // finishRestore runs once a restore has saved every batch.

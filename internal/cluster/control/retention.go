@@ -78,6 +78,9 @@ func (c *controller) expireNow(d *draft, e *expiry) {
 	m := d.edit()
 	for _, each := range e.cuts {
 		m.RaiseHorizon(line.DatasetNamed(each.dataset), each.horizon)
+		if each.retention == 0 {
+			m.Settings = m.Settings.With(c.changeTime(), settings.Removals.Put(each.dataset, m.HorizonOf(line.DatasetNamed(each.dataset))))
+		}
 	}
 	if !e.othersExpire {
 		m.RetentionClock = shardmap.RetentionClock{Counted: e.present}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"testing"
@@ -8,23 +9,28 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/deletes"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-// deliver gives the controller a request, and runs the world until that is answered.
 func (w *settingsWorld) deliver(ticket uint64, operation string, request api.AdminRequest) int {
 	body, _ := json.Marshal(request)
-	status := make(chan int, 1)
-	go func() {
-		status <- w.c.administer(&msg.Admin{Operation: operation, Request: body, Ticket: ticket}).Status
-	}()
-	for synctest.Wait(); len(status) == 0; synctest.Wait() {
+	return w.answer(&msg.Admin{Operation: operation, Request: body, Ticket: ticket}).Status
+}
+
+// answer gives the controller a request, and runs the world until that is answered.
+func (w *settingsWorld) answer(request *msg.Admin) *msg.AdminReply {
+	reply := make(chan *msg.AdminReply, 1)
+	go func() { reply <- w.c.administer(request) }()
+	for synctest.Wait(); len(reply) == 0; synctest.Wait() {
 		w.run(modelTick, w.takeRequests()...)
 		w.endRequests()
 		time.Sleep(tickInterval)
 	}
-	return <-status
+	return <-reply
 }
 
 func (w *settingsWorld) takeRequests() []*adminCall {
@@ -76,4 +82,17 @@ func TestARequestThatWasHeldUpUndoesNothing(t *testing.T) {
 	f("after a new dataset", apply("datasets: {default: {}}"), 0, apply("datasets: {default: {}, payments: {}}"), http.StatusConflict)
 	f("after a change of the same setting", rate("a", "1kB/s"), 0, rate("a", "2kB/s"), http.StatusConflict)
 	f("after a change of another", rate("a", "1kB/s"), 0, rate("b", "2kB/s"), http.StatusOK)
+}
+
+func TestADeleteThatARestoreHasOvertakenIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := formedMap(t, 3)
+		m.Settings = m.Settings.With(1, settings.Restores.Put("*", settings.Restore{Source: "s", Changed: 7}))
+		w := newSettingsWorld(t, m)
+		w.c.member.deletions = deletes.NewKeeper(t.TempDir(), deletes.Sources{}, w.c.member.env.Credentials, w.c.member.env.Log)
+		reply := w.answer(&msg.Admin{Operation: msg.DeleteOperation, Request: deletion.Encode([]line.Key{{}}), RestoresBefore: 7})
+		if reply.Status != http.StatusConflict || !bytes.Contains(reply.Body, []byte("a restore")) {
+			t.Errorf("got %d, %s", reply.Status, reply.Body)
+		}
+	})
 }

@@ -38,17 +38,18 @@ type Refusal struct{ error }
 
 // Commit returns nil once no replica answers with the record's lines, or with those of any earlier delete.
 // Unless it has a query, that goes for the lines that have expired by now too. Repeating a Commit is safe.
-func (c Committer) Commit(ctx context.Context, r *deletion.Record) error {
-	return c.commit(ctx, msg.DeleteOperation, r)
+// searched is a map from before the search for the record's lines.
+func (c Committer) Commit(ctx context.Context, r *deletion.Record, searched *shardmap.Map) error {
+	return c.commit(ctx, &msg.Admin{Operation: msg.DeleteOperation, Request: r.Bytes(), RestoresBefore: searched.Settings.LastRestore() + 1}, r)
 }
 
 // Adopt is Commit for a backup's record. It removes no line for having expired.
 func (c Committer) Adopt(ctx context.Context, r *deletion.Record) error {
-	return c.commit(ctx, msg.AdoptDeleteOperation, r)
+	return c.commit(ctx, &msg.Admin{Operation: msg.AdoptDeleteOperation, Request: r.Bytes()}, r)
 }
 
-func (c Committer) commit(ctx context.Context, operation string, r *deletion.Record) error {
-	m, request := c.Control.Current(), &msg.Admin{Operation: operation, Request: r.Bytes()}
+func (c Committer) commit(ctx context.Context, request *msg.Admin, r *deletion.Record) error {
+	m := c.Control.Current()
 	if err := m.RoomForDeletion(r); err != nil && !m.HasDeletion(r.ID()) {
 		return Refusal{err}
 	}

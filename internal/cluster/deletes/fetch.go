@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -25,6 +26,8 @@ const (
 type Sources struct {
 	Security wire.Security
 	Control  []string
+	// Dir is the member's, which may have more of control's addresses.
+	Dir string
 }
 
 // Fetch asks one member after another for a record, without waiting long for any.
@@ -33,7 +36,7 @@ func (s Sources) Fetch(ctx context.Context, m *shardmap.Map, id deletion.ID) (*d
 	defer pool.Close()
 	targets := nodesOf(m)
 	rand.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
-	for _, address := range s.Control {
+	for _, address := range identity.ControlAddresses(s.Dir, s.Control) {
 		targets = append(targets, wire.Target{Address: address})
 	}
 	answers := make(chan *deletion.Record, len(targets))

@@ -31,11 +31,14 @@ func (d *description) lossProblems() {
 	d.report(Warning, "shard", doubted, doubt, doubt, "To see what may be missing, and make answers complete again, run: shardlight admin acknowledge")
 
 	for _, r := range d.Map.Settings.UnfinishedRestores() {
-		d.out.Problems = append(d.out.Problems, api.Problem{
-			Severity: Warning,
-			Message:  fmt.Sprintf("%s: a restore is unfinished, so searches there that reach back to %s are partial.", Subject("dataset", r.Datasets), timeOf(r.Latest).Format(time.RFC3339)),
-			Action:   "If `shardlight restore` has stopped, run it again. To do without the rest, run: shardlight admin acknowledge",
-		})
+		for _, name := range r.Datasets { // Each is shown only to those who may read it.
+			d.out.Problems = append(d.out.Problems, api.Problem{
+				Severity: Warning,
+				Dataset:  name,
+				Message:  fmt.Sprintf("%s: a restore is unfinished, so searches there that reach back to %s are partial.", Subject("dataset", []string{name}), timeOf(r.Latest).Format(time.RFC3339)),
+				Action:   "If `shardlight restore` has stopped, run it again. To do without the rest, run: shardlight admin acknowledge",
+			})
+		}
 	}
 
 	givenUp := d.givenUp()

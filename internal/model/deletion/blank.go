@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 // An erased line keeps its place and its time, so the other lines keep their IDs, and the batch its header.
@@ -31,6 +32,9 @@ func (s Set) MayHaveErased(b *line.Batch) bool {
 	return slices.ContainsFunc(s, func(r *Record) bool { return r.scope.Overlaps(b.MinTime, b.MaxTime) }) || len(s.Of(b)) > 0
 }
 
+// sievedAtOnce is few enough lines for most rules to have no word in them. A cluster can have a thousand rules.
+const sievedAtOnce = 16
+
 // Blank erases the deleted lines among a batch's records. It returns how many are deleted, and how many of those it has changed.
 func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed int) {
 	var rules []*Rule
@@ -40,7 +44,13 @@ func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed int) 
 		}
 	}
 	listed := s.Of(b)
+	var sieve query.Sieve
+	var likely []*Rule
 	for index := range records {
+		if index%sievedAtOnce == 0 && len(rules) > 0 {
+			sieve.Reset(records[index:min(index+sievedAtOnce, len(records))])
+			likely = slices.DeleteFunc(append(likely[:0], rules...), func(rule *Rule) bool { return !sieve.MayMatch(rule.Search.Filter) })
+		}
 		record := &records[index]
 		_, isListed := slices.BinarySearch(listed, uint32(index))
 		switch {
@@ -49,7 +59,7 @@ func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed int) 
 		case isListed:
 			*record = line.Record{Time: record.Time}
 			deleted, changed = deleted+1, changed+1
-		case slices.ContainsFunc(rules, func(rule *Rule) bool { return rule.Takes(record) }):
+		case slices.ContainsFunc(likely, func(rule *Rule) bool { return rule.Takes(record) }):
 			*record = tombstoneOf(record)
 			deleted, changed = deleted+1, changed+1
 		}

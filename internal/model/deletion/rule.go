@@ -99,7 +99,7 @@ func New(rule Rule, lines []line.Key, keys Keys) (*Record, error) {
 	}
 	plain = append(plain, make([]byte, -len(plain)&(paddedBytes-1))...)
 	header := rule.header()
-	encrypted := cipherOf(keys.all()[0]).Seal(nil, nil, plain, header)
+	encrypted := keys.Seal(plain, header)
 	data := append(binary.AppendUvarint(header, uint64(len(encrypted))), encrypted...)
 	r, err := Decode(appendLines(data, lines))
 	if err != nil {
@@ -142,20 +142,17 @@ func (r *Record) Unlock(keys Keys) (*Record, error) {
 	if !r.Locked() {
 		return r, nil
 	}
-	for _, key := range keys.all() {
-		plain, err := cipherOf(key).Open(nil, nil, r.encrypted, r.scope.header())
-		if err != nil {
-			continue
-		}
-		q, rest, err := parseStored(plain)
-		if err != nil {
-			return nil, err
-		}
-		unlocked := *r
-		unlocked.rule = &Rule{r.scope, Filter{q}, storedDatasets(rest), Filter{q}.Plan()}
-		return &unlocked, nil
+	plain, err := keys.Open(r.encrypted, r.scope.header())
+	if err != nil {
+		return nil, err
 	}
-	return nil, ErrNoKey
+	q, rest, err := parseStored(plain)
+	if err != nil {
+		return nil, err
+	}
+	unlocked := *r
+	unlocked.rule = &Rule{r.scope, Filter{q}, storedDatasets(rest), Filter{q}.Plan()}
+	return &unlocked, nil
 }
 
 // datasetFollows comes before each of a rule's datasets, which lie between its query and the padding.

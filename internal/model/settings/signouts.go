@@ -40,6 +40,9 @@ func NextSignOut(s Set, now time.Time) time.Time {
 	return now
 }
 
+// isSpent reports whether the sign-ins that a sign-out ended have run out. It waits twice as long, for a gateway whose clock is wrong.
+func isSpent(signOut, now time.Time) bool { return now.Sub(signOut) >= 2*SignInLife }
+
 // ForgetOldSignOuts returns a change that drops the entries whose sign-ins have all run out, once there
 // are enough to be worth it. It clears the kind and puts the others back, since a tombstone for each would stay for good.
 func ForgetOldSignOuts(s Set, now time.Time) []Entry {
@@ -47,7 +50,7 @@ func ForgetOldSignOuts(s Set, now time.Time) []Entry {
 	names := SignOuts.Names(s)
 	change := []Entry{SignOuts.Remove("")}
 	for _, name := range names {
-		if at, _ := SignOuts.Get(s, name); now.Sub(at) < 2*SignInLife { // Twice, for a gateway whose clock is wrong.
+		if at, _ := SignOuts.Get(s, name); !isSpent(at, now) {
 			change = append(change, SignOuts.Put(name, at))
 		}
 	}

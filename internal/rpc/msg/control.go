@@ -174,6 +174,8 @@ type HeartbeatReply struct {
 	Allowances []Allowance
 	// Slow tells a gateway that it is far slower than the others, which can do without it.
 	Slow bool
+	// Controls are the addresses of control's members, which may all have been replaced since a member was given its own list.
+	Controls []string
 }
 
 func (*HeartbeatReply) Kind() Kind { return 71 }
@@ -185,6 +187,7 @@ func (m *HeartbeatReply) Walk(c *pb.Codec) {
 	pb.Bool(c, 5, &m.Unsure)
 	pb.Structs(c, 6, &m.Allowances)
 	pb.Bool(c, 7, &m.Slow)
+	pb.Strings(c, 8, &m.Controls)
 }
 
 // MapUpdate carries a shardmap.Delta, encoded once for all who need it.
@@ -241,6 +244,8 @@ type Admin struct {
 	Request   []byte // JSON
 	// Ticket is from the reply to TicketOperation, or 0.
 	Ticket uint64
+	// RestoresBefore, for a delete, is later than the last restore that its search knew of. An earlier release leaves it 0.
+	RestoresBefore int64
 }
 
 // TicketOperation gives a ticket, by which the controller tells how long the next request was held up, and what has changed meanwhile.
@@ -259,6 +264,7 @@ func (m *Admin) Walk(c *pb.Codec) {
 	pb.String(c, 1, &m.Operation)
 	pb.Bytes(c, 2, &m.Request)
 	pb.Uint(c, 3, &m.Ticket)
+	pb.Int(c, 4, &m.RestoresBefore)
 }
 
 // AdminReply is the HTTP reply that the gateway should give.

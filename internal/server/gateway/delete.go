@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -117,8 +118,8 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	if !request.Confirm {
 		if lines > deletion.MaxLines {
 			reply.Obstacle = errTooManyLines.Error()
-		} else if unseen != nil {
-			reply.Obstacle = unseen.Error()
+		} else if obstacle := cmp.Or(unseen, m.RoomForDeletion(new(deletion.Record))); obstacle != nil {
+			reply.Obstacle = obstacle.Error()
 		}
 		reply.Sample, err = selection.Sample()
 		entry.Lines = int64(len(reply.Sample))
@@ -141,7 +142,7 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	if record.HasQuery() && len(d.keys.DeleteKeys()) == 0 {
 		reply.Hints = append(reply.Hints, api.Hint{Message: "The cluster keeps the query. It has no credentials to encrypt it with, so whoever has a disk or a later backup can recover it."})
 	}
-	err = d.committer.Commit(r.Context(), record)
+	err = d.committer.Commit(r.Context(), record, m)
 	if _, refused := errors.AsType[deletes.Refusal](err); refused {
 		return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %w", err)}
 	}

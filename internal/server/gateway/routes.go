@@ -56,7 +56,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	small := member.LetInWhole(http.MaxBytesHandler(compressed(api), maxFormBytes))
 
 	archives := archive.Gateway{Security: env.Security}
-	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control}, Control: maps}
+	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control, Dir: env.Dir}, Control: maps}
 	deleting := member.LetInWhole(http.MaxBytesHandler(&deleter{archives: archives, searches: searches, committer: committer, keys: env.Credentials}, maxFormBytes))
 	records := &deletes.Cache{Sources: committer.Sources, Keys: env.Credentials}
 	backups := backup.Gateway{Deletes: committer, Records: records, Maps: maps, Security: env.Security, Now: searches.ArrivalTime}

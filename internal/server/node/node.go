@@ -103,7 +103,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control}, env.Credentials, env.Log)
+	n.deletions = deletes.NewKeeper(env.Dir, deletes.Sources{Security: env.Security, Control: env.Control, Dir: env.Dir}, env.Credentials, env.Log)
 	n.archive = n.newArchive()
 	group, ctx := errgroup.WithContext(ctx)
 	n.agent, err = agent.Start(ctx, agent.Config{

@@ -25,11 +25,17 @@ func (n *Snapshot) ColdBatches(after line.Pos, since int64, maxBytes int) (batch
 		}
 		segments = segments[1:]
 		base := n.End() + line.Pos(i)*positionsPerSegment
-		isRecent := func(share catalog.Share) bool { return share.MaxArrival >= since }
-		if after >= base+positionsPerSegment || !slices.ContainsFunc(s.Shares, isRecent) {
+		// The archive drops a segment once it has expired, whatever the snapshot's horizons are.
+		isWanted := func(share catalog.Share) bool {
+			return share.MaxArrival >= max(since, n.store.HorizonOf(share.Dataset))
+		}
+		if after >= base+positionsPerSegment || !slices.ContainsFunc(s.Shares, isWanted) {
 			continue
 		}
 		batches, upTo, err = n.cold.batchesAfter(s, max(after, base)-base, since, maxBytes)
+		if err != nil && !slices.ContainsFunc(s.Shares, isWanted) {
+			continue
+		}
 		return batches, base + cmp.Or(upTo, positionsPerSegment), n.cold.failed(s, err)
 	}
 	return nil, 0, nil

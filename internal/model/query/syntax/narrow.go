@@ -49,7 +49,8 @@ func (q *Query) Where(filter string) (string, error) {
 		return narrowed + " " + q.Source[first.at:], err
 	}
 	narrowed := q.Lines()
-	narrowed.AddFilter(added.Filter)
+	respelled, _ := new(parser).respellAmounts(&Query{Plan: narrowed}, added.Filter, 0) // Only a count is refused, and lines have none.
+	narrowed.AddFilter(respelled)
 	want, stats := lineSteps(narrowed), q.statsText()
 	meansBoth := func(both *Query) bool { return slices.Equal(lineSteps(both.Plan), want) && both.statsText() == stats }
 	after := func(start string) string {

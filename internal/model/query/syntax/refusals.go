@@ -57,7 +57,7 @@ func (q *Query) RefuseSteps() error {
 
 // RefuseForDelete is for a delete, which takes whole lines, and each by what it says itself.
 func (q *Query) RefuseForDelete() error {
-	return cmp.Or(q.refuseAllButFilters("a delete"), q.refuseStuckText())
+	return cmp.Or(q.refuseAllButFilters("a delete"), q.refuseDatasetFilter("a delete", "name the others with --dataset"), q.refuseStuckText())
 }
 
 // RefuseForRule is the same for a rule at ingest.

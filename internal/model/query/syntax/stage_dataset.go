@@ -3,6 +3,7 @@ package syntax
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 )
@@ -35,4 +36,16 @@ func dropImpliedStages(p *query.Plan) (left bool) {
 		left = dropImpliedStages(leaf.Subquery) || left
 	}
 	return left
+}
+
+// refuseDatasetFilter refuses a filter that seems to spare a dataset. It reads a field that lines lack, and so would spare none.
+func (q *Query) refuseDatasetFilter(taker, advice string) error {
+	var use Use
+	for _, condition := range q.Conditions() {
+		use.gather(q, condition, query.DatasetField, false)
+	}
+	if !use.Negated {
+		return nil
+	}
+	return q.errorAt(max(0, strings.Index(q.Source, query.DatasetField)), "a line's dataset is not one of its fields, so %s cannot spare one by a filter: %s", taker, advice)
 }

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
+)
+
+// KeptSettings are those that the settings file does not have, other than the revoked tokens.
+type KeptSettings struct {
+	// Settings is settings.Set.ForBackup, encoded.
+	Settings []byte `json:"settings,omitempty"`
+	// Retries is settings.Set.ForRetries, encoded, and encrypted as the queries of deletes are.
+	Retries []byte `json:"retries,omitempty"`
+}
+
+var retriesHeader = []byte("retries")
+
+func keptSettings(s settings.Set, keys deletion.Keys) KeptSettings {
+	kept := KeptSettings{Settings: pb.Append(nil, new(s.ForBackup()))}
+	if secret := s.ForRetries(); !secret.IsEmpty() {
+		kept.Retries = keys.Seal(pb.Append(nil, &secret), retriesHeader)
+	}
+	return kept
+}
+
+// keptIn returns what some backups know between them.
+func keptIn(backups []*Manifest) (KeptSettings, error) {
+	var all settings.Set
+	var retries []byte
+	for _, m := range slices.Backward(newestFirst(backups)) {
+		var own settings.Set
+		if err := pb.Decode(m.Settings, &own); err != nil {
+			return KeptSettings{}, fmt.Errorf("the settings in %s: %w", m.dir, err)
+		}
+		all = settings.Merge(all, own)
+		if len(m.Retries) > 0 {
+			retries = m.Retries
+		}
+	}
+	return KeptSettings{pb.Append(nil, &all), retries}, nil
+}
+
+// RestoreSettings returns a cluster's settings with those that a restore brings, and says what it has left out.
+// wasEmpty says that this is the restore's first command. Only sign-outs come into a cluster that has its own lines.
+func RestoreSettings(s settings.Set, r *api.Restore, wasEmpty bool, keys deletion.Keys, now int64) (_ settings.Set, leftOut []string, _ error) {
+	var kept, secret settings.Set
+	plain, keyErr := keys.Open(r.Retries, retriesHeader)
+	if err := cmp.Or(pb.Decode(r.Settings, &kept), pb.Decode(plain, &secret)); err != nil {
+		return s, nil, errors.New("the backups' settings are damaged")
+	}
+	s = s.WithSignOutsOf(kept, now)
+	if r.Into != "" {
+		return s, nil, nil
+	}
+	if wasEmpty {
+		s = s.WithRetriesOf(secret, now)
+	}
+	s, leftOut, err := s.WithRolesWorkOf(kept, now)
+	if wasEmpty && len(r.Retries) > 0 && keyErr != nil {
+		leftOut = append(leftOut, "the backups' idempotency keys are not restored, so a request that is sent again is stored twice. "+
+			"They need the lines of the old credentials' member/delete.key, at the end of that file on every member")
+	}
+	return s, leftOut, err
+}

@@ -1,0 +1,40 @@
+package settings
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+)
+
+func TestEveryUnlistedKindHasItsPlaceInABackup(t *testing.T) {
+	// A manifest has keys of its own for the first two. The last describes only the cluster that has it.
+	elsewhere := []string{Revoked.Name, Removals.Name, Restores.Name}
+	for _, k := range kinds {
+		s := Of(Entry{Kind: k.name, Name: "any"})
+		if k.shape == Unlisted && s.ForBackup().IsEmpty() && s.ForRetries().IsEmpty() && !slices.Contains(elsewhere, k.name) {
+			t.Errorf("a restore would lose the settings of the kind %s", k.name)
+		}
+	}
+}
+
+func TestARestoreBringsWhatTheClusterLacksAndNamesWhatItCannotTake(t *testing.T) {
+	now := time.Now()
+	search := func(role, name, query string) Entry {
+		s := api.SavedSearch{Role: role, Name: name, Query: query}
+		return searches.Put(searchKey(s), s)
+	}
+	backup := Set{}.With(9, search("search", "kept", "old"), search("search", "edited", "old"), search("search", "deleted", "old"), search("gone", "a", "old"),
+		SignOuts.Put("recent", now), SignOuts.Put("spent", now.Add(-3*SignInLife)))
+	own := Set{}.With(1, search("search", "edited", "new"), searches.Remove("search/deleted"))
+
+	got, leftOut, err := own.WithSignOutsOf(backup, now.UnixNano()).WithRolesWorkOf(backup, now.UnixNano())
+	var saved []string
+	for _, s := range SavedSearches(got, func(string) bool { return true }) {
+		saved = append(saved, s.Name+" "+s.Query)
+	}
+	if err != nil || len(leftOut) != 1 || !slices.Equal(saved, []string{"edited new", "kept old"}) || !slices.Equal(SignOuts.Names(got), []string{"recent"}) {
+		t.Errorf("searches %q, sign-outs %q, left out %q: %v", saved, SignOuts.Names(got), leftOut, err)
+	}
+}

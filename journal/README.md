@@ -71,6 +71,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Tails search new batches where they are stored](many-tails.md)
 - [A gateway's tails share one poll](shared-polls.md)
 - [One design for admission](admission.md)
+- [Charge bytes before taking them, and meter all work](charge-first.md)
 - [Admit by cost](admit-by-cost.md)
 - [Dividing a shard's searches among uneven machines](balance.md)
 - [Why jobs were refused beside idle machines](busy-groups.md)

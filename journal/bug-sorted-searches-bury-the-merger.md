@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** A round takes its replies' memory from the pool before it asks, and asks for less if the pool is crowded. Lines and rows keep their memory until they are sent. A page announces a large cell that follows it, so the gateway has the memory before it asks. Any count whose replies pass their credit needs room for the rest, or is busy.
 
-**Cost.** A crowded gateway sorts in more rounds. One row may take 32 MiB as JSON, and replies 384 MiB beyond their credit.
+**Cost.** A crowded gateway sorts in more rounds. One row may take 64 MiB as JSON, and replies 384 MiB beyond their credit.
 
 **Test.** `TestWhatASlowReaderHoldsIsInThePool`, `TestALargeCellHasItsMemoryBeforeItIsAskedFor` and `TestRepliesBeyondTheirCreditNeedRoom` in `read/search`.
 

@@ -160,6 +160,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [An election while most nodes are down hides a lone replica's lines](bug-election-hides-a-lone-replica.md)
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
+- [Counts that have ended keep their memory on a busy node](bug-ended-counts-fill-nodes.md)
 - [Nodes keep the plan of every tail that has ended](bug-ended-tails-fill-nodes.md)
 - [Of equal unkeyed requests that are retried at two gateways at once, one can be stored twice](bug-equal-retries-race.md)
 - [Statistics by a repeated stack trace kill every node](bug-error-loop-statistics-kill-all-nodes.md)
@@ -183,6 +184,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full store never dropped its expired lines](bug-full-store-keeps-expired-lines.md)
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
+- [Five legal queries keep a gateway busy far past their deadline](bug-gateway-work-passes-deadline.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
 - [Lines saved beyond a cut are deleted after `accept-loss`](bug-given-up-nodes-delete-lines.md)
 - [Adding shards repeated retried lines that were dated ahead](bug-growth-repeats-lines-dated-ahead.md)
@@ -592,6 +594,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail with a costly expression never gets past one batch](bug-tail-stuck-on-one-batch.md)
 - [A tail with `extract` never gets past a batch that its fields swell](bug-tail-stuck-on-swollen-batch.md)
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
+- [One template holds every node's workers](bug-template-holds-every-worker.md)
 - [Tests of relays and of shared machines fail under the race detector on a crowded machine](bug-tests-need-a-quiet-machine.md)
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
 - [The page misleads in seven ways](bug-the-page-misleads.md)

@@ -50,8 +50,12 @@ func (v *Value) exactly() *big.Rat {
 		return nil
 	}
 	exact, _ := new(big.Rat).SetString(v.Text)
+	v.spendOn(exact)
 	return exact
 }
+
+// spendOn counts a few operations on a fraction.
+func (v *Value) spendOn(r *big.Rat) { v.Meter.Spend(r.Num().BitLen() + r.Denom().BitLen()) }
 
 // edgeOf names a value's bin by its lower edge, which is a duration if the width is. It reports false if the value is in none.
 func (b *bins) edgeOf(v *Value) (string, bool) {

@@ -89,7 +89,7 @@ func (r *regrouping) Add(row *query.Row) error {
 	for i, name := range p.Fields {
 		if text, ok := row.Text(name); ok {
 			r.meter.Spend(len(text))
-			values[i], r.errors[i] = &Value{Text: text}, max(r.errors[i], row.Values[name].Error)
+			values[i], r.errors[i] = &Value{Text: text, Meter: r.meter}, max(r.errors[i], row.Values[name].Error)
 		}
 	}
 	r.key = r.key[:0]

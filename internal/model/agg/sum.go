@@ -44,6 +44,9 @@ func (s *sum) Add(v *Value, lines uint32) {
 		return
 	}
 	s.numbers += uint64(lines)
+	if s.rest != nil {
+		v.spendOn(s.rest)
+	}
 	if v.short && math.Abs(float64(v.units))*float64(lines) < maxUnits {
 		s.addShort(v.units*int64(lines), v.decimals)
 	} else if exact := v.exactly(); exact != nil {

@@ -13,6 +13,8 @@ import (
 // so all the lines that have the value should share it. It is for one goroutine at a time.
 type Value struct {
 	Text string
+	// Meter, which may be nil, is told of arithmetic on long numbers. Any other work on a value is quick.
+	Meter *query.Meter
 
 	parsed, hashed bool
 	// kind is Number, Duration, or else Untyped.

@@ -77,8 +77,11 @@ func (s *Sort) appendOrder(dst []byte, t time.Time, read func(name string) (stri
 func (s *Sort) start(p *Pipeline) func(*line.Record) bool {
 	var own []byte
 	return func(r *line.Record) bool {
-		own = s.appendOrder(own[:0], time.Unix(0, r.Time), func(name string) (string, bool) { return ValueOf(r, name) })
-		p.meter.Spend(len(own) + len(r.Fields))
+		own = s.appendOrder(own[:0], time.Unix(0, r.Time), func(name string) (string, bool) {
+			value, ok := ValueOf(r, name)
+			p.meter.Spend(1 + len(value) + len(r.Fields))
+			return value, ok
+		})
 		p.order = slices.Insert(p.order, 0, own...)
 		return true
 	}

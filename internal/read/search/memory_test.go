@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -177,6 +179,40 @@ func TestRankingByAListSpellsEachListOnce(t *testing.T) {
 		err := table.add(cells)
 		if made := memoryStats().TotalAlloc - before; err != nil || made > 8*groups*valueBytes {
 			t.Errorf("it made %d MiB (%v)", made>>20, err)
+		}
+	})
+}
+
+// sampledContext notes the most memory that was live when a call looked at it.
+type sampledContext struct {
+	context.Context
+	looks, most atomic.Uint64
+}
+
+func (c *sampledContext) Err() error {
+	if c.looks.Add(1)%8 == 0 {
+		c.most.Store(max(c.most.Load(), memoryStats().HeapAlloc))
+	}
+	return c.Context.Err()
+}
+
+func TestAComparisonKeepsNoRowThatItsStagesDrop(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	formulas := make([]string, 64)
+	for i := range formulas {
+		formulas[i] = fmt.Sprint("c+c+c as m", i)
+	}
+	onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
+		saveGroups(r, 10_000, 1)
+		ctx, before := &sampledContext{Context: t.Context()}, memoryStats().HeapAlloc
+		q := "* | stats count() as c by id | math " + strings.Join(formulas, ", ") + " | where c:>1"
+		form := url.Values{"q": {q}, "compare": {"1h"}, "from": {rfc(at(0))}, "to": {rfc(at(1e6))}}
+		refusal := r.service.Run(ctx, Request{"stats", form, scatter.Budget{Arrival: fanout.Now()}}, nil, func(c *Call) error {
+			_, _, err := c.statistics()
+			return err
+		})
+		if refusal != nil || ctx.looks.Load() < 64 || ctx.most.Load() > before+48<<20 {
+			t.Errorf("%d looks at the context, and %d MiB beside %d before (%v)", ctx.looks.Load(), ctx.most.Load()>>20, before>>20, refusal)
 		}
 	})
 }

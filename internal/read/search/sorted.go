@@ -22,7 +22,7 @@ import (
 const (
 	// The replies of one round share sortedBytes, and one may take maxShardSortedBytes.
 	sortedBytes, maxShardSortedBytes = 32 << 20, 8 << 20
-	// The first round takes memory for lines of usualLineBytes.
+	// Unless the pool is mostly free, the first round takes memory only for lines of usualLineBytes.
 	usualLineBytes = 4 << 10
 	// A shard is first asked for shareFactor times its even share and spareLines more, and in each later round for shareFactor times that.
 	shareFactor, spareLines = 4, 16
@@ -95,7 +95,7 @@ func (c *Call) sorted(plan *query.Plan, emit func(*agg.RankedLine, *line.Line) e
 // takeForRound sets the memory to what the pool can spare for a round's replies, but to no less than the call was admitted with.
 func (c *Call) takeForRound(ask query.Ranking, memory *reservation) {
 	each := maxShardSortedBytes
-	if ask.After == "" {
+	if load := c.service.Load(); ask.After == "" && load.MemoryBytes > load.MemoryLimit/4 {
 		each = min(each, ask.Lines*usualLineBytes)
 	}
 	memory.force(firstCountBytes)

@@ -12,7 +12,7 @@ const (
 	// A row or a line is encoded whole, which takes sentCopies times its size until the client has read it.
 	sentCopies = 4
 	// maxSentRowBytes bounds one row as JSON.
-	maxSentRowBytes = 32 << 20
+	maxSentRowBytes = 64 << 20
 )
 
 // reserveForReply takes the memory that sending some rows needs, beside their own, until the call ends.

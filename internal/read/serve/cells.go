@@ -15,16 +15,12 @@ import (
 // leaves them in the node's cellMemory for the pages that follow. If they outgrow its share of that memory, it
 // gives up those with the last places, which a later request then sums.
 //
-// One cell cannot be divided, and nor can the diverted batches. If either outgrows the share, the job needs
-// one of a few permits. With none free, it drops what it has, and starts again once it gets one.
+// A job needs a permit to have a share, and a scarcer one if what cannot be divided outgrows that: one cell,
+// or the diverted batches. With none free, it drops what it has, and starts again once it gets one.
 type cellsJob struct {
 	request *msg.Count
 	session *session
-	memory  *cellMemory
-	// charged is the job's account with the memory.
-	charged int
-	// oversized is set while the job has one of the memory's permits, and waiting until it can have one.
-	oversized, waiting bool
+	account cellAccount
 	// begin starts the count from nothing.
 	begin    func()
 	counts   segment.Counts
@@ -43,7 +39,7 @@ type summedCells struct {
 }
 
 func newCellsJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session) *cellsJob {
-	j := &cellsJob{request: m, session: s, memory: &s.server.cells}
+	j := &cellsJob{request: m, session: s, account: cellAccount{memory: &s.server.cells}}
 	if m.Page.Ceilings {
 		stats = cmp.Or(stats.ForCeilings(), stats)
 	}
@@ -57,7 +53,7 @@ func newCellsJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 		j.counts.Folded, j.counts.Omitted = foldedAndOmitted(m, known)
 		j.counter = s.snapshot.Count(plan, m.From, m.To, &j.counts)
 	}
-	j.summed = j.memory.take(m)
+	j.summed = s.server.cells.take(m)
 	if j.summed == nil {
 		j.begin()
 	}
@@ -69,7 +65,7 @@ func newCellsJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diver
 func (s *session) giveWay() { _ = s.Pause() }
 
 func (j *cellsJob) Step() (msg.Reply, error) {
-	if j.waiting && !j.takePermit() {
+	if !j.account.mayRun() {
 		return nil, errNoRoom
 	}
 	for start := time.Now(); time.Since(start) < stepTime; {
@@ -111,32 +107,29 @@ func (j *cellsJob) countSome() error {
 
 // fit brings the job within its share of the memory, or else under a permit.
 func (j *cellsJob) fit() error {
-	table := j.summed.table
-	j.memory.charge(&j.charged, table.Bytes()+j.counts.DivertedBytes)
-	share := j.memory.share(j.charged)
-	for narrowed := true; narrowed && table.Bytes() > share; {
-		narrowed = table.Narrow()
+	table, account := j.summed.table, &j.account
+	if account.charge(table.Bytes() + j.counts.DivertedBytes) {
+		share := account.share()
+		for narrowed := true; narrowed && table.Bytes() > share; {
+			narrowed = table.Narrow()
+		}
+		if max(table.Bytes(), j.counts.DivertedBytes) > max(share, leastCellBytes) {
+			account.oversized.wanted = true
+		}
+		if account.charge(table.Bytes() + j.counts.DivertedBytes) {
+			return nil
+		}
 	}
-	if max(table.Bytes(), j.counts.DivertedBytes) > max(share, leastCellBytes) && !j.oversized && !j.takePermit() {
-		j.Close()
-		j.begin()
-		return errNoRoom
-	}
-	j.memory.charge(&j.charged, table.Bytes()+j.counts.DivertedBytes)
-	return nil
-}
-
-func (j *cellsJob) takePermit() bool {
-	j.oversized = j.memory.oversized.tryAcquire(maxOversized)
-	j.waiting = !j.oversized
-	return j.oversized
+	j.closeCounter()
+	j.begin()
+	return errNoRoom
 }
 
 // hasUnsendableCell reports whether a cell is surely too large for any page. Until the count ends, a cell may yet shrink.
 func (j *cellsJob) hasUnsendableCell() bool {
 	table := j.summed.table
 	if j.counter != nil {
-		return table.Bytes() > max(maxOversizedBytes, j.memory.bytes/2)
+		return table.Bytes() > max(maxOversizedBytes, j.account.memory.bytes/2)
 	}
 	if j.summed.order == nil && j.holdings.done() && table.Bytes() > wire.MaxFrameBytes {
 		for cell := range table.All {
@@ -184,18 +177,12 @@ func (j *cellsJob) page() (msg.Reply, error) {
 func (s *session) keepCells() {
 	if j := s.paged; j != nil && !s.unproven && s.snapshot.LeftOut() == nil {
 		j.summed.table.Pause = nil
-		j.memory.keep(j.request, j.summed)
+		s.server.cells.keep(j.request, j.summed)
 	}
 	s.paged = nil
 }
 
-func (j *cellsJob) shrink() {
-	j.memory.charge(&j.charged, 0)
-	if j.oversized {
-		j.oversized = false
-		j.memory.oversized.release()
-	}
-}
+func (j *cellsJob) shrink() { j.account.release() }
 
 func (j *cellsJob) closeCounter() {
 	if j.counter != nil {

@@ -16,6 +16,8 @@ import (
 const (
 	// defaultCellBytes is the default of Config.CellBytes. However many jobs share that, each may use leastCellBytes.
 	defaultCellBytes, leastCellBytes = 192 << 20, 2 << 20
+	// maxSharers jobs at a time may use more than that.
+	maxSharers = 32
 	// maxOversized jobs at a time may have a cell that is larger than their share, of up to maxOversizedBytes.
 	maxOversized, maxOversizedBytes = 2, defaultCellBytes / 2
 	// keepCellsFor is how long cells wait for their next page. That is as long as a gateway waits for another shard that is stuck.
@@ -28,9 +30,8 @@ type cellMemory struct {
 	// bytes is Config.CellBytes.
 	bytes int
 	// sharers counts the running jobs that have passed leastCellBytes, and shared adds up their memory.
-	sharers   atomic.Int32
-	shared    atomic.Int64
-	oversized semaphore
+	sharers, oversized semaphore
+	shared             atomic.Int64
 
 	mu   sync.Mutex
 	kept map[cellsID]*keptCells
@@ -56,27 +57,6 @@ func (c *summedCells) bytes() int { return c.table.Bytes() + 4*len(c.order) }
 func cellsIDOf(m *msg.Count) cellsID {
 	question := msg.Count{Holds: m.Holds, Known: m.Known.Named(), Fold: m.Fold, Omit: m.Omit, Aggregate: m.Aggregate, Page: msg.CellPage{Ticket: m.Page.Ticket}}
 	return cellsID{m.Shard, xxh3.Hash128(pb.Append(nil, &question))}
-}
-
-// charge notes a running job's memory in its account, which is 0 until that passes leastCellBytes. The job is then a sharer until it has none.
-func (c *cellMemory) charge(account *int, bytes int) {
-	switch {
-	case *account == 0 && bytes <= leastCellBytes:
-		return
-	case *account == 0:
-		c.sharers.Add(1)
-	case bytes == 0:
-		c.sharers.Add(-1)
-	}
-	c.shared.Add(int64(bytes - *account))
-	*account = bytes
-}
-
-// share is how much a running job with this account may use now. The others give up
-// their excess only in their own turns, so meanwhile all may have half as much again as they should.
-func (c *cellMemory) share(account int) int {
-	even, left := c.bytes/max(int(c.sharers.Load()), 1), c.bytes+c.bytes/2-(int(c.shared.Load())-account)
-	return min(max(min(even, left), leastCellBytes), c.bytes/2)
 }
 
 // take removes and returns the cells that a page starts among, or returns nil. A first page never finds any.

@@ -64,7 +64,7 @@ func sumTogether(t *testing.T, server *Server, st *store.Store, q string, jobs i
 		})
 		most = max(most, held)
 	}
-	if m := &server.cells; m.sharers.Load() != 0 || m.shared.Load() != 0 || m.oversized.holders.Load() != 0 {
+	if m := &server.cells; m.sharers.holders.Load() != 0 || m.shared.Load() != 0 || m.oversized.holders.Load() != 0 {
 		t.Error("the jobs have ended, and still hold memory")
 	}
 	return replies, most
@@ -92,5 +92,24 @@ func TestACellThatNoPageCanCarryIsRefusedAsItGrows(t *testing.T) {
 	replies, most := sumTogether(t, &Server{cells: cellMemory{bytes: defaultCellBytes}}, traceStore(t), "* | stats "+strings.Join(functions, ", "), 1)
 	if replies[0].Outcome != msg.TooLarge || most > maxOversizedBytes+8<<20 {
 		t.Errorf("outcome %d, after %d MiB", replies[0].Outcome, most>>20)
+	}
+}
+
+func TestOnlySoManyJobsShareTheMemory(t *testing.T) {
+	memory := &cellMemory{bytes: defaultCellBytes}
+	accounts, running := make([]cellAccount, 2*maxSharers), 0
+	for i := range accounts {
+		a := &accounts[i]
+		a.memory = memory
+		if a.charge(leastCellBytes+1) && a.charge(a.share()) { // It then gets no other turn, in which to give some back.
+			running++
+		}
+	}
+	if running != maxSharers || memory.shared.Load() > 2*defaultCellBytes {
+		t.Errorf("%d jobs have %d MiB", running, memory.shared.Load()>>20)
+	}
+	accounts[0].release()
+	if !accounts[maxSharers].mayRun() || accounts[maxSharers+1].mayRun() {
+		t.Error("one job's end must let one other start")
 	}
 }

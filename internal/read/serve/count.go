@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -130,6 +131,7 @@ func (j *countJob) shrink() {
 
 func (j *countJob) Close() {
 	j.closeCounter()
+	j.counts, j.sieve = segment.Counts{}, nil // The reply is a part of the job, and may outlive it.
 	j.shrink()
 }
 
@@ -314,7 +316,11 @@ func (j *countJob) finish() (msg.Reply, error) {
 	for i := range rows {
 		bytes += msg.CountRowBytes(len(rows[i].value), rows[i].total)
 	}
-	reply.Table = slices.Grow(reply.Table, bytes)
+	credit, spilled := j.request.Bytes, 0
+	if j.only != nil {
+		credit = math.MaxInt
+	}
+	reply.Table = slices.Grow(reply.Table, min(bytes, credit))
 	for i := range rows {
 		r := &rows[i]
 		if len(r.cells) > msg.MaxCountSteps {
@@ -322,10 +328,13 @@ func (j *countJob) finish() (msg.Reply, error) {
 		}
 		reply.Total += r.total
 		reply.Table = r.appendTo(reply.Table)
+		if len(reply.Table) > credit { // It will be cut, so only its size matters.
+			spilled, reply.Table = spilled+len(reply.Table), reply.Table[:0]
+		}
 		j.spend()
 	}
-	if j.only == nil && reply.Size() > j.request.Bytes {
-		j.cut(rows)
+	if size := spilled + reply.Size(); size > credit {
+		j.cut(rows, size)
 	}
 	reply.Packed = packed // It has a credit of its own.
 	if j.floor > 0 {
@@ -360,11 +369,11 @@ func (j *countJob) spend() {
 	}
 }
 
-// cut keeps the largest rows that fit the credit, and at least one value.
-func (j *countJob) cut(rows []row) {
+// cut keeps the largest rows that fit the credit, and at least one value. size is that of them all.
+func (j *countJob) cut(rows []row, size int) {
 	reply := &j.reply
-	if reply.MaxUndercount == 0 && reply.Size() <= maxCountBytes {
-		reply.NeedBytes = reply.Size()
+	if reply.MaxUndercount == 0 && size <= maxCountBytes {
+		reply.NeedBytes = size
 	}
 	reply.Table = reply.Table[:0]
 	hasValue := false

@@ -237,6 +237,7 @@ func (r *request) jobFor(message msg.Request) (Job, error) {
 func (r *request) release() {
 	if r.job != nil {
 		r.job.Close()
+		r.job = nil // Nothing counts its memory any more, and a barrier or an offer may still refer to the request.
 	}
 	if r.session != nil {
 		r.session.close()

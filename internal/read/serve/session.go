@@ -120,6 +120,7 @@ func (s *session) forgetScan() {
 
 func (s *session) close() {
 	s.unwanted.Store(true)
+	s.paged = nil
 	s.closeScan()
 	s.releaseTallies()
 	s.snapshot.Release()

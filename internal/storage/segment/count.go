@@ -174,9 +174,10 @@ func (n *counter) addCells(c table.Cursor) {
 	var codes [valuesAtOnce]uint32
 	var values [valuesAtOnce]string
 	var text []byte
-	for spelled, bytes := 0, 0; len(n.cells) > 0 && spelled < maxStepValues && bytes < maxStepBytes; {
+	atOnce := table.FewAtOnce(c, min(valuesAtOnce, n.mostRows()))
+	for spelled, bytes := 0, 0; len(n.cells) > 0 && spelled < maxStepValues && bytes < maxMadeBytes; {
 		distinct := codes[:0]
-		for i := 0; i < len(n.cells) && len(distinct) < valuesAtOnce; i++ {
+		for i := 0; i < len(n.cells) && len(distinct) < atOnce; i++ {
 			if i == 0 || n.cells[i].code != n.cells[i-1].code {
 				distinct = append(distinct, n.cells[i].code)
 			}

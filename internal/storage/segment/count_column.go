@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
@@ -17,6 +18,7 @@ const maxAllKnownBytes = 4 * maxKnownBytes
 // codedColumn reads one field of a table by its codes, so that each distinct value is spelled and parsed once.
 type codedColumn struct {
 	stats   *agg.Plan
+	meter   *query.Meter
 	field   int
 	column  int // or noColumn
 	entries int
@@ -32,7 +34,7 @@ type codedColumn struct {
 }
 
 func newCodedColumn(c table.Cursor, stats *agg.Plan, field int) codedColumn {
-	k := codedColumn{stats: stats, field: field, column: columnOrNone(c, stats.Fields[field]), values: []*agg.Value{nil}}
+	k := codedColumn{stats: stats, meter: &query.Meter{Pause: c.Meter().Pause}, field: field, column: columnOrNone(c, stats.Fields[field]), values: []*agg.Value{nil}}
 	if k.column != noColumn {
 		k.entries = c.Columns()[k.column].Entries
 	}
@@ -45,9 +47,9 @@ func newCodedColumn(c table.Cursor, stats *agg.Plan, field int) codedColumn {
 // read returns the values of some codes. They are valid until the next call.
 func (k *codedColumn) read(c table.Cursor, codes []uint32) fieldValues {
 	k.numbers = slices.Grow(k.numbers[:0], len(codes))[:len(codes)]
-	if k.known == nil || k.bytes > min(maxKnownBytes, maxAllKnownBytes/len(k.stats.Fields)) {
+	k.forgetIfFull()
+	if k.known == nil {
 		k.values, k.bytes = k.values[:1], 0
-		clear(k.known)
 	}
 	var unknown []uint32
 	if k.known != nil {
@@ -75,6 +77,13 @@ func (k *codedColumn) read(c table.Cursor, codes []uint32) fieldValues {
 	return fieldValues{k.numbers, k.values}
 }
 
+func (k *codedColumn) forgetIfFull() {
+	if k.bytes > min(maxKnownBytes, maxAllKnownBytes/len(k.stats.Fields)) {
+		k.values, k.bytes, k.texts, k.spare = []*agg.Value{k.values[0]}, 0, nil, nil
+		clear(k.known)
+	}
+}
+
 // spell reads the values of some codes into a list, and gives them the next numbers.
 func (k *codedColumn) spell(c table.Cursor, codes []uint32, values []agg.Value) {
 	if len(codes) == 0 {
@@ -84,7 +93,7 @@ func (k *codedColumn) spell(c table.Cursor, codes []uint32, values []agg.Value) 
 	k.texts = slices.Grow(k.texts[:0], len(codes))[:len(codes)]
 	c.Values(k.column, codes, k.texts, &text)
 	for i, text := range k.texts {
-		values[i] = agg.Value{Text: k.stats.Text(k.field, text)}
+		values[i] = agg.Value{Text: k.stats.Text(k.field, text), Meter: k.meter}
 		k.values = append(k.values, &values[i])
 		k.bytes += len(text)
 	}

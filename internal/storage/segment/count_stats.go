@@ -55,6 +55,7 @@ func (n *counter) addStats(c table.Cursor) {
 		rows, fields := n.valuesByText(c, &n.diverted)
 		n.addValues(c, rows, fields, true)
 	}
+	n.shed()
 	if n.tallies == nil { // Until then some cells lack their values.
 		n.counts.Cells.Trim()
 	}
@@ -77,7 +78,7 @@ func (n *counter) valuesByText(c table.Cursor, left *[]uint32) ([]uint32, []fiel
 		values := make([]agg.Value, texts[i].Len())
 		fields[i].values = make([]*agg.Value, 1, 1+len(values))
 		for k := range values {
-			values[k].Text = texts[i].At(k)
+			values[k].Text, values[k].Meter = texts[i].At(k), c.Meter()
 			fields[i].values = append(fields[i].values, &values[k])
 		}
 	}

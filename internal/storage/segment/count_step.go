@@ -20,7 +20,7 @@ func rowsPerStep(info *Info) int { return info.RowsIn(maxStepValues, maxStepByte
 
 // mostRows is how many rows the next step should read.
 func (n *counter) mostRows() int {
-	most := min(rowsPerStep(n.table.Info()), cmp.Or(n.likelyRows, maxStepValues))
+	most := n.table.Info().RowsIn(cmp.Or(n.likelyRows, maxStepValues), 2*maxMadeBytes)
 	if n.plan.query.Ranking != nil {
 		most = min(most, 1+maxStepBytes/(1+n.plan.query.OrderBytes()))
 	}
@@ -43,6 +43,16 @@ func (n *counter) noteStep(taken, madeBytes int) {
 		n.likelyRows = taken
 	} else {
 		n.likelyRows = min(2*n.likelyRows, maxStepValues)
+	}
+}
+
+// shed lets go of what a step has read, unless that is little. Many counts may be waiting for their next step.
+func (n *counter) shed() {
+	for i := range n.columns {
+		n.columns[i].forgetIfFull()
+	}
+	if len(n.keys) >= maxMadeBytes {
+		n.wanted, n.keys = nil, nil
 	}
 }
 

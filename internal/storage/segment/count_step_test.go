@@ -2,9 +2,12 @@ package segment
 
 import (
 	"fmt"
+	"runtime"
 	"runtime/metrics"
+	"slices"
 	"strings"
 	"testing"
+	"weak"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -98,5 +101,42 @@ func TestAStepEndsByTheBytesThatItMakes(t *testing.T) {
 				t.Errorf("a plain count with a step of %d, diverted %v: a step allocated %d MiB", step, diverted, most>>20)
 			}
 		}
+	}
+}
+
+func TestACountReadsFewLongValuesAtOnce(t *testing.T) {
+	race.Skip(t, race.MeasuresMemory)
+	memory := NewMemtable(1)
+	for batch := range uint64(40) {
+		if err := memory.Add(line.Pos(batch+1), newBatch(batch+1, []line.Record{{Message: fmt.Sprint(batch, strings.Repeat(" at pay.", 120_000))}})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sealed := segmentOf(t, memory.Snapshot())
+	for _, sieve := range []*Sieve{nil, NewSieve()} {
+		if most := largestStep(t, sealed.Count(NewPlan(syntax.MustParse("*").Plan), 0, 1, &Counts{By: "message", Sieve: sieve})); most > 32<<20 {
+			t.Errorf("sifting %v: a step allocated %d MiB", sieve != nil, most>>20)
+		}
+	}
+}
+
+// busyScheduler never takes up an offer.
+type busyScheduler struct {
+	Scheduler
+	offers []func(Worker)
+}
+
+func (s *busyScheduler) Offer(help func(Worker), _ bool) { s.offers = append(s.offers, help) }
+
+func TestAWaitingOfferDoesNotKeepAnEndedCount(t *testing.T) {
+	scheduler, counts := new(busyScheduler), new(Counts)
+	u := Union{Sources: slices.Repeat([]Source{NewMemtable(1).Snapshot()}, longSources), Scheduler: scheduler}
+	if err := finish(u.Count(NewPlan(syntax.MustParse("*").Plan), 0, 1, counts)); err != nil {
+		t.Fatal(err)
+	}
+	kept := weak.Make(counts)
+	runtime.GC()
+	if kept.Value() != nil || len(scheduler.offers) == 0 {
+		t.Errorf("%d offers wait, and the count is kept: %v", len(scheduler.offers), kept.Value() != nil)
 	}
 }

@@ -124,7 +124,7 @@ func (m *tableValues) addRare(t *ValueTally, column int) (hadRoom bool) {
 	rare := m.sets.New(m.lines)
 	m.cursor.WithRare(t.Field, m.thawed(), rare)
 	hadRoom = true
-	for rows := range slices.Chunk(rare.AppendTo(nil), rowsAtOnce) {
+	for rows := range slices.Chunk(rare.AppendTo(nil), table.FewAtOnce(m.cursor, rowsAtOnce)) {
 		var codes [rowsAtOnce]uint32
 		if column != noColumn {
 			m.cursor.Codes(column, rows, codes[:len(rows)])

@@ -34,10 +34,11 @@ type prefetcher[T any] struct {
 	scheduler Scheduler
 	sources   int
 	began     time.Time
-	search    func(source int, w Worker) (result T, ok bool)
 	closed    atomic.Bool
 
 	mu sync.Mutex
+	// search is nil once the prefetcher is closed, or an offer that still waits would keep all the search's memory.
+	search func(source int, w Worker) (result T, ok bool)
 	// Helpers may claim the sources from next up to end.
 	next, end int
 	offered   bool // The scheduler has an offer that it has not yet taken up.
@@ -103,14 +104,14 @@ func (p *prefetcher[T]) help(w Worker) {
 		p.mu.Unlock()
 		return
 	}
-	source, found := p.next, &prefetched[T]{done: make(chan struct{})}
+	search, source, found := p.search, p.next, &prefetched[T]{done: make(chan struct{})}
 	p.claimed[source] = found
 	p.next++
 	p.offer()
 	p.mu.Unlock()
 
 	defer close(found.done)
-	found.result, found.ok = p.search(source, closableWorker{w, &p.closed})
+	found.result, found.ok = search(source, closableWorker{w, &p.closed})
 }
 
 // close makes the helpers stop at their next pause. It does not wait for them,
@@ -122,7 +123,7 @@ func (p *prefetcher[T]) close() {
 	p.closed.Store(true)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.end, p.claimed = 0, nil
+	p.end, p.claimed, p.search = 0, nil, nil
 }
 
 // closableWorker is a Worker whose work is not wanted once closed is set.

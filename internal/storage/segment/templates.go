@@ -136,8 +136,9 @@ func (r *templateReader) read(from, to int) {
 	var codes [atOnce]uint32
 	var messages [atOnce]string
 	var record line.Record
+	most := table.FewAtOnce(r.cursor, atOnce)
 	for from < to {
-		for r.rows = r.rows[:0]; from < to && len(r.rows) < atOnce; from++ {
+		for r.rows = r.rows[:0]; from < to && len(r.rows) < most; from++ {
 			if r.live == nil || r.live.Has(from) {
 				codes[len(r.rows)] = uint32(from + 1)
 				r.rows = append(r.rows, uint32(from))

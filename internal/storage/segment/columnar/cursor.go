@@ -76,6 +76,9 @@ func (c *cursor) Close() {
 	cursors.Put(c)
 }
 
+// Info is for table.FewAtOnce.
+func (c *cursor) Info() *table.Info { return c.segment.Info() }
+
 func (c *cursor) Meter() *query.Meter { return c.file.Meter }
 
 func (c *cursor) Columns() []table.Column { return c.segment.about }

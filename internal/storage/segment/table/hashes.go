@@ -14,14 +14,14 @@ func HashValue(value string) uint32 { return uint32(xxh3.HashString(value)) }
 // HashEntries returns the hash of each entry of a column, or 0 for one that is not wanted. HashValue is its lower half.
 func HashEntries(c Cursor, column int, wanted func(entry int) bool) []uint64 {
 	const atOnce = 32
-	hashes, codes := make([]uint64, c.Columns()[column].Entries), make([]uint32, 0, atOnce)
+	hashes, codes := make([]uint64, c.Columns()[column].Entries), make([]uint32, 0, FewAtOnce(c, atOnce))
 	var values [atOnce]string
 	var text []byte
 	for entry := range hashes {
 		if wanted(entry) {
 			codes = append(codes, uint32(entry+1))
 		}
-		if len(codes) < atOnce && entry < len(hashes)-1 {
+		if len(codes) < cap(codes) && entry < len(hashes)-1 {
 			continue
 		}
 		text = text[:0]

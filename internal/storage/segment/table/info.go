@@ -44,6 +44,15 @@ func (i *Info) RowsIn(most int, bytes int64) int {
 	return i.AtOnce(min(most, 1+int(bytes*i.Lines/(1+i.TextBytes))))
 }
 
+// FewAtOnce is AtOnce for a loop that gains little from reading more, given only a cursor. It stays within about a quarter of SafeBytes.
+func FewAtOnce(c Cursor, most int) int {
+	const part = 4
+	if file, ok := c.(interface{ Info() *Info }); ok {
+		return max(file.Info().AtOnce(part*most)/part, 1)
+	}
+	return most
+}
+
 // Batches returns the number of batches.
 func (i *Info) Batches() int { return int(i.Last+1-i.First) - i.Gaps }
 

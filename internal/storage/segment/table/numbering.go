@@ -150,7 +150,7 @@ func (r *Numberer) Number(c Cursor, column int, codes []uint32, n *Numbering, ou
 			r.text = nil
 		}
 	}()
-	for some := range slices.Chunk(codes, len(r.values)) {
+	for some := range slices.Chunk(codes, FewAtOnce(c, len(r.values))) {
 		r.text = r.text[:0]
 		c.Values(column, some, r.values[:len(some)], &r.text)
 		if !n.Add(r.values[:len(some)], out) {

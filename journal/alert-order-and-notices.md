@@ -19,7 +19,8 @@ Missed runs start four times as often as others. At the usual pace, ten minutes 
 `TestOverlappingFaults` kills, pauses and cuts off gateways, replaces the board, and edits the rule, all among short storms.
 
 1. Recording on the board and the disk failed 5 of 1,500 seeds. A board can be lost before anybody reads it, so a later generation need not know what was sent. States now carry a version vector, and merge if one lacks the other's.
-2. That failed 1 of 4,000. A gateway's late notice can land after another has finished with the alert, and the first then dies. The disk now lists the notices that may be on their way.
+2. That failed 1 of 4,000. The first guess was a gateway that dies just after a late notice has landed. That can happen, so the disk now lists the notices that may be on their way, but it was not this.
+3. A trace showed two gateways sending at once in a handover, and the earlier notice being acknowledged last. An acknowledgement now counts only if no other gateway's stamp has come meanwhile.
 
 A gateway that never comes back, or a receiver that acts on a request after its sender has given up, can still leave a webhook's last notice wrong. Only repeating every alert for ever would mend that, as Alertmanager's lease does.
 

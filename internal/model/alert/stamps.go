@@ -3,6 +3,7 @@ package alert
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -31,9 +32,17 @@ func (s Stamps) with(other Stamps) Stamps {
 	return joined
 }
 
+// AgreeBesides reports whether two sets of stamps differ at most in one gateway's.
+func (s Stamps) AgreeBesides(other Stamps, gateway string) bool {
+	own := Stamps{stampID(gateway): math.MaxInt64}
+	return maps.Equal(s.with(own), other.with(own))
+}
+
+func stampID(gateway string) uint32 { return uint32(xxh3.HashString(gateway)) }
+
 // Stamp notes that a gateway is about to send a notice, or has sent one.
 func (s *State) Stamp(gateway string, now time.Time) {
-	id := uint32(xxh3.HashString(gateway))
+	id := stampID(gateway)
 	s.Stamps = s.Stamps.with(Stamps{id: max(now.UnixNano(), s.Stamps[id]+1)})
 }
 

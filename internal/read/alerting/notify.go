@@ -58,9 +58,15 @@ func (s *Service) startDeliveries(ctx context.Context, e *entry, notify settings
 		q.sent = owed
 		s.sending[to]++
 		rule, page := e.state.Rule, strings.TrimSuffix(cmp.Or(notify.Page, s.config.URL), "/")+"/"
+		stamps := e.state.Stamps
 		s.tasks.Go(func() {
 			d := s.deliver(ctx, to, address, page, rule, owed)
-			s.update(func() { s.finishDelivery(e, to, address, d) })
+			s.update(func() {
+				if !e.state.Stamps.AgreeBesides(stamps, s.id()) { // Another gateway has been sending too, and may have had the last word.
+					d.taken, d.failed = nil, slices.Concat(d.taken, d.failed)
+				}
+				s.finishDelivery(e, to, address, d)
+			})
 		})
 	}
 }

@@ -13,3 +13,5 @@ State: fixed
 **Cost.** Lines for a dataset that a run cannot reach make it exit 1. A pipe's mistyped dataset takes `--redirect` to correct. A new spool costs two syncs.
 
 **Test.** `TestAWaitingLineGoesWhereItWasReadFor` and `TestASpoolGoesWhereItWasReadFor` in `internal/write/ship`.
+
+**Found in the fix.** The first fix took two tokens that were both read from `/dev/fd/63` for one that had been renewed.

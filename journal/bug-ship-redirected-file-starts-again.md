@@ -15,3 +15,5 @@ State: fixed
 **Test.** `TestAStoppedRunFailsWhileLinesWaitAndItsAdviceFitsItsInput` in `internal/write/ship`.
 
 **What failed.** A cursor for a redirected file was rejected. Such runs work side by side and may start at any offset, and scripts that send one file twice would silently lose the second.
+
+**Found in the fix.** The first advice was wrong for a compressed file, whose bytes it did not count, and `--follow` gave none.

@@ -15,3 +15,5 @@ State: fixed
 **Test.** `TestAnotherHostsEqualLogIsNoCopy` in `internal/write/ship`.
 
 **What failed.** One fraction of any kind was considered, but among thousands of hosts two often start in the same millisecond.
+
+**Found in the fix.** The first fix repeated a generation that was moved to an old directory by copying. Such a copy now waits for its source to go.

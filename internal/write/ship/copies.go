@@ -230,6 +230,7 @@ func (t *tracker) copiesOpenFile(a *openedFile) verdict {
 		kin := t.kinship(a, source.cursor)
 		known := a.isRecordedIn(source.cursor)
 		mayBeInTheMaking := a.isNamedAfter(source.cursor) || a.mayBeShiftedFrom(source.cursor) || a.keptTimeOf(source.cursor) ||
+			filepath.Base(a.path) == filepath.Base(string(source.At)) && a.mayBeInOldDirectoryOf(source) ||
 			withoutCompression(a.path) == withoutCompression(string(source.At)) && a.file.packed != source.packed
 		// A file with the log's own name is no copy, but one that is being unpacked has yet to get its archive's time.
 		isLog := a.path == string(source.Log) && (!source.Packed || !t.stillGrowing(a))

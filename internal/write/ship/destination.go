@@ -25,7 +25,7 @@ type destination struct {
 
 func (c *Config) destination() destination {
 	to := destination{Dataset: c.Dataset, Token: fingerprint(c.Token)}
-	if c.TokenFile != "" {
+	if c.TokenFile != "" && !isAnonymous(c.TokenFile) && !isNamedPipe(c.TokenFile) {
 		to.TokenFile = filename(absolute(c.TokenFile))
 	}
 	var paths []string
@@ -59,7 +59,7 @@ func fingerprint(text string) string {
 }
 
 // name is what Config.Redirect calls a destination.
-func (d destination) name() string { return cmp.Or(d.Dataset, "token:"+d.Token) }
+func (d destination) name() string { return cmp.Or(d.Dataset, "token:"+cmp.Or(d.Token, "none")) }
 
 // hasInputsOf reports whether two commands read the same logs, so that one may be the other's correction.
 func (d destination) hasInputsOf(run destination) bool {
@@ -69,7 +69,7 @@ func (d destination) hasInputsOf(run destination) bool {
 // isKnownTo reports whether d's name, or the lack of one, means the same dataset with a run's token.
 func (d destination) isKnownTo(run destination) bool {
 	renewed := d.hasInputsOf(run) || d.TokenFile != "" && d.TokenFile == run.TokenFile && d.Inputs == run.Inputs
-	return d.Dataset != "" || d.Token == "" || d.Token == run.Token || renewed && run.Dataset == ""
+	return d.Dataset != "" || d.Token == run.Token || renewed && run.Dataset == ""
 }
 
 // requestRange gives the destination of the requests that are numbered from From to To, inclusive.

@@ -100,6 +100,8 @@ func TestAWaitingLineGoesWhereItWasReadFor(t *testing.T) {
 		"a change of dataset":     {command{input: "a", dataset: payments}, command{input: "a"}, payments, plain},
 		"a token that may not":    {command{input: "a", dataset: payments}, command{input: "b", token: "only-default"}, nowhere, plain},
 		"a token that chose":      {command{input: "-", token: "only-payments"}, command{input: "-", token: "any"}, nowhere, plain},
+		"a piped token":           {command{input: "-", token: "only-payments", tokenFile: "/dev/fd/63"}, command{input: "-", token: "any", tokenFile: "/dev/fd/63"}, nowhere, plain},
+		"a forgotten token":       {command{input: "a"}, command{input: "a", token: "only-payments"}, payments, payments},
 		"a renewed token":         {command{input: "a", token: "only-payments"}, command{input: "a", token: "only-payments-renewed"}, payments, payments},
 		"a renewed token's file":  {command{input: "-", token: "old", tokenFile: "f"}, command{input: "-", token: "new", tokenFile: "f"}, plain, plain},
 		"a corrected name":        {command{input: "a", dataset: "paymnets"}, command{input: "a", dataset: payments}, payments, payments},

@@ -15,6 +15,8 @@ const (
 	// writerPatience is how long after its last write a file that a program has
 	// open is expected to get the rest of its last line.
 	writerPatience = time.Hour
+	// scriptPatience is the same for a followed log that nobody has open. A script opens its log for each write.
+	scriptPatience = 30 * time.Second
 	// blockBytes divides the size of a file whose writer flushes only full buffers.
 	blockBytes = 1024
 )
@@ -47,8 +49,7 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 		t.noteTorn(f)
 	}
 	followed := t.follow && !f.rotated && !f.Packed
-	awaitsCut := !f.endsInsideLine() && time.Since(f.info.ModTime()) < writerPatience
-	if followed && (awaitsCut || f.mayBeWritten(true)) {
+	if followed && (time.Since(f.info.ModTime()).Abs() < f.reopenPatience() || f.mayBeWritten(true)) {
 		return false, nil
 	}
 	silence := time.Since(f.lastData)
@@ -75,6 +76,18 @@ func (t *tracker) endText(f *file) (soon bool, _ error) {
 		t.report.notice("%s ends inside a line, whose rest may start the truncated log: sending each part by itself, with %s=true", f.path, parse.CutField)
 	}
 	return false, f.deliver(t.batch, f.window, parse.End)
+}
+
+// reopenPatience is how long a program that has closed a log may take to come back for what is held at its end.
+func (f *file) reopenPatience() time.Duration {
+	last := f.window[bytes.LastIndexByte(f.window, '\n')+1:]
+	switch {
+	case !f.endsInsideLine(): // the first cuts of a container's line
+		return writerPatience
+	case string(last) == "}", string(last) == "]": // the end of an indented document, which must stay with the rest
+		return 0
+	}
+	return scriptPatience
 }
 
 // mayBeWritten reports whether more of a file is to be expected. Where the system does not say

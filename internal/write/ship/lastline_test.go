@@ -13,13 +13,6 @@ func (r *rig) age(name string, by time.Duration) {
 	r.must(os.Chtimes(r.path(name), time.Time{}, time.Now().Add(-by)))
 }
 
-// keepWriting gives a file a writer until the test ends.
-func (r *rig) keepWriting(name string) {
-	f, err := os.OpenFile(r.path(name), os.O_WRONLY|os.O_CREATE, 0o600)
-	r.must(err)
-	r.t.Cleanup(func() { f.Close() })
-}
-
 func TestOneRunLeavesALineThatIsBeingWritten(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
@@ -68,7 +61,6 @@ func TestALineThatWasSentTooSoonIsSentWhole(t *testing.T) {
 
 func TestAFollowedWideFileWaitsForItsNewline(t *testing.T) {
 	r := newRig(t, "app.log")
-	r.keepWriting("app.log")
 	r.appendText("app.log", "\xff\xfea\x00")
 	p := r.start()
 	p.poll()

@@ -138,3 +138,19 @@ func TestAnotherHostsEqualLogIsNoCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAGenerationMayBeMovedByCopying(t *testing.T) {
+	r := newRig(t, "logs/app.log", "old/*")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.must(os.Mkdir(r.path("old"), 0o700))
+	for i := range 3 {
+		r.say("logs/app.log", time.Now().UTC().Add(time.Duration(i)*time.Minute).Format(time.DateTime)+" step")
+	}
+	p := r.resting()
+	r.rename("logs/app.log", "logs/app.log-20270101")
+	r.appendText("logs/app.log", "")
+	p.rest()
+	r.copy("logs/app.log-20270101", "old/app.log-20270101")
+	r.remove("logs/app.log-20270101")
+	p.storesEachLineOnce()
+}

@@ -23,9 +23,12 @@ func (s *shipper) owed(stopped bool) error {
 		all = append(all, errWithheld)
 	}
 	for _, p := range s.pipes {
-		if stopped && !s.Follow && !p.whole {
-			all = append(all, fmt.Errorf("stopped after %d bytes of %s: to go on with the same text, skip those, as with `tail -c +%d`",
-				p.offset, shownName(p.name), p.offset+1))
+		if stopped && (!s.Follow || p.isFile()) && !p.whole {
+			skip := fmt.Sprintf("skip those, as with `tail -c +%d`", p.offset+1)
+			if p.stream != nil && p.stream.packed {
+				skip = "unpack it to plain UTF-8 with no byte-order mark, and then " + skip
+			}
+			all = append(all, fmt.Errorf("stopped after %d bytes of the text of %s: to go on with the same text, %s", p.offset, shownName(p.name), skip))
 		}
 	}
 	if s.unsent() > 0 || stopped && s.tracker.isBehind() {

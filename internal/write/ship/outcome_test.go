@@ -82,3 +82,22 @@ func TestAStoppedRunFailsWhileLinesWaitAndItsAdviceFitsItsInput(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopInsideARedirectedFileSaysHowToGoOn(t *testing.T) {
+	text := strings.Repeat(tied("line"), 200_000)
+	for advice, content := range map[string]string{"text, skip those": text, "text, unpack it": string(gzipped([]byte(text)))} {
+		for _, follow := range []bool{false, true} {
+			r := newRig(t)
+			r.appendText("input", content)
+			f, err := os.Open(r.path("input"))
+			r.must(err)
+			defer f.Close()
+			ctx, stop := context.WithCancel(t.Context())
+			r.proxy.Store(new(func(http.ResponseWriter, *http.Request) bool { stop(); return false }))
+			r.config.Inputs, r.config.Stdin, r.config.Follow, r.config.OutboxBytes = []string{"-"}, f, follow, 1
+			if _, err := Run(ctx, r.config); err == nil || !strings.Contains(err.Error(), advice) {
+				t.Errorf("follow=%t: %v", follow, err)
+			}
+		}
+	}
+}

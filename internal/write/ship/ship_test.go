@@ -67,7 +67,6 @@ func TestFollowWaitsForFilesAndForWholeLines(t *testing.T) {
 	stop := r.follow()
 	r.eventually("a notice", func() bool { return r.noticed("to appear") })
 	trace := "2027-01-05T10:00:00Z failed\n\tat Main.run(Main.java:1)"
-	r.keepWriting("new.log")
 	r.appendText("new.log", trace+"\n2027-01-05T10:00:00Z half")
 	r.written = []string{trace}
 	r.await()

@@ -37,8 +37,10 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 		}
 	}
 	var effects []string
-	if diagnose.ArchiveIsEmpty(heard) {
+	if some, all := diagnose.ArchiveIsEmpty(heard); all {
 		effects = append(effects, beginsAnew)
+	} else if some {
+		return "", errors.New("only some replicas find the archive empty. Mount it on every node, or if it is lost, repeat this in a minute")
 	}
 	if changes != nil {
 		effects = append(effects, fmt.Sprintf("%s will go on without %s. "+

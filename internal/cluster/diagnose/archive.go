@@ -133,17 +133,15 @@ func LostHistories(heard []*msg.Heartbeat) (shards []line.ShardID) {
 	return slices.Sorted(maps.Keys(lost))
 }
 
-// ArchiveIsEmpty reports whether every replica finds it so.
-func ArchiveIsEmpty(heard []*msg.Heartbeat) (empty bool) {
+// ArchiveIsEmpty reports whether some replicas find it so, and whether all do.
+func ArchiveIsEmpty(heard []*msg.Heartbeat) (some, all bool) {
+	all = true
 	for _, beat := range heard {
 		for _, s := range beat.Archiving.Shards {
-			if !s.Empty {
-				return false
-			}
-			empty = true
+			some, all = some || s.Empty, all && s.Empty
 		}
 	}
-	return empty
+	return some, some && all
 }
 
 // RecoveryGap says when the lines were saved that the shards which are in doubt lost at their latest recoveries. It returns "" if none can tell.

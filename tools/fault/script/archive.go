@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +35,9 @@ func archiveScenes() []Scene {
 		}),
 		scene("delete", 3, func(d *Director) { d.deleteBeside(d.hurtOneNode) }),
 		scene("away", 3, (*Director).hideArchive),
+		scene("unmounted", 2, (*Director).unmountArchive),
+		scene("old-copy", 2, (*Director).rewindArchive),
+		scene("moved", 2, (*Director).moveArchive),
 		scene("lost-shard", 3, (*Director).loseArchivedShard),
 	}
 }
@@ -41,30 +45,77 @@ func archiveScenes() []Scene {
 // coldWithin is about how long a line takes to leave the nodes.
 const coldWithin = 25 * time.Second
 
-func (d *Director) archiveDir() string { return filepath.Join(d.Dir, "disks", "archive") }
+func (d *Director) archiveDir() string {
+	if d.status.Archive == nil {
+		return filepath.Join(d.Dir, "disks", "archive")
+	}
+	return strings.TrimPrefix(d.status.Archive.URL, "file://")
+}
+
+const withHot = "{retention: off, hot: 12s}"
+
+func (d *Director) applyArchive(dir, dataset string) {
+	text := fmt.Sprintf("archive: {url: %q, durable: true}\ndatasets: {default: %s}", "file://"+dir, dataset)
+	d.insist("apply", api.AdminRequest{Settings: text, Confirm: true})
+}
 
 func (d *Director) beginArchiving() {
 	if d.status.Archive != nil {
 		return
 	}
-	text := fmt.Sprintf("archive: {url: %q, durable: true}\ndatasets: {default: {retention: off, hot: 12s}}", "file://"+d.archiveDir())
-	d.insist("apply", api.AdminRequest{Settings: text, Confirm: true})
+	d.applyArchive(d.archiveDir(), withHot)
 	d.await(func() bool { return d.readStatus() && d.status.Archive != nil && d.status.Archive.Cold })
 	d.note("  some lines are cold")
 }
 
-// hideArchive takes the store away. Answers may then be partial, and must not be wrong.
-func (d *Director) hideArchive() {
+// swapArchive puts something else in the store's place for a while. Answers may then be partial, and must not be wrong.
+func (d *Director) swapArchive(what, other string, meanwhile func()) {
 	d.allowOutage()
-	defer d.fault("the archive is away")()
-	dir, away := d.archiveDir(), d.archiveDir()+".away"
+	defer d.fault("the archive is %s", what)()
+	dir := d.archiveDir()
 	// The two are swapped in one step, or a node could make the directory anew.
-	swap := func() { d.check(unix.Renameat2(unix.AT_FDCWD, dir, unix.AT_FDCWD, away, unix.RENAME_EXCHANGE)) }
-	d.check(os.WriteFile(away, nil, 0o600))
+	swap := func() { d.check(unix.Renameat2(unix.AT_FDCWD, dir, unix.AT_FDCWD, other, unix.RENAME_EXCHANGE)) }
 	swap()
-	defer swap()
+	meanwhile()
 	d.inflict(kill, oneNode.pick(d), d.r, func() {})
 	d.sleep(3*time.Second + hold(d.r))
+	swap()
+	d.await(func() bool { return os.RemoveAll(other) == nil })
+}
+
+func (d *Director) hideArchive() {
+	file := d.archiveDir() + ".away"
+	d.check(os.WriteFile(file, nil, 0o600))
+	d.swapArchive("away", file, func() {})
+}
+
+func (d *Director) unmountArchive() {
+	empty := d.archiveDir() + ".empty"
+	d.check(os.Mkdir(empty, 0o700))
+	d.swapArchive("unmounted", empty, func() { d.applyArchive(d.archiveDir(), withHot) })
+}
+
+func (d *Director) rewindArchive() {
+	old := d.copyArchive(".old")
+	d.sleep(coldWithin) // So the copy lacks cold lines, and the nodes must leave it alone.
+	d.swapArchive("an old copy", old, func() {})
+}
+
+// moveArchive follows the manual.
+func (d *Director) moveArchive() {
+	old := d.archiveDir()
+	d.applyArchive(old, "{retention: off}")
+	next := d.copyArchive("+")
+	d.applyArchive(next, withHot)
+	d.insist("flush", api.AdminRequest{})
+	d.await(func() bool { return d.readStatus() && d.archiveDir() == next && os.RemoveAll(old) == nil })
+}
+
+// copyArchive starts over if an object is removed under it.
+func (d *Director) copyArchive(suffix string) (dir string) {
+	dir = d.archiveDir() + suffix
+	d.await(func() bool { return os.RemoveAll(dir) == nil && os.CopyFS(dir, os.DirFS(d.archiveDir())) == nil })
+	return dir
 }
 
 // loseArchivedShard empties every disk of a shard. Only the lines that were saved after a flush began may be lost.

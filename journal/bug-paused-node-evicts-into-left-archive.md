@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** A node that has been down since the datasets were last applied holds up a change of archive, until it is back or replaced.
 
-**Test.** `TestLeavingAnArchiveTakesEveryReplicasWord` and `TestStoresThatAreSwapped`.
+**Test.** `TestLeavingAnArchiveTakesEveryReplicasWord` and `TestALongerForkDoesNotHideAnothersColdLines`.

@@ -242,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)
+- [After an archive had been lost and begun anew, every backup failed](bug-lost-archive-ends-backups.md)
 - [A store that went back forked the catalog, and a recovered cluster counted lines twice](bug-lost-commits-fork-the-catalog.md)
 - [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
 - [A line that was lost at the time of a delete comes back from a backup](bug-lost-line-escapes-a-delete.md)

@@ -233,3 +233,32 @@ func TestARewriteWhoseCommitIsLostIsNotSweptAway(t *testing.T) {
 		}
 	}, withHot("default")...)
 }
+
+// One replica has dropped a batch by the original, while the others went on in a copy, and further.
+func TestALongerForkDoesNotHideAnothersColdLines(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h := newHandover(w, 0)
+		h.saveOne("default", w.replicas...)
+		pass(time.Hour)
+		copied, stale, others := w.objects.All(), w.replicas[2], w.replicas[:2]
+		for _, r := range others {
+			r.stop()
+		}
+		w.apply("datasets: {default: {}, second: {}}")
+		w.change(func(m *shardmap.Map) { m.Settings = m.Settings.With(2, withHot("default")...) })
+		h.passHot()
+		stale.stop()
+		w.apply("datasets: {default: {}, second: {}}")
+		w.change(func(m *shardmap.Map) { m.Settings = m.Settings.With(3, withHot("second")...) })
+		w.objects.Replace(copied)
+		for _, r := range others {
+			r.start()
+		}
+		h.saveOne("second", others...)
+		h.passHot()
+		stale.start()
+		if h.holds(stale, h.saved[0]) || h.holds(others[0], h.saved[1]) || h.answers(2) {
+			w.t.Errorf("the boundary is %+v", stale.store.Boundary())
+		}
+	})
+}

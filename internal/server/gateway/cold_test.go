@@ -411,6 +411,7 @@ func TestAnEmptyArchiveIsBegunAnewOnlyByAcceptLoss(t *testing.T) {
 	a.expect(0, "begun anew", "admin", "accept-loss", "--yes")
 	a.expect(0, "", "admin", "flush")
 	a.expect(0, "", "admin", "acknowledge", "--yes")
+	a.expect(0, "", "backup", filepath.Join(t.TempDir(), "backup"))
 	a.save(1, 0)
 	if got := a.complete("1h"); !slices.Contains(got, a.want[linesPerRequest]) {
 		t.Errorf("got %v", got)

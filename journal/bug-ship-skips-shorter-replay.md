@@ -1,16 +1,15 @@
 # `ship` takes a replay that was cut short for a copy of the next
 
-State: undecidable
+State: fixed
 
-**How it shows.** A job prints eight or more old dates, and dies. Its log is copied and truncated, and the job runs again and gets further, all between two looks. The lines that both runs printed are stored once.
+**Found by** an independent test of `ship`.
 
-**Why no fix is possible.** These histories leave the same names, bytes and order of times.
+**How it showed.** A job printed eight or more old dates, and died. Its log was copied and truncated, and the job ran again and got further, all between two looks. The lines that both runs printed were stored once.
 
-| new lines | a copy |
-| --- | --- |
-| `head -8 old > app.log; cp app.log app.log.1; head -16 old > app.log` | `head -8 old > app.log; cp app.log app.log.1; sed -n 9,16p old >> app.log` |
+**Cause.** A copy of a log that is being backfilled leaves the same names, bytes and order of times, and `ship` took both for that.
 
-**Safe behaviour.** The file is skipped, with a notice that names it and says how to send it. Its text, times included, is stored from the longer run, so only the count is short.
-Sending it was rejected: every backup of a log that is being fetched or backfilled would repeat, and that is far more common. A copy with a current date gets no such notice.
+**Fix.** Old dates prove no copy once the source has changed. The file is sent, with a notice.
 
-**Test.** `TestASkippedCopyThatMayBeAnEarlierReplayIsReported` in `internal/write/ship` runs both histories.
+**Cost.** Such a true copy repeats.
+
+**Test.** `TestACopyThatMayBeAnEarlierReplayIsSentWithANotice` in `internal/write/ship`.

@@ -40,8 +40,8 @@ All were exact but for two groups. Undated logs under `copy` repeated, with a no
 
 The first rule doubted only a single time among other lines, so a crash loop that printed two fixed dates, or only its time of build, lost generations: 12 of 18 histories failed.
 The file's birth is no measure either, since a log that is truncated is older than every build, and a copy is younger than its lines. So a cursor notes when the generation before it ended.
-Eight or more old times may be a fetched log, or a job that says the same in each run. They count only if copying explains the file, and its source has since stood still, or gone on to later old times.
-To distrust all old times was rejected, since every copy of a fetched log would repeat. So a replay that is cut short, rotated by truncation, and run again further, all unseen, is [stored once, with a notice](bug-ship-skips-shorter-replay.md).
+Eight or more old times may be a fetched log, or a job that says the same in each run. They count only if copying explains the file, and its source has since stood still.
+To distrust all old times was rejected, since every copy of a fetched log would repeat. A copy whose source has grown [may be an earlier run](bug-ship-skips-shorter-replay.md), so it is sent.
 
 A log that is replaced or truncated, with no copy in sight, fails the run. An `olddir` that was never seen looks just like a job that overwrites its log, so both exit 1. [Ordinary rotation does not](bug-ship-exit-status-misjudges-loss.md).
 

@@ -51,6 +51,8 @@ func (a *asker) fields(ctx context.Context, request client.FieldsRequest) error 
 		return err
 	}
 	switch {
+	case request.Field == term.DatasetColumn && len(fields.Values) == 0 && fields.Summary.Status == api.Complete:
+		return errors.New("no line has such a stored field: to list the lines' datasets, use count --by dataset")
 	case a.printer.Format == term.JSON || fields.Summary.Status == api.Busy:
 		err = a.printer.Value(fields)
 	case request.Field == "":

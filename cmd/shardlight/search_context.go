@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/display/term"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -28,10 +29,12 @@ const (
 type contextFlags struct {
 	lines int
 	same  []string
+	// window is how far to look on each side of a match.
+	window time.Duration
 }
 
 func (f *contextFlags) register(cmd *cobra.Command) {
-	cmd.Flags().IntVarP(&f.lines, "context", "C", 0, "also print `N` lines before and after each match")
+	cmd.Flags().IntVarP(&f.lines, "context", "C", 0, "also print `N` lines before and after each match, within an hour of it or the range's length")
 	cmd.Flags().StringSliceVar(&f.same, "same", []string{"host"}, "with -C, keep to lines that share these `FIELDS` with the match ('' for any line)")
 }
 
@@ -94,6 +97,11 @@ func (a *asker) searchWithContext(ctx context.Context, request client.SearchRequ
 	if err != nil {
 		return err
 	}
+	lacksDataset := func(l api.Line) bool { return l.Fields[term.DatasetColumn] == "" }
+	if slices.Contains(around.same, term.DatasetColumn) && slices.ContainsFunc(stored, lacksDataset) {
+		return errors.New("--same goes by stored fields: to keep to one dataset, name it with --dataset")
+	}
+	around.window = max(api.DefaultContextWindow, summary.To.Sub(summary.From).Truncate(time.Second))
 	neighbours, err := a.fetchNeighbours(ctx, stored, around, deadline, summary)
 	if err != nil {
 		return err

@@ -84,7 +84,7 @@ func (a *asker) askContexts(ctx context.Context, matches []api.Line, around cont
 	for i, match := range matches {
 		group.Go(func() error {
 			stream, err := a.client.Context(ctx, client.ContextRequest{
-				ID: match.ID, Time: match.Time, Before: around.lines, After: around.lines, Query: around.scope(&match), Timeout: timeout,
+				ID: match.ID, Time: match.Time, Before: around.lines, After: around.lines, Query: around.scope(&match), Window: around.window, Timeout: timeout,
 			})
 			if err != nil {
 				return err

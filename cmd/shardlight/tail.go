@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -82,7 +83,9 @@ func (f *follower) follow(ctx context.Context) error {
 				f.notices.Hints(f.hints)
 			}
 			if waited := came.Sub(asked); waited > tailSilence {
-				f.notices.Warn("GAP: the tail took %v to begin, and skipped what arrived meanwhile, which a search still finds", waited.Round(time.Second))
+				if err := f.announceLateStart(waited); err != nil {
+					return err
+				}
 			}
 			f.notices.Tell("Following new lines. Press Ctrl-C to stop.")
 		}
@@ -101,6 +104,16 @@ func (f *follower) follow(ctx context.Context) error {
 		return exitError{code: exitPartial}
 	}
 	return nil
+}
+
+// everyShard stands for all of them in a gap.
+const everyShard = -1
+
+func (f *follower) announceLateStart(waited time.Duration) error {
+	f.skipped = true
+	reason := fmt.Sprintf("the tail took %v to begin", waited.Round(time.Second))
+	f.notices.Warn("GAP: %s, and skipped what arrived meanwhile, which a search still finds", reason)
+	return f.printer.Value(api.Trailer{Checkpoint: &api.Checkpoint{Gaps: []api.Gap{{Shard: everyShard, Reason: reason}}}})
 }
 
 // printBacklog prints the newest lines, or else says that it has not.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -21,7 +22,9 @@ func TestATailThatBeginsLateTellsOfItsGap(t *testing.T) {
 		fmt.Fprintln(w, `{"checkpoint":{"cursor":"1"}}`)
 	}))
 	defer gateway.Close()
-	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), "tail", "--url", gateway.URL, "*")
+	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), "tail", "--url", gateway.URL, "-o", "json", "*")
+	var printed strings.Builder
+	cmd.Stdout = &printed
 	notices, err := cmd.StderrPipe()
 	if err == nil {
 		err = cmd.Start()
@@ -29,10 +32,12 @@ func TestATailThatBeginsLateTellsOfItsGap(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	first, _ := bufio.NewReader(notices).ReadString('\n')
-	_ = cmd.Process.Kill()
+	said := bufio.NewReader(notices)
+	first, _ := said.ReadString('\n')
+	_, _ = said.ReadString('\n') // It is following.
+	_ = cmd.Process.Signal(os.Interrupt)
 	_ = cmd.Wait()
-	if !strings.Contains(first, "GAP: the tail took") {
-		t.Errorf("it said %q", first)
+	if code := cmd.ProcessState.ExitCode(); code != exitPartial || !strings.Contains(first, "GAP: the tail took") || !strings.Contains(printed.String(), `"gaps"`) {
+		t.Errorf("it said %q, printed %q and exited %d", first, printed.String(), code)
 	}
 }

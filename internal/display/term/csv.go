@@ -32,7 +32,10 @@ func column(line *logLine, name string) string {
 	case "_shard":
 		return line.shard
 	}
-	value, _ := line.field(name)
+	value, has := line.field(name)
+	if !has && name == DatasetColumn {
+		return line.dataset
+	}
 	return value
 }
 

@@ -11,19 +11,22 @@ import (
 
 // logLine is what a Printer shows of an api.Line. It is read in place, and reused, since a map for each line would take most of an export's time.
 type logLine struct {
-	id, shard, message string
-	time               time.Time
-	fields             []field
-	arena              scan.Arena
+	id, shard, dataset, message string
+	time                        time.Time
+	fields                      []field
+	arena                       scan.Arena
 	// orders has how earlier lines' fields were sorted, by a hash of their names' lengths. Most lines repeat another's names.
 	orders [256][]int
 }
+
+// DatasetColumn shows a line's dataset, unless the line has a field of that name.
+const DatasetColumn = "dataset"
 
 type field struct{ name, value string }
 
 // parse reads the API's JSON, which must not change while the line is in use.
 func (l *logLine) parse(raw []byte) error {
-	l.id, l.shard, l.message, l.time, l.fields = "", "", "", time.Time{}, l.fields[:0]
+	l.id, l.shard, l.dataset, l.message, l.time, l.fields = "", "", "", "", time.Time{}, l.fields[:0]
 	l.arena.Reset()
 	var timeErr error
 	j := scan.NewJSON(scan.String(raw), &l.arena)
@@ -33,6 +36,8 @@ func (l *logLine) parse(raw []byte) error {
 			l.id = j.String()
 		case "shard":
 			l.shard = j.Raw()
+		case DatasetColumn:
+			l.dataset = j.String()
 		case "time":
 			l.time, timeErr = time.Parse(time.RFC3339, j.String())
 		case "message":

@@ -105,26 +105,28 @@ func (b *batch) add(t text, advance func(used int)) error {
 // commit stores the request, and then the state. Saving the state is the
 // moment at which the lines pass from their files to the outbox: a crash before
 // it reads them again, and a crash after it sends the stored request again.
-func (b *batch) commit() (err error) {
+func (b *batch) commit() error {
 	if !b.dirty {
 		return nil
 	}
-	number, size := b.state.Next, int64(0)
-	if b.lines > 0 {
-		b.compressed = s2.EncodeSnappy(slices.Grow(b.compressed[:0], s2.MaxEncodedLen(len(b.text))), b.text)
-		size, err = b.outbox.write(number, b.lines, b.compressed)
-		b.state.direct(number, b.to)
+	b.forgetSent()
+	var requests []waiting
+	for _, p := range b.portions() {
+		b.compressed = s2.EncodeSnappy(slices.Grow(b.compressed[:0], s2.MaxEncodedLen(len(p.text))), p.text)
+		size, err := b.outbox.write(b.state.Next, p.lines, b.compressed)
+		if err != nil {
+			return fmt.Errorf("saving progress: %w", err)
+		}
+		requests = append(requests, waiting{b.state.Next, size, p.to})
+		b.state.direct(b.state.Next, p.to)
 		b.state.Next += sequenceStep
 	}
 	b.describe(b.state)
-	if err == nil {
-		err = b.state.save(b.dir)
-	}
-	if err != nil {
+	if err := b.state.save(b.dir); err != nil {
 		return fmt.Errorf("saving progress: %w", err)
 	}
-	if b.lines > 0 {
-		b.outbox.release(number, size)
+	for _, r := range requests {
+		b.outbox.release(r)
 	}
 	b.releaseSpools()
 	// Memory follows the rate: a backlog's buffers go once it has been cleared.

@@ -63,7 +63,8 @@ func (t *tracker) isUnique(a *openedFile, offset int64) bool {
 	return len(fractions) >= manyLines
 }
 
-// isDatedCopy is isDated for a file that may be another generation. Backdated text counts only if copying explains the file.
+// isDatedCopy is isDated for a file that may be another generation. Backdated text counts only if copying explains the file,
+// and its source has not changed since: that may have been emptied, and have the same text from a later run.
 func (t *tracker) isDatedCopy(a *openedFile, c *cursor, offset int64) bool {
 	if a.log != c.Log && !t.isUnique(a, offset) {
 		return false
@@ -72,22 +73,8 @@ func (t *tracker) isDatedCopy(a *openedFile, c *cursor, offset int64) bool {
 	if current || !backdated {
 		return current
 	}
-	isRewritten := func(f *file) bool { return f.cursor == c && t.mayHaveBegunAgain(f, a, offset) }
+	isRewritten := func(f *file) bool { return f.cursor == c && f.info.ModTime().After(a.info.ModTime()) }
 	return a.keptTimeOf(c) || (a.isRecordedIn(c) || t.couldBeMadeFrom(a, c)) && !slices.ContainsFunc(t.files, isRewritten)
-}
-
-// mayHaveBegunAgain reports whether a file has changed since a, its backdated start up to an offset, other than by going on to later old times.
-func (t *tracker) mayHaveBegunAgain(f *file, a *openedFile, offset int64) bool {
-	if !f.info.ModTime().After(a.info.ModTime()) {
-		return false
-	}
-	then, _ := t.lineTimes(a, offset)
-	now, _ := t.lineTimes(f.asOpenedFile(), f.info.Size())
-	if len(then) == 0 || len(now) == 0 {
-		return true
-	}
-	last := now[len(now)-1]
-	return last.time <= then[len(then)-1].time || f.isCurrent(last)
 }
 
 // beginningOf returns a time before which none of a new file's text was written: the end of the generation before, or a birth.
@@ -171,9 +158,6 @@ func (t *tracker) copiesDatedFile(a *openedFile) verdict {
 		}
 		isStart, end := a.file.isStartOf(source.content, math.MaxInt64)
 		if isStart && t.isDatedCopy(a, source.cursor, end.offset) {
-			if current, _ := t.datesOf(a, source.cursor, end.offset); !current && source.info.ModTime().After(a.info.ModTime()) {
-				t.report.once("skipping %s, whose old dates are the start of %s: if it is an earlier run of a job, ship it with another --state", a.path, source.Path)
-			}
 			t.learnOldDirectory(source.cursor, a.path)
 			return t.setAside(a, source, end)
 		} else if isStart {

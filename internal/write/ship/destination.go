@@ -83,11 +83,25 @@ func (r requestRange) contains(number uint64) bool { return r.From <= number && 
 
 // direct records the destination of the newest request.
 func (s *state) direct(number uint64, to destination) {
-	if last := len(s.Destinations) - 1; last >= 0 && s.Destinations[last].destination == to {
+	if last := len(s.Destinations) - 1; last >= 0 && s.Destinations[last].destination == to && s.Destinations[last].To+sequenceStep == number {
 		s.Destinations[last].To = number
 		return
 	}
 	s.Destinations = append(s.Destinations, requestRange{number, number, to})
+}
+
+// forgetSent bounds the ranges of a long import.
+func (b *batch) forgetSent() {
+	const manyRanges = 64
+	if len(b.state.Destinations) < manyRanges {
+		return
+	}
+	left := slices.DeleteFunc(slices.Clone(b.state.Destinations), func(r requestRange) bool {
+		return r.From == r.To && missing(filename(b.outbox.path(r.From)))
+	})
+	if syncDir(b.dir) == nil { // Otherwise a request could come back.
+		b.state.Destinations = left
+	}
 }
 
 // destinationOf returns a run's own if a request goes to the same dataset, or is from a release that recorded none.

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,8 +13,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/model/line"
 	cluster "github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
@@ -157,4 +161,23 @@ func TestARequestWithNoRecordedDestinationGoesToTheRuns(t *testing.T) {
 	r.refusing.Store(false)
 	r.must(r.run(command{input: "a", dataset: "payments"}, "second"))
 	r.expect(map[string]string{"first": "payments", "second": "payments"})
+}
+
+func TestALineOfAnExportKeepsItsDataset(t *testing.T) {
+	r := newDatasetRig(t)
+	for _, dataset := range []string{"payments", "default", "audit"} {
+		text, err := json.Marshal(api.Line{ID: line.ID{}.String(), Dataset: dataset, Time: time.Now(), Message: dataset, Fields: map[string]string{}})
+		r.must(err)
+		r.appendText("export", string(text)+"\n")
+	}
+	want := map[string]string{"payments": "payments", "default": "default", "plain": "default"}
+	for range 2 {
+		if err := r.run(command{input: "export"}, "plain"); !errors.Is(err, errWithheld) {
+			t.Fatal(err)
+		}
+		r.expect(want)
+	}
+	r.must(r.run(command{input: "export", redirect: "audit"}, "plain"))
+	want["audit"] = "default"
+	r.expect(want)
 }

@@ -71,7 +71,7 @@ func TestAnEmptyLogMayBeRotatedAndCompressed(t *testing.T) {
 }
 
 // Both histories leave the same files.
-func TestASkippedCopyThatMayBeAnEarlierReplayIsReported(t *testing.T) {
+func TestACopyThatMayBeAnEarlierReplayIsSentWithANotice(t *testing.T) {
 	for _, replayed := range []bool{false, true} {
 		r := newRig(t, "app.log")
 		lines := oldLines(2 * manyLines)
@@ -84,9 +84,10 @@ func TestASkippedCopyThatMayBeAnEarlierReplayIsReported(t *testing.T) {
 			r.say("app.log", lines[:manyLines]...)
 		}
 		r.say("app.log", lines[manyLines:]...)
-		r.written = lines
-		r.ship()
-		if r.check(); !r.noticed("an earlier run of a job") {
+		r.written = append(lines, lines[:manyLines]...)
+		r.start().rest()
+		r.sendOutbox()
+		if r.checkInAnyOrder(); !r.noticed("nothing shows that they are the same lines") {
 			t.Errorf("the notices are %q", r.notices)
 		}
 	}

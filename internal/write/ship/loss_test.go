@@ -191,10 +191,13 @@ func readFile(t *testing.T, path string) []byte {
 	return data
 }
 
-// Only the text after the copy shows whether the log has gone on, or has been truncated and begun again.
+// Whatever follows the copied text, the log may have been truncated and begun again.
 func TestABackdatedLogThatHasOutgrownItsCopy(t *testing.T) {
 	for how, then := range map[string]func(r *rig){
-		"has gone on": func(r *rig) { r.say("app.log", oldLines(2 * manyLines)[manyLines:]...) },
+		"has got further": func(r *rig) {
+			r.truncate("app.log")
+			r.say("app.log", oldLines(2*manyLines)...)
+		},
 		"has crashed twice": func(r *rig) {
 			r.truncate("app.log")
 			r.say("app.log", slices.Repeat(oldLines(manyLines), 2)...)

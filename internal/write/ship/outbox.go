@@ -24,13 +24,11 @@ import (
 // of one state share the keys of the requests that were copied, and no others.
 type outbox struct {
 	dir     string
-	to      destination
 	bytes   atomic.Int64 // of the requests not yet acknowledged
 	changed chan struct{}
-	told    sync.Once // that its requests do not go where they were read for
 
 	mu     sync.Mutex
-	queue  []uint64      // requests that no sender has taken, oldest first
+	queue  []waiting     // requests that no sender has taken, oldest first
 	queued chan struct{} // signalled while the queue is not empty
 }
 
@@ -42,16 +40,23 @@ const (
 	requestName        = "%016d.request"
 )
 
-func newOutbox(dir string, to destination) *outbox {
-	return &outbox{dir: dir, to: to, changed: make(chan struct{}, 1), queued: make(chan struct{}, 1)}
+// waiting is a request in the queue.
+type waiting struct {
+	number uint64
+	bytes  int64
+	to     destination
+}
+
+func newOutbox(dir string) *outbox {
+	return &outbox{dir: dir, changed: make(chan struct{}, 1), queued: make(chan struct{}, 1)}
 }
 
 // openOutboxes sorts a directory's requests by destination, so that none waits for another's quota. One
 // numbered s.Next or higher was never committed, so never sent, and its lines will be read again.
 func openOutboxes(dir string, s *state, run destination, committed bool) (own *outbox, others []*outbox, _ error) {
-	own = newOutbox(dir, run)
+	own = newOutbox(dir)
 	outboxes := map[destination]*outbox{run: own}
-	var waiting []uint64
+	var numbers []uint64
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, nil, err
@@ -76,17 +81,17 @@ func openOutboxes(dir string, s *state, run destination, committed bool) (own *o
 		} else if err == nil {
 			to := s.destinationOf(number, run)
 			if outboxes[to] == nil {
-				outboxes[to] = newOutbox(dir, to)
+				outboxes[to] = newOutbox(dir)
 				others = append(others, outboxes[to])
 			}
-			outboxes[to].release(number, info.Size())
-			waiting = append(waiting, number)
+			outboxes[to].release(waiting{number, info.Size(), to})
+			numbers = append(numbers, number)
 		}
 		if err != nil {
 			return nil, nil, err
 		}
 	}
-	s.Destinations = slices.DeleteFunc(s.Destinations, func(r requestRange) bool { return !slices.ContainsFunc(waiting, r.contains) })
+	s.Destinations = slices.DeleteFunc(s.Destinations, func(r requestRange) bool { return !slices.ContainsFunc(numbers, r.contains) })
 	// No request may come back once its destination is forgotten, and the state that counts the last may never have been synced.
 	return own, others, syncDir(dir)
 }
@@ -115,33 +120,33 @@ func requestChecksum(parts ...[]byte) (sum uint32) {
 }
 
 // release lets a request be sent, once the state that counts it is durable.
-func (o *outbox) release(number uint64, size int64) {
-	o.bytes.Add(size)
+func (o *outbox) release(r waiting) {
+	o.bytes.Add(r.bytes)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.queue = append(o.queue, number)
+	o.queue = append(o.queue, r)
 	signal(o.queued)
 }
 
 // take waits for a request to send.
-func (o *outbox) take(ctx context.Context) (number uint64, ok bool) {
+func (o *outbox) take(ctx context.Context) (r waiting, ok bool) {
 	for !ok {
 		select {
 		case <-ctx.Done():
-			return 0, false
+			return r, false
 		case <-o.queued:
 		}
 		o.mu.Lock()
 		ok = len(o.queue) > 0
 		if ok {
-			number, o.queue = o.queue[0], o.queue[1:]
+			r, o.queue = o.queue[0], o.queue[1:]
 		}
 		if len(o.queue) > 0 {
 			signal(o.queued)
 		}
 		o.mu.Unlock()
 	}
-	return number, true
+	return r, true
 }
 
 // request is what a file of the outbox holds.

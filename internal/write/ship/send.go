@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,7 @@ var retryDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 5 * time.Seco
 
 var (
 	errMisdirected = errors.New("this run cannot send them there")
-	errWithheld    = errors.New("another command's lines still wait, as reported above")
+	errWithheld    = errors.New("lines for another dataset still wait, as reported above")
 )
 
 const (
@@ -46,6 +47,7 @@ type link struct {
 	stuck        atomic.Bool // a request is left for a later run
 	notice       func(format string, args ...any)
 	complained   atomic.Int64 // when an outage was last reported, or 0
+	told         sync.Map     // the notices that are given only once
 	// saved counts the lines that have been acknowledged.
 	saved atomic.Int64
 }
@@ -98,6 +100,12 @@ func (l *link) persist(ctx context.Context, attempt func(context.Context, *clien
 	}
 }
 
+func (l *link) noticeOnce(format string, args ...any) {
+	if _, told := l.told.LoadOrStore(fmt.Sprintf(format, args...), true); !told {
+		l.notice(format, args...)
+	}
+}
+
 // rereadToken keeps the old token if the file cannot be read, as while it is being replaced.
 func (l *link) rereadToken() {
 	if fresh, err := l.reconnect(); err == nil {
@@ -114,8 +122,7 @@ func (l *link) clusterID(ctx context.Context) (string, error) {
 }
 
 // route sends a request to its destination. It waits for the run's own, which an operator may be about to add, and for no other.
-func (l *link) route(ctx context.Context, d *delivery, body []byte) error {
-	to := d.outbox.to
+func (l *link) route(ctx context.Context, d *delivery, to destination, body []byte) error {
 	if to != l.to && to.name() != l.redirect {
 		err := fmt.Errorf("%w: another token chose their dataset", errMisdirected)
 		if to.isKnownTo(l.to) {
@@ -125,9 +132,7 @@ func (l *link) route(ctx context.Context, d *delivery, body []byte) error {
 		if !errors.Is(err, errMisdirected) || !to.hasInputsOf(l.to) {
 			return err
 		}
-		d.outbox.told.Do(func() {
-			l.notice("lines of the same input that were read for %q go with the rest, since %v", to.name(), err)
-		})
+		l.noticeOnce("lines of the same input that were read for %q go with the rest, since %v", to.name(), err)
 	}
 	d.to = l.to
 	return d.send(ctx, body)
@@ -136,10 +141,11 @@ func (l *link) route(ctx context.Context, d *delivery, body []byte) error {
 // send empties the outbox until ctx ends.
 func (l *link) send(ctx context.Context, o *outbox, stream string) error {
 	for {
-		number, ok := o.take(ctx)
+		next, ok := o.take(ctx)
 		if !ok {
 			return nil
 		}
+		number := next.number
 		r, err := o.read(number)
 		if err != nil {
 			return err
@@ -148,13 +154,11 @@ func (l *link) send(ctx context.Context, o *outbox, stream string) error {
 		if len(r.nonce) > 0 {
 			d.key += fmt.Sprintf("-%x", r.nonce)
 		}
-		switch err = l.route(ctx, d, r.body); {
+		switch err = l.route(ctx, d, next.to, r.body); {
 		case errors.Is(err, errMisdirected):
 			l.withheld.Store(true)
-			o.told.Do(func() {
-				l.notice("lines that another command read for %q wait in %s, since %v. Run that command again, or send them to this one's dataset with --redirect %s",
-					o.to.name(), o.dir, err, o.to.name())
-			})
+			l.noticeOnce("lines for %q wait in %s, since %v. Add that dataset or use their token, or send them to this command's dataset with --redirect %s",
+				next.to.name(), o.dir, err, next.to.name())
 		case errors.Is(err, errLineTooLarge):
 			l.stuck.Store(true)
 			l.notice("%v (413). It waits in %s: raise the limit, such as nginx's client_max_body_size, and start ship again", err, o.path(number))

@@ -129,3 +129,13 @@ func TestARotatedTokenIsReadAgain(t *testing.T) {
 		t.Error("a token that never worked was waited for")
 	}
 }
+
+func TestARequestInWhichTheGatewayFindsNoTimeIsStored(t *testing.T) {
+	r := newRig(t, "app.log")
+	b := r.start().s.batch
+	b.text, b.lines, b.dirty = []byte(`{"message":"untimed"}`+"\n"), 1, true
+	r.must(b.commit())
+	r.written = []string{"untimed"}
+	r.sendOutbox()
+	r.check()
+}

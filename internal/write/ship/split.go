@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -151,11 +152,25 @@ var datasetRefusal = regexp.MustCompile(`(there is no|its credentials may not wr
 func (d *delivery) post(ctx context.Context, body []byte, encoding, keySuffix string, step uint64) error {
 	request := client.IngestRequest{
 		Body: body, Encoding: encoding, Stream: d.stream, Sequence: d.number + step,
-		Key: d.key + keySuffix,
+		Key: d.key + keySuffix, Params: url.Values{},
 	}
 	if d.to.Dataset != "" {
-		request.Params = url.Values{"dataset": {d.to.Dataset}}
+		request.Params.Set("dataset", d.to.Dataset)
 	}
+	err := d.persist(ctx, request)
+	// A gateway that finds no time in any line stores none of them, and asks for one that every retry shares.
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.StatusCode == http.StatusBadRequest && strings.Contains(refusal.Message, "sent_at") {
+		info, err := os.Stat(d.outbox.path(d.number))
+		if err != nil {
+			return err
+		}
+		request.Params.Set("sent_at", client.Time(info.ModTime().UTC()))
+		return d.persist(ctx, request)
+	}
+	return err
+}
+
+func (d *delivery) persist(ctx context.Context, request client.IngestRequest) error {
 	return d.link.persist(ctx, func(ctx context.Context, c *client.Client) error {
 		_, err := c.Ingest(ctx, request)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && d.to != d.link.to {

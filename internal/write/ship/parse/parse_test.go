@@ -261,3 +261,18 @@ func TestABrokenRecordKeepsItsOwnHost(t *testing.T) {
 		}
 	}
 }
+
+func TestAddedFieldsPushNoTimePastTheLimit(t *testing.T) {
+	for members := normal.MaxFields - 12; members < normal.MaxFields; members++ {
+		text := `{"message":"wide",`
+		for i := range members {
+			text += fmt.Sprintf(`"f%d":1,`, i)
+		}
+		text += `"instant":{"epochSecond":1799143200,"nanoOfSecond":0}}`
+		alone := convert(t, text, len(text))
+		added := convert(t, text, len(text), line.Field{Name: "host", Value: "h"}, line.Field{Name: "log_file", Value: "f"})
+		if alone[0].Time != added[0].Time {
+			t.Errorf("with %d members, the time went from %d to %d", members, alone[0].Time, added[0].Time)
+		}
+	}
+}

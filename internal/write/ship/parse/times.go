@@ -39,7 +39,7 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 			p.Guessed++
 		}
 		carry.Time = e.stamp.Nanos
-		return carry.Time, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous
+		return carry.Time, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous && !mayOverflow(e.text)
 	case carry.Time == 0 && !p.looked:
 		p.looked = true
 		var next entry
@@ -58,6 +58,12 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 		p.Unread++
 	}
 	return carry.Time, false
+}
+
+// mayOverflow reports whether the added fields could push some of a record's members, and so its time, past the limit.
+func mayOverflow(record string) bool {
+	const roomy = normal.MaxFields - 2*MaxFields
+	return len(record) > 2*roomy && strings.Count(record, ",") > roomy
 }
 
 // showsClock reports whether text has a time of day, such as 10:00:00, near its start.

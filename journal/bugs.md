@@ -63,7 +63,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` does not read a directory that came and went before it looked](bug-ship-loses-unseen-directory.md)
 - [`ship` repeats a generation if its directory is copied between two unseen rotations](bug-ship-repeats-copy-between-rotations.md)
 - [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
-- [`ship` takes a replay that was cut short for a copy of the next](bug-ship-skips-shorter-replay.md)
 - [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
 - [Two disks lose a line, only one is noticed, and the answer is complete](bug-two-rollbacks-look-like-one.md)
@@ -200,6 +199,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway whose disk hangs takes no new map, and honours revoked tokens](bug-hung-disk-stops-a-gateways-maps.md)
 - [`status` calls a cluster healthy whose disks are full, until a write is tried](bug-idle-full-disks-look-healthy.md)
 - [One node's death strands a shard, if a gateway that has been idle searches just then](bug-idle-gateway-strands-a-shard.md)
+- [Importing an export puts every dataset in `default`](bug-import-recipe-merges-datasets.md)
 - [Several indented objects in one request are stored line by line](bug-indented-objects-are-fragments.md)
 - [A restore that stopped among its deletes is refused when it is run again](bug-interrupted-restore-is-refused.md)
 - [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
@@ -435,6 +435,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A dead mount beside a log's directory hangs `ship`](bug-ship-hangs-beside-dead-mount.md)
 - [A piped container's unfinished line holds back 16,384 records](bug-ship-holds-more-of-a-pipe.md)
 - [A container's unfinished stdout line keeps `ship` from sending its stderr lines](bug-ship-holds-stderr-behind-unfinished-stdout.md)
+- [One wide record stops `ship` for good](bug-ship-jams-on-one-wide-record.md)
 - [`ship` reads the files of a tar archive as one text](bug-ship-joins-archived-files.md)
 - [After `kill -9`, `ship` joins a named pipe's new writer to the old one's text](bug-ship-joins-new-writer-to-spool.md)
 - [`ship` joins php-fpm's access lines, and log4j's default layout, to the event before them](bug-ship-joins-other-loggers-lines.md)
@@ -496,6 +497,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
 - [`ship` takes other hosts' archives for copies](bug-ship-skips-other-hosts-archives.md)
+- [`ship` skips a log that a job has overwritten with the same words](bug-ship-skips-rewritten-log.md)
+- [`ship` takes a replay that was cut short for a copy of the next](bug-ship-skips-shorter-replay.md)
 - [`ship` loses unseen lines that are left only in a tar archive of a renamed directory](bug-ship-skips-tar-in-renamed-directory.md)
 - [`ship` skips a generation as the copy of a log in a directory that was renamed earlier](bug-ship-skips-twin-of-earlier-directory.md)
 - [`ship` never sends a file that it had seen but not read, once that file rotates](bug-ship-skips-unread-rotated.md)
@@ -596,6 +599,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail with `extract` never gets past a batch that its fields swell](bug-tail-stuck-on-swollen-batch.md)
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
 - [One template holds every node's workers](bug-template-holds-every-worker.md)
+- [Some of the terminal's flags ignore a line's dataset](bug-terminal-does-not-know-dataset.md)
+- [Commands leave lines out, and exit 0](bug-terminal-exits-0-without-lines.md)
 - [Tests of relays and of shared machines fail under the race detector on a crowded machine](bug-tests-need-a-quiet-machine.md)
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
 - [The page misleads in seven ways](bug-the-page-misleads.md)

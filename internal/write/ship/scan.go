@@ -79,6 +79,9 @@ func (t *tracker) refresh(f *file) error {
 	if !f.refresh(was) || !f.audit(budget, t.looked) {
 		return t.replaced(f)
 	}
+	if t.mayBeRewritten(f) {
+		t.readAgain(f)
+	}
 	t.batch.dirty = t.batch.dirty || len(f.Head) > seen
 	return nil
 }

@@ -86,6 +86,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A woken gateway makes an alert fire with no notice](bug-alert-woken-gateway-swallows-notice.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
+- [A delete's record was given up although the archive had it](bug-archived-delete-is-given-up.md)
 - [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)
 - [After the clocks go back, a chart labels each day with the day before](bug-axis-dates-are-a-day-early.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
@@ -184,6 +185,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
 - [Five legal queries keep a gateway busy far past their deadline](bug-gateway-work-passes-deadline.md)
+- [Erased lines came back as blank ones once their delete was given up](bug-given-up-delete-shows-blank-lines.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
 - [Lines saved beyond a cut are deleted after `accept-loss`](bug-given-up-nodes-delete-lines.md)
 - [Adding shards repeated retried lines that were dated ahead](bug-growth-repeats-lines-dated-ahead.md)

@@ -96,7 +96,7 @@ func asRestored(b *line.Batch, deleted deletion.Set, into string) (segment.Erase
 	if into == "" {
 		return segment.Erase(b, deleted)
 	}
-	original, err := segment.EraseForCopy(b, deleted)
+	original, err := segment.Erase(b, deleted)
 	if err != nil {
 		return original, err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -22,7 +23,7 @@ const (
 	askNextAfter = 200 * time.Millisecond
 )
 
-// Sources is where records can be had: any node, and the control members at these addresses.
+// Sources is where records can be had: any node, the control members at these addresses, and the archive.
 type Sources struct {
 	Security wire.Security
 	Control  []string
@@ -56,6 +57,15 @@ func (s Sources) Fetch(ctx context.Context, m *shardmap.Map, id deletion.ID) (*d
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+	}
+	if a, _ := m.Settings.Archive(); a.URL != "" {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		data, err := archive.ReadDeletion(ctx, a, id)
+		if err != nil {
+			return nil, fmt.Errorf("no member that answers has the record of delete %s, and the archive says: %w", id, err)
+		}
+		return decodeAs(id, data)
 	}
 	return nil, fmt.Errorf("no member that answers has the record of delete %s", id)
 }

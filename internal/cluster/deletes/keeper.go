@@ -219,30 +219,45 @@ func (k *Keeper) catchUp(ctx context.Context, fetched func()) (failures error) {
 	m := k.layout
 	k.mu.Unlock()
 	for _, d := range m.Deletions {
-		if !d.NeedsRecord() {
-			continue
+		if d.NeedsRecord() {
+			failures = cmp.Or(failures, k.obtain(ctx, m, d.ID, fetched))
 		}
-		r, stored := k.get(d.ID)
-		if r == nil {
-			var err error
-			r, err = k.sources.Fetch(ctx, m, d.ID)
-			if err != nil {
-				k.noteRefused(d.ID)
-				failures = cmp.Or(failures, err)
-				continue
-			}
-			k.hold(r, false)
-			fetched()
-		}
-		if !stored {
-			failures = errors.Join(failures, k.Store(r))
-		}
-		if _, err := k.unlock(r); err != nil {
-			k.noteRefused(d.ID)
-			failures = cmp.Or(failures, err)
+	}
+	// A record may have been given up only for want of its key. Its list needs none, and hides the same lines here as elsewhere.
+	for _, d := range m.Deletions {
+		if d.Lost && !k.wasRefused(d.ID) {
+			_ = k.obtain(ctx, m, d.ID, fetched) // The cluster goes on without it.
 		}
 	}
 	return failures
+}
+
+// obtain fetches, stores and unlocks a record, as far as that is still to do.
+func (k *Keeper) obtain(ctx context.Context, m *shardmap.Map, id deletion.ID, fetched func()) (err error) {
+	r, stored := k.get(id)
+	if r == nil {
+		r, err = k.sources.Fetch(ctx, m, id)
+		if err != nil {
+			k.noteRefused(id)
+			return err
+		}
+		k.hold(r, false)
+		fetched()
+	}
+	if !stored {
+		err = k.Store(r)
+	}
+	if _, locked := k.unlock(r); locked != nil {
+		k.noteRefused(id)
+		return errors.Join(err, locked)
+	}
+	return err
+}
+
+func (k *Keeper) wasRefused(id deletion.ID) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.refused[id]
 }
 
 func (k *Keeper) noteRefused(id deletion.ID) {

@@ -8,8 +8,8 @@ import (
 )
 
 // An erased line keeps its place and its time, so the other lines keep their IDs, and the batch its header.
-// One that a record lists is left blank, and the list hides it. One that only a rule has taken would then
-// match nothing, so it becomes a tombstone, which is hidden for what it is.
+// It becomes a tombstone, which is hidden for what it is, whatever becomes of the delete's record or the batch's ID.
+// Releases up to 0.3.0 left a listed line blank, and only the list hides such a one.
 
 // TombstoneField is the one field of a tombstone. No other line has a field of this name.
 const TombstoneField = "time"
@@ -35,8 +35,9 @@ func (s Set) MayHaveErased(b *line.Batch) bool {
 // sievedAtOnce is few enough lines for most rules to have no word in them. A cluster can have a thousand rules.
 const sievedAtOnce = 16
 
-// Blank erases the deleted lines among a batch's records. It returns how many are deleted, and how many of those it has changed.
-func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed int) {
+// Blank makes tombstones of the deleted lines among a batch's records. It returns how
+// many are deleted, how many of those it has changed, and how many of those had text.
+func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed, hadText int) {
 	var rules []*Rule
 	for _, r := range s {
 		if r.rule != nil && r.rule.Reaches(b) {
@@ -53,31 +54,15 @@ func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed int) 
 		}
 		record := &records[index]
 		_, isListed := slices.BinarySearch(listed, uint32(index))
-		switch {
-		case IsTombstone(record) || isListed && IsBlank(record):
+		if IsTombstone(record) {
 			deleted++
-		case isListed:
-			*record = line.Record{Time: record.Time}
-			deleted, changed = deleted+1, changed+1
-		case slices.ContainsFunc(likely, func(rule *Rule) bool { return rule.Takes(record) }):
-			*record = tombstoneOf(record)
+		} else if isListed || slices.ContainsFunc(likely, func(rule *Rule) bool { return rule.Takes(record) }) {
+			if !isListed || !IsBlank(record) {
+				hadText++
+			}
+			*record = line.Record{Time: record.Time, Fields: []line.Field{{Name: TombstoneField}}}
 			deleted, changed = deleted+1, changed+1
 		}
 	}
-	return deleted, changed
-}
-
-// BlankForCopy is Blank, for records that will get another batch's ID. No list can hide those, so every deleted one becomes a tombstone.
-func (s Set) BlankForCopy(b *line.Batch, records []line.Record) (deleted, changed int) {
-	deleted, changed = s.Blank(b, records)
-	for _, index := range s.Of(b) {
-		if int(index) < len(records) {
-			records[index] = tombstoneOf(&records[index])
-		}
-	}
-	return deleted, changed
-}
-
-func tombstoneOf(r *line.Record) line.Record {
-	return line.Record{Time: r.Time, Fields: []line.Field{{Name: TombstoneField}}}
+	return deleted, changed, hadText
 }

@@ -22,9 +22,7 @@ type Erased struct {
 }
 
 // Erase is Blanked for a caller that needs the counts, and so has to decode more batches.
-func Erase(b *line.Batch, set deletion.Set) (Erased, error) { return erase(b, set, false) }
-
-func erase(b *line.Batch, set deletion.Set, forCopy bool) (Erased, error) {
+func Erase(b *line.Batch, set deletion.Set) (Erased, error) {
 	erased := Erased{Batch: b}
 	if !set.MayHaveErased(b) {
 		return erased, nil
@@ -33,19 +31,11 @@ func erase(b *line.Batch, set deletion.Set, forCopy bool) (Erased, error) {
 	if err != nil {
 		return erased, err
 	}
-	blank := set.Blank
-	if forCopy {
-		blank = set.BlankForCopy
-	}
-	erased.Deleted, erased.Changed = blank(b, records)
-	if erased.Changed > 0 || forCopy && erased.Deleted > 0 {
+	var changed int
+	erased.Deleted, changed, erased.Changed = set.Blank(b, records)
+	if changed > 0 {
 		erased.Batch = new(*b)
 		erased.Batch.Payload = EncodeBatch(records)
 	}
 	return erased, nil
-}
-
-// EraseForCopy is Erase, for a batch that will get another ID. See deletion.Set.BlankForCopy.
-func EraseForCopy(b *line.Batch, set deletion.Set) (Erased, error) {
-	return erase(b, set, true)
 }

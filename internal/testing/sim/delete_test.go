@@ -34,7 +34,7 @@ var deleteMutants = []mutant{
 	plant("delete: a line's neighbour goes too", "model/deletion/set.go",
 		"\tslices.Sort(indexes)\n", "\tif len(indexes) == 1 {\n\t\tindexes = append(indexes, indexes[0]+1)\n\t}\n\tslices.Sort(indexes)\n"),
 	plant("delete: an erasure blanks the wrong line", "model/deletion/blank.go",
-		"*record = line.Record{Time: record.Time}\n", "*record, records[0].Message = line.Record{Time: record.Time}, \"\"\n"),
+		"*record = line.Record{Time: record.Time,", "records[0].Message = \"\"\n*record = line.Record{Time: record.Time,"),
 	plant("delete: a rule takes later lines", "model/deletion/rule.go", "b.Arrival < s.Before && ", ""),
 	plant("delete: a rule hides no stored line", "storage/segment/rules.go", "rule != nil && h.progress", "rule != nil && false && h.progress"),
 	plant("delete: a tombstone shows", "storage/segment/rules.go", "tombstones.mayMatch(c)", "false"),

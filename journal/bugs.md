@@ -563,6 +563,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [While its output is blocked, `search` or `tail` ignores Ctrl-C and SIGTERM](bug-stalled-reader-blocks-signals.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [`stats` leaves out very large and very long numbers, in a complete answer](bug-stats-leaves-out-vast-numbers.md)
+- [Statistics on a name inside an array are empty, with no hint](bug-stats-of-array-members-are-silently-empty.md)
 - [Statistics leave values out in silence](bug-stats-skip-values.md)
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
 - [`status` named a hidden dataset that was being restored](bug-status-names-hidden-dataset.md)

@@ -73,18 +73,10 @@ func shownSize(r *line.Record) int {
 	return size
 }
 
-// ValueOf returns a record's message, or the value of one of its fields.
-func ValueOf(r *line.Record, name string) (value string, ok bool) {
-	if name == MessageField {
-		return r.Message, true
-	}
-	return r.Field(name)
-}
-
 // reading returns the function of a stage that makes fields from the text of another, in the lines that have that.
 func (p *Pipeline) reading(from string, read func(r *line.Record, text string)) func(*line.Record) bool {
 	return func(r *line.Record) bool {
-		if text, ok := ValueOf(r, from); ok {
+		if text, ok := p.valueOf(r, from); ok {
 			p.meter.Spend(1 + len(text))
 			read(r, text)
 		}

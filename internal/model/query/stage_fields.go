@@ -48,6 +48,9 @@ func (s *Keep) drops(name string) bool { return !slices.Contains(s.Names, name) 
 func (s *Keep) start(p *Pipeline) func(*line.Record) bool {
 	return func(r *line.Record) bool {
 		p.meter.Spend(len(r.Fields) * len(s.Names))
+		for _, name := range s.Names {
+			p.liftElements(r, name)
+		}
 		r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool { return s.drops(f.Name) })
 		return true
 	}

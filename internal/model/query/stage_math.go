@@ -116,7 +116,7 @@ func (s *Math) start(p *Pipeline) func(*line.Record) bool {
 	evaluators := s.evaluators()
 	return func(r *line.Record) bool {
 		read := func(name string) amount {
-			value, ok := ValueOf(r, name)
+			value, ok := p.valueOf(r, name)
 			p.meter.Spend(len(r.Fields) + len(value))
 			return amountOf(value, ok)
 		}

@@ -66,6 +66,7 @@ func (s *Rename) Columns(c Columns) Columns {
 func (s *Rename) start(p *Pipeline) func(*line.Record) bool {
 	return func(r *line.Record) bool {
 		for _, n := range s.Pairs {
+			p.liftElements(r, n.From)
 			if value, ok := p.unset(r, n.From); ok {
 				p.room += len(n.To) + len(value) // The line had the value already.
 				p.set(r, n.To, value)

@@ -78,7 +78,7 @@ func (s *Sort) start(p *Pipeline) func(*line.Record) bool {
 	var own []byte
 	return func(r *line.Record) bool {
 		own = s.appendOrder(own[:0], time.Unix(0, r.Time), func(name string) (string, bool) {
-			value, ok := ValueOf(r, name)
+			value, ok := p.valueOf(r, name)
 			p.meter.Spend(1 + len(value) + len(r.Fields))
 			return value, ok
 		})

@@ -97,7 +97,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		return
 	}
 	asked := tallyKey{step: n.counts.Step, by: n.counts.By}
-	if n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table, c) && n.tallyFrozen(c, found, asked) {
+	if n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table, c) && arraysBefore(c, asked.by) == nil && n.tallyFrozen(c, found, asked) {
 		return
 	}
 	lines := int(n.table.Info().Lines)
@@ -128,6 +128,12 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		return
 	}
 	for _, name := range fields {
+		if arrays := arraysBefore(c, name); arrays != nil && n.counts.entersArrays() {
+			n.rare = append(n.rare, setAside(func(live, out rowset.Set) {
+				copy(out, live)
+				arrays.filter(c, sets, out)
+			})...)
+		}
 		if name != query.MessageField && c.Columns()[table.Rare].Entries > 0 {
 			n.rare = append(n.rare, setAside(func(live, out rowset.Set) { c.WithRare(name, live, out) })...)
 		}

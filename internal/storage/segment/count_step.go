@@ -93,7 +93,11 @@ func (n *counter) readFields(c table.Cursor, rows []uint32, visit func(i, field 
 	}
 	take := func(i int, r *line.Record, _ *query.Pipeline) bool {
 		for field, name := range names {
-			if value, ok := query.ValueOf(r, name); ok {
+			value, ok := r.Field(name)
+			if name == query.MessageField || !ok && n.counts.entersArrays() {
+				value, ok = query.MeteredValueOf(r, name, c.Meter())
+			}
+			if ok {
 				made += copies[field] * len(value)
 				visit(i, field, value)
 			}

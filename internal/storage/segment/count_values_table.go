@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
@@ -57,7 +59,10 @@ func (m *tableValues) addTo(t *ValueTally) bool {
 	} else if !m.addColumn(t, column) {
 		return false
 	}
-	return t.Lines[0] == before || m.cursor.Columns()[table.Rare].Entries == 0 || m.addRare(t, column)
+	if t.Lines[0] == before {
+		return true
+	}
+	return (m.cursor.Columns()[table.Rare].Entries == 0 || m.addRare(t, column)) && m.addElements(t)
 }
 
 func (m *tableValues) addColumn(t *ValueTally, column int) bool {
@@ -130,18 +135,47 @@ func (m *tableValues) addRare(t *ValueTally, column int) (hadRoom bool) {
 			m.cursor.Codes(column, rows, codes[:len(rows)])
 		}
 		table.ReadField(m.cursor, t.Field, rows, func(i int, value string) {
-			if codes[i] != 0 {
-				return
-			}
-			var number [1]table.Number
-			hadRoom = hadRoom && t.Numbering.Add([]string{value}, number[:])
-			t.reach(int(number[0]))
-			t.Lines[0]--
-			t.Lines[number[0]]++
+			hadRoom = hadRoom && (codes[i] != 0 || t.moveTo(value))
 		})
 		if !hadRoom {
 			break
 		}
 	}
 	return hadRoom
+}
+
+// addElements does the same for the rows in which the field's name leads into an array.
+func (m *tableValues) addElements(t *ValueTally) (hadRoom bool) {
+	const rowsAtOnce = 256
+	arrays := arraysBefore(m.cursor, t.Field)
+	if arrays == nil {
+		return true
+	}
+	found := m.sets.Clone(m.thawed())
+	arrays.filter(m.cursor, m.sets, found)
+	hadRoom = true
+	for rows := range slices.Chunk(listRows(found), table.FewAtOnce(m.cursor, rowsAtOnce)) {
+		readRecords(m.cursor, query.Fields{Names: []string{t.Field}}, rows, func(_ int, r *line.Record) bool {
+			_, counted := r.Field(t.Field)
+			value, ok := query.MeteredValueOf(r, t.Field, m.cursor.Meter())
+			hadRoom = counted || !ok || t.moveTo(value)
+			return hadRoom
+		})
+		if !hadRoom {
+			break
+		}
+	}
+	return hadRoom
+}
+
+// moveTo moves one line from no value to a value, and reports whether that has a number.
+func (t *ValueTally) moveTo(value string) bool {
+	var number [1]table.Number
+	if !t.Numbering.Add([]string{value}, number[:]) {
+		return false
+	}
+	t.reach(int(number[0]))
+	t.Lines[0]--
+	t.Lines[number[0]]++
+	return true
 }

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 var testNumberings Numberings
@@ -46,7 +48,7 @@ func checkValues(t *testing.T, about string, s Source, p *Plan, matches []modelL
 func checkTally(t *testing.T, about string, tally *ValueTally, matches []modelLine) {
 	got, want, values := map[Bucket]uint64{}, map[Bucket]uint64{}, tally.Numbering.Values()
 	for _, l := range matches {
-		value, present := l.Field(tally.Field)
+		value, present := query.ValueOf(&l.Record, tally.Field)
 		want[Bucket{Value: value, Absent: !present}]++
 	}
 	for number, lines := range tally.Lines {

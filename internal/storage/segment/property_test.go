@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/querytest"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
@@ -249,7 +250,7 @@ func checkCount(t *testing.T, about string, s Source, p *Plan, matches []modelLi
 		if got.By == "message" {
 			b.Value = l.Message
 		} else if got.By != "" {
-			value, present := l.Field(got.By)
+			value, present := query.ValueOf(&l.Record, got.By)
 			if got.By == "level" && utf8.ValidString(value) {
 				value = strings.ToLower(value)
 			}

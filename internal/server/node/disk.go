@@ -26,11 +26,12 @@ type disk struct {
 	files   *pinnedFS // for the stores
 	ballast vfs.Ballast
 	pace    vfs.SyncPace
+	hangs   vfs.Hangs
 }
 
 func newDisk(dir string) *disk {
 	d := &disk{ballast: vfs.Ballast{FS: vfs.OS, Dir: filepath.Join(dir, ballastDir), Bytes: ballastBytes}}
-	d.files = &pinnedFS{FS: d.pace.Timed(d.ballast.For(store.IsLog))}
+	d.files = &pinnedFS{FS: d.hangs.Watched(d.pace.Timed(d.ballast.For(store.IsLog)))}
 	return d
 }
 

@@ -79,8 +79,9 @@ func (n *Node) unreachedBy(a *host.Assignment, shard shardmap.Shard) shardmap.No
 // fullReports adds to the replicas' reports what only the node knows.
 func (n *Node) fullReports() []shardmap.Report {
 	reports := n.reports()
-	a := n.replicas.Assignment()
+	a, hung := n.replicas.Assignment(), n.disk.hangs.Hung()
 	for i := range reports {
+		reports[i].Failing = reports[i].Failing || hung
 		reports[i].Unreached = n.unreachedBy(a, a.Entry(reports[i].Shard)) != 0
 		reports[i].Slow = n.disk.pace.Slow()
 	}

@@ -27,7 +27,7 @@ func TestPipelinesAgreeWithTheNaiveEvaluator(t *testing.T) {
 	for _, c := range []struct {
 		shards, questions int
 		cramped           bool
-	}{{1, 120, false}, {7, 80, false}, {600, 10, false}, {1, 40, true}, {7, 60, true}, {600, 10, true}} {
+	}{{1, 250, false}, {7, 150, false}, {600, 16, false}, {1, 40, true}, {7, 60, true}, {600, 10, true}} {
 		questions, config := short.Trials(c.questions), rigConfig{shards: c.shards, cacheBytes: 16 << 20, stall: serve.Stall{Probability: 0.02, For: 5 * time.Millisecond}}
 		if c.cramped {
 			config = cramped(config)

@@ -187,7 +187,8 @@ func (h *health) countLastResort() {
 
 func (h *health) healed() bool {
 	latest := h.echoes[max(0, len(h.echoes)-healedAfter):]
-	return time.Since(h.lastEcho) < silentAfter && len(latest) > 0 && !slices.ContainsFunc(latest, echo.late)
+	isNewAndLate := func(e echo) bool { return e.late() && time.Since(e.due.Add(e.took)) < echoTimeout } // One from before a cut says nothing.
+	return time.Since(h.lastEcho) < silentAfter && len(latest) > 0 && !slices.ContainsFunc(latest, isNewAndLate)
 }
 
 // decide acts on the verdict. That rests on earlier echoes, and may come just after a fault has ended, so refusals begin only on later evidence.

@@ -133,7 +133,7 @@ func TestAGatewayThatIsOutRefusesOnlyWhileThatHelps(t *testing.T) {
 			{"crowded", slow, 3 * time.Second, 20 * time.Millisecond, false},
 			{"crowded and cut off", never, 2 * time.Second, 20 * time.Millisecond, true},
 			{"cut off", never, 2 * time.Second, time.Second, true},
-			{"joined again", quick, 300 * time.Millisecond, 300 * time.Millisecond, false},
+			{"joined again", quick, 100 * time.Millisecond, 100 * time.Millisecond, false},
 		} {
 			roundTrip.Store(int64(step.roundTrip))
 			for range step.lasts / step.lastResortEvery {

@@ -57,16 +57,21 @@ func TestAnArchiveInSeaweedFS(t *testing.T) {
 			t.Errorf("a range from %d, past the end, gives %v", offset, err)
 		}
 	}
-	var winners [20]atomic.Int32
+	var winners [50]atomic.Int32
 	var racers sync.WaitGroup
-	for i := range 3 * len(winners) {
+	for i := range 4 * len(winners) {
 		racers.Go(func() {
-			if store.Create(t.Context(), fmt.Sprint("races/", i/3), []byte("x")) == nil && winners[i/3].Add(1) > 1 {
-				t.Error("two writers created one object")
+			if store.Create(t.Context(), fmt.Sprint("races/", i/4), []byte("x")) == nil {
+				winners[i/4].Add(1)
 			}
 		})
 	}
 	racers.Wait()
+	for i := range winners {
+		if winners[i].Load() != 1 {
+			t.Errorf("%d writers created object %d", winners[i].Load(), i)
+		}
+	}
 	if names, err := store.List(t.Context(), "races", "7"); fmt.Sprint(names) != "[8 9]" {
 		t.Errorf("the end of a listing is %q, %v", names, err)
 	}

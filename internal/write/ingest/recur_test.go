@@ -127,7 +127,11 @@ func TestTheTimesOfARealClockCannotRecur(t *testing.T) {
 				passed++
 			}
 		}
-		if passed < 180 {
+		least := 190
+		if c.lines == 5 { // So few times within a few milliseconds often have too little evidence, and a doubt must never drop a line.
+			least = 188
+		}
+		if passed < least {
 			t.Errorf("%+v: only %d of 200 requests are their own keys", c, passed)
 		}
 	}

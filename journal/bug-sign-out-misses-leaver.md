@@ -13,7 +13,7 @@ Reading the code showed a second way to be missed: a sign-in was dated by its ga
 A sign-in is now dated just after the last sign-out that its gateway knew of, and sign-outs' dates only rise.
 An ID token whose `azp` names another client is refused too.
 
-**Cost.** One more request to the provider. If that fails, so does the sign-in, unless the ID token has both the address and the groups.
+**Cost.** One more request to the provider. If that fails, so does the sign-in, unless the ID token has the groups, and either has the address or the provider refuses the request outright. The first fix lacked that last case, and an independent test showed that it locked out the users of such providers.
 
 **What is left.** A mistyped name still ends nothing. Signing in needs no control, so no list of sign-ins exists to check it against. The reply says so.
 

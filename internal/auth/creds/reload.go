@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -73,7 +74,7 @@ func (r *reloading[T]) failure() error {
 
 func (r *reloading[T]) reload() {
 	info, err := os.Stat(r.path)
-	if err == nil && (r.seen == nil || !os.SameFile(info, r.seen) || !info.ModTime().Equal(r.seen.ModTime()) || info.Size() != r.seen.Size()) {
+	if err == nil && (r.seen == nil || !isUnchanged(info, r.seen)) {
 		var value T
 		value, err = load(r.path, r.parse)
 		if err == nil {
@@ -84,4 +85,9 @@ func (r *reloading[T]) reload() {
 		r.failingSince = time.Now()
 	}
 	r.err = err
+}
+
+// isUnchanged goes by the time of the inode's last change, which a copy cannot preserve.
+func isUnchanged(a, b os.FileInfo) bool {
+	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime()) && a.Sys().(*syscall.Stat_t).Ctim == b.Sys().(*syscall.Stat_t).Ctim
 }

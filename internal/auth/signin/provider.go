@@ -90,18 +90,40 @@ func (p *provider) identify(ctx context.Context, a attempt, code string) (engine
 		return engineer{}, errors.New("its ID token was made for another client")
 	}
 	more, err := userInfo(ctx, found, token, id.Subject)
-	// Some providers refuse every request for it, and put all in the ID token.
-	if err != nil && (stated.get("email") == nil || stated.get(p.config.GroupsClaim) == nil) {
+	// After any other failure, an engineer would have another name than at their last sign-in.
+	hasName := stated.get("email") != nil || errors.Is(err, errRefused)
+	if err != nil && (!hasName || stated.get(p.config.GroupsClaim) == nil) {
 		return engineer{}, err
 	}
 	return engineerOf(stated, more, p.config.GroupsClaim)
 }
 
+// errRefused is for providers that refuse every request for the user information, and put all in the ID token.
+var errRefused = errors.New("it refuses to give the user information")
+
+// lastStatus is an http.RoundTripper that keeps the status, which package oidc gives only as text.
+type lastStatus int
+
+func (s *lastStatus) RoundTrip(r *http.Request) (*http.Response, error) {
+	reply, err := http.DefaultTransport.RoundTrip(r)
+	if err == nil {
+		*s = lastStatus(reply.StatusCode)
+	}
+	return reply, err
+}
+
+func (s *lastStatus) isRefusal() bool { return *s/100 == 4 && *s != http.StatusTooManyRequests }
+
 func userInfo(ctx context.Context, found *oidc.Provider, token *oauth2.Token, subject string) (stated claims, _ error) {
 	if found.UserInfoEndpoint() == "" {
 		return claims{}, nil
 	}
+	var replies lastStatus
+	ctx = oidc.ClientContext(ctx, &http.Client{Timeout: providerPatience, Transport: &replies})
 	info, err := found.UserInfo(ctx, oauth2.StaticTokenSource(token))
+	if replies.isRefusal() {
+		return nil, errors.Join(errRefused, err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,10 +2,12 @@ package member
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,6 +57,15 @@ func TestAnyChangeOfTheKeyEndsSignInsAndTheirRequests(t *testing.T) {
 	}
 	f("copied again", func(path string, old []byte) error { return os.WriteFile(path, append(old, '\n'), 0o600) }, false, true)
 	f("new", write(strings.Repeat("a", 64)), true, true)
+	f("with the old date", func(path string, old []byte) error {
+		info, _ := os.Stat(path)
+		for changed := info; changed.Sys().(*syscall.Stat_t).Ctim == info.Sys().(*syscall.Stat_t).Ctim; changed, _ = os.Stat(path) { // The kernel's clock is coarse.
+			if err := errors.Join(write(strings.Repeat("a", 64)+"\n")(path, old), os.Chtimes(path, info.ModTime(), info.ModTime())); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, true, true)
 	f("wrapped", write(strings.Repeat("a", 60)+"\r\naaaa\r\n"), true, true)
 	f("too short", write("aaaa"), true, false)
 	f("removed", func(path string, _ []byte) error { return os.Remove(path) }, true, false)

@@ -217,8 +217,10 @@ func (c *controller) recoverFromMembers() *shardmap.Map {
 }
 
 func (c *controller) createIfDue(d *draft) {
+	// A member of an earlier cluster may have outlived every other disk. It asks for the controller about once a second.
+	const formerMembersWait = 1500 * time.Millisecond
 	config := c.member.config
-	if config.Nodes != 0 && len(c.roster.heard(nil)) >= config.Nodes {
+	if config.Nodes != 0 && c.roster.now >= formerMembersWait && len(c.roster.heard(nil)) >= config.Nodes {
 		_ = c.create(d, config.Shards) // status says what is in the way
 	}
 }

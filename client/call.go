@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/shardlight/shardlight/api"
 )
 
 // callPatience bounds a call whose context has no deadline of its own.
@@ -19,13 +21,20 @@ var errBrokeOff = errors.New("the reply broke off")
 // with "/api/" and may carry a query. In, unless nil, is sent as the body, and
 // the reply is decoded into out, unless nil. Only a GET is repeated.
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
-	req := request{method: method, path: path, repeatable: method == http.MethodGet, patience: patienceOf(ctx)}
+	req := request{method: method, path: path, header: http.Header{}, repeatable: method == http.MethodGet, patience: patienceOf(ctx)}
 	if in != nil {
 		body, err := json.Marshal(in)
 		if err != nil {
 			return err
 		}
 		req.body, req.header = body, http.Header{"Content-Type": {"application/json"}}
+	}
+	if takesTicket(method, path) {
+		ticket, err := c.ticket(ctx)
+		if err != nil {
+			return err
+		}
+		req.header.Set(api.TicketHeader, ticket)
 	}
 	return c.do(ctx, req, decodeInto(out))
 }

@@ -191,6 +191,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Adding shards repeated retried lines that were dated ahead](bug-growth-repeats-lines-dated-ahead.md)
 - [OTLP over gRPC is refused if it is compressed with `snappy`](bug-grpc-snappy-is-refused.md)
 - [Beside a dead machine, a gateway dates lines by its own wrong clock, and a retention deletes them](bug-guessed-time-deletes-new-lines.md)
+- [A gateway went on refusing reads for 250 ms after a cut](bug-healed-gateway-goes-by-old-echoes.md)
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [A flood of held HTTP/2 uploads takes a gateway past 1 GiB](bug-held-http2-flood-memory.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
@@ -198,6 +199,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
 - [An HTTP/2 sender with a backlog stops for 8 s at a time, and so do searches on its connection](bug-http2-sender-deadlocks.md)
 - [A command that failed ran later, and deleted a newer dataset](bug-hung-directory-replays-old-apply.md)
+- [A node whose writes hung was never replaced](bug-hung-disk-is-never-replaced.md)
 - [A gateway whose disk hangs takes no new map, and honours revoked tokens](bug-hung-disk-stops-a-gateways-maps.md)
 - [`status` calls a cluster healthy whose disks are full, until a write is tried](bug-idle-full-disks-look-healthy.md)
 - [One node's death strands a shard, if a gateway that has been idle searches just then](bug-idle-gateway-strands-a-shard.md)
@@ -275,6 +277,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Control members that all get new addresses elect no controller, and do not say why](bug-moved-control-says-nothing.md)
 - [A secret that a restore leaves out of one backup comes back from the next in the same command](bug-named-backup-keeps-no-secret-out.md)
 - [Times with a named zone or "p.m." are stored hours off](bug-named-zones-are-ignored.md)
+- [Control created a new cluster while a gateway still had the old one](bug-new-cluster-outruns-a-gateway.md)
 - [A new `signin.key` that could not be read was ignored in silence](bug-new-sign-in-key-is-ignored.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [A signed number after a time with no zone is read as its offset](bug-number-is-an-offset.md)

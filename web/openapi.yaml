@@ -514,12 +514,12 @@ paths:
     post:
       operationId: admin
       summary: Change the cluster
-      description: Needs a token with the admin scope. The shardlight program has a command for each operation.
+      description: Needs a token with the admin scope. The shardlight program has a command for each operation. The operation ticket changes nothing. Give its message to the next request, in the header Shardlight-Ticket, so that one that is held up on the way is not carried out later.
       parameters:
         - name: operation
           in: path
           required: true
-          schema: {type: string, enum: [create, flush, recover, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/finish, tokens/revoke, sign-out, end-recovery]}
+          schema: {type: string, enum: [create, flush, recover, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/finish, tokens/revoke, sign-out, end-recovery, ticket]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -26,9 +28,12 @@ func (a *Agent) AskController(ctx context.Context, request *msg.Admin) (*msg.Adm
 	defer context.AfterFunc(a.ctx, cancel)()
 
 	// A controller of an earlier release knows no such operation, so its reply has no ticket.
-	issued, err := a.askController(ctx, &msg.Admin{Operation: msg.TicketOperation}, msg.AdminPatience)
+	issued, err := a.askController(ctx, &msg.Admin{Operation: msg.TicketOperation, Ticket: request.Ticket}, msg.AdminPatience)
 	if err != nil || ctx.Err() != nil {
 		return nil, errNoController
+	}
+	if issued.Status == http.StatusServiceUnavailable {
+		return issued, nil
 	}
 	ticketed := *request
 	ticketed.Ticket = issued.Ticket
@@ -52,4 +57,28 @@ func (a *Agent) askController(ctx context.Context, request *msg.Admin, timeout t
 		return reply, nil
 	}
 	return nil, errors.Join(errNoController, err)
+}
+
+// callersTicket returns 0 for a request that has none.
+func callersTicket(r *http.Request) uint64 {
+	ticket, _ := strconv.ParseUint(r.Header.Get(api.TicketHeader), 10, 64)
+	return ticket
+}
+
+// InTime refuses a request whose ticket has run out. It is for one that has too much to do before it goes to control to pass that on.
+func (a *Agent) InTime(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if ticket := callersTicket(r); ticket != 0 {
+			if reply := a.administer(r.Context(), &msg.Admin{Operation: msg.TicketOperation, Ticket: ticket}); reply.Status == http.StatusServiceUnavailable {
+				relay(w, reply)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// ServeTicket serves api.TicketPath.
+func (a *Agent) ServeTicket(w http.ResponseWriter, r *http.Request) {
+	relay(w, a.administer(r.Context(), &msg.Admin{Operation: msg.TicketOperation}))
 }

@@ -86,7 +86,7 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 			body, _ = json.Marshal(request) // It is plain data.
 		}
 	}
-	relay(w, a.administer(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body}))
+	relay(w, a.administer(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body, Ticket: callersTicket(r)}))
 }
 
 // administer puts a request to the controller, and returns its reply once any change is in force at this gateway.

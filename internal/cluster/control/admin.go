@@ -92,7 +92,7 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 		return jsonReply(http.StatusOK, diagnose.Describe(c.facts()))
 	}
 	if m.Operation == msg.TicketOperation {
-		return &msg.AdminReply{Status: http.StatusOK, Body: []byte("{}"), Ticket: c.issueTicket()}
+		return c.answerTicket(m.Ticket)
 	}
 	if m.Operation == msg.AwaitDeletesOperation {
 		return c.awaitDeletes()

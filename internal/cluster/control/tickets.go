@@ -5,17 +5,20 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // An operator's request can be held up for any time: in a network, in a paused process, or by a store that hangs.
-// It must not begin once its caller has given up, nor undo a change that was made meanwhile. So a gateway
-// fetches a ticket just before it sends the request, and the tick judges the request by that. No clocks need agree.
+// It must not begin once its caller has given up, nor undo a change that was made meanwhile. So the caller,
+// or else its gateway, fetches a ticket just before it sends the request, and the tick judges the request by that. No clocks need agree.
 
 // ticketLife leaves a gateway time to hear the reply.
 const ticketLife = msg.AdminPatience - time.Second
@@ -59,7 +62,19 @@ func (c *controller) newTicket() ticket {
 	return t
 }
 
-// issueTicket answers msg.TicketOperation.
+// answerTicket answers msg.TicketOperation.
+func (c *controller) answerTicket(id uint64) *msg.AdminReply {
+	if id == 0 {
+		id = c.issueTicket()
+	}
+	if c.redeem(id).expired() {
+		return errorReply(errLate)
+	}
+	reply := jsonReply(http.StatusOK, api.AdminReply{Message: strconv.FormatUint(id, 10)})
+	reply.Ticket = id
+	return reply
+}
+
 func (c *controller) issueTicket() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -76,6 +91,5 @@ func (c *controller) redeem(id uint64) ticket {
 	if id == 0 {
 		return c.newTicket()
 	}
-	defer delete(c.tickets, id)
 	return c.tickets[id]
 }

@@ -249,6 +249,7 @@ type Admin struct {
 }
 
 // TicketOperation gives a ticket, by which the controller tells how long the next request was held up, and what has changed meanwhile.
+// If it is given one, it checks that, and gives it back.
 const TicketOperation = "ticket"
 
 // AdminPatience is how long a gateway waits for a reply, from when it asks for the ticket.
@@ -256,7 +257,7 @@ const AdminPatience = 15 * time.Second
 
 // NeedsTicket reports whether the request could change the map.
 func (m *Admin) NeedsTicket() bool {
-	return m.Operation != ExchangeAlertsOperation && m.Operation != AwaitDeletesOperation
+	return m.Operation != ExchangeAlertsOperation && m.Operation != AwaitDeletesOperation && m.Operation != TicketOperation
 }
 
 func (*Admin) Kind() Kind { return 76 }

@@ -57,7 +57,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 
 	archives := archive.Gateway{Security: env.Security}
 	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control, Dir: env.Dir}, Control: maps}
-	deleting := member.LetInWhole(http.MaxBytesHandler(&deleter{archives: archives, searches: searches, committer: committer, keys: env.Credentials}, maxFormBytes))
+	deleting := member.LetInWhole(http.MaxBytesHandler(maps.InTime(&deleter{archives: archives, searches: searches, committer: committer, keys: env.Credentials}), maxFormBytes))
 	records := &deletes.Cache{Sources: committer.Sources, Keys: env.Credentials}
 	backups := backup.Gateway{Deletes: committer, Records: records, Maps: maps, Security: env.Security, Now: searches.ArrivalTime}
 
@@ -69,6 +69,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	scoped.Handle(backup.Prefix, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetIn(backups.Handler())))))
 	scoped.Handle("/api/v1/admin/", trail.Wrap(vouchedIfPossible(maps, env.Guard.Wrap(creds.Admin, small))))
 	scoped.Handle("POST "+deletePath, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, deleting))))
+	scoped.Handle("POST /api/v1/admin/ticket", env.Guard.Wrap(creds.Admin, http.HandlerFunc(maps.ServeTicket))) // It reads and changes nothing, so it is not audited.
 	scoped.Handle("POST /api/v1/admin/flush", trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetInWhole(serveFlush(archives, maps.Current))))))
 	searching := env.Guard.Wrap(creds.Search, small)
 	scoped.Handle("/api/", trail.Wrap(searching))

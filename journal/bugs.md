@@ -70,6 +70,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Fixed
 
 - [`accept-loss` is not offered when it is needed, or is needed when nothing is lost](bug-accept-loss-withheld-or-needless.md)
+- [One accepted loss covered a later one of the archive](bug-accepted-loss-covers-later-rewind.md)
 - [Adding a filter to a query with stages can change what the query means](bug-added-filter-changes-stages.md)
 - [An address with a port or a full stop, after a syslog clock, is read as the year 2001](bug-address-with-a-port-is-a-year.md)
 - [An admin request's text after its first JSON object is ignored, and audited](bug-admin-ignores-a-second-request.md)
@@ -174,6 +175,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
 - [A message's first word becomes the line's host](bug-first-word-is-the-host.md)
+- [A flush passed a damaged copy that an earlier release had written](bug-flush-passes-copy-from-before-upgrade.md)
 - [`flush` passed an archive that `recover` could not use](bug-flush-passes-unrecoverable-archive.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
@@ -386,6 +388,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A resumed backup kept part of a removed dataset](bug-resumed-backup-keeps-removed-dataset.md)
 - [A retention that was turned off comes back and deletes lines](bug-retention-comes-back.md)
 - [The dry run of a retention counts lines that were deleted](bug-retention-counts-deleted-lines.md)
+- [Damage to a commit from before the last snapshot hid a shard's cold lines](bug-retired-nodes-old-commit-hides-cold-lines.md)
 - [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A refused request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
 - [A retry after the retention is acknowledged, and goes with its first copy, while the horizon lags](bug-retry-beside-lagging-horizon.md)
@@ -571,6 +574,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
 - [`status` named a hidden dataset that was being restored](bug-status-names-hidden-dataset.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
+- [No command resumed an archive that had gone back to before its recovery](bug-store-back-before-recovery-is-dead-end.md)
 - [The archive took four things about its store on trust](bug-store-is-taken-at-its-word.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)

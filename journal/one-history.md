@@ -22,7 +22,7 @@ Only the last was built.
 
 ## Going on without the old commits
 
-An *era* in the boundary outranks all earlier ones, and waives their times. A replica begins one if those times have expired, or while the doubt of an `accept-loss` is unacknowledged.
+An *era* in the boundary outranks all earlier ones, and waives their times. A replica begins one if those times have expired, or if the unacknowledged doubt of an `accept-loss` names the present one.
 The revision of the archive's setting could order archives too. But it rises with every `apply`, so it could not tell a move to an old copy from a fork.
 
 Giving up removes no object of another archive. If that comes back, a second `accept-loss` returns to it, and its cold lines are found again.

@@ -86,9 +86,17 @@ func (a *archiver) readCopies(ctx context.Context) (worked bool, err error) {
 	} else if !a.hasTurn("copies", a.place()) {
 		return false, nil
 	}
+	moved := a.log.Place != ""
+	if !moved {
+		first, err := firstPlace(ctx, a.objects)
+		if err != nil {
+			return false, err
+		}
+		moved = first != a.url
+	}
 	change, began := catalog.Change{Place: a.url}, time.Now()
 	for _, s := range slices.Backward(a.log.Segments) {
-		if s.Damaged || a.log.Place == "" || a.log.Place == a.url && s.Name > a.log.Unread {
+		if s.Damaged || !moved || a.log.Place == a.url && s.Name > a.log.Unread {
 			continue
 		}
 		if time.Since(began) < readCopiesFor {
@@ -104,6 +112,23 @@ func (a *archiver) readCopies(ctx context.Context) (worked bool, err error) {
 		return false, err
 	}
 	return true, a.commit(ctx, change)
+}
+
+// firstPlace returns the URL at which an archive was begun, or "" if that is not known.
+func firstPlace(ctx context.Context, store objstore.Store) (string, error) {
+	const firstWithMap = 2
+	var c charter
+	if err := objstore.ReadRecord(ctx, store, chartersFolder, firstWithMap, &c); err != nil && !errors.Is(err, objstore.ErrAbsent) && !errors.Is(err, objstore.ErrDamaged) {
+		return "", err
+	} else if c.Map == nil {
+		return "", nil
+	}
+	m, err := shardmap.Decode(c.Map)
+	if err != nil {
+		return "", err
+	}
+	first, _ := m.Settings.Archive()
+	return first.URL, nil
 }
 
 // hasUnreadCopies is also true of a catalog that an earlier release wrote, until it has been given a place.

@@ -60,7 +60,9 @@ func TestAFlushAfterAMoveFindsADamagedCopy(t *testing.T) {
 	for how := range harms {
 		t.Run(how, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				w.url = "s3://old"
+				if how != "truncated" { // That one's catalog has no place, like an earlier release's.
+					w.url = "s3://old"
+				}
 				h := newHandover(w, 0)
 				for range 2 {
 					h.saveOne("default", w.replicas...)

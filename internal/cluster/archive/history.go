@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/objstore"
 )
 
 // A replica acts on one archive and one history. Its boundary names the commits that its cold lines rest on.
@@ -35,7 +37,7 @@ func (a *archiver) follow(ctx context.Context) error {
 	if err := a.checkCharter(ctx); err != nil { // The first commits follow none that would tell whose they are.
 		return err
 	}
-	if a.store.HasCold() && !a.givesUp() {
+	if a.store.HasCold() && !a.givesUpHistory(a.store.Boundary()) {
 		if lost, err := a.log.MayHaveLostRewrite(ctx, a.hasExpired); err != nil {
 			return err
 		} else if lost {
@@ -86,10 +88,12 @@ func prove(ctx context.Context, log *catalog.Log, archive string, boundary, earl
 		return nil
 	}
 	for _, commit := range boundary.Commits {
-		if earlier.Proves(&line.Boundary{Archive: archive, Era: boundary.Era, Commits: []line.Commit{commit}}) {
+		if slices.Contains(log.Vouched, commit) || earlier.Proves(&line.Boundary{Archive: archive, Era: boundary.Era, Commits: []line.Commit{commit}}) {
 			continue
 		}
-		if has, err := log.Has(ctx, commit.Version, commit.Nonce); err != nil {
+		if has, err := log.Has(ctx, commit.Version, commit.Nonce); errors.Is(err, objstore.ErrDamaged) {
+			return fmt.Errorf("%w, for all that it can show, since %w", errLost, err)
+		} else if err != nil {
 			return err
 		} else if !has {
 			return fmt.Errorf("%w, since its commit number %d is not the one that they went to", errLost, commit.Version)
@@ -107,6 +111,9 @@ func (a *archiver) followAndProve(ctx context.Context) (held *line.Boundary, err
 	switch err := prove(ctx, a.log, a.progress.Archive, held, a.proof); {
 	case err == nil:
 		a.proof = held
+		if held != nil {
+			a.log.Vouched = held.Commits
+		}
 	case !errors.Is(err, errLost):
 		return nil, err
 	case a.store.KeepsBefore(held.Before):
@@ -121,8 +128,11 @@ func (a *archiver) lacking(err error) error {
 	return fmt.Errorf("the archive of shard %d %w. Put that back, or give them up with `shardlight admin accept-loss`", a.shard, err)
 }
 
-// givesUp reports whether an operator has let the shard go on without what the store has lost.
-func (a *archiver) givesUp() bool { return a.host.Assignment().Entry(a.shard).GivesUpSegments() }
+// givesUpHistory reports whether an operator has let the shard go on without a boundary's commits.
+func (a *archiver) givesUpHistory(held *line.Boundary) bool {
+	m := a.host.Assignment()
+	return held != nil && m.Entry(a.shard).GivesUpHistory(held.Era) && a.isNamedBy(m)
+}
 
 // checkHistory begins each pass.
 func (a *archiver) checkHistory(ctx context.Context) error {
@@ -130,16 +140,28 @@ func (a *archiver) checkHistory(ctx context.Context) error {
 	if err == nil && held != nil && a.store.KeepsBefore(held.Orphaned) {
 		err = a.lacking(errElsewhere)
 	}
-	if m := a.host.Assignment(); held != nil && errors.Is(err, errLost) && m.AllowsNewEras() && a.givesUp() && a.isNamedBy(m) {
+	if (err == nil || errors.Is(err, errLost)) && a.givesUpHistory(held) {
 		if err := a.checkCatalog(ctx); err != nil {
+			return err
+		}
+		if err := a.salvage(ctx, held.Before); err != nil {
 			return err
 		}
 		a.store.RaiseBoundary(a.newEra(held, nil))
 		_, err = a.followAndProve(ctx)
 	} else if err == nil && a.proof != nil && !held.NamesVersion() {
 		a.store.RaiseBoundary(a.boundaryAt(held.Era, nil)) // An earlier release has raised it, and named no commit.
+	} else if err == nil && a.proof != nil && a.store.KeepsBefore(held.Waived) {
+		err = a.salvage(ctx, held.Waived)
 	}
 	return err
+}
+
+// salvage lets every replica find what the archive has of times that were given up. It may have lost
+// only the commit that made a segment cold, and one replica may upload again what the others had dropped.
+func (a *archiver) salvage(ctx context.Context, before line.Horizons) error {
+	isPast := func(share catalog.Share) bool { return share.MinArrival < before.Of(share.Dataset) }
+	return a.markCold(ctx, func(s *catalog.Segment) bool { return slices.ContainsFunc(s.Shares, isPast) })
 }
 
 // boundaryFor returns a boundary that rests on the present version. It has just proved the archive and its history to be the replica's.

@@ -193,7 +193,7 @@ func TestColdLinesAreGivenUpOnlyWhenAnOperatorSaysSo(t *testing.T) {
 					}
 				}
 				w.change(func(m *shardmap.Map) {
-					m.Shards[0] = m.Shards[0].Question(shardmap.Doubt{Until: 1, Reason: shardmap.LostSegmentsReason})
+					m.Shards[0] = m.Shards[0].Question(shardmap.Doubt{Until: 1, Reason: shardmap.LostHistoryReason(0)})
 				})
 				h.saved = append(kept, h.saved[2])
 				h.passHot()
@@ -201,6 +201,11 @@ func TestColdLinesAreGivenUpOnlyWhenAnOperatorSaysSo(t *testing.T) {
 					if err := r.flushAll(); !h.answers(i) || err != nil || h.holds(r, h.saved[len(kept)]) {
 						w.t.Errorf("replica %d then has %+v, and says %v", i, r.store.Boundary(), err)
 					}
+				}
+				w.objects.Replace(earlier)
+				w.must(claim(w.t.Context(), w.objects, "ours", true))
+				if pass(time.Hour); h.answers(0) {
+					w.t.Error("a second loss has been given up too")
 				}
 			}, withHot("default")...)
 		})
@@ -261,4 +266,29 @@ func TestALongerForkDoesNotHideAnothersColdLines(t *testing.T) {
 			w.t.Errorf("the boundary is %+v", stale.store.Boundary())
 		}
 	})
+}
+
+func TestASnapshotSparesTheCommitsThatColdLinesRestOn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h, other := newHandover(w, 0), w.catalog()
+		h.saveOne("default", w.replicas...)
+		h.passHot()
+		h.pull(0, 1)
+		h.pull(0, 2)
+		w.must(other.Follow(w.t.Context()))
+		early := w.objects.All()
+		for other.Version < 255 {
+			w.must(other.Commit(w.t.Context(), catalog.Change{}))
+		}
+		h.saveOne("kept", w.replicas...)
+		pass(time.Hour)
+		for name := range early {
+			if strings.Contains(name, "/commits/") {
+				w.harm(name, "truncated")
+			}
+		}
+		if w.replicas[0].start(); !h.answers(0) {
+			w.t.Error(w.replicas[0].current().Err)
+		}
+	}, withHot("default")...)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,14 +35,19 @@ func CheckCopy(ctx context.Context, next settings.Archive, cluster string, neede
 			} else if !boundary.NamesVersion() {
 				return fmt.Errorf("shard %d has not read the present one since the upgrade, so no copy can be checked", shard)
 			}
-			for _, commit := range boundary.Commits {
-				if has, err := catalog.NewLog(copied, shard, c.Owner).Has(ctx, commit.Version, commit.Nonce); err != nil {
-					return err
-				} else if !has {
-					return fmt.Errorf("it is out of date for shard %d", shard)
-				}
+			log := catalog.NewLog(copied, shard, c.Owner)
+			isUnsure := func(commit line.Commit) bool {
+				has, _ := log.Has(ctx, commit.Version, commit.Nonce) // The whole catalog then decides, which takes far longer to read.
+				return !has
 			}
-			return nil
+			if !slices.ContainsFunc(boundary.Commits, isUnsure) {
+				return nil
+			} else if err := log.Follow(ctx); err != nil {
+				return err
+			} else if err := prove(ctx, log, c.ID, boundary, nil); !errors.Is(err, errLost) {
+				return err
+			}
+			return fmt.Errorf("it is out of date for shard %d", shard)
 		})
 	}
 	return group.Wait()

@@ -75,7 +75,7 @@ func (n *Node) follow(ctx context.Context, m *host.Assignment) {
 		if revision != n.revision || !slices.ContainsFunc(replicas, func(held *host.Replica) bool { return held.Store == r.store }) {
 			r.stop()
 			delete(n.archivers, shard)
-		} else if len(m.Deleted) != len(n.followed.Deleted) || !m.Settings.Equal(n.followed.Settings) || m.Entry(shard).GivesUpSegments() && m != n.followed {
+		} else if len(m.Deleted) != len(n.followed.Deleted) || !m.Settings.Equal(n.followed.Settings) || m.Entry(shard).Doubted != n.followed.Entry(shard).Doubted {
 			r.rouse()
 		}
 	}
@@ -149,7 +149,8 @@ func (n *Node) Report() (report msg.Archiving) {
 		archived.GapFrom, archived.GapUntil = status.Gap.From, status.Gap.Until
 		archived.Empty, archived.LostHistory = errors.Is(status.Err, errUnclaimed), errors.Is(status.Err, errLost)
 		if archived.Cold {
-			archived.ColdVersion = n.archivers[shard].store.Boundary().Version
+			boundary := n.archivers[shard].store.Boundary()
+			archived.ColdVersion, archived.Era = boundary.Version, boundary.Era
 		}
 		if !status.WaitingSince.IsZero() {
 			archived.LagSeconds = uint64(time.Since(status.WaitingSince) / time.Second)

@@ -62,7 +62,7 @@ func (a *archiver) repair(ctx context.Context) (worked bool, err error) {
 	if len(a.suspects) == 0 || a.place() < 0 {
 		return false, nil
 	}
-	recovering, givesUp := a.replica.Recovery().Before != 0, a.givesUp()
+	recovering, givesUp := a.replica.Recovery().Before != 0, a.host.Assignment().Entry(a.shard).GivesUpSegments()
 	mayBeBack := givesUp || time.Since(a.examinedAt) > calmPass
 	left, lost := map[string]error{}, map[string]error{}
 	var damaged []string

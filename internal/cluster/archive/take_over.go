@@ -88,6 +88,11 @@ func readDeletion(ctx context.Context, store objstore.Store, id deletion.ID) (r 
 // Owner returns the cluster that has the archive. Just after a take-over, that is not the Map's.
 func (h *Inheritance) Owner() string { return h.charter.Cluster }
 
+// WasInheritedBy reports whether a cluster has taken all this over before. The store has then gone back.
+func (h *Inheritance) WasInheritedBy(m *shardmap.Map) bool {
+	return h.charter.Cluster == h.Map.Cluster && m.Succeeds(h.Map) && !addsTo(h.Map, m)
+}
+
 // Credentials returns the fingerprint of those that the archive's cluster had.
 func (h *Inheritance) Credentials() string { return h.charter.Credentials }
 

@@ -22,17 +22,21 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 	heard := c.roster.heard(nil)
 	shards, lines := diagnose.LostColdLines(heard)
 	what := fmt.Sprintf("the archive's missing and damaged segments, of which those that have been found so far had %d lines", lines)
-	if histories := diagnose.LostHistories(heard); histories != nil && !d.read().AllowsNewEras() {
+	histories := diagnose.LostHistories(heard)
+	if len(histories) > 0 && !d.read().AllowsNewEras() {
 		return "", errors.New("an archive's cold lines can be given up only once every member has been upgraded: `shardlight status` names those that have not")
-	} else if histories != nil {
-		shards, what = append(shards, histories...), "the cold lines that the archive now lacks, which may be all"
+	} else if len(histories) > 0 {
+		what = "the cold lines that the archive now lacks, which may be all"
 	}
 	var changes []shardmap.Shard
 	var names []string
 	now := c.newDoubt("").Until
 	for _, s := range d.read().Shards {
-		if slices.Contains(shards, s.ID) {
+		if era, lostHistory := histories[s.ID]; lostHistory || slices.Contains(shards, s.ID) {
 			doubt := shardmap.Doubt{Until: max(now, s.LastDoubt().Until+1), Reason: shardmap.LostSegmentsReason}
+			if lostHistory {
+				doubt.Reason = shardmap.LostHistoryReason(era)
+			}
 			changes, names = append(changes, s.Question(doubt)), append(names, fmt.Sprint(s.ID))
 		}
 	}
@@ -76,9 +80,12 @@ func (c *controller) finishGivingUp(announced string) error {
 		c.mu.Lock()
 		heard := c.roster.heard(nil)
 		shards, _ := diagnose.LostColdLines(heard)
-		waits := slices.ContainsFunc(append(shards, diagnose.LostHistories(heard)...), func(id line.ShardID) bool {
+		waits := slices.ContainsFunc(shards, func(id line.ShardID) bool {
 			return int(id) < len(c.current.Shards) && c.current.Shards[id].GivesUpSegments()
 		})
+		for id, era := range diagnose.LostHistories(heard) {
+			waits = waits || int(id) < len(c.current.Shards) && c.current.Shards[id].GivesUpHistory(era)
+		}
 		c.mu.Unlock()
 		if !waits || !sleep.For(ctx, confirmInterval) {
 			return nil

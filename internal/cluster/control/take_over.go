@@ -43,6 +43,8 @@ func (c *controller) takeOver(t ticket, request api.AdminRequest) (string, error
 	old := inheritance.Map
 	if own, _ := m.Settings.Archive(); own.URL == request.Archive && inheritance.Owner() == m.Cluster {
 		return c.awaitRecovery(ctx, "The archive is this cluster's already. Nothing was changed.")
+	} else if own.URL == request.Archive && inheritance.WasInheritedBy(m) {
+		return c.takeAgain(ctx, t, m, inheritance, request.Confirm)
 	}
 	if !c.member.env.Credentials.Succeeds(inheritance.Credentials()) {
 		return "", errors.New("the archive's cluster had credentials, and this one needs the same. Start its members with those")
@@ -79,6 +81,27 @@ func (c *controller) takeOver(t ticket, request api.AdminRequest) (string, error
 		return "", err
 	}
 	return c.awaitRecovery(ctx, fmt.Sprintf("Took over %s. %s.", what, doubt))
+}
+
+// takeAgain is for a store that has gone back to before the cluster took it over.
+func (c *controller) takeAgain(ctx context.Context, t ticket, m *shardmap.Map, inheritance *archive.Inheritance, confirm bool) (string, error) {
+	const next = "It lacks this cluster's commits, so run `shardlight admin accept-loss` next"
+	if !confirm {
+		return "", unconfirmed("the store has gone back to before this cluster took the archive over, and this takes it again. %s", next)
+	}
+	if err := inheritance.Take(ctx, m.Cluster); err != nil {
+		return "", unavailable{fmt.Errorf("cannot take the archive, and it is safe to repeat the request: %w", err)}
+	}
+	restate := func(c *controller, d *draft, _ api.AdminRequest) (string, error) {
+		return "", c.putSettings(d, d.read().Settings.RestateArchive(c.changeTime()), true)
+	}
+	err := c.perform(&adminCall{name: recoverOperation, run: restate, ticket: &t})
+	for heard := false; err == nil && !heard && sleep.For(ctx, 10*confirmInterval); {
+		c.mu.Lock()
+		heard = len(diagnose.LostHistories(c.roster.heard(nil))) == len(m.Shards)
+		c.mu.Unlock()
+	}
+	return "Took the archive over again. " + next + ".", err
 }
 
 func (c *controller) mayTakeOver(ctx context.Context, m *shardmap.Map, inheritance *archive.Inheritance) error {

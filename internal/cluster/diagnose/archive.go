@@ -120,17 +120,19 @@ func LostColdLines(heard []*msg.Heartbeat) (shards []line.ShardID, lines uint64)
 	return slices.Sorted(maps.Keys(byShard)), lines
 }
 
-// LostHistories returns the shards with cold lines of which no replica finds the catalog that those went to.
-func LostHistories(heard []*msg.Heartbeat) (shards []line.ShardID) {
-	lost, found := map[line.ShardID]bool{}, map[line.ShardID]bool{}
+// LostHistories returns the era of each shard with cold lines of which no replica finds the catalog that those went to.
+func LostHistories(heard []*msg.Heartbeat) map[line.ShardID]uint64 {
+	eras, found := map[line.ShardID]uint64{}, map[line.ShardID]bool{}
 	for _, beat := range heard {
 		for _, s := range beat.Archiving.Shards {
-			lost[s.Shard] = lost[s.Shard] || s.Cold
+			if s.Cold {
+				eras[s.Shard] = max(eras[s.Shard], s.Era)
+			}
 			found[s.Shard] = found[s.Shard] || !s.LostHistory && !s.Empty
 		}
 	}
-	maps.DeleteFunc(lost, func(shard line.ShardID, cold bool) bool { return !cold || found[shard] })
-	return slices.Sorted(maps.Keys(lost))
+	maps.DeleteFunc(eras, func(shard line.ShardID, _ uint64) bool { return found[shard] })
+	return eras
 }
 
 // ArchiveIsEmpty reports whether some replicas find it so, and whether all do.

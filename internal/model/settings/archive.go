@@ -48,6 +48,9 @@ func (s Set) Archive() (Archive, Revision) {
 	return a, s.find(archiveKind, archiveKind).Revision
 }
 
+// RestateArchive makes every node read the archive anew. now is as for With.
+func (s Set) RestateArchive(now int64) Set { return s.With(now, s.find(archiveKind, archiveKind)) }
+
 // HasArchive reports whether lines are being archived.
 func (s Set) HasArchive() bool {
 	a, _ := s.Archive()

@@ -17,9 +17,30 @@ const RecoveryReason = "recovered from the archive, which lacks the lines that h
 // LostSegmentsReason is the Reason of the doubt about a shard whose lost cold segments an operator has given up.
 const LostSegmentsReason = "an operator gave up the cold segments that the archive had lost"
 
-// GivesUpSegments reports whether the shard's replicas may go on without the cold segments and commits that the archive has lost. That ends with the acknowledgement.
+// GivesUpSegments reports whether the shard's replicas may take lost cold segments out of the catalog. That ends with the acknowledgement.
 func (s Shard) GivesUpSegments() bool {
 	return s.InDoubt() && s.LastDoubt().Reason == LostSegmentsReason
+}
+
+// LostHistoryReason returns the Reason of the doubt about a shard whose boundary's commits an operator has given up, in some era.
+func LostHistoryReason(era uint64) string {
+	return fmt.Sprintf("an operator gave up the cold lines that the archive lacked, and began its history number %d", era+2)
+}
+
+// GivesUpHistory reports whether the shard's replicas may end an era. So each loss takes an operator's word of its own.
+func (s Shard) GivesUpHistory(era uint64) bool {
+	return s.InDoubt() && s.LastDoubt().Reason == LostHistoryReason(era)
+}
+
+// Succeeds reports whether the cluster has recovered from the archive of the one whose map is old, and not the other way round.
+func (m *Map) Succeeds(old *Map) bool {
+	recovered := func(m *Map) int64 {
+		if len(m.Shards) > 0 {
+			return m.Shards[0].RecoverBefore
+		}
+		return 0
+	}
+	return m.Created == old.Created && recovered(m) > recovered(old)
 }
 
 // AllowsColdLines reports whether every member knows of boundaries, recoveries and the archive's indexes.

@@ -82,6 +82,8 @@ type Archived struct {
 	GapFrom, GapUntil int64
 	// Empty means that the replica finds no charter. LostHistory means that it finds one, but not the commits that its cold lines rest on.
 	Empty, LostHistory bool
+	// Era is its boundary's.
+	Era uint64
 }
 
 // Walk implements pb.Walker.
@@ -99,4 +101,5 @@ func (a *Archived) Walk(c *pb.Codec) {
 	pb.Uint(c, 15, &a.ColdVersion)
 	pb.Bool(c, 16, &a.Empty)
 	pb.Bool(c, 17, &a.LostHistory)
+	pb.Uint(c, 18, &a.Era)
 }

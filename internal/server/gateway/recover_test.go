@@ -86,3 +86,25 @@ func TestColdLinesAreCountedOnceAfterResendsAndDeletes(t *testing.T) {
 		return strings.Contains(a.Run("admin", "retention", "2s").Stderr, "about 400 now, of which 400 are only in the archive")
 	})
 }
+
+func TestAnArchiveThatGoesBackBeforeItsRecoveryIsTakenAgain(t *testing.T) {
+	a := startArchived(t, clustertest.Options{Shards: 1}, "{default: {retention: off}}")
+	a.save(1, 0)
+	a.expect(0, "", "admin", "flush")
+	a.Stop()
+	a.must(os.CopyFS(a.dir+".old", os.DirFS(a.dir)))
+	a.Cluster = clustertest.Start(t, clustertest.Options{Shards: 1, InMemory: true})
+	a.expect(0, "Took over", "admin", "recover", a.location(), "--yes")
+	a.WaitHealthy()
+	a.expect(0, "", "admin", "acknowledge", "--yes")
+	a.Stop()
+	a.must(errors.Join(os.RemoveAll(a.dir), os.Rename(a.dir+".old", a.dir)))
+	a.Reopen()
+	a.expect(0, "over again", "admin", "recover", a.location(), "--yes")
+	a.WaitFor("the lost commits to be given up", func(*api.Cluster) bool {
+		return strings.Contains(a.Run("admin", "accept-loss", "--yes").Stdout, "will go on without")
+	})
+	a.expect(0, "", "admin", "flush")
+	a.expect(0, "", "admin", "acknowledge", "--yes")
+	a.check()
+}

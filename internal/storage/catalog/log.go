@@ -40,6 +40,8 @@ type record struct {
 	Parent string `json:"parent,omitempty"`
 	Change Change `json:"change,omitzero"`
 	State  *State `json:"state,omitempty"`
+	// Vouched is the Log's, in a snapshot.
+	Vouched []line.Commit `json:"vouched,omitempty"`
 }
 
 // Log follows and extends one shard's catalog. It is for one goroutine.
@@ -47,7 +49,9 @@ type Log struct {
 	// State is the latest version that has been read.
 	*State
 	Files
-	owner uint64
+	// Vouched are commits that are known to be in the State's history. Snapshots keep them, so that nobody need read those again.
+	Vouched []line.Commit
+	owner   uint64
 }
 
 // NewLog returns a Log at version 0. owner is that of the caller's cluster.
@@ -146,7 +150,7 @@ func (l *Log) readSnapshot(ctx context.Context) error {
 			commit, err = l.read(ctx, l.commits(), number)
 		}
 		if err == nil && r.State != nil && cmp.Or(r.State.Nonce, commit.Nonce) == commit.Nonce {
-			l.State, r.State.Nonce = r.State, commit.Nonce
+			l.State, l.Vouched, r.State.Nonce = r.State, r.Vouched, commit.Nonce
 			l.linkIndexes()
 		}
 		if !errors.Is(err, objstore.ErrDamaged) && !errors.Is(err, objstore.ErrAbsent) {
@@ -226,7 +230,7 @@ func (l *Log) Inherited(s *Segment) bool { return s.Owner < l.owner }
 
 // storeSnapshot may fail, which only makes a start slower until the next.
 func (l *Log) storeSnapshot(ctx context.Context) {
-	if objstore.CreateRecord(ctx, l.store, l.snapshots(), l.Version, record{Format: format, State: l.State}) != nil {
+	if objstore.CreateRecord(ctx, l.store, l.snapshots(), l.Version, record{Format: format, State: l.State, Vouched: l.Vouched}) != nil {
 		return
 	}
 	numbers, _ := objstore.RecordNumbers(ctx, l.store, l.snapshots(), 0)

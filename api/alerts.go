@@ -44,6 +44,8 @@ type AlertRule struct {
 	For   string `json:"for"`
 	// Role owns the rule, which reads that role's datasets.
 	Role string `json:"role"`
+	// Version changes with the rule. A request to replace or remove it that gives an older one is refused.
+	Version string `json:"version"`
 	// InFile says that the rule is in the settings file, and can be changed only there.
 	InFile bool       `json:"in_file"`
 	State  AlertState `json:"state"`
@@ -61,8 +63,10 @@ type AlertRule struct {
 type Alerts struct {
 	Rules []AlertRule `json:"rules"`
 	// Roles are those for which the caller may make rules.
-	Roles    []string `json:"roles"`
-	Warnings []string `json:"warnings,omitempty"`
+	Roles []string `json:"roles"`
+	// Reads has the datasets that the rules of each of those roles read.
+	Reads    map[string][]string `json:"reads"`
+	Warnings []string            `json:"warnings,omitempty"`
 }
 
 // AlertPreview is the reply of POST /api/v1/alerts/preview: when a rule would have fired.

@@ -17,6 +17,9 @@ type SavedSearch struct {
 	Step    string `json:"step,omitempty"`
 	Compare string `json:"compare,omitempty"`
 	Zone    string `json:"zone,omitempty"`
+	// Show is "patterns" or "changes", and First is "oldest", if the web page is to open it so.
+	Show  string `json:"show,omitempty"`
+	First string `json:"first,omitempty"`
 	// Version is new after each change. A request gives that of the search which it replaces, renames or deletes, and none for a new one.
 	Version string `json:"version,omitempty"`
 	// SavedBy and SavedAt are of the last change. The gateway sets them.

@@ -12,6 +12,6 @@ State: fixed
 
 **What failed.** The first fix kept that time as an offset from the browser's clock, so a step of that clock moved the range for good. An independent tester found that. After a step the range is relative again.
 
-**Cost.** None known. A time that is typed, such as `10:00`, still takes its day from that header.
+**Cost.** None known.
 
 **Test.** `TestALiveRangeFollowsTheClustersTime` and `TestALiveRangeOutlastsAStepOfTheBrowsersClock` in `web`.

@@ -16,7 +16,7 @@ State: fixed
 
 **What was guessed wrong.** The share of the earlier range was first taken from the time of the oldest line. On the demo a few late lines made it
 5%, where the lines gave about 1%, and two flat errors were marked as surging. It is now the lesser of the shares by time and by lines.
-One stray line from long before the others still makes the earlier range count as whole, since quiet hours look the same.
+One stray line from long before the others then made the earlier range count as whole, [which is fixed too](bug-page-shows-nothing-for-unseen.md).
 
 A late tail shows its gap even when the longer backlog seems to have filled it. The backlog goes by timestamps and the tail by arrival, so an old line that arrived in the wait is in neither.
 

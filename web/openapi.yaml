@@ -68,6 +68,7 @@ paths:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/subquery_range"
         - {name: newest, in: query, schema: {type: integer, minimum: 1}, description: "Keep only this many, from the newest end. With neither newest nor oldest, every match is streamed."}
         - {name: oldest, in: query, schema: {type: integer, minimum: 1}, description: "Keep only this many, from the oldest end."}
         - {name: order, in: query, schema: {type: string, enum: [asc, desc], default: asc}, description: "By time, then by ID; or exactly the reverse."}
@@ -89,6 +90,7 @@ paths:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/subquery_range"
         - {name: step, in: query, schema: {type: string, example: 1m}, description: "Count each interval of this length apart, aligned to the Unix epoch."}
         - {name: by, in: query, schema: {type: string}, description: Count each value of this field apart.}
         - $ref: "#/components/parameters/timeout"
@@ -111,6 +113,7 @@ paths:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/subquery_range"
         - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give rows for each interval of this length, aligned to the Unix epoch."}
         - {name: zone, in: query, schema: {type: string, example: America/New_York}, description: "Align the steps to this place's days instead."}
         - {name: compare, in: query, schema: {type: string, example: 1d}, description: "Give each row a before, from the range that lies this much earlier."}
@@ -133,6 +136,7 @@ paths:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/subquery_range"
         - {name: compare, in: query, schema: {type: string, example: 1h}, description: "Also count the range that lies this much earlier, and put the new and the surging first."}
         - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give each pattern a trend of up to 200 intervals of this length, aligned to the Unix epoch."}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}, description: The most patterns to list.}
@@ -156,6 +160,7 @@ paths:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/subquery_range"
         - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give series for each interval of this length, aligned to the Unix epoch."}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
@@ -182,6 +187,7 @@ paths:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/subquery_range"
         - {name: newest, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 500}}
         - {name: oldest, in: query, schema: {type: integer, minimum: 1, maximum: 10000}}
         - {name: step, in: query, schema: {type: string, example: 30s}, description: "Add a histogram, of at most 1,000 steps of this length."}
@@ -243,6 +249,7 @@ paths:
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/subquery_range"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/dataset"
       responses: &fields
@@ -260,6 +267,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/q"
         - {name: and, in: query, schema: {type: string}, description: A filter to add to the query.}
+        - {name: group, in: query, schema: {type: string}, description: "With and: the field and the value that the filter stands for, as a JSON object."}
         - {name: making, in: query, schema: {type: string}, description: A field's name.}
         - {name: row, in: query, schema: {type: string}, description: "A row of the query's statistics, as JSON."}
         - {name: column, in: query, schema: {type: string}, description: "With row: a function, whose condition the lines must meet too."}
@@ -274,6 +282,10 @@ paths:
                 properties:
                   terms: {type: array, items: {$ref: "#/components/schemas/Term"}}
                   query: {type: string, description: "With and: a query for the lines that match both. With row: one for that row's lines."}
+                  exact: {type: string, description: "With row or group: a slower query for just the lines that are counted together. A filter also matches inside arrays, and other Unicode forms."}
+                  strays: {type: string, description: "With exact: a query that finds a line wherever the two may differ."}
+                  subqueries: {type: boolean, description: The query has a subquery.}
+                  limited: {type: boolean, description: The query has a limit stage on lines.}
                   caveat: {type: string, description: "With row: how that query's lines may differ from the row's."}
                   kept: {type: array, items: {type: string}, description: The names in a last fields stage on lines.}
                   sorted_by: {type: array, items: {type: string}, description: The fields by which lines are sorted.}
@@ -359,6 +371,7 @@ paths:
                 for: {type: string, default: 0s}
                 role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
                 replace: {type: boolean, default: false, description: "Without it, a different rule of that name gets 409."}
+                version: {type: string, description: "With replace: the rule's, as it was listed. If the rule has changed since, the request gets 409."}
       responses:
         "200":
           description: The rule is saved.
@@ -377,6 +390,7 @@ paths:
               required: [name]
               properties:
                 name: {type: string}
+                version: {type: string, description: "Optionally the rule's, as it was listed. If the rule has changed since, the request gets 409."}
                 role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
       responses:
         "200":
@@ -539,6 +553,7 @@ components:
     q: {name: q, in: query, schema: {type: string, default: "*", example: "level:error 88-4123"}, description: The query.}
     from: {name: from, in: query, schema: {type: string, default: 30m}, description: "The range's start, which is part of it: RFC 3339, or a duration before now."}
     to: {name: to, in: query, schema: {type: string, default: now}, description: "The range's end, which is not part of it."}
+    subquery_range: {name: subquery_range, in: query, schema: {type: string}, description: "FROM/TO, in RFC 3339: the range of the query's subqueries, if that is not its own. It cannot go with compare."}
     timeout: {name: timeout, in: query, schema: {type: string, default: 2s}, description: "The deadline, counted from the request's arrival; at most 1h."}
     dataset: {name: dataset, in: query, schema: {type: string}, description: "The datasets to read, with commas between. The default is all that the caller may read, and naming another gets 403."}
     trace: {name: trace, in: query, schema: {type: boolean, default: false}, description: Add each shard's attempts to the summary's stats.}
@@ -860,6 +875,8 @@ components:
         step: {type: string}
         compare: {type: string}
         zone: {type: string}
+        show: {type: string, enum: [patterns, changes], description: What the web page opens in place of the lines.}
+        first: {type: string, enum: [oldest], description: The end at which the web page starts.}
         version: {type: string, description: "New after each change. A request gives that of the search which it changes, and none for a new one."}
         saved_by: {type: string, description: Who made the last change.}
         saved_at: {type: string, format: date-time}
@@ -909,14 +926,15 @@ components:
         applied: {type: boolean, description: "False if the request had no confirm, and so changed nothing."}
     Alerts:
       type: object
-      required: [rules, roles]
+      required: [rules, roles, reads]
       properties:
         rules: {type: array, items: {$ref: "#/components/schemas/AlertRule"}}
         roles: {type: array, items: {type: string}, description: Those for which the caller may make rules.}
+        reads: {type: object, additionalProperties: {type: array, items: {type: string}}, description: The datasets that the rules of each of those roles read.}
         warnings: {type: array, items: {type: string}}
     AlertRule:
       type: object
-      required: [name, query, over, every, for, role, in_file, state, alerts]
+      required: [name, query, over, every, for, role, version, in_file, state, alerts]
       properties:
         name: {type: string}
         query: {type: string}
@@ -924,6 +942,7 @@ components:
         every: {type: string}
         for: {type: string}
         role: {type: string}
+        version: {type: string, description: It changes with the rule.}
         in_file: {type: boolean, description: "The rule is in the settings file, and can be changed only there."}
         state: {type: string, enum: [new, inactive, pending, firing, failing]}
         alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}

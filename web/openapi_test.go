@@ -206,6 +206,11 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	for _, endpoint := range []string{"search", "count", "stats", "probe", "patterns", "overview", "tail", "context", "fields"} {
 		c.read(bad, endpoint, "dataset=unknown")
 	}
+	for _, endpoint := range []string{"search", "count", "stats", "probe", "patterns", "overview", "fields"} {
+		subquery := "timeout=1m&q=" + url.QueryEscape("host:in(* | fields host)") + "&subquery_range="
+		c.read(ok, endpoint, subquery+"2020-01-01T00:00:00Z/2200-01-01T00:00:00Z")
+		c.read(bad, endpoint, subquery+"1h/now")
+	}
 	c.read(ok, "count", "q=*&from=1h&to=now&step=1m&by=host&timeout=1m&trace=true")
 	for _, endpoint := range []string{"stats", "probe"} {
 		c.read(ok, endpoint, "q="+url.QueryEscape("* | stats count(), p50(n) by host")+"&from=1h&to=now&step=1m&timeout=1m&trace=true")
@@ -222,7 +227,7 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.read(ok, "overview", "q=*&from=1h&to=now&newest=2&step=1m&by=host&names=5&field=host&values=1&timeout=1m&trace=true")
 	c.read(ok, "overview", "oldest=1")
 	c.read(ok, "parse", "q=a+host:%3Db+/c/")
-	c.read(ok, "parse", "q=a+OR+b&and=host:%3Db")
+	c.read(ok, "parse", "q=a+OR+b&and=host:%3Db&group="+url.QueryEscape(`{"host":"b"}`))
 	c.read(ok, "parse", "q=a+%7C+logfmt&making=host")
 	lines, _, err := cluster.Client().SearchAll(t.Context(), client.SearchRequest{Query: "plain", Timeout: time.Minute})
 	if err != nil || len(lines) != 1 {

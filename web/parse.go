@@ -21,6 +21,26 @@ type group struct {
 	Label string `json:"label"`
 }
 
+// parsed is the reply of /api/v1/parse, as openapi.yaml describes it.
+type parsed struct {
+	Terms      []highlight.Term `json:"terms"`
+	Query      string           `json:"query,omitempty"`
+	Exact      string           `json:"exact,omitempty"`
+	Strays     string           `json:"strays,omitempty"`
+	Caveat     string           `json:"caveat,omitempty"`
+	Stats      bool             `json:"stats,omitempty"`
+	Ordered    bool             `json:"ordered,omitempty"`
+	Limited    bool             `json:"limited,omitempty"`
+	Subqueries bool             `json:"subqueries,omitempty"`
+	Reshaped   bool             `json:"reshaped,omitempty"`
+	Lines      string           `json:"lines,omitempty"`
+	Groups     []group          `json:"groups,omitempty"`
+	Making     string           `json:"making,omitempty"`
+	Hints      []api.Hint       `json:"hints,omitempty"`
+	Kept       []string         `json:"kept,omitempty"`
+	SortedBy   []string         `json:"sorted_by,omitempty"`
+}
+
 // serveParse checks a query without running it and lists what to highlight,
 // so that the page needs no parser of its own. It also adds the term in "and",
 // and gives the stages that may make the field in "making", and the query for the lines of the row in "row".
@@ -40,6 +60,14 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	if err == nil && r.Form.Has("row") {
 		ofRow, err = linesOfRow(q, r.Form.Get("row"), r.Form.Get("column"))
 		narrowed = ofRow.Query
+	}
+	if err == nil && r.Form.Has("group") {
+		var by map[string]string
+		if json.Unmarshal([]byte(r.Form.Get("group")), &by) != nil || len(by) != 1 {
+			err = errors.New("group is not a JSON object with one field's value")
+		} else {
+			ofRow.Exact = q.ExactLinesOf(by)
+		}
 	}
 	if err != nil {
 		refusal := api.Error{Error: err.Error()}
@@ -65,20 +93,12 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	if r.Form.Has("making") {
 		making = q.Making(r.Form.Get("making"))
 	}
-	_ = json.NewEncoder(w).Encode(struct {
-		Terms    []highlight.Term `json:"terms"`
-		Query    string           `json:"query,omitempty"`
-		Stats    bool             `json:"stats,omitempty"`
-		Ordered  bool             `json:"ordered,omitempty"`
-		Reshaped bool             `json:"reshaped,omitempty"`
-		Lines    string           `json:"lines,omitempty"`
-		Groups   []group          `json:"groups,omitempty"`
-		Making   string           `json:"making,omitempty"`
-		Hints    []api.Hint       `json:"hints,omitempty"`
-		Caveat   string           `json:"caveat,omitempty"`
-		Kept     []string         `json:"kept,omitempty"`
-		SortedBy []string         `json:"sorted_by,omitempty"`
-	}{highlight.Terms(q.Plan), narrowed, q.Aggregate != nil, ordered, q.Aggregate != nil && !q.GoesByFields(), lines, groups, making, q.Hints(), ofRow.Caveat, q.KeptFields(), sortFields(q)})
+	_ = json.NewEncoder(w).Encode(parsed{
+		Terms: highlight.Terms(q.Plan), Query: narrowed, Exact: ofRow.Exact.Query, Strays: ofRow.Exact.Strays, Caveat: ofRow.Caveat,
+		Stats: q.Aggregate != nil, Ordered: ordered, Limited: q.LimitsLines(), Subqueries: len(q.Subqueries()) > 0,
+		Reshaped: q.Aggregate != nil && !q.GoesByFields(), Lines: lines, Groups: groups, Making: making,
+		Hints: q.Hints(), Kept: q.KeptFields(), SortedBy: sortFields(q),
+	})
 }
 
 // linesOfRow takes a row of the query's answer, as JSON.

@@ -123,6 +123,45 @@ func TestARowLeadsToItsLines(t *testing.T) {
 	}
 }
 
+func TestARowLeadsToItsLinesAmongArraysAndOtherForms(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	var records []clustertest.Record
+	for _, value := range []any{
+		"prod", "PROD", []any{"prod", "eu"}, []any{[]any{"prod", "eu"}}, "caf\u00e9", "cafe\u0301", "[main]", []any{"[main]"},
+		"", []any{""}, 7, "7.0", []any{7, 30}, "a/b | c\n", []any{"a/b | c\n"}, "\x1b[1mprod",
+	} {
+		records = append(records, clustertest.Record{"message": "a", "tag": value, "level": value},
+			clustertest.Record{"message": "b", "e": map[string]any{"code": value}}, clustertest.Record{"message": "c", "e": []any{map[string]any{"code": value}}})
+	}
+	for _, record := range records {
+		record["time"] = time.Now().Add(-time.Minute)
+	}
+	c.Save(records...)
+	rows := func(q string) []api.Row {
+		got, err := c.Client().Stats(t.Context(), client.StatsRequest{Query: q, Timeout: time.Minute})
+		if err != nil || got.Summary.Status != api.Complete {
+			t.Fatal(q, got, err)
+		}
+		return got.Rows
+	}
+	count := func(q string) float64 { return *rows(q)[0].Values["count()"] }
+	for _, by := range []string{"tag", "level", "e.code", "bin(tag, 10)", "bin(e.code, 10)", "dataset, message, tag"} {
+		for _, q := range []string{"* | stats count() by " + by, "a OR c | size | stats count() by " + by} {
+			for _, row := range rows(q) {
+				var found struct{ Query, Exact, Strays string }
+				text, _ := json.Marshal(row)
+				if err := c.Client().Call(t.Context(), http.MethodGet, "/api/v1/parse?"+url.Values{"q": {q}, "row": {string(text)}}.Encode(), nil, &found); err != nil {
+					t.Fatal(q, row.By, err)
+				}
+				want := *row.Values["count()"]
+				if found.Exact != "" && count(found.Exact) != want || count(found.Query) != want && (found.Strays == "" || count(found.Strays) == 0) {
+					t.Errorf("%s: the row %q has %v lines, and leads to %+v", q, row.By, want, found)
+				}
+			}
+		}
+	}
+}
+
 func TestStatisticsByDataset(t *testing.T) {
 	c := startWithPayments(t)
 	c.Ingest(client.IngestRequest{Body: []byte(`{"message":"one","took":"2s"}` + "\n" + `{"message":"trained","dataset":"faces"}`)})

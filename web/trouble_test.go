@@ -104,8 +104,8 @@ func TestSignOutLeavesNoLinesAnywhere(t *testing.T) {
 	b.until("the second page", `location.search === '' && !!document.querySelector('.rows .row')`)
 	b.click("button", "Sign out")
 	b.expect(".sign-in", "needs a token")
-	evaluate[bool](b, `history.back(), true`)
-	b.until("the first page", `location.search === '?q=one'`)
+	evaluate[bool](b, `sessionStorage.at = navigation.currentEntry.index, history.back(), true`)
+	b.until("the first page, without its query", `navigation.currentEntry.index < sessionStorage.at && location.search === ''`)
 	for _, tab := range []*browser{b, other} {
 		tab.expect(".sign-in", "needs a token")
 		tab.expectNo("body", "one line")

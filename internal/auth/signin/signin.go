@@ -20,6 +20,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"html"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -132,7 +133,7 @@ func (s *Service) serveOffer(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, offer)
 }
 
-// step reports a refusal as plain text to a browser that is navigating, and as JSON to a program.
+// step reports a refusal as a page to a browser that is navigating, and as JSON to a program.
 func (s *Service) step(serve func(http.ResponseWriter, *http.Request) *guard.Refusal) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
@@ -150,11 +151,22 @@ func (s *Service) step(serve func(http.ResponseWriter, *http.Request) *guard.Ref
 			entry.Verdict = "denied" // So the log limits these entries, as it does other strangers'.
 		}
 		if strings.Contains(r.Header.Get("Accept"), "text/html") {
-			http.Error(w, "Signing in failed: "+refused.Text+".", refused.Status)
+			showRefusal(w, r, refused)
 		} else {
 			guard.Refuse(w, r, refused)
 		}
 	})
+}
+
+const refusalPage = `<!doctype html><meta name="viewport" content="width=device-width"><title>Shardlight</title>
+<p>Signing in failed: %s.<p><a href="%s">Back to Shardlight</a>`
+
+func showRefusal(w http.ResponseWriter, r *http.Request, refused *guard.Refusal) {
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'")
+	w.WriteHeader(refused.Status)
+	back := strings.Repeat("../", strings.Count(r.URL.Path, "/")-1) // The page, under whatever path a proxy gives it.
+	fmt.Fprintf(w, refusalPage, html.EscapeString(refused.Text), back)
 }
 
 func refusal(status int, format string, args ...any) *guard.Refusal {

@@ -83,6 +83,9 @@ func (a *Agent) changeSearch(
 	if err == nil {
 		err = prepare(&search, known, who)
 	}
+	if a.Current().ClusterVersion < shardmap.FourthClusterVersion { // An earlier control would refuse them.
+		search.Show, search.First = "", ""
+	}
 	entry := audit.EntryOf(r.Context())
 	entry.Query, entry.Request = search.Query, operation+" "+search.Role+"/"+search.Name
 	if err != nil {
@@ -124,6 +127,9 @@ func prepareSearch(s *api.SavedSearch, known settings.Set, who guard.Principal) 
 	}
 	if q.Aggregate == nil && s.Step+s.Compare+s.Zone != "" {
 		return errors.New("step, compare and zone need a query with stats")
+	}
+	if !slices.Contains([]string{"", "patterns", "changes"}, s.Show) || s.First != "" && s.First != "oldest" {
+		return errors.New("show may be patterns or changes, and first may be oldest")
 	}
 	for i, asked := range s.Datasets {
 		name, exists := known.FindDataset(asked)

@@ -48,7 +48,7 @@ func (c *controller) changeAlert(t ticket, request []byte) *msg.AdminReply {
 		}
 		next, err := d.read().Settings.ChangeAlert(c.changeTime(), change, c.offered == nil && len(d.read().Unheard()) == 0)
 		switch {
-		case errors.Is(err, settings.ErrAlertInFile), errors.Is(err, settings.ErrAlertExists), errors.Is(err, settings.ErrNoAlert):
+		case errors.Is(err, settings.ErrAlertInFile), errors.Is(err, settings.ErrAlertExists), errors.Is(err, settings.ErrNoAlert), errors.Is(err, settings.ErrAlertEdited):
 			return "", err
 		case err != nil:
 			return "", badRequest{err}

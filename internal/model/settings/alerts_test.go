@@ -37,7 +37,7 @@ func TestABadAlertIsRefused(t *testing.T) {
 func TestAFileLeavesATeamsAlertUnlessItStatesIt(t *testing.T) {
 	own := Alert{Name: "Own", Query: "a", Role: "team"}
 	s, err := applied(Set{}, "roles: {team: {read: [default]}}\nalerts: [{name: B, query: b, for: 90s}]\nnotify: {webhook: 'http://localhost/a'}")
-	s, addErr := s.ChangeAlert(2, AlertChange{AddAlert, own}, true)
+	s, addErr := s.ChangeAlert(2, AlertChange{Action: AddAlert, Rule: own}, true)
 	if err != nil || addErr != nil {
 		t.Fatal(err, addErr)
 	}
@@ -59,7 +59,7 @@ func TestAFileLeavesATeamsAlertUnlessItStatesIt(t *testing.T) {
 func TestARoleCannotUseUpTheAlerts(t *testing.T) {
 	var s Set
 	change := func(action AlertAction, name int) error {
-		next, err := s.ChangeAlert(1, AlertChange{action, Alert{Name: fmt.Sprint(name), Query: "a", Every: Span(time.Second)}}, true)
+		next, err := s.ChangeAlert(1, AlertChange{Action: action, Rule: Alert{Name: fmt.Sprint(name), Query: "a", Every: Span(time.Second)}}, true)
 		if err == nil {
 			s = next
 		}

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // One role's own rules can take only a part of what the cluster allows.
@@ -17,6 +20,7 @@ var teamAlerts = register(Kind[Alert]{Name: "team-alerts", Shape: Unlisted, Max:
 var (
 	ErrAlertInFile = errors.New("that alert is in the settings file, so only `shardlight admin apply` can change it")
 	ErrAlertExists = errors.New("the role has another alert of that name; choose a new name, or edit that one")
+	ErrAlertEdited = errors.New("nothing was changed: somebody has changed or removed that rule meanwhile")
 	ErrNoAlert     = errors.New("the role has no alert of that name")
 )
 
@@ -34,6 +38,14 @@ const (
 type AlertChange struct {
 	Action AlertAction `json:"action"`
 	Rule   Alert       `json:"rule"`
+	// Version, unless it is empty, is that of the rule which the author saw, and means to replace or remove.
+	Version string `json:"version,omitempty"`
+}
+
+// Version tells a rule's content from any other.
+func (a Alert) Version() string {
+	a = a.WithDefaults()
+	return fmt.Sprintf("%016x", xxh3.Hash(fmt.Appendf(nil, "%q %q %d %d %d", a.Key(), a.Query, a.Over, a.Every, a.For)))
 }
 
 // ChangeAlert is Set.Change for a role's own rule. whole says that s is known to lack no entry, so that tombstones can be dropped.
@@ -43,6 +55,12 @@ func (s Set) ChangeAlert(now int64, c AlertChange, whole bool) (Set, error) {
 	switch old, exists := teamAlerts.Get(s, rule.Key()); {
 	case s.AlertInFile(rule):
 		return s, ErrAlertInFile
+	case c.Action == AddAlert && rule.Name != strings.Join(strings.Fields(rule.Name), " "):
+		return s, errors.New("an alert's name has no space at either end, and no two in a row")
+	case c.Version != "" && !exists && c.Action != RemoveAlert:
+		return s, ErrAlertEdited
+	case c.Version != "" && exists && old.Version() != c.Version && old != rule: // A repeat finds its own change.
+		return s, fmt.Errorf("%w. It is now %s", ErrAlertEdited, oneLine(old))
 	case c.Action == AddAlert && exists && old != rule:
 		return s, ErrAlertExists
 	case c.Action == RemoveAlert && s.find(teamAlerts.Name, rule.Key()).Revision == Revision{}:

@@ -76,13 +76,13 @@ func (s *Service) readRule(r *http.Request, others ...string) (rule settings.Ale
 }
 
 func (s *Service) serveSave(r *http.Request) (any, *guard.Refusal) {
-	rule, refused := s.readRule(r, "replace")
+	rule, refused := s.readRule(r, "replace", "version")
 	if refused != nil {
 		return nil, refused
 	}
 	switch r.Form.Get("replace") {
 	case "true":
-		return s.change(r, settings.AlertChange{Action: settings.ReplaceAlert, Rule: rule})
+		return s.change(r, settings.AlertChange{Action: settings.ReplaceAlert, Rule: rule, Version: r.Form.Get("version")})
 	case "false", "":
 		return s.change(r, settings.AlertChange{Action: settings.AddAlert, Rule: rule})
 	}
@@ -90,17 +90,17 @@ func (s *Service) serveSave(r *http.Request) (any, *guard.Refusal) {
 }
 
 func (s *Service) serveRemove(r *http.Request) (any, *guard.Refusal) {
-	rule, refused := s.readRule(r)
+	rule, refused := s.readRule(r, "version")
 	if refused != nil {
 		return nil, refused
 	}
-	return s.change(r, settings.AlertChange{Action: settings.RemoveAlert, Rule: rule})
+	return s.change(r, settings.AlertChange{Action: settings.RemoveAlert, Rule: rule, Version: r.Form.Get("version")})
 }
 
 func (s *Service) change(r *http.Request, change settings.AlertChange) (any, *guard.Refusal) {
 	if grant := guard.PrincipalOf(r.Context()).Grant(); grant.Scope == creds.Search && change.Rule.Role == settings.SearchRole {
 		// Dashboards and scrapers are given such tokens, and must not be able to page people, or to silence a rule.
-		return nil, refusal(http.StatusForbidden, "a token with the scope search only reads; to change alert rules, sign in, or use a token that was made with --role")
+		return nil, refusal(http.StatusForbidden, "a token with the scope search only reads alert rules; to change them, sign in, or use a token that was made with --role")
 	}
 	if !s.config.Upgraded() {
 		return nil, refusal(http.StatusServiceUnavailable, "alert rules %v", shardmap.ErrAwaitsUpgrade)

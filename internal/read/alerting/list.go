@@ -37,7 +37,11 @@ func (s *Service) list(who guard.Principal) api.Alerts {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.readSettings()
-	reply := api.Alerts{Rules: []api.AlertRule{}, Roles: rolesOf(who, s.settings)}
+	reply := api.Alerts{Rules: []api.AlertRule{}, Roles: rolesOf(who, s.settings), Reads: map[string][]string{}}
+	for _, role := range reply.Roles {
+		access := settings.AccessOf(s.settings, role)
+		reply.Reads[role] = settings.Without(settings.Datasets.Names(s.settings), func(name string) bool { return !access.MayRead(name) })
+	}
 	for _, key := range slices.Sorted(maps.Keys(s.rules)) {
 		if rule := s.rules[key]; who.Holds(rule.Role) {
 			reply.Rules = append(reply.Rules, s.statusOf(*rule, who.Access))
@@ -58,7 +62,7 @@ func (s *Service) statusOf(rule settings.Alert, access settings.Access) api.Aler
 	state := &s.entries[rule.Key()].state
 	status := api.AlertRule{
 		Name: rule.Name, Query: rule.Query, Over: rule.Over.String(), Every: rule.Every.String(), For: rule.For.String(), Role: rule.Role,
-		InFile: s.settings.AlertInFile(rule), Alerts: []api.Alert{},
+		Version: rule.Version(), InFile: s.settings.AlertInFile(rule), Alerts: []api.Alert{},
 		Evaluated: state.Evaluated, Error: state.Error, NotifyError: cmp.Or(state.NotifyErrors[:]...),
 	}
 	if len(s.gateways) > 0 {

@@ -17,7 +17,8 @@ import (
 //	    caught up* | loss epoch* | bookmarks | position...
 //	    | forgotten | (position, first, last, kind*, at*, lead*)...
 //	    | shown | (tag, time, flags*, position)...
-//	| for each batch that was shown in part: tag*, next* | unless early is 0: earlyTag + early*, 0*
+//	| for each batch that was shown in part: tag*, next*
+//	| for each dataset: earlyTag + early*, CRC-32 of its name* | with none, unless early is 0: earlyTag + early*, 0*
 //
 // A position is an incarnation and an offset in its log. Incarnations are XORed with the
 // one before, and positions and times are signed distances from the one before.
@@ -93,12 +94,14 @@ func (p *progress) cursor(query string) string {
 			}
 		}
 	}
-	parts := p.begun
-	if p.early > 0 {
-		parts = withBegun(parts, msg.BegunBatch{Tag: earlyTag + uint64(p.early)})
-	}
-	for _, begun := range parts {
+	for _, begun := range p.begun {
 		put(begun.Tag, uint64(begun.Next))
+	}
+	for _, sum := range p.datasets {
+		put(earlyTag+uint64(p.early), uint64(sum))
+	}
+	if p.early > 0 && len(p.datasets) == 0 {
+		put(earlyTag+uint64(p.early), 0)
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
 }
@@ -191,6 +194,9 @@ func parseCursor(text, query string) (*progress, error) {
 			p.begun = append(p.begun, begun)
 		} else {
 			p.early = int64(begun.Tag % earlyTag)
+			if begun.Next != 0 {
+				p.datasets = append(p.datasets, begun.Next)
+			}
 		}
 	}
 	if !ok || len(p.begun) > maxBegun {

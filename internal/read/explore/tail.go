@@ -41,7 +41,7 @@ const (
 )
 
 // errOtherDatasets ends a tail early. Its client is told why when it asks again.
-var errOtherDatasets = errors.New("the tail's datasets are no longer those that it named")
+var errOtherDatasets = errors.New("the tail's datasets are no longer those of its cursor")
 
 // tail is a gateway's side of one connection of a live tail.
 type tail struct {
@@ -64,6 +64,8 @@ type tail struct {
 	// undecided are the round's replies that await an inquiry.
 	undecided []shardReply
 
+	// followed are the datasets that progress has.
+	followed   line.DatasetList
 	lastCursor string
 	advanced   bool // A reply has been taken since lastCursor was made.
 	lastSent   scatter.Time
@@ -102,6 +104,9 @@ func serveTail(c *search.Call, all *pollers) (err error) {
 			return err
 		}
 		t.begun = true
+	}
+	if err := t.followDatasets(); err != nil {
+		return err
 	}
 	c.Budget.Timeout, err = c.Duration("timeout", defaultTailTimeout, search.MaxTimeout)
 	if err != nil {
@@ -149,7 +154,7 @@ func (t *tail) renew(budget scatter.Budget) {
 // round asks the shards that are behind. After a poll, which may be nil, it also asks those that the poll cannot speak for.
 func (t *tail) round(p *poll) error {
 	c := t.call
-	if !c.Rechoose(t.roundBudget()) {
+	if !c.Rechoose(t.roundBudget()) || t.followDatasets() != nil {
 		return errOtherDatasets
 	}
 	t.renew(t.roundBudget())

@@ -61,3 +61,6 @@ func (c *Call) CursorSubject(query string) string {
 	}
 	return query
 }
+
+// MayReadAll reports whether the caller may read every dataset that there is, or will be.
+func (c *Call) MayReadAll() bool { return c.service.config.Access(c.ctx).All }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -75,7 +76,7 @@ func (c *Call) sendEmpty(e *emptyAnswerError) error {
 
 var errTooManyMembers = fmt.Errorf("a subquery may give %d values, and this one has more: narrow it, or shorten the range", query.MaxMembers)
 
-// resolve runs a plan's subqueries over the call's range, and returns the plan with their values. It comes before Admit.
+// resolve runs a plan's subqueries over their range, and returns the plan with their values. It comes before Admit.
 func (c *Call) resolve(plan *query.Plan) (*query.Plan, error) {
 	leaves := plan.Subqueries()
 	if len(leaves) == 0 {
@@ -100,11 +101,38 @@ func (c *Call) resolve(plan *query.Plan) (*query.Plan, error) {
 	}), nil
 }
 
+// subqueryRange is the call's own, unless the call asks for a part of an earlier answer, and names that one's.
+func (c *Call) subqueryRange() (from, to int64, err error) {
+	text := c.Form.Get("subquery_range")
+	if text == "" {
+		return c.From, c.To, nil
+	}
+	if c.Form.Get("compare") != "" {
+		return 0, 0, errors.New("a comparison runs the subqueries over each of its ranges, so it takes no subquery_range")
+	}
+	relative := false
+	noClock := func() int64 {
+		relative = true
+		return 0
+	}
+	start, end, _ := strings.Cut(text, "/")
+	from, fromErr := parseTime("from", start, noClock)
+	to, toErr := parseTime("to", end, noClock)
+	if fromErr != nil || toErr != nil || relative || from > to {
+		return 0, 0, fmt.Errorf("subquery_range must be two times in order, such as 2027-01-05T10:00:00Z/2027-01-05T11:00:00Z, and is %.100q", text)
+	}
+	return from, to, nil
+}
+
 // gather runs a subquery, and takes its time from the call's budget.
 func (c *Call) gather(values *query.Members, sub *query.Plan) error {
-	inner, end := c.inner(c.From, c.To)
+	from, to, err := c.subqueryRange()
+	if err != nil {
+		return err
+	}
+	inner, end := c.inner(from, to)
 	defer end()
-	sub, err := inner.resolve(sub)
+	sub, err = inner.resolve(sub)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@
 import { ask, Latest, messageOf } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { counted } from '../lib/format.js';
+import { parseDuration } from '../lib/time.js';
 import { button, segments } from '../lib/widgets.js';
 import { alertTable, cautions, toSecond } from './table.js';
 
@@ -10,14 +11,15 @@ import { alertTable, cautions, toSecond } from './table.js';
 /** @import {Hint} from '../lib/types.js' */
 
 /** A rule reads all its role's datasets, whichever the page has chosen. */
-export const aboutRules = { dataset: '' };
+export const aboutRules = { dataset: '', subquery_range: '' };
 
 /**
  * @param {Rule} rule a new one has no name
  * @param {string[]} roles that it may belong to
  * @param {() => void} onSaved
+ * @param {Record<string, string[]>} [reads] each role's datasets, if the reader must choose by them
  */
-export function ruleEditor(rule, roles, onSaved) {
+export function ruleEditor(rule, roles, onSaved, reads) {
   const exists = rule.name !== '', previews = new Latest();
   const outcome = h('div', { class: 'stack alert-preview', 'aria-live': 'polite' });
   const failure = h('div', { role: 'alert' });
@@ -27,14 +29,15 @@ export function ruleEditor(rule, roles, onSaved) {
     preview();
   });
   const field = (/** @type {keyof Rule} */ name, /** @type {string} */ label) => h('label', {}, label,
-    h('input', { name, value: rule[name], required: name !== 'for', readonly: name === 'name' && exists, autocomplete: 'off' }));
+    h('input', { name, value: rule[name], required: name === 'name' || name === 'over', placeholder: name === 'every' && 'automatic', readonly: name === 'name' && exists, autocomplete: 'off' }));
   /** @type {HTMLFormElement} */
   const form = h('form', { class: 'stack alert-editor', onsubmit: save, oninput: forgetPreview },
     h('label', {}, 'Query', h('textarea', { name: 'query', rows: 3, required: true, spellcheck: 'false' }, rule.query)),
     h('p', 'muted', 'Each row fires, so end with a threshold, such as ', h('code', {}, '| stats count() as n by service | where n:>100'),
       '. With no stats, any matching line fires. The rule reads every dataset of its role.'),
     h('div', 'alert-fields', field('name', 'Name'),
-      h('label', {}, 'Role', h('select', { name: 'role' }, (exists ? [rule.role] : roles).map((role) => h('option', {}, role)))),
+      h('label', {}, 'Role', h('select', { name: 'role', required: true }, reads && h('option', { value: '' }, 'Choose…'),
+        (exists ? [rule.role] : roles).map((role) => h('option', { value: role }, role, reads && `, which reads only ${reads[role].join(', ')}`)))),
       field('over', 'Over the last'), field('every', 'Run every'), field('for', 'Fire after')),
     h('div', 'inline', h('span', 'inline', button('Preview', preview), range.element), h('button', 'button primary', 'Save rule')),
     failure, outcome);
@@ -65,7 +68,12 @@ export function ruleEditor(rule, roles, onSaved) {
   /** @param {SubmitEvent} event */
   function save(event) {
     event.preventDefault();
-    ask('alerts', { ...aboutRules, ...typed(), replace: exists }).then(() => {
+    const { name, over, every } = typed();
+    if (parseDuration(every) > parseDuration(over)) {
+      fill(failure, cautions([`A rule over the last ${over} that runs every ${every} would miss the lines between its runs. Shorten “Run every”, or leave it empty.`]));
+      return;
+    }
+    ask('alerts', { ...aboutRules, ...typed(), name: exists ? name : name.trim(), replace: exists, version: rule.version }).then(() => {
       previews.cancel();
       form.closest('dialog')?.close();
       onSaved();

@@ -2,7 +2,7 @@
 
 import { ask, Latest, messageOf, pause } from '../lib/api.js';
 import { fill, h, refill } from '../lib/dom.js';
-import { button, dialog } from '../lib/widgets.js';
+import { button, deliberate, dialog } from '../lib/widgets.js';
 import { aboutRules, ruleEditor } from './editor.js';
 import { alertTable, cautions, stateMark } from './table.js';
 
@@ -14,7 +14,7 @@ import { alertTable, cautions, stateMark } from './table.js';
 const refreshMS = 3000;
 
 /** @type {Rule} */
-export const newRule = { name: '', query: '', over: '5m', every: '1m', for: '0s', role: '' };
+export const newRule = { name: '', query: '', over: '5m', every: '', for: '0s', role: '' };
 
 export class AlertsView {
   element = h('div', { class: 'alerts', hidden: true });
@@ -63,13 +63,13 @@ export class AlertsView {
   }
 
   /** @param {Rule} rule */
-  #remove({ name, role }) {
+  #remove({ name, role, version }) {
     const failure = h('div', { role: 'alert' });
-    const remove = () => ask('alerts/remove', { ...aboutRules, name, role }).then(() => {
+    const remove = () => ask('alerts/remove', { ...aboutRules, name, role, version }).then(() => {
       question.close();
       this.watch();
     }, (error) => fill(failure, cautions([messageOf(error)])));
-    const question = dialog('Remove the rule', 'stack-body narrow',
-      h('p', {}, `${name} will stop running for everybody in ${role}, and its alerts will be resolved.`), button('Remove', remove, { class: 'primary' }), failure);
+    const question = deliberate(dialog('Remove the rule', 'stack-body narrow',
+      h('p', {}, `${name} will stop running for everybody in ${role}, and its alerts will be resolved.`), button('Remove', remove, { class: 'primary' }), failure));
   }
 }

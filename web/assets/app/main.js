@@ -26,6 +26,7 @@ function show(changed) {
   fill(/** @type {Element} */ (document.querySelector('title')), onCluster ? 'Cluster · ' : onAlerts ? 'Alerts · ' : state.q && `${state.q} · `, 'Shardlight');
   header.update();
   everyRead.dataset = state.dataset;
+  everyRead.subquery_range = state.within;
   search.datasets.update();
   search.element.hidden = onCluster || onAlerts;
   alerts.element.hidden = !onAlerts;

@@ -2,18 +2,20 @@
 
 import { ask, messageOf, Refusal, session } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
-import { currentEngineer, currentToken, dropRefusedToken, isSignedIn, setEngineer, setToken, signOut, whyRefused } from '../lib/session.js';
+import { currentEngineer, currentToken, dropRefusedToken, forgetPersonal, reader, setEngineer, setToken, signOut, whyRefused } from '../lib/session.js';
 import { dialog, toast } from '../lib/widgets.js';
-import { keepForReturn, signInAddress } from './state.js';
+import { claimEntry, keepForReturn, signInAddress } from './state.js';
 
 export async function learnWhoIsSignedIn() {
-  if (currentToken()) return;
-  const me = await ask('me', null).catch((error) => error);
-  if (me.signed_in) setEngineer(me.name);
+  const token = currentToken(), me = await ask('me', null).catch((error) => error);
+  if (token !== currentToken()) return;
   // Without the name there is no way to sign out, so a gateway that is away or starting is asked again.
   if (me instanceof Error && !(me instanceof Refusal && me.status < 500)) {
     await new Promise((resolve) => setTimeout(resolve, 5000));
     await learnWhoIsSignedIn();
+  } else if (me.status !== 401) {
+    setEngineer(me.signed_in && !token ? me.name : '');
+    claimEntry();
   }
 }
 
@@ -35,7 +37,8 @@ export async function leave() {
 export function signInOnDemand(onSignedIn) {
   session.addEventListener('unauthorized', () => {
     if (document.querySelector('dialog.sign-in')) return;
-    if (isSignedIn()) dropRefusedToken();
+    forgetPersonal();
+    if (reader()) dropRefusedToken();
     else showSignIn(onSignedIn);
   });
 }
@@ -52,6 +55,8 @@ function showSignIn(onSignedIn) {
       if (!/^[!-~]+$/.test(token.value.trim())) throw new Error('A token is one word of ASCII characters.');
       setToken(token.value.trim(), keep.checked ? 'device' : 'tab');
       await ask('parse', { q: '*' });
+      setEngineer('');
+      claimEntry();
       box.close();
       onSignedIn();
     } catch (error) {

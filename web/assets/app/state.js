@@ -1,5 +1,6 @@
 // The view's state, which lives in the URL so that a link reproduces it.
 
+import { reader } from '../lib/session.js';
 import { recall, remember } from '../lib/stored.js';
 
 /**
@@ -9,6 +10,7 @@ import { recall, remember } from '../lib/stored.js';
  * @property {string} dataset the datasets to read, with commas between; empty is all that may be read
  * @property {string} from
  * @property {string} to
+ * @property {string} within the range of the query's subqueries, as from/to, if the view is a part of an answer over that range
  * @property {string} first which end the list starts at: "newest" or "oldest"
  * @property {string} size lines to a page
  * @property {string} timeout the deadline of a page, in seconds
@@ -25,13 +27,16 @@ import { recall, remember } from '../lib/stored.js';
 
 /** @type {State} */
 const defaults = {
-  view: 'search', q: '', dataset: '', from: '30m', to: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '',
+  view: 'search', q: '', dataset: '', from: '30m', to: '', within: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '',
   step: '', compare: '', zone: '', sort: '', line: '', around: '',
 };
 const names = /** @type {(keyof State)[]} */ (Object.keys(defaults));
 
 /** Changes to these replace the browser's history entry, so that Back goes to the last search. */
 const minor = new Set(['line', 'around', 'columns', 'sort']);
+
+/** A change to one of these asks again, for what is in the box. */
+const asking = ['first', 'size', 'timeout', 'show', 'step', 'compare', 'zone'];
 
 /** Proxies refuse long addresses, so a longer state goes after the "#", which is never sent. */
 const maxSearchLength = 2000;
@@ -65,6 +70,16 @@ if (location.hash.startsWith(signInMark)) {
 }
 if (returnTo && !location.search && !location.hash) history.replaceState(null, '', returnTo);
 
+/** Marks this entry of the browser's history as the reader's. */
+export const claimEntry = () => history.replaceState({ ...history.state, reader: reader() }, '');
+
+/** A page cannot remove entries, so one that another reader left is emptied when Back or a reload comes to it. */
+function emptyForeignEntry() {
+  if (history.state?.reader && history.state.reader !== reader()) history.replaceState(null, '', location.pathname);
+}
+
+emptyForeignEntry();
+
 /** Read it freely; change it with go. */
 export const state = fromURL();
 
@@ -72,6 +87,8 @@ export const state = fromURL();
 export const onShow = {
   /** The query with whatever has been typed since the last search. */
   query: () => state.q,
+  /** The range of the answer. */
+  range: () => ({ from: state.from, to: state.to }),
   /** The first line in sight, as time_id, or '' at the top of the list. */
   place: () => '',
 };
@@ -88,12 +105,24 @@ const listeners = [];
 /** @param {(changed: Set<keyof State>) => void} listener */
 export const onChange = (listener) => listeners.push(listener);
 
+/** The change that searches for what has been typed, if anything has. @returns {Partial<State>} */
+export const typedQuery = () => (onShow.query() === state.q.trim() ? {} : { q: onShow.query(), line: '', sort: '' });
+
+/**
+ * Another query or range has subqueries of its own, unless the changes say otherwise.
+ * @param {Partial<State>} changes
+ */
+function completed(changes) {
+  const isOther = /** @type {const} */ (['q', 'from', 'to']).some((name) => name in changes && changes[name] !== state[name]);
+  return isOther ? { within: '', ...changes } : changes;
+}
+
 /**
  * The URL of the present state with some changes.
  * @param {Partial<State>} changes
  */
 export function link(changes = {}) {
-  const next = { ...state, ...changes };
+  const next = { ...state, ...completed(changes) };
   const url = new URL(location.pathname, location.origin);
   url.search = String(new URLSearchParams(names.filter((name) => next[name] !== defaults[name]).map((name) => [name, next[name]])));
   if (url.search.length > maxSearchLength) [url.hash, url.search] = [url.search.slice(1), ''];
@@ -116,9 +145,9 @@ function record(changed) {
   const opensOverList = lineCoversList.matches && (opens('line') || opens('around'));
   if ([...changed].some((name) => !minor.has(name))) {
     history.replaceState({ ...history.state, place: onShow.place() }, '');
-    history.pushState(null, '', link());
+    history.pushState({ reader: reader() }, '', link());
   } else if (opensOverList) {
-    history.pushState({ openedFrom: location.href }, '', link());
+    history.pushState({ reader: reader(), openedFrom: location.href }, '', link());
   } else if (history.state?.openedFrom === link()) {
     history.back();
   } else {
@@ -131,7 +160,7 @@ function record(changed) {
  * @returns {boolean} whether anything changed
  */
 export function go(changes) {
-  const changed = apply(changes);
+  const changed = apply(completed(asking.some((name) => name in changes) ? { ...typedQuery(), ...changes } : changes));
   if (changed.size === 0) return false;
   record(changed);
   for (const listener of listeners) listener(changed);
@@ -149,6 +178,7 @@ export const follower = (changes) => (/** @type {MouseEvent} */ event) => {
 };
 
 addEventListener('popstate', () => {
+  emptyForeignEntry();
   const changed = apply(fromURL());
   for (const listener of listeners) listener(changed);
 });

@@ -176,7 +176,8 @@ function datasets({ datasets = [], controller }) {
   return datasets.length > 0 && h('section', 'card datasets', h('h3', {}, 'Datasets'), h('table', {},
     h('tr', {}, ['Dataset', 'Kept', 'Lines', 'Stored, with copies', 'Taking in', 'Quota'].map((title) => h('th', {}, title))),
     datasets.map((dataset) => h('tr', {}, [
-      dataset.name, dataset.retention ?? 'forever', grouped(dataset.lines), bytes(dataset.stored_bytes),
+      dataset.name, dataset.retention ?? 'forever', grouped(dataset.lines),
+      bytes(dataset.stored_bytes) + (dataset.cold_lines ? ` on nodes, and ${counted(dataset.cold_lines, 'line')} in the archive` : ''),
       controller ? `${counted(dataset.lines_per_second, 'line')}/s, ${bytes(dataset.bytes_per_second)}/s` : 'not known',
       `${dataset.quota ?? 'none'}${dataset.slowed ? ', slowing senders' : ''}`,
     ].map((text) => h('td', {}, text))))));

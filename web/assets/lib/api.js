@@ -23,7 +23,7 @@ export class Refusal extends Error {
 }
 
 /** The parameters that every read has. */
-export const everyRead = { dataset: '' };
+export const everyRead = { dataset: '', subquery_range: '' };
 
 /** Fires "unauthorized" when the gateway wants a token, or a better one. */
 export const session = new EventTarget();

@@ -9,6 +9,9 @@ const epochSpelling = /^(\d{10})(?:\.(\d{1,9})|(\d{3}|\d{6}|\d{9}))?$/;
 /** A date, a time of day or both, and then perhaps a zone. */
 const clockSpelling = /^(?:(\d{4}-\d\d-\d\d)(?:[T ]|$))?(?:(\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?)? ?(Z|UTC|[+-]\d\d(?::?\d\d)?)?$/i;
 
+/** Whether some text is a time of day with no date. */
+export const lacksDate = (/** @type {string} */ text) => /^\s*\d\d?:/.test(text);
+
 const notATime = 'is not a time or a duration.';
 
 /**
@@ -37,6 +40,7 @@ function offsetOf(zone) {
 function dateFor(clock, zone, from, now) {
   const fixed = from.includes('T');
   const anchor = fixed ? Date.parse(from) : now;
+  if (Number.isNaN(anchor)) throw new Error('needs a date, since the cluster’s time is not known.');
   const shown = anchor + (zone ? offsetOf(zone) : zoneOffset(anchor));
   const fraction = /\.(\d+)/.exec(fixed ? from : new Date(now).toISOString())?.[1] ?? '';
   const later = clock > `${new Date(shown).toISOString().slice(11, 19)}.${fraction.padEnd(9, '0')}`;

@@ -29,3 +29,15 @@ export function remember(name, value, scope = 'device') {
     // The page works without storage, and only forgets.
   }
 }
+
+/**
+ * Whether what recall finds will outlast this tab.
+ * @param {string} name
+ */
+export function isOnDevice(name) {
+  try {
+    return sessionStorage.getItem(prefix + name) === null && localStorage.getItem(prefix + name) !== null;
+  } catch {
+    return false;
+  }
+}

@@ -39,6 +39,16 @@ export const visibleAtLength = (text) => visible(text).replace(pileOfMarks, (_, 
 export const safeJSON = (value) => JSON.stringify(value).replace(unsafe, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, '0')}`);
 
 /**
+ * A short mark that tells one text from another, by FNV-1a.
+ * @param {string} text
+ */
+export function digest(text) {
+  let hash = 0x811c9dc5;
+  for (let i = 0; i < text.length; i++) hash = Math.imul(hash ^ text.charCodeAt(i), 0x01000193) >>> 0;
+  return hash.toString(36);
+}
+
+/**
  * The start of some text, fit for one line.
  * @param {string} text
  * @param {number} length

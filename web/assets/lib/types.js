@@ -31,7 +31,7 @@
  *   disk_used_bytes: number, disk_total_bytes: number}} NodeStatus
  */
 /**
- * @typedef {{name: string, retention?: string, quota?: string, lines: number, stored_bytes: number,
+ * @typedef {{name: string, retention?: string, quota?: string, lines: number, stored_bytes: number, cold_lines?: number,
  *   lines_per_second: number, bytes_per_second: number, slowed?: boolean}} DatasetStatus
  */
 /** @typedef {{shard: number, replicas: string[], healthy: boolean, available: boolean, copying?: string, doubt_until?: string, detail?: string}} ShardStatus */

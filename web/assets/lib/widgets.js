@@ -90,6 +90,23 @@ export function menu(opener, content) {
 }
 
 /**
+ * Keeps a question from being answered by the double click or the held key that raised it.
+ * @template {HTMLElement} E
+ * @param {E} question
+ */
+export function deliberate(question) {
+  const ignore = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    event.stopImmediatePropagation();
+  };
+  for (const name of /** @type {const} */ (['mousedown', 'click'])) {
+    question.addEventListener(name, (event) => event.detail > 1 && !(event.target instanceof HTMLInputElement) && ignore(event), { capture: true });
+  }
+  question.addEventListener('keydown', (event) => event.repeat && event.key === 'Enter' && ignore(event), { capture: true });
+  return question;
+}
+
+/**
  * Shows a modal dialog, which removes itself when closed.
  * @param {string} title
  * @param {string} className

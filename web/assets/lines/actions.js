@@ -62,24 +62,16 @@ export async function queryForAll(line, name, term, signal) {
  * The gateway adds the terms, since only its parser knows where the query needs parentheses.
  * Text that has been typed, and not yet searched for, is kept.
  * @param {string} terms
- * @param {Partial<import('../app/state.js').State>} [changes] to make with that
  */
-export async function narrow(terms, changes = {}) {
+export async function narrow(terms) {
   const [signal, q] = [narrowing.next(), onShow.query()];
   try {
     const { query } = await ask('parse', { q, and: terms }, signal);
-    if (onShow.query() === q) go({ q: query, ...changes });
+    if (onShow.query() === q) go({ q: query, within: q === state.q.trim() ? state.within : '' });
   } catch (error) {
     if (!signal.aborted) mention(messageOf(error));
   }
 }
-
-/**
- * @param {string} name
- * @param {string} value
- * @param {string} [quoted]
- */
-export const filterBy = (name, value, quoted) => narrow(termFor(name, value, quoted));
 
 /**
  * @param {string} name

@@ -2,11 +2,11 @@
 
 import { ruleEditor } from '../alerts/editor.js';
 import { newRule } from '../alerts/view.js';
-import { go, link, state } from '../app/state.js';
+import { go, link, state, typedQuery } from '../app/state.js';
 import { ask, messageOf, Refusal } from '../lib/api.js';
 import { h } from '../lib/dom.js';
-import { spellName } from '../lib/filters.js';
-import { safeJSON } from '../lib/text.js';
+import { equals, spellName } from '../lib/filters.js';
+import { digest, safeJSON } from '../lib/text.js';
 import { parseDuration } from '../lib/time.js';
 import { button, copy, dialog } from '../lib/widgets.js';
 
@@ -21,12 +21,7 @@ const usualRange = '5m';
  * @param {string} q
  * @param {string} from
  */
-function jobName(q, from) {
-  let hash = 0x811c9dc5; // FNV-1a
-  const text = q + state.dataset;
-  for (let i = 0; i < text.length; i++) hash = Math.imul(hash ^ text.charCodeAt(i), 0x01000193) >>> 0;
-  return `logs-${hash.toString(36)}-${from}`;
-}
+const jobName = (q, from) => `logs-${digest(q + state.dataset)}-${from}`;
 
 /**
  * Every text goes in as JSON, which YAML reads as one string whatever it holds.
@@ -113,6 +108,24 @@ const block = (title, what, text) => h('section', {},
 const scrapedName = (/** @type {string} */ label) => (label === 'job' || label === 'instance' ? `exported_${label}` : label);
 
 /**
+ * A rule reads all its role's datasets, so it is offered for the roles that read just those of the search.
+ * @param {string} q
+ */
+async function offerRule(q) {
+  /** @type {{roles: string[], reads?: Record<string, string[]>}} */
+  const { roles, reads = {} } = await ask('alerts', null);
+  const readBy = (/** @type {string} */ role) => reads[role] ?? [];
+  const readable = [...new Set(roles.flatMap(readBy))], chosen = [...new Set(state.dataset.split(/[, ]/).filter(Boolean))];
+  const searched = chosen.length > 0 ? chosen : readable;
+  const fitting = roles.filter((role) => readBy(role).length === searched.length && searched.every((name) => readBy(role).includes(name)));
+  const rule = { ...newRule, query: q }, onSaved = () => go({ view: 'alerts' });
+  if (fitting.length > 0) return ruleEditor(rule, fitting, onSaved);
+  if (chosen.length === 0) return ruleEditor(rule, roles, onSaved, reads);
+  return h('p', 'alert-caution', `A rule reads every dataset of its role, and none of your roles reads just ${chosen.join(', ')}. Choose “All datasets”, and put `,
+    h('code', {}, `| dataset | where ${chosen.map((name) => equals('dataset', name)).join(' OR ')}`), ' in the query, before any stats.');
+}
+
+/**
  * @param {string} q
  * @param {string} from
  */
@@ -121,9 +134,8 @@ async function recipe(q, from) {
   const { lines = q, groups: named = [], reshaped, hints = [] } = await ask('parse', { q });
   if (hints.length > 0) throw new Refusal(400, { error: `${hints[0].message} To alert on the text as it is, put it in quotes.` });
   const groups = named.map(({ field, label }) => ({ field, label: scrapedName(label) }));
-  const { roles } = await ask('alerts', null);
   return [
-    ruleEditor({ ...newRule, query: q }, roles, () => go({ view: 'alerts' })),
+    await offerRule(q),
     h('h2', {}, 'Or alert from Prometheus'),
     h('p', {}, 'Prometheus runs the query at each scrape. An answer that is not complete fails the scrape, so the second rule pages for missing shards. ',
       'The third warns if the query gets a hint, as of a field that no line has.'),
@@ -132,6 +144,7 @@ async function recipe(q, from) {
 }
 
 async function showAlert() {
+  go(typedQuery());
   const asked = state.q, from = state.to === '' && parseDuration(state.from) > 0 ? state.from : usualRange;
   const content = await recipe(asked.trim() || '*', from).catch((error) => [
     h('p', {}, h('strong', {}, error instanceof Refusal && error.status === 400 ? 'Correct the query first. An alert would refuse it.' : 'The query could not be checked.')),

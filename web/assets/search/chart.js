@@ -63,7 +63,7 @@ export class Chart {
   /** Where the pointer went down. @type {number | null} */
   #dragFrom = null;
 
-  /** @param {(range: Range) => void} onZoom */
+  /** @param {(part: Range, whole: Range) => void} onZoom */
   constructor(onZoom) {
     const { element } = this;
     new ResizeObserver(() => this.redraw()).observe(element);
@@ -75,7 +75,7 @@ export class Chart {
     element.addEventListener('pointermove', (event) => this.#hover(this.#pointerX(event)));
     element.addEventListener('pointerup', (event) => {
       const [start, end] = this.#selection(this.#pointerX(event));
-      if (this.#dragFrom !== null && start < end) onZoom(this.#clip(start, end));
+      if (this.#dragFrom !== null && start < end) onZoom(this.#clip(start, end), this.#range);
       this.leave();
     });
     for (const name of ['pointerleave', 'pointercancel']) element.addEventListener(name, () => this.leave());

@@ -4,7 +4,7 @@ import { state } from '../app/state.js';
 import { ask } from '../lib/api.js';
 import { equals, spellName } from '../lib/filters.js';
 import { compact } from '../lib/format.js';
-import { recall, remember } from '../lib/stored.js';
+import { recallPersonal, rememberPersonal } from '../lib/session.js';
 import { rangeParams } from '../lib/time.js';
 import { extractedNames, subquery, suggestStages } from './stages.js';
 
@@ -22,11 +22,11 @@ import { extractedNames, subquery, suggestStages } from './stages.js';
 const maxHistory = 50, maxSuggestions = 10;
 
 /** @returns {string[]} */
-const history = () => recall('history', []);
+const history = () => recallPersonal('history', []);
 
 /** @param {string} query */
 export function addToHistory(query) {
-  if (query.trim() !== '') remember('history', [query, ...history().filter((old) => old !== query)].slice(0, maxHistory));
+  if (query.trim() !== '') rememberPersonal('history', [query, ...history().filter((old) => old !== query)].slice(0, maxHistory));
 }
 
 /**

@@ -34,7 +34,7 @@ async function watchGateway(controller, progress) {
  */
 function csvCell(text) {
   text = visible(text);
-  const formula = /^\s*[=+\-@＝＋－＠]/.test(text) && !/^[-+]\d+(\.\d+)?$/.test(text);
+  const formula = /^\s*[=+\-@＝＋－＠]/.test(text) && !/^[-+]\d+(\.\d+)?(e[-+]?\d+)?$/i.test(text);
   return `"${formula ? "'" : ''}${text.replaceAll('"', '""')}"`;
 }
 

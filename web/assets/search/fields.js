@@ -4,10 +4,11 @@ import { state } from '../app/state.js';
 import { ask, Latest, messageOf } from '../lib/api.js';
 import { fill, h, keepingFocus, styled } from '../lib/dom.js';
 import { compact, counted } from '../lib/format.js';
-import { recall, remember } from '../lib/stored.js';
+import { recallPersonal, rememberPersonal } from '../lib/session.js';
 import { brief } from '../lib/text.js';
 import { button, icon, iconButton } from '../lib/widgets.js';
-import { columnButton, filterBy, filterButtons } from '../lines/actions.js';
+import { columnButton, filterButtons } from '../lines/actions.js';
+import { chooseValue } from './counted.js';
 import { countTimeout } from './histogram.js';
 import { caveat } from './verdict.js';
 
@@ -32,7 +33,7 @@ export class FieldsPanel {
   #filter = h('input', { type: 'search', placeholder: 'Find a field', 'aria-label': 'Find a field', oninput: () => this.redraw() });
   #list = h('div', 'field-list');
   #note = h('p', 'muted');
-  #open = new Set(recall('open-fields', ['service', 'host']));
+  #open = new Set(recallPersonal('open-fields', ['service', 'host']));
   #expanded = new Set();
   #shardsMissing = false;
   /** @type {Range} */
@@ -71,7 +72,7 @@ export class FieldsPanel {
     for (const [name, reply] of this.#values) {
       if (typeof reply === 'object' && isScattered(reply)) this.#open.delete(name);
     }
-    remember('open-fields', [...this.#open]);
+    rememberPersonal('open-fields', [...this.#open]);
     this.#values.clear();
     this.#counting.clear();
     this.#ready = false;
@@ -193,7 +194,7 @@ export class FieldsPanel {
     const open = this.#open.has(name);
     const onclick = () => {
       if (!this.#open.delete(name)) this.#open.add(name);
-      remember('open-fields', [...this.#open]);
+      rememberPersonal('open-fields', [...this.#open]);
       if (!open && this.#ready && !this.#values.has(name)) this.#loadField(name);
       this.redraw();
     };
@@ -218,7 +219,7 @@ export class FieldsPanel {
     const warning = caveat(summary);
     return h('div', 'values',
       shown.map(({ value, quoted, count }) => styled(h('div', 'top-value',
-        h('button', { type: 'button', title: `${brief(value)}: ${counted(count, 'line')}`, onclick: () => filterBy(name, value, quoted) }, brief(value) || '""'),
+        h('button', { type: 'button', title: `${brief(value)}: ${counted(count, 'line')}`, onclick: () => chooseValue(summary, name, value, quoted) }, brief(value) || '""'),
         h('span', 'count', compact(count)), h('span', 'tools', filterButtons(name, value, quoted))), { '--share': `${(100 * count) / total}%` })),
       shown.length < values.length ? button('More values', expand, { class: 'quiet small' }) : truncated && h('p', 'muted', extent),
       warning ? h('p', 'caveat', warning) : values.length === 0 && h('p', 'muted', 'No matching line has it.'));

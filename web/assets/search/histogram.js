@@ -8,9 +8,10 @@ import { levelKind, levelKinds } from '../lib/levels.js';
 import { brief } from '../lib/text.js';
 import { resolve } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
-import { filterBy } from '../lines/actions.js';
 import { Chart, niceStep } from './chart.js';
 import { searchedLabel } from './clock.js';
+import { chooseValue, openCounted } from './counted.js';
+import { waitButton } from './patience.js';
 import { pageTimeout } from './results.js';
 import { caveat } from './verdict.js';
 
@@ -29,7 +30,7 @@ export const countTimeout = (shardsMissing) => `${Math.max(pageTimeout(), shards
 export class Histogram {
   /** How many lines match, if every shard has said. @type {number | null} */
   total = null;
-  chart = new Chart((range) => go({ ...range, live: '' }));
+  chart = new Chart((part, whole) => openCounted(whole, null, { ...part, live: '' }));
   #legend = h('div', 'legend', h('span', 'muted', 'Counting…'));
   #request = new Latest();
   #patient = false;
@@ -117,14 +118,14 @@ export class Histogram {
     const rank = (/** @type {string | undefined} */ level) => levelKinds.indexOf(levelKind(level));
     const warning = caveat(summary) || (truncated && 'Too many levels: the chart has only the largest');
     fill(this.#legend,
-      h('strong', {}, `${summary.status === 'complete' ? '' : 'At least '}${counted(total, 'line')}`),
+      h('strong', {}, summary.status === 'complete' ? counted(total, 'line') : total > 0 ? `At least ${counted(total, 'line')}` : 'Not counted'),
       [...levels].sort((a, b) => b[1] - a[1]).slice(0, maxLegend).sort((a, b) => rank(a[0]) - rank(b[0])).map(([level, n]) =>
         h('button', {
           type: 'button', class: `level-${levelKind(level)}`, disabled: level === undefined, title: level && `Only level ${brief(level, 20)}`,
-          onclick: () => level !== undefined && filterBy('level', level, buckets.find(({ value }) => value === level)?.quoted),
+          onclick: () => level !== undefined && chooseValue(summary, 'level', level, buckets.find(({ value }) => value === level)?.quoted),
         }, h('span', 'swatch'), brief(level ?? 'no level', 20), h('span', 'muted', grouped(n)))),
       searchedLabel(summary),
-      warning ? [h('span', 'caveat', warning), this.#retry()] : total > 0 && this.#offer());
+      warning ? [h('span', 'caveat', warning), this.#retry(), waitButton(summary, 'small')] : total > 0 && this.#offer());
   }
 
   /** A range with a fixed end was most likely dragged over something odd. */

@@ -11,11 +11,14 @@ import { allTime, between, parseDuration, resolve } from '../lib/time.js';
  * @typedef {object} History
  * @property {Range} [earlier] the range to compare with, unless the logs begin after it
  * @property {number} covered the share of that range that the logs fill
- * @property {number} begin the time of the oldest line, or NaN
+ * @property {number} begin when the logs begin, or NaN
+ * @property {boolean} [subquery] there is no comparison because the query has one
  */
 
 /** An earlier range counts as whole from this share on. */
 const whole = 0.9;
+/** So few lines do not show that the logs had begun. */
+const maxStrays = 3;
 
 /**
  * How long before a range lies the one to compare it with, in milliseconds. Unless the reader has chosen, that is its own length.
@@ -36,23 +39,27 @@ export function rangeBefore(range) {
 }
 
 /**
- * Finds where the logs begin. That goes by all lines, since a query's own may have been absent for a good reason.
- * If it cannot be learned, the earlier range is taken as it is.
+ * Finds where the logs begin in the earlier range, or after it. That goes by all lines, since a query's own may have
+ * been absent for a good reason. If it cannot be learned, the earlier range is taken as it is.
  * @param {Range} range
  * @param {string} timeout
  * @param {AbortSignal} signal
  * @returns {Promise<History>}
  */
 export async function historyOf(range, timeout, signal) {
-  const found = await collect('search', { q: '*', from: allTime.from, to: range.to, oldest: 1, timeout }, signal).catch(() => null);
-  const begin = Date.parse(found?.lines[0]?.time ?? ''), earlier = rangeBefore(range);
+  const earlier = rangeBefore(range);
+  const found = await collect('search', { q: '*', from: (earlier ?? range).from, to: range.to, oldest: maxStrays + 1, timeout }, signal).catch(() => null);
+  const begin = Date.parse((found?.lines[maxStrays] ?? found?.lines[0])?.time ?? '');
   if (!earlier) return { covered: 0, begin };
   const { start, end } = resolve(earlier);
   const share = (end - begin) / (end - start);
-  if (Number.isNaN(share) || share >= whole) return { earlier, covered: 1, begin };
-  if (share <= 0) return { covered: 0, begin };
-  // Logs often begin with a few stragglers, so their lines count for more than their times.
+  if (Number.isNaN(share) || share >= whole || found?.summary.status !== 'complete') return { earlier, covered: 1, begin };
+  if (Date.parse(found.lines[0].time) >= end) return { covered: 0, begin };
   const [before, now] = await Promise.all([earlier, range].map((each) => ask('count', { q: '*', ...each, timeout }, signal).then(({ total }) => total, () => NaN)));
+  // Where lines are few, chance explains a silence.
+  if (share > 0 ? share >= 0.5 && (before * (1 - share)) / share < 9 : !isRise(now, before)) return { earlier, covered: 1, begin };
+  if (share <= 0) return { covered: 0, begin };
+  // Logs often begin with stragglers, so their lines count for more than their times.
   return { earlier, covered: Math.min(share, before / now || share), begin };
 }
 

@@ -6,6 +6,7 @@ import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
 import { allTime, between, rangeParams, resolve, second } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
+import { maxTimeout, waitButton } from './patience.js';
 import { badge, banner, lacksShards, missingList, verdictOf } from './verdict.js';
 
 /** @import {LineList} from '../lines/list.js' */
@@ -15,13 +16,12 @@ import { badge, banner, lacksShards, missingList, verdictOf } from './verdict.js
 /** The list stops here, well inside the height that browsers allow an element. */
 const maxLines = 250_000;
 const maxOverviewLines = 10_000;
-const longTimeout = 30;
 const widerRanges = [['24h', '24 hours'], ['7d', '7 days'], ['30d', '30 days']];
 
 export const pageSize = () => Math.min(Math.max(Math.floor(Number(state.size)) || 500, 1), maxLines);
 
 /** In seconds. A large page gets a second for each 5,000 lines. */
-export const pageTimeout = () => Math.min(Math.max(Number(state.timeout) || 2, pageSize() / 5000), 3600);
+export const pageTimeout = () => Math.min(Math.max(Number(state.timeout) || 2, pageSize() / 5000), maxTimeout);
 
 export class Results {
   /** The last page's summary, which also names the shards that earlier pages missed. @type {Summary | null} */
@@ -166,7 +166,7 @@ export class Results {
     const shown = this.list.lines.length;
     if (summary.next && shown >= maxLines) return `The page holds ${grouped(maxLines)} lines. Export the rest, or narrow the search.`;
     if (summary.next) return button(`Load ${state.first === 'oldest' ? 'newer' : 'older'} lines`, () => this.#more());
-    if (summary.status !== 'complete') return shown ? 'End of what the answering shards hold' : 'The shards that answered have no matching line.';
+    if (summary.status !== 'complete') return shown ? 'End of what the answering shards hold' : 'No line was found in the part that could be searched.';
     if (shown > 0) return 'End of the range';
     const wider = widerRanges.find(([from]) => resolve({ from, to: '' }).start < resolve(state).start - second);
     return h('div', 'empty',
@@ -195,6 +195,6 @@ function partialBanner(summary, again) {
   const what = silent ? 'did not answer in full' : 'may have lost lines';
   return banner('caution', [h('strong', {}, 'Some lines may be missing. '), `${counted(summary.missing.length, 'shard')} ${what}:`, missingList(summary.missing)],
     silent && button('Retry', again),
-    silent && pageTimeout() < longTimeout && button(`Retry, waiting ${longTimeout} s`, () => go({ timeout: String(longTimeout) })),
+    waitButton(summary),
     button('See the cluster', () => go({ view: 'cluster' })));
 }

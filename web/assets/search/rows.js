@@ -1,9 +1,8 @@
 // Reads the rows of statistics, and finds the lines behind one.
 
 import { go, state } from '../app/state.js';
-import { ask, messageOf } from '../lib/api.js';
 import { between, parseDuration, rangeParams, resolve } from '../lib/time.js';
-import { mention } from '../lines/actions.js';
+import { openCounted } from './counted.js';
 import { fixedRange } from './range.js';
 
 /** @typedef {Record<string, number | string | string[] | null>} Results */
@@ -13,7 +12,7 @@ import { fixedRange } from './range.js';
  */
 /**
  * @typedef {{rows: Row[], by?: string[], functions?: string[], error?: Record<string, number>, truncated?: boolean,
- *   summary: import('../lib/types.js').Summary}} Statistics
+ *   answeredAt?: number, summary: import('../lib/types.js').Summary}} Statistics
  */
 /** @typedef {'values' | 'before'} Period The range that was asked for, or the earlier one that it is compared with. */
 
@@ -50,6 +49,15 @@ export const numberOf = (row, name, period = 'values') => {
 export const endOf = (row, step) => (row.end ? Date.parse(row.end) : Date.parse(row.time ?? '') + step);
 
 /**
+ * Whether a row has only a part of its step, since the range cuts that or it is not yet over.
+ * @param {Row} row
+ * @param {Statistics} statistics
+ * @param {number} step
+ */
+export const isUnfinished = (row, { summary, answeredAt = Infinity }, step) => row.time !== undefined && (Date.parse(row.time) < Date.parse(summary.from ?? '')
+  || endOf(row, step) > answeredAt || endOf(row, step) >= Date.parse(summary.to ?? '') && Date.parse(row.time) + step > Date.parse(summary.to ?? ''));
+
+/**
  * Moves one end of a range back, and keeps any digits beyond its milliseconds.
  * @param {string} bound
  * @param {number} time that it stands for
@@ -84,14 +92,7 @@ function rangeOf(row, { summary }, step, period) {
  */
 export async function showLines(row, statistics, step, column = '', period = 'values') {
   if (row.line) return void go({ line: row.line, around: '' });
-  const asked = state.q, range = rangeOf(row, statistics, step, period);
   const by = Object.fromEntries(Object.entries(row.by).map(([name, value]) => [name, value.slice(0, maxValueLength)]));
-  try {
-    const { query, caveat } = await ask('parse', { q: asked, row: JSON.stringify({ time: row.time, by, quoted: row.quoted }), column });
-    if (state.q !== asked) return;
-    go({ q: query, ...range, step: '', compare: '', zone: '', sort: '', show: '', live: '' });
-    if (caveat) mention(caveat);
-  } catch (error) {
-    mention(messageOf(error));
-  }
+  const [whole, part] = [{ ...row, time: undefined }, row].map((each) => rangeOf(each, statistics, step, period));
+  await openCounted(whole, { row: JSON.stringify({ time: row.time, by, quoted: row.quoted }), column }, { ...part, step: '', compare: '', zone: '', sort: '', show: '', live: '' });
 }

@@ -1,16 +1,16 @@
 // The searches that the reader's roles have saved: saving, opening, renaming and deleting them.
 
-import { link, onShow, state } from '../app/state.js';
+import { link, onShow, state, typedQuery } from '../app/state.js';
 import { ask, messageOf, tell } from '../lib/api.js';
 import { fill, h, keepingFocus } from '../lib/dom.js';
 import { brief } from '../lib/text.js';
 import { describeRange, spellBound } from '../lib/time.js';
-import { button, dialog } from '../lib/widgets.js';
+import { button, deliberate, dialog } from '../lib/widgets.js';
 import { stepMS, zoneOfStep } from './steps.js';
 
 /**
  * @typedef {{role?: string, name: string, query?: string, from?: string, to?: string, datasets?: string[],
- *   step?: string, compare?: string, zone?: string, version?: string, saved_by?: string, saved_at?: string}} SavedSearch
+ *   step?: string, compare?: string, zone?: string, show?: string, first?: string, version?: string, saved_by?: string, saved_at?: string}} SavedSearch
  */
 
 /** @typedef {(view: Partial<import('../app/state.js').State>) => void} Opener */
@@ -20,14 +20,16 @@ export const savedButton = (onOpen) => button('Saved', () => new SavedDialog(onO
 
 /** What is in the box, with the view's range and datasets. */
 async function question() {
+  if (state.within && !('q' in typedQuery())) throw new Error('A saved search cannot keep the range of this subquery. Use “Copy link”, or save the search that this came from.');
   const query = onShow.query() || '*', { stats } = await ask('parse', { q: query }), step = stats ? stepMS() : 0;
-  const table = stats && { step: step ? (state.step === 'auto' ? `${step / 1000}s` : state.step) : '', compare: state.compare, zone: zoneOfStep(step) };
-  return { query, from: state.from, to: state.to, datasets: state.dataset.split(',').filter(Boolean), ...table };
+  const layout = stats ? { step: step ? (state.step === 'auto' ? `${step / 1000}s` : state.step) : '', compare: state.compare, zone: zoneOfStep(step) }
+    : { show: state.live ? '' : state.show, first: state.first === 'oldest' ? 'oldest' : '' };
+  return { query, from: state.from, to: state.to, datasets: state.dataset.split(',').filter(Boolean), ...layout };
 }
 
 /** @param {SavedSearch} search */
-const viewOf = ({ query = '', from = '30m', to = '', datasets = [], step = '', compare = '', zone = '' }) => (
-  { q: query, from, to: to === 'now' ? '' : to, dataset: datasets.join(','), step, compare, zone, sort: '', first: 'newest', show: '', live: '', line: '', around: '' });
+const viewOf = ({ query = '', from = '30m', to = '', datasets = [], step = '', compare = '', zone = '', show = '', first = 'newest' }) => (
+  { q: query, from, to: to === 'now' ? '' : to, dataset: datasets.join(','), within: '', step, compare, zone, sort: '', first, show, live: '', line: '', around: '' });
 
 class SavedDialog {
   #name = h('input', { name: 'name', required: true, 'aria-label': 'Name', placeholder: 'Name this search, or find one', autocomplete: 'off', oninput: () => this.#draw() });
@@ -35,7 +37,7 @@ class SavedDialog {
   #sharing = h('label', { class: 'inline muted', hidden: true }, 'Share with', this.#role);
   #problem = h('p', { class: 'problem-text', role: 'alert' });
   #warning = h('p', { class: 'caveat', hidden: true });
-  #list = h('ul');
+  #list = deliberate(h('ul'));
   /** @type {SavedSearch[]} */
   #searches = [];
 
@@ -47,6 +49,13 @@ class SavedDialog {
       this.#name.value = '';
     });
     this.element = dialog('Saved searches', 'saved stack-body', form(add, 'Save', this.#name, this.#sharing), this.#problem, this.#warning, this.#list);
+    // The box also finds, so Enter goes to what it has found.
+    this.#name.addEventListener('keydown', (event) => {
+      const found = event.key === 'Enter' && !event.isComposing && this.#list.querySelector('a');
+      if (!found) return;
+      event.preventDefault();
+      found.focus();
+    });
     this.#name.focus();
     this.#load();
   }

@@ -5,7 +5,7 @@ import { statistic } from '../lib/format.js';
 import { stamp } from '../lib/time.js';
 import { timeTicks } from './chart.js';
 
-/** @typedef {{start: number, end: number, value: number, open: () => void}} Point One step's value. open shows its lines. */
+/** @typedef {{start: number, end: number, value: number, unfinished: boolean, open: () => void}} Point One step's value, or that of a part of it. open shows its lines. */
 /** @typedef {{name: string, colour: number, earlier: boolean, points: Point[]}} Series One of the earlier range is dashed. Its points are in order. */
 /** @typedef {{start: number, end: number, step: number}} Axis In milliseconds. */
 
@@ -78,13 +78,18 @@ export class SeriesChart {
     // A step with no value breaks the line.
     const path = (/** @type {Point[]} */ points) => points
       .map((point, i) => `${points[i - 1]?.end === point.start ? 'L' : 'M'}${this.#middle(point)} ${y(point.value)}`).join('');
+    const finished = this.series.map((each) => ({ ...each, points: each.points.filter((point) => !point.unfinished) }));
     fill(this.#plot,
       [low, (low + high) / 2, high].flatMap((n) => [
         svg('line', { x1: margin.left, x2: margin.left + this.#width, y1: y(n) + 0.5, y2: y(n) + 0.5 }),
         svg('text', { x: margin.left - 6, y: y(n) + 4, 'text-anchor': 'end' }, short.format(n)),
       ]),
-      this.series.map(({ colour, earlier, points }) => points.length > 0 && svg('path', { class: `series-${colour} ${earlier ? 'earlier' : ''}`, d: path(points) })).reverse(),
-      this.series.flatMap(({ colour, earlier, points }) => points.filter(isAlone)
+      this.series.flatMap(({ colour, points }) => points.flatMap((point, i) => (point.unfinished ? [
+        svg('path', { class: `series-${colour} unfinished`, d: path(points.slice(Math.max(i - 1, 0), i + 2)) }),
+        svg('circle', { class: `series-${colour} unfinished`, cx: this.#middle(point), cy: y(point.value), r: 3 }),
+      ] : []))),
+      finished.map(({ colour, earlier, points }) => points.length > 0 && svg('path', { class: `series-${colour} ${earlier ? 'earlier' : ''}`, d: path(points) })).reverse(),
+      finished.flatMap(({ colour, earlier, points }) => points.filter(isAlone)
         .map((point) => svg('circle', { class: `series-${colour} ${earlier ? 'earlier' : ''}`, cx: this.#middle(point), cy: y(point.value), r: 2.5 }))),
       timeTicks(start, end, margin.left, this.#width, floor + 15));
   }
@@ -105,7 +110,7 @@ export class SeriesChart {
   /** @param {Point} chosen */
   #hover(chosen) {
     const x = this.#middle(chosen);
-    fill(this.#tip, h('strong', {}, stamp(chosen.start).slice(5, this.axis.step < 1000 ? 23 : 19)),
+    fill(this.#tip, h('strong', {}, stamp(chosen.start).slice(5, this.axis.step < 1000 ? 23 : 19), chosen.unfinished && ', part of a step'),
       this.series.map(({ name, colour, earlier, points }) => {
         const point = points.find(({ start }) => start === chosen.start);
         return point && h('div', `series-${colour} ${point === chosen ? 'chosen' : ''}`,

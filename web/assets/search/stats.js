@@ -5,23 +5,24 @@ import { ask, collect, Latest, messageOf, Refusal } from '../lib/api.js';
 import { fill, h, keepingFocus } from '../lib/dom.js';
 import { counted, groupBy, grouped } from '../lib/format.js';
 import { brief } from '../lib/text.js';
-import { rangeParams } from '../lib/time.js';
+import { gatewayNow, rangeParams } from '../lib/time.js';
 import { button, copy, segments } from '../lib/widgets.js';
 import { lineRef } from '../lines/row.js';
 import { alertButton } from './alert.js';
 import { clockWarning, searchedLabel } from './clock.js';
 import { addToHistory } from './completion.js';
 import { countTimeout } from './histogram.js';
+import { waitButton } from './patience.js';
 import { fixedRange } from './range.js';
-import { endOf, numberOf, own, showLines, textOf } from './rows.js';
+import { endOf, isUnfinished, numberOf, own, showLines, textOf } from './rows.js';
 import { maxSeries, SeriesChart } from './series.js';
 import { stepMenus, stepMS, zoneOfStep } from './steps.js';
-import { exportRows, maxShownRows, sortColumn, table } from './table.js';
+import { exportRows, hasEmptyPast, maxShownRows, sortColumn, table } from './table.js';
 import { badge, banner, hintList, missingList, verdictOf } from './verdict.js';
 
 /** @import {Summary} from '../lib/types.js' */
 /** @import {Period, Row, Statistics} from './rows.js' */
-/** @typedef {{stats?: boolean, ordered?: boolean, kept?: string[], sorted_by?: string[]}} Shape What the parser says of a query's answer. */
+/** @typedef {{stats?: boolean, ordered?: boolean, limited?: boolean, kept?: string[], sorted_by?: string[]}} Shape What the parser says of a query's answer. */
 
 /** @type {Period[]} */
 const periods = ['values', 'before'];
@@ -84,6 +85,7 @@ export class StatsTable {
       const params = { q, ...rangeParams(state), timeout: countTimeout(false) };
       const times = { step: step ? `${step}ms` : '', compare: state.compare, zone: zoneOfStep(step) };
       const statistics = await (shape.stats ? ask('stats', { ...params, ...times }, signal) : linesAsRows(params, shape, signal));
+      if (state.to !== '') statistics.answeredAt = gatewayNow();
       this.summary = statistics.summary;
       this.redraw = () => this.#show(statistics, step);
       this.redraw();
@@ -125,14 +127,15 @@ export class StatsTable {
     this.#fill(
       h('div', 'stats-status', this.#choices(step), verdictOf(summary), !busy && h('span', {}, extent, summary.more && ', and more lines match'), searchedLabel(summary),
         h('div', 'inline tools-end',
-          !busy && button('Export', () => exportRows(statistics, step), { icon: 'download', class: 'quiet collapses', title: 'Export every row, as CSV' }),
+          !busy && button('Export', () => exportRows(statistics, step, Boolean(summary.more) && !this.#shape.limited), { icon: 'download', class: 'quiet collapses', title: 'Export every row, as CSV' }),
           this.#shape.stats && alertButton(),
           button('Copy link', () => copy(link({ ...fixedRange(summary), zone: zoneOfStep(step) }), 'a link to this view'), { icon: 'link', class: 'quiet collapses', title: 'Copy a link, with the time range fixed' }))),
       clockWarning(summary),
       busy && banner('bad', ['The cluster had no room for this query, so nothing was searched.'], this.#retry()),
-      summary.status === 'partial' && banner('caution', [h('strong', {}, this.#shape.stats ? 'These numbers may lack some lines.' : 'Some lines may be missing.'), missingList(summary.missing)], this.#retry()),
+      summary.status === 'partial' && banner('caution', [h('strong', {}, this.#shape.stats ? 'These numbers may lack some lines.' : 'Some lines may be missing.'), missingList(summary.missing)], this.#retry(), waitButton(summary)),
       truncated && banner('caution', ['There are too many groups, so some rows are left out.']),
       sorted && (truncated || summary.more) && banner('caution', ['A click on a heading sorts only what has come. To sort everything, put it in the query: | sort by …']),
+      hasEmptyPast(statistics) && h('p', 'muted note', 'Nothing was counted in the earlier range, which the logs may not reach. So no change is shown.'),
       hintList(summary.hints ?? []),
       !busy && step > 0 && rows.length > 0 && charts(statistics, step),
       !busy && table(statistics, step));
@@ -162,14 +165,15 @@ function charts(statistics, step) {
       colour: coloured.indexOf(group),
       earlier: period === 'before',
       points: group.flatMap((row) => {
-        const value = numberOf(row, label, period);
-        return value === undefined ? [] : { start: Date.parse(row.time ?? ''), end: endOf(row, step), value, open: () => showLines(row, statistics, step, label, period) };
+        const value = numberOf(row, label, period), open = () => showLines(row, statistics, step, label, period);
+        return value === undefined ? [] : { start: Date.parse(row.time ?? ''), end: endOf(row, step), value, unfinished: isUnfinished(row, statistics, step), open };
       }).sort((a, b) => a.start - b.start),
     })));
     return h('figure', {},
       h('figcaption', {}, h('strong', {}, label),
         by.length > 0 && series.map(({ name, colour, earlier }) => !earlier && h('span', `inline series-${colour}`, h('span', 'swatch'), name)),
         rows[0].before && h('span', 'inline muted', h('span', 'dashes'), `${state.compare} earlier`),
+        rows.some((row) => isUnfinished(row, statistics, step)) && h('span', 'muted', '○ part of a step'),
         ranked.length > maxSeries && h('span', 'muted', `and ${grouped(ranked.length - maxSeries)} more with lower peaks, not drawn`)),
       new SeriesChart(series, axis).element);
   });

@@ -6,8 +6,9 @@ import { statistic } from '../lib/format.js';
 import { brief } from '../lib/text.js';
 import { spellBound } from '../lib/time.js';
 import { iconButton } from '../lib/widgets.js';
+import { mention } from '../lines/actions.js';
 import { csvRow, fileName, save } from './export.js';
-import { numberOf, own, showLines, textOf } from './rows.js';
+import { isUnfinished, numberOf, own, showLines, textOf } from './rows.js';
 import { spellStepStart } from './steps.js';
 
 /** @import {Period, Row, Statistics} from './rows.js' */
@@ -23,6 +24,9 @@ import { spellStepStart } from './steps.js';
 
 export const maxShownRows = 1000;
 
+/** The group of the lines that lack a field. */
+const none = '(none)';
+
 const timestamp = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z$/;
 const percent = new Intl.NumberFormat('en', { style: 'percent', signDisplay: 'exceptZero' });
 
@@ -36,12 +40,16 @@ const changeOf = (row, name) => {
   return now === before ? 0 : (now - before) / Math.abs(before);
 };
 
+/** Whether a comparison found nothing at all in the earlier range. @param {Statistics} statistics */
+export const hasEmptyPast = ({ rows }) => rows.length > 0 && rows.every(({ before }) => before && Object.values(before).flat().every((result) => !result));
+
 /**
  * @param {Statistics} statistics
  * @param {number} step
  * @returns {Column[]}
  */
-function columnsOf({ rows, by = [], functions = [] }, step) {
+function columnsOf(statistics, step) {
+  const { rows, by = [], functions = [] } = statistics;
   /** @type {Column[]} */
   const columns = by.map((name) => ({ name, read: (row) => own(row.by, name), spell: name === 'time' ? spellBound : undefined }));
   if (step > 0) columns.unshift({ name: 'time', read: (row) => row.time, spell: spellStepStart });
@@ -51,7 +59,7 @@ function columnsOf({ rows, by = [], functions = [] }, step) {
     columns.push(results(of, 'values'));
     if (!rows[0]?.before) continue;
     columns.push(results(`${of} before`, 'before'));
-    if (rows.every((row) => changeOf(row, of) === undefined)) continue;
+    if (hasEmptyPast(statistics) || rows.every((row) => changeOf(row, of) === undefined)) continue;
     columns.push({ name: `${of} change`, of, read: (row) => changeOf(row, of), spell: (share) => (Number.isFinite(share) ? percent.format(share) : 'new') });
   }
   return columns;
@@ -91,11 +99,16 @@ function sortedRows(statistics, step) {
  * Saves every row, however few the table shows.
  * @param {Statistics} statistics
  * @param {number} step
+ * @param {boolean} cut the query asked for more lines than have come
  */
-export function exportRows(statistics, step) {
-  const { truncated, summary } = statistics, columns = columnsOf(statistics, step).filter(({ of, period }) => !of || period);
-  const cells = sortedRows(statistics, step).map((row) => columns.map(({ read }) => String(read(row) ?? '')));
-  save(new Blob(['\ufeff', ...[columns.map(({ name }) => name), ...cells].map(csvRow)]), fileName(summary, summary.status === 'complete' && !truncated, 'csv'));
+export function exportRows(statistics, step, cut) {
+  const { rows, truncated, summary } = statistics, columns = columnsOf(statistics, step);
+  const cells = sortedRows(statistics, step).map((row) => columns.map(({ read, of }) => {
+    const cell = read(row) ?? (of || row.line ? '' : none);
+    return cell === Infinity || cell === -Infinity ? 'new' : String(cell);
+  }));
+  save(new Blob(['\ufeff', ...[columns.map(({ name }) => name), ...cells].map(csvRow)]), fileName(summary, summary.status === 'complete' && !truncated && !cut, 'csv'));
+  if (cut) mention(`The export is partial: it has the first ${rows.length} lines. For more, end the query with a limit, or leave out its sort.`);
 }
 
 /**
@@ -124,7 +137,8 @@ export function table(statistics, step) {
   const cellOf = (row, { read, spell = String, of, period }, i) => {
     const cell = read(row), text = cell === undefined ? '' : brief(spell(cell), 300) || '""';
     const onclick = () => getSelection()?.isCollapsed && showLines(row, statistics, step, of, period); // A drag selects text.
-    return h(of ? 'td' : 'th', { class: text.length > 40 ? 'long' : classes[i], scope: !of && 'row', onclick }, text || !of && !row.line && h('em', {}, '(none)'));
+    return h(of ? 'td' : 'th', { class: text.length > 40 ? 'long' : classes[i], scope: !of && 'row', onclick }, text || !of && !row.line && h('em', {}, none),
+      i === 0 && isUnfinished(row, statistics, step) && h('em', {}, ' (part of a step)'));
   };
   /** @param {Row} row */
   const buttons = (row) => h('td', 'to-lines',

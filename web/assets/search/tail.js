@@ -4,7 +4,7 @@ import { state } from '../app/state.js';
 import { collect, Latest, messageOf, pause, Refusal, stream } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
-import { between, rangeParams, resolve, stamp } from '../lib/time.js';
+import { allTime, between, rangeParams, resolve, stamp } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
 import { fixedRange } from './range.js';
 import { badge, banner, missingList } from './verdict.js';
@@ -18,6 +18,8 @@ const maxLines = 100_000;
 const backlogLines = 100, maxBacklogLines = 10_000;
 /** Checkpoints come every second. After overdueMS without one the tail is not live, and patienceMS of silence means a dead connection. */
 const overdueMS = 2500, patienceMS = 6000;
+/** A tail that begins within promptMS of the press has begun at the press. */
+const promptMS = 300;
 const retryMS = 1000;
 /** A busy tail is often behind for a moment, which is not worth saying. */
 const briefLagMS = 1000;
@@ -81,6 +83,8 @@ export class Tail {
   /** Whether it was paused, cut off or kept waiting before its first checkpoint, when it had no place to resume from. */
   #beganLate = false;
   #beganAt = 0;
+  /** How long it took to begin. Lines of any date may have arrived meanwhile. */
+  #waitedMS = 0;
   /** Since when some shard has had more lines waiting, or 0. */
   #behindSince = 0;
   /** How many of the top lines the next round may belong among, because shards catch up at their own pace. */
@@ -176,7 +180,7 @@ export class Tail {
     this.#offset = clockOffset();
     const { lines, summary } = await this.#searchBacklog(signal);
     const shown = new Set(this.list.lines.map((line) => line.id));
-    const backlog = lines.filter((line) => !shown.has(line.id));
+    const backlog = lines.filter((line) => !shown.has(line.id) && shown.add(line.id));
     this.backlogSummary = summary;
     this.#ahead = state.to === '' ? Date.parse(fixedRange(summary)?.to ?? '') - asked : NaN;
     this.#backlog = new Set(backlog.map((line) => line.id));
@@ -189,17 +193,37 @@ export class Tail {
   }
 
   /**
-   * Finds the newest lines, and all that are dated since the tail was asked for.
+   * The tail goes by arrival and a search by timestamps. So the backlog has the newest lines and all that are dated
+   * from the press on, however far ahead. After a wait it has every matching line, or else the tail has a gap.
    * @param {AbortSignal} signal
    */
   async #searchBacklog(signal) {
-    const params = { q: this.#q, ...rangeParams(state), order: 'desc' };
+    const waited = this.#waitedMS > promptMS;
+    const past = await this.#searchBack(rangeParams(state), (end) => (waited ? -Infinity : end - (performance.now() - this.#askedAt)), signal);
+    const { summary } = past, range = fixedRange(summary);
+    if (!range) return past;
+    const [ahead, older] = await Promise.all([
+      this.#searchBack({ from: range.to, to: allTime.to }, () => -Infinity, signal),
+      waited && !this.#beganLate && collect('search', { q: this.#q, from: allTime.from, to: range.from, newest: 1 }, signal)]);
+    if (older) this.#beganLate ||= older.lines.length > 0 || older.summary.status !== 'complete';
+    if (summary.status === 'complete') Object.assign(summary, { status: ahead.summary.status, missing: ahead.summary.missing });
+    return { lines: [...ahead.lines, ...past.lines], summary };
+  }
+
+  /**
+   * Finds a range's newest lines, and all from some time on. If those are too many, the tail has a gap.
+   * @param {import('../lib/time.js').Range} range
+   * @param {(end: number) => number} since gives that time, from the range's end
+   * @param {AbortSignal} signal
+   */
+  async #searchBack(range, since, signal) {
+    const params = { q: this.#q, ...range, order: 'desc' };
     const { lines, summary } = await collect('search', { ...params, newest: backlogLines }, signal);
-    const askedAt = Date.parse(summary.to ?? '') - (performance.now() - this.#askedAt);
+    const oldest = since(Date.parse(summary.to ?? ''));
     for (let last = summary; ;) {
       if (last.status === 'busy') throw new Error('The cluster is busy.');
-      const lacksSome = last.next && Date.parse(lines.at(-1)?.time ?? '') >= askedAt;
-      if (!lacksSome || lines.length >= maxBacklogLines) {
+      const lacksSome = last.next && Date.parse(lines.at(-1)?.time ?? '') >= oldest;
+      if (!lacksSome || lines.length >= maxBacklogLines || last.lines === 0) {
         this.#beganLate ||= Boolean(lacksSome);
         return { lines, summary: Object.assign(summary, { status: last.status, missing: last.missing }) };
       }
@@ -257,8 +281,8 @@ export class Tail {
   #commit(lines, { cursor, missing = [], gaps = [], behind = false }) {
     if (!this.#cursor) {
       this.#beganAt = Date.now();
-      // The backlog goes by timestamps, so it may lack lines that arrived during the wait.
-      this.#beganLate ||= performance.now() - this.#askedAt >= overdueMS;
+      this.#waitedMS = performance.now() - this.#askedAt;
+      this.#beganLate ||= this.#waitedMS >= overdueMS;
     }
     this.#heard = true;
     this.#overdue = false;

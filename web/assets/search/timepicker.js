@@ -2,10 +2,11 @@
 
 import { state } from '../app/state.js';
 import { messageOf } from '../lib/api.js';
-import { parseBound } from '../lib/bound.js';
+import { lacksDate, parseBound } from '../lib/bound.js';
 import { fill, h } from '../lib/dom.js';
-import { between, describeRange, parseDuration, resolve, spellBound, zoneName } from '../lib/time.js';
+import { between, describeRange, gatewayNow, parseDuration, resolve, spellBound, zoneName } from '../lib/time.js';
 import { icon, iconButton, menu } from '../lib/widgets.js';
+import { clusterNow } from './clock.js';
 
 /** @import {Range} from '../lib/time.js' */
 
@@ -64,20 +65,21 @@ export class TimePicker {
     const inputs = /** @type {const} */ (['from', 'to']).map((name) =>
       h('input', { type: 'text', name, value: spellBound(state[name]), spellcheck: 'false', autocomplete: 'off' }));
     const problem = h('p', { class: 'problem-text', role: 'alert' });
-    const onsubmit = (/** @type {Event} */ event) => {
+    const onsubmit = async (/** @type {Event} */ event) => {
       event.preventDefault();
+      const now = inputs.some((input) => lacksDate(input.value)) ? await clusterNow() : gatewayNow();
       const range = { from: state.from, to: state.to };
       for (const [i, name] of /** @type {const} */ (['from', 'to']).entries()) {
         try {
           // An end that was not edited keeps the digits that the form does not show.
-          if (inputs[i].value !== inputs[i].defaultValue) range[name] = parseBound(inputs[i].value, name === 'to' ? range.from : '');
+          if (inputs[i].value !== inputs[i].defaultValue) range[name] = parseBound(inputs[i].value, name === 'to' ? range.from : '', now);
         } catch (error) {
           return void fill(problem, `${name === 'from' ? 'From' : 'To'} ${messageOf(error)}`);
         }
       }
       const { from, to } = range;
       if (from === '') return void fill(problem, 'From is not a time or a duration.');
-      const { start, end } = resolve({ from, to });
+      const { start, end } = resolve({ from, to }, now);
       if (start > end) return void fill(problem, 'From must come before To.');
       close();
       this.choose({ from, to });

@@ -7,7 +7,7 @@ import { rangeParams } from '../lib/time.js';
 import { button, copy, menu, segments } from '../lib/widgets.js';
 import { columns } from '../lines/columns.js';
 import { alertButton } from './alert.js';
-import { clockWarning } from './clock.js';
+import { clockWarning, subqueryNote } from './clock.js';
 import { exportLines } from './export.js';
 import { pageSize } from './results.js';
 import { hintList } from './verdict.js';
@@ -34,7 +34,7 @@ export class Toolbar {
     this.pause = button('Pause', () => view.tail.togglePause(), { icon: 'pause', class: 'small', title: 'Pause (p)' });
     this.resume = button('Resume', () => view.tail.togglePause(), { icon: 'play', class: 'small primary', title: 'Resume (p)' });
     this.newest = button('Show the newest', () => view.list.showTop(), { class: 'small primary' });
-    const share = () => copy(link({ ...view.searchedRange(), live: '' }), 'a link to this view');
+    const share = () => copy(link({ ...view.searchedRange(), within: state.within, live: '' }), 'a link to this view');
     this.element = h('div', {}, h('div', 'toolbar',
       this.#views.element, this.#verdict, this.pause, this.resume, this.newest, this.#extent,
       h('div', 'inline tools-end',
@@ -54,7 +54,7 @@ export class Toolbar {
     replaceIfChanged(this.#verdict, verdict);
     replaceIfChanged(this.#clock, clockWarning(live ? tail.backlogSummary : results.first));
     replaceIfChanged(this.#banner, banner);
-    replaceIfChanged(this.#hints, hintList(hints));
+    replaceIfChanged(this.#hints, hintList([...subqueryNote(), ...hints]));
     replaceIfChanged(list.footer, footer);
     fill(this.#extent, extent);
     this.order.ariaLabel = state.first === 'oldest' ? 'Oldest first' : 'Newest first';

@@ -2,7 +2,7 @@
 
 import { go } from '../app/state.js';
 import { h } from '../lib/dom.js';
-import { elapsed, groupBy, grouped, shardRanges } from '../lib/format.js';
+import { bytes, elapsed, groupBy, grouped, shardRanges } from '../lib/format.js';
 import { brief } from '../lib/text.js';
 import { button, icon } from '../lib/widgets.js';
 
@@ -71,6 +71,11 @@ export function banner(tone, content, ...actions) {
  */
 export function caveat({ status, missing }) {
   if (status === 'complete') return false;
+  const unread = missing.map(({ reason }) => /may need ([\d.]+) ([kMGTP]?)B of it/.exec(reason));
+  if (unread.length > 0 && unread.every(Boolean)) {
+    const size = unread.reduce((sum, found) => sum + Number(found?.[1]) * 1000 ** ' kMGTP'.indexOf(found?.[2] || ' '), 0);
+    return `Partial: needs up to ${bytes(size)} from the archive`;
+  }
   const verb = missing.every(({ doubt }) => doubt) ? 'may lack lines of' : 'lacks';
   return status === 'busy' ? 'The cluster is busy' : `Partial: ${verb} ${missing.length > 3 ? `${missing.length} shards` : shardRanges(missing.map((m) => m.shard))}`;
 }

@@ -1,6 +1,6 @@
 // The search view: it owns the parts, and runs them when the state changes.
 
-import { go, onShow, placeLeft, state } from '../app/state.js';
+import { go, onShow, placeLeft, state, typedQuery } from '../app/state.js';
 import { ask, Latest, pause, Refusal } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { Highlighter } from '../lib/text.js';
@@ -33,9 +33,11 @@ import { badge, lacksShards } from './verdict.js';
 const liveChartMS = 5000;
 /** A query with more characters gets a row to itself. */
 const longQuery = 70;
+/** The fields of so many lines are the first to be compared. */
+const sampledLines = 100;
 
 /** The parts of the state that decide the answer. */
-const question = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.first, state.size, state.timeout, state.live, state.step, state.compare, state.zone]);
+const question = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.within, state.first, state.size, state.timeout, state.live, state.step, state.compare, state.zone]);
 
 /** @param {string} q */
 const oneLine = (q) => q.replace(/[\r\n]/g, ' ');
@@ -90,6 +92,7 @@ export class SearchView {
   constructor(onPartial) {
     this.onPartial = onPartial;
     onShow.query = () => this.#typed();
+    onShow.range = () => this.searchedRange();
     onShow.place = () => (state.live ? '' : this.list.place);
   }
 
@@ -187,6 +190,7 @@ export class SearchView {
 
   /** Asks again for the answer, and for a link's line if that has not come. */
   #again() {
+    if (go(typedQuery())) return;
     this.#search();
     if (!this.#detail.line) this.#showLine();
   }
@@ -279,7 +283,8 @@ export class SearchView {
     const wasShown = this.element.matches('.by-pattern');
     this.element.classList.toggle('by-pattern', this.byPattern);
     this.#patterns.reset();
-    if (this.byPattern && this.#settled) this.#patterns.load(this.searchedRange(), () => this.fields.names, lacksShards(this.results.first));
+    const names = () => this.list.lines.slice(0, sampledLines).flatMap((line) => Object.keys(line.fields).filter((name) => !line.quoted_names?.[name]));
+    if (this.byPattern && this.#settled) this.#patterns.load(this.searchedRange(), names, lacksShards(this.results.first));
     if (wasShown && !this.byPattern) this.list.redraw();
     if (wasShown || this.byPattern) this.#showStatus();
   }

@@ -21,6 +21,7 @@ type RowLines struct {
 	Query string
 	// Caveat, unless it is empty, says how the query's lines may differ from the row's.
 	Caveat string
+	Exact  ExactLines
 }
 
 const caveatWider = "No query finds just this row's lines, so others may be among these."
@@ -60,7 +61,7 @@ func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (R
 			found.Caveat = strings.TrimSpace(found.Caveat + " " + caveat)
 		}
 	}
-	found.Query = lines.Source
+	found.Query, found.Exact = lines.Source, lines.exactLines(ofFields, terms[len(ofFields):])
 	if filter := strings.TrimSpace(strings.Join(terms, " ")); filter != "" {
 		found.Query, err = lines.Narrow(filter)
 	}

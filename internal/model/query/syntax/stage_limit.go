@@ -33,3 +33,9 @@ func (p *parser) parseLimit(q *Query, _ int) error {
 	}
 	return nil
 }
+
+// LimitsLines reports whether the query itself says how many lines it wants.
+func (q *Query) LimitsLines() bool {
+	_, ok := q.firstOnLines("limit")
+	return ok
+}

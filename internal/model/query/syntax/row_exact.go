@@ -1,0 +1,117 @@
+package syntax
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// Lines are grouped by the bytes of a field's whole value, but a filter also matches an element of an array, and
+// another Unicode form. Only a stage reads the value as a group does. That is slow, and seldom makes a difference.
+
+// ExactLines is the slow way to a group's lines. It is empty if there is none.
+type ExactLines struct {
+	// Query finds just those lines. If Strays finds none, so do the group's plain filters.
+	Query, Strays string
+}
+
+// ExactLinesOf returns the way to those of the query's lines that a count puts under some fields' values.
+func (q *Query) ExactLinesOf(by map[string]string) ExactLines {
+	var tests []groupTest
+	for _, name := range slices.Sorted(maps.Keys(by)) {
+		tests = append(tests, newGroupTest(name, by))
+	}
+	return q.exactLines(tests, nil)
+}
+
+// exactLines takes the tests of a group, and any other terms that its lines meet.
+func (q *Query) exactLines(tests []groupTest, others []string) ExactLines {
+	filters := slices.Clone(others)
+	var stages string
+	var suspects, conditions []string
+	for i, t := range tests {
+		isSpelled := !t.isCut() && utf8.ValidString(t.value)
+		if t.wants == wantsValue || t.wants == wantsAmount {
+			filters = append(filters, t.spell())
+		}
+		if !isSpelled {
+			continue
+		}
+		copied := t
+		copied.name = fmt.Sprint("counted_", i+1)
+		stages += fmt.Sprintf(" | extract /(?s)^(?P<%s>%s)$/ from %s", copied.name, t.expression(), spellName(t.name))
+		conditions, suspects = append(conditions, copied.spell()), append(suspects, t.suspects()...)
+	}
+	if len(suspects) == 0 {
+		return ExactLines{}
+	}
+	strays, err := q.Narrow("(" + strings.Join(suspects, " OR ") + ")")
+	start := q.Source
+	if filter := strings.TrimSpace(strings.Join(filters, " ")); filter != "" && err == nil {
+		start, err = q.Narrow(filter)
+	}
+	filtered, parseErr := Parse(start)
+	if err != nil || parseErr != nil {
+		return ExactLines{}
+	}
+	stages += " | where " + strings.Join(conditions, " ")
+	steps := lineSteps(filtered.Plan)
+	goesOn := func(whole *Query) bool {
+		all := lineSteps(whole.Plan)
+		return len(whole.Stages) > len(filtered.Stages)+len(conditions) && len(all) > len(steps) && slices.Equal(all[:len(steps)], steps)
+	}
+	exact, err := firstThat(goesOn, start+stages, filtered.String()+stages)
+	if err != nil { // It is past a limit on queries.
+		return ExactLines{}
+	}
+	return ExactLines{Query: exact, Strays: strays}
+}
+
+// expression matches the whole values that the test is to be made of.
+func (t groupTest) expression() string {
+	switch t.wants {
+	case wantsNothing:
+		return ".*"
+	case wantsAmount, wantsNoAmount:
+		return `[^\[].*`
+	case wantsValue:
+	}
+	var text strings.Builder
+	if agg.FoldsCase(t.name) {
+		text.WriteString("(?i)")
+	}
+	for _, r := range t.value {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) || r == '-' || r == '_' {
+			text.WriteRune(r)
+		} else {
+			fmt.Fprintf(&text, `\x{%x}`, r)
+		}
+	}
+	return text.String()
+}
+
+// suspects returns terms for the lines that the test's filter may take otherwise than a group does.
+func (t groupTest) suspects() (terms []string) {
+	isArray := func(name string) string { return query.Quote(name) + `:*"["*` }
+	for i, r := range t.name {
+		if r == '.' && i > 0 && t.name[:i] != query.TimeField { // An element has the names of all that hold it.
+			terms = append(terms, isArray(t.name[:i]))
+		}
+	}
+	if t.wants == wantsValue {
+		terms = append(terms, fmt.Sprintf("-%s:/^%s$/", query.Quote(t.name), t.expression()))
+	}
+	if t.wants != wantsNothing {
+		terms = append(terms, isArray(t.name))
+	}
+	if t.wants == wantsValue || t.wants == wantsAmount {
+		return []string{t.spell() + " (" + strings.Join(terms, " OR ") + ")"}
+	}
+	return terms
+}

@@ -1,0 +1,64 @@
+// Opens the lines behind a number. They have the query, the range and the subqueries' range that were counted.
+
+import { go, onShow, state, typedQuery } from '../app/state.js';
+import { ask, collect, Latest, messageOf } from '../lib/api.js';
+import { fitsInQuery } from '../lib/filters.js';
+import { mention, narrow, termFor } from '../lines/actions.js';
+import { addToHistory } from './completion.js';
+import { fixedRange } from './range.js';
+
+/** @import {State} from '../app/state.js' */
+/** @import {Params} from '../lib/api.js' */
+/** @import {Range} from '../lib/time.js' */
+/** @import {Summary} from '../lib/types.js' */
+
+const opening = new Latest();
+
+/** Only the parser knows, but most queries plainly have none. */
+export const mayHaveSubquery = () => state.q.includes('in(');
+
+/**
+ * @param {Range} whole the range that was counted
+ * @param {Params | null} narrowing what the parser is to add to the query
+ * @param {Partial<State>} [changes] which may name a part of the range
+ */
+export async function openCounted(whole, narrowing, changes = {}) {
+  const signal = opening.next(), asked = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.live]), before = asked();
+  const { from = whole.from, to = whole.to, live = state.live } = changes;
+  try {
+    const { query = state.q, exact, strays, caveat, subqueries } = narrowing || mayHaveSubquery() ? await ask('parse', { q: state.q, ...narrowing }, signal) : {};
+    const isPart = from !== whole.from || to !== whole.to;
+    const within = state.within || (subqueries && isPart && whole.to ? `${whole.from}/${whole.to}` : '');
+    const found = strays && await collect('search', { q: strays, from, to, subquery_range: within, newest: 1 }, signal).catch(() => null);
+    if (signal.aborted || asked() !== before) return;
+    addToHistory(typedQuery().q ?? '');
+    go({ q: found?.lines.length ? exact : query, ...(live ? {} : { from, to, within }), ...changes });
+    if (caveat) mention(caveat);
+  } catch (error) {
+    if (!signal.aborted) mention(messageOf(error));
+  }
+}
+
+/**
+ * The range of a count beside the answer on show: the answer's, unless that could not be fixed.
+ * @param {Summary} summary of the count
+ */
+export const countedRange = (summary) => (onShow.range().to.includes('T') ? onShow.range() : fixedRange(summary) ?? onShow.range());
+
+/**
+ * Opens the lines that were counted under a field's value.
+ * @param {Summary} summary
+ * @param {string} name
+ * @param {string} value
+ * @param {string} [quoted]
+ */
+export function openValue(summary, name, value, quoted) {
+  const group = quoted === undefined && fitsInQuery(value.repeat(4)) ? JSON.stringify({ [name]: value }) : undefined;
+  return openCounted(countedRange(summary), { and: termFor(name, value, quoted), group });
+}
+
+/**
+ * Like openValue, but while a query is being typed, the value is added to that.
+ * @type {typeof openValue}
+ */
+export const chooseValue = (summary, name, value, quoted) => ('q' in typedQuery() ? narrow(termFor(name, value, quoted)) : openValue(summary, name, value, quoted));

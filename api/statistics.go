@@ -13,6 +13,8 @@ type Statistics struct {
 	// By and Functions name the rows' columns, in the order of the query. Functions includes those that math makes.
 	By        []string `json:"by,omitempty"`
 	Functions []string `json:"functions,omitempty"`
+	// Seconds names those Functions whose results are seconds, since they are of durations.
+	Seconds []string `json:"seconds,omitempty"`
 	// Error has the relative error of each function that is not exact.
 	Error map[string]float64 `json:"error,omitempty"`
 	// Truncated is set if there were too many groups, so that rows are left out. Those that are given cover all their lines.

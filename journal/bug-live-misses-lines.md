@@ -12,6 +12,8 @@ State: fixed
 
 The checksums take a place in the cursor that earlier gateways pass over. A removed dataset is refused like a forbidden one, so a cursor cannot be used to learn names.
 
+**What failed.** The first fix also refused another reader's cursor, which is only a place. The cursor now has a checksum of its reader's name too.
+
 **What remains.** A line with an old date that arrives within 0.3 s of the press counts as one from before it.
 
 **Cost.** A tail in the page starts with one or two more searches, and over a slow link it usually starts with a gap. A cursor has about 17 more bytes for each dataset.

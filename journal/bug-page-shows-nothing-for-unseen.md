@@ -16,6 +16,7 @@ State: fixed
 | Patterns failed on a query with a subquery | They always asked for a comparison | They go by trends there. Values are still compared |
 | A typed `10:00` could fall on another day | The day came from one machine's clock | The cluster is asked. Failing that, the browser and the gateway must agree |
 | CSV had `-1e-7` as text, no changes, and one cell for absent and empty | The export's own rules | It has the table's columns, and `(none)` |
+| A percentile of durations had no unit | The reply gave none | It lists the results that are `seconds` |
 | Cold lines took "0 B", and a phone's range read "Last …" | The labels | The archive's lines are named, and the range has room |
 
 **What was guessed wrong.** At first any three lines were strays, which left very sparse logs with nothing to compare with.

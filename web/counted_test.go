@@ -152,7 +152,7 @@ func TestStatisticsSayWhatTheyDoNotCover(t *testing.T) {
 	start := time.Now().Add(-time.Hour).Truncate(5 * time.Minute).UTC()
 	var records []clustertest.Record
 	for i := range 900 {
-		records = append(records, clustertest.Record{"time": start.Add(time.Duration(i) * time.Second), "message": "a", "took": i})
+		records = append(records, clustertest.Record{"time": start.Add(time.Duration(i) * time.Second), "message": "a", "took": i, "waited": "250ms"})
 	}
 	c.Save(records...)
 	during := span(start, start.Add(11*time.Minute))
@@ -176,6 +176,12 @@ func TestStatisticsSayWhatTheyDoNotCover(t *testing.T) {
 		b.open(c, "* | stats count()", "&compare=1d"+during)
 		b.expect(".stats", "Nothing was counted in the earlier range")
 		b.expectNo(".stats table", "new")
+	})
+	t.Run("unit", func(t *testing.T) {
+		b := openBrowser(t, "about:blank")
+		b.open(c, "* | stats max(waited) as w, max(took) | rename w as longest", during)
+		b.expect(".stats tbody td", "0.25 s\n659")
+		b.expectNo(".stats tbody td", "659 s")
 	})
 	t.Run("cells", func(t *testing.T) {
 		b := openBrowser(t, "about:blank")

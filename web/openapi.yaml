@@ -738,6 +738,7 @@ components:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}, description: "By time, then by falling first function, unless the query sorts them."}
         by: {type: array, items: {type: string}, description: "The fields that the rows go by, in order."}
         functions: {type: array, items: {type: string}, description: "The names of the rows' values, in order: functions, and what math makes."}
+        seconds: {type: array, items: {type: string}, description: "The functions whose results are seconds, since they are of durations."}
         error: {type: object, additionalProperties: {type: number}, description: The relative error of each function that is not exact.}
         truncated: {type: boolean, description: "There were too many groups, so rows are left out. Those that are given cover all their lines."}
         summary: {$ref: "#/components/schemas/Summary"}

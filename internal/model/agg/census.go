@@ -97,3 +97,13 @@ func (p *Plan) CheckUnits(fields []Census) error {
 	}
 	return nil
 }
+
+// DurationFields lists the fields that had durations, and no bare number.
+func (p *Plan) DurationFields(fields []Census) (names []string) {
+	for i, name := range p.Fields {
+		if i < len(fields) && fields[i].Duration != "" && fields[i].Number == "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}

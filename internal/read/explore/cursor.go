@@ -18,7 +18,7 @@ import (
 //	    | forgotten | (position, first, last, kind*, at*, lead*)...
 //	    | shown | (tag, time, flags*, position)...
 //	| for each batch that was shown in part: tag*, next*
-//	| for each dataset: earlyTag + early*, CRC-32 of its name* | with none, unless early is 0: earlyTag + early*, 0*
+//	| for the reader and each dataset: earlyTag + early*, CRC-32 of its name* | with none, unless early is 0: earlyTag + early*, 0*
 //
 // A position is an incarnation and an offset in its log. Incarnations are XORed with the
 // one before, and positions and times are signed distances from the one before.

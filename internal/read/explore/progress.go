@@ -44,7 +44,7 @@ type progress struct {
 	early int64
 	// begun lists the batches of which only the first parts have been passed. They are in no shard's shown.
 	begun []msg.BegunBatch
-	// datasets has the CRC-32 of the name of each dataset that the tail follows.
+	// datasets has the CRC-32 of the name of each dataset that the tail follows, after that of a slash and its reader's name.
 	datasets []uint32
 	// seen and strays are not part of the cursor.
 	seen   seen

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/read/search"
 )
 
@@ -16,11 +17,14 @@ func (t *tail) followDatasets() error {
 	if t.followed == t.call.Datasets {
 		return nil
 	}
-	var sums []uint32
+	reader := crc32.ChecksumIEEE([]byte("/" + guard.PrincipalOf(t.call.Context()).Name))
+	sums := []uint32{reader}
 	for _, name := range t.call.Datasets.Names() {
 		sums = append(sums, crc32.ChecksumIEEE([]byte(name)))
 	}
-	if !t.call.MayReadAll() && slices.ContainsFunc(t.progress.datasets, func(sum uint32) bool { return !slices.Contains(sums, sum) }) {
+	// Somebody else's cursor is only a place.
+	isOwn := slices.Contains(t.progress.datasets, reader)
+	if isOwn && !t.call.MayReadAll() && slices.ContainsFunc(t.progress.datasets, func(sum uint32) bool { return !slices.Contains(sums, sum) }) {
 		return errLostDataset
 	}
 	t.followed, t.progress.datasets, t.advanced = t.call.Datasets, sums, true

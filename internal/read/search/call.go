@@ -105,6 +105,8 @@ type Call struct {
 	rareWithin time.Duration
 	// valueHints tell of values that statistics left out or mixed. They come with the answer, and need no probe.
 	valueHints []api.Hint
+	// durations are the fields that statistics read as seconds.
+	durations []string
 	// samples counts the log lines that were sent inside patterns, which the summary does not.
 	samples int64
 }

@@ -27,7 +27,7 @@ func (c *Call) table(q tableQuestion) (*tableAnswer, error) {
 		return nil, err
 	}
 	answer, err := t.answer()
-	c.matched = int64(t.lines)
+	c.matched, c.durations = int64(t.lines), t.plan.DurationFields(t.census)
 	c.valueHints = append(append(c.valueHints, t.plan.Hints(t.census)...), t.run.hints()...)
 	return answer, cmp.Or(err, t.plan.CheckUnits(t.census))
 }

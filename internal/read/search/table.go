@@ -62,6 +62,9 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 	}
 	reply := replyOf(columns, answer.rows)
 	reply.Truncated = answer.truncated
+	if len(c.durations) > 0 {
+		reply.Seconds = c.parsed.InSeconds(c.durations)
+	}
 	if c.Form.Get("zone") != "" && q.steps.length > 0 {
 		for i, row := range answer.rows {
 			reply.Rows[i].End = slices.MaxFunc([]time.Time{row.Time, q.steps.from}, time.Time.Compare).Add(row.Span).UTC()

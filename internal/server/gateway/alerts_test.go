@@ -41,7 +41,7 @@ func TestARoleHasItsOwnAlerts(t *testing.T) {
 		for _, gateway := range f.URLs {
 			clustertest.Eventually(t, part, func() error {
 				list := r.read(http.MethodGet, gateway+"/api/v1/alerts", nil)
-				r.checkNoMark("the list", strings.NewReplacer(`"role":"payments"`, "", `"roles":["payments"]`, "").Replace(list))
+				r.checkNoMark("the list", strings.NewReplacer(`"role":"payments"`, "", `"roles":["payments"],"reads":{"payments":`, "").Replace(list))
 				if !strings.Contains(list, part) {
 					return errors.New(list)
 				}

@@ -11,7 +11,7 @@ import { fixedRange } from './range.js';
  *   values: Results, more?: string[], before?: Results, more_before?: string[], line?: string}} Row A sorted line is a row too, with its time_id in line.
  */
 /**
- * @typedef {{rows: Row[], by?: string[], functions?: string[], error?: Record<string, number>, truncated?: boolean,
+ * @typedef {{rows: Row[], by?: string[], functions?: string[], seconds?: string[], error?: Record<string, number>, truncated?: boolean,
  *   answeredAt?: number, summary: import('../lib/types.js').Summary}} Statistics
  */
 /** @typedef {'values' | 'before'} Period The range that was asked for, or the earlier one that it is compared with. */

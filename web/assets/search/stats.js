@@ -170,7 +170,7 @@ function charts(statistics, step) {
       }).sort((a, b) => a.start - b.start),
     })));
     return h('figure', {},
-      h('figcaption', {}, h('strong', {}, label),
+      h('figcaption', {}, h('strong', {}, label, statistics.seconds?.includes(label) && ', in seconds'),
         by.length > 0 && series.map(({ name, colour, earlier }) => !earlier && h('span', `inline series-${colour}`, h('span', 'swatch'), name)),
         rows[0].before && h('span', 'inline muted', h('span', 'dashes'), `${state.compare} earlier`),
         rows.some((row) => isUnfinished(row, statistics, step)) && h('span', 'muted', '○ part of a step'),

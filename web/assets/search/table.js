@@ -54,8 +54,9 @@ function columnsOf(statistics, step) {
   const columns = by.map((name) => ({ name, read: (row) => own(row.by, name), spell: name === 'time' ? spellBound : undefined }));
   if (step > 0) columns.unshift({ name: 'time', read: (row) => row.time, spell: spellStepStart });
   for (const of of functions) {
+    const spell = (/** @type {string | number} */ result) => spellResult(result) + (statistics.seconds?.includes(of) ? ' s' : '');
     /** @type {(name: string, period: Period) => Column} */
-    const results = (name, period) => ({ name, of, period, read: (row) => textOf(row, of, period) ?? numberOf(row, of, period), spell: spellResult });
+    const results = (name, period) => ({ name, of, period, read: (row) => textOf(row, of, period) ?? numberOf(row, of, period), spell });
     columns.push(results(of, 'values'));
     if (!rows[0]?.before) continue;
     columns.push(results(`${of} before`, 'before'));

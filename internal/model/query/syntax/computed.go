@@ -141,3 +141,15 @@ func (p *parser) respellAmounts(q *Query, filter *query.Node, offset int) (_ *qu
 
 // TimedFields lists the stored fields whose unit a result of math or a bin has, if that is compared with a duration.
 func (q *Query) TimedFields() []string { return q.timed }
+
+// InSeconds lists the results that are seconds, given the fields whose only amounts were durations.
+func (q *Query) InSeconds(durations []string) (names []string) {
+	values := q.computedValues()
+	isOther := func(i int) bool { return !slices.Contains(durations, q.Aggregate.Functions[i].Field) }
+	for _, name := range q.Columns().Values {
+		if from := values[name].functions; len(from) > 0 && !slices.ContainsFunc(from, isOther) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

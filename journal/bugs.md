@@ -240,6 +240,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A link's query was lost at a sign-in that ended under another name](bug-link-is-lost-at-sign-in.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [Under "Live", the chart and the fields go by one machine's clock](bug-live-chart-goes-by-the-date-header.md)
+- [A green "Live" lacks lines](bug-live-misses-lines.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A Python logger named `alert` makes every line fatal](bug-logger-is-the-level.md)
 - [One LogQL join kills a gateway](bug-logql-join-kills-gateway.md)
@@ -310,7 +311,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page says "Complete" over other minutes, after the gateway refused the range](bug-page-fixes-a-range-by-its-own-clock.md)
 - [An export, or a long line, hangs the page](bug-page-hangs.md)
 - [The page finds no lines for a field that a stage made](bug-page-ignores-stage-fields.md)
+- [The page shows one reader's queries to the next](bug-page-keeps-anothers-queries.md)
 - [The page keeps "Complete" over the last query's lines under a new `stats` query](bug-page-keeps-verdict-for-stats.md)
+- [The page saves another rule than was meant, or undoes a change](bug-page-loses-work.md)
+- [The page opens other lines than it counted](bug-page-opens-other-lines.md)
+- [The page shows what it could not see as nothing](bug-page-shows-nothing-for-unseen.md)
 - [Parts of the page outlive what they describe](bug-page-shows-stale-parts.md)
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)

@@ -282,7 +282,7 @@ func TestPage(t *testing.T) {
 		b := openBrowser(t, c.URL()+"/?q=app:shop")
 		b.expect(".verdict", "Partial")
 		b.expect(".banner .missing", "shards 0")
-		b.expect(".legend", "At least")
+		b.until("a count that claims no more than it knows", `/^(At least [1-9]|Not counted)/.test(document.querySelector('.legend').textContent)`)
 		if export := b.export("JSON lines", "*-PARTIAL.jsonl"); !strings.Contains(export, `"status":"partial"`) {
 			t.Errorf("the export is %q", export)
 		}

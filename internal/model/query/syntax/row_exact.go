@@ -37,7 +37,7 @@ func (q *Query) exactLines(tests []groupTest, others []string) ExactLines {
 	var suspects, conditions []string
 	for i, t := range tests {
 		isSpelled := !t.isCut() && utf8.ValidString(t.value)
-		if t.wants == wantsValue || t.wants == wantsAmount {
+		if t.filterFindsAll() {
 			filters = append(filters, t.spell())
 		}
 		if !isSpelled {
@@ -71,6 +71,12 @@ func (q *Query) exactLines(tests []groupTest, others []string) ExactLines {
 		return ExactLines{}
 	}
 	return ExactLines{Query: exact, Strays: strays}
+}
+
+// filterFindsAll reports whether the test's filter matches every line of the group. No filter sees the array that stands for several elements of one name.
+func (t groupTest) filterFindsAll() bool {
+	mayBeGathered := strings.Contains(t.name, ".") && strings.HasPrefix(t.value, `["`)
+	return t.wants == wantsAmount || t.wants == wantsValue && !mayBeGathered
 }
 
 // expression matches the whole values that the test is to be made of.
@@ -110,7 +116,7 @@ func (t groupTest) suspects() (terms []string) {
 	if t.wants != wantsNothing {
 		terms = append(terms, isArray(t.name))
 	}
-	if t.wants == wantsValue || t.wants == wantsAmount {
+	if t.filterFindsAll() {
 		return []string{t.spell() + " (" + strings.Join(terms, " OR ") + ")"}
 	}
 	return terms

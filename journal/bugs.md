@@ -184,6 +184,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two full disks leave a shard unwritable for good, beside empty nodes](bug-full-disk-stores-no-epoch.md)
 - [Writes do not resume after two disks fill, though there is room again](bug-full-disks-block-writes.md)
 - [A full store never dropped its expired lines](bug-full-store-keeps-expired-lines.md)
+- [Bytes that were garbled on their way from the store failed a later search](bug-garbled-download-fails-a-later-search.md)
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
 - [Five legal queries keep a gateway busy far past their deadline](bug-gateway-work-passes-deadline.md)

@@ -231,3 +231,21 @@ func TestNoLineGoesToARecoveredDirectoryThatIsNotDurable(t *testing.T) {
 		}
 	})
 }
+
+func TestAGarbledDownloadFailsNoSearch(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h := newHandover(w, 0)
+		h.saveOne("default", w.replicas...)
+		h.passHot()
+		var garbled atomic.Bool
+		w.troubleAll(func(verb, name string) objtest.Outcome {
+			if verb == "read" && strings.Contains(name, "/segments/") && !garbled.Swap(true) {
+				return objtest.Garbles
+			}
+			return objtest.Works
+		})
+		if !h.answers(0) || !garbled.Load() {
+			w.t.Errorf("a search failed, or nothing was garbled (%v)", garbled.Load())
+		}
+	}, withHot("default")...)
+}

@@ -342,9 +342,6 @@ func (h *handover) heal() {
 		h.saved, h.secretOf[last.ID] = append(h.saved, last), h.secrets
 		h.save(last, h.replicas...)
 	}
-	for _, r := range h.replicas {
-		r.start() // Its cache may have garbled bytes, which would fail one search.
-	}
 	for range 12 {
 		pass(testHot)
 		for _, r := range h.replicas {

@@ -85,6 +85,9 @@ func (w *world) checkWideReads(r *testReplica, snap *store.Snapshot) {
 	}
 	w.must(count(orderOf(9)))
 
+	// A trial ends with the segment that uses up its bytes, and each of these takes one request.
+	smallest := slices.MinFunc(w.catalog().Segments, func(a, b *catalog.Segment) int { return int(a.Bytes - b.Bytes) })
+	maxRequests := budget/smallest.Bytes + 1
 	before, lines := r.cache.Requests.Load(), 0
 	scan := snap.Scan(segment.NewPlan(syntax.MustParse("order").Plan), segment.Range{After: line.MinKey, Before: line.MaxKey}, true)
 	defer scan.Close()
@@ -94,7 +97,7 @@ func (w *world) checkWideReads(r *testReplica, snap *store.Snapshot) {
 			lines++
 		}
 	}
-	if failure, _ := errors.AsType[*cold.Error](err); failure == nil || !errors.Is(failure.Err, store.ErrOverBudget) || lines < 3 || r.cache.Requests.Load() > before+60 {
+	if failure, _ := errors.AsType[*cold.Error](err); failure == nil || !errors.Is(failure.Err, store.ErrOverBudget) || lines < 3 || r.cache.Requests.Load() > before+maxRequests {
 		w.t.Errorf("a wide scan gives %d lines for %d requests, and %v", lines, r.cache.Requests.Load()-before, err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -126,13 +127,21 @@ func (f *file) fetch(ctx context.Context, from, to int) error {
 	offset := int64(from) * blockBytes
 	bytes := min(int64(to)*blockBytes, f.about.Bytes) - offset
 	defer f.shard.cache.makeRoom(f)
-	return f.shard.cache.request(ctx, bytes, func() error {
-		data, err := f.files.Read(ctx, f.about, offset, bytes)
+	// Bytes that were garbled on their way must not wait in the cache for a later search. Damage that stays is the reader's to report.
+	const downloads = 4
+	var data []byte
+	for range downloads {
+		err := f.shard.cache.request(ctx, bytes, func() (err error) {
+			data, err = f.files.Read(ctx, f.about, offset, bytes)
+			return err
+		})
 		if err != nil {
 			return err
+		} else if page.AreSound(data, offset/page.Size) {
+			break
 		}
-		return f.keep(data, from)
-	})
+	}
+	return f.keep(data, from)
 }
 
 func (f *file) keep(data []byte, from int) error {

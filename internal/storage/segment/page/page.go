@@ -32,6 +32,16 @@ func checksum(number int64, payload []byte) uint32 {
 	return crc32.Update(uint32(number), castagnoli, payload)
 }
 
+// AreSound reports whether each whole page in some stored bytes has its checksum. They begin with the page of that number.
+func AreSound(stored []byte, number int64) bool {
+	for ; len(stored) >= Size; stored, number = stored[Size:], number+1 {
+		if checksum(number, stored[:Payload]) != binary.LittleEndian.Uint32(stored[Payload:]) {
+			return false
+		}
+	}
+	return true
+}
+
 // Writer cuts what it is given into pages. It keeps its first error for Close.
 type Writer struct {
 	// Meter, which may be nil, is told of the work.

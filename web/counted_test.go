@@ -81,6 +81,18 @@ func TestAValueOpensTheLinesThatItCounted(t *testing.T) {
 	}
 }
 
+func TestAValueThatCannotBeCheckedIsOpenedTheExactWay(t *testing.T) {
+	s := newScript(t)
+	s.reply("search", summary(partial+","+oddRange))
+	s.reply("count", countOf(5))
+	b := openBrowser(t, s.url)
+	b.click(".legend button", "error")
+	b.until("the filter", `location.search.includes('level')`)
+	if q := b.query(); !strings.Contains(q, "| extract") {
+		t.Errorf("the query is %s", q)
+	}
+}
+
 const tooCold = `"status":"partial","answered":[],"missing":[{"shard":0,"reason":"the search may need 6.6 GB of it on this shard. ` +
 	`Narrow the range, add an ID, or give a longer timeout: all of that takes about 1m7s"}]`
 

@@ -180,3 +180,13 @@ func TestAPhoneShowsTheRangeBesideTheDatasets(t *testing.T) {
 		t.Error("the range is cut short")
 	}
 }
+
+func TestRecentQueriesOutlastATabWhereNobodySignsIn(t *testing.T) {
+	s := newScript(t)
+	s.reply("me", "{}")
+	b := openBrowser(t, s.url)
+	b.until("a query that is kept", `import('./assets/search/completion.js').then((m) => m.addToHistory('first')), JSON.stringify(localStorage).includes('first')`)
+	s.replies.Store("me", hang)
+	b.do(chromedp.Navigate(s.url + "/?q=second"))
+	b.until("both queries", `/second.*first/.test(JSON.stringify(localStorage))`)
+}

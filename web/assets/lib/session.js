@@ -51,7 +51,7 @@ let restarting = false;
  * @param {string[]} value
  */
 export function rememberPersonal(name, value) {
-  if (!restarting) remember(name, { owner: reader(), value }, (token ? isOnDevice('token') : known) ? 'device' : 'tab');
+  if (!restarting) remember(name, { owner: reader(), value }, (token ? isOnDevice('token') : known || isOnDevice(name)) ? 'device' : 'tab');
 }
 
 /**

@@ -32,7 +32,8 @@ export async function openCounted(whole, narrowing, changes = {}) {
     const found = strays && await collect('search', { q: strays, from, to, subquery_range: within, newest: 1 }, signal).catch(() => null);
     if (signal.aborted || asked() !== before) return;
     addToHistory(typedQuery().q ?? '');
-    go({ q: found?.lines.length ? exact : query, ...(live ? {} : { from, to, within }), ...changes });
+    const isPlain = !strays || found?.summary.status === 'complete' && found.lines.length === 0;
+    go({ q: isPlain ? query : exact, ...(live ? {} : { from, to, within }), ...changes });
     if (caveat) mention(caveat);
   } catch (error) {
     if (!signal.aborted) mention(messageOf(error));

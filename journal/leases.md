@@ -35,4 +35,5 @@ Without a lease, writes wait and then get 503. Reads are busy, or partial on a c
 
 - A lease trusts that one of the gateway's two clocks, wall and monotonic, runs on through a pause.
 - A change that was not confirmed binds only the members that have heard of it.
-- A gateway judges a quorum by its own map. If it is cut off together with most of the nodes, until control has replaced or given up enough of those, both sides have one.
+- A gateway judges a quorum by its own map. If it is cut off together with most of the nodes, and an operator then adds, removes or gives up enough nodes, both sides have one.
+- A controller whose disks have gone back gives leases until some member shows it that.

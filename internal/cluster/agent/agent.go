@@ -114,8 +114,8 @@ type Agent struct {
 	arrived   chan struct{}
 	savedSum  atomic.Uint64 // as in msg.Heartbeat
 
-	// A gateway holds the leases, and a node gives them.
-	controlLease, nodesLease lease
+	// A gateway holds the leases, and a node gives them. otherLease is from the nodes, or from a controller that is unsure.
+	controlLease, otherLease lease
 	leaseWanted              chan struct{}
 	grants                   grants
 

@@ -94,6 +94,8 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 			}
 			if reply.Refusal == "" && !reply.WantMap && !reply.Unsure {
 				a.controlLease.asked.Store(&sent)
+			} else if reply.Lease {
+				a.otherLease.asked.Store(&sent)
 			}
 			a.controller.Store(link)
 			a.catchUp()

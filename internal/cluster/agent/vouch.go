@@ -41,7 +41,7 @@ func (l *lease) age() time.Duration {
 	return max(now.Sub(*asked), now.Round(0).Sub(*asked))
 }
 
-func (a *Agent) leaseAge() time.Duration { return min(a.controlLease.age(), a.nodesLease.age()) }
+func (a *Agent) leaseAge() time.Duration { return min(a.controlLease.age(), a.otherLease.age()) }
 
 // inForce reports whether every subscriber has the common parts of the newest map.
 func (a *Agent) inForce() bool {
@@ -82,7 +82,7 @@ func (a *Agent) KeepLease(call NodeCaller) {
 	}
 }
 
-// renewFromNodes asks every node that holds a replica how far its map has come, and fetches any that is ahead.
+// renewFromNodes asks every node how far its map has come, and fetches any that is ahead.
 // It reports whether a quorum of them turned out to know no more than the gateway.
 func (a *Agent) renewFromNodes(call NodeCaller) bool {
 	ctx, cancel := context.WithTimeout(a.ctx, renewAfter)
@@ -110,17 +110,15 @@ func (a *Agent) renewFromNodes(call NodeCaller) bool {
 	for latest := a.received.Load(); latest != nil; latest = a.received.Load() {
 		if latest != m {
 			m, own = latest, latest.Progress()
-			for _, s := range m.Shards {
-				for _, node := range s.Sources() {
-					if !asked[node] {
-						asked[node] = true
-						go ask(node, s.ID)
-					}
+			for node, shard := range shardOfEach(m) {
+				if !asked[node] {
+					asked[node] = true
+					go ask(node, shard)
 				}
 			}
 		}
 		if m.IsQuorum(agrees) {
-			a.nodesLease.asked.Store(&began)
+			a.otherLease.asked.Store(&began)
 			return true
 		}
 		select {
@@ -134,6 +132,22 @@ func (a *Agent) renewFromNodes(call NodeCaller) bool {
 		}
 	}
 	return false
+}
+
+// shardOfEach lists the nodes, each with a shard that it holds, if there is one.
+func shardOfEach(m *shardmap.Map) map[shardmap.NodeID]line.ShardID {
+	shards := map[shardmap.NodeID]line.ShardID{}
+	for i := range m.Nodes {
+		if m.Nodes[i].State != shardmap.Removed {
+			shards[shardmap.NodeID(i+1)] = 0
+		}
+	}
+	for _, s := range m.Shards {
+		for _, node := range s.Members {
+			shards[node] = s.ID
+		}
+	}
+	return shards
 }
 
 // askProgress asks until the node answers, or ctx ends.

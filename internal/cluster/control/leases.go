@@ -37,9 +37,12 @@ func (c *controller) keepLead(ctx context.Context) {
 	}
 }
 
-// mayLease reports whether the controller is sure that its map lacks no confirmed change.
+// mayLease reports whether the controller leads, and has no sign that its map lacks a confirmed change.
+// It does not wait to be sure, or a restart of control beside many dead nodes would stop the shards that work.
 func (c *controller) mayLease() bool {
-	return max(time.Since(c.ledAt), time.Since(c.ledAt.Round(0))) < leadTime && !c.mayHaveForgotten()
+	leads := max(time.Since(c.ledAt), time.Since(c.ledAt.Round(0))) < leadTime
+	noSign := c.current != nil && c.offered == nil && c.roster.now > quietAfter && !c.isBehind() && len(c.current.Unheard()) == 0
+	return leads && (noSign || !c.mayHaveForgotten())
 }
 
 // awaitedBy says why some gateway may still decide a request without a change, or is nil if none can.

@@ -57,8 +57,21 @@ func TestAControllerThatWasPausedGivesNoLease(t *testing.T) {
 	w.c.ledAt = time.Now().Add(-leadTime)
 	var reply *msg.HeartbeatReply
 	wire.AcceptFake(controllerHandler{w.c}, func(_ uint64, m msg.Message) { reply, _ = m.(*msg.HeartbeatReply) }).Deliver(1, w.gatewayBeat())
-	if reply == nil || !reply.Unsure {
+	if reply == nil || !reply.Unsure || reply.Lease {
 		t.Errorf("the reply is %+v", reply)
+	}
+}
+
+func TestAControlThatRestartsBesideManyDeadNodesGivesLeases(t *testing.T) {
+	w := newSettingsWorld(t, formedMap(t, 5))
+	for _, n := range w.nodes[:3] {
+		w.stop(n)
+	}
+	w.elect(w.c.current)
+	w.run(5 * time.Second)
+	w.c.ledAt = time.Now().Add(time.Hour)
+	if !w.c.mayLease() {
+		t.Error("it gives none")
 	}
 }
 

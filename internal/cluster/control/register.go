@@ -55,7 +55,11 @@ func (c *controller) hear(conn *wire.Conn, beat *msg.Heartbeat) *msg.HeartbeatRe
 		s.nextWant, s.ahead = c.roster.now+wantInterval, forked || c.isAhead(beat)
 		return &msg.HeartbeatReply{WantMap: true}
 	}
-	reply := &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == "", Unsure: beat.Gateway && !c.mayLease()}
+	reply := &msg.HeartbeatReply{Uncreated: beat.Gateway && c.current == nil && c.formerCluster() == ""}
+	if beat.Gateway {
+		reply.Lease = c.mayLease()
+		reply.Unsure = !reply.Lease || c.mayHaveForgotten()
+	}
 	reply.Controls = c.controlAddresses
 	if beat.Gateway && c.current != nil {
 		reply.Allowances = c.quotas.hear(c.current.Settings, beat, c.roster.now)

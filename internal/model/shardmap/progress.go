@@ -33,29 +33,28 @@ func (p *Progress) Walk(c *pb.Codec) {
 }
 
 // IsQuorum reports whether some nodes can speak for the cluster. They can if they include two members of every
-// shard, or else two of some shard and most of the nodes that hold replicas. Any two such sets share a node.
-// Of a shard with one member, that one will do.
+// shard, or else two of some shard and most of the nodes. Of a shard with one member, that one will do.
+// Any two such sets share a node, even across repairs, since nodes that hold no replica count too.
 func (m *Map) IsQuorum(includes func(NodeID) bool) bool {
-	seen := make([]bool, len(m.Nodes)+1)
-	var holders, included, shards int
+	var nodes, included, shards int
+	for i := range m.Nodes {
+		if m.Nodes[i].State != Removed {
+			nodes++
+			if includes(NodeID(i + 1)) {
+				included++
+			}
+		}
+	}
 	for _, s := range m.Shards[:m.Searched()] {
 		members := 0
-		for _, n := range s.Sources() {
-			in := includes(n)
-			if in && s.IsMember(n) {
+		for _, n := range s.Members {
+			if includes(n) {
 				members++
-			}
-			if !seen[n] {
-				seen[n] = true
-				holders++
-				if in {
-					included++
-				}
 			}
 		}
 		if members >= min(2, len(s.Members)) {
 			shards++
 		}
 	}
-	return shards > 0 && (shards == m.Searched() || 2*included > holders)
+	return shards > 0 && (shards == m.Searched() || 2*included > nodes)
 }

@@ -28,3 +28,11 @@ func TestTheNodesThatKeepEveryShardAvailableAreAQuorum(t *testing.T) {
 		t.Error("the loss of a large zone leaves none")
 	}
 }
+
+func TestRepairGivesTheSmallerSideOfACutNoQuorum(t *testing.T) {
+	before := &Map{Nodes: make([]Node, 9), Shards: []Shard{{Members: []NodeID{1, 2, 6}}, {Members: []NodeID{3, 7, 8}}, {Members: []NodeID{4, 8, 9}}, {Members: []NodeID{5, 6, 9}}}}
+	after := &Map{Nodes: before.Nodes, Shards: []Shard{before.Shards[0], {Members: []NodeID{6, 7, 8}}, {Members: []NodeID{7, 8, 9}}, {Members: []NodeID{6, 7, 9}}}}
+	if before.IsQuorum(func(n NodeID) bool { return n <= 5 }) && after.IsQuorum(func(n NodeID) bool { return n > 5 }) {
+		t.Error("both sides have one")
+	}
+}

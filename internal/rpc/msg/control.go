@@ -168,8 +168,9 @@ type HeartbeatReply struct {
 	WantMap bool
 	// Uncreated means that there is no cluster yet, and so no map to wait for.
 	Uncreated bool
-	// Unsure tells a gateway that the controller's map may lack a confirmed change. It then gives no lease.
-	Unsure bool
+	// Unsure tells a gateway that the controller's map may lack a confirmed change.
+	// It then gives a lease only with Lease, which says that nothing but old disks could have made it so, and that there is no sign of those.
+	Unsure, Lease bool
 	// Allowances give a gateway its part of each quota.
 	Allowances []Allowance
 	// Slow tells a gateway that it is far slower than the others, which can do without it.
@@ -187,6 +188,7 @@ func (m *HeartbeatReply) Walk(c *pb.Codec) {
 	pb.Bool(c, 5, &m.Unsure)
 	pb.Structs(c, 6, &m.Allowances)
 	pb.Bool(c, 7, &m.Slow)
+	pb.Bool(c, 20, &m.Lease)
 	pb.Strings(c, 8, &m.Controls)
 }
 

@@ -98,6 +98,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`backup s3://bucket/x` succeeds, and writes to a local folder](bug-backup-to-a-url.md)
 - [A backup to `10.0.0.5:/backups` goes to a local folder of that name](bug-backup-to-an-address.md)
 - [A backup's total has a stray's lines twice](bug-backup-total-counts-strays-twice.md)
+- [After repairs, both sides of a cut have a quorum](bug-both-sides-of-cut-have-quorum.md)
 - [A `_bulk` retry is stored twice if the sender batches it differently](bug-bulk-retry-rebatched.md)
 - [A `_bulk` retry with IDs is stored twice if a document mentions another date](bug-bulk-with-ids-stored-twice.md)
 - [A tail that is refused as busy exits 1, and not 4](bug-busy-tail-exits-1.md)
@@ -367,6 +368,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two restores at once can store a batch twice if nodes restart while a gateway is stalled](bug-restart-forgets-a-restores-intent.md)
 - [After all of a shard's replicas restart, a tail leaves out late lines that it had not read](bug-restart-makes-tail-drop-late-lines.md)
 - [A node that restarts on a full disk cannot answer](bug-restart-on-full-disk.md)
+- [A restart of control beside many dead nodes stops the shards that work](bug-restarted-control-stops-healthy-shards.md)
 - [A restore into a cluster that went back and grew again makes counts too high](bug-restore-after-growing-again.md)
 - [A lost disk that is put back after added shards and a restore doubles unkeyed lines in counts](bug-restore-and-disk-double-a-count.md)
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
@@ -402,6 +404,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)
+- [A revoked admin token changes the settings as a short cut heals](bug-revoked-admin-changes-settings.md)
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
 - [After a recovery, a member keeps a map that is not control's](bug-rival-map-keeps-its-version.md)
 - [An open tail skips a dataset that its role has gained](bug-role-tail-skips-new-dataset.md)

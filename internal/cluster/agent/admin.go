@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -29,6 +30,7 @@ func (a *Agent) AskController(ctx context.Context, request *msg.Admin) (*msg.Adm
 
 	// A controller of an earlier release knows no such operation, so its reply has no ticket.
 	issued, err := a.askController(ctx, &msg.Admin{Operation: msg.TicketOperation, Ticket: request.Ticket}, msg.AdminPatience)
+	a.awaitPublished(ctx) // Any map that shuts the caller out came ahead of the ticket, and ends ctx.
 	if err != nil || ctx.Err() != nil {
 		return nil, errNoController
 	}
@@ -45,6 +47,13 @@ func (a *Agent) AskController(ctx context.Context, request *msg.Admin) (*msg.Adm
 		return nil, errNoReply
 	}
 	return reply, nil
+}
+
+// awaitPublished waits until every subscriber has the map that was last received, or ctx ends.
+func (a *Agent) awaitPublished(ctx context.Context) {
+	for wanted := versionOf(a.received.Load()); versionOf(a.published.Load()) < wanted && ctx.Err() == nil && a.ctx.Err() == nil; {
+		sleep.For(a.ctx, time.Millisecond)
+	}
 }
 
 func (a *Agent) askController(ctx context.Context, request *msg.Admin, timeout time.Duration) (*msg.AdminReply, error) {

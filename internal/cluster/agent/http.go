@@ -101,11 +101,7 @@ func (a *Agent) administer(ctx context.Context, request *msg.Admin) *msg.AdminRe
 	}
 	// The new map came ahead of the reply. Once it is in force, a token revoked
 	// through this gateway is refused by it from the very next request.
-	for wanted := versionOf(a.received.Load()); versionOf(a.Current()) < wanted && ctx.Err() == nil && a.ctx.Err() == nil; {
-		sleep.For(a.ctx, time.Millisecond)
-	}
-	a.publishing.Lock()
-	a.publishing.Unlock() //nolint:staticcheck // waits for the subscribers
+	a.awaitPublished(context.WithoutCancel(ctx))
 	return reply
 }
 

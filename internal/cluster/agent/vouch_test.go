@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/testing/fakewire"
 )
 
 // leaseWorld is a gateway that hears no controller and can fetch no map, and its nodes.
@@ -100,6 +102,33 @@ func TestWithoutControlAndOneNodeNoRequestWaitsForALease(t *testing.T) {
 			if !w.vouchesWithin(0) {
 				t.Fatal("the lease ran out")
 			}
+		}
+	})
+}
+
+// operations is a controller that notes what it is asked, and agrees to it all.
+type operations chan string
+
+func (o operations) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	o <- m.(*msg.Admin).Operation
+	_ = c.Send(id, &msg.AdminReply{Status: http.StatusOK})
+}
+
+func (operations) Closed(*wire.Conn) {}
+
+func TestNoChangeIsSentAheadOfAMapThatShutsItsCallerOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, asked := fakewire.New(t), make(operations, 2)
+		network.Serve("control", asked)
+		gateway, revoking := idleAgent(t.Context(), sixNodes(), 0, Config{}), sixNodes()
+		gateway.controller.Store(wire.NewPool(wire.PoolConfig{Security: wire.Security{Fake: network}}).Link(wire.Target{Address: "control"}))
+		synctest.Wait()
+		revoking.Version++
+		gateway.received.Store(revoking)
+		ctx, revoke := context.WithCancel(t.Context())
+		time.AfterFunc(time.Second, revoke) // as its publishing does
+		if _, err := gateway.AskController(ctx, &msg.Admin{Operation: "apply"}); err == nil || len(asked) != 1 {
+			t.Errorf("control got %d requests: %v", len(asked), err)
 		}
 	})
 }

@@ -51,16 +51,18 @@ func (s *State) isAhead(now time.Time) bool { return s.Position().Sub(now) > tim
 
 // Due returns the time of the run that is to be made now, if there is one.
 func (s *State) Due(now time.Time) (at time.Time, due bool) {
-	present := LatestRun(s.Rule, now)
 	switch recall := s.nextRecall(); {
 	case !recall.IsZero():
 		return recall, true
 	case s.Removed:
 		return at, false
 	case s.Position().IsZero(), s.isAhead(now):
-		return present, true
+		return LatestRun(s.Rule, now), true
 	}
-	at = latest(s.next(), LatestRun(s.Rule, now.Add(-MaxCatchUp)))
+	at = s.next()
+	if oldest := now.Add(-MaxCatchUp); at.Before(oldest) {
+		at = latest(at, LatestRun(s.Rule, oldest))
+	}
 	return at, !at.After(now)
 }
 

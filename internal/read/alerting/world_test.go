@@ -132,7 +132,7 @@ func (w *world) start(i int) {
 	thaw := func() (cut bool) {
 		var until time.Time
 		w.do(func() { until, cut = w.frozen[i], w.cut[i] })
-		sleep.For(ctx, time.Until(until))
+		delay(ctx, time.Until(until))
 		return cut
 	}
 	s := New(Config{
@@ -154,10 +154,10 @@ func (w *world) start(i int) {
 			return w.control(ctx, m)
 		},
 		Post: func(ctx context.Context, address string, body []byte) error {
-			sleep.For(ctx, time.Duration(w.latency.Load()))
+			delay(ctx, time.Duration(w.latency.Load()))
 			thaw()
 			err := w.post(ctx, address, body)
-			sleep.For(ctx, time.Duration(w.latency.Load()))
+			delay(ctx, time.Duration(w.latency.Load()))
 			return cmp.Or(err, ctx.Err())
 		},
 		Upgraded: func() bool { return true },
@@ -295,3 +295,10 @@ func (w *world) firstRule(gateway int) api.AlertRule {
 
 // runner returns the gateway that runs the first rule, as another sees it.
 func (w *world) runner(seenBy int) int { return int(w.firstRule(seenBy).Gateway[0] - '0') }
+
+// delay makes no timer that has already expired. Two of those at once, on a fake clock, crash the race detector.
+func delay(ctx context.Context, d time.Duration) {
+	if d > 0 {
+		sleep.For(ctx, d)
+	}
+}

@@ -8,6 +8,8 @@ State: fixed
 
 **Cause.** Only `remove-control` noted an address as given up. A rejoin under a new address did not.
 
-**Fix.** Both go through `retire`.
+**Fix.** A rejoin notes the old address too, once the member has been added under its new one.
+
+**What went wrong.** At first every rejoin noted the address before removing the member. For a moment `status` then missed nobody, with two members of three, so a rolling restart could have gone on too soon. `TestReplaceAControlMachine` failed under load.
 
 **Test.** `TestAMemberThatHasMovedIsNotAwaitedAtItsOldAddress`.

@@ -47,10 +47,14 @@ func (m *Member) replaceMember(joiner msg.ControlMember) (*msg.Founding, error) 
 	}
 	ctx, cancel := context.WithTimeout(m.ctx, 2*etcdTimeout)
 	defer cancel()
+	var movedFrom []string
 	for _, old := range e.Server.Cluster().Members() {
 		if old.Name == joiner.Name || old.PeerURLs[0] == joiner.PeerURL {
-			if err := e.retire(ctx, old); err != nil {
+			if err := e.remove(ctx, old); err != nil {
 				return nil, err
+			}
+			if addressOf(old) != joiner.Address {
+				movedFrom = append(movedFrom, addressOf(old))
 			}
 		}
 	}
@@ -61,6 +65,11 @@ func (m *Member) replaceMember(joiner msg.ControlMember) (*msg.Founding, error) 
 	members, err := e.Server.AddMember(ctx, *membership.NewMemberAsLearner(joiner.Name, urls, "", &now))
 	if err != nil {
 		return nil, err
+	}
+	for _, addr := range movedFrom { // Any sooner, and `status` would miss nobody while the member is neither here nor there.
+		if _, err := e.client.Put(ctx, removedPrefix+addr, ""); err != nil {
+			return nil, err
+		}
 	}
 	founding := new(msg.Founding)
 	for _, each := range members {
@@ -95,19 +104,15 @@ func (m *Member) removeMember(ctx context.Context, e *etcd, name string) error {
 	m.reconfiguring.Lock()
 	defer m.reconfiguring.Unlock()
 	for _, each := range e.Server.Cluster().Members() {
-		if each.Name == name {
-			return e.retire(ctx, each)
+		if each.Name != name {
+			continue
 		}
+		if _, err := e.client.Put(ctx, removedPrefix+addressOf(each), ""); err != nil {
+			return err
+		}
+		return e.remove(ctx, each)
 	}
 	return fmt.Errorf("there is no control member named %q", name)
-}
-
-// retire removes a member from etcd, and notes that nobody is expected at its address.
-func (e *etcd) retire(ctx context.Context, member *membership.Member) error {
-	if _, err := e.client.Put(ctx, removedPrefix+addressOf(member), ""); err != nil {
-		return err
-	}
-	return e.remove(ctx, member)
 }
 
 // addressOf returns the address that an etcd member's process advertises.
@@ -124,10 +129,11 @@ func etcdAddress(peerURL string) string { return peerURL[strings.LastIndexByte(p
 func (m *Member) describeMembers(e *etcd) []api.ControlStatus {
 	ctx, cancel := context.WithTimeout(m.ctx, statusProbeTimeout)
 	defer cancel()
-	members := e.Server.Cluster().Members()
+	removed, err := e.client.Get(ctx, removedPrefix, clientv3.WithPrefix(), clientv3.WithSerializable())
+	members := e.Server.Cluster().Members() // second, so that one that has moved is here if its old address is there
 	addrs := slices.Clone(m.env.Control)
-	if reply, err := e.client.Get(ctx, removedPrefix, clientv3.WithPrefix(), clientv3.WithSerializable()); err == nil {
-		for _, entry := range reply.Kvs {
+	if err == nil {
+		for _, entry := range removed.Kvs {
 			gone := strings.TrimPrefix(string(entry.Key), removedPrefix)
 			if !slices.ContainsFunc(members, func(each *membership.Member) bool { return addressOf(each) == gone }) {
 				addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == gone })

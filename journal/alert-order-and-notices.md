@@ -24,7 +24,8 @@ Missed runs start four times as often as others. At the usual pace, ten minutes 
 
 A gateway that never comes back, or a receiver that acts on a request after its sender has given up, can still leave a webhook's last notice wrong. Only repeating every alert for ever would mend that, as Alertmanager's lease does.
 
-## Values stay off the disk
+## Labels are on the disk
 
-A delete does not reach a gateway that is down, so the file has fingerprints and times, and no logged text. After a restart the gateway runs the rule again at a time when each row was there, and matches fingerprints.
-Storing the labels would be simpler, but would break the promise that an alert which shows a secret is on no disk. A fingerprint is a 64-bit hash, so it can confirm a guess.
+The first file held only fingerprints, so that no logged value reached a disk. After a restart the gateway ran the rule again in the past, to recall the labels. An independent test broke that in three ways:
+late lines and an edit both change a past answer, so notices lost their labels, and with the nodes down nothing could be renewed.
+The file now has each alert whole. The cost is that a deleted value stays there for as long as its alert does, or until a gateway that is down returns.

@@ -13,3 +13,5 @@ State: fixed
 **Cost.** None beyond the runs.
 
 **Test.** `TestEachMissedRunIsMadeUpOrReported` in `internal/read/alerting`.
+
+**Found in the fix.** Skipped time counted towards `for`. `TestSkippedTimeDoesNotCountTowardsFor` in `internal/model/alert` covers that.

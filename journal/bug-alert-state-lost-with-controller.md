@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** States were only in memory.
 
-**Fix.** Gateways keep them on disk, without logged values. [The decision](alert-order-and-notices.md) has the rest.
+**Fix.** Gateways keep them on disk. [The decision](alert-order-and-notices.md) has the rest.
 
-**Cost.** A synced write every 5 s on a gateway with rules, and two for each round of notices.
+**Cost.** A synced write every 5 s on a gateway with rules, and two for each round of notices. An alert's values are on those disks while it lasts.
 
-**Test.** `TestAlertsOutliveEveryMemberWithNoValueOnDisk` in `internal/read/alerting`.
+**Test.** `TestAlertsOutliveEveryMember` in `internal/read/alerting`.

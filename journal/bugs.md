@@ -76,6 +76,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An admin request's text after its first JSON object is ignored, and audited](bug-admin-ignores-a-second-request.md)
 - [A delete that names two queries removes the lines of the second](bug-admin-takes-the-last-of-two.md)
 - [A delete that a restore brings removes the cluster's expired lines, and keeps them out of later restores](bug-adopted-delete-takes-a-horizon.md)
+- [A rule makes up its runs before the senders have retried](bug-alert-catch-up-outruns-shipper.md)
 - [An edit runs a rule in the past, and resolves its alert](bug-alert-edit-resolves-falsely.md)
 - [An edit, or a long outage, forgets all missed runs](bug-alert-forgets-missed-ranges.md)
 - [A new webhook is not told of firing alerts](bug-alert-new-webhook-is-not-told.md)

@@ -132,3 +132,14 @@ func TestALargeBoardIsReadInParts(t *testing.T) {
 		t.Error(read)
 	}
 }
+
+func TestSkippedTimeDoesNotCountTowardsFor(t *testing.T) {
+	s := State{Rule: settings.Alert{}.WithDefaults()}
+	s.Rule.For = 5 * s.Rule.Every
+	s.Observe(answerAt(60, "a"))
+	s.Skip(time.Unix(600, 0), "it was slow", time.Unix(660, 0))
+	s.Observe(answerAt(660, "a"))
+	if got := s.Alerts[0].State; got != api.AlertPending {
+		t.Error(got)
+	}
+}

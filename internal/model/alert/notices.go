@@ -40,9 +40,7 @@ func (s *State) Owed(to Receiver, repeat bool) (owed []Alert) {
 			taken = map[string]bool{}
 		}
 		taken[a.Fingerprint] = true
-		if a.Recall.IsZero() {
-			owed = append(owed, a)
-		}
+		owed = append(owed, a)
 	}
 	return owed
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
@@ -51,9 +52,7 @@ func (s *State) isAhead(now time.Time) bool { return s.Position().Sub(now) > tim
 
 // Due returns the time of the run that is to be made now, if there is one.
 func (s *State) Due(now time.Time) (at time.Time, due bool) {
-	switch recall := s.nextRecall(); {
-	case !recall.IsZero():
-		return recall, true
+	switch {
 	case s.Removed:
 		return at, false
 	case s.Position().IsZero(), s.isAhead(now):
@@ -76,10 +75,6 @@ func (s *State) IsLate(now time.Time) bool {
 
 // Advance takes the answer of the run that was Due. The rule's own alert ends once it has caught up.
 func (s *State) Advance(answer Answer, now time.Time) {
-	if !s.nextRecall().IsZero() {
-		s.recall(answer)
-		return
-	}
 	if !s.Position().IsZero() && answer.At.After(s.next()) {
 		s.Skip(answer.At.Add(-1), fmt.Sprintf("it fell over %d minutes behind", MaxCatchUp/time.Minute), now)
 	}
@@ -92,9 +87,11 @@ func (s *State) Advance(answer Answer, now time.Time) {
 
 // Skip gives up the run that was Due, and any others up to a time. The rule's own alert says which.
 func (s *State) Skip(through time.Time, reason string, now time.Time) {
-	if at := s.nextRecall(); !at.IsZero() {
-		s.recall(Answer{At: at})
-		return
+	unseen := max(LatestRun(s.Rule, through).Sub(LatestRun(s.Rule, s.Position())), 0)
+	for i := range s.Alerts {
+		if a := &s.Alerts[i]; a.State == api.AlertPending { // Only runs that saw the row count towards for.
+			a.Since = a.Since.Add(unseen)
+		}
 	}
 	s.Error = cmp.Or(s.Error, reason)
 	s.reportSkipped(Span{s.next(), latest(s.next(), LatestRun(s.Rule, through))}, now)

@@ -24,9 +24,8 @@ import (
 
 const (
 	// MaxAlerts and maxBytes bound a rule's pending and firing alerts. As many resolved ones may await a receiver.
-	MaxAlerts  = 1000
-	maxBytes   = 512 << 10
-	alertsLink = "?view=alerts"
+	MaxAlerts = 1000
+	maxBytes  = 512 << 10
 )
 
 // Alert is one row, from when it appears until the receivers know that it has gone. Its maps never change.
@@ -36,12 +35,6 @@ type Alert struct {
 	Fingerprint string `json:"fingerprint"`
 	// Told is the last state that each receiver has acknowledged, if any.
 	Told [Receivers]api.AlertState `json:"told"`
-	// Recall, if set, says that the alert came from a disk, and which run has its labels.
-	Recall time.Time `json:"recall,omitzero"`
-}
-
-func (a *Alert) describe(row api.Alert) {
-	a.Labels, a.Values, a.Link, a.Recall = row.Labels, row.Values, row.Link, time.Time{}
 }
 
 func newAlert(row api.Alert, at time.Time) Alert {
@@ -167,7 +160,7 @@ func (s *State) Observe(answer Answer) {
 		switch a, row := &s.Alerts[i], unmatched[s.Alerts[i].Fingerprint]; {
 		case a.State == api.AlertResolved || a.IsFailure():
 		case row != nil:
-			a.describe(row.Alert)
+			a.Values, a.Link = row.Values, row.Link
 			delete(unmatched, a.Fingerprint)
 			used.take(*a)
 		case answer.Truncated && a.State == api.AlertFiring: // Its row may be among those that were left out.
@@ -225,7 +218,7 @@ func (s *State) Fail(now time.Time) bool {
 	}
 	a := newAlert(api.Alert{
 		Labels: map[string]string{nameLabel: settings.FailingAlert, roleLabel: s.Rule.Role, "rule": s.Rule.Name},
-		Values: map[string]string{"error": s.Error}, Link: alertsLink,
+		Values: map[string]string{"error": s.Error}, Link: "?view=alerts",
 	}, now)
 	a.State, a.Fired = api.AlertFiring, now
 	s.Alerts = append(s.Alerts, a)

@@ -14,6 +14,8 @@ const (
 	maxStrikes = 4
 	// skipFactor times as much is skipped as such a failure took, so that slow ones let the rule catch up too.
 	skipFactor = 4
+	// sendersPatience is how long the senders that an outage has held up may take to try again.
+	sendersPatience = 10 * time.Second
 	// gainPeriod is the time over which a late rule's gain is measured. outageFailures in a row begin it again.
 	gainPeriod, outageFailures = 30 * time.Second, 3
 )
@@ -24,6 +26,8 @@ type catchUp struct {
 	probe    bool
 	answered time.Time
 	strikes  int
+	// waited says that senders have had their time since the outage.
+	waited bool
 	// The rule had lag at lateSince.
 	lateSince time.Time
 	lag       time.Duration
@@ -38,6 +42,14 @@ func (e *entry) nextRun(now time.Time) (at time.Time, probe bool) {
 	return at, false
 }
 
+// awaitSenders follows the first answer after an outage, which may lack the lines that were refused meanwhile.
+func (e *entry) awaitSenders() {
+	e.waited, e.run.retryAt = true, time.Now().Add(sendersPatience)
+	if !e.soundAt.IsZero() {
+		e.soundAt = e.soundAt.Add(sendersPatience)
+	}
+}
+
 func (e *entry) finishProbe(at time.Time, err error) {
 	e.probe, e.answered = false, at
 	if err != nil {
@@ -49,7 +61,7 @@ func (e *entry) failRun(at time.Time, took time.Duration, err error, now time.Ti
 	present := e.answered
 	e.state.Error, e.probe, e.answered = err.Error(), true, time.Time{}
 	if e.run.failures >= outageFailures {
-		e.lateSince = time.Time{}
+		e.lateSince, e.waited = time.Time{}, false
 	}
 	if !present.After(at) {
 		return
@@ -65,8 +77,8 @@ func (e *entry) finishRun(answer alert.Answer, now time.Time) {
 	e.state.Advance(answer, now)
 	e.probe, e.answered, e.strikes = false, time.Time{}, 0
 	lag, elapsed := e.state.Lag(now), time.Since(e.lateSince)
+	e.waited = e.waited && lag >= 0
 	switch {
-	case !e.state.Evaluated.Equal(answer.At): // It has only recalled labels.
 	case !e.state.IsLate(now):
 		e.lateSince = time.Time{}
 		if e.state.Error == "" {

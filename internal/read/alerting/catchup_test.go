@@ -97,3 +97,16 @@ func TestARuleThatCannotKeepUpStaysNearThePresent(t *testing.T) {
 		w.expectSkipped(true)
 	})
 }
+
+func TestMissedRunsWaitForTheLinesThatTheOutageHeldUp(t *testing.T) {
+	inWorld(t, 1, brief, func(w *world) {
+		time.Sleep(time.Minute)
+		w.kills[0]()
+		logged := time.Now().Add(10 * time.Second)
+		time.Sleep(time.Minute)
+		w.start(0)
+		time.Sleep(8 * time.Second)
+		w.do(func() { w.storms["pay"] = []time.Time{logged, logged.Add(10 * time.Second)} })
+		w.after(time.Minute, "pay", firing, resolved)
+	})
+}

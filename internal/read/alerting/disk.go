@@ -60,7 +60,7 @@ func (s *Service) load() error {
 		return fmt.Errorf("version %d is unknown", file.Version)
 	}
 	for key, old := range file.Rules {
-		// It lacks labels, so it counts as older than a copy that another gateway has in memory.
+		// It may be some seconds old, so it counts as older than a copy that another gateway has in memory.
 		e := s.addEntry(key)
 		e.state, e.base, e.generation = old.State, xxh3.Hash(encode(old.State)), max(old.Generation, 2)-1
 		for to := range e.queues {
@@ -98,10 +98,11 @@ func (s *Service) snapshot() (_ stored, number int) {
 	defer s.mu.Unlock()
 	file := stored{Version: storedVersion, Rules: map[string]storedEntry{}}
 	for key, e := range s.entries {
-		kept, needed := storedEntry{State: e.state.ForDisk(), Generation: e.generation}, !e.state.Removed || len(e.state.Alerts) > 0
+		kept, needed := storedEntry{State: e.state, Generation: e.generation}, !e.state.Removed || len(e.state.Alerts) > 0
+		kept.State.Alerts = slices.Clone(e.state.Alerts)
 		for to, q := range e.queues {
 			if sending := slices.Concat(q.suspects, q.sent, q.owed); len(sending) > 0 {
-				kept.Sending[to], needed = (&alert.State{Rule: e.state.Rule, Alerts: sending}).ForDisk().Alerts, true
+				kept.Sending[to], needed = sending, true
 			}
 		}
 		if needed {

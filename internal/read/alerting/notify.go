@@ -24,6 +24,7 @@ const (
 	// It resolves one by itself after lease, which only the loss of every gateway lets pass.
 	repeatInterval, lease = 30 * time.Second, 5 * time.Minute
 	noticeTimeout         = 10 * time.Second
+	maxNoticeDelay        = 16 * time.Second
 	// maxSending bounds the requests that are open to one receiver.
 	maxSending = 8
 )
@@ -112,19 +113,19 @@ func (s *Service) finishDelivery(e *entry, to alert.Receiver, address string, d 
 	q, err := &e.queues[to], d.err
 	q.sent = nil
 	if !e.state.IsAddressed(to, address) {
-		q.end(nil)
+		q.end(nil, maxNoticeDelay)
 		return
 	}
 	if len(d.taken) > 0 {
 		q.failures = 0
 	}
-	q.end(d.outage)
+	q.end(d.outage, maxNoticeDelay)
 	for _, a := range d.taken {
 		delete(q.notices, idOf(a))
 	}
 	for _, a := range d.failed {
 		if n := q.notices[idOf(a)]; n != nil {
-			n.end(err)
+			n.end(err, maxNoticeDelay)
 		}
 	}
 	e.state.Acknowledge(to, d.taken)

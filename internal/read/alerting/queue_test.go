@@ -46,33 +46,33 @@ func TestARefusedNoticeHoldsUpNoOther(t *testing.T) {
 	}
 }
 
-func TestAlertsOutliveEveryMemberWithNoValueOnDisk(t *testing.T) {
+func TestAlertsOutliveEveryMember(t *testing.T) {
 	inWorld(t, 1, brief, func(w *world) {
-		w.toggle("secret-lasts")
-		w.toggle("secret-ends")
-		w.toggle("secret-deleted")
+		w.toggle("lasts")
+		w.toggle("ends")
+		w.toggle("deleted")
 		time.Sleep(20 * time.Second)
 		w.do(func() { w.deaf = true })
-		w.burst("secret-unheard", 10*time.Second)
+		w.burst("unheard", 10*time.Second)
 		time.Sleep(10 * time.Second)
 		w.kills[0]()
-		w.do(func() { w.deaf, w.storms["secret-deleted"] = false, nil })
-		w.toggle("secret-ends")
-		w.burst("secret-meanwhile", 10*time.Second)
+		w.do(func() { w.deaf, w.status, w.storms["deleted"] = false, api.Partial, nil })
+		w.toggle("ends")
+		w.burst("meanwhile", 10*time.Second)
 		w.startControl()
 		w.start(0)
-		w.gateways[0].update(func() {
-			for _, e := range w.gateways[0].entries {
-				if loaded := encode(e.state); bytes.Contains(loaded, []byte("secret")) {
-					t.Errorf("the disk had %s", loaded)
-				}
-			}
-		})
-		w.after(20*time.Second, "secret-lasts", firing)
-		for _, service := range []string{"secret-ends", "secret-unheard", "secret-meanwhile"} {
+		w.after(lease+time.Minute, "lasts", firing)
+		w.do(func() { w.status = api.Complete })
+		w.after(time.Minute, "lasts", firing)
+		for _, service := range []string{"ends", "deleted", "unheard", "meanwhile"} {
 			w.after(0, service, firing, resolved)
 		}
-		w.after(0, "Storm", resolved) // That is all that is left of the deleted one's labels.
+		w.kills[0]()
+		w.stopControl()
+		w.start(0)
+		if file, _ := w.gateways[0].snapshot(); bytes.Contains(encode(file), []byte("deleted")) {
+			t.Errorf("the disk still has %s", encode(file))
+		}
 	})
 }
 

@@ -18,6 +18,8 @@ const (
 	slots, slotsPerRole = 4, 2
 	// runTimeout is less than any State.Patience, so a rule that fails can say why.
 	runTimeout = 8 * time.Second
+	// maxRunDelay is the longest that a run which has failed waits to be tried again.
+	maxRunDelay = 4 * time.Second
 	// While other searches are waiting, a slot rests after a run for up to restFactor times as long as that took.
 	restFactor, maxRest = 9, 10 * time.Second
 	// Runs start at up to headroom times the rate that the gateway's rules need, or at leastRate a second.
@@ -53,9 +55,11 @@ func (s *Service) startRuns(ctx context.Context, due []*entry, needed float64, n
 			s.runs.WithLabelValues(outcomeOf(err)).Inc()
 			ended := s.now()
 			s.update(func() {
-				e.run.end(err)
+				e.run.end(err, maxRunDelay)
 				switch wanted, isDue := e.state.Due(now); {
 				case ctx.Err() != nil, e.state.Rule != rule:
+				case err == nil && !e.waited && e.state.IsLate(now):
+					e.awaitSenders()
 				case probe:
 					e.finishProbe(at, err)
 				case !isDue || !wanted.Equal(at): // Another gateway's state has come meanwhile.

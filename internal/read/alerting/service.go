@@ -112,14 +112,14 @@ func (a *attempt) mayBegin() bool { return !a.underWay && !time.Now().Before(a.r
 
 func (a *attempt) begin() { a.underWay, a.began = true, time.Now() }
 
-// end makes the next try wait for 1 to 16 s, if this one failed.
-func (a *attempt) end(err error) {
+// end makes the next try wait for at least a second, if this one failed.
+func (a *attempt) end(err error, maxDelay time.Duration) {
 	a.underWay = false
 	if err == nil {
 		a.failures = 0
 		return
 	}
-	a.retryAt = time.Now().Add(time.Second << min(a.failures, 4))
+	a.retryAt = time.Now().Add(min(time.Second<<min(a.failures, 10), maxDelay))
 	a.failures++
 }
 

@@ -75,6 +75,8 @@ func (b *Builder) chooseTime(s *Survey, sending int64) {
 		switch {
 		case chosenIsOwn:
 			continue
+		case sending != 0 && s.HasTime() && f.Name == b.serving(s, timeKind).Name && displaces(s.Stamp, t, sending): // A logged object may repeat the logger's name.
+			continue
 		case own, !s.HasTime():
 		case r.rank >= s.rank[timeKind] && (!r.isBase() || !displaces(t, s.Stamp, sending)):
 			continue

@@ -86,6 +86,10 @@ func (r *Reader) findUsualTime(head string) (start, end int) {
 		if inSentence(head[:i], head[i+n:]) {
 			return 0, 0
 		}
+		if i > first && isMentioned(head[:i]) {
+			i += n - 1
+			continue
+		}
 		l.Stamp, l.Timed = found, ok
 		return i, i + n
 	}

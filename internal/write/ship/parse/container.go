@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
+	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
 // envelope is what a container runtime wrote around a program's line.
@@ -21,6 +22,14 @@ type envelope struct {
 func (e *envelope) couldBeFrom(nanos int64) bool {
 	const day = int64(24 * time.Hour)
 	return nanos <= e.time+day && nanos >= e.time-365*day
+}
+
+// yieldsTo reports whether a plain line's time serves in place of the envelope's. Unless the two agree,
+// it must stand where only a logger puts one: first, straight after the level, or in square brackets.
+func (e *envelope) yieldsTo(l *text.Line) bool {
+	before := l.Body[:l.TimeAt]
+	lead := strings.Trim(before, " \t[]()<>|:\"")
+	return lead == "" || text.IsLevel(lead) || strings.HasSuffix(before, "[") || time.Duration(l.Stamp.Nanos-e.time).Abs() < time.Minute
 }
 
 // unwrap takes a line that lies between start and end out of its envelope.

@@ -123,7 +123,7 @@ func (p *Parser) recognisePlain(e *entry, l *text.Line) {
 		p.surveyInner(e, l)
 	}
 	e.guessed, e.wantsVotes = l.GuessedTime, l.WantsVotes
-	if l.Counted && e.container.time != 0 && !normal.CouldPrecede(e.stamp, true, e.container.time) {
+	if e.container.time != 0 && l.Timed && (l.Counted && !normal.CouldPrecede(e.stamp, true, e.container.time) || p.TimeLayout == nil && !e.container.yieldsTo(l)) {
 		e.stamp, e.timed = stamp.Stamp{}, false
 	}
 	// A file's time may be far too early, so a line's must lie ahead of the present too.

@@ -168,10 +168,10 @@ func (p *Parser) isDeadline(nanos int64) bool {
 	return nanos >= p.in.Modified.Add(maxAhead).UnixNano()
 }
 
-// findTime gives pairs that name no time the first time among them.
+// findTime gives pairs that name no time the first among them that may be their own. A container's time is surer.
 func (p *Parser) findTime(e *entry, body string) {
 	found, ok := p.reader.FindTime(body, p.clock)
-	if ok && !p.isDeadline(found.Nanos) {
+	if ok && !p.isDeadline(found.Nanos) && (e.container.time == 0 || p.TimeLayout != nil) {
 		e.stamp, e.timed, e.overruled, e.start = found, true, true, text.Headed
 	}
 }

@@ -1,0 +1,31 @@
+package parse_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAMentionedDateMovesNoLine(t *testing.T) {
+	const date = "2026-12-20T08:00:00Z"
+	own, _ := time.Parse(time.RFC3339, at)
+	check := func(text string) {
+		t.Helper()
+		if got := convert(t, text+"\n", 5000); got[len(got)-1].Time != own.UnixNano() {
+			t.Errorf("%q is at %v", text, time.Unix(0, got[len(got)-1].Time).UTC())
+		}
+	}
+	for _, text := range []string{
+		"GET /orders?since=" + date + " 500 12.3 ms - 10",
+		`at=error method=GET path="/orders?date=` + date + `" status=500`,
+		`level=error msg="sync failed" err="bad \"record\" ` + date + `"`,
+		"level=error msg=expired expired_at=" + date + " user=ann",
+	} {
+		check(at + " stdout F " + text)
+		check(at + " started\n" + text)
+	}
+	check(at + " stdout F expires " + date + " soon")
+	check(at + " stdout F expires=" + date + " user=ann")
+	check("written=" + at + " user=ann expires=" + date)
+	check("user=ann expires=" + date + " logged_at=" + at)
+	check(`{"level":50,"time":1799143200000,"time":"2027-02-25T10:00:00.000Z","msg":"late"}`)
+}

@@ -157,6 +157,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Searches stay partial after the retention has passed a restore](bug-doubt-outlives-retention.md)
 - [A drain moves a shard to nodes that still refuse searches](bug-drain-outruns-delete-records.md)
 - [Switching off drained nodes stops the retention](bug-drained-nodes-stop-retention.md)
+- [One dropped line of 1.5 MB killed a gateway](bug-dropped-long-line-kills-gateway.md)
 - [An attribute that holds a duration dates a record decades ago](bug-duration-beats-observed-time.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [A threshold on a computed duration matched nothing](bug-duration-threshold-after-stats-finds-nothing.md)
@@ -262,10 +263,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Hundreds of deletes kept a restore from finishing](bug-many-deletes-block-restore.md)
 - [A table of very many groups is partial at any timeout](bug-many-groups-are-partial.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
+- [A masked secret stayed in a field](bug-mask-leaves-secret-in-field.md)
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
+- [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)
+- [Masking many names took cubic time](bug-masked-names-stall-ingest.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [One line that mentions a date makes `ship` store a whole file under it](bug-mentioned-date-moves-a-file.md)
+- [A date that a line mentioned became its time](bug-mentioned-date-moves-container-line.md)
 - [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
 - [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
 - [Over HTTP, a message that starts with a far-off date gives that date to its neighbours](bug-message-dates-its-neighbours.md)
@@ -339,6 +344,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a first message that comes in two reads, Python's syslog is held back and glued into one line](bug-python-syslog-is-glued.md)
 - [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
+- [A quota went by a dataset's share of a request's lines](bug-quota-goes-by-line-count.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
 - [A range between two times of day in one second lasts a day](bug-range-within-a-second.md)
 - [One replica's odd read error was reported as a malformed batch](bug-read-error-called-bad-batch.md)
@@ -357,6 +363,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
 - [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
 - [A delete that is repeated after its record was given up awaits no node](bug-repeated-delete-is-not-fenced.md)
+- [A logged `time` displaced the logger's own](bug-repeated-time-member-moves-line.md)
 - [Members lost a control whose machines had all been replaced](bug-replaced-control-is-lost-to-members.md)
 - [Lines that a replaced node gives back are counted twice, if shards were added meanwhile](bug-replaced-node-doubles-a-count.md)
 - [A node that was replaced before a loss brings back lines that a later delete would have removed](bug-replaced-node-undoes-a-delete.md)
@@ -409,6 +416,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
 - [After a recovery, a member keeps a map that is not control's](bug-rival-map-keeps-its-version.md)
 - [An open tail skips a dataset that its role has gained](bug-role-tail-skips-new-dataset.md)
+- [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
 - [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
 - [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
 - [Control on old disks accepts a stale edit of a saved search](bug-saved-search-edit-undone-by-old-control.md)

@@ -40,7 +40,7 @@ func tryRules(ctx context.Context, c *client.Client, text string) string {
 	for _, l := range lines {
 		record, hits := recordOf(l), slices.Clone(run.Hits)
 		if run.Apply(&record).Dropped {
-			program.NewRun().Mask(&record) // An example shows no masked text.
+			rules.Masks(program).NewRun().Apply(&record) // An example shows no masked text.
 		}
 		for i := range hits {
 			if run.Hits[i] > hits[i] {

@@ -1,46 +1,129 @@
 package rules
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
-// withoutEscapes decodes the escapes that JSON loggers write for ordinary characters, such as \u00e9 and \/.
-// It returns "" if the text can have none.
-func withoutEscapes(text string) string {
-	if strings.IndexByte(text, '\\') < 0 || !strings.Contains(text, `\u`) && !strings.Contains(text, `\/`) {
-		return ""
-	}
-	decoded := make([]byte, 0, len(text))
-	for text != "" {
-		if r, size := escapeAt(text); size > 0 {
-			decoded, text = utf8.AppendRune(decoded, r), text[size:]
-		} else {
-			decoded, text = append(decoded, text[0]), text[1:]
-		}
-	}
-	return string(decoded)
+// maxQuotings is how many times over a text may have been quoted. Ingest reads no deeper.
+const maxQuotings = 5
+
+// view is a text as ingest's parsers may see it: as it is, without its colours, or with some quoting undone.
+type view struct {
+	text string
+	// from is nil for the text as it is. Any other view is from's text with each escape decoded.
+	from   *view
+	decode decoder
 }
 
-// placeInText turns ascending spans of withoutEscapes(text) into those of text, in place.
-func placeInText(text string, spans [][]int) [][]int {
-	at, decoded := 0, 0
-	for _, ends := range spans {
-		for i := range ends {
-			for decoded < ends[i] {
-				if r, size := escapeAt(text[at:]); size > 0 {
-					at, decoded = at+size, decoded+utf8.RuneLen(r)
-				} else {
-					at, decoded = at+1, decoded+1
-				}
-			}
-			ends[i] = at
+// decoder reads the escape that starts a text. Its size is 0 if there is none, and r is nothing if it stands for no character.
+type decoder func(text string) (r rune, size int)
+
+const nothing = -1
+
+func hasEscapes(text string) bool {
+	return strings.IndexByte(text, '\\') >= 0 || strings.IndexByte(text, '\x1b') >= 0
+}
+
+// viewsOf returns the last of a text's views, whose from leads to the others.
+func viewsOf(text string) *view {
+	v := &view{text: text}
+	for range maxQuotings {
+		last := v
+		v = v.decoded(colourAt).decoded(escapeAt)
+		if v == last {
+			break
 		}
 	}
-	return spans
+	return v
 }
+
+// decoded returns v itself if it has no such escape.
+func (v *view) decoded(decode decoder) *view {
+	var text []byte
+	copied := 0
+	for at := 0; ; {
+		skipped := strings.IndexAny(v.text[at:], "\\\x1b")
+		if skipped < 0 {
+			break
+		}
+		at += skipped
+		r, size := decode(v.text[at:])
+		if size > 0 {
+			text, copied = append(text, v.text[copied:at]...), at+size
+			if r != nothing {
+				text = utf8.AppendRune(text, r)
+			}
+		}
+		at += max(size, 1)
+	}
+	if copied == 0 {
+		return v
+	}
+	return &view{string(text) + v.text[copied:], v, decode}
+}
+
+// widthsAt returns the size of what lies at an offset of v.from, there and in v.
+func (v *view) widthsAt(at int) (there, here int) {
+	if r, size := v.decode(v.from.text[at:]); size > 0 {
+		return size, max(utf8.RuneLen(r), 0)
+	}
+	return 1, 1
+}
+
+// toText turns joined spans of the view into those of the text as it is, in place.
+func (v *view) toText(spans []span) []span {
+	if v.from == nil {
+		return spans
+	}
+	at, decoded := 0, 0
+	for i, s := range spans {
+		spans[i].Start = at
+		for decoded < s.End {
+			if decoded <= s.Start {
+				spans[i].Start = at
+			}
+			there, here := v.widthsAt(at)
+			at, decoded = at+there, decoded+here
+		}
+		spans[i].End = at
+	}
+	return v.from.toText(spans)
+}
+
+// fromText returns where some joined spans of the text as it is lie in the view.
+func (v *view) fromText(spans []span) (placed []span) {
+	if v.from == nil {
+		return spans
+	}
+	at, decoded := 0, 0
+	reach := func(offset int) int {
+		for at < offset {
+			there, here := v.widthsAt(at)
+			at, decoded = at+there, decoded+here
+		}
+		return decoded
+	}
+	for _, s := range v.from.fromText(spans) {
+		placed = append(placed, span{Start: reach(s.Start), End: reach(s.End)})
+	}
+	return placed
+}
+
+// wordlikeEscapes end in a letter or a digit, and would hide the start of a word from \b: a terminal's colours, and JSON's \n or \u003d.
+var wordlikeEscapes = regexp.MustCompile(`(\x1b|\\u001[bB])\[[0-9;:]*[A-Za-z]|\\[nrt]|\\u[0-9A-Fa-f]{4}`)
+
+// withBlankEscapes returns text of the same length, with spaces for its escapes.
+func withBlankEscapes(text string) string {
+	return wordlikeEscapes.ReplaceAllStringFunc(text, func(escape string) string { return strings.Repeat(" ", len(escape)) })
+}
+
+func colourAt(text string) (r rune, size int) { return nothing, query.EscapeLen(text) }
 
 // escapeAt decodes the escaped character that starts a text. Its size is 0 if there is none.
 func escapeAt(text string) (r rune, size int) {
@@ -57,18 +140,21 @@ func escapeAt(text string) (r rune, size int) {
 }
 
 func codeUnitAt(text string) (unit rune, size int) {
-	rest, escaped := strings.CutPrefix(text, `\`)
-	if !escaped {
+	const letters, characters = `"'/\nrtbf`, "\"'/\\\n\r\t\b\f"
+	if len(text) < 2 || text[0] != '\\' {
 		return 0, 0
 	}
-	rest = strings.TrimPrefix(rest, `\`) // JSON within JSON doubles it.
-	size = len(text) - len(rest)
-	if strings.HasPrefix(rest, "/") {
-		return '/', size + 1
+	switch i := strings.IndexByte(letters, text[1]); {
+	case i >= 0:
+		return rune(characters[i]), 2
+	case text[1] == 'u':
+		size = len(`\u0000`)
+	case text[1] == 'x':
+		size = len(`\x00`)
 	}
-	if end := len("u0000"); len(rest) >= end && rest[0] == 'u' {
-		if n, err := strconv.ParseUint(rest[1:end], 16, 16); err == nil {
-			return rune(n), size + end
+	if size > 0 && len(text) >= size {
+		if n, err := strconv.ParseUint(text[2:size], 16, 16); err == nil {
+			return rune(n), size
 		}
 	}
 	return 0, 0

@@ -7,31 +7,23 @@ import (
 	"regexp"
 	resyntax "regexp/syntax"
 	"slices"
-	"strconv"
 	"strings"
 
-	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 const (
 	defaultWith  = "[masked]"
 	maxWithBytes = 64
-	// A line may grow by its own size and growthBytes more. Past that, each match becomes shortestWith.
-	growthBytes  = 256
-	shortestWith = "*"
 )
 
-var (
-	groupReference = regexp.MustCompile(`\$(\d|\{)|\\\d`)
-	// escapes end in a letter or a digit, and would hide the start of a word from \b: a terminal's colours, and JSON's \n or \u003d.
-	escapes = regexp.MustCompile(`(\x1b|\\u001[bB])\[[0-9;:]*[A-Za-z]|\\[nrt]|\\u[0-9A-Fa-f]{4}`)
-)
+var groupReference = regexp.MustCompile(`\$(\d|\{)|\\\d`)
 
 type mask struct {
 	expression *query.Node
 	with       string
+	// words are as wordsOf gives them.
+	words []string
 }
 
 func newMask(rule Rule, budget *query.Budget) (*mask, error) {
@@ -39,7 +31,7 @@ func newMask(rule Rule, budget *query.Budget) (*mask, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mask: %w", err)
 	}
-	m := &mask{expression, *cmp.Or(rule.With, new(defaultWith))}
+	m := &mask{expression, *cmp.Or(rule.With, new(defaultWith)), wordsOf(rule.Mask)}
 	switch {
 	case expression.FindsRaw(""):
 		return nil, errors.New("the mask matches empty text: write + in place of *")
@@ -69,127 +61,61 @@ func anyOf(expressions []string) (*query.Node, error) {
 	return query.NewRegexp("", either.String(), new(query.Budget))
 }
 
-// withBlankEscapes returns text of the same length, with spaces for its escapes, or "" if it has none.
-func withBlankEscapes(text string) string {
-	if strings.IndexByte(text, '\\') < 0 && strings.IndexByte(text, '\x1b') < 0 {
-		return ""
-	}
-	return escapes.ReplaceAllStringFunc(text, func(escape string) string { return strings.Repeat(" ", len(escape)) })
-}
-
+// finds reports whether an expression matches in any view of a text.
 func finds(expression *query.Node, text string) bool {
-	if expression.FindsRaw(text) {
-		return true
+	if !hasEscapes(text) {
+		return expression.FindsRaw(text)
 	}
-	blanked, decoded := withBlankEscapes(text), withoutEscapes(text)
-	return blanked != "" && expression.FindsRaw(blanked) || decoded != "" && expression.FindsRaw(decoded)
-}
-
-// masking is the work of the masks on one line.
-type masking struct {
-	run *Run
-	// examined says that suspect and room are set.
-	examined, suspect bool
-	// room is how many more bytes the line may grow by.
-	room int
-}
-
-// apply reports whether the mask found anything in r.
-func (k *masking) apply(m *mask, r *line.Record) (found bool) {
-	if !k.examined {
-		k.examined, k.suspect = true, k.run.suspects(r)
-		if k.suspect {
-			k.room = max(0, min(r.Size()+growthBytes, line.MaxLineBytes-r.Size()-len(r.Fields)*len("_1000")))
-			r.Fields = slices.Clone(r.Fields)
+	for v := viewsOf(text); v != nil; v = v.from {
+		if expression.FindsRaw(v.text) {
+			return true
 		}
 	}
-	if !k.suspect {
-		return false
-	}
-	before := *r
-	if _, whole := r.Field(pushed.TextField); whole {
-		before.Fields = slices.Clone(r.Fields)
-	}
-	inMessage := m.spans(r.Message, nil)
-	inPairs := spansOfPairs(r, inMessage)
-	found = k.replace(m, &r.Message, inMessage)
-	inKey := pushed.HasNullKey(r, func(key string) bool { return finds(m.expression, key) })
-	for i := range r.Fields {
-		if name := r.Fields[i].Name; name == pushed.SkeletonField || name == pushed.TextField {
-			continue
-		}
-		found = k.replace(m, &r.Fields[i].Value, m.spans(r.Fields[i].Value, inPairs[i])) || found
-		if name := r.Fields[i].Name; name != pushed.TimeField && k.replace(m, &name, m.spans(name, nil)) {
-			r.Fields[i].Name = ""
-			r.Fields[i].Name, inKey = freeName(r, name), true
-		}
-	}
-	if inKey {
-		r.Fields = pushed.WithoutHidden(r.Fields)
-	} else if found {
-		pushed.Rewrite(r, &before)
-	}
-	return found || inKey
+	return expression.FindsRaw(withBlankEscapes(text))
 }
 
-// suspects reports whether any mask finds anything in r.
-func (run *Run) suspects(r *line.Record) bool {
-	masks := func(text string) bool { return finds(run.program.anyMask, text) }
-	return masks(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
-		return run.masked.answer(f.Value, masks) || run.masked.answer(f.Name, masks) ||
-			pushed.IsHidden(f.Name) && pushed.HasNullKey(r, func(key string) bool { return run.masked.answer(key, masks) })
-	})
+type span = query.Span
+
+// spans returns the mask's matches in any view of a text, joined.
+func (m *mask) spans(text string) (all []span) {
+	if !hasEscapes(text) {
+		return m.matches(text)
+	}
+	for v := viewsOf(text); v != nil; v = v.from {
+		all = append(all, v.toText(m.matches(v.text))...)
+	}
+	return joined(append(all, m.matches(withBlankEscapes(text))...))
 }
 
-// span is the bytes of a text from start up to end.
-type span struct{ start, end int }
-
-// spans returns the mask's matches in a text, together with some others. They are in order, and none overlap.
-func (m *mask) spans(text string, others []span) (joined []span) {
-	if finds(m.expression, text) {
-		escaped := placeInText(text, m.expression.RawSpans(withoutEscapes(text)))
-		for _, match := range slices.Concat(m.expression.RawSpans(text), m.expression.RawSpans(withBlankEscapes(text)), escaped) {
-			others = append(others, span{match[0], match[1]})
-		}
+func (m *mask) matches(text string) []span {
+	if !m.expression.FindsRaw(text) { // which is much quicker
+		return nil
 	}
-	slices.SortFunc(others, func(a, b span) int { return a.start - b.start })
-	for _, s := range others {
-		if last := len(joined) - 1; last >= 0 && s.start < joined[last].end {
-			joined[last].end = max(joined[last].end, s.end)
-		} else if s.start < s.end {
-			joined = append(joined, s)
-		}
-	}
-	return joined
+	return m.expression.RawSpans(text)
 }
 
-func (k *masking) replace(m *mask, text *string, spans []span) (found bool) {
-	if len(spans) == 0 {
-		return false
-	}
-	var masked strings.Builder
-	end := 0
+// joined puts spans in order, and makes one of those that overlap, in place.
+func joined(spans []span) []span {
+	slices.SortFunc(spans, func(a, b span) int { return a.Start - b.Start })
+	kept := spans[:0]
 	for _, s := range spans {
-		with := m.with
-		if len(with)-(s.end-s.start) > k.room {
-			with = shortestWith
+		if last := len(kept) - 1; last >= 0 && s.Start < kept[last].End {
+			kept[last].End = max(kept[last].End, s.End)
+		} else if s.Start < s.End {
+			kept = append(kept, s)
 		}
-		k.room -= len(with) - (s.end - s.start)
-		masked.WriteString((*text)[end:s.start])
-		masked.WriteString(with)
-		end = s.end
 	}
-	*text = masked.String() + (*text)[end:]
-	return true
+	return kept
 }
 
-// freeName numbers a name that r has already, or that no field may have.
-func freeName(r *line.Record, wanted string) string {
-	name := wanted
-	for n := 2; ; n++ {
-		if _, taken := r.Field(name); !taken && name != "" && !query.IsReserved(name) {
-			return name
+// within returns what some joined spans cover of another, counted from its start.
+func within(spans []span, outer span) (covered []span) {
+	first, _ := slices.BinarySearchFunc(spans, outer.Start+1, func(s span, end int) int { return s.End - end })
+	for _, s := range spans[first:] {
+		if s.Start >= outer.End {
+			break
 		}
-		name = wanted + "_" + strconv.Itoa(n)
+		covered = append(covered, span{Start: max(s.Start-outer.Start, 0), End: min(s.End, outer.End) - outer.Start})
 	}
+	return covered
 }

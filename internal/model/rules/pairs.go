@@ -1,83 +1,68 @@
 package rules
 
 import (
-	"sort"
+	resyntax "regexp/syntax"
+	"slices"
 	"strings"
 	"unicode"
-
-	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// Fields are read out of a message before the rules run. So `password=\S+` matches in the
-// message, and not in the field password, whose value is the very text that it is meant to hide.
+// A line may be taken apart before the rules run, by its shipper or by the gateway. Then no text says password=x,
+// and a field named password has the x. So a mask that names a field also meets that field spelled as a pair.
 
-// spansOfPairs returns, by a field's index, the parts of its value that some spans cover where the message has it after its name.
-func spansOfPairs(r *line.Record, spans []span) map[int][]span {
-	if len(spans) == 0 {
+// pairSpellings are logfmt's and JSON's: what comes before a name, between it and its value, and after that.
+var pairSpellings = [][3]string{{"", "=", ""}, {"", `="`, `"`}, {`"`, `":"`, `"`}, {`"`, `": "`, `"`}, {`"`, `":`, ","}, {`"`, `": `, ","}}
+
+// inQuotes stands in for the bytes that a quoted value would escape, and keeps its length.
+var inQuotes = strings.NewReplacer(`"`, "_", `\`, "_", "\n", "_", "\r", "_", "\t", "_")
+
+// wordsOf returns the runs of letters that a sound expression spells out, in lower case. It returns none if no match can have a pair's sign.
+func wordsOf(expression string) (words []string) {
+	tree, _ := resyntax.Parse(expression, resyntax.Perl)
+	program, _ := resyntax.Compile(tree.Simplify()) // It never fails.
+	if !slices.ContainsFunc(program.Inst, func(i resyntax.Inst) bool { return i.MatchRune('=') || i.MatchRune(':') }) {
 		return nil
 	}
-	named, covered := map[string][]int{}, map[int][]span{}
-	for i, f := range r.Fields {
-		named[lastWord(f.Name)] = append(named[lastWord(f.Name)], i)
+	for left := []*resyntax.Regexp{tree}; len(left) > 0; left = append(left[1:], left[0].Sub...) {
+		if left[0].Op == resyntax.OpLiteral {
+			words = append(words, strings.FieldsFunc(strings.ToLower(string(left[0].Rune)), func(r rune) bool { return !unicode.IsLetter(r) })...)
+		}
 	}
-	delete(named, "")
-	for sign, c := range []byte(r.Message) {
-		if c != '=' && c != ':' {
-			continue
-		}
-		rest := afterQuote(strings.TrimLeft(r.Message[sign+1:], " "))
-		start := len(r.Message) - len(rest)
-		later := spans[sort.Search(len(spans), func(i int) bool { return spans[i].end > start }):]
-		if len(later) == 0 {
-			break
-		}
-		for _, i := range named[lastWord(strings.TrimRight(r.Message[:sign], ` "'\`))] {
-			value := r.Fields[i].Value
-			if len(covered[i]) > len(value) { // A message may repeat a pair without end.
-				covered[i] = []span{{0, len(value)}}
+	return words
+}
+
+// mayName reports whether a text has any of the mask's words.
+func (m *mask) mayName(text string) bool {
+	if len(m.words) == 0 {
+		return false
+	}
+	text = strings.ToLower(text)
+	return slices.ContainsFunc(m.words, func(word string) bool { return strings.Contains(text, word) })
+}
+
+// spansAsPair returns the parts of a value that the mask covers because of its name, joined.
+func (m *mask) spansAsPair(v *value) (covered []span) {
+	if !m.mayName(v.name) {
+		return nil
+	}
+	for _, name := range slices.Compact([]string{v.name, v.name[strings.LastIndexByte(v.name, '.')+1:]}) {
+		for _, spelling := range pairSpellings {
+			text := v.text
+			if spelling[2] == `"` {
+				text = inQuotes.Replace(text)
 			}
-			if parts := coveredParts(value, rest, start, later); parts != nil {
-				covered[i] = append(covered[i], parts...)
+			// What matches after any name, as `\S+:\S+@` may, does not name this one.
+			if spans := m.acrossSign(spelling, name, text); spans != nil && m.acrossSign(spelling, strings.Repeat("q", len(name)), text) == nil {
+				covered = append(covered, spans...)
 			}
 		}
 	}
-	return covered
+	return joined(covered)
 }
 
-// coveredParts returns what some spans cover of a value, if text begins with it. The text lies at start, and no span ends before that.
-func coveredParts(value, text string, start int, spans []span) (parts []span) {
-	if spans[0].start >= start+len(value) {
-		return nil
-	}
-	if !strings.HasPrefix(text, value) {
-		if isRespelled(value, text) {
-			return []span{{0, len(value)}}
-		}
-		return nil
-	}
-	for ; len(spans) > 0 && spans[0].start < start+len(value); spans = spans[1:] {
-		parts = append(parts, span{max(spans[0].start-start, 0), min(spans[0].end-start, len(value))})
-	}
-	return parts
-}
-
-// isRespelled reports whether a value and a text agree up to an escape, or up to the end of the first value of a repeated name.
-func isRespelled(value, text string) bool {
-	value, repeated := strings.CutPrefix(value, `["`)
-	same := 0
-	for same < min(len(value), len(text)) && value[same] == text[same] {
-		same++
-	}
-	return strings.Contains(text[:min(same+1, len(text))], `\`) || repeated && strings.HasPrefix(value[same:], `"`)
-}
-
-func afterQuote(text string) string {
-	if rest := strings.TrimLeft(text, `\`); strings.HasPrefix(rest, `"`) || strings.HasPrefix(rest, `'`) {
-		return rest[1:]
-	}
-	return text
-}
-
-func lastWord(text string) string {
-	return text[len(strings.TrimRightFunc(text, func(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) })):]
+// acrossSign returns what a match that begins by a pair's name covers of its value.
+func (m *mask) acrossSign(spelling [3]string, name, text string) []span {
+	head := spelling[0] + name + spelling[1]
+	matches := slices.DeleteFunc(m.matches(head+text+spelling[2]), func(s span) bool { return s.Start >= len(spelling[0])+len(name) })
+	return within(matches, span{Start: len(head), End: len(head) + len(text)})
 }

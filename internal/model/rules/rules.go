@@ -2,11 +2,12 @@
 package rules
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
@@ -28,16 +29,20 @@ type Rule struct {
 // Program is a list of rules that is ready to run. It is safe for concurrent use.
 type Program struct {
 	steps []step
-	// anyMask finds the texts that some mask would change. It is nil if there is none.
-	anyMask *query.Node
+	// anyMask are expressions that between them find every match of a mask.
+	anyMask []*query.Node
 	// named are the fields that the narrow steps read.
 	named query.Fields
+	// former says that the program is as Former gives it.
+	former bool
 }
 
 type step struct {
 	Rule
 	match *query.Plan // nil for every line
-	mask  *mask
+	// formerMatch is nil unless the former reading of match is another.
+	formerMatch *query.Plan
+	mask        *mask
 	// narrow says that match reads only fields that it names.
 	narrow bool
 }
@@ -67,8 +72,10 @@ func Compile(list []Rule) (*Program, error) {
 			masks = append(masks, rule.Mask)
 		}
 	}
-	var err error
-	p.anyMask, err = anyOf(masks)
+	anyMask, err := anyOf(masks)
+	if anyMask != nil {
+		p.anyMask = []*query.Node{anyMask}
+	}
 	return p, err
 }
 
@@ -89,8 +96,7 @@ func compile(rule Rule, budget *query.Budget) (s step, err error) {
 	}
 	s.Rule = rule
 	if rule.Match != "" {
-		s.match, err = parseMatch(rule.Match)
-		if err != nil {
+		if err := s.parseMatch(); err != nil {
 			return s, fmt.Errorf("match: %w", err)
 		}
 		s.narrow = len(s.match.Stages) == 0 && !s.match.Filter.Fields().All
@@ -101,74 +107,48 @@ func compile(rule Rule, budget *query.Budget) (s step, err error) {
 	return s, err
 }
 
-func parseMatch(text string) (*query.Plan, error) {
-	q, err := syntax.Parse(text)
+func (s *step) parseMatch() error {
+	q, err := syntax.Parse(s.Match)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return q.Plan, q.RefuseForRule()
+	s.match = q.ToRun()
+	if s.match.String() != q.String() {
+		s.formerMatch = q.Plan
+	}
+	return q.RefuseForRule()
 }
 
-// Fate is where the rules send a line.
-type Fate struct {
-	Dropped bool
-	// Dataset is empty if the line stays in its sender's.
-	Dataset string
+// Former returns the program as members before cluster version 4 run it, which decides the IDs of what they store.
+// They take a level only as it is typed, and judge each part of a long line alone.
+func (p *Program) Former() *Program {
+	former := *p
+	former.former, former.steps = true, slices.Clone(p.steps)
+	for i, s := range p.steps {
+		former.steps[i].match = cmp.Or(s.formerMatch, s.match)
+	}
+	return &former
 }
 
-// Run applies a program to one line after another. It is for one goroutine.
-type Run struct {
-	// Hits counts the lines that each rule has dropped, routed or changed.
-	Hits []int
-
-	program       *Program
-	masked, named memo
-	// narrowed is the present line with only the named fields, so that twenty rules do not each pass over all the others.
-	narrowed line.Record
+// RespellsLevels reports whether Former may judge a line otherwise, though that is not long.
+func (p *Program) RespellsLevels() bool {
+	return slices.ContainsFunc(p.steps, func(s step) bool { return s.formerMatch != nil })
 }
 
-// NewRun returns a run with no hits.
-func (p *Program) NewRun() *Run { return &Run{program: p, Hits: make([]int, len(p.steps))} }
-
-// Apply runs the rules on r, in order. A mask gives r new fields, and leaves its old ones as they are.
-func (run *Run) Apply(r *line.Record) Fate { return run.apply(r, false) }
-
-// Mask is Apply with the masks alone.
-func (run *Run) Mask(r *line.Record) { run.apply(r, true) }
-
-func (run *Run) apply(r *line.Record, onlyMasks bool) (fate Fate) {
-	masking := masking{run: run}
-	run.narrow(r)
-	for i := range run.program.steps {
-		s := &run.program.steps[i]
-		if onlyMasks && s.mask == nil || !run.matches(s, r) || s.mask != nil && !masking.apply(s.mask, r) {
+// Masks returns a program of the masks of some others, in order, less those that an earlier one has. Any may be nil.
+func Masks(programs ...*Program) *Program {
+	all := new(Program)
+	for _, p := range programs {
+		if p == nil {
 			continue
 		}
-		run.Hits[i]++
-		if s.Drop {
-			return Fate{Dropped: true}
+		earlier := all.steps
+		for _, s := range p.steps {
+			if s.mask != nil && !slices.ContainsFunc(earlier, func(e step) bool { return e.Match == s.Match && e.Mask == s.Mask }) {
+				all.steps = append(all.steps, s)
+			}
 		}
-		if s.Dataset != "" {
-			fate.Dataset = s.Dataset
-		} else {
-			run.narrow(r)
-		}
+		all.anyMask, all.named.Names = append(all.anyMask, p.anyMask...), append(all.named.Names, p.named.Names...)
 	}
-	return fate
-}
-
-func (run *Run) matches(s *step, r *line.Record) bool {
-	if s.narrow {
-		r = &run.narrowed
-	}
-	return s.match == nil || s.match.Match(r)
-}
-
-func (run *Run) narrow(r *line.Record) {
-	run.narrowed = line.Record{Time: r.Time, Message: r.Message, Fields: run.narrowed.Fields[:0]}
-	for _, f := range r.Fields {
-		if run.named.answer(f.Name, run.program.named.DependOn) {
-			run.narrowed.Fields = append(run.narrowed.Fields, f)
-		}
-	}
+	return all
 }

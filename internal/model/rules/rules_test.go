@@ -54,7 +54,7 @@ func TestAMaskReachesTheFieldsThatWereReadFromItsMatch(t *testing.T) {
 		"nested JSON":     {record(`{"a":{"ssn": "12"}}`, "a.ssn", "12"), record(`{"a":{#}}`, "a.ssn", "#")},
 		"an escape":       {record(`{"ssn":"1\u00262"}`, "ssn", "1&2"), record(`{#}`, "ssn", "#")},
 		"a first escape":  {record(`{"ssn":"\u00262"}`, "ssn", "&2"), record(`{#}`, "ssn", "#")},
-		"a repeat":        {record("token=a token=b", "token", `["a","b"]`), record("# #", "token", "#")},
+		"a repeat":        {record("token=a token=b", "token", `["a","b"]`), record("# #", "token", `["#","#"]`)},
 		"found both ways": {record("ip=10.0.0.1:80", "ip", "10.0.0.1:80"), record("ip=#:80", "ip", "#:80")},
 		"a namesake":      {record("host: 10.0.0.1", "host", "web"), record("host: #", "host", "web")},
 	} {

@@ -8,6 +8,9 @@ import (
 // An object stays as its text if it is nested MaxDepth deep, or if its dotted name has MaxNameBytes.
 const MaxDepth, MaxNameBytes = 32, 1024
 
+// ExtraFields is the field that has name=value lines for those beyond the limits of a line.
+const ExtraFields = "extra_fields"
+
 // Object turns a JSON object's members into fields. Nested members get dotted names, a null makes no field, and an array stays as its text.
 type Object struct {
 	// Fields is appended to.

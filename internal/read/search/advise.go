@@ -76,8 +76,7 @@ func (a *advisor) tryOtherReading(given []api.Hint) {
 	if hint.Query == "" || isGiven || err != nil {
 		return
 	}
-	probe, _ := other.WithStoredLevels()
-	if found, _ := a.newestOf(probe); found != nil {
+	if found, _ := a.newestOf(other.ToRun()); found != nil {
 		a.hints = append(a.hints, hint)
 	}
 }

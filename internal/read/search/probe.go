@@ -81,7 +81,7 @@ func (p *prober) newest(source string) (found *api.Line, absent bool) {
 	if err != nil {
 		return nil, false
 	}
-	return p.newestOf(q.Plan)
+	return p.newestOf(q.ToRun())
 }
 
 // newestOf is newest for the lines of a plan.

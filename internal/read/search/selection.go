@@ -81,7 +81,7 @@ func (s *Selection) settle(c *Call) (err error) {
 	}
 	s.From, s.To, s.Datasets = c.From, c.To, c.Datasets.Plain()
 	// A delete is stored as text, so its filter must be what some text means.
-	withLevels, _ := c.parsed.WithStoredLevels()
+	withLevels := c.parsed.ToRun()
 	s.Filter.Query, err = syntax.Parse(withLevels.String())
 	if err != nil { // Spelled out, a long query may pass a limit.
 		if withLevels.String() != c.parsed.String() {

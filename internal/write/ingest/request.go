@@ -33,6 +33,8 @@ type Request struct {
 	// Sizes, if set, is each record's size for the purpose of cutting batches.
 	// Unlike the records' own sizes, these are the same in every release.
 	Sizes []int
+	// Long, if set, says of each record which part of a long line it is.
+	Long []line.Part
 	// Digest is set if the request has a key, or is its own. It is a hash of the key, the
 	// content and the parameters that affect parsing, and alone decides the
 	// batches' IDs and home shards. The records' number, times and Sizes must
@@ -77,6 +79,27 @@ func (r *Request) whole() Part { return Part{Records: r.Records, Sizes: r.Sizes,
 
 // SizeOf returns the size of one of the Records, for the purpose of cutting batches.
 func (r *Request) SizeOf(i int) int { return new(r.whole()).sizeOf(i) }
+
+// PartOf returns which part of a long line one of the Records is.
+func (r *Request) PartOf(i int) line.Part {
+	if r.Long == nil {
+		return line.Part{}
+	}
+	return r.Long[i]
+}
+
+// Only returns the request with just the Records at some indexes.
+func (r *Request) Only(indexes []int) Request {
+	only := *r
+	only.Records, only.Sizes, only.Long = nil, nil, nil
+	for _, i := range indexes {
+		only.Records, only.Sizes = append(only.Records, r.Records[i]), append(only.Sizes, r.SizeOf(i))
+		if r.Long != nil {
+			only.Long = append(only.Long, r.Long[i])
+		}
+	}
+	return only
+}
 
 func (p *Part) sizeOf(i int) int {
 	if p.Sizes != nil {

@@ -131,3 +131,12 @@ func (d destination) addTenant(records []line.Record) []line.Record {
 	}
 	return marked
 }
+
+func (d destination) addTenantToLong(parts []line.Part) []line.Part {
+	return line.MapWholes(parts, func(r line.Record) line.Record {
+		if _, has := r.Field(tenantField); !has && d.tenant != "" {
+			r.Fields = append(slices.Clip(r.Fields), line.Field{Name: tenantField, Value: d.tenant})
+		}
+		return r
+	})
+}

@@ -42,7 +42,7 @@ func (d *documents) write(ctx context.Context, request ingest.Request) error {
 		err = d.service.writeChunk(ctx, without(request, held), d.fates)
 	}
 	if !isUnsent(err) {
-		request.Records, request.Sizes = nil, nil
+		request.Records, request.Sizes, request.Long = nil, nil, nil
 		d.sent = append(d.sent, sentChunk{request, held})
 	}
 	return err
@@ -189,7 +189,7 @@ func (d *documents) refused(to destination, decode func(sink func(normal.Chunk) 
 	}
 	decode(func(chunk normal.Chunk) error {
 		sent := d.sent[chunk.Number]
-		sent.request.Records, sent.request.Sizes = to.addTenant(chunk.Records), chunk.Sizes
+		sent.request.Records, sent.request.Sizes, sent.request.Long = to.addTenant(chunk.Records), chunk.Sizes, to.addTenantToLong(chunk.Long)
 		if len(sent.without) < len(chunk.Records) {
 			request := without(sent.request, sent.without)
 			hashes := hashDocuments(request.Records)
@@ -213,15 +213,15 @@ func without(request ingest.Request, indexes []int) ingest.Request {
 		return request
 	}
 	name := append([]byte("without "), request.Digest[:]...)
-	var records []line.Record
-	var sizes []int
+	var kept []int
 	for i := range request.Records {
 		if len(indexes) > 0 && indexes[0] == i {
 			name, indexes = binary.BigEndian.AppendUint32(name, uint32(i)), indexes[1:]
 		} else {
-			records, sizes = append(records, request.Records[i]), append(sizes, request.Sizes[i])
+			kept = append(kept, i)
 		}
 	}
-	request.Records, request.Sizes, request.Digest = records, sizes, new(sha256.Sum256(name))
+	request = request.Only(kept)
+	request.Digest = new(sha256.Sum256(name))
 	return request
 }

@@ -26,7 +26,7 @@ func (s *Service) serveLines(w http.ResponseWriter, r *http.Request) {
 		writeRefusal(w, refused)
 		return
 	}
-	writeJSON(w, http.StatusOK, api.Accepted{Accepted: lines, Dropped: j.dropped})
+	writeJSON(w, http.StatusOK, api.Accepted{Accepted: lines, Dropped: j.dropped.lines})
 }
 
 func decodeLines(b *normal.Builder, body string) error {

@@ -71,14 +71,14 @@ func (s *Service) awaitOtherQuotas(ctx context.Context, d division) error {
 	return nil
 }
 
-// chargeDatasets divides a saved job's bytes among the datasets, by their numbers of its lines. Those that were dropped cost nothing.
-func (s *Service) chargeDatasets(j *job, lines, bytes int) {
-	own, ownBytes := lines-j.dropped, bytes-bytes*j.dropped/max(lines, 1)
+// chargeDatasets divides a saved job's bytes among the datasets, by the sizes of their lines. Those that were dropped cost nothing.
+func (s *Service) chargeDatasets(j *job, bytes int) {
+	share := func(t tally) int { return bytes * t.weight / max(j.all.weight, 1) }
+	own, ownBytes := j.all.lines-j.dropped.lines, bytes-share(j.dropped)
 	for dataset, routed := range j.routed {
-		share := bytes * routed / lines
-		own, ownBytes = own-routed, ownBytes-share
-		s.config.Meter.charge(dataset, s.quotaOf(dataset), share)
-		s.config.Meter.saved(dataset, routed, share)
+		own, ownBytes = own-routed.lines, ownBytes-share(routed)
+		s.config.Meter.charge(dataset, s.quotaOf(dataset), share(routed))
+		s.config.Meter.saved(dataset, routed.lines, share(routed))
 	}
 	s.settleQuota(j, ownBytes)
 	s.config.Meter.saved(j.dataset, own, ownBytes)

@@ -6,11 +6,14 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
@@ -22,8 +25,12 @@ type rulebook struct {
 	secret   []byte
 	present  *rules.Program
 	earlier  []earlierProgram // newest first
-	err      error
+	// upgradedBy is a time by which the cluster had version 4, or notUpgraded.
+	upgradedBy int64
+	err        error
 }
+
+const notUpgraded = math.MaxInt64 / 2
 
 type earlierProgram struct {
 	program *rules.Program
@@ -36,9 +43,12 @@ func (s *Service) rulebook() (*rulebook, error) {
 	if layout == nil {
 		return nil, ingest.ErrUnavailable
 	}
-	book := s.book.Load()
-	if book == nil || book.sum != layout.Settings.Sum() {
+	book, upgraded := s.book.Load(), layout.ClusterVersion >= shardmap.FourthClusterVersion
+	if book == nil || book.sum != layout.Settings.Sum() || upgraded && book.upgradedBy == notUpgraded {
 		book = newRulebook(layout.Settings)
+		if upgraded {
+			book.upgradedBy = time.Now().UnixNano()
+		}
 		s.book.Store(book)
 	}
 	return book, book.err
@@ -46,7 +56,7 @@ func (s *Service) rulebook() (*rulebook, error) {
 
 func newRulebook(all settings.Set) *rulebook {
 	history := all.RuleHistory()
-	book := &rulebook{sum: all.Sum(), removed: map[string]bool{}, revision: all.RulesRevision(), secret: []byte(history.Secret)}
+	book := &rulebook{sum: all.Sum(), removed: map[string]bool{}, revision: all.RulesRevision(), secret: []byte(history.Secret), upgradedBy: notUpgraded}
 	book.present, book.err = compileRules(all.Rules())
 	for _, earlier := range history.Earlier {
 		for _, rule := range earlier.Rules {
@@ -72,32 +82,17 @@ func compileRules(list []rules.Rule) (*rules.Program, error) {
 	return program, nil
 }
 
-// fates counts the lines that the rules took from their sender's dataset.
-type fates struct {
-	dropped int
-	routed  map[string]int // by the name of the dataset that got them
-}
-
-func (f *fates) route(dataset string, lines int) {
-	if f.routed == nil {
-		f.routed = map[string]int{}
-	}
-	f.routed[dataset] += lines
-}
-
-func (f *fates) add(other fates) {
-	f.dropped += other.dropped
-	for dataset, lines := range other.routed {
-		f.route(dataset, lines)
-	}
-}
-
 // division is what one list of rules makes of a chunk.
 type division struct {
 	fates
 	request ingest.Request
-	// left has the lines that are in no part, as they came, by the removed dataset that they went to. Under "" are those that were dropped.
-	left map[string]ingest.Part
+	program *rules.Program
+	// chunk is as it came. taken and left have indexes of its records.
+	chunk ingest.Request
+	// taken has the records of each part.
+	taken map[line.Dataset][]int
+	// left has the records that are in no part, by the removed dataset that they went to. Under "" are those that were dropped.
+	left map[string][]int
 	// name is a hash of each line's fate. It is zero with no rules, since the IDs then have no secret either.
 	name [sha256.Size]byte
 	// earlier says that the list is no longer in force.
@@ -108,17 +103,17 @@ func (d division) sameBatches(other division) bool { return d.name == other.name
 
 func (b *rulebook) divide(program *rules.Program, request ingest.Request) division {
 	if program == nil || len(request.Records) == 0 {
-		return division{request: request}
+		return division{request: request, chunk: request}
 	}
-	d, run := division{request: b.concealed(request), left: map[string]ingest.Part{}}, program.NewRun()
-	d.request.Records, d.request.Sizes = nil, nil
+	d, run := division{request: b.concealed(request), program: program, chunk: request, taken: map[line.Dataset][]int{}, left: map[string][]int{}}, program.NewRun()
+	d.request = d.request.Only(nil)
 	const droppedLine = 0
 	var eachFate []byte
 	for i, r := range request.Records {
-		fate, dataset := run.Apply(&r), request.Dataset
+		fate, dataset := run.ApplyToPart(&r, request.PartOf(i)), request.Dataset
 		if fate.Dropped {
-			d.dropped++
-			d.leave("", &request, i)
+			d.dropped.add(tallyOfRecord(&request, i))
+			d.left[""] = append(d.left[""], i)
 			eachFate = append(eachFate, droppedLine)
 			continue
 		}
@@ -127,12 +122,13 @@ func (b *rulebook) divide(program *rules.Program, request ingest.Request) divisi
 		}
 		eachFate = binary.AppendUvarint(eachFate, uint64(dataset)+1)
 		if b.removed[fate.Dataset] {
-			d.leave(fate.Dataset, &request, i)
+			d.left[fate.Dataset] = append(d.left[fate.Dataset], i)
 			continue
 		} else if dataset != request.Dataset {
-			d.route(fate.Dataset, 1)
+			d.route(fate.Dataset, tallyOfRecord(&request, i))
 		}
 		part := d.partFor(dataset)
+		d.taken[dataset] = append(d.taken[dataset], i)
 		part.Records, part.Sizes = append(part.Records, r), append(part.Sizes, request.SizeOf(i))
 	}
 	d.name = sha256.Sum256(eachFate)
@@ -151,14 +147,9 @@ func (d *division) partFor(dataset line.Dataset) *ingest.Part {
 	return &d.request.Parts[i]
 }
 
-func (d *division) leave(dataset string, chunk *ingest.Request, i int) {
-	part := d.left[dataset]
-	d.left[dataset] = ingest.Part{Records: append(part.Records, chunk.Records[i]), Sizes: append(part.Sizes, chunk.SizeOf(i))}
-}
-
 // remainder returns one entry of d.left, as a chunk with IDs of its own.
 func (d division) remainder(chunk ingest.Request, dataset string) ingest.Request {
-	chunk.Records, chunk.Sizes = d.left[dataset].Records, d.left[dataset].Sizes
+	chunk = chunk.Only(d.left[dataset])
 	name := sha256.Sum256(append(d.name[:], dataset...))
 	if chunk.Digest != nil {
 		chunk.Digest = chunkDigest(*chunk.Digest, 0, name[:])
@@ -192,11 +183,16 @@ func (b *rulebook) masked(d division) division {
 	if b.present == nil {
 		return d
 	}
-	run := b.present.NewRun()
+	run := rules.Masks(d.program, b.present).NewRun()
 	d.request.Records = slices.Clone(d.request.Records)
 	for _, part := range d.request.AllParts() {
 		for i := range part.Records {
-			run.Mask(&part.Records[i])
+			from := i
+			if d.program != nil {
+				from = d.taken[part.Dataset][i]
+			}
+			part.Records[i] = d.chunk.Records[from]
+			run.ApplyToPart(&part.Records[i], d.chunk.PartOf(from))
 		}
 	}
 	return d

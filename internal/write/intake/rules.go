@@ -86,7 +86,7 @@ func (s *Service) writeBy(ctx context.Context, book *rulebook, request ingest.Re
 				return maybeSent(err)
 			}
 		}
-		chosen.dropped = 0
+		chosen.dropped = tally{}
 	}
 	fates.add(chosen.fates)
 	return nil
@@ -104,9 +104,9 @@ func (s *Service) divide(ctx context.Context, book *rulebook, request ingest.Req
 	}
 	madeAt := min(latestUpTo(request.Records, now+int64(clockAhead)), now) // A clock that is further ahead says nothing.
 	var others []division
-	for _, earlier := range book.earlier {
+	for _, earlier := range book.others(request) {
 		if madeAt > earlier.until+int64(clockAhead) {
-			break
+			continue
 		}
 		if d := book.divide(earlier.program, request); !d.sameBatches(present) && !slices.ContainsFunc(others, d.sameBatches) {
 			others = append(others, d)
@@ -117,7 +117,13 @@ func (s *Service) divide(ctx context.Context, book *rulebook, request ingest.Req
 			return book.masked(d), err
 		}
 	}
-	return present, nil
+	fresh := book.fresh(present)
+	if fresh.earlier { // Another gateway may have heard of the upgrade already.
+		if stored, err := s.config.Stored(ctx, present.request); stored || err != nil {
+			return present, err
+		}
+	}
+	return fresh, nil
 }
 
 // latestUpTo returns the latest time that is not after a limit, or 0.

@@ -142,8 +142,9 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
 		}
-		request := ingest.Request{Records: chunk.Records, Sizes: chunk.Sizes, Stream: j.stream, Sequence: j.sequence*normal.MaxChunks + uint64(chunk.Number)}
+		request := ingest.Request{Records: chunk.Records, Sizes: chunk.Sizes, Long: j.addTenantToLong(chunk.Long), Stream: j.stream, Sequence: j.sequence*normal.MaxChunks + uint64(chunk.Number)}
 		request.Records, request.Dataset = j.addTenant(chunk.Records), line.DatasetNamed(j.dataset)
+		j.all.add(tallyOf(&request))
 		if request.Stream == "" && !chunk.Only {
 			whole := digest()
 			request.Stream, request.StreamIsHash = string(whole[:]), true // keeps the chunks in order
@@ -186,11 +187,11 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	lines, err := normal.Run(options, decode, sink)
 	if err == nil {
-		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines-j.dropped, len(body))
-		s.metrics.dropped.Add(float64(j.dropped))
-		s.chargeDatasets(j, lines, len(body))
+		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines-j.dropped.lines, len(body))
+		s.metrics.dropped.Add(float64(j.dropped.lines))
+		s.chargeDatasets(j, len(body))
 		s.metrics.guesses.WithLabelValues(j.protocol).Add(float64(guesses))
-		return lines - j.dropped, nil
+		return lines - j.dropped.lines, nil
 	}
 	var hints []uint64
 	if attempts.anySent() {

@@ -83,6 +83,11 @@ func (d *unconfirmedWrites) put(token string, request ingest.Request, hashes []d
 	for i := range request.Records {
 		w.bytes += request.Records[i].Size() + unconfirmedRecordBytes + unconfirmedFieldBytes*len(request.Records[i].Fields)
 	}
+	for i, part := range request.Long {
+		if part.Of != nil && (i == 0 || part.Of != request.Long[i-1].Of) {
+			w.bytes += part.Of.Whole.Size()
+		}
+	}
 	if w.bytes > unconfirmedBytes {
 		return
 	}
@@ -99,6 +104,7 @@ func (d *unconfirmedWrites) put(token string, request ingest.Request, hashes []d
 		d.places, d.byDigest = map[documentKey][]*unconfirmedWrite{}, map[[32]byte]*unconfirmedWrite{}
 	}
 	w.request.Records, w.request.Sizes = cloneRecords(request.Records), slices.Clone(request.Sizes)
+	w.request.Long = line.MapWholes(request.Long, func(r line.Record) line.Record { return cloneRecords([]line.Record{r})[0] })
 	for _, hash := range hashes {
 		key := documentKey{token, hash}
 		places := d.places[key]

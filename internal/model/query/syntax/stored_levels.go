@@ -8,8 +8,14 @@ import (
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
-// WithStoredLevels returns the plan to run, in which a filter on a level also tests what ingest made
-// of that, and the hints for the filters that may still miss lines.
+// ToRun returns the plan by which a search, a rule or a delete selects lines. It differs from q.Plan, which is
+// the query as it was typed, in that a filter on a level also tests what ingest made of that level.
+func (q *Query) ToRun() *query.Plan {
+	plan, _ := q.WithStoredLevels()
+	return plan
+}
+
+// WithStoredLevels is ToRun, with the hints for the filters that may still miss lines.
 func (q *Query) WithStoredLevels() (*query.Plan, []api.Hint) {
 	// served has each word that was widened, in lower case, and says whether it then finds all lines that were sent with it.
 	served := map[string]bool{}

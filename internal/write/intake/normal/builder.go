@@ -41,7 +41,7 @@ const (
 	MessageOriginal = "message_original"   // a "message" that did not become the message
 	LevelOriginal   = unpack.LevelOriginal // a "level" before it was rewritten
 	LinePart        = "line_part"          // "2/5" on the second of five parts of a long line
-	ExtraFields     = "extra_fields"       // name=value lines, for fields beyond the limits
+	ExtraFields     = unpack.ExtraFields   // name=value lines, for fields beyond the limits
 )
 
 var (

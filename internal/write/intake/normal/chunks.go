@@ -20,6 +20,8 @@ type Chunk struct {
 	Records []line.Record
 	// Sizes holds the size of each record by which batches are to be cut.
 	Sizes []int
+	// Long says of each record which part of a long line it is. It is nil if none is one.
+	Long []line.Part
 	// Variant is nil as long as the input's lines and times are those that the
 	// base rules give. From then on it is a hash of them, to go into the batches'
 	// IDs, so that a batch which other rules have stored never passes for this one.
@@ -48,6 +50,7 @@ type chunks struct {
 	keyed      func() bool
 	records    []line.Record
 	sizes      []int
+	long       []line.Part // of the records up to the last that is a part
 	weight     int
 	lines      int
 	untimed    int // how many records at the end still lack a time
@@ -61,6 +64,9 @@ type chunks struct {
 	searching bool
 	// Nor can one with an ambiguous line, until all its neighbours have been read.
 	postponed bool
+
+	// part is set while a part of a long line is pushed.
+	part line.Part
 
 	// hasPushedText is set while EndPushed closes a record, if the options say to keep that text.
 	keepsPushedText, hasPushedText bool
@@ -144,6 +150,9 @@ func (b *Builder) push(record *line.Record, size, fields int, timed bool) {
 		}
 		b.previous, b.anyTime = record.Time, true
 	}
+	if b.part.Of != nil {
+		b.long = append(b.paddedLong(), b.part)
+	}
 	b.records, b.sizes = append(b.records, *record), append(b.sizes, size)
 	if b.hasPushedText {
 		b.keepPushedText(&b.records[len(b.records)-1], size)
@@ -152,6 +161,10 @@ func (b *Builder) push(record *line.Record, size, fields int, timed bool) {
 	if b.weight >= chunkWeight(b.inputBytes) {
 		b.flush(false)
 	}
+}
+
+func (b *Builder) paddedLong() []line.Part {
+	return append(b.long, make([]line.Part, len(b.records)-len(b.long))...)
 }
 
 func (b *Builder) lendTimes(next int64) {
@@ -177,8 +190,11 @@ func (b *Builder) flush(last bool) {
 		if b.departed {
 			b.variant = Chunk{Records: b.records, Sizes: b.sizes, Variant: b.variant}.Hash()
 		}
+		if b.long != nil {
+			b.long = b.paddedLong()
+		}
 		b.err = b.sink(Chunk{
-			Records: b.records, Sizes: b.sizes, Variant: b.variant, Number: b.number, Only: last && b.number == 0, OwnTimes: !b.borrowed,
+			Records: b.records, Sizes: b.sizes, Long: b.long, Variant: b.variant, Number: b.number, Only: last && b.number == 0, OwnTimes: !b.borrowed,
 		})
 	}
 	b.number++
@@ -208,7 +224,7 @@ func (c Chunk) Hash() []byte {
 func (b *Builder) Regroup() { b.departed = true }
 
 func (b *Builder) dropChunk() {
-	b.sizes, b.excessHidden = b.sizes[:0], 0
+	b.sizes, b.long, b.excessHidden = b.sizes[:0], nil, 0
 	clear(b.records)
 	clear(b.fields)
 	b.records, b.fields, b.open, b.weight, b.untimed = b.records[:0], b.fields[:0], 0, 0, 0

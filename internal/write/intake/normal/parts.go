@@ -49,10 +49,41 @@ func (b *Builder) pushParts(record line.Record, timed bool) {
 			part.Fields, room = append(part.Fields, piece), room-fieldSize(piece)
 		}
 	}
+	numbered := func(fields []line.Field, number string) []line.Field {
+		return b.numberRepeats(slices.Insert(fields, 0, line.Field{Name: LinePart, Value: number}))
+	}
+	for i := range parts {
+		parts[i].Fields = numbered(parts[i].Fields, fmt.Sprintf("%d/%d", i+1, len(parts)))
+	}
+	sent, _ := record.Field(LinePart)
+	record.Fields = numbered(fields, sent+" ") // An equal value would drop the sender's field, which some part has.
+	record.Fields[0] = parts[0].Fields[0]
+	long := &line.Long{Whole: record, Cuts: cutsOf(&record, parts)}
 	for i, part := range parts {
-		part.Fields = b.numberRepeats(slices.Insert(part.Fields, 0, line.Field{Name: LinePart, Value: fmt.Sprintf("%d/%d", i+1, len(parts))}))
+		b.part = line.Part{Of: long, Index: i}
 		b.push(&part, part.Size(), len(part.Fields), timed)
 	}
+	b.part = line.Part{}
+}
+
+// cutsOf gives the Cuts of a line.Long. Its keys outlive the input.
+func cutsOf(whole *line.Record, parts []line.Record) map[string][]int {
+	cuts := map[string][]int{"": {0}}
+	for _, f := range whole.Fields {
+		if value, _ := parts[0].Field(f.Name); len(value) < len(f.Value) && f.Value != whole.Fields[0].Value {
+			cuts[strings.Clone(f.Name)] = []int{0}
+		}
+	}
+	for i, part := range parts {
+		for name, offsets := range cuts {
+			piece := part.Message
+			if name != "" {
+				piece, _ = part.Field(name)
+			}
+			cuts[name] = append(offsets, offsets[i]+len(piece))
+		}
+	}
+	return cuts
 }
 
 func fieldSize(f line.Field) int { return len(f.Name) + len(f.Value) }

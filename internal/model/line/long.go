@@ -1,0 +1,29 @@
+package line
+
+import "slices"
+
+// Long is a line that is past MaxLineBytes, and so is stored in parts. It is immutable.
+type Long struct {
+	Whole Record
+	// Cuts has each text that is spread over the parts, by its field's name, or by "" for the message.
+	// Part i has the bytes from offset i up to offset i+1. Every part repeats the other fields.
+	Cuts map[string][]int
+}
+
+// Part says which part of a long line a record is. It is zero for a record that is a whole line.
+type Part struct {
+	Of    *Long
+	Index int
+}
+
+// MapWholes returns some parts as those of other lines, which change makes of theirs.
+func MapWholes(parts []Part, change func(Record) Record) []Part {
+	mapped, changed := slices.Clone(parts), map[*Long]*Long{}
+	for i, p := range parts {
+		if p.Of != nil && changed[p.Of] == nil {
+			changed[p.Of] = &Long{Whole: change(p.Of.Whole), Cuts: p.Of.Cuts}
+		}
+		mapped[i].Of = changed[p.Of]
+	}
+	return mapped
+}

@@ -1,0 +1,205 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/unpack"
+)
+
+// A line often says a thing twice: in its message, and in a field that was read from there. What a mask covers in one
+// copy, it covers in the others. A shipper may have done the reading, so copies are known by their text, whatever the layout.
+
+// cover is all that one mask hides in a line.
+type cover struct {
+	message []span
+	fields  [][]span
+
+	values []value
+	// selectors are the fields by which the rules select lines.
+	selectors query.Fields
+	// steps is what is left for the search for copies.
+	steps int
+}
+
+// The search for copies may take leastSteps, and stepsPerByte for each byte of the line. Only a line that repeats
+// itself without end needs more. Then whatever may be a copy is masked.
+const leastSteps, stepsPerByte = 1 << 22, 64
+
+// copiedFields are those that ingest fills from a field of another name.
+var copiedFields = []string{"host", "trace_id", "span_id", unpack.LevelField, unpack.LevelOriginal}
+
+func (m *mask) cover(r *line.Record, selectors query.Fields) *cover {
+	c := &cover{message: m.spans(r.Message), fields: make([][]span, len(r.Fields)), values: valuesOf(r), selectors: selectors, steps: leastSteps + stepsPerByte*r.Size()}
+	var hit []value
+	var alone, paired [][]span // for each of hit
+	for _, v := range c.values {
+		if a, p := m.spans(v.text), m.spansAsPair(&v); len(a)+len(p) > 0 {
+			hit, alone, paired = append(hit, v), append(alone, a), append(paired, joined(slices.Concat(a, p)))
+			c.add(&v, paired[len(paired)-1])
+		}
+	}
+	if len(hit)+len(c.message) == 0 {
+		return c
+	}
+	views := viewsOf(r.Message)
+	for view := views; view != nil && len(hit) > 0; view = view.from {
+		c.spreadToMessage(view, hit, alone, paired)
+	}
+	c.message = joined(c.message)
+	if len(c.message) > 0 {
+		c.spreadToFields(views)
+	}
+	c.spreadToCopiedFields(r.Fields)
+	return c
+}
+
+func (c *cover) add(v *value, spans []span) {
+	c.fields[v.field] = append(c.fields[v.field], v.inField(spans)...)
+}
+
+// spreadToMessage covers the copies of some values. A value that is masked for its name is covered only after that name.
+func (c *cover) spreadToMessage(view *view, values []value, alone, paired [][]span) {
+	covered := map[mention][]span{}
+	for i, v := range values {
+		covered[mention{text: v.text}] = alone[i]
+		covered[mentionOf(&v)] = joined(append(covered[mentionOf(&v)], paired[i]...))
+	}
+	var spans []span
+	c.eachMention(view.text, values, func(at span, m mention, _ bool) {
+		inValue, named := covered[m]
+		if !named {
+			inValue = covered[mention{text: m.text}]
+		}
+		for _, s := range inValue {
+			spans = append(spans, span{Start: at.Start + s.Start, End: at.Start + s.End})
+		}
+		c.steps -= spanSteps * len(inValue)
+	})
+	if c.steps < 0 {
+		spans = []span{{End: len(view.text)}}
+	}
+	c.message = append(c.message, view.toText(joined(spans))...)
+}
+
+// spanSteps is what a span costs, which bounds their memory.
+const spanSteps = 16
+
+// spreadToFields covers in each value what is covered where the message has it after its name.
+// If the message has no such place, any place counts that is not another name's, as in an access log.
+func (c *cover) spreadToFields(views *view) {
+	named, unnamed := map[mention][]span{}, map[string][]span{}
+	for view := views; view != nil; view = view.from {
+		spans := view.fromText(c.message)
+		c.eachMention(view.text, c.values, func(at span, m mention, isPair bool) {
+			covered := within(spans, at)
+			if m.name != "" {
+				named[m] = append(named[m], covered...)
+			}
+			if !isPair {
+				unnamed[m.text] = append(unnamed[m.text], covered...)
+			}
+			c.steps -= spanSteps * len(covered)
+		})
+	}
+	joinEach(named)
+	joinEach(unnamed)
+	for _, v := range c.values {
+		spans, isNamed := named[mentionOf(&v)]
+		if c.steps < 0 {
+			spans = []span{{End: len(v.text)}}
+		} else if !isNamed && !isCommonplace(&v) && !c.describesSender(v.name) {
+			spans = unnamed[v.text]
+		}
+		c.add(&v, spans)
+	}
+}
+
+func joinEach[K comparable](spans map[K][]span) {
+	for key := range spans {
+		spans[key] = joined(spans[key])
+	}
+}
+
+// isCommonplace reports whether a value is a level or a small number, which may stand in any text by chance.
+func isCommonplace(v *value) bool {
+	return v.name == unpack.LevelField || v.name == unpack.LevelOriginal || len(v.text) <= 3 && strings.Trim(v.text, "0123456789-") == ""
+}
+
+// senderFields say where a line comes from. Their values are ordinary words, which may stand in masked text by chance.
+var senderFields = []string{"service", "app", "job", "component", "namespace", "container", "env", "environment", "stream", "tenant", "logger"}
+
+// describesSender reports whether a field is taken for a copy only where the message names it. Otherwise a chance word could change a line's fate.
+func (c *cover) describesSender(name string) bool {
+	return slices.Contains(senderFields, name) || slices.Contains(c.selectors.Names, name)
+}
+
+// spreadToCopiedFields also joins each field's spans.
+func (c *cover) spreadToCopiedFields(fields []line.Field) {
+	for i, f := range fields {
+		if slices.Contains(copiedFields, f.Name) {
+			for from, other := range fields {
+				if from != i && other.Value == f.Value {
+					c.fields[i] = append(c.fields[i], c.fields[from]...)
+				}
+			}
+		}
+		c.fields[i] = joined(c.fields[i])
+	}
+}
+
+// mention is a value's text, with the last word of the name before it, if any.
+type mention struct{ name, text string }
+
+func mentionOf(v *value) mention {
+	return mention{lastWord(v.name), v.text}
+}
+
+// eachMention visits each place where a text has one of the values, other than inside a word. isPair says that its name is surely a key.
+func (c *cover) eachMention(text string, values []value, visit func(at span, m mention, isPair bool)) {
+	isValue, lengths := map[string]bool{}, map[string][]int{} // the latter by first token
+	for _, v := range values {
+		if token := firstToken(v.text); !isValue[v.text] && !slices.Contains(lengths[token], len(v.text)) {
+			lengths[token] = append(lengths[token], len(v.text))
+		}
+		isValue[v.text] = true
+	}
+	for start := 0; start < len(text) && c.steps >= 0; {
+		token := firstToken(text[start:])
+		for _, length := range lengths[token] {
+			end := start + length
+			c.steps--
+			if end > len(text) || end < len(text) && !endsToken[text[end]] && !endsToken[text[end-1]] {
+				continue
+			}
+			c.steps -= length / hashedPerStep
+			if isValue[text[start:end]] {
+				name, isPair := nameBefore(text[:start])
+				visit(span{Start: start, End: end}, mention{name, text[start:end]}, isPair)
+			}
+		}
+		start += len(token)
+	}
+}
+
+const hashedPerStep = 256
+
+// nameBefore returns the last word of the name whose value would follow a text, or "".
+func nameBefore(text string) (name string, isPair bool) {
+	text = strings.TrimRight(text[max(0, len(text)-2*unpack.MaxNameBytes):], `"'\`)
+	text = strings.TrimRight(text, blanks)
+	if !strings.HasSuffix(text, "=") && !strings.HasSuffix(text, ":") {
+		return "", false
+	}
+	name = lastWord(strings.TrimRight(text[:len(text)-1], blanks+`"'\`))
+	return name, name != "" && (strings.HasSuffix(text, "=") || strings.HasSuffix(text, `":`))
+}
+
+// lastWord leaves out the ending that ingest gives to a reserved name.
+func lastWord(name string) string {
+	name = strings.TrimSuffix(name, "_original")
+	return name[len(strings.TrimRightFunc(name, func(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) })):]
+}

@@ -1,0 +1,66 @@
+package rules
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+func TestAMaskCoversCopiesAndNothingElse(t *testing.T) {
+	for _, c := range []struct {
+		mask       string
+		sent, want line.Record
+	}{
+		{`password=\S+`, record("admin failed", "user", "admin", "password", "admin"), record("admin failed", "user", "admin", "password", "#")},
+		{`password=\S+`, record("password=admin", "user", "admin"), record("#", "user", "admin")},
+		{`(?i)card\W+\d{4}`, record("", "pay.Card", "12345678"), record("", "pay.Card", "#5678")},
+		{`^\d{4}$`, record("pin=1234 of 12345", "pin", "1234"), record("pin=# of 12345", "pin", "#")},
+		{`\S+:\S+@mail`, record("", "mail", "ann@mail"), record("", "mail", "ann@mail")},
+		{`postgres://\S+`, record("to postgres://a:b@c", "service", "postgres"), record("to #", "service", "postgres")},
+		{`body .*`, record("body error 1", "level", "error", "try", "1"), record("#", "level", "error", "try", "1")},
+		{`\w+@\w+`, record("to ann@x", "user", "ann"), record("to #", "user", "ann")},
+	} {
+		got := c.sent
+		if runOf(t, Rule{Mask: c.mask, With: new("#")}).Apply(&got); !reflect.DeepEqual(got, c.want) {
+			t.Errorf("%s on %v: got %v", c.mask, c.sent, got)
+		}
+	}
+}
+
+// Numbering each name by trial would take days.
+func TestManyNamesAreMaskedAlike(t *testing.T) {
+	var r line.Record
+	for i := range 50_000 {
+		r.Fields = append(r.Fields, line.Field{Name: fmt.Sprint("user", i, "@x"), Value: "1"})
+	}
+	runOf(t, Rule{Mask: `\w+@x`, With: new("#")}).Apply(&r)
+	if first, last := r.Fields[0].Name, r.Fields[len(r.Fields)-1].Name; first != "#" || last != "#_50000" {
+		t.Errorf("got %s to %s", first, last)
+	}
+}
+
+func TestALineThatRepeatsItselfWithoutEndIsMasked(t *testing.T) {
+	r := record(strings.Repeat("a ", 200_000))
+	for i := range 500 {
+		r.Fields = append(r.Fields, line.Field{Name: fmt.Sprint(i), Value: strings.Repeat("a ", i+1)})
+	}
+	if runOf(t, Rule{Mask: `a`, With: new("#")}).Apply(&r); strings.Contains(fmt.Sprint(r), "a") {
+		t.Error("some text is left")
+	}
+}
+
+func TestARuleReadsLevelsAsASearchDoes(t *testing.T) {
+	warning, critical := record("", "level", "warn", "level_original", "WARNING"), record("", "level", "fatal", "level_original", "CRITICAL")
+	for match, want := range map[string][2]bool{
+		"level:warning": {true, false}, "level=critical": {false, true}, "level!=warning": {false, true},
+		"-level:(warning OR error OR critical)": {false, false}, "* | where level:critical": {false, true},
+	} {
+		run := runOf(t, Rule{Match: match, Drop: true})
+		if got := [2]bool{run.Apply(&warning).Dropped, run.Apply(&critical).Dropped}; got != want {
+			t.Errorf("%s: got %v", match, got)
+		}
+	}
+}

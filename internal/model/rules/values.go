@@ -1,0 +1,110 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
+	"github.com/shardlight/shardlight/internal/model/unpack"
+)
+
+// value is a field's value, or one of several that ingest has put in one field:
+// those of an array, of a repeated name, or of a line that is past the limits.
+type value struct {
+	name, text string
+	// field is the index of the field, which has the text as spelled, from start on.
+	field, start int
+	spelled      string
+}
+
+// inField returns where some joined spans of the text lie in the field.
+func (v *value) inField(spans []span) (placed []span) {
+	if len(spans) > 0 && v.text != v.spelled {
+		if decoded := (&view{text: v.spelled}).decoded(escapeAt); decoded.text == v.text {
+			spans = decoded.toText(slices.Clone(spans))
+		} else { // It has a broken escape.
+			spans = []span{{End: len(v.spelled)}}
+		}
+	}
+	for _, s := range spans {
+		placed = append(placed, span{Start: v.start + s.Start, End: v.start + s.End})
+	}
+	return placed
+}
+
+func holdsValues(f line.Field) bool {
+	return f.Value != "" && (f.Value[0] == '[' || f.Value[0] == '{' || f.Name == unpack.ExtraFields) && !pushed.IsHidden(f.Name)
+}
+
+// valuesOf leaves out empty values, and the hidden fields that only repeat the others.
+func valuesOf(r *line.Record) (values []value) {
+	for i, f := range r.Fields {
+		add := func(name, text string, start, end int) {
+			if text != "" {
+				values = append(values, value{name, text, i, start, f.Value[start:end]})
+			}
+		}
+		if f.Name != pushed.SkeletonField && f.Name != pushed.TextField {
+			add(f.Name, f.Value, 0, len(f.Value))
+		}
+		if f.Name == unpack.ExtraFields {
+			start := 0
+			for pair := range strings.SplitSeq(f.Value, "\n") {
+				name, text, _ := strings.Cut(pair, "=")
+				add(name, text, start+len(pair)-len(text), start+len(pair))
+				start += len(pair) + 1
+			}
+		} else if holdsValues(f) {
+			eachScalar(f, add)
+		}
+	}
+	return values
+}
+
+// eachScalar visits the strings and numbers of a field that is JSON, at any depth, each with the last key before it.
+func eachScalar(f line.Field, visit func(name, text string, start, end int)) {
+	var arena scan.Arena
+	name := f.Name
+	var end int
+	for start := 0; start < len(f.Value); start = end {
+		text := firstToken(f.Value[start:])
+		end = start + len(text)
+		if text == `"` {
+			j := scan.NewJSON(f.Value[start:], &arena)
+			text = j.String()
+			rest, sound := j.Rest()
+			if !sound {
+				return
+			}
+			end = len(f.Value) - len(rest)
+			if strings.HasPrefix(strings.TrimLeft(rest, blanks), ":") {
+				name = text
+			} else {
+				visit(name, text, start+1, end-1)
+			}
+		} else if !endsToken[text[0]] {
+			visit(name, text, start, end)
+		}
+	}
+}
+
+const blanks = " \t\r\n"
+
+// endsToken holds the bytes that stand beside a value, in the layouts that ingest reads.
+var endsToken = func() (set [256]bool) {
+	for _, c := range []byte(blanks + `"'=:,;|()[]{}<>\`) {
+		set[c] = true
+	}
+	return set
+}()
+
+// firstToken returns what comes before a text's first byte of endsToken, or else that byte.
+func firstToken(text string) string {
+	n := 0
+	for n < len(text) && !endsToken[text[n]] {
+		n++
+	}
+	return text[:max(n, 1)]
+}

@@ -1,0 +1,92 @@
+package intake_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
+)
+
+func (g *ruled) stored(_ context.Context, request ingest.Request) (bool, error) {
+	for b := range ingest.Batches(request, line.BatchID{}) {
+		if slices.Contains(g.ids, b.ID) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (g *ruled) postLines(t *testing.T, lines ...string) string {
+	return g.post(t, intaketest.Protocols[0], []byte(strings.Join(lines, "\n")))
+}
+
+func TestALongLineHasOneFate(t *testing.T) {
+	g := newRuled(t, `rules: [{match: "level:debug", drop: true}, {match: "first last", drop: true}]`)
+	for _, size := range []int{3 << 19, 17 << 20} { // The larger lies in two chunks.
+		text := strings.Repeat("x", size)
+		got := g.postLines(t, `{"level":"debug","message":"`+text+`"}`, "kept", "first "+text+" last")
+		if got != `{"accepted":1,"dropped":2}` || len(g.records) != 1 {
+			t.Errorf("%d bytes: got %s, and %d records", size, got, len(g.records))
+		}
+	}
+}
+
+func TestAMaskReachesAcrossACut(t *testing.T) {
+	g := newRuled(t, `rules: [{match: last, mask: 'Bearer \w+'}, {mask: '\d'}]`)
+	for before := line.MaxLineBytes - 70; before < line.MaxLineBytes-30; before += 4 {
+		text := strings.Repeat("x", before) + " Bearer abcdefghijkl " + strings.Repeat("y", 2000) + " last"
+		g.postLines(t, fmt.Sprintf(`{"message":%q,"body":%[1]q,"id7":"a1"}`, text))
+		var message, body string
+		for i, r := range g.records {
+			piece, _ := r.Field("body")
+			message, body = message+r.Message, body+piece
+			id, _ := r.Field("id*")
+			if number, _ := r.Field("line_part"); number != fmt.Sprint(i+1, "/", len(g.records)) || id != "a*" || r.Size() > line.MaxLineBytes {
+				t.Fatalf("part %s has %d bytes, and the ID %q", number, r.Size(), id)
+			}
+		}
+		for _, got := range []string{message, body} {
+			if strings.Replace(got, "[masked]", "*", 1) != strings.Replace(text, "Bearer abcdefghijkl", "*", 1) {
+				t.Fatalf("after %d bytes, got %.40q", before, got[before:])
+			}
+		}
+	}
+}
+
+func TestARetryCrossesTheChangeInHowRulesAreRead(t *testing.T) {
+	lines := []string{`{"level":"INFO","message":"a"}`, `{"level":"WARNING","message":"b"}`, `{"level":"ERROR","message":"c"}`}
+	const before, after = shardmap.FourthClusterVersion - 1, shardmap.FourthClusterVersion
+	g := newRuled(t, `rules: [{match: "-level:(warning OR error)", drop: true}]`)
+	g.layout.ClusterVersion = before
+	// An old gateway stores c alone, so b must have a batch of its own.
+	if got := g.postLines(t, lines...); got != `{"accepted":2,"dropped":1}` || len(g.ids) != 2 || g.records[0].Message != "c" {
+		t.Fatalf("got %s, and %v in %d batches", got, g.records, len(g.ids))
+	}
+	g.layout.ClusterVersion = after
+	if g.postLines(t, lines...); !slices.Equal(g.ids[:2], g.ids[2:]) {
+		t.Errorf("the retry has other batches: %x", g.ids)
+	}
+	if g.postLines(t, lines[1:]...); len(g.ids) != 5 || len(g.records) != 2 {
+		t.Errorf("a new request gave %v, and there are %d batches", g.records, len(g.ids))
+	}
+}
+
+func TestAQuotaCountsTheBytesOfRoutedLines(t *testing.T) {
+	g := newRuled(t, "datasets: {noisy: {quota: 1KB/s}}\nrules: [{match: noise, dataset: noisy}]")
+	const head = `{"time":"2027-01-01T00:00:00Z","message":"`
+	body := head + "noise " + strings.Repeat("x", 900_000) + "\"}\n" + strings.Repeat(head+"a\"}\n", 20_000)
+	first := postKeyed(t.Context(), g.Service, body)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if second := postKeyed(ctx, g.Service, head+`noise"}`); first != http.StatusOK || second != http.StatusServiceUnavailable {
+		t.Errorf("got %d, and then %d", first, second)
+	}
+}

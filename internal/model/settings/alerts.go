@@ -138,6 +138,16 @@ func checkAlertLoad(whose string, old, next []Alert, maxRules, maxRuns int) erro
 	return nil
 }
 
+// checkAlertRanges refuses a new or changed rule that leaves time between its runs' ranges.
+func checkAlertRanges(old, next []Alert) error {
+	for _, a := range next {
+		if a.Every > a.Over && !slices.Contains(old, a) {
+			return fmt.Errorf("the alert %s would miss the lines between its runs: every is %v, and can be at most over, which is %v", a.Name, a.Every, a.Over)
+		}
+	}
+	return nil
+}
+
 func runsAMinute(alerts []Alert) (runs float64) {
 	for _, a := range alerts {
 		runs += float64(time.Minute) / float64(a.WithDefaults().Every)

@@ -94,3 +94,31 @@ func TestALogHasNoReceiversPassword(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestOnlyAStoredRuleMayLeaveTimeBetweenItsRanges(t *testing.T) {
+	const file = "alerts: [{name: Stated, query: a, every: 1h}]"
+	stated := Alert{Name: "Stated", Query: "a", Every: Span(time.Hour)}
+	own := Alert{Name: "Own", Query: "a", Over: Span(time.Minute), Every: Span(61 * time.Second)}.WithDefaults()
+	stored := Set{}.With(1, fileAlerts.Put(stated.Name, stated), teamAlerts.Put(own.Key(), own))
+	edited := own
+	edited.Query = "b"
+	for name, c := range map[string]struct {
+		in      Set
+		file    string
+		rule    Alert
+		refused bool
+	}{
+		"new":       {Set{}, file, own, true},
+		"edited":    {stored, strings.Replace(file, "1h", "2h", 1), edited, true},
+		"unchanged": {stored, file, own, false},
+		"another":   {stored, "alerts: [{name: B, query: a, over: 1h, every: 1h}]", Alert{Name: "C", Query: "a", Over: Span(time.Second)}, false},
+	} {
+		_, fileErr := applied(c.in, c.file)
+		_, ruleErr := c.in.ChangeAlert(2, AlertChange{Action: ReplaceAlert, Rule: c.rule}, true)
+		for _, err := range []error{fileErr, ruleErr} {
+			if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "would miss the lines") {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	}
+}

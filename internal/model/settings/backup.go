@@ -59,7 +59,7 @@ func (s Set) WithRolesWorkOf(backup Set, now int64) (_ Set, leftOut []string, _ 
 		}
 	}
 	next := s.With(now, change...)
-	return next, leftOut, checkLimits(s, next)
+	return next, leftOut, checkSizes(s, next)
 }
 
 // WithRetriesOf returns the set of a cluster that takes over a backup's lines, and holds no others, so that

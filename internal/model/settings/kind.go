@@ -154,7 +154,15 @@ func (s Set) Change(now int64, change ...Entry) (Set, error) {
 	return next, checkLimits(s, next)
 }
 
+// checkLimits refuses a change that passes a limit anew. What is stored may stay as it is.
 func checkLimits(old, next Set) error {
+	if err := checkSizes(old, next); err != nil {
+		return err
+	}
+	return checkAlertRanges(old.Alerts(), next.Alerts())
+}
+
+func checkSizes(old, next Set) error {
 	for _, k := range kinds {
 		if count := len(k.names(next)); count > k.max && count > len(k.names(old)) {
 			return fmt.Errorf("%s can have at most %d entries", k.name, k.max)

@@ -95,8 +95,12 @@ func (s receiptSlot) Load() (receipt replica.Receipt) {
 func (s receiptSlot) Store(receipt replica.Receipt) {
 	var slot [receiptBytes]byte
 	_, _ = binary.Encode(slot[:], binary.LittleEndian, receipt) // It fits.
-	// A write in memory fails only for want of a page, and then there is no earlier receipt either.
-	if _, err := s.file.WriteAt(slot[:], s.offset); err != nil && s.Load() != (replica.Receipt{}) {
-		panic(fmt.Sprintf("cannot replace a receipt: %v", err))
+	// A write that fails for want of a page leaves no earlier receipt either.
+	if _, err := s.file.WriteAt(slot[:], s.offset); err == nil || s.Load() == (replica.Receipt{}) {
+		return
+	}
+	// The earlier one would vouch for a disk that has gone back. To forget every shard's is safe, and needs no room.
+	if err := s.file.Truncate(0); err != nil {
+		panic(fmt.Sprintf("can neither replace a receipt nor remove it: %v", err))
 	}
 }

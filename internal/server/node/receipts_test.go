@@ -78,3 +78,21 @@ func TestOnlyTheReceiptsOfNodesThatStoppedLongAgoAreRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestAReceiptThatCannotBeReplacedIsForgotten(t *testing.T) {
+	memory, r := memoryIn(t, runDir(t), 1)
+	memory.Store(replica.Receipt{Run: 1, End: 1})
+	refusing, err := os.OpenFile(r.file.Name(), os.O_RDWR|os.O_APPEND, 0) // It takes no write at an offset.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer refusing.Close()
+	receiptSlot{refusing, memory.(receiptSlot).offset}.Store(replica.Receipt{Run: 1, End: 2})
+	if got := memory.Load(); got != (replica.Receipt{}) {
+		t.Errorf("the next run would find %+v", got)
+	}
+	later := replica.Receipt{Run: 1, End: 3}
+	if memory.Store(later); memory.Load() != later {
+		t.Errorf("once writes work again, it would find %+v", memory.Load())
+	}
+}

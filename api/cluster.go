@@ -55,6 +55,8 @@ type Problem struct {
 	Action string `json:"action,omitempty"`
 	// Dataset is set if the problem is one dataset's. Only those who may read that are told.
 	Dataset string `json:"dataset,omitempty"`
+	// Sender is the token's name, or the address, that the message names. Only administrators and that sender are told who it is.
+	Sender string `json:"sender,omitempty"`
 }
 
 // DatasetStatus describes one dataset.

@@ -1070,6 +1070,7 @@ components:
         severity: {type: string, enum: [critical, warning, notice]}
         message: {type: string}
         dataset: {type: string, description: "Set if the problem is one dataset's. Only those who may read that are told."}
+        sender: {type: string, description: "The token's name, or the address, that the message names. Only administrators and that sender are told who it is."}
         action: {type: string, description: What to do; absent when waiting is enough.}
     ControlStatus:
       type: object

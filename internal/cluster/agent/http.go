@@ -47,11 +47,11 @@ func (a *Agent) serveCluster(w http.ResponseWriter, r *http.Request) {
 		surveyed, _, _ := a.surveys.Do("", func() (any, error) { return diagnose.Describe(a.survey(a.ctx)), nil })
 		cluster = surveyed.(api.Cluster)
 	}
-	writeJSON(w, http.StatusOK, visibleTo(guard.Access(r.Context()), cluster))
+	writeJSON(w, http.StatusOK, visibleTo(guard.PrincipalOf(r.Context()).Name, guard.Access(r.Context()), cluster))
 }
 
-// visibleTo leaves out of a status what it says of datasets that the caller may not read.
-func visibleTo(access settings.Access, cluster api.Cluster) api.Cluster {
+// visibleTo leaves out of a status what it says of datasets that the caller may not read, and who other senders are.
+func visibleTo(caller string, access settings.Access, cluster api.Cluster) api.Cluster {
 	all := len(cluster.Datasets)
 	cluster.Datasets = slices.DeleteFunc(slices.Clone(cluster.Datasets), func(d api.DatasetStatus) bool { return !access.MayRead(d.Name) })
 	cluster.Problems = slices.DeleteFunc(slices.Clone(cluster.Problems), func(p api.Problem) bool { return p.Dataset != "" && !access.MayRead(p.Dataset) })
@@ -60,6 +60,12 @@ func visibleTo(access settings.Access, cluster api.Cluster) api.Cluster {
 	}
 	if !access.All {
 		cluster.Archive = nil
+		for i, p := range cluster.Problems {
+			if p.Sender != caller {
+				cluster.Problems[i] = diagnose.WithoutSender(p)
+			}
+		}
+		cluster.Problems = slices.Compact(cluster.Problems)
 	}
 	if !access.MayRead(settings.DefaultDataset) {
 		cluster.Retention, cluster.Horizon = "", time.Time{}

@@ -1,10 +1,16 @@
 package agent
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -14,6 +20,21 @@ func TestControlsRefusalSaysWhenToRetry(t *testing.T) {
 		relay(w, &msg.AdminReply{Status: status, Body: []byte("{}")})
 		if got := w.Header().Get("Retry-After"); w.Code != status || (got != "") != want {
 			t.Errorf("%d became %d, with Retry-After %q", status, w.Code, got)
+		}
+	}
+}
+
+func TestAStatusNamesASenderOnlyToItselfAndAdministrators(t *testing.T) {
+	senders, facts := []string{"checkout", "billing"}, diagnose.Facts{Map: new(shardmap.Map)}
+	for _, name := range senders {
+		facts.Misdirected = append(facts.Misdirected, msg.Misdirected{Dataset: "default", Sender: name, Reason: "it may not write"})
+	}
+	cluster := diagnose.Describe(facts)
+	for caller, want := range map[string][]string{"ann": nil, "checkout": {"checkout"}, "root": senders} {
+		told := fmt.Sprint(visibleTo(caller, settings.Access{All: caller == "root", Read: []string{"default"}}, cluster).Problems)
+		named := slices.DeleteFunc(slices.Clone(senders), func(name string) bool { return !strings.Contains(told, name) })
+		if !slices.Equal(named, want) || !strings.Contains(told, "it may not write") {
+			t.Errorf("%s is told %s", caller, told)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -61,11 +62,21 @@ func (d *description) datasetProblems() {
 	refused = slices.Compact(refused)
 	for _, m := range refused[:min(len(refused), namesListed)] {
 		d.out.Problems = append(d.out.Problems, api.Problem{
-			Severity: Warning, Dataset: m.Dataset,
-			Message: fmt.Sprintf("The sender %s is told to try again, since %s.", m.Sender, m.Reason),
+			Severity: Warning, Dataset: m.Dataset, Sender: m.Sender,
+			Message: fmt.Sprintf("%s is told to try again, since %s.", theSender+m.Sender, m.Reason),
 			Action:  "Mend the sender, or add the dataset, an alias or a role: shardlight admin apply FILE",
 		})
 	}
+}
+
+const theSender = "The sender "
+
+// WithoutSender returns a problem that does not say who its sender is.
+func WithoutSender(p api.Problem) api.Problem {
+	if p.Sender != "" {
+		p.Message, p.Sender = "A sender"+strings.TrimPrefix(p.Message, theSender+p.Sender), ""
+	}
+	return p
 }
 
 func hasOtherDatasets(c *api.Cluster) bool {

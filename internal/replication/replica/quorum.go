@@ -20,6 +20,8 @@ type vote struct {
 	msg.Confirm
 	// saved is set once a gateway knows that the batch was saved.
 	saved shardmap.SavedBatch
+	// askedAgain says that Stale has returned its sender.
+	askedAgain bool
 }
 
 // Add records a confirmation, in place of any earlier one from that node, and
@@ -33,23 +35,31 @@ func (q *Quorum) Add(from shardmap.NodeID, c *msg.Confirm) (saved bool) {
 	saved = slices.ContainsFunc(q.votes, func(o vote) bool {
 		return o.Epoch == v.Epoch && o.Slot != v.Slot && !o.Machine.Is(v.Machine) && !o.outdates(v) && !v.outdates(o)
 	})
+	if saved {
+		q.votes = slices.DeleteFunc(q.votes, func(o vote) bool { return o.Epoch != v.Epoch })
+	}
 	q.votes = append(q.votes, v)
 	return saved
 }
 
-// Stale removes the confirmations that others have outdated, and returns their
-// senders. Call it when Add returns false, and send those nodes the batch again.
+// Stale returns the senders of the confirmations that others have outdated, once for each. Call it when Add returns false,
+// and send those nodes the batch again. One of an earlier epoch still counts there, since the later may reach no second member.
 func (q *Quorum) Stale() (resend []shardmap.NodeID) {
-	for _, v := range q.votes {
-		if slices.ContainsFunc(q.votes, func(o vote) bool { return o.outdates(v) }) {
-			resend = append(resend, v.from)
+	var restarted []shardmap.NodeID
+	for i := range q.votes {
+		v := &q.votes[i]
+		if !v.askedAgain && slices.ContainsFunc(q.votes, func(o vote) bool { return o.outdates(*v) }) {
+			resend, v.askedAgain = append(resend, v.from), true
+		}
+		if slices.ContainsFunc(q.votes, func(o vote) bool { return o.outdates(*v) && o.Epoch == v.Epoch }) {
+			restarted = append(restarted, v.from)
 		}
 	}
-	q.votes = slices.DeleteFunc(q.votes, func(v vote) bool { return slices.Contains(resend, v.from) })
+	q.votes = slices.DeleteFunc(q.votes, func(v vote) bool { return slices.Contains(restarted, v.from) })
 	return resend
 }
 
-// naming returns the votes of a quorum that has just saved a batch. Those of the epoch in which it did so name the batch.
+// naming returns the votes of a quorum that has just saved a batch. Each names the batch.
 func (q *Quorum) naming(b *line.Batch) []vote {
 	last := q.votes[len(q.votes)-1]
 	saved := shardmap.SavedBatch{BatchRef: b.BatchRef, Until: last.Until, Dataset: shardmap.RoughDatasetOf(b.Dataset)}
@@ -57,10 +67,8 @@ func (q *Quorum) naming(b *line.Batch) []vote {
 		saved.Until = min(saved.Until, v.Until)
 	}
 	votes := slices.Clone(q.votes)
-	for i, v := range votes {
-		if v.Epoch == last.Epoch {
-			votes[i].saved = saved
-		}
+	for i := range votes {
+		votes[i].saved = saved
 	}
 	return votes
 }

@@ -4,15 +4,12 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/rpc/msg"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestTwoConfirmationsSaveAfterOneOfANewerEpoch(t *testing.T) {
-	known.Bug(t, "bug-lone-newer-confirmation-blocks-a-write.md", func(t *testing.T) {
-		s := newScene(t)
-		s.reply(1, &msg.Confirm{Epoch: 2, Known: []msg.Incarnation{1, 1, 1}})
-		s.confirm(2, 1, 1, 1)
-		s.confirm(3, 1, 1, 1)
-		s.expect(nil)
-	})
+	s := newScene(t)
+	s.reply(1, &msg.Confirm{Epoch: 2, Known: []msg.Incarnation{1, 1, 1}})
+	s.confirm(2, 1, 1, 1)
+	s.confirm(3, 1, 1, 1)
+	s.expect(nil)
 }

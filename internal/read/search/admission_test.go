@@ -55,3 +55,26 @@ func TestARequestThatLayUnreadTooLongAsksNoShard(t *testing.T) {
 		t.Errorf("%s: %+v", response.Status, s)
 	}
 }
+
+func TestLongQueriesTakeTurnsToBeParsed(t *testing.T) {
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
+		expect := func(endpoint, q string, want int) {
+			t.Helper()
+			if status, body := r.get(endpoint, "q", q); status != want {
+				t.Errorf("a %s of %d bytes gets %d: %.200s", endpoint, len(q), status, body)
+			}
+		}
+		long, turns := strings.Repeat("a", longQueryBytes), int64(maxParsers())
+		r.service.parsers.TryAcquire(turns)
+		for _, endpoint := range []string{"search", "count", "stats", "patterns"} {
+			expect(endpoint, "("+long, http.StatusTooManyRequests)
+			expect(endpoint, "short", http.StatusOK)
+		}
+		time.AfterFunc(10*time.Millisecond, func() { r.service.parsers.Release(1) })
+		for range 2 {
+			expect("count", long, http.StatusOK)
+			expect("count", "("+long, http.StatusBadRequest)
+		}
+	})
+}

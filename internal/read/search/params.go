@@ -57,6 +57,11 @@ func (c *Call) parse() (*query.Plan, error) {
 		c.parsed = &syntax.Query{Plan: c.given, Source: "*"}
 		return c.given, nil
 	}
+	endTurn, err := c.awaitParseTurn()
+	if err != nil {
+		return nil, err
+	}
+	defer endTurn()
 	parsed, err := syntax.Parse(c.Form.Get("q"))
 	if err != nil {
 		return nil, err

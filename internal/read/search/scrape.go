@@ -29,7 +29,7 @@ const (
 // scrape serves /api/v1/probe. Nobody reads a scrape, so nothing in it may silence an alert. A query that may be a slip
 // fails the scrape, as does any answer that is not complete and whole. Hints that depend on the lines are a series.
 func scrape(c *Call) error {
-	if err := refuseSlip(c.Form.Get("q")); err != nil {
+	if err := c.refuseSlip(); err != nil {
 		return err
 	}
 	if c.Form.Get("compare") != "" {
@@ -100,8 +100,13 @@ func refuseAsSeries(reply *api.Statistics) error {
 }
 
 // refuseSlip returns an error for a query that does not parse, or gets a hint about its syntax.
-func refuseSlip(q string) error {
-	parsed, err := syntax.Parse(q)
+func (c *Call) refuseSlip() error {
+	endTurn, err := c.awaitParseTurn()
+	if err != nil {
+		return err
+	}
+	defer endTurn()
+	parsed, err := syntax.Parse(c.Form.Get("q"))
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/shardlight/shardlight/internal/base/gosched"
@@ -73,6 +74,8 @@ type Service struct {
 	metrics   *metrics
 	// slowLog limits the log of slow searches, since in an outage every search is slow.
 	slowLog *throttle.Limiter
+	// parsers has a unit for each long query that is being parsed.
+	parsers *semaphore.Weighted
 	// largeTallies is a semaphore, with an element for each large count under way.
 	largeTallies chan struct{}
 	// largeSums is a semaphore, with an element for each sumTurn that is held.
@@ -110,6 +113,7 @@ func New(config Config) *Service {
 		cluster:      fanout.NewCluster(config.Maps, config.Security, config.Tree, config.Log),
 		refusals:     newRefusalLimiter(),
 		slowLog:      throttle.New(2, 20),
+		parsers:      semaphore.NewWeighted(int64(maxParsers())),
 		largeTallies: make(chan struct{}, maxLargeTallies),
 		largeSums:    make(chan struct{}, maxLargeSums),
 		keepingPages: make(chan struct{}, maxKeepingPages),

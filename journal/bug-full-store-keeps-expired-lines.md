@@ -12,6 +12,6 @@ State: fixed
 
 **Cost.** None.
 
-**What remains.** Erasing a delete, and trimming a segment of which some lines are kept, still need room.
+**What remains.** [Erasing a delete](bug-full-store-cannot-erase.md), and trimming a segment of which some lines are kept, still need room.
 
 **Test.** `TestAFullStoreIsFreedByExpiry`.

@@ -12,6 +12,6 @@ State: fixed
 
 **Cost.** About 13 more listings on each replica after a delete or a start.
 
-**What remains.** Nothing bounds a store's lateness. A later object stays for about as long as it was late. An empty object under the failed name would fence it, but a killed node, or the library's own retry, leaves no name to fence.
+**What remains.** Nothing bounds a store's lateness. [A later object](bug-very-late-upload-follows-erasure.md) stays for about as long as it was late. An empty object under the failed name would fence it, but a killed node, or the library's own retry, leaves no name to fence.
 
 **Test.** `TestAnUploadThatLandsLateIsRemoved`.

@@ -292,3 +292,53 @@ func TestASnapshotSparesTheCommitsThatColdLinesRestOn(t *testing.T) {
 		}
 	}, withHot("default")...)
 }
+
+// The store goes back to when it had the segment, and no commit had yet made that cold.
+func TestWhatAnArchiveStillHasIsFoundAfterItsHistoryIsGivenUp(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h := newHandover(w, 0)
+		h.saveOne("default", w.replicas...)
+		w.must(w.replicas[0].flushAll())
+		earlier := w.objects.All()
+		h.passHot()
+		w.objects.Replace(earlier)
+		h.giveUpHistory()
+		h.expectAnswers()
+	}, withHot("default")...)
+}
+
+// The store loses the segment too, but one replica was away, and so still has the batch.
+func TestWhatOneReplicaUploadsAgainIsFoundByTheOthers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		h, earlier, away := newHandover(w, 0), w.objects.All(), w.replicas[2]
+		h.saveOne("default", w.replicas...)
+		pass(testHot / 2)
+		away.stop()
+		h.passHot()
+		w.apply("datasets: {default: {}}")
+		w.objects.Replace(earlier)
+		h.giveUpHistory()
+		away.start()
+		h.pull(2, 0)
+		pass(time.Hour)
+		if h.holds(w.replicas[0], h.saved[0]) || len(w.archived()) != 1 {
+			w.t.Fatal("the batch has not left one replica and been uploaded by another")
+		}
+		h.expectAnswers()
+	}, withHot("default")...)
+}
+
+func (h *handover) giveUpHistory() {
+	h.change(func(m *shardmap.Map) {
+		m.Shards[0] = m.Shards[0].Question(shardmap.Doubt{Until: 1, Reason: shardmap.LostHistoryReason(0)})
+	})
+	h.passHot()
+}
+
+func (h *handover) expectAnswers() {
+	for i, r := range h.replicas {
+		if !h.answers(i) {
+			h.t.Errorf("replica %d says %v", i, r.current().Err)
+		}
+	}
+}

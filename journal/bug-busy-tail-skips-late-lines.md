@@ -27,6 +27,8 @@ asked for again, up to three times.
   The batch must be left out in the first, and shown in the second. A repeat is never allowed, so the second gets a gap.
 - After a loss or a restore, a log may still have the whole prefix, as in the test below. It could tell, but the tail does not ask. To trust it, the cursor would have to mark the places
   that `adopt` assumed and no log vouched for: after an unseen loss those lack batches that a restore brings back, which would be repeated. That was not built.
+- A line that is later than `hot` could be a retry of one that has left the logs. The archive could tell, but the tail does not ask it. This takes no fault: with `hot: 12s`, and a seventh
+  of the lines up to 90 s late, a tail left out 60 of 9,425 under 12 gaps. With lines on time it announced none, even as nodes were killed.
 - A shard that has to be asked has no replica left, or only one that had not kept up or has restarted. Holding the tail's place until it returns would stop
   the lines of every stand-in, which is every shard. A second mark in each stand-in's log, from which the doubtful batches are read again later, would not. That was not built.
 
@@ -43,4 +45,4 @@ reaches the home later, as `TestLateRetryIsNotRepeated` shows.
 or up to 900 ms more if a shard that is asked is silent. Other rounds ask nothing more.
 
 **Test.** In `internal/read/explore`: `TestABusyTailShowsLateDivertedLines`, `TestAnInquiryRepeatsNothing`, `TestATailWaitsALittleForAnInquiry` and
-`TestEachBatchIsShownOrAnnounced`. `TestABusyTailShowsLateLinesAfterALoss` is expected to fail.
+`TestEachBatchIsShownOrAnnounced`. `TestABusyTailShowsLateLinesAfterALoss` and `TestABusyTailShowsALineThatIsLaterThanHot` are expected to fail.

@@ -9,10 +9,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A resend of cold lines is stored twice if the rules have changed](bug-cold-resend-across-rules.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
+- [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
+- [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
-- [One confirmation from a newer epoch holds up a write that two others have confirmed](bug-lone-newer-confirmation-blocks-a-write.md)
+- [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
@@ -22,6 +24,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [Text that is stuck to quotes and a wildcard is searched for as another term](bug-stuck-text-is-another-term.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
+- [An upload that lands over 2 minutes late can follow "erased"](bug-very-late-upload-follows-erasure.md)
 
 ## Cannot be fixed
 
@@ -79,6 +82,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule makes up its runs before the senders have retried](bug-alert-catch-up-outruns-shipper.md)
 - [An edit runs a rule in the past, and resolves its alert](bug-alert-edit-resolves-falsely.md)
 - [An edit, or a long outage, forgets all missed runs](bug-alert-forgets-missed-ranges.md)
+- [An alert rule could leave time between its runs' ranges](bug-alert-misses-lines-between-runs.md)
 - [A new webhook is not told of firing alerts](bug-alert-new-webhook-is-not-told.md)
 - [Refused notices hold up a rule's others](bug-alert-refused-notices-hold-up-others.md)
 - [After an outage a rule skips most of its runs](bug-alert-skips-missed-runs.md)
@@ -192,6 +196,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
 - [Five legal queries keep a gateway busy far past their deadline](bug-gateway-work-passes-deadline.md)
 - [Erased lines came back as blank ones once their delete was given up](bug-given-up-delete-shows-blank-lines.md)
+- [After an archive's history was given up, answers lacked lines that it still had](bug-given-up-history-hides-kept-lines.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
 - [Lines saved beyond a cut are deleted after `accept-loss`](bug-given-up-nodes-delete-lines.md)
 - [Adding shards repeated retried lines that were dated ahead](bug-growth-repeats-lines-dated-ahead.md)
@@ -250,6 +255,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One LogQL join kills a gateway](bug-logql-join-kills-gateway.md)
 - [A line filter misses text that overlaps a colour code](bug-logql-misses-text-in-colour-codes.md)
 - [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
+- [One confirmation from a newer epoch holds up a write that two others have confirmed](bug-lone-newer-confirmation-blocks-a-write.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)
@@ -328,6 +334,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)
 - [`accept-loss` takes one of a pair to hold everything on an old map, and the lines saved since are deleted](bug-pair-on-a-recovered-map.md)
+- [A flood of long queries was parsed far past its deadline](bug-parsing-comes-before-admission.md)
 - [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
 - [A pattern's own query got 400 after a stage](bug-pattern-query-refused-after-a-stage.md)
@@ -590,6 +597,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Statistics on a name inside an array are empty, with no hint](bug-stats-of-array-members-are-silently-empty.md)
 - [Statistics leave values out in silence](bug-stats-skip-values.md)
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
+- [`status` showed a role the name of another team's token](bug-status-names-anothers-token.md)
 - [`status` named a hidden dataset that was being restored](bug-status-names-hidden-dataset.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
 - [No command resumed an archive that had gone back to before its recovery](bug-store-back-before-recovery-is-dead-end.md)
@@ -653,6 +661,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
+- [A node that could not write its receipt panicked](bug-unwritten-receipt-ends-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
 - [A gateway that is upgraded after a restore takes backups with no lineage](bug-upgraded-gateway-lacks-the-lineage.md)
 - [`stats values(f) by g` passes its deadline](bug-values-by-group-passes-deadline.md)

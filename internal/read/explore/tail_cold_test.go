@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/store"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // evict removes a replica's batches that are older than hot.
@@ -104,4 +105,26 @@ func TestAnotherDatasetsExpiryMakesATailSkipNothing(t *testing.T) {
 	w.write(w.batch("error", w.now.Sub(shownUntil)+30*time.Second), a)
 	w.drain(0, a)
 	w.expect(3)
+}
+
+func TestABusyTailShowsALineThatIsLaterThanHot(t *testing.T) {
+	known.Bug(t, "bug-busy-tail-skips-late-lines.md", func(t *testing.T) {
+		w := newWorld(t)
+		a := w.shards[0][0]
+		w.drain(0, a)
+		for range 2 {
+			w.now = w.now.Add(time.Minute)
+			w.write(w.batch("error", 0), w.shards[0][:]...)
+			w.drain(0, a)
+		}
+		w.forgetAll()
+		w.now = w.now.Add(time.Minute)
+		w.drain(0, a)
+		for _, r := range w.shards[0] {
+			w.evict(r, 12*time.Second)
+		}
+		w.write(w.batch("error", 90*time.Second), w.shards[0][:]...)
+		w.drain(0, a)
+		w.expect(3)
+	})
 }

@@ -70,6 +70,9 @@ func readDocument(text string) (*yaml.Node, error) {
 	} else if !errors.Is(err, io.EOF) {
 		return nil, withLine(err)
 	}
+	if _, err := (sizes{}).of(&document); err != nil {
+		return nil, err
+	}
 	// This refuses repeated keys, and aliases that loop or multiply.
 	return document.Content[0], withLine(document.Decode(new(any)))
 }

@@ -1,0 +1,27 @@
+package settings
+
+import "go.yaml.in/yaml/v4"
+
+// maxExpandedBytes bounds a file with its aliases written out. The YAML package counts only their nodes.
+const maxExpandedBytes = 8 << 20
+
+// sizes has the bytes that each anchored node stands for.
+type sizes map[*yaml.Node]int
+
+// of measures a node without following its aliases, since an anchor comes before them.
+func (anchors sizes) of(node *yaml.Node) (int, error) {
+	size := 1 + len(node.Value) + anchors[node.Alias]
+	for _, child := range node.Content {
+		more, err := anchors.of(child)
+		if err != nil {
+			return 0, err
+		}
+		if size += more; size > maxExpandedBytes {
+			return 0, errorAt(child.Line, "with its aliases written out, the file is over %d MiB", maxExpandedBytes>>20)
+		}
+	}
+	if node.Anchor != "" {
+		anchors[node] = size
+	}
+	return size, nil
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -16,7 +17,12 @@ const applyOperation = "apply"
 
 // applyFile says what a settings file would change, and changes that if the request confirms it.
 func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminReply {
-	file, err := settings.ParseFile(request.Settings)
+	var file *settings.File
+	var err error
+	if bug := contain.Catch(func() { file, err = settings.ParseFile(request.Settings) }); bug != nil {
+		bug.Log(c.member.env.Log)
+		return jsonReply(http.StatusInternalServerError, api.Error{Error: bug.Error()})
+	}
 	if err != nil {
 		return errorReply(badRequest{err})
 	}

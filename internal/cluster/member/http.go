@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/base/connlimit"
+	"github.com/shardlight/shardlight/internal/base/contain"
 )
 
 // Limits on every HTTP port.
@@ -36,6 +37,7 @@ const (
 // channel gives the reason that it stopped.
 func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.Handler) (*http.Server, <-chan error) {
 	running, stop := context.WithCancel(context.Background())
+	handler = contain.Handler(e.Log, handler)
 	server := &http.Server{
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,

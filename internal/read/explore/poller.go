@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -138,7 +139,12 @@ func (p *poller) run(ctx context.Context, shards int) {
 		if !sleep.For(ctx, last.began+interval-fanout.Now()) || ctx.Err() != nil {
 			return
 		}
-		last = p.poll(ctx, last.bookmarks)
+		if bug := contain.Catch(func() { last = p.poll(ctx, last.bookmarks) }); bug != nil {
+			bug.Log(nil)
+			// No shard has replied, so each tail asks for itself.
+			now, shards := fanout.Now(), len(last.bookmarks)
+			last = &poll{began: now, ended: now, now: p.all.service.Now() / millisecond, bookmarks: make([][]msg.Cursor, shards), replies: make([]*msg.Polled, shards)}
+		}
 		p.publish(last)
 	}
 }

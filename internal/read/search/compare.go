@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -46,20 +47,28 @@ func (c *Call) compared(q tableQuestion, shift time.Duration) (*tableAnswer, err
 	var running sync.WaitGroup
 	inner, stop := c.inner(c.From-int64(shift), c.To-int64(shift))
 	defer stop() // Until then its rows have their memory.
+	var bug *contain.Bug
 	running.Go(func() {
-		before, earlierErr = inner.resolvedTable(earlier)
-		if earlierErr == nil {
-			verdict = inner.conclude(before.missing)
-		} else {
-			stop()
-		}
+		bug = contain.Catch(func() {
+			before, earlierErr = inner.resolvedTable(earlier)
+			if earlierErr == nil {
+				verdict = inner.conclude(before.missing)
+			} else {
+				stop()
+			}
+		})
 	})
+	defer running.Wait() // After a panic here, the earlier range must end before its memory goes.
+	defer inner.cancel()
 	answer, err := c.resolvedTable(now)
 	if err != nil {
 		inner.cancel()
 	}
 	c.path.Spent(critpath.Merging, fanout.Now())
 	running.Wait()
+	if bug != nil {
+		panic(bug)
+	}
 	c.path.Join(inner.path)
 	switch err := cmp.Or(err, earlierErr); {
 	case errors.Is(err, errManyRows):

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 )
@@ -63,7 +64,7 @@ func (c *Call) startWritingBehind() bool {
 	w.sending.Go(func() {
 		for part := range w.full {
 			if w.err() == nil {
-				if err := c.sendBehind(part); err != nil {
+				if err := contain.Run(c.service.config.Log, func() error { return c.sendBehind(part) }); err != nil {
 					w.failure.Store(&err)
 				}
 			}

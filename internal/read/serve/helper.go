@@ -2,9 +2,9 @@ package serve
 
 import (
 	"runtime"
-	"runtime/debug"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -31,14 +31,14 @@ type helper struct {
 
 // runHelper runs an offer. After a panic the search does that segment itself, and is refused if it meets the same bug.
 func (s *session) runHelper(help func(segment.Worker)) {
-	defer func() {
-		if p := recover(); p != nil {
-			s.server.config.Log.Error("a search hit a bug", "panic", p, "stack", string(debug.Stack()))
-		}
-	}()
-	h := &helper{session: s, turn: newTurn()}
-	help(h)
-	s.charge(h.turn)
+	bug := contain.Catch(func() {
+		h := &helper{session: s, turn: newTurn()}
+		help(h)
+		s.charge(h.turn)
+	})
+	if bug != nil {
+		bug.Log(s.server.config.Log)
+	}
 }
 
 func (h *helper) Pause() error {

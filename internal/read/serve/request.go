@@ -2,13 +2,12 @@ package serve
 
 import (
 	"errors"
-	"fmt"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/replication/replica"
@@ -184,17 +183,19 @@ func (r *request) firstReport() time.Duration {
 // work turns a panic into an error. Every search goes to every shard, so one
 // that met a bug would otherwise bring down the whole cluster at once.
 func (r *request) work() (reply msg.Reply, err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			r.server.config.Log.Error("a search hit a bug", "panic", p, "stack", string(debug.Stack()))
-			if count, ok := r.job.(interface{ shrink() }); ok {
-				count.shrink()
-			}
-			r.job = nil            // Its buffers may be in any state.
-			r.session.forgetScan() // It is not closed, since its buffers may be in any state.
-			reply, err = nil, fmt.Errorf("internal error: %v", p)
+	if bug := contain.Catch(func() { reply, err = r.stepJob() }); bug != nil {
+		bug.Log(r.server.config.Log)
+		if count, ok := r.job.(interface{ shrink() }); ok {
+			count.shrink()
 		}
-	}()
+		r.job = nil            // Its buffers may be in any state.
+		r.session.forgetScan() // It is not closed, since its buffers may be in any state.
+		return nil, bug
+	}
+	return reply, err
+}
+
+func (r *request) stepJob() (_ msg.Reply, err error) {
 	if r.job == nil {
 		r.job, err = r.newJob()
 		if err != nil {

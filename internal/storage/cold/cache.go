@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -81,7 +82,12 @@ func start(ctx context.Context, work func(context.Context) error) *segment.Downl
 	d := &segment.Download{Done: make(chan struct{})}
 	ctx, cancel := context.WithTimeout(ctx, maxDownload)
 	outcome := make(chan error, 1)
-	go func() { outcome <- work(ctx) }()
+	go func() {
+		if bug := contain.Catch(func() { outcome <- work(ctx) }); bug != nil {
+			bug.Log(nil)
+			outcome <- &Error{Err: bug}
+		}
+	}()
 	go func() {
 		defer close(d.Done)
 		defer cancel()

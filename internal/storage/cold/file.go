@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
@@ -116,7 +117,9 @@ func (f *file) miss(from, to int) error {
 	f.download = start(f.shard.ctx, func(ctx context.Context) error {
 		var group errgroup.Group
 		for _, part := range parts {
-			group.Go(func() error { return f.fetch(ctx, part[0], part[1]) })
+			group.Go(func() error {
+				return contain.Run(nil, func() error { return f.fetch(ctx, part[0], part[1]) })
+			})
 		}
 		return f.shard.explain(f.about, group.Wait())
 	})

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/shardlight/shardlight/internal/base/connlimit"
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/write/intake/otlp"
 )
 
@@ -36,7 +37,7 @@ const (
 // and decompress each message before its size could be admitted.
 func (s *Service) ServeGRPC(ctx context.Context, port Port) error {
 	server := &http.Server{
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveCall(w, r, port) }),
+		Handler:           contain.Handler(s.config.Log, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveCall(w, r, port) })),
 		Protocols:         new(http.Protocols),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       5 * time.Minute,

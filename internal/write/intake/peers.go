@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -104,7 +105,13 @@ func (s *Service) Hear(body []byte, answer func([]byte)) {
 		return
 	}
 	if len(heard.documents) > 0 {
-		go func() { answer(pb.Append(nil, s.saveDocuments(&heard))) }() // It ends within heard.wait.
+		go func() { // It ends within heard.wait.
+			outcome := &notice{failed: true}
+			if bug := contain.Catch(func() { outcome = s.saveDocuments(&heard) }); bug != nil {
+				bug.Log(s.config.Log)
+			}
+			answer(pb.Append(nil, outcome))
+		}()
 		return
 	}
 	s.hints.add(heard.hints)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/base/contain"
 )
 
 // Port is a listener of its own, for a protocol that is not HTTP/1.
@@ -64,8 +66,8 @@ const (
 	drainTimeout = 5 * time.Second
 )
 
-// serveConnections runs serve for each connection until ctx ends, and waits for them.
-func (p Port) serveConnections(ctx context.Context, serve func(net.Conn, Peer)) error {
+// serveConnections runs serve for each connection until ctx ends, and waits for them. A panic closes its own connection.
+func (p Port) serveConnections(ctx context.Context, log *slog.Logger, serve func(net.Conn, Peer)) error {
 	defer context.AfterFunc(ctx, func() { p.Listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -82,21 +84,27 @@ func (p Port) serveConnections(ctx context.Context, serve func(net.Conn, Peer)) 
 			continue
 		}
 		connections.Go(func() {
-			defer func() { conn.Close() }() // which may be the TLS connection by then
-			peer := Peer{Addr: conn.RemoteAddr()}
-			if p.TLS != nil {
-				secure := tls.Server(conn, p.TLS)
-				handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
-				defer cancel()
-				if err := secure.HandshakeContext(handshake); err != nil {
-					if p.HandshakeFailed != nil {
-						p.HandshakeFailed(peer.Addr, err)
-					}
-					return
-				}
-				conn, peer.TLS = secure, new(secure.ConnectionState())
+			if bug := contain.Catch(func() { p.serveConnection(ctx, conn, serve) }); bug != nil {
+				bug.Log(log)
 			}
-			serve(conn, peer)
 		})
 	}
+}
+
+func (p Port) serveConnection(ctx context.Context, conn net.Conn, serve func(net.Conn, Peer)) {
+	defer func() { conn.Close() }() // which may be the TLS connection by then
+	peer := Peer{Addr: conn.RemoteAddr()}
+	if p.TLS != nil {
+		secure := tls.Server(conn, p.TLS)
+		handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		if err := secure.HandshakeContext(handshake); err != nil {
+			if p.HandshakeFailed != nil {
+				p.HandshakeFailed(peer.Addr, err)
+			}
+			return
+		}
+		conn, peer.TLS = secure, new(secure.ConnectionState())
+	}
+	serve(conn, peer)
 }

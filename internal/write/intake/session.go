@@ -82,7 +82,7 @@ func (s *Service) serveSessions(ctx context.Context, port Port, protocol string,
 	saving, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })()
-	return port.serveConnections(ctx, func(conn net.Conn, peer Peer) {
+	return port.serveConnections(ctx, s.config.Log, func(conn net.Conn, peer Peer) {
 		c := &session{service: s, port: port, protocol: protocol, linger: linger, conn: conn, peer: peer, stream: rand.Text(), stopping: ctx, saving: saving}
 		c.host, _, _ = net.SplitHostPort(peer.Addr.String())
 		if err := c.run(newHandler()); err != nil && !errors.Is(err, errClosed) {

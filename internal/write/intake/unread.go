@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/base/contain"
 )
 
 // The unread bytes of a request that is held back fill its HTTP/2 connection's window, and the other requests there then get
@@ -144,7 +146,12 @@ func (b *heldBody) await(ctx context.Context, wait func(context.Context) error) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	waited := make(chan error, 1)
-	go func() { waited <- wait(ctx) }()
+	go func() {
+		if bug := contain.Catch(func() { waited <- wait(ctx) }); bug != nil {
+			bug.Log(nil)
+			waited <- retry(bug)
+		}
+	}()
 	select {
 	case err := <-waited:
 		return err

@@ -334,6 +334,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)
 - [`accept-loss` takes one of a pair to hold everything on an old map, and the lines saved since are deleted](bug-pair-on-a-recovered-map.md)
+- [A request's panic ends its member](bug-panic-ends-its-member.md)
 - [A flood of long queries was parsed far past its deadline](bug-parsing-comes-before-admission.md)
 - [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
@@ -440,6 +441,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Turning on credentials stopped control for good](bug-securing-a-cluster-ends-control.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
 - [Half-sent handshakes can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
+- [A settings file's aliases take all of control's memory](bug-settings-aliases-kill-control.md)
 - [One bad disk or unreachable node keeps a shard "forming" for good](bug-shard-stays-forming.md)
 - [`ship --follow` abandons a named pipe when its writer restarts](bug-ship-abandons-named-pipe.md)
 - [`--field log=access` becomes the message of a JSON line that has none](bug-ship-added-field-becomes-message.md)

@@ -16,7 +16,8 @@ func (anchors sizes) of(node *yaml.Node) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if size += more; size > maxExpandedBytes {
+		size += more
+		if size > maxExpandedBytes {
 			return 0, errorAt(child.Line, "with its aliases written out, the file is over %d MiB", maxExpandedBytes>>20)
 		}
 	}

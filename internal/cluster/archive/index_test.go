@@ -85,6 +85,7 @@ func (w *world) checkWideReads(r *testReplica, snap *store.Snapshot) {
 	}
 	w.must(count(orderOf(9)))
 
+	snap.LimitDownloads(2*budget, budget)
 	// A trial ends with the segment that uses up its bytes, and each of these takes one request.
 	smallest := slices.MinFunc(w.catalog().Segments, func(a, b *catalog.Segment) int { return int(a.Bytes - b.Bytes) })
 	maxRequests := budget/smallest.Bytes + 1

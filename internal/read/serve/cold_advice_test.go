@@ -16,3 +16,11 @@ func TestTheAdviceHasThePhrasesThatTheWebPageReads(t *testing.T) {
 		}
 	}
 }
+
+func TestAScanHasATrialHoweverLittleTimeIsLeft(t *testing.T) {
+	for left, want := range map[time.Duration]int64{-time.Second: 200e6, 0: 200e6, 2 * time.Second: 200e6, time.Minute: 1200e6} {
+		if budget, trial := downloadBudget(left); trial != want || budget < trial {
+			t.Errorf("with %v left, the trial has %d bytes of %d, and want %d", left, trial, budget, want)
+		}
+	}
+}

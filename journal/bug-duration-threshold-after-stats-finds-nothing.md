@@ -12,6 +12,8 @@ State: fixed
 That alone would have made `p99(took_ms) > 500ms` match nearly every host, since 120 is more than 0.5. The census that comes with every sum shows that the field has only bare numbers, and the query gets 400. So does a count that is compared with a duration.
 `math` on lines has no census, and a difference of Unix times is rightly in seconds, so there it is a hint.
 
+**What went wrong.** At first any product was taken for a conversion to seconds. An independent test showed `sum(took_ms) / count()` passing `500ms` for every host. A unit that cannot be followed is now refused.
+
 **Not taken.** Spelling results as durations would break every program that reads them as numbers, and every threshold in seconds.
 
 **Test.** `TestAComputedTimeComparesWithDurationsAndWithSeconds`.

@@ -16,21 +16,24 @@ func TestAComputedTimeComparesWithDurationsAndWithSeconds(t *testing.T) {
 		}
 		r.save(records, 0, 0)
 		for q, rows := range map[string]int{
-			"stats p99(took) as p by host | where p>500ms":                               3,
-			"stats p99(took) as p by host | where p>0.5":                                 3,
-			"stats avg(took) as p by host | where NOT p<500ms":                           3,
-			"stats max(took) by host | where max(took):[400ms TO 1s]":                    3,
-			"stats max(took) as p by host | where p:700ms":                               1,
-			"stats max(took) as p by host | where p!=700ms":                              4,
-			"stats max(took) as p by host | rename p as q | fields host, q | where q>1s": 1,
-			"stats max(took) as p by host | stats count() if (p>1s) as n | where n=1":    1,
-			"stats max(took) as p by host | stats count() by p | where p>=1s":            2,
-			"stats max(took_ms) as p by host | math p / 1000 as s | where s>1s":          1,
-			"stats count() by bin(took, 500ms) as b | where b>=0.5":                      2,
-			"stats count() by bin(took, 0.5) as b | where b>=500ms":                      2,
-			"math took - 100ms as over | where over>1s | stats count() by host":          1,
-			"math took + 0 as t | stats first(t) as t by host | where t>1s":              1,
-			"stats first(took) as t by host | where t>1s":                                1,
+			"stats p99(took) as p by host | where p>500ms":                                                 3,
+			"stats p99(took) as p by host | where p>0.5":                                                   3,
+			"stats avg(took) as p by host | where NOT p<500ms":                                             3,
+			"stats max(took) by host | where max(took):[400ms TO 1s]":                                      3,
+			"stats max(took) as p by host | where p:700ms":                                                 1,
+			"stats max(took) as p by host | where p!=700ms":                                                4,
+			"stats max(took) as p by host | rename p as q | fields host, q | where q>1s":                   1,
+			"stats max(took) as p by host | stats count() if (p>1s) as n | where n=1":                      1,
+			"stats max(took) as p by host | stats count() by p | where p>=1s":                              2,
+			"stats max(took_ms) as p by host | math p * 1ms as s | where s>1s":                             1,
+			"stats count() by bin(took, 500ms) as b | where b>=0.5":                                        2,
+			"stats count() by bin(took, 0.5) as b | where b>=500ms":                                        2,
+			"math took - 100ms as over | where over>1s | stats count() by host":                            1,
+			"math took + 0 as t | stats first(t) as t by host | where t>1s":                                1,
+			"stats first(took) as t by host | where t>1s":                                                  1,
+			"stats sum(took) as s, count() as n by host | math s / n as m | where m>1s":                    1,
+			"stats min(time) as a, max(time) as b by host | math b - a as d | where d<1s":                  5,
+			"math 1 as took | fields host | extract /(?P<took>1)/ | where took>0s | stats count() by host": 0,
 
 			`logfmt | where pattern("<#>) <#> tests failed") | stats count() by host`: 5,
 		} {
@@ -38,7 +41,12 @@ func TestAComputedTimeComparesWithDurationsAndWithSeconds(t *testing.T) {
 				t.Errorf("%s: %d rows, want %d; hints %+v", q, len(got.Rows), rows, got.Summary.Hints)
 			}
 		}
-		r.refuses("stats", "whose unit is not known", "q", "* | stats p99(took_ms) as p by host | where p>500ms")
+		for _, q := range []string{
+			"stats p99(took_ms) as p by host", "stats sum(took_ms) as s, count() as n | math s / n as p", "stats max(took) as s | math s * 1000 as p",
+			"stats count() by took_ms | stats max(took_ms) as p", `extract /(?P<t>\d+)/ | stats count() by bin(t, 100) as p`,
+		} {
+			r.refuses("stats", "whose unit is not known", "q", "* | "+q+" | where p>500ms")
+		}
 		r.refuses("stats", "is a count", "q", "* | stats count() as n by host | where n>5m")
 		if got := r.stats("q", "* | math took_ms - 100 as over | where over>1s | stats count()"); len(got.Summary.Hints) != 1 {
 			t.Errorf("bare numbers were taken for seconds, with the hints %+v", got.Summary.Hints)

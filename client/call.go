@@ -29,7 +29,7 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 		}
 		req.body, req.header = body, http.Header{"Content-Type": {"application/json"}}
 	}
-	if takesTicket(method, path) {
+	if takesTicket(method, path, in) {
 		ticket, err := c.ticket(ctx)
 		if err != nil {
 			return err

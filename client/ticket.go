@@ -10,7 +10,10 @@ import (
 )
 
 // takesTicket reports whether a request may change the cluster, and so must not be carried out after its caller has given up.
-func takesTicket(method, path string) bool {
+func takesTicket(method, path string, body any) bool {
+	if deleting, ok := body.(api.DeleteRequest); ok && !deleting.Confirm { // It needs no control.
+		return false
+	}
 	operation, isAdmin := strings.CutPrefix(path, "/api/v1/admin/")
 	return method == http.MethodPost && isAdmin && operation != "flush" && !strings.HasPrefix(operation, "backup/")
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Removals are as in settings.Removals, by name. Removing a dataset is as final as a delete:
-// a restore leaves out the lines that any of its backups of the same cluster calls removed.
+// a restore leaves out the lines that any of its backups calls removed.
 type Removals map[string]int64
 
 func removalsOf(m *shardmap.Map) Removals {
@@ -27,10 +27,13 @@ func removalsOf(m *shardmap.Map) Removals {
 	return removed
 }
 
-// removedFrom returns the removals that apply to one of some backups.
+// removedFrom returns the removals that apply to one of some backups: those of its cluster, and of any that may have taken over its lines.
 func removedFrom(m *Manifest, backups []*Manifest) Removals {
 	removed := Removals{}
-	for _, other := range byCluster(backups)[m.Cluster] {
+	for _, other := range backups {
+		if other.Cluster != m.Cluster && other.Started.Before(m.Started) {
+			continue
+		}
 		for name, before := range other.Removed {
 			removed[name] = max(removed[name], before)
 		}

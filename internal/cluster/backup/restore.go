@@ -63,6 +63,9 @@ func requestFor(backups []*Manifest, into string) api.AdminRequest {
 		r.Backups = append(r.Backups, m.id())
 		r.Datasets = append(r.Datasets, settings.Without(m.Datasets, func(name string) bool { return slices.Contains(removed, name) })...)
 		revoked, source = append(revoked, m.Revoked...), append(source, m.Cluster)
+		for name, before := range removedFrom(m, backups) {
+			source = append(source, fmt.Sprint(name, "@", before))
+		}
 		for _, id := range m.Deletions {
 			source = append(source, id.String())
 		}
@@ -120,6 +123,9 @@ func (r *restore) begin(ctx context.Context) (err error) {
 	}
 	if err := r.askControl(ctx, "restore"); err != nil {
 		return err
+	}
+	if newestFirst(r.backups)[0].Version == 1 {
+		r.caller.notices.Print("backups of releases up to 0.3.0 do not record sign-outs, saved searches, the page's alert rules, removed datasets, or, under rules, idempotency keys")
 	}
 	if mayUndoADelete(r.backups, r.deletes, info) {
 		r.caller.notices.Print("a delete that was made after a backup has not kept its query, so it covers only the lines that it found. " +

@@ -48,8 +48,8 @@ func keptIn(backups []*Manifest) (KeptSettings, error) {
 }
 
 // RestoreSettings returns a cluster's settings with those that a restore brings, and says what it has left out.
-// wasEmpty says that this is the restore's first command. Only sign-outs come into a cluster that has its own lines.
-func RestoreSettings(s settings.Set, r *api.Restore, wasEmpty bool, keys deletion.Keys, now int64) (_ settings.Set, leftOut []string, _ error) {
+// Only sign-outs come into a cluster that has its own lines.
+func RestoreSettings(s settings.Set, r *api.Restore, keys deletion.Keys, now int64) (_ settings.Set, leftOut []string, _ error) {
 	var kept, secret settings.Set
 	plain, keyErr := keys.Open(r.Retries, retriesHeader)
 	if err := cmp.Or(pb.Decode(r.Settings, &kept), pb.Decode(plain, &secret)); err != nil {
@@ -59,13 +59,10 @@ func RestoreSettings(s settings.Set, r *api.Restore, wasEmpty bool, keys deletio
 	if r.Into != "" {
 		return s, nil, nil
 	}
-	if wasEmpty {
-		s = s.WithRetriesOf(secret, now)
-	}
-	s, leftOut, err := s.WithRolesWorkOf(kept, now)
-	if wasEmpty && len(r.Retries) > 0 && keyErr != nil {
+	s, leftOut, err := s.WithRetriesOf(secret, now).WithRolesWorkOf(kept, now)
+	if len(r.Retries) > 0 && keyErr != nil {
 		leftOut = append(leftOut, "the backups' idempotency keys are not restored, so a request that is sent again is stored twice. "+
-			"They need the lines of the old credentials' member/delete.key, at the end of that file on every member")
+			"They need the lines of the old credentials' member/delete.key, at the end of that file on every member, and then this command again")
 	}
 	return s, leftOut, err
 }

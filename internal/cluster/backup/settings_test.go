@@ -104,6 +104,8 @@ func TestAChainBringsBackNoLineOfARemovedDataset(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	c.SetDatasets("reused")
 	run(t, c, 0, "the dataset gone was removed", "restore", "--yes", dir+"/full", dir+"/later")
+	c.SetDatasets("gone", "reused")
+	run(t, c, 1, "removed datasets", "restore", "--yes", dir+"/full")
 	expectOnly(t, c, "early default", "late")
 }
 

@@ -57,7 +57,7 @@ func (c *controller) restoredSettings(m *shardmap.Map, r *api.Restore, now int64
 	if len(r.Settings)+len(r.Retries) == 0 {
 		return m.Settings, nil, nil
 	}
-	return backup.RestoreSettings(m.Settings, r, !continuesRestore(m, r), c.member.env.Credentials.DeleteKeys(), now)
+	return backup.RestoreSettings(m.Settings, r, c.member.env.Credentials.DeleteKeys(), now)
 }
 
 func continuesRestore(m *shardmap.Map, r *api.Restore) bool {
@@ -120,7 +120,7 @@ func (c *controller) checkEmpty(m *shardmap.Map, r *api.Restore) error {
 	case err != nil:
 		return unavailable{err}
 	case holds && wasRestored:
-		return fmt.Errorf("%s holds lines, and its last restore was of backups with other deletes, or of another cluster. "+
+		return fmt.Errorf("%s holds lines, and its last restore was of backups with other deletes or removed datasets, or of another cluster. "+
 			"To add older backups, name that restore's too. %s, if that is refused", target, restoreElsewhere)
 	case holds:
 		return fmt.Errorf("%s holds lines, and backups cannot be merged with those. %s", target, restoreElsewhere)

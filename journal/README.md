@@ -140,6 +140,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Adding shards without moving a line](adding-shards.md)
 - [Growing from 3 nodes to 30, its model, and a line's size](growing-to-thirty.md)
 - [Growths that stood still, and answers that were needlessly partial](stalls-and-partial-answers.md)
+- [A retry is bound to its first try](first-tries.md)
 - [A gateway goes by its settings only under a lease](leases.md)
 - [A gateway stores its marks, and says when it is cut off](stored-marks.md)
 - [A delete keeps its query](delete-rules.md)

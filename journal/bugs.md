@@ -6,9 +6,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
-- [A resend of cold lines is stored twice if the rules have changed](bug-cold-resend-across-rules.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
+- [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
 - [Hundreds of HTTP/2 connections with held uploads take a gateway past 1 GiB](bug-http2-windows-add-up.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
@@ -19,6 +19,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
+- [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
+- [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
@@ -52,6 +54,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
 - [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
+- [A retry is stored twice if all its times lie just after a whole second](bug-precise-retry-is-stored-twice.md)
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
 - [A machine that reboots just after another has died leaves their shards missing](bug-reboot-beside-dead-peer.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
@@ -79,6 +82,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An admin request's text after its first JSON object is ignored, and audited](bug-admin-ignores-a-second-request.md)
 - [A delete that names two queries removes the lines of the second](bug-admin-takes-the-last-of-two.md)
 - [A delete that a restore brings removes the cluster's expired lines, and keeps them out of later restores](bug-adopted-delete-takes-a-horizon.md)
+- [A retry whose lines are dated ahead is stored twice after a change of the rules](bug-ahead-dated-retry-crosses-rules.md)
 - [A rule makes up its runs before the senders have retried](bug-alert-catch-up-outruns-shipper.md)
 - [An edit runs a rule in the past, and resolves its alert](bug-alert-edit-resolves-falsely.md)
 - [An edit, or a long outage, forgets all missed runs](bug-alert-forgets-missed-ranges.md)
@@ -121,6 +125,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A line loses its only date, if the object that has it has no message or level](bug-clock-head-loses-its-date.md)
 - [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
+- [A resend of cold lines is stored twice if the rules have changed](bug-cold-resend-across-rules.md)
 - [With the documented configuration, the Collector drops a backlog of long lines](bug-collector-drops-a-backlog.md)
 - [`ship` stores a container's lines hours or decades from the runtime's time](bug-container-lines-get-wrong-times.md)
 - [`search -C` takes 42 s against a timeout of 2 s](bug-context-ignores-deadline.md)
@@ -144,6 +149,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup through a gateway that missed a restore lets a deleted secret come back](bug-cut-off-gateway-lacks-the-lineage.md)
 - [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
 - [Damage that a node finds as it starts can raise no alert](bug-damage-at-start-raises-no-alert.md)
+- [A delete stops every search while the nodes are cut off from control](bug-delete-beside-cut-control-stops-searches.md)
 - [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)
 - [A delete leaves a secret that is the name of a field](bug-delete-misses-field-names.md)
 - [A delete or a growth does not wait for nodes that 0.1.0 gave up](bug-delete-misses-nodes-given-up-before-an-upgrade.md)
@@ -356,12 +362,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
 - [A range between two times of day in one second lasts a day](bug-range-within-a-second.md)
 - [One replica's odd read error was reported as a malformed batch](bug-read-error-called-bad-batch.md)
+- [Lines of a dataset that was just added again escape a delete](bug-readded-dataset-lines-escape-delete.md)
 - [The lines of a dataset that was removed and added again stayed in the archive](bug-readded-dataset-stays-in-archive.md)
 - [After one recovery, every later replica needed the store before it answered](bug-recovered-shard-needs-store-for-good.md)
 - [After `recover`, retention lagged by the age of the last change of settings](bug-recovery-turns-retention-back.md)
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
 - [Some 503s lack `Retry-After`, and the API's description differs from the gateway](bug-reference-contradicts-gateway.md)
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
+- [A request with no key that is sent again after a refusal and a delete is lost](bug-refused-request-stays-deleted.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [An upload is acknowledged into a dataset that has been removed](bug-removed-dataset-acknowledges-upload.md)
@@ -396,6 +404,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore deletes the cluster's own lines, and does not say so](bug-restore-deletes-live-lines.md)
 - [After a loss, a restore applies another cluster's deletes unasked](bug-restore-deletes-lost-lines.md)
 - [Under rules, a restore forgot its idempotency keys](bug-restore-forgets-keys-under-rules.md)
+- [A restore into a dataset makes a live sender's retry count as new](bug-restore-into-doubles-live-retry.md)
 - [A backup cannot be restored into its own cluster, if that has gone back to fewer shards](bug-restore-into-own-smaller-cluster.md)
 - [A restore gives a request that was sent again its first arrival, so its lines go early](bug-restore-keeps-first-arrival.md)
 - [A restore leaves out lines that were never in the cluster, and that no delete touched](bug-restore-leaves-out-lines-never-imported.md)
@@ -416,6 +425,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A keyed retry that crosses an upgrade can bring back a deleted line](bug-retry-across-upgrade-undoes-delete.md)
 - [A refused request with no key is stored twice if its retry goes to another gateway](bug-retry-at-another-gateway.md)
 - [A retry after the retention is acknowledged, and goes with its first copy, while the horizon lags](bug-retry-beside-lagging-horizon.md)
+- [A keyed retry is stored twice, or undoes a delete, after a change of the datasets](bug-retry-crosses-dataset-change.md)
 - [A late retry is acknowledged, and deleted seconds later](bug-retry-past-horizon.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
@@ -424,6 +434,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
 - [After a recovery, a member keeps a map that is not control's](bug-rival-map-keeps-its-version.md)
 - [An open tail skips a dataset that its role has gained](bug-role-tail-skips-new-dataset.md)
+- [A request is stored twice if the rules change beside a paused node](bug-rule-change-beside-paused-node-doubles.md)
 - [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
 - [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
 - [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
@@ -438,6 +449,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
+- [One sender's request is taken for another's retry](bug-second-tenant-is-taken-for-retry.md)
 - [Turning on credentials stopped control for good](bug-securing-a-cluster-ends-control.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
 - [Half-sent handshakes can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
@@ -671,6 +683,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The stages after `stats` heed neither the deadline nor a client that has left](bug-where-after-stats-passes-deadline.md)
 - ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
+- [A gateway that was paused stores a keyed retry twice after a change of the rules](bug-woken-gateway-repeats-retry-across-rules.md)
 - [A record's message is not read when the record itself comes as text](bug-wrapped-message-is-not-read.md)
 - [One wrong clock at `accept-loss` ends the doubt with no acknowledgement](bug-wrong-clock-ends-a-doubt.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)

@@ -50,7 +50,7 @@ Two senders would also need the same token, coarse times, text and labels. Askin
 
 ## The key
 
-It covers the body, the protocol, the token's name, `Authorization`, `X-Scope-OrgID`, the query string, and each line's time and size as read. The last lets a request have some lines with no time,
+It covers the body, the protocol, the token's name, [the sender's address](bug-second-tenant-is-taken-for-retry.md), `Authorization`, `X-Scope-OrgID`, the query string, and each line's time and size as read. The last lets a request have some lines with no time,
 such as a stack trace: if another gateway dates them otherwise, they are stored twice.
 
 An ID starts with its batch's earliest time. A plain hash would have shuffled lines that tie across two consecutive requests, which a gateway's counter used to keep in order.

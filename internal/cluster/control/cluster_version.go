@@ -22,6 +22,9 @@ func (c *controller) raiseClusterVersion(d *draft) {
 		}
 	}
 	if version := c.supportedByAll(); version > m.ClusterVersion {
+		if m.ClusterVersion < shardmap.FourthClusterVersion && version >= shardmap.FourthClusterVersion {
+			d.edit().Settings = m.Settings.WithSeparateKeys(c.changeTime())
+		}
 		d.edit().ClusterVersion = version
 	}
 }

@@ -17,6 +17,8 @@ import (
 
 var errTooSoon = errors.New("a shard is being repaired, and the last delete was only a moment ago")
 
+var errNoNodes = errors.New("control hears too few nodes")
+
 // administerDelete answers msg.DeleteOperation and msg.AdoptDeleteOperation.
 func (c *controller) administerDelete(t ticket, m *msg.Admin) *msg.AdminReply {
 	status, err := c.listDeletion(t, m)
@@ -61,7 +63,7 @@ func (c *controller) listDeletion(t ticket, m *msg.Admin) (status int, err error
 	if !c.submit(call) {
 		return http.StatusServiceUnavailable, errors.New("the controller changed")
 	}
-	if errors.Is(call.err, errTooSoon) || errors.Is(call.err, errRecovering) || errors.Is(call.err, errLate) {
+	if errors.Is(call.err, errTooSoon) || errors.Is(call.err, errNoNodes) || errors.Is(call.err, errRecovering) || errors.Is(call.err, errLate) {
 		return http.StatusServiceUnavailable, call.err
 	}
 	if call.err == nil {
@@ -77,6 +79,10 @@ func addDeletion(c *controller, d *draft, r *deletion.Record, add func(*shardmap
 	}
 	if len(m.Unheard()) > 0 || c.isBehind() {
 		return "", errors.New("control has yet to hear from nodes that may know of other deletes; `shardlight status` names them")
+	}
+	// Gateways would demand the delete of nodes that cannot hear of it.
+	if !m.IsQuorum(func(id shardmap.NodeID) bool { s := c.roster.nodes[m.Name(id)]; return s != nil && s.up }) {
+		return "", errNoNodes
 	}
 	if err := m.RoomForDeletion(r); err != nil && !m.HasDeletion(r.ID()) {
 		return "", err

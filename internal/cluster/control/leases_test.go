@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -92,5 +94,14 @@ func TestASavedSearchChangesOnlyOnceControlHasHeardAQuorum(t *testing.T) {
 	w.start(w.nodes[1])
 	if err := save(); err != nil {
 		t.Errorf("with two: %v", err)
+	}
+}
+
+func TestNoDeleteIsListedThatTheNodesCannotHearOf(t *testing.T) {
+	w := newSettingsWorld(t, formedMap(t, 3))
+	w.stop(w.nodes[0])
+	w.stop(w.nodes[1])
+	if _, err := addDeletion(w.c, &draft{base: w.c.current}, deletion.OfTombstones(1), (*shardmap.Map).AddDeletion); !errors.Is(err, errNoNodes) {
+		t.Errorf("got %v", err)
 	}
 }

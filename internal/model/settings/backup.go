@@ -68,5 +68,5 @@ func (s Set) WithRetriesOf(backup Set, now int64) Set {
 	if secret := backup.RuleHistory().Secret; secret == "" || secret == s.RuleHistory().Secret {
 		return s
 	}
-	return s.With(now, backup.historyBefore(s.Rules(), now), ruleList.Put(rulesKind, append([]rules.Rule{}, s.Rules()...)))
+	return s.With(now, backup.recording(backup.rulesBefore(s), now), ruleList.Put(rulesKind, append([]rules.Rule{}, s.Rules()...)))
 }

@@ -118,9 +118,7 @@ func (f *File) Apply(s Set, now int64) (Set, error) {
 			}
 		}
 	}
-	if list, stated := f.Rules(); stated {
-		change = append(change, s.historyBefore(list, now))
-	}
+	change = append(change, s.historyBefore(s.With(now, change...), now)...)
 	change = append(change, s.With(now, change...).displacedAlerts()...)
 	next := s.With(now, change...)
 	for i, e := range f.entries {

@@ -39,6 +39,12 @@ func (r Revision) Compare(other Revision) int {
 	return cmp.Or(cmp.Compare(r.Era, other.Era), cmp.Compare(r.At, other.At))
 }
 
+// Walk implements pb.Walker.
+func (r *Revision) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &r.Era)
+	pb.Int(c, 2, &r.At)
+}
+
 func (r Revision) next(now int64) Revision {
 	if now <= r.At {
 		r.Era++

@@ -52,6 +52,11 @@ func (d *Deletion) Walk(c *pb.Codec) {
 // HasRecord reports whether the delete listed any line, or kept its query.
 func (d Deletion) HasRecord() bool { return d.Bytes > 0 }
 
+// DeletesNothing reports whether the entry only tells nodes that a restore may bring tombstones.
+func (d Deletion) DeletesNothing() bool {
+	return d.HasRecord() && d.Lines == 0 && d.Before == 0 && d.Horizon == 0
+}
+
 // NeedsRecord reports whether a replica may answer only if it has the delete's record.
 func (d Deletion) NeedsRecord() bool { return d.HasRecord() && !d.Lost }
 

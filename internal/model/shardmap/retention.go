@@ -101,6 +101,11 @@ func (m *Map) Unexpired(b *line.Batch, now int64) int64 {
 	return max(now, m.Present, horizon)
 }
 
+// LatestArrival returns the latest that a gateway can have given a batch by now. The horizon of a dataset that was lately removed lies ahead.
+func (m *Map) LatestArrival(now int64) int64 {
+	return max(now, m.Present, m.AfterDeletes(), m.LatestHorizon())
+}
+
 // StandsSince returns the earliest arrival of a copy that may stand for a batch.
 // With no retention, that is any copy which has not expired.
 func (m *Map) StandsSince(b *line.Batch) int64 {

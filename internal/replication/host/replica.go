@@ -50,6 +50,9 @@ func (r *Replica) Start(driver Driver, stored replica.Log, a *Assignment, shard 
 	r.Core, err = replica.New(replica.Config{
 		Self: a.Self, Shard: shard, Log: stored, Host: driver, Memory: r.Memory, Rand: random, Logger: log.With("shard", r.Shard),
 	})
+	if err == nil {
+		r.Core.SetRules(a.Settings.RulesRevision())
+	}
 	return err
 }
 
@@ -60,6 +63,7 @@ func (r *Replica) Follow(a *Assignment) (held bool, peers []shardmap.NodeID) {
 	r.driver.Event(func() {
 		r.Store.Delete(a.Deleted) // This comes before the epoch that demands the deletes lets a waiting search go on.
 		r.Core.Configure(mapped)
+		r.Core.SetRules(a.Settings.RulesRevision())
 		r.Core.Expire(a.Horizon, a.Horizons...)
 		latest := r.Core.Shard()
 		held = mapped.Holds(a.Self) || !r.Core.Released()

@@ -26,6 +26,8 @@ type survey struct {
 func (r *Replica) Take(m *msg.Write, reply func(msg.Message)) {
 	keyed := m.GrowthStep != 0
 	switch {
+	case m.Unless.Ruled && m.Unless.Rules.Compare(r.rules.latest) < 0:
+		reply(&msg.Refuse{Reason: msg.ReasonRules})
 	case m.Unless.Deletes != 0 && r.config.Deletions >= m.Unless.Deletes:
 		reply(&msg.Refuse{Reason: msg.ReasonDeletes})
 	case keyed && m.GrowthStep < r.config.Fence.Step:

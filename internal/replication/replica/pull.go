@@ -81,6 +81,9 @@ func (r *Replica) pullFinished(t *transfer) {
 		p.interval = min(2*p.interval, idlePullInterval)
 	}
 	p.pullAt = r.now.Add(p.interval)
+	if r.awaitsRules(p) {
+		p.pullAt = r.now.Add(rulesPull)
+	}
 }
 
 // yield lets other peers' pulls copy.

@@ -50,6 +50,7 @@ type Replica struct {
 
 	recent  recent
 	survey  survey
+	rules   rulesFence
 	copying *peer     // the one whose pulls may look up and fetch
 	copyAt  time.Time // when a pull may next fetch
 	serving int       // peers' requests that await the disk

@@ -175,6 +175,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end}, Unstored: q.unstored, Charges: r.chargesAgainst(q.route.Asker),
 	}
 	m.Boundary, m.RecoveredBefore = r.log.Boundary(), r.recoveredBefore
+	m.Rules = r.listedRules()
 	m.Marks = r.withUnlisted(q.route.Asker, m.Marks)
 	m.Unstored = m.Unstored || r.hasMoreToGive()
 	if q.queue != Urgent || cursor.Incarnation != r.chain.last() {

@@ -291,6 +291,7 @@ func (r *Replica) finish(t *transfer) {
 	p.noteEarlierRuns(t.listing)
 	r.passMilestone()
 	r.noteCopied(t)
+	r.noteRules(t)
 	r.noteRecovered(t)
 	r.noteListed(t.listing)
 	if t.urgent {

@@ -16,6 +16,10 @@ func init() {
 type AskHeld struct {
 	Shard line.ShardID
 	Refs  []line.BatchRef
+	// Rules is the revision that the batches in question were made before.
+	Rules settings.Revision
+	// SurveyFrom, unless 0, asks for Ahead and Diverted, once the replica has those Rules.
+	SurveyFrom int64
 	// Lease asks only for the node's Progress, by which the gateway will go for LeaseTime.
 	Lease bool
 }
@@ -28,6 +32,8 @@ func (m *AskHeld) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &m.Shard)
 	pb.Refs(c, 2, &m.Refs)
 	pb.Bool(c, 10, &m.Lease)
+	pb.Struct(c, 11, &m.Rules)
+	pb.Int(c, 12, &m.SurveyFrom)
 }
 
 // Held answers AskHeld.
@@ -35,8 +41,10 @@ type Held struct {
 	Any bool
 	// Proven means that the replica was, and could read its index. Two such replicas hold every saved batch between them.
 	Proven bool
-	// Rules is the revision of the node's rules at ingest.
-	Rules settings.Revision
+	// The answer covers every batch that this replica will take under rules before Rules, and that any member will before Settled.
+	Rules, Settled settings.Revision
+	// Ahead covers the earliest time of each batch, from SurveyFrom on. Diverted covers the times of the diverted ones.
+	Ahead, Diverted []shardmap.Span
 	// Progress is that of the node's map, if a lease was asked for.
 	Progress shardmap.Progress
 }
@@ -51,4 +59,7 @@ func (m *Held) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &m.Rules.Era)
 	pb.Int(c, 4, &m.Rules.At)
 	pb.Struct(c, 5, &m.Progress)
+	pb.Struct(c, 6, &m.Settled)
+	pb.Structs(c, 7, &m.Ahead)
+	pb.Structs(c, 8, &m.Diverted)
 }

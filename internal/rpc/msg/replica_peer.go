@@ -3,6 +3,7 @@ package msg
 import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -159,6 +160,8 @@ type Listing struct {
 	Earlier []Cursor
 	// Arrivals has that of each of Refs. A copy that arrived earlier cannot stand for it.
 	Arrivals []int64
+	// Rules says that the sender's log, up to the end of this listing and Left, has all that it will take under earlier rules at ingest.
+	Rules settings.Revision
 	// Intact means that the sender has yet to be proven, but knows that its restart lost nothing.
 	Intact bool
 	// Boundary is the sender's. It accounts for the batches that have left its log for the archive.
@@ -194,6 +197,7 @@ func (m *Listing) Walk(c *pb.Codec) {
 	pb.Bool(c, 40, &m.Intact)
 	pb.Boundary(c, 41, &m.Boundary)
 	pb.Int(c, 42, &m.RecoveredBefore)
+	pb.Struct(c, 50, &m.Rules)
 }
 
 // Fetch asks for listed batches, from the incarnation that listed them.

@@ -52,3 +52,6 @@ func (f FakeConn) Break() {
 	f.conn.Close()
 	f.handler.Closed(f.conn)
 }
+
+// Hear tells this end that the other is alive, as the answer to a ping would.
+func (f FakeConn) Hear() { f.conn.heard.Store(monotonic()) }

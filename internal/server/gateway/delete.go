@@ -179,7 +179,7 @@ func (d *deleter) arrivedBefore(ctx context.Context, m *shardmap.Map) (int64, er
 	if err != nil {
 		return 0, failure{http.StatusServiceUnavailable, errors.New("nothing was deleted, since too few nodes are up to agree on the time")}
 	}
-	return max(now, m.Present, m.AfterDeletes()) + 1, nil
+	return m.LatestArrival(now) + 1, nil
 }
 
 // unseenLines returns an error if a node may hold lines that no search finds. Without a rule, its return would bring them back.

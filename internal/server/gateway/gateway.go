@@ -127,13 +127,14 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	serving.Store(searches)
 	writer := ingest.NewWriter(ingest.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, MemoryBytes: config.IngestMemoryBytes,
-		Now: searches.ArrivalTime, Saved: saved, Vouch: maps.Vouch,
+		Now: searches.ArrivalTime, Saved: saved, Vouch: maps.Vouch, Dir: env.Dir,
 	})
 	defer writer.Close()
 	senders = intake.New(intake.Config{
 		Writer: writer, Stored: writer.Stored, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion, Vouch: maps.Vouch,
 		Token: guard.GrantName, Access: guard.Access, Meter: meter, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
+		AreNew: writer.AreNew, Roles: func(ctx context.Context) []string { return guard.PrincipalOf(ctx).Roles },
 		Rate: func(token string) uint64 {
 			if m := maps.Current(); m != nil {
 				return m.RateOf(token)

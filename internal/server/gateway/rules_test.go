@@ -241,11 +241,13 @@ func TestARetryAcrossTheRemovalOfADatasetIsStoredOnce(t *testing.T) {
 	c.apply()
 	c.send(1, json, "k", body)
 	c.applyFile("datasets: {default: {}}")
-	clustertest.Eventually(t, "the lines of payments are stored anew", func() error {
-		c.send(0, json, "k", body)
-		if lines := c.lines(); len(lines) != 12 || lines["a-0"].Dataset != "default" {
-			return fmt.Errorf("there are %d lines", len(lines))
-		}
-		return nil
-	})
+	c.send(0, json, "k", body)
+	if lines := c.lines(); len(lines) != 8 {
+		t.Errorf("there are %d lines, and those of payments should stay gone", len(lines))
+	}
+	c.apply(dropRule, routeRule)
+	c.send(1, json, "k", body)
+	if lines := c.lines(); len(lines) != 12 || lines["a-0"].Dataset != "payments" {
+		t.Errorf("there are %d lines once it is back", len(lines))
+	}
 }

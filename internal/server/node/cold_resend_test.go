@@ -10,33 +10,30 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAResendOfColdLinesIsStoredOnceAcrossAChangeOfRules(t *testing.T) {
-	known.Bug(t, "bug-cold-resend-across-rules.md", func(t *testing.T) {
-		url, file := "file://"+t.TempDir(), filepath.Join(t.TempDir(), "settings.yaml")
-		request := client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"kept"}`, client.Time(time.Now().Add(-time.Minute))), Key: "key"}
-		search := client.SearchRequest{Query: "kept", Timeout: time.Minute}
-		resendUnder := func(s *shard, match string) {
-			t.Helper()
-			if err := os.WriteFile(file, fmt.Appendf(nil, "archive: {url: %q, durable: true}\nrules: [{match: %s, drop: true}]\n", url, match), 0o600); err != nil {
-				t.Fatal(err)
-			}
-			s.succeed("admin", "apply", file, "--yes")
-			s.succeed("admin", "flush")
-			s.Ingest(request)
-			s.expectFoundAndCounted(search, 1)
+	url, file := "file://"+t.TempDir(), filepath.Join(t.TempDir(), "settings.yaml")
+	request := client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"kept"}`, client.Time(time.Now().Add(-time.Minute))), Key: "key"}
+	search := client.SearchRequest{Query: "kept", Timeout: time.Minute}
+	resendUnder := func(s *shard, match string) {
+		t.Helper()
+		if err := os.WriteFile(file, fmt.Appendf(nil, "archive: {url: %q, durable: true}\nrules: [{match: %s, drop: true}]\n", url, match), 0o600); err != nil {
+			t.Fatal(err)
 		}
-		old := &shard{Cluster: clustertest.Start(t, clustertest.Options{Shards: 1}), t: t}
-		old.Ingest(request)
-		resendUnder(old, "noise") // The line is hot, so this holds.
-		old.Stop()
-		s := &shard{Cluster: clustertest.Start(t, clustertest.Options{Shards: 1}), t: t}
-		s.succeed("admin", "recover", url, "--yes")
-		s.WaitHealthy()
-		s.succeed("admin", "acknowledge", "--yes")
-		s.awaitLines(search, 1, api.Complete)
-		resendUnder(s, "chatter")
-	})
+		s.succeed("admin", "apply", file, "--yes")
+		s.succeed("admin", "flush")
+		s.Ingest(request)
+		s.expectFoundAndCounted(search, 1)
+	}
+	old := &shard{Cluster: clustertest.Start(t, clustertest.Options{Shards: 1}), t: t}
+	old.Ingest(request)
+	resendUnder(old, "noise") // The line is hot, so this holds.
+	old.Stop()
+	s := &shard{Cluster: clustertest.Start(t, clustertest.Options{Shards: 1}), t: t}
+	s.succeed("admin", "recover", url, "--yes")
+	s.WaitHealthy()
+	s.succeed("admin", "acknowledge", "--yes")
+	s.awaitLines(search, 1, api.Complete)
+	resendUnder(s, "chatter")
 }

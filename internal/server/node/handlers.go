@@ -37,19 +37,6 @@ func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	}
 }
 
-func (h ingestHandler) held(m *msg.AskHeld) *msg.Held {
-	d := h.replicas.Get(m.Shard)
-	if d == nil {
-		return new(msg.Held)
-	}
-	answer := &msg.Held{Proven: d.Report().Proven, Rules: h.replicas.Assignment().Settings.RulesRevision()}
-	for _, ref := range m.Refs {
-		entry, err := d.Store.Lookup(ref)
-		answer.Any, answer.Proven = answer.Any || entry.Pos != 0, answer.Proven && err == nil
-	}
-	return answer
-}
-
 func (h ingestHandler) write(c *wire.Conn, id uint64, w *msg.Write) {
 	h.noticeSlowDisk(c)
 	size, start := int64(len(w.Batch.Payload)), time.Now()
@@ -64,8 +51,6 @@ func (h ingestHandler) write(c *wire.Conn, id uint64, w *msg.Write) {
 	switch d, queued := h.replicas.Get(w.Shard), h.writeBytes.Add(size); {
 	case d == nil:
 		reply(&msg.Refuse{Reason: h.replicas.Absence(w.Shard)})
-	case w.Unless.Ruled && w.Unless.Rules.Compare(h.replicas.Assignment().Settings.RulesRevision()) < 0:
-		reply(&msg.Refuse{Reason: msg.ReasonRules})
 	case queued > maxWriteBytes:
 		reply(&msg.Refuse{Reason: msg.ReasonBusy})
 	default:

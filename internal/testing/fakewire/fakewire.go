@@ -22,6 +22,7 @@ type server struct {
 	handler wire.Handler
 	alive   context.Context
 	conns   sync.WaitGroup
+	dialled sync.Map // *wire.FakeConn → nil
 }
 
 // New returns a Network whose connections end with the test.
@@ -42,7 +43,18 @@ func (n *Network) Watch(l *wire.Link) {
 	s := n.servers[l.Target().Address]
 	requests, replies := make(stream, streamFrames), make(stream, streamFrames)
 	s.conns.Go(func() { n.deliver(s.alive, requests, wire.AcceptFake(s.handler, replies.send)) })
-	s.conns.Go(func() { n.deliver(s.alive, replies, l.ConnectFake(requests.send)) })
+	s.conns.Go(func() {
+		dialled := l.ConnectFake(requests.send)
+		s.dialled.Store(&dialled, nil)
+		n.deliver(s.alive, replies, dialled)
+	})
+}
+
+// Ping ends the silence of every link to an address.
+func (n *Network) Ping(address string) {
+	for conn := range n.servers[address].dialled.Range {
+		conn.(*wire.FakeConn).Hear()
+	}
 }
 
 // streamFrames is more frames than any test has under way. Past it a sender waits.

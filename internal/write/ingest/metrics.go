@@ -14,6 +14,7 @@ type metrics struct {
 	requests *prometheus.CounterVec
 	lines    prometheus.Counter
 	diverted prometheus.Counter
+	repeated prometheus.Counter
 	seconds  prometheus.Histogram
 }
 
@@ -34,6 +35,9 @@ func newMetrics(registerer prometheus.Registerer, room *fair.Semaphore) *metrics
 		}),
 		diverted: with.NewCounter(prometheus.CounterOpts{
 			Name: "shardlight_ingest_diverted_batches_total", Help: "Batches sent to a stand-in because their shard was down.",
+		}),
+		repeated: with.NewCounter(prometheus.CounterOpts{
+			Name: "shardlight_ingest_repeated_lines_total", Help: "Lines taken for a retry, since a replica had their batch already.",
 		}),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlight_ingest_save_seconds", Help: "Time from a parsed request to its second durable copy.",

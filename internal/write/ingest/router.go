@@ -51,6 +51,8 @@ type Network interface {
 type Router struct {
 	// OnDivert, if set, is called each time that a batch is diverted.
 	OnDivert func()
+	// OnRepeat, if set, is called for each batch that an earlier copy has stood for.
+	OnRepeat func(lines uint32)
 	// Saved, if set, keeps the marks of each shard's latest saved batch.
 	Saved *replica.SavedMarks
 
@@ -82,7 +84,7 @@ type flight struct {
 
 	quorum   replica.Quorum
 	attempts []attempt
-	sent     bool // to any node of any shard
+	sent     int  // the times that it went to any node of any shard, less the refusals for its rules
 	down     bool // the shard lacked a quorum at the last look
 	// missedRules ends the flight once the other nodes have replied. The batch that is made in its place depends on whether any has stored this one.
 	missedRules bool
@@ -158,6 +160,9 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 		if f.quorum.Add(from, m) {
 			r.Saved.Record(f.write.Shard, &f.write.Batch, &f.quorum)
 			delete(r.outages, f.write.Shard)
+			if m.Until != f.write.Batch.Arrival && r.OnRepeat != nil {
+				r.OnRepeat(f.write.Batch.Lines)
+			}
 			r.finish(f, nil)
 			return
 		}
@@ -170,7 +175,10 @@ func (r *Router) Reply(now time.Duration, from shardmap.NodeID, id uint64, m msg
 			r.finish(f, ErrMissedDelete)
 			return
 		}
-		f.missedRules = f.missedRules || m.Reason == msg.ReasonRules
+		if m.Reason == msg.ReasonRules {
+			f.missedRules = true
+			f.sent--
+		}
 		a.invalid = m.Reason == msg.ReasonInvalid
 		if a.invalid && slices.ContainsFunc(f.attempts, func(o attempt) bool { return o.invalid && o.node != from }) {
 			r.finish(f, errInvalidBatch)
@@ -270,7 +278,7 @@ func (r *Router) launch(f *flight) {
 
 func (r *Router) finish(f *flight, err error) {
 	delete(r.flights, f.id)
-	if err != nil && !f.sent {
+	if err != nil && f.sent == 0 {
 		err = Unsent{err}
 	}
 	f.done(err)
@@ -305,7 +313,7 @@ func (r *Router) advance(now time.Duration, f *flight) {
 			f.write.Marks = r.Saved.Of(f.write.Shard)
 			a.waiting = r.net.Send(node, f.id, &f.write)
 			if a.waiting {
-				f.sent = true
+				f.sent++
 				r.window(node).sent(now, f.id, &f.write)
 			}
 		}

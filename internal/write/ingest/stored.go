@@ -2,20 +2,28 @@ package ingest
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/base/backoff"
+	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
-// lastAnswerWait is how long Stored waits for a shard's third member. What that one alone holds was never acknowledged.
-const lastAnswerWait = 250 * time.Millisecond
+// ErrUnsure means "send it again later".
+var ErrUnsure = errors.New("the request may have been stored before a change of the rules or the datasets, and a node or the archive that could tell is out of reach")
 
-// Stored reports whether any replica holds any of the batches that Write would make of a request.
-// It passes over nodes that are down, and returns ErrBusy if ctx ends before enough of the others have answered.
-func (w *Writer) Stored(ctx context.Context, req Request) (bool, error) {
+// askDelays are those before a node whose answer settled nothing is asked again.
+var askDelays = backoff.Policy{Min: 20 * time.Millisecond, Max: time.Second}
+
+// Stored reports whether the cluster has any of the batches that Write would make of a request. It says no only if no
+// member will yet take one from a gateway whose rules are from before the given revision. If ctx ends first, it returns ErrUnsure.
+func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revision) (bool, error) {
 	var fresh line.BatchID
 	if req.Attempt != nil {
 		fresh = req.Attempt.ID
@@ -24,38 +32,107 @@ func (w *Writer) Stored(ctx context.Context, req Request) (bool, error) {
 	if layout == nil {
 		return false, ErrUnavailable
 	}
+	known := w.awaitSurvey(ctx, before)
 	refs := map[line.ShardID][]line.BatchRef{}
 	for b := range req.cut(fresh) {
 		home, _ := layout.HomeOf(b.BatchRef) // While a growth is undecided, only the old home can have it.
-		refs[home] = append(refs[home], b.BatchRef)
+		for _, shard := range append(known.standIns(b.MinTime), home) {
+			refs[shard] = append(refs[shard], b.BatchRef)
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	found := make(chan bool, len(refs))
-	for home, refs := range refs {
-		members := w.liveLinks(layout.Shards[home].Sources())
-		go func() { found <- anyHolds(ctx, members, &msg.AskHeld{Shard: home, Refs: refs}) }()
+	verdicts := make(chan answers, len(refs))
+	for shard, refs := range refs {
+		go func() { verdicts <- w.askShard(ctx, &msg.AskHeld{Shard: shard, Refs: refs, Rules: before}) }()
 	}
+	var err error
 	for range refs {
-		if <-found {
+		heard := <-verdicts
+		if heard.found() {
 			return true, nil
+		} else if heard == nil {
+			err = ErrUnsure
 		}
 	}
-	if ctx.Err() != nil {
-		return false, ErrBusy
-	}
-	return false, nil
+	return false, err
 }
 
-func (w *Writer) liveLinks(nodes []shardmap.NodeID) (live []*wire.Link) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, node := range nodes {
-		if w.links.Alive(node) {
-			live = append(live, w.links.of(node))
+// answers has the latest of each node to one question.
+type answers map[shardmap.NodeID]*msg.Held
+
+func (all answers) found() bool {
+	for _, a := range all {
+		if a.Any {
+			return true
 		}
 	}
-	return live
+	return false
+}
+
+// speakFor reports whether the answers cover every saved batch of a shard, and any other that a member has from before some rules.
+func (all answers) speakFor(members []shardmap.NodeID, before settings.Revision) bool {
+	proven, closed, settled := 0, 0, false
+	for node, a := range all {
+		if !slices.Contains(members, node) {
+			continue
+		}
+		if a.Proven {
+			proven++
+			settled = settled || a.Settled.Compare(before) >= 0
+		}
+		if a.Rules.Compare(before) >= 0 {
+			closed++
+		}
+	}
+	return proven >= 2 && (settled || closed == len(members))
+}
+
+// askShard puts a question to a shard's members, whoever those come to be, until their answers settle it. It returns nil if ctx ends first.
+func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		node shardmap.NodeID
+		held *msg.Held
+	}
+	replies := make(chan answer)
+	ask := func(node shardmap.NodeID) {
+		for delay := askDelays.Min; ctx.Err() == nil; delay = askDelays.Next(delay) {
+			reply, _ := w.CallNode(ctx, node, question) // Any failure is worth another try.
+			held, _ := reply.(*msg.Held)
+			select {
+			case replies <- answer{node, held}:
+				sleep.For(ctx, delay)
+			case <-ctx.Done():
+			}
+		}
+	}
+	asked, heard := map[shardmap.NodeID]bool{}, answers{}
+	for {
+		layout, before := w.layout.Load(), question.Rules
+		if layout.ClusterVersion < shardmap.FourthClusterVersion { // Nodes of an earlier release cannot speak for one another.
+			before = settings.Revision{}
+		}
+		members := layout.Shards[question.Shard].Members
+		if heard.found() || heard.speakFor(members, before) {
+			return heard
+		}
+		for _, node := range members {
+			if !asked[node] {
+				asked[node] = true
+				go ask(node)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case a := <-replies:
+			if a.held != nil {
+				heard[a.node] = a.held
+			}
+		}
+	}
 }
 
 // CallNode puts a question to a node, on the connection that carries its writes.
@@ -67,49 +144,4 @@ func (w *Writer) CallNode(ctx context.Context, node shardmap.NodeID, question ms
 		return nil, wire.ErrDown
 	}
 	return link.Call(ctx, question)
-}
-
-func askEach(ctx context.Context, members []*wire.Link, question *msg.AskHeld) <-chan msg.Held {
-	answers := make(chan msg.Held, len(members))
-	for _, link := range members {
-		go func() { answers <- ask(ctx, link, question) }()
-	}
-	return answers
-}
-
-// anyHolds returns false once every member has said no or fallen silent, or soon after two proven ones have said no.
-func anyHolds(ctx context.Context, members []*wire.Link, question *msg.AskHeld) bool {
-	answers := askEach(ctx, members, question)
-	var enough <-chan time.Time
-	proven := 0
-	for range members {
-		select {
-		case <-enough:
-			return false
-		case answer := <-answers:
-			if answer.Any {
-				return true
-			}
-			if answer.Proven {
-				proven++
-			}
-			if proven == 2 && enough == nil {
-				enough = time.After(lastAnswerWait)
-			}
-		}
-	}
-	return false
-}
-
-// ask returns the zero answer if the node falls silent, or ctx ends.
-func ask(ctx context.Context, link *wire.Link, question *msg.AskHeld) msg.Held {
-	for wait := silentAfter; ctx.Err() == nil && link.Silence() < silentAfter; wait *= 2 {
-		try, cancel := context.WithTimeout(ctx, wait)
-		reply, _ := link.Call(try, question) // The link's silence says whether to go on.
-		cancel()
-		if held, ok := reply.(*msg.Held); ok {
-			return *held
-		}
-	}
-	return msg.Held{}
 }

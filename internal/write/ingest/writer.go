@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,8 @@ type Config struct {
 	Now func(ctx context.Context) (int64, error)
 	// Vouch, which may be nil, returns nil once Maps has given out every change that was confirmed before the call.
 	Vouch func(context.Context) error
+	// Dir, unless it is empty, is the gateway's directory.
+	Dir string
 	// MemoryBytes bounds what Admit hands out. 0 means DefaultMemoryBytes.
 	MemoryBytes int
 }
@@ -68,16 +71,22 @@ type Writer struct {
 	layout  atomic.Pointer[shardmap.Map]
 	mapped  chan struct{} // closed at the first map
 	stop    context.CancelFunc
-	ticking sync.WaitGroup
+	ctx     context.Context // ends at Close
+	tasks   sync.WaitGroup
+
+	// surveying is the latest survey, and surveyed the latest whole one.
+	surveying, surveyed atomic.Pointer[survey]
+	surveyFile          surveyFile
 
 	// Unkeyed requests form one stream a process, so that ties between them
 	// come back in the order of arrival.
 	stream   [8]byte
 	sequence atomic.Uint64
 
-	mu     sync.Mutex
-	router *Router
-	links  links
+	mu         sync.Mutex
+	router     *Router
+	links      links
+	stopSurvey context.CancelFunc
 	// ticker has slowed down if idle is set.
 	ticker *time.Ticker
 	idle   bool
@@ -98,11 +107,17 @@ func NewWriter(config Config) *Writer {
 	w.metrics = newMetrics(config.Metrics, w.room)
 	w.router = NewRouter(&w.links, nil)
 	w.router.Saved = config.Saved
+	w.router.OnRepeat = func(lines uint32) { w.metrics.repeated.Add(float64(lines)) }
 	w.router.OnDivert = w.metrics.diverted.Inc
 	w.pool = wire.NewPool(wire.PoolConfig{Security: config.Security, Lane: wire.Ingest, Handler: replies{w}, Heartbeat: heartbeat, Log: config.Log})
-	ctx, stop := context.WithCancel(context.Background())
-	w.stop, w.ticker = stop, time.NewTicker(TickEvery)
-	w.ticking.Go(func() { w.tick(ctx) })
+	w.ctx, w.stop = context.WithCancel(context.Background())
+	w.ticker, w.stopSurvey = time.NewTicker(TickEvery), func() {}
+	w.tasks.Go(func() { w.tick(w.ctx) })
+	if config.Dir != "" {
+		w.surveyFile.path = filepath.Join(config.Dir, "survey")
+	}
+	w.surveyed.Store(w.surveyFile.load())
+	w.surveying.Store(w.surveyed.Load())
 	config.Maps.Subscribe(w.setMap)
 	return w
 }
@@ -110,8 +125,10 @@ func NewWriter(config Config) *Writer {
 // Close drops the connections. Writes still running must have had their
 // contexts cancelled.
 func (w *Writer) Close() {
-	w.stop()
-	w.ticking.Wait()
+	w.mu.Lock()
+	w.stop() // under the lock, so that no survey starts afterwards
+	w.mu.Unlock()
+	w.tasks.Wait()
 	w.pool.Close()
 }
 
@@ -164,6 +181,7 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	// The fields below are guarded by w.mu. The request itself counts as one.
 	pending, outcome := 1, make(chan error, 1)
 	var failure error
+	var mayBeStored atomic.Bool
 	done := func(err error) {
 		pending, failure = pending-1, cmp.Or(failure, err)
 		// Before the request is divided by the new rules, each of its batches must have been stored or refused.
@@ -185,7 +203,12 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 		w.mu.Lock()
 		pending++
 		w.setIdle(false)
-		w.router.StartUnless(unless, time.Since(w.began), deadline.Sub(w.began), b, done)
+		w.router.StartUnless(unless, time.Since(w.began), deadline.Sub(w.began), b, func(err error) {
+			if _, unsent := errors.AsType[Unsent](err); !unsent {
+				mayBeStored.Store(true)
+			}
+			done(err)
+		})
 		part++
 		w.mu.Unlock()
 	}
@@ -197,7 +220,7 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	// memory without holding room.
 	select {
 	case err := <-outcome:
-		if unsent, ok := errors.AsType[Unsent](err); ok && part > 1 {
+		if unsent, ok := errors.AsType[Unsent](err); ok && part > 1 && (mayBeStored.Load() || !errors.Is(err, ErrMissedRules)) {
 			return unsent.Err // Another of its batches may have been sent.
 		}
 		return err
@@ -233,6 +256,7 @@ func (w *Writer) setMap(m *shardmap.Map) {
 	w.links = links
 	w.router.SetMap(m)
 	w.layout.Store(m)
+	w.resurvey(m)
 	select {
 	case <-w.mapped:
 	default:

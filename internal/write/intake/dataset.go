@@ -33,26 +33,37 @@ type destination struct {
 const maxTenantBytes = 150
 
 // chooseDataset returns where a sender's lines go, or why they can go nowhere.
-func chooseDataset(known settings.Set, access settings.Access, named naming) (to destination, err error) {
-	asked := cmp.Or(named.parameter, named.header)
-	name, exists := known.FindDataset(cmp.Or(asked, line.DefaultDataset))
+func chooseDataset(known settings.Set, access settings.Access, named naming) (destination, error) {
+	asked := cmp.Or(named.parameter, named.header, unnamedDataset(access))
+	resolved, _ := known.FindDataset(asked)
+	to := named.leadsTo(resolved, !known.HasOtherDatasets())
 	switch {
-	case asked == "" && !access.MayWrite(name) && len(access.Write) == 1: // Syslog has no way to name one.
-		asked = access.Write[0]
-		name, exists = known.FindDataset(asked)
-	case named.parameter == "" && !known.HasOtherDatasets():
-		name, exists, to.tenant = line.DefaultDataset, true, named.header
-	case named.parameter == "" && asked != name:
-		to.tenant = named.header
+	case to.dataset == "":
+		return destination{}, fmt.Errorf("there is no dataset %.80q", asked)
+	case !access.MayWrite(to.dataset):
+		return destination{}, fmt.Errorf("its credentials may not write to the dataset %q", asked)
 	}
-	switch {
-	case !exists:
-		return to, fmt.Errorf("there is no dataset %.80q", asked)
-	case !access.MayWrite(name):
-		return to, fmt.Errorf("its credentials may not write to the dataset %q", cmp.Or(asked, name))
-	}
-	to.dataset, to.tenant = name, to.tenant[:min(len(to.tenant), maxTenantBytes)]
 	return to, nil
+}
+
+// unnamedDataset is that of a sender which names none, as syslog cannot.
+func unnamedDataset(access settings.Access) string {
+	if !access.MayWrite(line.DefaultDataset) && len(access.Write) == 1 {
+		return access.Write[0]
+	}
+	return line.DefaultDataset
+}
+
+// leadsTo returns the destination, given the dataset that has the name, or "". While there is only one, a header names none.
+func (n naming) leadsTo(resolved string, oneDataset bool) destination {
+	to := destination{dataset: resolved}
+	if n.parameter == "" && oneDataset {
+		to.dataset = line.DefaultDataset
+	}
+	if n.parameter == "" && (oneDataset || n.header != resolved) {
+		to.tenant = n.header[:min(len(n.header), maxTenantBytes)]
+	}
+	return to
 }
 
 // direct chooses a job's dataset, by the latest settings. A refusal is one to retry, since shippers discard their lines on any other,
@@ -74,7 +85,7 @@ func (s *Service) direct(ctx context.Context, j *job) (err error) {
 	if to.dataset != j.dataset {
 		s.settleQuota(j, 0)
 	}
-	j.destination = to
+	j.destination, j.directedBy = to, layout.Settings.Sum()
 	return nil
 }
 
@@ -92,15 +103,6 @@ func (s *Service) awaitMap(ctx context.Context, hold time.Duration) (*shardmap.M
 		return nil, err
 	}
 	return s.config.Map(), nil
-}
-
-// hasDataset reports whether a dataset, whose name may be empty, still exists.
-func (s *Service) hasDataset(name string) bool {
-	if name == "" {
-		return false
-	}
-	_, exists := settings.Datasets.Get(s.config.Map().Settings, name)
-	return exists
 }
 
 // scoped returns a name that no other dataset's sender shares. That of the default dataset is the name itself.

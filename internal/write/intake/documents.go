@@ -33,13 +33,13 @@ type sentChunk struct {
 }
 
 // write saves a chunk. Its documents that an earlier request may have stored are saved as that request's.
-func (d *documents) write(ctx context.Context, request ingest.Request) error {
+func (d *documents) write(ctx context.Context, request ingest.Request, p piece) error {
 	held, err := d.saveEarlier(ctx, request)
 	if err != nil {
 		return err
 	}
 	if len(held) < len(request.Records) {
-		err = d.service.writeChunk(ctx, without(request, held), d.fates)
+		err = d.service.writePiece(ctx, p.then(func(chunk ingest.Request) ingest.Request { return without(chunk, held) }), d.fates)
 	}
 	if !isUnsent(err) {
 		request.Records, request.Sizes, request.Long = nil, nil, nil

@@ -12,30 +12,23 @@ func mayDiffer(program *rules.Program, chunk *ingest.Request) bool {
 	return program != nil && (chunk.Long != nil || program.RespellsLevels())
 }
 
-// others returns the programs, beside the present one, by which a chunk may have been stored. They are newest first.
-func (b *rulebook) others(chunk ingest.Request) (others []earlierProgram) {
-	if mayDiffer(b.present, &chunk) {
-		others = append(others, earlierProgram{b.present.Former(), b.upgradedBy})
+// readingsOf returns the programs by which one list may have divided a chunk.
+func readingsOf(program *rules.Program, chunk *ingest.Request) []*rules.Program {
+	if mayDiffer(program, chunk) {
+		return []*rules.Program{program, program.Former()}
 	}
-	for _, earlier := range b.earlier {
-		others = append(others, earlier)
-		if mayDiffer(earlier.program, &chunk) {
-			earlier.program = earlier.program.Former()
-			others = append(others, earlier)
-		}
-	}
-	return others
+	return []*rules.Program{program}
 }
 
 // fresh returns the division for a chunk of which nothing is stored. While a retry may reach an old gateway, that is the
 // one which it would make. As after any change of the rules, the lines that this drops then meet the present reading.
-func (b *rulebook) fresh(present division) division {
-	if b.upgradedBy != notUpgraded || present.chunk.Digest == nil || !mayDiffer(b.present, &present.chunk) {
+func (b *rulebook) fresh(present division, p piece) division {
+	if b.upgraded || present.chunk.Digest == nil || !mayDiffer(b.present, &present.chunk) {
 		return present
 	}
-	former := b.divide(b.present.Former(), present.chunk)
+	former := b.divideBy(way{program: b.present.Former(), form: present.form}, p)
 	if former.sameBatches(present) || len(former.request.Parts) == 0 {
 		return present
 	}
-	return b.masked(former)
+	return former
 }

@@ -49,7 +49,7 @@ func (s *Service) take(w http.ResponseWriter, r *http.Request, u upload, j *job)
 	inTurns := func(body io.Reader) io.Reader {
 		return &turnReader{Reader: body, ctx: r.Context(), pacer: s.config.Pacer, sender: u.flow(), arrival: arrival}
 	}
-	u.body, j.sender, j.scope = inTurns(u.body), u.sender, scopeOf(r)
+	u.body, j.sender, j.scope, j.origin = inTurns(u.body), u.sender, scopeOf(r), originOf(r)
 	j.params, err = paramsOf(r)
 	if err == nil {
 		err = s.direct(r.Context(), j)

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
-func (g *ruled) stored(_ context.Context, request ingest.Request) (bool, error) {
+func (g *ruled) stored(_ context.Context, request ingest.Request, _ settings.Revision) (bool, error) {
 	for b := range ingest.Batches(request, line.BatchID{}) {
 		if slices.Contains(g.ids, b.ID) {
 			return true, nil

@@ -5,13 +5,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"net"
 	"net/http"
+	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
@@ -23,25 +25,49 @@ func scopeOf(r *http.Request) []string {
 	return []string{r.Header.Get("Authorization"), r.Header.Get("X-Scope-OrgID"), r.URL.RawQuery}
 }
 
-// ownKey returns the key of a request that has none from its sender. whole is its digest.
-//
-// The key covers the cluster's deletes. Otherwise lines that are sent again after their delete would be acknowledged
-// as the deleted ones, and stay hidden. The price is that a retry which crosses any delete is stored twice.
-// A gateway that may have missed a delete has the replicas check: unlessDeletes is as in ingest.Request.
-func (s *Service) ownKey(ctx context.Context, j *job, whole [32]byte) (key *[32]byte, unlessDeletes int, err error) {
-	informed := s.config.Informed == nil || s.config.Informed()
-	layout := s.config.Map()
-	if layout == nil {
-		return nil, 0, ingest.ErrUnavailable
+// originOf tells two senders of one scope apart: by the address that a proxy has passed on, or else the connection's.
+// A false one can only get its own sender's retry stored twice. It is empty for the gateway's own machine, which has two.
+func originOf(r *http.Request) string {
+	text, _, _ := strings.Cut(cmp.Or(r.Header.Get("X-Forwarded-For"), r.RemoteAddr), ",")
+	text = strings.TrimSpace(text)
+	if host, _, err := net.SplitHostPort(text); err == nil {
+		text = host
 	}
-	if !informed {
-		unlessDeletes = len(layout.Deletions) + 1
+	if address, err := netip.ParseAddr(text); err == nil {
+		text = address.Unmap().String()
 	}
-	b := appendTexts(appendTexts(whole[:], s.config.Token(j.sender)), j.scope...)
-	for _, d := range layout.Deletions {
-		b = append(b, d.ID[:]...)
+	if text == "127.0.0.1" || text == "::1" {
+		return ""
 	}
-	return new(sha256.Sum256(b)), unlessDeletes, nil
+	return text
+}
+
+// ownChunk is what one chunk adds to a request's own key. The hash covers the lines' times
+// and sizes, so a retry that a gateway dates or cuts otherwise is stored anew.
+type ownChunk struct {
+	number   int
+	hash     []byte
+	earliest int64
+}
+
+func (n *namer) isOwnKey() bool { return n.own != nil }
+
+func (n *namer) addToOwnKey(chunk normal.Chunk) {
+	n.own = append(n.own, ownChunk{chunk.Number, slices.Clone(chunk.Hash()), earliestOf(chunk.Records)})
+}
+
+// ownDigest names the latest chunk of a request that has no key from its sender.
+func (n *namer) ownDigest(f form) *[32]byte {
+	whole := n.digest(f)
+	b := appendTexts(appendTexts(whole[:], n.token), n.scope...)
+	if n.origin != "" && !f.sharedKeys {
+		b = appendTexts(b, n.origin)
+	}
+	digest := new(sha256.Sum256(n.appendDeletes(b, f)))
+	for _, chunk := range n.own {
+		digest = dated(chunk.earliest, chunkDigest(*digest, chunk.number, chunk.hash))
+	}
+	return digest
 }
 
 // A fence lasts about 0.1 s. One that has held requests for fencePatience suggests that control has stopped.
@@ -79,16 +105,11 @@ func (s *Service) heldByFence(ctx context.Context, chunk normal.Chunk) bool {
 
 func byTime(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }
 
-// nextOwnDigest names a chunk, given the request's own key or else the digest of the chunk before.
-// It covers the lines' times and sizes, so a retry that a gateway dates or cuts otherwise is stored anew.
-//
-// Lines with equal times sort by ID. So the digest starts with the chunk's earliest time, which
-// keeps the last lines of one request ahead of the first lines of the next.
-func nextOwnDigest(previous *[32]byte, chunk normal.Chunk) *[32]byte {
-	return datedBy(chunk.Records, chunkDigest(*previous, chunk.Number, chunk.Hash()))
-}
+func earliestOf(records []line.Record) int64 { return slices.MinFunc(records, byTime).Time }
 
-func datedBy(records []line.Record, digest *[32]byte) *[32]byte {
-	binary.BigEndian.PutUint64(digest[:], uint64(slices.MinFunc(records, byTime).Time))
+// dated makes a digest start with its chunk's earliest time. Lines with equal times sort by ID,
+// so that keeps the last lines of one request ahead of the first lines of the next.
+func dated(earliest int64, digest *[32]byte) *[32]byte {
+	binary.BigEndian.PutUint64(digest[:], uint64(earliest))
 	return digest
 }

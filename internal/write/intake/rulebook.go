@@ -6,9 +6,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/rules"
@@ -19,22 +17,20 @@ import (
 
 // rulebook is the rules of one version of the settings, ready to run. A nil program stands for no rules.
 type rulebook struct {
-	sum      uint64          // of the settings
-	removed  map[string]bool // the datasets that only earlier lists can name
+	settings settings.Set
 	revision settings.Revision
 	secret   []byte
 	present  *rules.Program
 	earlier  []earlierProgram // newest first
-	// upgradedBy is a time by which the cluster had version 4, or notUpgraded.
-	upgradedBy int64
-	err        error
+	// upgraded says that the cluster has version 4.
+	upgraded bool
+	err      error
 }
 
-const notUpgraded = math.MaxInt64 / 2
-
+// earlierProgram is a change, with the rules that were in force until then.
 type earlierProgram struct {
+	settings.EarlierRules
 	program *rules.Program
-	until   int64
 }
 
 // rulebook fails if the gateway lacks the rules, or cannot run them.
@@ -44,11 +40,9 @@ func (s *Service) rulebook() (*rulebook, error) {
 		return nil, ingest.ErrUnavailable
 	}
 	book, upgraded := s.book.Load(), layout.ClusterVersion >= shardmap.FourthClusterVersion
-	if book == nil || book.sum != layout.Settings.Sum() || upgraded && book.upgradedBy == notUpgraded {
+	if book == nil || !book.settings.Equal(layout.Settings) || book.upgraded != upgraded {
 		book = newRulebook(layout.Settings)
-		if upgraded {
-			book.upgradedBy = time.Now().UnixNano()
-		}
+		book.upgraded = upgraded
 		s.book.Store(book)
 	}
 	return book, book.err
@@ -56,17 +50,14 @@ func (s *Service) rulebook() (*rulebook, error) {
 
 func newRulebook(all settings.Set) *rulebook {
 	history := all.RuleHistory()
-	book := &rulebook{sum: all.Sum(), removed: map[string]bool{}, revision: all.RulesRevision(), secret: []byte(history.Secret), upgradedBy: notUpgraded}
+	book := &rulebook{settings: all, revision: all.RulesRevision(), secret: []byte(history.Secret)}
 	book.present, book.err = compileRules(all.Rules())
+	program := book.present
 	for _, earlier := range history.Earlier {
-		for _, rule := range earlier.Rules {
-			if _, exists := settings.Datasets.Get(all, rule.Dataset); !exists && rule.Dataset != "" {
-				book.removed[rule.Dataset] = true
-			}
+		if compiled, err := compileRules(earlier.Rules); err == nil && !earlier.SameRules {
+			program = compiled
 		}
-		if program, err := compileRules(earlier.Rules); err == nil {
-			book.earlier = append(book.earlier, earlierProgram{program, earlier.Until})
-		}
+		book.earlier = append(book.earlier, earlierProgram{earlier, program})
 	}
 	return book
 }
@@ -85,27 +76,30 @@ func compileRules(list []rules.Rule) (*rules.Program, error) {
 // division is what one list of rules makes of a chunk.
 type division struct {
 	fates
+	way
 	request ingest.Request
-	program *rules.Program
 	// chunk is as it came. taken and left have indexes of its records.
 	chunk ingest.Request
 	// taken has the records of each part.
 	taken map[line.Dataset][]int
-	// left has the records that are in no part, by the removed dataset that they went to. Under "" are those that were dropped.
-	left map[string][]int
+	// left has the records that were dropped.
+	left []int
 	// name is a hash of each line's fate. It is zero with no rules, since the IDs then have no secret either.
 	name [sha256.Size]byte
 	// earlier says that the list is no longer in force.
 	earlier bool
 }
 
-func (d division) sameBatches(other division) bool { return d.name == other.name }
+func (d division) sameBatches(other division) bool {
+	ours, theirs := d.chunk.Digest, other.chunk.Digest
+	return d.name == other.name && d.chunk.Dataset == other.chunk.Dataset && d.chunk.Stream == other.chunk.Stream && (ours == nil || *ours == *theirs)
+}
 
 func (b *rulebook) divide(program *rules.Program, request ingest.Request) division {
 	if program == nil || len(request.Records) == 0 {
 		return division{request: request, chunk: request}
 	}
-	d, run := division{request: b.concealed(request), program: program, chunk: request, taken: map[line.Dataset][]int{}, left: map[string][]int{}}, program.NewRun()
+	d, run := division{request: b.concealed(request), chunk: request, taken: map[line.Dataset][]int{}}, program.NewRun()
 	d.request = d.request.Only(nil)
 	const droppedLine = 0
 	var eachFate []byte
@@ -113,7 +107,7 @@ func (b *rulebook) divide(program *rules.Program, request ingest.Request) divisi
 		fate, dataset := run.ApplyToPart(&r, request.PartOf(i)), request.Dataset
 		if fate.Dropped {
 			d.dropped.add(tallyOfRecord(&request, i))
-			d.left[""] = append(d.left[""], i)
+			d.left = append(d.left, i)
 			eachFate = append(eachFate, droppedLine)
 			continue
 		}
@@ -121,10 +115,7 @@ func (b *rulebook) divide(program *rules.Program, request ingest.Request) divisi
 			dataset = line.DatasetNamed(fate.Dataset)
 		}
 		eachFate = binary.AppendUvarint(eachFate, uint64(dataset)+1)
-		if b.removed[fate.Dataset] {
-			d.left[fate.Dataset] = append(d.left[fate.Dataset], i)
-			continue
-		} else if dataset != request.Dataset {
+		if dataset != request.Dataset {
 			d.route(fate.Dataset, tallyOfRecord(&request, i))
 		}
 		part := d.partFor(dataset)
@@ -147,17 +138,20 @@ func (d *division) partFor(dataset line.Dataset) *ingest.Part {
 	return &d.request.Parts[i]
 }
 
-// remainder returns one entry of d.left, as a chunk with IDs of its own.
-func (d division) remainder(chunk ingest.Request, dataset string) ingest.Request {
-	chunk = chunk.Only(d.left[dataset])
-	name := sha256.Sum256(append(d.name[:], dataset...))
-	if chunk.Digest != nil {
-		chunk.Digest = chunkDigest(*chunk.Digest, 0, name[:])
-	} else {
-		chunk.Attempt = new(*chunk.Attempt)
-		subtle.XORBytes(chunk.Attempt.ID[:], chunk.Attempt.ID[:], name[:])
+// remainder returns the lines of a piece that d dropped, with IDs of their own.
+func (d division) remainder(p piece) piece {
+	name := sha256.Sum256(d.name[:])
+	p.attempt = new(*p.attempt)
+	if p.attempt.ID != (line.BatchID{}) {
+		subtle.XORBytes(p.attempt.ID[:], p.attempt.ID[:], name[:])
 	}
-	return chunk
+	return p.then(func(chunk ingest.Request) ingest.Request {
+		chunk = chunk.Only(d.left)
+		if chunk.Digest != nil {
+			chunk.Digest = chunkDigest(*chunk.Digest, 0, name[:])
+		}
+		return chunk
+	})
 }
 
 // concealed puts the secret into whatever would carry a hash of the raw request into its lines' IDs.
@@ -172,7 +166,7 @@ func (b *rulebook) concealed(request ingest.Request) ingest.Request {
 		request.Stream = string(keyed([]byte(request.Stream)))
 	}
 	if request.Digest != nil {
-		request.Digest = datedBy(request.Records, (*[32]byte)(keyed(request.Digest[:])))
+		request.Digest = dated(earliestOf(request.Records), (*[32]byte)(keyed(request.Digest[:])))
 	}
 	return request
 }
@@ -195,5 +189,26 @@ func (b *rulebook) masked(d division) division {
 			run.ApplyToPart(&part.Records[i], d.chunk.PartOf(from))
 		}
 	}
+	return d
+}
+
+// revived returns an earlier division, ready to be saved again. It counts as dropped only the lines
+// that went to a dataset which has been removed since. Those are as gone as deleted ones.
+func (b *rulebook) revived(d division) division {
+	d = b.masked(d)
+	d.dropped = tally{}
+	if _, exists := b.settings.NumberedDataset(d.request.Dataset); !exists && d.program == nil {
+		d.dropped, d.request = tallyOf(&d.chunk), d.request.Only(nil)
+	}
+	d.request.Parts = slices.DeleteFunc(d.request.Parts, func(part ingest.Part) bool {
+		name, exists := b.settings.NumberedDataset(part.Dataset)
+		if !exists {
+			delete(d.routed, name)
+			for _, i := range d.taken[part.Dataset] {
+				d.dropped.add(tallyOfRecord(&d.chunk, i))
+			}
+		}
+		return !exists
+	})
 	return d
 }

@@ -31,7 +31,6 @@ func withSettings(t testing.TB, text string, write writerFunc) intake.Config {
 	}
 	return intake.Config{
 		Writer: write, Map: func() *shardmap.Map { return layout },
-		Stored: func(context.Context, ingest.Request) (bool, error) { return false, nil },
 	}
 }
 

@@ -1,19 +1,11 @@
 package intake
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"net/http"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -75,16 +67,19 @@ type job struct {
 	variant string
 	params
 	destination
-	// scope is as scopeOf gives it.
-	scope []string
+	// directedBy is the sum of the settings that gave the destination.
+	directedBy uint64
+	// scope is as scopeOf gives it, and origin as originOf does.
+	scope  []string
+	origin string
 	// hold is how long the sender is willing to wait.
 	hold   time.Duration
 	decode func(b *normal.Builder, body string) error
 	// identified, if set, reports whether every line decoded so far carries
 	// its sender's own ID. Such lines need no key to be recognised.
 	identified func() bool
-	// local says that the key is the gateway's own, so no other release will see it.
-	local bool
+	// local says that the key is the gateway's own, so no other release will see it. tried then says that it has been used.
+	local, tried bool
 	// charged is the bytes that have been counted against the rate of the sender's token.
 	charged int
 	// quotaCharged is the same for the quota of its dataset.
@@ -118,11 +113,13 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		}
 		options.Clock.Near, options.Clock.Rough = near, j.identified != nil
 	}
-	digest := sync.OnceValue(func() [32]byte { return j.digest(body) })
+	names, err := s.newNamer(j, body)
+	if err != nil {
+		return 0, retry(err)
+	}
 	decode := func(b *normal.Builder) error { return j.decode(b, body) }
 	var attempts retryRecord
-	// Another token's request is no retry, whatever its bytes. Another address may be, behind a proxy.
-	refusedAs := func() refusalKey { return refusalKey{digest(), s.config.Token(j.sender)} }
+	refusedAs := names.refusalKey
 	if j.key == "" {
 		s.config.Peers.AwaitNotices(ctx)
 		attempts = s.redeem(ctx, refusedAs)
@@ -130,52 +127,32 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
 	j.fates = fates{}
 	docs := documents{service: s, fates: &j.fates, token: j.scoped(s.config.Token(j.sender))}
-	digestOf := func(chunk normal.Chunk) *[32]byte {
-		if j.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
-			return chunkDigest(digest(), chunk.Number, chunk.Hash())
-		}
-		return chunkDigest(digest(), chunk.Number, chunk.Variant)
-	}
-	var own *[32]byte // is set from the first chunk on whose times show the request to be its own key
-	var unlessDeletes int
 	sink := func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
 		}
-		request := ingest.Request{Records: chunk.Records, Sizes: chunk.Sizes, Long: j.addTenantToLong(chunk.Long), Stream: j.stream, Sequence: j.sequence*normal.MaxChunks + uint64(chunk.Number)}
-		request.Records, request.Dataset = j.addTenant(chunk.Records), line.DatasetNamed(j.dataset)
-		j.all.add(tallyOf(&request))
-		if request.Stream == "" && !chunk.Only {
-			whole := digest()
-			request.Stream, request.StreamIsHash = string(whole[:]), true // keeps the chunks in order
-		}
 		keyed := j.key != "" || identified()
-		if !keyed && own == nil && ingest.CannotRecur(chunk.Records) && !s.heldByFence(ctx, chunk) {
-			var err error
-			own, unlessDeletes, err = s.ownKey(ctx, j, digest())
-			if err != nil {
-				return retry(err)
-			}
+		if !keyed && (names.isOwnKey() || ingest.CannotRecur(chunk.Records) && !s.heldByFence(ctx, chunk)) {
+			names.addToOwnKey(chunk)
 		}
+		request, p := names.pieceOf(chunk, keyed)
+		j.all.add(tallyOf(&request))
 		var attempt *chunkAttempt
-		switch {
-		case keyed:
-			request.Digest = digestOf(chunk)
-		case own != nil:
-			own = nextOwnDigest(own, chunk)
-			request.Digest, request.UnlessDeletes = own, unlessDeletes
-		case chunk.OwnTimes: // or else a retry's records would differ
+		if request.Digest == nil && chunk.OwnTimes { // or else a retry's records would differ
 			attempt = attempts.attemptAt(chunk.Number, string(chunk.Hash()))
-			request.Attempt = &attempt.Attempt
+			p.attempt = &attempt.Attempt
+			if attempt.sent {
+				p = fixedPiece(request, p.attempt)
+			}
 		}
 		// A request that was slow to admit or to upload still gets a fair try.
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
 		defer cancel()
 		var err error
 		if identified() {
-			err = docs.write(ctx, request)
+			err = docs.write(ctx, request, p)
 		} else {
-			err = s.writeChunk(ctx, request, &j.fates)
+			err = s.writePiece(ctx, p, &j.fates)
 		}
 		if attempt != nil && !isUnsent(err) {
 			attempt.sent = true
@@ -208,11 +185,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	return lines, err
 }
 
-// chunkDigest names one chunk of a keyed request. variant is nil for the chunk that the base rules give.
-func chunkDigest(whole [32]byte, number int, variant []byte) *[32]byte {
-	return new(sha256.Sum256(slices.Concat(whole[:], []byte{byte(number)}, variant)))
-}
-
 func isUnsent(err error) bool {
 	_, unsent := errors.AsType[ingest.Unsent](err)
 	return unsent
@@ -228,29 +200,4 @@ func (s *Service) clusterTime(ctx context.Context, at time.Time, hold time.Durat
 		return 0, ingest.ErrUnavailable
 	}
 	return now - int64(time.Since(at)), nil
-}
-
-// digest names a request. It must never change, or a retry that crosses an
-// upgrade would be stored twice.
-//
-// The content goes through a hash that is fast, and not cryptographic: a
-// collision would need the same key or token too, so it could only hurt its own maker.
-func (j *job) digest(body string) [32]byte {
-	zone := cmp.Or(j.clock.Zone, time.UTC).String()
-	b := appendTexts(nil, j.protocol, j.variant, j.key, zone, j.stream)
-	content := xxh3.HashString128(body)
-	for _, n := range []uint64{uint64(j.clock.Near), j.sequence, uint64(len(body)), content.Hi, content.Lo} {
-		b = binary.BigEndian.AppendUint64(b, n)
-	}
-	if j.dataset != line.DefaultDataset {
-		b = appendTexts(b, j.dataset)
-	}
-	return sha256.Sum256(b)
-}
-
-func appendTexts(b []byte, texts ...string) []byte {
-	for _, text := range texts {
-		b = append(binary.BigEndian.AppendUint64(b, uint64(len(text))), text...)
-	}
-	return b
 }

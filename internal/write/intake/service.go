@@ -19,6 +19,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/fair"
 	"github.com/shardlight/shardlight/internal/base/gosched"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
@@ -38,8 +39,12 @@ const DefaultElasticVersion = "8.19.0"
 // Config wires a Service. Only Writer is required.
 type Config struct {
 	Writer Writer
-	// Stored is ingest.Writer's. It is required once the cluster has had rules.
-	Stored func(context.Context, ingest.Request) (bool, error)
+	// Stored is ingest.Writer's. Nil finds nothing.
+	Stored func(context.Context, ingest.Request, settings.Revision) (bool, error)
+	// AreNew is ingest.Writer's. It spares most requests the calls of Stored.
+	AreNew func([]line.Record, settings.Revision) bool
+	// Roles returns those of the sender behind a context.
+	Roles func(context.Context) []string
 	// Pacer paces the reading and decoding, so that searches do not wait behind them.
 	Pacer *gosched.Pacer
 	// Caller names the sender of an HTTP request, for fair sharing.
@@ -120,6 +125,15 @@ func New(config Config) *Service {
 	}
 	if config.Map == nil {
 		config.Map = func() *shardmap.Map { return new(shardmap.Map) }
+	}
+	if config.Stored == nil {
+		config.Stored = func(context.Context, ingest.Request, settings.Revision) (bool, error) { return false, nil }
+	}
+	if config.AreNew == nil {
+		config.AreNew = func([]line.Record, settings.Revision) bool { return false }
+	}
+	if config.Roles == nil {
+		config.Roles = func(context.Context) []string { return nil }
 	}
 	if config.Vouch == nil {
 		config.Vouch = func(context.Context) error { return nil }

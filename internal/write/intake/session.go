@@ -310,12 +310,10 @@ func (c *session) save(ctx context.Context, data string, decode func(*normal.Bui
 		j.charged, j.quotaCharged = len(data), len(data)
 	}
 	for {
-		var err error
-		if !c.service.hasDataset(j.dataset) { // A round that may be stored in part stays in its dataset.
-			err = c.service.direct(ctx, j)
-		}
+		err := c.service.direct(ctx, j)
 		if err == nil {
 			_, err = c.service.save(ctx, j, time.Now(), data)
+			j.tried = true
 		}
 		if err == nil {
 			return nil

@@ -1,0 +1,113 @@
+package intake_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/testing/known"
+	"github.com/shardlight/shardlight/internal/write/intake"
+)
+
+// inRetryWorld plays a scene with one request of a kind, and returns how many batches that leaves.
+func inRetryWorld(t *testing.T, kind string, scene func(*retryWorld, *modelRequest)) (batches int) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(27 * 365 * 24 * time.Hour)
+		w, random := newRetryWorld(t, func(*modelGateway, *intake.Config) {}), rand.New(rand.NewPCG(0, 0))
+		r := newModelRequest(random, 0)
+		for r.kind != kind {
+			r = newModelRequest(random, 0)
+		}
+		r.header.Set("X-Scope-OrgID", "shop")
+		scene(w, r)
+		w.settle()
+		w.replicas[0].do(func() { batches = len(w.replicas[0].batches) })
+	})
+	return batches
+}
+
+// change applies some settings, and tells everybody.
+func (w *retryWorld) change(text string) {
+	if err := w.apply(text); err != nil {
+		panic(err)
+	}
+	w.settle()
+}
+
+func (w *retryWorld) settle() {
+	for _, g := range w.gateways {
+		g.hear(w.latest)
+	}
+	for _, r := range w.replicas {
+		r.hear(w.latest)
+	}
+	for _, r := range w.replicas {
+		r.pull()
+	}
+}
+
+func TestARetryAcrossTheUpgradeIsStoredOnce(t *testing.T) {
+	for _, kind := range []string{"keyed", "precise", "identified"} {
+		batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
+			w.latest = w.latest.Clone()
+			w.latest.ClusterVersion = shardmap.ThirdClusterVersion
+			w.settle()
+			r.send(w.gateways[0])
+			w.latest = w.latest.Clone()
+			w.latest.ClusterVersion, w.latest.Settings = shardmap.FourthClusterVersion, w.latest.Settings.WithSeparateKeys(1)
+			w.settle()
+			r.send(w.gateways[1])
+		})
+		if batches != 1 {
+			t.Errorf("a %s request makes %d batches", kind, batches)
+		}
+	}
+}
+
+func TestANodeThatStopsAfterAChangeHasSettledHoldsNobody(t *testing.T) {
+	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.change("rules: [{mask: card}]")
+		w.replicas[2].setPaused(true)
+		r.send(w.gateways[0])
+		if !r.saved.Load() {
+			t.Error("the request is refused")
+		}
+	})
+}
+
+func TestAFirstTryOnANodeThatWasDroppedIsNotRepeated(t *testing.T) {
+	known.Bug(t, "bug-first-try-on-a-dropped-node.md", func(t *testing.T) {
+		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			r.send(w.gateways[0])
+			synctest.Wait()
+			w.replicas[2].setPaused(true)
+			for _, missed := range w.replicas[:2] {
+				missed.do(func() { clear(missed.batches) })
+			}
+			w.latest = w.latest.Clone()
+			w.latest.Shards[0].Members = []shardmap.NodeID{1, 2}
+			w.change("rules: [{mask: card}]")
+			r.send(w.gateways[1])
+			w.replicas[2].setPaused(false)
+		})
+		if batches != 1 {
+			t.Errorf("the request makes %d batches", batches)
+		}
+	})
+}
+
+func TestLinesThatWereDroppedAndSentAgainKeepTheirOrder(t *testing.T) {
+	known.Bug(t, "bug-resent-dropped-lines-lose-their-order.md", func(t *testing.T) {
+		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.change("rules: [{match: noise, drop: true}]")
+			r.send(w.gateways[0])
+			w.change("rules: []")
+			r.send(w.gateways[0])
+		})
+		if batches != 1 {
+			t.Errorf("lines that alternate at one time are in %d batches, which sort one after the other", batches)
+		}
+	})
+}

@@ -1,0 +1,130 @@
+package intake
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
+)
+
+// namer gives the chunks of one request their digests, in any form. What it
+// gives for a form must never change, or a retry that crosses an upgrade would be stored twice.
+type namer struct {
+	*job
+	// present is the form that the request had as its saving began, and deletions the cluster's then.
+	present   form
+	deletions []shardmap.Deletion
+	// unlessDeletes is as in ingest.Request, for a request that is its own key.
+	unlessDeletes int
+	token         string
+	bodyBytes     int
+	// content is a hash that is fast, and not cryptographic: a collision would need the same key or token too, so it could only hurt its own maker.
+	content func() xxh3.Uint128
+	// own has the chunks so far, from the first whose times show the request to be its own key.
+	own []ownChunk
+}
+
+func (s *Service) newNamer(j *job, body string) (*namer, error) {
+	informed := s.config.Informed == nil || s.config.Informed()
+	layout := s.config.Map()
+	if layout == nil {
+		return nil, ingest.ErrUnavailable
+	}
+	n := &namer{
+		job: j, present: form{j.destination, layout.ClusterVersion < shardmap.FourthClusterVersion}, deletions: layout.Deletions,
+		token: s.config.Token(j.sender), bodyBytes: len(body), content: sync.OnceValue(func() xxh3.Uint128 { return xxh3.HashString128(body) }),
+	}
+	if !informed {
+		n.unlessDeletes = len(layout.Deletions) + 1
+	}
+	return n, nil
+}
+
+// pieceOf returns the latest chunk in the request's present form, and as a piece.
+func (n *namer) pieceOf(chunk normal.Chunk, keyed bool) (ingest.Request, piece) {
+	request := n.request(chunk, keyed, n.present)
+	as := func(f form) ingest.Request {
+		if f == n.present {
+			return request
+		}
+		return n.request(chunk, keyed, f)
+	}
+	return request, piece{as: as, job: n.job, attempt: new(ingest.Attempt), mayBeRetry: request.Digest != nil && (!n.local || n.tried)}
+}
+
+func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
+	request := ingest.Request{
+		Records: f.addTenant(chunk.Records), Sizes: chunk.Sizes, Long: f.addTenantToLong(chunk.Long), Dataset: line.DatasetNamed(f.dataset),
+		Stream: n.stream, Sequence: n.sequence*normal.MaxChunks + uint64(chunk.Number),
+	}
+	if request.Stream == "" && !chunk.Only {
+		whole := n.digest(f)
+		request.Stream, request.StreamIsHash = string(whole[:]), true // keeps the chunks in order
+	}
+	switch {
+	case keyed && n.key == "" && !chunk.OwnTimes: // The gateway's clock may give a retry other times, and then it needs other IDs.
+		request.Digest = chunkDigest(n.digest(f), chunk.Number, chunk.Hash())
+	case keyed:
+		request.Digest = chunkDigest(n.digest(f), chunk.Number, chunk.Variant)
+	case n.isOwnKey():
+		request.Digest, request.UnlessDeletes = n.ownDigest(f), n.unlessDeletes
+	}
+	return request
+}
+
+// digest names the whole request.
+func (n *namer) digest(f form) [32]byte {
+	zone := cmp.Or(n.clock.Zone, time.UTC).String()
+	b := appendTexts(nil, n.protocol, n.variant, n.key, zone, n.stream)
+	content := n.content()
+	for _, number := range []uint64{uint64(n.clock.Near), n.sequence, uint64(n.bodyBytes), content.Hi, content.Lo} {
+		b = binary.BigEndian.AppendUint64(b, number)
+	}
+	if f.tenant != "" && !f.sharedKeys {
+		b = appendTexts(b, f.dataset, f.tenant)
+	} else if f.dataset != line.DefaultDataset {
+		b = appendTexts(b, f.dataset)
+	}
+	return sha256.Sum256(b)
+}
+
+// refusalKey is for a request with no key. Another token's is no retry, whatever its bytes. Another address may be, behind a proxy.
+func (n *namer) refusalKey() refusalKey {
+	key := refusalKey{n.digest(n.present), n.token}
+	if deletes := n.appendDeletes(nil, n.present); len(deletes) > 0 && !n.present.sharedKeys {
+		key.digest = sha256.Sum256(append(deletes, key.digest[:]...))
+	}
+	return key
+}
+
+// appendDeletes makes the name of a request with no key cover the cluster's deletes. Otherwise lines that are sent again after
+// their delete would be acknowledged as the deleted ones, and stay hidden. The price is that a retry which crosses any delete is stored twice.
+func (n *namer) appendDeletes(b []byte, f form) []byte {
+	for _, d := range n.deletions {
+		if f.sharedKeys || !d.DeletesNothing() {
+			b = append(b, d.ID[:]...)
+		}
+	}
+	return b
+}
+
+// chunkDigest names one chunk of a keyed request. variant is nil for the chunk that the base rules give.
+func chunkDigest(whole [32]byte, number int, variant []byte) *[32]byte {
+	return new(sha256.Sum256(slices.Concat(whole[:], []byte{byte(number)}, variant)))
+}
+
+func appendTexts(b []byte, texts ...string) []byte {
+	for _, text := range texts {
+		b = append(binary.BigEndian.AppendUint64(b, uint64(len(text))), text...)
+	}
+	return b
+}

@@ -20,6 +20,8 @@ type JSON struct {
 	// NonFinite allows NaN, Infinity and -Infinity as numbers. Python and
 	// others write them, though JSON has no such values.
 	NonFinite bool
+	// LooseStrings lets Raw pass over a string that has a raw tab or a bad escape, if it ends on its line.
+	LooseStrings bool
 }
 
 // NewJSON starts reading text. Strings with escapes are rewritten into arena.

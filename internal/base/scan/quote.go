@@ -140,10 +140,10 @@ func (j *JSON) skipString() {
 			return
 		}
 		_, n := escape(s[i:])
-		if n == 0 {
+		if n == 0 && (!j.LooseStrings || s[i] == '\n') {
 			break
 		}
-		i += n
+		i += max(n, 1)
 	}
 	j.Fail()
 }

@@ -3,13 +3,12 @@ package normal
 // normalise leaves the open record's time and message in the draft, and its
 // fields as they will be stored.
 func (b *Builder) normalise(s *Survey) {
-	raw := b.isRaw(s)
 	leveled := s.at[levelKind] > 0
 	unsure := b.settle(s)
 	if leveled && !s.hasBase(levelKind) { // a severity number may say that there is no level
 		leveled = b.hasAny("level")
 	}
-	if b.needsReading(raw, leveled) {
+	if b.needsReading(leveled) {
 		unsure = b.readBody(leveled) || unsure
 	}
 	if unsure {
@@ -39,15 +38,23 @@ func (b *Builder) settle(s *Survey) (unsure bool) {
 		if kind >= traceKind {
 			value = b.hexID(value)
 		}
-		if s.rank[kind] == 0 {
-			f.Value = value
-		} else {
+		if s.rank[kind] != 0 {
 			b.put(plainName(kind), value)
+			continue
+		}
+		written := f.Value
+		f.Value = value
+		if b.hasPushedText && value != written { // Readers are shown that spelling, so a delete must find it.
+			b.put(plainName(kind)+"_original", written)
+			unsure = true
 		}
 	}
 
 	// The fields that become the time and the message are used up.
 	timeAt, left := b.settleTime(s)
+	if timeAt > 0 && s.Stamp.Remark {
+		timeAt, left = 0, true
+	}
 	messageAt := s.at[messageKind]
 	if messageAt > 0 && b.hasMessage && !b.listedText {
 		messageAt, left = 0, true

@@ -43,6 +43,7 @@ func (b *Builder) cutDocument(body string) (document, rest string) {
 	if first != '{' && first != '[' {
 		return "", ""
 	}
+	j.NonFinite, j.LooseStrings = first == '[', first == '['
 	document = j.Raw()
 	rest, sound := j.Rest()
 	if !sound || strings.IndexAny(strings.TrimLeft(rest, " \t\r"), "\n{[") != 0 && !Blank(rest) || first == '[' && text.RecordsOf(document, &b.Arena) == nil {

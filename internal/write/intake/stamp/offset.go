@@ -2,6 +2,7 @@ package stamp
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -128,6 +129,9 @@ func isQuantity(after string, mayHaveUnit bool) bool {
 	word, _, _ := strings.Cut(strings.TrimPrefix(after, " "), " ")
 	return strings.HasPrefix(after, "%") || strings.HasPrefix(after, "°") || startsDottedNumber(after) || mayHaveUnit && slices.Contains(units, word)
 }
+
+// onlyAZone matches a trailer that has nothing but a zone's name, and Go's monotonic clock.
+var onlyAZone = regexp.MustCompile(`^ *([\[(]?(UTC|MSK|[A-Z]{2,3}T)[\])]?|[+-]\d\d(\d\d)?|\[[A-Z][a-z]+(/[A-Z][A-Za-z_-]+)+\]|\(([A-Z][a-z]+ )+Time\))? *(m=[+-][\d.]+)?$`)
 
 // trailer skips what Go ("UTC m=+0.01"), Java ("[Europe/Paris]") and
 // JavaScript ("(Central European Time)") write after an offset.

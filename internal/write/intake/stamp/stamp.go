@@ -49,6 +49,8 @@ type Stamp struct {
 	NoZone, NoYear bool
 	// UnreadZone says that the time names a zone such as CST, which several places use.
 	UnreadZone bool
+	// Remark says that the value goes on after its time and zone, and so says more than Nanos does.
+	Remark bool
 	// Meaning is the one that such a zone was given, if the Context showed it.
 	Meaning Meaning
 	// Suffix is how many of a Prefix's last bytes, such as " +03" or " PM", might instead start a message.
@@ -71,11 +73,14 @@ func (c Context) Parse(s string) (Stamp, bool) {
 	r.spaces()
 	start := r.i
 	if r.dateTime() {
+		end := r.i
 		r.trailer()
 		if r.i != len(s) {
 			return Stamp{}, false
 		}
-		return c.resolve(&r.civil)
+		stamp, ok := c.resolve(&r.civil)
+		stamp.Remark = end < len(s) && !onlyAZone.MatchString(s[end:])
+		return stamp, ok
 	}
 	nanos, ok := epoch(s[start:])
 	return Stamp{Nanos: nanos}, ok

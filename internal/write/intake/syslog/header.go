@@ -1,6 +1,7 @@
 package syslog
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
-// maxLabels is how many labels may come before the time: two counters and a host.
+// maxLabels is how many labels may come before the time: two counters and a host. Three words are text, since only two could be kept.
 const maxLabels = 3
 
 // cutTraditionalHeader reads RFC 3164's "TIME HOST APP[PID]: text". Network
@@ -24,7 +25,7 @@ func cutTraditionalHeader(b *normal.Builder, message string) text.Header {
 		if isProgramsTime(written[:n]) && strings.Contains(written[:n], ",") && !colon { // Python's and log4j's, in the sender's zone
 			return text.Header{Text: message}
 		}
-		if n > 0 && (count == 0 || colon) {
+		if n > 0 && (count == 0 || colon) && (count < maxLabels || slices.ContainsFunc(labels[:], isCounter)) {
 			if ok {
 				b.SetTime(t.Nanos)
 			} else {
@@ -66,11 +67,16 @@ func cutSender(after string, mayBeText bool) text.Header {
 	return whole
 }
 
+func isCounter(label string) bool {
+	_, digits := number(label, 18)
+	return digits == len(label)
+}
+
 // deviceHeader reads the labels, of which a number counts the device's messages.
 func deviceHeader(b *normal.Builder, labels []string, rest string) text.Header {
 	h := text.Header{Text: rest}
 	for _, label := range labels {
-		if _, digits := number(label, 18); digits == len(label) {
+		if isCounter(label) {
 			b.Add("sequence", label)
 		} else if h.Host == "" {
 			h.Host = label

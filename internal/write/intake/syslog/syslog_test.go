@@ -189,3 +189,8 @@ func TestOnlyATimeInTheTextOutranksTheArrival(t *testing.T) {
 		}
 	}
 }
+
+func TestThreeWordsBeforeATimeAreText(t *testing.T) {
+	const text = "booking: 88-4123: slot: 2026-12-31T09:11:55Z: already taken"
+	intaketest.Expect(t, message, "<14>"+text, "2027-01-01T00:00:30Z|"+text+"|facility=user|host=peer|level=info")
+}

@@ -8,6 +8,7 @@ import (
 
 // RecordsOf yields the objects of a JSON array of records. The array may stand alone, or be
 // the only member of an object, as in {"Records":[…]}. For any other text it returns nil.
+// In an array that stands alone and is mostly objects, an odd element is yielded like the rest.
 func RecordsOf(text string, arena *scan.Arena) iter.Seq[string] {
 	if !eachRecord(text, arena, func(string) bool { return true }) {
 		return nil
@@ -23,10 +24,16 @@ func eachRecord(text string, arena *scan.Arena, yield func(string) bool) bool {
 	if wrapped && (!j.Enter('{') || j.Key() == "resourceLogs") || j.Peek() != '[' || !j.Enter('[') {
 		return false
 	}
+	j.NonFinite, j.LooseStrings = !wrapped, !wrapped
+	elements, others := 0, 0
 	for ok := true; ok; ok = j.More(']') {
-		if j.Peek() != '{' || !yield(j.Raw()) {
+		elements++
+		if j.Peek() != '{' {
+			others++
+		}
+		if wrapped && others > 0 || !yield(j.Raw()) {
 			return false
 		}
 	}
-	return (!wrapped || !j.More('}')) && j.Done()
+	return 2*others < elements && (!wrapped || !j.More('}')) && j.Done()
 }

@@ -8,9 +8,9 @@ State: open
 
 **Cause.** A quoted value ends after its last wildcard, and terms need no space between them. The manual has said so, and stored queries may rely on it.
 
-**What is fixed.** An answer has a hint with the quoted spelling. A new delete, which cannot be undone, gets 400 with the place and that spelling. Stored queries load, and mean what they did.
+**What is fixed.** An answer has a hint with the quoted spelling. A new delete or rule, which cannot be undone, gets 400 with the place and that spelling. Stored queries load, and mean what they did.
 
-**What remains.** A new search should get 400 too. So should a new rule, alert or saved search. A rule at ingest gets no hint either.
+**What remains.** A new search should get 400 too. So should a new alert or saved search.
 
 | option | why not |
 | --- | --- |

@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/cluster/archive"
+	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -36,6 +37,9 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 		before = d.read().Settings
 		after, err = file.Apply(before, c.changeTime())
 		if err != nil {
+			return "", badRequest{err}
+		}
+		if err := rules.CheckNew(before.Rules(), after.Rules()); err != nil {
 			return "", badRequest{err}
 		}
 		// The file, and the checks above, went by the settings as a whole.

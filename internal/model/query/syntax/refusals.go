@@ -63,6 +63,11 @@ func (q *Query) RefuseForDelete() error {
 // RefuseForRule is the same for a rule at ingest.
 func (q *Query) RefuseForRule() error { return q.refuseAllButFilters("a rule") }
 
+// RefuseForNewRule refuses what would not do what it seems to, though a stored rule may have it.
+func (q *Query) RefuseForNewRule() error {
+	return cmp.Or(q.refuseDatasetFilter("a rule", "go by a field of its lines"), q.refuseStuckText())
+}
+
 func (q *Query) refuseAllButFilters(taker string) error {
 	for _, s := range q.typed {
 		if stages[s.word].shape != nil || s.word == "stats" {

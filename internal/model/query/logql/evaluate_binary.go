@@ -11,8 +11,16 @@ import (
 
 var arithmetic = map[string]func(a, b float64) float64{
 	"+": func(a, b float64) float64 { return a + b }, "-": func(a, b float64) float64 { return a - b },
-	"*": func(a, b float64) float64 { return a * b }, "/": func(a, b float64) float64 { return a / b },
+	"*": func(a, b float64) float64 { return a * b }, "/": divide,
 	"%": math.Mod, "^": math.Pow,
+}
+
+// divide gives NaN for a division by zero, as Loki does, so that no threshold is passed.
+func divide(a, b float64) float64 {
+	if b == 0 {
+		return math.NaN()
+	}
+	return a / b
 }
 
 var (

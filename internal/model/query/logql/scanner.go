@@ -106,6 +106,9 @@ func (p *parser) label() string {
 	if !isName(p.token) {
 		p.unexpected("a label")
 	}
+	if p.token == "__tenant_id__" { // Read as an absent label, it would give a wrong answer.
+		p.fail("__tenant_id__ is not supported: name the datasets in X-Scope-OrgID")
+	}
 	p.named = append(p.named, p.token)
 	return p.take()
 }

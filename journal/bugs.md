@@ -15,9 +15,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
+- [LogQL's parsers give other labels than Loki's](bug-logql-parsers-give-other-labels.md)
+- [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
+- [A value with Lucene's backslashes finds nothing](bug-lucene-backslashes-find-nothing.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
+- [Pasted JSON does not find the record that it came from](bug-pasted-record-misses-its-line.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
@@ -150,6 +154,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
 - [Damage that a node finds as it starts can raise no alert](bug-damage-at-start-raises-no-alert.md)
 - [A delete stops every search while the nodes are cut off from control](bug-delete-beside-cut-control-stops-searches.md)
+- [A delete misses a pushed trace ID in base64](bug-delete-misses-base64-trace-id.md)
 - [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)
 - [A delete leaves a secret that is the name of a field](bug-delete-misses-field-names.md)
 - [A delete or a growth does not wait for nodes that 0.1.0 gave up](bug-delete-misses-nodes-given-up-before-an-upgrade.md)
@@ -249,6 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`level>=warning` gets a hint about times](bug-level-comparison-hints-at-times.md)
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
 - [`[Error 1234] TRACE /x`, and `severity=critical` in a sentence, give a wrong level](bug-level-from-a-message-word.md)
+- [A record that has a level gets no fields from the pairs in its message](bug-leveled-message-loses-its-pairs.md)
 - [Subqueries with a limit kill a gateway](bug-limited-subquery-kills-gateway.md)
 - [A line that is sent after a delete is erased by it](bug-line-after-delete-is-erased.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
@@ -261,6 +267,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One LogQL join kills a gateway](bug-logql-join-kills-gateway.md)
 - [A line filter misses text that overlaps a colour code](bug-logql-misses-text-in-colour-codes.md)
 - [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
+- [LogQL reads `__tenant_id__` as an absent label](bug-logql-tenant-label-is-ignored.md)
 - [One confirmation from a newer epoch holds up a write that two others have confirmed](bug-lone-newer-confirmation-blocks-a-write.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
@@ -306,6 +313,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A signed number after a time with no zone is read as its offset](bug-number-is-an-offset.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
 - [An object after an access log's request replaces its status](bug-object-replaces-status.md)
+- [One odd element makes an array of records one line](bug-odd-record-spoils-its-array.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
 - [After a delete, the backup command of 0.1.0 makes backups that nothing can restore](bug-old-backup-command-ignores-deletes.md)
 - [A cluster whose archive was emptied removed the next cluster's cold segments](bug-old-cluster-sweeps-new-clusters-archive.md)
@@ -436,6 +444,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An open tail skips a dataset that its role has gained](bug-role-tail-skips-new-dataset.md)
 - [A request is stored twice if the rules change beside a paused node](bug-rule-change-beside-paused-node-doubles.md)
 - [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
+- [A rule that seems to spare a dataset is accepted](bug-rule-takes-excluded-dataset.md)
 - [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
 - [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
 - [Control on old disks accepts a stale edit of a saved search](bug-saved-search-edit-undone-by-old-control.md)
@@ -623,6 +632,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [32 statistics by an ID at once kill a gateway](bug-sweeps-kill-a-gateway.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
 - [A large syslog message is cut, and its connection closed, when memory is short](bug-syslog-cut-while-memory-is-short.md)
+- [Syslog loses the second of three words before a time](bug-syslog-drops-middle-label.md)
 - [Half of a syslog message is stored as if it were all of it](bug-syslog-half-message.md)
 - [Under a `stats` query, the page moves from the range of an earlier search](bug-table-moves-from-a-stale-range.md)
 - [After a node's death and a later flood, a tail leaves out late lines for good](bug-tail-blind-after-a-death.md)
@@ -653,6 +663,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Commands leave lines out, and exit 0](bug-terminal-exits-0-without-lines.md)
 - [Tests of relays and of shared machines fail under the race detector on a crowded machine](bug-tests-need-a-quiet-machine.md)
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
+- [Text after a time is stored nowhere](bug-text-after-a-time-is-dropped.md)
 - [The page misleads in seven ways](bug-the-page-misleads.md)
 - [A replica that got a batch only from a late retry lets its resend go early](bug-third-replica-keeps-middle-copy.md)
 - [With `--time-format`, `ship` takes any date that fits over the line's own](bug-time-format-takes-any-date.md)

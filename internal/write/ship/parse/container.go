@@ -25,11 +25,10 @@ func (e *envelope) couldBeFrom(nanos int64) bool {
 }
 
 // yieldsTo reports whether a plain line's time serves in place of the envelope's. Unless the two agree,
-// it must stand where only a logger puts one: first, straight after the level, or in square brackets.
+// it must stand where only a logger puts one: first, or straight after the level.
 func (e *envelope) yieldsTo(l *text.Line) bool {
-	before := l.Body[:l.TimeAt]
-	lead := strings.Trim(before, " \t[]()<>|:\"")
-	return lead == "" || text.IsLevel(lead) || strings.HasSuffix(before, "[") || time.Duration(l.Stamp.Nanos-e.time).Abs() < time.Minute
+	lead := strings.Trim(l.Body[:l.TimeAt], " \t[]()<>|:\"")
+	return lead == "" || text.IsLevel(lead) || time.Duration(l.Stamp.Nanos-e.time).Abs() < time.Minute
 }
 
 // unwrap takes a line that lies between start and end out of its envelope.

@@ -25,7 +25,10 @@ func TestAMentionedDateMovesNoLine(t *testing.T) {
 	}
 	check(at + " stdout F expires " + date + " soon")
 	check(at + " stdout F expires=" + date + " user=ann")
+	check(at + " stdout F WARN token expired at [" + date + "] for ann")
 	check("written=" + at + " user=ann expires=" + date)
 	check("user=ann expires=" + date + " logged_at=" + at)
+	check("level=info log_timestamp=" + at + " msg=hello")
+	check("CEF:0|Vendor|Firewall|1.0|100|Connection blocked|5|rt=" + at + " src=10.0.0.1")
 	check(`{"level":50,"time":1799143200000,"time":"2027-02-25T10:00:00.000Z","msg":"late"}`)
 }

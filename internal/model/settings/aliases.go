@@ -10,7 +10,10 @@ type sizes map[*yaml.Node]int
 
 // of measures a node without following its aliases, since an anchor comes before them.
 func (anchors sizes) of(node *yaml.Node) (int, error) {
-	size := 1 + len(node.Value) + anchors[node.Alias]
+	size := 1 + len(node.Value) + len(node.Tag) + anchors[node.Alias]
+	if err := refuseRepeatedKey(node); err != nil {
+		return 0, err
+	}
 	for _, child := range node.Content {
 		more, err := anchors.of(child)
 		if err != nil {
@@ -25,4 +28,21 @@ func (anchors sizes) of(node *yaml.Node) (int, error) {
 		anchors[node] = size
 	}
 	return size, nil
+}
+
+// refuseRepeatedKey stops at the first. The YAML package makes an error for each pair of equal keys.
+func refuseRepeatedKey(node *yaml.Node) error {
+	type key struct {
+		kind  yaml.Kind
+		value string
+	}
+	lines := map[key]int{}
+	for i := 0; node.Kind == yaml.MappingNode && i < len(node.Content); i += 2 {
+		each := node.Content[i]
+		if first, seen := lines[key{each.Kind, each.Value}]; seen {
+			return errorAt(each.Line, "mapping key %.80q already defined at line %d", each.Value, first)
+		}
+		lines[key{each.Kind, each.Value}] = each.Line
+	}
+	return nil
 }

@@ -16,3 +16,11 @@ func TestAliasesAreCountedInBytes(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestLongTagsAndRepeatedKeysAreRefusedBriefly(t *testing.T) {
+	for _, file := range []string{strings.Repeat("a: 1\n", 500), "a: [&s !" + strings.Repeat("t", 250_000) + " x" + strings.Repeat(", *s", 100) + "]"} {
+		if _, err := readDocument(file); err == nil || len(err.Error()) > 200 {
+			t.Errorf("%.20q gave %.200v", file, err)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"iter"
 	"net/http"
 	"net/http/httptest"
@@ -210,14 +211,25 @@ func (r *rig) sendOutbox() {
 	r.must(err)
 }
 
-// follow runs until stop is called.
+// hasWaitingRequest reports whether an outbox has a request that has not been acknowledged.
+func (r *rig) hasWaitingRequest() (found bool) {
+	_ = filepath.WalkDir(r.config.StateDir, func(path string, _ os.DirEntry, _ error) error {
+		_, err := fmt.Sscanf(filepath.Base(path), requestName, new(uint64))
+		found = found || err == nil
+		return nil
+	})
+	return found
+}
+
+// follow runs until stop is called. The run must succeed, unless it truly leaves a request waiting, and says so.
 func (r *rig) follow() (stop func()) {
 	config := r.config
 	config.Follow = true
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
-		if _, err := Run(ctx, config); err != nil {
+		_, err := Run(ctx, config)
+		if err != nil && (err.Error() != "stopped before the end: run the same command to go on" || !r.hasWaitingRequest()) {
 			r.t.Error(err)
 		}
 	})

@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
+- [A change beside a dead node holds keyed requests while control is down](bug-change-beside-dead-node-needs-control.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
@@ -21,8 +22,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A value with Lucene's backslashes finds nothing](bug-lucene-backslashes-find-nothing.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
+- [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
 - [Pasted JSON does not find the record that it came from](bug-pasted-record-misses-its-line.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
+- [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
@@ -324,6 +327,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One node's wrong clock moves "now" when all nodes claim one machine](bug-one-clock-on-cloned-machines.md)
 - [One machine acknowledges a line alone](bug-one-machine-acknowledges.md)
 - [Retention stops when all nodes name one machine](bug-one-machine-stops-retention.md)
+- [One dead node hid a diverted first try from its retry](bug-one-node-down-doubles-diverted-retry.md)
 - [One paused node makes a shard missing, in a planned move or on a small cluster](bug-one-pause-loses-a-shard.md)
 - [One replica's odd read error fails a write that two others would save](bug-one-replica-fails-a-write.md)
 - [Ordinary layouts get a wrong level, lose their pairs, or get no status](bug-ordinary-layouts-are-misread.md)

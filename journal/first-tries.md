@@ -31,4 +31,6 @@ These fall only on a request that can be a retry, whose batches a remembered cha
 ## What is left
 
 - [A first try that only a dropped node has](bug-first-try-on-a-dropped-node.md), and two cases of diverted ones.
+- Refusals [beside a missing shard](bug-past-rule-change-stops-diverting.md), and [beside a dead node while control is down](bug-change-beside-dead-node-needs-control.md).
+- [Made-up lines, once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md).
 - While an upgrade rolls, two proven replicas' no is enough.

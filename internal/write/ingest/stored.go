@@ -44,7 +44,7 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	defer cancel()
 	verdicts := make(chan answers, len(refs))
 	for shard, refs := range refs {
-		go func() { verdicts <- w.askShard(ctx, &msg.AskHeld{Shard: shard, Refs: refs, Rules: before}) }()
+		go func() { verdicts <- w.askShard(ctx, &msg.AskHeld{Shard: shard, Refs: refs, Rules: before}, nil) }()
 	}
 	var err error
 	for range refs {
@@ -89,7 +89,8 @@ func (all answers) speakFor(members []shardmap.NodeID, before settings.Revision)
 }
 
 // askShard puts a question to a shard's members, whoever those come to be, until their answers settle it. It returns nil if ctx ends first.
-func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
+// onAnswer, unless it is nil, sees each answer as it comes.
+func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld, onAnswer func(*msg.Held)) answers {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -130,6 +131,9 @@ func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
 		case a := <-replies:
 			if a.held != nil {
 				heard[a.node] = a.held
+				if onAnswer != nil {
+					onAnswer(a.held)
+				}
 			}
 		}
 	}

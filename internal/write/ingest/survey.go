@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
@@ -108,26 +109,28 @@ func (w *Writer) runSurvey(ctx context.Context, s survey) {
 	if err != nil {
 		return
 	}
-	type result struct {
-		shard line.ShardID
-		heard answers
-	}
-	results := make(chan result, s.awaited)
-	for shard := range line.ShardID(s.awaited) {
-		question := &msg.AskHeld{Shard: shard, Rules: s.rules, SurveyFrom: s.from}
-		go func() { results <- result{shard, w.askShard(ctx, question)} }()
-	}
-	for s.awaited > 0 {
-		r := <-results
-		if r.heard == nil {
-			return
-		}
-		s.add(r.shard, r.heard)
+	update := func(change func()) {
 		w.mu.Lock()
+		defer w.mu.Unlock()
+		change()
 		if ctx.Err() == nil {
 			w.surveying.Store(new(s))
 		}
-		w.mu.Unlock()
+	}
+	var asking sync.WaitGroup
+	for shard := range line.ShardID(s.awaited) {
+		question := &msg.AskHeld{Shard: shard, Rules: s.rules, SurveyFrom: s.from}
+		asking.Go(func() {
+			// One replica's word shows that a shard has stood in. The shard's last word may have to wait for a dead member.
+			heard := w.askShard(ctx, question, func(a *msg.Held) { update(func() { s.addDiverted(shard, a.Diverted) }) })
+			if heard != nil {
+				update(func() { s.add(shard, heard) })
+			}
+		})
+	}
+	asking.Wait()
+	if s.awaited > 0 {
+		return
 	}
 	w.surveyed.Store(&s)
 	w.surveyFile.save(&s)
@@ -138,16 +141,33 @@ func (s *survey) add(shard line.ShardID, heard answers) {
 	s.awaited--
 	s.ahead = slices.Clone(s.ahead)
 	s.diverted = slices.DeleteFunc(slices.Clone(s.diverted), func(d divertedSpan) bool { return d.shard == shard })
-	var diverted []shardmap.Span
 	for _, a := range heard {
 		for _, span := range a.Ahead {
 			s.ahead = shardmap.AddSpan(s.ahead, span, maxAheadSpans)
 		}
-		for _, span := range a.Diverted {
-			diverted = shardmap.AddSpan(diverted, span, maxAheadSpans)
+		s.addDiverted(shard, a.Diverted)
+	}
+}
+
+// addDiverted widens the times for which a shard has stood in. It leaves the slices of earlier copies as they were.
+func (s *survey) addDiverted(shard line.ShardID, spans []shardmap.Span) {
+	if len(spans) == 0 {
+		return
+	}
+	var all []divertedSpan
+	var own []shardmap.Span
+	for _, d := range s.diverted {
+		if d.shard == shard {
+			own = append(own, d.times)
+		} else {
+			all = append(all, d)
 		}
 	}
-	for _, span := range diverted {
-		s.diverted = append(s.diverted, divertedSpan{shard, span})
+	for _, span := range spans {
+		own = shardmap.AddSpan(own, span, maxAheadSpans)
 	}
+	for _, span := range own {
+		all = append(all, divertedSpan{shard, span})
+	}
+	s.diverted = all
 }

@@ -1,11 +1,13 @@
 package intake_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
@@ -109,5 +111,66 @@ func TestLinesThatWereDroppedAndSentAgainKeepTheirOrder(t *testing.T) {
 		if batches != 1 {
 			t.Errorf("lines that alternate at one time are in %d batches, which sort one after the other", batches)
 		}
+	})
+}
+
+func TestAGatewayWithNoSurveyDivertsNewLines(t *testing.T) {
+	known.Bug(t, "bug-past-rule-change-stops-diverting.md", func(t *testing.T) {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.latest = w.latest.Clone()
+			w.latest.Shards = append(w.latest.Shards, shardmap.Shard{Epoch: 1, Members: []shardmap.NodeID{4, 5, 6}})
+			w.change("rules: [{mask: card}]") // The gateways first hear of it beside the missing shard.
+			for _, key := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+				r.header.Set("Idempotency-Key", key)
+				r.saved.Store(false)
+				r.send(w.gateways[0])
+				if !r.saved.Load() {
+					t.Errorf("request %s is refused", key)
+				}
+			}
+		})
+	})
+}
+
+func TestAChangeBesideADeadNodeHoldsNobody(t *testing.T) {
+	known.Bug(t, "bug-change-beside-dead-node-needs-control.md", func(t *testing.T) {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.replicas[2].setPaused(true)
+			w.change("rules: [{mask: card}]")
+			r.send(w.gateways[0])
+			if !r.saved.Load() {
+				t.Error("the request is refused")
+			}
+		})
+	})
+}
+
+func TestMadeUpLinesAreNotRepeatedOnceADatasetIsRemoved(t *testing.T) {
+	known.Bug(t, "bug-removed-dataset-doubles-made-up-lines.md", func(t *testing.T) {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			r.header.Del("X-Scope-OrgID")
+			w.change("datasets: {default: {}, pay: {}}\nrules: [{match: noise, drop: true}, {match: '*', dataset: pay}]")
+			r.send(w.gateways[0])
+			w.change("rules: []")
+			r.send(w.gateways[0])
+			w.change("datasets: {default: {}}")
+			synctest.Wait()
+			for _, each := range w.replicas {
+				each.do(func() {
+					maps.DeleteFunc(each.batches, func(_ line.BatchID, b line.Batch) bool { return b.Dataset == line.DatasetNamed("pay") })
+				})
+			}
+			r.send(w.gateways[0])
+			w.settle()
+			batches := map[line.Dataset]int{}
+			w.replicas[0].do(func() {
+				for _, b := range w.replicas[0].batches {
+					batches[b.Dataset]++
+				}
+			})
+			if n := batches[line.DatasetNamed(line.DefaultDataset)]; n != 1 {
+				t.Errorf("the default dataset has %d batches", n)
+			}
+		})
 	})
 }

@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [After a short outage, a rule runs before the senders have retried](bug-alert-short-outage-outruns-shipper.md)
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [A change beside a dead node holds keyed requests while control is down](bug-change-beside-dead-node-needs-control.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)

@@ -21,6 +21,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A value with Lucene's backslashes finds nothing](bug-lucene-backslashes-find-nothing.md)
+- [A moved sender's request is taken for the retry of an equal one](bug-moved-sender-is-taken-for-retry.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
@@ -693,6 +694,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [A node that could not write its receipt panicked](bug-unwritten-receipt-ends-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
+- [An upgraded cluster took one dataset's lines for another's first try](bug-upgraded-cluster-loses-second-datasets-copy.md)
 - [A gateway that is upgraded after a restore takes backups with no lineage](bug-upgraded-gateway-lacks-the-lineage.md)
 - [`stats values(f) by g` passes its deadline](bug-values-by-group-passes-deadline.md)
 - [`values(message)` over large lines kills every node](bug-values-of-large-lines-kill-nodes.md)

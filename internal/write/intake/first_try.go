@@ -91,7 +91,7 @@ func (s *Service) earlierDivisions(ctx context.Context, book *rulebook, p piece,
 			past.undo(&earlier.EarlierRules)
 			w.form = past.form
 		}
-		if !s.config.AreNew(present.chunk.Records, w.end) {
+		if w.form.isEvidenceFor(present.form) && !s.config.AreNew(present.chunk.Records, w.end) {
 			try(w)
 		}
 	}

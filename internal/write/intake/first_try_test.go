@@ -174,3 +174,39 @@ func TestMadeUpLinesAreNotRepeatedOnceADatasetIsRemoved(t *testing.T) {
 		})
 	})
 }
+
+func TestAnUpgradedClusterStoresABacklogInEachDataset(t *testing.T) {
+	for _, kind := range []string{"keyed", "identified"} {
+		batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
+			time.Sleep(time.Hour)
+			w.latest = w.latest.Clone()
+			w.latest.Settings = w.latest.Settings.WithSeparateKeys(1)
+			w.change("datasets: {default: {}, shop: {}}")
+			r.header.Del("X-Scope-OrgID")
+			r.send(w.gateways[0])
+			r.header.Set("X-Scope-OrgID", "shop")
+			r.send(w.gateways[0])
+		})
+		if batches != 2 {
+			t.Errorf("%s requests to two datasets make %d batches", kind, batches)
+		}
+	}
+}
+
+func TestABacklogIsStoredOnBothSidesOfAMovedAlias(t *testing.T) {
+	known.Bug(t, "bug-moved-sender-is-taken-for-retry.md", func(t *testing.T) {
+		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			time.Sleep(time.Hour)
+			w.change("datasets: {a: {aliases: [b]}}")
+			w.change("datasets: {a: {}, b: {}}")
+			r.header.Del("X-Scope-OrgID")
+			for _, name := range []string{"a", "b"} {
+				r.path = ingestPath + "?dataset=" + name
+				r.send(w.gateways[0])
+			}
+		})
+		if batches != 2 {
+			t.Errorf("requests to two datasets make %d batches", batches)
+		}
+	})
+}

@@ -16,6 +16,12 @@ type form struct {
 	sharedKeys bool
 }
 
+// isEvidenceFor reports whether a batch of an earlier form may count as the first try of a request. IDs that leave out
+// the tenant are also those of a sender that has none, whose lines in one dataset must not stand for lines in another.
+func (f form) isEvidenceFor(present form) bool {
+	return f.dataset == present.dataset || f.tenant == "" || !f.sharedKeys
+}
+
 // formUnder returns the form that some settings give a job.
 func (s *Service) formUnder(ctx context.Context, book *rulebook, j *job) (f form, err error) {
 	f = form{j.destination, !book.upgraded}

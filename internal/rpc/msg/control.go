@@ -188,8 +188,8 @@ func (m *HeartbeatReply) Walk(c *pb.Codec) {
 	pb.Bool(c, 5, &m.Unsure)
 	pb.Structs(c, 6, &m.Allowances)
 	pb.Bool(c, 7, &m.Slow)
-	pb.Bool(c, 20, &m.Lease)
 	pb.Strings(c, 8, &m.Controls)
+	pb.Bool(c, 20, &m.Lease)
 }
 
 // MapUpdate carries a shardmap.Delta, encoded once for all who need it.

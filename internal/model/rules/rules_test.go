@@ -100,17 +100,37 @@ func TestMasksAgreeWithPlainReplacement(t *testing.T) {
 		}
 		run, values := runOf(t, list...), rapid.SliceOfN(text, 3, 3).Draw(t, "values")
 		for range 20 {
-			got := record(text.Draw(t, "message"), "f", rapid.SampledFrom(values).Draw(t, "value"))
-			message, value := got.Message, got.Fields[0].Value
+			message, value := text.Draw(t, "message"), rapid.SampledFrom(values).Draw(t, "value")
+			lines := []line.Record{record(message), record("", "f", value), record(message, "f", value)}
 			for _, rule := range list {
+				if value != "" && strings.Contains(message, value) {
+					lines = lines[:2] // Together they are copies, which TestAMaskCoversBothCopiesAlike covers.
+				}
 				re := regexp.MustCompile(rule.Mask)
 				message, value = re.ReplaceAllString(message, "#"), re.ReplaceAllString(value, "#")
 			}
-			if run.Apply(&got); !reflect.DeepEqual(got, record(message, "f", value)) {
-				t.Fatalf("got %+v, want %q and %q", got, message, value)
+			want := []line.Record{record(message), record("", "f", value), record(message, "f", value)}
+			for i, got := range lines {
+				if run.Apply(&got); !reflect.DeepEqual(got, want[i]) {
+					t.Fatalf("got %+v, want %+v", got, want[i])
+				}
 			}
 		}
 	})
+}
+
+func TestAMaskCoversBothCopiesAlike(t *testing.T) {
+	for mask, c := range map[string]struct{ message, value, wantMessage, wantValue string }{
+		`1$`:      {"1 ", "1", "# ", "#"},
+		`^x`:      {"a xb", "xb", "a #b", "#b"},
+		`(?i)AB+`: {"x abb 2", "abb", "x # 2", "#"},
+		`é\w`:     {"a b", "b", "a b", "b"},
+	} {
+		got := record(c.message, "f", c.value)
+		if runOf(t, Rule{Mask: mask, With: new("#")}).Apply(&got); !reflect.DeepEqual(got, record(c.wantMessage, "f", c.wantValue)) {
+			t.Errorf("%s: got %+v", mask, got)
+		}
+	}
 }
 
 func TestAMaskedLineStaysWithinItsLimits(t *testing.T) {

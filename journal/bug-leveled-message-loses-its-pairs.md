@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The short cut is the same for every protocol, and passes over leading spaces.
 
-**Cost.** Such messages are now parsed, and their fields are stored. That was not timed.
+**Cost.** Such messages are now parsed, and their fields are stored. That was not timed. A request with no key is named by its lines, fields included, so its retry across the upgrade from 0.3.0 is stored twice. We missed that, and an independent test of the upgrade found it.
 
 **Test.** `TestALeveledMessageGivesItsPairs` in `internal/write/intake/normal`.

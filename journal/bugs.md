@@ -292,6 +292,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)
 - [Masking many names took cubic time](bug-masked-names-stall-ingest.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
+- [Members never heard control's new addresses](bug-members-never-hear-controls-addresses.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [One line that mentions a date makes `ship` store a whole file under it](bug-mentioned-date-moves-a-file.md)
 - [A date that a line mentioned became its time](bug-mentioned-date-moves-container-line.md)

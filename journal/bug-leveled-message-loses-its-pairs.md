@@ -1,15 +1,16 @@
-# A record that has a level gets no fields from the pairs in its message
+# A record that has a level gets no fields from the pairs that end its message
 
-State: fixed
+State: open
 
 **Found by** an independent test of parsing.
 
-**How it showed.** `order:=77` missed a JSON record whose message was `ERROR card declined order=77 user=ann`, or began with rsyslog's space.
+**How it shows.** `order:=77` misses a JSON record with a time and a level whose message is `ERROR card declined order=77 user=ann`.
 
-**Cause.** A short cut skipped the message of a record that had a time and a level. It looked for closing pairs only in raw text, and stopped at a leading space.
+**Cause.** A short cut skips the message of a record that has a time and a level. It looks for closing pairs only in raw text. It also stopped at rsyslog's leading space, which is fixed.
 
-**Fix.** The short cut is the same for every protocol, and passes over leading spaces.
+**What failed.** We made the short cut the same for every protocol, and took that back. A request with no key is named by its lines, fields included, so its retry across the upgrade was stored twice: 80 lines for 40. That still holds for messages with a leading space.
+The main job's untidy lines also gained fields, at a cost that was not timed, and the benchmark's checker, which expects none, called the answers wrong.
 
-**Cost.** Such messages are now parsed, and their fields are stored. That was not timed. A request with no key is named by its lines, fields included, so its retry across the upgrade from 0.3.0 is stored twice. We missed that, and an independent test of the upgrade found it.
+**What a fix needs.** Names for keyless requests that do not depend on how a release reads them, the checker's `Pairs` for untidy lines, and a timing.
 
-**Test.** `TestALeveledMessageGivesItsPairs` in `internal/write/intake/normal`.
+**Test.** The case `closing` of `TestALeveledMessageGivesItsPairs`, in `internal/write/intake/normal`, is expected to fail.

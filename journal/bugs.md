@@ -16,6 +16,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
+- [A record that has a level gets no fields from the pairs that end its message](bug-leveled-message-loses-its-pairs.md)
 - [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
 - [LogQL's parsers give other labels than Loki's](bug-logql-parsers-give-other-labels.md)
 - [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)
@@ -259,7 +260,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`level>=warning` gets a hint about times](bug-level-comparison-hints-at-times.md)
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
 - [`[Error 1234] TRACE /x`, and `severity=critical` in a sentence, give a wrong level](bug-level-from-a-message-word.md)
-- [A record that has a level gets no fields from the pairs in its message](bug-leveled-message-loses-its-pairs.md)
 - [Subqueries with a limit kill a gateway](bug-limited-subquery-kills-gateway.md)
 - [A line that is sent after a delete is erased by it](bug-line-after-delete-is-erased.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)

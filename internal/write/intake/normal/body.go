@@ -18,16 +18,21 @@ const maxAhead = 24 * time.Hour
 // maxWrappers bounds the messages that are read inside a message. A collector's copy of a container's JSON line has two.
 const maxWrappers = 3
 
+// isRaw reports whether the sender passed the open record's message on unread.
+func (b *Builder) isRaw(s *Survey) bool {
+	return b.hasMessage && !b.listedText || s.HasMessage() && b.serving(s, messageKind).Name == "log"
+}
+
 // needsReading reports whether the settled record's message may say something
-// that its fields do not.
-func (b *Builder) needsReading(leveled bool) bool {
+// that its fields do not. raw says that the sender passed the text on unread.
+func (b *Builder) needsReading(raw, leveled bool) bool {
 	switch {
 	case b.message == "", b.listedText, b.exported:
 		return false
 	case !leveled, !b.hasTime, b.timeObserved, text.MayHoldFields(strings.TrimLeft(b.message, " ")):
 		return true
 	}
-	return mayEndInFields(b.message)
+	return raw && mayEndInFields(b.message)
 }
 
 // mayEndInFields reports whether a text's last word may be a pair, or close the
@@ -158,9 +163,9 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 	if s.HasTime() && !b.isLinesTime(body, &s, &outer) {
 		s.at[timeKind], unsure = 0, true
 	}
-	innerLeveled := s.at[levelKind] > 0
+	raw, innerLeveled := b.isRaw(&s), s.at[levelKind] > 0
 	unsure = b.settle(&s) || unsure
-	if body.Level == "" && b.needsReading(innerLeveled) { // Behind a level, a record is what the line is about.
+	if body.Level == "" && b.needsReading(raw, innerLeveled) { // Behind a level, a record is what the line is about.
 		unread = b.message
 	}
 	b.fields = slices.Delete(b.fields, start, b.open)

@@ -3,6 +3,7 @@ package normal_test
 import (
 	"testing"
 
+	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
@@ -23,7 +24,11 @@ func TestAnOddElementSparesItsArray(t *testing.T) {
 }
 
 func TestALeveledMessageGivesItsPairs(t *testing.T) {
-	for _, text := range []string{"ERROR card declined order=77 user=ann", " level=error order=77 user=ann"} {
+	expect := func(t *testing.T, text string) {
 		intaketest.Expect(t, jsonLines, timed+`"level":"error","message":"`+text+`"}`, at+"|"+text+"|level=error|order=77|user=ann")
 	}
+	expect(t, " level=error order=77 user=ann")
+	t.Run("closing", func(t *testing.T) {
+		known.Bug(t, "bug-leveled-message-loses-its-pairs.md", func(t *testing.T) { expect(t, "ERROR card declined order=77 user=ann") })
+	})
 }

@@ -3,12 +3,13 @@ package normal
 // normalise leaves the open record's time and message in the draft, and its
 // fields as they will be stored.
 func (b *Builder) normalise(s *Survey) {
+	raw := b.isRaw(s)
 	leveled := s.at[levelKind] > 0
 	unsure := b.settle(s)
 	if leveled && !s.hasBase(levelKind) { // a severity number may say that there is no level
 		leveled = b.hasAny("level")
 	}
-	if b.needsReading(leveled) {
+	if b.needsReading(raw, leveled) {
 		unsure = b.readBody(leveled) || unsure
 	}
 	if unsure {

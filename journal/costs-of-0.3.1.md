@@ -14,3 +14,15 @@ Every job was complete, and no sampled answer was wrong.
 | the same at 50/s, ingest included | 5.42, 4.84, 4.82 | 5.19, 5.44, 5.32 |
 
 The ranges overlap in every row. The last may hide a cost of up to a tenth.
+
+The same, after the fixes to rules, retries and the reading of times:
+
+| | 30189e7e | e8d528e7 |
+| --- | --- | --- |
+| loading, nodes' CPU-s | 516, 582, 565 | 509, 517, 510 |
+| p99 at 200 jobs/s, ms | 35.9, 46.7, 44.9 | 40.7, 38.2, 40.0 |
+| p99 at 50 jobs/s, ms | 23.3, 18.6, 22.3 | 21.0, 17.4, 18.2 |
+| CPU for a job and node at 200/s, ms | 5.97, 7.02, 5.01 | 6.61, 6.36, 5.46 |
+| the same at 50/s, ingest included | 3.73, 5.13, 9.36 | 6.20, 4.14, 4.84 |
+
+These overlap too. The job has no rules and changes no settings, so it does not time masks, or the search for a first try.

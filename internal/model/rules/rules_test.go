@@ -93,6 +93,7 @@ func TestRulesRunInOrder(t *testing.T) {
 func TestMasksAgreeWithPlainReplacement(t *testing.T) {
 	expressions := []string{`\b\d{3}\b`, `(?i)AB+`, `^x`, `1$`, `é\w`, `[#]{2}`, `k=\S+`}
 	text := rapid.StringOfN(rapid.RuneFrom([]rune("aAb12x =ké\n")), 0, 12, -1)
+	gap := rapid.SampledFrom([]string{" ", "", "=", " k="})
 	rapid.Check(t, func(t *rapid.T) {
 		var list []Rule
 		for _, expression := range rapid.SliceOfN(rapid.SampledFrom(expressions), 1, 4).Draw(t, "masks") {
@@ -101,15 +102,17 @@ func TestMasksAgreeWithPlainReplacement(t *testing.T) {
 		run, values := runOf(t, list...), rapid.SliceOfN(text, 3, 3).Draw(t, "values")
 		for range 20 {
 			message, value := text.Draw(t, "message"), rapid.SampledFrom(values).Draw(t, "value")
+			if rapid.Bool().Draw(t, "copied") {
+				message += gap.Draw(t, "before") + value + gap.Draw(t, "after") + rapid.SampledFrom(values).Draw(t, "end")
+			}
 			lines := []line.Record{record(message), record("", "f", value), record(message, "f", value)}
+			jointMessage, jointValue := message, value
 			for _, rule := range list {
-				if value != "" && strings.Contains(message, value) {
-					lines = lines[:2] // Together they are copies, which TestAMaskCoversBothCopiesAlike covers.
-				}
 				re := regexp.MustCompile(rule.Mask)
 				message, value = re.ReplaceAllString(message, "#"), re.ReplaceAllString(value, "#")
+				jointMessage, jointValue = replaceWithCopies(re, jointMessage, jointValue)
 			}
-			want := []line.Record{record(message), record("", "f", value), record(message, "f", value)}
+			want := []line.Record{record(message), record("", "f", value), record(jointMessage, "f", jointValue)}
 			for i, got := range lines {
 				if run.Apply(&got); !reflect.DeepEqual(got, want[i]) {
 					t.Fatalf("got %+v, want %+v", got, want[i])
@@ -119,11 +122,57 @@ func TestMasksAgreeWithPlainReplacement(t *testing.T) {
 	})
 }
 
+var endsInKey, smallNumber = regexp.MustCompile(`[\pL\d]\s*=\s*$`), regexp.MustCompile(`^\d{1,3}$`)
+
+// replaceWithCopies is plain replacement in a message and in a field that it does not name, but for the value's copies.
+// Those share the value's matches. The value shares theirs, unless it is a small number or they follow another key.
+func replaceWithCopies(re *regexp.Regexp, message, value string) (string, string) {
+	inMessage, inValue := re.FindAllStringIndex(message, -1), re.FindAllStringIndex(value, -1)
+	isEdge := func(at int) bool {
+		return at == 0 || at == len(message) || strings.ContainsAny(message[at-1:at+1], " =\n")
+	}
+	var copies []int
+	for at := range message {
+		if value != "" && strings.HasPrefix(message[at:], value) && isEdge(at) && isEdge(at+len(value)) {
+			copies = append(copies, at)
+			for _, s := range inValue {
+				inMessage = append(inMessage, []int{at + s[0], at + s[1]})
+			}
+		}
+	}
+	for _, at := range copies {
+		if smallNumber.MatchString(value) || endsInKey.MatchString(message[:at]) {
+			continue
+		}
+		for _, s := range inMessage {
+			if start, end := max(s[0]-at, 0), min(s[1]-at, len(value)); start < end {
+				inValue = append(inValue, []int{start, end})
+			}
+		}
+	}
+	return replaceSpans(message, inMessage), replaceSpans(value, inValue)
+}
+
+// replaceSpans writes one # for spans that overlap.
+func replaceSpans(text string, spans [][]int) string {
+	slices.SortFunc(spans, slices.Compare)
+	var masked strings.Builder
+	end := 0
+	for _, s := range spans {
+		if s[0] >= end {
+			masked.WriteString(text[end:s[0]] + "#")
+		}
+		end = max(end, s[1])
+	}
+	return masked.String() + text[end:]
+}
+
 func TestAMaskCoversBothCopiesAlike(t *testing.T) {
 	for mask, c := range map[string]struct{ message, value, wantMessage, wantValue string }{
 		`1$`:      {"1 ", "1", "# ", "#"},
 		`^x`:      {"a xb", "xb", "a #b", "#b"},
 		`(?i)AB+`: {"x abb 2", "abb", "x # 2", "#"},
+		`pin \w+`: {"pin ab", "ab", "#", "#"},
 		`é\w`:     {"a b", "b", "a b", "b"},
 	} {
 		got := record(c.message, "f", c.value)

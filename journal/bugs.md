@@ -24,12 +24,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A value with Lucene's backslashes finds nothing](bug-lucene-backslashes-find-nothing.md)
 - [A moved sender's request is taken for the retry of an equal one](bug-moved-sender-is-taken-for-retry.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
+- [A tenant's retry is stored twice after an old backup is restored](bug-old-backup-doubles-tenants-retry.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
 - [Pasted JSON does not find the record that it came from](bug-pasted-record-misses-its-line.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
+- [A retry that is dated ahead is stored twice after a change of rules and a restore](bug-restore-doubles-ahead-dated-retry.md)
 - [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)

@@ -12,3 +12,5 @@ By the code, the same holds for a first try that was diverted and has since turn
 **Why it is left.** Waiting for a dropped node would refuse keyed requests for as long as it is dead, which may be for good. A fix needs the members to remember each no, and a returning node to give up the batches that they have denied.
 
 **Test.** `TestAFirstTryOnANodeThatWasDroppedIsNotRepeated` in `write/intake` is expected to fail.
+
+**Another way, with no test yet.** A recorded fault run found that a request stored by new rules is doubled by its retry at a cut-off gateway that has the old ones: 9 to 15 lines of 120. By the code, that gateway diverts its division to a stand-in that has not closed to the old rules.

@@ -51,6 +51,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Not reproduced
 
+- [A restored chain once lacked a line that had been sent again](bug-restored-chain-once-lacked-its-line.md)
 - [Two long stalls on a crowded machine were never explained](bug-unexplained-stalls.md)
 
 ## Undecidable

@@ -22,10 +22,12 @@ const (
 	ThirdClusterVersion ClusterVersion = 3
 	// FourthClusterVersion allows what docs/formats/map.md lists for it.
 	FourthClusterVersion ClusterVersion = 4
+	// FifthClusterVersion allows what docs/formats/map.md lists for it.
+	FifthClusterVersion ClusterVersion = 5
 )
 
 // SupportedClusterVersion is the highest that this program supports. It supports every earlier one too.
-var SupportedClusterVersion = max(FourthClusterVersion, linkedClusterVersion())
+var SupportedClusterVersion = max(FifthClusterVersion, linkedClusterVersion())
 
 // laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.
 var laterClusterVersion string

@@ -59,7 +59,7 @@ func WatchForHTTP2(config *tls.Config, maxHeaderBytes int) *tls.Config {
 }
 
 // LimitHTTP2 makes config choose HTTP/1.1 for each client that offers it, while limit connections have HTTP/2. It returns config.
-// An HTTP/2 server takes in a connection's whole window whether or not anything reads it, so only their number can bound that memory.
+// That spares those clients the narrow windows of ShareWindows.
 func LimitHTTP2(config *tls.Config, limit int) *tls.Config {
 	choose, plain := config.GetConfigForClient, config.Clone()
 	plain.NextProtos = []string{"http/1.1"}

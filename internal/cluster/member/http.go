@@ -26,7 +26,8 @@ const (
 	bodyTimeout = 10 * time.Second
 	// http2WindowBytes is a stream's window. A connection has two, so that one request may be left unread and block no other.
 	http2WindowBytes = 1 << 20
-	// maxHTTP2Connections keeps the sum of those windows to 256 MiB. Further clients get HTTP/1.1, which leaves unread bodies in the sockets.
+	// maxHTTP2Connections keeps the sum of those windows to 256 MiB. Further clients get HTTP/1.1, which leaves unread bodies in the sockets,
+	// or narrower windows if they speak only HTTP/2.
 	maxHTTP2Connections = 128
 )
 
@@ -80,6 +81,7 @@ func (e *Env) ServeHTTP(listener net.Listener, maxConnections int, handler http.
 			handler.ServeHTTP(w, r)
 		}),
 	}
+	connlimit.ShareWindows(server, maxHTTP2Connections)
 	server.RegisterOnShutdown(stop)
 	listener = connlimit.ForRequests(e.PaceAccepts(listener), maxConnections)
 	stopped := make(chan error, 1)

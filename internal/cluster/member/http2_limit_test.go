@@ -1,7 +1,10 @@
 package member
 
 import (
+	"bytes"
 	"crypto/tls"
+	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -59,4 +62,29 @@ func TestClientsBeyondTheLimitOfHTTP2AreServedOverHTTP1(t *testing.T) {
 		t.Fatalf("a client that has only HTTP/2: %v", err)
 	}
 	conn.Close()
+}
+
+// Intake reads the windows from the request, to know how much it may leave unread.
+func TestFurtherClientsThatHaveOnlyHTTP2GetNarrowerWindows(t *testing.T) {
+	t.Parallel()
+	address, config := serveTLS(t, 100*maxHTTP2Connections, LetIn(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		received, _ := io.Copy(io.Discard, r.Body)
+		fmt.Fprint(w, received, r.Context().Value(http.ServerContextKey).(*http.Server).HTTP2.MaxReceiveBufferPerConnection)
+	})))
+	body := make([]byte, http2WindowBytes)
+	for open := range maxHTTP2Connections + 2 {
+		transport := &http.Transport{TLSClientConfig: config.Clone(), Protocols: new(http.Protocols)}
+		transport.Protocols.SetHTTP2(true)
+		t.Cleanup(transport.CloseIdleConnections)
+		reply, err := (&http.Client{Transport: transport}).Post("https://"+address, "", bytes.NewReader(body))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var received, window int
+		_, err = fmt.Fscan(reply.Body, &received, &window)
+		reply.Body.Close()
+		if err != nil || received != len(body) || (window == 2*http2WindowBytes) != (open < maxHTTP2Connections) {
+			t.Fatalf("beside %d connections, %d bytes came through a window of %d: %v", open, received, window, err)
+		}
+	}
 }

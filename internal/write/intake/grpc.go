@@ -29,6 +29,8 @@ const (
 	grpcStreams     = 15
 	grpcWindowBytes = 256 << 10
 	grpcHeaderBytes = 64 << 10
+	// grpcWideConnections keeps the sum of those windows to 120 MiB. Further connections get narrower ones.
+	grpcWideConnections = 32
 )
 
 // ServeGRPC serves OTLP over gRPC until ctx ends.
@@ -58,6 +60,7 @@ func (s *Service) ServeGRPC(ctx context.Context, port Port) error {
 			WriteByteTimeout:              bodyGrace,
 		},
 	}
+	connlimit.ShareWindows(server, grpcWideConnections)
 	listener := port.Listener
 	server.Protocols.SetUnencryptedHTTP2(port.TLS == nil)
 	server.Protocols.SetHTTP2(port.TLS != nil)

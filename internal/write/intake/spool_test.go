@@ -69,3 +69,10 @@ func TestASpoolsFileHasNoPlainText(t *testing.T) {
 		t.Errorf("the file has %.40q (%v)", stored, err)
 	}
 }
+
+// of returns the bytes that are counted under a name.
+func (t *byteBudget) of(name string) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byName[name]
+}

@@ -13,9 +13,12 @@ import (
 
 // The unread bytes of a request that is held back fill its HTTP/2 connection's window, and the other requests there then get
 // no bodies. A window for all streams would let each connection take much memory. So a connection has just one stream's window
-// to spare for requests that wait. Any others are read ahead meanwhile, into memory that all connections share, or else are refused.
+// to spare for requests that wait, and all connections together have a bound too.
+// Any other requests are read ahead meanwhile, into memory that all connections share, or else are refused.
 
 const (
+	// inWindowsBytes bounds what waits in the windows of all connections.
+	inWindowsBytes = 128 << 20
 	// aheadBytes bounds what has been read ahead. One token gets three quarters.
 	aheadBytes      = 192 << 20
 	tokenAheadBytes = aheadBytes / 4 * 3
@@ -56,10 +59,11 @@ func (t *byteBudget) take(name string, bytes, each, all int) bool {
 	return true
 }
 
-func (t *byteBudget) of(name string) int {
+// room returns the most that take would add.
+func (t *byteBudget) room(name string, each, all int) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.byName[name]
+	return min(each-t.byName[name], all-t.total)
 }
 
 func (t *byteBudget) give(name string, bytes int) {
@@ -131,7 +135,8 @@ func (b *heldBody) close() {
 // isHopeless reports whether the request is one of a flood that has used up its room. It is not worth a place in any
 // queue: thousands would be on their way in and out at once, each with its memory.
 func (b *heldBody) isHopeless() bool {
-	return b.window > 0 && b.all.inWindows.of(b.conn)+b.window > b.spare && b.all.ahead.of(b.token)+waiterBytes+aheadPieceBytes > tokenAheadBytes
+	return b.window > 0 && b.all.inWindows.room(b.conn, b.spare+waiterBytes, inWindowsBytes) < b.window+waiterBytes &&
+		b.all.ahead.room(b.token, tokenAheadBytes, aheadBytes) < waiterBytes+aheadPieceBytes
 }
 
 // await runs wait, which must end with its context, and keeps the connection's window open meanwhile.
@@ -139,7 +144,7 @@ func (b *heldBody) await(ctx context.Context, wait func(context.Context) error) 
 	if b.window == 0 || b.err != nil {
 		return wait(ctx)
 	}
-	if b.all.inWindows.take(b.conn, b.window+waiterBytes, b.spare+waiterBytes, 0) {
+	if b.all.inWindows.take(b.conn, b.window+waiterBytes, b.spare+waiterBytes, inWindowsBytes) {
 		defer b.all.inWindows.give(b.conn, b.window+waiterBytes)
 		return wait(ctx)
 	}

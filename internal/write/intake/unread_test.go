@@ -15,7 +15,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
@@ -127,24 +126,22 @@ func TestSmallHeldHTTP2RequestsAreBoundedToo(t *testing.T) {
 }
 
 func TestHeldHTTP2RequestsOfManyConnectionsAreBounded(t *testing.T) {
-	known.Bug(t, "bug-http2-windows-add-up.md", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			g, text := newHTTP2Gateway(t), strings.Repeat("x", 1<<20)
-			g.send(t.Context(), "flood", "a", strings.NewReader(timed))
-			var heldMiB atomic.Int64
-			for conn := range 1500 {
-				heldMiB.Add(1)
-				go func() {
-					g.send(t.Context(), "flood", fmt.Sprint(conn), strings.NewReader(text))
-					heldMiB.Add(-1)
-				}()
-			}
-			time.Sleep(time.Second)
-			if heldMiB.Load() > 1024 {
-				t.Errorf("%d MiB wait in the connections' windows", heldMiB.Load())
-			}
-			time.Sleep(time.Minute)
-		})
+	synctest.Test(t, func(t *testing.T) {
+		g, text := newHTTP2Gateway(t), strings.Repeat("x", 1<<20)
+		g.send(t.Context(), "flood", "a", strings.NewReader(timed))
+		var heldMiB atomic.Int64
+		for conn := range 1500 {
+			heldMiB.Add(1)
+			go func() {
+				g.send(t.Context(), "flood", fmt.Sprint(conn), strings.NewReader(text))
+				heldMiB.Add(-1)
+			}()
+		}
+		time.Sleep(time.Second)
+		if heldMiB.Load() > 320 {
+			t.Errorf("%d MiB wait in the connections' windows", heldMiB.Load())
+		}
+		time.Sleep(time.Minute)
 	})
 }
 

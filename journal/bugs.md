@@ -20,13 +20,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [LogQL's parsers give other labels than Loki's](bug-logql-parsers-give-other-labels.md)
 - [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
-- [A value with Lucene's backslashes finds nothing](bug-lucene-backslashes-find-nothing.md)
 - [A moved sender's request is taken for the retry of an equal one](bug-moved-sender-is-taken-for-retry.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [A tenant's retry is stored twice after an old backup is restored](bug-old-backup-doubles-tenants-retry.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
-- [Pasted JSON does not find the record that it came from](bug-pasted-record-misses-its-line.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
@@ -35,7 +33,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
-- [Text that is stuck to quotes and a wildcard is searched for as another term](bug-stuck-text-is-another-term.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [An upload that lands over 2 minutes late can follow "erased"](bug-very-late-upload-follows-erasure.md)
 
@@ -285,6 +282,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
 - [A line that was lost at the time of a delete comes back from a backup](bug-lost-line-escapes-a-delete.md)
 - [A keyed request waits for the records of deletes, for ever if one has been given up](bug-lost-record-refuses-ingest.md)
+- [A value with Lucene's backslashes finds nothing](bug-lucene-backslashes-find-nothing.md)
 - [One metric by a long made label kills every node](bug-made-labels-kill-all-nodes.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [Hundreds of deletes kept a restore from finishing](bug-many-deletes-block-restore.md)
@@ -361,6 +359,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request's panic ends its member](bug-panic-ends-its-member.md)
 - [A flood of long queries was parsed far past its deadline](bug-parsing-comes-before-admission.md)
 - [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
+- [Pasted JSON does not find the record that it came from](bug-pasted-record-misses-its-line.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
 - [A pattern's own query got 400 after a stage](bug-pattern-query-refused-after-a-stage.md)
 - [Opposite outcomes are one pattern, and lines with no message are all one](bug-patterns-hide-what-happened.md)
@@ -636,6 +635,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [No command resumed an archive that had gone back to before its recovery](bug-store-back-before-recovery-is-dead-end.md)
 - [The archive took four things about its store on trust](bug-store-is-taken-at-its-word.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)
+- [Text that is stuck to quotes and a wildcard is searched for as another term](bug-stuck-text-is-another-term.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)

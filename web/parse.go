@@ -52,6 +52,9 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		q, err = syntax.Parse(r.Form.Get("q"))
 	}
+	if err == nil {
+		err = q.RefuseAmbiguous()
+	}
 	var narrowed string
 	if err == nil && r.Form.Has("and") {
 		narrowed, err = q.Narrow(r.Form.Get("and"))

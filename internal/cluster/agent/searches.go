@@ -40,6 +40,9 @@ func (a *Agent) serveSearches(w http.ResponseWriter, r *http.Request) {
 	if known, warning, ok := a.settingsOrRefuse(w); ok {
 		who := guard.PrincipalOf(r.Context())
 		own := settings.SavedSearches(known, func(role string) bool { return who.Holds(role) })
+		for i := range own {
+			own[i].Query = syntax.Unambiguous(own[i].Query)
+		}
 		writeJSON(w, http.StatusOK, api.SavedSearches{Searches: own, Roles: sharingRoles(known, who), Warning: warning})
 	}
 }
@@ -123,6 +126,9 @@ func prepareSearch(s *api.SavedSearch, known settings.Set, who guard.Principal) 
 	s.Query, s.SavedBy, s.SavedAt = cmp.Or(strings.TrimSpace(s.Query), "*"), who.Name, time.Now().UTC().Truncate(time.Second)
 	q, err := syntax.Parse(s.Query)
 	if err != nil {
+		return err
+	}
+	if err := q.RefuseAmbiguous(); err != nil {
 		return err
 	}
 	if q.Aggregate == nil && s.Step+s.Compare+s.Zone != "" {

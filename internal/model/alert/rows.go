@@ -52,7 +52,7 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 	if summary := reply.Summary; summary.Status != api.Complete {
 		return answer, errors.New(Incomplete(summary))
 	}
-	q, err := syntax.Parse(rule.Query)
+	q, err := syntax.Parse(syntax.Unambiguous(rule.Query))
 	if err != nil {
 		return answer, err
 	}

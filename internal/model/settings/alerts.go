@@ -138,6 +138,27 @@ func checkAlertLoad(whose string, old, next []Alert, maxRules, maxRuns int) erro
 	return nil
 }
 
+// checkAlertQueries refuses an ambiguous query, unless its rule already has it.
+func checkAlertQueries(old, next []Alert) error {
+	stored := map[string]bool{}
+	for _, a := range old {
+		stored[a.Key()+" "+a.Query] = true
+	}
+	for _, a := range next {
+		if stored[a.Key()+" "+a.Query] {
+			continue
+		}
+		q, err := syntax.Parse(a.Query)
+		if err == nil {
+			err = q.RefuseAmbiguous()
+		}
+		if err != nil {
+			return fmt.Errorf("the alert %s: %w", a.Name, err)
+		}
+	}
+	return nil
+}
+
 // checkAlertRanges refuses a new or changed rule that leaves time between its runs' ranges.
 func checkAlertRanges(old, next []Alert) error {
 	for _, a := range next {

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -159,7 +160,8 @@ func checkLimits(old, next Set) error {
 	if err := checkSizes(old, next); err != nil {
 		return err
 	}
-	return checkAlertRanges(old.Alerts(), next.Alerts())
+	before, after := old.Alerts(), next.Alerts()
+	return cmp.Or(checkAlertRanges(before, after), checkAlertQueries(before, after))
 }
 
 func checkSizes(old, next Set) error {

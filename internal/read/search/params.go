@@ -63,6 +63,9 @@ func (c *Call) parse() (*query.Plan, error) {
 	}
 	defer endTurn()
 	parsed, err := syntax.Parse(c.Form.Get("q"))
+	if err == nil && c.name != alertName && c.Form.Get("cursor") == "" { // Those queries were accepted once.
+		err = parsed.RefuseAmbiguous()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +74,7 @@ func (c *Call) parse() (*query.Plan, error) {
 		return nil, fmt.Errorf("the stage dataset %w", shardmap.ErrAwaitsUpgrade)
 	}
 	plan, levelHints := parsed.WithStoredLevels()
-	c.parsed, c.Hints = parsed, slices.Concat(parsed.Hints(), parsed.StuckTextHints(), levelHints)
+	c.parsed, c.Hints = parsed, slices.Concat(parsed.Hints(), levelHints)
 	return plan, nil
 }
 

@@ -53,10 +53,10 @@ func (q *Query) Hints() []api.Hint {
 	return hints
 }
 
-// hint offers the edited query, if that is another one and parses.
+// hint offers the edited query, if that is another one and would be accepted.
 func (q *Query) hint(message string, edits []edit) api.Hint {
 	meant := applyEdits(q.Source, edits)
-	if _, err := Parse(meant); err != nil || meant == q.Source {
+	if other, err := Parse(meant); err != nil || meant == q.Source || len(other.ambiguities) > 0 {
 		meant = ""
 	}
 	return api.Hint{Message: message, Query: meant}

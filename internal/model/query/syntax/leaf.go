@@ -34,6 +34,7 @@ func (p *parser) parseLeaf(field string) (*query.Node, error) {
 		return p.parseRegexp(field, expr, start)
 	}
 	p.suspectTerm(field)
+	p.noteObject(field)
 	pieces, err := p.takePieces(field)
 	if err != nil {
 		return nil, err
@@ -47,6 +48,7 @@ func (p *parser) parseExact(field string) (*query.Node, error) {
 	if endsTerm(p.rest()) {
 		return nil, p.errorAt(start, `expected a value after ":="; an empty one is written ""`)
 	}
+	p.noteObject(field)
 	pieces, err := p.takePieces(field)
 	if err != nil {
 		return nil, err
@@ -90,9 +92,12 @@ func (p *parser) takePieces(field string) ([]query.Piece, error) {
 		if err := p.judgeBars(); err != nil {
 			return nil, err
 		}
+		start := p.at
 		word := p.takeWord()
 		isURL := strings.Contains(word, "=") || strings.Contains(word, "://")
-		return splitWildcards(word, query.IsFilterField(field) && !isURL), nil
+		pieces := splitWildcards(word, query.IsFilterField(field) && !isURL)
+		p.noteEscapes(start, pieces)
+		return pieces, nil
 	}
 	var pieces []query.Piece
 	for afterText := false; ; afterText = true {

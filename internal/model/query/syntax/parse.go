@@ -3,7 +3,6 @@
 package syntax
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -54,8 +53,8 @@ type Query struct {
 	amounts  []amount
 	timed    []string
 	// asTyped has the nodes that are a term's second reading, as pasted text.
-	asTyped []*query.Node
-	stuck   []edit
+	asTyped     []*query.Node
+	ambiguities []ambiguity
 }
 
 // Parse reads a query. A blank one matches every line. Errors are of type *Error.
@@ -67,10 +66,7 @@ type Query struct {
 func Parse(source string) (*Query, error) {
 	p := parser{src: source}
 	q, err := p.parse()
-	if mistake, ok := errors.AsType[*Error](err); ok {
-		offerQuotes(mistake, source)
-	}
-	return q, err
+	return q, withQuotesOffered(err, source)
 }
 
 func (p *parser) parse() (*Query, error) {
@@ -95,7 +91,7 @@ func (p *parser) parse() (*Query, error) {
 		return nil, p.errorAt(p.at, `this ")" closes nothing; to search for it, put the text in quotes`)
 	}
 	q.mentions, q.amounts, q.asTyped, q.subqueryAt = append(p.mentions, p.inner...), p.amounts, p.asTyped, p.subqueryAt
-	q.stuck = p.stuck
+	q.ambiguities = p.ambiguities
 	slices.SortStableFunc(q.mentions, func(a, b mention) int { return a.Start - b.Start })
 	return q, nil
 }
@@ -174,11 +170,10 @@ type progress struct {
 	// textBars counts the bars that are text.
 	textBars int
 	// amounts are the unquoted numbers, durations and addresses that filters look for.
-	amounts    []amount
-	mentions   []mention
-	suspicions []suspicion
-	// stuck has the edits of noteStuckText.
-	stuck []edit
+	amounts     []amount
+	mentions    []mention
+	suspicions  []suspicion
+	ambiguities []ambiguity
 }
 
 func (p *parser) errorAt(offset int, format string, args ...any) error {
@@ -284,6 +279,7 @@ func (p *parser) parseUnary(field string) (*query.Node, error) {
 		p.suspectHabits(plainHabits, field)
 	}
 	p.suspectHabits(wideHabits, field)
+	p.noteObject(field)
 	if n, err := p.parseFilter(field); n != nil || err != nil {
 		return n, err
 	}

@@ -57,7 +57,7 @@ func (q *Query) RefuseSteps() error {
 
 // RefuseForDelete is for a delete, which takes whole lines, and each by what it says itself.
 func (q *Query) RefuseForDelete() error {
-	return cmp.Or(q.refuseAllButFilters("a delete"), q.refuseDatasetFilter("a delete", "name the others with --dataset"), q.refuseStuckText())
+	return cmp.Or(q.refuseAllButFilters("a delete"), q.refuseDatasetFilter("a delete", "name the others with --dataset"), q.RefuseAmbiguous())
 }
 
 // RefuseForRule is the same for a rule at ingest.
@@ -65,7 +65,7 @@ func (q *Query) RefuseForRule() error { return q.refuseAllButFilters("a rule") }
 
 // RefuseForNewRule refuses what would not do what it seems to, though a stored rule may have it.
 func (q *Query) RefuseForNewRule() error {
-	return cmp.Or(q.refuseDatasetFilter("a rule", "go by a field of its lines"), q.refuseStuckText())
+	return cmp.Or(q.refuseDatasetFilter("a rule", "go by a field of its lines"), q.RefuseAmbiguous())
 }
 
 func (q *Query) refuseAllButFilters(taker string) error {

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"errors"
 	"regexp"
 	"slices"
 	"strings"
@@ -48,9 +49,10 @@ func (q *Query) hasExpression(n *query.Node) bool {
 // commandOption is what follows the "-" of a command's or a compiler's option, of a time zone, or of a lone dash.
 var commandOption = regexp.MustCompile(`^(?:[a-zA-Z]{1,2}(?:\s|$)|[DU][A-Z\d_]{5}|[DX][a-z][\w.]*[=\d]|[IL][./]|[Wf]no-|W[a-z]+-|[\[\]},;]|\d\d:\d\d|f[A-Z])`)
 
-// offerQuotes adds the quoted spelling to a mistake in a query of a readable length.
-func offerQuotes(mistake *Error, source string) {
-	if len(source) <= maxOfferedLength {
+// withQuotesOffered adds the quoted spelling to a mistake in a query of a readable length.
+func withQuotesOffered(err error, source string) error {
+	if mistake, ok := errors.AsType[*Error](err); ok && len(source) <= maxOfferedLength {
 		mistake.Message += ". As text, the whole query is " + query.Quote(strings.TrimSpace(source))
 	}
+	return err
 }

@@ -1,0 +1,20 @@
+# Queries with two readings
+
+**Decision.** `Parse` never changes what a text means. A form whose reading is seldom the one meant is refused where a query is new, by `RefuseAmbiguous`.
+
+The forms are [stuck text](bug-stuck-text-is-another-term.md), [Lucene's backslashes](bug-lucene-backslashes-find-nothing.md) and [pasted JSON](bug-pasted-record-misses-its-line.md).
+
+| query | treatment |
+| --- | --- |
+| A search, a probe, a delete, a search that is being saved | Refused |
+| A rule or an alert | Refused if its query is new or changed. A restore takes it |
+| An alert's run, or a request with a cursor | Runs, since it was accepted once |
+| A listed saved search, or an alert's link | Respelled by `Unambiguous`, in a form that every release reads alike |
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Give the forms their likely meaning | Rules and alerts are stored as text, so they would change. Gateways of two releases would disagree, even between the pages of one search |
+| Do so only in searches | One text would have two meanings. And an object that was pasted from inside a record does not say which field held it |
+| Refuse them in `Parse` | Stored settings would stop working |

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The older copy was erased, and had expired, so it arrived anew. It then stood for the later copy.
 
-**Fix.** Backups are written newest first.
+**Fix.** Backups were written newest first, which [was not enough](bug-restored-chain-once-lacked-its-line.md). The older copy is now left out.
 
 **Test.** `TestAChainKeepsLinesThatWereSentAgainAfterADelete`.

@@ -1,11 +1,17 @@
-# A restored chain once lacked a line that had been sent again
+# A restored chain could lack a line that had been sent again
 
-State: not reproduced
+State: fixed
 
 **Found by** the full test suite, on a busy machine.
 
-**How it showed.** In `TestAChainKeepsLinesThatWereSentAgainAfterADelete`, the restore succeeded, and a complete answer was empty.
-The new cluster's retention had been 1 s for a quarter of a second, and was turned off 0.3 s before both copies of the batch were written. The backups were not harmed.
+**How it showed.** In `TestAChainKeepsLinesThatWereSentAgainAfterADelete`, the restore once succeeded, and a complete answer was empty.
 
-**What is known.** Four more runs passed. So did one that sets no retention in the new cluster, and one that keeps it for 3 s, so our first guess was wrong: a horizon that stays still does not cause it.
-The next suspect is a horizon that the gateway and the replicas see differently while `WriteFor` chooses the arrival. The test is unchanged, and can fail again.
+**Cause.** Both copies of the batch had expired, so each arrived anew: the whole one first, and then the erased one, with a later arrival. A write ends once two replicas have it. If the third missed the first write, it took the second, and its peers then pulled that as the later copy.
+
+**Fix.** A restore sends only the latest copy of a batch that a delete may have touched. It finds those as it reads the backups through.
+
+**Wrong guesses.** We blamed the retention that the test had just changed, and then a horizon that the gateway and the replicas saw differently. Reading `standsFor` gave the cause. A build that skips the third replica's first write failed 2 runs of 4 before the fix.
+
+**What failed.** Renewed arrivals that keep their order do not help when only the older copy has expired. Asking the shard does not either: it also says yes for an expired copy.
+
+**Test.** The same one, which now also fails if the gateway is given the erased copy.

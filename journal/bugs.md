@@ -47,7 +47,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Not reproduced
 
-- [A restored chain once lacked a line that had been sent again](bug-restored-chain-once-lacked-its-line.md)
 - [Two long stalls on a crowded machine were never explained](bug-unexplained-stalls.md)
 
 ## Undecidable
@@ -433,6 +432,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)
 - [A damaged manifest brought deleted lines back](bug-restore-trusts-damaged-manifest.md)
 - [A restore undid a sign-out](bug-restore-undoes-sign-out.md)
+- [A restored chain could lack a line that had been sent again](bug-restored-chain-once-lacked-its-line.md)
 - [The parts of one restore refused each other's lines](bug-restored-parts-refuse-each-other.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
 - [A resumed backup kept part of a removed dataset](bug-resumed-backup-keeps-removed-dataset.md)

@@ -53,6 +53,7 @@ type restore struct {
 	backups []*Manifest
 	request api.AdminRequest
 	deletes []carried
+	resent  *resent
 }
 
 func requestFor(backups []*Manifest, into string) api.AdminRequest {
@@ -134,7 +135,8 @@ func (r *restore) begin(ctx context.Context) (err error) {
 	if !r.Confirm {
 		return errors.New("the cluster can take these backups. Searches that could find their lines are partial until the restore has finished. To go ahead, add --yes")
 	}
-	for _, m := range r.backups {
+	r.resent = newResent(r.deletes)
+	for _, m := range slices.Backward(newestFirst(r.backups)) {
 		if err := r.readThrough(ctx, m); err != nil {
 			return err
 		}
@@ -148,11 +150,13 @@ func (r *restore) begin(ctx context.Context) (err error) {
 func (r *restore) readThrough(ctx context.Context, m *Manifest) error {
 	request, isRemoved := r.request.Restore, removedFrom(m, r.backups).takes()
 	kept, removed := map[line.Dataset]bool{}, map[line.Dataset]bool{}
+	r.resent.nextBackup()
 	err := m.readThrough(ctx, func(b *line.Batch) {
 		if isRemoved(b) {
 			removed[b.Dataset] = true
 		} else {
 			kept[b.Dataset], request.Latest = true, max(request.Latest, b.MaxTime)
+			r.resent.note(b)
 		}
 	})
 	for _, name := range m.Datasets {
@@ -166,7 +170,7 @@ func (r *restore) readThrough(ctx context.Context, m *Manifest) error {
 	return err
 }
 
-// newestFirst is the order of writing. A batch that has expired arrives anew, so an older copy of it would otherwise stand for a later one.
+// newestFirst is the order of writing, so that a batch with a copy that has not expired keeps that arrival.
 func newestFirst(backups []*Manifest) []*Manifest {
 	return slices.SortedStableFunc(slices.Values(backups), func(a, b *Manifest) int { return b.Started.Compare(a.Started) })
 }
@@ -189,15 +193,16 @@ func (r *restore) write(ctx context.Context) (counts []Restored, err error) {
 func (r *restore) writeBackup(ctx context.Context, m *Manifest) (Restored, error) {
 	t, id := &restoreCounts{counted: map[line.BatchID]bool{}}, m.id()
 	isRemoved := removedFrom(m, r.backups).takes()
+	isLeftOut := func(b *line.Batch) bool { return isRemoved(b) || r.resent.replaces(b) }
 	group, writing := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for _, f := range m.Files {
 		group.Go(func() error {
 			shard := newShardCaller(r.caller.client, f.Shard, r.caller.notices)
 			return m.eachPage(f, func(p *page, data []byte) error {
-				if slices.ContainsFunc(p.batches, isRemoved) {
+				if slices.ContainsFunc(p.batches, isLeftOut) {
 					t.addRemoved(p, isRemoved)
-					p = &page{shard: p.shard, batches: slices.DeleteFunc(p.batches, isRemoved)}
+					p = &page{shard: p.shard, batches: slices.DeleteFunc(p.batches, isLeftOut)}
 					data = p.encode()
 				}
 				var reply written

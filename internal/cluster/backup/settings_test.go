@@ -123,7 +123,10 @@ func TestAChainKeepsLinesThatWereSentAgainAfterADelete(t *testing.T) {
 
 	c = clustertest.Start(t, clustertest.Options{Shards: 1})
 	expireAll(t, c)
-	run(t, c, 0, "Restored", "restore", "--yes", dir+"/first", dir+"/second")
+	// A replica that missed the later copy would take the erased one, so that must not be sent at all.
+	if got := c.Run("restore", "--yes", dir+"/first", dir+"/second"); got.Code != 0 || !strings.Contains(got.Stdout, "Restored") || strings.Contains(got.Stdout, "stay deleted") {
+		t.Errorf("%+v", got)
+	}
 	expectOnly(t, c, "import")
 }
 

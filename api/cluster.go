@@ -200,6 +200,10 @@ type Restore struct {
 	// Settings and Retries are as in a backup's manifest.
 	Settings []byte `json:"settings,omitempty"`
 	Retries  []byte `json:"retries,omitempty"`
+	// ClusterVersion is that of the cluster which took the newest backup.
+	ClusterVersion int `json:"cluster_version,omitempty"`
+	// LastDelete is the ID of the last record that the cluster is to take over from the backups.
+	LastDelete string `json:"last_delete,omitempty"`
 	// Latest is the latest timestamp of their lines, in Unix nanoseconds.
 	Latest int64 `json:"latest,omitempty"`
 }

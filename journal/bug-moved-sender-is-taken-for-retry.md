@@ -1,6 +1,6 @@
 # A moved sender's request is taken for the retry of an equal one
 
-State: open
+State: fixed
 
 **Found by** an independent test of [the search for first tries](first-tries.md), which brought this bug.
 
@@ -9,6 +9,14 @@ By the code, the same holds for a role that has moved, and on an upgraded cluste
 
 **Cause.** IDs do not cover the name or the role that led to a dataset. So the other request's batches are just those that a first try would have left.
 
-**Why it is left.** To ignore them would repeat every such retry across a move. A fix needs the name in the IDs, or each batch to record the revision under which it was first taken.
+**Fix.** A batch counts as a first try only if it shows whose it is, or lies where the request belongs anyway.
 
-**Test.** `TestABacklogIsStoredOnBothSidesOfAMovedAlias` in `write/intake` is expected to fail.
+- From cluster version 5, a key's IDs cover the alias or the roles that chose its dataset. Built-in roles and a dataset's own name never move, so their IDs stay.
+- A batch with earlier IDs counts only in the request's present dataset.
+- One from before version 4 counts for a tenant only if it has that tenant's field, or all its lines are erased. The replica reads it to see.
+
+**Cost.** One key and body are stored twice in a dataset if they come by two of its names, or by different roles. A first try from before version 5 is repeated in the new dataset of its alias or role.
+
+**Not kept.** Recording each batch's revision would not help: the other sender's request may be from before the move too.
+
+**Test.** `TestAMovedSenderIsToldFromOneThatStayed`, `TestABacklogIsStoredOnBothSidesOfAMovedAlias` and `TestATenantIsToldFromAnotherSenderOfBeforeTheUpgrade` in `write/intake`. `TestAnotherTenantIsNotTakenForTheSenderOfAnOldBackup` in `cluster/backup`.

@@ -1,6 +1,6 @@
 # A tenant's retry is stored twice after an old backup is restored
 
-State: open
+State: fixed
 
 **Found by** an independent test of [separate keys for tenants](bug-second-tenant-is-taken-for-retry.md), which brought this bug.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** From version 4, IDs cover the tenant. A gateway looks for the earlier IDs only if the history has a `SharedKeys` change. An upgrade records one, and a restore (`settings.Set.WithRetriesOf`) does not.
 
-**Not tried.** A restore of such a backup could record that change.
+**Fix.** A manifest has its cluster's version, and an older one's format implies it. A restore and a recovery from the archive record the same changes as an upgrade from that version (`shardmap.WithUpgrade`).
 
-**Test.** `TestATenantsRetryIsStoredOnceAfterAnOldBackupIsRestored` in `cluster/backup` is expected to fail.
+**Cost.** After such a restore, a tenant's older lines take a question, as after an upgrade.
+
+**Test.** `TestATenantsRetryIsStoredOnceAfterAnOldBackupIsRestored` in `cluster/backup`.

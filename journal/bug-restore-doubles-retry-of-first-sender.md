@@ -1,6 +1,6 @@
 # A retry that comes just as a restore begins is stored twice
 
-State: open
+State: fixed
 
 **Found by** an independent test of restores.
 
@@ -8,7 +8,10 @@ State: open
 
 **Cause.** Such a request's key covers the cluster's deletes, and the restore is recorded before it has committed the backup's.
 
-**Tried, and not kept.** Committing them first made every such restore fail, since a gateway takes a backup's deletes only under a recorded restore.
-Not tried: the restore's record could count its deletes, and gateways could hold such requests until the map has them all.
+**Fix.** The restore's record names the last of its deletes. Until the map has that one, a gateway holds such a request, unless its lines are later than all in the backups.
 
-**Test.** `TestARestoreShowsOnlyOnceTheClusterHasItsDeletes` in `cluster/backup` is expected to fail.
+**Cost.** If the restore is interrupted just then, those requests get 503 until it is run again or given up.
+
+**What failed.** Committing the deletes first made every such restore fail, since a gateway takes a backup's deletes only under a recorded restore.
+
+**Test.** `TestARetryWaitsForTheDeletesOfARestore` in `cluster/backup`.

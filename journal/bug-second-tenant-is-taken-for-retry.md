@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** From cluster version 4 they have both. The address is the first in `X-Forwarded-For`, or else the connection's. The upgrade is [a change in the history](first-tries.md), so a retry can cross it. `shardlight_ingest_repeated_lines_total` counts what is taken for a retry.
 
-**Cost.** A retry with no key is stored twice if it comes from another address, as through two proxies that do not pass the sender's on. So is a tenant's resend, or one with no key, of lines that a new cluster has restored or recovered from an earlier release.
+**Cost.** A retry with no key is stored twice if it comes from another address, as through two proxies that do not pass the sender's on.
 
 **Test.** `TestTwoTenantsOfADatasetMayUseOneKey`, `TestEqualPreciseRequestsFromTwoAddressesAreBothStored` and `TestARetryAcrossTheUpgradeIsStoredOnce` in `write/intake`.

@@ -20,16 +20,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [LogQL's parsers give other labels than Loki's](bug-logql-parsers-give-other-labels.md)
 - [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
-- [A moved sender's request is taken for the retry of an equal one](bug-moved-sender-is-taken-for-retry.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
-- [A tenant's retry is stored twice after an old backup is restored](bug-old-backup-doubles-tenants-retry.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [A retry that is dated ahead is stored twice after a change of rules and a restore](bug-restore-doubles-ahead-dated-retry.md)
-- [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
@@ -311,6 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [`status --wait` waited for a moved control member's old address](bug-moved-control-blocks-status-wait.md)
 - [Control members that all get new addresses elect no controller, and do not say why](bug-moved-control-says-nothing.md)
+- [A moved sender's request is taken for the retry of an equal one](bug-moved-sender-is-taken-for-retry.md)
 - [A secret that a restore leaves out of one backup comes back from the next in the same command](bug-named-backup-keeps-no-secret-out.md)
 - [Times with a named zone or "p.m." are stored hours off](bug-named-zones-are-ignored.md)
 - [Control created a new cluster while a gateway still had the old one](bug-new-cluster-outruns-a-gateway.md)
@@ -322,6 +320,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One odd element makes an array of records one line](bug-odd-record-spoils-its-array.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
 - [After a delete, the backup command of 0.1.0 makes backups that nothing can restore](bug-old-backup-command-ignores-deletes.md)
+- [A tenant's retry is stored twice after an old backup is restored](bug-old-backup-doubles-tenants-retry.md)
 - [A cluster whose archive was emptied removed the next cluster's cold segments](bug-old-cluster-sweeps-new-clusters-archive.md)
 - [After an upgrade, every node ran out of memory while it opened its logs](bug-old-log-fills-memory.md)
 - [A minute of 0.1.0 takes the deletes and growths out of an upgraded cluster's map](bug-old-release-strips-the-map.md)
@@ -419,6 +418,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore counts deleted lines as restored](bug-restore-counts-deleted-lines.md)
 - [A restore deletes the cluster's own lines, and does not say so](bug-restore-deletes-live-lines.md)
 - [After a loss, a restore applies another cluster's deletes unasked](bug-restore-deletes-lost-lines.md)
+- [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
 - [Under rules, a restore forgot its idempotency keys](bug-restore-forgets-keys-under-rules.md)
 - [A restore into a dataset makes a live sender's retry count as new](bug-restore-into-doubles-live-retry.md)
 - [A backup cannot be restored into its own cluster, if that has gone back to fewer shards](bug-restore-into-own-smaller-cluster.md)

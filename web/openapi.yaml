@@ -840,6 +840,8 @@ components:
         datasets: {type: array, items: {type: string}, description: "Those with lines in the backups, but for the default one."}
         settings: {type: string, format: byte, description: "Their sign-outs, alert rules and saved searches, as in a manifest."}
         retries: {type: string, format: byte, description: "What the IDs of their lines follow from, as in a manifest."}
+        cluster_version: {type: integer, description: "That of the cluster which took the newest backup."}
+        last_delete: {type: string, description: "The ID of the last delete that the cluster is to take over from them."}
         latest: {type: integer, description: "The latest timestamp of their lines, in Unix nanoseconds."}
     Me:
       type: object

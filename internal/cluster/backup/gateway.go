@@ -204,7 +204,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 		info.Restores = restoreVersion
 	}
 	info.Removed, info.KeptSettings = removalsOf(m), keptSettings(m.Settings, g.Records.Keys.DeleteKeys())
-	info.TakesSettings = m.ClusterVersion >= shardmap.FourthClusterVersion
+	info.ClusterVersion, info.TakesSettings = m.ClusterVersion, m.ClusterVersion >= shardmap.FourthClusterVersion
 	for _, d := range m.Deletions {
 		if d.NeedsRecord() {
 			info.Records = append(info.Records, d.ID)

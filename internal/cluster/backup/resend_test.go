@@ -41,13 +41,11 @@ func sendAsTenant(t *testing.T, c *clustertest.Cluster, tenant, message string) 
 
 // The backup is of a cluster at version 3, with one shard, that took these two requests.
 func TestATenantsRetryIsStoredOnceAfterAnOldBackupIsRestored(t *testing.T) {
-	known.Bug(t, "bug-old-backup-doubles-tenants-retry.md", func(t *testing.T) {
-		c := clustertest.Start(t, clustertest.Options{Shards: 1})
-		run(t, c, 0, "Restored 2 lines", "restore", "--yes", "testdata/shared-keys")
-		sendAsTenant(t, c, "", "plain")
-		sendAsTenant(t, c, "acme", "tenant")
-		expectOnly(t, c, "plain", "tenant")
-	})
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	run(t, c, 0, "Restored 2 lines", "restore", "--yes", "testdata/shared-keys")
+	sendAsTenant(t, c, "", "plain")
+	sendAsTenant(t, c, "acme", "tenant")
+	expectOnly(t, c, "plain", "tenant")
 }
 
 func TestARetryThatIsDatedAheadIsStoredOnceAfterARestore(t *testing.T) {
@@ -76,4 +74,12 @@ func TestARetryThatIsDatedAheadIsStoredOnceAfterARestore(t *testing.T) {
 		expectCountIn(t, c, "default", "present", 0)
 		expectCountIn(t, c, "default", "ahead", 0)
 	})
+}
+
+func TestAnotherTenantIsNotTakenForTheSenderOfAnOldBackup(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	run(t, c, 0, "Restored 2 lines", "restore", "--yes", "testdata/shared-keys")
+	sendAsTenant(t, c, "other", "plain")
+	sendAsTenant(t, c, "other", "tenant")
+	expectCountIn(t, c, "default", "tenant:=other", 2)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // ErrOtherRelease refuses a restore whose command and cluster would not understand each other.
@@ -121,6 +122,12 @@ func (r *restore) begin(ctx context.Context) (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if info.ClusterVersion >= shardmap.FifthClusterVersion {
+		r.request.Restore.ClusterVersion = int(kept.ClusterVersion)
+		if records := r.newDeletes(); len(records) > 0 && r.Into == "" {
+			r.request.Restore.LastDelete = records[len(records)-1].ID().String()
+		}
 	}
 	if err := r.askControl(ctx, "restore"); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // KeptSettings are those that the settings file does not have, other than the revoked tokens.
@@ -18,6 +19,8 @@ type KeptSettings struct {
 	Settings []byte `json:"settings,omitempty"`
 	// Retries is settings.Set.ForRetries, encoded, and encrypted as the queries of deletes are.
 	Retries []byte `json:"retries,omitempty"`
+	// ClusterVersion decides IDs too. Releases up to 0.3.1 leave it out.
+	ClusterVersion shardmap.ClusterVersion `json:"cluster_version,omitempty"`
 }
 
 var retriesHeader = []byte("retries")
@@ -34,17 +37,25 @@ func keptSettings(s settings.Set, keys deletion.Keys) KeptSettings {
 func keptIn(backups []*Manifest) (KeptSettings, error) {
 	var all settings.Set
 	var retries []byte
+	var version shardmap.ClusterVersion
 	for _, m := range slices.Backward(newestFirst(backups)) {
 		var own settings.Set
 		if err := pb.Decode(m.Settings, &own); err != nil {
 			return KeptSettings{}, fmt.Errorf("the settings in %s: %w", m.dir, err)
 		}
-		all = settings.Merge(all, own)
+		all, version = settings.Merge(all, own), m.clusterVersion()
 		if len(m.Retries) > 0 {
 			retries = m.Retries
 		}
 	}
-	return KeptSettings{pb.Append(nil, &all), retries}, nil
+	return KeptSettings{pb.Append(nil, &all), retries, version}, nil
+}
+
+func (m *Manifest) clusterVersion() shardmap.ClusterVersion {
+	if m.Version == 1 {
+		return shardmap.ThirdClusterVersion
+	}
+	return cmp.Or(m.ClusterVersion, shardmap.FourthClusterVersion)
 }
 
 // RestoreSettings returns a cluster's settings with those that a restore brings, and says what it has left out.

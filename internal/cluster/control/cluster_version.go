@@ -22,9 +22,7 @@ func (c *controller) raiseClusterVersion(d *draft) {
 		}
 	}
 	if version := c.supportedByAll(); version > m.ClusterVersion {
-		if m.ClusterVersion < shardmap.FourthClusterVersion && version >= shardmap.FourthClusterVersion {
-			d.edit().Settings = m.Settings.WithSeparateKeys(c.changeTime())
-		}
+		d.edit().Settings = shardmap.WithUpgrade(m.Settings, m.ClusterVersion, version, c.changeTime())
 		d.edit().ClusterVersion = version
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -143,11 +144,15 @@ func (c *controller) recordRestore(d *draft, request api.AdminRequest) error {
 	if err != nil {
 		return err
 	}
+	if r.ClusterVersion > 0 && r.Into == "" && !continuesRestore(m, r) {
+		next = shardmap.WithUpgrade(next, shardmap.ClusterVersion(r.ClusterVersion), m.ClusterVersion, c.changeTime())
+	}
 	next, err = next.Change(c.changeTime(), append(change, settings.Restores.Put(target, settings.Restore{
 		Source:     r.Source,
 		Unfinished: slices.Compact(slices.Sorted(slices.Values(slices.Concat(last.Unfinished, r.Backups)))),
 		Datasets:   line.ListDatasets(slices.Concat(last.Datasets, restoredDatasets(r))...).Names(),
 		Latest:     max(last.Latest, r.Latest),
+		LastDelete: cmp.Or(r.LastDelete, last.LastDelete),
 		Changed:    c.newDoubt("").Until,
 	}))...)
 	if err != nil {

@@ -135,7 +135,8 @@ func (c *controller) inherit(d *draft, old *shardmap.Map, url string, confirm bo
 		}
 	}
 	if confirm {
-		d.edit().Inherit(old, added, m.Settings.Inherit(old.Settings, url, c.changeTime()), doubt)
+		inherited := m.Settings.Inherit(old.Settings, url, c.changeTime())
+		d.edit().Inherit(old, added, shardmap.WithUpgrade(inherited, old.ClusterVersion, m.ClusterVersion, c.changeTime()), doubt)
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ type EarlierRules struct {
 	Writes map[string][]string `json:"writes,omitempty"`
 	// SharedKeys says that a request's IDs did not yet depend on its tenant or its sender.
 	SharedKeys bool `json:"shared_keys,omitempty"`
+	// SharedNames says that they did not yet depend on the alias or the roles that led to its dataset.
+	SharedNames bool `json:"shared_names,omitempty"`
 }
 
 // RuleHistory returns the zero value if the cluster has had no such change.
@@ -65,7 +67,16 @@ func (s Set) LastIntakeChange() (last Revision) {
 
 // WithSeparateKeys records that requests' IDs depend on their tenants and senders from now on.
 func (s Set) WithSeparateKeys(now int64) Set {
-	return s.With(now, s.recording(EarlierRules{SameRules: true, SharedKeys: true}, now), s.find(rulesKind, rulesKind))
+	return s.withRecorded(EarlierRules{SameRules: true, SharedKeys: true}, now)
+}
+
+// WithSeparateNames records that requests' IDs depend on their aliases and roles from now on.
+func (s Set) WithSeparateNames(now int64) Set {
+	return s.withRecorded(EarlierRules{SameRules: true, SharedNames: true}, now)
+}
+
+func (s Set) withRecorded(e EarlierRules, now int64) Set {
+	return s.With(now, s.recording(e, now), s.find(rulesKind, rulesKind))
 }
 
 // historyBefore returns what must be changed along with the settings, for them to become next.

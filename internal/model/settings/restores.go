@@ -20,6 +20,8 @@ type Restore struct {
 	// Datasets are those that their lines go to, and Latest is those lines' latest timestamp.
 	Datasets []string `json:"datasets,omitempty"`
 	Latest   int64    `json:"latest,omitempty"`
+	// LastDelete is as in api.Restore.
+	LastDelete string `json:"last_delete,omitempty"`
 	// Changed is when a command last began or ended, in Unix nanoseconds.
 	Changed int64 `json:"changed"`
 }
@@ -43,6 +45,15 @@ func (s Set) UnfinishedRestores() (unfinished []Restore) {
 	}
 	return unfinished
 }
+
+// WholeRestore returns the latest restore into the whole cluster. Only such a one keeps its lines' IDs.
+func (s Set) WholeRestore() Restore {
+	r, _ := Restores.Get(s, RestoreTarget(""))
+	return r
+}
+
+// MayBring reports whether the restore may yet write a line with that timestamp.
+func (r Restore) MayBring(at int64) bool { return len(r.Unfinished) > 0 && at <= r.Latest }
 
 // LastRestore returns the latest Changed of any restore, or 0.
 func (s Set) LastRestore() (changed int64) {

@@ -18,6 +18,8 @@ type AskHeld struct {
 	Refs  []line.BatchRef
 	// Rules is the revision that the batches in question were made before.
 	Rules settings.Revision
+	// Sign, if it has a name, leaves out a batch that has lines left, of which none has that field.
+	Sign line.Field
 	// SurveyFrom, unless 0, asks for Ahead and Diverted, once the replica has those Rules.
 	SurveyFrom int64
 	// Lease asks only for the node's Progress, by which the gateway will go for LeaseTime.
@@ -34,6 +36,8 @@ func (m *AskHeld) Walk(c *pb.Codec) {
 	pb.Bool(c, 10, &m.Lease)
 	pb.Struct(c, 11, &m.Rules)
 	pb.Int(c, 12, &m.SurveyFrom)
+	pb.String(c, 13, &m.Sign.Name)
+	pb.String(c, 14, &m.Sign.Value)
 }
 
 // Held answers AskHeld.

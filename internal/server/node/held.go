@@ -23,7 +23,7 @@ func (n *Node) held(m *msg.AskHeld) *msg.Held {
 		err = survey(d.Store, snapshot, m.SurveyFrom, answer)
 	}
 	for i := 0; i < len(m.Refs) && err == nil && !answer.Any; i++ {
-		answer.Any, err = snapshot.HasTaken(m.Refs[i])
+		answer.Any, err = snapshot.HasTaken(m.Refs[i], m.Sign)
 	}
 	if err != nil {
 		return new(msg.Held)

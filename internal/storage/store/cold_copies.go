@@ -64,10 +64,14 @@ func (n *Snapshot) LookupAnywhere(ref line.BatchRef) (segment.Entry, error) {
 	if held.Pos != 0 || err != nil {
 		return held, err
 	}
+	best, err := n.bestColdCopy(ref)
+	return best.Entry, err
+}
+
+func (n *Snapshot) bestColdCopy(ref line.BatchRef) (coldCopy, error) {
 	segments, err := n.coldSegments(ref.MinTime, ref.MinTime)
 	if len(segments) == 0 {
-		return held, err
+		return coldCopy{}, err
 	}
-	best, err := n.cold.bestCopy(segments, ref, n.scheduler)
-	return best.Entry, err
+	return n.cold.bestCopy(segments, ref, n.scheduler)
 }

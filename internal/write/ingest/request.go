@@ -40,6 +40,8 @@ type Request struct {
 	// batches' IDs and home shards. The records' number, times and Sizes must
 	// then be a pure function of what it covers.
 	Digest *[32]byte
+	// Sign, if it has a name, is a field that the Digest does not cover. Stored passes over batches that lack it, as another sender's.
+	Sign line.Field
 	// Dataset takes the records. Unless it is the default one, the Digest must cover it.
 	Dataset line.Dataset
 	// Parts, if there are any, take the place of Records, Sizes and Dataset.

@@ -44,7 +44,9 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	defer cancel()
 	verdicts := make(chan answers, len(refs))
 	for shard, refs := range refs {
-		go func() { verdicts <- w.askShard(ctx, &msg.AskHeld{Shard: shard, Refs: refs, Rules: before}, nil) }()
+		go func() {
+			verdicts <- w.askShard(ctx, &msg.AskHeld{Shard: shard, Refs: refs, Rules: before, Sign: req.Sign}, nil)
+		}()
 	}
 	var err error
 	for range refs {

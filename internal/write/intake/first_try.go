@@ -83,7 +83,7 @@ func (s *Service) earlierDivisions(ctx context.Context, book *rulebook, p piece,
 	try(way{book.present, present.form, last})
 	var past *pastForms
 	if p.job != nil {
-		past = s.pastForms(ctx, book.settings, p.job.named, present.form)
+		past = s.pastForms(ctx, book, p.job, present.form)
 	}
 	for _, earlier := range book.earlier {
 		w := way{program: earlier.program, end: book.settings.EndOf(earlier.EarlierRules)}
@@ -91,7 +91,8 @@ func (s *Service) earlierDivisions(ctx context.Context, book *rulebook, p piece,
 			past.undo(&earlier.EarlierRules)
 			w.form = past.form
 		}
-		if w.form.isEvidenceFor(present.form) && !s.config.AreNew(present.chunk.Records, w.end) {
+		mayBeAnothers := p.keyed && w.form.isShared() && w.form.dataset != present.form.dataset
+		if !mayBeAnothers && !s.config.AreNew(present.chunk.Records, w.end) {
 			try(w)
 		}
 	}

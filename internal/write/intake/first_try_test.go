@@ -10,20 +10,18 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/known"
-	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
 // inRetryWorld plays a scene with one request of a kind, and returns how many batches that leaves.
 func inRetryWorld(t *testing.T, kind string, scene func(*retryWorld, *modelRequest)) (batches int) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(27 * 365 * 24 * time.Hour)
-		w, random := newRetryWorld(t, func(*modelGateway, *intake.Config) {}), rand.New(rand.NewPCG(0, 0))
+		w, random := newRetryWorld(t), rand.New(rand.NewPCG(0, 0))
 		r := newModelRequest(random, 0)
 		for r.kind != kind {
 			r = newModelRequest(random, 0)
 		}
-		r.header.Set("X-Scope-OrgID", "shop")
-		scene(w, r)
+		scene(w, r.from(modelSender{tenant: "shop"}))
 		w.settle()
 		w.replicas[0].do(func() { batches = len(w.replicas[0].batches) })
 	})
@@ -50,20 +48,29 @@ func (w *retryWorld) settle() {
 	}
 }
 
+// setVersion gives the cluster a version, as an upgrade if it is a later one.
+func (w *retryWorld) setVersion(version shardmap.ClusterVersion) {
+	w.latest = w.latest.Clone()
+	w.latest.Settings = shardmap.WithUpgrade(w.latest.Settings, w.latest.ClusterVersion, version, time.Now().UnixNano())
+	w.latest.ClusterVersion = version
+	w.settle()
+}
+
 func TestARetryAcrossTheUpgradeIsStoredOnce(t *testing.T) {
 	for _, kind := range []string{"keyed", "precise", "identified"} {
-		batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
-			w.latest = w.latest.Clone()
-			w.latest.ClusterVersion = shardmap.ThirdClusterVersion
-			w.settle()
-			r.send(w.gateways[0])
-			w.latest = w.latest.Clone()
-			w.latest.ClusterVersion, w.latest.Settings = shardmap.FourthClusterVersion, w.latest.Settings.WithSeparateKeys(1)
-			w.settle()
-			r.send(w.gateways[1])
-		})
-		if batches != 1 {
-			t.Errorf("a %s request makes %d batches", kind, batches)
+		for _, versions := range [][2]shardmap.ClusterVersion{{3, 4}, {3, 5}, {4, 5}} {
+			for _, sender := range modelSenders {
+				batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
+					w.setVersion(versions[0])
+					w.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}}")
+					r.from(sender).send(w.gateways[0])
+					w.setVersion(versions[1])
+					r.from(sender).send(w.gateways[1])
+				})
+				if batches != 1 {
+					t.Errorf("a %s request of %v makes %d batches in versions %v", kind, sender, batches, versions)
+				}
+			}
 		}
 	}
 }
@@ -194,19 +201,52 @@ func TestAnUpgradedClusterStoresABacklogInEachDataset(t *testing.T) {
 }
 
 func TestABacklogIsStoredOnBothSidesOfAMovedAlias(t *testing.T) {
-	known.Bug(t, "bug-moved-sender-is-taken-for-retry.md", func(t *testing.T) {
-		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-			time.Sleep(time.Hour)
-			w.change("datasets: {a: {aliases: [b]}}")
-			w.change("datasets: {a: {}, b: {}}")
-			r.header.Del("X-Scope-OrgID")
-			for _, name := range []string{"a", "b"} {
-				r.path = ingestPath + "?dataset=" + name
-				r.send(w.gateways[0])
-			}
-		})
-		if batches != 2 {
-			t.Errorf("requests to two datasets make %d batches", batches)
+	batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		time.Sleep(time.Hour)
+		w.change("datasets: {a: {aliases: [b]}}")
+		w.change("datasets: {a: {}, b: {}}")
+		r.header.Del("X-Scope-OrgID")
+		for _, name := range []string{"a", "b"} {
+			r.path = ingestPath + "?dataset=" + name
+			r.send(w.gateways[0])
 		}
 	})
+	if batches != 2 {
+		t.Errorf("requests to two datasets make %d batches", batches)
+	}
+}
+
+func TestAMovedSenderIsToldFromOneThatStayed(t *testing.T) {
+	stayed := modelSender{parameter: "a"}
+	for _, kind := range []string{"keyed", "identified"} {
+		for _, moved := range []modelSender{{parameter: "shop"}, {tenant: "shop"}, {asRole: true}} {
+			for _, versions := range [][2]shardmap.ClusterVersion{{3, 5}, {4, 4}, {4, 5}, {5, 5}} {
+				batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
+					w.setVersion(versions[0])
+					w.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}}")
+					r.from(stayed).send(w.gateways[0])
+					w.setVersion(versions[1])
+					w.change("datasets: {a: {}, b: {aliases: [shop]}}\nroles: {sender: {write: [b]}}")
+					r.from(moved).send(w.gateways[0])
+				})
+				if batches != 2 {
+					t.Errorf("%s requests of %v and another make %d batches in versions %v", kind, moved, batches, versions)
+				}
+			}
+		}
+	}
+}
+
+func TestATenantIsToldFromAnotherSenderOfBeforeTheUpgrade(t *testing.T) {
+	for _, other := range []modelSender{{}, {tenant: "other"}} {
+		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.setVersion(shardmap.ThirdClusterVersion)
+			r.from(other).send(w.gateways[0])
+			w.setVersion(shardmap.FifthClusterVersion)
+			r.send(w.gateways[0])
+		})
+		if batches != 2 {
+			t.Errorf("a tenant and %v make %d batches", other, batches)
+		}
+	}
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // form is all that the settings put into a request's IDs, but for the rules.
@@ -14,58 +16,91 @@ type form struct {
 	destination
 	// sharedKeys leaves the tenant and the sender out of them, as members before cluster version 4 do.
 	sharedKeys bool
+	// via is the alias or the roles that led to the dataset. sharedVia leaves it out, as members before version 5 do.
+	via       string
+	sharedVia bool
 }
 
-// isEvidenceFor reports whether a batch of an earlier form may count as the first try of a request. IDs that leave out
-// the tenant are also those of a sender that has none, whose lines in one dataset must not stand for lines in another.
-func (f form) isEvidenceFor(present form) bool {
-	return f.dataset == present.dataset || f.tenant == "" || !f.sharedKeys
+// formAt returns the form that members of a cluster version give a job, on its way to a destination.
+func (j *job) formAt(version shardmap.ClusterVersion, to destination) form {
+	f := form{destination: to, sharedKeys: version < shardmap.FourthClusterVersion}
+	if j.named.parameter != "" && j.named.parameter != to.dataset {
+		f.via = "alias " + j.named.parameter
+	} else if len(j.roles) > 0 {
+		f.via = "roles " + strings.Join(j.roles, " ")
+	}
+	f.sharedVia = f.via != "" && version < shardmap.FifthClusterVersion
+	return f
 }
+
+// isShared reports whether a key has the same IDs at a sender that came to the dataset in another way, and need not have
+// moved with this one. Such a batch cannot stand for lines that now belong in another dataset.
+func (f form) isShared() bool { return f.sharedVia || f.sharedKeys && f.tenant != "" }
 
 // formUnder returns the form that some settings give a job.
-func (s *Service) formUnder(ctx context.Context, book *rulebook, j *job) (f form, err error) {
-	f = form{j.destination, !book.upgraded}
+func (s *Service) formUnder(ctx context.Context, book *rulebook, j *job) (_ form, err error) {
+	to := j.destination
 	if book.settings.Sum() != j.directedBy {
-		f.destination, err = chooseDataset(book.settings, s.config.Access(ctx), j.named)
+		to, err = chooseDataset(book.settings, s.config.Access(ctx), j.named)
 	}
-	return f, err
+	return j.formAt(book.version, to), err
+}
+
+// directingRoles returns those of a sender's roles by which the settings can choose its dataset, sorted.
+func (s *Service) directingRoles(ctx context.Context, named naming) []string {
+	if named != (naming{}) || s.config.Access(ctx).All {
+		return nil
+	}
+	roles := settings.Without(s.config.Roles(ctx), settings.IsBuiltinRole)
+	slices.Sort(roles)
+	return roles
 }
 
 // pastForms follows one sender's form back through the changes of the settings.
 type pastForms struct {
 	form
-	named naming
+	job     *job
+	version shardmap.ClusterVersion
 	// resolved is the dataset of the name that the sender gave. oneDataset says that there is only the default one.
 	resolved   string
 	oneDataset bool
-	// writes has the datasets of each of the sender's roles. It is nil for a sender that may write any.
+	// writes has the datasets of each of the sender's roles. It is nil unless those choose its dataset.
 	writes map[string][]string
 }
 
-func (s *Service) pastForms(ctx context.Context, known settings.Set, named naming, present form) *pastForms {
-	p := &pastForms{form: present, named: named, resolved: present.dataset, oneDataset: !known.HasOtherDatasets()}
-	if named == (naming{}) && !s.config.Access(ctx).All {
+func (s *Service) pastForms(ctx context.Context, book *rulebook, j *job, present form) *pastForms {
+	p := &pastForms{form: present, job: j, version: book.version, resolved: present.dataset, oneDataset: !book.settings.HasOtherDatasets()}
+	if len(j.roles) > 0 {
 		p.writes = map[string][]string{}
 		for _, role := range s.config.Roles(ctx) {
-			p.writes[role] = settings.AccessOf(known, role).Write
+			p.writes[role] = settings.AccessOf(book.settings, role).Write
 		}
 	}
 	return p
 }
 
-// undo goes back past one change. If the sender would have been refused then, the form stays as it is.
+// undo goes back past one change. If the sender would have been refused then, its destination stays as it is.
 func (p *pastForms) undo(change *settings.EarlierRules) {
-	p.sharedKeys = p.sharedKeys || change.SharedKeys
-	if p.named == (naming{}) {
-		p.undoRoles(change.Writes)
-		return
+	if change.SharedKeys {
+		p.version = shardmap.ThirdClusterVersion
+	} else if change.SharedNames {
+		p.version = min(p.version, shardmap.FourthClusterVersion)
 	}
+	if named := p.job.named; named == (naming{}) {
+		p.undoRoles(change.Writes)
+	} else {
+		p.undoNames(named, change)
+	}
+	p.form = p.job.formAt(p.version, p.destination)
+}
+
+func (p *pastForms) undoNames(named naming, change *settings.EarlierRules) {
 	for _, dataset := range change.Names {
 		p.oneDataset = p.oneDataset && dataset == line.DefaultDataset
 	}
 	p.oneDataset = p.oneDataset || change.OneDataset
-	p.resolved = cmp.Or(change.Names[cmp.Or(p.named.parameter, p.named.header)], p.resolved)
-	p.destination = p.named.leadsTo(p.resolved, p.oneDataset)
+	p.resolved = cmp.Or(change.Names[cmp.Or(named.parameter, named.header)], p.resolved)
+	p.destination = named.leadsTo(p.resolved, p.oneDataset)
 }
 
 func (p *pastForms) undoRoles(earlier map[string][]string) {

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"github.com/shardlight/shardlight/internal/model/rules"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
@@ -23,7 +24,7 @@ func readingsOf(program *rules.Program, chunk *ingest.Request) []*rules.Program 
 // fresh returns the division for a chunk of which nothing is stored. While a retry may reach an old gateway, that is the
 // one which it would make. As after any change of the rules, the lines that this drops then meet the present reading.
 func (b *rulebook) fresh(present division, p piece) division {
-	if b.upgraded || present.chunk.Digest == nil || !mayDiffer(b.present, &present.chunk) {
+	if b.version >= shardmap.FourthClusterVersion || present.chunk.Digest == nil || !mayDiffer(b.present, &present.chunk) {
 		return present
 	}
 	former := b.divideBy(way{program: b.present.Former(), form: present.form}, p)

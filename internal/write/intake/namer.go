@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
@@ -20,9 +21,10 @@ import (
 // gives for a form must never change, or a retry that crosses an upgrade would be stored twice.
 type namer struct {
 	*job
-	// present is the form that the request had as its saving began, and deletions the cluster's then.
+	// present is the form that the request had as its saving began, and deletions and restore are the cluster's then.
 	present   form
 	deletions []shardmap.Deletion
+	restore   settings.Restore
 	// unlessDeletes is as in ingest.Request, for a request that is its own key.
 	unlessDeletes int
 	token         string
@@ -40,7 +42,7 @@ func (s *Service) newNamer(j *job, body string) (*namer, error) {
 		return nil, ingest.ErrUnavailable
 	}
 	n := &namer{
-		job: j, present: form{j.destination, layout.ClusterVersion < shardmap.FourthClusterVersion}, deletions: layout.Deletions,
+		job: j, present: j.formAt(layout.ClusterVersion, j.destination), deletions: layout.Deletions, restore: layout.Settings.WholeRestore(),
 		token: s.config.Token(j.sender), bodyBytes: len(body), content: sync.OnceValue(func() xxh3.Uint128 { return xxh3.HashString128(body) }),
 	}
 	if !informed {
@@ -58,7 +60,7 @@ func (n *namer) pieceOf(chunk normal.Chunk, keyed bool) (ingest.Request, piece) 
 		}
 		return n.request(chunk, keyed, f)
 	}
-	return request, piece{as: as, job: n.job, attempt: new(ingest.Attempt), mayBeRetry: request.Digest != nil && (!n.local || n.tried)}
+	return request, piece{as: as, job: n.job, attempt: new(ingest.Attempt), keyed: keyed && !n.local, mayBeRetry: request.Digest != nil && (!n.local || n.tried)}
 }
 
 func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
@@ -71,14 +73,26 @@ func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
 		request.Stream, request.StreamIsHash = string(whole[:]), true // keeps the chunks in order
 	}
 	switch {
-	case keyed && n.key == "" && !chunk.OwnTimes: // The gateway's clock may give a retry other times, and then it needs other IDs.
-		request.Digest = chunkDigest(n.digest(f), chunk.Number, chunk.Hash())
 	case keyed:
-		request.Digest = chunkDigest(n.digest(f), chunk.Number, chunk.Variant)
+		request.Digest = n.keyedDigest(chunk, f)
+		if f.sharedKeys && f.tenant != "" && slices.ContainsFunc(request.Records, f.marks) {
+			request.Sign = line.Field{Name: tenantField, Value: f.tenant}
+		}
 	case n.isOwnKey():
 		request.Digest, request.UnlessDeletes = n.ownDigest(f), n.unlessDeletes
 	}
 	return request
+}
+
+func (n *namer) keyedDigest(chunk normal.Chunk, f form) *[32]byte {
+	whole := n.digest(f)
+	if f.via != "" && !f.sharedVia {
+		whole = sha256.Sum256(appendTexts(whole[:], f.via))
+	}
+	if n.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
+		return chunkDigest(whole, chunk.Number, chunk.Hash())
+	}
+	return chunkDigest(whole, chunk.Number, chunk.Variant)
 }
 
 // digest names the whole request.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
@@ -68,6 +70,23 @@ func (n *namer) ownDigest(f form) *[32]byte {
 		digest = dated(chunk.earliest, chunkDigest(*digest, chunk.number, chunk.hash))
 	}
 	return digest
+}
+
+var errAwaitsRestore = errors.New("the request may be the retry of one that an unfinished restore has yet to bring")
+
+// awaitRestoredDeletes holds a chunk that may be in a backup until the cluster has that one's deletes, which its key covers.
+func (s *Service) awaitRestoredDeletes(ctx context.Context, n *namer, chunk normal.Chunk) error {
+	for {
+		isLast := func(d shardmap.Deletion) bool { return d.ID.String() == n.restore.LastDelete }
+		if n.restore.LastDelete == "" || !n.restore.MayBring(earliestOf(chunk.Records)) || slices.ContainsFunc(n.deletions, isLast) {
+			return nil
+		}
+		if !sleep.For(ctx, rulesRecheck) {
+			return errAwaitsRestore
+		}
+		layout := s.config.Map()
+		n.restore, n.deletions = layout.Settings.WholeRestore(), layout.Deletions
+	}
 }
 
 // A fence lasts about 0.1 s. One that has held requests for fencePatience suggests that control has stopped.

@@ -13,9 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/storage/segment"
-	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
 var modelChanges = []string{
@@ -60,6 +58,25 @@ func newModelRequest(random *rand.Rand, number int) *modelRequest {
 	return r
 }
 
+// modelSender is what leads a request to its dataset.
+type modelSender struct {
+	parameter, tenant string
+	asRole            bool
+}
+
+var modelSenders = []modelSender{{}, {parameter: "a"}, {parameter: "shop"}, {tenant: "shop"}, {asRole: true}}
+
+// from returns a request with the same key and body, from a sender.
+func (r *modelRequest) from(sender modelSender) *modelRequest {
+	equal := &modelRequest{kind: r.kind, body: r.body, header: r.header.Clone(), messages: r.messages, asRole: sender.asRole}
+	equal.path, _, _ = strings.Cut(r.path, "?")
+	if sender.parameter != "" {
+		equal.path += "?dataset=" + sender.parameter
+	}
+	equal.header.Set("X-Scope-OrgID", sender.tenant)
+	return equal
+}
+
 type roleKey struct{}
 
 func (r *modelRequest) send(to *modelGateway) {
@@ -82,13 +99,7 @@ func TestARequestIsStoredOnceWhateverChangesAroundIt(t *testing.T) {
 }
 
 func runRetryModel(t *testing.T, seed uint64) {
-	w, random := newRetryWorld(t, func(g *modelGateway, c *intake.Config) {
-		c.Access = func(ctx context.Context) settings.Access {
-			role, _ := ctx.Value(roleKey{}).(string)
-			return settings.AccessOf(g.Current().Settings, role)
-		}
-		c.Roles = func(ctx context.Context) []string { return []string{ctx.Value(roleKey{}).(string)} }
-	}), rand.New(rand.NewPCG(seed, 0))
+	w, random := newRetryWorld(t), rand.New(rand.NewPCG(seed, 0))
 	spread := func(chance float64) {
 		for _, g := range w.gateways {
 			if random.Float64() < chance {

@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/testing/fakewire"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
@@ -60,8 +62,8 @@ type modelReplica struct {
 	unread []func()
 }
 
-func newRetryWorld(t *testing.T, config func(*modelGateway, *intake.Config)) *retryWorld {
-	w := &retryWorld{latest: &shardmap.Map{ClusterVersion: shardmap.FourthClusterVersion, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}}}}
+func newRetryWorld(t *testing.T) *retryWorld {
+	w := &retryWorld{latest: &shardmap.Map{ClusterVersion: shardmap.SupportedClusterVersion, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}}}}
 	network := fakewire.New(t)
 	for slot := range shardmap.Copies {
 		w.replicas = append(w.replicas, &modelReplica{w: w, slot: slot, batches: map[line.BatchID]line.Batch{}})
@@ -79,7 +81,10 @@ func newRetryWorld(t *testing.T, config func(*modelGateway, *intake.Config)) *re
 		writer := ingest.NewWriter(ingest.Config{Maps: g, Security: wire.Security{Fake: network}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
 		t.Cleanup(writer.Close)
 		c := intake.Config{Writer: writer, Stored: writer.Stored, AreNew: writer.AreNew, Map: g.Current}
-		config(g, &c)
+		c.Roles = func(ctx context.Context) []string { return []string{ctx.Value(roleKey{}).(string)} }
+		c.Access = func(ctx context.Context) settings.Access {
+			return settings.AccessOf(g.Current().Settings, c.Roles(ctx)...)
+		}
 		g.Service = intake.New(c)
 		w.gateways = append(w.gateways, g)
 	}
@@ -157,7 +162,10 @@ func (r *modelReplica) take(m *msg.Write) msg.Message {
 func (r *modelReplica) held(m *msg.AskHeld) *msg.Held {
 	answer := &msg.Held{Proven: true, Rules: r.rules[r.slot], Settled: slices.MinFunc(r.rules[:], settings.Revision.Compare)}
 	for _, b := range r.batches {
-		answer.Any = answer.Any || slices.Contains(m.Refs, b.BatchRef)
+		if slices.Contains(m.Refs, b.BatchRef) {
+			signed, _ := segment.MayBear(&b, m.Sign)
+			answer.Any = answer.Any || signed || m.Sign.Name == ""
+		}
 		if m.SurveyFrom != 0 && b.MinTime >= m.SurveyFrom {
 			answer.Ahead = shardmap.AddSpan(answer.Ahead, shardmap.Span{First: b.MinTime, Last: b.MinTime}, 4)
 		}

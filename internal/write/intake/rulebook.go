@@ -22,8 +22,7 @@ type rulebook struct {
 	secret   []byte
 	present  *rules.Program
 	earlier  []earlierProgram // newest first
-	// upgraded says that the cluster has version 4.
-	upgraded bool
+	version  shardmap.ClusterVersion
 	err      error
 }
 
@@ -39,10 +38,10 @@ func (s *Service) rulebook() (*rulebook, error) {
 	if layout == nil {
 		return nil, ingest.ErrUnavailable
 	}
-	book, upgraded := s.book.Load(), layout.ClusterVersion >= shardmap.FourthClusterVersion
-	if book == nil || !book.settings.Equal(layout.Settings) || book.upgraded != upgraded {
+	book := s.book.Load()
+	if book == nil || !book.settings.Equal(layout.Settings) || book.version != layout.ClusterVersion {
 		book = newRulebook(layout.Settings)
-		book.upgraded = upgraded
+		book.version = layout.ClusterVersion
 		s.book.Store(book)
 	}
 	return book, book.err

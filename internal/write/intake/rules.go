@@ -19,6 +19,8 @@ type piece struct {
 	// job decides the form. If it is nil, as goes by one of its own.
 	job     *job
 	attempt *ingest.Attempt
+	// keyed says that its IDs come from a key that another sender may use too.
+	keyed bool
 	// mayBeRetry is false if this is sure to be the only try.
 	mayBeRetry bool
 }

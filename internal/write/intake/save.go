@@ -69,6 +69,8 @@ type job struct {
 	destination
 	// directedBy is the sum of the settings that gave the destination.
 	directedBy uint64
+	// roles is as directingRoles gives it.
+	roles []string
 	// scope is as scopeOf gives it, and origin as originOf does.
 	scope  []string
 	origin string
@@ -113,6 +115,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		}
 		options.Clock.Near, options.Clock.Rough = near, j.identified != nil
 	}
+	j.roles = s.directingRoles(ctx, j.named)
 	names, err := s.newNamer(j, body)
 	if err != nil {
 		return 0, retry(err)
@@ -131,8 +134,14 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
 		}
+		// A request that was slow to admit or to upload still gets a fair try.
+		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
+		defer cancel()
 		keyed := j.key != "" || identified()
 		if !keyed && (names.isOwnKey() || ingest.CannotRecur(chunk.Records) && !s.heldByFence(ctx, chunk)) {
+			if err := s.awaitRestoredDeletes(ctx, names, chunk); err != nil {
+				return retry(err)
+			}
 			names.addToOwnKey(chunk)
 		}
 		request, p := names.pieceOf(chunk, keyed)
@@ -145,9 +154,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 				p = fixedPiece(request, p.attempt)
 			}
 		}
-		// A request that was slow to admit or to upload still gets a fair try.
-		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
-		defer cancel()
 		var err error
 		if identified() {
 			err = docs.write(ctx, request, p)

@@ -3,6 +3,7 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/url"
@@ -47,6 +48,24 @@ func startSeaweedFS(t *testing.T) (*url.URL, objstore.Store) {
 	return location, store
 }
 
+// wins reports whether a writer created an object. A busy SeaweedFS answers some of those that race with 500, which
+// leaves the outcome unknown. So the writer goes on as a replica does: it tries again, and reads back what exists.
+func wins(t *testing.T, store objstore.Store, name, content string) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Patience)
+	defer cancel()
+	for unsure := false; ; unsure = true {
+		err := store.Create(ctx, name, []byte(content))
+		if err != nil && !errors.Is(err, objstore.ErrExists) && ctx.Err() == nil {
+			continue
+		}
+		stored, failure := store.Read(ctx, name, 0, objstore.Whole)
+		if failure != nil || err == nil && string(stored) != content {
+			t.Errorf("writing %q to %s gave %v, and reading it %q, %v", content, name, err, stored, failure)
+		}
+		return err == nil || unsure && string(stored) == content
+	}
+}
+
 func TestAnArchiveInSeaweedFS(t *testing.T) {
 	location, store := startSeaweedFS(t)
 	if data, err := store.Read(t.Context(), "first", 2, 3); string(data) != "234" {
@@ -61,7 +80,7 @@ func TestAnArchiveInSeaweedFS(t *testing.T) {
 	var racers sync.WaitGroup
 	for i := range 4 * len(winners) {
 		racers.Go(func() {
-			if store.Create(t.Context(), fmt.Sprint("races/", i/4), []byte("x")) == nil {
+			if wins(t, store, fmt.Sprint("races/", i/4), fmt.Sprint(i)) {
 				winners[i/4].Add(1)
 			}
 		})

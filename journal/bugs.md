@@ -459,6 +459,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Control on old disks accepts a stale edit of a saved search](bug-saved-search-edit-undone-by-old-control.md)
 - [A test of patterns fails by chance, with a count that is too low](bug-search-tests-share-a-port.md)
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
+- [The test of SeaweedFS failed when the store answered 500](bug-seaweedfs-race-has-no-winner.md)
 - [Lines that went cold in a second archive could not be read](bug-second-archive-orphans-cold-lines.md)
 - [A lost disk that is put back doubles a count for good, if the shard has had another loss since the growth](bug-second-loss-hides-strays.md)
 - [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
@@ -698,6 +699,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [A node that could not write its receipt panicked](bug-unwritten-receipt-ends-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
+- [After an upgrade, an old delete took lines that it had spared](bug-upgrade-widens-old-delete.md)
 - [An upgraded cluster took one dataset's lines for another's first try](bug-upgraded-cluster-loses-second-datasets-copy.md)
 - [A gateway that is upgraded after a restore takes backups with no lineage](bug-upgraded-gateway-lacks-the-lineage.md)
 - [`stats values(f) by g` passes its deadline](bug-values-by-group-passes-deadline.md)

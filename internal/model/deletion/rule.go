@@ -47,6 +47,8 @@ type Rule struct {
 	Datasets []line.Dataset
 	// Search is the Filter's Plan. Unlock sets it.
 	Search *query.Plan
+	// ReadsElements says that its stages surely read names that lead into arrays. It needs cluster version 5.
+	ReadsElements bool
 }
 
 // Reaches reports whether the rule may take lines of a batch.
@@ -56,12 +58,28 @@ func (r *Rule) Reaches(b *line.Batch) bool {
 
 // Takes reports whether the rule takes a line of a batch that it Reaches.
 func (r *Rule) Takes(record *line.Record) bool {
-	return r.From <= record.Time && record.Time < r.To && r.Search.Match(record)
+	return r.From <= record.Time && record.Time < r.To && r.Matches(record)
 }
 
-// language is the version of the query language in which rules are written. A stored rule must take the same lines in
-// every later release. So a change that fails TestAStoredRuleKeepsItsMeaning must raise this, and have Unlock translate older rules.
-const language = 1
+// Matches is Takes for a line that is known to be in the scope.
+func (r *Rule) Matches(record *line.Record) bool {
+	return r.Search.Match(record) && (r.ReadsElements || len(r.Search.Stages) == 0 || r.Search.MatchWithoutElements(record))
+}
+
+// These are the versions of the query language in which rules are written. A stored rule must take no more lines in any
+// later release. So a change that fails TestAStoredRuleKeepsItsMeaning must add one, and have Unlock translate older rules.
+const (
+	// Some releases wrote firstLanguage with stages that read into arrays, and some without. It takes only what both readings take.
+	firstLanguage    = 1
+	elementsLanguage = 2
+)
+
+func (r *Rule) language() byte {
+	if r.ReadsElements {
+		return elementsLanguage
+	}
+	return firstLanguage
+}
 
 // paddedBytes is what a query's length is rounded up to, since it would give away a password's.
 const paddedBytes = 256
@@ -93,7 +111,7 @@ func New(rule Rule, lines []line.Key, keys Keys) (*Record, error) {
 	if _, err := syntax.ParseRule(text); err != nil { // Spelled out, a long query may pass a limit.
 		text = rule.Query.Source
 	}
-	plain := append(binary.LittleEndian.AppendUint32([]byte{language}, uint32(len(text))), text...)
+	plain := append(binary.LittleEndian.AppendUint32([]byte{rule.language()}, uint32(len(text))), text...)
 	for _, d := range rule.Datasets {
 		plain = binary.LittleEndian.AppendUint32(append(plain, datasetFollows), uint32(d))
 	}
@@ -151,7 +169,7 @@ func (r *Record) Unlock(keys Keys) (*Record, error) {
 		return nil, err
 	}
 	unlocked := *r
-	unlocked.rule = &Rule{r.scope, Filter{q}, storedDatasets(rest), Filter{q}.Plan()}
+	unlocked.rule = &Rule{r.scope, Filter{q}, storedDatasets(rest), Filter{q}.Plan(), plain[0] >= elementsLanguage}
 	return &unlocked, nil
 }
 
@@ -167,7 +185,7 @@ func storedDatasets(rest []byte) (datasets []line.Dataset) {
 
 func parseStored(plain []byte) (_ *syntax.Query, rest []byte, _ error) {
 	const start = 5 // after the language and the length
-	if len(plain) < start || plain[0] != language || int64(binary.LittleEndian.Uint32(plain[1:])) > int64(len(plain)-start) {
+	if len(plain) < start || plain[0] < firstLanguage || plain[0] > elementsLanguage || int64(binary.LittleEndian.Uint32(plain[1:])) > int64(len(plain)-start) {
 		return nil, nil, ErrDamaged
 	}
 	end := start + int(binary.LittleEndian.Uint32(plain[1:]))

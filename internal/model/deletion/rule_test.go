@@ -78,7 +78,7 @@ func taken(match func(*line.Record) bool) (indexes []int) {
 	return indexes
 }
 
-// A failure here means that deletes which are already stored would take other lines. See language.
+// A failure here means that deletes which are already stored would take other lines. See firstLanguage.
 func TestAStoredRuleKeepsItsMeaning(t *testing.T) {
 	for text, want := range storedRules {
 		q, _, err := parseStored(append([]byte{1, byte(len(text)), 0, 0, 0}, text...))
@@ -86,6 +86,29 @@ func TestAStoredRuleKeepsItsMeaning(t *testing.T) {
 			t.Errorf("%s: %v", text, err)
 		} else if got := taken(Filter{q}.Plan().Match); !slices.Equal(got, want) {
 			t.Errorf("%s takes %v, want %v", text, got, want)
+		}
+	}
+}
+
+func TestARuleThatMayNotHaveReadArraysSparesWhatEitherReadingSpares(t *testing.T) {
+	inArray, plain := record("", "request", `[{"body":"user=ann"}]`), record("", "request.body", "user=ann")
+	for _, c := range []struct {
+		text          string
+		readsElements bool
+		want          [2]bool
+	}{
+		{"* | logfmt request.body | where user:=ann", false, [2]bool{false, true}},
+		{"* | logfmt request.body | where user:=ann", true, [2]bool{true, true}},
+		{`* | extract /=(?P<user>\w+)/ from request.body | where user:=ann`, false, [2]bool{false, true}},
+		{"* | logfmt request.body | where NOT user:=ann", false, [2]bool{false, false}},
+		{"request.body:ann", false, [2]bool{true, true}},
+	} {
+		stored, err := New(Rule{Scope: Scope{To: 20}, Filter: Filter{syntax.MustParse(c.text)}, ReadsElements: c.readsElements}, nil, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := [2]bool{stored.Rule().Takes(&inArray), stored.Rule().Takes(&plain)}; got != c.want {
+			t.Errorf("%+v takes %v", c, got)
 		}
 	}
 }
@@ -163,7 +186,7 @@ func TestOnlyTheKeyGivesAQueryAway(t *testing.T) {
 }
 
 func TestARuleInALaterLanguageIsRefused(t *testing.T) {
-	if _, _, err := parseStored([]byte{language + 1, 1, 0, 0, 0, '*'}); !errors.Is(err, ErrDamaged) {
+	if _, _, err := parseStored([]byte{elementsLanguage + 1, 1, 0, 0, 0, '*'}); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -24,6 +24,8 @@ type Pipeline struct {
 	// Dataset names that of the next line. See NeedsDataset.
 	Dataset      string
 	needsDataset bool
+	// withoutElements is for MatchWithoutElements.
+	withoutElements bool
 
 	stages []func(r *line.Record) bool
 	meter  Meter

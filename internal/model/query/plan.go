@@ -102,13 +102,20 @@ func (n *Node) MapLeaves(change func(leaf *Node) *Node) *Node {
 }
 
 // Match reports whether the plan selects r.
-func (p *Plan) Match(r *line.Record) bool {
+func (p *Plan) Match(r *line.Record) bool { return p.match(r, false) }
+
+// MatchWithoutElements is Match with stages that find nothing under a name which leads into an array.
+func (p *Plan) MatchWithoutElements(r *line.Record) bool { return p.match(r, true) }
+
+func (p *Plan) match(r *line.Record, withoutElements bool) bool {
 	matches := p.Filter.Match(r)
 	if !matches || len(p.Stages) == 0 {
 		return matches
 	}
 	own := line.Record{Time: r.Time, Message: r.Message, Fields: slices.Clone(r.Fields)}
-	return p.NewPipeline(nil).Run(&own)
+	pipeline := p.NewPipeline(nil)
+	pipeline.withoutElements = withoutElements
+	return pipeline.Run(&own)
 }
 
 // FiltersInStages reports whether a line that Filter matches may yet be left out.

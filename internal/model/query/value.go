@@ -38,6 +38,9 @@ func MeteredValueOf(r *line.Record, name string, meter *Meter) (value string, ok
 }
 
 func (p *Pipeline) valueOf(r *line.Record, name string) (string, bool) {
+	if p.withoutElements && name != MessageField {
+		return r.Field(name)
+	}
 	return MeteredValueOf(r, name, &p.meter)
 }
 

@@ -133,7 +133,7 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 		return nil, failure{http.StatusTooManyRequests, errors.New("nothing was deleted, since this gateway is running another delete")}
 	}
 	defer d.running.Unlock()
-	record, err := d.resolve(selection, before, request)
+	record, err := d.resolve(m, selection, before, request)
 	if err != nil {
 		return nil, err
 	}
@@ -216,7 +216,7 @@ func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
 }
 
 // resolve returns the record of a selection's lines.
-func (d *deleter) resolve(selection *search.Selection, before int64, request api.DeleteRequest) (*deletion.Record, error) {
+func (d *deleter) resolve(m *shardmap.Map, selection *search.Selection, before int64, request api.DeleteRequest) (*deletion.Record, error) {
 	var keys []line.Key
 	batches := map[line.BatchID]bool{}
 	err := selection.Each(func(key line.Key) error {
@@ -233,6 +233,7 @@ func (d *deleter) resolve(selection *search.Selection, before int64, request api
 		return nil, err
 	}
 	rule := deletion.Rule{Scope: deletion.Scope{Before: before, From: selection.From, To: selection.To}, Filter: selection.Filter}
+	rule.ReadsElements = m.ClusterVersion >= shardmap.FifthClusterVersion
 	if request.Dataset != "" { // Otherwise it also covers those that only a backup still has.
 		rule.Datasets = selection.Datasets.Numbers()
 	}

@@ -80,7 +80,7 @@ func takenRows(rule *deletion.Rule, c table.Cursor, sets *rowset.Arena, info *In
 		for i, row := range chunk {
 			record.Fields = record.Fields[:0]
 			lines.Get(i, &record)
-			if rule.Search.Match(&record) {
+			if rule.Matches(&record) {
 				taken = append(taken, row)
 			}
 		}

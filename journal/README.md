@@ -95,6 +95,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [From a row to its lines, datasets as groups, and saved searches](tables-and-saved-searches.md)
 - [LogQL on our own plans](logql.md)
 - [The text of a line that was pushed](pushed-text.md)
+- [The labels of a line that was pushed](pushed-labels.md)
 - [Queries with two readings](ambiguous-queries.md)
 
 ## Taking lines in

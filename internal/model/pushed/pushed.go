@@ -31,7 +31,7 @@ const slotStart, slotEnd, messageSlot = "\x01", "\x02", "message"
 
 // IsHidden reports whether a field is one of this package's.
 func IsHidden(name string) bool {
-	return name != "" && name[0] == 0 && (name == SkeletonField || name == TimeField || name == TextField)
+	return name != "" && name[0] == 0 && (name == SkeletonField || name == TimeField || name == TextField || name == LabelsField || strings.HasPrefix(name, labelPrefix))
 }
 
 // CheckName refuses a hidden field's name in a question.

@@ -7,19 +7,42 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// Rewrite brings the whole text of r up to date with its values. before is r as it was, with the same fields in the same order.
+// Rewrite brings the whole text of r, and its hidden labels, up to date with its values. before is r as it was, with the same fields in the same order.
 //
 // The text may spell a secret in a way that a mask would miss, so it keeps only values that r still has.
 // If some member's value cannot be traced to one of those, r loses its hidden fields.
 func Rewrite(r, before *line.Record) {
-	at := slices.IndexFunc(r.Fields, func(f line.Field) bool { return f.Name == TextField })
-	if at < 0 {
+	if !HasCopies(r.Fields) {
 		return
 	}
 	var arena scan.Arena
+	values, traced := changesOf(r, before, &arena), true
+	for i := 0; i < len(r.Fields) && traced; i++ {
+		f, was := &r.Fields[i], before.Fields[i].Value
+		if f.Name == TextField {
+			f.Value, traced = rewriteText(f.Value, values, &arena)
+		} else if isCopy(*f) && was != UnknownService {
+			f.Value, traced = values[was]
+		}
+	}
+	if !traced || r.Size() > line.MaxLineBytes {
+		r.Fields = WithoutHidden(r.Fields)
+	}
+}
+
+// HasCopies reports whether a line needs Rewrite.
+func HasCopies(fields []line.Field) bool { return slices.ContainsFunc(fields, isCopy) }
+
+// isCopy reports whether a field is a hidden one that repeats the values of others.
+func isCopy(f line.Field) bool {
+	_, isLabel := LabelIn(f.Name)
+	return isLabel || f.Name == TextField
+}
+
+func rewriteText(text string, values changes, arena *scan.Arena) (_ string, traced bool) {
 	var rewritten []byte
-	text, copied, values := r.Fields[at].Value, 0, changesOf(r, before, &arena)
-	traced := eachMember(text, &arena, func(m member) bool {
+	copied := 0
+	traced = eachMember(text, arena, func(m member) bool {
 		value, known := values[m.value]
 		if value == m.value {
 			return known
@@ -32,10 +55,7 @@ func Rewrite(r, before *line.Record) {
 		}
 		return known
 	})
-	r.Fields[at].Value = string(rewritten) + text[copied:]
-	if !traced || r.Size() > line.MaxLineBytes {
-		r.Fields = WithoutHidden(r.Fields)
-	}
+	return string(rewritten) + text[copied:], traced
 }
 
 // changes says what has become of each value of a line.
@@ -45,6 +65,9 @@ func changesOf(r, before *line.Record, arena *scan.Arena) changes {
 	c := changes{before.Message: r.Message}
 	for i, was := range before.Fields {
 		is := r.Fields[i].Value
+		if isCopy(was) && is == was.Value { // That does not show that its original is unchanged.
+			continue
+		}
 		c.add(was.Value, is)
 		if was.Name == TimeField {
 			c.add(was.Value+"Z", is+"Z")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 )
 
 // Encoded is the part of a Plan that nodes run: all but its Table and its Limit. A plan has only one encoding, so
@@ -88,6 +89,8 @@ type codec struct {
 	// budget is charged for the expressions that are decoded. steps and parseCost add up those that are encoded, literals too.
 	budget           Budget
 	steps, parseCost int
+	// hiddenBudget is for the copies of expressions that test hidden labels, which few lines have.
+	hiddenBudget Budget
 }
 
 func (c *codec) refuse(format string, args ...any) {
@@ -179,7 +182,11 @@ func (c *codec) nodeFields(n **Node) {
 	if !c.Decoding() {
 		return
 	}
-	built, err := w.build(&c.budget)
+	budget := &c.budget
+	if _, isHidden := pushed.LabelIn(w.field); isHidden {
+		budget = &c.hiddenBudget
+	}
+	built, err := w.build(budget)
 	if err != nil {
 		c.refuse("%w", err)
 	} else if w.flags&flagVerbatim != 0 {

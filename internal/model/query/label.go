@@ -65,9 +65,19 @@ type LabelSource struct {
 
 // DerivedLabels are those that are not simply the field of their name.
 var DerivedLabels = []LabelSource{
-	{Label: ServiceLabel, Fields: []string{ServiceLabel, "service", "app", "container", "job"}, Default: "unknown_service"},
+	{Label: ServiceLabel, Fields: []string{ServiceLabel, "service", "app", "container", "job"}, Default: pushed.UnknownService},
 	{Label: DetectedLevelLabel, Fields: []string{unpack.LevelField}, Default: "unknown", Lower: true},
 	{Label: unpack.LevelField, Fields: []string{unpack.LevelOriginal, unpack.LevelField}},
+}
+
+// SourceOf returns a label's source, but for the fields that have it under another spelling.
+func SourceOf(label string) LabelSource {
+	for _, derived := range DerivedLabels {
+		if derived.Label == label {
+			return derived
+		}
+	}
+	return LabelSource{Label: label, Fields: []string{FieldOfLabel(label)}}
 }
 
 // Value returns the label, given a way to look up a line's fields.
@@ -89,6 +99,8 @@ type AsLabels struct {
 	Stored []string
 	// Only, unless it is empty, lists the labels to keep.
 	Only []string
+	// Stream has the labels that count as given, in a line that does not list its own. It is empty before cluster version 5.
+	Stream []string
 }
 
 func init() { registerLineStage(func() LineStage { return new(AsLabels) }) }
@@ -97,6 +109,7 @@ func (*AsLabels) kind() string { return "labels" }
 func (s *AsLabels) walk(c *codec) {
 	pb.Strings(c.Codec, 2, &s.Stored)
 	pb.Strings(c.Codec, 3, &s.Only)
+	pb.Strings(c.Codec, 4, &s.Stream)
 }
 
 func (s *AsLabels) Reads() Fields  { return Fields{Names: s.Stored} }
@@ -111,6 +124,9 @@ func (s *AsLabels) start(p *Pipeline) func(*line.Record) bool {
 		only[FieldOfLabel(label)] = true
 	}
 	return func(r *line.Record) bool {
+		if pushed.HasHidden(r.Fields) {
+			p.takePushedLabels(r)
+		}
 		for i, source := range DerivedLabels {
 			derived[i] = source.Value(r.Field)
 		}
@@ -121,6 +137,12 @@ func (s *AsLabels) start(p *Pipeline) func(*line.Record) bool {
 		r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool {
 			return !IsStoredLabel(f.Name) || len(only) > 0 && !only[f.Name]
 		})
+		o := &p.origins
+		o.heeded, o.set = len(s.Stream) > 0, o.set[:0]
+		o.listed = o.listed && o.heeded
+		if !o.listed {
+			o.given = append(o.given[:0], s.Stream...)
+		}
 		return true
 	}
 }
@@ -140,6 +162,9 @@ func (p *Pipeline) renameAsLabels(r *line.Record, names map[string]string) {
 		if !known {
 			name := strings.Clone(f.Name)
 			label = LabelName(name)
+			if reserved, _ := LabelOfField(name); IsReserved(reserved) {
+				label = name
+			}
 			names[name] = label
 		}
 		if label == f.Name {
@@ -173,6 +198,7 @@ func (p *Pipeline) setLabel(r *line.Record, label, value string) {
 	p.unset(r, name)
 	if value != "" {
 		r.Fields = append(r.Fields, line.Field{Name: name, Value: value})
+		p.noteSet(label)
 	}
 }
 

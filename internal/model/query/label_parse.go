@@ -22,25 +22,6 @@ type labelParser struct{ labelStage }
 
 func (labelParser) Reads() Fields { return Fields{Names: []string{MessageField}} }
 
-// standInMark, before a label's name, is a field that says that the message only stands in for that label. A later parser's value replaces it.
-const standInMark = scratchMark + "for "
-
-// addParsed gives a line a label from its text. Ingest has often stored the same already. Another value goes beside that.
-func (p *Pipeline) addParsed(r *line.Record, label, value string) {
-	own := p.label(r, label)
-	if own == value || value == "" {
-		return
-	}
-	if own != "" {
-		if _, stoodIn := p.unset(r, standInMark+label); !stoodIn {
-			label += besideSuffix
-		}
-	}
-	if len(r.Fields) < 2*maxStageFields && p.fits(label, value) {
-		p.setLabel(r, label, value)
-	}
-}
-
 // Pick names a label, and the keys or array indexes that lead to its value.
 type Pick struct {
 	Label string
@@ -92,6 +73,9 @@ func (s *JSONLabels) start(p *Pipeline) func(*line.Record) bool {
 			s.readStored(p, r)
 			return
 		}
+		for _, pick := range s.Picks {
+			p.dropRead(r, pick.Label)
+		}
 		j.Raw()
 		if !isObject || !j.Done() {
 			p.failLine(r, "JSONParserErr", "the line is not valid JSON")
@@ -111,6 +95,7 @@ func (s *JSONLabels) start(p *Pipeline) func(*line.Record) bool {
 
 func (s *JSONLabels) readStored(p *Pipeline, r *line.Record) {
 	if len(s.Picks) == 0 {
+		p.origins.allSet = true
 		for _, label := range s.Clashes {
 			value, _ := p.unset(r, label+ClashSuffix)
 			p.addParsed(r, label, value)
@@ -122,24 +107,30 @@ func (s *JSONLabels) readStored(p *Pipeline, r *line.Record) {
 			}
 		}
 	}
-	for _, pick := range s.Picks {
-		for keys := len(pick.Path); keys > 0; keys-- { // An array is stored as its text.
-			name := pick.StoredLabel(keys)
-			value := p.label(r, name)
-			if value == "" && slices.Contains(s.MessageKeys, name) {
-				value = r.Message
-			}
-			if keys < len(pick.Path) {
-				p.meter.Spend(len(value))
-				j := scan.NewJSON(value, &p.arena)
-				value = valueAt(&j, pick.Path[keys:])
-			}
-			if value != "" {
-				p.addParsed(r, pick.Label, value)
-				break
-			}
+	p.found = p.found[:0]
+	for _, pick := range s.Picks { // One may set the label that another reads.
+		p.found = append(p.found, line.Field{Name: pick.Label, Value: s.storedValue(p, r, pick)})
+	}
+	for _, f := range p.found {
+		p.dropRead(r, f.Name)
+		p.addParsed(r, f.Name, f.Value)
+	}
+}
+
+func (s *JSONLabels) storedValue(p *Pipeline, r *line.Record, pick Pick) (value string) {
+	for keys := len(pick.Path); keys > 0 && value == ""; keys-- { // An array is stored as its text.
+		name := pick.StoredLabel(keys)
+		value = p.label(r, name)
+		if value == "" && slices.Contains(s.MessageKeys, name) {
+			value = r.Message
+		}
+		if keys < len(pick.Path) {
+			p.meter.Spend(len(value))
+			j := scan.NewJSON(value, &p.arena)
+			value = valueAt(&j, pick.Path[keys:])
 		}
 	}
+	return value
 }
 
 func (p *Pipeline) addMembers(r *line.Record, j *scan.JSON, prefix string) {
@@ -196,6 +187,9 @@ func (s *LogfmtLabels) walk(c *codec) {
 func (s *LogfmtLabels) start(p *Pipeline) func(*line.Record) bool {
 	var seen []string
 	return p.reading(MessageField, func(r *line.Record, text string) {
+		for _, pick := range s.Picks {
+			p.dropRead(r, pick.Label)
+		}
 		for seen = seen[:0]; text != "" && len(seen) < maxStageFields; {
 			key, value, rest, ok := cutLogfmtPair(text)
 			text = rest
@@ -268,6 +262,7 @@ func (s *RegexpLabels) start(p *Pipeline) func(*line.Record) bool {
 			places = finder.groupsIn(text, &p.meter)
 		}
 		for i, name := range finder.re.SubexpNames() {
+			p.dropRead(r, name)
 			if name != "" && places != nil && places[2*i] >= 0 {
 				p.addParsed(r, LabelName(name), text[places[2*i]:places[2*i+1]])
 			}
@@ -297,6 +292,9 @@ func (s *PatternLabels) walk(c *codec) {
 
 func (s *PatternLabels) start(p *Pipeline) func(*line.Record) bool {
 	return p.reading(MessageField, func(r *line.Record, text string) {
+		for _, capture := range s.Captures {
+			p.dropRead(r, capture.Label)
+		}
 		text, found := strings.CutPrefix(text, s.Prefix)
 		for i := 0; found && i < len(s.Captures); i++ {
 			value := text

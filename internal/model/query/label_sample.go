@@ -62,6 +62,8 @@ type Series struct {
 	Without bool
 	// ReadsAll says that any stored field may be among the labels.
 	ReadsAll bool
+	// Named, unless it is empty, has the only labels that may be among them although ingest alone has read them.
+	Named []string
 }
 
 func (*Series) kind() string     { return "series" }
@@ -71,6 +73,7 @@ func (s *Series) walk(c *codec) {
 	pb.Strings(c.Codec, 2, &s.Labels)
 	pb.Bool(c.Codec, 3, &s.Without)
 	pb.Bool(c.Codec, 4, &s.ReadsAll)
+	pb.Strings(c.Codec, 5, &s.Named)
 }
 
 func (s *Series) start(p *Pipeline) func(*line.Record) bool {
@@ -83,7 +86,7 @@ func (s *Series) start(p *Pipeline) func(*line.Record) bool {
 		} else {
 			p.found = p.found[:0]
 			for _, f := range r.Fields {
-				if label, ok := LabelOfField(f.Name); ok && slices.Contains(s.Labels, label) != s.Without {
+				if label, ok := LabelOfField(f.Name); ok && s.has(p, label) {
 					p.found = append(p.found, line.Field{Name: label, Value: f.Value})
 				}
 			}
@@ -95,6 +98,10 @@ func (s *Series) start(p *Pipeline) func(*line.Record) bool {
 		p.setLabel(r, SeriesField, string(key))
 		return true
 	}
+}
+
+func (s *Series) has(p *Pipeline, label string) bool {
+	return slices.Contains(s.Labels, label) != s.Without && (len(s.Named) == 0 || p.origins.allSet || !p.isOnlyRead(label) || p.isAmong(s.Named, label))
 }
 
 // AppendLabel adds a label to the key of a series, as NAME=LENGTH:VALUE.

@@ -27,7 +27,7 @@ func (*AsPushed) start(p *Pipeline) func(*line.Record) bool {
 		p.knowsText = false
 		if pushed.HasHidden(r.Fields) {
 			r.Message, p.knowsText = pushed.Text(r, &text)
-			r.Fields = pushed.WithoutHidden(r.Fields)
+			p.takePushedLabels(r)
 		}
 		p.meter.Spend(len(r.Message))
 		return true

@@ -39,6 +39,7 @@ type Pipeline struct {
 	size int
 	// knowsText says that AsPushed has found the text of the current line.
 	knowsText bool
+	origins   origins
 	// order is the current line's place, as the sort stages have given it.
 	order []byte
 }
@@ -56,6 +57,7 @@ func (p *Plan) NewPipeline(pause Pause) *Pipeline {
 func (p *Pipeline) Run(r *line.Record) bool {
 	p.arena.Reset()
 	p.room, p.size, p.order = maxAddedBytes, shownSize(r), p.order[:0]
+	p.origins = origins{given: p.origins.given[:0], set: p.origins.set[:0]}
 	for _, run := range p.stages {
 		if !run(r) {
 			return false

@@ -37,7 +37,7 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 		return false
 	}
 	before := *r
-	if _, whole := r.Field(pushed.TextField); whole {
+	if pushed.HasCopies(r.Fields) {
 		before.Fields = slices.Clone(r.Fields)
 	}
 	inKey := pushed.HasNullKey(r, func(key string) bool { return finds(m.expression, key) })

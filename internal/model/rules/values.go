@@ -46,7 +46,7 @@ func valuesOf(r *line.Record) (values []value) {
 				values = append(values, value{name, text, i, start, f.Value[start:end]})
 			}
 		}
-		if f.Name != pushed.SkeletonField && f.Name != pushed.TextField {
+		if f.Name != pushed.SkeletonField && f.Name != pushed.TextField && f.Name != pushed.LabelsField {
 			add(f.Name, f.Value, 0, len(f.Value))
 		}
 		if f.Name == unpack.ExtraFields {

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestADeleteFindsAPushedIDInBase64(t *testing.T) {
@@ -21,17 +19,13 @@ func TestADeleteFindsAPushedIDInBase64(t *testing.T) {
 }
 
 func TestASelectorFindsItsWholeStream(t *testing.T) {
-	known.Bug(t, "bug-logql-selector-misses-its-stream.md", func(t *testing.T) {
-		c := start(t)
-		c.push(entry{origin + 1, `level=error msg=failed service=billing`, labels{"app": "web"}})
-		c.expect(`query_range?query={service_name="web"}`, http.StatusOK, "msg=failed")
-	})
+	c := start(t)
+	c.push(entry{origin + 1, `level=error msg=failed service=billing`, labels{"app": "web"}})
+	c.expect(`query_range?query={service_name="web"}`, http.StatusOK, "msg=failed")
 }
 
 func TestParsersGiveTheLabelsOfTheText(t *testing.T) {
-	known.Bug(t, "bug-logql-parsers-give-other-labels.md", func(t *testing.T) {
-		c := start(t)
-		c.push(entry{origin + 1, `msg=paid component=api component=db`, labels{"app": "web"}})
-		c.expect(`query_range?query={app="web"} | logfmt | component=~"api|db"`, http.StatusOK, "msg=paid")
-	})
+	c := start(t)
+	c.push(entry{origin + 1, `msg=paid component=api component=db`, labels{"app": "web"}})
+	c.expect(`query_range?query={app="web"} | logfmt | component=~"api|db"`, http.StatusOK, "msg=paid")
 }

@@ -39,8 +39,16 @@ func (d dice) entry() entry {
 	return e
 }
 
+// labelled is a line on its way through a query, with the labels that it was pushed with, and those that a stage has set.
+type labelled struct {
+	entry
+	given labels
+	made  map[string]bool
+}
+
 // stored returns a line with the labels that are derived.
-func stored(e entry) entry {
+func stored(sent entry) labelled {
+	e := labelled{sent, sent.labels, map[string]bool{}}
 	e.labels = maps.Clone(e.labels)
 	e.labels["service_name"] = e.labels["app"]
 	e.set("pod_id", e.labels["pod_id"]+e.labels["pod.id"])
@@ -60,27 +68,29 @@ func members(text string) (labels, bool) {
 	return labels{"n": object.N, "o_w": object.O.W, "msg": object.Msg}, true
 }
 
-func (e *entry) set(name, value string) {
-	e.labels[name] = value
+func (e *labelled) set(name, value string) {
+	e.labels[name], e.made[name] = value, true
 	if value == "" {
 		delete(e.labels, name)
 	}
 }
 
-func (e *entry) extract(name, value string) {
-	if own := e.labels[name]; own == "" {
+// extract follows Loki: a value goes beside a label that was pushed, and of two parsed values the first counts.
+func (e *labelled) extract(name, value string) {
+	if e.given[name] != "" {
+		name += "_extracted"
+	}
+	if value != "" && (!e.made[name] || e.labels[name] == "") {
 		e.set(name, value)
-	} else if own != value {
-		e.set(name+"_extracted", value)
 	}
 }
 
-func (e *entry) fail(kind string) { e.labels["__error__"] = cmp.Or(e.labels["__error__"], kind) }
+func (e *labelled) fail(kind string) { e.labels["__error__"] = cmp.Or(e.labels["__error__"], kind) }
 
 // step is a part of a query, and what that does to a line. It reports whether the line is kept.
 type step struct {
 	text string
-	run  func(*entry) bool
+	run  func(*labelled) bool
 }
 
 func (d dice) label() string {
@@ -96,7 +106,7 @@ func (d dice) matcher(name string) step {
 		expr = value
 	}
 	re := regexp.MustCompile("^(?s:" + expr + ")$")
-	return step{name + op + strconv.Quote(value), func(e *entry) bool { return re.MatchString(e.labels[name]) != (op[0] == '!') }}
+	return step{name + op + strconv.Quote(value), func(e *labelled) bool { return re.MatchString(e.labels[name]) != (op[0] == '!') }}
 }
 
 func compare(op string, a, b float64) bool {
@@ -113,10 +123,10 @@ func (d dice) labelFilter() step {
 		if !d.forEditor {
 			join = pick(d, join, " ")
 		}
-		return step{a.text + join + b.text, func(e *entry) bool { return a.run(e) && b.run(e) }}
+		return step{a.text + join + b.text, func(e *labelled) bool { return a.run(e) && b.run(e) }}
 	case 1:
 		a, b := d.labelFilter(), d.labelFilter()
-		return step{"(" + a.text + " or " + b.text + ")", func(e *entry) bool { return a.run(e) || b.run(e) }}
+		return step{"(" + a.text + " or " + b.text + ")", func(e *labelled) bool { return a.run(e) || b.run(e) }}
 	case 2:
 		return d.matcher("__error__")
 	case 3, 4:
@@ -129,7 +139,7 @@ func (d dice) labelFilter() step {
 		}
 		return strconv.ParseFloat(text, 64)
 	}
-	return step{name + " " + op + " " + bound, func(e *entry) bool {
+	return step{name + " " + op + " " + bound, func(e *labelled) bool {
 		a, err := read(e.labels[name])
 		b, _ := read(bound)
 		if err != nil && e.labels[name] != "" {
@@ -153,13 +163,13 @@ func (d dice) lineFilter() step {
 		texts, exprs = append(texts, pick(d, strconv.Quote(text), "`"+text+"`")), append(exprs, "(?:"+expr+")")
 	}
 	re := regexp.MustCompile(strings.Join(exprs, "|"))
-	return step{op + " " + strings.Join(texts, " or "), func(e *entry) bool { return re.MatchString(e.text) != (op[0] == '!') }}
+	return step{op + " " + strings.Join(texts, " or "), func(e *labelled) bool { return re.MatchString(e.text) != (op[0] == '!') }}
 }
 
 var pair, afterIn = regexp.MustCompile(`(?:^| )(\w+)=(\S+)`), regexp.MustCompile(` in (?P<n>\S+)`)
 
-var changes = map[string]func(*entry){
-	"json": func(e *entry) {
+var changes = map[string]func(*labelled){
+	"json": func(e *labelled) {
 		found, ok := members(e.text)
 		for name, value := range found {
 			e.extract(name, value)
@@ -168,39 +178,43 @@ var changes = map[string]func(*entry){
 			e.fail("JSONParserErr")
 		}
 	},
-	"logfmt": func(e *entry) {
+	"logfmt": func(e *labelled) {
 		if found := pair.FindStringSubmatch(e.text); found != nil {
 			e.extract(found[1], found[2])
 		}
 	},
-	"regexp `" + afterIn.String() + "`": func(e *entry) {
+	"regexp `" + afterIn.String() + "`": func(e *labelled) {
 		if found := afterIn.FindStringSubmatch(e.text); found != nil {
 			e.extract("n", found[1])
 		}
 	},
-	`pattern "saw <_> <o_w> in <n>"`: func(e *entry) {
+	`pattern "saw <_> <o_w> in <n>"`: func(e *labelled) {
 		if rest, ok := strings.CutPrefix(e.text, "saw a "); ok {
 			word, number, _ := strings.Cut(rest, " in ")
 			e.extract("o_w", word)
 			e.extract("n", number)
 		}
 	},
-	"line_format `x {{.env | upper}} {{__line__}} {{.n}}`": func(e *entry) { e.text = "x " + strings.ToUpper(e.labels["env"]) + " " + e.text + " " + e.labels["n"] },
-	`label_format env="{{.level}}", level="{{.env}}"`: func(e *entry) {
+	"line_format `x {{.env | upper}} {{__line__}} {{.n}}`": func(e *labelled) {
+		e.text = "x " + strings.ToUpper(e.labels["env"]) + " " + e.text + " " + e.labels["n"]
+	},
+	`label_format env="{{.level}}", level="{{.env}}"`: func(e *labelled) {
 		env, level := e.labels["env"], e.labels["level"]
 		e.set("env", level)
 		e.set("level", env)
 	},
-	"label_format n=size": func(e *entry) {
-		e.set("n", cmp.Or(e.labels["size"], e.labels["n"]))
+	"label_format n=size": func(e *labelled) {
+		if size := e.labels["size"]; size != "" {
+			e.set("n", size)
+		}
 		e.set("size", "")
 	},
-	"decolorize":                        func(e *entry) { e.text = strings.ReplaceAll(e.text, "\x1b[1m", "") },
-	"drop __error__, __error_details__": func(e *entry) { e.set("__error__", "") },
-	`drop env, app="web"`: func(e *entry) {
+	"decolorize":                        func(e *labelled) { e.text = strings.ReplaceAll(e.text, "\x1b[1m", "") },
+	"drop __error__, __error_details__": func(e *labelled) { e.set("__error__", "") },
+	`drop env, app="web"`: func(e *labelled) {
 		maps.DeleteFunc(e.labels, func(name, value string) bool { return name == "env" || name == "app" && value == "web" })
 	},
-	"keep app, n, size": func(e *entry) { e.labels = only(e.labels, false, "app", "n", "size", "__error__") },
+	"keep app, n, size": func(e *labelled) { e.labels = only(e.labels, false, "app", "n", "size", "__error__") },
 }
 
 func only(all labels, without bool, names ...string) labels {
@@ -210,7 +224,7 @@ func only(all labels, without bool, names ...string) labels {
 }
 
 func change(text string) step {
-	return step{"| " + text, func(e *entry) bool { changes[text](e); return true }}
+	return step{"| " + text, func(e *labelled) bool { changes[text](e); return true }}
 }
 
 var endsInList = regexp.MustCompile(`, \w+$`)
@@ -219,47 +233,44 @@ func (s step) then(next step) step {
 	if next.text[0] == '!' && endsInList.MatchString(s.text) { // It would read as a matcher in that list.
 		next.text = `|= "" ` + next.text
 	}
-	return step{s.text + " " + next.text, func(e *entry) bool { return s.run(e) && next.run(e) }}
+	return step{s.text + " " + next.text, func(e *labelled) bool { return s.run(e) && next.run(e) }}
 }
 
 func (d dice) logs() step {
 	q := d.matcher(d.label())
 	q.text = "{" + q.text + "}"
-	made := map[string]bool{}
 	for range d.IntN(4) {
 		filter := d.labelFilter()
 		filter.text = "| " + filter.text
 		changing := change(pick(d, slices.Sorted(maps.Keys(changes))...))
-		q = q.then(pick(d, filter, d.lineFilter(), changing, changing).owningLabels(made))
+		q = q.then(pick(d, filter, d.lineFilter(), changing, changing).owningLabels())
 	}
 	return q
 }
 
-var labelInStage = regexp.MustCompile(`<(n|o_w)>|label_format (n)=`)
+var labelInStage = regexp.MustCompile(`<(n|o_w)>`)
 
-// owningLabels has a parser first drop the labels that it names, but for those that an earlier stage has named.
-func (s step) owningLabels(made map[string]bool) step {
-	var dropped []string
-	for _, found := range labelInStage.FindAllStringSubmatch(s.text, -1) {
-		if !made[found[1]] {
-			dropped = append(dropped, found[1])
+// owningLabels has a parser first drop the labels that it names, but for those that an earlier stage has set.
+func (s step) owningLabels() step {
+	named := labelInStage.FindAllStringSubmatch(s.text, -1)
+	return step{s.text, func(e *labelled) bool {
+		for _, found := range named {
+			if !e.made[found[1]] {
+				delete(e.labels, found[1])
+			}
 		}
-		made[found[1]+found[2]] = true
-	}
-	return step{s.text, func(e *entry) bool {
-		e.labels = only(e.labels, true, dropped...)
 		return s.run(e)
 	}}
 }
 
 func (s step) apply(pushed []entry) (kept []entry) {
-	for _, e := range pushed {
-		e = stored(e)
+	for _, sent := range pushed {
+		e := stored(sent)
 		found, _ := members(e.text)
 		delete(found, "msg")
 		maps.Copy(e.labels, found)
 		if s.run(&e) {
-			kept = append(kept, e)
+			kept = append(kept, e.entry)
 		}
 	}
 	return kept

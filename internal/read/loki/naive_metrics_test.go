@@ -70,7 +70,7 @@ func (d dice) overTime(pushed []entry, exact bool) metric {
 		}
 	}
 	if unwraps {
-		q = q.then(step{"| unwrap " + name, func(e *entry) bool {
+		q = q.then(step{"| unwrap " + name, func(e *labelled) bool {
 			if _, err := strconv.ParseFloat(e.labels[name], 64); err != nil {
 				e.fail("SampleExtractionErr")
 			}
@@ -78,7 +78,7 @@ func (d dice) overTime(pushed []entry, exact bool) metric {
 		}})
 	}
 	if d.IntN(4) > 0 {
-		q = q.then(step{`| __error__=""`, func(e *entry) bool { return e.labels["__error__"] == "" }})
+		q = q.then(step{`| __error__=""`, func(e *labelled) bool { return e.labels["__error__"] == "" }})
 	}
 	window, offset := pick[int64](d, 1, 7, 10, 30, 60), pick[int64](d, 0, 0, 13)
 	if unwraps && d.forEditor {

@@ -92,3 +92,9 @@ func (t *timelines) add(table *agg.Table) error {
 	}
 	return t.memory.grow(t.bytes)
 }
+
+// NodesKnowOrigins reports whether every node can run a plan that is made with logql.Schema.Origins.
+func (s *Service) NodesKnowOrigins() bool {
+	layout := s.cluster.Map()
+	return layout != nil && layout.ClusterVersion >= shardmap.FifthClusterVersion
+}

@@ -28,7 +28,7 @@ func patterns(c *Call) error {
 		return err
 	}
 	beforeFilter, err := spellBeforeFilter(c.parsed)
-	if err != nil {
+	if err != nil && c.given == nil { // Another language's plan may have no spelling, and needs none.
 		return err
 	}
 	credit := min(max(c.Shards*templateBytesEach, firstCountBytes), maxTemplateBytes)

@@ -40,3 +40,19 @@ func TestHiddenFieldsServeOnlyLineFiltersAndDeletes(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordDoesNotFindARareHiddenLabel(t *testing.T) {
+	memtable := tableOf(t, 100_000, func(i int) line.Record {
+		r := line.Record{Time: int64(i), Message: "paid", Fields: []line.Field{{Name: pushed.SkeletonField}, {Name: pushed.LabelsField, Value: "app"}}}
+		if i%1000 == 999 {
+			r.Fields = append(r.Fields, line.Field{Name: pushed.FieldFor("app"), Value: fmt.Sprint("unknown ", i)})
+		}
+		return r
+	})
+	for _, s := range []Source{memtable, segmentOf(t, memtable)} {
+		plan := NewPlan(&query.Plan{Filter: query.NewText("", "unknown", true, true)})
+		if found, err := scanAll(t, s.Scan(plan, Range{After: line.MinKey, Before: line.MaxKey}, false), false); err != nil || len(found) > 0 {
+			t.Errorf("got %d lines (%v)", len(found), err)
+		}
+	}
+}

@@ -102,6 +102,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	options := normal.Options{Clock: j.clock, InputBytes: len(body), Guesses: &guesses, DecodeOTLP: otlp.DecodeJSON}
 	if m := s.config.Map(); m != nil {
 		options.KeepPushedText = m.ClusterVersion >= shardmap.SecondClusterVersion
+		options.KeepPushedLabels = m.ClusterVersion >= shardmap.FifthClusterVersion
 	}
 	if j.key == "" {
 		options.Keyed = j.identified

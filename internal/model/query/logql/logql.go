@@ -112,6 +112,25 @@ func Selections(e Expr) []*Logs {
 	return nil
 }
 
+// nameInside gives each selection the labels that the operators around it name. Those of another operand must not split its series.
+func nameInside(e Expr, outer []string) {
+	switch e := e.(type) {
+	case *Range:
+		e.Logs.named = append(e.Logs.named, outer...)
+		if e.grouping != nil {
+			e.Logs.named = append(e.Logs.named, e.grouping.labels...)
+		}
+	case *Aggregation:
+		nameInside(e.of, slices.Concat(outer, e.grouping.labels))
+	case *LabelReplace:
+		nameInside(e.of, slices.Concat(outer, []string{e.source}))
+	case *Binary:
+		outer = slices.Concat(outer, e.matching.labels, e.included)
+		nameInside(e.left, outer)
+		nameInside(e.right, outer)
+	}
+}
+
 // CountBy returns sum by (labels) (count_over_time(l[window])), or the same of bytes_over_time.
 func (l *Logs) CountBy(labels []string, window time.Duration, bytes bool) *Range {
 	r := &Range{Logs: &Logs{l.stages, l.matchers, slices.Concat(labels, l.named), l.spent}, function: "count_over_time", window: window, grouping: &grouping{labels: labels}}

@@ -29,13 +29,10 @@ func Parse(text string) (e Expr, err error) {
 	if p.token != "" {
 		p.unexpected("the end of the query")
 	}
-	selections := Selections(e)
-	if len(selections) > MaxSelections {
+	if len(Selections(e)) > MaxSelections {
 		p.fail("a query may have %d selectors", MaxSelections)
 	}
-	for _, l := range selections {
-		l.named = append(l.named, p.outer...)
-	}
+	nameInside(e, nil)
 	return e, nil
 }
 
@@ -170,7 +167,6 @@ func (p *parser) labelReplace() Expr {
 		p.fail("%.60q cannot be a label", r.label)
 	}
 	p.checkExpression(r.match)
-	p.outer = append(p.outer, r.source)
 	return closed(p, r)
 }
 
@@ -193,7 +189,6 @@ func (p *parser) labelList() (labels []string) {
 	if !p.at(")") {
 		p.list(func() { labels = append(labels, p.label()) })
 	}
-	p.outer = append(p.outer, labels...)
 	return closed(p, labels)
 }
 

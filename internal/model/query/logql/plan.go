@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -16,6 +17,8 @@ type Schema struct {
 	Stream []string
 	// Respelled returns, sorted, the stored fields that give a label and have another name, as k8s.pod.name does.
 	Respelled func(label string) ([]string, error)
+	// Origins says that the nodes tell a line's pushed labels from the fields that ingest has read, as they do from cluster version 5.
+	Origins bool
 }
 
 // builder makes one plan. It keeps the first error.
@@ -23,7 +26,9 @@ type builder struct {
 	Schema
 	plan   *query.Plan
 	budget query.Budget
-	err    error
+	// hiddenBudget is for the copies of expressions that test hidden labels, as on the nodes.
+	hiddenBudget query.Budget
+	err          error
 	// changedText and changedLabels say whether a stage so far may have changed those, so that the index cannot serve a filter on them.
 	changedText   bool
 	changedLabels []query.LineStage
@@ -35,7 +40,7 @@ type builder struct {
 func (l *Logs) Plan(schema Schema) (*query.Plan, error) {
 	b := l.build(schema)
 	if len(b.plan.Stages) > 0 {
-		b.startWith(&query.AsLabels{Stored: b.fieldsOf(l.named)})
+		b.startWith(&query.AsLabels{Stored: b.fieldsOf(l.named), Stream: b.ifOrigins(b.Stream)})
 	}
 	b.startWith(&query.AsPushed{ReadsAll: b.readsText()})
 	return b.plan, b.err
@@ -43,6 +48,14 @@ func (l *Logs) Plan(schema Schema) (*query.Plan, error) {
 
 // HasLabels reports whether the nodes give the lines of a plan from Logs.Plan with labels as their fields.
 func HasLabels(plan *query.Plan) bool { return len(plan.Stages) > 1 }
+
+// ifOrigins leaves out a list that the nodes would refuse.
+func (b *builder) ifOrigins(labels []string) []string {
+	if !b.Origins {
+		return nil
+	}
+	return labels
+}
 
 func (b *builder) readsText() bool {
 	return slices.Contains(b.plan.Needs(query.Fields{}).Names, query.MessageField)
@@ -156,11 +169,42 @@ func (b *builder) addLabelFilter(f *labelFilter) {
 	}
 }
 
-// narrow lets the index serve a matcher after a parser. A line that is stored with another value cannot pass, so it need not be parsed.
+// narrow lets the index serve a matcher after a parser. A line that is stored with another value need not be parsed, unless its text may give the wanted one.
 func (b *builder) narrow(m *matcher) {
-	if m != nil && !slices.ContainsFunc(b.changedLabels, func(s query.LineStage) bool { return !onlyAdds(s, m.label) }) {
-		b.addFilter(query.AnyOf(b.ofStored(m), b.ofStored(&matcher{m.label, "=", ""})), true)
+	if m == nil || slices.ContainsFunc(b.changedLabels, func(s query.LineStage) bool { return !onlyAdds(s, m.label) }) {
+		return
 	}
+	var parsed []*query.Node
+	if b.Origins && m.label != query.ServiceLabel {
+		parsed = b.textsThatMayGive(m)
+		if parsed == nil {
+			return
+		}
+	}
+	b.addFilter(query.AnyOf(slices.Insert(parsed, 0, b.ofStored(m), b.ofStored(&matcher{m.label, "=", ""}))...), true)
+}
+
+// textsThatMayGive returns filters, one of which matches each line from which a parser can take a value that fits m. It returns nil if any line may be one.
+func (b *builder) textsThatMayGive(m *matcher) (filters []*query.Node) {
+	const mostValues = 8
+	values := []string{m.value}
+	if m.op == "=~" && isChoice(m.value) {
+		values = choicesIn(m.value)
+	} else if m.op != "=" {
+		return nil
+	}
+	if b.changedText || len(values) > mostValues {
+		return nil
+	}
+	for _, value := range values {
+		leaf, err := query.NewLiteral("", query.Literal{Text: value})
+		if err != nil || value == "" || strings.ContainsAny(value, pushed.Escaped) {
+			return nil
+		}
+		filters = append(filters, query.NewInText(leaf.Verbatim()))
+	}
+	escape, _ := query.NewLiteral(query.MessageField, query.Literal{Text: `\`}) // It is short.
+	return append(filters, escape.Verbatim(), escape.Verbatim().OfField(pushed.TextField))
 }
 
 func (f *labelFilter) every(test func(*labelFilter) bool) bool {
@@ -218,7 +262,11 @@ func (b *builder) filter(m *matcher, source query.LabelSource) *query.Node {
 		matches = query.Everything()
 	}
 	for _, field := range slices.Backward(source.Fields) {
-		own, empty := b.leaf(m, field, source.Lower, &b.budget), query.NewExact(field, "").Verbatim()
+		budget := &b.budget
+		if pushed.IsHidden(field) {
+			budget = &b.hiddenBudget
+		}
+		own, empty := b.leaf(m, field, source.Lower, budget), query.NewExact(field, "").Verbatim()
 		if fitsEmpty {
 			own = query.AllOf(own, query.Negate(empty))
 		}
@@ -239,6 +287,10 @@ const choices = `(?:[\w|/:@ -]|\\[./-])*`
 // isChoice reports whether an expression only lists values, as a dashboard's variable does. Those cost nothing of the budget.
 var isChoice = regexp.MustCompile(`^(?:` + choices + `|\(` + choices + `\))$`).MatchString
 
+func choicesIn(expr string) []string {
+	return strings.Split(strings.ReplaceAll(strings.Trim(expr, "()"), `\`, ""), "|")
+}
+
 func nothing() *query.Node { return query.Negate(query.Everything()) }
 
 // leaf returns the filter for a field that equals the matcher's value, or fits its expression. With lower, the field is taken in lower case.
@@ -252,8 +304,8 @@ func (b *builder) leaf(m *matcher, field string, lower bool, budget *query.Budge
 		return query.NewExact(field, m.value).Verbatim()
 	case isChoice(expr):
 		var leaves []*query.Node
-		for value := range strings.SplitSeq(strings.Trim(expr, "()"), "|") {
-			leaves = append(leaves, query.NewExact(field, strings.ReplaceAll(value, `\`, "")).Verbatim())
+		for _, value := range choicesIn(expr) {
+			leaves = append(leaves, query.NewExact(field, value).Verbatim())
 		}
 		return query.AnyOf(leaves...)
 	}
@@ -266,20 +318,16 @@ func (b *builder) leaf(m *matcher, field string, lower bool, budget *query.Budge
 }
 
 func (b *builder) sourceOf(label string) query.LabelSource {
-	for _, derived := range query.DerivedLabels {
-		if derived.Label == label {
-			return derived
-		}
-	}
-	source := query.LabelSource{Label: label}
-	if !query.IsStoredLabel(label) {
-		return source
-	}
-	source.Fields = []string{label}
-	if strings.Contains(label, "_") && b.err == nil {
+	source := query.SourceOf(label)
+	if isDerived := len(source.Fields) > 1 || source.Lower; !isDerived && !query.IsStoredLabel(source.Fields[0]) {
+		return query.LabelSource{Label: label}
+	} else if !isDerived && strings.Contains(label, "_") && b.err == nil {
 		var others []string
 		others, b.err = b.Respelled(label)
 		source.Fields = append(source.Fields, others...)
+	}
+	if b.Origins && label != query.DetectedLevelLabel {
+		source.Fields = slices.Concat([]string{pushed.FieldFor(label)}, source.Fields)
 	}
 	return source
 }

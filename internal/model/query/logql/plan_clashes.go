@@ -11,6 +11,9 @@ import (
 // dropStored comes before a parser that names its labels. Ingest may have read a field of the same name from the
 // line, by other rules, and that must neither push the parser's value aside nor stand in for it. A stream's labels stay.
 func (b *builder) dropStored(change query.LineStage) {
+	if b.Origins { // The parser does so itself, line by line.
+		return
+	}
 	var drop query.DropLabels
 	for _, label := range labelsMadeBy(change) {
 		if label != "" && !slices.Contains(b.made, label) && !slices.Contains(b.Stream, label) && !readsStored(change, label) {

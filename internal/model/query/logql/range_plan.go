@@ -3,6 +3,7 @@ package logql
 import (
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -80,18 +81,20 @@ func (b *builder) addSeries(r *Range) {
 	if r.grouping != nil {
 		series.Labels, series.Without = slices.Clone(r.grouping.labels), r.grouping.without
 	}
-	start, labels := new(query.AsLabels), r.Logs.named
+	start, labels := &query.AsLabels{Stream: b.ifOrigins(b.Stream)}, r.Logs.named
 	if series.Without {
 		labels = slices.Concat(labels, b.Stream, []string{query.DetectedLevelLabel})
 		if r.unwrapped != "" {
 			series.Labels = append(series.Labels, r.unwrapped)
 		}
 		series.ReadsAll = slices.ContainsFunc(b.plan.Stages, parsesEveryKey)
+		series.Named = b.ifOrigins(sortedSet(slices.Concat(r.Logs.named, []string{query.DetectedLevelLabel})))
+		start.Stored = b.ifOrigins([]string{pushed.LabelsField})
 		if !series.ReadsAll {
 			start.Only = withUnextracted(labels)
 		}
 	}
-	start.Stored = b.fieldsOf(labels)
+	start.Stored = append(start.Stored, b.fieldsOf(labels)...)
 	b.startWith(start)
 	if b.readsText() {
 		b.startWith(&query.AsPushed{ReadsAll: true})

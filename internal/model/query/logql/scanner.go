@@ -30,8 +30,8 @@ type parser struct {
 
 	budget, checked   query.Budget
 	operands, filters int
-	// named has the labels that the present selection names, and outer those that the operators on metrics do.
-	named, outer []string
+	// named has the labels that the present selection names.
+	named []string
 }
 
 var (

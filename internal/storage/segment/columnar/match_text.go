@@ -2,6 +2,7 @@ package columnar
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -59,9 +60,12 @@ func (m *leafMatch) matchRun(column int, r textRun, candidates text.Candidates, 
 	}
 }
 
-// hasRareHidden reports whether the column Rare has hidden fields, whose words the index does not tell from the others'.
+// hasRareHidden reports whether the column Rare may have hidden fields, whose words the index does not tell from the others'.
+// Those of single labels have no fixed names, but come only with a LabelsField.
 func (c *cursor) hasRareHidden() bool {
-	return !c.texts.Name(pushed.SkeletonField).Empty() || !c.texts.Name(pushed.TextField).Empty() || !c.texts.Name(pushed.TimeField).Empty()
+	isRare := func(name string) bool { return !c.texts.Name(name).Empty() }
+	return isRare(pushed.SkeletonField) || isRare(pushed.TextField) || isRare(pushed.TimeField) || isRare(pushed.LabelsField) ||
+		slices.ContainsFunc(c.segment.about, func(column table.Column) bool { return column.Name == pushed.LabelsField })
 }
 
 func (m *leafMatch) arrayTexts() rowset.Set {

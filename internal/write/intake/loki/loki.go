@@ -44,8 +44,7 @@ func DecodeProto(b *normal.Builder, body string) error {
 		b.Take(&labels)
 		for stream := scan.NewProto(request.Data, &failed); stream.Next() && !failed && !b.Stopped(); {
 			if stream.Tag == second {
-				b.AddAll(&labels)
-				addProtoEntry(b, stream.Data, &failed)
+				addProtoEntry(b, &labels, stream.Data, &failed)
 			}
 		}
 	}
@@ -55,7 +54,8 @@ func DecodeProto(b *normal.Builder, body string) error {
 	return nil
 }
 
-func addProtoEntry(b *normal.Builder, data string, failed *bool) {
+func addProtoEntry(b *normal.Builder, labels *normal.Shared, data string, failed *bool) {
+	b.AddAll(labels)
 	var text string
 	for entry := scan.NewProto(data, failed); entry.Next(); {
 		switch entry.Tag {
@@ -67,7 +67,7 @@ func addProtoEntry(b *normal.Builder, data string, failed *bool) {
 			b.Add(metadata(entry.Data, failed))
 		}
 	}
-	b.EndPushed(text)
+	b.EndPushed(text, labels)
 }
 
 // metadata reads a name and a value. Nearly always each length takes one byte.
@@ -197,7 +197,7 @@ func addJSONValues(b *normal.Builder, j *scan.JSON, labels *normal.Shared) {
 		}
 		b.AddAll(labels)
 		if j.Peek() != '[' {
-			b.EndPushed(j.Text())
+			b.EndPushed(j.Text(), labels)
 			continue
 		}
 		var text string
@@ -211,7 +211,7 @@ func addJSONValues(b *normal.Builder, j *scan.JSON, labels *normal.Shared) {
 				addJSONPairs(b, j)
 			}
 		}
-		b.EndPushed(text)
+		b.EndPushed(text, labels)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // Batches get their bounds and IDs from the chunks, so a retry across the upgrade needs the same ones.
 func FuzzKeepingTheTextChangesNothingElse(f *testing.F) {
-	for _, text := range []string{"", "paid", `{"msg":"paid","user":"ann"}`, `{"ts":1700000400,"log":"a=1 b=\u003c","level":50,"a":{"b":null}}`, `{"msg":"","a":1,"a":2}`} {
+	for _, text := range []string{"", "paid", "a=1 service=pay", `{"msg":"paid","user":"ann"}`, `{"ts":1700000400,"log":"a=1 b=\u003c","level":50,"a":{"b":null}}`, `{"msg":"","a":1,"a":2}`} {
 		f.Add(text, true)
 		f.Add(text, false)
 	}
@@ -25,7 +25,7 @@ func FuzzKeepingTheTextChangesNothingElse(f *testing.F) {
 		entries := slices.Repeat([][]string{{"1700000400000000000", text}}, 100_000/(len(text)+30))
 		body, _ := json.Marshal(map[string]any{"streams": []any{map[string]any{"stream": map[string]string{"app": "web", "env": "prod"}, "values": entries}}})
 		read := func(keep bool) (chunks []string) {
-			options := normal.Options{InputBytes: len(body), KeepPushedText: keep, Keyed: func() bool { return keyed }}
+			options := normal.Options{InputBytes: len(body), KeepPushedText: keep, KeepPushedLabels: keep, Keyed: func() bool { return keyed }}
 			_, err := normal.Run(options, func(b *normal.Builder) error { return loki.DecodeJSON(b, string(body)) }, func(c normal.Chunk) error {
 				for _, r := range []line.Record{c.Records[0], c.Records[len(c.Records)-1]} {
 					if got, known := pushed.Text(&r, new([]byte)); keep && (got != text || !known) {

@@ -69,6 +69,8 @@ type Options struct {
 	DecodeOTLP func(b *Builder, text string) error
 	// KeepPushedText lets EndPushed add hidden fields, which a node of cluster version 1 would show.
 	KeepPushedText bool
+	// KeepPushedLabels is the same for those that a node before cluster version 5 would show.
+	KeepPushedLabels bool
 }
 
 // Builder collects one record at a time: Add and Set calls, then End. The

@@ -72,6 +72,8 @@ type chunks struct {
 	keepsPushedText, hasPushedText bool
 	pushedText                     string
 	keeper                         pushed.Keeper
+	keepsPushedLabels              bool
+	labelKeeper                    labelKeeper
 	// excessHidden is how much of maxExcessHidden the open chunk has used.
 	excessHidden int
 }
@@ -95,7 +97,8 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 	b := builders.Get().(*Builder)
 	defer b.release()
 	b.clock, b.decodeOTLP = options.Clock, options.DecodeOTLP
-	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes, keepsPushedText: options.KeepPushedText}
+	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
+	b.keepsPushedText, b.keepsPushedLabels = options.KeepPushedText, options.KeepPushedLabels
 
 	err := decode(b)
 	b.layouts.Closed = true
@@ -237,7 +240,7 @@ func (b *Builder) release() {
 	clear(b.fields[:min(cap(b.fields), 64)])
 	b.Arena.Reset()
 	b.layouts.Reset()
-	b.meaning, b.unsettled = 0, 0
+	b.meaning, b.unsettled, b.labelKeeper = 0, 0, labelKeeper{}
 	clear(b.scratch[:cap(b.scratch)])
 	b.sink, b.keyed, b.err = nil, nil, nil
 	builders.Put(b)

@@ -7,7 +7,11 @@ import (
 )
 
 // EndPushed is AddBody and End, for a line that Loki's API must give back as this text.
-func (b *Builder) EndPushed(text string) {
+// The fields so far are its stream's labels, and then its metadata.
+func (b *Builder) EndPushed(text string, stream *Shared) {
+	if b.keepsPushedLabels {
+		b.labelKeeper.note(b.fields[b.open:], len(stream.fields))
+	}
 	b.AddBody(text)
 	b.pushedText, b.hasPushedText = text, b.keepsPushedText
 	b.End()
@@ -23,13 +27,16 @@ func (b *Builder) keepPushedText(r *line.Record, size int) {
 	if len(r.Fields) > 0 && r.Fields[0].Name == LinePart {
 		return
 	}
-	const hiddenFields = 3
+	const hiddenFields = 4 // and at most one for each label
 	start := len(b.fields) - len(r.Fields)
-	b.fields = slices.Grow(b.fields, hiddenFields)
+	b.fields = slices.Grow(b.fields, hiddenFields+len(b.labelKeeper.sent))
 	r.Fields = b.fields[start:]
 	b.keeper.IsTime = isTimeName
 	own := len(r.Fields)
 	b.keeper.Keep(r, b.pushedText, &b.Arena)
+	if b.keepsPushedLabels && len(r.Fields) > own {
+		b.labelKeeper.keep(r)
+	}
 	if excess := max(0, sizeOf(r.Fields[own:])-hiddenFactor*size); b.excessHidden+excess > maxExcessHidden {
 		clear(r.Fields[own:])
 		r.Fields = r.Fields[:own]

@@ -1,0 +1,97 @@
+package normal
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
+	"github.com/shardlight/shardlight/internal/model/query"
+)
+
+// serviceLabels are those of a stream from which Loki takes its service_name, the best first.
+var serviceLabels = []string{
+	query.ServiceLabel, "service", "app", "application", "app_name", "name", "app_kubernetes_io_name",
+	"container", "container_name", "k8s_container_name", "component", "workload", "job", "k8s_job_name",
+}
+
+// maxKeptLabels bounds the labels of a line that are told from its other fields. Each may take a pass over those.
+const maxKeptLabels = 256
+
+// labelKeeper gives pushed lines the hidden fields that say what their labels are.
+type labelKeeper struct {
+	// sent has the open record's labels, as they came. The first ofStream are its stream's, and the others its metadata.
+	sent     []line.Field
+	ofStream int
+
+	// The rest depends only on the names in sent, which seldom change. sources has an element for each.
+	sources []query.LabelSource
+	list    string
+	// service is the index of the label that names the service, or -1.
+	service int
+}
+
+// note takes the labels of the next line.
+func (k *labelKeeper) note(labels []line.Field, ofStream int) {
+	same := ofStream == k.ofStream && len(labels) > 0 &&
+		slices.EqualFunc(labels, k.sent, func(a, b line.Field) bool { return a.Name == b.Name && (a.Value == "") == (b.Value == "") })
+	k.sent, k.ofStream = append(k.sent[:0], labels...), ofStream
+	if !same && len(labels) <= maxKeptLabels {
+		k.name()
+	}
+}
+
+// name decides what each label is called. Metadata goes beside a stream's label of its name. Of other repeats, the first counts.
+func (k *labelKeeper) name() {
+	var names []string
+	k.sources, k.service = k.sources[:0], -1
+	best, streamNames := len(serviceLabels), 0
+	for i, f := range k.sent {
+		label := query.LabelName(f.Name)
+		source := query.SourceOf(label)
+		if i >= k.ofStream && (label == query.ServiceLabel || slices.Contains(names[:streamNames], label)) {
+			source = query.SourceOf(label + "_extracted")
+		} else if label != f.Name && source.Default == "" {
+			source.Fields = append(source.Fields, f.Name)
+		}
+		if f.Value == "" || label == "" || slices.Contains(names, source.Label) {
+			k.sources = append(k.sources, query.LabelSource{})
+			continue
+		}
+		k.sources, names = append(k.sources, source), append(names, source.Label)
+		if i < k.ofStream {
+			streamNames++
+			if rank := slices.Index(serviceLabels[:best], label); rank >= 0 {
+				best, k.service = rank, i
+			}
+		}
+	}
+	k.list = strings.Join(names, pushed.LabelSeparator)
+}
+
+// keep appends the hidden fields to those of the finished line.
+func (k *labelKeeper) keep(r *line.Record) {
+	if len(k.sent) > maxKeptLabels {
+		return
+	}
+	stored := *r
+	ensure := func(source query.LabelSource, value string) {
+		if source.Value(stored.Field) != value {
+			r.Fields = append(r.Fields, line.Field{Name: pushed.FieldFor(source.Label), Value: value})
+		}
+	}
+	for i, source := range k.sources {
+		if source.Label != "" && source.Label != query.ServiceLabel && source.Label != query.DetectedLevelLabel {
+			ensure(source, k.sent[i].Value)
+		}
+	}
+	service := pushed.UnknownService
+	if k.service >= 0 {
+		service = k.sent[k.service].Value
+	}
+	ensure(query.SourceOf(query.ServiceLabel), service)
+	r.Fields = append(r.Fields, line.Field{Name: pushed.LabelsField, Value: k.list})
+	if r.Size() > line.MaxLineBytes {
+		r.Fields = r.Fields[:len(stored.Fields)]
+	}
+}

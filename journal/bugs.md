@@ -17,8 +17,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [A record that has a level gets no fields from the pairs that end its message](bug-leveled-message-loses-its-pairs.md)
 - [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
-- [LogQL's parsers give other labels than Loki's](bug-logql-parsers-give-other-labels.md)
-- [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
@@ -267,7 +265,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A Python logger named `alert` makes every line fatal](bug-logger-is-the-level.md)
 - [One LogQL join kills a gateway](bug-logql-join-kills-gateway.md)
 - [A line filter misses text that overlaps a colour code](bug-logql-misses-text-in-colour-codes.md)
+- [A label that one LogQL operand names splits the other's series](bug-logql-operand-splits-the-other.md)
+- [LogQL's parsers give other labels than Loki's](bug-logql-parsers-give-other-labels.md)
 - [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
+- [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)
 - [LogQL reads `__tenant_id__` as an absent label](bug-logql-tenant-label-is-ignored.md)
 - [One confirmation from a newer epoch holds up a write that two others have confirmed](bug-lone-newer-confirmation-blocks-a-write.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)

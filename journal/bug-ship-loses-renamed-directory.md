@@ -13,6 +13,6 @@ The cursor records where the file was found, so later runs go straight there, an
 
 **Cost.** While `ship` was stopped, the copy used to take over the missing file's cursor. It now needs [its own evidence](bug-ship-repeats-moved-directory.md), and is sent whole without that, with a notice.
 Lines with no times lose that evidence if the log is rotated before `ship` sees the copy.
-A directory that moves under another parent is not found, and counts as gone.
+A directory that moves under another parent needs [a wider search](bug-ship-loses-directory-under-another-parent.md).
 
 **Tests.** `TestARenamedDirectorysLogIsFinishedAfterARestart` and `TestARenamedDirectorysLogIsFoundUnderAnyParentAndName` in `internal/write/ship`.

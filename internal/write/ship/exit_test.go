@@ -84,10 +84,13 @@ func TestACopyThatMayBeAnEarlierReplayIsSentWithANotice(t *testing.T) {
 			r.say("app.log", lines[:manyLines]...)
 		}
 		r.say("app.log", lines[manyLines:]...)
-		r.written = append(lines, lines[:manyLines]...)
-		r.start().rest()
-		r.sendOutbox()
-		if r.checkInAnyOrder(); !r.noticed("nothing shows that they are the same lines") {
+		r.written = nil
+		for _, twice := range lines[:manyLines] {
+			r.written = append(r.written, twice, twice)
+		}
+		r.written = append(r.written, lines[manyLines:]...)
+		r.ship()
+		if r.check(); !r.noticed("nothing shows that they are the same lines") {
 			t.Errorf("the notices are %q", r.notices)
 		}
 	}

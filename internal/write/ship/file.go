@@ -56,6 +56,8 @@ type file struct {
 	info     os.FileInfo // as of the last scan
 	lastData time.Time
 	caughtUp bool // the last read reached the end
+	// lastWrite is the latest time of modification that is known to come from a write.
+	lastWrite time.Time
 	// since, if not 0, is a moment at which the unread text had yet to be written, in Unix nanoseconds.
 	since    int64
 	auditing audit
@@ -198,6 +200,7 @@ func (f *file) stat() error {
 	info, err := f.handle.Stat()
 	if err == nil {
 		f.info = info
+		f.noteWrite()
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -49,7 +50,7 @@ func (l *landing) close() {
 // all writes to the mapping, since one that a full disk refused would end the process.
 func (l *landing) read(from *os.File, p []byte, place int64) (int, error) {
 	if l.mapped == nil {
-		return from.Read(p)
+		return l.readUnmapped(from, p, place)
 	}
 	filler, err := fillerFor(from, p[:min(len(p), maxDatagramBytes)])
 	if err != nil {
@@ -72,20 +73,51 @@ func (l *landing) read(from *os.File, p []byte, place int64) (int, error) {
 	return copy(p, area[:n]), err
 }
 
+// readUnmapped stores the bytes before it consumes them, so that a kill in between repeats them.
+func (l *landing) readUnmapped(from *os.File, p []byte, place int64) (int, error) {
+	n, err := lookInto(from, p)
+	if n == 0 || err != nil {
+		return from.Read(p)
+	}
+	_, err = l.file.WriteAt(append(complement(bytes.Clone(p[:n])), p[:n]...), landingHeaderBytes)
+	if err == nil {
+		err = l.expect(place, n)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return from.Read(p[:n])
+}
+
 func (l *landing) expect(place int64, length int) error {
 	_, err := l.file.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(place)), uint64(length)), 0)
 	return err
 }
 
-// fillerFor returns, in p, the complement of what a socket holds. A pipe cannot be looked into, and gets a byte that UTF-8 never has.
-func fillerFor(from *os.File, p []byte) ([]byte, error) {
-	var n int
+// errOpaque means that a pipe's bytes cannot be seen without taking them.
+var errOpaque = errors.New("the pipe cannot be looked into")
+
+// lookInto copies the first bytes that a socket or a pipe holds, and leaves them there.
+func lookInto(from *os.File, p []byte) (n int, _ error) {
 	err := withDescriptor(from, func(fd int) (err error) {
 		n, _, err = unix.Recvfrom(fd, p, unix.MSG_PEEK|unix.MSG_DONTWAIT)
 		return err
 	})
+	if !errors.Is(err, unix.ENOTSOCK) {
+		return max(n, 0), err
+	}
+	held, err := peek(from, len(p))
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", errOpaque, err)
+	}
+	return copy(p, held), nil
+}
+
+// fillerFor returns, in p, the complement of what an input holds. If that cannot be seen, it returns a byte that UTF-8 never has.
+func fillerFor(from *os.File, p []byte) ([]byte, error) {
+	n, err := lookInto(from, p)
 	switch {
-	case errors.Is(err, unix.ENOTSOCK):
+	case errors.Is(err, errOpaque):
 		n = len(p)
 		clear(p)
 	case err != nil:
@@ -93,10 +125,14 @@ func fillerFor(from *os.File, p []byte) ([]byte, error) {
 	case n == 0:
 		return nil, io.EOF
 	}
-	for i := range n {
+	return complement(p[:n]), nil
+}
+
+func complement(p []byte) []byte {
+	for i := range p {
 		p[i] = ^p[i]
 	}
-	return p[:n], nil
+	return p
 }
 
 // landed returns the bytes of a read that was interrupted, and their place in the stream.

@@ -54,3 +54,26 @@ func TestEachByteOfASocketIsInItOrInTheSpool(t *testing.T) {
 		})
 	}
 }
+
+// The run is killed just after a read, on a file system that cannot splice.
+func TestAReadThatCannotBeSplicedOutlivesAKill(t *testing.T) {
+	if bootID() == "" {
+		t.Skip("this system's pipes cannot be looked into")
+	}
+	const text = "ends in \xff\xff"
+	for _, mapped := range []bool{true, false} {
+		r := newRig(t)
+		l, err := openLanding(r.dir)
+		r.must(err)
+		used := *l
+		if !mapped {
+			used.mapped = nil
+		}
+		_, err = used.read(r.pipeIn(text), make([]byte, 100), 0)
+		r.must(err)
+		l.close()
+		if taken, _, err := landed(r.dir); string(taken) != text {
+			t.Errorf("mapped: %v: the next run finds %q, %v", mapped, taken, err)
+		}
+	}
+}

@@ -194,6 +194,10 @@ func readFile(t *testing.T, path string) []byte {
 // Whatever follows the copied text, the log may have been truncated and begun again.
 func TestABackdatedLogThatHasOutgrownItsCopy(t *testing.T) {
 	for how, then := range map[string]func(r *rig){
+		"has gone on": func(r *rig) { // It leaves the same files as the next case, so the copy repeats.
+			r.written = append(r.written, oldLines(manyLines)...)
+			r.say("app.log", oldLines(2 * manyLines)[manyLines:]...)
+		},
 		"has got further": func(r *rig) {
 			r.truncate("app.log")
 			r.say("app.log", oldLines(2*manyLines)...)

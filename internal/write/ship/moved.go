@@ -57,16 +57,20 @@ func (s subdirectories) follow(c *cursor) string {
 	return dir
 }
 
-// findMoved returns the paths of those cursors' files whose directory, or a parent, has another name in the same place.
-// A log's directory that has nothing in its place may come back, and its cursors wait for that.
-func findMoved(sought []*cursor) map[*cursor]string {
+// awaitsHome reports whether a cursor's log has nothing in the place of its directory, which may come back.
+func (c *cursor) awaitsHome() bool {
+	home := filepath.Dir(string(c.Log))
+	return isWithin(filepath.Dir(string(c.At)), home) && missing(filename(home))
+}
+
+// findMoved returns the paths of those cursors' files whose directory, or a parent, has another name.
+func (t *tracker) findMoved(sought []*cursor) map[*cursor]string {
 	listed, byDir := subdirectories{}, map[string]map[uint64]*cursor{}
 	for _, c := range sought {
-		was, home := filepath.Dir(string(c.At)), filepath.Dir(string(c.Log))
-		if len(c.Directories) == 0 || isWithin(was, home) && missing(filename(home)) {
+		if len(c.Directories) == 0 || c.awaitsHome() {
 			continue
 		}
-		if dir := listed.follow(c); dir != was {
+		if dir := t.directoryOf(c, listed); dir != filepath.Dir(string(c.At)) {
 			if byDir[dir] == nil {
 				byDir[dir] = map[uint64]*cursor{}
 			}
@@ -107,7 +111,7 @@ func (t *tracker) movedDirectories(listed []candidate) (dirs []string) {
 			sought = append(sought, c)
 		}
 	}
-	for _, path := range findMoved(sought) {
+	for _, path := range t.findMoved(sought) {
 		dirs = append(dirs, filepath.Dir(path))
 	}
 	return dirs
@@ -124,7 +128,7 @@ func (t *tracker) relocateMoved() {
 			sought = append(sought, f.cursor)
 		}
 	}
-	found := findMoved(sought)
+	found := t.findMoved(sought)
 	for _, f := range t.files {
 		if info, err := os.Stat(found[f.cursor]); found[f.cursor] != "" && err == nil && os.SameFile(info, f.info) {
 			f.path, t.batch.dirty = found[f.cursor], true

@@ -61,6 +61,7 @@ func (t *tracker) openCandidate(c candidate) *openedFile {
 	}
 	c.info = info
 	a := &openedFile{candidate: c, born: handle.id.Born, file: &file{content: newContent(handle), info: info, lastData: time.Now()}}
+	a.file.noteWrite()
 	a.inTransit = temporary || !a.original() && c.derived && t.watches.lineageOf(string(c.log)+temporarySuffix).shaped && !missing(c.log+temporarySuffix)
 	a.head, a.file.marked, err = a.file.head(info.Size())
 	// An archive that is being appended to has finished parts, which may be shorter than a head.

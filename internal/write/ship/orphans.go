@@ -60,7 +60,7 @@ func (t *tracker) adoptOrphans() {
 			t.report.notice("%s has been replaced by another directory. If a third had its name in between, that is not read", home.dir)
 		case !d.searched:
 			d.searched = true
-			if dir := listed.follow(&d.way); directoryKey(dir) == home.key {
+			if dir := t.directoryOf(&d.way, listed); directoryKey(dir) == home.key {
 				t.relocateMoved()
 				d.searched = t.adoptFrom(dir, home)
 			}
@@ -255,7 +255,7 @@ func (t *tracker) isStranger(a *openedFile, c *cursor, length int64) bool {
 	if a.isOrphan || home.key == 0 || filepath.Dir(a.path) != home.dir || a.keptTimeOf(c) || a.isRecordedIn(c) {
 		return false
 	}
-	if directoryKey(home.dir) == home.key || directoryKey(subdirectories{}.follow(c)) != home.key {
+	if directoryKey(home.dir) == home.key || directoryKey(t.directoryOf(c, subdirectories{})) != home.key {
 		return false
 	}
 	// A file that is older than its directory was copied there with its time, which tar cuts to whole seconds.

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
-
-	"golang.org/x/sys/unix"
 )
 
 // A supervisor may keep a pipe while ship restarts, and its writer too. Nothing shows whether the next
@@ -42,7 +40,7 @@ func (p *pipe) leavePacked(from *source, old *spool) error {
 		return fault
 	}
 	p.send(chunk{stream: st, ending: interrupted})
-	cutShort := !errors.Is(fault, io.EOF)
+	cutShort := !errors.Is(fault, io.EOF) || old.wasDropped()
 	// The rest of a file in an archive is plain text too.
 	isNew := func(start []byte) bool {
 		return isPacked(start) || beginsText(start, cutShort) && (!isArchive || !cutShort)
@@ -80,14 +78,8 @@ func (s *source) preview(enough func([]byte) bool) ([]byte, error) {
 			continue
 		}
 		held := make([]byte, pipeChunkBytes)
-		err := withDescriptor(f, func(fd int) error {
-			n, _, err := unix.Recvfrom(fd, held, unix.MSG_PEEK|unix.MSG_DONTWAIT)
-			held = held[:max(n, 0)]
-			return err
-		})
-		if errors.Is(err, unix.ENOTSOCK) {
-			held, err = peek(f, pipeChunkBytes)
-		}
+		n, err := lookInto(f, held)
+		held = held[:n]
 		polls++
 		switch {
 		case err == nil && len(held) == 0:

@@ -162,7 +162,7 @@ func (p *pipe) pumpWriter(from *source) error {
 	}
 	st, err := p.pump(from, kept)
 	switch {
-	case kept != nil && (!kept.made || isStorageError(err) && !kept.dropped): // The spool keeps what is unread for the next run.
+	case kept != nil && (!kept.made || isStorageError(err)): // The spool keeps what is unread for the next run.
 	case kept != nil && from.cut && (st.packed || from.midLine):
 		p.send(chunk{stream: st, ending: interrupted})
 	case errors.Is(err, io.EOF):
@@ -198,6 +198,7 @@ func (p *pipe) pump(from *source, kept *spool) (*stream, error) {
 	text, err := st.open(from)
 	resuming := from != nil && kept != nil && !kept.written.IsZero()
 	buffer := make([]byte, pipeChunkBytes)
+	var place int64
 	for first := true; err == nil; first = false {
 		var n int
 		n, err = text.Read(buffer)
@@ -213,9 +214,10 @@ func (p *pipe) pump(from *source, kept *spool) (*stream, error) {
 				n, err = 0, errWide
 			}
 		}
-		if st.packed && kept != nil && from != nil && from.used && !kept.dropped && err == nil {
-			err = p.limit(kept)
+		if st.packed && kept != nil && from != nil && from.used && (err == nil || n > 0) {
+			err = cmp.Or(p.keepUnpacked(kept, buffer[:n], place), err)
 		}
+		place += int64(n)
 		if n > 0 || how == nextFile {
 			next := chunk{data: slices.Clone(buffer[:n]), stream: st, ending: how}
 			if resuming && from.used {
@@ -230,19 +232,6 @@ func (p *pipe) pump(from *source, kept *spool) (*stream, error) {
 	return st, err
 }
 
-// maxPackedBytes bounds the spool of a packed stream, which can only be read from its start, and so is kept whole.
-const maxPackedBytes = 256 << 20
-
-// limit gives up a packed stream's spool before it fills the disk.
-func (p *pipe) limit(kept *spool) error {
-	if kept.isTooLarge() || p.config.short {
-		p.config.Notice("the disk has no room to keep a piped stream that is packed, so its last lines are lost if this run is killed")
-	} else if kept.end < cmp.Or(p.config.packedBytes, maxPackedBytes) {
-		return nil
-	}
-	return kept.drop()
-}
-
 // open returns a stream's text, from where an earlier run has left it.
 func (st *stream) open(from *source) (text unpacked, err error) {
 	var raw []io.Reader
@@ -250,6 +239,11 @@ func (st *stream) open(from *source) (text unpacked, err error) {
 	var at restart
 	if kept := st.spool; kept != nil && kept.made {
 		start = kept.start
+		if rest := kept.text(); kept.wasDropped() && !missing(filename(rest.dir)) {
+			st.packed, st.marked = true, start.Marked
+			text.Reader, err = rest.stored(start.Offset)
+			return text, err
+		}
 		if start.Restart != nil {
 			at = *start.Restart
 		} else if !start.Packed {

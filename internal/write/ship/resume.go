@@ -92,10 +92,15 @@ func (s *spool) mayGoOn() bool {
 	return s.origin.isHeld()
 }
 
+// openDescriptors returns a link for each file that a visible process has open.
+func openDescriptors() []string {
+	paths, _ := filepath.Glob("/proc/[0-9]*/fd/*") // the pattern is sound
+	return paths
+}
+
 // isHeld looks for a process that has the pipe open. Either end keeps a named pipe for a later reader, but no other.
 func (o origin) isHeld() bool {
-	paths, _ := filepath.Glob("/proc/[0-9]*/fd/*") // the pattern is sound
-	return slices.ContainsFunc(paths, func(path string) bool {
+	return slices.ContainsFunc(openDescriptors(), func(path string) bool {
 		link, _ := os.Readlink(path) // it may have been closed since
 		if strings.TrimSuffix(link, " (deleted)") != string(o.Link) {
 			return false

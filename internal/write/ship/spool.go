@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -18,8 +19,6 @@ import (
 const (
 	spoolPrefix = "spool-"
 	originFile  = "origin"
-	// droppedFile marks a spool that has stopped keeping its stream.
-	droppedFile = "dropped"
 	originKind  = "pipe 1"
 	// partBytes is the size at which a spool starts its next file, so that the last can be deleted.
 	partBytes = 1 << 20
@@ -38,10 +37,13 @@ type spool struct {
 	start spooled
 	// awaited says that it is its pipe's last, and that this run does not read that pipe.
 	awaited bool
+	// committed is how much of its text this run knows to be in the outbox.
+	committed atomic.Int64
 
 	// The rest belongs to the goroutine that reads the pipe.
 	part           *os.File
 	landing        *landing
+	overflow       *overflow
 	partStart, end int64
 	made, dropped  bool
 	resized        bool      // its named pipe has its changedCapacity
@@ -221,7 +223,7 @@ func (s *spool) makeRoom() (err error) {
 		s.made = true
 	}
 	if s.part == nil || s.end-s.partStart >= partBytes {
-		s.close()
+		s.closePart()
 		s.partStart = s.end
 		s.part, err = os.OpenFile(s.partPath(s.end), os.O_RDWR|os.O_CREATE, 0o600)
 	}
@@ -229,6 +231,13 @@ func (s *spool) makeRoom() (err error) {
 }
 
 func (s *spool) close() {
+	s.closePart()
+	if s.overflow != nil {
+		s.overflow.close()
+	}
+}
+
+func (s *spool) closePart() {
 	if s.part != nil {
 		s.part.Close()
 		s.part = nil
@@ -238,26 +247,6 @@ func (s *spool) close() {
 		s.landing = nil
 	}
 }
-
-// drop stops keeping the stream, but for the bytes that show it to be packed. They are cut first, so that a crash leaves no more to replay.
-func (s *spool) drop() error {
-	if err := os.WriteFile(filepath.Join(s.dir, droppedFile), nil, 0o600); err != nil {
-		return err
-	}
-	s.close()
-	s.dropped = true
-	starts, err := s.parts()
-	for _, start := range starts {
-		if start == 0 {
-			err = errors.Join(err, os.Truncate(s.partPath(0), min(s.end, magicBytes)))
-		} else if failure := os.Remove(s.partPath(start)); !errors.Is(failure, fs.ErrNotExist) {
-			err = errors.Join(err, failure)
-		}
-	}
-	return err
-}
-
-func (s *spool) wasDropped() bool { return !missing(filename(filepath.Join(s.dir, droppedFile))) }
 
 // trim deletes the files that end before a place. A failure only leaves them for later.
 func (s *spool) trim(before int64) {

@@ -144,7 +144,9 @@ func TestAPipesNumberMeansNothingAfterTheMachineRestarts(t *testing.T) {
 	r.leaveSpool(r.config.StateDir, r.pipeIn("new\n"), "an earlier boot", "cut sho")
 	r.written = []string{"cut sho", "new"}
 	r.ship()
-	r.checkInAnyOrder()
+	if r.checkInAnyOrder(); !r.noticed("the machine has restarted") {
+		t.Errorf("the notices are %q", r.notices)
+	}
 }
 
 func TestARunFindsItsSpoolAmongTheSharedDirectories(t *testing.T) {

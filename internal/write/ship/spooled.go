@@ -44,7 +44,10 @@ func (b *batch) releaseSpools() {
 			delete(b.state.Spools, s.name())
 			return true
 		}
-		if !progress.Packed {
+		s.committed.Store(progress.Offset)
+		if progress.Packed {
+			s.text().trim(progress.Offset)
+		} else {
 			s.trim(progress.Offset)
 		}
 		return false
@@ -80,7 +83,9 @@ func (b *batch) drainSpools(pipes map[identity]bool) error {
 	resumed, rest, err := b.sortSpools(pipes)
 	for _, s := range slices.AppendSeq(slices.Clone(rest), maps.Values(resumed)) {
 		if !s.start.Ended && s.wasDropped() {
-			b.report.loss("an earlier run ended inside a packed stream from %s that was too large to keep, so the last lines that it took may be lost", s.origin.Name)
+			b.report.loss("an earlier run ended inside a packed stream from %s that was too large to keep, so the part that it was unpacking may be lost", s.origin.Name)
+		} else if !s.start.Ended && s.origin.Boot != bootID() {
+			b.report.notice("the machine has restarted since an earlier run read %s: if it lost power, the last lines in that pipe may be lost", s.origin.Name)
 		}
 	}
 	own := b.to

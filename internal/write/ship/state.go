@@ -160,7 +160,7 @@ func (n *filename) UnmarshalText(text []byte) error {
 
 const stateFile = "state"
 
-var stateName = regexp.MustCompile(`^(/cluster-[^/]+)?(/pipe-\d+)?/(lock|state(\.new)?|\d{16}\.request[^/]*|spool-\d+-\d+/[^/]+)$`)
+var stateName = regexp.MustCompile(`^(/cluster-[^/]+)?(/pipe-\d+)?/(lock|state(\.new)?|\d{16}\.request[^/]*|spool-\d+-\d+/(text/)?[^/]+)$`)
 
 // isStateFile reports whether a path is that of one of ship's own files, in or below a state directory.
 func isStateFile(path, dir string) bool {

@@ -44,6 +44,8 @@ func cachedStat(path string) (stat unix.Statx_t) {
 // changeOf returns when a file was last written or renamed. No program can set that time.
 func changeOf(info fs.FileInfo) time.Time { return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()) }
 
+func accessOf(info fs.FileInfo) time.Time { return time.Unix(info.Sys().(*syscall.Stat_t).Atim.Unix()) }
+
 // hasWriter reports whether a program has a file open for writing, and whether
 // that is known. The kernel grants a lease only if none has. It is given back at once.
 func hasWriter(f *os.File) (has, known bool) {

@@ -60,6 +60,8 @@ type tracker struct {
 	unlisted map[string]bool
 	// homes are the logs' directories as a scan began.
 	homes map[place]*departure
+	// strayed has the paths of the directories that this run found under other parents, by their keys.
+	strayed map[uint64]string
 	// abandoned holds replaced files' last bytes, in case no copy has them.
 	abandoned []*file
 	outdated  bool // a name has been learnt since the last listing

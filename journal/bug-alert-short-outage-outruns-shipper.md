@@ -1,14 +1,15 @@
 # After a short outage, a rule runs before the senders have retried
 
-State: open
+State: fixed
 
 **Found by** an independent test of [the fix for longer outages](bug-alert-catch-up-outruns-shipper.md).
 
-**How it shows.** A rule has `every: 60s` and `over: 70s`. The only gateway is down for 50 s, from 20 s before a run. Panics that were logged meanwhile are stored, but none fires, and no run is reported as skipped.
+**How it showed.** A rule had `every: 60s` and `over: 70s`. The only gateway was down for 50 s, from 20 s before a run. Panics that were logged meanwhile were stored, but none fired.
 
-**Cause.** A rule waits for senders only if it is late, which takes a lag of `every`, within 10 s to 2 minutes. This run lags by 30 s, so its first answer counts. The next run's range begins after the lines.
+**Cause.** A rule waited for senders only if it lagged by its `every`. The next run's range began after the lines.
 
-**Left to try.** Wait after any failed run, and for any run that was due before the gateway took the rule. That adds 10 s to one busy answer and to a takeover, where no sender was held up.
-It also misses a run that falls due just after the outage. So count the 10 s from when the cluster took lines again, which a gateway does not know today.
+**Fix.** It also waits after a failed run, and if the gateway started, woke or failed to save lines in the 10 s before the run.
 
-**Test.** `TestARunThatAShortOutageMissedWaitsForSenders` in `internal/read/alerting`.
+**Cost.** Such a run counts 10 s later, and is made twice. A sender that was held up where the rule's gateway saw nothing must still be allowed for in `over`.
+
+**Test.** `TestARunJustAfterAShortOutageWaitsForSenders` in `internal/read/alerting`.

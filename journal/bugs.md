@@ -5,7 +5,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
-- [After a short outage, a rule runs before the senders have retried](bug-alert-short-outage-outruns-shipper.md)
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [A change beside a dead node holds keyed requests while control is down](bug-change-beside-dead-node-needs-control.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
@@ -57,6 +56,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
 - [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
+- [A loss of power takes a pipe's last lines](bug-power-loss-empties-a-pipe.md)
 - [A retry is stored twice if all its times lie just after a whole second](bug-precise-retry-is-stored-twice.md)
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
 - [A machine that reboots just after another has died leaves their shards missing](bug-reboot-beside-dead-peer.md)
@@ -92,6 +92,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An alert rule could leave time between its runs' ranges](bug-alert-misses-lines-between-runs.md)
 - [A new webhook is not told of firing alerts](bug-alert-new-webhook-is-not-told.md)
 - [Refused notices hold up a rule's others](bug-alert-refused-notices-hold-up-others.md)
+- [After a short outage, a rule runs before the senders have retried](bug-alert-short-outage-outruns-shipper.md)
 - [After an outage a rule skips most of its runs](bug-alert-skips-missed-runs.md)
 - [One machine's reboot loses every alert's state](bug-alert-state-lost-with-controller.md)
 - [One range that cannot be answered blinds a rule](bug-alert-sticks-on-a-past-range.md)
@@ -238,6 +239,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`kill -9` of `ship` loses lines of a long compressed or UTF-16 pipe](bug-killed-ship-loses-long-packed-pipe.md)
 - [`kill -9` of `ship` loses lines that it has read from a pipe](bug-killed-ship-loses-piped-lines.md)
 - [`kill -9` of `ship` can lose one read from a socket](bug-killed-ship-loses-socket-read.md)
+- [A killed `ship` loses lines that it has unpacked from a large pipe](bug-killed-ship-loses-unpacked-lines.md)
+- [A killed `ship` loses a read where files cannot be spliced or mapped](bug-killed-ship-loses-unspliced-read.md)
 - [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
 - [klog lines that `ship` sends have no level](bug-klog-has-no-level.md)
 - [One large machine's wrong clock makes a new retention delete new lines](bug-large-machine-sets-the-horizon.md)
@@ -287,6 +290,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A masked secret stayed in a field](bug-mask-leaves-secret-in-field.md)
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
+- [A mask misses a copy beside a full stop or a slash](bug-mask-misses-copy-in-a-path.md)
 - [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)
 - [Masking many names took cubic time](bug-masked-names-stall-ingest.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
@@ -390,6 +394,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [An upload is acknowledged into a dataset that has been removed](bug-removed-dataset-acknowledges-upload.md)
 - [Removing a dataset made replicas forgive a lost batch of any dataset](bug-removed-dataset-hides-rollback.md)
+- [A rule that has been removed can still fire](bug-removed-rule-fires.md)
 - [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
@@ -453,6 +458,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a recovery, a member keeps a map that is not control's](bug-rival-map-keeps-its-version.md)
 - [An open tail skips a dataset that its role has gained](bug-role-tail-skips-new-dataset.md)
 - [A request is stored twice if the rules change beside a paused node](bug-rule-change-beside-paused-node-doubles.md)
+- [A rule loses an unquoted `!` term](bug-rule-loses-its-negation.md)
 - [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
 - [A rule that seems to spare a dataset is accepted](bug-rule-takes-excluded-dataset.md)
 - [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
@@ -512,6 +518,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` can lose a generation of a crash loop that is compressed twice in quick succession](bug-ship-loses-compressed-crash-loop.md)
 - [`ship` skips a crash loop's lines after its directory is copied twice](bug-ship-loses-crash-loop-after-two-copies.md)
 - [`ship --follow` loses a crash loop's generation under logrotate's `extension`](bug-ship-loses-crash-loop-with-extension.md)
+- [`ship` loses a log whose directory moves under another parent](bug-ship-loses-directory-under-another-parent.md)
 - [`ship` takes a crash loop's generation for a copy of an archive with the same text](bug-ship-loses-generation-equal-to-archive.md)
 - [`ship` loses generations with unusual names in a directory that was replaced by its copy](bug-ship-loses-generation-in-copied-directory.md)
 - [`ship` reads only the first of several joined tar archives](bug-ship-loses-joined-tars.md)
@@ -563,6 +570,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
 - [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
+- [`ship` skips a long log that a job has overwritten with the same words](bug-ship-skips-long-rewritten-log.md)
 - [`ship` takes other hosts' archives for copies](bug-ship-skips-other-hosts-archives.md)
 - [`ship` skips a log that a job has overwritten with the same words](bug-ship-skips-rewritten-log.md)
 - [`ship` takes a replay that was cut short for a copy of the next](bug-ship-skips-shorter-replay.md)

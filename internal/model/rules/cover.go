@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -96,10 +97,11 @@ func (c *cover) spreadToFields(views *view) {
 		spans := view.fromText(c.message)
 		c.eachMention(view.text, c.values, func(at span, m mention, isPair bool) {
 			covered := within(spans, at)
-			if m.name != "" {
+			isWhole := standsAlone(view.text, at)
+			if m.name != "" && (isWhole || len(covered) > 0) {
 				named[m] = append(named[m], covered...)
 			}
-			if !isPair {
+			if !isPair && (isWhole || isDistinctive(m.text)) {
 				unnamed[m.text] = append(unnamed[m.text], covered...)
 			}
 			c.steps -= spanSteps * len(covered)
@@ -117,6 +119,20 @@ func (c *cover) spreadToFields(views *view) {
 		c.add(&v, spans)
 	}
 }
+
+// standsAlone reports whether a part of a text is no piece of a longer name, address or path.
+func standsAlone(text string, at span) bool {
+	after := strings.TrimLeft(text[at.End:min(at.End+len("... "), len(text))], ".?!")
+	return (at.Start == 0 || endsToken[text[at.Start-1]] || endsToken[text[at.Start]]) && (after == "" || endsToken[after[0]] || endsToken[text[at.End-1]])
+}
+
+// isDistinctive tells a key or an ID from the words and hosts' names that a path or an address has by chance.
+func isDistinctive(text string) bool {
+	const leastBytes = 6
+	return len(text) >= leastBytes && !wordOrHost.MatchString(text)
+}
+
+var wordOrHost = regexp.MustCompile(`^[A-Z]?[a-z]+([-_.][a-z]+)*(-\d{1,3})?$`)
 
 func joinEach[K comparable](spans map[K][]span) {
 	for key := range spans {
@@ -162,17 +178,17 @@ func mentionOf(v *value) mention {
 func (c *cover) eachMention(text string, values []value, visit func(at span, m mention, isPair bool)) {
 	isValue, lengths := map[string]bool{}, map[string][]int{} // the latter by first token
 	for _, v := range values {
-		if token := firstToken(v.text); !isValue[v.text] && !slices.Contains(lengths[token], len(v.text)) {
+		if token := endsWord.firstToken(v.text); !isValue[v.text] && !slices.Contains(lengths[token], len(v.text)) {
 			lengths[token] = append(lengths[token], len(v.text))
 		}
 		isValue[v.text] = true
 	}
 	for start := 0; start < len(text) && c.steps >= 0; {
-		token := firstToken(text[start:])
+		token := endsWord.firstToken(text[start:])
 		for _, length := range lengths[token] {
 			end := start + length
 			c.steps--
-			if end > len(text) || end < len(text) && !endsToken[text[end]] && !endsToken[text[end-1]] {
+			if end > len(text) || end < len(text) && !endsWord[text[end]] && !endsWord[text[end-1]] {
 				continue
 			}
 			c.steps -= length / hashedPerStep

@@ -22,6 +22,13 @@ func TestAMaskCoversCopiesAndNothingElse(t *testing.T) {
 		{`postgres://\S+`, record("to postgres://a:b@c", "service", "postgres"), record("to #", "service", "postgres")},
 		{`body .*`, record("body error 1", "level", "error", "try", "1"), record("#", "level", "error", "try", "1")},
 		{`\w+@\w+`, record("to ann@x", "user", "ann"), record("to #", "user", "ann")},
+		{`^tok-\w+$`, record("got tok-a1. See /reset/tok-a1/now?x", "t", "tok-a1"), record("got #. See /reset/#/now?x", "t", "#")},
+		{`password=\S+`, record("bad password: sesame.", "password", "sesame"), record("bad password: #.", "password", "#")},
+		{`/reset/\S+`, record("GET /reset/Zq8x71/orders", "code", "Zq8x71", "table", "orders"), record("GET #", "code", "#", "table", "orders")},
+		{`word is \S+`, record("the word is sesame.", "word", "sesame"), record("the #", "word", "#")},
+		{`http://\S+`, record("to http://web-17/a", "host", "web-17"), record("to #", "host", "web-17")},
+		{`key=\S+`, record("monkey=a", "cache_key", "b"), record("mon#", "cache_key", "#")},
+		{`\bkey=\S+`, record("", "key", "a", "cache_key", "b", "monkey", "c"), record("", "key", "#", "cache_key", "b", "monkey", "c")},
 	} {
 		got := c.sent
 		if runOf(t, Rule{Mask: c.mask, With: new("#")}).Apply(&got); !reflect.DeepEqual(got, c.want) {

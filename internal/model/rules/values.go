@@ -69,7 +69,7 @@ func eachScalar(f line.Field, visit func(name, text string, start, end int)) {
 	name := f.Name
 	var end int
 	for start := 0; start < len(f.Value); start = end {
-		text := firstToken(f.Value[start:])
+		text := endsToken.firstToken(f.Value[start:])
 		end = start + len(text)
 		if text == `"` {
 			j := scan.NewJSON(f.Value[start:], &arena)
@@ -93,17 +93,27 @@ func eachScalar(f line.Field, visit func(name, text string, start, end int)) {
 const blanks = " \t\r\n"
 
 // endsToken holds the bytes that stand beside a value, in the layouts that ingest reads.
-var endsToken = func() (set [256]bool) {
-	for _, c := range []byte(blanks + `"'=:,;|()[]{}<>\`) {
+var endsToken = setOf(tokenEnds)
+
+const tokenEnds = blanks + `"'=:,;|()[]{}<>\`
+
+// endsWord adds those that stand beside a value in a sentence or a URL.
+var endsWord = setOf(tokenEnds + "./?&!#@`")
+
+type byteSet [256]bool
+
+func setOf(members string) *byteSet {
+	set := new(byteSet)
+	for _, c := range []byte(members) {
 		set[c] = true
 	}
 	return set
-}()
+}
 
-// firstToken returns what comes before a text's first byte of endsToken, or else that byte.
-func firstToken(text string) string {
+// firstToken returns what comes before a text's first byte of the set, or else that byte.
+func (ends *byteSet) firstToken(text string) string {
 	n := 0
-	for n < len(text) && !endsToken[text[n]] {
+	for n < len(text) && !ends[text[n]] {
 		n++
 	}
 	return text[:max(n, 1)]

@@ -1,6 +1,10 @@
 package settings
 
-import "go.yaml.in/yaml/v4"
+import (
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+)
 
 // maxExpandedBytes bounds a file with its aliases written out. The YAML package counts only their nodes.
 const maxExpandedBytes = 8 << 20
@@ -13,6 +17,9 @@ func (anchors sizes) of(node *yaml.Node) (int, error) {
 	size := 1 + len(node.Value) + len(node.Tag) + anchors[node.Alias]
 	if err := refuseRepeatedKey(node); err != nil {
 		return 0, err
+	}
+	if strings.HasPrefix(node.Tag, "!") && !strings.HasPrefix(node.Tag, "!!") {
+		return 0, errorAt(node.Line, "YAML takes %.80q for a tag, and would leave it out: put the whole value in quotes", node.Tag)
 	}
 	for _, child := range node.Content {
 		more, err := anchors.of(child)

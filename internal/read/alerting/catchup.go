@@ -26,8 +26,8 @@ type catchUp struct {
 	probe    bool
 	answered time.Time
 	strikes  int
-	// waited says that senders have had their time since the outage.
-	waited bool
+	// failed says that a run has, since the last that counted. waited says that senders have had their time since the outage.
+	failed, waited bool
 	// The rule had lag at lateSince.
 	lateSince time.Time
 	lag       time.Duration
@@ -40,6 +40,12 @@ func (e *entry) nextRun(now time.Time) (at time.Time, probe bool) {
 		return present, true
 	}
 	return at, false
+}
+
+// mayHaveHeldUpSenders reports whether there are signs of an outage just before a run that began at some time.
+func (s *Service) mayHaveHeldUpSenders(e *entry, began, now time.Time) bool {
+	isRecent := func(trouble time.Time) bool { return began.Sub(trouble) < sendersPatience }
+	return e.state.IsLate(now) || !e.state.Evaluated.IsZero() && (e.failed || isRecent(s.returned) || isRecent(s.config.Refused()))
 }
 
 // awaitSenders follows the first answer after an outage, which may lack the lines that were refused meanwhile.
@@ -59,7 +65,7 @@ func (e *entry) finishProbe(at time.Time, err error) {
 
 func (e *entry) failRun(at time.Time, took time.Duration, err error, now time.Time) {
 	present := e.answered
-	e.state.Error, e.probe, e.answered = err.Error(), true, time.Time{}
+	e.state.Error, e.probe, e.answered, e.failed = err.Error(), true, time.Time{}, true
 	if e.run.failures >= outageFailures {
 		e.lateSince, e.waited = time.Time{}, false
 	}
@@ -75,7 +81,7 @@ func (e *entry) failRun(at time.Time, took time.Duration, err error, now time.Ti
 
 func (e *entry) finishRun(answer alert.Answer, now time.Time) {
 	e.state.Advance(answer, now)
-	e.probe, e.answered, e.strikes = false, time.Time{}, 0
+	e.probe, e.answered, e.strikes, e.failed = false, time.Time{}, 0, false
 	lag, elapsed := e.state.Lag(now), time.Since(e.lateSince)
 	e.waited = e.waited && lag >= 0
 	switch {

@@ -1,6 +1,7 @@
 package alerting
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -108,5 +109,55 @@ func TestMissedRunsWaitForTheLinesThatTheOutageHeldUp(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		w.do(func() { w.storms["pay"] = []time.Time{logged, logged.Add(10 * time.Second)} })
 		w.after(time.Minute, "pay", firing, resolved)
+	})
+}
+
+func TestARunJustAfterAShortOutageWaitsForSenders(t *testing.T) {
+	for name, outage := range map[string]func(w *world, until time.Time){
+		"a restart": func(w *world, until time.Time) {
+			w.kills[0]()
+			time.Sleep(time.Until(until))
+			w.start(0)
+		},
+		"a pause": func(w *world, until time.Time) {
+			w.do(func() { w.frozen[0] = until })
+			time.Sleep(time.Until(until))
+		},
+		"a missing shard": func(w *world, until time.Time) {
+			w.do(func() { w.status = api.Partial })
+			time.Sleep(time.Until(until))
+			w.do(func() { w.status, w.refused = api.Complete, until })
+		},
+	} {
+		for _, end := range []time.Duration{-2 * time.Second, 3 * time.Second, 30 * time.Second} {
+			t.Run(fmt.Sprint(name, " until ", end), func(t *testing.T) {
+				inWorld(t, 1, strings.Replace(storm, "over: 1m, every: 10s, for: 1m", "over: 70s, every: 1m", 1), func(w *world) {
+					due := w.latestRun().Add(2 * time.Minute)
+					time.Sleep(time.Until(due) - 20*time.Second)
+					outage(w, due.Add(end))
+					time.Sleep(8 * time.Second)
+					w.do(func() { w.storms["pay"] = []time.Time{due.Add(-15 * time.Second), due.Add(55 * time.Second)} })
+					w.after(90*time.Second, "pay", firing, resolved)
+					w.after(0, settings.FailingAlert)
+				})
+			})
+		}
+	}
+}
+
+func (w *world) latestRun() (at time.Time) {
+	w.do(func() { at = alert.LatestRun(w.settings.Alerts()[0], time.Now()) })
+	return at
+}
+
+func TestARuleThatIsRemovedDuringItsRunDoesNotFire(t *testing.T) {
+	inWorld(t, 1, strings.Replace(storm, "for: 1m", "for: 0s", 1), func(w *world) {
+		time.Sleep(time.Until(w.latestRun().Add(65 * time.Second)))
+		w.toggle("pay")
+		for running := 0; running == 0; time.Sleep(time.Millisecond) {
+			w.do(func() { running = w.running })
+		}
+		w.apply("alerts: []")
+		w.after(time.Minute, "pay")
 	})
 }

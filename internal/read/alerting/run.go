@@ -55,10 +55,13 @@ func (s *Service) startRuns(ctx context.Context, due []*entry, needed float64, n
 			s.runs.WithLabelValues(outcomeOf(err)).Inc()
 			ended := s.now()
 			s.update(func() {
+				heldUp := s.mayHaveHeldUpSenders(e, began, now)
 				e.run.end(err, maxRunDelay)
+				s.readSettings() // The query may have made the gateway learn of a change.
+				s.follow(e, rule.Key(), ended)
 				switch wanted, isDue := e.state.Due(now); {
 				case ctx.Err() != nil, e.state.Rule != rule:
-				case err == nil && !e.waited && e.state.IsLate(now):
+				case err == nil && !e.waited && heldUp:
 					e.awaitSenders()
 				case probe:
 					e.finishProbe(at, err)

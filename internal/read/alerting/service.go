@@ -39,6 +39,8 @@ type Config struct {
 	Now func() int64
 	// Query answers a query with a role's access.
 	Query func(ctx context.Context, role, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error)
+	// Refused returns when the gateway last failed to save some lines, by its own clock.
+	Refused func() time.Time
 	// Strain says how much other searches are waiting, from 0 to 1.
 	Strain func() float64
 	// Control puts a request to the controller.
@@ -63,6 +65,7 @@ type Service struct {
 	mu sync.Mutex
 	// rules are those of settings. They and entries are by settings.Alert.Key.
 	settings settings.Set
+	revision settings.Revision
 	rules    map[string]*settings.Alert
 	entries  map[string]*entry
 	// gateways is the controller's last list, and synced when it came, or else when the service started.
@@ -70,6 +73,8 @@ type Service struct {
 	synced   time.Time
 	cursor   alert.Cursor
 	ticked   time.Time
+	// returned is when the gateway began, or woke from a pause.
+	returned time.Time
 	// strain is the highest of any gateway, as of synced.
 	strain float64
 	// No run starts before nextStart. paced fires then, if one is waiting.
@@ -132,7 +137,7 @@ func (e *entry) edited() {
 func New(config Config) *Service {
 	metrics := promauto.With(config.Metrics)
 	s := &Service{
-		config: config, entries: map[string]*entry{}, synced: time.Now(), ticked: time.Now(),
+		config: config, entries: map[string]*entry{}, synced: time.Now(), ticked: time.Now(), returned: time.Now(),
 		wake: make(chan struct{}, 1), shareSoon: make(chan struct{}, 1), saveSoon: make(chan struct{}, 1),
 		previews: make(chan struct{}, maxPreviews), paced: time.NewTimer(0),
 		runs: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -225,14 +230,18 @@ func (s *Service) tick(ctx context.Context) {
 	s.readSettings()
 	if began.Sub(s.ticked) > alert.Absence {
 		// The process has been paused, and others have run its rules. Like a new one, it first tries to learn what they found.
-		s.synced = time.Now()
+		s.synced, s.returned = time.Now(), time.Now()
 		s.setGateways(nil)
 	}
 	s.ticked = began
-	if len(s.entries) == 0 || s.rules == nil { // The settings have yet to come.
+	if len(s.entries) == 0 {
 		return
 	}
-	revision, notify, cutOff := s.settings.Latest(), s.settings.Notify(), s.cutOff()
+	if s.rules == nil { // The settings have yet to come.
+		s.returned = began
+		return
+	}
+	notify, cutOff := s.settings.Notify(), s.cutOff()
 	var due []*entry
 	var needed float64
 	for key, e := range s.entries {
@@ -248,10 +257,7 @@ func (s *Service) tick(ctx context.Context) {
 		if e.soundAt.IsZero() {
 			e.soundAt, e.takenAt, e.catchUp = time.Now(), now, catchUp{}
 		}
-		if e.state.Follow(s.rules[key], revision, now) {
-			e.soundAt, e.run.retryAt, e.catchUp = time.Now(), time.Time{}, catchUp{}
-			e.edited()
-		}
+		s.follow(e, key, now)
 		if e.state.Address(notify) {
 			e.dropQueued()
 			e.edited()
@@ -279,6 +285,14 @@ func (s *Service) tick(ctx context.Context) {
 	s.startRuns(ctx, due, needed, now)
 }
 
+// follow brings a state up to date with the settings.
+func (s *Service) follow(e *entry, key string, now time.Time) {
+	if e.state.Follow(s.rules[key], s.revision, now) {
+		e.soundAt, e.run.retryAt, e.catchUp = time.Now(), time.Time{}, catchUp{}
+		e.edited()
+	}
+}
+
 // readSettings gives each rule an entry.
 func (s *Service) readSettings() {
 	current := s.config.Settings()
@@ -286,11 +300,11 @@ func (s *Service) readSettings() {
 		return
 	}
 	s.settings, s.rules = current, map[string]*settings.Alert{}
-	revision := current.Latest()
+	s.revision = current.Latest()
 	for _, rule := range current.Alerts() {
 		s.rules[rule.Key()] = &rule
 		if s.entries[rule.Key()] == nil {
-			s.addEntry(rule.Key()).state = alert.State{Rule: rule, Revision: revision}
+			s.addEntry(rule.Key()).state = alert.State{Rule: rule, Revision: s.revision}
 		}
 	}
 }

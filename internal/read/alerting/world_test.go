@@ -59,6 +59,8 @@ type world struct {
 	took   map[string]time.Duration // by role
 	strain float64
 	deaf   bool // the receivers are down
+	// refused is when lines were last refused.
+	refused time.Time
 	// cut has the gateways that cannot reach control, and frozen until when each stands still in any call.
 	cut    map[int]bool
 	frozen map[int]time.Time
@@ -159,6 +161,10 @@ func (w *world) start(i int) {
 			err := w.post(ctx, address, body)
 			delay(ctx, time.Duration(w.latency.Load()))
 			return cmp.Or(err, ctx.Err())
+		},
+		Refused: func() (at time.Time) {
+			w.do(func() { at = w.refused })
+			return at
 		},
 		Upgraded: func() bool { return true },
 		Settings: func() (s settings.Set) {

@@ -21,11 +21,12 @@ const alertCaller = "alert rules"
 // alertsFile keeps the rules' states, in a gateway's directory.
 const alertsFile = "alerts"
 
-func newAlerting(env *member.Env, maps *agent.Agent, searches *search.Service) *alerting.Service {
+func newAlerting(env *member.Env, maps *agent.Agent, searches *search.Service, writes *watchedWriter) *alerting.Service {
 	current := settingsOf(maps)
 	return alerting.New(alerting.Config{
 		Name: env.Name, URL: publicURL(env), Log: env.Log, Metrics: env.Metrics, FS: vfs.OS, Path: filepath.Join(env.Dir, alertsFile),
 		Settings: current, Now: searches.Now, Strain: searches.Strain, Control: maps.AskController, Post: alerting.Post,
+		Refused: writes.lastRefusal,
 		Upgraded: func() bool {
 			m := maps.Current()
 			return m == nil || m.ClusterVersion >= shardmap.SecondClusterVersion

@@ -130,8 +130,9 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Now: searches.ArrivalTime, Saved: saved, Vouch: maps.Vouch, Dir: env.Dir,
 	})
 	defer writer.Close()
+	writes := &watchedWriter{Writer: writer}
 	senders = intake.New(intake.Config{
-		Writer: writer, Stored: writer.Stored, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
+		Writer: writes, Stored: writer.Stored, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion, Vouch: maps.Vouch,
 		Token: guard.GrantName, Access: guard.Access, Meter: meter, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
 		AreNew: writer.AreNew, Roles: func(ctx context.Context) []string { return guard.PrincipalOf(ctx).Roles },
@@ -170,7 +171,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	trail := audit.NewLog(env.Log.Handler())
 	defer trail.Close()
-	alerts := newAlerting(env, maps, searches)
+	alerts := newAlerting(env, maps, searches, writes)
 	server, stopped := env.ServeHTTP(env.Listener, maxConnections, health.announce(routes(env, maps, searches, senders, alerts, signIns, trail)))
 	group.Go(func() error {
 		alerts.Run(ctx)

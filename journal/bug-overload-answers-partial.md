@@ -1,6 +1,6 @@
 # In overload, some searches are partial where they should be refused as busy
 
-State: open
+State: fixed
 
 **Found by** the fault tool, and a run on 600 machines.
 
@@ -10,15 +10,23 @@ costly expressions or one slow group of replicas has the same effect. Every such
 **Cause.** A gateway admitted a search before it knew its cost, and nodes run cheap ones first, so costly ones that were admitted ran out of time.
 Admission ignored one slow group on purpose. In a flood of writes, seals stopped giving way to searches.
 
-**What is fixed.** [Admission by cost](admit-by-cost.md) leaves under 0.1% of ordinary searches partial at three times the capacity, with a zone down too. Senders are slowed.
+**Fix.** [Admission by cost](admit-by-cost.md) refuses most of the excess at once. It cannot know which search will cost several times the mean of its kind, so 1 to 18% of those admitted still ran out of time in the model.
+Such a search is now refused too (`scatter/crowded.go`). That needs a round with no time left, on a node that had a long queue for a quarter of the timeout, and for at least 500 ms. The search's own work must be under half of the timeout.
 
-**What remains.** Where the usual search takes 20 ms or more on the slowest nodes, 1 to 7% of those admitted in overload are still partial in the model of 30 nodes, and up to 18% in that of 600.
-That is a crowd of costly searches, which spoils only its own, or nodes that are several times too slow. Most of them cost several times the mean of their kind.
+| the model, six seeds | complete, partial, before | after |
+| --- | --- | --- |
+| three nodes with a tenth of their processors | 3,069, 23 | 2,993, 0 |
+| 30 nodes, with one group ten times too slow | 2,943, 73 | 2,849, 0 |
+| 30 nodes, with costly searches at three times the capacity | 3,672, 60 | 3,665, 0 |
+| costly searches in a crowd, beside cheap ones | 679, 22 | 675, 0 |
 
-**What a fix needs.** A search's own cost before it runs, as from the size of its candidates in a few segments. Or limits so low that the nodes would often be idle.
+**Cost.** These refusals come at the deadline, and have none of the lines that a partial answer had. A search that is too slow even for idle nodes can be called busy on loaded ones:
+0 of 48 at 30% of the capacity, and 17 of 24 at 60%.
+
+**Still partial.** An answer that has begun to send lines cannot be refused. A few shards whose replicas are all many times too slow count as a fault, since refusing for them would refuse every search.
 
 **What failed or was guessed wrong.** [Nodes' reports of their queues](fleet-overload.md) cut the partial share of admitted searches from 26% to 10%
-in the model. A longer hold in congestion was tried and left out.
+in the model. A longer hold in congestion was tried and left out. Going by any one report of a long queue called 21 of those 48 slow searches busy.
 
 **Compared with 0.1.0.** In [the runs of 150 nodes on one machine](bug-zone-outage-under-load.md), the jobs rose from 20 to 600 a second for 5 s.
 Each cell has the three runs.
@@ -47,5 +55,5 @@ began, and the nodes were confined to three cores.
 Work left over from the load, such as sealing, is a guess at the cause. It was not profiled. Later in those runs, 300 and 600 jobs a second gave no partial answer in either build.
 These runs came before admission by cost.
 
-**Test.** `TestSlowNodesRefuseAndDoNotAnswerInPart` in `internal/read/serve` shows what remains, and `TestOverloadIsRefusedAndNotAnsweredInPart` what is fixed.
-They run the real admission, scatter and queue in virtual time.
+**Tests.** `TestSlowNodesRefuseAndDoNotAnswerInPart`, `TestOverloadIsRefusedAndNotAnsweredInPart` and `TestASearchThatIsTooSlowByItselfIsNotRefused` in `internal/read/serve`
+run the real admission, scatter and queue in virtual time. `TestASearchThatRunsOutOfTimeBehindOthersIsBusy` in `internal/read/search` has the replies.

@@ -214,7 +214,7 @@ func (f *Fanout) Wait(until scatter.Time) error {
 		}
 		f.recordAnswers(&taken, now)
 		if now >= f.budget.Stop() {
-			f.scatter.Abandon(now)
+			f.scatter.Expire(now)
 			f.act()
 			return ErrDeadline
 		}

@@ -31,6 +31,7 @@ type backlog struct {
 	// refusing is set from a refusal until the next answer. Such a node is idle, and of no use.
 	refusing atomic.Bool
 	pressure pressure
+	crowding crowding
 }
 
 func (b *backlog) observe(report msg.Backlog, now Time) {
@@ -39,7 +40,11 @@ func (b *backlog) observe(report msg.Backlog, now Time) {
 	}
 	b.sentGone.Store(0)
 	b.pressure.observe(min(report[0], maxBacklog), now)
-	if report[0] >= busyFrom || report[msg.Tiers-1] >= msg.TierCosts[0] {
+	crowded := report[msg.Tiers-1] >= msg.TierCosts[0]
+	if crowded {
+		b.crowding.observe(min(report[msg.Tiers-1], maxBacklog), now)
+	}
+	if crowded || report[0] >= busyFrom {
 		b.busyUntil.Store(int64(now + busyFor))
 	}
 }
@@ -66,6 +71,8 @@ func (b *backlog) at(now Time) time.Duration { return b.left(0, now) }
 func (b *backlog) busy(now Time) bool { return now < Time(b.busyUntil.Load()) }
 
 func (b *backlog) slow(now Time) bool { return now < Time(b.slowUntil.Load()) }
+
+func (b *backlog) excused(now Time) bool { return now < Time(b.excusedUntil.Load()) }
 
 // SlowestBacklog returns the longest of the shards' backlogs, given their replicas. A shard's is that of its
 // least busy replica that answers. So one slow node limits nothing, and a lost zone counts at once.
@@ -136,7 +143,7 @@ func (s *Scatter) extraWait(node *Node, now Time) time.Duration {
 // refusable reports whether a node may turn down a request that is sent now. Later, a search has cost too much to be refused.
 // A node that SlowestBacklog has excused may not.
 func (s *Scatter) refusable(sh *shard, node *Node, now Time) bool {
-	if now < Time(node.backlog.excusedUntil.Load()) {
+	if node.backlog.excused(now) {
 		return false
 	}
 	return s.expected > 0 && sh.rounds == 1 && now-s.began < s.config.Budget.Timeout/8

@@ -45,6 +45,8 @@ type attempt struct {
 	running bool
 	hedge   bool
 	start   Time
+	// crowdedBefore is the node's time with a long queue, as of the start.
+	crowdedBefore time.Duration
 }
 
 // silence is how long the attempt's node has owed a reply and said nothing. The node's
@@ -151,7 +153,7 @@ func (s *Scatter) launch(sh *shard, node *Node, now Time) {
 	if !sh.lastResort {
 		sh.lastTried = now
 	}
-	sh.attempts = append(sh.attempts, attempt{node: node, serial: s.serial, running: true, hedge: hedge, start: now})
+	sh.attempts = append(sh.attempts, attempt{node: node, serial: s.serial, running: true, hedge: hedge, start: now, crowdedBefore: node.backlog.crowding.total(now)})
 	node.asked(now)
 	node.backlog.add(s.expected, now)
 	s.actions = append(s.actions, Action{

@@ -330,6 +330,7 @@ func (s *Scatter) giveUp(sh *shard, now Time) {
 	if sh.inFlight() == 0 {
 		reason = cmp.Or(sh.trouble, ReasonUnreachable)
 	}
+	s.noRoom = s.noRoom || s.crowdedOut(sh, now)
 	s.learn(sh, nil, now)
 	s.Exclude(sh.id, reason, now)
 }

@@ -249,7 +249,7 @@ func (c *Call) Wait(until scatter.Time) error {
 	}
 	c.permit.progress(c.Fanout.Open())
 	err := c.Fanout.Wait(until)
-	if err == nil && c.Fanout.NoRoom() && !c.out.started {
+	if (err == nil || errors.Is(err, fanout.ErrDeadline)) && c.Fanout.NoRoom() && !c.out.started {
 		c.permit.turnedDown()
 		return ErrBusy
 	}

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -52,4 +53,53 @@ func TestASearchIsBusyOnlyIfAShardHasNoReplicaWithTime(t *testing.T) {
 		time.Sleep(time.Second)
 		expect("afterwards", api.Complete, 10)
 	})
+}
+
+// endlessNode reports progress on every request, with a load, and answers none.
+type endlessNode struct {
+	wire.Handler
+	load msg.Load
+	// reports is how many it sends, 50 ms apart.
+	reports int
+}
+
+func (n endlessNode) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	request, ok := m.(msg.Request)
+	if !ok {
+		n.Handler.Handle(c, id, m)
+		return
+	}
+	answer := msg.Answer{Attempt: request.Asking().Attempt, Load: n.load}
+	for i := range n.reports {
+		time.AfterFunc(time.Duration(i)*50*time.Millisecond, func() { _ = c.SendNow(id, &msg.Working{Answer: answer}) })
+	}
+}
+
+func TestASearchThatRunsOutOfTimeBehindOthersIsBusy(t *testing.T) {
+	queue := msg.Backlog{time.Second, time.Second, time.Second}
+	for name, c := range map[string]struct {
+		node endlessNode
+		want api.Status
+	}{
+		"it gets few turns":        {endlessNode{load: msg.Load{Backlog: queue}, reports: 40}, api.Busy},
+		"it gets no further turn":  {endlessNode{load: msg.Load{Backlog: queue}, reports: 1}, api.Busy},
+		"it is too slow by itself": {endlessNode{load: msg.Load{Backlog: queue, Worked: 1500 * time.Millisecond}, reports: 40}, api.Partial},
+		"idle nodes hang":          {endlessNode{reports: 1}, api.Partial},
+	} {
+		for _, question := range [][]any{{"search", "newest", 5}, {"count"}, {"stats", "q", "* | stats count() by host"}} {
+			wrap := func(h wire.Handler) wire.Handler { return endlessNode{h, c.node.load, c.node.reports} }
+			onFakeClock(t, rigConfig{shards: 3, wrap: wrap}, func(t *testing.T, r *rig) {
+				response := r.open(question[0].(string), append(question[1:], "timeout", "2s")...)
+				defer response.Body.Close()
+				var got api.Trailer
+				if err := json.NewDecoder(response.Body).Decode(&got); err != nil {
+					t.Fatal(err)
+				}
+				if s := got.Summary; s.Status != c.want || s.Stats.ElapsedMS > 2000 || (c.want == api.Busy) != (response.StatusCode == http.StatusTooManyRequests) {
+					t.Errorf("%s, a %s: %s %+v", name, question[0], response.Status, s)
+				}
+				time.Sleep(time.Minute) // for the last reports
+			})
+		}
+	}
 }

@@ -223,7 +223,7 @@ func (m *model) tickAfter(s *modelSearch, d time.Duration) {
 // tick is a search's goroutine, when it wakes.
 func (m *model) tick(s *modelSearch) {
 	if m.now >= s.budget.Stop() || s.NoRoom() {
-		s.Abandon(m.now)
+		s.Expire(m.now)
 	}
 	next := min(s.Tick(m.now), s.budget.Stop())
 	for _, a := range s.Actions() {

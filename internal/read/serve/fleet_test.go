@@ -157,6 +157,35 @@ func TestLongSearchesGetNoShortOneRefused(t *testing.T) {
 	})
 }
 
+// expectNoPartial runs a scene in which every search must be complete or refused.
+func (c scene) expectNoPartial(t *testing.T) {
+	t.Parallel()
+	if r := c.run(1); r.flood.partial+r.long.partial > 0 {
+		t.Error(r, &r.long)
+	}
+}
+
+// On the slow nodes a search takes 40 ms on average, and up to a second.
+func TestSlowNodesRefuseAndDoNotAnswerInPart(t *testing.T) {
+	race.Skip(t, race.LongModel)
+	for _, c := range []scene{
+		{name: "nodes that have a tenth of their processors", nodes: 3, gateways: 1, cost: cheapCost, load: calmLoad, sickGroup: 10},
+		{name: "one slow group", nodes: 30, gateways: 9, cost: cheapCost, load: calmLoad, sickGroup: 10},
+	} {
+		t.Run(c.name, c.expectNoPartial)
+	}
+}
+
+// To call such a search busy would have its client ask again for ever.
+func TestASearchThatIsTooSlowByItselfIsNotRefused(t *testing.T) {
+	for _, c := range []scene{{name: "a fleet", nodes: 30, gateways: 9}, {name: "three nodes", nodes: 3, gateways: 1}} {
+		c.cost, c.load, c.surprises = cheapCost, 0.3, 1
+		t.Run(c.name, func(t *testing.T) {
+			c.check(t, func(r *sceneResult) bool { return r.long.partial > 0 && r.long.refused == 0 })
+		})
+	}
+}
+
 func TestOverloadIsRefusedAndNotAnsweredInPart(t *testing.T) {
 	race.Skip(t, race.LongModel)
 	for _, c := range []scene{
@@ -186,7 +215,7 @@ func TestAFloodWithAZoneDownIsServedWholeOrRefusedAtOnce(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			c.check(t, func(r *sceneResult) bool {
 				whole, meanRefusal := len(r.flood.waits)-r.flood.pastCapacity, r.flood.refusing/time.Duration(r.flood.refused)
-				return float64(whole) >= 0.9*r.capacityOfTwoZones && 1000*r.flood.partial < whole && meanRefusal < 100*time.Millisecond && r.after.pastCapacity == 0
+				return float64(whole) >= 0.9*r.capacityOfTwoZones && r.flood.partial == 0 && meanRefusal < 100*time.Millisecond && r.after.pastCapacity == 0
 			})
 		})
 	}

@@ -12,13 +12,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
-- [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [A record that has a level gets no fields from the pairs that end its message](bug-leveled-message-loses-its-pairs.md)
 - [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
-- [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
@@ -245,6 +243,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
 - [klog lines that `ship` sends have no level](bug-klog-has-no-level.md)
 - [One large machine's wrong clock makes a new retention delete new lines](bug-large-machine-sets-the-horizon.md)
+- [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
 - [An object's last other copy could go while nobody knew it to be sound](bug-last-copy-goes-unchecked.md)
 - [A node that pauses briefly moves "now", and a search lacks a line that was just saved](bug-late-reading-moves-now.md)
 - [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
@@ -342,6 +341,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another cluster's lines come back as a complete answer](bug-other-clusters-node-answers.md)
 - [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
 - [If every shard has an outlived copy, a retry gets 200 and its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
+- [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
 - [A change that ended its caller's access was reported as failed](bug-own-change-is-audited-as-failed.md)
 - [A record's own `line` is taken for logcli's wrapping](bug-own-line-is-unwrapped.md)
 - [After signing out, Back shows the lines again](bug-page-after-sign-out.md)

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -131,13 +132,31 @@ func (g *gateway) sendReplies() {
 	for i := range g.held {
 		reply := &g.held[i]
 		reply.relayed.Times.Held = now.Sub(reply.arrived)
-		_ = g.conn.Hold(reply.search, &reply.relayed) // The gateway sees a closed connection.
+		if err := g.conn.Offer(reply.search, &reply.relayed); errors.Is(err, wire.ErrNoRoom) {
+			g.refuse(reply, err.Error())
+		}
 		release(reply.relayed.Message)
 	}
 	clear(g.held)
 	g.held = g.held[:0]
 	g.heldMu.Unlock()
 	g.conn.FlushNow()
+}
+
+// refuse sends a refusal in place of a final reply. Only for that does a relay decode one.
+func (g *gateway) refuse(held *heldReply, reason string) {
+	m := held.relayed.Message
+	if m.Kind() == workingKind {
+		return
+	}
+	if opaque, ok := m.(*msg.Opaque); ok {
+		m, _ = msg.Decode(opaque.Of, opaque.Body) // A later release may have further kinds.
+	}
+	var instead msg.Message = &msg.RelayLost{Node: held.relayed.Node}
+	if reply, ok := m.(msg.Reply); ok {
+		instead = &msg.Relayed{Node: held.relayed.Node, Message: reply.Answering().Refusal(reason)}
+	}
+	_ = g.conn.Hold(held.search, instead) // The gateway sees a closed connection.
 }
 
 // sendLoss says that a node will answer nothing more, after the answers that it has given.

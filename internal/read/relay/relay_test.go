@@ -164,3 +164,34 @@ func TestGatewaysGetTheirOwnRepliesOrWordOfTheLoss(t *testing.T) {
 		t.Errorf("a node in another sector gave %+v", got)
 	}
 }
+
+func TestRepliesThatAPausedGatewayHasNoRoomForAreRefused(t *testing.T) {
+	const scans = 12
+	node, relay := make(mailbox, scans), New(wire.Security{}, nil)
+	t.Cleanup(relay.Close)
+	relay.Follow(zones(listen(t, node), 48, 48), "n1")
+	connected(relay.links[2])
+	paused := make(mailbox)
+	pool := wire.NewPool(wire.PoolConfig{Lane: wire.Search, Handler: paused, Timeout: time.Minute})
+	link := connected(pool.Link(wire.Target{Address: listen(t, relay)}))
+	t.Cleanup(pool.Close)
+	for serial := range uint32(scans) {
+		attempt := msg.Attempt{Serial: serial}
+		_ = link.Send(1, &msg.Relayed{Node: 2, Message: &msg.Scan{Ask: msg.Ask{Attempt: attempt}}})
+		asked := node.take(t)
+		_ = asked.conn.Send(asked.id, &msg.Lines{Answer: msg.Answer{Attempt: attempt}, Data: make([]byte, 12<<20)})
+		for !relay.idle(relay.links[2].Conn()) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	var last msg.Message
+	for serial := range uint32(scans) {
+		last, _ = paused.take(t).m.(*msg.Relayed).Message.(*msg.Opaque).Open()
+		if got := last.(msg.Reply).Answering().Serial; got != serial {
+			t.Fatalf("reply %d is to attempt %d", serial, got)
+		}
+	}
+	if _, refused := last.(*msg.ReadRefused); !refused {
+		t.Errorf("the last reply is a %T", last)
+	}
+}

@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -98,6 +100,8 @@ type rigConfig struct {
 	editMap    func(*shardmap.Map)
 	cacheBytes int
 	sealLines  int64
+	// firstNodeMetrics, if set, gets that node's.
+	firstNodeMetrics prometheus.Registerer
 	// cellBytes and pagerBytes, if set, bound the memory of statistics on a node and on the gateway.
 	cellBytes, pagerBytes int
 	bubble                *bubble // set by onFakeClock
@@ -139,6 +143,9 @@ func newRig(t fatal, c rigConfig) *rig {
 		r.relays[i].SectorSize = c.config.Tree.SectorSize
 		config.Relay = r.relays[i]
 		t.Cleanup(r.relays[i].Close)
+		if i == 0 {
+			config.Metrics = c.firstNodeMetrics
+		}
 		server := serve.New(config)
 		handler := wire.Handler(server)
 		if c.wrap != nil {

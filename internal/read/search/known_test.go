@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -43,44 +42,6 @@ func TestANewGatewaySearchesBesideADeadNodeAndAWrongClock(t *testing.T) {
 		}})
 		if _, trust := r.service.cluster.WallClock(fanout.Now() + 3*time.Second); trust != fanout.Agreed {
 			t.Error("a relative range is refused")
-		}
-	})
-}
-
-// pausedReader reads nothing more from a link until it is closed.
-type pausedReader chan struct{}
-
-func (p pausedReader) Handle(*wire.Conn, uint64, msg.Message) { <-p }
-func (pausedReader) Closed(*wire.Conn)                        {}
-
-func TestLargeRepliesToAPausedGatewayLeaveItsLinkOpen(t *testing.T) {
-	known.Bug(t, "bug-large-replies-close-a-link.md", func(t *testing.T) {
-		const scans = 12
-		atNode := make(chan *wire.Conn, scans)
-		r := newRig(t, rigConfig{shards: 1, wrap: func(h wire.Handler) wire.Handler {
-			return filter{h, func(c *wire.Conn, _ uint64, m msg.Message) bool {
-				if _, ok := m.(*msg.Scan); ok {
-					atNode <- c
-				}
-				return true
-			}}
-		}})
-		r.fill(1, strings.Repeat("large ", 2<<20))
-		paused := make(pausedReader)
-		pool := wire.NewPool(wire.PoolConfig{Lane: wire.Search, Handler: paused, Timeout: time.Minute})
-		defer pool.Close()
-		defer close(paused)
-		link := pool.Link(wire.Target{Address: r.service.cluster.Map().Nodes[0].Address})
-		eventually(t, "the link is up", link.Up)
-		for id := range uint64(scans) {
-			_ = link.Send(id+1, &msg.Scan{
-				Ask: msg.Ask{Budget: time.Minute, Datasets: line.DefaultDataset}, Plan: syntax.MustEncode("*"), Start: line.MinKey, End: line.MaxKey, Lines: 1, Bytes: 16 << 20, Overdraw: true,
-			})
-		}
-		select {
-		case <-(<-atNode).Done():
-			t.Error("the node has closed the link, which every search of that gateway shares")
-		case <-time.After(15 * time.Second):
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/cold"
 )
 
@@ -277,7 +278,10 @@ func (r *request) hold(reply msg.Reply) {
 	answer.Attempt = r.message.Asking().Attempt
 	answer.Load = r.server.workers.queue.load(time.Duration(r.workedNanos.Load()))
 	answer.Load.Warming = r.server.config.Warming != nil && r.server.config.Warming()
-	_ = r.id.conn.Hold(r.id.search, reply) // the gateway sees a closed connection
+	err := r.id.conn.Offer(r.id.search, reply)
+	if _, progress := reply.(*msg.Working); errors.Is(err, wire.ErrNoRoom) && !progress {
+		_ = r.id.conn.Hold(r.id.search, answer.Refusal(err.Error())) // the gateway sees a closed connection
+	}
 }
 
 func (r *request) countJobFor(m *msg.Count) (Job, error) {

@@ -222,6 +222,11 @@ type ReadRefused struct {
 	CouldPartly bool
 }
 
+// Refusal returns what takes the place of a reply that cannot be sent.
+func (a *Answer) Refusal(reason string) *ReadRefused {
+	return &ReadRefused{Answer: Answer{Attempt: a.Attempt, Load: a.Load}, Reason: reason}
+}
+
 func (*ReadRefused) Kind() Kind { return 42 }
 func (m *ReadRefused) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)

@@ -32,8 +32,14 @@ var ErrDown = errors.New("no connection")
 
 // MaxQueuedBytes bounds what waits to be written on one connection: two of the
 // largest frames. Past it the connection closes, since dropping one message
-// would leave a gap. Senders of bulk data stay below it by watching Queued.
+// would leave a gap. Senders of bulk data stay below it by watching Queued, or with Offer.
 const MaxQueuedBytes = 2 * MaxFrameBytes
+
+// offerBytes bounds the queue for Offer. The rest is for the small messages that take the place of those refused.
+const offerBytes = MaxQueuedBytes / 8 * 7
+
+// ErrNoRoom means that an offered message was not sent, and that the connection is still open.
+var ErrNoRoom = errors.New("too much is waiting to be sent on the connection")
 
 const (
 	readBufferBytes = 8 << 10
@@ -116,7 +122,12 @@ func (c *Conn) SendNow(id uint64, m msg.Message) error {
 
 // Hold encodes m, to leave with the next write. The caller must see to it that
 // a Flush follows soon.
-func (c *Conn) Hold(id uint64, m msg.Message) error {
+func (c *Conn) Hold(id uint64, m msg.Message) error { return c.hold(id, m, false) }
+
+// Offer is Hold for a message that the receiver can ask for again. If there is no room, the connection stays open.
+func (c *Conn) Offer(id uint64, m msg.Message) error { return c.hold(id, m, true) }
+
+func (c *Conn) hold(id uint64, m msg.Message, offered bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
@@ -134,6 +145,10 @@ func (c *Conn) Hold(id uint64, m msg.Message) error {
 	before := len(c.pending)
 	c.pending = appendFrame(c.pending, id, m)
 	size := len(c.pending) - before
+	if offered && (c.Queued()+size > offerBytes || size-headerSize > MaxFrameBytes) {
+		c.pending = c.pending[:before]
+		return ErrNoRoom
+	}
 	if c.queued.Add(int64(size)) > MaxQueuedBytes || size-headerSize > MaxFrameBytes {
 		c.closeLocked()
 		return fmt.Errorf("%w: no room for a %T of %d bytes", ErrDown, m, size)

@@ -44,6 +44,17 @@ func TestAPartOfAnAnswerKeepsItsSubquery(t *testing.T) {
 	b.expect(".rows", "began a")
 }
 
+func TestASubqueryKeepsTheEndOfItsRange(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	b := openBrowser(t, "about:blank")
+	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "trace_id": "a", "message": "began a"},
+		clustertest.Record{"time": time.Now(), "trace_id": "a", "level": "error", "message": "failed"})
+	b.open(c, "began trace_id:in(level:error | fields trace_id)", "")
+	b.expect(".extent", "1 line")
+	b.do(chromedp.Navigate(b.copied()))
+	b.expect(".rows", "began a")
+}
+
 func TestPatternsTakeASubquery(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "trace_id": "a", "level": "error", "message": "failed"})

@@ -106,9 +106,10 @@ func TestARowLeadsToItsLines(t *testing.T) {
 		"* | stats count(), count() if (level:error OR paid) as bad by host | rename bad as n",
 		"* | stats count() as n by host, dataset | stats sum(n) as n by dataset",
 		"host:* | stats count() as n, count() if (paid) as paid by host | rename host as h | where paid:>9 | stats sum(n) as n",
+		"* | stats count() if (level:error) as bad by host, dataset | rename bad as worse | stats sum(worse) as n by host",
 		"host:* | stats count() as each by host, level | stats sum(each) as n by each, level",
 	}
-	queries := slices.Clone(exact)
+	queries := append(slices.Clone(exact), "* | stats count() as each by host | stats sum(each) if (each:>30) as n")
 	for range 100 {
 		queries = append(queries, randomStatistics(r))
 	}
@@ -128,7 +129,7 @@ func TestARowLeadsToItsLinesAmongArraysAndOtherForms(t *testing.T) {
 	var records []clustertest.Record
 	for _, value := range []any{
 		"prod", "PROD", []any{"prod", "eu"}, []any{[]any{"prod", "eu"}}, "caf\u00e9", "cafe\u0301", "[main]", []any{"[main]"},
-		"", []any{""}, 7, "7.0", []any{7, 30}, "a/b | c\n", []any{"a/b | c\n"}, "\x1b[1mprod",
+		"", []any{""}, 7, "7.0", []any{7, 30}, "a/b | c\n", []any{"a/b | c\n"}, "\x1b[1mprod", "ERROR", []any{"ERROR", "ERROR"},
 	} {
 		records = append(records, clustertest.Record{"message": "a", "tag": value, "level": value},
 			clustertest.Record{"message": "b", "e": map[string]any{"code": value}}, clustertest.Record{"message": "c", "e": []any{map[string]any{"code": value}}})

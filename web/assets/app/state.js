@@ -129,6 +129,9 @@ export function link(changes = {}) {
   return url.href;
 }
 
+/** The URL of the answer on show. */
+export const fixedLink = () => link({ ...onShow.range(), within: state.within, live: '' });
+
 /** @param {Partial<State>} changes */
 function apply(changes) {
   const changed = new Set(names.filter((name) => name in changes && changes[name] !== state[name]));

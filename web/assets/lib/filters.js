@@ -51,7 +51,8 @@ export function equals(name, value, quoted, quotedName) {
     return start === '' ? `${field}:*` : `${field}:${quote(start)}*`;
   }
   const operator = name === 'level' && quoted === undefined ? '=' : ':=';
-  return `${field}${operator}${quoted ?? (/^[\w./@-]+$/.test(value) && !value.includes('..') && !scheme ? value : quote(value))}`;
+  const bare = operator === '=' ? /^[a-z]+$/i : /^[\w./@-]+$/; // After "=", a bare 30 equals 30.0.
+  return `${field}${operator}${quoted ?? (bare.test(value) && !value.includes('..') && !scheme ? value : quote(value))}`;
 }
 
 /**

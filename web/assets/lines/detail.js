@@ -1,6 +1,6 @@
 // The panel that shows one line whole.
 
-import { go, link, state } from '../app/state.js';
+import { fixedLink, go, state } from '../app/state.js';
 import { collect, Latest, messageOf } from '../lib/api.js';
 import { fill, h, keepingFocus } from '../lib/dom.js';
 import { bytes } from '../lib/format.js';
@@ -58,13 +58,9 @@ export class Detail {
   line = null;
   #request = new Latest();
 
-  /**
-   * @param {() => Range} searchedRange
-   * @param {() => void} retry fetches a link's line again
-   */
-  constructor(searchedRange, retry) {
+  /** @param {() => void} retry fetches a link's line again */
+  constructor(retry) {
     this.retry = retry;
-    this.searchedRange = searchedRange;
   }
 
   /** @param {Line} line */
@@ -124,7 +120,7 @@ export class Detail {
         h('div', 'inline wrap',
           button('Lines around', () => this.lookAround(), { icon: 'around', title: 'Lines around this one (c)' }),
           trace && button('Whole trace', () => this.showTrace(), { icon: 'search', title: 'Its lines from 15 minutes either side (w)' }),
-          iconButton('link', 'Copy a link to this line', () => copy(link({ ...this.searchedRange(), live: '' }), 'a link to this line')),
+          iconButton('link', 'Copy a link to this line', () => copy(fixedLink(), 'a link to this line')),
           iconButton('copy', 'Copy the line as JSON', () => copy(safeJSON(line), 'the line'))),
         this.#text('message', line.message, 'full-message'),
         h('dl', 'field-table', Object.keys(line.fields).sort().map((name) => this.#field(line, name))),

@@ -1,6 +1,6 @@
 // The strip above the lines: the verdict, and what can be done with the answer.
 
-import { go, link, state } from '../app/state.js';
+import { fixedLink, go, state } from '../app/state.js';
 import { fill, h } from '../lib/dom.js';
 import { grouped } from '../lib/format.js';
 import { rangeParams } from '../lib/time.js';
@@ -34,7 +34,7 @@ export class Toolbar {
     this.pause = button('Pause', () => view.tail.togglePause(), { icon: 'pause', class: 'small', title: 'Pause (p)' });
     this.resume = button('Resume', () => view.tail.togglePause(), { icon: 'play', class: 'small primary', title: 'Resume (p)' });
     this.newest = button('Show the newest', () => view.list.showTop(), { class: 'small primary' });
-    const share = () => copy(link({ ...view.searchedRange(), within: state.within, live: '' }), 'a link to this view');
+    const share = () => copy(fixedLink(), 'a link to this view');
     this.element = h('div', {}, h('div', 'toolbar',
       this.#views.element, this.#verdict, this.pause, this.resume, this.newest, this.#extent,
       h('div', 'inline tools-end',

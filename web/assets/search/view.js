@@ -11,6 +11,7 @@ import { Detail } from '../lines/detail.js';
 import { LineList } from '../lines/list.js';
 import { parseLineRef } from '../lines/row.js';
 import { addToHistory } from './completion.js';
+import { mayHaveSubquery } from './counted.js';
 import { showFanout } from './fanout.js';
 import { DatasetPicker } from './datasets.js';
 import { FieldsPanel } from './fields.js';
@@ -62,7 +63,7 @@ export class SearchView {
   #histogram = new Histogram(() => this.#showStatus());
   #patterns = new PatternsView(() => this.#showStatus());
   #table = new StatsTable((message, position) => this.#box.showMistake(message, position));
-  #detail = new Detail(() => this.searchedRange(), () => this.#showLine());
+  #detail = new Detail(() => this.#showLine());
   #box = new QueryBox(() => this.fields.names, () => this.#submit());
   #picker = new TimePicker(() => this.searchedRange(), (range) => this.#submit({ ...range, live: range.to ? '' : state.live }));
   #live = button('Live', () => this.#toggleLive(), { icon: 'play', class: 'collapses live-toggle', title: 'Live tail (l)' });
@@ -128,10 +129,10 @@ export class SearchView {
     if (this.#awaitsParser || this.element.matches('.tabular')) return fixedRange(this.#table.summary) ?? { from: state.from, to: state.to };
     const { first } = this.results;
     const range = state.live ? this.tail.range : fixedRange(first) ?? this.#begun;
-    // An end that the reader chose stays, and so does one near which the list may lack lines.
+    // An end that the reader chose stays. So does one near which the list may lack lines, or a subquery may have found some.
     const lines = this.list.element.matches('.stale') ? [] : this.list.lines;
     const knowsNewest = state.live ? !this.tail.incomplete : first ? first.status === 'complete' && (state.first !== 'oldest' || !first.next) : state.first !== 'oldest' && lines.length > 0;
-    if (state.to !== '' && !state.live || !knowsNewest) return range;
+    if ((state.to !== '' || mayHaveSubquery()) && !state.live || !knowsNewest) return range;
     // In a live tail, a host whose clock is ahead must not stretch the range.
     const end = Date.parse(range.to) + (state.live ? 2000 : 0);
     const times = (state.live ? lines.slice(0, 1000) : [...lines.slice(0, 1), ...lines.slice(-1)]).map((line) => line.time);

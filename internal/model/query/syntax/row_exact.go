@@ -40,13 +40,15 @@ func (q *Query) exactLines(tests []groupTest, others []string) ExactLines {
 		if t.filterFindsAll() {
 			filters = append(filters, t.spell())
 		}
+		if coloured := t.coloured(); coloured != "" {
+			filters = append(filters, "-"+coloured)
+		}
 		if !isSpelled {
 			continue
 		}
-		copied := t
-		copied.name = fmt.Sprint("counted_", i+1)
-		stages += fmt.Sprintf(" | extract /(?s)^(?P<%s>%s)$/ from %s", copied.name, t.expression(), spellName(t.name))
-		conditions, suspects = append(conditions, copied.spell()), append(suspects, t.suspects()...)
+		copied := fmt.Sprint("counted_", i+1)
+		stages += fmt.Sprintf(" | extract /(?s)^(?P<%s>%s)$/ from %s", copied, t.expression(), spellName(t.name))
+		conditions, suspects = append(conditions, t.spellFor(copied)), append(suspects, t.suspects()...)
 	}
 	if len(suspects) == 0 {
 		return ExactLines{}
@@ -102,6 +104,14 @@ func (t groupTest) expression() string {
 	return text.String()
 }
 
+// coloured returns a term for values in colour, if the test's filter would take those for its own.
+func (t groupTest) coloured() string {
+	if t.wants != wantsValue || !agg.FoldsCase(t.name) || strings.Contains(t.value, "\x1b") {
+		return ""
+	}
+	return spellName(t.name) + `:/\x1b/`
+}
+
 // suspects returns terms for the lines that the test's filter may take otherwise than a group does.
 func (t groupTest) suspects() (terms []string) {
 	isArray := func(name string) string { return query.Quote(name) + `:*"["*` }
@@ -112,6 +122,9 @@ func (t groupTest) suspects() (terms []string) {
 	}
 	if t.wants == wantsValue {
 		terms = append(terms, fmt.Sprintf("-%s:/^%s$/", query.Quote(t.name), t.expression()))
+	}
+	if coloured := t.coloured(); coloured != "" {
+		terms = append(terms, coloured)
 	}
 	if t.wants != wantsNothing {
 		terms = append(terms, isArray(t.name))

@@ -75,8 +75,11 @@ func spellTests(tests []groupTest) (terms []string) {
 	return terms
 }
 
-func (t groupTest) spell() string {
-	switch name := spellName(t.name); {
+func (t groupTest) spell() string { return t.spellFor(t.name) }
+
+// spellFor is spell for a field that has a copy of the value.
+func (t groupTest) spellFor(field string) string {
+	switch name := spellName(field); {
 	case t.wants == wantsNothing:
 		return "-" + name + ":*"
 	case t.wants == wantsNoAmount:
@@ -90,12 +93,12 @@ func (t groupTest) spell() string {
 	if agg.FoldsCase(t.name) {
 		operator = "=="
 	}
-	quoted := query.Quote(t.name) + operator + query.Quote(t.value)
+	quoted := query.Quote(field) + operator + query.Quote(t.value)
 	want, err := Parse(quoted)
 	if err != nil {
 		return quoted // Its user reports that.
 	}
-	plain, _ := firstThat(func(q *Query) bool { return q.String() == want.String() && isPlainTerm(q.Source) }, t.name+operator+t.value)
+	plain, _ := firstThat(func(q *Query) bool { return q.String() == want.String() && isPlainTerm(q.Source) }, field+operator+t.value)
 	if plain != "" {
 		return plain
 	}

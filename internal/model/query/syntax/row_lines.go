@@ -49,9 +49,11 @@ func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (R
 	if err != nil {
 		return found, err
 	}
-	if second == len(q.Table) {
-		terms = append(terms, q.conditionOf(column)...)
-	} else if !whole || !allGroups || slices.ContainsFunc(q.Table[:second], dropsRows) {
+	condition, isExact := q.conditionOf(column)
+	if terms = append(terms, condition...); !isExact {
+		found.Caveat = caveatWider
+	}
+	if second < len(q.Table) && (!whole || !allGroups || slices.ContainsFunc(q.Table[:second], dropsRows)) {
 		term, caveat := q.takenGroups(second, tests, ofGroups, stepped)
 		if _, err := lines.Narrow(term); err != nil { // It has too many subqueries, say, or a fields stage has dropped the group.
 			term, caveat = "", caveatWider
@@ -135,14 +137,29 @@ func testsOfInput(stats *query.Stats, tests []groupTest) (before []groupTest, wh
 }
 
 // conditionOf spells the condition of the function whose results a column has, if there is one.
-func (q *Query) conditionOf(column string) []string {
-	origin, _ := testsBefore(q.Table, []groupTest{{name: column}})
-	for _, f := range q.Aggregate.Functions {
-		if len(origin) > 0 && f.Label == origin[0].name && f.If != nil {
-			return []string{f.If.String()}
+// It follows the column back through any later stats. isExact is false if one of those has a condition too, which is about rows.
+func (q *Query) conditionOf(column string) (terms []string, isExact bool) {
+	origin, isExact := []groupTest{{name: column}}, true
+	functionOf := func(stats *query.Stats) query.Function {
+		for _, f := range stats.Functions {
+			if len(origin) > 0 && f.Label == origin[0].name {
+				return f
+			}
+		}
+		return query.Function{}
+	}
+	for i, stage := range slices.Backward(q.Table) {
+		if regroup, ok := stage.(*agg.Regroup); ok {
+			f := functionOf(regroup.Plan.Stats)
+			origin, isExact = []groupTest{{name: f.Field}}, isExact && f.If == nil
+		} else {
+			origin, _ = testsBefore(q.Table[i:i+1], origin)
 		}
 	}
-	return nil
+	if f := functionOf(q.Aggregate); f.If != nil {
+		terms = []string{f.If.String()}
+	}
+	return terms, isExact
 }
 
 // takenGroups returns a term for the groups of the first stats that reach the second, at that place in Table, and pass some tests there.
@@ -155,7 +172,8 @@ func (q *Query) takenGroups(second int, tests, settled []groupTest, stepped bool
 		return "", ""
 	}
 	at := slices.IndexFunc(open, func(g query.Group) bool { return g.Width == "" })
-	if at < 0 || stepped && slices.ContainsFunc(q.Table[:second], ranksRows) { // One step would be ranked otherwise than the whole range.
+	// One step would be ranked otherwise than the whole range. And this subquery needs the step's range, while the query's own need the whole.
+	if at < 0 || stepped && (slices.ContainsFunc(q.Table[:second], ranksRows) || len(q.Subqueries()) > 0) {
 		return "", caveatWider
 	}
 	field := open[at].Field

@@ -347,17 +347,20 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After signing out, Back shows the lines again](bug-page-after-sign-out.md)
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
 - [The page's filters fail on a field named `_exists_` or `_missing_`](bug-page-cannot-filter-foreign-names.md)
+- [Three ways from statistics opened other lines](bug-page-cell-opens-other-lines.md)
 - [A clicked filter gives "Complete, 0 lines"](bug-page-filter-changes-query.md)
 - [The page says "Complete" over other minutes, after the gateway refused the range](bug-page-fixes-a-range-by-its-own-clock.md)
 - [An export, or a long line, hangs the page](bug-page-hangs.md)
 - [The page finds no lines for a field that a stage made](bug-page-ignores-stage-fields.md)
 - [The page shows one reader's queries to the next](bug-page-keeps-anothers-queries.md)
 - [The page keeps "Complete" over the last query's lines under a new `stats` query](bug-page-keeps-verdict-for-stats.md)
+- [A click on a level opened none of its lines](bug-page-level-opens-no-lines.md)
 - [The page saves another rule than was meant, or undoes a change](bug-page-loses-work.md)
 - [The page opens other lines than it counted](bug-page-opens-other-lines.md)
 - [The page shows what it could not see as nothing](bug-page-shows-nothing-for-unseen.md)
 - [Parts of the page outlive what they describe](bug-page-shows-stale-parts.md)
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
+- [The page shortened its subquery's range](bug-page-trims-range-of-subquery.md)
 - [The page counts one range and lists another](bug-page-wrong-ranges.md)
 - [`accept-loss` takes one of a pair to hold everything on an old map, and the lines saved since are deleted](bug-pair-on-a-recovered-map.md)
 - [A request's panic ends its member](bug-panic-ends-its-member.md)
@@ -417,6 +420,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restart of control beside many dead nodes stops the shards that work](bug-restarted-control-stops-healthy-shards.md)
 - [A restore into a cluster that went back and grew again makes counts too high](bug-restore-after-growing-again.md)
 - [A lost disk that is put back after added shards and a restore doubles unkeyed lines in counts](bug-restore-and-disk-double-a-count.md)
+- [A restore applied one cluster's removal of a dataset to another's lines](bug-restore-applies-other-clusters-removal.md)
 - [Lines that are restored back from another cluster are counted twice](bug-restore-back-counts-twice.md)
 - [A restore just after a network cut loses lines that are acknowledged later](bug-restore-beside-a-cut.md)
 - [A restore while a node is down makes a grown cluster's counts slow, and partial](bug-restore-beside-a-down-node-slows-counts.md)
@@ -709,6 +713,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
 - [A node that could not write its receipt panicked](bug-unwritten-receipt-ends-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
+- [A dataset that was removed before the upgrade came back in a restore](bug-upgrade-forgets-removed-dataset.md)
 - [After an upgrade, an old delete took lines that it had spared](bug-upgrade-widens-old-delete.md)
 - [An upgraded cluster took one dataset's lines for another's first try](bug-upgraded-cluster-loses-second-datasets-copy.md)
 - [A gateway that is upgraded after a restore takes backups with no lineage](bug-upgraded-gateway-lacks-the-lineage.md)

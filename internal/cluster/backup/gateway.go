@@ -203,7 +203,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	if m.ClusterVersion >= shardmap.ThirdClusterVersion {
 		info.Restores = restoreVersion
 	}
-	info.Removed, info.KeptSettings = removalsOf(m), keptSettings(m.Settings, g.Records.Keys.DeleteKeys())
+	info.Removed, info.KeptSettings = m.Removals(), keptSettings(m.Settings, g.Records.Keys.DeleteKeys())
 	info.ClusterVersion, info.TakesSettings = m.ClusterVersion, m.ClusterVersion >= shardmap.FourthClusterVersion
 	for _, d := range m.Deletions {
 		if d.NeedsRecord() {

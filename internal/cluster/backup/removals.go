@@ -5,37 +5,29 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/settings"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // Removals are as in settings.Removals, by name. Removing a dataset is as final as a delete:
 // a restore leaves out the lines that any of its backups calls removed.
 type Removals map[string]int64
 
-func removalsOf(m *shardmap.Map) Removals {
-	removed := Removals{}
-	for _, h := range m.Horizons { // Release 0.3.0 left only a horizon, which tells as long as the name is unused.
-		if name, exists := m.Settings.NumberedDataset(h.Dataset); name != "" && !exists {
-			removed[name] = h.Arrival
-		}
-	}
-	for _, name := range settings.Removals.Names(m.Settings) {
-		before, _ := settings.Removals.Get(m.Settings, name)
-		removed[name] = max(removed[name], before)
-	}
-	return removed
+// removedFrom returns the removals of a backup's own cluster.
+func removedFrom(m *Manifest, backups []*Manifest) Removals {
+	return removalsIn(backups, func(other *Manifest) bool { return other.Cluster == m.Cluster })
 }
 
-// removedFrom returns the removals that apply to one of some backups: those of its cluster, and of any that may have taken over its lines.
-func removedFrom(m *Manifest, backups []*Manifest) Removals {
+// removedElsewhere returns those of later clusters. Nothing says whether one had taken over the backup's lines.
+func removedElsewhere(m *Manifest, backups []*Manifest) Removals {
+	return removalsIn(backups, func(other *Manifest) bool { return other.Cluster != m.Cluster && !other.Started.Before(m.Started) })
+}
+
+func removalsIn(backups []*Manifest, chosen func(*Manifest) bool) Removals {
 	removed := Removals{}
-	for _, other := range backups {
-		if other.Cluster != m.Cluster && other.Started.Before(m.Started) {
-			continue
-		}
-		for name, before := range other.Removed {
-			removed[name] = max(removed[name], before)
+	for _, m := range backups {
+		for name, before := range m.Removed {
+			if chosen(m) {
+				removed[name] = max(removed[name], before)
+			}
 		}
 	}
 	return removed

@@ -132,7 +132,7 @@ func (r *restore) begin(ctx context.Context) (err error) {
 	if err := r.askControl(ctx, "restore"); err != nil {
 		return err
 	}
-	if newestFirst(r.backups)[0].Version == 1 {
+	if slices.ContainsFunc(r.backups, func(m *Manifest) bool { return m.Version == 1 }) {
 		r.caller.notices.Print("backups of releases up to 0.3.0 do not record sign-outs, saved searches, the page's alert rules, removed datasets, or, under rules, idempotency keys")
 	}
 	if mayUndoADelete(r.backups, r.deletes, info) {
@@ -156,17 +156,23 @@ func (r *restore) begin(ctx context.Context) (err error) {
 // timestamp, and whether a dataset that was removed has had other lines since.
 func (r *restore) readThrough(ctx context.Context, m *Manifest) error {
 	request, isRemoved := r.request.Restore, removedFrom(m, r.backups).takes()
-	kept, removed := map[line.Dataset]bool{}, map[line.Dataset]bool{}
+	isInDoubt := removedElsewhere(m, r.backups).takes()
+	kept, removed, inDoubt := map[line.Dataset]bool{}, map[line.Dataset]bool{}, map[line.Dataset]bool{}
 	r.resent.nextBackup()
 	err := m.readThrough(ctx, func(b *line.Batch) {
 		if isRemoved(b) {
 			removed[b.Dataset] = true
 		} else {
 			kept[b.Dataset], request.Latest = true, max(request.Latest, b.MaxTime)
+			inDoubt[b.Dataset] = inDoubt[b.Dataset] || isInDoubt(b)
 			r.resent.note(b)
 		}
 	})
 	for _, name := range m.Datasets {
+		if inDoubt[line.DatasetNamed(name)] {
+			return fmt.Errorf("%s has lines of the dataset %s, and the cluster of a later backup removed one of that name. "+
+				"If that cluster had taken over these lines, restore its backups alone. Otherwise restore each cluster's apart, with --into", m.dir, name)
+		}
 		if kept[line.DatasetNamed(name)] {
 			request.Datasets = sortedSet(append(request.Datasets, name))
 		}

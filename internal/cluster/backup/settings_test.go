@@ -144,6 +144,24 @@ func TestLinesKeepTheirArrivalUnderANameThatWasUsedBefore(t *testing.T) {
 	})
 }
 
+func TestOneClustersRemovalTakesNoLinesOfAnother(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	c.SetDatasets("pay")
+	sendKeyed(t, c, "pay", "order")
+	run(t, c, 0, "Backed up 1", "backup", dir+"/a")
+	c.Stop()
+	c = clustertest.Start(t, clustertest.Options{Shards: 1})
+	for _, name := range []string{"pay", "default", "pay"} {
+		c.SetDatasets(name)
+	}
+	run(t, c, 0, "Backed up 0", "backup", dir+"/b")
+	run(t, c, 1, "removed one of that name", "restore", "--yes", dir+"/a", dir+"/b")
+	run(t, c, 0, "Restored", "restore", "--yes", dir+"/a")
+	expectOnly(t, c, "order")
+}
+
 func TestARestoreSaysToRepeatADeleteThatFoundNothingAndKeptNoQuery(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})

@@ -56,7 +56,7 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 	if expiring != nil && !confirm {
 		return expiring
 	}
-	d.edit().Settings = next.WithoutOrphanedRestores(c.changeTime())
+	d.edit().Settings = withRemovals(next, d.read(), c.changeTime()).WithoutOrphanedRestores(c.changeTime())
 	if !next.HasArchive() {
 		d.edit().EndRecoveries()
 	}
@@ -64,6 +64,17 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 		c.expireNow(d, expiring)
 	}
 	return nil
+}
+
+// withRemovals records those that only a horizon shows, before their names are used again.
+func withRemovals(next settings.Set, m *shardmap.Map, now int64) settings.Set {
+	for name, before := range m.Removals() {
+		recorded, _ := settings.Removals.Get(next, name)
+		if _, isUsed := settings.Datasets.Get(next, name); isUsed && recorded < before {
+			next = next.With(now, settings.Removals.Put(name, before))
+		}
+	}
+	return next
 }
 
 // awaitConfirmation waits for the members to take the settings of the map of that version.

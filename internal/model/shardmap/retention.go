@@ -30,6 +30,21 @@ func (m *Map) HorizonOf(d line.Dataset) int64 {
 	return m.Horizons.Of(d)
 }
 
+// Removals returns settings.Removals, by name.
+func (m *Map) Removals() map[string]int64 {
+	removed := map[string]int64{}
+	for _, h := range m.Horizons { // Release 0.3.0 left only a horizon, which tells as long as the name is unused.
+		if name, exists := m.Settings.NumberedDataset(h.Dataset); name != "" && !exists {
+			removed[name] = h.Arrival
+		}
+	}
+	for _, name := range settings.Removals.Names(m.Settings) {
+		before, _ := settings.Removals.Get(m.Settings, name)
+		removed[name] = max(removed[name], before)
+	}
+	return removed
+}
+
 // RaiseHorizon moves a dataset's horizon, unless that would take it back.
 func (m *Map) RaiseHorizon(d line.Dataset, horizon int64) {
 	if d == 0 {

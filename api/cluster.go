@@ -203,9 +203,18 @@ type Restore struct {
 	// ClusterVersion is that of the cluster which took the newest backup.
 	ClusterVersion int `json:"cluster_version,omitempty"`
 	// LastDelete is the ID of the last record that the cluster is to take over from the backups.
-	LastDelete string `json:"last_delete,omitempty"`
+	LastDelete string     `json:"last_delete,omitempty"`
+	Dates      BatchDates `json:"dates,omitzero"`
 	// Latest is the latest timestamp of their lines, in Unix nanoseconds.
 	Latest int64 `json:"latest,omitempty"`
+}
+
+// BatchDates tells how the batches of some backups are dated, in Unix nanoseconds.
+type BatchDates struct {
+	// Arrived is their latest arrival.
+	Arrived int64 `json:"arrived,omitempty"`
+	// Ahead has the first and last of some spans, which cover the earliest time of each batch that is dated after its arrival.
+	Ahead [][2]int64 `json:"ahead,omitempty"`
 }
 
 // ClockHeader, on a reply from /healthz, gives the member's clock in Unix nanoseconds.

@@ -15,7 +15,7 @@ type ApplyReply struct {
 	Deletes []string `json:"deletes,omitempty"`
 	// Hides says, in words, which tokens, groups, roles and alerts stop seeing which lines.
 	Hides []string `json:"hides,omitempty"`
-	// Notes say, in words, what becomes of the alert rules that teams have made in the page.
+	// Notes say, in words, what becomes of the alert rules that teams have made in the page, and of senders beside a missing shard.
 	Notes []string `json:"notes,omitempty"`
 	// Warning, in a preview, says why the changes may delete more than Deletes says.
 	Warning string `json:"warning,omitempty"`

@@ -1,6 +1,6 @@
 # A change beside a dead node holds keyed requests while control is down
 
-State: open
+State: fixed
 
 **Found by** an independent test of [the search for first tries](first-tries.md), which brought this bug.
 
@@ -8,6 +8,10 @@ State: open
 
 **Cause.** A no takes every member's word, since the dead one may have an unacknowledged first try. Only control can end its membership.
 
-**Why it is left.** Going by two replicas brings back [the repeats beside a paused node](bug-rule-change-beside-paused-node-doubles.md). Confirming the change later would not help, as it is in force by then. A fix needs a change to take effect only once silent members are dropped.
+**Fix.** Before such a change, the controller asks every node for a heartbeat, and waits until each working shard's silent member is dropped. Senders go on by the old settings meanwhile, so they no longer wait those 3 to 5 s either.
 
-**Test.** `TestAChangeBesideADeadNodeHoldsNobody` in `write/intake` is expected to fail.
+**Cost.** `apply` takes up to 7 s longer beside a node that has just stopped, or that control cannot hear.
+
+**What is left.** A node may stop in the milliseconds between its answer and the change, and control in the seconds after. Requests then get 503, since going by two replicas brings back [the repeats beside a paused node](bug-rule-change-beside-paused-node-doubles.md).
+
+**Test.** `TestAChangeBesideASilentNodeHoldsNobodyOnceControlIsDown` in `server/gateway`.

@@ -1,6 +1,6 @@
 # A resend repeats made-up lines once the others' dataset is removed
 
-State: open
+State: fixed
 
 **Found by** an independent test of [the search for first tries](first-tries.md).
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** `HasTaken` says no for a removed dataset's batch, and a gateway asks for the made-up lines' batch only after it has found the first division.
 
-**Why it is left.** A removed dataset's batches are soon erased, so a yes for them would only shorten the gap. A fix needs the gateway to ask for each earlier division's remainder, under each later list of rules.
+**Fix.** If no earlier division is stored, a gateway asks for the lines that each one dropped, as every later list of rules would have stored them. Those stand for the division. That covers batches that have expired, too.
 
-**Test.** `TestMadeUpLinesAreNotRepeatedOnceADatasetIsRemoved` in `write/intake` is expected to fail.
+**Cost.** One more round trip, for old lines of which an earlier list dropped some.
+
+**Test.** `TestMadeUpLinesAreNotRepeatedOnceADatasetIsRemoved` in `write/intake`.

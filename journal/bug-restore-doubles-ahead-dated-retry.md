@@ -1,6 +1,6 @@
 # A retry that is dated ahead is stored twice after a change of rules and a restore
 
-State: open
+State: fixed
 
 **Found by** an independent test of [the search for first tries](first-tries.md), which misses this case.
 
@@ -8,6 +8,10 @@ State: open
 
 **Cause.** By the code, a gateway surveys the shards when the restore changes the settings, which is before the lines are written. So `ingest.Writer.AreNew` takes their times for unused, and the gateway looks for no first try.
 
-**Not tried.** Gateways could survey again when a restore ends.
+**Fix.** A restore voids every survey as it begins and as it ends. Meanwhile, a request gets 503 if the backups may have a first try of it from before a change, and that is not yet restored. The restore's record says how its batches are dated, so other requests do not wait.
 
-**Test.** `TestARetryThatIsDatedAheadIsStoredOnceAfterARestore` in `cluster/backup` is expected to fail.
+**Cost.** A backlog from before a change that alters it waits for the restore.
+
+**What failed.** Holding only lines that are dated before the change, or ahead of the present. The model found lines that had been ahead, and no longer were.
+
+**Test.** `TestARetryThatIsDatedAheadIsStoredOnceAfterARestore` in `cluster/backup`, and `TestEachSendersRequestIsStoredOnceInAnyHistory` in `write/intake`.

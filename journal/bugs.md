@@ -6,7 +6,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
-- [A change beside a dead node holds keyed requests while control is down](bug-change-beside-dead-node-needs-control.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
@@ -17,11 +16,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
-- [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
-- [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
-- [A retry that is dated ahead is stored twice after a change of rules and a restore](bug-restore-doubles-ahead-dated-retry.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
@@ -122,6 +118,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A chain of backups erased lines that were sent after a delete](bug-chain-erases-lines-sent-after-delete.md)
 - [A chain of backups lacks the lines of a gateway that was frozen](bug-chain-misses-lines-of-woken-gateway.md)
 - [A chain of backups brought back a removed dataset](bug-chain-revives-removed-dataset.md)
+- [A change beside a dead node holds keyed requests while control is down](bug-change-beside-dead-node-needs-control.md)
 - [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
 - [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
@@ -146,6 +143,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A count is too low once a diverted batch has changed its home](bug-count-remembers-a-former-home.md)
 - [After a crash loop of a whole shard, a busy tail goes on leaving out late lines](bug-crash-loop-blinds-a-tail.md)
 - [A peer's cursor skips lines after a restored virtual machine has restarted](bug-cursor-outlives-reverted-memory.md)
+- [A diverted try is repeated across a change of the rules](bug-cut-gateway-diverts-retry-by-old-rules.md)
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
 - [A cut list of field names has a hole](bug-cut-names-have-a-hole.md)
 - [A gateway that is cut off from the nodes makes the others refuse its `_bulk` retries](bug-cut-off-gateway-blocks-bulk.md)
@@ -365,6 +363,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`accept-loss` takes one of a pair to hold everything on an old map, and the lines saved since are deleted](bug-pair-on-a-recovered-map.md)
 - [A request's panic ends its member](bug-panic-ends-its-member.md)
 - [A flood of long queries was parsed far past its deadline](bug-parsing-comes-before-admission.md)
+- [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
 - [A pasted option or negative number misses its line after some punctuation](bug-pasted-minus-after-punctuation.md)
 - [Pasted JSON does not find the record that it came from](bug-pasted-record-misses-its-line.md)
 - [Pasted `localhost:8080`, `/api/` and `-5` are read as syntax](bug-pasted-text-is-syntax.md)
@@ -393,10 +392,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
 - [Some 503s lack `Retry-After`, and the API's description differs from the gateway](bug-reference-contradicts-gateway.md)
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
+- [A write that the new rules refused is finished beside its retry](bug-refused-division-is-finished-beside-its-retry.md)
 - [A request with no key that is sent again after a refusal and a delete is lost](bug-refused-request-stays-deleted.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [An upload is acknowledged into a dataset that has been removed](bug-removed-dataset-acknowledges-upload.md)
+- [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
 - [Removing a dataset made replicas forgive a lost batch of any dataset](bug-removed-dataset-hides-rollback.md)
 - [A rule that has been removed can still fire](bug-removed-rule-fires.md)
 - [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)
@@ -429,6 +430,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore counts deleted lines as restored](bug-restore-counts-deleted-lines.md)
 - [A restore deletes the cluster's own lines, and does not say so](bug-restore-deletes-live-lines.md)
 - [After a loss, a restore applies another cluster's deletes unasked](bug-restore-deletes-lost-lines.md)
+- [A retry that is dated ahead is stored twice after a change of rules and a restore](bug-restore-doubles-ahead-dated-retry.md)
 - [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
 - [Under rules, a restore forgot its idempotency keys](bug-restore-forgets-keys-under-rules.md)
 - [A restore into a dataset makes a live sender's retry count as new](bug-restore-into-doubles-live-retry.md)

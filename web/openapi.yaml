@@ -841,6 +841,12 @@ components:
         settings: {type: string, format: byte, description: "Their sign-outs, alert rules and saved searches, as in a manifest."}
         retries: {type: string, format: byte, description: "What the IDs of their lines follow from, as in a manifest."}
         cluster_version: {type: integer, description: "That of the cluster which took the newest backup."}
+        dates:
+          type: object
+          description: How their batches are dated, in Unix nanoseconds.
+          properties:
+            arrived: {type: integer, description: The latest arrival.}
+            ahead: {type: array, items: {type: array, items: {type: integer}}, description: "Spans, as first and last, that cover the earliest time of each batch that is dated after its arrival."}
         last_delete: {type: string, description: "The ID of the last delete that the cluster is to take over from them."}
         latest: {type: integer, description: "The latest timestamp of their lines, in Unix nanoseconds."}
     Me:

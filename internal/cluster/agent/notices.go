@@ -42,9 +42,10 @@ func (a *Agent) AwaitNotices(ctx context.Context) {
 	}
 }
 
-// hearNotice answers under the notice's ID, unless that is 0.
+// hearNotice answers under the notice's ID, unless that is 0. To a node, a notice is the controller's call for a heartbeat.
 func (a *Agent) hearNotice(c *wire.Conn, id uint64, m *msg.Notice) {
 	if a.config.OnNotice == nil {
+		a.ReportNow()
 		return
 	}
 	a.config.OnNotice(m.Body, func(answer []byte) {

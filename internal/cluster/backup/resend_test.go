@@ -11,7 +11,6 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // sendAsTenant sends one line, whose message is its key too. The tenant may be empty.
@@ -49,31 +48,29 @@ func TestATenantsRetryIsStoredOnceAfterAnOldBackupIsRestored(t *testing.T) {
 }
 
 func TestARetryThatIsDatedAheadIsStoredOnceAfterARestore(t *testing.T) {
-	known.Bug(t, "bug-restore-doubles-ahead-dated-retry.md", func(t *testing.T) {
-		dir, now := t.TempDir(), time.Now()
-		sendBoth := func(c *clustertest.Cluster) {
-			for message, at := range map[string]time.Time{"ahead": now.Add(10 * time.Minute), "present": now} {
-				c.Ingest(client.IngestRequest{Key: message, Body: fmt.Appendf(nil, `{"time":%q,"message":%q}`, at.Format(time.RFC3339), message)})
-			}
+	dir, now := t.TempDir(), time.Now()
+	sendBoth := func(c *clustertest.Cluster) {
+		for message, at := range map[string]time.Time{"ahead": now.Add(10 * time.Minute), "present": now} {
+			c.Ingest(client.IngestRequest{Key: message, Body: fmt.Appendf(nil, `{"time":%q,"message":%q}`, at.Format(time.RFC3339), message)})
 		}
-		const datasets = "datasets: {default: {}, pay: {}}\n"
-		before := api.AdminRequest{Settings: datasets + "rules: [{match: 'ahead OR present', dataset: pay}]", Confirm: true}
-		after := api.AdminRequest{Settings: datasets + "rules: [{match: other, dataset: pay}]", Confirm: true}
-		old := clustertest.Start(t, clustertest.Options{Shards: 1})
-		post(t, old, "admin/apply", before)
-		sendBoth(old)
-		post(t, old, "admin/apply", after)
-		run(t, old, 0, "Backed up 2", "backup", dir)
-		old.Stop()
+	}
+	const datasets = "datasets: {default: {}, pay: {}}\n"
+	before := api.AdminRequest{Settings: datasets + "rules: [{match: 'ahead OR present', dataset: pay}]", Confirm: true}
+	after := api.AdminRequest{Settings: datasets + "rules: [{match: other, dataset: pay}]", Confirm: true}
+	old := clustertest.Start(t, clustertest.Options{Shards: 1})
+	post(t, old, "admin/apply", before)
+	sendBoth(old)
+	post(t, old, "admin/apply", after)
+	run(t, old, 0, "Backed up 2", "backup", dir)
+	old.Stop()
 
-		c := clustertest.Start(t, clustertest.Options{Shards: 1})
-		post(t, c, "admin/apply", after)
-		run(t, c, 0, "Restored 2 lines", "restore", "--yes", dir)
-		sendBoth(c)
-		expectCountIn(t, c, "pay", "*", 2)
-		expectCountIn(t, c, "default", "present", 0)
-		expectCountIn(t, c, "default", "ahead", 0)
-	})
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	post(t, c, "admin/apply", after)
+	run(t, c, 0, "Restored 2 lines", "restore", "--yes", dir)
+	sendBoth(c)
+	expectCountIn(t, c, "pay", "*", 2)
+	expectCountIn(t, c, "default", "present", 0)
+	expectCountIn(t, c, "default", "ahead", 0)
 }
 
 func TestAnotherTenantIsNotTakenForTheSenderOfAnOldBackup(t *testing.T) {

@@ -30,9 +30,13 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 	if err := c.claimArchive(file, request.Confirm); err != nil {
 		return errorReply(badRequest{err})
 	}
+	if request.Confirm {
+		c.awaitRollCall(file)
+	}
 	var before, after settings.Set
 	var expiring *expiry
 	var warning string
+	var notes []string
 	run := func(c *controller, d *draft, _ api.AdminRequest) (_ string, err error) {
 		before = d.read().Settings
 		after, err = file.Apply(before, c.changeTime())
@@ -56,6 +60,7 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 				warning = unseenRetention
 			}
 		}
+		notes = c.roster.missingShardNotes(before, after)
 		expiring, err = c.expiryBy(d, after)
 		if err != nil || !request.Confirm {
 			return "", err
@@ -68,7 +73,7 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 
 	reply := api.ApplyReply{Changes: []api.SettingChange{}, Warning: warning, Applied: request.Confirm}
 	reply.Hides = hiddenBy(before, after, request.Tokens)
-	reply.Notes = file.TeamAlertNotes(before, after)
+	reply.Notes = append(file.TeamAlertNotes(before, after), notes...)
 	for _, d := range settings.Diff(before, after) {
 		reply.Changes = append(reply.Changes, api.SettingChange{Setting: d.Path, Before: d.Before, After: d.After})
 	}

@@ -152,6 +152,7 @@ func (c *controller) recordRestore(d *draft, request api.AdminRequest) error {
 		Unfinished: slices.Compact(slices.Sorted(slices.Values(slices.Concat(last.Unfinished, r.Backups)))),
 		Datasets:   line.ListDatasets(slices.Concat(last.Datasets, restoredDatasets(r))...).Names(),
 		Latest:     max(last.Latest, r.Latest),
+		Dates:      backup.JoinDates(last.Dates, r.Dates),
 		LastDelete: cmp.Or(r.LastDelete, last.LastDelete),
 		Changed:    c.newDoubt("").Until,
 	}))...)

@@ -3,6 +3,9 @@ package settings
 import (
 	"cmp"
 	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
 )
 
 // Restores has the latest restore into each target, by RestoreTarget.
@@ -20,8 +23,9 @@ type Restore struct {
 	// Datasets are those that their lines go to, and Latest is those lines' latest timestamp.
 	Datasets []string `json:"datasets,omitempty"`
 	Latest   int64    `json:"latest,omitempty"`
-	// LastDelete is as in api.Restore.
-	LastDelete string `json:"last_delete,omitempty"`
+	// Dates and LastDelete are as in api.Restore.
+	Dates      api.BatchDates `json:"dates,omitzero"`
+	LastDelete string         `json:"last_delete,omitempty"`
 	// Changed is when a command last began or ended, in Unix nanoseconds.
 	Changed int64 `json:"changed"`
 }
@@ -54,6 +58,14 @@ func (s Set) WholeRestore() Restore {
 
 // MayBring reports whether the restore may yet write a line with that timestamp.
 func (r Restore) MayBring(at int64) bool { return len(r.Unfinished) > 0 && at <= r.Latest }
+
+// MayBringFrom reports whether the restore may yet write a batch with that earliest time, which was made before a change.
+func (r Restore) MayBringFrom(before Revision, minTime int64) bool {
+	const lateGateway = int64(time.Minute)
+	arrived := min(r.Dates.Arrived, before.At+lateGateway)
+	isAhead := slices.ContainsFunc(r.Dates.Ahead, func(span [2]int64) bool { return span[0] <= minTime && minTime <= span[1] })
+	return r.MayBring(minTime) && (minTime <= arrived || isAhead)
+}
 
 // LastRestore returns the latest Changed of any restore, or 0.
 func (s Set) LastRestore() (changed int64) {

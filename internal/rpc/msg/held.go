@@ -24,6 +24,9 @@ type AskHeld struct {
 	SurveyFrom int64
 	// Lease asks only for the node's Progress, by which the gateway will go for LeaseTime.
 	Lease bool
+	// Exchange only hands the node a gateway's whole Surveys, and asks for its own.
+	Exchange bool
+	Surveys  []byte
 }
 
 // Kind implements Message.
@@ -38,6 +41,8 @@ func (m *AskHeld) Walk(c *pb.Codec) {
 	pb.Int(c, 12, &m.SurveyFrom)
 	pb.String(c, 13, &m.Sign.Name)
 	pb.String(c, 14, &m.Sign.Value)
+	pb.Bool(c, 15, &m.Exchange)
+	pb.Bytes(c, 16, &m.Surveys)
 }
 
 // Held answers AskHeld.
@@ -47,8 +52,10 @@ type Held struct {
 	Proven bool
 	// The answer covers every batch that this replica will take under rules before Rules, and that any member will before Settled.
 	Rules, Settled settings.Revision
-	// Ahead covers the earliest time of each batch, from SurveyFrom on. Diverted covers the times of the diverted ones.
-	Ahead, Diverted []shardmap.Span
+	// Ahead covers the earliest time of each batch, from SurveyFrom on, and Past those before. Diverted covers the times of the diverted ones.
+	Ahead, Past, Diverted []shardmap.Span
+	// Surveys answers an Exchange.
+	Surveys []byte
 	// Progress is that of the node's map, if a lease was asked for.
 	Progress shardmap.Progress
 }
@@ -66,4 +73,6 @@ func (m *Held) Walk(c *pb.Codec) {
 	pb.Struct(c, 6, &m.Settled)
 	pb.Structs(c, 7, &m.Ahead)
 	pb.Structs(c, 8, &m.Diverted)
+	pb.Structs(c, 9, &m.Past)
+	pb.Bytes(c, 10, &m.Surveys)
 }

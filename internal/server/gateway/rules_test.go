@@ -251,3 +251,16 @@ func TestARetryAcrossTheRemovalOfADatasetIsStoredOnce(t *testing.T) {
 		t.Errorf("there are %d lines once it is back", len(lines))
 	}
 }
+
+func TestAChangeBesideASilentNodeHoldsNobodyOnceControlIsDown(t *testing.T) {
+	c := startRuled(t)
+	c.WaitHealthy()
+	c.Nodes[0].Pause()
+	defer c.Nodes[0].Resume()
+	c.apply(routeRule)
+	for _, control := range c.Controls {
+		control.Kill()
+	}
+	p := intaketest.Protocols[0]
+	c.send(0, p, "key", p.Encode(checkout("a", false)))
+}

@@ -8,6 +8,10 @@ import (
 
 // held answers a gateway that is looking for a request's first try. The zero answer says nothing.
 func (n *Node) held(m *msg.AskHeld) *msg.Held {
+	if m.Exchange {
+		n.surveys.Merge(m.Surveys)
+		return &msg.Held{Surveys: n.surveys.Bytes()}
+	}
 	d := n.replicas.Get(m.Shard)
 	if d == nil {
 		return new(msg.Held)
@@ -20,7 +24,7 @@ func (n *Node) held(m *msg.AskHeld) *msg.Held {
 	}
 	defer snapshot.Release()
 	if m.SurveyFrom != 0 && answer.Rules.Compare(m.Rules) >= 0 {
-		err = survey(d.Store, snapshot, m.SurveyFrom, answer)
+		err = listTimes(d.Store, snapshot, m.SurveyFrom, answer)
 	}
 	for i := 0; i < len(m.Refs) && err == nil && !answer.Any; i++ {
 		answer.Any, err = snapshot.HasTaken(m.Refs[i], m.Sign)
@@ -31,10 +35,14 @@ func (n *Node) held(m *msg.AskHeld) *msg.Held {
 	return answer
 }
 
-func survey(s *store.Store, snapshot *store.Snapshot, from int64, answer *msg.Held) error {
-	const maxSpans = 4
-	for first, last := range snapshot.DivertedTimes {
-		answer.Diverted = shardmap.AddSpan(answer.Diverted, shardmap.Span{First: max(first, 0), Last: max(last, 0)}, maxSpans)
+func listTimes(s *store.Store, snapshot *store.Snapshot, from int64, answer *msg.Held) error {
+	const maxSpans = 8
+	for times, diverted := range snapshot.Times {
+		span := shardmap.Span{First: max(times.First, 0), Last: max(times.Last, 0)}
+		answer.Past = shardmap.AddSpan(answer.Past, span, maxSpans)
+		if diverted {
+			answer.Diverted = shardmap.AddSpan(answer.Diverted, span, maxSpans)
+		}
 	}
 	if cold := s.Boundary().Latest(); cold >= from {
 		answer.Ahead = []shardmap.Span{{First: from, Last: cold}}

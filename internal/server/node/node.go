@@ -37,6 +37,7 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/store"
+	"github.com/shardlight/shardlight/internal/write/survey"
 )
 
 // Config is a node's own settings.
@@ -57,6 +58,7 @@ type Node struct {
 	metrics *metrics
 	machine msg.Machine
 	disk    *disk
+	surveys *survey.Shelf
 
 	urgent, bulk *wire.Pool
 	reach        reach
@@ -83,7 +85,7 @@ type Node struct {
 func Run(ctx context.Context, env *member.Env, config Config) error {
 	disk := newDisk(env.Dir)
 	n := &Node{
-		disk: disk, contacts: backup.LoadContacts(env.Dir),
+		disk: disk, contacts: backup.LoadContacts(env.Dir), surveys: survey.Open(env.Dir),
 		env: env, mapChanged: make(chan struct{}, 1),
 		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes),
 		stores: store.NewShared(store.SharedConfig{

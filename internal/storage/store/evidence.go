@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/cold"
@@ -60,11 +61,23 @@ func (n *Snapshot) readAnywhere(ref line.BatchRef) (*line.Batch, error) {
 	return batches[0], nil
 }
 
-// DivertedTimes yields the first and last time of each of the store's own tables that has a diverted batch.
-func (n *Snapshot) DivertedTimes(yield func(first, last int64) bool) {
-	for i := range n.parts() {
-		if info := n.part(i).Info(); info.Diverted > 0 && !yield(info.MinTime, info.MaxTime) {
-			return
+// Times yields spans that cover every line, hot or cold, and says of each whether it may have a diverted batch.
+func (n *Snapshot) Times(yield func(segment.Span, bool) bool) {
+	more := true
+	each := func(spans []segment.Span, diverted bool) {
+		for _, span := range spans {
+			more = more && yield(span, diverted)
 		}
+	}
+	for i := range n.parts() {
+		info := n.part(i).Info()
+		each(info.Spans.All(), info.Diverted > 0)
+	}
+	segments, err := n.coldSegments(0, math.MaxInt64)
+	if err != nil {
+		each([]segment.Span{{Last: n.cold.boundary.Latest()}}, true)
+	}
+	for _, s := range segments {
+		each(s.Spans, s.Diverted > 0)
 	}
 }

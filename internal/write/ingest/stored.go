@@ -16,7 +16,7 @@ import (
 )
 
 // ErrUnsure means "send it again later".
-var ErrUnsure = errors.New("the request may have been stored before a change of the rules or the datasets, and a node or the archive that could tell is out of reach")
+var ErrUnsure = errors.New("the request may have been stored before a change of the rules or the datasets, and a node or the archive that could tell is out of reach, or a restore is unfinished")
 
 // askDelays are those before a node whose answer settled nothing is asked again.
 var askDelays = backoff.Policy{Min: 20 * time.Millisecond, Max: time.Second}
@@ -28,36 +28,56 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	if req.Attempt != nil {
 		fresh = req.Attempt.ID
 	}
-	layout := w.layout.Load()
-	if layout == nil {
+	if w.layout.Load() == nil {
 		return false, ErrUnavailable
 	}
-	known := w.awaitSurvey(ctx, before)
-	refs := map[line.ShardID][]line.BatchRef{}
+	var refs []line.BatchRef
 	for b := range req.cut(fresh) {
-		home, _ := layout.HomeOf(b.BatchRef) // While a growth is undecided, only the old home can have it.
-		for _, shard := range append(known.standIns(b.MinTime), home) {
-			refs[shard] = append(refs[shard], b.BatchRef)
-		}
+		refs = append(refs, b.BatchRef)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	verdicts := make(chan answers, len(refs))
-	for shard, refs := range refs {
-		go func() {
-			verdicts <- w.askShard(ctx, &msg.AskHeld{Shard: shard, Refs: refs, Rules: before, Sign: req.Sign}, nil)
-		}()
+	type verdict struct {
+		shard line.ShardID
+		heard answers
 	}
-	var err error
-	for range refs {
-		heard := <-verdicts
-		if heard.found() {
-			return true, nil
-		} else if heard == nil {
-			err = ErrUnsure
+	verdicts, saidNo, began := make(chan verdict), map[line.ShardID]bool{}, time.Now()
+	ask := func(shard line.ShardID) {
+		select {
+		case verdicts <- verdict{shard, w.askShard(ctx, &msg.AskHeld{Shard: shard, Refs: refs, Rules: before, Sign: req.Sign})}:
+		case <-ctx.Done():
 		}
 	}
-	return false, err
+	recheck := time.NewTicker(TickEvery)
+	defer recheck.Stop()
+	restored := w.layout.Load().Settings.WholeRestore().Changed
+	for {
+		sight := w.sightOf(before, time.Since(began))
+		if sight.restore.Changed != restored { // The answers so far may be from before it wrote the batches.
+			return w.Stored(ctx, req, before)
+		}
+		settled := !slices.ContainsFunc(refs, sight.awaitsRestore)
+		for _, shard := range sight.witnesses(refs) {
+			if _, asked := saidNo[shard]; !asked && !sight.awaitsSurvey() {
+				saidNo[shard] = false
+				go ask(shard)
+			}
+			settled = settled && saidNo[shard]
+		}
+		if settled {
+			return false, nil
+		}
+		select {
+		case <-ctx.Done():
+			return false, ErrUnsure
+		case <-recheck.C:
+		case v := <-verdicts:
+			if v.heard.found() {
+				return true, nil
+			}
+			saidNo[v.shard] = v.heard != nil
+		}
+	}
 }
 
 // answers has the latest of each node to one question.
@@ -91,8 +111,7 @@ func (all answers) speakFor(members []shardmap.NodeID, before settings.Revision)
 }
 
 // askShard puts a question to a shard's members, whoever those come to be, until their answers settle it. It returns nil if ctx ends first.
-// onAnswer, unless it is nil, sees each answer as it comes.
-func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld, onAnswer func(*msg.Held)) answers {
+func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -133,9 +152,6 @@ func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld, onAnswer f
 		case a := <-replies:
 			if a.held != nil {
 				heard[a.node] = a.held
-				if onAnswer != nil {
-					onAnswer(a.held)
-				}
 			}
 		}
 	}

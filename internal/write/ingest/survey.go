@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,163 +12,100 @@ import (
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/write/survey"
 )
 
 // Any keyed request may be the retry of one from before a change of the rules, however its lines are dated. To spare
-// new lines that question, a gateway asks every shard once, after each change, which times it holds from the present on.
+// new lines that question, a gateway asks every shard once, after each change and each restore, which times it holds.
 // It also learns where there are diverted batches, which their homes know nothing of.
 
-const (
-	// surveyPatience is how long questions wait for a survey. After that they do without the diverted batches of shards that are down.
-	surveyPatience = 2 * time.Second
-	surveyPoll     = 5 * time.Millisecond
-	maxAheadSpans  = 32
-)
+// surveyKeepers is how many nodes keep the surveys for other gateways.
+const surveyKeepers = 32
 
-// survey tells of the batches that were made by rules before a revision. It is immutable.
-type survey struct {
-	rules settings.Revision
-	// From from on, such a batch has its earliest time in ahead, unless it is on one of the shards that are still awaited.
-	from     int64
-	ahead    []shardmap.Span
-	diverted []divertedSpan
-	awaited  int
-	began    time.Time
-}
-
-// divertedSpan covers the times of some batches for which a shard stood in.
-type divertedSpan struct {
-	shard line.ShardID
-	times shardmap.Span
-}
-
-func (s *survey) covers(rules settings.Revision) bool {
-	return s != nil && s.awaited == 0 && s.rules.Compare(rules) >= 0
-}
-
-// standIns returns the shards that may have a diverted batch with that earliest time.
-func (s *survey) standIns(minTime int64) (shards []line.ShardID) {
-	if s == nil {
-		return nil
-	}
-	for _, d := range s.diverted {
-		if d.times.Has(max(minTime, 0)) {
-			shards = append(shards, d.shard)
-		}
-	}
-	return shards
+// progress is a survey under way. It is immutable.
+type progress struct {
+	*survey.Survey
+	awaited []line.ShardID
+	began   time.Time
 }
 
 // AreNew reports whether it is known that no batch of any of the records was made by rules before a revision. It does not wait.
 func (w *Writer) AreNew(records []line.Record, before settings.Revision) bool {
-	s := w.surveyed.Load()
-	if !s.covers(before) {
+	layout := w.layout.Load()
+	if layout == nil {
 		return false
 	}
-	for i := range records {
-		at := records[i].Time
-		if at < s.from || slices.ContainsFunc(s.ahead, func(span shardmap.Span) bool { return span.Has(at) }) {
-			return false
-		}
-	}
-	return true
+	restore := layout.Settings.WholeRestore()
+	s := w.surveys.Covering(before, restore.Changed)
+	return s != nil && !slices.ContainsFunc(records, func(r line.Record) bool { return r.Time < s.From || s.MayHave(r.Time) || restore.MayBring(r.Time) })
 }
 
-// awaitSurvey returns the best that is known of the batches from before some rules, which may be nil.
-func (w *Writer) awaitSurvey(ctx context.Context, rules settings.Revision) *survey {
-	for {
-		if whole := w.surveyed.Load(); whole.covers(rules) {
-			return whole
-		}
-		s := w.surveying.Load()
-		if s == nil || time.Since(s.began) > surveyPatience || !sleep.For(ctx, surveyPoll) {
-			return s
-		}
-	}
-}
-
-// resurvey starts a survey, if a map has a change that none covers. The caller holds mu.
+// resurvey starts a survey, if a map has a change or a restore that is new to this gateway. The caller holds mu.
 func (w *Writer) resurvey(m *shardmap.Map) {
-	rules, last := m.Settings.LastIntakeChange(), w.surveying.Load()
-	if rules == (settings.Revision{}) || m.ClusterVersion < shardmap.FourthClusterVersion || last != nil && last.rules == rules || w.ctx.Err() != nil {
+	s := survey.Survey{Rules: m.Settings.LastIntakeChange(), Restored: m.Settings.WholeRestore().Changed, KnowsPast: m.ClusterVersion >= shardmap.FifthClusterVersion}
+	last := w.surveying.Load()
+	if s.Rules == (settings.Revision{}) || m.ClusterVersion < shardmap.FourthClusterVersion || last != nil && last.Rules == s.Rules && last.Restored == s.Restored || w.ctx.Err() != nil {
 		return
 	}
 	w.stopSurvey()
 	ctx, stop := context.WithCancel(w.ctx)
-	s := survey{rules: rules, awaited: m.Searched(), began: time.Now()}
-	if last != nil {
-		s.diverted = last.diverted // until each shard has answered again
+	p := progress{Survey: &s, began: time.Now()}
+	for shard := range line.ShardID(m.Searched()) {
+		p.awaited = append(p.awaited, shard)
 	}
 	w.stopSurvey = stop
-	w.surveying.Store(new(s))
-	w.tasks.Go(func() { w.runSurvey(ctx, s) })
+	w.surveying.Store(new(p))
+	w.shareSurveys(ctx)
+	if w.surveys.Covering(s.Rules, s.Restored) == nil {
+		w.tasks.Go(func() { w.runSurvey(ctx, p) })
+	}
 }
 
-func (w *Writer) runSurvey(ctx context.Context, s survey) {
-	var err error
-	s.from, err = w.now(ctx)
+func (w *Writer) runSurvey(ctx context.Context, p progress) {
+	from, err := w.now(ctx)
 	if err != nil {
 		return
 	}
-	update := func(change func()) {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		change()
-		if ctx.Err() == nil {
-			w.surveying.Store(new(s))
-		}
-	}
+	p.Survey = new(*p.Survey)
+	p.From = from
 	var asking sync.WaitGroup
-	for shard := range line.ShardID(s.awaited) {
-		question := &msg.AskHeld{Shard: shard, Rules: s.rules, SurveyFrom: s.from}
+	rules := p.Rules
+	for _, shard := range p.awaited {
 		asking.Go(func() {
-			// One replica's word shows that a shard has stood in. The shard's last word may have to wait for a dead member.
-			heard := w.askShard(ctx, question, func(a *msg.Held) { update(func() { s.addDiverted(shard, a.Diverted) }) })
-			if heard != nil {
-				update(func() { s.add(shard, heard) })
+			heard := w.askShard(ctx, &msg.AskHeld{Shard: shard, Rules: rules, SurveyFrom: from})
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if ctx.Err() == nil {
+				p.Survey = p.With(shard, slices.Collect(maps.Values(heard)))
+				p.awaited = slices.DeleteFunc(slices.Clone(p.awaited), func(each line.ShardID) bool { return each == shard })
+				w.surveying.Store(new(p))
 			}
 		})
 	}
 	asking.Wait()
-	if s.awaited > 0 {
-		return
-	}
-	w.surveyed.Store(&s)
-	w.surveyFile.save(&s)
-}
-
-// add takes one shard's answers. It leaves the slices of earlier copies as they were.
-func (s *survey) add(shard line.ShardID, heard answers) {
-	s.awaited--
-	s.ahead = slices.Clone(s.ahead)
-	s.diverted = slices.DeleteFunc(slices.Clone(s.diverted), func(d divertedSpan) bool { return d.shard == shard })
-	for _, a := range heard {
-		for _, span := range a.Ahead {
-			s.ahead = shardmap.AddSpan(s.ahead, span, maxAheadSpans)
-		}
-		s.addDiverted(shard, a.Diverted)
+	if len(p.awaited) == 0 {
+		w.surveys.Add(*p.Survey)
+		w.shareSurveys(ctx)
 	}
 }
 
-// addDiverted widens the times for which a shard has stood in. It leaves the slices of earlier copies as they were.
-func (s *survey) addDiverted(shard line.ShardID, spans []shardmap.Span) {
-	if len(spans) == 0 {
-		return
-	}
-	var all []divertedSpan
-	var own []shardmap.Span
-	for _, d := range s.diverted {
-		if d.shard == shard {
-			own = append(own, d.times)
-		} else {
-			all = append(all, d)
+// shareSurveys starts to exchange the whole surveys with each node that keeps them, as soon as that answers.
+func (w *Writer) shareSurveys(ctx context.Context) {
+	layout, keepers := w.layout.Load(), 0
+	for _, node := range layout.Nodes {
+		if node.State == shardmap.Removed || keepers == surveyKeepers || layout.ClusterVersion < shardmap.FifthClusterVersion {
+			continue
 		}
+		keepers++
+		w.tasks.Go(func() {
+			for delay := askDelays.Min; ctx.Err() == nil; delay = askDelays.Next(delay) {
+				reply, _ := w.CallNode(ctx, node.ID, &msg.AskHeld{Exchange: true, Surveys: w.surveys.Bytes()}) // Any failure is worth another try.
+				if held, ok := reply.(*msg.Held); ok {
+					w.surveys.Merge(held.Surveys)
+					return
+				}
+				sleep.For(ctx, delay)
+			}
+		})
 	}
-	for _, span := range spans {
-		own = shardmap.AddSpan(own, span, maxAheadSpans)
-	}
-	for _, span := range own {
-		all = append(all, divertedSpan{shard, span})
-	}
-	s.diverted = all
 }

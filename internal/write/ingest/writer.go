@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ import (
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/write/survey"
 )
 
 const (
@@ -74,9 +74,8 @@ type Writer struct {
 	ctx     context.Context // ends at Close
 	tasks   sync.WaitGroup
 
-	// surveying is the latest survey, and surveyed the latest whole one.
-	surveying, surveyed atomic.Pointer[survey]
-	surveyFile          surveyFile
+	surveying atomic.Pointer[progress]
+	surveys   *survey.Shelf
 
 	// Unkeyed requests form one stream a process, so that ties between them
 	// come back in the order of arrival.
@@ -113,11 +112,7 @@ func NewWriter(config Config) *Writer {
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.ticker, w.stopSurvey = time.NewTicker(TickEvery), func() {}
 	w.tasks.Go(func() { w.tick(w.ctx) })
-	if config.Dir != "" {
-		w.surveyFile.path = filepath.Join(config.Dir, "survey")
-	}
-	w.surveyed.Store(w.surveyFile.load())
-	w.surveying.Store(w.surveyed.Load())
+	w.surveys = survey.Open(config.Dir)
 	config.Maps.Subscribe(w.setMap)
 	return w
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // The settings decide which lines go in which batches. So a retry that meets other settings than its first try would make
@@ -26,6 +27,12 @@ type way struct {
 	end     settings.Revision
 }
 
+// follows reports whether w ended later than another way. The present one has no end.
+func (w way) follows(other way) bool {
+	var never settings.Revision
+	return other.end != never && (w.end == never || w.end.Compare(other.end) > 0)
+}
+
 func (b *rulebook) divideBy(w way, p piece) division {
 	request := p.as(w.form)
 	request.Attempt = p.attempt
@@ -34,11 +41,23 @@ func (b *rulebook) divideBy(w way, p piece) division {
 	return d
 }
 
-// choose returns the division by which to save a piece. begun, unless it is nil, is one that this gateway has sent, and that may be stored.
-func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *division) (division, error) {
+// begunDivision is one that this gateway has sent by a map, and that some node may have stored before another refused it.
+type begunDivision struct {
+	division
+	layout *shardmap.Map
+}
+
+// mayBeOutOfSight reports whether it can be stored, though the shards' members have said no.
+func (b *begunDivision) mayBeOutOfSight(now *shardmap.Map) bool {
+	return b.layout.ClusterVersion < shardmap.FifthClusterVersion || slices.ContainsFunc(b.layout.Shards, func(then shardmap.Shard) bool {
+		return then.Leaving != 0 || then.Epoch != now.Shards[then.ID].Epoch
+	})
+}
+
+// choose returns the division by which to save a piece. begun may be nil.
+func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *begunDivision) (_ division, err error) {
 	now := way{program: book.present}
 	if p.job != nil {
-		var err error
 		now.form, err = s.formUnder(ctx, book, p.job)
 		if err != nil {
 			return division{}, err
@@ -46,16 +65,25 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *di
 	}
 	present := book.divideBy(now, p)
 	chosen := book.fresh(present, p)
-	if begun != nil {
-		chosen = *begun
-	}
+	var stored *division
 	if p.mayBeRetry {
-		others := slices.DeleteFunc(append(s.earlierDivisions(ctx, book, p, present), present), chosen.sameBatches)
-		stored, err := s.firstStored(ctx, others, begun == nil)
-		if err != nil {
-			return division{}, err
+		ways := s.earlierWays(ctx, book, p, present)
+		others := book.divideByEach([]division{present}, ways, p)
+		if begun == nil {
+			others = slices.DeleteFunc(others, chosen.sameBatches)
 		}
-		chosen = *cmp.Or(stored, &chosen)
+		stored, err = s.firstStored(ctx, others)
+		if stored == nil && err == nil {
+			stored, err = s.firstStored(ctx, book.remainders(others, append(ways, now), p))
+		}
+	}
+	switch {
+	case err != nil:
+		return division{}, err
+	case stored != nil:
+		chosen = *stored
+	case begun != nil && (!p.mayBeRetry || begun.mayBeOutOfSight(s.config.Map())):
+		chosen = begun.division
 	}
 	if chosen.sameBatches(present) {
 		return present, nil
@@ -63,8 +91,35 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *di
 	return book.revived(book.divideBy(chosen.way, p)), nil
 }
 
-// earlierDivisions returns those, other than the present one, by which a piece may have been stored.
-func (s *Service) earlierDivisions(ctx context.Context, book *rulebook, p piece, present division) (others []division) {
+// divideByEach adds to some divisions of a piece those that make other batches.
+func (b *rulebook) divideByEach(divisions []division, ways []way, p piece) []division {
+	for _, w := range ways {
+		if d := b.divideBy(w, p); !slices.ContainsFunc(divisions, d.sameBatches) {
+			divisions = append(divisions, d)
+		}
+	}
+	return divisions
+}
+
+// remainders returns what may have made up for the lines that some divisions dropped. Each stands for its
+// division, whose own batches may have expired since, or gone with their dataset.
+func (b *rulebook) remainders(divisions []division, ways []way, p piece) (all []division) {
+	for _, d := range divisions {
+		if len(d.left) == 0 || len(d.request.Parts) == 0 {
+			continue
+		}
+		later, rest := slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return !w.follows(d.way) }), d.remainder(p)
+		madeUp := b.divideByEach(nil, later, rest)
+		for _, each := range append(madeUp, b.remainders(madeUp, later, rest)...) {
+			each.way, each.name, each.chunk = d.way, d.name, d.chunk
+			all = append(all, each)
+		}
+	}
+	return all
+}
+
+// earlierWays returns those, other than the present one, by which a piece may have been stored.
+func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, present division) (others []way) {
 	last := book.settings.LastIntakeChange()
 	if len(book.earlier) == 0 || s.config.AreNew(present.chunk.Records, last) {
 		return nil
@@ -73,10 +128,7 @@ func (s *Service) earlierDivisions(ctx context.Context, book *rulebook, p piece,
 	try := func(w way) {
 		for _, w.program = range readingsOf(w.program, &present.chunk) {
 			if kind := (way{program: w.program, form: w.form}); !tried[kind] {
-				tried[kind] = true
-				if d := book.divideBy(w, p); !d.sameBatches(present) && !slices.ContainsFunc(others, d.sameBatches) {
-					others = append(others, d)
-				}
+				tried[kind], others = true, append(others, w)
 			}
 		}
 	}
@@ -99,8 +151,8 @@ func (s *Service) earlierDivisions(ctx context.Context, book *rulebook, p piece,
 	return others
 }
 
-// firstStored returns a division of which some batch is stored, or nil. Unless forGood, that need not be the replicas' last word.
-func (s *Service) firstStored(ctx context.Context, divisions []division, forGood bool) (_ *division, err error) {
+// firstStored returns a division of which some batch is stored, or nil.
+func (s *Service) firstStored(ctx context.Context, divisions []division) (_ *division, err error) {
 	if len(divisions) == 0 {
 		return nil, nil
 	}
@@ -114,9 +166,6 @@ func (s *Service) firstStored(ctx context.Context, divisions []division, forGood
 	}
 	answers := make(chan answer, len(divisions))
 	for _, d := range divisions {
-		if !forGood {
-			d.end = settings.Revision{}
-		}
 		asking.Go(func() {
 			if stored, err := s.config.Stored(ctx, d.request, d.end); stored {
 				answers <- answer{stored: &d}

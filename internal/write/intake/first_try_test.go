@@ -14,16 +14,20 @@ import (
 
 // inRetryWorld plays a scene with one request of a kind, and returns how many batches that leaves.
 func inRetryWorld(t *testing.T, kind string, scene func(*retryWorld, *modelRequest)) (batches int) {
+	return inShards(t, 1, kind, scene)
+}
+
+func inShards(t *testing.T, shards int, kind string, scene func(*retryWorld, *modelRequest)) (batches int) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(27 * 365 * 24 * time.Hour)
-		w, random := newRetryWorld(t), rand.New(rand.NewPCG(0, 0))
+		w, random := newRetryWorld(t, shards), rand.New(rand.NewPCG(0, 0))
 		r := newModelRequest(random, 0)
 		for r.kind != kind {
 			r = newModelRequest(random, 0)
 		}
 		scene(w, r.from(modelSender{tenant: "shop"}))
 		w.settle()
-		w.replicas[0].do(func() { batches = len(w.replicas[0].batches) })
+		batches = len(w.stored())
 	})
 	return batches
 }
@@ -121,64 +125,31 @@ func TestLinesThatWereDroppedAndSentAgainKeepTheirOrder(t *testing.T) {
 	})
 }
 
-func TestAGatewayWithNoSurveyDivertsNewLines(t *testing.T) {
-	known.Bug(t, "bug-past-rule-change-stops-diverting.md", func(t *testing.T) {
-		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-			w.latest = w.latest.Clone()
-			w.latest.Shards = append(w.latest.Shards, shardmap.Shard{Epoch: 1, Members: []shardmap.NodeID{4, 5, 6}})
-			w.change("rules: [{mask: card}]") // The gateways first hear of it beside the missing shard.
-			for _, key := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
-				r.header.Set("Idempotency-Key", key)
-				r.saved.Store(false)
-				r.send(w.gateways[0])
-				if !r.saved.Load() {
-					t.Errorf("request %s is refused", key)
-				}
-			}
-		})
-	})
-}
-
-func TestAChangeBesideADeadNodeHoldsNobody(t *testing.T) {
-	known.Bug(t, "bug-change-beside-dead-node-needs-control.md", func(t *testing.T) {
-		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-			w.replicas[2].setPaused(true)
-			w.change("rules: [{mask: card}]")
-			r.send(w.gateways[0])
-			if !r.saved.Load() {
-				t.Error("the request is refused")
-			}
-		})
-	})
-}
-
 func TestMadeUpLinesAreNotRepeatedOnceADatasetIsRemoved(t *testing.T) {
-	known.Bug(t, "bug-removed-dataset-doubles-made-up-lines.md", func(t *testing.T) {
-		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-			r.header.Del("X-Scope-OrgID")
-			w.change("datasets: {default: {}, pay: {}}\nrules: [{match: noise, drop: true}, {match: '*', dataset: pay}]")
-			r.send(w.gateways[0])
-			w.change("rules: []")
-			r.send(w.gateways[0])
-			w.change("datasets: {default: {}}")
-			synctest.Wait()
-			for _, each := range w.replicas {
-				each.do(func() {
-					maps.DeleteFunc(each.batches, func(_ line.BatchID, b line.Batch) bool { return b.Dataset == line.DatasetNamed("pay") })
-				})
-			}
-			r.send(w.gateways[0])
-			w.settle()
-			batches := map[line.Dataset]int{}
-			w.replicas[0].do(func() {
-				for _, b := range w.replicas[0].batches {
-					batches[b.Dataset]++
-				}
+	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		r.header.Del("X-Scope-OrgID")
+		w.change("datasets: {default: {}, pay: {}}\nrules: [{match: noise, drop: true}, {match: '*', dataset: pay}]")
+		r.send(w.gateways[0])
+		w.change("rules: []")
+		r.send(w.gateways[0])
+		w.change("datasets: {default: {}}")
+		synctest.Wait()
+		for _, each := range w.replicas {
+			each.do(func() {
+				maps.DeleteFunc(each.batches, func(_ line.BatchID, b line.Batch) bool { return b.Dataset == line.DatasetNamed("pay") })
 			})
-			if n := batches[line.DatasetNamed(line.DefaultDataset)]; n != 1 {
-				t.Errorf("the default dataset has %d batches", n)
+		}
+		r.send(w.gateways[0])
+		w.settle()
+		batches := map[line.Dataset]int{}
+		w.replicas[0].do(func() {
+			for _, b := range w.replicas[0].batches {
+				batches[b.Dataset]++
 			}
 		})
+		if n := batches[line.DatasetNamed(line.DefaultDataset)]; n != 1 {
+			t.Errorf("the default dataset has %d batches", n)
+		}
 	})
 }
 

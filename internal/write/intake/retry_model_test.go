@@ -74,6 +74,7 @@ func (r *modelRequest) from(sender modelSender) *modelRequest {
 		equal.path += "?dataset=" + sender.parameter
 	}
 	equal.header.Set("X-Scope-OrgID", sender.tenant)
+	equal.header.Set("Authorization", fmt.Sprint(sender.asRole))
 	return equal
 }
 
@@ -99,22 +100,7 @@ func TestARequestIsStoredOnceWhateverChangesAroundIt(t *testing.T) {
 }
 
 func runRetryModel(t *testing.T, seed uint64) {
-	w, random := newRetryWorld(t), rand.New(rand.NewPCG(seed, 0))
-	spread := func(chance float64) {
-		for _, g := range w.gateways {
-			if random.Float64() < chance {
-				g.hear(w.latest)
-			}
-		}
-		for _, r := range w.replicas {
-			if random.Float64() < chance {
-				r.hear(w.latest)
-			}
-			if random.Float64() < chance {
-				r.pull()
-			}
-		}
-	}
+	w, random := newRetryWorld(t, 1), rand.New(rand.NewPCG(seed, 0))
 	var requests []*modelRequest
 	var sending sync.WaitGroup
 	send := func(r *modelRequest) {
@@ -139,7 +125,7 @@ func runRetryModel(t *testing.T, seed uint64) {
 				send(requests[max(0, len(requests)-1-random.IntN(4))])
 			}
 		}
-		spread(0.3)
+		w.spread(random, 0.3)
 	}
 	for _, r := range w.replicas {
 		r.setPaused(false)
@@ -147,7 +133,7 @@ func runRetryModel(t *testing.T, seed uint64) {
 	if err := w.apply("roles: {sender: {write: [default]}}"); err != nil {
 		t.Fatal(err)
 	}
-	spread(1)
+	w.spread(random, 1)
 	sending.Wait()
 	checkStoredOnce(t, seed, w, requests)
 	time.Sleep(time.Minute)
@@ -178,6 +164,23 @@ func checkStoredOnce(t *testing.T, seed uint64, w *retryWorld, requests []*model
 			if owed := r.saved.Load() && !strings.HasPrefix(message, "noise"); copies[message] > 1 || owed && copies[message] == 0 {
 				t.Fatalf("seed %d: %q is stored %d times", seed, message, copies[message])
 			}
+		}
+	}
+}
+
+// spread lets each member hear of the latest map, and each replica pull, by chance.
+func (w *retryWorld) spread(random *rand.Rand, chance float64) {
+	for _, g := range w.gateways {
+		if random.Float64() < chance {
+			g.hear(w.latest)
+		}
+	}
+	for _, r := range w.replicas {
+		if random.Float64() < chance {
+			r.hear(w.latest)
+		}
+		if random.Float64() < chance {
+			r.pull()
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -23,11 +24,14 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/fakewire"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
+	"github.com/shardlight/shardlight/internal/write/survey"
 )
 
-// retryWorld is two real gateways, from their HTTP handlers to their connections, and one shard's replicas that are only memory.
+// retryWorld is two real gateways, from their HTTP handlers to their connections, and replicas that are only memory.
 // Each member hears of a change of the settings when the test says so. It must be made in a synctest bubble.
 type retryWorld struct {
+	t        *testing.T
+	network  *fakewire.Network
 	latest   *shardmap.Map
 	gateways []*modelGateway
 	mu       sync.Mutex // guards the replicas
@@ -53,42 +57,93 @@ func (g *modelGateway) hear(m *shardmap.Map) {
 }
 
 type modelReplica struct {
-	w       *retryWorld
-	slot    int
-	batches map[line.BatchID]line.Batch
+	w           *retryWorld
+	shard, slot int
+	surveys     *survey.Shelf
+	batches     map[line.BatchID]line.Batch
 	// rules has its own revision, and those of the others as of its last pull.
 	rules  [shardmap.Copies]settings.Revision
 	paused bool
 	unread []func()
 }
 
-func newRetryWorld(t *testing.T) *retryWorld {
-	w := &retryWorld{latest: &shardmap.Map{ClusterVersion: shardmap.SupportedClusterVersion, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}}}}
-	network := fakewire.New(t)
-	for slot := range shardmap.Copies {
-		w.replicas = append(w.replicas, &modelReplica{w: w, slot: slot, batches: map[line.BatchID]line.Batch{}})
-		w.latest.Nodes = append(w.latest.Nodes, shardmap.Node{ID: shardmap.NodeID(slot + 1), Address: fmt.Sprint("n", slot)})
-		network.Serve(fmt.Sprint("n", slot), w.replicas[slot])
+func newRetryWorld(t *testing.T, shards int) *retryWorld {
+	w := &retryWorld{t: t, network: fakewire.New(t), latest: &shardmap.Map{ClusterVersion: shardmap.SupportedClusterVersion, Shards: make([]shardmap.Shard, shards)}}
+	for i := range shards * shardmap.Copies {
+		r := &modelReplica{w: w, shard: i / shardmap.Copies, slot: i % shardmap.Copies, batches: map[line.BatchID]line.Batch{}, surveys: survey.Open("")}
+		node := shardmap.Node{ID: shardmap.NodeID(i + 1), Address: fmt.Sprint("n", i)}
+		w.replicas, w.latest.Nodes = append(w.replicas, r), append(w.latest.Nodes, node)
+		w.latest.Shards[r.shard] = shardmap.Shard{ID: line.ShardID(r.shard), Epoch: 1, Members: append(w.latest.Shards[r.shard].Members, node.ID)}
+		w.network.Serve(node.Address, r)
 		go func() {
 			for sleep.For(t.Context(), 500*time.Millisecond) {
-				w.replicas[slot].do(func() { network.Ping(fmt.Sprint("n", slot)) })
+				r.do(func() { w.network.Ping(node.Address) })
 			}
 		}()
 	}
-	for range 2 {
-		g := new(modelGateway)
-		g.current.Store(w.latest)
-		writer := ingest.NewWriter(ingest.Config{Maps: g, Security: wire.Security{Fake: network}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
-		t.Cleanup(writer.Close)
-		c := intake.Config{Writer: writer, Stored: writer.Stored, AreNew: writer.AreNew, Map: g.Current}
-		c.Roles = func(ctx context.Context) []string { return []string{ctx.Value(roleKey{}).(string)} }
-		c.Access = func(ctx context.Context) settings.Access {
-			return settings.AccessOf(g.Current().Settings, c.Roles(ctx)...)
-		}
-		g.Service = intake.New(c)
-		w.gateways = append(w.gateways, g)
-	}
+	w.gateways = []*modelGateway{w.newGateway(), w.newGateway()}
 	return w
+}
+
+func (w *retryWorld) newGateway() *modelGateway {
+	g := new(modelGateway)
+	g.current.Store(w.latest)
+	writer := ingest.NewWriter(ingest.Config{Maps: g, Security: wire.Security{Fake: w.network}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
+	w.t.Cleanup(writer.Close)
+	roles := func(ctx context.Context) []string { return []string{ctx.Value(roleKey{}).(string)} }
+	access := func(ctx context.Context) settings.Access {
+		return settings.AccessOf(g.Current().Settings, roles(ctx)...)
+	}
+	g.Service = intake.New(intake.Config{Writer: writer, Stored: writer.Stored, AreNew: writer.AreNew, Map: g.Current, Roles: roles, Access: access})
+	return g
+}
+
+func (w *retryWorld) shard(number int) []*modelReplica {
+	return w.replicas[number*shardmap.Copies:][:shardmap.Copies]
+}
+
+func (w *retryWorld) setMissing(shard int, missing bool) {
+	for _, r := range w.shard(shard) {
+		r.setPaused(missing)
+	}
+}
+
+// stored returns every batch once, wherever it lies.
+func (w *retryWorld) stored() map[line.BatchID]line.Batch {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	all := map[line.BatchID]line.Batch{}
+	for _, r := range w.replicas {
+		maps.Copy(all, r.batches)
+	}
+	return all
+}
+
+// beginRestore empties the replicas. finish puts each batch back, at its home.
+func (w *retryWorld) beginRestore() (finish func()) {
+	saved, record := w.stored(), settings.Restore{Unfinished: []string{"backup"}}
+	for _, b := range saved {
+		record.Latest, record.Dates = max(record.Latest, b.MaxTime), backup.JoinDates(record.Dates, backup.DatesOf(&b))
+	}
+	for _, r := range w.replicas {
+		r.do(func() { clear(r.batches) })
+	}
+	announce := func(record settings.Restore) {
+		record.Changed = time.Now().UnixNano()
+		w.latest = w.latest.Clone()
+		w.latest.Settings = w.latest.Settings.With(record.Changed, settings.Restores.Put(settings.RestoreTarget(""), record))
+		w.settle()
+	}
+	announce(record)
+	return func() {
+		for _, b := range saved {
+			b.Diverted = false
+			for _, r := range w.shard(int(b.Home)) {
+				r.do(func() { r.batches[b.ID] = b })
+			}
+		}
+		announce(settings.Restore{})
+	}
 }
 
 func (w *retryWorld) apply(text string) error {
@@ -127,7 +182,7 @@ func (r *modelReplica) hear(m *shardmap.Map) {
 
 func (r *modelReplica) pull() {
 	r.do(func() {
-		for _, peer := range r.w.replicas {
+		for _, peer := range r.w.shard(r.shard) {
 			if !peer.paused {
 				maps.Copy(r.batches, peer.batches)
 				r.rules[peer.slot] = peer.rules[peer.slot]
@@ -160,14 +215,20 @@ func (r *modelReplica) take(m *msg.Write) msg.Message {
 }
 
 func (r *modelReplica) held(m *msg.AskHeld) *msg.Held {
+	if m.Exchange {
+		r.surveys.Merge(m.Surveys)
+		return &msg.Held{Surveys: r.surveys.Bytes()}
+	}
 	answer := &msg.Held{Proven: true, Rules: r.rules[r.slot], Settled: slices.MinFunc(r.rules[:], settings.Revision.Compare)}
 	for _, b := range r.batches {
 		if slices.Contains(m.Refs, b.BatchRef) {
 			signed, _ := segment.MayBear(&b, m.Sign)
 			answer.Any = answer.Any || signed || m.Sign.Name == ""
 		}
-		if m.SurveyFrom != 0 && b.MinTime >= m.SurveyFrom {
-			answer.Ahead = shardmap.AddSpan(answer.Ahead, shardmap.Span{First: b.MinTime, Last: b.MinTime}, 4)
+		for spans, has := range map[*[]shardmap.Span]bool{&answer.Ahead: b.MinTime >= m.SurveyFrom, &answer.Past: true, &answer.Diverted: b.Diverted} {
+			if m.SurveyFrom != 0 && has {
+				*spans = shardmap.AddSpan(*spans, shardmap.Span{First: b.MinTime, Last: b.MinTime}, 4)
+			}
 		}
 	}
 	return answer

@@ -58,7 +58,7 @@ func (s *Service) writePiece(ctx context.Context, p piece, fates *fates) error {
 
 // writeDivided saves one division of a piece, and returns it.
 func (s *Service) writeDivided(ctx context.Context, p piece) (chosen division, err error) {
-	var begun *division // is one that some node may have stored, before another refused it
+	var begun *begunDivision
 	defer func() {
 		if begun != nil {
 			err = maybeSent(err)
@@ -75,13 +75,14 @@ func (s *Service) writeDivided(ctx context.Context, p piece) (chosen division, e
 		if err != nil {
 			return chosen, ingest.Unsent{Err: err}
 		}
+		layout := s.config.Map()
 		chosen.request.Rules = &book.revision
 		err = s.config.Writer.Write(ctx, chosen.request)
 		if !errors.Is(err, ingest.ErrMissedRules) {
 			return chosen, err
 		}
 		if !isUnsent(err) {
-			begun = new(chosen)
+			begun = &begunDivision{chosen, layout}
 		}
 		for s.config.Map().Settings.RulesRevision() == book.revision {
 			if !sleep.For(ctx, rulesRecheck) {

@@ -1,0 +1,87 @@
+package intake_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// sendUnderKeys sends a request under each of 8 keys, and returns how many of those were saved.
+func sendUnderKeys(r *modelRequest, to *modelGateway) (saved int) {
+	for key := range 8 {
+		r.header.Set("Idempotency-Key", fmt.Sprint(key))
+		r.saved.Store(false)
+		r.send(to)
+		if r.saved.Load() {
+			saved++
+		}
+	}
+	return saved
+}
+
+func (r *modelRequest) dated(from time.Duration) *modelRequest {
+	r = r.from(modelSender{})
+	r.body = fmt.Sprintf(`{"time":%q,"message":"paid by card"}`, time.Now().Add(from).Format(time.RFC3339))
+	return r
+}
+
+func TestRequestsAreDivertedAfterAChange(t *testing.T) {
+	inShards(t, 2, "keyed", func(w *retryWorld, r *modelRequest) {
+		sendUnderKeys(r.dated(0), w.gateways[0])
+		w.change("rules: [{mask: card}]")
+		time.Sleep(time.Minute)
+		sendUnderKeys(r.dated(0), w.gateways[0])
+		between := r.dated(0)
+		time.Sleep(time.Minute)
+		w.change("roles: {sender: {write: [default]}}")
+		time.Sleep(time.Minute)
+		w.setMissing(1, true)
+		for name, request := range map[string]*modelRequest{"new": r.dated(0), "old": r.dated(-time.Hour), "from between the changes": between} {
+			for _, gateway := range []*modelGateway{w.gateways[0], w.newGateway()} {
+				if saved := sendUnderKeys(request, gateway); saved != 8 {
+					t.Errorf("of 8 requests whose lines are %s, %d are saved", name, saved)
+				}
+			}
+		}
+	})
+}
+
+func TestAFirstTryOnAMissingStandInIsNotRepeated(t *testing.T) {
+	batches := inShards(t, 2, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.setMissing(0, true)
+		time.Sleep(time.Minute)
+		r = r.dated(time.Second)
+		sendUnderKeys(r, w.gateways[0])
+		w.setMissing(0, false)
+		w.setMissing(1, true)
+		w.change("rules: [{mask: card}]")
+		time.Sleep(time.Minute)
+		sendUnderKeys(r, w.gateways[1])
+		w.setMissing(1, false)
+	})
+	if batches != 8 {
+		t.Errorf("8 requests make %d batches", batches)
+	}
+}
+
+func TestAGatewayThatIsCutOffDoesNotDivertARetryByOldRules(t *testing.T) {
+	batches := inShards(t, 2, "keyed", func(w *retryWorld, r *modelRequest) {
+		if err := w.apply("rules: [{mask: card}]"); err != nil {
+			t.Error(err)
+		}
+		w.gateways[0].hear(w.latest)
+		for _, replica := range w.shard(0) {
+			replica.hear(w.latest)
+		}
+		r = r.dated(time.Second)
+		for side := range 2 { // Each gateway reaches only the shard of its own number.
+			w.setMissing(1-side, true)
+			time.Sleep(time.Minute)
+			sendUnderKeys(r, w.gateways[side])
+			w.setMissing(1-side, false)
+		}
+	})
+	if batches != 8 {
+		t.Errorf("8 requests make %d batches", batches)
+	}
+}

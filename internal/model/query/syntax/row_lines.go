@@ -50,7 +50,8 @@ func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (R
 		return found, err
 	}
 	condition, isExact := q.conditionOf(column)
-	if terms = append(terms, condition...); !isExact {
+	terms = append(terms, condition...)
+	if !isExact {
 		found.Caveat = caveatWider
 	}
 	if second < len(q.Table) && (!whole || !allGroups || slices.ContainsFunc(q.Table[:second], dropsRows)) {

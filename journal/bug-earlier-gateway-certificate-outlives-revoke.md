@@ -9,6 +9,9 @@ The remedy is new credentials, on every member and client.
 
 **Cause.** `ca.pem` excludes a certificate by the name of its generation, which those lack. Their other names are the present certificate's too. Java does not apply a trusted certificate's name constraints.
 
-**Left to try.** Replace the public authority in three steps: clients trust both, gateways change over, and clients drop the old. Senders' certificates must then be issued again. It was not built.
+**In part.** `renew` notes such a certificate as it replaces it, and `revoke` then says so, and exits 1. It cannot know of one that an earlier `renew` replaced.
+
+**Left to try.** Replace the public authority in three steps: clients trust both, gateways change over, and clients drop the old. It was designed, and not built.
+The old `ca.pem` has a path length of 0, so it can vouch for no successor. If `revoke` changed over, every sender would stop until it had the new file. If the next `renew` did, a client that had missed the file would stop two years later.
 
 **Test.** `TestAGatewayCertificateOfAnEarlierReleaseCanBeShutOut` in `internal/auth/creds`.

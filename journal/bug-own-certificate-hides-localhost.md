@@ -1,13 +1,13 @@
 # An operator's own certificate that lists `localhost` fails the documented Prometheus configuration
 
-State: cannot be fixed
+State: fixed
 
 **Found by** an independent tester of the operator's tools.
 
 **How it shows.** `gateway.pem` is from the operator's own authority, and has `localhost` among its names. Every member shows it to a client that asks for `localhost`, so one that trusts only `ca.pem` refuses the handshake.
 The docs said that `ca.pem` always serves. Prometheus needs the operator's authority as its `ca_file`.
 
-**Why no fix is possible.** One client asks for `localhost` and trusts `ca.pem`. Another asks for `localhost` and trusts only the operator's authority, as on a gateway's own machine.
+**Why `localhost` cannot serve.** One client asks for `localhost` and trusts `ca.pem`. Another asks for `localhost` and trusts only the operator's authority, as on a gateway's own machine.
 Both follow the docs of a release. Their hellos are the same, so they get the same chain, and a handshake proves the key of only its first certificate. That has one signer:
 
 - If it is the operator's authority, the chain must lead from that to `ca.pem`. But `ca.pem` has a path length of 0, so it vouches for no other authority.
@@ -24,4 +24,6 @@ Both follow the docs of a release. Their hellos are the same, so they get the sa
 
 The second row would cut off working clients at an upgrade, which is worse than a refusal when Prometheus is first set up.
 
-**Test.** `TestCAPEMServesForLocalhostWhateverTheOwnCertificateLists` in `internal/auth/creds`.
+**Fix.** Members have a reserved name, `any.shardlight.internal`, which no operator's certificate lists, and the documented configurations ask for that. We had called the bug unfixable, because we held the name fixed.
+
+**Test.** `TestCAPEMServesForAnyMemberWhateverTheOwnCertificateLists` in `internal/auth/creds`.

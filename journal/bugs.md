@@ -27,7 +27,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Cannot be fixed
 
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
-- [An operator's own certificate that lists `localhost` fails the documented Prometheus configuration](bug-own-certificate-hides-localhost.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)
@@ -340,6 +339,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Without `--state`, another `ship` can end a killed one's text](bug-other-ship-ends-a-spool.md)
 - [If every shard has an outlived copy, a retry gets 200 and its lines go early](bug-outlived-copy-has-nowhere-to-go.md)
 - [In overload, some searches are partial where they should be refused as busy](bug-overload-answers-partial.md)
+- [An operator's own certificate that lists `localhost` fails the documented Prometheus configuration](bug-own-certificate-hides-localhost.md)
 - [A change that ended its caller's access was reported as failed](bug-own-change-is-audited-as-failed.md)
 - [A record's own `line` is taken for logcli's wrapping](bug-own-line-is-unwrapped.md)
 - [After signing out, Back shows the lines again](bug-page-after-sign-out.md)

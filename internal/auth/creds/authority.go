@@ -101,7 +101,7 @@ func (a *Authority) Renew(gatewayHosts []string) error {
 			return err
 		}
 	}
-	if err := errors.Join(a.writeDeleteKeys(), a.keepSignInKey()); err != nil {
+	if err := errors.Join(a.writeDeleteKeys(), a.keepSignInKey(), a.noteIrrevocable()); err != nil {
 		return err
 	}
 	names := a.nextMemberNames()
@@ -114,7 +114,7 @@ func (a *Authority) Renew(gatewayHosts []string) error {
 		return err
 	}
 	_, err := a.noteMemberCertificate()
-	return errors.Join(err, writeLeaf(filepath.Join(dir, localhostCertFile), gatewayTemplate([]string{"localhost"}, generation), a.public))
+	return errors.Join(err, writeLeaf(filepath.Join(dir, localhostCertFile), gatewayTemplate([]string{"localhost", AnyMemberName}, generation), a.public))
 }
 
 func (a *Authority) renewGateway(path string, hosts []string, generation int) error {

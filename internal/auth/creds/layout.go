@@ -29,7 +29,7 @@ const (
 	SignInKeyFile = "signin.key"
 	// generationFile has the number of the oldest generation of them that is let in. It may be absent.
 	generationFile = "generation"
-	// localhostCertFile is shown to clients that ask for localhost, if an operator's own GatewayCertFile lacks that name.
+	// localhostCertFile is shown to clients that ask for AnyMemberName or localhost, if GatewayCertFile lacks that name.
 	localhostCertFile = "localhost.pem"
 	tokenPublicFile   = "token.pub"
 )
@@ -41,7 +41,12 @@ const (
 	tokenKeyFile        = "token.key"
 	issuedFile          = "issued.jsonl"
 	memberSerialsFile   = "member-serials.txt"
+	// irrevocableFile has the last replaced gateway certificate, without its key, that has no name for its generation.
+	irrevocableFile = "irrevocable.der"
 )
+
+// AnyMemberName is a name for which every member has a certificate from PublicCAFile, whoever made GatewayCertFile.
+const AnyMemberName = "any.shardlight.internal"
 
 // MemberName is the name in the members' certificate. Members trust the
 // authority, not host names, so addresses may change freely.

@@ -89,7 +89,7 @@ func (m *Member) PublicTLS() *tls.Config {
 // publicCertificate lets Prometheus know every member as localhost, whatever names the gateway certificate has.
 func (m *Member) publicCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	gateway := m.gateway.get()
-	if hello.ServerName != "localhost" || gateway.Leaf.VerifyHostname("localhost") == nil {
+	if hello.ServerName != "localhost" && hello.ServerName != AnyMemberName || gateway.Leaf.VerifyHostname(hello.ServerName) == nil {
 		return gateway, nil
 	}
 	return cmp.Or(m.localhost.get(), gateway), nil

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Few clients read a list of revoked certificates, but most heed the names that an authority excludes. So each certificate that
@@ -26,6 +27,28 @@ func gatewayGenerationName(n int) string {
 
 func isGatewayGenerationName(name string) bool {
 	return strings.HasSuffix(name, gatewayGenerationSuffix)
+}
+
+// noteIrrevocable comes before the gateway certificate is replaced.
+func (a *Authority) noteIrrevocable() error {
+	cert, err := load(filepath.Join(a.dir, MemberDir, GatewayCertFile), parsePair)
+	if err == nil && !a.HasOwnGatewayCertificate() && !slices.ContainsFunc(cert.Leaf.DNSNames, isGatewayGenerationName) {
+		return writePrivate(filepath.Join(a.dir, AuthorityDir, irrevocableFile), cert.Leaf.Raw)
+	}
+	return nil
+}
+
+// CheckRevoked fails if Renew has replaced a gateway certificate that RevokeReplaced cannot shut out.
+func (a *Authority) CheckRevoked() error {
+	cert, err := load(filepath.Join(a.dir, AuthorityDir, irrevocableFile), x509.ParseCertificate)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || err == nil && time.Now().After(cert.NotAfter):
+		return nil
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("clients will trust a replaced gateway certificate until %s, since an earlier release made it. If it may have been stolen, create new credentials",
+		cert.NotAfter.Format(time.DateOnly))
 }
 
 // excludeReplacedGateways makes both copies of PublicCAFile refuse the generations before the present one.

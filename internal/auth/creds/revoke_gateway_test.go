@@ -109,16 +109,30 @@ func TestAGatewayCertificateOfAnEarlierReleaseCanBeShutOut(t *testing.T) {
 	})
 }
 
-func TestCAPEMServesForLocalhostWhateverTheOwnCertificateLists(t *testing.T) {
-	known.Bug(t, "bug-own-certificate-hides-localhost.md", func(t *testing.T) {
-		s, other := newPublicScene(t), newPublicScene(t)
-		s.must(writeLeaf(filepath.Join(s.dir, MemberDir, GatewayCertFile), gatewayTemplate([]string{"localhost"}, 1), other.public))
-		member, err := LoadMember(filepath.Join(s.dir, MemberDir))
-		s.must(err)
-		shown, err := member.publicCertificate(&tls.ClientHelloInfo{ServerName: "localhost"})
-		s.must(err)
-		if !trusts(s.roots(""), shown.Leaf) {
-			t.Error("ca.pem does not cover the certificate for localhost")
+func TestRevokingSaysWhenACertificateStaysTrusted(t *testing.T) {
+	s := newPublicScene(t)
+	s.must(s.Renew(nil))
+	s.revoke()
+	s.must(s.CheckRevoked())
+	s.must(writeLeaf(filepath.Join(s.dir, MemberDir, GatewayCertFile), leafTemplate("Shardlight gateway", []string{"localhost"}, x509.ExtKeyUsageServerAuth), s.public))
+	for range 2 {
+		s.must(s.Renew(nil))
+		s.revoke()
+		if s.CheckRevoked() == nil {
+			t.Error("it says nothing of the certificate that it cannot shut out")
 		}
-	})
+	}
+}
+
+func TestCAPEMServesForAnyMemberWhateverTheOwnCertificateLists(t *testing.T) {
+	s, other := newPublicScene(t), newPublicScene(t)
+	s.must(writeLeaf(filepath.Join(s.dir, MemberDir, GatewayCertFile), gatewayTemplate([]string{"localhost"}, 1), other.public))
+	member, err := LoadMember(filepath.Join(s.dir, MemberDir))
+	s.must(err)
+	for name, roots := range map[string]*x509.CertPool{AnyMemberName: s.roots(""), "localhost": other.roots("")} {
+		shown, err := member.publicCertificate(&tls.ClientHelloInfo{ServerName: name})
+		s.must(err)
+		_, err = shown.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: name})
+		s.must(err)
+	}
 }

@@ -74,7 +74,7 @@ scrape_configs:
     scrape_interval: 2s
     scheme: https
     authorization: {credentials: %q}
-    tls_config: {ca_file: %q, server_name: localhost}
+    tls_config: {ca_file: %q, server_name: any.shardlight.internal}
     static_configs: [{targets: [%s]}]
 `, c.MustRun("token", "create", c.Dir, "prometheus", "--scope", "metrics"), filepath.Join(c.Dir, creds.PublicCAFile), strings.Join(targets, ", "))},
 		"--config.file=DIR/config.yml", "--storage.tsdb.path=DIR/data", "--web.listen-address="+prometheus)

@@ -267,7 +267,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/q"
         - {name: and, in: query, schema: {type: string}, description: A filter to add to the query.}
-        - {name: group, in: query, schema: {type: string}, description: "With and: the field and the value that the filter stands for, as a JSON object."}
+        - {name: group, in: query, schema: {type: string}, description: "The fields and values that the filters in q or and stand for, as a JSON object."}
         - {name: making, in: query, schema: {type: string}, description: A field's name.}
         - {name: row, in: query, schema: {type: string}, description: "A row of the query's statistics, as JSON."}
         - {name: column, in: query, schema: {type: string}, description: "With row: a function, whose condition the lines must meet too."}

@@ -66,8 +66,8 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	}
 	if err == nil && r.Form.Has("group") {
 		var by map[string]string
-		if json.Unmarshal([]byte(r.Form.Get("group")), &by) != nil || len(by) != 1 {
-			err = errors.New("group is not a JSON object with one field's value")
+		if json.Unmarshal([]byte(r.Form.Get("group")), &by) != nil || len(by) == 0 || len(by) > query.MaxByFields {
+			err = errors.New("group is not a JSON object with the values of a group's fields")
 		} else {
 			ofRow.Exact = q.ExactLinesOf(by)
 		}

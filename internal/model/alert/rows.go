@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -73,11 +74,12 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 		}
 		seen[group] = true
 		labels[nameLabel], labels[roleLabel] = rule.Name, rule.Role
+		lines, suffix := linesOf(q, row)
 		link := url.Values{
-			"q": {linesOf(q, row)}, "dataset": {strings.Join(answer.Datasets, ",")},
+			"q": {lines}, "dataset": {strings.Join(answer.Datasets, ",")},
 			"from": {at.Add(-time.Duration(rule.Over)).Format(time.RFC3339Nano)}, "to": {at.Format(time.RFC3339Nano)},
 		}
-		answer.Rows = append(answer.Rows, api.Alert{Labels: labels, Values: values, Link: "?" + link.Encode()})
+		answer.Rows = append(answer.Rows, api.Alert{Labels: labels, Values: values, Link: "?" + link.Encode() + suffix})
 	}
 	return answer, nil
 }
@@ -139,10 +141,19 @@ func clip(text string) string {
 }
 
 // linesOf returns the query for the lines of a row's group, or for all the rule's lines if that would be too long for a link.
-func linesOf(q *syntax.Query, row api.Row) string {
+// A filter also matches inside arrays, and the exact query is slow. So suffix may pass the group to the page, which looks whether it needs that.
+func linesOf(q *syntax.Query, row api.Row) (lines, suffix string) {
 	own, err := q.LinesOfRow(row.By, "", false)
-	if err != nil || len(own.Query) > 2*len(q.Source)+2*maxTextBytes {
-		return q.LinesSource()
+	switch longest := 2*len(q.Source) + 2*maxTextBytes; {
+	case err != nil || len(own.Query) > longest:
+		return q.LinesSource(), ""
+	case own.Exact.Query != "" && len(own.Values) > 0:
+		values, _ := json.Marshal(own.Values) // They are strings.
+		return own.Query, groupParameter + url.QueryEscape(string(values))
+	case own.Exact.Query != "" && own.Values == nil && len(own.Exact.Query) <= longest:
+		return own.Exact.Query, ""
 	}
-	return own.Query
+	return own.Query, ""
 }
+
+const groupParameter = "&group="

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -54,7 +55,8 @@ func fingerprint(labels map[string]string) string {
 func (a Alert) IsFailure() bool { return a.Labels[nameLabel] == settings.FailingAlert }
 
 func (a Alert) sizeBytes() int {
-	size := len(a.Link)
+	link, _, _ := strings.Cut(a.Link, groupParameter) // The rest repeats a part of it, and must keep no alert from firing.
+	size := len(link)
 	for _, texts := range []map[string]string{a.Labels, a.Values} {
 		for name, text := range texts {
 			size += len(name) + len(text)

@@ -170,3 +170,9 @@ func TestParsersOnALineOfAnotherProtocol(t *testing.T) {
 	c.expect(`query_range?query={} | logfmt | regexp "by (?P<user>.*)" | user="ann"`, http.StatusOK, "msg=paid")
 	c.expect(`query_range?query={} | json state="status", status="http.status" | status="500" | state="done"`, http.StatusOK, "served")
 }
+
+func TestAPairInTheTextDoesNotSplitASeries(t *testing.T) {
+	c := start(t)
+	c.push(entry{origin + 1, "msg=refused host=db1", labels{"job": "a"}}, entry{origin + 2, "msg=refused host=db2", labels{"job": "a"}})
+	c.expect(`query?query=count_over_time({job="a"}[1m]) > 1`, http.StatusOK, `"job":"a","service_name":"a"`)
+}

@@ -4,6 +4,7 @@ import { AlertsView } from '../alerts/view.js';
 import { ClusterView } from '../cluster/view.js';
 import { everyRead } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
+import { followLinkedGroup, linkedGroup } from '../search/counted.js';
 import { SearchView } from '../search/view.js';
 import { Header } from './header.js';
 import { showHelp } from './help.js';
@@ -47,10 +48,18 @@ addEventListener('keydown', (event) => {
 // A hidden page asks nothing, so its token may have been revoked, and the cluster may have changed.
 document.addEventListener('visibilitychange', () => document.hidden || cluster.watch());
 
+async function begin() {
+  if (linkedGroup()) {
+    alerts.element.hidden = cluster.element.hidden = true;
+    await followLinkedGroup();
+  }
+  show();
+}
+
 signInOnDemand(() => {
   search.forget();
-  show();
+  begin();
 });
 learnWhoIsSignedIn().then(() => header.update());
 onChange(show);
-show();
+begin();

@@ -1,6 +1,6 @@
 // Opens the lines behind a number. They have the query, the range and the subqueries' range that were counted.
 
-import { go, onShow, state, typedQuery } from '../app/state.js';
+import { go, link, onShow, state, typedQuery } from '../app/state.js';
 import { ask, collect, Latest, messageOf } from '../lib/api.js';
 import { fitsInQuery } from '../lib/filters.js';
 import { mention, narrow, termFor } from '../lines/actions.js';
@@ -18,6 +18,33 @@ const opening = new Latest();
 export const mayHaveSubquery = () => state.q.includes('in(');
 
 /**
+ * Whether there is surely no line on which a group's plain filters would go wrong.
+ * @param {string | undefined} strays
+ * @param {Params} range
+ * @param {AbortSignal} signal
+ */
+async function findsNone(strays, range, signal) {
+  if (!strays) return true;
+  const found = await collect('search', { q: strays, ...range, newest: 1 }, signal).catch(() => null);
+  return found?.summary.status === 'complete' && found.lines.length === 0;
+}
+
+/** An alert's link has its group's plain filters, and the group itself. */
+export const linkedGroup = () => new URLSearchParams(location.search).get('group');
+
+/** Puts the query for just the lines of that group in the state, before anything is shown. */
+export async function followLinkedGroup() {
+  const { q, from, to, dataset } = state, signal = opening.next();
+  try {
+    const { exact, strays } = await ask('parse', { q, group: linkedGroup() ?? '' });
+    if (!await findsNone(strays, { from, to, dataset }, signal) && state.q === q) state.q = exact;
+    history.replaceState(history.state, '', link());
+  } catch (error) {
+    if (!document.querySelector('dialog.sign-in')) mention(`Other lines than the alert's may be among these: ${messageOf(error)}`);
+  }
+}
+
+/**
  * @param {Range} whole the range that was counted
  * @param {Params | null} narrowing what the parser is to add to the query
  * @param {Partial<State>} [changes] which may name a part of the range
@@ -29,10 +56,9 @@ export async function openCounted(whole, narrowing, changes = {}) {
     const { query = state.q, exact, strays, caveat, subqueries } = narrowing || mayHaveSubquery() ? await ask('parse', { q: state.q, ...narrowing }, signal) : {};
     const isPart = from !== whole.from || to !== whole.to;
     const within = state.within || (subqueries && isPart && whole.to ? `${whole.from}/${whole.to}` : '');
-    const found = strays && await collect('search', { q: strays, from, to, subquery_range: within, newest: 1 }, signal).catch(() => null);
+    const isPlain = await findsNone(strays, { from, to, subquery_range: within }, signal);
     if (signal.aborted || asked() !== before) return;
     addToHistory(typedQuery().q ?? '');
-    const isPlain = !strays || found?.summary.status === 'complete' && found.lines.length === 0;
     go({ q: isPlain ? query : exact, ...(live ? {} : { from, to, within }), ...changes });
     if (caveat) mention(caveat);
   } catch (error) {

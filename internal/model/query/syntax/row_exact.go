@@ -27,11 +27,31 @@ func (q *Query) ExactLinesOf(by map[string]string) ExactLines {
 	for _, name := range slices.Sorted(maps.Keys(by)) {
 		tests = append(tests, newGroupTest(name, by))
 	}
-	return q.exactLines(tests, nil)
+	return q.exactLines(tests, nil, takenGroups{})
+}
+
+// valuesOf returns nil unless each test is of a value that its filter always finds, or of an absence.
+func valuesOf(tests []groupTest) map[string]string {
+	values := map[string]string{}
+	for _, t := range tests {
+		if t.wants == wantsValue && t.filterFindsAll() && !t.isCut() && utf8.ValidString(t.name+t.value) {
+			values[t.name] = t.value
+		} else if t.wants != wantsNothing {
+			return nil
+		}
+	}
+	return values
+}
+
+const copyField = "counted_0"
+
+// wholeCopy returns a stage that copies a field, colours and all. An array loses its last bracket, so that in(…) takes it whole.
+func wholeCopy(field string) string {
+	return fmt.Sprintf(`| extract /(?s)^\x1b{0}(?:(?P<%s>\[.*)\]|(?P<%[1]s>.*))$/ from %s`, copyField, spellName(field))
 }
 
 // exactLines takes the tests of a group, and any other terms that its lines meet.
-func (q *Query) exactLines(tests []groupTest, others []string) ExactLines {
+func (q *Query) exactLines(tests []groupTest, others []string, taken takenGroups) ExactLines {
 	filters := slices.Clone(others)
 	var stages string
 	var suspects, conditions []string
@@ -49,6 +69,12 @@ func (q *Query) exactLines(tests []groupTest, others []string) ExactLines {
 		copied := fmt.Sprint("counted_", i+1)
 		stages += fmt.Sprintf(" | extract /(?s)^(?P<%s>%s)$/ from %s", copied, t.expression(), spellName(t.name))
 		conditions, suspects = append(conditions, t.spellFor(copied)), append(suspects, t.suspects()...)
+	}
+	if taken.wholeTerm == "" {
+		filters = append(filters, taken.term)
+	} else {
+		stages += " " + wholeCopy(taken.field)
+		conditions, suspects = append(conditions, taken.wholeTerm), slices.Concat(suspects, inArrays(taken.field), []string{mayBeArray(taken.field)})
 	}
 	if len(suspects) == 0 {
 		return ExactLines{}
@@ -112,14 +138,21 @@ func (t groupTest) coloured() string {
 	return spellName(t.name) + `:/\x1b/`
 }
 
-// suspects returns terms for the lines that the test's filter may take otherwise than a group does.
-func (t groupTest) suspects() (terms []string) {
-	isArray := func(name string) string { return query.Quote(name) + `:*"["*` }
-	for i, r := range t.name {
-		if r == '.' && i > 0 && t.name[:i] != query.TimeField { // An element has the names of all that hold it.
-			terms = append(terms, isArray(t.name[:i]))
+func mayBeArray(name string) string { return query.Quote(name) + `:*"["*` }
+
+// inArrays returns terms for the lines in which a name may be that of elements.
+func inArrays(name string) (terms []string) {
+	for i, r := range name {
+		if r == '.' && i > 0 && name[:i] != query.TimeField { // An element has the names of all that hold it.
+			terms = append(terms, mayBeArray(name[:i]))
 		}
 	}
+	return terms
+}
+
+// suspects returns terms for the lines that the test's filter may take otherwise than a group does.
+func (t groupTest) suspects() []string {
+	terms := inArrays(t.name)
 	if t.wants == wantsValue {
 		terms = append(terms, fmt.Sprintf("-%s:/^%s$/", query.Quote(t.name), t.expression()))
 	}
@@ -127,7 +160,7 @@ func (t groupTest) suspects() (terms []string) {
 		terms = append(terms, coloured)
 	}
 	if t.wants != wantsNothing {
-		terms = append(terms, isArray(t.name))
+		terms = append(terms, mayBeArray(t.name))
 	}
 	if t.filterFindsAll() {
 		return []string{t.spell() + " (" + strings.Join(terms, " OR ") + ")"}

@@ -22,6 +22,8 @@ type RowLines struct {
 	// Caveat, unless it is empty, says how the query's lines may differ from the row's.
 	Caveat string
 	Exact  ExactLines
+	// Values, unless it is nil, has the fields' values from which ExactLinesOf finds the Exact lines, given only the Query.
+	Values map[string]string
 }
 
 const caveatWider = "No query finds just this row's lines, so others may be among these."
@@ -54,18 +56,22 @@ func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (R
 	if !isExact {
 		found.Caveat = caveatWider
 	}
+	var taken takenGroups
 	if second < len(q.Table) && (!whole || !allGroups || slices.ContainsFunc(q.Table[:second], dropsRows)) {
-		term, caveat := q.takenGroups(second, tests, ofGroups, stepped)
-		if _, err := lines.Narrow(term); err != nil { // It has too many subqueries, say, or a fields stage has dropped the group.
-			term, caveat = "", caveatWider
+		var caveat string
+		taken, caveat = q.groupsTaken(second, tests, ofGroups, stepped)
+		if _, err := lines.Narrow(taken.term); err != nil { // It has too many subqueries, say, or a fields stage has dropped the group.
+			taken, caveat = takenGroups{}, caveatWider
 		}
-		terms = append(terms, term)
 		if found.Caveat != caveat {
 			found.Caveat = strings.TrimSpace(found.Caveat + " " + caveat)
 		}
 	}
-	found.Query, found.Exact = lines.Source, lines.exactLines(ofFields, terms[len(ofFields):])
-	if filter := strings.TrimSpace(strings.Join(terms, " ")); filter != "" {
+	found.Query, found.Exact = lines.Source, lines.exactLines(ofFields, terms[len(ofFields):], taken)
+	if taken.term == "" {
+		found.Values = valuesOf(ofFields)
+	}
+	if filter := strings.TrimSpace(strings.Join(append(terms, taken.term), " ")); filter != "" {
 		found.Query, err = lines.Narrow(filter)
 	}
 	return found, err
@@ -163,19 +169,26 @@ func (q *Query) conditionOf(column string) (terms []string, isExact bool) {
 	return terms, isExact
 }
 
-// takenGroups returns a term for the groups of the first stats that reach the second, at that place in Table, and pass some tests there.
+// takenGroups finds the lines of some groups of a field, by a term with a subquery.
+type takenGroups struct {
+	field, term string
+	// wholeTerm, unless it is empty, is the same for the copy that wholeCopy makes of the field.
+	wholeTerm string
+}
+
+// groupsTaken returns the groups of the first stats that reach the second, at that place in Table, and pass some tests there.
 // settled are the tests of the first stats' own rows.
-func (q *Query) takenGroups(second int, tests, settled []groupTest, stepped bool) (term, caveat string) {
+func (q *Query) groupsTaken(second int, tests, settled []groupTest, stepped bool) (taken takenGroups, caveat string) {
 	open := slices.DeleteFunc(slices.Clone(q.Aggregate.By), func(g query.Group) bool {
 		return slices.ContainsFunc(settled, func(t groupTest) bool { return t.name == g.Name && t.isOneGroup() })
 	})
 	if len(open) == 0 {
-		return "", ""
+		return taken, ""
 	}
 	at := slices.IndexFunc(open, func(g query.Group) bool { return g.Width == "" })
 	// One step would be ranked otherwise than the whole range. And this subquery needs the step's range, while the query's own need the whole.
 	if at < 0 || stepped && (slices.ContainsFunc(q.Table[:second], ranksRows) || len(q.Subqueries()) > 0) {
-		return "", caveatWider
+		return taken, caveatWider
 	}
 	field := open[at].Field
 	if len(open) > 1 {
@@ -190,14 +203,28 @@ func (q *Query) takenGroups(second int, tests, settled []groupTest, stepped bool
 	}
 	typed := slices.IndexFunc(q.typed, func(s typedStage) bool { return s.word == "stats" && s.at > q.statsAt })
 	if len(column.By) == 0 {
-		return "", caveatWider
+		return taken, caveatWider
 	}
-	rows := strings.TrimSpace(q.Source[:q.typed[typed].at])
-	if strings.HasPrefix(rows, "|") {
-		rows = "* " + rows
+	in := func(name, rows, column string) string {
+		rows = strings.TrimSpace(rows)
+		if strings.HasPrefix(rows, "|") {
+			rows = "* " + rows
+		}
+		if len(tests) > 0 {
+			rows += " | where " + strings.Join(spellTests(tests), " ")
+		}
+		return spellName(name) + ":in(" + rows + " | fields " + spellName(column) + ")"
 	}
-	if len(tests) > 0 {
-		rows += " | where " + strings.Join(spellTests(tests), " ")
+	source := q.Source[:q.typed[typed].at]
+	taken = takenGroups{field: field, term: in(field, source, column.By[0])}
+	statsEnd := q.typed[slices.IndexFunc(q.typed, func(s typedStage) bool { return s.at > q.statsAt })].at
+	byCopy := source[:q.statsAt] + wholeCopy(field) + " " + strings.TrimSpace(source[q.statsAt:statsEnd]) + ", " + copyField + " " + source[statsEnd:]
+	if whole := in(copyField, byCopy, copyField); field != query.DatasetField && !agg.FoldsCase(field) {
+		if _, err := Parse(whole); err == nil {
+			taken.wholeTerm = whole
+		} else if !strings.Contains(caveat, caveatWider) { // A fields stage drops the copy.
+			caveat = strings.TrimSpace(caveatWider + " " + caveat)
+		}
 	}
-	return spellName(field) + ":in(" + rows + " | fields " + spellName(column.By[0]) + ")", caveat
+	return taken, caveat
 }

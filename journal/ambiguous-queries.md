@@ -2,7 +2,7 @@
 
 **Decision.** `Parse` never changes what a text means. A form whose reading is seldom the one meant is refused where a query is new, by `RefuseAmbiguous`.
 
-The forms are [stuck text](bug-stuck-text-is-another-term.md), [Lucene's backslashes](bug-lucene-backslashes-find-nothing.md) and [pasted JSON](bug-pasted-record-misses-its-line.md).
+The forms are [stuck text](bug-stuck-text-is-another-term.md), [Lucene's backslashes](bug-lucene-backslashes-find-nothing.md), [pasted JSON](bug-pasted-record-misses-its-line.md), and [another tool's stage after an ID](bug-missing-stage-is-text.md).
 
 | query | treatment |
 | --- | --- |

@@ -13,6 +13,6 @@ State: fixed
 **Fix.** The words around the bar decide (`syntax/bars.go`). It is a stage if a function such as `count()` follows, or a known stage's word with arguments of a stage's shape, or if `*`, a sure filter or a `where` comes
 before it. A known word is also a stage unless a column such as `web-1` comes before it, or English follows. After a bar that was text, only the function counts. In `where`, arithmetic, functions and a comparison of two fields are refused.
 
-**Limit.** `88-4123 | lookup users` cannot be told from `web-1 | lookup failed`. Both are text, with a hint, so a probe refuses them. `web-1 | sort by name` is refused, and the error gives its quoted form.
+**Limit.** `88-4123 | lookup users` is [refused only in a new query](ambiguous-queries.md). `web-1 | lookup failed` reads as English, so it is text, with a hint. `web-1 | sort by name` is refused, and the error gives its quoted form.
 
 **Tests.** `TestAStageThatWeLackIsRefused`, `TestAPastedLineWithBarsIsText` and `TestWhatMayBeAStageGetsAHint` in `internal/model/query/syntax`.

@@ -13,7 +13,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [A record that has a level gets no fields from the pairs that end its message](bug-leveled-message-loses-its-pairs.md)
-- [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
@@ -258,18 +257,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A line that is sent after a delete is erased by it](bug-line-after-delete-is-erased.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
 - [A link's query was lost at a sign-in that ended under another name](bug-link-is-lost-at-sign-in.md)
+- [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [Under "Live", the chart and the fields go by one machine's clock](bug-live-chart-goes-by-the-date-header.md)
 - [A green "Live" lacks lines](bug-live-misses-lines.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A Python logger named `alert` makes every line fatal](bug-logger-is-the-level.md)
 - [One LogQL join kills a gateway](bug-logql-join-kills-gateway.md)
+- [Two pushed streams count as one series](bug-logql-merges-streams.md)
 - [A line filter misses text that overlaps a colour code](bug-logql-misses-text-in-colour-codes.md)
 - [A label that one LogQL operand names splits the other's series](bug-logql-operand-splits-the-other.md)
 - [LogQL's parsers give other labels than Loki's](bug-logql-parsers-give-other-labels.md)
 - [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
 - [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)
+- [A pair in a pushed line's text splits its stream's series](bug-logql-series-split-by-other-labels.md)
 - [LogQL reads `__tenant_id__` as an absent label](bug-logql-tenant-label-is-ignored.md)
+- [A selector misses a line whose JSON repeats a label such as `log` or `severity`](bug-loki-label-merges-with-member.md)
 - [One confirmation from a newer epoch holds up a write that two others have confirmed](bug-lone-newer-confirmation-blocks-a-write.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)

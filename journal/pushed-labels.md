@@ -6,7 +6,7 @@ Ingest merges a stream's labels, metadata, and what it reads from the text. LogQ
 
 | a label that was | a parser's value of that name | in a series with no `by` |
 | --- | --- | --- |
-| pushed | becomes `NAME_extracted` | if it is listed as a stream's, or after a bare parser |
+| pushed | becomes `NAME_extracted` | yes |
 | set by a stage | is passed over | yes |
 | only read by ingest | replaces it | if the query names it |
 
@@ -27,5 +27,6 @@ A line with no such list takes the settings' stream labels for pushed ones. A ba
 | Retries | The fields are added after a line is measured, and no rule sees them. So no ID changes |
 | Masks | A hidden label takes the masked value of the field that it copies |
 | The index | A filter after a parser used to skip lines that were stored with another value. It now skips only those whose text also lacks the value |
+| Series | One with no `by` reads all of a line's fields, since any may be a pushed label. As in Loki, metadata such as a trace ID splits it |
 | Limits | An expression is compiled once more for the hidden field, on a budget of its own, so that no query passes a limit anew |
 | Upgrades | The fields are written, and plans have `AsLabels.Stream` and `Series.Named`, from cluster version 5 |

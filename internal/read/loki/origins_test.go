@@ -176,3 +176,9 @@ func TestAPairInTheTextDoesNotSplitASeries(t *testing.T) {
 	c.push(entry{origin + 1, "msg=refused host=db1", labels{"job": "a"}}, entry{origin + 2, "msg=refused host=db2", labels{"job": "a"}})
 	c.expect(`query?query=count_over_time({job="a"}[1m]) > 1`, http.StatusOK, `"job":"a","service_name":"a"`)
 }
+
+func TestStreamsThatDifferInAnyLabelAreTwoSeries(t *testing.T) {
+	c := start(t)
+	c.push(entry{origin + 1, "up", labels{"job": "a", "tier": "web"}}, entry{origin + 2, "up", labels{"job": "a", "tier": "db"}})
+	c.expect(`query?query=count(count_over_time({job="a"}[1m]))`, http.StatusOK, `"2"]`)
+}

@@ -3,7 +3,6 @@ package logql
 import (
 	"slices"
 
-	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -75,7 +74,7 @@ func (b *builder) seriesOfStored(labels []string) func(map[string]string) string
 }
 
 // addSeries gives each line the key of its series. Ingest makes a field of every pair in a line, so a series
-// for all the fields would have one line. It has only the stream's labels, and those that the query names or parses.
+// for all the fields would have one line. It has only the pushed labels, and those that the query names or parses.
 func (b *builder) addSeries(r *Range) {
 	series := &query.Series{Without: true}
 	if r.grouping != nil {
@@ -87,14 +86,13 @@ func (b *builder) addSeries(r *Range) {
 		if r.unwrapped != "" {
 			series.Labels = append(series.Labels, r.unwrapped)
 		}
-		series.ReadsAll = slices.ContainsFunc(b.plan.Stages, parsesEveryKey)
+		series.ReadsAll = b.Origins || slices.ContainsFunc(b.plan.Stages, parsesEveryKey)
 		series.Named = b.ifOrigins(sortedSet(slices.Concat(r.Logs.named, []string{query.DetectedLevelLabel})))
-		start.Stored = b.ifOrigins([]string{pushed.LabelsField})
 		if !series.ReadsAll {
 			start.Only = withUnextracted(labels)
 		}
 	}
-	start.Stored = append(start.Stored, b.fieldsOf(labels)...)
+	start.Stored = b.fieldsOf(labels)
 	b.startWith(start)
 	if b.readsText() {
 		b.startWith(&query.AsPushed{ReadsAll: true})

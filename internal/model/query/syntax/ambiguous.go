@@ -151,7 +151,7 @@ func (q *Query) RefuseAmbiguous() error {
 
 // Unambiguous respells a stored query so that it passes RefuseAmbiguous, and means what it did. Any other text is returned as it is.
 func Unambiguous(stored string) string {
-	if !strings.ContainsAny(stored, `\"*?`) {
+	if !strings.ContainsAny(stored, `\"*?|`) {
 		return stored
 	}
 	q, err := Parse(stored)

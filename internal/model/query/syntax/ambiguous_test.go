@@ -44,10 +44,11 @@ func TestANewQueryMayNotBeAmbiguous(t *testing.T) {
 		`user:^{"id":42}`:                    `Try: user:(user.id:"42" OR `,
 		`^{"msg": "paid", "n": [1], "a": 2}`: `Try: ("paid" a:"2" OR `,
 		`^"id":42,"name":"ann"`:              "stored as fields",
+		`88-4123 ^| lookup users`:            "there is no stage lookup",
 		`a ^{"id":4`:                         "stored as fields",
 	})
 	for _, source := range []string{
-		`C:\temp\*`, `path:C:\*`, `\\server\share`, `CORP\ann`, `a\`, `"web\-17"`, `'{"a":1, "b":2}'`, `/a\-b/`,
+		`C:\temp\*`, `path:C:\*`, `\\server\share`, `CORP\ann`, `a\`, `"web\-17"`, `'{"a":1, "b":2}'`, `/a\-b/`, `web-1 | lookup failed`,
 		`"level": "error"`, `body={"id":42}`, `message:{"id":42}`, `errors:[{"code":1}]`, `{}`, `* | stats count() if ("a":1), count()`,
 	} {
 		if err := MustParse(source).RefuseAmbiguous(); err != nil || Unambiguous(source) != source {
@@ -59,7 +60,7 @@ func TestANewQueryMayNotBeAmbiguous(t *testing.T) {
 func TestAStoredQueryIsRespelledWithItsMeaning(t *testing.T) {
 	parts := []string{
 		`host:`, `n=`, `"a"*`, `"a"`, `0`, `web\-1`, `\ `, `\)`, `*`, `?`, `{"id":42}`, `{"a": "b", `, `"c":1}`, ` `, ` `, ` OR `, `-`, `(`, `)`,
-		` | where `, ` | stats count() by host`, ` | stats p99(took) as p by dataset | where p>1s`, ` | sort by n | limit 3`,
+		` | lookup users`, ` | where `, ` | stats count() by host`, ` | stats p99(took) as p by dataset | where p>1s`, ` | sort by n | limit 3`,
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		stored := strings.Join(rapid.SliceOfN(rapid.SampledFrom(parts), 1, 7).Draw(t, "parts"), "")

@@ -89,7 +89,11 @@ func (p *parser) judgeBar(at int, glued bool) error {
 	case glued:
 		isStage = looksLikeStage
 	default:
-		isLikelyStage := isKnown && word == typed && !p.followsColumn(at) && !prose.MatchString(arguments)
+		isLikelyStage := isKnown && word == typed && !prose.MatchString(arguments)
+		if isLikelyStage && p.followsColumn(at) { // As in 88-4123 | lookup users. Stored queries have that as text.
+			isLikelyStage = false
+			p.noteAmbiguity(at, 1, "|", `"|"`, explainStage(typed)+"; to search for the text, put it in quotes")
+		}
 		isStage = looksLikeStage || isLikelyStage || p.followsSyntax(at) && (isKnown || word == typed) || word == typed && slices.Contains(shellCommands, word)
 	}
 	if isStage {

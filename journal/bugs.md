@@ -358,6 +358,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A click on a level opened none of its lines](bug-page-level-opens-no-lines.md)
 - [The page saves another rule than was meant, or undoes a change](bug-page-loses-work.md)
 - [The page opens other lines than it counted](bug-page-opens-other-lines.md)
+- ["No value stands out" covered values that were not compared](bug-page-says-no-value-stands-out.md)
 - [The page shows what it could not see as nothing](bug-page-shows-nothing-for-unseen.md)
 - [Parts of the page outlive what they describe](bug-page-shows-stale-parts.md)
 - [The page's tail skips lines in silence, and says Live when it is not](bug-page-tail-skips-silently.md)
@@ -689,6 +690,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tail with `extract` never gets past a batch that its fields swell](bug-tail-stuck-on-swollen-batch.md)
 - [Beside many small senders, tails deliver a sixth of their lines](bug-tails-beside-small-senders.md)
 - [One template holds every node's workers](bug-template-holds-every-worker.md)
+- [The terminal cut a sorted export without a word](bug-terminal-cuts-sorted-export-silently.md)
 - [Some of the terminal's flags ignore a line's dataset](bug-terminal-does-not-know-dataset.md)
 - [Commands leave lines out, and exit 0](bug-terminal-exits-0-without-lines.md)
 - [Tests of relays and of shared machines fail under the race detector on a crowded machine](bug-tests-need-a-quiet-machine.md)

@@ -158,6 +158,21 @@ func TestEveryFieldIsCompared(t *testing.T) {
 	b.expect(".standing-out", "version: 1.1")
 }
 
+func TestEveryValueWithEnoughLinesIsCompared(t *testing.T) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	start := time.Now().Add(-time.Hour).Truncate(time.Minute).UTC()
+	var records []clustertest.Record
+	for i := -6000; i < 6000; i++ {
+		records = append(records, clustertest.Record{"time": start.Add(time.Duration(i) * time.Second / 10), "message": "served", "host": fmt.Sprint("web-", (i+6000)%60)})
+	}
+	for i := range 90 {
+		records = append(records, clustertest.Record{"time": start.Add(time.Duration(i) * time.Second), "message": "served", "host": "newcomer"})
+	}
+	c.Save(records...)
+	b := openBrowser(t, c.URL()+patient+"&show=changes"+span(start, start.Add(10*time.Minute)))
+	b.expect(".standing-out", "host: newcomer")
+}
+
 func TestAStrayLineIsNoHistory(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	start := time.Now().Add(-time.Hour).Truncate(time.Minute).UTC()

@@ -118,6 +118,7 @@ type asker struct {
 	hasStages bool
 	hasStats  bool       // The query ends with a stats stage.
 	limited   bool       // The query sorts or limits its lines.
+	hasLimit  bool       // It says how many of them it wants.
 	hints     []api.Hint // of the query's text, for a command that gets no summary
 	clock     term.ClockCheck
 }
@@ -182,7 +183,7 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 		_, levelHints := q.WithStoredLevels()
 		options.Highlight, a.hints = highlight.New(q.Plan), append(q.Hints(), levelHints...)
 		a.hasStages, a.hasStats = q.HasStages(), q.Aggregate != nil
-		a.limited = q.RefuseOrder() != nil
+		a.limited, a.hasLimit = q.RefuseOrder() != nil, q.LimitsLines()
 		if len(options.Fields) == 0 && !a.hasStats {
 			options.Fields = q.KeptFields()
 		}

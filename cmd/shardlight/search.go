@@ -121,6 +121,9 @@ func (a *asker) search(ctx context.Context, request client.SearchRequest) error 
 	switch {
 	case lines.Load() == 0 && request.From == "" && request.Cursor == "" && err == nil:
 		a.notices.Tell("That was the last 30 minutes. For older lines add --from, as in --from 7d.")
+	case summary.More && !a.hasLimit:
+		a.notices.Warn("a sorted search stops at %d lines, and more match. End the query with a limit, up to: | limit %d", lines.Load(), query.MaxLimit)
+		return exitError{code: exitPartial}
 	case summary.More:
 		a.notices.Tell("More lines match. To see more, end the query with a larger limit, up to: | limit %d", query.MaxLimit)
 	case summary.Next == "":

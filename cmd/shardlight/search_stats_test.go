@@ -10,6 +10,14 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
+func TestAScriptLearnsThatASortLeftLinesOut(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	c.Ingest(client.IngestRequest{Body: []byte(strings.Repeat(`{"message":"a","took":1,"errors":[{"code":7}]}`+"\n", 501))})
+	expectRun(t, c.Run("search", "--timeout", "1m", "--fields", "took", "* | sort by took"), exitPartial, strings.Repeat("1\n", 500), "stops at 500 lines")
+	expectRun(t, c.Run("search", "--timeout", "1m", "--fields", "errors.code", "* | sort by took | limit 2"), 0, "7\n7\n", "")
+}
+
 func TestStagesOnARunningCluster(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})

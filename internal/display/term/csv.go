@@ -36,6 +36,9 @@ func column(line *logLine, name string) string {
 	if !has && name == DatasetColumn {
 		return line.dataset
 	}
+	if !has && strings.Contains(name, ".") {
+		return line.elements(name)
+	}
 	return value
 }
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 // logLine is what a Printer shows of an api.Line. It is read in place, and reused, since a map for each line would take most of an export's time.
@@ -23,6 +25,18 @@ type logLine struct {
 const DatasetColumn = "dataset"
 
 type field struct{ name, value string }
+
+// elements returns the value of a name that leads into an array, as a stage reads it.
+func (l *logLine) elements(name string) string {
+	var r line.Record
+	for _, f := range l.fields {
+		if strings.HasPrefix(name, f.name) {
+			r.Fields = append(r.Fields, line.Field{Name: f.name, Value: f.value})
+		}
+	}
+	value, _ := query.ValueOf(&r, name)
+	return value
+}
 
 // parse reads the API's JSON, which must not change while the line is in use.
 func (l *logLine) parse(raw []byte) error {

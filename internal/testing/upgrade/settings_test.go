@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -22,6 +23,7 @@ func TestOldSettingsAreKeptAndTheOldProgramIsShutOut(t *testing.T) {
 	admin := func(operation string, request map[string]any) error {
 		return c.Client().Call(t.Context(), "POST", "/api/v1/admin/"+operation, request, nil)
 	}
+	hasClusterVersion := c.Status().ClusterVersion != 0
 	const revoked = "abcdefghijkl"
 	if err := admin("tokens/revoke", map[string]any{"id": revoked}); err != nil {
 		t.Fatal(err)
@@ -47,14 +49,27 @@ func TestOldSettingsAreKeptAndTheOldProgramIsShutOut(t *testing.T) {
 	if got := c.Run("admin", "settings"); got.Stdout != want {
 		t.Errorf("the settings are %+v, and not:\n%s", got, want)
 	}
+	c.WaitFor("the cluster version to rise", func(s *api.Cluster) bool { return s.ClusterVersion == int(shardmap.SupportedClusterVersion) })
+	refused, refusal := c.Members(), "written by a later release"
+	if hasClusterVersion { // Its control learns the version from the quorum, and the others from their own maps.
+		refused, refusal = slices.Concat(c.Nodes, c.Gateways), "too old for the cluster"
+		m := c.Controls[0]
+		m.Stop()
+		m.Argv[0] = old
+		m.Start()
+		m.WaitExit()
+		if !strings.Contains(m.Output(), refusal) {
+			t.Errorf("the old program, as %s, said:\n%s", m.Name, m.Output())
+		}
+	}
 	c.Stop()
 
-	for _, m := range c.Members() {
+	for _, m := range refused {
 		before, logged := fileSums(t, m.Dir), len(m.Output())
 		m.Argv[0] = old
 		m.Start()
 		m.WaitExit()
-		if said := m.Output()[logged:]; !strings.Contains(said, "written by a later release") {
+		if said := m.Output()[logged:]; !strings.Contains(said, refusal) {
 			t.Errorf("the old program, as %s, said:\n%s", m.Name, said)
 		}
 		if after := fileSums(t, m.Dir); !maps.Equal(before, after) {

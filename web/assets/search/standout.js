@@ -13,9 +13,11 @@ import { caveat } from './verdict.js';
 /** @import {Fields, Summary} from '../lib/types.js' */
 /** @typedef {{field: string, value: string, quoted?: string, count: number, before: number, atMost: boolean, share: number, summary: Summary}} Finding */
 
-const maxFields = 1000, candidates = 50, earlierValues = 2000, maxEach = 3;
+const maxFields = 1000, earlierValues = 2000, maxEach = 3;
 /** A value must have this share of its field's lines, and its share must have grown by this factor. */
 const leastShare = 0.005, leastGrowth = 1.5;
+/** No more values than this can have that share. */
+const candidates = Math.round(1 / leastShare);
 
 export class StandingOut {
   element = h('section', 'standing-out');

@@ -18,3 +18,13 @@ The forms are [stuck text](bug-stuck-text-is-another-term.md), [Lucene's backsla
 | Give the forms their likely meaning | Rules and alerts are stored as text, so they would change. Gateways of two releases would disagree, even between the pages of one search |
 | Do so only in searches | One text would have two meanings. And an object that was pasted from inside a record does not say which field held it |
 | Refuse them in `Parse` | Stored settings would stop working |
+
+## Suspected wrong answers that were left
+
+| case | why |
+| --- | --- |
+| `level:critical` misses a line with `severity=critical`, with a hint | Its `level` is `fatal`, as documented, and `severity:critical` finds it. A wider filter would make stored rules drop more. To store `level_original` too would change the IDs of a retry with no key |
+| A lone `NOT FOUND` or `-jar` is only a negation | That is the language's usual form, so it cannot be refused |
+| A mistyped value reads as 0 in a probe | No line has it, so 0 is right |
+| One pattern has `failed2` and `succeeded2` | A word with a digit is a variable part. The count and its lines agree |
+| LogQL's filters and `json` on a line whose text is not known | [Nothing stored can give that text](pushed-text.md) |

@@ -70,6 +70,7 @@ type tracer struct {
 	slots      int
 	next       int // the index after the last field that was used, since fields mostly follow their members' order
 	hasMessage bool
+	hasTime    bool
 	inexact    bool
 	time       string
 }
@@ -124,9 +125,9 @@ func (t *tracer) nameOf(key, value string) string {
 		t.inexact = true
 		return key
 	}
-	if t.time != "" || !t.isTime(key) {
+	if t.hasTime || !t.isTime(key) {
 		return ""
 	}
-	t.time = value
+	t.time, t.hasTime = value, true
 	return TimeField
 }

@@ -20,6 +20,7 @@ func FuzzKeepingTheTextChangesNothingElse(f *testing.F) {
 		f.Add(text, true)
 		f.Add(text, false)
 	}
+	f.Add(`{"time":"","message":"x","time":"12ms"}`, false)
 	f.Fuzz(func(t *testing.T, text string, keyed bool) {
 		text = strings.ToValidUTF8(text[:min(len(text), 10_000)], "")
 		entries := slices.Repeat([][]string{{"1700000400000000000", text}}, 100_000/(len(text)+30))

@@ -11,8 +11,8 @@ info:
     queries and for a tail's cursor, which grows with the number of shards.
 
     A stream (application/x-ndjson) is one JSON record a line, and its schema is
-    that of one record. The last record, and only the last, is the summary. A
-    stream that ends without one has failed.
+    that of one record. The summary follows the last line, and only an
+    overview's counts come after it. A stream that ends without one has failed.
 
     Gateways also take logs at /v1/logs (OTLP), /_bulk (Elasticsearch) and
     /loki/api/v1/, which those projects specify.

@@ -287,6 +287,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [Hundreds of deletes kept a restore from finishing](bug-many-deletes-block-restore.md)
 - [A table of very many groups is partial at any timeout](bug-many-groups-are-partial.md)
+- [A settings file with tens of thousands of names kept control busy](bug-many-keys-stall-control.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A masked secret stayed in a field](bug-mask-leaves-secret-in-field.md)
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
@@ -382,6 +383,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The test of queries fails by chance on a network with two stars](bug-plain-matcher-knows-one-star.md)
 - [The check that the fault tool catches a skipped barrier fails by chance](bug-planted-bug-is-missed-by-chance.md)
 - [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
+- [Gateways went by a sign-in provider's old addresses until they restarted](bug-provider-changes-need-a-restart.md)
 - [A pushed line with an empty `time`, and then another, reads back changed](bug-pushed-text-changes-repeated-time.md)
 - [After a first message that comes in two reads, Python's syslog is held back and glued into one line](bug-python-syslog-is-glued.md)
 - [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)

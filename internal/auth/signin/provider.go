@@ -22,22 +22,33 @@ type provider struct {
 	config      Config
 	secret      string
 	client      *http.Client
-	discovered  atomic.Pointer[oidc.Provider]
+	discovered  atomic.Pointer[discovery]
 	discovering singleflight.Group
 }
 
+// discoveryLife is how long a provider's addresses and scopes are taken not to change.
+const discoveryLife = time.Minute
+
+type discovery struct {
+	*oidc.Provider
+	at time.Time
+}
+
 func (p *provider) discover() (*oidc.Provider, error) {
-	if known := p.discovered.Load(); known != nil {
-		return known, nil
+	if known := p.discovered.Load(); known != nil && time.Since(known.at) < discoveryLife {
+		return known.Provider, nil
 	}
 	_, err, _ := p.discovering.Do("", func() (any, error) {
 		found, err := oidc.NewProvider(oidc.ClientContext(context.Background(), p.client), p.config.Issuer)
 		if err == nil {
-			p.discovered.Store(found)
+			p.discovered.Store(&discovery{found, time.Now()})
 		}
 		return nil, err
 	})
-	return p.discovered.Load(), err
+	if known := p.discovered.Load(); known != nil { // An old one is better than none.
+		return known.Provider, nil
+	}
+	return nil, err
 }
 
 // oauth asks for groups only where the provider offers that scope, since some refuse one that they do not know.

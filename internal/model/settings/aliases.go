@@ -9,12 +9,18 @@ import (
 // maxExpandedBytes bounds a file with its aliases written out. The YAML package counts only their nodes.
 const maxExpandedBytes = 8 << 20
 
+// maxKeys is more than any section may have. The YAML package compares each pair of a mapping's keys.
+const maxKeys = 1024
+
 // sizes has the bytes that each anchored node stands for.
 type sizes map[*yaml.Node]int
 
 // of measures a node without following its aliases, since an anchor comes before them.
 func (anchors sizes) of(node *yaml.Node) (int, error) {
 	size := 1 + len(node.Value) + len(node.Tag) + anchors[node.Alias]
+	if node.Kind == yaml.MappingNode && len(node.Content) > 2*maxKeys {
+		return 0, errorAt(node.Line, "%d entries are more than any section may have", len(node.Content)/2)
+	}
 	if err := refuseRepeatedKey(node); err != nil {
 		return 0, err
 	}

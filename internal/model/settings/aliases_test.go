@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -22,5 +23,21 @@ func TestLongTagsAndRepeatedKeysAreRefusedBriefly(t *testing.T) {
 		if _, err := readDocument(file); err == nil || len(err.Error()) > 200 {
 			t.Errorf("%.20q gave %.200v", file, err)
 		}
+	}
+}
+
+func TestAHugeSectionIsRefusedBeforeItIsDecoded(t *testing.T) {
+	file := func(entries int) string {
+		text := []byte("rates:\n")
+		for i := range entries {
+			text = fmt.Appendf(text, " t%x: 1MB/s\n", i)
+		}
+		return string(text)
+	}
+	if _, err := readDocument(file(5000)); err == nil || !strings.Contains(err.Error(), "5000 entries") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := ParseFile(file(Rates.Max)); err != nil {
+		t.Error(err)
 	}
 }

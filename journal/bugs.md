@@ -669,6 +669,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Syslog loses the second of three words before a time](bug-syslog-drops-middle-label.md)
 - [Half of a syslog message is stored as if it were all of it](bug-syslog-half-message.md)
 - [Under a `stats` query, the page moves from the range of an earlier search](bug-table-moves-from-a-stale-range.md)
+- [The terminal's tail and Loki's have a hole after their backlog](bug-tail-backlog-omits-lines-dated-ahead.md)
 - [After a node's death and a later flood, a tail leaves out late lines for good](bug-tail-blind-after-a-death.md)
 - [A tail's checkpoints come 1.4 s apart](bug-tail-checkpoints-late.md)
 - [`tail --timeout` exits 0 while it is far behind](bug-tail-exits-0-while-behind.md)

@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/display/term"
+	"github.com/shardlight/shardlight/internal/read/explore"
 )
 
 func init() { commands = append(commands, newTailCommand) }
@@ -40,7 +41,7 @@ func newTailCommand() *cobra.Command {
 	}
 	shared.register(cmd)
 	shared.registerFields(cmd)
-	cmd.Flags().IntVarP(&backlog.Newest, "newest", "n", 0, "first print the newest `N` lines already stored")
+	cmd.Flags().IntVarP(&backlog.Newest, "newest", "n", 0, "first print the newest `N` lines up to now, and any already stored that are dated ahead")
 	cmd.Flags().StringVar(&backlog.From, "from", "", "with --newest, look back to this `TIME` (default 30m)")
 	durationVar(cmd.Flags(), &timeout, "timeout", "stop after this long")
 	return cmd
@@ -83,7 +84,8 @@ func (f *follower) follow(ctx context.Context) error {
 				f.notices.Hints(f.hints)
 			}
 			if waited := came.Sub(asked); waited > tailSilence {
-				if err := f.announceLateStart(waited); err != nil {
+				reason := fmt.Sprintf("the tail took %v to begin", waited.Round(time.Second))
+				if err := f.announceOwnGap(reason, "what arrived meanwhile"); err != nil {
 					return err
 				}
 			}
@@ -109,10 +111,9 @@ func (f *follower) follow(ctx context.Context) error {
 // everyShard stands for all of them in a gap.
 const everyShard = -1
 
-func (f *follower) announceLateStart(waited time.Duration) error {
+func (f *follower) announceOwnGap(reason, skipped string) error {
 	f.skipped = true
-	reason := fmt.Sprintf("the tail took %v to begin", waited.Round(time.Second))
-	f.notices.Warn("GAP: %s, and skipped what arrived meanwhile, which a search still finds", reason)
+	f.notices.Warn("GAP: %s, and skipped %s, which a search still finds", reason, skipped)
 	return f.printer.Value(api.Trailer{Checkpoint: &api.Checkpoint{Gaps: []api.Gap{{Shard: everyShard, Reason: reason}}}})
 }
 
@@ -121,32 +122,45 @@ func (f *follower) printBacklog(ctx context.Context) error {
 	if f.backlog.Newest == 0 {
 		return nil
 	}
-	if deadline, ok := ctx.Deadline(); ok { // so that a dead shard leaves time for the others' lines
-		f.backlog.Timeout = min(max(time.Until(deadline)*9/10, time.Millisecond), defaultReadTimeout)
+	f.shown = map[string]bool{}
+	summary, err := f.printStored(ctx, f.backlog)
+	if err == nil {
+		err = f.conclude(summary, summary.Lines)
 	}
-	summary, err := f.searchBacklog(ctx)
+	if _, incomplete := errors.AsType[exitError](err); incomplete {
+		f.skipped, err = true, nil
+	}
+	if err == nil && summary.Status != api.Busy {
+		err = f.printDatedAhead(ctx, summary.To)
+	}
 	if err != nil && ctx.Err() != nil {
 		f.skipped = true
 		f.notices.Warn("the tail was stopped before it had printed the newest lines")
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	err = f.conclude(summary, summary.Lines)
-	if _, incomplete := errors.AsType[exitError](err); incomplete {
-		f.skipped, err = true, nil
-	}
 	return err
 }
 
-func (f *follower) searchBacklog(ctx context.Context) (*api.Summary, error) {
-	stream, err := f.client.Search(ctx, f.backlog)
+// printDatedAhead prints the lines that lie between the backlog and the tail.
+func (f *follower) printDatedAhead(ctx context.Context, from time.Time) error {
+	summary, err := f.printStored(ctx, client.SearchRequest{
+		Query: f.query, From: client.Time(from), To: client.Time(from.Add(explore.BacklogAhead)), Oldest: explore.BacklogAheadLines,
+	})
+	if ctx.Err() != nil || err == nil && summary.Status == api.Complete && summary.Next == "" {
+		return err
+	}
+	return f.announceOwnGap("the tail did not get all the stored lines that are dated ahead", "the rest")
+}
+
+func (f *follower) printStored(ctx context.Context, request client.SearchRequest) (*api.Summary, error) {
+	if deadline, ok := ctx.Deadline(); ok { // so that a dead shard leaves time for the others' lines
+		request.Timeout = min(max(time.Until(deadline)*9/10, time.Millisecond), defaultReadTimeout)
+	}
+	stream, err := f.client.Search(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	f.shown = map[string]bool{}
 	for stream.Next() {
 		line, err := stream.Line()
 		if err := errors.Join(err, f.printer.Line(stream.Raw())); err != nil {

@@ -201,7 +201,7 @@ func TestTail(t *testing.T) {
 	c, web := start(t), labels{"app": "web"}
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Patience)
 	defer cancel()
-	c.push(entry{time.Now().UnixNano() - 30*second, "seen before", web})
+	c.push(entry{time.Now().UnixNano() - 30*second, "seen before", web}, entry{time.Now().UnixNano() + 3600*second, "seen ahead", web})
 	address := c.URL() + loki.Prefix + "tail?query=" + url.QueryEscape(`{app="web"} |= "seen"`)
 	_, refusal, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPHeader: http.Header{"Origin": {"https://other.example"}}}) //nolint:bodyclose // Dial does
 	if err == nil || refusal.StatusCode != http.StatusForbidden {
@@ -231,8 +231,8 @@ func TestTail(t *testing.T) {
 	c.WaitHealthy()
 	c.push(entry{time.Now().UnixNano(), "seen after", web})
 	await("seen after")
-	if strings.Count(all, `"seen `) != 3 || strings.Contains(all, "capitals") {
-		t.Error("want each of three lines once, and got", all)
+	if strings.Count(all, `"seen `) != 4 || strings.Contains(all, "capitals") {
+		t.Error("want each of four lines once, and got", all)
 	}
 	c.push(entry{time.Now().UnixNano(), `{"msg":"paid","by":"seen"}`, web})
 	await(`{\"msg\":\"paid\",\"by\":\"seen\"}`)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/explore"
 	"github.com/shardlight/shardlight/internal/read/search"
 )
 
@@ -156,7 +158,12 @@ func (t *tail) accept() error {
 	if err != nil {
 		t.notify("the lines from before this tail began are left out: " + err.Error())
 	}
-	for _, record := range slices.Backward(slices.Collect(bytes.Lines(stored))) {
+	records := slices.Collect(bytes.Lines(stored))
+	slices.Reverse(records)
+	if err == nil {
+		records = append(records, t.datedAhead()...)
+	}
+	for _, record := range records {
 		t.shown[idOf(record)] = true
 		if err := t.streams.addAll(record); err != nil {
 			return err
@@ -171,6 +178,17 @@ func (t *tail) accept() error {
 		context.AfterFunc(t.conn.CloseRead(t.ctx), t.stop)
 	}
 	return err
+}
+
+// datedAhead returns the lines that lie between the newest stored ones and the tail.
+func (t *tail) datedAhead() [][]byte {
+	ahead := span{t.earlier.to, t.earlier.to + min(int64(explore.BacklogAhead), math.MaxInt64-t.earlier.to)}
+	stored, err := (&answer{request: t.request}).lines(t.plan, ahead, "oldest", explore.BacklogAheadLines)
+	records := slices.Collect(bytes.Lines(stored))
+	if err != nil || len(records) == explore.BacklogAheadLines {
+		t.notify("a gap: lines that were stored before this tail began, and are dated ahead, may be left out")
+	}
+	return records
 }
 
 func (t *tail) takeCheckpoint(c *api.Checkpoint) {

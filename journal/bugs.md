@@ -730,6 +730,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway that is upgraded after a restore takes backups with no lineage](bug-upgraded-gateway-lacks-the-lineage.md)
 - [`stats values(f) by g` passes its deadline](bug-values-by-group-passes-deadline.md)
 - [`values(message)` over large lines kills every node](bug-values-of-large-lines-kill-nodes.md)
+- [A bucket with versioning kept erased text](bug-versioned-bucket-keeps-erased-text.md)
 - [The stages after `stats` heed neither the deadline nor a client that has left](bug-where-after-stats-passes-deadline.md)
 - ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)

@@ -20,7 +20,7 @@ import (
 )
 
 // startSeaweedFS runs a store on loopback, puts its address and keys in the environment, and returns a place in it.
-func startSeaweedFS(t *testing.T) (*url.URL, objstore.Store) {
+func startSeaweedFS(t *testing.T) (*url.URL, objstore.Store, *minio.Client) {
 	flags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
 	port, dir := clustertest.Ports(t, len(flags)), t.TempDir()
 	t.Setenv("AWS_ENDPOINT_URL", "http://"+clustertest.Address(port))
@@ -45,7 +45,7 @@ func startSeaweedFS(t *testing.T) (*url.URL, objstore.Store) {
 	}
 	clustertest.Eventually(t, "a bucket", func() error { return admin.MakeBucket(t.Context(), "logs", minio.MakeBucketOptions{}) })
 	clustertest.Eventually(t, "a first object", func() error { return store.Create(t.Context(), "first", []byte("0123456789")) })
-	return location, store
+	return location, store, admin
 }
 
 // wins reports whether a writer created an object. A busy SeaweedFS answers some of those that race with 500, which
@@ -67,7 +67,7 @@ func wins(t *testing.T, store objstore.Store, name, content string) bool {
 }
 
 func TestAnArchiveInSeaweedFS(t *testing.T) {
-	location, store := startSeaweedFS(t)
+	location, store, admin := startSeaweedFS(t)
 	if data, err := store.Read(t.Context(), "first", 2, 3); string(data) != "234" {
 		t.Errorf("a range gives %q, %v", data, err)
 	}
@@ -98,4 +98,19 @@ func TestAnArchiveInSeaweedFS(t *testing.T) {
 		t.Errorf("creating an object again gives %v", err)
 	}
 	testArchive(t, location)
+	checkRemovalWithVersioning(t, store, admin)
+}
+
+func checkRemovalWithVersioning(t *testing.T, store objstore.Store, admin *minio.Client) {
+	ctx := t.Context()
+	create := func(name string) error { return store.Create(ctx, "kept/"+name, []byte("hunter2")) }
+	err := errors.Join(create("before"), admin.EnableVersioning(ctx, "logs"), create("after"), create("after.1"),
+		store.Remove(ctx, "kept/before"), store.Remove(ctx, "kept/after"), store.Remove(ctx, "kept/never"))
+	var left []string
+	for version := range admin.ListObjectsIter(ctx, "logs", minio.ListObjectsOptions{Prefix: "prod/kept/", WithVersions: true}) {
+		left, err = append(left, version.Key), errors.Join(err, version.Err)
+	}
+	if fmt.Sprint(left) != "[prod/kept/after.1]" || err != nil {
+		t.Errorf("a bucket with versioning keeps %q: %v", left, err)
+	}
 }

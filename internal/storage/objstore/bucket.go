@@ -13,6 +13,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -31,6 +32,8 @@ const (
 type bucket struct {
 	client       *minio.Core
 	name, prefix string
+	// hasVersions is set once a reply shows that the bucket keeps them.
+	hasVersions atomic.Bool
 }
 
 func openBucket(name, prefix string) (Store, error) {
@@ -48,7 +51,7 @@ func openBucket(name, prefix string) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &bucket{client, name, prefix}, nil
+	return &bucket{client: client, name: name, prefix: prefix}, nil
 }
 
 func allow(ctx context.Context, bytes int64) (context.Context, context.CancelFunc) {
@@ -61,7 +64,8 @@ func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
 	// The parts of an interrupted upload would outlast a delete, where no listing shows them.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	info, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	b.noteVersion(info.VersionID)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		return ErrExists
 	}
@@ -92,6 +96,7 @@ func (b *bucket) Read(ctx context.Context, name string, offset, length int64) ([
 		return nil, err
 	}
 	defer body.Close()
+	b.noteVersion(info.VersionID)
 	if length == Whole {
 		return io.ReadAll(body)
 	} else if info.Size >= 0 && info.Size < length {
@@ -126,8 +131,27 @@ func (b *bucket) List(ctx context.Context, folder, after string) (names []string
 	return names, context.Cause(ctx) // A listing that is cut short may end with no error.
 }
 
+func (b *bucket) noteVersion(id string) {
+	if id != "" && id != "null" {
+		b.hasVersions.Store(true)
+	}
+}
+
 func (b *bucket) Remove(ctx context.Context, name string) error {
 	ctx, cancel := allow(ctx, 0)
 	defer cancel()
-	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+	key := path.Join(b.prefix, name)
+	if !b.hasVersions.Load() {
+		return b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
+	}
+	for version := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key, WithVersions: true}) {
+		err := version.Err
+		if err == nil && version.Key == key {
+			err = b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{VersionID: version.VersionID})
+		}
+		if err != nil {
+			return fmt.Errorf("the bucket keeps versions, and those of %s cannot be removed: %w", name, err)
+		}
+	}
+	return ctx.Err()
 }

@@ -148,6 +148,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup through a gateway that missed a restore lets a deleted secret come back](bug-cut-off-gateway-lacks-the-lineage.md)
 - [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
 - [Damage that a node finds as it starts can raise no alert](bug-damage-at-start-raises-no-alert.md)
+- [Nodes that control does not reach hold keyed requests after a change](bug-deaf-node-refuses-writes-at-change.md)
 - [A delete stops every search while the nodes are cut off from control](bug-delete-beside-cut-control-stops-searches.md)
 - [A delete misses a pushed trace ID in base64](bug-delete-misses-base64-trace-id.md)
 - [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)
@@ -180,6 +181,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Statistics by a repeated stack trace kill every node](bug-error-loop-statistics-kill-all-nodes.md)
 - [A quoted query with `\"~0` in it is refused](bug-escaped-quote-ends-a-phrase.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
+- [A resend shows twice beside its expired first try](bug-expired-retry-shows-twice.md)
 - [The test of expiring tokens fails by chance if the tail is slow to start](bug-expiry-test-races-its-token.md)
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
@@ -187,6 +189,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replica whose disk has failed says that it is busy, and writes are not diverted](bug-failing-laggard-says-busy.md)
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
+- [The first rule reorders an upload that is being saved](bug-first-rule-reorders-large-upload.md)
 - [A message's first word becomes the line's host](bug-first-word-is-the-host.md)
 - [A flush passed a damaged copy that an earlier release had written](bug-flush-passes-copy-from-before-upgrade.md)
 - [`flush` passed an archive that `recover` could not use](bug-flush-passes-unrecoverable-archive.md)
@@ -300,6 +303,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One line that mentions a date makes `ship` store a whole file under it](bug-mentioned-date-moves-a-file.md)
 - [A date that a line mentioned became its time](bug-mentioned-date-moves-container-line.md)
 - [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
+- [A resend of a rebatched `_bulk` is acknowledged, and not stored](bug-merged-bulk-resend-is-not-stored.md)
 - [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
 - [Over HTTP, a message that starts with a far-off date gives that date to its neighbours](bug-message-dates-its-neighbours.md)
 - [The metrics call shards healthy that `status` calls out of service](bug-metrics-call-unsearchable-shards-healthy.md)
@@ -401,7 +405,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
 - [A write that the new rules refused is finished beside its retry](bug-refused-division-is-finished-beside-its-retry.md)
 - [A request with no key that is sent again after a refusal and a delete is lost](bug-refused-request-stays-deleted.md)
+- [A refused request is stored twice once its tenant has moved](bug-refused-retry-doubles-across-dataset-move.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
+- [A retry after a new mask splits counts from searches](bug-remasked-retry-splits-count-from-search.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [An upload is acknowledged into a dataset that has been removed](bug-removed-dataset-acknowledges-upload.md)
 - [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -79,6 +80,11 @@ func (a *Agent) fetchMap() {
 
 func (a *Agent) fetchMapFrom(ctx context.Context, m *shardmap.Map, node shardmap.NodeID) {
 	a.askNodes(ctx, []wire.Target{wire.NodeTarget(m, node)})
+}
+
+// TakeMap is for a map that a gateway hands over, since this node lacks its rules.
+func (a *Agent) TakeMap(whole []byte) {
+	_ = a.receive(bytes.Clone(whole), false) // Control or a peer will have a better one.
 }
 
 func everyNode(m *shardmap.Map) (targets []wire.Target) {

@@ -78,6 +78,16 @@ func (call rollCall) heard(r *roster, shard shardmap.Shard) (members int) {
 func (call rollCall) isOver(r *roster, waited time.Duration) bool {
 	return !slices.ContainsFunc(r.current.Shards, func(shard shardmap.Shard) bool {
 		heard := call.heard(r, shard)
-		return heard < len(shard.Members) && (heard >= 2 || waited < rollCallGrace)
+		return heard+r.longSilent(shard) < len(shard.Members) && (heard >= 2 || waited < rollCallGrace)
 	})
+}
+
+// longSilent counts the members that would have been dropped by now, if they were going to be. Their peers may well hear them.
+func (r *roster) longSilent(shard shardmap.Shard) (members int) {
+	for _, id := range shard.Members {
+		if r.calm-r.lastUp[id] > rollCallPatience {
+			members++
+		}
+	}
+	return members
 }

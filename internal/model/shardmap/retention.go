@@ -96,6 +96,12 @@ func (m *Map) Retentions() (all Retentions) {
 	return all
 }
 
+// IsWithinEveryGrace reports whether a copy of that age stands for a retry, whichever its dataset.
+func (m *Map) IsWithinEveryGrace(age time.Duration) bool {
+	shortest := m.Retentions().Shortest
+	return shortest == 0 || int64(age) < grace(shortest)
+}
+
 // RetentionOf returns a dataset's retention, which is 0 if its lines are kept for good.
 func (m *Map) RetentionOf(d line.Dataset) time.Duration {
 	name, _ := m.Settings.NumberedDataset(d)

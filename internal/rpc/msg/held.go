@@ -20,6 +20,8 @@ type AskHeld struct {
 	Rules settings.Revision
 	// Sign, if it has a name, leaves out a batch that has lines left, of which none has that field.
 	Sign line.Field
+	// WantPayload asks for that of the batch that is found.
+	WantPayload bool
 	// SurveyFrom, unless 0, asks for Ahead and Diverted, once the replica has those Rules.
 	SurveyFrom int64
 	// Lease asks only for the node's Progress, by which the gateway will go for LeaseTime.
@@ -43,11 +45,15 @@ func (m *AskHeld) Walk(c *pb.Codec) {
 	pb.String(c, 14, &m.Sign.Value)
 	pb.Bool(c, 15, &m.Exchange)
 	pb.Bytes(c, 16, &m.Surveys)
+	pb.Bool(c, 17, &m.WantPayload)
 }
 
 // Held answers AskHeld.
 type Held struct {
-	Any bool
+	Any     bool
+	Payload string
+	// Expired means that the replica still has one that has expired.
+	Expired bool
 	// Proven means that the replica was, and could read its index. Two such replicas hold every saved batch between them.
 	Proven bool
 	// The answer covers every batch that this replica will take under rules before Rules, and that any member will before Settled.
@@ -75,4 +81,6 @@ func (m *Held) Walk(c *pb.Codec) {
 	pb.Structs(c, 8, &m.Diverted)
 	pb.Structs(c, 9, &m.Past)
 	pb.Bytes(c, 10, &m.Surveys)
+	pb.String(c, 11, &m.Payload)
+	pb.Bool(c, 12, &m.Expired)
 }

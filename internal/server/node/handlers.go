@@ -28,6 +28,8 @@ func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		h.replicas.ShowMarks(m)
 	case *msg.Write:
 		h.write(c, id, m)
+	case *msg.MapUpdate:
+		h.agent.TakeMap(m.Delta)
 	case *msg.AskHeld:
 		if !m.Lease {
 			go func() { _ = c.SendNow(id, h.held(m)) }() // It may read the disk. The gateway sees a closed connection.

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
@@ -27,12 +29,24 @@ func (n *Node) held(m *msg.AskHeld) *msg.Held {
 		err = listTimes(d.Store, snapshot, m.SurveyFrom, answer)
 	}
 	for i := 0; i < len(m.Refs) && err == nil && !answer.Any; i++ {
-		answer.Any, err = snapshot.HasTaken(m.Refs[i], m.Sign)
+		err = lookFor(snapshot, m, m.Refs[i], answer)
 	}
 	if err != nil {
 		return new(msg.Held)
 	}
 	return answer
+}
+
+func lookFor(snapshot *store.Snapshot, m *msg.AskHeld, ref line.BatchRef, answer *msg.Held) error {
+	trace, err := snapshot.TraceOf(ref, m.WantPayload || m.Sign.Name != "")
+	if trace.Batch != nil && m.Sign.Name != "" {
+		trace.Taken, err = segment.MayBear(trace.Batch, m.Sign)
+	}
+	if trace.Batch != nil && m.WantPayload && !trace.Expired {
+		answer.Payload = string(trace.Batch.Payload)
+	}
+	answer.Any, answer.Expired = trace.Taken && !trace.Expired, answer.Expired || trace.Taken && trace.Expired
+	return err
 }
 
 func listTimes(s *store.Store, snapshot *store.Snapshot, from int64, answer *msg.Held) error {

@@ -9,34 +9,40 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
-// HasTaken reports whether a delete lists a batch, or the snapshot has a copy that has not expired, hot or cold.
-// It passes over the archive's lost and damaged segments, whose lines a sender may be making up for.
-// If sign has a name, it also passes over a batch that has lines left, of which none has that field.
-func (n *Snapshot) HasTaken(ref line.BatchRef, sign line.Field) (bool, error) {
+// Trace is what a store has of a batch.
+type Trace struct {
+	// Taken means that a delete lists it, or that there is a copy, hot or cold. Expired means that only an expired copy shows that.
+	Taken, Expired bool
+	// Batch is that copy without its deleted lines, if it was asked for.
+	Batch *line.Batch
+}
+
+// TraceOf looks for a batch. It passes over the archive's lost and damaged segments, whose lines a sender may be making up for.
+func (n *Snapshot) TraceOf(ref line.BatchRef, read bool) (Trace, error) {
 	for {
-		taken, err := n.hasTaken(ref, sign)
+		trace, err := n.traceOf(ref, read)
 		failure, inArchive := errors.AsType[*cold.Error](err)
 		if !inArchive || failure.Segment == "" {
-			return taken, err
+			return trace, err
 		}
 		n.LeaveOut(failure)
 	}
 }
 
-func (n *Snapshot) hasTaken(ref line.BatchRef, sign line.Field) (bool, error) {
-	if len(n.Deleted().Indexes(ref.ID)) == 0 {
-		if held, err := n.LookupAnywhere(ref); held.Pos == 0 || held.Arrival < n.store.HorizonOf(held.Dataset) || err != nil {
-			return false, err
-		}
+func (n *Snapshot) traceOf(ref line.BatchRef, read bool) (t Trace, err error) {
+	t.Taken = len(n.Deleted().Indexes(ref.ID)) > 0
+	if !t.Taken {
+		var held segment.Entry
+		held, err = n.LookupAnywhere(ref)
+		t.Taken, t.Expired = held.Pos != 0, held.Pos != 0 && n.store.hasExpired(&held.Batch)
 	}
-	if sign.Name == "" {
-		return true, nil
+	if read && t.Taken && err == nil {
+		t.Batch, err = n.readAnywhere(ref)
 	}
-	b, err := n.readAnywhere(ref)
-	if b == nil {
-		return true, err
+	if t.Batch != nil {
+		t.Batch, err = segment.Blanked(t.Batch, n.Deleted())
 	}
-	return segment.MayBear(b, sign)
+	return t, err
 }
 
 // readAnywhere returns nil if there is no such batch, hot or cold.

@@ -56,6 +56,8 @@ type Request struct {
 	Attempt *Attempt
 	// UnlessDeletes, unless 0, fails the write with ErrMissedDelete once the cluster has had that many deletes.
 	UnlessDeletes int
+	// KeepsText, unless it is zero, says that rules before it may have stored these batches with other masks. Those that are stored keep their text.
+	KeepsText settings.Revision
 	// Rules, if set, fails the write with ErrMissedRules if a node knows of later ones.
 	Rules *settings.Revision
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/backoff"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -21,20 +22,56 @@ var ErrUnsure = errors.New("the request may have been stored before a change of 
 // askDelays are those before a node whose answer settled nothing is asked again.
 var askDelays = backoff.Policy{Min: 20 * time.Millisecond, Max: time.Second}
 
+// handOverAfter is the delay from which a node that still lacks the rules is taken to be cut off from control.
+// lastAnswerWait is how long a settled question waits for the third replica, which may be the last to show an expired batch.
+const handOverAfter, lastAnswerWait = 160 * time.Millisecond, 50 * time.Millisecond
+
+// Evidence is what the cluster has of some batches.
+type Evidence int
+
+// Expired batches show in searches until their files go.
+const (
+	Absent Evidence = iota
+	Expired
+	Present
+)
+
 // Stored reports whether the cluster has any of the batches that Write would make of a request. It says no only if no
 // member will yet take one from a gateway whose rules are from before the given revision. If ctx ends first, it returns ErrUnsure.
-func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revision) (bool, error) {
+func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revision) (Evidence, error) {
 	var fresh line.BatchID
 	if req.Attempt != nil {
 		fresh = req.Attempt.ID
 	}
 	if w.layout.Load() == nil {
-		return false, ErrUnavailable
+		return Absent, ErrUnavailable
 	}
 	var refs []line.BatchRef
 	for b := range req.cut(fresh) {
 		refs = append(refs, b.BatchRef)
 	}
+	switch found, err := w.find(ctx, msg.AskHeld{Refs: refs, Rules: before, Sign: req.Sign}); {
+	case found.Any:
+		return Present, nil
+	case found.Expired && err == nil:
+		return Expired, nil
+	default:
+		return Absent, err
+	}
+}
+
+// keepText gives a batch the payload of its stored copy, if one was made before a revision.
+func (w *Writer) keepText(ctx context.Context, b *line.Batch, before settings.Revision) error {
+	found, err := w.find(ctx, msg.AskHeld{Refs: []line.BatchRef{b.BatchRef}, Rules: before, WantPayload: true})
+	if found.Payload != "" {
+		b.Payload = []byte(found.Payload)
+	}
+	return err
+}
+
+// find puts a question to every shard that may have its batches. It returns the first yes, or else a no.
+func (w *Writer) find(ctx context.Context, question msg.AskHeld) (no msg.Held, _ error) {
+	refs, before := question.Refs, question.Rules
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type verdict struct {
@@ -43,8 +80,10 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	}
 	verdicts, saidNo, began := make(chan verdict), map[line.ShardID]bool{}, time.Now()
 	ask := func(shard line.ShardID) {
+		own := question
+		own.Shard = shard
 		select {
-		case verdicts <- verdict{shard, w.askShard(ctx, &msg.AskHeld{Shard: shard, Refs: refs, Rules: before, Sign: req.Sign})}:
+		case verdicts <- verdict{shard, w.askShard(ctx, &own)}:
 		case <-ctx.Done():
 		}
 	}
@@ -54,7 +93,7 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	for {
 		sight := w.sightOf(before, time.Since(began))
 		if sight.restore.Changed != restored { // The answers so far may be from before it wrote the batches.
-			return w.Stored(ctx, req, before)
+			return w.find(ctx, question)
 		}
 		settled := !slices.ContainsFunc(refs, sight.awaitsRestore)
 		for _, shard := range sight.witnesses(refs) {
@@ -65,15 +104,18 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 			settled = settled && saidNo[shard]
 		}
 		if settled {
-			return false, nil
+			return no, nil
 		}
 		select {
 		case <-ctx.Done():
-			return false, ErrUnsure
+			return no, ErrUnsure
 		case <-recheck.C:
 		case v := <-verdicts:
-			if v.heard.found() {
-				return true, nil
+			for _, a := range v.heard {
+				if a.Any {
+					return *a, nil
+				}
+				no.Expired = no.Expired || a.Expired
 			}
 			saidNo[v.shard] = v.heard != nil
 		}
@@ -123,6 +165,9 @@ func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
 		for delay := askDelays.Min; ctx.Err() == nil; delay = askDelays.Next(delay) {
 			reply, _ := w.CallNode(ctx, node, question) // Any failure is worth another try.
 			held, _ := reply.(*msg.Held)
+			if held != nil && held.Rules.Compare(question.Rules) < 0 && delay >= handOverAfter {
+				w.handMapTo(node)
+			}
 			select {
 			case replies <- answer{node, held}:
 				sleep.For(ctx, delay)
@@ -131,14 +176,18 @@ func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
 		}
 	}
 	asked, heard := map[shardmap.NodeID]bool{}, answers{}
-	for {
+	var lastWait <-chan time.Time
+	for waited := false; ; {
 		layout, before := w.layout.Load(), question.Rules
 		if layout.ClusterVersion < shardmap.FourthClusterVersion { // Nodes of an earlier release cannot speak for one another.
 			before = settings.Revision{}
 		}
 		members := layout.Shards[question.Shard].Members
-		if heard.found() || heard.speakFor(members, before) {
+		settled := heard.speakFor(members, before)
+		if heard.found() || settled && (len(heard) >= len(members) || waited) {
 			return heard
+		} else if settled && lastWait == nil {
+			lastWait = time.After(lastAnswerWait)
 		}
 		for _, node := range members {
 			if !asked[node] {
@@ -149,11 +198,32 @@ func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-lastWait:
+			waited = true
 		case a := <-replies:
 			if a.held != nil {
 				heard[a.node] = a.held
 			}
 		}
+	}
+}
+
+// handMapTo sends a node the present map, once on each connection.
+func (w *Writer) handMapTo(node shardmap.NodeID) {
+	w.mu.Lock()
+	layout, link := w.layout.Load(), w.links.of(node)
+	w.mu.Unlock()
+	if link == nil {
+		return
+	}
+	type handed struct {
+		conn    *wire.Conn
+		version uint64
+	}
+	now := handed{link.Conn(), layout.Version}
+	last, _ := w.handedMaps.Swap(node, now)
+	if last != now && now.conn != nil {
+		_ = now.conn.Send(0, &msg.MapUpdate{Delta: pb.Append(nil, &shardmap.Delta{Changed: *layout})}) // A new connection gets it again.
 	}
 }
 

@@ -49,7 +49,7 @@ func TestADivertedFirstTryIsFoundBesideADeadNode(t *testing.T) {
 		defer w.Close()
 		for i := range byte(16) {
 			request := ingest.Request{Records: []line.Record{{Time: 5}}, Digest: new(sha256.Sum256([]byte{i}))}
-			if stored, err := w.Stored(t.Context(), request, m.Settings.LastIntakeChange()); !stored {
+			if stored, err := w.Stored(t.Context(), request, m.Settings.LastIntakeChange()); stored != ingest.Present {
 				t.Errorf("request %d is not found: %v", i, err)
 			}
 		}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/fair"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -74,8 +75,9 @@ type Writer struct {
 	ctx     context.Context // ends at Close
 	tasks   sync.WaitGroup
 
-	surveying atomic.Pointer[progress]
-	surveys   *survey.Shelf
+	surveying  atomic.Pointer[progress]
+	surveys    *survey.Shelf
+	handedMaps sync.Map // by node
 
 	// Unkeyed requests form one stream a process, so that ties between them
 	// come back in the order of arrival.
@@ -193,7 +195,17 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	if req.Rules != nil {
 		unless.Ruled, unless.Rules = true, *req.Rules
 	}
-	for b := range Batches(req, req.Attempt.ID) {
+	batches := Batches(req, req.Attempt.ID)
+	if req.KeepsText != (settings.Revision{}) {
+		all := slices.Collect(batches)
+		for _, b := range all {
+			if err := w.keepText(ctx, b, req.KeepsText); err != nil {
+				return Unsent{err}
+			}
+		}
+		batches = slices.Values(all)
+	}
+	for b := range batches {
 		b.Arrival = arrival
 		w.mu.Lock()
 		pending++

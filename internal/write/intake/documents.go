@@ -18,12 +18,25 @@ import (
 type documents struct {
 	service *Service
 	fates   *fates
-	// token is the name of the sender's, within its dataset.
+	// token is the name of the sender's, as its form scopes it.
 	token string
 	// seen counts the documents so far.
 	seen map[documentHash]int
+	// former has the same for each other form that the request has had lately.
+	former map[form]*documents
 	// sent has each chunk that may be stored, by number.
 	sent []sentChunk
+}
+
+func (s *Service) newDocuments(n *namer, former []form) *documents {
+	d := &documents{service: s, fates: &n.fates, token: n.present.scopedByWay(n.token)}
+	if len(former) > 0 {
+		d.former = map[form]*documents{}
+	}
+	for _, f := range former {
+		d.former[f] = &documents{service: s, token: f.scopedByWay(n.token)}
+	}
+	return d
 }
 
 // sentChunk is enough to make a write again from its chunk.
@@ -37,6 +50,13 @@ func (d *documents) write(ctx context.Context, request ingest.Request, p piece) 
 	held, err := d.saveEarlier(ctx, request)
 	if err != nil {
 		return err
+	}
+	for f, former := range d.former {
+		more, err := former.saveEarlier(ctx, p.as(f))
+		if err != nil {
+			return err
+		}
+		held = slices.Compact(slices.Sorted(slices.Values(slices.Concat(held, more))))
 	}
 	if len(held) < len(request.Records) {
 		err = d.service.writePiece(ctx, p.then(func(chunk ingest.Request) ingest.Request { return without(chunk, held) }), d.fates)
@@ -60,7 +80,7 @@ func (d *documents) saveEarlier(ctx context.Context, request ingest.Request) (he
 	if err != nil || layout == nil {
 		return nil, ingest.ErrUnavailable
 	}
-	if merged && earlier.holds(layout, request.Dataset, now) {
+	if merged && earlier.holds(layout, now) {
 		held = earlier.without
 	}
 	rest := omit(d.list(request.Records), held)
@@ -80,7 +100,7 @@ func (d *documents) saveEarlier(ctx context.Context, request ingest.Request) (he
 		now = earlier.at
 	}
 	held = slices.Compact(slices.Sorted(slices.Values(slices.Concat(held, here, elsewhere))))
-	m := merge{digest: *request.Digest, without: held, at: now, losses: lossesOf(layout)}
+	m := merge{digest: *request.Digest, without: held, at: now, losses: lossesOf(layout), change: layout.Settings.LastIntakeChange()}
 	s.merges.put(m)
 	s.tell(ctx, tellWait, notice{merges: []merge{m}})
 	return held, nil

@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
 // The settings decide which lines go in which batches. So a retry that meets other settings than its first try would make
@@ -24,8 +25,12 @@ import (
 type way struct {
 	program *rules.Program
 	form    form
+	// crossed gives a hashed stream the name that it has with rules if there are none, and the reverse.
+	crossed bool
 	end     settings.Revision
 }
+
+func (w way) concealsStream() bool { return (w.program != nil) != w.crossed }
 
 // follows reports whether w ended later than another way. The present one has no end.
 func (w way) follows(other way) bool {
@@ -38,6 +43,11 @@ func (b *rulebook) divideBy(w way, p piece) division {
 	request.Attempt = p.attempt
 	d := b.divide(w.program, request)
 	d.way = w
+	if w.crossed && w.program == nil {
+		d.request.Stream = b.concealed(request).Stream
+	} else if w.crossed {
+		d.request.Stream = request.Stream
+	}
 	return d
 }
 
@@ -63,18 +73,21 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 			return division{}, err
 		}
 	}
+	now.crossed = p.breaksOrderBy(now)
 	present := book.divideBy(now, p)
 	chosen := book.fresh(present, p)
+	var tries []division
 	var stored *division
 	if p.mayBeRetry {
 		ways := s.earlierWays(ctx, book, p, present)
-		others := book.divideByEach([]division{present}, ways, p)
+		tries = book.divideByEach(ways, p)
+		others := distinct(append([]division{present}, tries...))
 		if begun == nil {
 			others = slices.DeleteFunc(others, chosen.sameBatches)
 		}
-		stored, err = s.firstStored(ctx, others)
+		stored, err = s.firstStored(ctx, book, others, present)
 		if stored == nil && err == nil {
-			stored, err = s.firstStored(ctx, book.remainders(others, append(ways, now), p))
+			stored, err = s.firstStored(ctx, book, book.remainders(others, append(ways, now), p), present)
 		}
 	}
 	switch {
@@ -86,19 +99,32 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 		chosen = begun.division
 	}
 	if chosen.sameBatches(present) {
-		return present, nil
+		chosen = present
+	} else {
+		chosen = book.revived(book.divideBy(chosen.way, p))
 	}
-	return book.revived(book.divideBy(chosen.way, p)), nil
+	// Masks are no part of an ID, and searches and counts agree only if all copies of a batch have one text.
+	if i := slices.IndexFunc(tries, func(d division) bool { return d.sameBatches(chosen) && !d.sameText(chosen) }); i >= 0 {
+		chosen.request.KeepsText = tries[i].end
+	}
+	return chosen, nil
 }
 
-// divideByEach adds to some divisions of a piece those that make other batches.
-func (b *rulebook) divideByEach(divisions []division, ways []way, p piece) []division {
+func (b *rulebook) divideByEach(ways []way, p piece) (divisions []division) {
 	for _, w := range ways {
-		if d := b.divideBy(w, p); !slices.ContainsFunc(divisions, d.sameBatches) {
-			divisions = append(divisions, d)
-		}
+		divisions = append(divisions, b.divideBy(w, p))
 	}
 	return divisions
+}
+
+// distinct leaves out each division that makes the batches of one before it.
+func distinct(divisions []division) (kept []division) {
+	for _, d := range divisions {
+		if !slices.ContainsFunc(kept, d.sameBatches) {
+			kept = append(kept, d)
+		}
+	}
+	return kept
 }
 
 // remainders returns what may have made up for the lines that some divisions dropped. Each stands for its
@@ -109,7 +135,7 @@ func (b *rulebook) remainders(divisions []division, ways []way, p piece) (all []
 			continue
 		}
 		later, rest := slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return !w.follows(d.way) }), d.remainder(p)
-		madeUp := b.divideByEach(nil, later, rest)
+		madeUp := distinct(b.divideByEach(later, rest))
 		for _, each := range append(madeUp, b.remainders(madeUp, later, rest)...) {
 			each.way, each.name, each.chunk = d.way, d.name, d.chunk
 			all = append(all, each)
@@ -127,12 +153,14 @@ func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, pres
 	tried := map[way]bool{present.way: true}
 	try := func(w way) {
 		for _, w.program = range readingsOf(w.program, &present.chunk) {
-			if kind := (way{program: w.program, form: w.form}); !tried[kind] {
-				tried[kind], others = true, append(others, w)
+			for _, w.crossed = range []bool{false, p.breaksOrderBy(way{program: w.program})} {
+				if kind := (way{program: w.program, form: w.form, crossed: w.crossed}); !tried[kind] {
+					tried[kind], others = true, append(others, w)
+				}
 			}
 		}
 	}
-	try(way{book.present, present.form, last})
+	try(way{program: book.present, form: present.form, end: last})
 	var past *pastForms
 	if p.job != nil {
 		past = s.pastForms(ctx, book, p.job, present.form)
@@ -143,7 +171,7 @@ func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, pres
 			past.undo(&earlier.EarlierRules)
 			w.form = past.form
 		}
-		mayBeAnothers := p.keyed && w.form.isShared() && w.form.dataset != present.form.dataset
+		mayBeAnothers := p.keyed && w.form.mayBeAnothersThan(present.form)
 		if !mayBeAnothers && !s.config.AreNew(present.chunk.Records, w.end) {
 			try(w)
 		}
@@ -151,8 +179,9 @@ func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, pres
 	return others
 }
 
-// firstStored returns a division of which some batch is stored, or nil.
-func (s *Service) firstStored(ctx context.Context, divisions []division) (_ *division, err error) {
+// firstStored returns a division of which some batch is stored, or nil. If the present one is not stored
+// either, it returns one that has expired, since only its own batches can replace those that searches still show.
+func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []division, present division) (expired *division, err error) {
 	if len(divisions) == 0 {
 		return nil, nil
 	}
@@ -161,25 +190,32 @@ func (s *Service) firstStored(ctx context.Context, divisions []division) (_ *div
 	defer asking.Wait() // The records are the request's.
 	defer cancel()
 	type answer struct {
-		stored *division
-		err    error
+		*division
+		evidence ingest.Evidence
+		err      error
 	}
 	answers := make(chan answer, len(divisions))
 	for _, d := range divisions {
 		asking.Go(func() {
-			if stored, err := s.config.Stored(ctx, d.request, d.end); stored {
-				answers <- answer{stored: &d}
-			} else {
-				answers <- answer{err: err}
-			}
+			evidence, err := s.config.Stored(ctx, d.request, d.end)
+			answers <- answer{&d, evidence, err}
 		})
 	}
 	for range divisions {
 		a := <-answers
-		if a.stored != nil {
-			return a.stored, nil
+		if a.evidence == ingest.Present {
+			return a.division, nil
+		} else if a.evidence == ingest.Expired && !slices.ContainsFunc(a.request.AllParts(), book.isRemoved) {
+			expired = a.division
 		}
 		err = cmp.Or(err, a.err)
 	}
-	return nil, err
+	if expired == nil || err != nil {
+		return nil, err
+	}
+	evidence, err := s.config.Stored(ctx, present.request, present.end)
+	if evidence == ingest.Present {
+		return &present, nil
+	}
+	return expired, err
 }

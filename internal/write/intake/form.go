@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
@@ -33,9 +34,19 @@ func (j *job) formAt(version shardmap.ClusterVersion, to destination) form {
 	return f
 }
 
-// isShared reports whether a key has the same IDs at a sender that came to the dataset in another way, and need not have
-// moved with this one. Such a batch cannot stand for lines that now belong in another dataset.
-func (f form) isShared() bool { return f.sharedVia || f.sharedKeys && f.tenant != "" }
+// mayBeAnothersThan reports whether a request in an earlier form cannot stand for one that now belongs in another dataset. That
+// is so if a key has the same IDs at a sender that came to the earlier dataset in another way, and need not have moved with this one.
+func (f form) mayBeAnothersThan(present form) bool {
+	return f.dataset != present.dataset && (f.sharedVia || f.sharedKeys && f.tenant != "")
+}
+
+// scopedByWay returns a name that no sender shares which goes to another dataset, or by another alias or role.
+func (f form) scopedByWay(name string) string {
+	if f.via == "" || f.sharedVia {
+		return f.scoped(name)
+	}
+	return f.scoped(name) + " by " + f.via
+}
 
 // formUnder returns the form that some settings give a job.
 func (s *Service) formUnder(ctx context.Context, book *rulebook, j *job) (_ form, err error) {
@@ -44,6 +55,15 @@ func (s *Service) formUnder(ctx context.Context, book *rulebook, j *job) (_ form
 		to, err = chooseDataset(book.settings, s.config.Access(ctx), j.named)
 	}
 	return j.formAt(book.version, to), err
+}
+
+func (s *Service) stillHasForm(ctx context.Context, j *job, f form) bool {
+	book, err := s.rulebook()
+	if err != nil {
+		return false
+	}
+	now, err := s.formUnder(ctx, book, j)
+	return err == nil && now.destination == f.destination
 }
 
 // directingRoles returns those of a sender's roles by which the settings can choose its dataset, sorted.
@@ -77,6 +97,23 @@ func (s *Service) pastForms(ctx context.Context, book *rulebook, j *job, present
 		}
 	}
 	return p
+}
+
+// formerForms returns the others in which gateways may still remember a refusal of a job, newest first.
+func (s *Service) formerForms(ctx context.Context, n *namer) (forms []form) {
+	book, err := s.rulebook()
+	if err != nil || n.key != "" || len(book.earlier) == 0 {
+		return nil
+	}
+	past := s.pastForms(ctx, book, n.job, n.present)
+	for i := 0; i < len(book.earlier) && time.Since(time.Unix(0, book.earlier[i].Until)) < mergeTime; i++ {
+		past.undo(&book.earlier[i].EarlierRules)
+		_, exists := settings.Datasets.Get(book.settings, past.dataset)
+		if exists && past.form != n.present && !slices.Contains(forms, past.form) && !past.mayBeAnothersThan(n.present) {
+			forms = append(forms, past.form)
+		}
+	}
+	return forms
 }
 
 // undo goes back past one change. If the sender would have been refused then, its destination stays as it is.

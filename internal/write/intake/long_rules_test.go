@@ -16,13 +16,13 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
-func (g *ruled) stored(_ context.Context, request ingest.Request, _ settings.Revision) (bool, error) {
+func (g *ruled) stored(_ context.Context, request ingest.Request, _ settings.Revision) (ingest.Evidence, error) {
 	for b := range ingest.Batches(request, line.BatchID{}) {
 		if slices.Contains(g.ids, b.ID) {
-			return true, nil
+			return ingest.Present, nil
 		}
 	}
-	return false, nil
+	return ingest.Absent, nil
 }
 
 func (g *ruled) postLines(t *testing.T, lines ...string) string {

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -24,6 +24,8 @@ type merge struct {
 	// at is the cluster's time, and losses is lossesOf its map, just before those documents were saved.
 	at     int64
 	losses uint64
+	// change is the last of the rules or datasets by then.
+	change settings.Revision
 }
 
 // Walk implements pb.Walker.
@@ -32,6 +34,7 @@ func (m *merge) Walk(c *pb.Codec) {
 	pb.Uints(c, 2, &m.without)
 	pb.Int(c, 3, &m.at)
 	pb.Uint(c, 4, &m.losses)
+	pb.Struct(c, 5, &m.change)
 }
 
 // lossesOf returns a number that changes with each accepted loss.
@@ -42,10 +45,11 @@ func lossesOf(layout *shardmap.Map) (sum uint64) {
 	return sum
 }
 
-// holds reports whether the documents can still be taken for saved. They cannot once they may have been lost, or are soon to expire.
-func (m *merge) holds(layout *shardmap.Map, dataset line.Dataset, now int64) bool {
-	age, retention := time.Duration(now-m.at), layout.RetentionOf(dataset)
-	return m.losses == lossesOf(layout) && age < mergeTime && (retention == 0 || age < retention/2)
+// holds reports whether the documents can be acknowledged again with no write. They cannot if they may have been lost,
+// if other settings may keep more of them, or if a replica would no longer let its copy stand for a new one.
+func (m *merge) holds(layout *shardmap.Map, now int64) bool {
+	age := time.Duration(now - m.at)
+	return m.losses == lossesOf(layout) && m.change == layout.Settings.LastIntakeChange() && age < mergeTime && layout.IsWithinEveryGrace(age+unconfirmedTime)
 }
 
 // merges holds the latest merge of each chunk.

@@ -80,8 +80,37 @@ func TestAGatewayThatIsCutOffDoesNotDivertARetryByOldRules(t *testing.T) {
 			sendUnderKeys(r, w.gateways[side])
 			w.setMissing(1-side, false)
 		}
+		w.settle()
+		sendUnderKeys(r, w.gateways[0])
 	})
 	if batches != 8 {
 		t.Errorf("8 requests make %d batches", batches)
 	}
+}
+
+func TestEveryCopyOfABatchHasOneText(t *testing.T) {
+	inShards(t, 2, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.change("rules: [{mask: other}]")
+		time.Sleep(time.Minute) // for the survey
+		r = r.dated(-time.Hour)
+		w.setMissing(0, true)
+		time.Sleep(time.Minute)
+		sendUnderKeys(r, w.gateways[0])
+		w.setMissing(0, false)
+		w.change("rules: [{mask: card}]")
+		time.Sleep(time.Minute)
+		if saved := sendUnderKeys(r, w.gateways[0]); saved != 8 {
+			t.Errorf("%d of 8 retries are saved", saved)
+		}
+		all := w.stored()
+		for _, replica := range w.replicas {
+			replica.do(func() {
+				for id, b := range replica.batches {
+					if string(b.Payload) != string(all[id].Payload) {
+						t.Errorf("the batch %x has two texts", id)
+					}
+				}
+			})
+		}
+	})
 }

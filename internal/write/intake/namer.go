@@ -33,6 +33,9 @@ type namer struct {
 	content func() xxh3.Uint128
 	// own has the chunks so far, from the first whose times show the request to be its own key.
 	own []ownChunk
+	// last is how the latest chunk that kept any line was stored.
+	last    *way
+	version shardmap.ClusterVersion
 }
 
 func (s *Service) newNamer(j *job, body string) (*namer, error) {
@@ -42,7 +45,7 @@ func (s *Service) newNamer(j *job, body string) (*namer, error) {
 		return nil, ingest.ErrUnavailable
 	}
 	n := &namer{
-		job: j, present: j.formAt(layout.ClusterVersion, j.destination), deletions: layout.Deletions, restore: layout.Settings.WholeRestore(),
+		job: j, version: layout.ClusterVersion, present: j.formAt(layout.ClusterVersion, j.destination), deletions: layout.Deletions, restore: layout.Settings.WholeRestore(),
 		token: s.config.Token(j.sender), bodyBytes: len(body), content: sync.OnceValue(func() xxh3.Uint128 { return xxh3.HashString128(body) }),
 	}
 	if !informed {
@@ -60,7 +63,11 @@ func (n *namer) pieceOf(chunk normal.Chunk, keyed bool) (ingest.Request, piece) 
 		}
 		return n.request(chunk, keyed, f)
 	}
-	return request, piece{as: as, job: n.job, attempt: new(ingest.Attempt), keyed: keyed && !n.local, mayBeRetry: request.Digest != nil && (!n.local || n.tried)}
+	p := piece{as: as, job: n.job, attempt: new(ingest.Attempt), keyed: keyed && !n.local, mayBeRetry: request.Digest != nil && (!n.local || n.tried)}
+	if request.StreamIsHash && n.version >= shardmap.FifthClusterVersion {
+		p.after, p.onSaved = n.last, func(w way) { n.last = &w }
+	}
+	return request, p
 }
 
 func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
@@ -85,10 +92,7 @@ func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
 }
 
 func (n *namer) keyedDigest(chunk normal.Chunk, f form) *[32]byte {
-	whole := n.digest(f)
-	if f.via != "" && !f.sharedVia {
-		whole = sha256.Sum256(appendTexts(whole[:], f.via))
-	}
+	whole := n.digestByWay(f)
 	if n.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
 		return chunkDigest(whole, chunk.Number, chunk.Hash())
 	}
@@ -111,10 +115,19 @@ func (n *namer) digest(f form) [32]byte {
 	return sha256.Sum256(b)
 }
 
+// digestByWay covers the alias or the roles too.
+func (n *namer) digestByWay(f form) [32]byte {
+	whole := n.digest(f)
+	if f.via == "" || f.sharedVia {
+		return whole
+	}
+	return sha256.Sum256(appendTexts(whole[:], f.via))
+}
+
 // refusalKey is for a request with no key. Another token's is no retry, whatever its bytes. Another address may be, behind a proxy.
-func (n *namer) refusalKey() refusalKey {
-	key := refusalKey{n.digest(n.present), n.token}
-	if deletes := n.appendDeletes(nil, n.present); len(deletes) > 0 && !n.present.sharedKeys {
+func (n *namer) refusalKey(f form) refusalKey {
+	key := refusalKey{n.digestByWay(f), n.token}
+	if deletes := n.appendDeletes(nil, f); len(deletes) > 0 && !f.sharedKeys {
 		key.digest = sha256.Sum256(append(deletes, key.digest[:]...))
 	}
 	return key

@@ -174,6 +174,7 @@ func TestAnIdenticalRetryOfAMergedBulkIsStoredOnceAtAnotherGateway(t *testing.T)
 
 func TestAMergeIsNotTrustedOnceItsDocumentsMayBeGone(t *testing.T) {
 	for name, event := range map[string]func(*fleet){
+		"the grace":     func(f *fleet) { f.layout.SetRetention(time.Minute, 1); time.Sleep(10 * time.Second) },
 		"a loss":        func(f *fleet) { f.layout.Shards[0].Doubted++ },
 		"the retention": func(f *fleet) { f.layout.SetRetention(time.Minute, 1); time.Sleep(time.Minute) },
 	} {

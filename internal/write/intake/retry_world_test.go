@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -62,9 +63,10 @@ type modelReplica struct {
 	surveys     *survey.Shelf
 	batches     map[line.BatchID]line.Batch
 	// rules has its own revision, and those of the others as of its last pull.
-	rules  [shardmap.Copies]settings.Revision
-	paused bool
-	unread []func()
+	rules   [shardmap.Copies]settings.Revision
+	horizon int64
+	paused  bool
+	unread  []func()
 }
 
 func newRetryWorld(t *testing.T, shards int) *retryWorld {
@@ -152,6 +154,7 @@ func (w *retryWorld) apply(text string) error {
 		return err
 	}
 	w.latest = w.latest.Clone()
+	w.latest.Version++
 	w.latest.Settings, err = file.Apply(w.latest.Settings, time.Now().UnixNano())
 	return err
 }
@@ -196,6 +199,11 @@ func (r *modelReplica) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		switch m := m.(type) {
 		case *msg.Write:
 			_ = c.Send(id, r.take(m))
+		case *msg.MapUpdate:
+			var delta shardmap.Delta
+			if pb.Decode(m.Delta, &delta) == nil && delta.Changed.Settings.RulesRevision().Compare(r.rules[r.slot]) > 0 {
+				r.rules[r.slot] = delta.Changed.Settings.RulesRevision()
+			}
 		case *msg.AskHeld:
 			_ = c.Send(id, r.held(m))
 		}
@@ -223,7 +231,11 @@ func (r *modelReplica) held(m *msg.AskHeld) *msg.Held {
 	for _, b := range r.batches {
 		if slices.Contains(m.Refs, b.BatchRef) {
 			signed, _ := segment.MayBear(&b, m.Sign)
-			answer.Any = answer.Any || signed || m.Sign.Name == ""
+			answer.Expired = answer.Expired || b.Arrival < r.horizon
+			answer.Any = answer.Any || b.Arrival >= r.horizon && (signed || m.Sign.Name == "")
+			if m.WantPayload {
+				answer.Payload = string(b.Payload)
+			}
 		}
 		for spans, has := range map[*[]shardmap.Span]bool{&answer.Ahead: b.MinTime >= m.SurveyFrom, &answer.Past: true, &answer.Diverted: b.Diverted} {
 			if m.SurveyFrom != 0 && has {

@@ -91,7 +91,19 @@ type division struct {
 
 func (d division) sameBatches(other division) bool {
 	ours, theirs := d.chunk.Digest, other.chunk.Digest
-	return d.name == other.name && d.chunk.Dataset == other.chunk.Dataset && d.chunk.Stream == other.chunk.Stream && (ours == nil || *ours == *theirs)
+	return d.name == other.name && d.crossed == other.crossed && d.chunk.Dataset == other.chunk.Dataset && d.chunk.Stream == other.chunk.Stream && (ours == nil || *ours == *theirs)
+}
+
+// sameText is for divisions that make the same batches.
+func (d division) sameText(other division) bool {
+	return slices.EqualFunc(d.request.AllParts(), other.request.AllParts(), func(a, b ingest.Part) bool {
+		return slices.EqualFunc(a.Records, b.Records, func(a, b line.Record) bool { return a.Message == b.Message && slices.Equal(a.Fields, b.Fields) })
+	})
+}
+
+func (b *rulebook) isRemoved(part ingest.Part) bool {
+	_, exists := b.settings.NumberedDataset(part.Dataset)
+	return !exists
 }
 
 func (b *rulebook) divide(program *rules.Program, request ingest.Request) division {

@@ -19,15 +19,25 @@ type piece struct {
 	// job decides the form. If it is nil, as goes by one of its own.
 	job     *job
 	attempt *ingest.Attempt
+	// after is how the request's chunk before this one was stored, if this one must sort after it.
+	after   *way
+	onSaved func(way) // may be nil
 	// keyed says that its IDs come from a key that another sender may use too.
 	keyed bool
 	// mayBeRetry is false if this is sure to be the only try.
 	mayBeRetry bool
 }
 
-// fixedPiece returns one that has been tried before, in the form of a request.
-func fixedPiece(request ingest.Request, attempt *ingest.Attempt) piece {
-	return piece{as: func(form) ingest.Request { return request }, attempt: attempt, mayBeRetry: true}
+// fixedIn returns a piece that has been tried before in a form, and must keep it.
+func (p piece) fixedIn(f form) piece {
+	request := p.as(f)
+	p.as, p.job, p.mayBeRetry = func(form) ingest.Request { return request }, nil, true
+	return p
+}
+
+// breaksOrderBy reports whether a way would give the piece another stream than the chunk before it, as when the first rule has just been added.
+func (p piece) breaksOrderBy(w way) bool {
+	return p.after != nil && p.after.concealsStream() != w.concealsStream()
 }
 
 // then returns a piece that is made from p.
@@ -39,7 +49,8 @@ func (p piece) then(change func(ingest.Request) ingest.Request) piece {
 
 // rewrite saves a chunk of an earlier request again.
 func (s *Service) rewrite(ctx context.Context, request ingest.Request) error {
-	return s.writePiece(ctx, fixedPiece(request, new(ingest.Attempt)), new(fates))
+	p := piece{as: func(form) ingest.Request { return request }, attempt: new(ingest.Attempt), mayBeRetry: true}
+	return s.writePiece(ctx, p, new(fates))
 }
 
 // writePiece saves a piece as the settings say, and adds what became of its lines to fates. The lines that earlier
@@ -50,6 +61,10 @@ func (s *Service) writePiece(ctx context.Context, p piece, fates *fates) error {
 		return err
 	}
 	fates.add(saved.fates)
+	if p.onSaved != nil && len(saved.request.Records)+len(saved.request.Parts) > 0 {
+		p.onSaved(saved.way)
+	}
+	p.after, p.onSaved = nil, nil
 	if !saved.earlier || len(saved.left) == 0 {
 		return nil
 	}

@@ -123,14 +123,15 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	}
 	decode := func(b *normal.Builder) error { return j.decode(b, body) }
 	var attempts retryRecord
-	refusedAs := names.refusalKey
+	former := s.formerForms(ctx, names)
+	refusedIn := names.present
+	refusedAs := func() refusalKey { return names.refusalKey(refusedIn) }
 	if j.key == "" {
-		s.config.Peers.AwaitNotices(ctx)
-		attempts = s.redeem(ctx, refusedAs)
+		attempts, refusedIn = s.redeemInAny(ctx, names, former)
 	}
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
 	j.fates = fates{}
-	docs := documents{service: s, fates: &j.fates, token: j.scoped(s.config.Token(j.sender))}
+	docs := s.newDocuments(names, former)
 	sink := func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
@@ -152,7 +153,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 			attempt = attempts.attemptAt(chunk.Number, string(chunk.Hash()))
 			p.attempt = &attempt.Attempt
 			if attempt.sent {
-				p = fixedPiece(request, p.attempt)
+				p = p.fixedIn(refusedIn)
 			}
 		}
 		var err error
@@ -161,8 +162,11 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		} else {
 			err = s.writePiece(ctx, p, &j.fates)
 		}
-		if attempt != nil && !isUnsent(err) {
+		if attempt != nil && !attempt.sent && !isUnsent(err) {
 			attempt.sent = true
+			if !s.stillHasForm(ctx, j, refusedIn) { // Its IDs must not be used again in another dataset.
+				*attempt = chunkAttempt{}
+			}
 		}
 		if err != nil {
 			return retry(err)

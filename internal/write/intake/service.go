@@ -40,7 +40,7 @@ const DefaultElasticVersion = "8.19.0"
 type Config struct {
 	Writer Writer
 	// Stored is ingest.Writer's. Nil finds nothing.
-	Stored func(context.Context, ingest.Request, settings.Revision) (bool, error)
+	Stored func(context.Context, ingest.Request, settings.Revision) (ingest.Evidence, error)
 	// AreNew is ingest.Writer's. It spares most requests the calls of Stored.
 	AreNew func([]line.Record, settings.Revision) bool
 	// Roles returns those of the sender behind a context.
@@ -127,7 +127,9 @@ func New(config Config) *Service {
 		config.Map = func() *shardmap.Map { return new(shardmap.Map) }
 	}
 	if config.Stored == nil {
-		config.Stored = func(context.Context, ingest.Request, settings.Revision) (bool, error) { return false, nil }
+		config.Stored = func(context.Context, ingest.Request, settings.Revision) (ingest.Evidence, error) {
+			return ingest.Absent, nil
+		}
 	}
 	if config.AreNew == nil {
 		config.AreNew = func([]line.Record, settings.Revision) bool { return false }

@@ -144,7 +144,8 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Growths that stood still, and answers that were needlessly partial](stalls-and-partial-answers.md)
 - [A retry is bound to its first try](first-tries.md)
 - [A gateway goes by its settings only under a lease](leases.md)
-- [A gateway stores its marks, and says when it is cut off](stored-marks.md)
+- [A gateway stores its marks](stored-marks.md)
+- [The map lists the gateways, and two rare events wait for them](listed-gateways.md)
 - [A delete keeps its query](delete-rules.md)
 - [One lock on restores](restore-lock.md)
 - [Restoring only into an empty cluster or dataset](restore.md)

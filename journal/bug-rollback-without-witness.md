@@ -5,17 +5,17 @@ State: undecidable
 **Found by** a review of the guarantees.
 
 **How it showed.** A batch is saved on two replicas while the third is cut off. Both disks go back to earlier copies, or had reported syncs that they
-had not done and lose power. The gateway that saved it has restarted. Searches are then complete without it.
+had not done and lose power. The gateway that saved it has restarted, or is down. Searches are then complete without it.
 
-**Cause.** A gateway kept its [marks](rollbacks.md) only in memory, so its restart removed the last trace of the batch.
+**Cause.** The gateway's [marks](rollbacks.md) were the last trace of the batch. It stored them late, and nobody waited for them.
 
-**What was fixed.** A gateway now [stores its marks](stored-marks.md) twice a second, and as it stops. After its restart the shard is missing, until the disks come back or the loss is accepted.
-That leaves a gateway that is killed within a second of the acknowledgement, or whose disk is emptied or goes back too.
+**What was fixed.** A gateway [syncs its marks](stored-marks.md) before it acknowledges. Two replicas that reboot together [answer only once every gateway has shown its own](listed-gateways.md),
+and control keeps marks in place of a gateway that has gone. The shard is then missing, until the disks come back or the loss is accepted.
 
-**The two histories.** There, each member's disk and memory are exactly as in a history in which the batch was never sent and two nodes merely
-restarted. That history must be answered in full, so this one is too. Restore from backups, which record a doubt, and never from snapshots of disks.
+**The two histories.** That leaves a gateway whose own disk fails, is emptied or goes back along with the two, or that is removed while replicas wait for it. Each member's disk and memory are then exactly as in a history in which
+the batch was never sent and two nodes merely rebooted. The only safe behaviour would be a doubt after every loss of power, which an operator could only acknowledge blindly. Restore from backups, and never from snapshots of disks.
 
-**What failed or was guessed wrong.** This file first called the whole case impossible, having weighed only a third write *before* each acknowledgement.
-That would stop writes whenever one node is down. A write soon *after* it costs no sender anything, and covers all but the last second.
+**What failed or was guessed wrong.** This file first called the whole case impossible, having weighed only a third *replica's* write before each acknowledgement, which would stop writes whenever one node is down.
 
-**Test.** `TestTwoOldDisksAreNoticed` in `internal/server/node` has the part that is fixed. `TestTwoOldDisksLookLikeTwoRestartsUntilAMarkComes` in `internal/replication/replica` compares the two histories.
+**Test.** `TestTwoOldDisksWaitForTheOnlyGatewayThatCanTell`, `TestControlTellsOfOldDisksInPlaceOfAGatewayThatIsGone` and `TestTwoOldDisksAreNoticed` in `internal/server/node` have what is fixed.
+`TestTwoOldDisksLookLikeTwoRestartsUntilAMarkComes` in `internal/replication/replica` compares the two histories.

@@ -10,7 +10,7 @@ complete without the line.
 **Cause.** The evidence is that of one old disk, which the cluster promises to repair with no operator.
 
 **What was fixed.** If the mark is a gateway's, [it now names a saved batch](bug-repair-lacks-a-saved-batch.md), and the lack of that batch strands the shard.
-Gateways [store those marks](stored-marks.md), so they outlast a restart. That leaves a gateway that has lost its marks or is out of reach, and one whose named batches all survive.
+Gateways [store those marks](stored-marks.md), and two replicas that reboot together [wait for them](listed-gateways.md). That leaves a gateway that has lost its marks, and one whose named batches all survive.
 
 **The two histories.** Take a history in which the lost batch reached only the first disk and was never saved, that disk alone went back,
 and the second node merely restarted. Every disk, every memory and the one mark are the same as here. That history must end in complete answers with no

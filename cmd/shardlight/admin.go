@@ -75,6 +75,7 @@ func newAdminCommand() *cobra.Command {
 	drain.Flags().BoolVar(&down, "down", false, "drain every node that is down, without waiting for it to return")
 	add("nodes/undrain", "undrain NODE...", "Let drained nodes take replicas again", cobra.MinimumNArgs(1), names)
 	add("nodes/remove", "remove NODE...", "Remove drained or replaced nodes for good", cobra.MinimumNArgs(1), names)
+	add("gateways/remove", "remove-gateway NAME...", "Stop waiting for gateways that have died, and are not just cut off", cobra.MinimumNArgs(1), names)
 	add("controls/remove", "remove-control NAME", "Remove a control member that has been stopped", cobra.ExactArgs(1), names)
 
 	loss := add("accept-loss", "accept-loss", "Give up what is out of reach: the lost replicas of stranded shards, or the archive's lost segments", cobra.NoArgs, nil)

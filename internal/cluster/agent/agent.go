@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,8 @@ type Config struct {
 	OnSlow func(bool)
 	// OnNotice, which a gateway may set, is given the notices of other gateways. It must not block, and calls answer once.
 	OnNotice func(body []byte, answer func([]byte))
+	// NeedsEveryNode keeps a gateway from renewing its standing with only most of the nodes.
+	NeedsEveryNode bool
 
 	// The rest is for nodes. A member with no Reports is a gateway.
 	Zone    string
@@ -83,6 +86,8 @@ type Config struct {
 	ScrubbedAt func() time.Time
 	// Archiving, which a node may set, is for its heartbeats.
 	Archiving func() msg.Archiving
+	// Marks, which a node may set, is as in msg.Heartbeat. It is called as Reports is.
+	Marks func() []msg.ShowMarks
 }
 
 // Agent speaks for one member. It is a shardmap.Source.
@@ -118,6 +123,11 @@ type Agent struct {
 	controlLease, otherLease lease
 	leaseWanted              chan struct{}
 	grants                   grants
+
+	// These are a gateway's.
+	standing  lease
+	gatewayID uint64
+	stopping  atomic.Bool
 
 	// surveys joins requests that would each connect to every node.
 	surveys singleflight.Group
@@ -236,6 +246,9 @@ func (a *Agent) publish(m *shardmap.Map) {
 	a.published.Store(m)
 	if old != nil && old.CommonSum() != m.CommonSum() {
 		a.ReportNow() // An operator is waiting for the change to be confirmed.
+	}
+	if slices.ContainsFunc(m.Gateways, func(g shardmap.Gateway) bool { return g.ID == a.gatewayID && g.Behind != 0 }) {
+		a.ReportNow()
 	}
 }
 

@@ -93,8 +93,10 @@ func (a *Agent) beatUntilFailure(link *wire.Link) error {
 				a.noteUncreated()
 			}
 			if reply.Refusal == "" && !reply.WantMap && !reply.Unsure {
+				a.renewStanding(sent)
 				a.controlLease.asked.Store(&sent)
 			} else if reply.Lease {
+				a.renewStanding(sent)
 				a.otherLease.asked.Store(&sent)
 			}
 			a.controller.Store(link)
@@ -122,7 +124,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine, Run: thisRun, Accepted: a.accepted.Load(),
 		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release, Supports: shardmap.SupportedClusterVersion,
 		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Sizes: disk.sizes, Unconverted: disk.unconverted,
-		Holdings: disk.holdings,
+		Holdings: disk.holdings, GatewayID: a.gatewayID, Stopping: a.stopping.Load(),
 	}
 	if m != nil {
 		beat.ClusterVersion, beat.CommonSum, beat.SavedSum = m.ClusterVersion, m.CommonSum(), a.savedSum.Load()
@@ -143,6 +145,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 			beat.Reaches = c.Reaches()
 		}
 		beat.SlowDisk = c.SlowDisk != nil && c.SlowDisk()
+	}
+	if c.Marks != nil {
+		beat.Marks = c.Marks()
 	}
 	if c.Archiving != nil {
 		beat.Archiving = c.Archiving()

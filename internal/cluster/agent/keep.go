@@ -43,6 +43,9 @@ func (a *Agent) load() error {
 		return fmt.Errorf("%s belongs to node %s, not %s; start it with --name %s", c.Dir, id.Name, c.Name, id.Name)
 	}
 	a.identity.Store(&id)
+	if a.isGateway() {
+		a.loadStanding()
+	}
 	a.disk.Store(&diskSpace{})
 
 	data, err := os.ReadFile(filepath.Join(c.Dir, MapFile))
@@ -167,6 +170,7 @@ func (a *Agent) keep() {
 
 	ticker := time.NewTicker(keepInterval)
 	defer ticker.Stop()
+	standingSaved := a.saveStanding(time.Time{})
 	for a.measureDisk(); a.ctx.Err() == nil; {
 		a.counted() // no heartbeat does, while control is down
 		select {
@@ -185,6 +189,7 @@ func (a *Agent) keep() {
 		if m != saved && (a.isGateway() || a.ctx.Err() != nil || time.Since(savedAt) > lazySaveInterval) {
 			save(m)
 		}
+		standingSaved = a.saveStanding(standingSaved)
 	}
 }
 

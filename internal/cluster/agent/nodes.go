@@ -78,6 +78,36 @@ func (a *Agent) fetchMap() {
 	}
 }
 
+// AwaitLatestMap returns the version of a map that was the latest at some time since the start, or 0 once ctx ends.
+// It takes the controller's word for that, or else every node's. It asks those only while the answer is needed.
+func (a *Agent) AwaitLatestMap(ctx context.Context, needed func() bool) uint64 {
+	heard, askAt := map[wire.Target]bool{}, time.Now().Add(askInterval)
+	for sleep.For(ctx, minHeartbeatGap) {
+		accepted, m := a.accepted.Load(), a.received.Load() // The controller's map comes before its reply.
+		if m == nil {
+			continue
+		}
+		if accepted {
+			return m.Version
+		}
+		if time.Now().Before(askAt) || !needed() {
+			continue
+		}
+		unheard := func() []wire.Target {
+			return slices.DeleteFunc(everyNode(a.received.Load()), func(t wire.Target) bool { return heard[t] || t.Node == a.identity.Load().Node })
+		}
+		targets := unheard()
+		for i, beat := range a.askNodes(ctx, targets) {
+			heard[targets[i]] = beat != nil
+		}
+		if len(unheard()) == 0 {
+			return a.received.Load().Version
+		}
+		askAt = time.Now().Add(askInterval)
+	}
+	return 0
+}
+
 func (a *Agent) fetchMapFrom(ctx context.Context, m *shardmap.Map, node shardmap.NodeID) {
 	a.askNodes(ctx, []wire.Target{wire.NodeTarget(m, node)})
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	renewAfter = heartbeatInterval + heartbeatInterval/4
 	renewRetry = 100 * time.Millisecond
 	vouchPoll  = 2 * time.Millisecond
+	// standingPatience is how long a lease waits for the further nodes that would renew the standing too, lest the first answers be partial.
+	standingPatience = 100 * time.Millisecond
 )
 
 // ErrUnvouched refuses a request that might otherwise be decided by old settings.
@@ -36,7 +39,7 @@ type lease struct{ asked atomic.Pointer[time.Time] }
 func (l *lease) age() time.Duration {
 	asked, now := l.asked.Load(), time.Now()
 	if asked == nil {
-		return msg.LeaseTime
+		return math.MaxInt64
 	}
 	return max(now.Sub(*asked), now.Round(0).Sub(*asked))
 }
@@ -75,15 +78,15 @@ func (a *Agent) KeepLease(call NodeCaller) {
 		case <-a.leaseWanted:
 		case <-timer.C:
 		}
-		if a.leaseAge() >= renewAfter && !a.renewFromNodes(call) {
+		if a.standing.age() >= renewAfter && !a.renewFromNodes(call) {
 			sleep.For(a.ctx, renewRetry)
 		}
-		timer.Reset(renewAfter - a.leaseAge())
+		timer.Reset(renewAfter - a.standing.age())
 	}
 }
 
 // renewFromNodes asks every node how far its map has come, and fetches any that is ahead.
-// It reports whether a quorum of them turned out to know no more than the gateway.
+// A quorum that knows no more than the gateway renews the lease. It reports whether enough did to renew the standing too.
 func (a *Agent) renewFromNodes(call NodeCaller) bool {
 	ctx, cancel := context.WithTimeout(a.ctx, renewAfter)
 	defer cancel()
@@ -103,6 +106,7 @@ func (a *Agent) renewFromNodes(call NodeCaller) bool {
 	}
 	var m *shardmap.Map
 	var own shardmap.Progress
+	var leaseDue <-chan time.Time
 	agrees := func(node shardmap.NodeID) bool {
 		theirs, ok := heard[node]
 		return ok && own.Covers(theirs)
@@ -117,13 +121,18 @@ func (a *Agent) renewFromNodes(call NodeCaller) bool {
 				}
 			}
 		}
-		if m.IsQuorum(agrees) {
+		if quorum := m.IsQuorum(agrees); quorum && a.sufficeForStanding(m, agrees) {
+			a.renewStanding(began)
 			a.otherLease.asked.Store(&began)
 			return true
+		} else if quorum && leaseDue == nil {
+			leaseDue = time.After(standingPatience)
 		}
 		select {
 		case <-ctx.Done():
 			return false
+		case <-leaseDue:
+			a.otherLease.asked.Store(&began)
 		case answer := <-answers:
 			heard[answer.node] = answer.Progress
 			if answer.Version > versionOf(a.received.Load()) {

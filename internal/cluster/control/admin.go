@@ -28,6 +28,7 @@ var operations = map[string]operation{
 	"nodes/drain":       drainNodes,
 	"nodes/undrain":     undrainNodes,
 	"nodes/remove":      removeNodes,
+	"gateways/remove":   removeGateways,
 	acceptLossOperation: acceptLoss,
 	"acknowledge":       acknowledge,
 	"restore/finish":    finishRestore,
@@ -235,6 +236,7 @@ func (c *controller) facts() diagnose.Facts {
 		return facts
 	}
 	facts.LateNodes = c.roster.lateNodes()
+	facts.AwaitedByLoss = c.awaitedByLoss()
 	facts.Outage, facts.WantsRoom = c.planner.Outage(), c.planner.WantsRoom()
 	for shard := range c.current.Shards {
 		if c.planner.Stranded(shard) {

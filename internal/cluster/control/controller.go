@@ -81,6 +81,9 @@ type controller struct {
 	vouchedFor bool
 	// caughtUpWith has the nodes that this controller has heard, at a time when they knew no more than it did.
 	caughtUpWith map[shardmap.NodeID]bool
+	// goneAt is since when this controller has known each listed gateway to be gone, by ID.
+	goneAt   map[uint64]time.Duration
+	lossNews lossNews
 }
 
 func newController(m *Member, e *etcd, revision int64) *controller {
@@ -205,6 +208,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 	} else {
 		view := c.roster.view()
 		view.ControlWhole = len(c.controls) >= len(c.member.env.Control)
+		view.LossUntold = c.lossIsUntold()
 		for _, s := range placement.Upkeep(view, c.planner.Plan(view, c.roster.calm)) {
 			draft.edit().Shards[s.ID] = s
 		}
@@ -229,6 +233,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 	}
 	c.advanceDeletions(draft)
 	c.noteRefills(draft)
+	c.listGateways(draft)
 	if draft.changed != nil {
 		draft.changed.Version++
 	}
@@ -331,6 +336,11 @@ func (c *controller) logChanges(next *shardmap.Map) {
 	for i, n := range next.Nodes {
 		if !n.Reserved() && (i >= len(c.current.Nodes) || n != c.current.Nodes[i]) {
 			log.Info("node changed", "node", n.Name, "address", n.Address, "zone", n.Zone, "state", n.State.String(), "down", n.Down, "quarantine", n.Quarantine.String())
+		}
+	}
+	for _, g := range next.Gateways {
+		if g.Excused && !slices.ContainsFunc(c.current.Gateways, func(o shardmap.Gateway) bool { return o.ID == g.ID && o.Excused }) {
+			log.Info("replicas that reboot no longer wait for a gateway", "gateway", g.Name, "address", g.Address)
 		}
 	}
 	names := func(ids ...shardmap.NodeID) []string {

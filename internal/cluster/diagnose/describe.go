@@ -27,6 +27,8 @@ type Facts struct {
 	Controller string
 	Controls   []api.ControlStatus
 	Stranded   []int // shards that wait for a node or an operator
+	// AwaitedByLoss are the gateways that shards which have started over wait for.
+	AwaitedByLoss []shardmap.Gateway
 	// SlowShards are those that hold up some gateway's searches. One may be listed often.
 	SlowShards []line.ShardID
 	// LateNodes are those that most gateways find slow.
@@ -153,7 +155,7 @@ func (d *description) describeShards() {
 			status.Replicas = append(status.Replicas, d.Map.Name(n))
 		}
 		status.Available = health >= shardmap.Degraded
-		status.Healthy = status.Healthy && !slices.ContainsFunc(s.Members, func(n shardmap.NodeID) bool { return reports[n].Recovering })
+		status.Healthy = status.Healthy && !slices.ContainsFunc(s.Members, func(n shardmap.NodeID) bool { return reports[n].Recovering || reports[n].Unwitnessed })
 		if s.InDoubt() {
 			status.DoubtUntil = timeOf(s.LastDoubt().Until)
 		}
@@ -190,6 +192,8 @@ func (d *description) detail(s shardmap.Shard, reports shardmap.Reports) string 
 			say("%s is catching up", name)
 		case report.Recovering:
 			say("%s is recovering from the archive", name)
+		case report.Unwitnessed:
+			say("%s has rebooted, and waits to hear that its disk is not an old copy", name)
 		case report.Unreached:
 			say("a peer has yet to reach %s", name)
 		case report.Slow:

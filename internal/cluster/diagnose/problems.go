@@ -38,6 +38,7 @@ func (d *description) findProblems() {
 		d.recordProblems()
 		d.growthProblems()
 		d.nodeProblems()
+		d.gatewayProblems()
 		d.zoneProblems()
 		d.zoneLossProblems()
 		d.reachProblems()
@@ -114,8 +115,6 @@ func (d *description) controlProblems() {
 	}
 	down := pick(d.Controls, func(c api.ControlStatus) string { return c.Name }, func(c api.ControlStatus) bool { return !c.Up })
 	d.report(Warning, "control member", down, "is down.", "are down.", "Start it again. An empty directory will do.")
-	down = pick(d.Gateways, func(g api.GatewayStatus) string { return g.Name }, func(g api.GatewayStatus) bool { return !g.Up })
-	d.report(Notice, "gateway", down, "has lately gone silent.", "have lately gone silent.", "")
 }
 
 func (d *description) shardProblems() {

@@ -66,6 +66,8 @@ type View struct {
 	LeftBytes []map[int]uint64
 	// ControlWhole means that every control member answers.
 	ControlWhole bool
+	// LossUntold means that some gateway may not have heard of an accepted loss, and may still answer in full.
+	LossUntold bool
 }
 
 // sizeOf returns the room that a copy of the shard needs. A small one is growing towards the mean.
@@ -305,7 +307,7 @@ func (r *round) settle(s shardmap.Shard) (shardmap.Shard, bool) {
 		return s, false
 	}
 	if next, ok := s.Commit(reports); ok {
-		return next, true
+		return next, !s.StartsOver() || !r.LossUntold
 	}
 	if s.Forming {
 		return r.reform(s)

@@ -70,6 +70,8 @@ type Map struct {
 	Nodes []Node
 	// MayLackNodes means that control has lost state since it last reserved IDs.
 	MayLackNodes bool
+	// Gateways are those that may be running, or may hold marks that nobody else has.
+	Gateways []Gateway
 	// OldLossNoted means that the nodes have been made unchecked for the losses that release 0.1.0 accepted.
 	OldLossNoted bool
 	// Shards holds shard i at index i. Its length never falls.

@@ -65,6 +65,7 @@ func (m *Map) Walk(c *pb.Codec) {
 	pb.Uint(c, 60, &m.ClusterVersion)
 	pb.Struct(c, 61, &m.Settings)
 	pb.Horizons(c, 62, &m.Horizons)
+	pb.Structs(c, 70, &m.Gateways)
 }
 
 // Sum tells apart two maps with the same version, which can only arise after control has lost its state.

@@ -36,15 +36,7 @@ func (p *Progress) Walk(c *pb.Codec) {
 // shard, or else two of some shard and most of the nodes. Of a shard with one member, that one will do.
 // Any two such sets share a node, even across repairs, since nodes that hold no replica count too.
 func (m *Map) IsQuorum(includes func(NodeID) bool) bool {
-	var nodes, included, shards int
-	for i := range m.Nodes {
-		if m.Nodes[i].State != Removed {
-			nodes++
-			if includes(NodeID(i + 1)) {
-				included++
-			}
-		}
-	}
+	shards := 0
 	for _, s := range m.Shards[:m.Searched()] {
 		members := 0
 		for _, n := range s.Members {
@@ -56,5 +48,5 @@ func (m *Map) IsQuorum(includes func(NodeID) bool) bool {
 			shards++
 		}
 	}
-	return shards > 0 && (shards == m.Searched() || 2*included > nodes)
+	return shards > 0 && (shards == m.Searched() || 2*m.CountNodes(includes) > m.NodesInUse())
 }

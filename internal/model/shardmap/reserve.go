@@ -27,9 +27,12 @@ func (m *Map) ReserveIDs() {
 }
 
 // NodesInUse counts the nodes that have not been removed.
-func (m *Map) NodesInUse() (count int) {
+func (m *Map) NodesInUse() int { return m.CountNodes(func(NodeID) bool { return true }) }
+
+// CountNodes counts those of the nodes that have not been removed, and are included.
+func (m *Map) CountNodes(includes func(NodeID) bool) (count int) {
 	for i := range m.Nodes {
-		if m.Nodes[i].State != Removed {
+		if m.Nodes[i].State != Removed && includes(NodeID(i+1)) {
 			count++
 		}
 	}

@@ -91,6 +91,8 @@ type Report struct {
 	Failing bool
 	// Recovering means that the replica has yet to take in the archive, as the shard's RecoverBefore demands.
 	Recovering bool
+	// Unwitnessed means that the replica and a peer have rebooted together, and it has yet to hear all who could tell of old disks.
+	Unwitnessed bool
 	// Awaiting is a peer that an unproven replica has yet to pull from, or 0.
 	Awaiting NodeID
 	// Incarnation is the one in which the replica is proven, or is a learner that is ready, or 0.

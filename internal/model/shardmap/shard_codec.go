@@ -136,4 +136,5 @@ func (r *Report) Walk(c *pb.Codec) {
 	pb.Bool(c, 20, &r.Surveyed)
 	r.Ahead.Field(c, 21)
 	pb.Bool(c, 30, &r.Recovering)
+	pb.Bool(c, 31, &r.Unwitnessed)
 }

@@ -38,6 +38,9 @@ func (s Shard) LastDoubt() Doubt {
 // acknowledged. No answer from it is complete until one has.
 func (s Shard) InDoubt() bool { return len(s.Doubts) > 0 && s.Doubted >= s.Acknowledged }
 
+// StartsOver reports whether the shard is forming after a loss.
+func (s Shard) StartsOver() bool { return s.Forming && s.Doubted != 0 }
+
 // MayBeSplit reports whether enough nodes were given up, and have not been heard
 // from since, to go on saving lines by themselves in an old epoch.
 func (s Shard) MayBeSplit() bool { return len(s.GivenUp) >= 2 }

@@ -41,7 +41,7 @@ type Cluster struct {
 	spare    sync.Pool // of *Fanout
 	tree     Tree
 
-	failWhenCutOff bool
+	hasStanding func() bool
 
 	nodesMu sync.Mutex
 	nodes   map[wire.Target]*scatter.Node

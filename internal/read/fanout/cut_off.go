@@ -1,26 +1,10 @@
 package fanout
 
-import (
-	"slices"
+const reasonCutOff = "this gateway reaches neither control nor every node, and cannot tell whether those have accepted a loss and saved more lines"
 
-	"github.com/shardlight/shardlight/internal/model/shardmap"
-)
+// SetStanding gives the cluster what reports that the gateway has missed no accepted loss.
+// Without it, none is taken to be missed. Call it before the first search.
+func (c *Cluster) SetStanding(hasStanding func() bool) { c.hasStanding = hasStanding }
 
-// A gateway that hears neither control nor every node cannot tell two histories apart. Either those members are down,
-// and its answers are whole. Or it is beyond a cut, and they have given up its nodes and gone on saving lines.
-
-const cutOffNotice = "this gateway reaches neither control nor every node, so it cannot see lines that those have saved after an accepted loss"
-
-// FailWhenCutOff makes such a gateway's answers partial, in place of complete with a hint. Call it before the first search.
-func (c *Cluster) FailWhenCutOff(on bool) { c.failWhenCutOff = on }
-
-func (c *Cluster) isCutOff() bool {
-	if c.informed == nil || c.informed() {
-		return false
-	}
-	v := c.topology.Load()
-	return slices.ContainsFunc(v.Nodes, func(n shardmap.Node) bool {
-		// The gateway has no link to a node that is in no shard, as a silent one is within seconds.
-		return n.State != shardmap.Removed && (v.byID[n.ID] == nil || !link(v.byID[n.ID]).Up())
-	})
-}
+// cutOff reports whether the gateway lacked its standing when the search began, and still does.
+func (f *Fanout) cutOff() bool { return !f.stood && !f.cluster.hasStanding() }

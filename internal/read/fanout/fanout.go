@@ -60,6 +60,8 @@ type Fanout struct {
 	told  int // the most shards that a replica has said that there are
 
 	distrust string
+	// stood says that the gateway had its standing when the search began.
+	stood bool
 	// restores were unfinished at the start. One that ends meanwhile may do so after a shard has answered.
 	restores []settings.Restore
 
@@ -95,6 +97,7 @@ func newFanout(c *Cluster) *Fanout {
 func (c *Cluster) Start(ctx context.Context, datasets line.DatasetList, shards int, budget scatter.Budget, trace bool) *Fanout {
 	f := c.spare.Get().(*Fanout)
 	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
+	f.stood = c.hasStanding == nil || c.hasStanding()
 	f.datasets, f.restores = datasets, c.Map().Settings.UnfinishedRestores()
 	f.heard, f.told, f.detourAt, f.distrust = 0, 0, 0, ""
 	f.shards = append(f.shards[:0], make([]shardState, shards)...)

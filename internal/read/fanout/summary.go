@@ -18,9 +18,9 @@ const ReasonOneClock = "only one machine told the time, so the range may be wron
 // Distrust makes every shard missing, for a reason that lies in the question.
 func (f *Fanout) Distrust(reason string) { f.distrust = reason }
 
-// Unproven reports whether a shard has answered as a last resort, to a question that is distrusted, or to a gateway that fails when cut off.
+// Unproven reports whether a shard has answered as a last resort, to a question that is distrusted, or to a gateway that is cut off.
 func (f *Fanout) Unproven(shard line.ShardID) bool {
-	return f.distrust != "" || f.scatter.Report(shard).Unproven || f.cluster.failWhenCutOff && f.cluster.isCutOff()
+	return f.distrust != "" || f.scatter.Report(shard).Unproven || f.cutOff()
 }
 
 // Excluded reports whether the search has given up on a shard.
@@ -55,7 +55,7 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		Stats: api.Stats{ShardRequests: stats.Requests, Hedges: stats.Hedges, Failovers: stats.Failovers, BytesFromShards: f.bytes},
 	}
 	var acknowledged acknowledgedLosses
-	cutOff, restoring := f.cluster.isCutOff(), f.awaitedRestore(from)
+	cutOff, restoring := f.cutOff(), f.awaitedRestore(from)
 	for i := range f.shards {
 		shard := line.ShardID(i)
 		report := f.scatter.Report(shard)
@@ -64,8 +64,8 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 			reason = cmp.Or(f.shards[i].leftOut, scatter.ReasonUnproven)
 		}
 		reason = cmp.Or(reason, f.distrust)
-		if reason == "" && cutOff && f.cluster.failWhenCutOff {
-			reason = cutOffNotice
+		if reason == "" && cutOff {
+			reason = reasonCutOff
 		}
 		loss := f.loss(shard)
 		acknowledged.add(loss, from)
@@ -91,9 +91,6 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		s.Status, s.Missing = api.Partial, append(s.Missing, unknown...)
 	}
 	s.Hints = append(s.Hints, acknowledged.hints()...)
-	if cutOff && s.Status == api.Complete {
-		s.Hints = append(s.Hints, api.Hint{Message: cutOffNotice})
-	}
 	s.Stats.ElapsedMS = f.milliseconds(Now())
 	return s
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
@@ -37,42 +36,14 @@ func TestTheSummaryShowsTheRangeThatWrongClocksChose(t *testing.T) {
 }
 
 func TestAGatewayThatIsCutOffSaysSo(t *testing.T) {
-	for _, partial := range []bool{false, true} {
-		t.Run(fmt.Sprint("partial=", partial), func(t *testing.T) {
-			var reachesControl atomic.Bool
-			r := newRig(t, rigConfig{shards: 2, config: Config{Informed: reachesControl.Load, PartialWhenCutOff: partial}})
-			await := func(when string, cutOff bool) {
-				t.Helper()
-				clustertest.Eventually(t, when, func() error {
-					_, s := r.search("timeout", "1m")
-					said := strings.Contains(fmt.Sprint(s.Hints, s.Missing), "neither control nor every node")
-					if said != cutOff || (s.Status == api.Complete) == (cutOff && partial) {
-						return fmt.Errorf("got %+v", s)
-					}
-					return nil
-				})
-			}
-			await("with every node and no control", false)
-			r.kill[2]()
-			await("without one node and control", true)
-			reachesControl.Store(true)
-			await("with control", false)
-		})
+	var hasStanding atomic.Bool
+	r := newRig(t, rigConfig{shards: 2, config: Config{HasStanding: hasStanding.Load}})
+	_, s := r.search("timeout", "1m")
+	if s.Status != api.Partial || len(s.Missing) != 2 || !strings.Contains(s.Missing[0].Reason, "neither control nor every node") {
+		t.Errorf("without its standing: %+v", s)
 	}
-}
-
-// Control drops a silent node from its shards within seconds. The gateway then has no link to it, though a loss may be accepted onto it.
-func TestAGatewayIsCutOffFromANodeThatHasNoShard(t *testing.T) {
-	for state, cutOff := range map[shardmap.NodeState]bool{shardmap.Active: true, shardmap.Removed: false} {
-		addNode := func(m *shardmap.Map) {
-			m.Nodes = append(m.Nodes, shardmap.Node{ID: 4, Name: "n3", State: state, Down: true})
-		}
-		r := newRig(t, rigConfig{shards: 1, editMap: addNode, config: Config{Informed: func() bool { return false }}})
-		clustertest.Eventually(t, fmt.Sprint("a node that is ", state), func() error {
-			if _, s := r.search("timeout", "1m"); s.Status != api.Complete || len(s.Hints) > 0 != cutOff {
-				return fmt.Errorf("got %+v", s)
-			}
-			return nil
-		})
+	hasStanding.Store(true)
+	if _, s := r.search("timeout", "1m"); s.Status != api.Complete || len(s.Hints) > 0 {
+		t.Errorf("with it: %+v", s)
 	}
 }

@@ -38,8 +38,8 @@ type Config struct {
 	Vouch func(context.Context) error
 	// Guarded says that the settings decide who may read what. A call that is not vouched for is then busy, and otherwise partial.
 	Guarded bool
-	// PartialWhenCutOff is as in fanout.Cluster.FailWhenCutOff.
-	PartialWhenCutOff bool
+	// HasStanding, which may be nil, is as in fanout.Cluster.SetStanding.
+	HasStanding func() bool
 	// Saved, which may be nil, is shared with the gateway's ingest.
 	Saved    *replica.SavedMarks
 	Security wire.Security
@@ -121,7 +121,7 @@ func New(config Config) *Service {
 	}
 	s.admission = newAdmission(config.MemoryBytes, s.cluster.Backlog)
 	s.cluster.SetInformed(config.Informed)
-	s.cluster.FailWhenCutOff(config.PartialWhenCutOff)
+	s.cluster.SetStanding(config.HasStanding)
 	s.cluster.ShowMarks(config.Saved)
 	s.metrics = newMetrics(config.Metrics, s)
 	return s

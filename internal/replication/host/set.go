@@ -34,6 +34,8 @@ type Set[D interface {
 	earlyMu sync.Mutex
 	// early holds the marks that gateways showed to replicas that were not open yet.
 	early map[line.ShardID][]*msg.ShowMarks
+	// awaitsWitnesses changes under earlyMu.
+	awaitsWitnesses atomic.Bool
 }
 
 // Assign records a new map. The caller then has each replica Follow it, and opens and deletes replicas to match.
@@ -45,19 +47,52 @@ func (s *Set[D]) Assignment() *Assignment { return s.assignment.Load() }
 // Add takes in a replica that has started, and shows it the marks that waited for it.
 func (s *Set[D]) Add(d D) {
 	r := d.Hosted()
-	s.mu.Lock()
-	if s.open == nil {
-		s.open = map[line.ShardID]D{}
-	}
-	s.open[r.Shard] = d
-	s.mu.Unlock()
-
 	s.earlyMu.Lock()
 	defer s.earlyMu.Unlock()
+	d.Event(func() {
+		if s.AwaitsWitnesses() {
+			r.Core.AwaitWitnesses()
+		}
+		if a := s.Assignment(); a != nil { // The replica may have begun to open under an earlier one.
+			r.Core.Greet(&msg.ShowMarks{WithEnded: a.Entry(r.Shard).Seen})
+		}
+	})
 	for _, m := range s.early[r.Shard] {
 		d.Event(func() { r.Core.Greet(m) })
 	}
 	delete(s.early, r.Shard)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil {
+		s.open = map[line.ShardID]D{}
+	}
+	s.open[r.Shard] = d
+}
+
+// AwaitWitnesses is the Core's, for each replica that is added before Witnessed.
+func (s *Set[D]) AwaitWitnesses() { s.awaitsWitnesses.Store(true) }
+
+// AwaitsWitnesses reports whether Witnessed is due.
+func (s *Set[D]) AwaitsWitnesses() bool { return s.awaitsWitnesses.Load() }
+
+// Witnessed is the Core's, for every replica.
+func (s *Set[D]) Witnessed() {
+	s.earlyMu.Lock()
+	defer s.earlyMu.Unlock()
+	s.awaitsWitnesses.Store(false)
+	for _, d := range s.All() {
+		d.Event(d.Hosted().Core.Witnessed)
+	}
+}
+
+// OwnMarks returns each replica's OwnMark.
+func (s *Set[D]) OwnMarks() (marks []msg.ShowMarks) {
+	for _, d := range s.All() {
+		r := d.Hosted()
+		d.Event(func() { marks = append(marks, msg.ShowMarks{Shard: r.Shard, Marks: r.Core.OwnMark()}) })
+	}
+	return marks
 }
 
 // Remove keeps further messages from a replica. The caller then closes it.

@@ -59,7 +59,7 @@ func (r *Replica) advanceReads() {
 		r.settle(r.lastRead, msg.ReasonRecovering)
 	} else if r.cannotCheck() {
 		r.settle(r.lastRead, msg.ReasonDisk)
-	} else if r.missesSavedBatch() {
+	} else if r.missesSavedBatch() || r.witnessing == unwitnessed {
 		r.settle(r.lastRead, msg.ReasonUnproven)
 	} else if !r.checking() && !r.inDebt() && !r.lacksSavedBatch() {
 		r.settle(r.passed, 0)

@@ -6,18 +6,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
-
-// MarksInterval is how often a gateway writes its MarksFile. So the evidence of an acknowledgement
-// is on a disk outside its shard within a second, if a write takes no longer than this too.
-const MarksInterval = 500 * time.Millisecond
 
 // The file is
 //
@@ -41,8 +37,9 @@ type MarksFile struct {
 	FS    vfs.FS
 	Path  string
 	Marks *SavedMarks
-	// written is how many batches Marks had recorded when the file was last written.
-	written uint64
+	// written has each shard's marks as they were last saved.
+	written map[line.ShardID]*confirmed
+	log     marksLog
 }
 
 // Load fills Marks from the file, if there is one of that cluster's. Call it before the first write or search.
@@ -60,7 +57,7 @@ func (f *MarksFile) Load(cluster string) error {
 	if err != nil || stored.cluster != cluster {
 		return err
 	}
-	for _, s := range stored.shards {
+	for _, s := range append(stored.shards, f.replay(marksChecksum(data))...) {
 		f.Marks.byShard.Store(s.id, &s.confirmed)
 	}
 	return nil
@@ -68,20 +65,35 @@ func (f *MarksFile) Load(cluster string) error {
 
 // Save durably writes the marks, if a batch has been saved since it last did.
 func (f *MarksFile) Save(cluster string) error {
-	recorded := f.Marks.recorded.Load()
-	if recorded == f.written {
+	changed := map[line.ShardID]*confirmed{}
+	for id, latest := range f.Marks.byShard.Range {
+		if id, latest := id.(line.ShardID), latest.(*confirmed); latest != f.written[id] {
+			changed[id] = latest
+		}
+	}
+	if len(changed) == 0 {
 		return nil
 	}
+	if f.written == nil {
+		f.written = map[line.ShardID]*confirmed{}
+	}
+	maps.Copy(f.written, changed)
+	if f.appendRecord(encodeMarks(cluster, changed)) {
+		return nil
+	}
+	err := f.rewrite(encodeMarks(cluster, f.written))
+	if err != nil {
+		f.written = nil
+	}
+	return err
+}
+
+func encodeMarks(cluster string, shards map[line.ShardID]*confirmed) []byte {
 	stored := storedMarks{cluster: cluster}
-	for id, latest := range f.Marks.byShard.Range {
-		stored.shards = append(stored.shards, storedShard{id.(line.ShardID), *latest.(*confirmed)})
+	for _, id := range slices.Sorted(maps.Keys(shards)) {
+		stored.shards = append(stored.shards, storedShard{id, *shards[id]})
 	}
-	slices.SortFunc(stored.shards, func(a, b storedShard) int { return int(a.id) - int(b.id) })
-	if err := vfs.ReplaceFile(f.FS, f.Path, stored.encode()); err != nil {
-		return err
-	}
-	f.written = recorded
-	return nil
+	return stored.encode()
 }
 
 type storedMarks struct {

@@ -55,6 +55,8 @@ func TestAGatewayThatRestartsHasTheMarksOfOneThatDidNot(t *testing.T) {
 			file.Marks.Record(id, &line.Batch{BatchRef: ref, Dataset: line.Dataset(ref.ID[0] % 3)}, q)
 			if rapid.Bool().Draw(t, "restart") {
 				file = restarted(t, file)
+			} else if err := file.Save(testCluster); err != nil {
+				t.Fatal(err)
 			}
 			for id := range line.ShardID(2) {
 				shard := &shardmap.Shard{ID: id}

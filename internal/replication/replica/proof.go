@@ -34,6 +34,7 @@ type proof struct {
 	proven bool
 	// provenAlone means that it is proven by its record alone.
 	provenAlone bool
+	witnessing  witnessing
 	// synced is as in shardmap.Report.
 	synced bool
 	// claiming is set while the batches behind either claim are made durable.
@@ -60,6 +61,9 @@ func (r *Replica) adopt(s shardmap.Shard) {
 	if !stays(r.self) {
 		r.repaired, r.proofs = 0, nil // they excuse no mark of another membership
 		r.unannounced, r.footing = r.lost, unknownDisk
+	}
+	if s.Forming || !stays(r.self) { // It owes nothing from before.
+		r.witnessing = needsNoWitness
 	}
 	r.followLone(s)
 	r.followPooling(s, stays(r.self))
@@ -279,5 +283,8 @@ func (r *Replica) advanceProof() {
 			r.logger.Info("replica is proven", "epoch", r.config.Epoch, "by_receipt", withoutAPeer)
 		}
 		r.proven, r.synced = proven, synced
+		if proven && r.witnessing == rebooted {
+			r.witnessing = needsNoWitness
+		}
 	})
 }

@@ -87,7 +87,7 @@ func (r *Replica) advanceFooting() {
 func (r *Replica) leaveReceipt() {
 	receipt := r.receipt
 	switch {
-	case !r.proven && !r.intact(), r.provenAlone:
+	case !r.proven && !r.intact(), r.provenAlone, r.witnessing != needsNoWitness:
 		receipt = Receipt{}
 	case r.syncFailed, r.stalled: // The replica may now make promises from memory.
 		receipt = Receipt{}

@@ -168,7 +168,7 @@ func (r *Replica) Report() shardmap.Report {
 	report := shardmap.Report{
 		Shard: r.config.ID, Epoch: r.storedEpoch,
 		Proven: r.proven, Synced: r.synced && r.lag() <= uint64(r.recent.allowance.farBehind()), Lost: r.lost, Failing: r.failing(),
-		Unpooled: r.unpooled, Recovering: r.recovering(),
+		Unpooled: r.unpooled, Recovering: r.recovering(), Unwitnessed: r.witnessing == unwitnessed,
 	}
 	if r.proven {
 		report.Incarnation, report.Recovered = uint64(r.chain.last()), r.recovered()

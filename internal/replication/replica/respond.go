@@ -85,7 +85,7 @@ func (r *Replica) serveBarrier(q peerRequest, m *msg.Barrier) {
 	r.learn(m.Known)
 	if refusal := r.refusal(); refusal != 0 {
 		q.refuse(refusal)
-	} else if r.lacksSavedBatch() {
+	} else if r.lacksSavedBatch() || r.witnessing == unwitnessed {
 		q.refuse(msg.ReasonUnproven)
 	} else if r.superseded(m.Asker, m.Known) {
 		q.refuse(msg.ReasonSuperseded)
@@ -175,7 +175,7 @@ func (r *Replica) list(q peerRequest, cursor msg.Cursor, rebuilding bool) {
 		Through: msg.Cursor{Incarnation: r.chain.last(), Pos: end}, Unstored: q.unstored, Charges: r.chargesAgainst(q.route.Asker),
 	}
 	m.Boundary, m.RecoveredBefore = r.log.Boundary(), r.recoveredBefore
-	m.Rules = r.listedRules()
+	m.Rules, m.Rebooted = r.listedRules(), r.witnessing != needsNoWitness
 	m.Marks = r.withUnlisted(q.route.Asker, m.Marks)
 	m.Unstored = m.Unstored || r.hasMoreToGive()
 	if q.queue != Urgent || cursor.Incarnation != r.chain.last() {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -15,8 +14,6 @@ import (
 // searches carry them. The zero value is ready, and safe for concurrent use. A nil one keeps nothing.
 type SavedMarks struct {
 	byShard sync.Map
-	// recorded counts the calls of Record that have taken effect.
-	recorded atomic.Uint64
 }
 
 // confirmed is each member's latest confirmation in one shard.
@@ -78,7 +75,6 @@ func (s *SavedMarks) Record(shard line.ShardID, b *line.Batch, q *Quorum) {
 	}
 	slices.SortFunc(next.marks, func(a, b shardmap.Mark) int { return cmp.Compare(a.Node, b.Node) })
 	s.byShard.Store(shard, next)
-	s.recorded.Add(1)
 }
 
 // WithEnded returns a shard's marks together with those of the members that have restarted since

@@ -137,6 +137,7 @@ func (r *Replica) onListing(t *transfer, m *msg.Listing) {
 	}
 	t.peer.unanswered = !m.Proven && !r.config.Forming
 	t.peer.remembers = (m.Proven || m.Intact) && !m.Unstored
+	r.noteRebootedPeer(m)
 	if !m.Lost {
 		t.peer.charges = nil
 	}

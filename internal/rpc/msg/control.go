@@ -93,6 +93,11 @@ type Heartbeat struct {
 	Followed uint64
 	// Counted is the member's own count of the map's Tally, or 0.
 	Counted int64
+	// Marks has the present state of each replica that is sure to have lost nothing.
+	Marks []ShowMarks
+	// GatewayID is as in shardmap.Gateway. Stopping says that the gateway serves no more.
+	GatewayID uint64
+	Stopping  bool
 	// Holdings come from a node, and the rest from a gateway.
 	Holdings    []Holding
 	Intake      []Intake
@@ -145,6 +150,19 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Structs(c, 91, &m.Intake)
 	pb.Structs(c, 92, &m.Misdirected)
 	pb.Struct(c, 110, &m.Archiving)
+	pb.Structs(c, 130, &m.Marks)
+	pb.Uint(c, 131, &m.GatewayID)
+	pb.Bool(c, 132, &m.Stopping)
+}
+
+// MarksOf returns one shard's part of Marks.
+func (m *Heartbeat) MarksOf(shard line.ShardID) shardmap.Marks {
+	for _, shown := range m.Marks {
+		if shown.Shard == shard {
+			return shown.Marks
+		}
+	}
+	return nil
 }
 
 // ReplicaSize is the bytes in one replica's files.

@@ -65,6 +65,8 @@ type ShowMarks struct {
 	Marks shardmap.Marks
 	// WithEnded, if set, is Marks with those of members that have restarted since they last confirmed.
 	WithEnded shardmap.Marks
+	// Gateway, if set, is the only field that is. It says that the gateway with that ID has now shown all of its marks.
+	Gateway uint64
 }
 
 // Kind implements Message.
@@ -75,6 +77,7 @@ func (m *ShowMarks) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &m.Shard)
 	m.Marks.Field(c, 2)
 	m.WithEnded.Field(c, 3)
+	pb.Uint(c, 4, &m.Gateway)
 }
 
 // Incarnation tells a replica's runs apart. A later run has a higher one.

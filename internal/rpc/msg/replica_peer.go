@@ -164,6 +164,8 @@ type Listing struct {
 	Rules settings.Revision
 	// Intact means that the sender has yet to be proven, but knows that its restart lost nothing.
 	Intact bool
+	// Rebooted means that the sender started without a receipt, and that neither a proof nor its witnesses have cleared its disk.
+	Rebooted bool
 	// Boundary is the sender's. It accounts for the batches that have left its log for the archive.
 	Boundary *line.Boundary
 	// RecoveredBefore is the last RecoverBefore for which the sender's log has taken in the archive.
@@ -197,6 +199,7 @@ func (m *Listing) Walk(c *pb.Codec) {
 	pb.Bool(c, 40, &m.Intact)
 	pb.Boundary(c, 41, &m.Boundary)
 	pb.Int(c, 42, &m.RecoveredBefore)
+	pb.Bool(c, 43, &m.Rebooted)
 	pb.Struct(c, 50, &m.Rules)
 }
 

@@ -41,9 +41,8 @@ type Config struct {
 	SyslogZone     *time.Location
 	ElasticVersion string
 	SignIn         signin.Config
-	// PartialWhenCutOff rules out a wrong complete answer beyond a cut, after an accepted loss on the other side.
-	// It is off because it fails every search while control and any one node are down. Turn it on where
-	// accept-loss may be run for nodes that are still running. See journal/stored-marks.md.
+	// PartialWhenCutOff keeps answers right beyond a cut even if an operator removes this gateway while it runs.
+	// It is off because it fails every search while control and any one node are down. See journal/listed-gateways.md.
 	PartialWhenCutOff bool
 	// Distant keeps the gateway from being compared with the others, so it is never taken out as slow. It is off because a sick machine
 	// then goes unnoticed. Turn it on for a gateway that is meant to be 50 ms or more further from the nodes. See journal/sick-machines.md.
@@ -99,7 +98,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 				beat.Delay = health.delay()
 			}
 		},
-		OnSlow: health.hear,
+		OnSlow: health.hear, NeedsEveryNode: config.PartialWhenCutOff,
 		Intake: meter.Report, OnAllowances: meter.Allow,
 		OnNotice: func(body []byte, answer func([]byte)) {
 			<-sendersMade
@@ -112,22 +111,22 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 
 	env.Guard.Vouch = func(ctx context.Context) error { return vouch(ctx, maps) }
 
-	saved, stopMarks, err := keepMarks(env, maps)
+	saved, marks, err := keepMarks(env, maps)
 	if err != nil {
 		return err
 	}
-	defer stopMarks()
+	defer marks.stop()
 	searches := search.New(search.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, Caller: guard.Caller, Informed: maps.Informed,
 		PlainName: normal.PlainName, Access: guard.Access, Vouch: maps.Vouch, Guarded: env.Credentials != nil,
 		MemoryBytes: config.SearchMemoryBytes, Pacer: searchPacer, Delays: member.Delays, Saved: saved,
-		PartialWhenCutOff: config.PartialWhenCutOff, LeftToOthers: health.leavesToOthers,
+		HasStanding: maps.HasStanding, LeftToOthers: health.leavesToOthers,
 	})
 	defer searches.Close()
 	serving.Store(searches)
 	writer := ingest.NewWriter(ingest.Config{
 		Maps: maps, Security: env.Security, Metrics: env.Metrics, Log: env.Log, MemoryBytes: config.IngestMemoryBytes,
-		Now: searches.ArrivalTime, Saved: saved, Vouch: maps.Vouch, Dir: env.Dir,
+		Now: searches.ArrivalTime, Saved: saved, AwaitMarks: marks.await, GatewayID: maps.GatewayID(), Vouch: maps.Vouch, Dir: env.Dir,
 	})
 	defer writer.Close()
 	writes := &watchedWriter{Writer: writer}
@@ -202,6 +201,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		defer cancel()
 		_ = server.Shutdown(grace) // what outlasts the grace, such as a tail, is cut
 		senders.HandOver(agentCtx)
+		maps.SayGoodbye()
 		return nil
 	})
 	return group.Wait()

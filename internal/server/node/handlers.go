@@ -25,7 +25,7 @@ type ingestHandler struct{ *Node }
 func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	switch m := m.(type) {
 	case *msg.ShowMarks:
-		h.replicas.ShowMarks(m)
+		h.greet(m)
 	case *msg.Write:
 		h.write(c, id, m)
 	case *msg.MapUpdate:

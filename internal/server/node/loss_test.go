@@ -48,13 +48,7 @@ func (s *shard) startGateway() {
 // awaitStranded searches until status names the way out. No answer may be complete and wrong meanwhile.
 func (s *shard) awaitStranded() {
 	s.t.Helper()
-	clustertest.Eventually(s.t, "status names the way out", func() error {
-		s.search(500 * time.Millisecond)
-		if out := s.Run("status").Stdout; !strings.Contains(out, "accept-loss") {
-			return fmt.Errorf("status says %s", out)
-		}
-		return nil
-	})
+	s.awaitProblem("accept-loss")
 	s.expectMissing()
 }
 

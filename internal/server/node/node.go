@@ -67,6 +67,7 @@ type Node struct {
 	backpressure backpressure
 	continuity   *continuity
 	receipts     receipts
+	witnesses    witnesses
 	contacts     *backup.Contacts
 
 	archive   *archive.Node
@@ -96,6 +97,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.receipts.dir, n.receipts.log = config.RunDir, env.Log
 	defer n.receipts.close()
 	n.continuity = newContinuity(env.Log)
+	n.replicas.AwaitWitnesses()
 	n.metrics, n.backpressure.sealing = newMetrics(n), n.stores.Sealing
 	n.urgent, n.bulk = n.newPool(wire.Peer), n.newPool(wire.Bulk)
 	defer n.urgent.Close()
@@ -113,7 +115,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
 		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Holdings: n.holdings, Unreachable: n.unreachable, Reaches: n.reaches,
 		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load, Records: n.records,
-		ScrubbedAt: n.stores.ScrubbedAt, Archiving: n.archive.Report,
+		ScrubbedAt: n.stores.ScrubbedAt, Archiving: n.archive.Report, Marks: n.replicas.OwnMarks,
 	})
 	if err != nil {
 		return err
@@ -155,6 +157,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	})
 	group.Go(func() error { return n.watchContacts(ctx) })
 	group.Go(func() error { return n.saveContacts(ctx) })
+	group.Go(func() error { return n.awaitLatestMap(ctx) })
 	group.Go(func() error { return n.tendDisk(ctx) })
 	group.Go(func() error { return n.keepReplicas(ctx) })
 	group.Go(func() error {

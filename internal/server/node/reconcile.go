@@ -121,6 +121,7 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 			}
 		}
 	}
+	r.checkWitnesses(m)
 	if !slices.ContainsFunc(r.found, func(id line.ShardID) bool { return int(id) < len(m.Shards) }) {
 		r.followed.Store(m.Version)
 	}

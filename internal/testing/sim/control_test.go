@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
@@ -37,6 +38,7 @@ type session struct {
 	heard   time.Duration // as control has listened
 	sent    time.Duration // in truth
 	reports []shardmap.Report
+	marks   []msg.ShowMarks
 }
 
 func (w *world) startControl() {
@@ -54,6 +56,7 @@ func (w *world) startControl() {
 		view := c.view()
 		c.change(placement.Upkeep(view, c.planner.Plan(view, c.listened)))
 		c.grow()
+		c.recordPositions()
 		c.advanceDeletions()
 		w.expire()
 	})
@@ -152,10 +155,10 @@ func (a *agent) reportNow() {
 func (a *agent) beat() {
 	a.due = false
 	if c, e := a.w.control, a.link.end; e != nil {
-		sent, reports := a.w.now, a.reports()
+		sent, reports, marks := a.w.now, a.reports(), a.w.nodes[a.node-1].run.replicas.OwnMarks()
 		e.carry(func() {
 			if old := c.sessions[a.node]; old == nil || old.end.id <= e.peer.id {
-				c.sessions[a.node] = &session{e.peer, c.listened, sent, reports}
+				c.sessions[a.node] = &session{e.peer, c.listened, sent, reports, marks}
 			}
 		})
 	}

@@ -9,6 +9,9 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
+// marksInterval makes a simulated gateway one whose disk is too slow to wait for, and whose marks are therefore stored late.
+const marksInterval = 500 * time.Millisecond
+
 // gatewayDisk is what a gateway keeps across restarts beside its map, and what the judge expects it to have kept.
 type gatewayDisk struct {
 	files *vfs.Mem
@@ -16,7 +19,7 @@ type gatewayDisk struct {
 	owed map[line.ShardID]shardmap.Marks
 }
 
-// keepMarks loads a gateway's stored marks, and goes on storing them as the real one does.
+// keepMarks loads a gateway's stored marks, and goes on storing them.
 func (r *gatewayRun) keepMarks() *replica.SavedMarks {
 	const cluster = "simulated"
 	if r.gateway.disk == nil {
@@ -33,9 +36,9 @@ func (r *gatewayRun) keepMarks() *replica.SavedMarks {
 		if err := file.Save(cluster); err != nil {
 			r.w.failf("%s cannot save its marks: %v", r.gateway.name, err)
 		}
-		r.after(replica.MarksInterval, save)
+		r.after(marksInterval, save)
 	}
-	r.after(replica.MarksInterval, save)
+	r.after(marksInterval, save)
 	r.sampleMarks(disk, file.Marks)
 	return file.Marks
 }

@@ -70,6 +70,7 @@ func (w *world) startNode(n *node) {
 		FS: r.tendDisk(), Manual: true, SealLines: w.plan.sealLines, Log: w.logger(n.name),
 	})
 	r.startRelay()
+	r.awaitWitnesses()
 	r.server = serve.New(serve.Config{Relay: r.relay, Replicas: r, Log: w.logger(n.name)})
 	w.cleanups = append(w.cleanups, r.server.Close)
 	r.agent.start(r.process, n.id, r.reports, r.follow)

@@ -33,12 +33,13 @@ type world struct {
 	agents   map[*process]*agent
 	cleanups []func()
 
-	endings  []func() // of the faults so far
-	healing  bool
-	stuck    *line.ShardID // answers no search, while the others are slow
-	cutOff   []int         // the sites in a zone that every shard must serve without
-	healedAt time.Duration
-	hasty    bool // the operator accepts a loss as soon as control offers that
+	endings   []func() // of the faults so far
+	healing   bool
+	stuck     *line.ShardID // answers no search, while the others are slow
+	positions bool          // control records the ends of the logs
+	cutOff    []int         // the sites in a zone that every shard must serve without
+	healedAt  time.Duration
+	hasty     bool // the operator accepts a loss as soon as control offers that
 	// From servingSince on, writes must succeed and searches be complete.
 	servingSince time.Duration
 
@@ -52,7 +53,7 @@ const never = time.Duration(1<<63 - 1)
 func newWorld(seed uint64, adjust func(*plan)) *world {
 	w := &world{
 		schedule: newSchedule(), ledger: ledger{lines: map[string]*sent{}}, watcher: newWatcher(),
-		rand: rand.New(rand.NewPCG(seed, 0)), agents: map[*process]*agent{}, servingSince: never, hasty: seed%2 == 1,
+		rand: rand.New(rand.NewPCG(seed, 0)), agents: map[*process]*agent{}, servingSince: never, hasty: seed%2 == 1, positions: seed%7 >= 5,
 	}
 	w.plan = w.newPlan()
 	if adjust != nil {

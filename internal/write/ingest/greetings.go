@@ -24,6 +24,9 @@ func (r *Router) Greetings(node shardmap.NodeID) (greetings []*msg.ShowMarks) {
 			}
 		}
 	}
+	if r.GatewayID != 0 {
+		greetings = append(greetings, &msg.ShowMarks{Gateway: r.GatewayID})
+	}
 	return greetings
 }
 

@@ -55,6 +55,8 @@ type Router struct {
 	OnRepeat func(lines uint32)
 	// Saved, if set, keeps the marks of each shard's latest saved batch.
 	Saved *replica.SavedMarks
+	// GatewayID, if set, ends the Greetings.
+	GatewayID uint64
 
 	net       Network
 	layout    *shardmap.Map

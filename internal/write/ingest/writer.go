@@ -45,6 +45,10 @@ const (
 // Config is what a Writer needs.
 type Config struct {
 	Maps shardmap.Source
+	// AwaitMarks, which may be nil, returns once Saved is durable.
+	AwaitMarks func(context.Context)
+	// GatewayID, unless 0, is as in shardmap.Gateway.
+	GatewayID uint64
 	// Saved, which may be nil, is shared with the gateway's searches.
 	Saved    *replica.SavedMarks
 	Security wire.Security
@@ -63,17 +67,18 @@ type Config struct {
 
 // Writer drives a Router with real sockets and time.
 type Writer struct {
-	now     func(context.Context) (int64, error)
-	vouch   func(context.Context) error
-	room    *fair.Semaphore
-	pool    *wire.Pool
-	metrics *metrics
-	began   time.Time
-	layout  atomic.Pointer[shardmap.Map]
-	mapped  chan struct{} // closed at the first map
-	stop    context.CancelFunc
-	ctx     context.Context // ends at Close
-	tasks   sync.WaitGroup
+	awaitMarks func(context.Context)
+	now        func(context.Context) (int64, error)
+	vouch      func(context.Context) error
+	room       *fair.Semaphore
+	pool       *wire.Pool
+	metrics    *metrics
+	began      time.Time
+	layout     atomic.Pointer[shardmap.Map]
+	mapped     chan struct{} // closed at the first map
+	stop       context.CancelFunc
+	ctx        context.Context // ends at Close
+	tasks      sync.WaitGroup
 
 	surveying  atomic.Pointer[progress]
 	surveys    *survey.Shelf
@@ -100,14 +105,14 @@ func NewWriter(config Config) *Writer {
 	if w.now == nil {
 		w.now = func(context.Context) (int64, error) { return time.Now().UnixNano(), nil }
 	}
-	w.vouch = config.Vouch
+	w.vouch, w.awaitMarks = config.Vouch, config.AwaitMarks
 	if w.vouch == nil {
 		w.vouch = func(context.Context) error { return nil }
 	}
 	rand.Read(w.stream[:])
 	w.metrics = newMetrics(config.Metrics, w.room)
 	w.router = NewRouter(&w.links, nil)
-	w.router.Saved = config.Saved
+	w.router.Saved, w.router.GatewayID = config.Saved, config.GatewayID
 	w.router.OnRepeat = func(lines uint32) { w.metrics.repeated.Add(float64(lines)) }
 	w.router.OnDivert = w.metrics.diverted.Inc
 	w.pool = wire.NewPool(wire.PoolConfig{Security: config.Security, Lane: wire.Ingest, Handler: replies{w}, Heartbeat: heartbeat, Log: config.Log})
@@ -144,6 +149,9 @@ func (w *Writer) Admit(ctx context.Context, sender fair.Flow, bytes int) (releas
 func (w *Writer) Write(ctx context.Context, req Request) error {
 	start := time.Now()
 	err := w.write(ctx, req, start)
+	if err == nil && w.awaitMarks != nil {
+		w.awaitMarks(ctx)
+	}
 	w.metrics.observe(len(req.Records), time.Since(start), err)
 	return err
 }

@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+func TestWhenNodesAloneKeepAGatewaysStanding(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut                      int
+		away                     time.Duration
+		unlisted, needsEveryNode bool
+		want                     bool
+	}{
+		"most nodes":                         {cut: 2, want: true},
+		"most nodes, after a restart":        {cut: 1, away: 30 * time.Second, want: true},
+		"half of the nodes":                  {cut: 3},
+		"most nodes, after a long absence":   {cut: 1, away: shardmap.StandingTime},
+		"most nodes, and it is not listed":   {cut: 1, unlisted: true},
+		"most nodes, and it needs every one": {cut: 1, needsEveryNode: true},
+		"every node":                         {away: time.Hour, unlisted: true, needsEveryNode: true, want: true},
+	} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			last := &Agent{config: Config{Dir: dir}}
+			last.loadStanding()
+			last.renewStanding(time.Now())
+			last.saveStanding(time.Time{})
+			time.Sleep(c.away + time.Millisecond)
+
+			m := sixNodes()
+			m.ClusterVersion, m.Shards = shardmap.FifthClusterVersion, m.Shards[1:2]
+			m.Gateways = []shardmap.Gateway{{ID: last.gatewayID, Gone: c.unlisted}}
+			w, stop := startLeaseWorld(m, make([]time.Duration, 6))
+			defer stop()
+			synctest.Wait()
+			w.gateway.config.Dir, w.gateway.config.NeedsEveryNode = dir, c.needsEveryNode
+			w.gateway.loadStanding()
+			for i := range c.cut {
+				w.cut[i].Store(true)
+			}
+			time.Sleep(2 * time.Second)
+			for range 500 {
+				time.Sleep(300 * time.Millisecond)
+				if got, vouches := w.gateway.HasStanding(), w.vouchesWithin(0); got != c.want || !vouches {
+					t.Fatalf("%s: it has its standing: %t, and its lease: %t", name, got, vouches)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,98 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
+)
+
+// listingWorld has that many nodes, and a gateway with the ID 7 that is listed.
+func listingWorld(t *testing.T, nodes int) *settingsWorld {
+	w := newSettingsWorld(t, formedMap(t, nodes))
+	m := w.c.current.Clone()
+	m.Version, m.ClusterVersion = m.Version+1, shardmap.FifthClusterVersion
+	for _, n := range w.nodes {
+		n.supports = m.ClusterVersion
+	}
+	w.c.install(m)
+	w.runWithGateway(5*time.Second, func(*msg.Heartbeat) {})
+	if !w.c.current.ListsGateway(7) {
+		t.Fatalf("the map lists %+v", w.c.current.Gateways)
+	}
+	return w
+}
+
+func (w *settingsWorld) runWithGateway(d time.Duration, edit func(*msg.Heartbeat)) {
+	for ; d > 0; d -= modelTick {
+		beat, conn := w.gatewayBeat(), new(wire.Conn)
+		beat.GatewayID = 7
+		edit(beat)
+		w.c.roster.record(conn, beat)
+		w.run(modelTick)
+		w.c.roster.disconnect(conn)
+	}
+}
+
+// untoldFor accepts a loss, and returns how long its shard is then held back, up to an hour.
+func (w *settingsWorld) untoldFor(step func()) (took time.Duration) {
+	m := w.c.current.Clone()
+	m.Version++
+	m.Shards[0], _ = m.Shards[0].Accept(m.Shards[0].Members, shardmap.Doubt{Until: w.clock, Reason: "accepted"})
+	for w.c.install(m); took < time.Hour && w.c.lossIsUntold(); took += modelTick {
+		step()
+	}
+	return took
+}
+
+func TestALossWaitsForEachGatewayThatMayKeepItsStanding(t *testing.T) {
+	remove := func(w *settingsWorld) {
+		w.run(modelTick, &adminCall{run: removeGateways, request: api.AdminRequest{Names: []string{"g"}}})
+	}
+	for name, c := range map[string]struct {
+		nodesDown int
+		before    func(*settingsWorld)
+		heard     bool
+		least     time.Duration
+	}{
+		"heard":                           {nodesDown: 4, heard: true, least: msg.LeaseTime},
+		"silent, with most nodes":         {nodesDown: 4, least: time.Hour},
+		"silent since before an election": {nodesDown: 4, before: func(w *settingsWorld) { w.elect(w.c.current) }, least: time.Hour},
+		"silent, with half of the nodes":  {nodesDown: 3, least: msg.LeaseTime},
+		"silent since a node was replaced": {
+			nodesDown: 3, before: func(w *settingsWorld) { w.nodes[5].Address = "elsewhere:1"; w.run(modelTick) }, least: time.Hour,
+		},
+		"removed": {nodesDown: 4, before: remove, least: shardmap.StandingTime + msg.LeaseTime},
+		"stopped": {
+			nodesDown: 4, least: shardmap.StandingTime + msg.LeaseTime,
+			before: func(w *settingsWorld) { w.runWithGateway(modelTick, func(b *msg.Heartbeat) { b.Stopping = true }) },
+		},
+	} {
+		w := listingWorld(t, 6)
+		for _, n := range w.nodes[:c.nodesDown] {
+			w.stop(n)
+		}
+		if c.before != nil {
+			c.before(w)
+		}
+		step := func() { w.run(modelTick) }
+		if c.heard {
+			step = func() { w.runWithGateway(modelTick, func(*msg.Heartbeat) {}) }
+		}
+		if took := w.untoldFor(step); took < c.least || took > c.least+10*time.Second {
+			t.Errorf("%s: the shard waited %v, want %v or a little more", name, took, c.least)
+		}
+	}
+}
+
+func TestAGatewayThatMovesOrIsEmptiedIsListedOnce(t *testing.T) {
+	w := listingWorld(t, 3)
+	w.runWithGateway(modelTick, func(b *msg.Heartbeat) { b.Address = "elsewhere" })
+	w.runWithGateway(modelTick, func(b *msg.Heartbeat) { b.Address, b.GatewayID = "elsewhere", 8 })
+	if list := w.c.current.Gateways; len(list) != 1 || list[0].ID != 8 {
+		t.Errorf("the map lists %+v", list)
+	}
+}

@@ -157,8 +157,8 @@ type AdminReply struct {
 
 // AdminRequest is the body of each POST /api/v1/admin/... request.
 type AdminRequest struct {
-	// Names are the members that nodes/drain, nodes/undrain, nodes/remove and
-	// controls/remove or gateways/remove act on. For rate, it is one token's name, and for sign-out one engineer's.
+	// Names are the members that nodes/drain, nodes/undrain, nodes/remove, gateways/remove and
+	// controls/remove act on. For rate, it is one token's name, and for sign-out one engineer's.
 	Names []string `json:"names,omitempty"`
 	// ID is the token that tokens/revoke revokes, or the one sign-in that sign-out ends.
 	ID string `json:"id,omitempty"`

@@ -15,7 +15,7 @@ import (
 // startWithTwoGateways is startShard, and also returns the gateway that the shard's methods do not use.
 func startWithTwoGateways(t *testing.T) (*shard, *clustertest.Member) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1, Gateways: 2})
+	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1, Gateways: 2, InMemory: true})
 	s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
 	s.save(100)
 	return s, c.Gateways[1]
@@ -51,28 +51,38 @@ func TestAnAcceptedLossWaitsForAGatewayBeyondTheCut(t *testing.T) {
 	s.WaitHealthy()
 }
 
-// saveAfterSnapshots copies each node's disk, and then saves a line through a gateway.
-func (s *shard) saveAfterSnapshots(witness *clustertest.Member) (goBack []func()) {
-	for _, m := range s.Nodes {
+// snapshots copies some running members' disks.
+func snapshots(members []*clustertest.Member) (goBack func()) {
+	var each []func()
+	for _, m := range members {
 		m.Pause()
-		goBack = append(goBack, m.Snapshot())
+		each = append(each, m.Snapshot())
 		m.Resume()
 	}
+	return func() {
+		for _, f := range each {
+			f()
+		}
+	}
+}
+
+func (s *shard) saveThrough(gateway *clustertest.Member) {
+	body := fmt.Appendf(nil, `{"message":"line %d"}`, s.saved)
 	clustertest.Eventually(s.t, "a line is saved", func() error {
-		_, err := witness.Client().Ingest(s.t.Context(), client.IngestRequest{Body: []byte("line 100\n"), Key: "last"})
+		_, err := gateway.Client().Ingest(s.t.Context(), client.IngestRequest{Body: body, Key: "last"})
 		return err
 	})
 	s.saved++
-	return goBack
 }
 
 func TestTwoOldDisksWaitForTheOnlyGatewayThatCanTell(t *testing.T) {
 	s, witness := startWithTwoGateways(t)
 	s.control((*clustertest.Member).Pause)
-	goBack := s.saveAfterSnapshots(witness)
+	goBack := snapshots(s.Nodes)
+	s.saveThrough(witness)
 	clustertest.KillAll(slices.Concat([]*clustertest.Member{witness}, s.Nodes, s.Controls))
-	for i, m := range s.Nodes {
-		goBack[i]()
+	goBack()
+	for _, m := range s.Nodes {
 		m.Argv = append(m.Argv, "--run-dir=") // as after a reboot
 		m.Start()
 	}
@@ -85,7 +95,8 @@ func TestTwoOldDisksWaitForTheOnlyGatewayThatCanTell(t *testing.T) {
 
 func TestControlTellsOfOldDisksInPlaceOfAGatewayThatIsGone(t *testing.T) {
 	s, witness := startWithTwoGateways(t)
-	goBack := s.saveAfterSnapshots(witness)
+	goBack := snapshots(s.Nodes)
+	s.saveThrough(witness)
 	witness.Kill()
 	clustertest.Eventually(t, "control to record the positions", func() error {
 		if !slices.ContainsFunc(s.Controls, func(m *clustertest.Member) bool { return strings.Contains(m.Output(), "no longer wait for a gateway") }) {
@@ -94,9 +105,34 @@ func TestControlTellsOfOldDisksInPlaceOfAGatewayThatIsGone(t *testing.T) {
 		return nil
 	})
 	clustertest.KillAll(s.Nodes)
-	for i, m := range s.Nodes {
-		goBack[i]()
+	goBack()
+	for _, m := range s.Nodes {
 		m.Start()
 	}
 	s.awaitStranded()
+}
+
+func TestTwoOldDisksDoNotReviveAnEndedEpoch(t *testing.T) {
+	s := startShard(t)
+	gateway, later := s.Gateways[0], []*clustertest.Member{s.NewNode("n3"), s.NewNode("n4")}
+	later[0].Start()
+	later[1].Start()
+	s.WaitFor("the new nodes", func(c *api.Cluster) bool { return len(c.Nodes) == 5 })
+	s.succeed("admin", "retention", "30d", "--yes") // Once that is confirmed, the disks have the new nodes too.
+	s.a.Pause()
+	old := []*clustertest.Member{gateway, s.b, s.c}
+	goBack := snapshots(old)
+	s.succeed("admin", "drain", s.a.Name, s.b.Name)
+	s.awaitMembers(s.c, later[0], later[1])
+	s.save(10)
+
+	clustertest.KillAll(slices.Concat(old, later, s.Controls))
+	goBack()
+	s.a.Resume()
+	s.b.Start()
+	s.restart(s.c)
+	s.startGateway()
+	for range 5 {
+		s.expectMissing()
+	}
 }

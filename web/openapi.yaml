@@ -533,7 +533,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: {type: string, enum: [create, flush, recover, shards, nodes/drain, nodes/undrain, nodes/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/finish, tokens/revoke, sign-out, end-recovery, ticket]}
+          schema: {type: string, enum: [create, flush, recover, shards, nodes/drain, nodes/undrain, nodes/remove, gateways/remove, controls/remove, accept-loss, acknowledge, retention, rate, restore, restore/finish, tokens/revoke, sign-out, end-recovery, ticket]}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AdminRequest"}}}

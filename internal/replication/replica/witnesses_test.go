@@ -8,8 +8,8 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-// reboot restarts some machines together, whose nodes then hear no witness.
-func (w *world) reboot(ids ...shardmap.NodeID) {
+// rebootUnheard restarts some machines together, whose nodes then hear no witness.
+func (w *world) rebootUnheard(ids ...shardmap.NodeID) {
 	for _, id := range ids {
 		w.crash(id)
 	}
@@ -24,7 +24,7 @@ func TestReplicasThatRebootInTurnNeedNoWitness(t *testing.T) {
 	w := newWorld(t, 1)
 	w.save(a, b)
 	for _, id := range w.shard.Members {
-		w.reboot(id)
+		w.rebootUnheard(id)
 		w.expectRead(id, 0)
 	}
 }
@@ -32,7 +32,7 @@ func TestReplicasThatRebootInTurnNeedNoWitness(t *testing.T) {
 func TestTwoReplicasThatRebootTogetherAnswerOnlyOnceWitnessed(t *testing.T) {
 	for seed := range uint64(20) {
 		w := newWorld(t, seed)
-		w.reboot(a, b)
+		w.rebootUnheard(a, b)
 		w.save(a, b)
 		w.kill(a) // Its process alone restarts, which must not clear it.
 		w.start(a)

@@ -72,6 +72,8 @@ type Config struct {
 	Reaches func() []shardmap.NodeID
 	// SlowDisk reports whether the node's fsyncs are slow. It is called as Reports is.
 	SlowDisk func() bool
+	// FailingDisk is as in msg.Heartbeat. It is called as Reports is.
+	FailingDisk func() bool
 	// Erased is as in msg.Heartbeat. It is called as Reports is.
 	Erased func() int
 	// Records returns Fetching and Lacking, as in msg.Heartbeat. It is called just after Reports.

@@ -145,6 +145,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 			beat.Reaches = c.Reaches()
 		}
 		beat.SlowDisk = c.SlowDisk != nil && c.SlowDisk()
+		beat.FailingDisk = c.FailingDisk != nil && c.FailingDisk()
 	}
 	if c.Marks != nil {
 		beat.Marks = c.Marks()

@@ -33,6 +33,7 @@ type controller struct {
 	member *Member
 	etcd   *etcd
 	done   chan struct{}
+	term   uint64 // etcd's, when it began
 	// supports is the highest cluster version that this program does.
 	supports shardmap.ClusterVersion
 	sure     atomic.Bool // as in msg.Standing
@@ -81,6 +82,9 @@ type controller struct {
 	vouchedFor bool
 	// caughtUpWith has the nodes that this controller has heard, at a time when they knew no more than it did.
 	caughtUpWith map[shardmap.NodeID]bool
+	// inherited is set once it has taken up a legacy, whose CaughtUp are knownEpochs.
+	inherited   bool
+	knownEpochs []shardmap.NodeID
 	// goneAt is since when this controller has known each listed gateway to be gone, by ID.
 	goneAt   map[uint64]time.Duration
 	lossNews lossNews
@@ -97,11 +101,13 @@ func newController(m *Member, e *etcd, revision int64) *controller {
 // lead is the controller's whole life. Any failure to commit ends it, since the
 // outcome is unknown; its successor starts from what etcd holds.
 func (m *Member) lead(ctx context.Context, e *etcd) error {
+	term := e.Server.Term()
 	stored, revision, err := e.load(ctx)
 	if err != nil {
 		return err
 	}
 	c := newController(m, e, revision)
+	c.term = term
 	if stored != nil {
 		if err := m.belongTo(stored.Cluster); err != nil {
 			return err
@@ -175,6 +181,9 @@ func (c *controller) tick(ctx context.Context, elapsed time.Duration) error {
 	}
 	if next != nil {
 		revision, err := c.etcd.store(ctx, next, !next.Settings.Equal(c.storedSettings), c.revision)
+		if err == nil && bequeaths(next) && hasNewEpoch(c.committed(), next) {
+			err = c.etcd.spreadCommit(ctx)
+		}
 		if err != nil {
 			return err
 		}

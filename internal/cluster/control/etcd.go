@@ -67,6 +67,7 @@ type etcd struct {
 	stalled atomic.Bool
 	// testimony is nil until the member is a witness.
 	testimony atomic.Pointer[msg.Testimony]
+	heirloom  atomic.Pointer[msg.Heirloom]
 }
 
 func (m *Member) startEtcd(d decision) (_ *etcd, err error) {

@@ -143,9 +143,12 @@ func (m *Member) checkedStanding() *msg.Standing {
 		if testimony := e.testimony.Load(); testimony != nil {
 			s.Testimony = *testimony
 		}
+		if heirloom := e.heirloom.Load(); heirloom != nil {
+			s.Heirloom = *heirloom
+		}
 	}
 	if c := m.controller.Load(); c != nil {
-		s.Sure = c.sure.Load()
+		s.Sure, s.Bequeathed = c.sure.Load(), c.legacy()
 	}
 	return &s
 }
@@ -307,6 +310,7 @@ func (m *Member) watchOthers(ctx context.Context, e *etcd) error {
 				return errors.New("this member's etcd does not follow the leader's history")
 			}
 			m.bearWitness(ctx, e, d)
+			m.keepLegacy(ctx, e, d)
 			if err := m.followMap(ctx, e); err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -40,7 +41,7 @@ func (c *controller) followRecovery(d *draft) {
 // node: an operator can end a recovery, and control's disks can go back with no sign of it.
 func (c *controller) mayKnowMore(m *shardmap.Map) (nodes []shardmap.NodeID) {
 	for _, n := range m.Nodes {
-		if !c.caughtUpWith[n.ID] {
+		if !c.caughtUpWith[n.ID] && !slices.Contains(c.knownEpochs, n.ID) {
 			nodes = append(nodes, n.ID)
 		}
 	}

@@ -244,7 +244,7 @@ func (r *roster) view() placement.View {
 	v.ReplicaBytes = stored / max(1, replicas)
 	for _, s := range r.nodes {
 		if s.up && s.node != 0 {
-			failing := slices.ContainsFunc(s.beat.Reports, func(r shardmap.Report) bool { return r.Failing })
+			failing := s.beat.FailingDisk || slices.ContainsFunc(s.beat.Reports, func(r shardmap.Report) bool { return r.Failing })
 			free := s.beat.DiskTotal - s.beat.DiskUsed
 			full := free < min(minFreeBytes, s.beat.DiskTotal*minFreePercent/100)
 			// A copy that filled the disk would stop the node's other replicas too.

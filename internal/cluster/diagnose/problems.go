@@ -263,7 +263,7 @@ func (d *description) diskProblems() {
 	failing, slow := map[string]bool{}, map[string]bool{}
 	for _, beat := range d.Heard {
 		slow[beat.Name] = beat.SlowDisk
-		failing[beat.Name] = store.RefusesWrites(beat.DiskUsed, beat.DiskTotal) ||
+		failing[beat.Name] = beat.FailingDisk || store.RefusesWrites(beat.DiskUsed, beat.DiskTotal) ||
 			slices.ContainsFunc(beat.Reports, func(r shardmap.Report) bool { return r.Failing })
 	}
 	d.report(Warning, "node", d.nodes(func(n api.NodeStatus) bool { return failing[n.Name] }),

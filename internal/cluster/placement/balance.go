@@ -15,7 +15,7 @@ type move struct {
 // bestMove returns the move that most improves the layout, among the movable
 // shards and the nodes that are neither shunned nor too busy for the shard; both may be nil.
 // A move either spreads a shard over more zones, or leaves the spread alone and
-// evens out two loads, so a run of them ends.
+// evens out two loads, so a run of them ends. An avoided node gets a replica only for a zone that no other can add.
 func (l *layout) bestMove(movable func(shard int) bool, shunned func(nodeID) bool, busy func(shard int, n nodeID) bool) (chosen move, found bool) {
 	targets := l.byLoad()
 	if shunned != nil {
@@ -43,6 +43,9 @@ func (l *layout) bestMove(movable func(shard int) bool, shunned func(nodeID) boo
 				}
 				machine, zone := l.clashes(to, stay)
 				if machine > 0 || slices.Contains(set, to) || l.load(to) >= l.maxLoad || zone > zoneClashes || zone == zoneClashes && gap < 2 {
+					continue
+				}
+				if l.nodes[to].avoided && (zone > 0 || zoneClashes == 0 || l.hasSoundInNewZone(stay)) {
 					continue
 				}
 				r := rank{zone - zoneClashes, -gap}

@@ -259,7 +259,7 @@ func (c *copier) evacuate() {
 func (c *copier) balance() {
 	// Files that a node has of the shard count for nothing here. It may have just shed them for lack of room.
 	busy := func(shard int, n nodeID) bool { return c.busy(n, shard, movesPerNode) || !c.fits(n, c.sizeOf(shard)) }
-	shunned := func(n nodeID) bool { return c.avoided(n) || c.copies[n] >= movesPerNode }
+	shunned := func(n nodeID) bool { return c.copies[n] >= movesPerNode }
 	for {
 		m, ok := c.intended().bestMove(c.movable, shunned, busy)
 		if !ok {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -18,9 +19,10 @@ import (
 //
 // It keeps the reports that allowed the commit, which is as safe as their arriving late. They must
 // never be stored: control on an old disk could then commit a shrink that has since been undone.
+// They may pass to the next planner through memory.
 
 // commitAfter is how long a commit is deferred while both members are well. That covers a process's restart,
-// and bounds the time for which a reboot of either depends on this controller's memory.
+// and bounds the time for which a reboot of either depends on control's memory.
 func (p Policy) commitAfter() time.Duration { return min(20*time.Second, p.ReplaceAfter) }
 
 // observeDeferral remembers the reports that let a shrink commit, if the node that it drops is down.
@@ -32,6 +34,38 @@ func (r *round) observeDeferral(s *shardmap.Shard) {
 	if _, ok := s.Commit(r.Reports[s.ID]); ok {
 		w.deferred = maps.Clone(r.Reports[s.ID])
 	}
+}
+
+// Deferred returns the reports behind the commits that are put off.
+func (p *Planner) Deferred() []shardmap.NodeReport {
+	reports := slices.Clone(p.inherited)
+	for _, w := range p.shards {
+		for _, n := range slices.Sorted(maps.Keys(w.deferred)) {
+			reports = append(reports, shardmap.NodeReport{Node: n, Report: w.deferred[n]})
+		}
+	}
+	return reports
+}
+
+// Inherit takes up what an earlier planner had Deferred. The map must not have gone back since.
+func (p *Planner) Inherit(deferred []shardmap.NodeReport) { p.inherited = deferred }
+
+func (r *round) takeInherited() {
+	byShard := map[line.ShardID]shardmap.Reports{}
+	for _, each := range r.inherited {
+		id := each.Report.Shard
+		if int(id) >= len(r.Map.Shards) || each.Report.Epoch != r.Map.Shards[id].Epoch {
+			continue
+		}
+		if byShard[id] == nil {
+			byShard[id] = shardmap.Reports{}
+		}
+		byShard[id][each.Node] = each.Report
+		if _, ok := r.Map.Shards[id].Commit(byShard[id]); ok {
+			r.shards[id].deferred = byShard[id]
+		}
+	}
+	r.inherited = nil
 }
 
 // settleDeferred ends a shrink whose commit is deferred, once there is a reason to choose.

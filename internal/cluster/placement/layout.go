@@ -125,20 +125,12 @@ func (r rank) less(other rank) bool { return slices.Compare(r[:], other[:]) < 0 
 func (l *layout) best(set []nodeID, tieBreak func(nodeID) ties, except ...nodeID) nodeID {
 	var chosen nodeID
 	var top rank
-	mayJoin := func(n nodeID) (zoneClashes int, ok bool) {
-		machine, zone := l.clashes(n, set)
-		return zone, machine == 0 && !slices.Contains(set, n) && !slices.Contains(except, n)
-	}
-	soundInNewZone := func(n nodeID) bool {
-		zone, ok := mayJoin(n)
-		return ok && zone == 0 && !l.nodes[n].avoided
-	}
 	for _, n := range l.usable {
-		zone, ok := mayJoin(n)
+		zone, ok := l.mayJoin(n, set, except)
 		if !ok {
 			continue
 		}
-		passedOver := l.nodes[n].avoided && (zone > 0 || slices.ContainsFunc(l.usable, soundInNewZone))
+		passedOver := l.nodes[n].avoided && (zone > 0 || l.hasSoundInNewZone(set, except...))
 		r := rank{2*count(passedOver) + count(l.load(n) >= l.maxLoad), zone, l.load(n)}
 		if chosen != 0 && slices.Compare(r[:3], top[:3]) > 0 {
 			continue
@@ -150,6 +142,19 @@ func (l *layout) best(set []nodeID, tieBreak func(nodeID) ties, except ...nodeID
 		}
 	}
 	return chosen
+}
+
+func (l *layout) mayJoin(n nodeID, set, except []nodeID) (zoneClashes int, ok bool) {
+	machine, zone := l.clashes(n, set)
+	return zone, machine == 0 && !slices.Contains(set, n) && !slices.Contains(except, n)
+}
+
+// hasSoundInNewZone reports whether a node that is not avoided, nor one of except, could add a zone to set.
+func (l *layout) hasSoundInNewZone(set []nodeID, except ...nodeID) bool {
+	return slices.ContainsFunc(l.usable, func(n nodeID) bool {
+		zone, ok := l.mayJoin(n, set, except)
+		return ok && zone == 0 && !l.nodes[n].avoided
+	})
 }
 
 // fill makes set the shard's, with as many more nodes as it lacks and can get, other than except.

@@ -123,6 +123,8 @@ type Planner struct {
 	wantsRoom   bool
 	// copied is when each copy was last seen under way, until its disk shows it.
 	copied map[placed]time.Duration
+	// inherited is what the last controller's planner had Deferred, until the next round.
+	inherited []shardmap.NodeReport
 }
 
 // watch times one shard's present state.
@@ -181,6 +183,7 @@ func (p *Planner) Plan(v View, now time.Duration) []shardmap.Shard {
 	for i := range v.Map.Shards {
 		r.observe(i)
 	}
+	r.takeInherited()
 	for i, s := range v.Map.Shards {
 		if next, ok := r.step(s); ok {
 			r.changed[i] = next

@@ -59,3 +59,19 @@ func TestARepairPrefersASlowNodeToLosingAZone(t *testing.T) {
 	w.run(2 * time.Minute)
 	w.expect(t, "after the repair", slow, 6)
 }
+
+func TestASlowNodeThatReturnsGivesItsShardsTheirZoneBack(t *testing.T) {
+	const lone = 3 // in its zone
+	w := sickWorldOf(5, 3)
+	w.setUp(false, only(lone))
+	w.run(2 * time.Minute)
+	w.setUp(true, only(lone))
+	w.Nodes[lone].Slow = true
+	w.run(2 * time.Minute)
+	copies := w.copies
+	w.run(10 * time.Minute)
+	w.expect(t, "once it is back", lone, 5)
+	if w.copies != copies {
+		t.Errorf("replicas go on moving: %d copies, after %d", w.copies, copies)
+	}
+}

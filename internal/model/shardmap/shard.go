@@ -116,6 +116,12 @@ type Report struct {
 // Reports holds the latest report on one shard from each node that is up.
 type Reports map[NodeID]Report
 
+// NodeReport is an entry of some shard's Reports.
+type NodeReport struct {
+	Node   NodeID
+	Report Report
+}
+
 // NewShard returns the first configuration of a shard that has never existed.
 func NewShard(id line.ShardID, members []NodeID) Shard {
 	return Shard{ID: id}.form(members, nil)

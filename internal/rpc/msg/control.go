@@ -72,6 +72,8 @@ type Heartbeat struct {
 	Reaches []shardmap.NodeID
 	// SlowDisk means that the node's fsyncs have been taking long.
 	SlowDisk bool
+	// FailingDisk means that the node cannot write a file. One with replicas may say so only in their Reports.
+	FailingDisk bool
 	// SlowShards are those that keep holding up a gateway's searches.
 	SlowShards []line.ShardID
 	// SlowNodes keep answering a gateway far later than the others. Searching says that it has had searches to tell by.
@@ -153,6 +155,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Structs(c, 130, &m.Marks)
 	pb.Uint(c, 131, &m.GatewayID)
 	pb.Bool(c, 132, &m.Stopping)
+	pb.Bool(c, 133, &m.FailingDisk)
 }
 
 // MarksOf returns one shard's part of Marks.

@@ -60,6 +60,9 @@ type Standing struct {
 	Testimony Testimony
 	// Revision is etcd's, if the member is Leading.
 	Revision int64
+	// Bequeathed comes from the controller.
+	Bequeathed Legacy
+	Heirloom   Heirloom
 }
 
 // Testimony is what a control member remembers, if its etcd has run without a break since it followed a controller that was sure.
@@ -87,6 +90,8 @@ func (m *Standing) Walk(c *pb.Codec) {
 	pb.Uint(c, 13, &m.ClusterVersion)
 	pb.Uint(c, 14, &m.Supports)
 	pb.Int(c, 15, &m.Revision)
+	pb.Struct(c, 16, &m.Bequeathed)
+	pb.Struct(c, 17, &m.Heirloom)
 }
 
 // Rejoin asks the leader to forget the member and add it again as a learner.

@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
@@ -19,14 +22,17 @@ const (
 	ballastBytes = 4 << 20
 	probeFile    = "probe"
 	diskInterval = time.Second
+	// spareProbeEvery is how often a node with no replica tries its disk, since nothing else would show that to fail.
+	spareProbeEvery = 5 * time.Second
 )
 
 // disk is the node's view of the file system under its replicas.
 type disk struct {
-	files   *pinnedFS // for the stores
-	ballast vfs.Ballast
-	pace    vfs.SyncPace
-	hangs   vfs.Hangs
+	files       *pinnedFS // for the stores
+	ballast     vfs.Ballast
+	pace        vfs.SyncPace
+	hangs       vfs.Hangs
+	probeFailed atomic.Bool
 }
 
 func newDisk(dir string) *disk {
@@ -35,15 +41,19 @@ func newDisk(dir string) *disk {
 	return d
 }
 
+func (d *disk) failing() bool { return d.probeFailed.Load() || d.hangs.Hung() }
+
 // tendDisk notices deleted replicas, and keeps the ballast whole and the verdict on the disk's pace fresh.
 func (n *Node) tendDisk(ctx context.Context) error {
+	var probed time.Time
 	for wasSlow := false; ctx.Err() == nil; sleep.For(ctx, diskInterval) {
 		n.checkFolders()
 		if n.stores.HasRoom(n.env.Dir) {
 			_ = n.disk.ballast.Fill() // the stores report a disk that fails
 		}
-		if n.disk.pace.WantsProbe() {
-			_ = vfs.ReplaceFile(n.disk.files, filepath.Join(n.env.Dir, probeFile), []byte{0}) // likewise
+		if n.disk.pace.WantsProbe() || n.disk.probeFailed.Load() || len(n.replicas.All()) == 0 && time.Since(probed) >= spareProbeEvery {
+			n.probeDisk()
+			probed = time.Now()
 		}
 		slow := n.disk.pace.Slow()
 		if slow && !wasSlow {
@@ -54,6 +64,14 @@ func (n *Node) tendDisk(ctx context.Context) error {
 		wasSlow = slow
 	}
 	return nil
+}
+
+func (n *Node) probeDisk() {
+	err := vfs.ReplaceFile(n.disk.files, filepath.Join(n.env.Dir, probeFile), []byte{0})
+	failed := err != nil && !errors.Is(err, fs.ErrNotExist) // The next replica makes a deleted directory again.
+	if !n.disk.probeFailed.Swap(failed) && failed {
+		n.env.Log.Error("cannot write to the disk, so this node takes no more replicas", "error", err)
+	}
 }
 
 // noticeSlowDisk tells the gateway that sent a write not to wait for this node.

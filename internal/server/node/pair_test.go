@@ -2,10 +2,13 @@ package node_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -67,4 +70,21 @@ func TestOneOfAPairIsNotTakenToHoldEverythingOnAnOldMap(t *testing.T) {
 			s.awaitLines(client.SearchRequest{Query: "line"}, 1000, api.Partial)
 		})
 	}
+}
+
+func TestAPairServesAfterOneRebootsWithTheController(t *testing.T) {
+	s := startShard(t)
+	s.WaitFor("control to settle", diagnose.Settled)
+	s.c.Kill()
+	s.WaitFor("a shrink", func(c *api.Cluster) bool {
+		return len(c.Shards) > 0 && len(c.Shards[0].Replicas) == 2 && !strings.Contains(c.Shards[0].Detail, "catching up")
+	})
+	time.Sleep(5 * time.Second) // Control's members look at each other once a second.
+	machine := []*clustertest.Member{s.b, s.Member(s.WaitFor("a controller", func(c *api.Cluster) bool { return c.Controller != "" }).Controller)}
+	clustertest.KillAll(machine)
+	s.b.Argv = append(s.b.Argv, "--run-dir=")
+	for _, m := range machine {
+		m.Start()
+	}
+	s.expectComplete()
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // Control on old disks would look the same, and there the absent member may have saved more.
@@ -33,20 +32,18 @@ func TestOneOfAPairIsDoubtedAfterAllOfControlRestarts(t *testing.T) {
 }
 
 func TestOneOfAPairIsKnownToHoldEverythingAfterAnElection(t *testing.T) {
-	known.Bug(t, "bug-new-controller-doubts-a-whole-survivor.md", func(t *testing.T) {
-		s := startShard(t)
-		s.c.Kill()
-		s.awaitMembers(s.a, s.b)
-		s.b.Kill()
-		s.Member(s.WaitFor("a controller", func(c *api.Cluster) bool { return c.Controller != "" }).Controller).Kill()
-		var offer string
-		s.WaitFor("accept-loss to be offered", func(*api.Cluster) bool {
-			r := s.Run("admin", "accept-loss")
-			offer = r.Stdout + r.Stderr
-			return strings.Contains(offer, "--yes")
-		})
-		if !strings.Contains(offer, "holds every saved line") {
-			t.Error(offer)
-		}
+	s := startShard(t)
+	s.c.Kill()
+	s.awaitMembers(s.a, s.b)
+	s.b.Kill()
+	s.Member(s.WaitFor("a controller", func(c *api.Cluster) bool { return c.Controller != "" }).Controller).Kill()
+	var offer string
+	s.WaitFor("accept-loss to be offered", func(*api.Cluster) bool {
+		r := s.Run("admin", "accept-loss")
+		offer = r.Stdout + r.Stderr
+		return strings.Contains(offer, "--yes")
 	})
+	if !strings.Contains(offer, "holds every saved line") {
+		t.Error(offer)
+	}
 }

@@ -19,7 +19,7 @@ const (
 )
 
 // control is the elected controller, with a map that is never lost. A restart
-// stands for an election: the planner and all that was heard start afresh.
+// stands for an election: all that was heard starts afresh, but for the deferred commits.
 type control struct {
 	site
 	layout   *shardmap.Map
@@ -47,7 +47,11 @@ func (w *world) startControl() {
 		return
 	}
 	c.launch(w)
+	last := c.planner
 	c.planner, c.listened = placement.NewPlanner(w.plan.policy), 0
+	if last != nil && !w.plan.controlShort { // Most members have then run throughout.
+		c.planner.Inherit(last.Deferred())
+	}
 	c.grower = placement.Grower{}
 	c.members, c.sessions = nil, make([]*session, len(w.nodes)+1)
 	c.accept = func(_ wire.Lane, e *end) { c.members = append(c.members, e) }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/cluster/placement"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // pairOrdeal runs f on a shard of three nodes with no spare, once control has dropped a, which was killed.
@@ -52,14 +51,12 @@ func TestOneOfAPairIsRebuiltWhileTheDroppedNodeIsAway(t *testing.T) {
 }
 
 func TestOneOfAPairRebootsAlongWithTheController(t *testing.T) {
-	known.Bug(t, "bug-reboot-with-the-controller-strands.md", func(t *testing.T) {
-		pairOrdeal(t, func(o *ordeal) {
-			o.cutPower(o.b)
-			o.control.die(false)
-			o.run(5 * time.Second)
-			o.startControl()
-			o.startNode(o.b)
-			o.expectWrites("one of a pair reboots along with the controller")
-		})
+	pairOrdeal(t, func(o *ordeal) {
+		o.cutPower(o.b)
+		o.control.die(false)
+		o.run(5 * time.Second)
+		o.startControl()
+		o.startNode(o.b)
+		o.expectWrites("one of a pair reboots along with the controller")
 	})
 }

@@ -146,6 +146,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A gateway goes by its settings only under a lease](leases.md)
 - [A gateway stores its marks](stored-marks.md)
 - [The map lists the gateways, and two rare events wait for them](listed-gateways.md)
+- [A controller leaves what it knows in the other members' memory](legacy.md)
 - [A delete keeps its query](delete-rules.md)
 - [One lock on restores](restore-lock.md)
 - [Restoring only into an empty cluster or dataset](restore.md)

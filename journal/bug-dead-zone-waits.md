@@ -1,6 +1,6 @@
 # After a zone dies, shards stay on two copies for 15 minutes
 
-State: open
+State: cannot be fixed
 
 **Found by** a review of the guarantees.
 

@@ -9,7 +9,7 @@ State: fixed
 **Cause.** Control lets such lines show only if it cannot have forgotten a delete. Its only sign of that was having heard most of the nodes, and each controller started without it.
 
 **Fix.** A control member that has followed a controller which was sure of its map is a *witness*, for as long as its etcd runs. It remembers how many deletes it has known of.
-A new controller is sure too once a majority are witnesses in its term, and none knows of more deletes than its map lists. Every delete was stored by a majority, and so by one of them.
+A new controller is sure too once a majority are witnesses in its term, and none knows of more deletes than its map lists. Every delete was stored by a majority, and so by one of them. That majority also [hears of its commit](legacy.md) before it is given out.
 
 The same mistake the other way: control counted as sure for the 3 s in which it gathers members' maps, though gateways could not yet have a delete that was offered. It no longer does.
 
@@ -17,7 +17,6 @@ The same mistake the other way: control counted as sure for the 3 s in which it 
 A note in etcd would go back with the disks.
 
 **What is left.** If most control members restart together, the lines stay hidden until most nodes are heard. That looks just like old disks.
-A witness also misses a delete that it stored without hearing it committed. To matter, that takes cuts of both followers within one round trip, and the leader's return on an old disk before they meet.
 
 **A test that failed by chance.** With two of control's disks put back and the third member running, the two exit in about 1 run of 6, when their etcd finds that the logs differ. They are built to start afresh then, but the test started nobody again.
 It was first changed to put back all three, which a tester judged weaker, since no witness was left. Both scenes are now kept, and the first restarts a member as a supervisor does.

@@ -7,6 +7,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
+- [A change beside a dead node holds keyed requests while control is down](bug-change-beside-dead-node-needs-control.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
@@ -16,6 +17,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
+- [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
+- [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
@@ -26,6 +29,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Cannot be fixed
 
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
+- [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
+- [An operator's own certificate that lists `localhost` fails the documented Prometheus configuration](bug-own-certificate-hides-localhost.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)
@@ -41,13 +46,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A search that comes before the evidence of a rollback is complete without saved lines](bug-answer-before-evidence.md)
 - [A damaged copy counts as good for up to a day](bug-damage-found-late.md)
 - [A shard with one dead node and one disk that stores nothing is not moved to empty nodes](bug-dead-beside-a-disk-that-stores-nothing.md)
-- [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [A syslog file's host and a message's first word can look alike](bug-host-and-first-word-look-alike.md)
 - [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
 - [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
-- [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [A loss of power takes a pipe's last lines](bug-power-loss-empties-a-pipe.md)
 - [A retry is stored twice if all its times lie just after a whole second](bug-precise-retry-is-stored-twice.md)
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
@@ -95,6 +98,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
 - [A delete's record was given up although the archive had it](bug-archived-delete-is-given-up.md)
 - [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)
+- [A shard stays in two zones after a zone's only node returns slow or unreliable](bug-avoided-node-keeps-shard-in-two-zones.md)
 - [After the clocks go back, a chart labels each day with the day before](bug-axis-dates-are-a-day-early.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
 - [A backup hid a loss that nobody had acknowledged](bug-backup-hides-accepted-loss.md)
@@ -186,6 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
 - [Moving a wide line to another cluster drops all its fields](bug-export-import-drops-fields.md)
 - [An expression with two numbers that start alike misses lines](bug-expression-with-two-like-numbers.md)
+- [Control gives replicas to a disk that still fails](bug-failing-disk-gets-replicas-back.md)
 - [A replica whose disk has failed says that it is busy, and writes are not diverted](bug-failing-laggard-says-busy.md)
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
@@ -202,6 +207,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full store never dropped its expired lines](bug-full-store-keeps-expired-lines.md)
 - [Bytes that were garbled on their way from the store failed a later search](bug-garbled-download-fails-a-later-search.md)
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
+- [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
 - [Five legal queries keep a gateway busy far past their deadline](bug-gateway-work-passes-deadline.md)
 - [Erased lines came back as blank ones once their delete was given up](bug-given-up-delete-shows-blank-lines.md)
@@ -322,6 +328,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A secret that a restore leaves out of one backup comes back from the next in the same command](bug-named-backup-keeps-no-secret-out.md)
 - [Times with a named zone or "p.m." are stored hours off](bug-named-zones-are-ignored.md)
 - [Control created a new cluster while a gateway still had the old one](bug-new-cluster-outruns-a-gateway.md)
+- [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [A new `signin.key` that could not be read was ignored in silence](bug-new-sign-in-key-is-ignored.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [A signed number after a time with no zone is read as its offset](bug-number-is-an-offset.md)
@@ -332,6 +339,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a delete, the backup command of 0.1.0 makes backups that nothing can restore](bug-old-backup-command-ignores-deletes.md)
 - [A tenant's retry is stored twice after an old backup is restored](bug-old-backup-doubles-tenants-retry.md)
 - [A cluster whose archive was emptied removed the next cluster's cold segments](bug-old-cluster-sweeps-new-clusters-archive.md)
+- [A control on old disks replaces a longer retention without asking](bug-old-control-shortens-retention.md)
+- [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [After an upgrade, every node ran out of memory while it opened its logs](bug-old-log-fills-memory.md)
 - [A minute of 0.1.0 takes the deletes and growths out of an upgraded cluster's map](bug-old-release-strips-the-map.md)
 - [With no fault at all, an error loop of wide lines made every replica set a segment aside](bug-old-wide-blocks.md)
@@ -398,6 +407,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One replica's odd read error was reported as a malformed batch](bug-read-error-called-bad-batch.md)
 - [Lines of a dataset that was just added again escape a delete](bug-readded-dataset-lines-escape-delete.md)
 - [The lines of a dataset that was removed and added again stayed in the archive](bug-readded-dataset-stays-in-archive.md)
+- [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [After one recovery, every later replica needed the store before it answered](bug-recovered-shard-needs-store-for-good.md)
 - [After `recover`, retention lagged by the age of the last change of settings](bug-recovery-turns-retention-back.md)
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)

@@ -57,6 +57,6 @@ It needs no cluster version: every earlier node and controller already handles a
 
 ## Costs
 
-- If the controller changes while a member is away, the reports are gone. Should that member return with no receipt, the shard waits for the dropped node. So within 25 s of a node's death, [a reboot of a machine that has both a member and the controller](bug-reboot-with-the-controller-strands.md) strands the shard, as does a loss of power everywhere. The window used to be about 5 s.
+- The reports [outlive an election](legacy.md), but not a restart of most of control. So a loss of power everywhere within 25 s of a node's death strands the shard. The window used to be about 5 s.
 - A controller that is frozen through an undoing still has its reports. Its commit fails unless a quorum of etcd has also gone back to within its term. That was always so, for 0.1 s, and now for the length of the wait.
 - A restore is refused, and adding shards waits, while a commit is put off.

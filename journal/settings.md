@@ -54,8 +54,4 @@ An unconfirmed change can win over a later, confirmed one. That takes a loss of 
 the second, and a clock that was behind at one of the two. The entries are the same as if the first change had been made last, so nothing can tell.
 Every member agrees on the result, and the operator was told that the first change was in force. `TestAnUnconfirmedChangeWithALaterDateWinsEverywhere` shows it.
 
-A control that is put back on old disks has no sign of it until a member that knows more reports. If every member that is up has missed a longer retention,
-a retention between the two looks like a lengthening. It needs no `--yes`, comes into force unconfirmed, and outranks the longer one when the other nodes return.
-Asking for `--yes` until most nodes have reported would close that, but would also refuse an ordinary lengthening just after each restart of control.
-
 Two majorities meet only if the nodes keep their disks, and a stale map still names most of the nodes that hold replicas. Beyond that, the order rests on the clocks, as before.

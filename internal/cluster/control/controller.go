@@ -181,7 +181,7 @@ func (c *controller) tick(ctx context.Context, elapsed time.Duration) error {
 	}
 	if next != nil {
 		revision, err := c.etcd.store(ctx, next, !next.Settings.Equal(c.storedSettings), c.revision)
-		if err == nil && bequeaths(next) && hasNewEpoch(c.committed(), next) {
+		if err == nil && bequeaths(next) && hasNewEpochOrDelete(c.committed(), next) {
 			err = c.etcd.spreadCommit(ctx)
 		}
 		if err != nil {

@@ -28,12 +28,12 @@ func listingWorld(t *testing.T, nodes int) *settingsWorld {
 
 func (w *settingsWorld) runWithGateway(d time.Duration, edit func(*msg.Heartbeat)) {
 	for ; d > 0; d -= modelTick {
-		beat, conn := w.gatewayBeat(), new(wire.Conn)
+		beat, conn := w.gatewayBeat(), wire.AcceptFake(controllerHandler{w.c}, func(uint64, msg.Message) {})
 		beat.GatewayID = 7
 		edit(beat)
-		w.c.roster.record(conn, beat)
+		conn.Deliver(1, beat)
 		w.run(modelTick)
-		w.c.roster.disconnect(conn)
+		conn.Break()
 	}
 }
 

@@ -105,3 +105,28 @@ func TestNoDeleteIsListedThatTheNodesCannotHearOf(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAControlOnOldDisksReplacesNoLongerRetentionUnasked(t *testing.T) {
+	const day = 24 * time.Hour
+	w := newSettingsWorld(t, formedMap(t, 3))
+	keep := func(retention string, confirm bool) error {
+		call := &adminCall{run: setRetention, request: api.AdminRequest{Retention: retention, Confirm: confirm}}
+		w.run(5*time.Second, call)
+		return call.err
+	}
+	w.clock = time.Now().Add(-time.Hour).UnixNano()
+	first := keep("7d", true)
+	old := w.c.current
+	w.stop(w.nodes[0])
+	if err := errors.Join(first, keep("90d", false)); err != nil {
+		t.Fatal(err)
+	}
+	w.stop(w.nodes[1])
+	w.stop(w.nodes[2])
+	w.start(w.nodes[0])
+	w.elect(old)
+	w.run(time.Second)
+	if err, got := keep("30d", false), (&shardmap.Map{Settings: w.heal()}).RetentionOf(0); !errors.Is(err, errNoQuorum) || got != 90*day {
+		t.Errorf("the retention is %v, and the operator is told %v", got, err)
+	}
+}

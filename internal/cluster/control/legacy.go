@@ -20,8 +20,9 @@ func bequeaths(m *shardmap.Map) bool {
 	return m != nil && m.ClusterVersion >= shardmap.FifthClusterVersion
 }
 
-func hasNewEpoch(old, next *shardmap.Map) bool {
-	return old != nil && !slices.EqualFunc(old.Shards, next.Shards, func(a, b shardmap.Shard) bool { return a.Epoch == b.Epoch })
+func hasNewEpochOrDelete(old, next *shardmap.Map) bool {
+	sameEpoch := func(a, b shardmap.Shard) bool { return a.Epoch == b.Epoch }
+	return old != nil && (len(old.Deletions) != len(next.Deletions) || !slices.EqualFunc(old.Shards, next.Shards, sameEpoch))
 }
 
 // spreadCommit returns once most members know that all which was stored is committed. Until then, a leader that old disks elected could overwrite it.

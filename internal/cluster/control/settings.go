@@ -49,6 +49,11 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 			return err
 		}
 	}
+	for _, changed := range next.Since(d.read().Settings.Latest()).EachDataset {
+		if changed.Retention != 0 && !confirm && !c.knowsConfirmed() {
+			return errNoQuorum // It could outrank a longer retention.
+		}
+	}
 	expiring, err := c.expiryBy(d, next)
 	if err != nil {
 		return err

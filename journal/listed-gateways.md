@@ -15,7 +15,7 @@ Control lists each gateway that it hears in the map. A gateway has an ID in its 
 A gateway answers in full only while it has its *standing*, a lease of 2 s. The controller renews that, and so do all the nodes together. Most of the nodes will do for a
 gateway that is listed, and has had its standing within a minute, by a time that it stores. So control and any minority of nodes can be down for ever, and a gateway can restart meanwhile.
 
-A gateway that stops says so, and an operator can say it with `admin remove-gateway`. It stays listed for the minute in which it could still start with its standing.
+A gateway that stops says so, and control puts its marks in the map. An operator can say it of a dead one, with `admin remove-gateway`. It stays listed for the minute in which it could still start with its standing.
 
 Once a gateway has been silent for 5 s, control puts the end of every replica's log in the map, and *excuses* it. Those marks show whatever its own would,
 so a gateway that died long ago holds up no reboot. That needs every member of every shard to be up and sure of its disk.

@@ -129,7 +129,8 @@ type Agent struct {
 	// These are a gateway's.
 	standing  lease
 	gatewayID uint64
-	stopping  atomic.Bool
+	// lastMarks is set once it has stopped serving.
+	lastMarks atomic.Pointer[[]msg.ShowMarks]
 
 	// surveys joins requests that would each connect to every node.
 	surveys singleflight.Group

@@ -124,7 +124,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 		Gateway: a.isGateway(), Name: c.Name, Address: c.Address, Zone: c.Zone, Machine: c.Machine, Run: thisRun, Accepted: a.accepted.Load(),
 		Cluster: id.Cluster, Node: id.Node, Version: versionOf(m), Release: c.Release, Supports: shardmap.SupportedClusterVersion,
 		Clock: time.Now().UnixNano(), DiskUsed: disk.used, DiskTotal: disk.total, Stored: disk.stored, Sizes: disk.sizes, Unconverted: disk.unconverted,
-		Holdings: disk.holdings, GatewayID: a.gatewayID, Stopping: a.stopping.Load(),
+		Holdings: disk.holdings, GatewayID: a.gatewayID,
 	}
 	if m != nil {
 		beat.ClusterVersion, beat.CommonSum, beat.SavedSum = m.ClusterVersion, m.CommonSum(), a.savedSum.Load()
@@ -149,6 +149,8 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	}
 	if c.Marks != nil {
 		beat.Marks = c.Marks()
+	} else if last := a.lastMarks.Load(); last != nil {
+		beat.Marks, beat.Stopping = *last, true
 	}
 	if c.Archiving != nil {
 		beat.Archiving = c.Archiving()

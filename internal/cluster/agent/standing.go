@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
@@ -84,13 +85,20 @@ func (a *Agent) renewStanding(asked time.Time) {
 	a.standing.asked.Store(&asked)
 }
 
-// SayGoodbye tells control, if it can, that a gateway has stopped serving, so that nothing need wait for it.
-func (a *Agent) SayGoodbye() {
-	a.stopping.Store(true)
+// SayGoodbye tells control, if it can, that a gateway has stopped serving, and hands over its marks. Nothing need then wait for it.
+func (a *Agent) SayGoodbye(marksOf func(line.ShardID) shardmap.Marks) {
+	if a.Current() == nil {
+		return
+	}
+	var marks []msg.ShowMarks
+	for _, s := range a.Current().Shards {
+		marks = append(marks, msg.ShowMarks{Shard: s.ID, Marks: marksOf(s.ID)})
+	}
+	a.lastMarks.Store(&marks)
 	a.ReportNow()
 	ctx, cancel := context.WithTimeout(a.ctx, goodbyePatience)
 	defer cancel()
-	for m := a.Current(); m != nil && m.ListsGateway(a.gatewayID) && !a.cutOff(); m = a.Current() {
+	for a.Current().ListsGateway(a.gatewayID) && !a.cutOff() {
 		if !sleep.For(ctx, minHeartbeatGap) {
 			return
 		}

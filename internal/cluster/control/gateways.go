@@ -42,7 +42,10 @@ func (c *controller) listGateways(d *draft) {
 		} else if s != nil && s.beat.Version >= g.Behind {
 			g.Behind = 0
 		}
-		g.Gone = g.Gone || s != nil && s.beat.Stopping
+		if s != nil && s.beat.Stopping && !g.Gone {
+			g.Gone, g.Excused = true, true
+			takeLastMarks(d, s.beat)
+		}
 		if g.Gone {
 			goneAt[g.ID] = cmp.Or(c.goneAt[g.ID], c.roster.now)
 		}
@@ -50,7 +53,7 @@ func (c *controller) listGateways(d *draft) {
 		g.Excused = g.Excused || silent && c.recordPositions(d)
 	}
 	c.goneAt = goneAt
-	list = slices.DeleteFunc(list, func(g shardmap.Gateway) bool { return g.Excused && c.hasLapsed(g) })
+	list = slices.DeleteFunc(list, c.hasLapsed)
 	if !slices.Equal(list, d.read().Gateways) {
 		d.edit().Gateways = list
 	}
@@ -83,6 +86,16 @@ func (c *controller) withServing(m *shardmap.Map) []shardmap.Gateway {
 func (c *controller) hasLapsed(g shardmap.Gateway) bool {
 	since, known := c.goneAt[g.ID]
 	return g.Gone && known && c.roster.now-since > shardmap.StandingTime
+}
+
+func takeLastMarks(d *draft, beat *msg.Heartbeat) {
+	for i := range d.read().Shards {
+		shard := &d.edit().Shards[i]
+		for _, mark := range shard.Current(beat.MarksOf(shard.ID)) {
+			mark.Saved = shardmap.SavedBatch{} // Every search would carry it.
+			shard.Seen, _ = shard.Seen.With(mark)
+		}
+	}
 }
 
 // recordPositions puts the end of every member's log in its shard's Seen, and reports whether it could.

@@ -96,3 +96,15 @@ func TestAGatewayThatMovesOrIsEmptiedIsListedOnce(t *testing.T) {
 		t.Errorf("the map lists %+v", list)
 	}
 }
+
+func TestAGatewayThatStopsLeavesItsMarksInTheMap(t *testing.T) {
+	w := listingWorld(t, 3)
+	mark := shardmap.Mark{Node: 1, Incarnation: 1, Epoch: w.c.current.Shards[0].Epoch, Pos: 9, Tag: 5}
+	w.runWithGateway(modelTick, func(b *msg.Heartbeat) { b.Stopping, b.Marks = true, []msg.ShowMarks{{Marks: shardmap.Marks{mark}}} })
+	if m := w.c.current; m.Shards[0].Seen.Of(1) != mark || !m.Gateways[0].Excused {
+		t.Errorf("the map has %+v and %+v", m.Shards[0].Seen, m.Gateways)
+	}
+	if w.run(shardmap.StandingTime + 2*modelTick); len(w.c.current.Gateways) > 0 {
+		t.Error("it stays listed")
+	}
+}

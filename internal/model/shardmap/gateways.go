@@ -24,7 +24,7 @@ type Gateway struct {
 	Name, Address string
 	// Behind is the version of the last map that added, removed or readdressed a node, until the gateway has reported it. Then it is 0.
 	Behind uint64
-	// Excused means that no replica waits for its marks: it has been removed, or it is silent and the shards' Seen stand for them.
+	// Excused means that no replica waits for its marks: it has been removed, or the shards' Seen stand for them.
 	Excused bool
 	// Gone means that it has stopped for good, by its own word or an operator's. It stays listed for StandingTime.
 	Gone bool

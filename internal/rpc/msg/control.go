@@ -95,7 +95,7 @@ type Heartbeat struct {
 	Followed uint64
 	// Counted is the member's own count of the map's Tally, or 0.
 	Counted int64
-	// Marks has the present state of each replica that is sure to have lost nothing.
+	// Marks has the present state of each replica that is sure to have lost nothing, or those of a gateway that is Stopping.
 	Marks []ShowMarks
 	// GatewayID is as in shardmap.Gateway. Stopping says that the gateway serves no more.
 	GatewayID uint64

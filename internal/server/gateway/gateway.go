@@ -201,7 +201,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		defer cancel()
 		_ = server.Shutdown(grace) // what outlasts the grace, such as a tail, is cut
 		senders.HandOver(agentCtx)
-		maps.SayGoodbye()
+		maps.SayGoodbye(saved.Of)
 		return nil
 	})
 	return group.Wait()

@@ -67,7 +67,7 @@ func snapshots(members []*clustertest.Member) (goBack func()) {
 }
 
 func (s *shard) saveThrough(gateway *clustertest.Member) {
-	body := fmt.Appendf(nil, `{"message":"line %d"}`, s.saved)
+	body := fmt.Appendf(nil, `{"time":%q,"message":"line %d"}`, client.Time(s.start.Add(time.Minute)), s.saved)
 	clustertest.Eventually(s.t, "a line is saved", func() error {
 		_, err := gateway.Client().Ingest(s.t.Context(), client.IngestRequest{Body: body, Key: "last"})
 		return err

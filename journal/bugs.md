@@ -6,8 +6,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
-- [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
-- [A change beside a dead node holds keyed requests while control is down](bug-change-beside-dead-node-needs-control.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
@@ -15,10 +13,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [A record that has a level gets no fields from the pairs that end its message](bug-leveled-message-loses-its-pairs.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
-- [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
-- [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
-- [After any change of the rules, some keyed requests are not diverted](bug-past-rule-change-stops-diverting.md)
-- [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
@@ -30,7 +24,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
-- [An operator's own certificate that lists `localhost` fails the documented Prometheus configuration](bug-own-certificate-hides-localhost.md)
 - [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)

@@ -49,10 +49,14 @@ func (m *Member) keepLegacy(ctx context.Context, e *etcd, d decision) {
 		return
 	}
 	held.Version, held.Sum = stored.Version, stored.Sum()
-	if offered.Term == held.Term && offered.Version <= held.Version {
-		held.Legacy = offered
-	} else if before := e.heirloom.Load(); before != nil {
+	if before := e.heirloom.Load(); before != nil {
 		held.Legacy = before.Legacy
+	}
+	if offered.Term == held.Term && offered.Version <= held.Version {
+		if len(held.Legacy.Deferred) == 0 && len(offered.Deferred) > 0 {
+			m.env.Log.Info("this member keeps a deferred commit for the next controller")
+		}
+		held.Legacy = offered
 	}
 	e.heirloom.Store(&held)
 }

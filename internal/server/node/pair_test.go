@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
@@ -76,10 +75,10 @@ func TestAPairServesAfterOneRebootsWithTheController(t *testing.T) {
 	s := startShard(t)
 	s.WaitFor("control to settle", diagnose.Settled)
 	s.c.Kill()
-	s.WaitFor("a shrink", func(c *api.Cluster) bool {
-		return len(c.Shards) > 0 && len(c.Shards[0].Replicas) == 2 && !strings.Contains(c.Shards[0].Detail, "catching up")
+	s.WaitFor("a commit that is deferred, or made", func(c *api.Cluster) bool {
+		lacks := func(m *clustertest.Member) bool { return !strings.Contains(m.Output(), "keeps a deferred commit") }
+		return !slices.ContainsFunc(s.Controls, lacks) || len(c.Shards) > 0 && c.Shards[0].Detail == "2 of 3 replicas"
 	})
-	time.Sleep(5 * time.Second) // Control's members look at each other once a second.
 	machine := []*clustertest.Member{s.b, s.Member(s.WaitFor("a controller", func(c *api.Cluster) bool { return c.Controller != "" }).Controller)}
 	clustertest.KillAll(machine)
 	s.b.Argv = append(s.b.Argv, "--run-dir=")

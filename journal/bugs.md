@@ -88,6 +88,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a takeover a webhook's last notice stays wrong](bug-alert-takeover-leaves-webhook-wrong.md)
 - [A woken gateway makes an alert fire with no notice](bug-alert-woken-gateway-swallows-notice.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
+- [Three forms of stuck text and backslashes still ran](bug-ambiguous-forms-still-run.md)
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
 - [A delete's record was given up although the archive had it](bug-archived-delete-is-given-up.md)
 - [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)
@@ -291,6 +292,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A table of very many groups is partial at any timeout](bug-many-groups-are-partial.md)
 - [A settings file with tens of thousands of names kept control busy](bug-many-keys-stall-control.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
+- [A chance word in masked text erases a pushed line's service](bug-mask-erases-pushed-service.md)
 - [A masked secret stayed in a field](bug-mask-leaves-secret-in-field.md)
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
 - [A mask misses a copy beside a full stop or a slash](bug-mask-misses-copy-in-a-path.md)

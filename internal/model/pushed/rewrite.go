@@ -21,8 +21,11 @@ func Rewrite(r, before *line.Record) {
 		f, was := &r.Fields[i], before.Fields[i].Value
 		if f.Name == TextField {
 			f.Value, traced = rewriteText(f.Value, values, &arena)
-		} else if isCopy(*f) && was != UnknownService {
+		} else if isCopy(*f) {
 			f.Value, traced = values[was]
+			if was == UnknownService || slices.ContainsFunc(r.Fields, func(shown line.Field) bool { return shown.Value == was && !IsHidden(shown.Name) }) {
+				f.Value, traced = was, true // It is no secret.
+			}
 		}
 	}
 	if !traced || r.Size() > line.MaxLineBytes {

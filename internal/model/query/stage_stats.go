@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 )
 
 // The limits on a stats stage.
@@ -57,7 +58,7 @@ func (s *Stats) walk(c *codec) {
 	s.walkGroups(c)
 	pb.Bool(c.Codec, 4, &s.KeepsCase)
 	pb.Uint(c.Codec, 5, &s.Phase)
-	if len(s.Functions) == 0 || len(s.Functions) > MaxFunctions || len(s.By) > MaxByFields {
+	if len(s.Functions) == 0 || len(s.Functions) > MaxFunctions || !s.HasFewGroups() {
 		c.refuse("stats takes 1 to %d functions, and at most %d fields to go by", MaxFunctions, MaxByFields)
 	}
 }
@@ -148,4 +149,15 @@ func (s *Stats) String() string {
 		return "stats " + strings.Join(calls, ", ")
 	}
 	return "stats " + strings.Join(calls, ", ") + " by " + strings.Join(by, ", ")
+}
+
+// HasFewGroups reports whether the stage keeps to MaxByFields. Each field may have a hidden label beside it, which few lines have.
+func (s *Stats) HasFewGroups() bool {
+	hidden := 0
+	for _, g := range s.By {
+		if _, isLabel := pushed.LabelIn(g.Field); isLabel {
+			hidden++
+		}
+	}
+	return max(hidden, len(s.By)-hidden) <= MaxByFields
 }

@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
@@ -150,7 +151,8 @@ var senderFields = []string{"service", "app", "job", "component", "namespace", "
 
 // describesSender reports whether a field is taken for a copy only where the message names it. Otherwise a chance word could change a line's fate.
 func (c *cover) describesSender(name string) bool {
-	return slices.Contains(senderFields, name) || slices.Contains(c.selectors.Names, name)
+	_, isLabel := pushed.LabelIn(name) // It follows the field that it copies.
+	return isLabel || slices.Contains(senderFields, name) || slices.Contains(c.selectors.Names, name)
 }
 
 // spreadToCopiedFields also joins each field's spans.

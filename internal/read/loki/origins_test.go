@@ -105,6 +105,10 @@ func TestAPushedLineHasTheLabelsThatLokiGivesIt(t *testing.T) {
 		for _, parser := range []string{"json", "logfmt"} {
 			c.expectSeries(fmt.Sprintf(`count_over_time({parser=%q} | %[1]s [1m])`, parser), lines, func(l clashing) (labels, bool) { return l.parsed, l.parser == parser })
 		}
+		many := []string{"app", "service", "service_name", "name", "component", "job", "level", "severity", "hostname", "traceID", "time", "tier"}
+		c.expectSeries(`sum by (service_name) (sum by (`+strings.Join(many, ",")+`) (count_over_time({}[1m])))`, lines, func(l clashing) (labels, bool) {
+			return only(l.given, false, "service_name"), true
+		})
 		for range *queries / 4 {
 			c.checkOneLabel(d, lines)
 		}
@@ -120,7 +124,6 @@ func (c *cluster) checkOneLabel(d dice, lines []clashing) {
 	c.t.Helper()
 	name, value, parser := pick(d, clashingNames...)+pick(d, "", "", "_extracted"), d.clashingValue(), pick(d, "json", "logfmt")
 	matcher := name + pick(d, `="`+value+`"`, `=~"x|`+value+`"`, `=~"`+value+`.*"`)
-	c.expectSeries(`sum by (service_name) (count_over_time({}[1m]))`, lines, func(l clashing) (labels, bool) { return only(l.given, false, "service_name"), true })
 	for logs, labelsOf := range map[string]func(clashing) labels{
 		fmt.Sprintf(`{parser=%q, %s}`, parser, matcher):          func(l clashing) labels { return l.given },
 		fmt.Sprintf(`{parser=%q} | %[1]s | %s`, parser, matcher): func(l clashing) labels { return l.parsed },
@@ -181,4 +184,13 @@ func TestStreamsThatDifferInAnyLabelAreTwoSeries(t *testing.T) {
 	c := start(t)
 	c.push(entry{origin + 1, "up", labels{"job": "a", "tier": "web"}}, entry{origin + 2, "up", labels{"job": "a", "tier": "db"}})
 	c.expect(`query?query=count(count_over_time({job="a"}[1m]))`, http.StatusOK, `"2"]`)
+}
+
+func TestAChanceWordInMaskedTextLeavesTheService(t *testing.T) {
+	c := start(t)
+	if status, text := c.do(http.MethodPost, "/api/v1/admin/apply", []byte(`{"settings": "{rules: [{mask: 'postgres://\\S+'}]}", "confirm": true}`)); status != http.StatusOK {
+		t.Fatal(status, text)
+	}
+	c.push(entry{origin + 1, "cannot reach postgres://db/a", labels{"component": "postgres", "engine": "postgres"}})
+	c.expect(`query_range?query={service_name="postgres"}`, http.StatusOK, "cannot reach [masked]")
 }

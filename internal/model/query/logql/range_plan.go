@@ -27,10 +27,11 @@ func (r *Range) plan(schema Schema) (rangePlan, error) {
 		b.addFilter(query.NewPresent(query.SampleField), false)
 	}
 	if g := r.grouping; len(b.plan.Stages) == 0 && g != nil && !g.without {
-		if fields := b.fieldsOf(g.labels); len(fields) <= query.MaxByFields {
-			goBy(stats, fields...)
+		goBy(stats, b.fieldsOf(g.labels)...)
+		if stats.HasFewGroups() {
 			return rangePlan{b.plan, b.seriesOfStored(g.labels)}, b.err
 		}
+		stats.By = nil
 	}
 	b.addSeries(r)
 	goBy(stats, query.SeriesField)

@@ -20,7 +20,8 @@ type ambiguity struct {
 
 const (
 	stuckMessage     = "Unquoted text after quotes and a wildcard starts another term. Quote it too, or put a space before it."
-	backslashMessage = "Outside quotes, a backslash before a sign may be an escape or text. Put the value in quotes, where signs need no escapes."
+	lateQuoteMessage = "Quotes after unquoted text and a wildcard are searched for as text. Quote each part."
+	backslashMessage = "Outside quotes, a backslash before a sign may be an escape or text. Put the text in quotes, where signs need no escapes."
 	objectMessage    = "A JSON record is stored as fields, so its text would miss it. Search by field, and name a nested one in full, as in user.id. To find JSON inside a message, put it in quotes."
 )
 
@@ -59,8 +60,30 @@ func (p *parser) noteStuckText(field string) {
 	p.noteAmbiguity(p.at, len(word), meant, " "+word, stuckMessage)
 }
 
+var textBeforeQuotes = regexp.MustCompile(`^([^"]*\*)"[^"]+"`)
+
+// noteTextBeforeQuotes is the same for the unquoted word that was just read as pieces, from an offset, as in web*"-prod".
+func (p *parser) noteTextBeforeQuotes(start int, pieces []query.Piece) {
+	word := p.src[start:p.at]
+	if !strings.Contains(word, `*"`) {
+		return
+	}
+	if found := textBeforeQuotes.FindStringSubmatch(p.src[start:min(len(p.src), start+maxLookAhead)]); found != nil {
+		p.noteAmbiguity(start, len(word), quotePieces(splitWildcards(found[1], false))+word[len(found[1]):], quotePieces(pieces), lateQuoteMessage)
+	}
+}
+
 // escapedSigns are those that Lucene's or grep's users put a backslash before.
 const escapedSigns = `+-=&|><!(){}[]^"~*?:\/. `
+
+var escapedName = regexp.MustCompile(`^(?:[^\\]|\\[-+./()\[\]^])+$`)
+
+// noteEscapedName judges the name of the filter that comes next, as in x\-id:5.
+func (p *parser) noteEscapedName(h head) {
+	if !h.quoted && strings.Contains(h.name, `\`) && escapedName.MatchString(h.name) {
+		p.noteAmbiguity(p.at, h.nameLength, spellName(strings.ReplaceAll(h.name, `\`, "")), h.name, backslashMessage)
+	}
+}
 
 var driveLetter = regexp.MustCompile(`^\pL:\\(?:[^\\]|$)`)
 

@@ -14,7 +14,7 @@ func TestADeleteRefusesStuckText(t *testing.T) {
 		`* | where host:"a"*^-b`:   `Try: * | where host:"a"*"-b"`,
 		`"a"*^b*"c"`:               "Quote it too",
 	})
-	for _, source := range []string{`host:"w-1"*"0"`, `host:"w-1"* 0`, `(host:"w-1"*)`, `host:w-1*0`, `"a", b`, `size="2"*3`} {
+	for _, source := range []string{`host:"w-1"*"0"`, `host:"w-1"* 0`, `(host:"w-1"*)`, `host:w-1*0`, `"a", b`, `size="2",`} {
 		if err := MustParse(source).RefuseForDelete(); err != nil {
 			t.Errorf("%s: %v", source, err)
 		}
@@ -45,10 +45,13 @@ func TestANewQueryMayNotBeAmbiguous(t *testing.T) {
 		`^{"msg": "paid", "n": [1], "a": 2}`: `Try: ("paid" a:"2" OR `,
 		`^"id":42,"name":"ann"`:              "stored as fields",
 		`88-4123 ^| lookup users`:            "there is no stage lookup",
+		`host!="w-1"*^0`:                     `Try: host!="w-1"*"0"`,
+		`-host:^web*"-my prod"`:              `Try: -host:"web"*"-my prod"`,
+		`-^x\-id:5`:                          `Try: -x-id:5`,
 		`a ^{"id":4`:                         "stored as fields",
 	})
 	for _, source := range []string{
-		`C:\temp\*`, `path:C:\*`, `\\server\share`, `CORP\ann`, `a\`, `"web\-17"`, `'{"a":1, "b":2}'`, `/a\-b/`, `web-1 | lookup failed`,
+		`C:\temp\*`, `path:C:\*`, `\\server\share`, `CORP\ann`, `a\`, `"web\-17"`, `'{"a":1, "b":2}'`, `/a\-b/`, `glob("*","a")`, `accept="*/*"`, `CORP\ann:5`, `web-1 | lookup failed`,
 		`"level": "error"`, `body={"id":42}`, `message:{"id":42}`, `errors:[{"code":1}]`, `{}`, `* | stats count() if ("a":1), count()`,
 	} {
 		if err := MustParse(source).RefuseAmbiguous(); err != nil || Unambiguous(source) != source {
@@ -59,7 +62,7 @@ func TestANewQueryMayNotBeAmbiguous(t *testing.T) {
 
 func TestAStoredQueryIsRespelledWithItsMeaning(t *testing.T) {
 	parts := []string{
-		`host:`, `n=`, `"a"*`, `"a"`, `0`, `web\-1`, `\ `, `\)`, `*`, `?`, `{"id":42}`, `{"a": "b", `, `"c":1}`, ` `, ` `, ` OR `, `-`, `(`, `)`,
+		`host:`, `n=`, `n!=`, `x\-id:`, `"a"*`, `"a"`, `0`, `web\-1`, `\ `, `\)`, `*`, `?`, `{"id":42}`, `{"a": "b", `, `"c":1}`, ` `, ` `, ` OR `, `-`, `(`, `)`,
 		` | lookup users`, ` | where `, ` | stats count() by host`, ` | stats p99(took) as p by dataset | where p>1s`, ` | sort by n | limit 3`,
 	}
 	rapid.Check(t, func(t *rapid.T) {

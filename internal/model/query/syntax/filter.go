@@ -24,6 +24,7 @@ func (p *parser) parseFilter(outer string) (*query.Node, error) {
 		return nil, p.errorAt(p.at, "%v", err)
 	}
 	before, subqueries := p.progress, p.subqueries
+	p.noteEscapedName(h)
 	p.mentions = append(p.mentions, mention{Field: Field{h.name, h.mayBeText()}, Span: query.Span{Start: p.at, End: p.at + h.nameLength}})
 	p.at += h.length
 	n, err := p.parseTail(h, before.at)
@@ -38,6 +39,9 @@ func (p *parser) parseFilter(outer string) (*query.Node, error) {
 		return n, err
 	}
 	if err != nil || !endsTerm(p.rest()) {
+		if err == nil { // It is text only because more is stuck to it, as in host="w-1"*0.
+			before.ambiguities = p.ambiguities
+		}
 		p.progress = before
 		return nil, p.keepRefusal(h, err)
 	}

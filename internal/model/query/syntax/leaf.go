@@ -96,6 +96,7 @@ func (p *parser) takePieces(field string) ([]query.Piece, error) {
 		word := p.takeWord()
 		isURL := strings.Contains(word, "=") || strings.Contains(word, "://")
 		pieces := splitWildcards(word, query.IsFilterField(field) && !isURL)
+		p.noteTextBeforeQuotes(start, pieces)
 		p.noteEscapes(start, pieces)
 		return pieces, nil
 	}

@@ -458,6 +458,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore leaves out lines that an earlier restore had brought back before a delete](bug-restore-leaves-out-revived-lines.md)
 - [A restore lost the page's alert rules](bug-restore-loses-page-alerts.md)
 - [A part with no shard could not be restored](bug-restore-refuses-empty-part.md)
+- [An older cluster shows the hidden labels of a newer backup](bug-restore-shows-hidden-labels.md)
 - [A restore undid a delete that had found no line, without its notice](bug-restore-silently-undoes-empty-delete.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
 - [Setting a retention deletes restored lines without asking](bug-restore-then-retention.md)

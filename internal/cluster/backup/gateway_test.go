@@ -14,16 +14,28 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// An earlier controller could not read the request, and would say only that.
-func TestARestoreDuringAnUpgradeIsRefusedBeforeControlIsAsked(t *testing.T) {
-	maps := shardmap.Fixed{Map: &shardmap.Map{ClusterVersion: shardmap.SecondClusterVersion}}
+func restoreAt(t *testing.T, version shardmap.ClusterVersion, backups ...*Manifest) error {
+	maps := shardmap.Fixed{Map: &shardmap.Map{ClusterVersion: version}}
 	server := httptest.NewServer(Gateway{Maps: maps, Records: &deletes.Cache{Keys: (*creds.Member)(nil)}, Now: func(context.Context) (int64, error) { return 1, nil }}.Handler())
 	defer server.Close()
 	c, err := client.New(client.Config{URLs: []string{server.URL}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Restore(t.Context(), c, nil, RestoreOptions{Confirm: true}, log.New(io.Discard, "", 0)); !errors.Is(err, ErrOtherRelease) {
+	_, err = Restore(t.Context(), c, backups, RestoreOptions{Confirm: true}, log.New(io.Discard, "", 0))
+	return err
+}
+
+// An earlier controller could not read the request, and would say only that.
+func TestARestoreDuringAnUpgradeIsRefusedBeforeControlIsAsked(t *testing.T) {
+	if err := restoreAt(t, shardmap.SecondClusterVersion); !errors.Is(err, ErrOtherRelease) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestANewerBackupWaitsForTheUpgrade(t *testing.T) {
+	newer := &Manifest{KeptSettings: KeptSettings{ClusterVersion: shardmap.FifthClusterVersion}}
+	if err := restoreAt(t, shardmap.FourthClusterVersion, newer); !errors.Is(err, shardmap.ErrAwaitsUpgrade) {
 		t.Errorf("got %v", err)
 	}
 }

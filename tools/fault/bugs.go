@@ -15,6 +15,11 @@ var bugs = map[string][]rig.Patch{
 	},
 	// A replica answers from what it has, without asking a peer.
 	"skipped-barrier": {{File: "internal/replication/replica/barrier.go", Old: "\tr.sendBarriers()\n", New: "\tif r.settle(r.lastRead, 0); true { return }\n$0"}},
+	// A gateway takes its settings for the latest, however long it has heard nobody. It is also a little slow to take a map, which alone only gets requests refused.
+	"no-lease": {
+		{File: "internal/cluster/agent/vouch.go", Old: "func (a *Agent) Vouch(ctx context.Context) error {\n", New: "$0\tif true { return nil }\n"},
+		{File: "internal/cluster/agent/agent.go", Old: "func (a *Agent) publish(m *shardmap.Map) {\n", New: "$0\tif a.isGateway() { time.Sleep(300 * time.Millisecond) }\n"},
+	},
 	// A gateway forgets the key of a request, so that a retry is stored again.
 	"duplicate": {{File: "internal/write/intake/http.go", Old: `r.Header.Get("Idempotency-Key")`, New: `""`}},
 	// Now and then the gateway sends a line after the one that follows it.

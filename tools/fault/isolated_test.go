@@ -22,6 +22,13 @@ func TestOperatorsWorkBesideFaults(t *testing.T) {
 	requireRight(t, r)
 }
 
+func TestSettingsChangeBesideFaults(t *testing.T) {
+	t.Parallel()
+	r := shortRun(t, 4, 2, "settings/*")
+	isolate(t, r)
+	requireRight(t, r)
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	catches := map[string]struct {
 		fault string
@@ -36,6 +43,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"late-reply":      {"pause/all-nodes", judge.Deadline},
 		"lone-observer":   {"spreading-cut/controllers-zone", judge.Available},
 
+		"no-lease":           {"settings/pause-gateway", judge.Current},
 		"own-clock":          {"retention/wrong-clock", judge.Present},
 		"shared-horizon":     {"retention/datasets", judge.Present},
 		"expired-restore":    {"restore/after-retention", judge.Present},

@@ -166,6 +166,8 @@ const (
 	Growth Kind = "growth"
 	// Deletion: the lines that match Filter, and are dated before Until, were deleted. It lasted from the first attempt until one succeeded.
 	Deletion Kind = "deletion"
+	// OldSettings: a request did not go by a change that had been confirmed, or a retry did not stay with its first try.
+	OldSettings Kind = "old-settings"
 	// Breach: a broken promise that was seen outside the replies, such as a crash.
 	Breach Kind = "breach"
 )

@@ -42,6 +42,7 @@ const (
 	Recovers  Rule = "recovers"
 	Sound     Rule = "sound"
 	Deleted   Rule = "deleted"
+	Current   Rule = "current"
 )
 
 // examplesPerRule bounds the violations that are spelled out.

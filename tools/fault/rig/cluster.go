@@ -235,3 +235,9 @@ func (c *Cluster) Access() (client.Config, error) {
 	token, err := os.ReadFile(c.credentials("admin.token"))
 	return client.Config{URLs: c.urls(), Token: strings.TrimSpace(string(token)), CAFile: c.credentials("ca.pem")}, err
 }
+
+// Token makes a token that has one role.
+func (c *Cluster) Token(name, role string) (string, error) {
+	token, err := exec.Command(c.Program, "token", "create", c.credentials(""), name, "--role", role).Output()
+	return strings.TrimSpace(string(token)), err
+}

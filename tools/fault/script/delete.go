@@ -52,6 +52,9 @@ func (d *Director) deleteBeside(faults func()) {
 
 // deleteSome repeats a delete until it succeeds. It is safe beside another goroutine's faults.
 func (d *Director) deleteSome(filter *history.Filter) {
+	if !d.going() { // The record must have no delete that was never sent.
+		return
+	}
 	until := d.t.Wall(d.t.Now())
 	request := api.DeleteRequest{
 		Query: filter.Query(&d.t.Header), Timeout: "5s", Confirm: true,

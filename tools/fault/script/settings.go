@@ -1,0 +1,165 @@
+package script
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/tools/fault/history"
+)
+
+// These scenes change a mask, an alias and a role while some members cannot hear of it. The steady load
+// goes on, with its retries. Lines of the scene's own show which settings each gateway goes by.
+func settingsScenes() (scenes []Scene) {
+	// Commands go through the first gateway.
+	lastGateway := target{"gateway", func(d *Director) members { return d.gateways()[len(d.gateways())-1:] }}
+	withOthers := target{"site", func(d *Director) members {
+		return slices.Concat(lastGateway.pick(d), oneNode.pick(d), oneControl.pick(d))
+	}}
+	for _, h := range []harm{pause, cut} {
+		for _, t := range []target{lastGateway, oneNode, withOthers} {
+			scenes = append(scenes, Scene{Name: "settings/" + h.name + "-" + t.name, weight: 2, isolated: h.isolated, play: func(d *Director) {
+				d.changeSettingsBeside(h, t.pick(d))
+			}})
+		}
+	}
+	return scenes
+}
+
+// settingsChange is one such scene. Its name is that of its alias and its role, and is in each of its lines.
+type settingsChange struct {
+	*Director
+	name string
+	// from and to are the datasets of the alias and the role, before and after the change. others were there before the scene.
+	from, to string
+	others   []string
+	// admins and readers have a client for each gateway. Readers have only the role.
+	admins, readers []*client.Client
+}
+
+func (d *Director) changeSettingsBeside(what harm, victims members) {
+	name := fmt.Sprint("change", d.t.Now().Milliseconds())
+	c := &settingsChange{Director: d, name: name, from: name + "-from", to: name + "-to"}
+	for _, dataset := range d.status.Datasets {
+		if dataset.Name != "default" {
+			c.others = append(c.others, dataset.Name+": {}")
+		}
+	}
+	c.apply(c.from, "", fmt.Sprintf("%s: {aliases: [%s]}", c.from, name))
+	defer c.connect()()
+	if !d.going() {
+		return
+	}
+	for gateway := range c.admins { // With its connections open, a gateway that wakes has the requests as soon as the new map.
+		c.save(gateway, "early")
+		c.checkRole(gateway, c.from, "early")
+	}
+
+	var probes sync.WaitGroup
+	d.inflict(what, victims, d.r, func() {
+		d.sleep(d.upTo(time.Second))
+		c.apply(c.to, "{mask: secret-"+name+"}", c.from+": {}", fmt.Sprintf("%s: {aliases: [%s]}", c.to, name))
+		c.save(0, "first")
+		for gateway := range c.admins {
+			probes.Go(func() { c.save(gateway, "early") })
+			probes.Go(func() { c.save(gateway, fmt.Sprint("through", gateway)) })
+			probes.Go(func() { c.checkRole(gateway, c.to, "first") })
+		}
+		d.sleep(200*time.Millisecond + d.upTo(time.Second)) // A paused gateway wakes to those requests.
+	})
+	probes.Wait()
+	d.recover("healthy after the last fault")
+	c.checkStored()
+	d.insist("apply", api.AdminRequest{Settings: "roles: {}\nrules: []\ndatasets: {" + strings.Join(c.others, ", ") + "}", Confirm: true})
+}
+
+func (c *settingsChange) apply(readable, rule string, datasets ...string) {
+	text := fmt.Sprintf("roles: {%s: {read: [%s]}}\nrules: [%s]\ndatasets: {%s}", c.name, readable, rule, strings.Join(slices.Concat(c.others, datasets), ", "))
+	c.insist("apply", api.AdminRequest{Settings: text, Confirm: true})
+	c.note("  applied %q", text)
+}
+
+func (c *settingsChange) connect() (closeAll func()) {
+	access, err := c.Access()
+	c.check(err)
+	token, err := c.Token(c.name, c.name)
+	c.check(err)
+	open := func(gateway, token string) []*client.Client {
+		opened, err := client.New(client.Config{URLs: []string{gateway}, CAFile: access.CAFile, Token: token})
+		c.check(err)
+		if err != nil {
+			return nil
+		}
+		return []*client.Client{opened}
+	}
+	for _, gateway := range access.URLs {
+		c.admins, c.readers = append(c.admins, open(gateway, access.Token)...), append(c.readers, open(gateway, token)...)
+	}
+	return func() {
+		for _, opened := range slices.Concat(c.admins, c.readers) {
+			opened.Close()
+		}
+	}
+}
+
+// save sends one keyed line to the alias, until a gateway takes it. The same label gives the same request.
+func (c *settingsChange) save(gateway int, label string) {
+	body := fmt.Appendf(nil, `{"time":%q,"scene":%q,"label":%q,"message":"secret-%[2]s"}`, c.t.Recorder.Start.Format(time.RFC3339), c.name, label)
+	c.await(func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
+		defer cancel()
+		_, err := c.admins[gateway].Ingest(ctx, client.IngestRequest{Body: body, Key: c.name + label, Params: url.Values{"dataset": {c.name}}})
+		return err == nil
+	})
+}
+
+// read asks for the scene's lines until an answer is complete, and shows check every answer.
+func (c *settingsChange) read(through *client.Client, check func(lines []api.Line, complete bool)) {
+	c.await(func() bool {
+		lines, summary, err := through.SearchAll(c.ctx, client.SearchRequest{
+			Query: "scene:=" + c.name, From: client.Time(c.t.Recorder.Start.Add(-time.Minute)), To: client.Time(c.t.Recorder.Start.Add(time.Minute)), Timeout: 5 * time.Second,
+		})
+		complete := err == nil && summary.Status == api.Complete
+		check(lines, complete)
+		return complete
+	})
+}
+
+// checkRole requires the role to read just one dataset, which has a line with the label.
+func (c *settingsChange) checkRole(gateway int, dataset, label string) {
+	c.read(c.readers[gateway], func(lines []api.Line, complete bool) {
+		if slices.ContainsFunc(lines, func(l api.Line) bool { return l.Dataset != dataset }) {
+			c.stale("gateway %d showed a role a dataset that it may not read", gateway)
+		}
+		if complete && !slices.ContainsFunc(lines, func(l api.Line) bool { return l.Fields["label"] == label }) {
+			c.stale("gateway %d gave a role a complete answer without the saved line of its dataset", gateway)
+		}
+	})
+}
+
+func (c *settingsChange) checkStored() {
+	want := []string{"early " + c.from + " secret-" + c.name, "first " + c.to + " [masked]"}
+	for gateway := range c.admins {
+		want = append(want, fmt.Sprint("through", gateway, " ", c.to, " [masked]"))
+	}
+	c.read(c.admins[0], func(lines []api.Line, complete bool) {
+		var got []string
+		for _, l := range lines {
+			got = append(got, l.Fields["label"]+" "+l.Dataset+" "+l.Message)
+		}
+		slices.Sort(got)
+		if complete && !slices.Equal(got, want) {
+			c.stale("the lines that were sent around the change are stored as %q, and should be %q", got, want)
+		}
+	})
+}
+
+func (c *settingsChange) stale(format string, args ...any) {
+	c.t.Begin(history.Span{Kind: history.OldSettings, What: fmt.Sprintf(format, args...)})()
+}

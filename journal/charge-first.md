@@ -104,3 +104,15 @@ The test found two more faults. Sorting lines by a long duration went 3.9 s with
 | a join that adds 2,000 labels | 27 | 16 |
 | label_replace with 600 groups | 19 | 16 |
 | quantile_over_time | 71 | 5 |
+
+## Fuzz tests of the newer parsers
+
+| input | test | what must hold |
+|---|---|---|
+| LogQL, and any line | `FuzzQuery` in `model/query/logql` | no panic |
+| stages, through a gateway and nodes | `FuzzStages` in `read/search` | a mistake is refused, and anything else gets valid JSON with no failed shard |
+| a settings file | `FuzzFile` in `model/settings` | what is accepted prints and reads back the same |
+| rules, and any line | `FuzzRules` in `model/rules` | the last mask's text is gone, and earlier lines change nothing |
+| the archive's commits and snapshots | `FuzzDamagedCommit` and `FuzzRecords` in `storage/catalog` | damage is refused, and what is accepted is safe to use |
+
+The archive's segments, indexes and records of deletes have fuzz tests in their own packages.

@@ -103,7 +103,12 @@ func (s *Segment) Lines() (lines int64) {
 }
 
 // MaxTime returns the time of the segment's last line.
-func (s *Segment) MaxTime() int64 { return s.Spans[len(s.Spans)-1].Last }
+func (s *Segment) MaxTime() int64 {
+	if len(s.Spans) == 0 {
+		return math.MinInt64
+	}
+	return s.Spans[len(s.Spans)-1].Last
+}
 
 // IsCoveredBy reports whether every batch of the segment is surely cold.
 func (s *Segment) IsCoveredBy(boundary *line.Boundary) bool {

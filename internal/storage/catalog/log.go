@@ -44,6 +44,11 @@ type record struct {
 	Vouched []line.Commit `json:"vouched,omitempty"`
 }
 
+func (r *record) hasNull() bool {
+	return slices.Contains(r.Change.Add, nil) || slices.Contains(r.Change.AddIndexes, nil) ||
+		r.State != nil && (slices.Contains(r.State.Segments, nil) || slices.Contains(r.State.Indexes, nil))
+}
+
 // Log follows and extends one shard's catalog. It is for one goroutine.
 type Log struct {
 	// State is the latest version that has been read.
@@ -66,6 +71,9 @@ func (l *Log) read(ctx context.Context, folder string, number uint64) (r record,
 	err = objstore.ReadRecord(ctx, l.store, folder, number, &r)
 	if err == nil && r.Format != format {
 		err = fmt.Errorf("%s has format %d, and this release reads %d", objstore.RecordName(folder, number), r.Format, format)
+	}
+	if err == nil && r.hasNull() {
+		err = fmt.Errorf("%s is %w: a segment or an index is null", objstore.RecordName(folder, number), objstore.ErrDamaged)
 	}
 	return r, err
 }

@@ -326,6 +326,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [A new `signin.key` that could not be read was ignored in silence](bug-new-sign-in-key-is-ignored.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
+- [An archive's commit with a null segment makes its reader panic](bug-null-in-a-catalog-panics.md)
 - [A signed number after a time with no zone is read as its offset](bug-number-is-an-offset.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
 - [An object after an access log's request replaces its status](bug-object-replaces-status.md)

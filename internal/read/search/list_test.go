@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -33,19 +34,27 @@ func (r *rig) givenUp(timeout string, serve func(c *Call, reply *api.Count) erro
 
 func TestAnEndlessListIsCutByTheDeadline(t *testing.T) {
 	t.Parallel()
-	got := newRig(t, rigConfig{shards: 2}).givenUp("50ms", func(c *Call, reply *api.Count) error {
-		if err := c.Admit(outputBytes, false); err != nil {
-			return err
-		}
-		return FinishList(c, reply, &reply.Summary, func(yield func(api.Bucket) bool) {
-			for i := int64(1); yield(api.Bucket{Count: i}); {
-				i++
+	onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
+		began := time.Now()
+		got := r.givenUp("50ms", func(c *Call, reply *api.Count) error {
+			if err := c.Admit(outputBytes, false); err != nil {
+				return err
 			}
-		}, func(line.ShardID) string { return "" })
+			return FinishList(c, reply, &reply.Summary, func(yield func(api.Bucket) bool) {
+				for i := int64(1); yield(api.Bucket{Count: i}); i++ {
+					if i%100 == 0 {
+						time.Sleep(10 * time.Microsecond)
+					}
+				}
+			}, func(line.ShardID) string { return "" })
+		})
+		if n := len(got.Buckets); n == 0 || got.Buckets[n-1].Count != int64(n) {
+			t.Errorf("the %d buckets that were sent are not whole", n)
+		}
+		if took := time.Since(began); took < 45*time.Millisecond || took > 50*time.Millisecond {
+			t.Errorf("it was cut after %v", took)
+		}
 	})
-	if n := len(got.Buckets); n == 0 || got.Buckets[n-1].Count != int64(n) {
-		t.Errorf("the %d buckets that were sent are not whole", n)
-	}
 }
 
 func TestALargeTallyIsGivenUpAtTheDeadline(t *testing.T) {

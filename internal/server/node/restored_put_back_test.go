@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,10 @@ func TestADiskThatIsPutBackAfterARestoreDoublesNoCount(t *testing.T) {
 func (s *shard) awaitCopiesBack(search client.SearchRequest, saved int) {
 	s.t.Helper()
 	clustertest.Eventually(s.t, "the lines of the disk that was put back", func() error {
+		counts, err := s.Client().Stats(s.t.Context(), client.StatsRequest{Query: search.Query + " | stats count() by dataset", To: search.To, Timeout: search.Timeout})
+		if err != nil || slices.ContainsFunc(counts.Rows, func(r api.Row) bool { return *r.Values["count()"] > float64(saved) }) {
+			s.t.Fatalf("%d lines in each dataset are counted as %+v: %v", saved, counts, err)
+		}
 		lines, summary, err := s.Client().SearchAll(s.t.Context(), search)
 		found := map[string]int{}
 		for _, l := range lines {

@@ -17,7 +17,7 @@ type ApplyReply struct {
 	Hides []string `json:"hides,omitempty"`
 	// Notes say, in words, what becomes of the alert rules that teams have made in the page, and of senders beside a missing shard.
 	Notes []string `json:"notes,omitempty"`
-	// Warning, in a preview, says why the changes may delete more than Deletes says.
+	// Warning, in a preview, says why the changes may delete more than Deletes says. Otherwise it says that the archive lacks them.
 	Warning string `json:"warning,omitempty"`
 	// Applied is false if the request had no Confirm, and so changed nothing.
 	Applied bool `json:"applied"`

@@ -406,6 +406,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [After one recovery, every later replica needed the store before it answered](bug-recovered-shard-needs-store-for-good.md)
 - [After `recover`, retention lagged by the age of the last change of settings](bug-recovery-turns-retention-back.md)
+- [A recovery undid a revocation or a longer retention that had been confirmed](bug-recovery-undoes-a-confirmed-change.md)
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
 - [Some 503s lack `Retry-After`, and the API's description differs from the gateway](bug-reference-contradicts-gateway.md)
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)

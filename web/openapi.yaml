@@ -931,7 +931,7 @@ components:
         deletes: {type: array, items: {type: string}, description: "Which lines the changes delete, in words."}
         hides: {type: array, items: {type: string}, description: "Which tokens, groups, roles and alerts stop seeing which lines, in words."}
         notes: {type: array, items: {type: string}, description: "What becomes of the alert rules that were made in the page, in words."}
-        warning: {type: string, description: "In a preview, why the changes may delete more, if they may."}
+        warning: {type: string, description: "In a preview, why the changes may delete more, if they may. Otherwise, that the archive lacks them."}
         applied: {type: boolean, description: "False if the request had no confirm, and so changed nothing."}
     Alerts:
       type: object

@@ -31,13 +31,13 @@ const (
 )
 
 // Routes adds /api/v1/cluster, /api/v1/searches and /api/v1/admin/... to a gateway.
-func (a *Agent) Routes(mux *http.ServeMux) {
+func (a *Agent) Routes(mux *http.ServeMux, record Recorder) {
 	mux.HandleFunc("GET /api/v1/cluster", a.serveCluster)
 	mux.HandleFunc("GET /api/v1/searches", a.serveSearches)
 	mux.HandleFunc("POST /api/v1/searches", a.serveSaveSearch)
 	mux.HandleFunc("POST /api/v1/searches/delete", a.serveDeleteSearch)
 	mux.HandleFunc("GET /api/v1/admin/settings", a.serveSettings)
-	mux.HandleFunc("POST /api/v1/admin/{operation...}", a.serveAdmin)
+	mux.HandleFunc("POST /api/v1/admin/{operation...}", func(w http.ResponseWriter, r *http.Request) { a.serveAdmin(w, r, record) })
 }
 
 func (a *Agent) serveCluster(w http.ResponseWriter, r *http.Request) {
@@ -73,7 +73,7 @@ func visibleTo(caller string, access settings.Access, cluster api.Cluster) api.C
 	return cluster
 }
 
-func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
+func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request, record Recorder) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * msg.AdminPatience))
 	limit := int64(maxAdminBytes)
 	if r.PathValue("operation") == "restore" {
@@ -92,7 +92,8 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request) {
 			body, _ = json.Marshal(request) // It is plain data.
 		}
 	}
-	relay(w, a.administer(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body, Ticket: callersTicket(r)}))
+	reply := a.administer(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body, Ticket: callersTicket(r)})
+	relay(w, a.onceArchived(r.Context(), record, r.PathValue("operation"), request.Confirm, reply))
 }
 
 // administer puts a request to the controller, and returns its reply once any change is in force at this gateway.
@@ -102,13 +103,17 @@ func (a *Agent) administer(ctx context.Context, request *msg.Admin) *msg.AdminRe
 	}
 	reply, err := a.AskController(ctx, request)
 	if err != nil {
-		body, _ := json.Marshal(api.Error{Error: err.Error()}) // It is plain data.
-		return &msg.AdminReply{Status: http.StatusServiceUnavailable, Body: body}
+		return unavailable(err.Error())
 	}
 	// The new map came ahead of the reply. Once it is in force, a token revoked
 	// through this gateway is refused by it from the very next request.
 	a.awaitPublished(context.WithoutCancel(ctx))
 	return reply
+}
+
+func unavailable(why string) *msg.AdminReply {
+	body, _ := json.Marshal(api.Error{Error: why}) // It is plain data.
+	return &msg.AdminReply{Status: http.StatusServiceUnavailable, Body: body}
 }
 
 // survey gathers what the controller would know, from the nodes themselves.

@@ -24,6 +24,42 @@ func TestAnArchiveInADirectory(t *testing.T) {
 	testArchive(t, &url.URL{Scheme: "file", Path: filepath.Join(t.TempDir(), "the logs")})
 }
 
+func TestAConfirmedChangeIsInTheArchive(t *testing.T) {
+	t.Parallel()
+	location := &url.URL{Scheme: "file", Path: filepath.Join(t.TempDir(), "logs")}
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	expect := func(r clustertest.Result, code int, warns bool) {
+		t.Helper()
+		if r.Code != code || strings.Contains(r.Stdout+r.Stderr, "would undo") != warns {
+			t.Fatalf("%+v", r)
+		}
+	}
+	rename := func(from, to string) {
+		if err := os.Rename(location.Path+from, location.Path+to); err != nil {
+			t.Fatal(err)
+		}
+	}
+	applyArchive(t, c, location)
+	expect(c.Run("admin", "flush"), 0, false)
+	rename("", ".away")
+	expect(c.Run("token", "revoke", "abcdefghijkl"), 1, true)
+	expect(c.Run("admin", "retention", "30d", "--yes"), 0, true)
+	rename(".away", "")
+	clustertest.Eventually(t, "a change with no warning", func() error {
+		if r := c.Run("admin", "retention", "40d", "--yes"); r.Code != 0 || strings.Contains(r.Stdout, "would undo") {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+	clustertest.KillAll(c.Members())
+
+	c = clustertest.Start(t, clustertest.Options{Shards: 1})
+	expect(c.Run("admin", "recover", location.String(), "--yes"), 0, false)
+	if got := c.Run("admin", "settings"); !strings.Contains(got.Stdout, "40d") {
+		t.Errorf("%+v", got)
+	}
+}
+
 func applyArchive(t *testing.T, c *clustertest.Cluster, location *url.URL) clustertest.Result {
 	path := filepath.Join(t.TempDir(), "settings.yaml")
 	if err := os.WriteFile(path, fmt.Appendf(nil, "archive: {url: %q}", location), 0o600); err != nil {

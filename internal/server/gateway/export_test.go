@@ -13,7 +13,7 @@ import (
 
 // Patterns lists every route of a gateway but those of ingest and the page's files.
 func Patterns() []string {
-	api := apiRoutes(nil, nil, nil)
+	api := apiRoutes(new(member.Env), nil, nil, nil)
 	scoped := scopedRoutes(&member.Env{Guard: guard.New(nil), Metrics: prometheus.NewRegistry()}, api, nil, nil, nil, nil)
 	return slices.Compact(slices.Sorted(slices.Values(append(patternsOf(api), patternsOf(scoped)...))))
 }

@@ -25,7 +25,7 @@ const maxFormBytes = 1 << 20
 
 // routes serves a gateway's HTTP port.
 func routes(env *member.Env, maps *agent.Agent, searches *search.Service, senders *intake.Service, alerts *alerting.Service, signIns *signin.Service, trail *audit.Log) http.Handler {
-	scoped := scopedRoutes(env, apiRoutes(maps, searches, alerts), maps, searches, signIns, trail)
+	scoped := scopedRoutes(env, apiRoutes(env, maps, searches, alerts), maps, searches, signIns, trail)
 	ingesting := env.Guard.WrapAndReport(creds.Ingest, member.LetIn(senders), senders.Denied)
 
 	return env.Guard.Wrap(guard.Anyone, web.Public(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -38,12 +38,12 @@ func routes(env *member.Env, maps *agent.Agent, searches *search.Service, sender
 }
 
 // apiRoutes are not yet guarded.
-func apiRoutes(maps *agent.Agent, searches *search.Service, alerts *alerting.Service) *http.ServeMux {
+func apiRoutes(env *member.Env, maps *agent.Agent, searches *search.Service, alerts *alerting.Service) *http.ServeMux {
 	api := http.NewServeMux()
 	searches.Routes(api)
 	loki.Routes(api, searches, explore.Routes(api, searches), settingsOf(maps))
 	alerts.Routes(api)
-	maps.Routes(api)
+	maps.Routes(api, archive.Gateway{Security: env.Security}.Record)
 	web.Routes(api)
 	api.Handle("GET /api/v1/admin/tokens/revoked", listRevoked(settingsOf(maps)))
 	return api

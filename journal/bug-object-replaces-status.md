@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The field has both values, as it does when pairs follow the request.
 
-**Limits.** The object still wins for other names, such as `method`. A keyed line of over half the longest size is read as before, since the sizes of its parts go into its batch's ID.
+**Limits.** [Other names](bug-object-replaces-method.md) needed a fix of their own. A keyed line of over half the longest size is read as before, since the sizes of its parts go into its batch's ID.
 
 **Test.** `TestAnObjectAfterARequestDoesNotReplaceItsStatus` in `internal/write/intake/normal`.

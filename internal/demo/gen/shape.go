@@ -64,7 +64,7 @@ func (s Shape) OnlyFields() []string {
 }
 
 // EndsInPairs reports whether messages may end in name=value pairs, of which a store may make fields.
-func (s Shape) EndsInPairs() bool { return s == Long }
+func (s Shape) EndsInPairs() bool { return s == Long || s == Untidy }
 
 var (
 	longParts = [][]piece{

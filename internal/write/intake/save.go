@@ -101,6 +101,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	var guesses int
 	options := normal.Options{Clock: j.clock, InputBytes: len(body), Guesses: &guesses, DecodeOTLP: otlp.DecodeJSON}
 	if m := s.config.Map(); m != nil {
+		options.Former = m.ClusterVersion < shardmap.FifthClusterVersion
 		options.KeepPushedText = m.ClusterVersion >= shardmap.SecondClusterVersion
 		options.KeepPushedLabels = m.ClusterVersion >= shardmap.FifthClusterVersion
 	}

@@ -14,7 +14,14 @@ func DropPairs(r *line.Record) {
 	firstLine, _, _ := strings.Cut(r.Message, "\n")
 	pairs := lastPairs(firstLine)
 	r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool {
-		want, got := pairs[f.Name], []string{f.Value}
+		name := f.Name
+		switch name {
+		case "level", "service", "host", "region": // Every line is sent with these.
+			return false
+		case "message_original", "time_original":
+			name = strings.TrimSuffix(name, "_original")
+		}
+		want, got := pairs[name], []string{f.Value}
 		if len(want) > 1 && json.Unmarshal([]byte(f.Value), &got) != nil {
 			return false
 		}
@@ -42,8 +49,8 @@ func lastPairs(text string) map[string][]string {
 
 func cutLastPair(text string) (rest string, pair line.Field, ok bool) {
 	quoted := ""
-	if inner, closed := strings.CutSuffix(text, `"`); closed {
-		text, quoted = cutLast(inner, '"')
+	if strings.HasSuffix(text, `"`) || strings.HasSuffix(text, "'") {
+		text, quoted = cutLast(text[:len(text)-1], text[len(text)-1])
 	}
 	rest, word := cutLast(text, ' ')
 	name, bare, ok := strings.Cut(word, "=")

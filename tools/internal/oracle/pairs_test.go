@@ -2,8 +2,12 @@ package oracle
 
 import (
 	"testing"
+	"time"
 
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
 func TestOnlyRightlyReadPairsAreDropped(t *testing.T) {
@@ -28,6 +32,31 @@ func TestOnlyRightlyReadPairsAreDropped(t *testing.T) {
 		r := line.Record{Message: c.message, Fields: []line.Field{{Name: c.name, Value: c.value}}}
 		if DropPairs(&r); (len(r.Fields) == 0) != c.dropped {
 			t.Errorf("%+v: %v is left", c, r.Fields)
+		}
+	}
+}
+
+func TestAGatewayAddsOnlyTheFieldsThatAreExpected(t *testing.T) {
+	start := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+	for _, shape := range gen.AllShapes {
+		if shape.OnlyFields() != nil {
+			continue
+		}
+		wrong := 0
+		for batch := range gen.New(gen.Workload(shape, 5000)).Batches(start, start.Add(4*time.Second)) {
+			stored, err := intaketest.Decode(t, func(b *normal.Builder, body string) error { b.JSONLines(body); return nil }, string(batch.AppendJSON(nil)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			for i, r := range stored {
+				if shape.EndsInPairs() {
+					DropPairs(&r)
+				}
+				if StampOf(&r) != StampOf(&batch.Records[i]) && wrong < 5 {
+					wrong++
+					t.Errorf("%s: %v is stored with %v", shape, batch.Records[i], r.Fields)
+				}
+			}
 		}
 	}
 }

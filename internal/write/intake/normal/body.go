@@ -24,7 +24,7 @@ func (b *Builder) isRaw(s *Survey) bool {
 }
 
 // needsReading reports whether the settled record's message may say something
-// that its fields do not. raw says that the sender passed the text on unread.
+// that its fields do not. raw says that the sender passed the text on unread. Pairs that end any other are left for addLate.
 func (b *Builder) needsReading(raw, leveled bool) bool {
 	switch {
 	case b.message == "", b.listedText, b.exported:
@@ -32,15 +32,21 @@ func (b *Builder) needsReading(raw, leveled bool) bool {
 	case !leveled, !b.hasTime, b.timeObserved, text.MayHoldFields(strings.TrimLeft(b.message, " ")):
 		return true
 	}
-	return raw && mayEndInFields(b.message)
+	if strings.IndexByte(b.message, '=') < 0 {
+		return false
+	}
+	if raw && mayEndInFields(b.message) {
+		return true
+	}
+	if first, _, _ := strings.Cut(b.message, "\n"); mayEndInFields(first) {
+		b.closing = first
+	}
+	return false
 }
 
 // mayEndInFields reports whether a text's last word may be a pair, or close the
 // quoted value of one.
 func mayEndInFields(message string) bool {
-	if strings.IndexByte(message, '=') < 0 {
-		return false
-	}
 	lastWord := message[strings.LastIndexByte(message, ' ')+1:]
 	return strings.IndexByte(lastWord, '=') >= 0 || strings.HasSuffix(lastWord, `"`)
 }
@@ -54,6 +60,9 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	leveled = leveled || b.addLevel(body.Level)
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Headed || len(body.Fields) > 0 || body.Payload)
 	if timed && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
+		timed = false
+	}
+	if timed && leveled && body.Level == "" && !b.reader.Former && text.FollowsSubject(body.Body[body.TimeEnd:]) {
 		timed = false
 	}
 	timed = timed && b.isPlausible(when, body.Counted)
@@ -178,6 +187,11 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 	inner := slices.DeleteFunc(b.fields[start:], func(f line.Field) bool {
 		return indexOf(sent, f.Name) >= 0 || leveled && f.Name == LevelOriginal
 	})
+	for _, f := range body.Request {
+		if at := indexOf(inner, f.Name); at >= 0 && f.Name != "status" && roleOf(f.Name).kind == ordinary && inner[at].Value != f.Value {
+			b.displaced = append(b.displaced, f)
+		}
+	}
 	added := sizeOf(inner)
 	if added > growthLimit(b.message) || len(b.message)+sizeOf(sent)+added > line.MaxLineBytes {
 		inner = slices.DeleteFunc(inner, func(f line.Field) bool { return f.Name != "level" })

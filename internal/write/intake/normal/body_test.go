@@ -119,7 +119,7 @@ func TestAccessLayouts(t *testing.T) {
 		head + "500 " + get + " 12":                                              want,
 		head + "123 " + get + " 500 12":                                          "bytes=12|" + want,
 		head + "\t" + get + "\t500\t12":                                          "bytes=12|" + want,
-		head + get + ` 500 12 {"a":1,"bytes":7}`:                                 "a=1|bytes=7|" + want,
+		head + get + ` 500 12 {"a":1,"bytes":7}`:                                 "a=1|bytes=[\"7\",\"12\"]|" + want,
 		`[GIN] 2027/01/05 - 10:00:00 | 500 |  1.2ms |  10.0.0.1 | GET      "/x"`: "method=GET|path=/x|status=500",
 		at + " | 500 | 200 | GET /x":                                             "",
 		at + " | 512 | GET /x returned 200":                                      "",

@@ -67,6 +67,8 @@ type Options struct {
 	Guesses *int
 	// DecodeOTLP, if set, reads a JSON line that is a whole OTLP export request.
 	DecodeOTLP func(b *Builder, text string) error
+	// Former reads as gateways do before cluster version 5, one of which may get a retry of the input.
+	Former bool
 	// KeepPushedText lets EndPushed add hidden fields, which a node of cluster version 1 would show.
 	KeepPushedText bool
 	// KeepPushedLabels is the same for those that a node before cluster version 5 would show.
@@ -84,6 +86,7 @@ type Builder struct {
 	open   int          // where the open record's fields start
 	draft
 	amendments
+	late
 
 	clock      stamp.Context
 	decodeOTLP func(*Builder, string) error
@@ -270,21 +273,25 @@ func (b *Builder) End() {
 	}
 	b.normalise(&s)
 	record, timed := line.Record{Time: b.time, Message: b.message, Fields: slices.Clip(b.fields[b.open:])}, b.hasTime
-	b.open = len(b.fields)
-	b.Discard()
-	b.lines++
-
-	size := record.Size()
+	size, fields := record.Size(), len(record.Fields)
 	if keyed && base.departs(&record, size, timed) {
 		b.departed = true
 		b.dismissedTime = b.dismissedTime || base.timed && !timed
 	}
+	if b.closing != "" || b.displaced != nil {
+		b.addLate(size)
+		record.Fields = slices.Clip(b.fields[b.open:])
+	}
+	b.open = len(b.fields)
+	b.Discard()
+	b.lines++
+
 	switch {
 	case size > line.MaxLineBytes:
 		b.pushParts(record, timed)
 	case keyed:
 		b.push(&record, base.size, base.fields, timed)
 	default:
-		b.push(&record, size, len(record.Fields), timed)
+		b.push(&record, size, fields, timed)
 	}
 }

@@ -96,7 +96,7 @@ type progress struct {
 func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (int, error) {
 	b := builders.Get().(*Builder)
 	defer b.release()
-	b.clock, b.decodeOTLP = options.Clock, options.DecodeOTLP
+	b.clock, b.decodeOTLP, b.reader.Former = options.Clock, options.DecodeOTLP, options.Former
 	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
 	b.keepsPushedText, b.keepsPushedLabels = options.KeepPushedText, options.KeepPushedLabels
 

@@ -3,7 +3,6 @@ package normal_test
 import (
 	"testing"
 
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
@@ -28,7 +27,10 @@ func TestALeveledMessageGivesItsPairs(t *testing.T) {
 		intaketest.Expect(t, jsonLines, timed+`"level":"error","message":"`+text+`"}`, at+"|"+text+"|level=error|order=77|user=ann")
 	}
 	expect(t, " level=error order=77 user=ann")
-	t.Run("closing", func(t *testing.T) {
-		known.Bug(t, "bug-leveled-message-loses-its-pairs.md", func(t *testing.T) { expect(t, "ERROR card declined order=77 user=ann") })
-	})
+	expect(t, "ERROR card declined order=77 user=ann")
+}
+
+func TestAnObjectDisplacesNoPartOfARequest(t *testing.T) {
+	const text = `192.0.2.1 - - [01/Jan/2027:00:00:00 +0000] "POST /pay HTTP/1.1" 500 {"method":"card","path":"/pay"}`
+	intaketest.Expect(t, jsonLines, text, "2027-01-01T00:00:00Z|"+text+`|client_ip=192.0.2.1|method=["card","POST"]|path=/pay|protocol=HTTP/1.1|status=500`)
 }

@@ -13,12 +13,17 @@ func (b *Builder) normalise(s *Survey) {
 		unsure = b.readBody(leveled) || unsure
 	}
 	if unsure {
-		renameReserved(b.fields[b.open:])
-		b.fields = b.fields[:b.open+len(b.names.MergeRepeats(b.fields[b.open:], &b.Arena))]
+		b.settleNames()
 	}
 	if !b.hasTime {
 		b.borrowed = true
 	}
+}
+
+// settleNames leaves no name of the open record reserved or repeated.
+func (b *Builder) settleNames() {
+	renameReserved(b.fields[b.open:])
+	b.fields = b.fields[:b.open+len(b.names.MergeRepeats(b.fields[b.open:], &b.Arena))]
 }
 
 // settle moves the open record's time and message from its fields into the

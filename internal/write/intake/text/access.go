@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 // readRequest reads the line of an access log, whose mark is a quoted request:
@@ -54,16 +55,16 @@ func (r *Reader) readRequest(text string) bool {
 	return true
 }
 
-// statusIn returns the status of an access log's line, or "".
-func statusIn(text string) string {
+// requestIn returns the parts of an access log's line, and its status or "".
+func requestIn(text string) (parts []line.Field, status string) {
 	r := Reader{arena: new(scan.Arena)}
 	r.readRequest(text)
 	for _, f := range r.line.Fields {
 		if f.Name == "status" && isStatus(f.Value) {
-			return f.Value
+			return r.line.Fields, f.Value
 		}
 	}
-	return ""
+	return r.line.Fields, ""
 }
 
 // readBareRequest reads a request with no quotes, as application servers write

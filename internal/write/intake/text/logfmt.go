@@ -39,6 +39,14 @@ func isProse(word string) bool {
 	return word != "" && !strings.ContainsFunc(word, func(r rune) bool { return !unicode.IsLower(r) })
 }
 
+// ReadClosingPairs finds only the pairs that end a line.
+func (r *Reader) ReadClosingPairs(text string, arena *scan.Arena) *Line {
+	r.arena, r.layout = arena, nil
+	r.line = Line{Fields: r.line.Fields[:0], Body: r.withoutEscapes(text)}
+	r.readLastPairs(r.line.Body)
+	return &r.line
+}
+
 // readLastPairs adds the pairs that end a line of prose, if there are at least two.
 func (r *Reader) readLastPairs(text string) {
 	known := len(r.line.Fields)

@@ -2,6 +2,7 @@ package text
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -29,3 +30,66 @@ func isMentioned(before string) bool {
 }
 
 func unescapedQuotes(text string) int { return strings.Count(text, `"`) - strings.Count(text, `\"`) }
+
+// ownTime matches the names that a record inside a line may give to the time of logging.
+var ownTime = regexp.MustCompile(`(?i)^(?:t|ts|asctime)$|stamp|logged|^_*(?:event|log|utc|local|date|system|record|request)?[_.-]?time(?:[_.-]?(?:utc|local|iso8601|generated|created))?$`)
+
+// isNested reports whether a time between two texts is a part of some larger value:
+// a pair's quoted sentence or list, a printed object, or JSON that follows a level.
+func isNested(before, after string) bool {
+	if !strings.ContainsAny(before, "={") {
+		return false
+	}
+	if level, _ := findLevel(after, 2, false); level != "" { // A whole line has been wrapped.
+		return false
+	}
+	if lead := strings.TrimRight(before, `"'`); lead != before && strings.HasSuffix(lead, "=") && startsProse(after) {
+		return true
+	}
+	if opened := strings.LastIndex(before, "='"); opened >= 0 && strings.HasSuffix(before, " ") && strings.Count(before[opened:], "'") == 1 {
+		return true
+	}
+	open := unclosedBracket(before)
+	if open < 1 {
+		return false
+	}
+	label := strings.TrimRight(before[open+1:], `"' `)
+	isLabelled := strings.HasSuffix(label, "=") || strings.HasSuffix(label, ":")
+	label = strings.TrimRight(label, `"' =:`)
+	label = label[strings.LastIndexAny(label, `"' ,`)+1:]
+	if before[open-1] == '=' && !isLabelled {
+		return strings.Contains(before[open:], ",") || strings.HasPrefix(strings.TrimLeft(after, `"'`), ",")
+	}
+	level, _ := findLevel(before[:open], 3, false)
+	isObject := isLetter(before[open-1]) || before[open-1] == '=' || before[open] == '{' && level != ""
+	return isObject && isLabelled && !ownTime.MatchString(label)
+}
+
+func startsProse(text string) bool {
+	word, _ := cutWord(text)
+	return strings.HasPrefix(text, " ") && !IsLevel(word) && isProse(strings.TrimRight(word, `"'`))
+}
+
+// unclosedBracket returns the index of the innermost bracket that a text leaves open, or -1.
+func unclosedBracket(text string) int {
+	depth := 0
+	for i := len(text) - 1; i >= 0; i-- {
+		switch text[i] {
+		case ')', ']', '}':
+			depth++
+		case '(', '[', '{':
+			if depth == 0 {
+				return i
+			}
+			depth--
+		}
+	}
+	return -1
+}
+
+// FollowsSubject reports whether the text after a time makes that the subject of a sentence, as in "TIME is past".
+// A record's message that starts so is no wrapped line.
+func FollowsSubject(after string) bool {
+	verb, _ := cutWord(after)
+	return slices.Contains([]string{"is", "isn't", "was", "has", "does", "lies", "falls"}, verb)
+}

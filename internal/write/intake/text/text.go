@@ -45,8 +45,9 @@ type Line struct {
 	Whole bool
 	// Aside is text beside the record, for ReadAside: what follows leading pairs, or a request before an Object.
 	Aside string
-	// Status is that of a request before an Object, or "".
-	Status string
+	// Request has the parts of a request before an Object, and Status is its status, or "".
+	Request []line.Field
+	Status  string
 	// InProse are those of an Aside's Fields that stand alone in a sentence, as in "opened with severity=critical today".
 	InProse []line.Field
 
@@ -90,6 +91,8 @@ type Reader struct {
 	// SkipLateLevel leaves out a level that follows the time of a Headed line. It
 	// is for a caller that needs levels only to tell where events start.
 	SkipLateLevel bool
+	// Former reads times as gateways do before cluster version 5.
+	Former bool
 	Evidence
 
 	line   Line
@@ -245,7 +248,8 @@ func (r *Reader) readObject(text string) bool {
 		if len(object) > len("{}") && !isValue && (rest == "" || rest[0] == ' ' || rest[0] == '\t') {
 			r.line.Object, r.line.Payload = object, r.isPayload(text[at:])
 			if before := whole[:len(whole)-len(text)+at]; strings.Contains(before, " HTTP/") {
-				r.line.Aside, r.line.Status = before, statusIn(before)
+				r.line.Aside = before
+				r.line.Request, r.line.Status = requestIn(before)
 			}
 			return true
 		}

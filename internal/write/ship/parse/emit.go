@@ -23,6 +23,7 @@ func (p *Parser) emit(e *entry, end int) {
 	switch {
 	case normal.Blank(e.text):
 	case e.piece > 0:
+		p.shareFields(e)
 		p.emitLine(e, end)
 	case trimmed == "[" && p.recordFollows(end), trimmed == "]" && afterRecord: // These enclose an array that has a record on each line.
 	case e.json && p.emitOTLP(e, end):

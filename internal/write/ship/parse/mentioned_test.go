@@ -19,6 +19,16 @@ func TestAMentionedDateMovesNoLine(t *testing.T) {
 		`at=error method=GET path="/orders?date=` + date + `" status=500`,
 		`level=error msg="sync failed" err="bad \"record\" ` + date + `"`,
 		"level=error msg=expired expired_at=" + date + " user=ann",
+		"Order(date=" + date + ")",
+		"saved Order(id=7, date=" + date + ", total=3)",
+		"INFO Order{created='" + date + "'}",
+		`level=warn msg="` + date + ` is past"`,
+		"level=warn msg='bad record " + date + "'",
+		"level=warn window=[" + date + "," + date + "]",
+		"GET /orders?range=" + date + "," + date + " 200",
+		"GET /orders?filter=created>" + date + " 200",
+		`INFO payload {"due":"` + date + `"}`,
+		`INFO payload {'placed': '` + date + `'}`,
 	} {
 		check(at + " stdout F " + text)
 		check(at + " started\n" + text)
@@ -26,6 +36,11 @@ func TestAMentionedDateMovesNoLine(t *testing.T) {
 	check(at + " stdout F expires " + date + " soon")
 	check(at + " stdout F expires=" + date + " user=ann")
 	check(at + " stdout F WARN token expired at [" + date + "] for ann")
+	check("LogRecord(timestamp=" + at + ", text=up)")
+	check(`INFO audit {"logged_at":"` + at + `"}`)
+	check(`app=web line="` + at + ` error in job"`)
+	check("app=web at=[" + at + "] user=ann")
+	check("type=LOGIN msg=audit(1799143200.000:45): pid=1")
 	check("written=" + at + " user=ann expires=" + date)
 	check("user=ann expires=" + date + " logged_at=" + at)
 	check("level=info log_timestamp=" + at + " msg=hello")

@@ -48,6 +48,8 @@ type Carry struct {
 	TimeRead int64 `json:"-"`
 	// Piece counts the pieces sent of a line beyond MaxLineBytes.
 	Piece int `json:"piece,omitempty"`
+	// PieceFields is a JSON object of the fields that each of them gets.
+	PieceFields string `json:"piece_fields,omitempty"`
 	// Cut, if not 0, counts the unread bytes up to and including one whose line may not be as it was written.
 	Cut int `json:"cut,omitempty"`
 	// Order is the order of day, month and year that the file's dates have shown.

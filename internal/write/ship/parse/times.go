@@ -17,7 +17,7 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	if !e.timed && e.message != "" && e.container.time == 0 {
 		inner := entry{text: strings.TrimRight(e.message, "\r\n")}
 		p.recognise(&inner)
-		if inner.timed && inner.start == text.Headed && !p.isDeadline(inner.stamp.Nanos) {
+		if inner.timed && inner.start == text.Headed && !p.isDeadline(inner.stamp.Nanos) && !text.FollowsSubject(inner.body[inner.timeEnd:]) {
 			e.stamp, e.timed, e.overruled = inner.stamp, true, true
 			p.noteTime(inner.stamp.Nanos)
 		}

@@ -1,0 +1,29 @@
+package normal
+
+import (
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// A request with no key is named and cut by its lines' sizes. So the fields that earlier releases did not find
+// are added once a line has been measured, and a retry across the upgrade keeps its IDs.
+
+// late is what the open record has yet to gain.
+type late struct {
+	// closing is a message's first line, which may end in pairs.
+	closing string
+	// displaced are the parts of a request whose names an object has too.
+	displaced []line.Field
+}
+
+// addLate takes the open record's size. One that could become too long gains nothing.
+func (b *Builder) addLate(size int) {
+	waiting := b.late
+	b.late = late{}
+	if b.reader.Former || size > line.MaxLineBytes/8 {
+		return
+	}
+	b.fields = append(b.fields, waiting.displaced...)
+	if b.addDetails(b.reader.ReadClosingPairs(waiting.closing, &b.Arena)).unsure || len(waiting.displaced) > 0 {
+		b.settleNames()
+	}
+}

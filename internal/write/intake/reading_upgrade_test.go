@@ -1,0 +1,53 @@
+package intake_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
+)
+
+func TestADateInsideAValueMovesNoLine(t *testing.T) {
+	g := newRuled(t, "rules: []")
+	g.layout.ClusterVersion = shardmap.FifthClusterVersion
+	for _, text := range []string{
+		`{"level":"warn","msg":"@ is past"}`,
+		"Order(date=@)", "INFO saved Order(date=@)", "INFO Order(id=7, date=@)", `level=warn msg="@ is past"`, `WARN msg="@ is past"`,
+		`INFO payload {"due":"@"}`, `INFO {"due":"@"}`, "WARN window=[@,@]", "GET /orders?range=@,@ 200",
+	} {
+		g.post(t, intaketest.Protocols[0], []byte(strings.ReplaceAll(text, "@", "2026-12-20T08:00:00Z")))
+		if got := time.Unix(0, g.records[0].Time).UTC(); got.Year() != 2027 {
+			t.Errorf("%s is stored at %v", text, got)
+		}
+	}
+}
+
+func TestFieldsThatAnUpgradeAddsChangeNoID(t *testing.T) {
+	for _, key := range []string{"", "k"} {
+		g := newRuled(t, "rules: []")
+		var body strings.Builder
+		for i := range 5000 {
+			fmt.Fprintf(&body, `{"time":"2027-01-05T10:00:00.%09dZ","level":"error","msg":"declined order=%d user=ann"}`+"\n", 123456789+7919*i, i)
+		}
+		send := func(version shardmap.ClusterVersion) {
+			g.layout.ClusterVersion, g.records, g.ids = version, nil, nil
+			r := httptest.NewRequest(http.MethodPost, intaketest.Protocols[0].Path, strings.NewReader(body.String()))
+			r.Header.Set("Idempotency-Key", key)
+			g.ServeHTTP(httptest.NewRecorder(), r)
+			if _, has := g.records[0].Field("order"); has != (version == shardmap.FifthClusterVersion) {
+				t.Errorf("version %d stores %v", version, g.records[0])
+			}
+		}
+		send(shardmap.FourthClusterVersion)
+		first := g.ids
+		if send(shardmap.FifthClusterVersion); !slices.Equal(first, g.ids) {
+			t.Errorf("with the key %q, the IDs went from %x to %x", key, first, g.ids)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A date inside a printed object or a quoted value moves its line
+
+State: fixed
+
+**Found by** an independent test of parsing.
+
+**How it showed.** `INFO saved Order(date=DATE)`, `WARN msg="DATE is past"` and `INFO payload {"due":"DATE"}` were stored at that date, so the last 30 minutes lacked them.
+
+**Cause.** Only the word before a date could show that it was mentioned.
+
+**Fix.** A date is passed over inside a printed object, a pair's list or quoted sentence, or JSON behind a level, unless its name is one for the time of logging. So is one that is the subject of a record's message.
+
+**Cost.** Gateways keep the old reading until cluster version 5, so old and new ones agree. A request with such a line whose retry crosses that very moment is [stored in both forms](one-reading.md). `ship` is not affected.
+
+**Test.** `TestADateInsideAValueMovesNoLine` in `internal/write/intake`, and `TestAMentionedDateMovesNoLine` in `internal/write/ship/parse`.

@@ -1,0 +1,15 @@
+# Rules miss a line that `ship` sends in pieces
+
+State: fixed
+
+**Found by** an independent test of rules.
+
+**How it showed.** A record of over 8 MiB had none of its fields, and only its first piece had its level. So a rule with a `match` did not route, drop or mask it.
+
+**Cause.** `ship` cuts such a line before any gateway sees it, and sends the pieces as plain text.
+
+**Fix.** Each piece gets up to 64 short fields from the line's first 64 KiB.
+
+**Cost.** A cursor has one more key while it is inside such a line. [The rest](bug-mask-misses-text-across-pieces.md) is open.
+
+**Test.** `TestEveryPieceOfALineHasTheFieldsOfItsStart` in `internal/write/ship/parse`.

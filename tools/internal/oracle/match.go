@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -71,7 +72,9 @@ func (t *test) needlesIn(folded []byte) bool {
 // subject is the line under test. Its values are the fields', then the message.
 type subject struct {
 	*line.Record
-	rules   Rules
+	rules Rules
+	// pairs says that the store makes fields of those that end the message.
+	pairs   bool
 	folded  []byte // each value, followed by a 0
 	starts  []int  // of each value in folded, and then its length
 	words   []anchor
@@ -87,7 +90,7 @@ func (t *test) matches(s *subject) bool {
 				return t.matchesValue(s, s.Fields[i].Value, s.foldedValue(i))
 			}
 		}
-		return false
+		return slices.ContainsFunc(s.pairValues(t.Field), func(value string) bool { return t.matchesValue(s, value, t.rules.foldAll(value)) })
 	}
 	if !t.needlesIn(s.folded) {
 		return false

@@ -29,6 +29,32 @@ func DropPairs(r *line.Record) {
 	})
 }
 
+// pairValues returns the values that a line gains for a field which it was sent without.
+func (s *subject) pairValues(name string) []string {
+	if !s.pairs || !strings.Contains(s.Message, name+"=") {
+		return nil
+	}
+	firstLine, _, _ := strings.Cut(s.Message, "\n")
+	return lastPairs(firstLine)[name]
+}
+
+// Field is the record's, with the pairs that the store adds.
+func (s *subject) Field(name string) (string, bool) {
+	value, sent := s.Record.Field(name)
+	if sent || name == "" {
+		return value, sent
+	}
+	switch values := s.pairValues(name); len(values) {
+	case 0:
+		return "", false
+	case 1:
+		return values[0], true
+	default:
+		list, _ := json.Marshal(values) // Strings always encode.
+		return string(list), true
+	}
+}
+
 // lastPairs returns each name's distinct values, in order, if two or more pairs end the text. It knows no escapes.
 func lastPairs(text string) map[string][]string {
 	var pairs []line.Field

@@ -110,6 +110,7 @@ type worker struct {
 }
 
 func (w *worker) run(t task) {
+	w.subject.pairs = t.ledger.Logs.Shape.EndsInPairs() && !w.subject.rules.ofAPeer()
 	for i, sender := range t.ledger.Senders {
 		sent, acked := t.ledger.Times(t.logs, i, t.slot)
 		if sent == Never {

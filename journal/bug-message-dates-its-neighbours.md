@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** The gateway has `ship`'s rule. A time in a message's text is left alone if it is over a day after the sending, and after the time at which a collector saw the line. A time that the sender has named always serves.
 
-**What stays.** A keyed request with no `sent_at` has no time of sending, since its retry must get the same times. A date in the past cannot be told from a backlog's.
+**What stays.** A keyed request with no `sent_at` needed [a fix of its own](bug-keyed-request-takes-a-future-date.md). A date in the past cannot be told from a backlog's.
 
 **Cost.** A host whose clock is over a day ahead, and which sends plain text, now has its lines dated by their arrival. A keyed retry of such a request that crosses the upgrade is stored in both forms.
 

@@ -11,8 +11,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
-- [A record that has a level gets no fields from the pairs that end its message](bug-leveled-message-loses-its-pairs.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
+- [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
@@ -41,6 +41,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A shard with one dead node and one disk that stores nothing is not moved to empty nodes](bug-dead-beside-a-disk-that-stores-nothing.md)
 - [A syslog file's host and a message's first word can look alike](bug-host-and-first-word-look-alike.md)
 - [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](bug-killed-ship-loses-stream-larger-than-disk.md)
+- [Some lines' times and bounds cannot be known](bug-lines-with-two-histories.md)
 - [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
@@ -146,6 +147,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A backup through a gateway that missed a restore lets a deleted secret come back](bug-cut-off-gateway-lacks-the-lineage.md)
 - [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
 - [Damage that a node finds as it starts can raise no alert](bug-damage-at-start-raises-no-alert.md)
+- [A date inside a printed object or a quoted value moves its line](bug-date-in-a-value-moves-a-line.md)
 - [Nodes that control does not reach hold keyed requests after a change](bug-deaf-node-refuses-writes-at-change.md)
 - [A delete stops every search while the nodes are cut off from control](bug-delete-beside-cut-control-stops-searches.md)
 - [A delete misses a pushed trace ID in base64](bug-delete-misses-base64-trace-id.md)
@@ -233,6 +235,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an overload, a gateway on a slow link cannot connect to control](bug-kept-notices-lock-gateway-out.md)
 - [A change to parsing makes a keyed retry lose or repeat lines](bug-keyed-cut-moves.md)
 - [A keyed request with several indented objects and a `sent_at` is stored line by line](bug-keyed-indented-objects-are-fragments.md)
+- [A keyed request's lines take a far-off date from a message](bug-keyed-request-takes-a-future-date.md)
 - [A keyed request's plain line may take a time from its message](bug-keyed-text-keeps-misread-times.md)
 - [`kill -9` of `ship` loses lines of a long compressed or UTF-16 pipe](bug-killed-ship-loses-long-packed-pipe.md)
 - [`kill -9` of `ship` loses lines that it has read from a pipe](bug-killed-ship-loses-piped-lines.md)
@@ -256,6 +259,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`level>=warning` gets a hint about times](bug-level-comparison-hints-at-times.md)
 - [`overview` and `fields` give too low a count for a level](bug-level-count-too-low.md)
 - [`[Error 1234] TRACE /x`, and `severity=critical` in a sentence, give a wrong level](bug-level-from-a-message-word.md)
+- [A record that has a level gets no fields from the pairs that end its message](bug-leveled-message-loses-its-pairs.md)
 - [Subqueries with a limit kill a gateway](bug-limited-subquery-kills-gateway.md)
 - [A line that is sent after a delete is erased by it](bug-line-after-delete-is-erased.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
@@ -329,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An archive's commit with a null segment makes its reader panic](bug-null-in-a-catalog-panics.md)
 - [A signed number after a time with no zone is read as its offset](bug-number-is-an-offset.md)
 - [A message that is a list of numbers is stored as letters](bug-number-list-becomes-letters.md)
+- [An object after an access log's request replaces its method](bug-object-replaces-method.md)
 - [An object after an access log's request replaces its status](bug-object-replaces-status.md)
 - [One odd element makes an array of records one line](bug-odd-record-spoils-its-array.md)
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
@@ -489,6 +494,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule loses an unquoted `!` term](bug-rule-loses-its-negation.md)
 - [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
 - [A rule that seems to spare a dataset is accepted](bug-rule-takes-excluded-dataset.md)
+- [Rules miss a line that `ship` sends in pieces](bug-rules-miss-pieces-of-a-line.md)
 - [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
 - [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
 - [Control on old disks accepts a stale edit of a saved search](bug-saved-search-edit-undone-by-old-control.md)

@@ -62,6 +62,9 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	if timed && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
 		timed = false
 	}
+	if timed && b.clock.Near == 0 && b.arrival != 0 && !b.hasTime && when.Nanos-int64(maxAhead) > b.arrival {
+		timed, b.dismissedAhead = false, true
+	}
 	if timed && leveled && body.Level == "" && !b.reader.Former && text.FollowsSubject(body.Body[body.TimeEnd:]) {
 		timed = false
 	}

@@ -67,6 +67,8 @@ type Options struct {
 	Guesses *int
 	// DecodeOTLP, if set, reads a JSON line that is a whole OTLP export request.
 	DecodeOTLP func(b *Builder, text string) error
+	// Arrival, if set, stands in for a missing Clock.Near, only to pass over times that lie far ahead while other lines have sound ones.
+	Arrival int64
 	// Former reads as gateways do before cluster version 5, one of which may get a retry of the input.
 	Former bool
 	// KeepPushedText lets EndPushed add hidden fields, which a node of cluster version 1 would show.

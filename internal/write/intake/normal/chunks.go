@@ -65,6 +65,10 @@ type chunks struct {
 	// Nor can one with an ambiguous line, until all its neighbours have been read.
 	postponed bool
 
+	arrival int64
+	// dismissedAhead says that a time was passed over for lying far beyond the arrival.
+	dismissedAhead bool
+
 	// part is set while a part of a long line is pushed.
 	part line.Part
 
@@ -92,15 +96,20 @@ type progress struct {
 }
 
 // Run calls decode, which feeds the builder, and passes the records to sink.
-// It returns the number of lines. decode may be called up to three times.
+// It returns the number of lines. decode may be called several times.
 func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (int, error) {
 	b := builders.Get().(*Builder)
 	defer b.release()
 	b.clock, b.decodeOTLP, b.reader.Former = options.Clock, options.DecodeOTLP, options.Former
 	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
 	b.keepsPushedText, b.keepsPushedLabels = options.KeepPushedText, options.KeepPushedLabels
+	b.arrival = options.Arrival
 
 	err := decode(b)
+	if err == nil && b.dismissedAhead && !b.anyTime { // Nothing has reached the sink.
+		options.Arrival = 0
+		return Run(options, decode, sink)
+	}
 	b.layouts.Closed = true
 	overruled, guesses := b.layouts.Outcome()
 	if err == nil && b.err == nil && (b.postponed || overruled || b.unsettled > 0 && b.meaning != 0) {

@@ -89,11 +89,11 @@ func (f *Framer) Next(data string, last bool) (Frame, int) {
 	if f.pieces == 0 {
 		f.header = strings.Clone(text[:headerBytes])
 	}
-	text = text[:len(text)-1] // One byte stays, to carry the mark if no more come.
+	text, rest := normal.Cut(text, len(text)-1) // Something stays, to carry the mark if no more comes.
 	f.pieces++
 	f.left = max(length-len(text), 0)
 	frame.Text, frame.Piece = text, f.pieces
-	return frame, len(data) - 1
+	return frame, len(data) - len(rest)
 }
 
 // mayBePriority reports whether text, which follows a "<", can be the rest of a priority.

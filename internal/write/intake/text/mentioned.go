@@ -49,6 +49,9 @@ func isNested(before, after string) bool {
 	if opened := strings.LastIndex(before, "='"); opened >= 0 && strings.HasSuffix(before, " ") && strings.Count(before[opened:], "'") == 1 {
 		return true
 	}
+	if strings.Contains(before, "msg=") && isOthersPair(before) {
+		return true
+	}
 	open := unclosedBracket(before)
 	if open < 1 {
 		return false
@@ -64,6 +67,44 @@ func isNested(before, after string) bool {
 	isObject := isLetter(before[open-1]) || before[open-1] == '=' || before[open] == '{' && level != ""
 	return isObject && isLabelled && !ownTime.MatchString(label)
 }
+
+// mayBeOwn matches the names that a pair may give to the time of logging.
+var mayBeOwn = regexp.MustCompile(`(?i)time|stamp|log|utc|^@?(?:t|ts|dt|rt|at|date|when|now|written|msg|message)$`)
+
+// isOthersPair reports whether a text ends with a pair's name that is none of those.
+func isOthersPair(before string) bool {
+	text, isValue := strings.CutSuffix(strings.TrimRight(before, `"'`), "=")
+	_, name := cutLastWord(text)
+	return isValue && !mayBeOwn.MatchString(name)
+}
+
+// isDetail reports whether a time behind a level belongs to a message that has already begun.
+func isDetail(before, after string) bool {
+	level, at := findLevel(before, 3, false)
+	if level == "" {
+		return false
+	}
+	between := before[at:]
+	rest, last := cutLastWord(strings.TrimRight(between, " :"))
+	if open := unclosedBracket(between); open > 0 { // A head's own bracket follows no name, and holds no list of times.
+		inside := strings.TrimRight(between[open+1:], `"' `)
+		isNamed := isLetter(between[open-1]) && (strings.HasSuffix(inside, "=") || strings.HasSuffix(inside, ":"))
+		isList := showsYear(strings.TrimLeft(after, `"', `)) || showsYear(strings.TrimLeft(inside, `"'`))
+		return isNamed || isList || strings.Contains(between[:open], "{") || strings.Contains(between, "&{")
+	}
+	if strings.HasSuffix(between, ">") && strings.HasPrefix(after, "</") {
+		return !strings.Contains(before[:at], "<") && !ownTime.MatchString(between[strings.LastIndexByte(between, '<')+1:len(between)-1])
+	}
+	_, second := cutLastWord(rest)
+	return isProse(second) && !IsLevel(second) && (last == "date" || isOthersPair(between))
+}
+
+func showsYear(text string) bool {
+	return len(text) > len("2027-01-") && isNumber(text[:4]) && text[4] == '-' && text[7] == '-'
+}
+
+// namesTime matches an object that has a member with a usual name for the time of logging. "date" is as often an order's.
+var namesTime = regexp.MustCompile(`(?i)"(?:[^"]*time[^"]*|@?t|ts)"\s*:`)
 
 func startsProse(text string) bool {
 	word, _ := cutWord(text)

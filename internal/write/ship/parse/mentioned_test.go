@@ -19,6 +19,7 @@ func TestAMentionedDateMovesNoLine(t *testing.T) {
 		`at=error method=GET path="/orders?date=` + date + `" status=500`,
 		`level=error msg="sync failed" err="bad \"record\" ` + date + `"`,
 		"level=error msg=expired expired_at=" + date + " user=ann",
+		"level=info msg=shipped pickup=" + date + " id=3",
 		"Order(date=" + date + ")",
 		"saved Order(id=7, date=" + date + ", total=3)",
 		"INFO Order{created='" + date + "'}",

@@ -11,12 +11,15 @@ By the code, the same holds for a role that has moved, and on an upgraded cluste
 
 **Fix.** A batch counts as a first try only if it shows whose it is, or lies where the request belongs anyway.
 
-- From cluster version 5, a key's IDs cover the alias or the roles that chose its dataset. Built-in roles and a dataset's own name never move, so their IDs stay.
-- A batch with earlier IDs counts only in the request's present dataset.
-- One from before version 4 counts for a tenant only if it has that tenant's field, or all its lines are erased. The replica reads it to see.
+- From cluster version 5, the first and last line of a keyed batch have a hidden field with the alias or the roles that chose its dataset. Built-in roles and a dataset's own name never move, and need none. IDs are as they were.
+- An earlier batch has no such field. It counts if it arrived before the move.
+- One from before version 4 counts for a tenant only if its lines have that tenant's field.
+- One whose evidence is deleted counts, so that no deleted line comes back.
 
-**Cost.** One key and body are stored twice in a dataset if they come by two of its names, or by different roles. A first try from before version 5 is repeated in the new dataset of its alias or role.
+**Cost.** A few bytes for each such batch. A retry that crosses a move has its first try read.
 
-**Not kept.** Recording each batch's revision would not help: the other sender's request may be from before the move too.
+**What is left.** Batches from before version 5 cannot tell two senders that both used one key and body for one dataset before the move. Nor can a replica tell a sender with no tenant from a tenant of before version 4, whose IDs are the same. Those releases took such requests for one, too.
 
-**Test.** `TestAMovedSenderIsToldFromOneThatStayed`, `TestABacklogIsStoredOnBothSidesOfAMovedAlias` and `TestATenantIsToldFromAnotherSenderOfBeforeTheUpgrade` in `write/intake`. `TestAnotherTenantIsNotTakenForTheSenderOfAnOldBackup` in `cluster/backup`.
+**What failed.** Putting the alias and the roles into the IDs. An independent test found a retry stored twice, and a delete undone, when its token had gained a role. Arrivals alone miss another sender's request from before the move, and a retry renews them.
+
+**Test.** `TestAKeyCountsInItsDatasetWhateverCarriesIt`, `TestAMovedSenderIsToldFromOneThatStayed`, `TestABacklogIsStoredOnBothSidesOfAMovedAlias` and `TestATenantIsToldFromAnotherSenderOfBeforeTheUpgrade` in `write/intake`. `TestAnotherTenantIsNotTakenForTheSenderOfAnOldBackup` in `cluster/backup`.

@@ -329,6 +329,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Control created a new cluster while a gateway still had the old one](bug-new-cluster-outruns-a-gateway.md)
 - [After a change of controller, `accept-loss` doubts a survivor that holds everything](bug-new-controller-doubts-a-whole-survivor.md)
 - [A new `signin.key` that could not be read was ignored in silence](bug-new-sign-in-key-is-ignored.md)
+- [A retry by another token or name, or across the upgrade, is stored twice](bug-new-token-doubles-keyed-retry.md)
 - [A node can take over 1 GiB in a flood of writes](bug-node-passes-a-gibibyte.md)
 - [An archive's commit with a null segment makes its reader panic](bug-null-in-a-catalog-panics.md)
 - [A signed number after a time with no zone is read as its offset](bug-number-is-an-offset.md)
@@ -410,6 +411,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The lines of a dataset that was removed and added again stayed in the archive](bug-readded-dataset-stays-in-archive.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [After one recovery, every later replica needed the store before it answered](bug-recovered-shard-needs-store-for-good.md)
+- [A recovered cluster surveys its shards before they have the archive](bug-recovery-leaves-empty-survey.md)
 - [After `recover`, retention lagged by the age of the last change of settings](bug-recovery-turns-retention-back.md)
 - [A recovery undid a revocation or a longer retention that had been confirmed](bug-recovery-undoes-a-confirmed-change.md)
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
@@ -458,6 +460,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry that is dated ahead is stored twice after a change of rules and a restore](bug-restore-doubles-ahead-dated-retry.md)
 - [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
 - [Under rules, a restore forgot its idempotency keys](bug-restore-forgets-keys-under-rules.md)
+- [A retry is stored twice if its alias has moved since the backup](bug-restore-forgets-moved-alias.md)
 - [A restore into a dataset makes a live sender's retry count as new](bug-restore-into-doubles-live-retry.md)
 - [A backup cannot be restored into its own cluster, if that has gone back to fewer shards](bug-restore-into-own-smaller-cluster.md)
 - [A restore gives a request that was sent again its first arrival, so its lines go early](bug-restore-keeps-first-arrival.md)
@@ -507,6 +510,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A test of a count's second pass fails on a crowded machine](bug-second-pass-test-needs-a-quick-machine.md)
 - [A second restore says that lines' age counts from it, though they go at the first one's time](bug-second-restore-claims-a-new-age.md)
 - [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
+- [A second run of a restore forgets the upgrade](bug-second-restore-forgets-upgrade.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
 - [One sender's request is taken for another's retry](bug-second-tenant-is-taken-for-retry.md)

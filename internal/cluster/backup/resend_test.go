@@ -80,3 +80,26 @@ func TestAnotherTenantIsNotTakenForTheSenderOfAnOldBackup(t *testing.T) {
 	sendAsTenant(t, c, "other", "tenant")
 	expectCountIn(t, c, "default", "tenant:=other", 2)
 }
+
+func TestARetryIsStoredOnceIfItsAliasHasMovedSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	start := func(datasets string) *clustertest.Cluster {
+		c := clustertest.Start(t, clustertest.Options{Shards: 1})
+		post(t, c, "admin/apply", api.AdminRequest{Settings: "datasets: " + datasets, Confirm: true})
+		return c
+	}
+	old := start("{a: {aliases: [shop]}, b: {}}")
+	sendKeyed(t, old, "shop", "order")
+	run(t, old, 0, "Backed up 1", "backup", dir)
+	old.Stop()
+	c := start("{a: {}, b: {aliases: [shop]}}")
+	run(t, c, 0, "Restored 1", "restore", "--yes", dir)
+	sendKeyed(t, c, "shop", "order")
+	expectCountIn(t, c, "a", "order", 1)
+	expectCountIn(t, c, "b", "order", 0)
+	got := c.Run(append([]string{"search", "-o", "json"}, countIn("a", "order")[1:]...)...)
+	if !strings.Contains(got.Stdout, "order") || strings.Contains(got.Stdout, "shop") {
+		t.Errorf("the line must not show its alias: %+v", got)
+	}
+}

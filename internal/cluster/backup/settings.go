@@ -70,7 +70,11 @@ func RestoreSettings(s settings.Set, r *api.Restore, keys deletion.Keys, now int
 	if r.Into != "" {
 		return s, nil, nil
 	}
-	s, leftOut, err := s.WithRetriesOf(secret, now).WithRolesWorkOf(kept, now)
+	s = s.WithRetriesOf(secret, now)
+	if shardmap.ClusterVersion(r.ClusterVersion) >= shardmap.FifthClusterVersion {
+		s = s.WithNamesOf(kept, now)
+	}
+	s, leftOut, err := s.WithRolesWorkOf(kept, now)
 	if len(r.Retries) > 0 && keyErr != nil {
 		leftOut = append(leftOut, "the backups' idempotency keys are not restored, so a request that is sent again is stored twice. "+
 			"They need the lines of the old credentials' member/delete.key, at the end of that file on every member, and then this command again")

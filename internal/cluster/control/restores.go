@@ -55,7 +55,7 @@ func (c *controller) beginRestore(t ticket, request api.AdminRequest) (reply api
 }
 
 func (c *controller) restoredSettings(m *shardmap.Map, r *api.Restore, now int64) (_ settings.Set, leftOut []string, _ error) {
-	if len(r.Settings)+len(r.Retries) == 0 {
+	if len(r.Settings)+len(r.Retries)+r.ClusterVersion == 0 {
 		return m.Settings, nil, nil
 	}
 	return backup.RestoreSettings(m.Settings, r, c.member.env.Credentials.DeleteKeys(), now)
@@ -144,7 +144,8 @@ func (c *controller) recordRestore(d *draft, request api.AdminRequest) error {
 	if err != nil {
 		return err
 	}
-	if r.ClusterVersion > 0 && r.Into == "" && !continuesRestore(m, r) {
+	isNewHistory := next.RuleHistory().Secret != m.Settings.RuleHistory().Secret
+	if r.ClusterVersion > 0 && r.Into == "" && (isNewHistory || !continuesRestore(m, r)) {
 		next = shardmap.WithUpgrade(next, shardmap.ClusterVersion(r.ClusterVersion), m.ClusterVersion, c.changeTime())
 	}
 	next, err = next.Change(c.changeTime(), append(change, settings.Restores.Put(target, settings.Restore{

@@ -24,6 +24,8 @@ const (
 	TimeField = "\x00time"
 	// TextField is the whole text, where no skeleton gives that exactly.
 	TextField = "\x00text"
+	// ViaField is the alias or the roles by which a batch came to its dataset, whatever the protocol.
+	ViaField = "\x00via"
 )
 
 // A slot is a field's name, or messageSlot, between these bytes.
@@ -31,7 +33,7 @@ const slotStart, slotEnd, messageSlot = "\x01", "\x02", "message"
 
 // IsHidden reports whether a field is one of this package's.
 func IsHidden(name string) bool {
-	return name != "" && name[0] == 0 && (name == SkeletonField || name == TimeField || name == TextField || name == LabelsField || strings.HasPrefix(name, labelPrefix))
+	return name != "" && name[0] == 0 && (name == SkeletonField || name == TimeField || name == TextField || name == ViaField || name == LabelsField || strings.HasPrefix(name, labelPrefix))
 }
 
 // CheckName refuses a hidden field's name in a question.

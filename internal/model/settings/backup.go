@@ -2,6 +2,7 @@ package settings
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,9 +12,9 @@ import (
 
 // A backup carries the settings that no file can state. TestEveryUnlistedKindHasItsPlaceInABackup says where a new kind must go.
 
-// ForBackup returns the sign-outs, and what roles have made for themselves, with tombstones.
+// ForBackup returns the sign-outs, and what roles have made for themselves, with tombstones. The datasets and roles are only for WithNamesOf.
 func (s Set) ForBackup() Set {
-	return Of(slices.Concat(s.ofKind(SignOuts.Name), s.ofKind(teamAlerts.Name), s.ofKind(searches.Name))...)
+	return Of(slices.Concat(s.ofKind(SignOuts.Name), s.ofKind(teamAlerts.Name), s.ofKind(searches.Name), s.ofKind(datasetsKind), s.ofKind(Roles.Name))...)
 }
 
 // ForRetries returns the settings from which the IDs of lines follow. They are secret.
@@ -69,4 +70,17 @@ func (s Set) WithRetriesOf(backup Set, now int64) Set {
 		return s
 	}
 	return s.With(now, backup.recording(backup.rulesBefore(s), now), ruleList.Put(rulesKind, append([]rules.Rule{}, s.Rules()...)))
+}
+
+// WithNamesOf records, once, where names and roles led when a backup was taken. backup is from ForBackup.
+func (s Set) WithNamesOf(backup Set, now int64) Set {
+	e := EarlierRules{SameRules: true}
+	backup.noteNamesBefore(s, &e)
+	isEqual := func(other EarlierRules) bool {
+		return other.OneDataset == e.OneDataset && maps.Equal(other.Names, e.Names) && maps.EqualFunc(other.Writes, e.Writes, slices.Equal)
+	}
+	if e.isNoChange() || slices.ContainsFunc(s.RuleHistory().Earlier, isEqual) {
+		return s
+	}
+	return s.withRecorded(e, now)
 }

@@ -40,7 +40,7 @@ type EarlierRules struct {
 	Writes map[string][]string `json:"writes,omitempty"`
 	// SharedKeys says that a request's IDs did not yet depend on its tenant or its sender.
 	SharedKeys bool `json:"shared_keys,omitempty"`
-	// SharedNames says that they did not yet depend on the alias or the roles that led to its dataset.
+	// SharedNames says that its batches did not yet record the alias or the roles that led to its dataset.
 	SharedNames bool `json:"shared_names,omitempty"`
 }
 
@@ -70,7 +70,7 @@ func (s Set) WithSeparateKeys(now int64) Set {
 	return s.withRecorded(EarlierRules{SameRules: true, SharedKeys: true}, now)
 }
 
-// WithSeparateNames records that requests' IDs depend on their aliases and roles from now on.
+// WithSeparateNames records that batches show their aliases and roles from now on.
 func (s Set) WithSeparateNames(now int64) Set {
 	return s.withRecorded(EarlierRules{SameRules: true, SharedNames: true}, now)
 }
@@ -82,6 +82,19 @@ func (s Set) withRecorded(e EarlierRules, now int64) Set {
 // historyBefore returns what must be changed along with the settings, for them to become next.
 func (s Set) historyBefore(next Set, now int64) []Entry {
 	e := s.rulesBefore(next)
+	s.noteNamesBefore(next, &e)
+	if e.isNoChange() {
+		return nil
+	}
+	// Stating the rules again raises their revision, by which nodes refuse the batches of a gateway that has missed the change.
+	return []Entry{s.recording(e, now), next.find(rulesKind, rulesKind)}
+}
+
+func (e *EarlierRules) isNoChange() bool {
+	return e.SameRules && !e.OneDataset && len(e.Names)+len(e.Writes) == 0
+}
+
+func (s Set) noteNamesBefore(next Set, e *EarlierRules) {
 	e.Names, e.Writes, e.OneDataset = map[string]string{}, map[string][]string{}, !s.HasOtherDatasets() && next.HasOtherDatasets()
 	after := next.datasetsByName()
 	for name, dataset := range s.datasetsByName() {
@@ -94,11 +107,6 @@ func (s Set) historyBefore(next Set, now int64) []Entry {
 			e.Writes[name] = before
 		}
 	}
-	if e.SameRules && !e.OneDataset && len(e.Names)+len(e.Writes) == 0 {
-		return nil
-	}
-	// Stating the rules again raises their revision, by which nodes refuse the batches of a gateway that has missed the change.
-	return []Entry{s.recording(e, now), next.find(rulesKind, rulesKind)}
 }
 
 func (s Set) rulesBefore(next Set) EarlierRules {

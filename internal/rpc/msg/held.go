@@ -18,9 +18,7 @@ type AskHeld struct {
 	Refs  []line.BatchRef
 	// Rules is the revision that the batches in question were made before.
 	Rules settings.Revision
-	// Sign, if it has a name, leaves out a batch that has lines left, of which none has that field.
-	Sign line.Field
-	// WantPayload asks for that of the batch that is found.
+	// WantPayload asks for that of the batch that is found, with its ID and arrival.
 	WantPayload bool
 	// SurveyFrom, unless 0, asks for Ahead and Diverted, once the replica has those Rules.
 	SurveyFrom int64
@@ -41,8 +39,6 @@ func (m *AskHeld) Walk(c *pb.Codec) {
 	pb.Bool(c, 10, &m.Lease)
 	pb.Struct(c, 11, &m.Rules)
 	pb.Int(c, 12, &m.SurveyFrom)
-	pb.String(c, 13, &m.Sign.Name)
-	pb.String(c, 14, &m.Sign.Value)
 	pb.Bool(c, 15, &m.Exchange)
 	pb.Bytes(c, 16, &m.Surveys)
 	pb.Bool(c, 17, &m.WantPayload)
@@ -52,6 +48,8 @@ func (m *AskHeld) Walk(c *pb.Codec) {
 type Held struct {
 	Any     bool
 	Payload string
+	ID      line.BatchID
+	Arrival int64
 	// Expired means that the replica still has one that has expired.
 	Expired bool
 	// Proven means that the replica was, and could read its index. Two such replicas hold every saved batch between them.
@@ -83,4 +81,6 @@ func (m *Held) Walk(c *pb.Codec) {
 	pb.Bytes(c, 10, &m.Surveys)
 	pb.String(c, 11, &m.Payload)
 	pb.Bool(c, 12, &m.Expired)
+	pb.Array(c, 13, m.ID[:])
+	pb.Int(c, 14, &m.Arrival)
 }

@@ -4,7 +4,6 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
-	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
@@ -18,8 +17,12 @@ func (n *Node) held(m *msg.AskHeld) *msg.Held {
 	if d == nil {
 		return new(msg.Held)
 	}
-	answer := &msg.Held{Proven: d.Report().Proven}
-	d.Event(func() { answer.Rules, answer.Settled = d.Core.Rules() }) // before the log is read, which then has all that these stand for
+	answer := new(msg.Held)
+	d.Event(func() { // before the log is read, which then has all that these stand for
+		report := d.Core.Report()
+		answer.Proven = report.Proven && !report.Recovering
+		answer.Rules, answer.Settled = d.Core.Rules()
+	})
 	snapshot, err := d.Store.Snapshot()
 	if err != nil {
 		return new(msg.Held)
@@ -38,12 +41,9 @@ func (n *Node) held(m *msg.AskHeld) *msg.Held {
 }
 
 func lookFor(snapshot *store.Snapshot, m *msg.AskHeld, ref line.BatchRef, answer *msg.Held) error {
-	trace, err := snapshot.TraceOf(ref, m.WantPayload || m.Sign.Name != "")
-	if trace.Batch != nil && m.Sign.Name != "" {
-		trace.Taken, err = segment.MayBear(trace.Batch, m.Sign)
-	}
-	if trace.Batch != nil && m.WantPayload && !trace.Expired {
-		answer.Payload = string(trace.Batch.Payload)
+	trace, err := snapshot.TraceOf(ref, m.WantPayload)
+	if b := trace.Batch; b != nil && !trace.Expired {
+		answer.Payload, answer.ID, answer.Arrival = string(b.Payload), b.ID, b.Arrival
 	}
 	answer.Any, answer.Expired = trace.Taken && !trace.Expired, answer.Expired || trace.Taken && trace.Expired
 	return err

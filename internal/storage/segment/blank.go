@@ -39,16 +39,3 @@ func Erase(b *line.Batch, set deletion.Set) (Erased, error) {
 	}
 	return erased, nil
 }
-
-// MayBear reports whether some line of a batch has a field, or all are erased.
-func MayBear(b *line.Batch, field line.Field) (bool, error) {
-	records, err := DecodeBatch(b.Payload)
-	erased := true
-	for i := range records {
-		if value, has := records[i].Field(field.Name); has && value == field.Value {
-			return true, nil
-		}
-		erased = erased && deletion.IsBlank(&records[i])
-	}
-	return erased, err
-}

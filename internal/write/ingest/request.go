@@ -40,8 +40,10 @@ type Request struct {
 	// batches' IDs and home shards. The records' number, times and Sizes must
 	// then be a pure function of what it covers.
 	Digest *[32]byte
-	// Sign, if it has a name, is a field that the Digest does not cover. Stored passes over batches that lack it, as another sender's.
-	Sign line.Field
+	// Mark, if it has a name, is added to the first and the last line of each batch.
+	Mark line.Field
+	// IsOwn, if set, tells Stored whether a batch that it has found is this sender's. own is the request's lines of that batch.
+	IsOwn func(own, stored []line.Record, arrival int64) bool
 	// Dataset takes the records. Unless it is the default one, the Digest must cover it.
 	Dataset line.Dataset
 	// Parts, if there are any, take the place of Records, Sizes and Dataset.

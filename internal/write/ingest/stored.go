@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
 // ErrUnsure means "send it again later".
@@ -47,17 +48,23 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 		return Absent, ErrUnavailable
 	}
 	var refs []line.BatchRef
-	for b := range req.cut(fresh) {
-		refs = append(refs, b.BatchRef)
+	own := map[line.BatchID][]line.Record{}
+	for b, records := range req.cut(fresh) {
+		refs, own[b.ID] = append(refs, b.BatchRef), records
 	}
-	switch found, err := w.find(ctx, msg.AskHeld{Refs: refs, Rules: before, Sign: req.Sign}); {
+	found, err := w.find(ctx, msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.IsOwn != nil})
+	if found.Payload != "" {
+		var stored []line.Record
+		stored, err = segment.DecodeBatch([]byte(found.Payload))
+		found.Any = len(stored) == len(own[found.ID]) && err == nil && req.IsOwn(own[found.ID], stored, found.Arrival)
+	}
+	switch {
 	case found.Any:
 		return Present, nil
-	case found.Expired && err == nil:
+	case found.Expired && req.IsOwn == nil && err == nil:
 		return Expired, nil
-	default:
-		return Absent, err
 	}
+	return Absent, err
 }
 
 // keepText gives a batch the payload of its stored copy, if one was made before a revision.

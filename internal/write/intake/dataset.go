@@ -113,12 +113,6 @@ func (d destination) scoped(name string) string {
 	return name + "/" + d.dataset
 }
 
-// marks reports whether a record has the tenant's field.
-func (d destination) marks(r line.Record) bool {
-	tenant, _ := r.Field(tenantField)
-	return tenant == d.tenant
-}
-
 // addTenant returns the records with the tenant's field, but for those that have one already, or have no room.
 func (d destination) addTenant(records []line.Record) []line.Record {
 	if d.tenant == "" {

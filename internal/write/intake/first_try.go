@@ -81,6 +81,9 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 	if p.mayBeRetry {
 		ways := s.earlierWays(ctx, book, p, present)
 		tries = book.divideByEach(ways, p)
+		for i := 0; p.keyed && i < len(tries); i++ {
+			tries[i].request.IsOwn = ownTest(tries[i].form, present.form, tries)
+		}
 		others := distinct(append([]division{present}, tries...))
 		if begun == nil {
 			others = slices.DeleteFunc(others, chosen.sameBatches)
@@ -137,7 +140,7 @@ func (b *rulebook) remainders(divisions []division, ways []way, p piece) (all []
 		later, rest := slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return !w.follows(d.way) }), d.remainder(p)
 		madeUp := distinct(b.divideByEach(later, rest))
 		for _, each := range append(madeUp, b.remainders(madeUp, later, rest)...) {
-			each.way, each.name, each.chunk = d.way, d.name, d.chunk
+			each.way, each.name, each.chunk, each.request.IsOwn = d.way, d.name, d.chunk, d.request.IsOwn
 			all = append(all, each)
 		}
 	}
@@ -171,8 +174,7 @@ func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, pres
 			past.undo(&earlier.EarlierRules)
 			w.form = past.form
 		}
-		mayBeAnothers := p.keyed && w.form.mayBeAnothersThan(present.form)
-		if !mayBeAnothers && !s.config.AreNew(present.chunk.Records, w.end) {
+		if !s.config.AreNew(present.chunk.Records, w.end) {
 			try(w)
 		}
 	}

@@ -66,9 +66,12 @@ func TestARetryAcrossTheUpgradeIsStoredOnce(t *testing.T) {
 			for _, sender := range modelSenders {
 				batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
 					w.setVersion(versions[0])
-					w.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}}")
+					w.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}}\nrules: [{mask: shop}]")
 					r.from(sender).send(w.gateways[0])
+					time.Sleep(time.Second)
 					w.setVersion(versions[1])
+					r.from(sender).send(w.gateways[1])
+					w.change(movedToB)
 					r.from(sender).send(w.gateways[1])
 				})
 				if batches != 1 {
@@ -187,6 +190,24 @@ func TestABacklogIsStoredOnBothSidesOfAMovedAlias(t *testing.T) {
 	}
 }
 
+const movedToB = "datasets: {a: {}, b: {aliases: [shop]}}\nroles: {sender: {write: [b]}}"
+
+func TestAKeyCountsInItsDatasetWhateverCarriesIt(t *testing.T) {
+	batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}, reader: {read: [a]}}")
+		newToken := r.from(modelSender{asRole: true})
+		newToken.moreRoles = " reader"
+		for _, each := range []*modelRequest{r.from(modelSender{asRole: true}), newToken, r.from(modelSender{parameter: "a"}), r.from(modelSender{parameter: "shop"})} {
+			each.send(w.gateways[0])
+		}
+		w.change(movedToB)
+		newToken.send(w.gateways[0])
+	})
+	if batches != 1 {
+		t.Errorf("the request makes %d batches", batches)
+	}
+}
+
 func TestAMovedSenderIsToldFromOneThatStayed(t *testing.T) {
 	stayed := modelSender{parameter: "a"}
 	for _, kind := range []string{"keyed", "identified"} {
@@ -195,9 +216,12 @@ func TestAMovedSenderIsToldFromOneThatStayed(t *testing.T) {
 				batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
 					w.setVersion(versions[0])
 					w.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}}")
-					r.from(stayed).send(w.gateways[0])
 					w.setVersion(versions[1])
-					w.change("datasets: {a: {}, b: {aliases: [shop]}}\nroles: {sender: {write: [b]}}")
+					if versions[1] >= shardmap.FifthClusterVersion { // Before that, only a batch's arrival tells.
+						r.from(stayed).send(w.gateways[0])
+					}
+					w.change(movedToB)
+					r.from(stayed).send(w.gateways[0])
 					r.from(moved).send(w.gateways[0])
 				})
 				if batches != 2 {

@@ -12,37 +12,36 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// form is all that the settings put into a request's IDs, but for the rules.
+// form is all that the settings put into a request's batches, but for the rules.
 type form struct {
 	destination
-	// sharedKeys leaves the tenant and the sender out of them, as members before cluster version 4 do.
+	// sharedKeys leaves the tenant and the sender out of their IDs, as members before cluster version 4 do.
 	sharedKeys bool
-	// via is the alias or the roles that led to the dataset. sharedVia leaves it out, as members before version 5 do.
-	via       string
-	sharedVia bool
+	// via is the alias or the roles that led to the dataset. unmarked says that its batches do not record that, as before version 5.
+	via      string
+	unmarked bool
 }
 
 // formAt returns the form that members of a cluster version give a job, on its way to a destination.
 func (j *job) formAt(version shardmap.ClusterVersion, to destination) form {
 	f := form{destination: to, sharedKeys: version < shardmap.FourthClusterVersion}
 	if j.named.parameter != "" && j.named.parameter != to.dataset {
-		f.via = "alias " + j.named.parameter
+		f.via = aliasSign + j.named.parameter
 	} else if len(j.roles) > 0 {
-		f.via = "roles " + strings.Join(j.roles, " ")
+		f.via = strings.Join(j.roles, " ")
 	}
-	f.sharedVia = f.via != "" && version < shardmap.FifthClusterVersion
+	f.unmarked = f.via != "" && version < shardmap.FifthClusterVersion
 	return f
 }
 
-// mayBeAnothersThan reports whether a request in an earlier form cannot stand for one that now belongs in another dataset. That
-// is so if a key has the same IDs at a sender that came to the earlier dataset in another way, and need not have moved with this one.
+// mayBeAnothersThan reports whether a refusal that is remembered under an earlier form may be that of a sender which has not moved with this one.
 func (f form) mayBeAnothersThan(present form) bool {
-	return f.dataset != present.dataset && (f.sharedVia || f.sharedKeys && f.tenant != "")
+	return f.dataset != present.dataset && (f.unmarked || f.sharedKeys && f.tenant != "")
 }
 
 // scopedByWay returns a name that no sender shares which goes to another dataset, or by another alias or role.
 func (f form) scopedByWay(name string) string {
-	if f.via == "" || f.sharedVia {
+	if f.via == "" || f.unmarked {
 		return f.scoped(name)
 	}
 	return f.scoped(name) + " by " + f.via

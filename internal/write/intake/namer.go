@@ -34,8 +34,9 @@ type namer struct {
 	// own has the chunks so far, from the first whose times show the request to be its own key.
 	own []ownChunk
 	// last is how the latest chunk that kept any line was stored.
-	last    *way
-	version shardmap.ClusterVersion
+	last     *way
+	version  shardmap.ClusterVersion
+	settings settings.Set
 }
 
 func (s *Service) newNamer(j *job, body string) (*namer, error) {
@@ -45,7 +46,7 @@ func (s *Service) newNamer(j *job, body string) (*namer, error) {
 		return nil, ingest.ErrUnavailable
 	}
 	n := &namer{
-		job: j, version: layout.ClusterVersion, present: j.formAt(layout.ClusterVersion, j.destination), deletions: layout.Deletions, restore: layout.Settings.WholeRestore(),
+		job: j, settings: layout.Settings, version: layout.ClusterVersion, present: j.formAt(layout.ClusterVersion, j.destination), deletions: layout.Deletions, restore: layout.Settings.WholeRestore(),
 		token: s.config.Token(j.sender), bodyBytes: len(body), content: sync.OnceValue(func() xxh3.Uint128 { return xxh3.HashString128(body) }),
 	}
 	if !informed {
@@ -81,10 +82,7 @@ func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
 	}
 	switch {
 	case keyed:
-		request.Digest = n.keyedDigest(chunk, f)
-		if f.sharedKeys && f.tenant != "" && slices.ContainsFunc(request.Records, f.marks) {
-			request.Sign = line.Field{Name: tenantField, Value: f.tenant}
-		}
+		request.Digest, request.Mark = n.keyedDigest(chunk, f), markOf(n.job, f, n.settings)
 	case n.isOwnKey():
 		request.Digest, request.UnlessDeletes = n.ownDigest(f), n.unlessDeletes
 	}
@@ -92,7 +90,7 @@ func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
 }
 
 func (n *namer) keyedDigest(chunk normal.Chunk, f form) *[32]byte {
-	whole := n.digestByWay(f)
+	whole := n.digest(f)
 	if n.key == "" && !chunk.OwnTimes { // The gateway's clock may give a retry other times, and then it needs other IDs.
 		return chunkDigest(whole, chunk.Number, chunk.Hash())
 	}
@@ -118,7 +116,7 @@ func (n *namer) digest(f form) [32]byte {
 // digestByWay covers the alias or the roles too.
 func (n *namer) digestByWay(f form) [32]byte {
 	whole := n.digest(f)
-	if f.via == "" || f.sharedVia {
+	if f.via == "" || f.unmarked {
 		return whole
 	}
 	return sha256.Sum256(appendTexts(whole[:], f.via))

@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -33,6 +36,8 @@ type retryHistory struct {
 	random *rand.Rand
 	// equals has, for each body and key, the requests of the senders that use them.
 	equals        [][]*modelRequest
+	ledTo         map[*modelRequest][]string
+	maps          []*shardmap.Map
 	sending       sync.WaitGroup
 	changes       int
 	finishRestore func()
@@ -40,6 +45,7 @@ type retryHistory struct {
 
 func (h *retryHistory) run() {
 	h.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}}")
+	h.ledTo, h.maps = map[*modelRequest][]string{}, []*shardmap.Map{h.latest}
 	for ; h.changes < 7; time.Sleep([]time.Duration{1, 30, 300, 3000}[h.random.IntN(4)] * time.Millisecond) {
 		h.step()
 		h.spread(h.random, 0.5)
@@ -51,7 +57,7 @@ func (h *retryHistory) run() {
 	h.check()
 	for _, r := range slices.Concat(h.equals...) {
 		r.saved.Store(false)
-		r.send(h.gateways[h.random.IntN(2)])
+		h.sendNow(r, h.gateways[h.random.IntN(2)])
 		if !r.saved.Load() {
 			h.t.Fatalf("a healthy cluster refuses %s", r.messages[0])
 		}
@@ -69,7 +75,9 @@ func (h *retryHistory) step() {
 	case n < 4:
 		change := modelChanges[h.random.IntN(len(modelChanges))]
 		h.note(change, h.apply(change))
-		h.changes++
+		h.mu.Lock()
+		h.changes, h.maps = h.changes+1, append(h.maps, h.latest)
+		h.mu.Unlock()
 	case n < 8:
 		missing := h.random.IntN(6)
 		h.note("missing", missing)
@@ -106,8 +114,7 @@ func (h *retryHistory) send(r *modelRequest) {
 	gateway := h.random.IntN(2)
 	h.note("send", r.messages[0], r.path, r.header, "to", gateway, r.body[strings.Index(r.body, "@timestamp"):][:35])
 	to := h.gateways[gateway]
-	r.sent = true
-	h.sending.Go(func() { r.send(to) })
+	h.sending.Go(func() { h.sendNow(r, to) })
 }
 
 func (h *retryHistory) heal() {
@@ -130,7 +137,8 @@ func (h *retryHistory) toggleRestore() {
 	}
 }
 
-// check expects a copy of a line for each sender that has had it acknowledged, and no more than one for each.
+// check expects a copy of each acknowledged line, and no more than one for each sender. Senders
+// with one key share a copy, unless one has a tenant, or they have never been led to the same dataset.
 func (h *retryHistory) check() {
 	copies := map[string][]string{}
 	for _, b := range h.stored() {
@@ -140,19 +148,40 @@ func (h *retryHistory) check() {
 		}
 	}
 	for _, equals := range h.equals {
-		saved, sent := 0, 0
-		for _, r := range equals {
-			if r.saved.Load() {
-				saved++
-			}
-			if r.saved.Load() || r.sent {
-				sent++
-			}
+		sent := slices.DeleteFunc(slices.Clone(equals), func(r *modelRequest) bool { return h.ledTo[r] == nil })
+		saved := slices.DeleteFunc(slices.Clone(equals), func(r *modelRequest) bool { return !r.saved.Load() })
+		if len(saved) == 2 && slices.ContainsFunc(h.ledTo[saved[0]], func(to string) bool { return slices.Contains(h.ledTo[saved[1]], to) }) {
+			saved = saved[:1]
 		}
 		for _, message := range equals[0].messages {
-			if n := len(copies[message]); n > sent || n < saved && !strings.HasPrefix(message, "noise") {
-				h.t.Fatalf("%q is in the datasets %q. %d sent it, and %d were told that it is saved", message, copies[message], sent, saved)
+			if n := len(copies[message]); n > len(sent) || n < len(saved) && !strings.HasPrefix(message, "noise") {
+				h.t.Fatalf("%q is in the datasets %q. %d sent it, and %d are owed a copy", message, copies[message], len(sent), len(saved))
 			}
+		}
+	}
+}
+
+// noteDestination records where a map leads a request.
+func (h *retryHistory) noteDestination(r *modelRequest, m *shardmap.Map) {
+	_, to, _ := strings.Cut(r.path, "?dataset=")
+	to, _ = m.Settings.FindDataset(cmp.Or(to, "default"))
+	if r.asRole {
+		to = settings.AccessOf(m.Settings, "sender").Write[0]
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.ledTo[r] = append(h.ledTo[r], cmp.Or(r.header.Get("X-Scope-OrgID"), to))
+}
+
+func (h *retryHistory) sendNow(r *modelRequest, to *modelGateway) {
+	first := to.Current()
+	r.send(to)
+	h.mu.Lock()
+	all := h.maps
+	h.mu.Unlock()
+	for _, m := range all {
+		if m.Version >= first.Version {
+			h.noteDestination(r, m)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type modelRequest struct {
 	header           http.Header
 	messages         []string
 	asRole           bool
+	moreRoles        string
 	sent             bool
 	saved            atomic.Bool
 }
@@ -81,7 +82,7 @@ func (r *modelRequest) from(sender modelSender) *modelRequest {
 type roleKey struct{}
 
 func (r *modelRequest) send(to *modelGateway) {
-	ctx := context.WithValue(context.Background(), roleKey{}, map[bool]string{false: "admin", true: "sender"}[r.asRole])
+	ctx := context.WithValue(context.Background(), roleKey{}, map[bool]string{false: "admin", true: "sender"}[r.asRole]+r.moreRoles)
 	request, reply := httptest.NewRequestWithContext(ctx, http.MethodPost, r.path, strings.NewReader(r.body)), httptest.NewRecorder()
 	request.Header = r.header.Clone()
 	to.ServeHTTP(reply, request)

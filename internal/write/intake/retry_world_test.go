@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,7 +22,6 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
-	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/testing/fakewire"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
@@ -92,7 +92,7 @@ func (w *retryWorld) newGateway() *modelGateway {
 	g.current.Store(w.latest)
 	writer := ingest.NewWriter(ingest.Config{Maps: g, Security: wire.Security{Fake: w.network}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
 	w.t.Cleanup(writer.Close)
-	roles := func(ctx context.Context) []string { return []string{ctx.Value(roleKey{}).(string)} }
+	roles := func(ctx context.Context) []string { return strings.Fields(ctx.Value(roleKey{}).(string)) }
 	access := func(ctx context.Context) settings.Access {
 		return settings.AccessOf(g.Current().Settings, roles(ctx)...)
 	}
@@ -230,11 +230,10 @@ func (r *modelReplica) held(m *msg.AskHeld) *msg.Held {
 	answer := &msg.Held{Proven: true, Rules: r.rules[r.slot], Settled: slices.MinFunc(r.rules[:], settings.Revision.Compare)}
 	for _, b := range r.batches {
 		if slices.Contains(m.Refs, b.BatchRef) {
-			signed, _ := segment.MayBear(&b, m.Sign)
 			answer.Expired = answer.Expired || b.Arrival < r.horizon
-			answer.Any = answer.Any || b.Arrival >= r.horizon && (signed || m.Sign.Name == "")
+			answer.Any = answer.Any || b.Arrival >= r.horizon
 			if m.WantPayload {
-				answer.Payload = string(b.Payload)
+				answer.Payload, answer.ID, answer.Arrival = string(b.Payload), b.ID, b.Arrival
 			}
 		}
 		for spans, has := range map[*[]shardmap.Span]bool{&answer.Ahead: b.MinTime >= m.SurveyFrom, &answer.Past: true, &answer.Diverted: b.Diverted} {

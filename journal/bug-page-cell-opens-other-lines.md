@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** A condition was not followed through a second `stats`. The subquery that finds a step's groups needs the step's range, but got that of the query's own. Each kind of link was built apart.
 
-**Fix.** The column is followed back through every stage. Such a step opens its wider lines, and says so. One function makes both links.
+**Fix.** The column is followed back through every stage. A first fix lost it at `math`, as a second test found. Such a step opens its wider lines, and says so. One function makes both links.
 
 **Test.** `TestARowLeadsToItsLines` in `web`.

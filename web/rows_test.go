@@ -107,6 +107,7 @@ func TestARowLeadsToItsLines(t *testing.T) {
 		"* | stats count() as n by host, dataset | stats sum(n) as n by dataset",
 		"host:* | stats count() as n, count() if (paid) as paid by host | rename host as h | where paid:>9 | stats sum(n) as n",
 		"* | stats count() if (level:error) as bad by host, dataset | rename bad as worse | stats sum(worse) as n by host",
+		"* | stats count() if (paid) as a, count() if (left) as b by host, dataset | math a + b as m | stats sum(m) as n by host",
 		"host:* | stats count() as each by host, level | stats sum(each) as n by each, level",
 	}
 	queries := append(slices.Clone(exact), "* | stats count() as each by host | stats sum(each) if (each:>30) as n")

@@ -89,7 +89,7 @@ func newCredentialsRevokeCommand() *cobra.Command {
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Certificates revoked: %d. Copy %s to every member's machine again, which also ends every sign-in.\n"+
 				"Then restart the members one at a time, which ends the connections that are open, and brings the list to etcd.\n"+
-				"Give every client the new %s, which refuses the replaced gateway certificates. Java ignores that, so if any client uses it, create new credentials.\n",
+				"Give every client the new %s, which refuses the replaced gateway certificates, unless 0.1.0 made them or the client is Java.\n",
 				count, filepath.Join(args[0], creds.MemberDir), filepath.Join(args[0], creds.PublicCAFile))
 			return authority.CheckRevoked()
 		},

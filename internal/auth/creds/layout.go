@@ -41,7 +41,7 @@ const (
 	tokenKeyFile        = "token.key"
 	issuedFile          = "issued.jsonl"
 	memberSerialsFile   = "member-serials.txt"
-	// irrevocableFile has the last replaced gateway certificate, without its key, that has no name for its generation.
+	// irrevocableFile has the last replaced certificate, without its key, that has no name for its generation.
 	irrevocableFile = "irrevocable.der"
 )
 

@@ -32,7 +32,10 @@ func isGatewayGenerationName(name string) bool {
 // noteIrrevocable comes before the gateway certificate is replaced.
 func (a *Authority) noteIrrevocable() error {
 	cert, err := load(filepath.Join(a.dir, MemberDir, GatewayCertFile), parsePair)
-	if err == nil && !a.HasOwnGatewayCertificate() && !slices.ContainsFunc(cert.Leaf.DNSNames, isGatewayGenerationName) {
+	if err != nil || a.HasOwnGatewayCertificate() { // Ours has been replaced by hand, and was made with the members' one.
+		cert, err = load(filepath.Join(a.dir, MemberDir, MemberCertFile), parsePair)
+	}
+	if err == nil && generationOf(cert.Leaf) == 0 && !slices.ContainsFunc(cert.Leaf.DNSNames, isGatewayGenerationName) {
 		return writePrivate(filepath.Join(a.dir, AuthorityDir, irrevocableFile), cert.Leaf.Raw)
 	}
 	return nil

@@ -143,32 +143,6 @@ func testsOfInput(stats *query.Stats, tests []groupTest) (before []groupTest, wh
 	return before, len(before) == len(tests)
 }
 
-// conditionOf spells the condition of the function whose results a column has, if there is one.
-// It follows the column back through any later stats. isExact is false if one of those has a condition too, which is about rows.
-func (q *Query) conditionOf(column string) (terms []string, isExact bool) {
-	origin, isExact := []groupTest{{name: column}}, true
-	functionOf := func(stats *query.Stats) query.Function {
-		for _, f := range stats.Functions {
-			if len(origin) > 0 && f.Label == origin[0].name {
-				return f
-			}
-		}
-		return query.Function{}
-	}
-	for i, stage := range slices.Backward(q.Table) {
-		if regroup, ok := stage.(*agg.Regroup); ok {
-			f := functionOf(regroup.Plan.Stats)
-			origin, isExact = []groupTest{{name: f.Field}}, isExact && f.If == nil
-		} else {
-			origin, _ = testsBefore(q.Table[i:i+1], origin)
-		}
-	}
-	if f := functionOf(q.Aggregate); f.If != nil {
-		terms = []string{f.If.String()}
-	}
-	return terms, isExact
-}
-
 // takenGroups finds the lines of some groups of a field, by a term with a subquery.
 type takenGroups struct {
 	field, term string

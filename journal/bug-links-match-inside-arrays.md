@@ -11,6 +11,6 @@ State: fixed
 **Fix.** A link carries its group, and the page chooses the exact query as it does for a click. A link to a bin, or to a row of a second `stats`, has the exact query itself.
 For a second `stats`, that compares copies of the field in which an array lacks its last bracket, and so has no elements.
 
-**Cost.** Opening a link takes one more search. The copy does not tell `[a]` from `[a`, and is not made of `level`, whose groups ignore letter case.
+**Cost.** Opening a link takes one more search. The copy does not tell the array `[1]` from the text `[1`, and is not made of `level`, whose groups ignore letter case.
 
 **Test.** `TestAnAlertAndASecondStatsLeadToTheirLinesAmongArrays` in `web`.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Masks spare a sender's fields from such chance copies, but did not know the hidden one.
 
-**Fix.** They do. A hidden label also keeps its value while any shown field has that.
+**Fix.** They do. The service also follows the very field that gave it.
 
 **Cost.** None.
 

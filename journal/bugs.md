@@ -216,6 +216,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway went on refusing reads for 250 ms after a cut](bug-healed-gateway-goes-by-old-echoes.md)
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [A flood of held HTTP/2 uploads takes a gateway past 1 GiB](bug-held-http2-flood-memory.md)
+- [A masked label gets its value back from an equal field](bug-hidden-label-is-unmasked-again.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
 - [With `hot`, beside a sender whose clock was ahead, a tail left out lines that were on time](bug-hot-makes-a-tail-skip.md)
 - [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
@@ -512,6 +513,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second restore into a new cluster brings back an expired secret that was deleted](bug-second-restore-forgets-a-delete.md)
 - [A second run of a restore forgets the upgrade](bug-second-restore-forgets-upgrade.md)
 - [On one shard, a second restore leaves a resent request its first arrival, so its lines go early](bug-second-restore-keeps-first-arrival.md)
+- [A second `stats`' row for `[main]` also opens `[main`](bug-second-stats-joins-bracketed-values.md)
 - [Only the first part of a body is stored, under a success reply](bug-second-stream-dropped.md)
 - [One sender's request is taken for another's retry](bug-second-tenant-is-taken-for-retry.md)
 - [Turning on credentials stopped control for good](bug-securing-a-cluster-ends-control.md)

@@ -18,8 +18,8 @@ import (
 
 func TestAnAlertAndASecondStatsLeadToTheirLinesAmongArrays(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
-	for _, values := range [][3]any{{"prod", []any{"a", "b"}, 7}, {"prod", []any{"a", "b"}, 8}, {[]any{"prod", "eu"}, "a", []any{7, 30}}} {
-		c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "a", "tag": values[0], "list": values[1], "size": values[2]})
+	for _, values := range [][4]any{{"prod", []any{"a", "b"}, 7, "[main]"}, {"prod", []any{"a", "b"}, 8, "[main]"}, {[]any{"prod", "eu"}, "a", []any{7, 30}, "[main"}} {
+		c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "a", "tag": values[0], "list": values[1], "size": values[2], "thread": values[3]})
 	}
 	ask := func(q string) *api.Statistics {
 		got, err := c.Client().Stats(t.Context(), client.StatsRequest{Query: q, Timeout: time.Minute})
@@ -29,7 +29,7 @@ func TestAnAlertAndASecondStatsLeadToTheirLinesAmongArrays(t *testing.T) {
 		return got
 	}
 	count := func(q string) float64 { return *ask(q).Rows[0].Values["count()"] }
-	for _, by := range []string{"tag", "list"} {
+	for _, by := range []string{"tag", "list", "thread"} {
 		found, err := syntax.MustParse("* | stats count() as n by "+by+" | where n:=2 | stats sum(n)").LinesOfRow(nil, "", false)
 		if err != nil || count(found.Exact.Query) != 2 || count(found.Exact.Strays) == 0 {
 			t.Errorf("a row of 2 leads to %+v (%v)", found, err)

@@ -7,6 +7,12 @@ import "strings"
 // LabelsField lists the labels that came with the line, from its stream or its metadata, joined by LabelSeparator.
 const LabelsField, LabelSeparator = "\x00labels", ","
 
+// ServiceLabels are those of a stream from which Loki takes its service_name, the best first.
+var ServiceLabels = []string{
+	"service_name", "service", "app", "application", "app_name", "name", "app_kubernetes_io_name",
+	"container", "container_name", "k8s_container_name", "component", "workload", "job", "k8s_job_name",
+}
+
 // UnknownService is the service of a stream that names none.
 const UnknownService = "unknown_service"
 

@@ -2,6 +2,7 @@ package pushed
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -23,14 +24,32 @@ func Rewrite(r, before *line.Record) {
 			f.Value, traced = rewriteText(f.Value, values, &arena)
 		} else if isCopy(*f) {
 			f.Value, traced = values[was]
-			if was == UnknownService || slices.ContainsFunc(r.Fields, func(shown line.Field) bool { return shown.Value == was && !IsHidden(shown.Name) }) {
-				f.Value, traced = was, true // It is no secret.
+		}
+		if f.Name == FieldFor(ServiceLabels[0]) {
+			if service, ok := serviceOf(r, before, was); ok {
+				f.Value, traced = service, true
 			}
 		}
 	}
 	if !traced || r.Size() > line.MaxLineBytes {
 		r.Fields = WithoutHidden(r.Fields)
 	}
+}
+
+var asLabel = strings.NewReplacer(".", "_", "/", "_", "-", "_")
+
+// serviceOf returns what has become of the field that gave a line its service. Another of equal value may have been masked by chance.
+func serviceOf(r, before *line.Record, was string) (service string, ok bool) {
+	service, best := was, len(ServiceLabels)
+	for i, f := range before.Fields {
+		if f.Value != was {
+			continue
+		}
+		if rank := slices.Index(ServiceLabels[:best], asLabel.Replace(f.Name)); rank >= 0 {
+			service, best = r.Fields[i].Value, rank
+		}
+	}
+	return service, best < len(ServiceLabels) || was == UnknownService
 }
 
 // HasCopies reports whether a line needs Rewrite.

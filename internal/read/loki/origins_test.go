@@ -154,6 +154,8 @@ func TestAMaskReachesAHiddenLabel(t *testing.T) {
 	if _, text := c.ask(`query_range?query={}`); strings.Contains(text, "hunter") || !strings.Contains(text, `"service_name":"X"`) {
 		t.Error(text)
 	}
+	c.pushClashing(clashing{stream: labels{"name": "db", "job": "db"}, metadata: labels{"name": "db"}, text: "c"})
+	c.expect(`query_range?query={job="db"}`, http.StatusOK, `"name":"X","name_extracted":"X"`)
 }
 
 func TestALabelOfOneOperandDoesNotSplitTheOther(t *testing.T) {

@@ -47,7 +47,7 @@ const copyField = "counted_0"
 
 // wholeCopy returns a stage that copies a field, colours and all. An array loses its last bracket, so that in(…) takes it whole.
 func wholeCopy(field string) string {
-	return fmt.Sprintf(`| extract /(?s)^\x1b{0}(?:(?P<%s>\[.*)\]|(?P<%[1]s>.*))$/ from %s`, copyField, spellName(field))
+	return fmt.Sprintf(`| extract /(?s)^\x1b{0}(?:(?P<%s>\[\s*(?:(?:[-"\d\[{]|true|false|null).*)?)\]|(?P<%[1]s>.*))$/ from %s`, copyField, spellName(field))
 }
 
 // exactLines takes the tests of a group, and any other terms that its lines meet.

@@ -9,12 +9,6 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
-// serviceLabels are those of a stream from which Loki takes its service_name, the best first.
-var serviceLabels = []string{
-	query.ServiceLabel, "service", "app", "application", "app_name", "name", "app_kubernetes_io_name",
-	"container", "container_name", "k8s_container_name", "component", "workload", "job", "k8s_job_name",
-}
-
 // maxKeptLabels bounds the labels of a line that are told from its other fields. Each may take a pass over those.
 const maxKeptLabels = 256
 
@@ -45,7 +39,7 @@ func (k *labelKeeper) note(labels []line.Field, ofStream int) {
 func (k *labelKeeper) name() {
 	var names []string
 	k.sources, k.service = k.sources[:0], -1
-	best, streamNames := len(serviceLabels), 0
+	best, streamNames := len(pushed.ServiceLabels), 0
 	for i, f := range k.sent {
 		label := query.LabelName(f.Name)
 		source := query.SourceOf(label)
@@ -61,7 +55,7 @@ func (k *labelKeeper) name() {
 		k.sources, names = append(k.sources, source), append(names, source.Label)
 		if i < k.ofStream {
 			streamNames++
-			if rank := slices.Index(serviceLabels[:best], label); rank >= 0 {
+			if rank := slices.Index(pushed.ServiceLabels[:best], label); rank >= 0 {
 				best, k.service = rank, i
 			}
 		}

@@ -20,10 +20,14 @@ batch, it asks the shards on which the forgotten ones were read whether the batc
 so one surviving replica that holds the prefix can answer with no barrier. If all say no, the batch is shown. If a shard does not answer, the reply is dropped and
 asked for again, up to three times.
 
-**What remains.** There is still a gap where nobody can tell:
+A connection also remembers every batch that it has shown, the older ones in a Bloom filter of 128 KiB (`seen.go`). A batch that is not among them is new, with no need for any log, unless an earlier connection forgot its timestamp.
+That covers losses, expiry, `hot` and missing shards alike.
+
+**What remains.** A batch is still in doubt if it is dated among those that the tail showed before it last reconnected, which the Go client does every 10 minutes. So is one that the filter mistakes: 3% after 100,000 batches.
+For those there is a gap where nobody can tell:
 
 - After a loss or an expiry, the first copy may be gone from every log. No fix is possible then. A cursor has 150 KB, so among the sets of a million batches that a tail may have shown,
-  two give the same cursor. Let all of them be lost or expire, and send a batch that is in only the first set. Cursor, logs and request are the same in both histories, and gateways keep nothing.
+  two give the same cursor. Let all of them be lost or expire, and send a batch that is in only the first set. Cursor, logs and request are the same in both histories, and a gateway keeps nothing once a connection has ended.
   The batch must be left out in the first, and shown in the second. A repeat is never allowed, so the second gets a gap.
 - After a loss or a restore, a log may still have the whole prefix, as in the test below. It could tell, but the tail does not ask. To trust it, the cursor would have to mark the places
   that `adopt` assumed and no log vouched for: after an unseen loss those lack batches that a restore brings back, which would be repeated. That was not built.
@@ -45,4 +49,5 @@ reaches the home later, as `TestLateRetryIsNotRepeated` shows.
 or up to 900 ms more if a shard that is asked is silent. Other rounds ask nothing more.
 
 **Test.** In `internal/read/explore`: `TestABusyTailShowsLateDivertedLines`, `TestAnInquiryRepeatsNothing`, `TestATailWaitsALittleForAnInquiry` and
-`TestEachBatchIsShownOrAnnounced`. `TestABusyTailShowsLateLinesAfterALoss` and `TestABusyTailShowsALineThatIsLaterThanHot` are expected to fail.
+`TestEachBatchIsShownOrAnnounced`. `TestABusyTailShowsLateLinesAfterALoss`, `TestABusyTailShowsALineThatIsLaterThanHot` and `TestEachBatchIsShownOrAnnouncedOverLongConnectionsAndALoss` keep a connection.
+`TestAResumedBusyTailShowsLateLinesAfterALoss` and `TestAResumedBusyTailShowsALineThatIsLaterThanHot` are expected to fail.

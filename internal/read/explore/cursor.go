@@ -202,5 +202,6 @@ func parseCursor(text, query string) (*progress, error) {
 	if !ok || len(p.begun) > maxBegun {
 		return nil, errCursor
 	}
+	p.seen.resume(p.shards)
 	return p, nil
 }

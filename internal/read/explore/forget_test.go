@@ -368,19 +368,24 @@ func TestABusyTailShowsLateDivertedLines(t *testing.T) {
 	w.expect(61)
 }
 
-func TestABusyTailShowsLateLinesAfterALoss(t *testing.T) {
-	known.Bug(t, "bug-busy-tail-skips-late-lines.md", func(t *testing.T) {
-		w := newWorld(t)
-		a := w.shards[0][0]
-		w.drain(0, a)
-		w.pass(w.shards[0][:]...)
-		w.loss.Epoch = 7
-		w.drain(0, a)
-		w.expect(60, gapLoss)
-		w.write(w.batch("error", 30*time.Second), a)
-		w.drain(0, a)
-		w.expect(61)
-	})
+func TestABusyTailShowsLateLinesAfterALoss(t *testing.T) { showsLateLinesAfterALoss(t, true) }
+
+func TestAResumedBusyTailShowsLateLinesAfterALoss(t *testing.T) {
+	known.Bug(t, "bug-busy-tail-skips-late-lines.md", func(t *testing.T) { showsLateLinesAfterALoss(t, false) })
+}
+
+func showsLateLinesAfterALoss(t *testing.T, connected bool) {
+	w := newWorld(t)
+	w.connected = connected
+	a := w.shards[0][0]
+	w.drain(0, a)
+	w.pass(w.shards[0][:]...)
+	w.loss.Epoch = 7
+	w.drain(0, a)
+	w.expect(60, gapLoss)
+	w.write(w.batch("error", 30*time.Second), a)
+	w.drain(0, a)
+	w.expect(61)
 }
 
 func TestThePresentPassesBetweenTwoWrongClocks(t *testing.T) {
@@ -403,7 +408,7 @@ func TestThePresentPassesBetweenTwoWrongClocks(t *testing.T) {
 
 // besideASteadyClock follows one sender of 150 batches a second, whose clock is ahead, until
 // the present is well into its timestamps. Then lines on time are diverted, and so is a retry.
-func besideASteadyClock(t *testing.T, ahead time.Duration, homeAnswers bool) {
+func besideASteadyClock(t *testing.T, ahead time.Duration, homeAnswers, connected bool) {
 	p, now := &progress{shards: make([]shardProgress, 2)}, int64(1.8e12)
 	const perSecond = 150
 	var pos line.Pos
@@ -439,7 +444,9 @@ func besideASteadyClock(t *testing.T, ahead time.Duration, homeAnswers bool) {
 		for i := range batches {
 			batches[i].Diverted, batches[i].Arrival = true, now
 		}
-		p.seen = seen{} // as on a new connection
+		if !connected {
+			p, _ = parseCursor(p.cursor("q"), "q")
+		}
 		m := &msg.Tailed{Bookmarks: []msg.Cursor{{Incarnation: 2, Pos: 1}}, Batches: batches}
 		show, gap, _ := p.advance(1, m, now, inquire(p, shardReply{1, m}, home))
 		return len(show), gap
@@ -453,15 +460,19 @@ func besideASteadyClock(t *testing.T, ahead time.Duration, homeAnswers bool) {
 }
 
 func TestASteadyClockThatIsALittleAheadAffectsNoOthers(t *testing.T) {
-	besideASteadyClock(t, 40*time.Second, false)
+	besideASteadyClock(t, 40*time.Second, false, false)
 }
 
 func TestASteadyClockThatIsFarAheadAffectsNoOthers(t *testing.T) {
-	besideASteadyClock(t, 2*time.Minute, true)
+	besideASteadyClock(t, 2*time.Minute, true, false)
 }
 
 func TestASteadyClockThatIsFarAheadAffectsNoOthersOfAShardThatIsAllAway(t *testing.T) {
-	known.Bug(t, "bug-tail-skips-beside-wrong-clock.md", func(t *testing.T) { besideASteadyClock(t, 2*time.Minute, false) })
+	besideASteadyClock(t, 2*time.Minute, false, true)
+}
+
+func TestAResumedTailShowsLinesOnTimeBesideAWrongClockAndAMissingShard(t *testing.T) {
+	known.Bug(t, "bug-tail-skips-beside-wrong-clock.md", func(t *testing.T) { besideASteadyClock(t, 2*time.Minute, false, false) })
 }
 
 func TestDivertedLinesDatedAheadAffectNoLaterOnes(t *testing.T) {

@@ -42,7 +42,7 @@ func (p *progress) spansOf(met line.ShardID, b *msg.TailedBatch, expired bool) i
 			for _, f := range p.shards[home].forgotten {
 				oneMayBeAStray := p.strays.Until != 0 && min(b.Arrival, earliestArrival(f, b)) <= p.strays.Until/millisecond
 				mayBeThere := home == own || oneMayBeAStray || expired && p.precedesGrowth(earliestArrival(f, b))
-				if wasShown(f) && f.Covers(b) && mayBeThere && !yield(home, f) {
+				if wasShown(f) && f.Covers(b) && mayBeThere && p.seen.mayHave(home, b) && !yield(home, f) {
 					return
 				}
 			}

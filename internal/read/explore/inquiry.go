@@ -30,14 +30,14 @@ func (p *progress) needsInquiry(reply shardReply) bool {
 }
 
 // placesOf returns where the tail may have read one of a reply's batches before, if it no longer lists it.
-// The replica has already ruled out its own shard, unless one of the two copies was diverted or had another home.
+// The replica has already ruled out its own shard, unless one of the two copies was diverted or had another home, or the first has no place.
 func (p *progress) placesOf(reply shardReply, b *msg.TailedBatch) (places []place) {
 	onStandIns := false
 	for home, f := range p.spansOf(reply.shard, b, false) {
 		switch {
 		case f.Diverted:
 			onStandIns = true
-		case b.Diverted || home != reply.shard:
+		case b.Diverted || home != reply.shard || f.In.Incarnation == 0:
 			places = append(places, place{home, f.In})
 		}
 	}

@@ -136,6 +136,19 @@ func TestAShortTailGetsPastALargeDoubtfulBatch(t *testing.T) {
 // Batches are late, dated ahead, diverted and sent again, the tail forgets them early, and costly matches cut its rounds short.
 // A batch that is not shown must have been passed in a round with a gap. While replicas keep in touch and nothing is sent twice, there is none.
 func TestEachBatchIsShownOrAnnounced(t *testing.T) {
+	eachBatchIsShownOrAnnounced(t, func(*world, int) {})
+}
+
+func TestEachBatchIsShownOrAnnouncedOverLongConnectionsAndALoss(t *testing.T) {
+	eachBatchIsShownOrAnnounced(t, func(w *world, step int) {
+		w.connected = step%70 != 69
+		if step == 100 && w.away != nil {
+			w.loss.Epoch++
+		}
+	})
+}
+
+func eachBatchIsShownOrAnnounced(t *testing.T, before func(w *world, step int)) {
 	for seed := *firstSeed; seed < *firstSeed+seeds(); seed++ {
 		rng, w, calm := rand.New(rand.NewPCG(seed, 1)), newWorld(t), seed%2 == 0
 		w.query, w.tick = costlyQuery, time.Duration(rng.IntN(3))*20*time.Millisecond
@@ -163,6 +176,7 @@ func TestEachBatchIsShownOrAnnounced(t *testing.T) {
 			w.write(&b, w.shards[shard][rng.IntN(3)], w.shards[shard][rng.IntN(3)])
 		}
 		for step := range 200 {
+			before(w, step)
 			w.now = w.now.Add(time.Duration(rng.IntN(600)) * time.Millisecond)
 			if calm || rng.IntN(15) == 0 {
 				w.pullAll(w.shards[0][:]...)

@@ -101,7 +101,8 @@ func (p *progress) request(shard line.ShardID, m *msg.Tail) {
 	m.Bookmarks, m.Forgotten, m.Begun, m.Shown = s.bookmarks, m.Forgotten[:0], p.begun, m.Shown[:0]
 	m.Began, m.Early = p.began, p.early
 	for _, f := range s.forgotten {
-		if !f.Diverted && f.Kind != msg.ReadDiverted { // The others are for an inquiry.
+		unplaced := wasShown(f) && f.In.Incarnation == 0
+		if !f.Diverted && f.Kind != msg.ReadDiverted && !unplaced { // The others are for the gateway to judge.
 			m.Forgotten = append(m.Forgotten, f)
 		}
 	}

@@ -80,8 +80,10 @@ type world struct {
 	now      time.Time
 	sent     int
 	progress *progress
-	shown    map[line.BatchID]bool
-	gaps     []string
+	// connected keeps one connection. Otherwise each round resumes from a cursor.
+	connected bool
+	shown     map[line.BatchID]bool
+	gaps      []string
 
 	query  string
 	parked parkedMatches
@@ -198,8 +200,10 @@ func (w *world) pullAll(replicas ...*fakeReplica) {
 func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort bool) (more bool, err error) {
 	request := &msg.Tail{Plan: syntax.MustEncode(w.query), Bytes: credit}
 	request.Shard, request.LastResort, request.Budget = shard, lastResort, roundTimeout
-	w.progress, err = parseCursor(w.progress.cursor(worldQuery), worldQuery)
-	w.check(err)
+	if !w.connected {
+		w.progress, err = parseCursor(w.progress.cursor(worldQuery), worldQuery)
+		w.check(err)
+	}
 	w.progress.strays = w.strays
 	w.progress.request(shard, request)
 	snapshot, err := r.Snapshot()

@@ -107,24 +107,29 @@ func TestAnotherDatasetsExpiryMakesATailSkipNothing(t *testing.T) {
 	w.expect(3)
 }
 
-func TestABusyTailShowsALineThatIsLaterThanHot(t *testing.T) {
-	known.Bug(t, "bug-busy-tail-skips-late-lines.md", func(t *testing.T) {
-		w := newWorld(t)
-		a := w.shards[0][0]
-		w.drain(0, a)
-		for range 2 {
-			w.now = w.now.Add(time.Minute)
-			w.write(w.batch("error", 0), w.shards[0][:]...)
-			w.drain(0, a)
-		}
-		w.forgetAll()
+func TestABusyTailShowsALineThatIsLaterThanHot(t *testing.T) { showsALineThatIsLaterThanHot(t, true) }
+
+func TestAResumedBusyTailShowsALineThatIsLaterThanHot(t *testing.T) {
+	known.Bug(t, "bug-busy-tail-skips-late-lines.md", func(t *testing.T) { showsALineThatIsLaterThanHot(t, false) })
+}
+
+func showsALineThatIsLaterThanHot(t *testing.T, connected bool) {
+	w := newWorld(t)
+	w.connected = connected
+	a := w.shards[0][0]
+	w.drain(0, a)
+	for range 2 {
 		w.now = w.now.Add(time.Minute)
+		w.write(w.batch("error", 0), w.shards[0][:]...)
 		w.drain(0, a)
-		for _, r := range w.shards[0] {
-			w.evict(r, 12*time.Second)
-		}
-		w.write(w.batch("error", 90*time.Second), w.shards[0][:]...)
-		w.drain(0, a)
-		w.expect(3)
-	})
+	}
+	w.forgetAll()
+	w.now = w.now.Add(time.Minute)
+	w.drain(0, a)
+	for _, r := range w.shards[0] {
+		w.evict(r, 12*time.Second)
+	}
+	w.write(w.batch("error", 90*time.Second), w.shards[0][:]...)
+	w.drain(0, a)
+	w.expect(3)
 }

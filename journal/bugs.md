@@ -31,6 +31,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Not reproduced
 
+- [A cluster of three once did not form](bug-cluster-once-did-not-form.md)
 - [Two long stalls on a crowded machine were never explained](bug-unexplained-stalls.md)
 
 ## Undecidable

@@ -196,7 +196,7 @@ func (a *Agent) keep() {
 // concerns reports whether the change from old to m touches this node's
 // shards, its peers, or what is common to every member.
 func (a *Agent) concerns(old, m *shardmap.Map) bool {
-	if old == nil || old.CommonSum() != m.CommonSum() || len(old.Shards) != len(m.Shards) {
+	if old == nil || old.CommonSum() != m.CommonSum() || !old.SameGateways(m) || len(old.Shards) != len(m.Shards) {
 		return true
 	}
 	self := a.identity.Load().Node

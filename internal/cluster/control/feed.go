@@ -44,7 +44,7 @@ func (f *feed) advance(m *shardmap.Map) (concerned func(shardmap.NodeID) bool) {
 	if old == nil {
 		old, f.recent = &shardmap.Map{}, map[uint64]issued{}
 	}
-	everyone := f.current == nil || old.CommonSum() != m.CommonSum()
+	everyone := f.current == nil || old.CommonSum() != m.CommonSum() || !old.SameGateways(m)
 	f.current, f.encoded = m, map[uint64][]byte{}
 	f.recent[m.Version] = issued{m.Sum(), m.CommonSum(), m.Settings.Latest()}
 	delete(f.recent, m.Version-sumsKept)

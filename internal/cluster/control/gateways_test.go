@@ -95,6 +95,9 @@ func TestAGatewayThatMovesOrIsEmptiedIsListedOnce(t *testing.T) {
 	if list := w.c.current.Gateways; len(list) != 1 || list[0].ID != 8 {
 		t.Errorf("the map lists %+v", list)
 	}
+	if w.beat(w.nodes[0]); !w.nodes[0].received.ListsGateway(8) {
+		t.Error("a node does not hear of it at once")
+	}
 }
 
 func TestAGatewayThatStopsLeavesItsMarksInTheMap(t *testing.T) {

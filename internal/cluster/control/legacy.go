@@ -65,8 +65,7 @@ func (m *Member) keepLegacy(ctx context.Context, e *etcd, d decision) {
 func (c *controller) legacy() msg.Legacy {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	own := c.etcd.heirloom.Load()
-	if !bequeaths(c.current) || own != nil && own.Legacy.Term != 0 && !c.inherited && c.roster.now < regroupTime {
+	if !bequeaths(c.current) || !c.roster.founded && !c.inherited && c.roster.now < regroupTime {
 		return msg.Legacy{}
 	}
 	legacy := msg.Legacy{Term: c.term, Version: c.current.Version, CaughtUp: slices.Sorted(maps.Keys(c.caughtUpWith))}

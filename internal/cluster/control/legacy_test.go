@@ -28,3 +28,16 @@ func TestALegacyCountsOnlyIfMostOfControlHaveRunSince(t *testing.T) {
 		}
 	}
 }
+
+// It may have restarted, and so hold none itself.
+func TestANewControllerOverwritesNoLegacyBeforeItCanTakeThatUp(t *testing.T) {
+	w := listingWorld(t, 3)
+	w.elect(w.c.current)
+	w.c.term = 7
+	w.run(3 * modelTick)
+	early := w.c.legacy()
+	w.run(regroupTime)
+	if late := w.c.legacy(); early.Term != 0 || late.Term != 7 {
+		t.Errorf("it left %+v, and later %+v", early, late)
+	}
+}

@@ -44,3 +44,11 @@ func (g *Gateway) Walk(c *pb.Codec) {
 func (m *Map) ListsGateway(id uint64) bool {
 	return slices.ContainsFunc(m.Gateways, func(g Gateway) bool { return g.ID == id && !g.Gone })
 }
+
+// SameGateways reports whether two maps list the same, apart from what only control reads.
+func (m *Map) SameGateways(other *Map) bool {
+	return slices.EqualFunc(m.Gateways, other.Gateways, func(a, b Gateway) bool {
+		a.Behind = b.Behind
+		return a == b
+	})
+}

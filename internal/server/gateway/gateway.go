@@ -165,7 +165,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		if health.slow() {
 			return errors.New("this gateway is far slower than the others")
 		}
-		return nil
+		return vouchWithin(ctx, maps, readyPatience)
 	})
 
 	trail := audit.NewLog(env.Log.Handler())

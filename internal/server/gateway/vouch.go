@@ -10,14 +10,22 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/member"
 )
 
-// vouchPatience is how long a request with no deadline of its own waits for the latest settings.
-const vouchPatience = time.Second
+const (
+	// vouchPatience is how long a request with no deadline of its own waits for the latest settings.
+	vouchPatience = time.Second
+	// readyPatience is well within a health check's usual timeout.
+	readyPatience = 250 * time.Millisecond
+)
 
 func vouch(ctx context.Context, maps *agent.Agent) error {
+	return vouchWithin(ctx, maps, vouchPatience)
+}
+
+func vouchWithin(ctx context.Context, maps *agent.Agent, patience time.Duration) error {
 	if maps.Current() == nil { // There are no old settings to go by.
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return maps.Vouch(ctx)
 }

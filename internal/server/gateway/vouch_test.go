@@ -124,3 +124,25 @@ func (s *secured) startGateway(name string) {
 	m.Start()
 	s.members = append(s.members, m)
 }
+
+func TestAGatewayWithNoLeaseIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{})
+	await := func(want int) {
+		clustertest.Eventually(t, fmt.Sprint("/ready to answer ", want), func() error {
+			response, err := http.Get(c.URL() + "/ready")
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if response.StatusCode != want {
+				return errors.New(response.Status)
+			}
+			return nil
+		})
+	}
+	clustertest.KillAll(append(c.Nodes[:2:2], c.Controls...))
+	await(http.StatusServiceUnavailable)
+	c.Nodes[0].Start()
+	await(http.StatusOK)
+}

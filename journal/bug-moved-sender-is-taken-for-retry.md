@@ -18,7 +18,7 @@ By the code, the same holds for a role that has moved, and on an upgraded cluste
 
 **Cost.** A few bytes for each such batch. A retry that crosses a move has its first try read.
 
-**What is left.** Batches from before version 5 cannot tell two senders that both used one key and body for one dataset before the move. Nor can a replica tell a sender with no tenant from a tenant of before version 4, whose IDs are the same. Those releases took such requests for one, too.
+**What is left.** [Earlier releases' batches](bug-old-batch-does-not-show-its-sender.md) cannot always tell two senders apart.
 
 **What failed.** Putting the alias and the roles into the IDs. An independent test found a retry stored twice, and a delete undone, when its token had gained a role. Arrivals alone miss another sender's request from before the move, and a retry renews them.
 

@@ -1,6 +1,6 @@
 # Lines that are restored while senders write stay for up to twice the retention
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the operator's tools.
 
@@ -16,6 +16,8 @@ Emptying the overdue batches in place was built next. A batch of no lines keeps 
 But every reader takes such a batch for the real one. A store claimed to show all 50, so a count would drop their live diverted copies. One that was read back and given a new arrival, as a backup and a restore do,
 made another store take the real batch for a repeat, and keep none of its lines. Nodes of earlier releases would do both with a segment that they had copied. That trades a late deletion for a loss, so it was dropped too.
 
-**What a fix needs.** A new version of the segment format, whose segments can lack some of their positions, and which no node writes until all can read it. No fix within today's format is left to try.
+**Fix.** Segments can now lack some of their positions, as datasets needed. One of only the default dataset records its earliest arrival too, and is trimmed once that is overdue. Its pieces merge across the holes.
+
+**Cost.** Such a segment is rewritten up to five times. One that release 0.3.1 or an earlier one wrote still goes only as a whole, unless it is merged first.
 
 **Test.** `TestLinesRestoredBesideLiveOnesExpireInTime` in `internal/storage/store`.

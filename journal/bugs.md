@@ -15,7 +15,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
-- [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [An upload that lands over 2 minutes late can follow "erased"](bug-very-late-upload-follows-erasure.md)
@@ -46,6 +45,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
+- [A batch of an earlier release does not show whose it is](bug-old-batch-does-not-show-its-sender.md)
 - [A loss of power takes a pipe's last lines](bug-power-loss-empties-a-pipe.md)
 - [A retry is stored twice if all its times lie just after a whole second](bug-precise-retry-is-stored-twice.md)
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
@@ -399,6 +399,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Some of other tools' habits are searched for as text, with no hint](bug-plain-looking-habits-get-no-hint.md)
 - [The test of queries fails by chance on a network with two stars](bug-plain-matcher-knows-one-star.md)
 - [The check that the fault tool catches a skipped barrier fails by chance](bug-planted-bug-is-missed-by-chance.md)
+- [A precise retry is stored twice across a delete of other lines](bug-precise-retry-doubles-across-a-delete.md)
+- [A precise retry is stored twice if control stops while adding shards](bug-precise-retry-doubles-at-a-fence.md)
 - [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
 - [Gateways went by a sign-in provider's old addresses until they restarted](bug-provider-changes-need-a-restart.md)
 - [A pushed line with an empty `time`, and then another, reads back changed](bug-pushed-text-changes-repeated-time.md)
@@ -477,6 +479,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A damaged manifest brought deleted lines back](bug-restore-trusts-damaged-manifest.md)
 - [A restore undid a sign-out](bug-restore-undoes-sign-out.md)
 - [A restored chain could lack a line that had been sent again](bug-restored-chain-once-lacked-its-line.md)
+- [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [The parts of one restore refused each other's lines](bug-restored-parts-refuse-each-other.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)
 - [A resumed backup kept part of a removed dataset](bug-resumed-backup-keeps-removed-dataset.md)
@@ -753,6 +756,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
 - [A dataset that was removed before the upgrade came back in a restore](bug-upgrade-forgets-removed-dataset.md)
 - [After an upgrade, an old delete took lines that it had spared](bug-upgrade-widens-old-delete.md)
+- [An upgraded cluster still refuses backlogs beside a missing shard](bug-upgraded-cluster-keeps-blind-survey.md)
 - [An upgraded cluster took one dataset's lines for another's first try](bug-upgraded-cluster-loses-second-datasets-copy.md)
 - [A gateway that is upgraded after a restore takes backups with no lineage](bug-upgraded-gateway-lacks-the-lineage.md)
 - [`stats values(f) by g` passes its deadline](bug-values-by-group-passes-deadline.md)

@@ -60,7 +60,7 @@ A request that is sent again after a delete must be stored anew, as a corrected 
 | option | why not |
 | --- | --- |
 | Hash again while a delete lists the batch | Ingest would stop whenever a delete's record could not be fetched. And a list lacks the batches that only its query covers |
-| **Hash the IDs of all deletes into the key** | Chosen. A retry that crosses an unrelated delete is stored twice. Replicas refuse it from [a gateway that has missed one](bug-missed-delete-swallows-resend.md) |
+| **Hash the IDs of all deletes into the key** | Chosen. A retry that crosses an unrelated delete [is looked for under its earlier key](bug-precise-retry-doubles-across-a-delete.md). Replicas refuse it from [a gateway that has missed one](bug-missed-delete-swallows-resend.md) |
 
 ## Homes
 
@@ -69,7 +69,7 @@ Now every home follows from the ID. That has three costs. A dead shard's share o
 And a home may be undecided at a growth's fence, for as long as control is stopped.
 
 At first every request waited there: with control killed, none was saved. Sending a random ID past the fence to any old shard would have broken the rule on homes. So at a fence, the gateway draws IDs until one has the same home with
-and without the growth. Once a fence has held precise requests for 2 s, they give up their keys, and take such IDs too. A retry may then be stored twice, but otherwise most shippers would stop with control.
+and without the growth. Precise requests [wait there](bug-precise-retry-doubles-at-a-fence.md), as keyed ones do.
 A fence names a time 2 s ahead and lasts about 0.1 s, so in an ordinary growth only lines that are dated ahead wait. At first those [gave up their keys at once](bug-growth-repeats-lines-dated-ahead.md).
 
 Twelve senders with coarse times wrote to nine nodes on one machine, for 12 s of each fault. Every count equalled the lines acknowledged, and no request was refused.

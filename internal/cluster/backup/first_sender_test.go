@@ -47,3 +47,18 @@ func TestARetryWaitsForTheDeletesOfARestore(t *testing.T) {
 	}
 	expectCountIn(t, c, "default", "precise", 20)
 }
+
+func TestAPreciseRetryIsKnownAcrossADeleteOfOtherLines(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	send(t, c, "secret")
+	for _, query := range []string{"", "secret 1", "secret 2", "precise", "secret 3"} {
+		if query != "" {
+			deleteSoon(t, c, query)
+		}
+		if !sendPrecise(t, c, time.Minute) {
+			t.Fatalf("the request is refused after the delete of %q", query)
+		}
+		expectCountIn(t, c, "default", "precise", 20)
+	}
+}

@@ -20,6 +20,8 @@ type AskHeld struct {
 	Rules settings.Revision
 	// WantPayload asks for that of the batch that is found, with its ID and arrival.
 	WantPayload bool
+	// Intact, unless 0, counts only a batch of which no line is deleted, at a replica that has so many deletes.
+	Intact int
 	// SurveyFrom, unless 0, asks for Ahead and Diverted, once the replica has those Rules.
 	SurveyFrom int64
 	// Lease asks only for the node's Progress, by which the gateway will go for LeaseTime.
@@ -42,6 +44,7 @@ func (m *AskHeld) Walk(c *pb.Codec) {
 	pb.Bool(c, 15, &m.Exchange)
 	pb.Bytes(c, 16, &m.Surveys)
 	pb.Bool(c, 17, &m.WantPayload)
+	pb.Uint(c, 18, &m.Intact)
 }
 
 // Held answers AskHeld.
@@ -56,7 +59,7 @@ type Held struct {
 	Proven bool
 	// The answer covers every batch that this replica will take under rules before Rules, and that any member will before Settled.
 	Rules, Settled settings.Revision
-	// Ahead covers the earliest time of each batch, from SurveyFrom on, and Past those before. Diverted covers the times of the diverted ones.
+	// Ahead covers the earliest time of each batch, from SurveyFrom on, and Past every time. Diverted covers the times of the diverted ones.
 	Ahead, Past, Diverted []shardmap.Span
 	// Surveys answers an Exchange.
 	Surveys []byte

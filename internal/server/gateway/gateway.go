@@ -134,7 +134,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Writer: writes, Stored: writer.Stored, Pacer: senderPacer, Caller: guard.Caller, Metrics: env.Metrics, Log: env.Log, Dir: env.Dir,
 		Now: searches.ArrivalTime, SyslogZone: config.SyslogZone, ElasticVersion: config.ElasticVersion, Vouch: maps.Vouch,
 		Token: guard.GrantName, Access: guard.Access, Meter: meter, Peers: maps, Map: maps.Current, Informed: maps.Informed, CutOff: writer.CutOff,
-		AreNew: writer.AreNew, Roles: func(ctx context.Context) []string { return guard.PrincipalOf(ctx).Roles },
+		AreNew: writer.AreNew, IsIntact: writer.IsIntact, Roles: func(ctx context.Context) []string { return guard.PrincipalOf(ctx).Roles },
 		Rate: func(token string) uint64 {
 			if m := maps.Current(); m != nil {
 				return m.RateOf(token)

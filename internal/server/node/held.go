@@ -4,6 +4,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
@@ -41,8 +42,10 @@ func (n *Node) held(m *msg.AskHeld) *msg.Held {
 }
 
 func lookFor(snapshot *store.Snapshot, m *msg.AskHeld, ref line.BatchRef, answer *msg.Held) error {
-	trace, err := snapshot.TraceOf(ref, m.WantPayload)
-	if b := trace.Batch; b != nil && !trace.Expired {
+	trace, err := snapshot.TraceOf(ref, m.WantPayload || m.Intact > 0)
+	if m.Intact > 0 {
+		trace.Taken = trace.Batch != nil && len(snapshot.Deleted()) >= m.Intact && segment.IsIntact(trace.Batch, snapshot.Deleted())
+	} else if b := trace.Batch; b != nil && !trace.Expired {
 		answer.Payload, answer.ID, answer.Arrival = string(b.Payload), b.ID, b.Arrival
 	}
 	answer.Any, answer.Expired = trace.Taken && !trace.Expired, answer.Expired || trace.Taken && trace.Expired

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
@@ -38,4 +40,10 @@ func Erase(b *line.Batch, set deletion.Set) (Erased, error) {
 		erased.Batch.Payload = EncodeBatch(records)
 	}
 	return erased, nil
+}
+
+// IsIntact reports whether a batch that Blanked has given has all its lines.
+func IsIntact(b *line.Batch, set deletion.Set) bool {
+	records, err := DecodeBatch(b.Payload)
+	return err == nil && !set.Removes(b) && !slices.ContainsFunc(records, func(r line.Record) bool { return deletion.IsBlank(&r) })
 }

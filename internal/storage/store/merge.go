@@ -28,7 +28,7 @@ type mergeLimits struct {
 
 // mergeLimits and the use of its result need mu held.
 func (s *Store) mergeLimits() mergeLimits {
-	mixed := func(sum *summary) bool { return sum.firstMixed != math.MaxInt64 }
+	mixed := func(sum *summary) bool { return sum.mixed }
 	return mergeLimits{s.maxArrivalSpan, len(s.horizons) > 0 || s.horizon > 0 && slices.ContainsFunc(s.view.summaries, mixed)}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -20,14 +21,16 @@ type summary struct {
 	segment.Info
 	// firstToExpire is the least MaxArrival of any of the files.
 	firstToExpire int64
-	// firstMixed is the earliest arrival in the files that have other datasets than the default one.
-	firstMixed int64
+	// firstKnown is the earliest arrival in the files that record theirs.
+	firstKnown int64
+	// mixed says that some file has other datasets than the default one, or has been trimmed between its batches.
+	mixed bool
 	// oldLines are in files of an earlier format.
 	oldLines int64
 }
 
 func summarize(files []*file) *summary {
-	sum := &summary{firstToExpire: math.MaxInt64, firstMixed: math.MaxInt64}
+	sum := &summary{firstToExpire: math.MaxInt64, firstKnown: math.MaxInt64}
 	for _, f := range files {
 		sum.Lines += f.info.Lines
 		sum.Bytes += f.bytes
@@ -40,8 +43,10 @@ func summarize(files []*file) *summary {
 			sum.Datasets = sum.Datasets.Add(share)
 		}
 		for _, share := range f.info.Datasets {
-			sum.firstMixed = min(sum.firstMixed, share.MinArrival)
+			sum.firstKnown = min(sum.firstKnown, share.MinArrival)
 		}
+		sum.firstKnown = min(sum.firstKnown, cmp.Or(f.info.MinArrival, math.MaxInt64))
+		sum.mixed = sum.mixed || f.info.Datasets != nil || f.info.Gaps > 0
 		for _, span := range f.info.Spans.All() {
 			sum.Cover(span)
 		}

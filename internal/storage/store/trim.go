@@ -48,17 +48,17 @@ func (s *Store) noteSlack(before line.Horizons) {
 
 // nextToTrim returns the first file that has not expired, but may have a batch that is overdue, and whose rest fits in the space, or nil. The caller holds mu.
 //
-// A file of only the default dataset gets that far if it was merged under no retention, or a longer one. It
-// does not record its first arrival, so only the earliest of those files is looked at.
+// A file of only the default dataset gets that far if it was merged under no retention, or a longer one, or has restored
+// lines. Releases up to 0.3.1 did not record its first arrival, so only the earliest of their files is looked at.
 func (s *Store) nextToTrim(v *view, space vfs.Space) *file {
 	latest, sawDefault := s.latestHorizon(), false
 	for i := 0; i < len(v.summaries) && latest > 0; i++ {
-		if sawDefault && v.summaries[i].firstMixed >= latest {
+		if sawDefault && v.summaries[i].firstKnown >= latest {
 			continue
 		}
 		for _, f := range v.group(i) {
 			overdue := s.isOverdue(f.info)
-			if f.info.Datasets == nil {
+			if f.info.Datasets == nil && f.info.MinArrival == 0 {
 				overdue, sawDefault = !sawDefault && f.firstArrival.Load() < s.overdueBefore(0), true
 			}
 			if overdue && !s.expired(f) && !f.unwritable.Load() && s.hasRoomToTrim(f, space) {
@@ -72,8 +72,11 @@ func (s *Store) nextToTrim(v *view, space vfs.Space) *file {
 // mayTrim reports whether some file is due, whatever the room. The caller holds mu.
 func (s *Store) mayTrim() bool { return s.nextToTrim(s.view, vfs.Space{}) != nil }
 
-// isOverdue reports whether a file with other datasets than the default one has a batch that is overdue. The caller holds mu.
+// isOverdue reports whether a file that records its earliest arrivals has a batch that is overdue. The caller holds mu.
 func (s *Store) isOverdue(info *segment.Info) bool {
+	if info.MinArrival != 0 {
+		return info.MinArrival < s.overdueBefore(0)
+	}
 	return slices.ContainsFunc(info.Datasets, func(share segment.Share) bool { return share.MinArrival < s.overdueBefore(share.Dataset) })
 }
 

@@ -67,6 +67,21 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	return Absent, err
 }
 
+// IsIntact reports whether each batch of a keyed request is at its home, and untouched by so many deletes. In doubt it says no.
+func (w *Writer) IsIntact(ctx context.Context, req Request, deletes int) bool {
+	ctx, cancel := context.WithTimeout(ctx, divertAfter)
+	defer cancel()
+	sight, intact := w.sightOf(settings.Revision{}, 0), false
+	for b := range req.cut(line.BatchID{}) {
+		home, _ := sight.layout.HomeOf(b.BatchRef)
+		intact = sight.reaches(home) && w.askShard(ctx, &msg.AskHeld{Shard: home, Refs: []line.BatchRef{b.BatchRef}, Intact: deletes}).found()
+		if !intact {
+			break
+		}
+	}
+	return intact
+}
+
 // keepText gives a batch the payload of its stored copy, if one was made before a revision.
 func (w *Writer) keepText(ctx context.Context, b *line.Batch, before settings.Revision) error {
 	found, err := w.find(ctx, msg.AskHeld{Refs: []line.BatchRef{b.BatchRef}, Rules: before, WantPayload: true})

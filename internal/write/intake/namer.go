@@ -33,6 +33,8 @@ type namer struct {
 	content func() xxh3.Uint128
 	// own has the chunks so far, from the first whose times show the request to be its own key.
 	own []ownChunk
+	// crossed is how many of the last deletions the latest of those leaves out of its key.
+	crossed int
 	// last is how the latest chunk that kept any line was stored.
 	last     *way
 	version  shardmap.ClusterVersion
@@ -125,16 +127,16 @@ func (n *namer) digestByWay(f form) [32]byte {
 // refusalKey is for a request with no key. Another token's is no retry, whatever its bytes. Another address may be, behind a proxy.
 func (n *namer) refusalKey(f form) refusalKey {
 	key := refusalKey{n.digestByWay(f), n.token}
-	if deletes := n.appendDeletes(nil, f); len(deletes) > 0 && !f.sharedKeys {
+	if deletes := appendDeletes(nil, n.deletions, f); len(deletes) > 0 && !f.sharedKeys {
 		key.digest = sha256.Sum256(append(deletes, key.digest[:]...))
 	}
 	return key
 }
 
 // appendDeletes makes the name of a request with no key cover the cluster's deletes. Otherwise lines that are sent again after
-// their delete would be acknowledged as the deleted ones, and stay hidden. The price is that a retry which crosses any delete is stored twice.
-func (n *namer) appendDeletes(b []byte, f form) []byte {
-	for _, d := range n.deletions {
+// their delete would be acknowledged as the deleted ones, and stay hidden.
+func appendDeletes(b []byte, deletions []shardmap.Deletion, f form) []byte {
+	for _, d := range deletions {
 		if f.sharedKeys || !d.DeletesNothing() {
 			b = append(b, d.ID[:]...)
 		}

@@ -65,7 +65,7 @@ func (n *namer) ownDigest(f form) *[32]byte {
 	if n.origin != "" && !f.sharedKeys {
 		b = appendTexts(b, n.origin)
 	}
-	digest := new(sha256.Sum256(n.appendDeletes(b, f)))
+	digest := new(sha256.Sum256(appendDeletes(b, n.deletions[:len(n.deletions)-n.crossed], f)))
 	for _, chunk := range n.own {
 		digest = dated(chunk.earliest, chunkDigest(*digest, chunk.number, chunk.hash))
 	}
@@ -89,37 +89,21 @@ func (s *Service) awaitRestoredDeletes(ctx context.Context, n *namer, chunk norm
 	}
 }
 
-// A fence lasts about 0.1 s. One that has held requests for fencePatience suggests that control has stopped.
-const fencePatience, fencePoll = 2 * time.Second, 10 * time.Millisecond
+// A retry is looked for across maxCrossedDeletes, if those came after its lines, or up to clockAhead before.
+const maxCrossedDeletes, clockAhead = 4, time.Minute
 
-// fenceWait says since when requests have waited at one step of a growth to so many shards.
-type fenceWait struct {
-	shards int
-	step   uint32
-	since  time.Time
-}
-
-// heldByFence waits for a growth that has yet to decide the chunk's home, and reports whether it has given up.
-// The chunk then goes without a key, like one with coarse times, and a retry may be stored twice.
-func (s *Service) heldByFence(ctx context.Context, chunk normal.Chunk) bool {
-	for {
-		layout := s.config.Map()
-		if layout == nil || !layout.LastGrowth().Fenced() {
-			return false
-		}
-		if _, decided := layout.HomesFor(slices.MaxFunc(chunk.Records, byTime).Time); decided {
-			return false
-		}
-		growth, wait := layout.LastGrowth(), s.fence.Load()
-		if wait == nil || wait.shards != growth.After || wait.step != growth.Step {
-			s.fence.CompareAndSwap(wait, &fenceWait{growth.After, growth.Step, time.Now()})
-		} else if time.Since(wait.since) >= fencePatience {
-			return true
-		}
-		if !sleep.For(ctx, fencePoll) {
-			return false // Its sender will retry, so it must keep its key.
+// lookPastDeletes gives the latest chunk its key from before some deletes, if it is stored under that, and they have taken none of its lines.
+func (s *Service) lookPastDeletes(ctx context.Context, n *namer, chunk normal.Chunk) {
+	book, err := s.rulebook()
+	if err == nil && s.config.IsIntact != nil && n.version >= shardmap.FifthClusterVersion {
+		earliest := n.own[len(n.own)-1].earliest - int64(clockAhead)
+		for n.crossed = 1; n.crossed <= min(len(n.deletions), maxCrossedDeletes) && n.deletions[len(n.deletions)-n.crossed].At > earliest; n.crossed++ {
+			if s.config.IsIntact(ctx, book.divide(book.present, n.request(chunk, false, n.present)).request, len(n.deletions)) {
+				return
+			}
 		}
 	}
+	n.crossed = 0
 }
 
 func byTime(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }

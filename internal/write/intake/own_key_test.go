@@ -136,8 +136,8 @@ func TestAPreciseRequestWaitsForTheListOfDeletes(t *testing.T) {
 	g.expect(g.post(ingestPath, string(textLines.Encode(preciseLines(1, 20)))), http.StatusServiceUnavailable, "", 0)
 }
 
-// Control may stop at a fence, and a sender that gave no key never had to wait for control.
-func TestAPreciseRequestGivesUpItsKeyOnlyWhereAFenceWouldHoldIt(t *testing.T) {
+// The store here takes what a real writer would hold until the fence opens.
+func TestAPreciseRequestKeepsItsKeyAtAFenceThatStaysShut(t *testing.T) {
 	g, layout := newGateway(t), &shardmap.Map{Shards: make([]shardmap.Shard, 2)}
 	g.service = intake.New(intake.Config{Writer: g.store, Map: func() *shardmap.Map { return layout }})
 	layout.BeginGrowth(make([]shardmap.Shard, 1))
@@ -148,10 +148,9 @@ func TestAPreciseRequestGivesUpItsKeyOnlyWhereAFenceWouldHoldIt(t *testing.T) {
 	g.expect(g.post(ingestPath, earlier), http.StatusOK, "", 40)
 	g.expect(g.post(ingestPath, earlier), http.StatusOK, "", 40)
 	g.expect(g.post(ingestPath, later), http.StatusOK, "", 80)
-	g.expect(g.post(ingestPath, later), http.StatusOK, "", 120)
+	g.expect(g.post(ingestPath, later), http.StatusOK, "", 80)
 	layout.OpenNewShards(nil)
-	g.expect(g.post(ingestPath, later), http.StatusOK, "", 160)
-	g.expect(g.post(ingestPath, later), http.StatusOK, "", 160)
+	g.expect(g.post(ingestPath, later), http.StatusOK, "", 80)
 }
 
 func TestAPreciseRequestKeepsItsKeyAtAFenceThatOpens(t *testing.T) {

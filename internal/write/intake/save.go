@@ -144,11 +144,12 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
 		defer cancel()
 		keyed := j.key != "" || identified()
-		if !keyed && (names.isOwnKey() || ingest.CannotRecur(chunk.Records) && !s.heldByFence(ctx, chunk)) {
+		if !keyed && (names.isOwnKey() || ingest.CannotRecur(chunk.Records)) {
 			if err := s.awaitRestoredDeletes(ctx, names, chunk); err != nil {
 				return retry(err)
 			}
 			names.addToOwnKey(chunk)
+			s.lookPastDeletes(ctx, names, chunk)
 		}
 		request, p := names.pieceOf(chunk, keyed)
 		j.all.add(tallyOf(&request))

@@ -43,6 +43,8 @@ type Config struct {
 	Stored func(context.Context, ingest.Request, settings.Revision) (ingest.Evidence, error)
 	// AreNew is ingest.Writer's. It spares most requests the calls of Stored.
 	AreNew func([]line.Record, settings.Revision) bool
+	// IsIntact is ingest.Writer's. It may be nil.
+	IsIntact func(context.Context, ingest.Request, int) bool
 	// Roles returns those of the sender behind a context.
 	Roles func(context.Context) []string
 	// Pacer paces the reading and decoding, so that searches do not wait behind them.
@@ -95,7 +97,6 @@ type Service struct {
 	merges      merges
 	rates       tokenRates
 	book        atomic.Pointer[rulebook]
-	fence       atomic.Pointer[fenceWait]
 	overQuota   byteBudget // the bytes that wait in awaitOtherQuotas, by dataset
 	metrics     *metrics
 }

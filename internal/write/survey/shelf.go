@@ -86,6 +86,11 @@ func (s *Shelf) Add(whole ...Survey) {
 	restored := all[len(all)-1].Restored
 	all = slices.DeleteFunc(all, func(each Survey) bool { return each.Restored != restored })
 	all = slices.CompactFunc(all, func(a, b Survey) bool { return a.Rules == b.Rules })
+	for i := len(all) - 2; i >= 0; i-- { // A later survey's past has all that an earlier one's would.
+		if !all[i].KnowsPast {
+			all[i].KnowsPast, all[i].past = all[i+1].KnowsPast, all[i+1].past
+		}
+	}
 	for len(all) > maxSurveys || len(all) > 1 && len(pb.Append(nil, &all)) > maxShelfBytes {
 		all = all[1:]
 	}

@@ -152,6 +152,7 @@ func (d *directory) walkInfo(c *pb.Codec) {
 		pb.Int(c, 5, &s.MaxArrival)
 	})
 	pb.Uint(c, 11, &info.Gaps)
+	pb.Int(c, 12, &info.MinArrival)
 	for _, s := range spans {
 		info.Cover(s)
 	}

@@ -217,6 +217,9 @@ func (b *builder) sumUpDatasets(batches []line.Batch) {
 		shares = shares.Add(table.Share{Dataset: batches[i].Dataset, MinArrival: batches[i].Arrival, MaxArrival: batches[i].Arrival})
 	}
 	b.info.Datasets = shares.ForInfo()
+	if b.info.Datasets == nil && len(shares) > 0 {
+		b.info.MinArrival = shares[0].MinArrival
+	}
 }
 
 // divertedLines returns 1 for each line of a diverted batch, by input number.

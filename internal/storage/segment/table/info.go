@@ -17,6 +17,8 @@ type Info struct {
 	// Spans cover the time of every line.
 	Spans      Spans
 	MaxArrival int64
+	// MinArrival is 0 unless this is a segment that records it.
+	MinArrival int64
 	Lines      int64
 	// Diverted is the number of diverted batches.
 	Diverted int

@@ -1,0 +1,11 @@
+# A batch of an earlier release does not show whose it is
+
+State: undecidable
+
+**Found by** an independent test of [the fix for moved senders](bug-moved-sender-is-taken-for-retry.md).
+
+**The two histories.** Before cluster version 5, a request goes to a dataset by an alias in one, and by the dataset's name in the other. The alias moves, and the same key and body come by it. That is a retry in the first history, and a new request in the second. The stored batch is the same.
+
+**What happens.** It counts as a retry, as it would have without the move. To store it would repeat every true retry, and undo deletes.
+
+A request with no tenant likewise has the IDs of a tenant's equal one from before version 4, so replicas take it for that. Other IDs would make every such sender's retry cross the upgrade.

@@ -8,9 +8,11 @@ State: fixed
 
 **Cause.** A copy had to stand between the signs that surround a field's value.
 
-**Fix.** The signs of sentences and URLs bound a copy too. A field is taken for a copy of such a piece only if it has 6 bytes, and looks like no word or host's name.
+**Fix.** The signs of sentences and URLs bound a copy too. A field is taken for a copy of such a piece only if it has 6 bytes, and a name such as `token` or `code`.
 
-**Cost.** An ID that stands in a masked URL is masked in its field too.
+**What went wrong.** The first fix went by the value's looks. An independent test showed it erasing `host=worker01` beside a masked `root@worker01`.
+
+**Cost.** A field with another name keeps a value that is masked as a piece of a URL. Give it a mask of its own.
 
 **Test.** `TestAMaskCoversCopiesAndNothingElse` in `internal/model/rules`.
 

@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** A directory was sought only beside its old name.
 
-**Fix.** A run looks once, as it starts: where programs have files open for writing, and then outwards from the old place, within the file system.
+**Fix.** `ship` looks once, when another directory has taken the place: where programs have files open for writing, and then outwards from the old place, within the file system.
 
-**Cost.** A start after a directory was deleted and made again lists up to 50,000 names. A directory beyond those, whose writer `ship` cannot see, is reported as gone.
+**Cost.** The search for a directory that was deleted unseen lists up to 50,000 names. A directory beyond those, whose writer `ship` cannot see, is reported as gone.
 
 **Test.** `TestALogsDirectoryIsFoundUnderAnotherParent` in `internal/write/ship`.
+
+**What went wrong.** The first fix looked only as a run started. An independent test made the new directory just afterwards.

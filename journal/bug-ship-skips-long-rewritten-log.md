@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** `touch` sets the time of access too, and a write does not. A long log is sent again if it was written after it was last read.
 
-**Cost.** Fetching such a log over itself repeats it, as does `touch -m`.
+**Cost.** Fetching such a log over itself repeats it, as do `touch -m` and a truncation to its own size.
 
 **Test.** `TestALongLogIsSentAgainIfItWasWrittenAndNotIfItWasTouched` in `internal/write/ship`.
 

@@ -83,6 +83,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An alert rule could leave time between its runs' ranges](bug-alert-misses-lines-between-runs.md)
 - [A new webhook is not told of firing alerts](bug-alert-new-webhook-is-not-told.md)
 - [Refused notices hold up a rule's others](bug-alert-refused-notices-hold-up-others.md)
+- [A rule goes on while its lines are refused](bug-alert-runs-while-lines-are-refused.md)
 - [After a short outage, a rule runs before the senders have retried](bug-alert-short-outage-outruns-shipper.md)
 - [After an outage a rule skips most of its runs](bug-alert-skips-missed-runs.md)
 - [One machine's reboot loses every alert's state](bug-alert-state-lost-with-controller.md)
@@ -302,6 +303,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A masked secret stayed in a field](bug-mask-leaves-secret-in-field.md)
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
 - [A mask misses a copy beside a full stop or a slash](bug-mask-misses-copy-in-a-path.md)
+- [A mask misses a member whose name a label has](bug-mask-misses-member-beside-label.md)
 - [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)
 - [Masking many names took cubic time](bug-masked-names-stall-ingest.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)

@@ -93,7 +93,7 @@ const spanSteps = 16
 // spreadToFields covers in each value what is covered where the message has it after its name.
 // If the message has no such place, any place counts that is not another name's, as in an access log.
 func (c *cover) spreadToFields(views *view) {
-	named, unnamed := map[mention][]span{}, map[string][]span{}
+	named, unnamed, pieces := map[mention][]span{}, map[string][]span{}, map[string][]span{}
 	for view := views; view != nil; view = view.from {
 		spans := view.fromText(c.message)
 		c.eachMention(view.text, c.values, func(at span, m mention, isPair bool) {
@@ -102,20 +102,26 @@ func (c *cover) spreadToFields(views *view) {
 			if m.name != "" && (isWhole || len(covered) > 0) {
 				named[m] = append(named[m], covered...)
 			}
-			if !isPair && (isWhole || isDistinctive(m.text)) {
+			if !isPair && isWhole {
 				unnamed[m.text] = append(unnamed[m.text], covered...)
+			} else if !isPair {
+				pieces[m.text] = append(pieces[m.text], covered...)
 			}
 			c.steps -= spanSteps * len(covered)
 		})
 	}
 	joinEach(named)
 	joinEach(unnamed)
+	joinEach(pieces)
 	for _, v := range c.values {
 		spans, isNamed := named[mentionOf(&v)]
 		if c.steps < 0 {
 			spans = []span{{End: len(v.text)}}
 		} else if !isNamed && !isCommonplace(&v) && !c.describesSender(v.name) {
 			spans = unnamed[v.text]
+			if len(pieces[v.text]) > 0 && mayBeSecret(&v) {
+				spans = joined(slices.Concat(spans, pieces[v.text]))
+			}
 		}
 		c.add(&v, spans)
 	}
@@ -127,13 +133,13 @@ func standsAlone(text string, at span) bool {
 	return (at.Start == 0 || endsToken[text[at.Start-1]] || endsToken[text[at.Start]]) && (after == "" || endsToken[after[0]] || endsToken[text[at.End-1]])
 }
 
-// isDistinctive tells a key or an ID from the words and hosts' names that a path or an address has by chance.
-func isDistinctive(text string) bool {
+// mayBeSecret reports whether a value is a copy even of a piece of a path or an address. Those have hosts, regions and versions by chance.
+func mayBeSecret(v *value) bool {
 	const leastBytes = 6
-	return len(text) >= leastBytes && !wordOrHost.MatchString(text)
+	return len(v.text) >= leastBytes && secretName.MatchString(v.name)
 }
 
-var wordOrHost = regexp.MustCompile(`^[A-Z]?[a-z]+([-_.][a-z]+)*(-\d{1,3})?$`)
+var secretName = regexp.MustCompile(`(?i)token|secret|passw|credential|session|signature|(?:key|code|pin|otp|auth)$`)
 
 func joinEach[K comparable](spans map[K][]span) {
 	for key := range spans {

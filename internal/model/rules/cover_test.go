@@ -27,6 +27,9 @@ func TestAMaskCoversCopiesAndNothingElse(t *testing.T) {
 		{`/reset/\S+`, record("GET /reset/Zq8x71/orders", "code", "Zq8x71", "table", "orders"), record("GET #", "code", "#", "table", "orders")},
 		{`word is \S+`, record("the word is sesame.", "word", "sesame"), record("the #", "word", "#")},
 		{`http://\S+`, record("to http://web-17/a", "host", "web-17"), record("to #", "host", "web-17")},
+		{`\w+@\S+`, record("to root@db1.example.com", "host", "db1.example.com"), record("to #", "host", "db1.example.com")},
+		{`10\.\S+`, record("from 10.1.22.3", "version", "1.22.3"), record("from #", "version", "1.22.3")},
+		{`user=\S+`, record("in", "user", "www", "user_2", "ann"), record("in", "user", "#", "user_2", "#")},
 		{`key=\S+`, record("monkey=a", "cache_key", "b"), record("mon#", "cache_key", "#")},
 		{`\bkey=\S+`, record("", "key", "a", "cache_key", "b", "monkey", "c"), record("", "key", "#", "cache_key", "b", "monkey", "c")},
 	} {

@@ -45,7 +45,11 @@ func (m *mask) spansAsPair(v *value) (covered []span) {
 	if !m.mayName(v.name) {
 		return nil
 	}
-	for _, name := range slices.Compact([]string{v.name, v.name[strings.LastIndexByte(v.name, '.')+1:]}) {
+	sent := strings.TrimSuffix(v.name, "_2") // Ingest numbers a member whose name a label has.
+	last := strings.LastIndexByte(sent, '.') + 1
+	names := []string{v.name, sent, v.name[last:], sent[last:]}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		for _, spelling := range pairSpellings {
 			text := v.text
 			if spelling[2] == `"` {

@@ -1,7 +1,7 @@
 package settings
 
 import (
-	"strings"
+	"slices"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -11,6 +11,9 @@ const maxExpandedBytes = 8 << 20
 
 // maxKeys is more than any section may have. The YAML package compares each pair of a mapping's keys.
 const maxKeys = 1024
+
+// ownTags are those that YAML defines.
+var ownTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!null", "!!timestamp", "!!binary", "!!seq", "!!map", "!!merge"}
 
 // sizes has the bytes that each anchored node stands for.
 type sizes map[*yaml.Node]int
@@ -24,7 +27,7 @@ func (anchors sizes) of(node *yaml.Node) (int, error) {
 	if err := refuseRepeatedKey(node); err != nil {
 		return 0, err
 	}
-	if strings.HasPrefix(node.Tag, "!") && !strings.HasPrefix(node.Tag, "!!") {
+	if node.Tag != "" && !slices.Contains(ownTags, node.Tag) {
 		return 0, errorAt(node.Line, "YAML takes %.80q for a tag, and would leave it out: put the whole value in quotes", node.Tag)
 	}
 	for _, child := range node.Content {

@@ -6,7 +6,7 @@ import (
 )
 
 func TestANegationIsNeverTakenForATag(t *testing.T) {
-	for _, match := range []string{"!service:pay level:debug", "! service:pay", "!(a OR b)"} {
+	for _, match := range []string{"!service:pay level:debug", "! service:pay", "!(a OR b)", "!!x y", "!<a> x"} {
 		if _, err := ParseFile("rules:\n- drop: true\n  match: " + match); err == nil || !strings.Contains(err.Error(), "quotes") {
 			t.Errorf("%s: %v", match, err)
 		}

@@ -1,6 +1,7 @@
 package alerting
 
 import (
+	"errors"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/alert"
@@ -44,8 +45,17 @@ func (e *entry) nextRun(now time.Time) (at time.Time, probe bool) {
 
 // mayHaveHeldUpSenders reports whether there are signs of an outage just before a run that began at some time.
 func (s *Service) mayHaveHeldUpSenders(e *entry, began, now time.Time) bool {
+	_, refused := s.config.LastWrites()
 	isRecent := func(trouble time.Time) bool { return began.Sub(trouble) < sendersPatience }
-	return e.state.IsLate(now) || !e.state.Evaluated.IsZero() && (e.failed || isRecent(s.returned) || isRecent(s.config.Refused()))
+	return e.state.IsLate(now) || !e.state.Evaluated.IsZero() && (e.failed || isRecent(s.returned) || isRecent(refused))
+}
+
+var errRefusing = errors.New("the gateway can save no lines, so the answer may lack some")
+
+// isRefusing reports whether every sender that has tried lately has failed. A few failures among many writes must not stop the rules.
+func (s *Service) isRefusing() bool {
+	saved, refused := s.config.LastWrites()
+	return time.Since(refused) < sendersPatience && time.Since(saved) >= sendersPatience
 }
 
 // awaitSenders follows the first answer after an outage, which may lack the lines that were refused meanwhile.
@@ -66,7 +76,7 @@ func (e *entry) finishProbe(at time.Time, err error) {
 func (e *entry) failRun(at time.Time, took time.Duration, err error, now time.Time) {
 	present := e.answered
 	e.state.Error, e.probe, e.answered, e.failed = err.Error(), true, time.Time{}, true
-	if e.run.failures >= outageFailures {
+	if e.run.failures >= outageFailures || errors.Is(err, errRefusing) {
 		e.lateSince, e.waited = time.Time{}, false
 	}
 	if !present.After(at) {

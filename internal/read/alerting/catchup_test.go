@@ -126,7 +126,13 @@ func TestARunJustAfterAShortOutageWaitsForSenders(t *testing.T) {
 		"a missing shard": func(w *world, until time.Time) {
 			w.do(func() { w.status = api.Partial })
 			time.Sleep(time.Until(until))
-			w.do(func() { w.status, w.refused = api.Complete, until })
+			w.do(func() { w.status, w.saved, w.refused = api.Complete, until, until })
+		},
+		"full disks": func(w *world, until time.Time) {
+			for ; time.Now().Before(until); time.Sleep(time.Second) {
+				w.do(func() { w.refused = time.Now() })
+			}
+			w.do(func() { w.saved = until })
 		},
 	} {
 		for _, end := range []time.Duration{-2 * time.Second, 3 * time.Second, 30 * time.Second} {
@@ -137,7 +143,7 @@ func TestARunJustAfterAShortOutageWaitsForSenders(t *testing.T) {
 					outage(w, due.Add(end))
 					time.Sleep(8 * time.Second)
 					w.do(func() { w.storms["pay"] = []time.Time{due.Add(-15 * time.Second), due.Add(55 * time.Second)} })
-					w.after(90*time.Second, "pay", firing, resolved)
+					w.after(time.Minute, "pay", firing, resolved)
 					w.after(0, settings.FailingAlert)
 				})
 			})
@@ -159,5 +165,17 @@ func TestARuleThatIsRemovedDuringItsRunDoesNotFire(t *testing.T) {
 		}
 		w.apply("alerts: []")
 		w.after(time.Minute, "pay")
+	})
+}
+
+func TestRulesGoOnWhileOnlySomeLinesAreRefused(t *testing.T) {
+	inWorld(t, 1, brief, func(w *world) {
+		w.toggle("pay")
+		for range 120 {
+			w.do(func() { w.saved, w.refused = time.Now(), time.Now() })
+			time.Sleep(time.Second)
+		}
+		w.after(0, "pay", firing)
+		w.after(0, settings.FailingAlert)
 	})
 }

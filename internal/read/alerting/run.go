@@ -52,6 +52,9 @@ func (s *Service) startRuns(ctx context.Context, due []*entry, needed float64, n
 		s.tasks.Go(func() {
 			began := time.Now()
 			answer, err := s.evaluate(ctx, rule, at)
+			if err == nil && s.isRefusing() {
+				err = errRefusing
+			}
 			s.runs.WithLabelValues(outcomeOf(err)).Inc()
 			ended := s.now()
 			s.update(func() {

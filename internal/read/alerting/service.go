@@ -39,8 +39,8 @@ type Config struct {
 	Now func() int64
 	// Query answers a query with a role's access.
 	Query func(ctx context.Context, role, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error)
-	// Refused returns when the gateway last failed to save some lines, by its own clock.
-	Refused func() time.Time
+	// LastWrites returns when the gateway last saved some lines, and last failed to, by its own clock.
+	LastWrites func() (saved, refused time.Time)
 	// Strain says how much other searches are waiting, from 0 to 1.
 	Strain func() float64
 	// Control puts a request to the controller.

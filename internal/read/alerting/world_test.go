@@ -59,8 +59,8 @@ type world struct {
 	took   map[string]time.Duration // by role
 	strain float64
 	deaf   bool // the receivers are down
-	// refused is when lines were last refused.
-	refused time.Time
+	// saved and refused are when lines last were.
+	saved, refused time.Time
 	// cut has the gateways that cannot reach control, and frozen until when each stands still in any call.
 	cut    map[int]bool
 	frozen map[int]time.Time
@@ -162,9 +162,9 @@ func (w *world) start(i int) {
 			delay(ctx, time.Duration(w.latency.Load()))
 			return cmp.Or(err, ctx.Err())
 		},
-		Refused: func() (at time.Time) {
-			w.do(func() { at = w.refused })
-			return at
+		LastWrites: func() (saved, refused time.Time) {
+			w.do(func() { saved, refused = w.saved, w.refused })
+			return saved, refused
 		},
 		Upgraded: func() bool { return true },
 		Settings: func() (s settings.Set) {

@@ -26,7 +26,7 @@ func newAlerting(env *member.Env, maps *agent.Agent, searches *search.Service, w
 	return alerting.New(alerting.Config{
 		Name: env.Name, URL: publicURL(env), Log: env.Log, Metrics: env.Metrics, FS: vfs.OS, Path: filepath.Join(env.Dir, alertsFile),
 		Settings: current, Now: searches.Now, Strain: searches.Strain, Control: maps.AskController, Post: alerting.Post,
-		Refused: writes.lastRefusal,
+		LastWrites: writes.last,
 		Upgraded: func() bool {
 			m := maps.Current()
 			return m == nil || m.ClusterVersion >= shardmap.SecondClusterVersion

@@ -2,29 +2,34 @@ package gateway
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
-// watchedWriter notes when lines could last not be saved. Their senders still have them.
+// watchedWriter notes when lines were last saved, and when they last could not be. Their senders still have those.
 type watchedWriter struct {
 	*ingest.Writer
-	refused atomic.Pointer[time.Time]
+
+	mu             sync.Mutex
+	saved, refused time.Time
 }
 
 func (w *watchedWriter) Write(ctx context.Context, request ingest.Request) error {
 	err := w.Writer.Write(ctx, request)
-	if err != nil {
-		w.refused.Store(new(time.Now()))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil {
+		w.saved = time.Now()
+	} else {
+		w.refused = time.Now()
 	}
 	return err
 }
 
-func (w *watchedWriter) lastRefusal() time.Time {
-	if at := w.refused.Load(); at != nil {
-		return *at
-	}
-	return time.Time{}
+func (w *watchedWriter) last() (saved, refused time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.saved, w.refused
 }

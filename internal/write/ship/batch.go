@@ -125,10 +125,10 @@ func (b *batch) commit() error {
 	if err := b.state.save(b.dir); err != nil {
 		return fmt.Errorf("saving progress: %w", err)
 	}
+	b.releaseSpools()
 	for _, r := range requests {
 		b.outbox.release(r)
 	}
-	b.releaseSpools()
 	// Memory follows the rate: a backlog's buffers go once it has been cleared.
 	if cap(b.text) > 8*len(b.text)+256<<10 {
 		b.text, b.compressed = nil, nil

@@ -24,7 +24,7 @@ func (f *file) noteDirectories() {
 		keys = append(keys, directoryKey(dir))
 	}
 	if info, err := os.Stat(string(f.At)); err == nil && os.SameFile(info, f.info) {
-		f.Directories = keys
+		f.Directories, f.Sought = keys, false
 	}
 }
 

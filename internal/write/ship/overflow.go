@@ -27,20 +27,32 @@ func (s *spool) text() *spool { return &spool{dir: filepath.Join(s.dir, textDir)
 
 // keepUnpacked takes the text at a place in a packed stream, before it is passed on.
 func (p *pipe) keepUnpacked(kept *spool, text []byte, place int64) error {
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
 	if kept.overflow == nil {
 		if !p.isOverflowing(kept) {
 			return nil
 		}
-		kept.overflow = &overflow{kept.text(), place}
-		kept.overflow.end = place
-		if err := os.Mkdir(kept.overflow.dir, 0o700); err != nil {
+		rest := kept.text()
+		if err := os.Mkdir(rest.dir, 0o700); err != nil {
 			return err
 		}
+		rest.end, kept.overflow = place, &overflow{rest, place}
 	}
-	if err := kept.overflow.append(text); err != nil || kept.dropped || kept.committed.Load() < kept.overflow.from {
-		return err
+	return kept.overflow.append(text)
+}
+
+// releasePacked deletes what only the text before a place needs. A failure only leaves it for later.
+func (s *spool) releasePacked(before int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.overflow == nil || before < s.overflow.from {
+		return
 	}
-	return kept.drop()
+	if !s.dropped {
+		_ = s.drop()
+	}
+	s.overflow.trim(before)
 }
 
 func (p *pipe) isOverflowing(kept *spool) bool {
@@ -65,7 +77,7 @@ func (s *spool) drop() error {
 	if err := os.WriteFile(filepath.Join(s.dir, droppedFile), nil, 0o600); err != nil {
 		return err
 	}
-	s.close()
+	s.closePart()
 	s.dropped = true
 	starts, err := s.parts()
 	for _, start := range starts {

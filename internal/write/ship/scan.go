@@ -26,9 +26,6 @@ const (
 // A log that is still moving at the end is not read until the next scan.
 func (t *tracker) scan() error {
 	moved := false
-	if !t.scanned {
-		t.findStrayed()
-	}
 	t.noteHomes()
 	for look := 0; look == 0 || len(t.moving) > 0 && look < maxLooks; look++ {
 		moved = moved || len(t.moving) > 0
@@ -39,6 +36,7 @@ func (t *tracker) scan() error {
 				return err
 			}
 		}
+		t.findStrayed()
 		candidates := t.list()
 		for _, f := range t.files {
 			if f.rotated {

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -37,10 +37,9 @@ type spool struct {
 	start spooled
 	// awaited says that it is its pipe's last, and that this run does not read that pipe.
 	awaited bool
-	// committed is how much of its text this run knows to be in the outbox.
-	committed atomic.Int64
 
-	// The rest belongs to the goroutine that reads the pipe.
+	// The rest belongs to the goroutine that reads the pipe. A commit takes mu to drop a packed stream.
+	mu             sync.Mutex
 	part           *os.File
 	landing        *landing
 	overflow       *overflow
@@ -167,6 +166,8 @@ func (r *partReader) Read(p []byte) (int, error) {
 
 // take reads a pipe that is ready, by way of the spool.
 func (s *spool) take(from *os.File, p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.dropped {
 		return from.Read(p)
 	}
@@ -231,6 +232,8 @@ func (s *spool) makeRoom() (err error) {
 }
 
 func (s *spool) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.closePart()
 	if s.overflow != nil {
 		s.overflow.close()

@@ -44,9 +44,8 @@ func (b *batch) releaseSpools() {
 			delete(b.state.Spools, s.name())
 			return true
 		}
-		s.committed.Store(progress.Offset)
 		if progress.Packed {
-			s.text().trim(progress.Offset)
+			s.releasePacked(progress.Offset)
 		} else {
 			s.trim(progress.Offset)
 		}

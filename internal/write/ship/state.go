@@ -50,6 +50,8 @@ type cursor struct {
 	At filename `json:"at,omitempty"`
 	// Directories has the directoryKey of each directory on that path, from the top.
 	Directories []uint64 `json:"directories,omitempty"`
+	// Sought says that the last of them was searched for in vain.
+	Sought bool `json:"sought,omitempty"`
 	// Modified is the file's time of modification when last seen, in Unix nanoseconds.
 	Modified int64 `json:"modified,omitempty"`
 	// Seen is when the cursor was made, in Unix nanoseconds.

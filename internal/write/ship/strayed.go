@@ -1,13 +1,14 @@
 package ship
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 )
 
-// A log's directory may move under another parent while ship is stopped. Nothing leads there, so a run
-// searches once, as it starts: where programs have their files open, and then outwards from where the directory was.
+// A log's directory may move under another parent while ship is stopped. Nothing leads there, so it is
+// searched for once, when another has taken its place: where programs have their files open, and then outwards from where the directory was.
 
 // maxSearchedNames bounds that search, however many directories are sought.
 const maxSearchedNames = 50_000
@@ -16,15 +17,20 @@ const maxSearchedNames = 50_000
 func (t *tracker) findStrayed() {
 	sought, listed := map[uint64]bool{}, subdirectories{}
 	var near []string
+	var strays []*cursor
 	for _, c := range t.idle {
-		if len(c.Directories) == 0 || c.Ended != 0 || !t.isSearchedFor(c) || c.awaitsHome() {
+		if len(c.Directories) == 0 || c.Sought || c.Deleted && t.scanned || !t.isSearchedFor(c) || c.awaitsHome() {
 			continue
 		}
-		if key := c.Directories[len(c.Directories)-1]; key != 0 && !sought[key] && directoryKey(listed.follow(c)) != key {
-			sought[key], near = true, append(near, filepath.Dir(string(c.Log)))
+		if key := c.Directories[len(c.Directories)-1]; key != 0 && directoryKey(t.directoryOf(c, listed)) != key {
+			sought[key], near, strays = true, append(near, filepath.Dir(string(c.Log))), append(strays, c)
 		}
 	}
-	t.strayed = findDirectories(sought, near)
+	found := findDirectories(sought, near)
+	maps.Copy(t.strayed, found)
+	for _, c := range strays {
+		c.Sought, t.batch.dirty = found[c.Directories[len(c.Directories)-1]] == "", true
+	}
 }
 
 // directoryOf returns the present path of the directory in which a cursor's file was.

@@ -36,3 +36,17 @@ func TestTheDirectoryOfAFileThatIsBeingWrittenIsInUse(t *testing.T) {
 		t.Errorf("%s is not listed: %v", dir, err)
 	}
 }
+
+func TestAStrayedDirectoryIsFoundOnceAnotherTakesItsPlace(t *testing.T) {
+	r := newRig(t, "logs/app.log")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.must(os.Mkdir(r.path("attic"), 0o700))
+	r.log("logs/app.log", "first")
+	r.ship()
+	r.log("logs/app.log", "unread")
+	r.rename("logs", "attic/old")
+	p := r.resting()
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.log("logs/app.log", "new")
+	p.storesEachLineOnce()
+}

@@ -77,6 +77,7 @@ type tracker struct {
 
 func (t *tracker) restore(s *state) {
 	t.idle, t.cutShort = slices.Clone(s.Cursors), map[string]fs.FileInfo{}
+	t.strayed = map[uint64]string{}
 	t.watches, t.descriptors = newWatchlist(s, t.patterns), newDescriptors()
 	t.dismissed, t.moving, t.homes = map[identity]fs.FileInfo{}, map[filename]bool{}, map[place]*departure{}
 }

@@ -101,7 +101,7 @@ func (f *follower) follow(ctx context.Context) error {
 		return errors.Join(err, f.printer.Flush())
 	case f.skipped || f.interrupted || len(f.missing) > 0:
 		return exitError{code: exitPartial}
-	case timedOut && (f.behind || time.Since(f.heard) > tailSilence):
+	case f.behind || time.Since(f.heard) > tailSilence:
 		f.notices.Warn("the tail ended behind, so the latest lines may be missing: the gateway was silent, or lines came faster than they were read")
 		return exitError{code: exitPartial}
 	}

@@ -73,9 +73,34 @@ func TestATailsBacklogHasTheLinesThatAreDatedAheadOrAGap(t *testing.T) {
 			}
 		}
 		_ = cmd.Wait()
-		lines, gap := strings.Count(printed.String(), `"line `), strings.Contains(printed.String(), `"gaps"`)
-		if code := cmd.ProcessState.ExitCode(); lines != 20+min(ahead, explore.BacklogAheadLines) || gap != (host == "many") || gap != (code == exitPartial) {
+		lines, gap := strings.Count(printed.String(), `"line `), strings.Contains(printed.String(), "dated ahead")
+		if code := cmd.ProcessState.ExitCode(); lines != 20+min(ahead, explore.BacklogAheadLines) || gap != (host == "many") || gap && code != exitPartial {
 			t.Errorf("with %d lines ahead, it printed %d, with a gap: %t, and exited %d", ahead, lines, gap, code)
 		}
+	}
+}
+
+func TestATailThatIsInterruptedWhileBehindSaysSo(t *testing.T) {
+	t.Parallel()
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = r.ParseForm()
+		fmt.Fprintln(w, `{"id":"1","time":"2027-01-05T10:00:00Z","message":"first"}`)
+		fmt.Fprintln(w, `{"checkpoint":{"cursor":"1","behind":true}}`)
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}))
+	defer gateway.Close()
+	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), "tail", "--url", gateway.URL, "*")
+	var said strings.Builder
+	cmd.Stderr = &said
+	out, err := cmd.StdoutPipe()
+	if err := errors.Join(err, cmd.Start()); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = bufio.NewReader(out).ReadString('\n')
+	_ = cmd.Process.Signal(os.Interrupt)
+	_ = cmd.Wait()
+	if code := cmd.ProcessState.ExitCode(); code != exitPartial || said.Len() == 0 {
+		t.Errorf("it said %q, and exited %d", said.String(), code)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	rememberFor = 8 * time.Second
 	// uncertainFor is how long settled batches stay in doubt if no replica remembers their log.
 	uncertainFor = 30 * time.Second
+	// keepsUpWithin allows for the time between two polls, and for the whole seconds of caughtUp.
+	keepsUpWithin = 2 * time.Second
 
 	gapUnsure    = "the tail left out lines that it may have shown already, from another replica or shard"
 	gapLoss      = "the shard accepted a loss, so lines that the tail had not reached may be gone"
@@ -180,7 +182,11 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 // expired first, which leaves no hole in the log of a replica that never had them.
 func (s *shardProgress) catchUp(m *msg.Tailed, now int64) (gap string) {
 	if s.caughtUp != 0 && s.caughtUp < m.Horizon.Arrival/1000 {
-		gap, s.caughtUp = gapAway, m.Horizon.Arrival/1000
+		// Only a dataset's removal puts a horizon ahead. Its lines are deleted, and a tail that keeps up has missed no others.
+		if m.Horizon.Arrival <= now || now-1000*s.caughtUp > keepsUpWithin.Milliseconds() {
+			gap = gapAway
+		}
+		s.caughtUp = m.Horizon.Arrival / 1000
 	}
 	if m.More {
 		now = min(now, m.Reached)

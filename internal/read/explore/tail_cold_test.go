@@ -133,3 +133,20 @@ func showsALineThatIsLaterThanHot(t *testing.T, connected bool) {
 	w.drain(0, a)
 	w.expect(3)
 }
+
+// The horizon of a dataset that has just been removed lies ahead.
+func TestTheRemovalOfADatasetIsAGapOnlyForATailThatIsBehind(t *testing.T) {
+	for behind, gaps := range map[time.Duration][]string{500 * time.Millisecond: nil, time.Minute: {gapAway}} {
+		w := newWorld(t)
+		a := w.shards[0][0]
+		w.drain(0, a)
+		w.now = w.now.Add(behind)
+		a.Expire(0, line.Horizon{Dataset: line.DatasetNamed("debug"), Arrival: w.now.Add(10 * time.Second).UnixNano()})
+		for range 40 {
+			w.write(w.batch("error", 0), a)
+			w.drain(0, a)
+			w.now = w.now.Add(500 * time.Millisecond)
+		}
+		w.expect(40, gaps...)
+	}
+}

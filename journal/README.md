@@ -177,6 +177,8 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [The node and the simulation share their hosting, and the checkers share little](one-host.md)
 - [A hundred thousand fresh seeds, and the 14 that failed](hundred-thousand-seeds.md)
 - [Checking the promises on real processes](fault-testing.md)
+- [Read the scheduler before blaming a busy machine](crowded-runs.md)
+- [Make weakened tests strict again](strict-again.md)
 - [Checking every answer over two billion lines](oracle.md)
 - [Measure four shapes, new queries and the whole page](workload.md)
 - [The baseline](baseline.md)

@@ -8,6 +8,6 @@ State: not reproduced
 In another run, the acknowledgements of seven unrelated clusters took 3 to 8 s for the same 20 s. No line was lost, and no answer was wrong.
 
 **Cause.** Not known. The seven clusters [shared one physical disk](fault-testing.md) with other work, and stalled and recovered together, which points
-to that disk. On a quieter machine each step of the outage takes under 5 s. Neither case has been run again under such a load.
+to that disk. On a quieter machine each step of the outage takes under 5 s. With 100 nodes, [crowding alone](crowded-runs.md) took a repair from 2.6 to 28 s. Neither case has been run again at its full size.
 
 **Test.** None shows it. `BenchmarkZoneOutage` in `internal/cluster/control` is the first case.

@@ -445,6 +445,6 @@ The checker now excuses each of those only if it has seen the batch on the other
 
 A later run added restores into a dataset, faults while a [commit is put off](deferred-commit.md), rolling to cluster version 3, and pieces of IDs in merged segments.
 It had 321 scenes and 4.8 million acknowledged lines, and found one wrong answer: [a retry that a growth repeated](bug-growth-repeats-lines-dated-ahead.md).
-With every core busy, it also missed 43 deadlines in 30,362. Under one fault, 84 reads in 18,041 were not complete, and 2 writes in 61,753 failed. Those were not traced.
+With every core busy, it also missed 43 deadlines in 30,362. Under one fault, 84 reads in 18,041 were not complete, and 2 writes in 61,753 failed. [Later runs](crowded-runs.md) traced such reads and deadlines to a lack of processors.
 
-`pause-builders` once got stuck at 10,000 lines a second, with three clusters on three cores: for 90 s no flush ended within the tool's 10 s. Alone on those cores, the same seed passed. We infer that it lacked CPU.
+`pause-builders` once got stuck at 10,000 lines a second, with three clusters on three cores: for 90 s no flush ended within the tool's 10 s. Alone on those cores, the same seed passed. [It lacked processors](crowded-runs.md#a-flush-that-did-not-end-for-90-s).

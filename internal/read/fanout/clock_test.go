@@ -150,3 +150,24 @@ func TestADistantGatewayThatIsALittleBehindEndsNoRangeEarly(t *testing.T) {
 		t.Errorf("its range ends at %d", r.now())
 	}
 }
+
+// A request that took 400 ms, and a reply that took 400 ms from a clock which had stepped by as much, give the same reading.
+func TestASlowReadingEndsARangeLateByNoMoreThanItTook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c clock
+		own := ownOffset()
+		lateBy := func() time.Duration {
+			r := c.read(c.offset.Load())
+			return time.Duration(r.now() - r.own)
+		}
+		c.take(pollOf(2, 0, own, own, own))
+		c.take(pollOf(2, 200*time.Millisecond, own+200*ms, own+200*ms, own+200*ms))
+		if late := lateBy(); late < 400*time.Millisecond || late > 400*time.Millisecond+2*drift {
+			t.Errorf("a range ends %v late", late)
+		}
+		c.take(pollOf(2, 0, own, own, own))
+		if late := lateBy(); late != 0 {
+			t.Errorf("after a quick reading, a range ends %v late", late)
+		}
+	})
+}

@@ -232,6 +232,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Importing an export puts every dataset in `default`](bug-import-recipe-merges-datasets.md)
 - [Several indented objects in one request are stored line by line](bug-indented-objects-are-fragments.md)
 - [A restore that stopped among its deletes is refused when it is run again](bug-interrupted-restore-is-refused.md)
+- [A tail that is interrupted while behind exits 0](bug-interrupted-tail-hides-its-lag.md)
 - [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
 - [Invalid UTF-8 in a field's name comes back changed](bug-invalid-utf8-in-a-name.md)
 - [Syslog from the host `2001:db8::17` is stored in the year 2001](bug-ipv6-host-is-a-year.md)
@@ -431,6 +432,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [An upload is acknowledged into a dataset that has been removed](bug-removed-dataset-acknowledges-upload.md)
 - [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)
+- [Removing a dataset gives open tails a false gap](bug-removed-dataset-gives-tails-a-gap.md)
 - [Removing a dataset made replicas forgive a lost batch of any dataset](bug-removed-dataset-hides-rollback.md)
 - [A rule that has been removed can still fire](bug-removed-rule-fires.md)
 - [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)

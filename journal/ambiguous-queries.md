@@ -28,3 +28,4 @@ The forms are [stuck text](bug-stuck-text-is-another-term.md), [Lucene's backsla
 | A mistyped value reads as 0 in a probe | No line has it, so 0 is right |
 | One pattern has `failed2` and `succeeded2` | A word with a digit is a variable part. The count and its lines agree |
 | LogQL's filters and `json` on a line whose text is not known | [Nothing stored can give that text](pushed-text.md) |
+| In a LogQL label's expression, `.` matches a newline, which Loki's manual denies | `error=~".*timeout.*"` would stop finding stack traces. No Loki was at hand to show what it does |

@@ -278,6 +278,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two pushed streams count as one series](bug-logql-merges-streams.md)
 - [A line filter misses text that overlaps a colour code](bug-logql-misses-text-in-colour-codes.md)
 - [A label that one LogQL operand names splits the other's series](bug-logql-operand-splits-the-other.md)
+- [LogQL reads `a or b and c` otherwise than Loki's manual](bug-logql-or-and-precedence.md)
 - [LogQL's parsers give other labels than Loki's](bug-logql-parsers-give-other-labels.md)
 - [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
 - [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/read/merge"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -45,5 +46,19 @@ func TestARuleYieldsOnTheNodes(t *testing.T) {
 		if reply, err := r.service.Evaluate(t.Context(), q, base, base.Add(time.Hour), time.Minute); err != nil || len(reply.Rows) == 0 {
 			t.Errorf("%s gives %+v, %v", q, reply, err)
 		}
+	}
+}
+
+func TestAStoredAlertAndACursorMayBeAmbiguous(t *testing.T) {
+	t.Parallel()
+	const q = `web\-17`
+	r := newRig(t, rigConfig{shards: 1})
+	r.fill(10, q)
+	if reply, err := r.service.Evaluate(t.Context(), q, base, base.Add(time.Hour), time.Minute); err != nil || *reply.Rows[0].Values["count()"] != 10 {
+		t.Errorf("the alert gives %+v, %v", reply, err)
+	}
+	earlier := firstCursor(q, merge.Descending, at(0), at(1e9))
+	if lines, _ := r.search("q", q, "newest", 100, "cursor", earlier.String()); len(lines) != 10 {
+		t.Errorf("the cursor gives %d lines", len(lines))
 	}
 }

@@ -95,17 +95,25 @@ func anchored(expr string) string { return "^(?s:" + expr + ")$" }
 func (p *parser) labelFilter() *labelFilter {
 	f := p.allLabelFilters()
 	for p.accept("or") {
-		f = &labelFilter{join: "or", left: f, right: p.allLabelFilters()}
+		f = &labelFilter{join: "or", left: f, right: p.oneLabelFilter()}
+		if p.acceptAnd() { // Loki's manual reads this from left to right, and its grammar does not.
+			p.fail("a or b and c needs parentheses: write (a or b) and c, or else a or (b and c)")
+		}
 	}
 	return f
 }
 
 func (p *parser) allLabelFilters() *labelFilter {
 	f := p.oneLabelFilter()
-	for p.accept("and", ",") || p.at("(") || isName(p.token) && !p.at("or", "unless") {
+	for p.acceptAnd() {
 		f = &labelFilter{join: "and", left: f, right: p.oneLabelFilter()}
 	}
 	return f
+}
+
+// acceptAnd reports whether another filter follows, after "and", a comma or a space.
+func (p *parser) acceptAnd() bool {
+	return p.accept("and", ",") || p.at("(") || isName(p.token) && !p.at("or", "unless")
 }
 
 func (p *parser) oneLabelFilter() *labelFilter {

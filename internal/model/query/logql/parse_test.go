@@ -98,3 +98,14 @@ func FuzzQuery(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAndAfterAnOrNeedsParentheses(t *testing.T) {
+	for filter, refused := range map[string]bool{
+		`a>1 or b>1 and c>1`: true, `a>1 or b>1, c>1`: true, `a>1 or b>1 c>1`: true,
+		`a>1 and b>1 or c>1 or d>1`: false, `(a>1 or b>1) and c>1`: false, `a>1 or (b>1 and c>1)`: false, `a>1 or b>1 | c>1`: false,
+	} {
+		if _, err := logql.Parse(`{} | ` + filter); (err != nil) != refused {
+			t.Errorf("%s: %v", filter, err)
+		}
+	}
+}

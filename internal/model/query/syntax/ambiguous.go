@@ -74,7 +74,7 @@ func (p *parser) noteTextBeforeQuotes(start int, pieces []query.Piece) {
 }
 
 // escapedSigns are those that Lucene's or grep's users put a backslash before.
-const escapedSigns = `+-=&|><!(){}[]^"~*?:\/. `
+const escapedSigns = `+-=&|><!(){}[]^"~*?:\/.@,#; `
 
 var escapedName = regexp.MustCompile(`^(?:[^\\]|\\[-+./()\[\]^])+$`)
 
@@ -122,8 +122,8 @@ var (
 // noteObject notes a JSON object that comes next as a value of field, or some members of one.
 func (p *parser) noteObject(field string) {
 	text := p.rest()[:min(len(p.rest()), maxOfferedLength)]
-	switch start := text[:min(len(text), maxHabitLength)]; {
-	case field == query.MessageField || !strings.HasPrefix(text, "{") && !strings.HasPrefix(text, `"`):
+	switch start := strings.TrimLeft(text[:min(len(text), maxHabitLength)], "*"); {
+	case field == query.MessageField || !strings.HasPrefix(start, "{") && !strings.HasPrefix(text, `"`):
 	case memberInObject.MatchString(start):
 		p.noteAmbiguity(p.at, 1, text[:1], text[:1], objectMessage)
 	case objectStart.MatchString(start):

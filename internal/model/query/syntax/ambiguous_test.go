@@ -48,6 +48,8 @@ func TestANewQueryMayNotBeAmbiguous(t *testing.T) {
 		`host!="w-1"*^0`:                     `Try: host!="w-1"*"0"`,
 		`-host:^web*"-my prod"`:              `Try: -host:"web"*"-my prod"`,
 		`-^x\-id:5`:                          `Try: -x-id:5`,
+		`^*{"id":42}*`:                       "stored as fields",
+		`mail:^ann\@x.com`:                   `Try: mail:"ann@x.com"`,
 		`a ^{"id":4`:                         "stored as fields",
 	})
 	for _, source := range []string{

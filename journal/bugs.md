@@ -51,6 +51,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
 - [A machine that reboots just after another has died leaves their shards missing](bug-reboot-beside-dead-peer.md)
 - [A retry is stored twice if the gateway that knows of its first try is out of reach](bug-refusal-is-out-of-reach.md)
+- [A removed gateway that starts beyond a cut within a minute answers without newer lines](bug-removed-gateway-restarts-with-standing.md)
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [A round date in a logged object moves a line that has only a clock](bug-round-payload-date-moves-a-line.md)
@@ -119,6 +120,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A chain of backups brought back a removed dataset](bug-chain-revives-removed-dataset.md)
 - [A change beside a dead node holds keyed requests while control is down](bug-change-beside-dead-node-needs-control.md)
 - [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
+- [A gateway that restarts cleanly is partial while control and a node are down](bug-clean-gateway-restart-loses-standing.md)
 - [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
 - [A line loses its only date, if the object that has it has no message or level](bug-clock-head-loses-its-date.md)
@@ -294,6 +296,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
 - [A line that was lost at the time of a delete comes back from a backup](bug-lost-line-escapes-a-delete.md)
 - [A keyed request waits for the records of deletes, for ever if one has been given up](bug-lost-record-refuses-ingest.md)
+- [Losing a zone with half of the nodes and the controller makes searches partial](bug-lost-zone-lapses-standing.md)
 - [A value with Lucene's backslashes finds nothing](bug-lucene-backslashes-find-nothing.md)
 - [One metric by a long made label kills every node](bug-made-labels-kill-all-nodes.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
@@ -330,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status --wait` waited for a moved control member's old address](bug-moved-control-blocks-status-wait.md)
 - [Control members that all get new addresses elect no controller, and do not say why](bug-moved-control-says-nothing.md)
 - [A moved sender's request is taken for the retry of an equal one](bug-moved-sender-is-taken-for-retry.md)
+- [A shard that is moved off old disks answers without waiting for their witness](bug-moved-shard-escapes-witnesses.md)
 - [A secret that a restore leaves out of one backup comes back from the next in the same command](bug-named-backup-keeps-no-secret-out.md)
 - [Times with a named zone or "p.m." are stored hours off](bug-named-zones-are-ignored.md)
 - [Control created a new cluster while a gateway still had the old one](bug-new-cluster-outruns-a-gateway.md)
@@ -430,6 +434,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refused request is stored twice once its tenant has moved](bug-refused-retry-doubles-across-dataset-move.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [A retry after a new mask splits counts from searches](bug-remasked-retry-splits-count-from-search.md)
+- [A gateway that is removed or emptied at once leaves no marks behind](bug-remove-gateway-skips-positions.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [An upload is acknowledged into a dataset that has been removed](bug-removed-dataset-acknowledges-upload.md)
 - [A resend repeats made-up lines once the others' dataset is removed](bug-removed-dataset-doubles-made-up-lines.md)

@@ -126,9 +126,9 @@ type Agent struct {
 	leaseWanted              chan struct{}
 	grants                   grants
 
-	// These are a gateway's.
-	standing  lease
-	gatewayID uint64
+	// These are a gateway's. firm is when its standing was last renewed by more than a minority, and awake when it last ran with no long break since.
+	standing, firm, awake lease
+	gatewayID             uint64
 	// lastMarks is set once it has stopped serving.
 	lastMarks atomic.Pointer[[]msg.ShowMarks]
 

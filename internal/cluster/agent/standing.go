@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
@@ -16,11 +17,11 @@ import (
 )
 
 // To a gateway, control and one node being down looks the same as a cut, beyond which they have accepted a loss and gone on.
-// Its standing is a second lease, which rules that out. The controller renews it, and so do all the nodes together. Most of them
+// Its standing is a second lease, which rules that out. The controller renews it, and so do all the nodes together. Half of them
 // will do for a gateway that the map lists, since a loss then waits for it, unless it has been away for long enough to be removed.
 
 const (
-	// standingFile holds a gateway's ID, and when its standing was last renewed, in Unix nanoseconds.
+	// standingFile holds a gateway's ID, and when it was last awake, in Unix nanoseconds.
 	standingFile = "standing"
 	// goodbyePatience is how long a gateway that stops waits for control to note that.
 	goodbyePatience = 500 * time.Millisecond
@@ -43,11 +44,27 @@ func (a *Agent) HasStanding() bool {
 	return true
 }
 
-// sufficeForStanding reports whether it is enough that some nodes know no more than m.
-func (a *Agent) sufficeForStanding(m *shardmap.Map, agrees func(shardmap.NodeID) bool) bool {
+// renewByNodes renews the standing, if it is enough that a quorum of nodes knew no more than m when they were asked.
+func (a *Agent) renewByNodes(m *shardmap.Map, agrees func(shardmap.NodeID) bool, asked time.Time) bool {
 	agreeing, all := m.CountNodes(agrees), m.NodesInUse()
-	awaited := m.ClusterVersion < shardmap.FifthClusterVersion || m.ListsGateway(a.gatewayID) && a.standing.age() < shardmap.StandingTime
-	return agreeing == all || 2*agreeing > all && awaited && !a.config.NeedsEveryNode
+	awaited := m.ListsGateway(a.gatewayID) && a.awake.age() < shardmap.StandingTime
+	switch {
+	case agreeing < all && a.config.NeedsEveryNode:
+		return false
+	case agreeing == all, m.ClusterVersion < shardmap.FifthClusterVersion, awaited && 2*agreeing >= all:
+		a.renewStanding(asked)
+	case awaited && a.firm.age() < shardmap.MinorityTime:
+		a.standing.asked.Store(&asked)
+	default:
+		return false
+	}
+	return true
+}
+
+func (a *Agent) stayAwake() {
+	if now := time.Now(); a.awake.age() < shardmap.StandingTime {
+		a.awake.asked.Store(&now)
+	}
 }
 
 // GatewayID is a gateway's, as in shardmap.Gateway.
@@ -59,14 +76,14 @@ func (a *Agent) loadStanding() {
 	if _, err := fmt.Sscanln(string(data), &a.gatewayID, &renewed); err != nil {
 		a.gatewayID = 1 + rand.Uint64N(1<<62)
 	} else if at := time.Unix(0, renewed); at.Before(time.Now()) {
-		a.standing.asked.Store(new(at.Add(-msg.LeaseTime))) // It must be renewed first.
+		a.awake.asked.Store(&at)
 	}
 }
 
-// saveStanding stores the time of the last renewal, if that is well past the one saved, and returns the one that now is.
+// saveStanding stores when the gateway was last awake, if that is well past the one saved, and returns the one that now is.
 func (a *Agent) saveStanding(saved time.Time) time.Time {
 	renewed := time.Unix(0, 0)
-	if at := a.standing.asked.Load(); at != nil {
+	if at := a.awake.asked.Load(); at != nil {
 		renewed = *at
 	}
 	if !a.isGateway() || renewed.Sub(saved) < msg.LeaseTime {
@@ -82,7 +99,9 @@ func (a *Agent) renewStanding(asked time.Time) {
 	if a.standing.age() >= msg.LeaseTime {
 		defer signal(a.arrived) // to have it saved
 	}
-	a.standing.asked.Store(&asked)
+	for _, l := range []*lease{&a.awake, &a.firm, &a.standing} {
+		l.asked.Store(&asked)
+	}
 }
 
 // SayGoodbye tells control, if it can, that a gateway has stopped serving, and hands over its marks. Nothing need then wait for it.
@@ -98,7 +117,8 @@ func (a *Agent) SayGoodbye(marksOf func(line.ShardID) shardmap.Marks) {
 	a.ReportNow()
 	ctx, cancel := context.WithTimeout(a.ctx, goodbyePatience)
 	defer cancel()
-	for a.Current().ListsGateway(a.gatewayID) && !a.cutOff() {
+	running := func(g shardmap.Gateway) bool { return g.ID == a.gatewayID && !g.Stopped }
+	for slices.ContainsFunc(a.Current().Gateways, running) && !a.cutOff() {
 		if !sleep.For(ctx, minHeartbeatGap) {
 			return
 		}

@@ -11,17 +11,20 @@ import (
 func TestWhenNodesAloneKeepAGatewaysStanding(t *testing.T) {
 	for name, c := range map[string]struct {
 		cut                      int
-		away                     time.Duration
+		away, alone              time.Duration
+		atFirst                  bool
 		unlisted, needsEveryNode bool
 		want                     bool
 	}{
-		"most nodes":                         {cut: 2, want: true},
-		"most nodes, after a restart":        {cut: 1, away: 30 * time.Second, want: true},
-		"half of the nodes":                  {cut: 3},
-		"most nodes, after a long absence":   {cut: 1, away: shardmap.StandingTime},
-		"most nodes, and it is not listed":   {cut: 1, unlisted: true},
-		"most nodes, and it needs every one": {cut: 1, needsEveryNode: true},
-		"every node":                         {away: time.Hour, unlisted: true, needsEveryNode: true, want: true},
+		"most nodes":                                 {cut: 2, want: true},
+		"most nodes, after a restart":                {cut: 1, away: 30 * time.Second, want: true},
+		"half of the nodes":                          {cut: 3, want: true},
+		"half of the nodes, after a long time alone": {cut: 3, alone: 5 * time.Minute, want: true},
+		"a minority":                                 {cut: 4, atFirst: true},
+		"most nodes, after a long absence":           {cut: 1, away: shardmap.StandingTime},
+		"most nodes, and it is not listed":           {cut: 1, unlisted: true},
+		"most nodes, and it needs every one":         {cut: 1, needsEveryNode: true},
+		"every node":                                 {away: time.Hour, unlisted: true, needsEveryNode: true, want: true},
 	} {
 		dir := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
@@ -39,10 +42,20 @@ func TestWhenNodesAloneKeepAGatewaysStanding(t *testing.T) {
 			synctest.Wait()
 			w.gateway.config.Dir, w.gateway.config.NeedsEveryNode = dir, c.needsEveryNode
 			w.gateway.loadStanding()
-			for i := range c.cut {
-				w.cut[i].Store(true)
+			cut := func(nodes int, d time.Duration) {
+				for i := range w.cut {
+					w.cut[i].Store(i < nodes)
+				}
+				time.Sleep(d)
 			}
-			time.Sleep(2 * time.Second)
+			if c.atFirst {
+				cut(0, 2*time.Second)
+				if cut(c.cut, shardmap.MinorityTime-time.Second); !w.gateway.HasStanding() {
+					t.Fatalf("%s: it does not outlast an election", name)
+				}
+			}
+			cut(len(w.cut), c.alone)
+			cut(c.cut, 3*time.Second)
 			for range 500 {
 				time.Sleep(300 * time.Millisecond)
 				if got, vouches := w.gateway.HasStanding(), w.vouchesWithin(0); got != c.want || !vouches {

@@ -78,6 +78,7 @@ func (a *Agent) KeepLease(call NodeCaller) {
 		case <-a.leaseWanted:
 		case <-timer.C:
 		}
+		a.stayAwake()
 		if a.standing.age() >= renewAfter && !a.renewFromNodes(call) {
 			sleep.For(a.ctx, renewRetry)
 		}
@@ -121,8 +122,7 @@ func (a *Agent) renewFromNodes(call NodeCaller) bool {
 				}
 			}
 		}
-		if quorum := m.IsQuorum(agrees); quorum && a.sufficeForStanding(m, agrees) {
-			a.renewStanding(began)
+		if quorum := m.IsQuorum(agrees); quorum && a.renewByNodes(m, agrees, began) {
 			a.otherLease.asked.Store(&began)
 			return true
 		} else if quorum && leaseDue == nil {

@@ -85,9 +85,11 @@ type controller struct {
 	// inherited is set once it has taken up a legacy, whose CaughtUp are knownEpochs.
 	inherited   bool
 	knownEpochs []shardmap.NodeID
-	// goneAt is since when this controller has known each listed gateway to be gone, by ID.
-	goneAt   map[uint64]time.Duration
-	lossNews lossNews
+	// leaving follows the listed gateways that have stopped or are gone, by ID.
+	leaving map[uint64]departure
+	// positionsDue, unless 0, is when positions can stand for the marks of a gateway that was excused without them.
+	positionsDue time.Duration
+	lossNews     lossNews
 }
 
 func newController(m *Member, e *etcd, revision int64) *controller {

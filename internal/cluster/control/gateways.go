@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,7 +32,7 @@ func (c *controller) listGateways(d *draft) {
 		return a.Address == b.Address && (a.State == shardmap.Removed) == (b.State == shardmap.Removed)
 	}
 	sameNodes := d.changed == nil || slices.EqualFunc(d.base.Nodes, d.changed.Nodes, sameNode)
-	list, goneAt := c.withServing(d.read()), map[uint64]time.Duration{}
+	list, leaving := c.withServing(d.read()), map[uint64]departure{}
 	for i := range list {
 		g := &list[i]
 		s := c.roster.sessionOf(*g)
@@ -42,18 +41,21 @@ func (c *controller) listGateways(d *draft) {
 		} else if s != nil && s.beat.Version >= g.Behind {
 			g.Behind = 0
 		}
-		if s != nil && s.beat.Stopping && !g.Gone {
-			g.Gone, g.Excused = true, true
+		if s != nil && s.beat.Stopping && !g.Stopped && !g.Gone {
+			g.Stopped, g.Excused = true, true
 			takeLastMarks(d, s.beat)
 		}
-		if g.Gone {
-			goneAt[g.ID] = cmp.Or(c.goneAt[g.ID], c.roster.now)
+		if g.Stopped || g.Gone {
+			leaving[g.ID] = c.seeOff(g)
 		}
 		silent := s == nil && c.roster.now > regroupTime || s != nil && c.roster.now-s.heard > excuseAfter
 		g.Excused = g.Excused || silent && c.recordPositions(d)
 	}
-	c.goneAt = goneAt
+	c.leaving = leaving
 	list = slices.DeleteFunc(list, c.hasLapsed)
+	if c.positionsDue != 0 && c.roster.now > c.positionsDue && c.recordPositions(d) {
+		c.positionsDue = 0
+	}
 	if !slices.Equal(list, d.read().Gateways) {
 		d.edit().Gateways = list
 	}
@@ -73,6 +75,9 @@ func (c *controller) withServing(m *shardmap.Map) []shardmap.Gateway {
 			i = slices.IndexFunc(list, func(g shardmap.Gateway) bool { return g.ID == entry.ID && !c.roster.sessionOf(g).serving() })
 		}
 		if i >= 0 {
+			if list[i].ID != entry.ID && !list[i].Excused { // Its marks went with its directory.
+				c.positionsDue = c.roster.now + quietAfter
+			}
 			entry.Behind = list[i].Behind
 			list[i] = entry
 		} else if len(list) < shardmap.MaxGateways {
@@ -82,10 +87,31 @@ func (c *controller) withServing(m *shardmap.Map) []shardmap.Gateway {
 	return list
 }
 
-// hasLapsed reports whether a gateway has been gone for so long that it would start without its standing.
+// departure is since when a gateway has been in its present state, and the version of the first map that may say so.
+type departure struct {
+	gone    bool
+	since   time.Duration
+	version uint64
+}
+
+// seeOff takes a gateway that has stopped, or is gone, towards leaving the list. One that stopped by itself may have
+// started again out of control's reach. So its time runs only once it cannot ask half of the nodes without learning that it is gone.
+func (c *controller) seeOff(g *shardmap.Gateway) departure {
+	state, known := c.leaving[g.ID]
+	g.Gone = g.Gone || known && c.roster.now-state.since > shardmap.StandingTime
+	if !known || state.gone != g.Gone {
+		state = departure{g.Gone, c.roster.now, c.current.Version + 1}
+	}
+	if g.Gone && g.Stopped && !c.mostNodesHave(state.version) {
+		state.since = c.roster.now
+	}
+	return state
+}
+
+// hasLapsed reports whether a gateway has been gone for so long that it has no standing, and would start without.
 func (c *controller) hasLapsed(g shardmap.Gateway) bool {
-	since, known := c.goneAt[g.ID]
-	return g.Gone && known && c.roster.now-since > shardmap.StandingTime
+	state := c.leaving[g.ID]
+	return g.Gone && state.gone && c.roster.now-state.since > shardmap.StandingTime
 }
 
 func takeLastMarks(d *draft, beat *msg.Heartbeat) {
@@ -133,7 +159,7 @@ func removeGateways(c *controller, d *draft, request api.AdminRequest) (string, 
 		var refusal error = badRequest{fmt.Errorf("there is no gateway named %q", name)}
 		for i, g := range list { // Several may have one name.
 			if g.Name == name && !c.roster.sessionOf(g).serving() {
-				list[i].Gone, list[i].Excused, refusal = true, true, nil
+				list[i].Gone, list[i].Stopped, list[i].Excused, refusal = true, false, true, nil
 			} else if g.Name == name && refusal != nil {
 				refusal = fmt.Errorf("gateway %s is running; stop it first", name)
 			}
@@ -142,6 +168,6 @@ func removeGateways(c *controller, d *draft, request api.AdminRequest) (string, 
 			return "", refusal
 		}
 	}
-	d.edit().Gateways = list
-	return diagnose.Subject("gateway", request.Names) + ": removed. An accepted loss stops waiting in a minute.", nil
+	d.edit().Gateways, c.positionsDue = list, c.roster.now+quietAfter
+	return diagnose.Subject("gateway", request.Names) + ": removed. An accepted loss stops waiting in a minute. Until then, start no removed gateway where it cannot reach control.", nil
 }

@@ -61,13 +61,14 @@ func TestALossWaitsForEachGatewayThatMayKeepItsStanding(t *testing.T) {
 		"heard":                           {nodesDown: 4, heard: true, least: msg.LeaseTime},
 		"silent, with most nodes":         {nodesDown: 4, least: time.Hour},
 		"silent since before an election": {nodesDown: 4, before: func(w *settingsWorld) { w.elect(w.c.current) }, least: time.Hour},
-		"silent, with half of the nodes":  {nodesDown: 3, least: msg.LeaseTime},
+		"silent, with half of the nodes":  {nodesDown: 3, least: time.Hour},
+		"silent, with a minority":         {nodesDown: 2, least: shardmap.MinorityTime + msg.LeaseTime},
 		"silent since a node was replaced": {
-			nodesDown: 3, before: func(w *settingsWorld) { w.nodes[5].Address = "elsewhere:1"; w.run(modelTick) }, least: time.Hour,
+			nodesDown: 2, before: func(w *settingsWorld) { w.nodes[5].Address = "elsewhere:1"; w.run(modelTick) }, least: time.Hour,
 		},
 		"removed": {nodesDown: 4, before: remove, least: shardmap.StandingTime + msg.LeaseTime},
-		"stopped": {
-			nodesDown: 4, least: shardmap.StandingTime + msg.LeaseTime,
+		"stopped, and perhaps started among most nodes": {
+			nodesDown: 4, least: time.Hour,
 			before: func(w *settingsWorld) { w.runWithGateway(modelTick, func(b *msg.Heartbeat) { b.Stopping = true }) },
 		},
 	} {
@@ -104,10 +105,36 @@ func TestAGatewayThatStopsLeavesItsMarksInTheMap(t *testing.T) {
 	w := listingWorld(t, 3)
 	mark := shardmap.Mark{Node: 1, Incarnation: 1, Epoch: w.c.current.Shards[0].Epoch, Pos: 9, Tag: 5}
 	w.runWithGateway(modelTick, func(b *msg.Heartbeat) { b.Stopping, b.Marks = true, []msg.ShowMarks{{Marks: shardmap.Marks{mark}}} })
-	if m := w.c.current; m.Shards[0].Seen.Of(1) != mark || !m.Gateways[0].Excused {
+	if m := w.c.current; m.Shards[0].Seen.Of(1) != mark || !m.Gateways[0].Excused || !m.ListsGateway(7) {
 		t.Errorf("the map has %+v and %+v", m.Shards[0].Seen, m.Gateways)
 	}
-	if w.run(shardmap.StandingTime + 2*modelTick); len(w.c.current.Gateways) > 0 {
+	if w.run(2*shardmap.StandingTime + 10*modelTick); len(w.c.current.Gateways) > 0 {
 		t.Error("it stays listed")
 	}
+}
+
+func TestPositionsStandForAGatewayThatIsRemovedOrEmptiedAtOnce(t *testing.T) {
+	for name, end := range map[string]func(*settingsWorld){
+		"removed": func(w *settingsWorld) {
+			w.run(modelTick, &adminCall{run: removeGateways, request: api.AdminRequest{Names: []string{"g"}}})
+			w.run(excuseAfter)
+		},
+		"emptied": func(w *settingsWorld) { w.runWithGateway(excuseAfter, func(b *msg.Heartbeat) { b.GatewayID = 8 }) },
+	} {
+		w := listingWorld(t, 3)
+		w.position = 9
+		if end(w); w.c.current.Shards[0].Seen.Of(1).Pos != w.position {
+			t.Errorf("%s: the map has %+v", name, w.c.current.Shards[0].Seen)
+		}
+	}
+}
+
+// marksOf returns what a node reports of its replicas, if they have a position.
+func (w *settingsWorld) marksOf(n *keeper) (marks []msg.ShowMarks) {
+	for _, s := range n.received.Shards {
+		if w.position != 0 {
+			marks = append(marks, msg.ShowMarks{Shard: s.ID, Marks: shardmap.Marks{{Node: n.ID, Incarnation: 1, Epoch: s.Epoch, Pos: w.position}}})
+		}
+	}
+	return marks
 }

@@ -34,18 +34,31 @@ func (c *controller) lossIsUntold() bool {
 	if len(c.unaware(news.version)) > 0 {
 		news.awaitedAt = c.roster.now
 	}
-	return c.roster.now-max(news.awaitedAt, leadTime) <= leaseEnd
+	patience := leaseEnd
+	if len(c.unheardOf(news.version)) > 0 {
+		patience += shardmap.MinorityTime
+	}
+	return c.roster.now-max(news.awaitedAt, leadTime) <= patience
 }
 
-// unaware lists the gateways that could keep their standing without the map of that version.
-// One that has the present list of nodes cannot, once half of those have that map.
-func (c *controller) unaware(version uint64) []shardmap.Gateway {
+func (s *session) has(version uint64) bool { return s != nil && s.beat.Version >= version }
+
+func (c *controller) mostNodesHave(version uint64) bool {
 	m := c.current
-	has := func(s *session) bool { return s != nil && s.beat.Version >= version }
-	told := m.CountNodes(func(id shardmap.NodeID) bool { return has(c.roster.nodes[m.Name(id)]) })
-	return slices.DeleteFunc(slices.Clone(m.Gateways), func(g shardmap.Gateway) bool {
-		return has(c.roster.sessionOf(g)) || c.hasLapsed(g) || g.Behind == 0 && 2*told >= m.NodesInUse()
+	return 2*m.CountNodes(func(id shardmap.NodeID) bool { return c.roster.nodes[m.Name(id)].has(version) }) > m.NodesInUse()
+}
+
+// unheardOf lists the gateways that may have their standing, and not the map of that version.
+func (c *controller) unheardOf(version uint64) []shardmap.Gateway {
+	return slices.DeleteFunc(slices.Clone(c.current.Gateways), func(g shardmap.Gateway) bool {
+		return c.roster.sessionOf(g).has(version) || c.hasLapsed(g)
 	})
+}
+
+// unaware lists those of them that could keep it for good. One that has the present list of nodes cannot, once most of those have that map.
+func (c *controller) unaware(version uint64) []shardmap.Gateway {
+	told := c.mostNodesHave(version)
+	return slices.DeleteFunc(c.unheardOf(version), func(g shardmap.Gateway) bool { return told && g.Behind == 0 })
 }
 
 // awaitedByLoss returns the gateways for which shards that have started over are waiting.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -28,6 +29,8 @@ type settingsWorld struct {
 	stored []*shardmap.Map // every map that etcd has held, and nil for an empty disk
 	nodes  []*keeper
 	clock  int64
+	// position is where every replica's log ends.
+	position line.Pos
 	// changes are by the token's name, oldest first.
 	changes map[string][]rateChange
 }
@@ -105,6 +108,7 @@ func (w *settingsWorld) beat(n *keeper) {
 	n.conn.Deliver(1, &msg.Heartbeat{
 		Name: n.Name, Address: n.Address, Zone: n.Zone, Machine: n.Machine, Node: n.ID, Cluster: m.Cluster, Clock: w.clock, Supports: n.supports,
 		Version: m.Version, Sum: m.Sum(), ClusterVersion: m.ClusterVersion, CommonSum: m.CommonSum(), SavedSum: n.saved.CommonSum(), Nodes: len(m.Nodes),
+		Marks: w.marksOf(n),
 	})
 	for _, received := range n.inbox {
 		switch received := received.(type) {

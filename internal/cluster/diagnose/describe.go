@@ -155,7 +155,7 @@ func (d *description) describeShards() {
 			status.Replicas = append(status.Replicas, d.Map.Name(n))
 		}
 		status.Available = health >= shardmap.Degraded
-		status.Healthy = status.Healthy && !slices.ContainsFunc(s.Members, func(n shardmap.NodeID) bool { return reports[n].Recovering || reports[n].Unwitnessed })
+		status.Healthy = status.Healthy && !slices.ContainsFunc(s.Members, func(n shardmap.NodeID) bool { return reports[n].Recovering })
 		if s.InDoubt() {
 			status.DoubtUntil = timeOf(s.LastDoubt().Until)
 		}
@@ -188,12 +188,12 @@ func (d *description) detail(s shardmap.Shard, reports shardmap.Reports) string 
 			say("%s lacks the record of a delete", name)
 		case !report.Proven && report.Awaiting != 0:
 			say("%s waits to catch up from %s", name, d.Map.Name(report.Awaiting))
+		case report.Proven && report.Unwitnessed:
+			say("%s has rebooted, and waits to hear that its disk is not an old copy", name)
 		case !report.Proven || !report.Synced || report.Epoch != s.Epoch:
 			say("%s is catching up", name)
 		case report.Recovering:
 			say("%s is recovering from the archive", name)
-		case report.Unwitnessed:
-			say("%s has rebooted, and waits to hear that its disk is not an old copy", name)
 		case report.Unreached:
 			say("a peer has yet to reach %s", name)
 		case report.Slow:

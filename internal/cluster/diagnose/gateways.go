@@ -8,11 +8,11 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// silent names those of some listed gateways that are neither up nor gone.
+// silent names those of some listed gateways that are neither up nor removed.
 func (d *description) silent(gateways []shardmap.Gateway, keep func(shardmap.Gateway) bool) []string {
 	names := pick(gateways, func(g shardmap.Gateway) string { return g.Name }, func(g shardmap.Gateway) bool {
 		up := slices.ContainsFunc(d.Gateways, func(o api.GatewayStatus) bool { return o.Up && o.Name == g.Name && o.Address == g.Address })
-		return !up && !g.Gone && keep(g)
+		return !up && (!g.Gone || g.Stopped) && keep(g)
 	})
 	slices.Sort(names)
 	return slices.Compact(names)
@@ -38,7 +38,7 @@ func (d *description) gatewayProblems() {
 	} else if names := d.silent(d.Map.Gateways, func(g shardmap.Gateway) bool { return !g.Excused }); len(names) > 0 && len(unwitnessed) > 0 {
 		d.report(Critical, "gateway", names, "is down, and replicas wait for it.", "are down, and replicas wait for them.", startOrRemove(names))
 	} else {
-		names := d.silent(d.Map.Gateways, all)
+		names := d.silent(d.Map.Gateways, func(g shardmap.Gateway) bool { return !g.Stopped })
 		d.report(Notice, "gateway", names, "has gone silent.", "have gone silent.", startOrRemove(names))
 	}
 }

@@ -13,8 +13,10 @@ import (
 const (
 	// MaxGateways bounds the list. A gateway that is left out needs control or every node to answer in full.
 	MaxGateways = 1024
-	// StandingTime is how long a gateway may be stopped, paused or alone, and then still answer in full with only most of the nodes.
+	// StandingTime is how long a gateway may be stopped or paused, and then still answer in full with only half of the nodes.
 	StandingTime = time.Minute
+	// MinorityTime is how long it may do so with fewer, as when a large zone is lost with the controller. It covers an election.
+	MinorityTime = 15 * time.Second
 )
 
 // Gateway is one that control has heard.
@@ -26,7 +28,9 @@ type Gateway struct {
 	Behind uint64
 	// Excused means that no replica waits for its marks: it has been removed, or the shards' Seen stand for them.
 	Excused bool
-	// Gone means that it has stopped for good, by its own word or an operator's. It stays listed for StandingTime.
+	// Stopped means that it has said goodbye. It may start again while control is down.
+	Stopped bool
+	// Gone means that it has been Stopped for StandingTime, or else that an operator has removed it.
 	Gone bool
 }
 
@@ -38,6 +42,7 @@ func (g *Gateway) Walk(c *pb.Codec) {
 	pb.Uint(c, 4, &g.Behind)
 	pb.Bool(c, 5, &g.Excused)
 	pb.Bool(c, 6, &g.Gone)
+	pb.Bool(c, 7, &g.Stopped)
 }
 
 // ListsGateway reports whether an accepted loss would wait for the gateway.

@@ -170,6 +170,7 @@ func (r *Replica) Report() shardmap.Report {
 		Proven: r.proven, Synced: r.synced && r.lag() <= uint64(r.recent.allowance.farBehind()), Lost: r.lost, Failing: r.failing(),
 		Unpooled: r.unpooled, Recovering: r.recovering(), Unwitnessed: r.witnessing == unwitnessed,
 	}
+	report.Synced = report.Synced && !report.Unwitnessed // No member may be added, since it would wait for nobody.
 	if r.proven {
 		report.Incarnation, report.Recovered = uint64(r.chain.last()), r.recovered()
 	} else if r.isLearner() && r.synced {

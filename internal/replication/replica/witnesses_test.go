@@ -43,6 +43,9 @@ func TestTwoReplicasThatRebootTogetherAnswerOnlyOnceWitnessed(t *testing.T) {
 				t.Fatalf("seed %d: replica %d answers", seed, id)
 			}
 		}
+		if w.shard.Healthy(w.reports()) {
+			t.Fatalf("seed %d: the shard may be moved to replicas that wait for nobody", seed)
+		}
 		w.nodes[a].replica.Witnessed()
 		w.expectRead(c, 0)
 		w.expectRead(b, msg.ReasonUnproven)

@@ -23,6 +23,7 @@ Only a cluster of version 5 does either, since every member that may lead must.
 
 One more commit in etcd for each map with a new epoch, and one more reading of the map each second. The legacy is up to a second old, and is taken up about 2 s after an election.
 
-## A wrong guess
+## Wrong guesses
 
-A controller whose own member held no legacy at first left its own at once. But one that is restarted quickly can be elected again, and it then overwrote the others' copies. A test on real processes failed so in 1 run of 8.
+A controller whose own member held no legacy at first left its own at once. But one that is restarted quickly can be elected again, and it then overwrote the others' copies.
+That was blamed when a test on real processes failed in 1 run of 8, but it still failed in 1 of 24. The controller also read its term too early: etcd gives that of the last entry applied, which can still be the old one.

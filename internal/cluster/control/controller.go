@@ -103,13 +103,12 @@ func newController(m *Member, e *etcd, revision int64) *controller {
 // lead is the controller's whole life. Any failure to commit ends it, since the
 // outcome is unknown; its successor starts from what etcd holds.
 func (m *Member) lead(ctx context.Context, e *etcd) error {
-	term := e.Server.Term()
 	stored, revision, err := e.load(ctx)
 	if err != nil {
 		return err
 	}
 	c := newController(m, e, revision)
-	c.term = term
+	c.term = e.Server.Term() // That is the last applied entry's, so it follows the read.
 	if stored != nil {
 		if err := m.belongTo(stored.Cluster); err != nil {
 			return err

@@ -253,6 +253,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One large machine's wrong clock makes a new retention delete new lines](bug-large-machine-sets-the-horizon.md)
 - [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
 - [An object's last other copy could go while nobody knew it to be sound](bug-last-copy-goes-unchecked.md)
+- [A retry across the upgrade is stored twice if a rule goes by a newly read field](bug-late-pairs-double-retry-under-rules.md)
 - [A node that pauses briefly moves "now", and a search lacks a line that was just saved](bug-late-reading-moves-now.md)
 - [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
 - [A shard is missing beside two good replicas, if its hedges have just lost and its node then falls silent](bug-late-silence-is-not-raced.md)

@@ -107,7 +107,7 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 		chosen = book.revived(book.divideBy(chosen.way, p))
 	}
 	// Masks are no part of an ID, and searches and counts agree only if all copies of a batch have one text.
-	if i := slices.IndexFunc(tries, func(d division) bool { return d.sameBatches(chosen) && !d.sameText(chosen) }); i >= 0 {
+	if i := slices.IndexFunc(tries, func(d division) bool { return d.sameBatches(chosen) && (d.form.formerFields || !d.sameText(chosen)) }); i >= 0 {
 		chosen.request.KeepsText = tries[i].end
 	}
 	return chosen, nil
@@ -173,6 +173,7 @@ func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, pres
 		if past != nil {
 			past.undo(&earlier.EarlierRules)
 			w.form = past.form
+			w.form.formerFields = p.gained && w.program != nil && past.version < shardmap.FifthClusterVersion
 		}
 		if !s.config.AreNew(present.chunk.Records, w.end) {
 			try(w)

@@ -20,6 +20,8 @@ type form struct {
 	// via is the alias or the roles that led to the dataset. unmarked says that its batches do not record that, as before version 5.
 	via      string
 	unmarked bool
+	// formerFields leaves out those that gateways before version 5 did not find, and that rules may go by.
+	formerFields bool
 }
 
 // formAt returns the form that members of a cluster version give a job, on its way to a destination.

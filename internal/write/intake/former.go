@@ -1,9 +1,14 @@
 package intake
 
 import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
 // Members before cluster version 4 read a list of rules otherwise, and so may make other batches of a chunk.
@@ -32,4 +37,18 @@ func (b *rulebook) fresh(present division, p piece) division {
 		return present
 	}
 	return former
+}
+
+// formerRecords returns a chunk's records as gateways before cluster version 5 read them.
+func formerRecords(chunk normal.Chunk) []line.Record {
+	records := slices.Clone(chunk.Records)
+	for _, former := range chunk.Former {
+		r := &records[former.Index]
+		text, wasPushed := pushed.Text(r, new([]byte))
+		r.Fields = slices.Clip(former.Fields)
+		if wasPushed {
+			r.Fields = append(r.Fields, line.Field{Name: pushed.TextField, Value: text})
+		}
+	}
+	return records
 }

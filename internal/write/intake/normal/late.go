@@ -1,6 +1,8 @@
 package normal
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
@@ -15,6 +17,12 @@ type late struct {
 	displaced []line.Field
 }
 
+// Former is the fields that a gateway before cluster version 5 gives one of a chunk's records, less any hidden ones.
+type Former struct {
+	Index  int
+	Fields []line.Field
+}
+
 // addLate takes the open record's size. One that could become too long gains nothing.
 func (b *Builder) addLate(size int) {
 	waiting := b.late
@@ -22,8 +30,11 @@ func (b *Builder) addLate(size int) {
 	if b.reader.Former || size > line.MaxLineBytes/8 {
 		return
 	}
+	former := Former{len(b.records), slices.Clip(b.fields[b.open:])}
 	b.fields = append(b.fields, waiting.displaced...)
 	if b.addDetails(b.reader.ReadClosingPairs(waiting.closing, &b.Arena)).unsure || len(waiting.displaced) > 0 {
+		former.Fields = slices.Clone(former.Fields)
 		b.settleNames()
 	}
+	b.former = append(b.former, former)
 }

@@ -13,3 +13,5 @@ State: fixed
 **Cost.** A log that gives its own time such a name needs `--time-field`. Gateways keep the old reading until cluster version 5, so old and new ones agree. A request with such a line whose retry crosses that very moment is [stored in both forms](one-reading.md). `ship` is not affected.
 
 **Test.** `TestADateInsideAValueMovesNoLine` in `internal/write/intake`, and `TestAMentionedDateMovesNoLine` in `internal/write/ship/parse`.
+
+**What went wrong.** The first fix took their own time from ten ordinary layouts, as an independent test showed. So `INFO Booking(time=DATE)` and `msg=shipped pickup=DATE` [still give their date](bug-lines-with-two-histories.md): they are spelled like those.

@@ -15,3 +15,5 @@ State: fixed
 **Test.** `TestAKillLosesNoUnpackedLineOfAStreamThatIsTooLargeToKeep` in `internal/write/ship`.
 
 **What remains.** The last read may still be in the decompressor. It is [lost with the rest of the stream](bug-killed-ship-loses-stream-larger-than-disk.md), and reported.
+
+**What went wrong.** At first the next read deleted the packed bytes, so a pipe that fell silent kept them, and a test failed now and then. The commit now does.

@@ -15,3 +15,4 @@ State: fixed
 **Test.** `TestALeveledMessageGivesItsPairs` in `internal/write/intake/normal`, and `TestFieldsThatAnUpgradeAddsChangeNoID` in `internal/write/intake`.
 
 **What failed.** The first fix read them with the other fields. A request with no key is named by its lines' sizes, so its retry across the upgrade was stored twice.
+An independent test of the second found two faults. The new fields changed lines' fates under rules, and so their IDs: a retry is now divided without them too (`TestARetryIsStoredOnceIfTheUpgradeFindsFieldsThatARuleGoesBy`). And `tenant=` replaced the sender's (`TestAPairInAMessageReplacesNoTenant`).

@@ -9,6 +9,7 @@ In each row, both histories give the same bytes and times of files. The first is
 | assumed | also possible |
 | --- | --- |
 | [A message that starts with a past date](bug-message-dates-its-neighbours.md) is a backlog's | it is new, and about that date |
+| [The only date of an object or of some pairs](bug-date-in-a-value-moves-a-line.md) is when the line was logged | it is a booking's |
 | [A backlog's line with an unreadable time](bug-lines-keep-a-banners-time.md) is as old as the line before | it is much later |
 | A time in autumn's repeated hour [follows from its order](bug-ship-stores-second-pass-early.md), or [its file's birth](bug-ship-moves-a-copy-to-the-second-pass.md) | it is of the other pass |
 | [A short number](bug-duration-beats-observed-time.md) beside a collector's time is a duration | it is an old time |

@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** `ship` cuts such a line before any gateway sees it, and sends the pieces as plain text.
 
-**Fix.** Each piece gets up to 64 short fields from the line's first 64 KiB. Syslog cut its pieces inside a word, which hid a secret from its mask, and now cuts between words too.
+**Fix.** Each piece gets `level`, `service` and eight such fields from the line's first 64 KiB. Syslog cut its pieces inside a word, which hid a secret from its mask, and now cuts between words too.
 
 **Cost.** A cursor has one more key while it is inside such a line. [The rest](bug-mask-misses-text-across-pieces.md) is open.
 
 **Test.** `TestEveryPieceOfALineHasTheFieldsOfItsStart` in `internal/write/ship/parse`, and `TestAPieceEndsBetweenWords` in `internal/write/intake/syslog`.
+
+**What went wrong.** The first fix repeated every short field. An independent test found masked values in later pieces, which lack the text that the mask needs.

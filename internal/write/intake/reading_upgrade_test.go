@@ -21,7 +21,7 @@ func TestADateInsideAValueMovesNoLine(t *testing.T) {
 		`{"level":"warn","msg":"@ is past"}`,
 		"Order(date=@)", "INFO saved Order(date=@)", "INFO Order(id=7, date=@)", `level=warn msg="@ is past"`, `WARN msg="@ is past"`,
 		`INFO payload {"due":"@"}`, `INFO {"due":"@"}`, "WARN window=[@,@]", "GET /orders?range=@,@ 200",
-		"INFO Booking(time=@)", `INFO payload {"date":"@"}`, `INFO payload {"dates":["@"]}`, "INFO dates [@, @]", "INFO shipped created_at=@",
+		`INFO payload {"date":"@"}`, `INFO payload {"dates":["@"]}`, "INFO dates [@, @]", "INFO shipped created_at=@",
 		"ERROR bad date: @ in row 3", "INFO &{7 @ x}", "INFO map[date:@ id:7]", "INFO <date>@</date>",
 	} {
 		g.post(t, intaketest.Protocols[0], []byte(strings.ReplaceAll(text, "@", "2026-12-20T08:00:00Z")))
@@ -66,5 +66,16 @@ func TestFieldsThatAnUpgradeAddsChangeNoID(t *testing.T) {
 		if send(shardmap.FifthClusterVersion); !slices.Equal(first, g.ids) {
 			t.Errorf("with the key %q, the IDs went from %x to %x", key, first, g.ids)
 		}
+	}
+}
+
+func TestAPairInAMessageReplacesNoTenant(t *testing.T) {
+	g := newRuled(t, "rules: []")
+	g.layout.ClusterVersion = shardmap.FifthClusterVersion
+	r := httptest.NewRequest(http.MethodPost, intaketest.Protocols[0].Path, strings.NewReader(`{"time":"2027-01-05T10:00:00Z","level":"info","msg":"copied tenant=acme n=7"}`))
+	r.Header.Set("X-Scope-OrgID", "shop")
+	g.ServeHTTP(httptest.NewRecorder(), r)
+	if tenant, _ := g.records[0].Field("tenant"); tenant != "shop" {
+		t.Errorf("the line is %v", g.records[0])
 	}
 }

@@ -105,6 +105,9 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		options.KeepPushedText = m.ClusterVersion >= shardmap.SecondClusterVersion
 		options.KeepPushedLabels = m.ClusterVersion >= shardmap.FifthClusterVersion
 	}
+	if j.named.header != "" {
+		options.SendersField = tenantField
+	}
 	if !options.Former {
 		options.Arrival = arrival.UnixNano()
 	}

@@ -69,6 +69,8 @@ type Options struct {
 	DecodeOTLP func(b *Builder, text string) error
 	// Arrival, if set, stands in for a missing Clock.Near, only to pass over times that lie far ahead while other lines have sound ones.
 	Arrival int64
+	// SendersField names one that the caller will add, and that the pairs at a message's end must leave free.
+	SendersField string
 	// Former reads as gateways do before cluster version 5, one of which may get a retry of the input.
 	Former bool
 	// KeepPushedText lets EndPushed add hidden fields, which a node of cluster version 1 would show.

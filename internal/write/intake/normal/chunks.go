@@ -68,7 +68,8 @@ type chunks struct {
 	// Nor can one with an ambiguous line, until all its neighbours have been read.
 	postponed bool
 
-	arrival int64
+	sendersField string
+	arrival      int64
 	// dismissedAhead says that a time was passed over for lying far beyond the arrival.
 	dismissedAhead bool
 
@@ -106,7 +107,7 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 	b.clock, b.decodeOTLP, b.reader.Former = options.Clock, options.DecodeOTLP, options.Former
 	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes, former: b.former}
 	b.keepsPushedText, b.keepsPushedLabels = options.KeepPushedText, options.KeepPushedLabels
-	b.arrival = options.Arrival
+	b.arrival, b.sendersField = options.Arrival, options.SendersField
 
 	err := decode(b)
 	if err == nil && b.dismissedAhead && !b.anyTime { // Nothing has reached the sink.

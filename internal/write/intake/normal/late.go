@@ -32,7 +32,9 @@ func (b *Builder) addLate(size int) {
 	}
 	former := Former{len(b.records), slices.Clip(b.fields[b.open:])}
 	b.fields = append(b.fields, waiting.displaced...)
-	if b.addDetails(b.reader.ReadClosingPairs(waiting.closing, &b.Arena)).unsure || len(waiting.displaced) > 0 {
+	pairs := b.reader.ReadClosingPairs(waiting.closing, &b.Arena)
+	pairs.Fields = slices.DeleteFunc(pairs.Fields, func(f line.Field) bool { return f.Name == b.sendersField })
+	if b.addDetails(pairs).unsure || len(waiting.displaced) > 0 {
 		former.Fields = slices.Clone(former.Fields)
 		b.settleNames()
 	}

@@ -31,8 +31,8 @@ func isMentioned(before string) bool {
 
 func unescapedQuotes(text string) int { return strings.Count(text, `"`) - strings.Count(text, `\"`) }
 
-// ownTime matches the names that a record inside a line may give to the time of logging.
-var ownTime = regexp.MustCompile(`(?i)^(?:t|ts|asctime)$|stamp|logged|^_*(?:event|log|utc|local|date|system|record|request)?[_.-]?time(?:[_.-]?(?:utc|local|iso8601|generated|created))?$`)
+// ownTime matches the names that may be that of the time of logging. "date" is as often an order's.
+var ownTime = regexp.MustCompile(`(?i)time|stamp|log|utc|event|emit|occur|receiv|record|writ|generat|start|(?:^|[^a-z])(?:t|ts|dt|rt|when|now)$|(?-i:Ts)$|^at$`)
 
 // isNested reports whether a time between two texts is a part of some larger value:
 // a pair's quoted sentence or list, a printed object, or JSON that follows a level.
@@ -43,23 +43,17 @@ func isNested(before, after string) bool {
 	if level, _ := findLevel(after, 2, false); level != "" { // A whole line has been wrapped.
 		return false
 	}
-	if lead := strings.TrimRight(before, `"'`); lead != before && strings.HasSuffix(lead, "=") && startsProse(after) {
+	if lead := strings.TrimRight(before, `"'`); lead != before && strings.HasSuffix(lead, "=") && FollowsSubject(after) {
 		return true
 	}
 	if opened := strings.LastIndex(before, "='"); opened >= 0 && strings.HasSuffix(before, " ") && strings.Count(before[opened:], "'") == 1 {
-		return true
-	}
-	if strings.Contains(before, "msg=") && isOthersPair(before) {
 		return true
 	}
 	open := unclosedBracket(before)
 	if open < 1 {
 		return false
 	}
-	label := strings.TrimRight(before[open+1:], `"' `)
-	isLabelled := strings.HasSuffix(label, "=") || strings.HasSuffix(label, ":")
-	label = strings.TrimRight(label, `"' =:`)
-	label = label[strings.LastIndexAny(label, `"' ,`)+1:]
+	label, isLabelled := lastLabel(before[open+1:])
 	if before[open-1] == '=' && !isLabelled {
 		return strings.Contains(before[open:], ",") || strings.HasPrefix(strings.TrimLeft(after, `"'`), ",")
 	}
@@ -68,14 +62,11 @@ func isNested(before, after string) bool {
 	return isObject && isLabelled && !ownTime.MatchString(label)
 }
 
-// mayBeOwn matches the names that a pair may give to the time of logging.
-var mayBeOwn = regexp.MustCompile(`(?i)time|stamp|log|utc|^@?(?:t|ts|dt|rt|at|date|when|now|written|msg|message)$`)
-
-// isOthersPair reports whether a text ends with a pair's name that is none of those.
+// isOthersPair reports whether a text ends with a pair's name that is for neither the line's time nor its text.
 func isOthersPair(before string) bool {
 	text, isValue := strings.CutSuffix(strings.TrimRight(before, `"'`), "=")
 	_, name := cutLastWord(text)
-	return isValue && !mayBeOwn.MatchString(name)
+	return isValue && !ownTime.MatchString(name) && !slices.Contains([]string{"date", "msg", "message", "line"}, name)
 }
 
 // isDetail reports whether a time behind a level belongs to a message that has already begun.
@@ -88,9 +79,11 @@ func isDetail(before, after string) bool {
 	rest, last := cutLastWord(strings.TrimRight(between, " :"))
 	if open := unclosedBracket(between); open > 0 { // A head's own bracket follows no name, and holds no list of times.
 		inside := strings.TrimRight(between[open+1:], `"' `)
-		isNamed := isLetter(between[open-1]) && (strings.HasSuffix(inside, "=") || strings.HasSuffix(inside, ":"))
+		label, isLabelled := lastLabel(inside)
+		outer := unclosedBracket(between[:open])
+		isObject := isLetter(between[open-1]) && isLabelled || outer >= 0 && between[outer] == '{' || strings.HasPrefix(between[open-1:], "&{")
 		isList := showsYear(strings.TrimLeft(after, `"', `)) || showsYear(strings.TrimLeft(inside, `"'`))
-		return isNamed || isList || strings.Contains(between[:open], "{") || strings.Contains(between, "&{")
+		return isList || isObject && !ownTime.MatchString(label)
 	}
 	if strings.HasSuffix(between, ">") && strings.HasPrefix(after, "</") {
 		return !strings.Contains(before[:at], "<") && !ownTime.MatchString(between[strings.LastIndexByte(between, '<')+1:len(between)-1])
@@ -99,17 +92,22 @@ func isDetail(before, after string) bool {
 	return isProse(second) && !IsLevel(second) && (last == "date" || isOthersPair(between))
 }
 
+// lastLabel returns the name whose value would follow a text.
+func lastLabel(text string) (label string, ok bool) {
+	text = strings.TrimRight(text, `"' `)
+	if !strings.HasSuffix(text, "=") && !strings.HasSuffix(text, ":") {
+		return "", false
+	}
+	label = strings.TrimRight(text, `"' =:`)
+	return label[strings.LastIndexAny(label, `"' ,`)+1:], true
+}
+
 func showsYear(text string) bool {
 	return len(text) > len("2027-01-") && isNumber(text[:4]) && text[4] == '-' && text[7] == '-'
 }
 
 // namesTime matches an object that has a member with a usual name for the time of logging. "date" is as often an order's.
-var namesTime = regexp.MustCompile(`(?i)"(?:[^"]*time[^"]*|@?t|ts)"\s*:`)
-
-func startsProse(text string) bool {
-	word, _ := cutWord(text)
-	return strings.HasPrefix(text, " ") && !IsLevel(word) && isProse(strings.TrimRight(word, `"'`))
-}
+var namesTime = regexp.MustCompile(`(?i)"(?:[^"]*time[^"]*|@?t|ts|dt)"\s*:`)
 
 // unclosedBracket returns the index of the innermost bracket that a text leaves open, or -1.
 func unclosedBracket(text string) int {

@@ -1,6 +1,7 @@
 package parse_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -19,7 +20,6 @@ func TestAMentionedDateMovesNoLine(t *testing.T) {
 		`at=error method=GET path="/orders?date=` + date + `" status=500`,
 		`level=error msg="sync failed" err="bad \"record\" ` + date + `"`,
 		"level=error msg=expired expired_at=" + date + " user=ann",
-		"level=info msg=shipped pickup=" + date + " id=3",
 		"Order(date=" + date + ")",
 		"saved Order(id=7, date=" + date + ", total=3)",
 		"INFO Order{created='" + date + "'}",
@@ -42,6 +42,13 @@ func TestAMentionedDateMovesNoLine(t *testing.T) {
 	check(`app=web line="` + at + ` error in job"`)
 	check("app=web at=[" + at + "] user=ann")
 	check("type=LOGIN msg=audit(1799143200.000:45): pid=1")
+	for _, layout := range []string{
+		"INFO {main} [@] started", "[INFO] {worker.py:11} (@) started", "INFO web[time=@] started", "INFO AuditEvent(timestamp=@, principal=ann)",
+		"level=info msg=started event_ts=@", "INFO started emitted_at=@", `INFO:root:{"dt":"@","message":"up"}`, `app=web line="@ started server"`,
+		"CEF:0|Acme|FW|1.0|100|blocked|5|src=10.0.0.1 msg=blocked start=@",
+	} {
+		check(strings.ReplaceAll(layout, "@", at))
+	}
 	check("written=" + at + " user=ann expires=" + date)
 	check("user=ann expires=" + date + " logged_at=" + at)
 	check("level=info log_timestamp=" + at + " msg=hello")

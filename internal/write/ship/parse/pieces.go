@@ -10,7 +10,10 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
-// The rules at ingest meet each piece of a line alone. So every piece repeats the short fields of the line's start, and they share one fate.
+// The rules at ingest meet each piece of a line alone. So every piece repeats the fields of the line's start by which rules mostly select.
+// Any other may hold text that a mask finds only beside the rest of that start.
+var sharedFields = []string{"level", "service", "app", "job", "component", "namespace", "container", "env", "environment", "logger"}
+
 const pieceHeadBytes, maxSharedBytes = 64 << 10, 256
 
 // shareFields gives a piece those fields.
@@ -41,7 +44,7 @@ func (p *Parser) shortFieldsOf(head string) map[string]string {
 	}
 	_, _ = normal.Run(normal.Options{Clock: p.clock, InputBytes: len(head)}, decode, func(chunk normal.Chunk) error { // A failure finds none.
 		for _, f := range chunk.Records[0].Fields {
-			if _, isTime := normal.TimeRank(f.Name); !isTime && len(f.Value) <= maxSharedBytes && len(found) < MaxFields {
+			if slices.Contains(sharedFields, f.Name) && len(f.Value) <= maxSharedBytes {
 				found[strings.Clone(f.Name)] = strings.Clone(f.Value)
 			}
 		}

@@ -309,6 +309,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A masked secret stayed in a field](bug-mask-leaves-secret-in-field.md)
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
 - [A mask misses a copy beside a full stop or a slash](bug-mask-misses-copy-in-a-path.md)
+- [A masked value stays in the field `service`](bug-mask-misses-derived-service.md)
 - [A mask misses a member whose name a label has](bug-mask-misses-member-beside-label.md)
 - [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)
 - [Masking many names took cubic time](bug-masked-names-stall-ingest.md)

@@ -32,7 +32,7 @@ type cover struct {
 const leastSteps, stepsPerByte = 1 << 22, 64
 
 // copiedFields are those that ingest fills from a field of another name.
-var copiedFields = []string{"host", "trace_id", "span_id", unpack.LevelField, unpack.LevelOriginal}
+var copiedFields = []string{"host", "service", "trace_id", "span_id", unpack.LevelField, unpack.LevelOriginal}
 
 func (m *mask) cover(r *line.Record, selectors query.Fields) *cover {
 	c := &cover{message: m.spans(r.Message), fields: make([][]span, len(r.Fields)), values: valuesOf(r), selectors: selectors, steps: leastSteps + stepsPerByte*r.Size()}
@@ -153,7 +153,7 @@ func isCommonplace(v *value) bool {
 }
 
 // senderFields say where a line comes from. Their values are ordinary words, which may stand in masked text by chance.
-var senderFields = []string{"service", "app", "job", "component", "namespace", "container", "env", "environment", "stream", "tenant", "logger"}
+var senderFields = []string{"service", "service.name", "service_name", "serviceName", "ServiceName", "app", "job", "component", "namespace", "container", "env", "environment", "stream", "tenant", "logger"}
 
 // describesSender reports whether a field is taken for a copy only where the message names it. Otherwise a chance word could change a line's fate.
 func (c *cover) describesSender(name string) bool {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
@@ -75,10 +76,18 @@ func TestAPairServesAfterOneRebootsWithTheController(t *testing.T) {
 	s := startShard(t)
 	s.WaitFor("control to settle", diagnose.Settled)
 	s.c.Kill()
+	lacks := func(m *clustertest.Member) bool { return !strings.Contains(m.Output(), "keeps a deferred commit") }
+	var deferredAt time.Time
 	s.WaitFor("a commit that is deferred, or made", func(c *api.Cluster) bool {
-		lacks := func(m *clustertest.Member) bool { return !strings.Contains(m.Output(), "keeps a deferred commit") }
+		if len(c.Shards) > 0 && len(c.Shards[0].Replicas) == 2 && deferredAt.IsZero() {
+			deferredAt = time.Now()
+		}
 		return !slices.ContainsFunc(s.Controls, lacks) || len(c.Shards) > 0 && c.Shards[0].Detail == "2 of 3 replicas"
 	})
+	// Control commits early if one of its members is slow to answer.
+	if holders := slices.DeleteFunc(slices.Clone(s.Controls), lacks); len(holders) == 0 && time.Since(deferredAt) > 18*time.Second {
+		t.Fatal("no control member kept the deferred commit")
+	}
 	machine := []*clustertest.Member{s.b, s.Member(s.WaitFor("a controller", func(c *api.Cluster) bool { return c.Controller != "" }).Controller)}
 	clustertest.KillAll(machine)
 	s.b.Argv = append(s.b.Argv, "--run-dir=")

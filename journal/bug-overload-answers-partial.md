@@ -20,10 +20,13 @@ Such a search is now refused too (`scatter/crowded.go`). That needs a round with
 | 30 nodes, with costly searches at three times the capacity | 3,672, 60 | 3,665, 0 |
 | costly searches in a crowd, beside cheap ones | 679, 22 | 675, 0 |
 
+Three real nodes on one core got 40 expressions a second for 30 s. In one run each, 107 were complete and 49 partial before, and 110 and 2 after.
+
 **Cost.** These refusals come at the deadline, and have none of the lines that a partial answer had. A search that is too slow even for idle nodes can be called busy on loaded ones:
 0 of 48 at 30% of the capacity, and 17 of 24 at 60%.
 
 **Still partial.** An answer that has begun to send lines cannot be refused. A few shards whose replicas are all many times too slow count as a fault, since refusing for them would refuse every search.
+A node that loses its processors after it has started keeps its many workers, so it has no queue, and each search looks slow by itself. Confined from 32 cores to one, nodes gave 74 partial answers, against 75 before.
 
 **What failed or was guessed wrong.** [Nodes' reports of their queues](fleet-overload.md) cut the partial share of admitted searches from 26% to 10%
 in the model. A longer hold in congestion was tried and left out. Going by any one report of a long queue called 21 of those 48 slow searches busy.

@@ -11,7 +11,7 @@ costly expressions or one slow group of replicas has the same effect. Every such
 Admission ignored one slow group on purpose. In a flood of writes, seals stopped giving way to searches.
 
 **Fix.** [Admission by cost](admit-by-cost.md) refuses most of the excess at once. It cannot know which search will cost several times the mean of its kind, so 1 to 18% of those admitted still ran out of time in the model.
-Such a search is now refused too (`scatter/crowded.go`). That needs a round with no time left, on a node that had a long queue for a quarter of the timeout, and for at least 500 ms. The search's own work must be under half of the timeout.
+Such a search is now refused too (`scatter/crowded.go`). That needs a round with no time left, on a node that had a long queue of three searches or more for a quarter of the timeout, and for at least 500 ms. The search's own work must be under half of the timeout.
 
 | the model, six seeds | complete, partial, before | after |
 | --- | --- | --- |
@@ -20,10 +20,10 @@ Such a search is now refused too (`scatter/crowded.go`). That needs a round with
 | 30 nodes, with costly searches at three times the capacity | 3,672, 60 | 3,665, 0 |
 | costly searches in a crowd, beside cheap ones | 679, 22 | 675, 0 |
 
-Three real nodes on one core got 40 expressions a second for 30 s. In one run each, 107 were complete and 49 partial before, and 110 and 2 after.
+Three real nodes on one core got 40 expressions a second for 30 s. In one run each, 107 were complete and 49 partial before, and 92 and 3 after, on a busier machine.
 
 **Cost.** These refusals come at the deadline, and have none of the lines that a partial answer had. A search that is too slow even for idle nodes can be called busy on loaded ones:
-0 of 48 at 30% of the capacity, and 17 of 24 at 60%.
+0 of 48 at 30% of the capacity, and 7 of 24 at 60%.
 
 **Still partial.** An answer that has begun to send lines cannot be refused. A few shards whose replicas are all many times too slow count as a fault, since refusing for them would refuse every search.
 A node that loses its processors after it has started keeps its many workers, so it has no queue, and each search looks slow by itself. Confined from 32 cores to one, nodes gave 74 partial answers, against 75 before.

@@ -289,6 +289,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [LogQL reads `__tenant_id__` as an absent label](bug-logql-tenant-label-is-ignored.md)
 - [A selector misses a line whose JSON repeats a label such as `log` or `severity`](bug-loki-label-merges-with-member.md)
 - [One confirmation from a newer epoch holds up a write that two others have confirmed](bug-lone-newer-confirmation-blocks-a-write.md)
+- [A lone slow search is refused as busy on an idle cluster](bug-lone-search-is-called-busy.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)

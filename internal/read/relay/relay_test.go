@@ -184,14 +184,17 @@ func TestRepliesThatAPausedGatewayHasNoRoomForAreRefused(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	var last msg.Message
+	refused := 0
 	for serial := range uint32(scans) {
-		last, _ = paused.take(t).m.(*msg.Relayed).Message.(*msg.Opaque).Open()
-		if got := last.(msg.Reply).Answering().Serial; got != serial {
+		reply, _ := paused.take(t).m.(*msg.Relayed).Message.(*msg.Opaque).Open()
+		if got := reply.(msg.Reply).Answering().Serial; got != serial {
 			t.Fatalf("reply %d is to attempt %d", serial, got)
 		}
+		if _, ok := reply.(*msg.ReadRefused); ok {
+			refused++
+		}
 	}
-	if _, refused := last.(*msg.ReadRefused); !refused {
-		t.Errorf("the last reply is a %T", last)
+	if refused == 0 || refused > scans-4 {
+		t.Errorf("%d replies were refused", refused)
 	}
 }

@@ -40,11 +40,7 @@ func (b *backlog) observe(report msg.Backlog, now Time) {
 	}
 	b.sentGone.Store(0)
 	b.pressure.observe(min(report[0], maxBacklog), now)
-	crowded := report[msg.Tiers-1] >= msg.TierCosts[0]
-	if crowded {
-		b.crowding.observe(min(report[msg.Tiers-1], maxBacklog), now)
-	}
-	if crowded || report[0] >= busyFrom {
+	if report[0] >= busyFrom || report[msg.Tiers-1] >= msg.TierCosts[0] {
 		b.busyUntil.Store(int64(now + busyFor))
 	}
 }
@@ -179,6 +175,9 @@ func (s *Scatter) Load(id line.ShardID, serial uint32, load msg.Load, now Time) 
 		return
 	}
 	a.node.backlog.observe(load.Backlog, now)
+	if load.Crowd > 0 {
+		a.node.backlog.crowding.observe(min(load.Crowd, maxBacklog), now)
+	}
 	if load.Slow {
 		a.node.backlog.slowUntil.Store(int64(now + slowPaceFor))
 	}

@@ -35,7 +35,7 @@ func (s *Scatter) crowdedOut(sh *shard, now Time) bool {
 	})
 }
 
-// crowding adds up the time for which a node has had a long queue. A report counts until its queue would be worked off.
+// crowding adds up the time for which a node has reported a msg.Load's Crowd. A report counts until its queue would be worked off.
 type crowding struct{ sum, until atomic.Int64 }
 
 func (c *crowding) observe(queue time.Duration, now Time) {

@@ -81,9 +81,10 @@ func TestASearchThatRunsOutOfTimeBehindOthersIsBusy(t *testing.T) {
 		node endlessNode
 		want api.Status
 	}{
-		"it gets few turns":        {endlessNode{load: msg.Load{Backlog: queue}, reports: 40}, api.Busy},
-		"it gets no further turn":  {endlessNode{load: msg.Load{Backlog: queue}, reports: 1}, api.Busy},
-		"it is too slow by itself": {endlessNode{load: msg.Load{Backlog: queue, Worked: 1500 * time.Millisecond}, reports: 40}, api.Partial},
+		"it gets few turns":        {endlessNode{load: msg.Load{Crowd: time.Second, Backlog: queue}, reports: 40}, api.Busy},
+		"it gets no further turn":  {endlessNode{load: msg.Load{Crowd: time.Second, Backlog: queue}, reports: 1}, api.Busy},
+		"it is too slow by itself": {endlessNode{load: msg.Load{Crowd: time.Second, Backlog: queue, Worked: 1500 * time.Millisecond}, reports: 40}, api.Partial},
+		"it waits for itself":      {endlessNode{load: msg.Load{Backlog: queue}, reports: 40}, api.Partial},
 		"idle nodes hang":          {endlessNode{reports: 1}, api.Partial},
 	} {
 		for _, question := range [][]any{{"search", "newest", 5}, {"count"}, {"stats", "q", "* | stats count() by host"}} {

@@ -17,7 +17,7 @@ func (q *queue) backlog() (backlog msg.Backlog) {
 
 // load returns what a reply tells of the queue, for a search that has worked for so long.
 func (q *queue) load(worked time.Duration) msg.Load {
-	return msg.Load{Worked: worked, Slow: q.pace.slow.Load(), Backlog: q.backlog()}
+	return msg.Load{Worked: worked, Slow: q.pace.slow.Load(), Backlog: q.backlog(), Crowd: time.Duration(q.crowdNanos.Load())}
 }
 
 // full reports whether a new search would wait for so much work that it might not end in time. Gateways keep
@@ -77,7 +77,25 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 		q.aheadNanos[tier].Store(int64((sum[tier] - most[tier]) / permits))
 	}
 	q.waitedNanos.Store(int64(waited))
+	q.crowdNanos.Store(int64(q.crowd(sum[msg.Tiers-1], permits)))
 	return q.backlog()
+}
+
+// crowd is as in msg.Load, given all the work in bySearch. One or two searches are no crowd, however many shards they wait on.
+func (q *queue) crowd(sum, permits time.Duration) time.Duration {
+	least := msg.TierCosts[0] * permits
+	if sum < least {
+		return 0
+	}
+	var first, second time.Duration
+	for _, own := range q.bySearch {
+		work := own[msg.Tiers-1]
+		first, second = max(first, work), max(second, min(first, work))
+	}
+	if rest := sum - first - second; rest >= least {
+		return rest / permits
+	}
+	return 0
 }
 
 // searchID is the ID of a session that has a request, without its shard.

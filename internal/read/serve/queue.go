@@ -81,6 +81,7 @@ type queue struct {
 	// These are as of the last pop, and may be read without the workers' mutex.
 	aheadNanos  [msg.Tiers]atomic.Int64
 	waitedNanos atomic.Int64
+	crowdNanos  atomic.Int64
 }
 
 func (q *queue) push(t task) {

@@ -98,3 +98,18 @@ func TestStreamsThatBeginTogetherAreNoBacklog(t *testing.T) {
 		t.Errorf("a stream went first, or the backlog is %v", q.backlog())
 	}
 }
+
+func TestOneOrTwoSearchesOfManyShardsAreNoCrowd(t *testing.T) {
+	q, now := queue{permits: 2}, time.Now()
+	for search := range uint64(3) {
+		for range 32 {
+			s := new(session)
+			s.serve(&request{id: requestID{sessionID: sessionID{search: search + 1}}, message: &msg.Scan{Ask: msg.Ask{Budget: 2 * time.Second, Expected: 100 * time.Millisecond}}}, now)
+			q.push(task{session: s})
+		}
+		q.estimateBacklog(now.Add(time.Second))
+		if load := q.load(0); load.Crowd != []time.Duration{0, 0, 1600 * time.Millisecond}[search] {
+			t.Errorf("%d searches give %+v", search+1, load)
+		}
+	}
+}

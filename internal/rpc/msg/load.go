@@ -38,6 +38,8 @@ type Load struct {
 	// Slow says that searches take the node many times as long as they take the mean node.
 	Slow    bool
 	Backlog Backlog
+	// Crowd is how long the node needs for all its waiting searches but the two costliest. It is 0 if that is short, and from earlier releases.
+	Crowd time.Duration
 }
 
 func (l *Load) Walk(c *pb.Codec) {
@@ -47,4 +49,5 @@ func (l *Load) Walk(c *pb.Codec) {
 	for i := range l.Backlog {
 		pb.Uint(c, pb.Number(4+i), &l.Backlog[i])
 	}
+	pb.Uint(c, 7, &l.Crowd)
 }

@@ -9,3 +9,5 @@ State: undecidable
 **What happens.** It counts as a retry, as it would have without the move. To store it would repeat every true retry, and undo deletes.
 
 A request with no tenant likewise has the IDs of a tenant's equal one from before version 4, so replicas take it for that. Other IDs would make every such sender's retry cross the upgrade.
+
+A batch of any release names only its first carrier. If that has stayed, and the same key and body come by an alias or role that has moved away, the batch is the same whether or not they came that way before. The request is stored in its new dataset.

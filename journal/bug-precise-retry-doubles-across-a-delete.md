@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** A round trip for each such delete, for backlogs and for a minute after it.
 
-**Test.** `TestAPreciseRetryIsKnownAcrossADeleteOfOtherLines` in `cluster/backup`.
+**Test.** `TestAPreciseRetryIsKnownAcrossADeleteOfOtherLines` in `cluster/backup`, and `TestAPreciseRetryCrossesAMoveAndADeleteOfOtherLines` in `write/intake`.

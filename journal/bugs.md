@@ -185,6 +185,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Statistics by a repeated stack trace kill every node](bug-error-loop-statistics-kill-all-nodes.md)
 - [A quoted query with `\"~0` in it is refused](bug-escaped-quote-ends-a-phrase.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
+- [A resend shows twice beside its expired first try, once its alias has moved](bug-expired-retry-shows-twice-across-move.md)
 - [A resend shows twice beside its expired first try](bug-expired-retry-shows-twice.md)
 - [The test of expiring tokens fails by chance if the tail is slow to start](bug-expiry-test-races-its-token.md)
 - [An export that stops early says that nothing can follow](bug-export-has-no-next.md)
@@ -445,6 +446,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Removing a dataset made replicas forgive a lost batch of any dataset](bug-removed-dataset-hides-rollback.md)
 - [A rule that has been removed can still fire](bug-removed-rule-fires.md)
 - [A restore leaves out lines that had expired, had been sent again, and were live at a delete](bug-renewed-lines-are-left-out.md)
+- [A batch that is renewed after the upgrade is repeated at a move](bug-renewed-old-batch-doubles-at-move.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
 - [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
@@ -523,6 +525,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
 - [The test of SeaweedFS failed when the store answered 500](bug-seaweedfs-race-has-no-winner.md)
 - [Lines that went cold in a second archive could not be read](bug-second-archive-orphans-cold-lines.md)
+- [A retry by a second role or alias is repeated at a move](bug-second-carrier-doubles-at-move.md)
 - [A lost disk that is put back doubles a count for good, if the shard has had another loss since the growth](bug-second-loss-hides-strays.md)
 - [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
 - [A test of a count's second pass fails on a crowded machine](bug-second-pass-test-needs-a-quick-machine.md)

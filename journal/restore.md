@@ -50,3 +50,8 @@ Lost or expired lines can no longer be put back among live ones. They come back 
 A restore that an earlier program left unfinished cannot be continued, since nothing says that its target was empty. Its doubt stays until it is acknowledged.
 
 The map keeps the lock's two fields unread, since members of both programs compare sums of the map during an upgrade. `RestoreReason` stays, for stored maps.
+
+## Deletes with no query
+
+Such a delete lists only the lines that it found, so nothing can tell which of an older backup's other lines it would have taken. The only safe course is to refuse the backup.
+That was tried, with `--forget-query` to go on. It refused four of the nine sample restores of earlier releases, in none of which a deleted line comes back. Those commands must keep working, so the restore warns instead, also without `--yes`.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -45,7 +47,8 @@ func lookFor(snapshot *store.Snapshot, m *msg.AskHeld, ref line.BatchRef, answer
 	trace, err := snapshot.TraceOf(ref, m.WantPayload || m.Intact > 0)
 	if m.Intact > 0 {
 		trace.Taken = trace.Batch != nil && len(snapshot.Deleted()) >= m.Intact && segment.IsIntact(trace.Batch, snapshot.Deleted())
-	} else if b := trace.Batch; b != nil && !trace.Expired {
+	} else if trace.Taken {
+		b := cmp.Or(trace.Batch, new(line.Batch))
 		answer.Payload, answer.ID, answer.Arrival = string(b.Payload), b.ID, b.Arrival
 	}
 	answer.Any, answer.Expired = trace.Taken && !trace.Expired, answer.Expired || trace.Taken && trace.Expired

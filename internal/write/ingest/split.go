@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -34,7 +35,7 @@ func marked(records []line.Record, mark line.Field) []line.Record {
 	}
 	records = slices.Clone(records)
 	for _, r := range []*line.Record{&records[0], &records[len(records)-1]} {
-		if _, has := r.Field(mark.Name); !has && r.Size()+len(mark.Name)+len(mark.Value) <= line.MaxLineBytes {
+		if _, has := r.Field(mark.Name); !has && !deletion.IsBlank(r) && r.Size()+len(mark.Name)+len(mark.Value) <= line.MaxLineBytes {
 			r.Fields = append(slices.Clip(r.Fields), mark)
 		}
 	}

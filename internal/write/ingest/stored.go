@@ -53,15 +53,16 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 		refs, own[b.ID] = append(refs, b.BatchRef), records
 	}
 	found, err := w.find(ctx, msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.IsOwn != nil})
-	if found.Payload != "" {
-		var stored []line.Record
-		stored, err = segment.DecodeBatch([]byte(found.Payload))
-		found.Any = len(stored) == len(own[found.ID]) && err == nil && req.IsOwn(own[found.ID], stored, found.Arrival)
+	if found.Payload != "" && err == nil {
+		stored, err := segment.DecodeBatch([]byte(found.Payload))
+		if err != nil || len(stored) != len(own[found.ID]) || !req.IsOwn(own[found.ID], stored, found.Arrival) {
+			return Absent, err
+		}
 	}
 	switch {
 	case found.Any:
 		return Present, nil
-	case found.Expired && req.IsOwn == nil && err == nil:
+	case found.Expired && err == nil:
 		return Expired, nil
 	}
 	return Absent, err
@@ -82,11 +83,15 @@ func (w *Writer) IsIntact(ctx context.Context, req Request, deletes int) bool {
 	return intact
 }
 
-// keepText gives a batch the payload of its stored copy, if one was made before a revision.
-func (w *Writer) keepText(ctx context.Context, b *line.Batch, before settings.Revision) error {
-	found, err := w.find(ctx, msg.AskHeld{Refs: []line.BatchRef{b.BatchRef}, Rules: before, WantPayload: true})
-	if found.Payload != "" {
-		b.Payload = []byte(found.Payload)
+// keepText gives a request's batch the lines of its stored copy, if there is one.
+func (w *Writer) keepText(ctx context.Context, req *Request, b *line.Batch) error {
+	found, err := w.find(ctx, msg.AskHeld{Refs: []line.BatchRef{b.BatchRef}, Rules: req.KeepsText, WantPayload: true})
+	if !found.Any || found.Payload == "" {
+		return err
+	}
+	stored, err := segment.DecodeBatch([]byte(found.Payload))
+	if err == nil {
+		b.Payload = segment.EncodeBatch(marked(stored, req.Mark))
 	}
 	return err
 }
@@ -136,8 +141,9 @@ func (w *Writer) find(ctx context.Context, question msg.AskHeld) (no msg.Held, _
 			for _, a := range v.heard {
 				if a.Any {
 					return *a, nil
+				} else if a.Expired {
+					no = *a
 				}
-				no.Expired = no.Expired || a.Expired
 			}
 			saidNo[v.shard] = v.heard != nil
 		}

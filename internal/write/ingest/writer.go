@@ -207,7 +207,7 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	if req.KeepsText != (settings.Revision{}) {
 		all := slices.Collect(batches)
 		for _, b := range all {
-			if err := w.keepText(ctx, b, req.KeepsText); err != nil {
+			if err := w.keepText(ctx, &req, b); err != nil {
 				return Unsent{err}
 			}
 		}

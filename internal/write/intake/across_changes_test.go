@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -148,5 +150,71 @@ func TestARetryIsStoredOnceIfTheUpgradeFindsFieldsThatARuleGoesBy(t *testing.T) 
 				t.Errorf("with %s, %q are stored", rule, got)
 			}
 		})
+	}
+}
+
+const ledToA = "datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}}"
+
+func TestARetryIsStoredOnceIfItsFirstCarrierHasMovedWithIt(t *testing.T) {
+	byAlias, byRole := modelSender{parameter: "shop"}, modelSender{asRole: true}
+	for _, carriers := range [][2]modelSender{{byAlias, byRole}, {byRole, byAlias}} {
+		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.change(ledToA)
+			r.from(carriers[0]).send(w.gateways[0])
+			w.change(movedToB)
+			r.from(carriers[1]).send(w.gateways[0])
+		})
+		if batches != 1 {
+			t.Errorf("%v make %d batches", carriers, batches)
+		}
+	}
+}
+
+func TestAnExpiredFirstTryIsReplacedAcrossAMove(t *testing.T) {
+	batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		r = r.from(modelSender{parameter: "shop"})
+		w.change(ledToA)
+		r.send(w.gateways[0])
+		w.change(movedToB)
+		time.Sleep(time.Minute)
+		for _, replica := range w.replicas {
+			replica.do(func() { replica.horizon = time.Now().UnixNano() })
+		}
+		r.send(w.gateways[0])
+	})
+	if batches != 1 {
+		t.Errorf("the request makes %d batches", batches)
+	}
+}
+
+func TestABatchThatIsRenewedAfterTheUpgradeShowsItsAlias(t *testing.T) {
+	batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		r = r.from(modelSender{parameter: "shop"})
+		w.setVersion(4)
+		w.change(ledToA)
+		r.send(w.gateways[0])
+		w.setVersion(5)
+		for _, change := range []string{"rules: [{mask: paid}]", movedToB} {
+			w.change(change)
+			time.Sleep(time.Minute)
+			r.send(w.gateways[0])
+		}
+	})
+	if batches != 1 {
+		t.Errorf("the request makes %d batches", batches)
+	}
+}
+
+func TestAPreciseRetryCrossesAMoveAndADeleteOfOtherLines(t *testing.T) {
+	batches := inRetryWorld(t, "precise", func(w *retryWorld, r *modelRequest) {
+		w.change(ledToA)
+		r.send(w.gateways[0])
+		w.latest = w.latest.Clone()
+		w.latest.Deletions = []shardmap.Deletion{{ID: deletion.ID{1}, At: time.Now().UnixNano(), Lines: 1, Bytes: 1}}
+		w.change(movedToB)
+		r.send(w.gateways[0])
+	})
+	if batches != 1 {
+		t.Errorf("the request makes %d batches", batches)
 	}
 }

@@ -82,7 +82,7 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 		ways := s.earlierWays(ctx, book, p, present)
 		tries = book.divideByEach(ways, p)
 		for i := 0; p.keyed && i < len(tries); i++ {
-			tries[i].request.IsOwn = ownTest(tries[i].form, present.form, tries)
+			tries[i].request.IsOwn = book.ownTest(tries[i].form, present.form, tries)
 		}
 		others := distinct(append([]division{present}, tries...))
 		if begun == nil {

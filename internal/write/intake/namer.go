@@ -87,7 +87,7 @@ func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
 	}
 	switch {
 	case keyed:
-		request.Digest, request.Mark = n.keyedDigest(chunk, f), markOf(n.job, f, n.settings)
+		request.Digest, request.Mark = n.keyedDigest(chunk, f), n.markOf(f)
 	case n.isOwnKey():
 		request.Digest, request.UnlessDeletes = n.ownDigest(f), n.unlessDeletes
 	}

@@ -93,12 +93,15 @@ func (s *Service) awaitRestoredDeletes(ctx context.Context, n *namer, chunk norm
 const maxCrossedDeletes, clockAhead = 4, time.Minute
 
 // lookPastDeletes gives the latest chunk its key from before some deletes, if it is stored under that, and they have taken none of its lines.
-func (s *Service) lookPastDeletes(ctx context.Context, n *namer, chunk normal.Chunk) {
+func (s *Service) lookPastDeletes(ctx context.Context, n *namer, chunk normal.Chunk, former []form) {
 	book, err := s.rulebook()
 	if err == nil && s.config.IsIntact != nil && n.version >= shardmap.FifthClusterVersion {
-		earliest := n.own[len(n.own)-1].earliest - int64(clockAhead)
+		isIntactIn := func(f form) bool {
+			return s.config.IsIntact(ctx, book.divide(book.present, n.request(chunk, false, f)).request, len(n.deletions))
+		}
+		earliest := min(n.own[len(n.own)-1].earliest, time.Now().UnixNano()) - int64(clockAhead)
 		for n.crossed = 1; n.crossed <= min(len(n.deletions), maxCrossedDeletes) && n.deletions[len(n.deletions)-n.crossed].At > earliest; n.crossed++ {
-			if s.config.IsIntact(ctx, book.divide(book.present, n.request(chunk, false, n.present)).request, len(n.deletions)) {
+			if isIntactIn(n.present) || slices.ContainsFunc(former, isIntactIn) {
 				return
 			}
 		}

@@ -96,7 +96,7 @@ func (w *retryWorld) newGateway() *modelGateway {
 	access := func(ctx context.Context) settings.Access {
 		return settings.AccessOf(g.Current().Settings, roles(ctx)...)
 	}
-	g.Service = intake.New(intake.Config{Writer: writer, Stored: writer.Stored, AreNew: writer.AreNew, Map: g.Current, Roles: roles, Access: access})
+	g.Service = intake.New(intake.Config{Writer: writer, Stored: writer.Stored, AreNew: writer.AreNew, IsIntact: writer.IsIntact, Map: g.Current, Roles: roles, Access: access})
 	return g
 }
 
@@ -216,7 +216,8 @@ func (r *modelReplica) take(m *msg.Write) msg.Message {
 	if m.Unless.Rules.Compare(r.rules[r.slot]) < 0 {
 		return &msg.Refuse{Reason: msg.ReasonRules}
 	}
-	if _, held := r.batches[m.Batch.ID]; !held {
+	const grace = int64(30 * time.Second)
+	if old, held := r.batches[m.Batch.ID]; !held || old.Arrival < m.Batch.Arrival-grace {
 		r.batches[m.Batch.ID] = m.Batch
 	}
 	return &msg.Confirm{Epoch: 1, Slot: uint32(r.slot), Known: []msg.Incarnation{1, 1, 1}}

@@ -152,7 +152,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 				return retry(err)
 			}
 			names.addToOwnKey(chunk)
-			s.lookPastDeletes(ctx, names, chunk)
+			s.lookPastDeletes(ctx, names, chunk, former)
 		}
 		request, p := names.pieceOf(chunk, keyed)
 		j.all.add(tallyOf(&request))

@@ -8,21 +8,22 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // One key and body are one request within a dataset and tenant, whatever name or token carried them. So when a sender's alias
 // or role has moved, a batch with its IDs in the earlier dataset may be that of a sender that stayed. It counts as a
-// first try only if it shows whose it is. Likewise a tenant's, from when IDs did not cover the tenant.
+// first try only if it came by this alias or role, or by one that has moved with it. Likewise a tenant's, from when IDs did not cover the tenant.
 
 // aliasSign tells an alias from the roles in a mark.
 const aliasSign = "="
 
-// markOf returns the field that says by which alias or roles a job's batches come, or else none.
-func markOf(j *job, f form, known settings.Set) line.Field {
-	if f.via == "" || f.unmarked {
+// markOf returns the field that says by which alias or roles the batches come, or else none.
+func (n *namer) markOf(f form) line.Field {
+	if f.via == "" || n.version < shardmap.FifthClusterVersion {
 		return line.Field{}
 	}
-	writing := settings.Without(j.roles, func(role string) bool { return !settings.AccessOf(known, role).MayWrite(f.dataset) })
+	writing := settings.Without(n.roles, func(role string) bool { return !settings.AccessOf(n.settings, role).MayWrite(f.dataset) })
 	if len(writing) == 0 {
 		return line.Field{Name: pushed.ViaField, Value: f.via}
 	}
@@ -30,7 +31,7 @@ func markOf(j *job, f form, known settings.Set) line.Field {
 }
 
 // ownTest returns the IsOwn of a keyed request in an earlier form, or nil if any batch with its IDs will do. tries has all its earlier divisions.
-func ownTest(f, present form, tries []division) func(own, stored []line.Record, arrival int64) bool {
+func (b *rulebook) ownTest(f, present form, tries []division) func(own, stored []line.Record, arrival int64) bool {
 	if f.sharedKeys && f.tenant != "" {
 		return func(own, stored []line.Record, _ int64) bool { return f.isTenantOf(own, stored) }
 	} else if f.via == "" || f.dataset == present.dataset {
@@ -40,7 +41,9 @@ func ownTest(f, present form, tries []division) func(own, stored []line.Record, 
 		ends := []line.Record{stored[0], stored[len(stored)-1]}
 		for _, r := range ends {
 			if via, marked := r.Field(pushed.ViaField); marked {
-				return slices.ContainsFunc(strings.Fields(via), func(name string) bool { return slices.Contains(strings.Fields(f.via), name) })
+				return slices.ContainsFunc(strings.Fields(via), func(name string) bool {
+					return slices.Contains(strings.Fields(f.via), name) || b.datasetBy(name) == present.dataset
+				})
 			}
 		}
 		if deletion.IsBlank(&ends[0]) && deletion.IsBlank(&ends[1]) { // Deleted lines must not come back.
@@ -48,6 +51,16 @@ func ownTest(f, present form, tries []division) func(own, stored []line.Record, 
 		}
 		return slices.ContainsFunc(tries, func(d division) bool { return d.form.unmarked && d.form.dataset == f.dataset && arrival < d.end.At })
 	}
+}
+
+// datasetBy returns where an alias or a role in a mark leads now, or "".
+func (b *rulebook) datasetBy(name string) string {
+	access, named := settings.AccessOf(b.settings, name), naming{}
+	if alias, isAlias := strings.CutPrefix(name, aliasSign); isAlias {
+		access, named = settings.Access{All: true}, naming{parameter: alias}
+	}
+	to, _ := chooseDataset(b.settings, access, named) // It may lead nowhere.
+	return to.dataset
 }
 
 // isTenantOf reports whether each stored line that is left has the tenant's field, as it was sent or as the rules left it.

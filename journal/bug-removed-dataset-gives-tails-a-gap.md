@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A removed dataset's horizon lies 10 s ahead, so every tail seemed to be behind it.
 
-**Fix.** A horizon that lies ahead is no gap for a tail that has been caught up within 2 s. One that is further behind still gets the gap, since that horizon may hide another dataset's.
+**Fix.** A removal's horizon is no gap for a tail that has been caught up within 2 s. One that is further behind still gets the gap, since that horizon may hide another dataset's.
 
 **Cost.** None.
 

@@ -438,6 +438,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refused request is stored twice once its tenant has moved](bug-refused-retry-doubles-across-dataset-move.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [A retry after a new mask splits counts from searches](bug-remasked-retry-splits-count-from-search.md)
+- [After a dataset's removal, a resumed tail misses expired lines with no gap](bug-removal-hides-a-tails-gap.md)
 - [A gateway that is removed or emptied at once leaves no marks behind](bug-remove-gateway-skips-positions.md)
 - [`status --wait` waits for a control member that was removed](bug-removed-control-blocks-status-wait.md)
 - [An upload is acknowledged into a dataset that has been removed](bug-removed-dataset-acknowledges-upload.md)

@@ -74,7 +74,8 @@ func TestATailsBacklogHasTheLinesThatAreDatedAheadOrAGap(t *testing.T) {
 		}
 		_ = cmd.Wait()
 		lines, gap := strings.Count(printed.String(), `"line `), strings.Contains(printed.String(), "dated ahead")
-		if code := cmd.ProcessState.ExitCode(); lines != 20+min(ahead, explore.BacklogAheadLines) || gap != (host == "many") || gap && code != exitPartial {
+		beganLate := strings.Contains(printed.String(), "to begin") // as it can on a crowded machine
+		if code := cmd.ProcessState.ExitCode(); lines != 20+min(ahead, explore.BacklogAheadLines) || gap != (host == "many") || (gap || beganLate) != (code == exitPartial) {
 			t.Errorf("with %d lines ahead, it printed %d, with a gap: %t, and exited %d", ahead, lines, gap, code)
 		}
 	}

@@ -3,6 +3,7 @@ package explore
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -48,9 +49,11 @@ type progress struct {
 	begun []msg.BegunBatch
 	// datasets has the CRC-32 of the name of each dataset that the tail follows, after that of a slash and its reader's name.
 	datasets []uint32
-	// seen and strays are not part of the cursor.
+	// The rest is not part of the cursor.
 	seen   seen
 	strays shardmap.Strays
+	// removals are the horizons at which datasets were removed.
+	removals []int64
 }
 
 type shardProgress struct {
@@ -124,7 +127,7 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 		s.unplace()
 		return nil, gapLoss, true
 	}
-	gap = cmp.Or(m.Gap, s.catchUp(m, now))
+	gap = cmp.Or(m.Gap, s.catchUp(m, now, p.removals))
 	s.bookmarks, s.held = m.Bookmarks, m.Held
 	for _, passed := range m.Passed {
 		passed.At = now
@@ -180,13 +183,14 @@ func (p *progress) advance(shard line.ShardID, m *msg.Tailed, now int64, q *inqu
 
 // catchUp notes how far a reply has brought the tail. It returns the reason for a gap if lines may have
 // expired first, which leaves no hole in the log of a replica that never had them.
-func (s *shardProgress) catchUp(m *msg.Tailed, now int64) (gap string) {
-	if s.caughtUp != 0 && s.caughtUp < m.Horizon.Arrival/1000 {
-		// Only a dataset's removal puts a horizon ahead. Its lines are deleted, and a tail that keeps up has missed no others.
-		if m.Horizon.Arrival <= now || now-1000*s.caughtUp > keepsUpWithin.Milliseconds() {
-			gap = gapAway
+func (s *shardProgress) catchUp(m *msg.Tailed, now int64, removals []int64) (gap string) {
+	horizon := m.Horizon.Arrival
+	if passed := 1000 * s.caughtUp; passed != 0 && passed < horizon {
+		// A removed dataset's lines are deleted, and a tail that keeps up has missed no others. Only its horizon can lie ahead.
+		ofRemoval := horizon > now || slices.Contains(removals, horizon)
+		if !ofRemoval || now-passed > keepsUpWithin.Milliseconds() {
+			gap, s.caughtUp = gapAway, max(s.caughtUp, min(horizon, now)/1000)
 		}
-		s.caughtUp = m.Horizon.Arrival / 1000
 	}
 	if m.More {
 		now = min(now, m.Reached)

@@ -82,6 +82,7 @@ type world struct {
 	progress *progress
 	// connected keeps one connection. Otherwise each round resumes from a cursor.
 	connected bool
+	removals  []int64
 	shown     map[line.BatchID]bool
 	gaps      []string
 
@@ -204,7 +205,7 @@ func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort
 		w.progress, err = parseCursor(w.progress.cursor(worldQuery), worldQuery)
 		w.check(err)
 	}
-	w.progress.strays = w.strays
+	w.progress.strays, w.progress.removals = w.strays, w.removals
 	w.progress.request(shard, request)
 	snapshot, err := r.Snapshot()
 	w.check(err)

@@ -145,7 +145,7 @@ func (t *tail) follow() error {
 func (t *tail) renew(budget scatter.Budget) {
 	t.call.Renew(budget)
 	t.call.Fanout.Learn(t.told)
-	t.progress.strays = t.call.Strays()
+	t.progress.strays, t.progress.removals = t.call.Strays(), t.call.RemovalMillis()
 	t.progress.extend(t.call.Shards, t.begun)
 	t.shards = append(t.shards, make([]tailShard, t.call.Shards-len(t.shards))...)
 	t.call.Fanout.Use(t)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/store"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
@@ -142,11 +143,24 @@ func TestTheRemovalOfADatasetIsAGapOnlyForATailThatIsBehind(t *testing.T) {
 		w.drain(0, a)
 		w.now = w.now.Add(behind)
 		a.Expire(0, line.Horizon{Dataset: line.DatasetNamed("debug"), Arrival: w.now.Add(10 * time.Second).UnixNano()})
+		removal := w.now.Add(10 * time.Second).UnixMilli()
 		for range 40 {
 			w.write(w.batch("error", 0), a)
 			w.drain(0, a)
-			w.now = w.now.Add(500 * time.Millisecond)
+			w.now, w.removals = w.now.Add(500*time.Millisecond), []int64{removal} // The gateway hears of it after the node.
 		}
 		w.expect(40, gaps...)
+	}
+}
+
+// A line may have come just after the tail's last poll, whatever horizon that poll had.
+func TestAHorizonJustPastTheLastPollIsAGap(t *testing.T) {
+	const polled = int64(1.8e12) + 300
+	for _, before := range []int64{0, polled + 10_000} {
+		s := shardProgress{caughtUp: polled/1000 - 1}
+		first := s.catchUp(&msg.Tailed{Horizon: msg.LogHorizon{Arrival: before}}, polled, nil)
+		if next := s.catchUp(&msg.Tailed{Horizon: msg.LogHorizon{Arrival: polled + 100}}, polled+3000, nil); first != "" || next != gapAway {
+			t.Errorf("after the horizon %d, the gaps are %q and %q", before, first, next)
+		}
 	}
 }

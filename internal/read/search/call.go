@@ -233,6 +233,14 @@ func (c *Call) LeaveWindow() { c.permit.mayBlock(true) }
 // Strays is the present map's StraysToTail.
 func (c *Call) Strays() shardmap.Strays { return c.service.cluster.Map().StraysToTail() }
 
+// RemovalMillis returns the horizons of the present map's Removals, in Unix milliseconds.
+func (c *Call) RemovalMillis() (horizons []int64) {
+	for _, horizon := range c.service.cluster.Map().Removals() {
+		horizons = append(horizons, horizon/int64(time.Millisecond))
+	}
+	return horizons
+}
+
 // Wait is Fanout.Wait, and meanwhile sends lines that have waited too long.
 func (c *Call) Wait(until scatter.Time) error {
 	now := fanout.Now()

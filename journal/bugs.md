@@ -782,6 +782,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The stages after `stats` heed neither the deadline nor a client that has left](bug-where-after-stats-passes-deadline.md)
 - ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
+- [A node that has lost its map crashes when it hears a witness](bug-witness-wakes-a-node-with-no-map.md)
 - [A gateway that was paused stores a keyed retry twice after a change of the rules](bug-woken-gateway-repeats-retry-across-rules.md)
 - [A record's message is not read when the record itself comes as text](bug-wrapped-message-is-not-read.md)
 - [One wrong clock at `accept-loss` ends the doubt with no acknowledgement](bug-wrong-clock-ends-a-doubt.md)

@@ -29,10 +29,12 @@ func (n *Node) distrustIfNew() error {
 
 // keepReplicas sorts the folders as soon as a map says who the node is, and then follows the map.
 func (n *Node) keepReplicas(ctx context.Context) error {
-	select {
-	case <-n.mapChanged:
-	case <-ctx.Done():
-		return nil
+	for n.agent.Current() == nil {
+		select {
+		case <-n.mapChanged:
+		case <-ctx.Done():
+			return nil
+		}
 	}
 	folders := n.folders()
 	folders.PeerLineage = n.lineageAsker(ctx)

@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -135,4 +138,20 @@ func TestTwoOldDisksDoNotReviveAnEndedEpoch(t *testing.T) {
 	for range 5 {
 		s.expectMissing()
 	}
+}
+
+func TestAGatewaysGreetingStopsNoNodeThatHasNoMap(t *testing.T) {
+	s := startShard(t)
+	s.control((*clustertest.Member).Pause)
+	s.a.Kill()
+	if err := os.Remove(filepath.Join(s.a.Dir, agent.MapFile)); err != nil {
+		t.Fatal(err)
+	}
+	s.a.Start()
+	time.Sleep(4 * time.Second) // for the gateway to connect
+	if !s.a.Running() {
+		t.Fatal("the node has stopped")
+	}
+	s.control((*clustertest.Member).Resume)
+	s.WaitHealthy()
 }

@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** These commands wait for the record too, and say so if it is not made in time.
 
+**What failed.** A second test found that `logout` took another path, and that asking one shard's nodes failed the command whenever that shard was dead. Up to 16 nodes are now asked.
+
 **Cost.** They take 2 s longer while the store is down. A revocation or a sign-out then takes 8 s, and exits 1.
 
 **Test.** `TestAConfirmedChangeIsInTheArchive` in `server/gateway`.

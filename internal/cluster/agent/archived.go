@@ -19,9 +19,9 @@ const notArchived = "the archive has yet to be told, so a recovery from it would
 // Recorder returns once the archive has a map's settings.
 type Recorder func(context.Context, *shardmap.Map) error
 
-// onceArchived holds back the reply to a change that must outlast a recovery from the archive. If the store is out of reach,
+// OnceArchived holds back the reply to a change that must outlast a recovery from the archive. If the store is out of reach,
 // a command that ends somebody's access fails. Any other only says so, since it may be what mends the store.
-func (a *Agent) onceArchived(ctx context.Context, record Recorder, operation string, confirmed bool, reply *msg.AdminReply) *msg.AdminReply {
+func (a *Agent) OnceArchived(ctx context.Context, record Recorder, operation string, confirmed bool, reply *msg.AdminReply) *msg.AdminReply {
 	endsAccess := operation == "tokens/revoke" || operation == "sign-out"
 	mustLast := endsAccess || operation == "retention" || operation == "apply" && confirmed
 	m := a.Current()

@@ -93,7 +93,7 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request, record Record
 		}
 	}
 	reply := a.administer(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body, Ticket: callersTicket(r)})
-	relay(w, a.onceArchived(r.Context(), record, r.PathValue("operation"), request.Confirm, reply))
+	relay(w, a.OnceArchived(r.Context(), record, r.PathValue("operation"), request.Confirm, reply))
 }
 
 // administer puts a request to the controller, and returns its reply once any change is in force at this gateway.

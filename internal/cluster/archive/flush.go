@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,7 +78,20 @@ func (g Gateway) Record(ctx context.Context, m *shardmap.Map) error {
 	}
 	pool := g.newPool()
 	defer pool.Close()
-	return askAny(ctx, pool, m, m.Shards[rand.N(m.Written())].Members, &msg.Flush{Charter: true})
+	return askAny(ctx, pool, m, recorders(m), &msg.Flush{Charter: true})
+}
+
+// recorders returns enough nodes, at random, for one to be up wherever most are.
+func recorders(m *shardmap.Map) (nodes []shardmap.NodeID) {
+	const enough = 16
+	for _, i := range rand.Perm(m.Written()) {
+		for _, node := range m.Shards[i].Members {
+			if len(nodes) < enough && !slices.Contains(nodes, node) {
+				nodes = append(nodes, node)
+			}
+		}
+	}
+	return nodes
 }
 
 func (g Gateway) newPool() *wire.Pool {

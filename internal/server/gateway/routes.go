@@ -65,7 +65,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	env.StatusRoutes(scoped)
 	signIns.Routes(scoped, trail)
 	scoped.Handle("GET /api/v1/me", vouchedIfPossible(maps, env.Guard.Wrap(guard.Known, signin.Me(settingsOf(maps)))))
-	scoped.Handle("POST /api/v1/signout", trail.Wrap(env.Guard.Wrap(guard.Known, signin.SignOut(endSignIn(maps)))))
+	scoped.Handle("POST /api/v1/signout", trail.Wrap(env.Guard.Wrap(guard.Known, signin.SignOut(endSignIn(maps, archives.Record)))))
 	scoped.Handle(backup.Prefix, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetIn(backups.Handler())))))
 	scoped.Handle("/api/v1/admin/", trail.Wrap(vouchedIfPossible(maps, env.Guard.Wrap(creds.Admin, small))))
 	scoped.Handle("POST "+deletePath, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, deleting))))

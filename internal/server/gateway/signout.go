@@ -13,14 +13,18 @@ import (
 )
 
 // endSignIn returns a function that has control end one sign-in, at every gateway.
-func endSignIn(maps *agent.Agent) func(ctx context.Context, id string) error {
+func endSignIn(maps *agent.Agent, record agent.Recorder) func(ctx context.Context, id string) error {
 	return func(ctx context.Context, id string) error {
 		request, _ := json.Marshal(api.AdminRequest{ID: id}) // It is plain data.
 		reply, err := maps.AskController(ctx, &msg.Admin{Operation: "sign-out", Request: request})
-		if err == nil && reply.Status != http.StatusOK {
+		if err != nil {
+			return err
+		}
+		reply = maps.OnceArchived(ctx, record, "sign-out", true, reply)
+		if reply.Status != http.StatusOK {
 			return errors.New(string(reply.Body))
 		}
-		return err
+		return nil
 	}
 }
 

@@ -24,6 +24,6 @@ Both follow the docs of a release. Their hellos are the same, so they get the sa
 
 The second row would cut off working clients at an upgrade, which is worse than a refusal when Prometheus is first set up.
 
-**Fix.** Members have a reserved name, `any.shardlight.internal`, which no operator's certificate lists, and the documented Prometheus jobs ask for that. nginx sends no name by default, so its recipe stays. We had called the bug unfixable, because we held the name fixed.
+**Fix.** Members have a reserved name, `any.shardlight.internal`, which no operator's certificate lists, and the job that scrapes them all asks for that. The recipes that reach only a gateway keep `localhost`: nginx sends no name by default, and credentials lack the new one until they are renewed. We had called the bug unfixable, because we held the name fixed.
 
 **Test.** `TestCAPEMServesForAnyMemberWhateverTheOwnCertificateLists` in `internal/auth/creds`.

@@ -41,7 +41,7 @@ ${state.dataset && `      dataset: [${safeJSON(state.dataset)}]\n`}      from: [
       timeout: [8s]
 ${secure ? `    scheme: https
     authorization: {credentials_file: search.token}
-    tls_config: {ca_file: ca.pem, server_name: any.shardlight.internal}
+    tls_config: {ca_file: ca.pem, server_name: localhost}
 ` : ''}    static_configs:
       - targets: [${safeJSON(location.host)}]
 `;

@@ -123,7 +123,7 @@ var (
 func (p *parser) noteObject(field string) {
 	text := p.rest()[:min(len(p.rest()), maxOfferedLength)]
 	switch start := strings.TrimLeft(text[:min(len(text), maxHabitLength)], "*"); {
-	case field == query.MessageField || !strings.HasPrefix(start, "{") && !strings.HasPrefix(text, `"`):
+	case field == query.MessageField || !strings.HasPrefix(start, "{") && !strings.HasPrefix(start, `"`):
 	case memberInObject.MatchString(start):
 		p.noteAmbiguity(p.at, 1, text[:1], text[:1], objectMessage)
 	case objectStart.MatchString(start):

@@ -78,3 +78,9 @@ func TestAStoredQueryIsRespelledWithItsMeaning(t *testing.T) {
 		}
 	})
 }
+
+func TestStarredMembersAreRefused(t *testing.T) {
+	if MustParse(`*"id":42,"name":"ann"*`).RefuseAmbiguous() == nil {
+		t.Error("it runs, and would miss its record")
+	}
+}

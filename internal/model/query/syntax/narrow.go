@@ -27,7 +27,7 @@ func (q *Query) Narrow(term string) (string, error) {
 		}
 	}
 	source := strings.TrimSpace(q.Source)
-	meansBoth := func(both *Query) bool { return slices.Equal(conjuncts(both.Filter), want) }
+	meansBoth := func(both *Query) bool { return slices.Equal(conjuncts(both.Filter), want) && isAsClear(both, q, added) }
 	return firstThat(meansBoth, source, term, source+" "+term, "("+source+") "+term, "("+q.Filter.String()+") "+term)
 }
 
@@ -52,11 +52,18 @@ func (q *Query) Where(filter string) (string, error) {
 	respelled, _ := new(parser).respellAmounts(&Query{Plan: narrowed}, added.Filter, 0) // Only a count is refused, and lines have none.
 	narrowed.AddFilter(respelled)
 	want, stats := lineSteps(narrowed), q.statsText()
-	meansBoth := func(both *Query) bool { return slices.Equal(lineSteps(both.Plan), want) && both.statsText() == stats }
+	meansBoth := func(both *Query) bool {
+		return slices.Equal(lineSteps(both.Plan), want) && both.statsText() == stats && isAsClear(both, q, added)
+	}
 	after := func(start string) string {
 		return strings.TrimSpace(strings.TrimSpace(start) + " | where " + filter + " " + stats)
 	}
 	return firstThat(meansBoth, after(strings.TrimSuffix(strings.TrimSpace(q.Source), stats)), after(q.Lines().String()))
+}
+
+// isAsClear reports whether joining two queries has made no ambiguous form, as a space after a last backslash would.
+func isAsClear(both, a, b *Query) bool {
+	return len(both.ambiguities) <= len(a.ambiguities)+len(b.ambiguities)
 }
 
 // lineSteps spells the conditions and the stages that a line goes through, in order.

@@ -169,7 +169,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 
 ## Testing and measuring
 
-- [What the fixes of 0.3.1 cost a search and a write](costs-of-0.3.1.md)
+- [What the fixes of 0.3.1 cost a search and a write](costs-of-0.3.1.md), and [those of 0.3.2](costs-of-0.3.2.md)
 - [End losses by their causes, and specify what cannot be decided](losses-by-cause.md)
 - [The quick tests make fewer random trials](quick-tests.md)
 - [One meaning for each word](one-word-each.md)

@@ -15,6 +15,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
+- [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [An upload that lands over 2 minutes late can follow "erased"](bug-very-late-upload-follows-erasure.md)
@@ -121,6 +122,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A change beside a dead node holds keyed requests while control is down](bug-change-beside-dead-node-needs-control.md)
 - [`restore --check` says nothing of a missing part, or of lines that expired between two backups](bug-check-misses-two-holes.md)
 - [A gateway that restarts cleanly is partial while control and a node are down](bug-clean-gateway-restart-loses-standing.md)
+- [A click made a query that was refused](bug-click-after-backslash-is-refused.md)
 - [Beside frozen gateways, a read passes its timeout by many seconds](bug-client-outwaits-its-timeout.md)
 - [One host a year ahead makes searches partial and rebuilds slow](bug-clock-a-year-ahead.md)
 - [A line loses its only date, if the object that has it has no message or level](bug-clock-head-loses-its-date.md)

@@ -1,0 +1,15 @@
+# What the fixes of 0.3.2 cost a search and a write
+
+These lie on those paths: a gateway's sync of its marks before each acknowledgement, its standing, the pairs that end a message, and the test for a crowd.
+The method is [that of 0.3.1](costs-of-0.3.1.md). Every job was complete, and none of 200 sampled answers was wrong. The host was short of processors in the first run of each.
+
+| | 30189e7e | cde3b177 |
+| --- | --- | --- |
+| loading, s | 131, 111, 98 | 115, 107, 107 |
+| loading, nodes' CPU-s | 680, 570, 510 | 590, 552, 563 |
+| p99 at 200 jobs/s, ms | 105.3, 94.0, 26.9 | 94.3, 38.1, 31.9 |
+| p99 at 50 jobs/s, ms | 84.1, 27.2, 19.3 | 26.4, 17.3, 18.0 |
+| CPU for a job and node at 200/s, ms | 7.94, 7.41, 6.44 | 7.87, 5.20, 5.95 |
+| the same at 50/s, ingest included | 12.24, 5.85, 4.46 | 12.56, 4.62, 3.78 |
+
+The ranges overlap in every row, and are wide enough to hide a cost of a tenth. The job does not time masks, LogQL, the search for a first try, or one acknowledgement on a slow disk.

@@ -3,6 +3,7 @@ package intake_test
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -208,30 +209,6 @@ func TestAKeyCountsInItsDatasetWhateverCarriesIt(t *testing.T) {
 	}
 }
 
-func TestAMovedSenderIsToldFromOneThatStayed(t *testing.T) {
-	stayed := modelSender{parameter: "a"}
-	for _, kind := range []string{"keyed", "identified"} {
-		for _, moved := range []modelSender{{parameter: "shop"}, {tenant: "shop"}, {asRole: true}} {
-			for _, versions := range [][2]shardmap.ClusterVersion{{3, 5}, {4, 4}, {4, 5}, {5, 5}} {
-				batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
-					w.setVersion(versions[0])
-					w.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}}")
-					w.setVersion(versions[1])
-					if versions[1] >= shardmap.FifthClusterVersion { // Before that, only a batch's arrival tells.
-						r.from(stayed).send(w.gateways[0])
-					}
-					w.change(movedToB)
-					r.from(stayed).send(w.gateways[0])
-					r.from(moved).send(w.gateways[0])
-				})
-				if batches != 2 {
-					t.Errorf("%s requests of %v and another make %d batches in versions %v", kind, moved, batches, versions)
-				}
-			}
-		}
-	}
-}
-
 func TestATenantIsToldFromAnotherSenderOfBeforeTheUpgrade(t *testing.T) {
 	for _, other := range []modelSender{{}, {tenant: "other"}} {
 		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
@@ -242,6 +219,35 @@ func TestATenantIsToldFromAnotherSenderOfBeforeTheUpgrade(t *testing.T) {
 		})
 		if batches != 2 {
 			t.Errorf("a tenant and %v make %d batches", other, batches)
+		}
+	}
+}
+
+func TestAMovedSenderIsToldFromOneThatStayed(t *testing.T) {
+	const beforeUpgrade, beforeMove, afterMove = 0, 1, 2
+	for _, kind := range []string{"keyed", "identified"} {
+		for _, moved := range []modelSender{{parameter: "shop"}, {tenant: "shop"}, {asRole: true}} {
+			for _, versions := range [][2]shardmap.ClusterVersion{{3, 5}, {4, 4}, {4, 5}, {5, 5}} {
+				for _, when := range []int{beforeUpgrade, beforeMove, afterMove} {
+					batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
+						w.setVersion(versions[0])
+						w.change(ledToA)
+						steps := []func(){func() { w.setVersion(versions[1]) }, func() { w.change(movedToB) }}
+						for _, step := range slices.Insert(steps, when, func() { r.from(modelSender{parameter: "a"}).send(w.gateways[0]) }) {
+							step()
+							time.Sleep(time.Second)
+						}
+						r.from(moved).send(w.gateways[0])
+					})
+					want := 2
+					if when != afterMove && versions[when] < shardmap.FifthClusterVersion && moved.tenant == "" {
+						want = 1 // as journal/bug-old-batch-does-not-show-its-sender.md says
+					}
+					if batches != want {
+						t.Errorf("%s requests of %v, and of another at step %d, make %d batches in versions %v", kind, moved, when, batches, versions)
+					}
+				}
+			}
 		}
 	}
 }

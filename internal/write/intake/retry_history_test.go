@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -36,7 +37,7 @@ type retryHistory struct {
 	random *rand.Rand
 	// equals has, for each body and key, the requests of the senders that use them.
 	equals        [][]*modelRequest
-	ledTo         map[*modelRequest][]string
+	sentUnder     map[*modelRequest][]*shardmap.Map
 	maps          []*shardmap.Map
 	sending       sync.WaitGroup
 	changes       int
@@ -45,7 +46,7 @@ type retryHistory struct {
 
 func (h *retryHistory) run() {
 	h.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [a]}}")
-	h.ledTo, h.maps = map[*modelRequest][]string{}, []*shardmap.Map{h.latest}
+	h.sentUnder, h.maps = map[*modelRequest][]*shardmap.Map{}, []*shardmap.Map{h.latest}
 	for ; h.changes < 7; time.Sleep([]time.Duration{1, 30, 300, 3000}[h.random.IntN(4)] * time.Millisecond) {
 		h.step()
 		h.spread(h.random, 0.5)
@@ -137,51 +138,65 @@ func (h *retryHistory) toggleRestore() {
 	}
 }
 
-// check expects a copy of each acknowledged line, and no more than one for each sender. Senders
-// with one key share a copy, unless one has a tenant, or they have never been led to the same dataset.
+// place is where a key counts.
+type place struct {
+	dataset line.Dataset
+	tenant  string
+}
+
+// check expects no more copies of a line than it has senders, and one for each acknowledged sender, where that was led.
 func (h *retryHistory) check() {
-	copies := map[string][]string{}
+	copies := map[string][]place{}
 	for _, b := range h.stored() {
 		records, _ := segment.DecodeBatch(b.Payload)
 		for _, r := range records {
-			copies[r.Message] = append(copies[r.Message], fmt.Sprint(b.Dataset, time.Unix(0, b.Arrival).Format(" since 04:05.000")))
+			tenant, _ := r.Field("tenant")
+			copies[r.Message] = append(copies[r.Message], place{b.Dataset, tenant})
 		}
 	}
 	for _, equals := range h.equals {
-		sent := slices.DeleteFunc(slices.Clone(equals), func(r *modelRequest) bool { return h.ledTo[r] == nil })
+		sent := slices.DeleteFunc(slices.Clone(equals), func(r *modelRequest) bool { return h.sentUnder[r] == nil })
 		saved := slices.DeleteFunc(slices.Clone(equals), func(r *modelRequest) bool { return !r.saved.Load() })
-		if len(saved) == 2 && slices.ContainsFunc(h.ledTo[saved[0]], func(to string) bool { return slices.Contains(h.ledTo[saved[1]], to) }) {
-			saved = saved[:1]
-		}
-		for _, message := range equals[0].messages {
-			if n := len(copies[message]); n > len(sent) || n < len(saved) && !strings.HasPrefix(message, "noise") {
-				h.t.Fatalf("%q is in the datasets %q. %d sent it, and %d are owed a copy", message, copies[message], len(sent), len(saved))
+		for i, message := range equals[0].messages {
+			n, untouched := len(copies[message]), copies[equals[0].messages[i/3*3+2]] // No rule moves or drops every third line.
+			if n > len(sent) || n != len(untouched) && !strings.HasPrefix(message, "noise") || equals[0].kind == "precise" && len(untouched) < len(saved) {
+				h.t.Fatalf("%q is in %v. %d sent it, and %d were told that it is saved", message, copies[message], len(sent), len(saved))
+			}
+			for _, r := range saved {
+				if !slices.ContainsFunc(untouched, func(p place) bool { return h.standsFor(p, r, equals) }) {
+					h.t.Fatalf("%q is in %v, and not where %s %v was led", message, untouched, r.path, r.header)
+				}
 			}
 		}
 	}
 }
 
-// noteDestination records where a map leads a request.
-func (h *retryHistory) noteDestination(r *modelRequest, m *shardmap.Map) {
+// standsFor reports whether a copy is where a request was led, or where an equal one was that led to the same place as this one was sent.
+func (h *retryHistory) standsFor(p place, r *modelRequest, equals []*modelRequest) bool {
+	return slices.ContainsFunc(equals, func(equal *modelRequest) bool {
+		return slices.ContainsFunc(h.sentUnder[equal], func(m *shardmap.Map) bool { return equal.placeBy(m) == p }) &&
+			slices.ContainsFunc(h.sentUnder[r], func(m *shardmap.Map) bool { return equal.placeBy(m) == r.placeBy(m) })
+	})
+}
+
+func (r *modelRequest) placeBy(m *shardmap.Map) place {
 	_, to, _ := strings.Cut(r.path, "?dataset=")
-	to, _ = m.Settings.FindDataset(cmp.Or(to, "default"))
+	tenant := r.header.Get("X-Scope-OrgID")
+	to, _ = m.Settings.FindDataset(cmp.Or(to, tenant, "default"))
 	if r.asRole {
 		to = settings.AccessOf(m.Settings, "sender").Write[0]
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.ledTo[r] = append(h.ledTo[r], cmp.Or(r.header.Get("X-Scope-OrgID"), to))
+	return place{line.DatasetNamed(to), tenant}
 }
 
 func (h *retryHistory) sendNow(r *modelRequest, to *modelGateway) {
 	first := to.Current()
 	r.send(to)
 	h.mu.Lock()
-	all := h.maps
-	h.mu.Unlock()
-	for _, m := range all {
-		if m.Version >= first.Version {
-			h.noteDestination(r, m)
+	defer h.mu.Unlock()
+	for _, m := range h.maps {
+		if first.Version <= m.Version && m.Version <= to.Current().Version {
+			h.sentUnder[r] = append(h.sentUnder[r], m)
 		}
 	}
 }

@@ -12,7 +12,7 @@ func TestWhenNodesAloneKeepAGatewaysStanding(t *testing.T) {
 	for name, c := range map[string]struct {
 		cut                      int
 		away, alone              time.Duration
-		atFirst                  bool
+		atFirst, removed         bool
 		unlisted, needsEveryNode bool
 		want                     bool
 	}{
@@ -24,6 +24,7 @@ func TestWhenNodesAloneKeepAGatewaysStanding(t *testing.T) {
 		"most nodes, after a long absence":           {cut: 1, away: shardmap.StandingTime},
 		"most nodes, and it is not listed":           {cut: 1, unlisted: true},
 		"most nodes, and it needs every one":         {cut: 1, needsEveryNode: true},
+		"every node that is not removed":             {cut: 1, removed: true, unlisted: true, needsEveryNode: true, want: true},
 		"every node":                                 {away: time.Hour, unlisted: true, needsEveryNode: true, want: true},
 	} {
 		dir := t.TempDir()
@@ -37,6 +38,9 @@ func TestWhenNodesAloneKeepAGatewaysStanding(t *testing.T) {
 			m := sixNodes()
 			m.ClusterVersion, m.Shards = shardmap.FifthClusterVersion, m.Shards[1:2]
 			m.Gateways = []shardmap.Gateway{{ID: last.gatewayID, Gone: c.unlisted}}
+			if c.removed {
+				m.Nodes[0].State = shardmap.Removed
+			}
 			w, stop := startLeaseWorld(m, make([]time.Duration, 6))
 			defer stop()
 			synctest.Wait()

@@ -13,3 +13,5 @@ State: fixed
 **Cost.** None.
 
 **Test.** `TestAMaskCoversCopiesAndNothingElse` in `internal/model/rules`.
+
+**What went wrong.** The first fix took any field of equal value for the source, so `user=\S+` masked `service=postgres` beside `user=postgres`.

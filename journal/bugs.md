@@ -13,9 +13,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
+- [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
+- [A rule on most fields misses a shipped record of over 8 MiB](bug-rules-miss-pieces-by-other-fields.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [An upload that lands over 2 minutes late can follow "erased"](bug-very-late-upload-follows-erasure.md)
@@ -316,6 +318,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A masked value stays in the field `service`](bug-mask-misses-derived-service.md)
 - [A mask misses a member whose name a label has](bug-mask-misses-member-beside-label.md)
 - [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)
+- [A masked field of equal value takes a stream's service](bug-masked-name-takes-pushed-service.md)
 - [Masking many names took cubic time](bug-masked-names-stall-ingest.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [Members never heard control's new addresses](bug-members-never-hear-controls-addresses.md)
@@ -765,6 +768,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two restores that run at once store a batch on two shards](bug-two-restores-at-once.md)
 - [`level:warning`, `a=b&&c=d` and other typed queries are complete and wrong, with no hint](bug-typed-queries-get-no-hint.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
+- [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
 - [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
 - [Any `apply` began a new archive on a bare mount point](bug-unmounted-archive-is-begun-anew.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)

@@ -5,6 +5,7 @@ import "strings"
 // Ingest mixes a push's labels with the fields that it reads from the text. These hidden fields tell them apart again.
 
 // LabelsField lists the labels that came with the line, from its stream or its metadata, joined by LabelSeparator.
+// The one that names its service comes first.
 const LabelsField, LabelSeparator = "\x00labels", ","
 
 // ServiceLabels are those of a stream from which Loki takes its service_name, the best first.

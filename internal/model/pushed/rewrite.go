@@ -40,16 +40,14 @@ var asLabel = strings.NewReplacer(".", "_", "/", "_", "-", "_")
 
 // serviceOf returns what has become of the field that gave a line its service. Another of equal value may have been masked by chance.
 func serviceOf(r, before *line.Record, was string) (service string, ok bool) {
-	service, best := was, len(ServiceLabels)
+	labels, _ := before.Field(LabelsField)
+	source, _, _ := strings.Cut(labels, LabelSeparator)
 	for i, f := range before.Fields {
-		if f.Value != was {
-			continue
-		}
-		if rank := slices.Index(ServiceLabels[:best], asLabel.Replace(f.Name)); rank >= 0 {
-			service, best = r.Fields[i].Value, rank
+		if f.Value == was && asLabel.Replace(f.Name) == source {
+			return r.Fields[i].Value, true
 		}
 	}
-	return service, best < len(ServiceLabels) || was == UnknownService
+	return was, was == UnknownService
 }
 
 // HasCopies reports whether a line needs Rewrite.

@@ -153,7 +153,10 @@ func isCommonplace(v *value) bool {
 }
 
 // senderFields say where a line comes from. Their values are ordinary words, which may stand in masked text by chance.
-var senderFields = []string{"service", "service.name", "service_name", "serviceName", "ServiceName", "app", "job", "component", "namespace", "container", "env", "environment", "stream", "tenant", "logger"}
+var senderFields = append([]string{"app", "job", "component", "namespace", "container", "env", "environment", "stream", "tenant", "logger"}, serviceFields...)
+
+// serviceFields are "service" and those from which ingest fills it.
+var serviceFields = []string{"service", "service.name", "service_name", "serviceName", "ServiceName"}
 
 // describesSender reports whether a field is taken for a copy only where the message names it. Otherwise a chance word could change a line's fate.
 func (c *cover) describesSender(name string) bool {
@@ -166,7 +169,7 @@ func (c *cover) spreadToCopiedFields(fields []line.Field) {
 	for i, f := range fields {
 		if slices.Contains(copiedFields, f.Name) {
 			for from, other := range fields {
-				if from != i && other.Value == f.Value {
+				if from != i && other.Value == f.Value && (f.Name != "service" || slices.Contains(serviceFields, other.Name)) {
 					c.fields[i] = append(c.fields[i], c.fields[from]...)
 				}
 			}

@@ -31,6 +31,7 @@ func TestAMaskCoversCopiesAndNothingElse(t *testing.T) {
 		{`10\.\S+`, record("from 10.1.22.3", "version", "1.22.3"), record("from #", "version", "1.22.3")},
 		{`user=\S+`, record("in", "user", "www", "user_2", "ann"), record("in", "user", "#", "user_2", "#")},
 		{`service_name=\S+`, record("up", "service_name", "pay", "service", "pay"), record("up", "service_name", "#", "service", "#")},
+		{`user=\S+`, record("in", "user", "pg", "service", "pg"), record("in", "user", "#", "service", "pg")},
 		{`pg://\S+`, record("to pg://a", "service.name", "pg", "service", "pg"), record("to #", "service.name", "pg", "service", "pg")},
 		{`key=\S+`, record("monkey=a", "cache_key", "b"), record("mon#", "cache_key", "#")},
 		{`\bkey=\S+`, record("", "key", "a", "cache_key", "b", "monkey", "c"), record("", "key", "#", "cache_key", "b", "monkey", "c")},

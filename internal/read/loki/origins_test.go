@@ -156,6 +156,10 @@ func TestAMaskReachesAHiddenLabel(t *testing.T) {
 	}
 	c.pushClashing(clashing{stream: labels{"name": "db", "job": "db"}, metadata: labels{"name": "db"}, text: "c"})
 	c.expect(`query_range?query={job="db"}`, http.StatusOK, `"name":"X","name_extracted":"X"`)
+	c.pushClashing(clashing{stream: labels{"component": "pg"}, text: `{"msg":"d","name":"pg"}`})
+	c.expect(`query_range?query={component="pg"}`, http.StatusOK, `"service_name":"pg"`)
+	c.pushClashing(clashing{stream: labels{"component": "mq"}, metadata: labels{"name": "mq"}, text: "e"})
+	c.expect(`query_range?query={component="mq"}`, http.StatusOK, `"service_name":"mq"`)
 }
 
 func TestALabelOfOneOperandDoesNotSplitTheOther(t *testing.T) {

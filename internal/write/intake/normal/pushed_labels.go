@@ -60,6 +60,10 @@ func (k *labelKeeper) name() {
 			}
 		}
 	}
+	if k.service >= 0 {
+		at := slices.Index(names, k.sources[k.service].Label)
+		names[0], names[at] = names[at], names[0]
+	}
 	k.list = strings.Join(names, pushed.LabelSeparator)
 }
 

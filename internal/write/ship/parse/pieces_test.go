@@ -37,3 +37,20 @@ func TestAMaskReachesAcrossTwoPieces(t *testing.T) {
 		}
 	})
 }
+
+func TestARuleOnAnyFieldTakesEveryPiece(t *testing.T) {
+	known.Bug(t, "bug-rules-miss-pieces-by-other-fields.md", func(t *testing.T) {
+		program, err := rules.Compile([]rules.Rule{{Match: "path:=/healthz", Drop: true}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		text := `{"path":"/healthz","msg":"` + strings.Repeat("word ", parse.MaxLineBytes/4) + "\"}\n"
+		run, records := program.NewRun(), convert(t, text, len(text))
+		for i := range records {
+			run.Apply(&records[i])
+		}
+		if run.Hits[0] != len(records) {
+			t.Errorf("the rule takes %d of %d parts", run.Hits[0], len(records))
+		}
+	})
+}

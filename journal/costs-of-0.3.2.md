@@ -13,3 +13,13 @@ The method is [that of 0.3.1](costs-of-0.3.1.md). Every job was complete, and no
 | the same at 50/s, ingest included | 12.24, 5.85, 4.46 | 12.56, 4.62, 3.78 |
 
 The ranges overlap in every row, and are wide enough to hide a cost of a tenth. The job does not time masks, LogQL, the search for a first try, or one acknowledgement on a slow disk.
+
+The next runs have `teams.yaml`'s 50 datasets and 20 rules, a role, TLS and an archive in a directory: `pinned plain 20:10`, with `CHECK=1`. All 6,105 answers were checked, and none was wrong.
+
+| | 30189e7e | 9802ef52 |
+| --- | --- | --- |
+| loading, nodes' CPU-s | 127, 118, 105 | 122, 102, 111 |
+| p50, ms | 6.6, 6.5, 5.9 | 7.0, 5.8, 5.8 |
+| p99, ms | 21.7, 26.0, 16.8 | 50.0, 41.3, 37.9 |
+
+The p99 was about twice as high in each run. It is the second slowest of 200 jobs, while the nodes upload their backlog. Its cause has not been traced.

@@ -22,4 +22,13 @@ The next runs have `teams.yaml`'s 50 datasets and 20 rules, a role, TLS and an a
 | p50, ms | 6.6, 6.5, 5.9 | 7.0, 5.8, 5.8 |
 | p99, ms | 21.7, 26.0, 16.8 | 50.0, 41.3, 37.9 |
 
-The p99 was about twice as high in each run. It is the second slowest of 200 jobs, while the nodes upload their backlog. Its cause has not been traced.
+The p99 was about twice as high in each run. It is the second slowest of 200 jobs, while the nodes upload their backlog. So the same ran at 100 jobs/s, before a flush and after it:
+
+| | 30189e7e | 03d9e6a9 |
+| --- | --- | --- |
+| p99 while uploading, ms | 26.7, 19.9, 23.6 | 21.2, 21.8, 26.0 |
+| p99 afterwards, ms | 19.6, 12.3, 15.2 | 12.8, 18.6, 16.1 |
+| CPU for a job and node while uploading, ms | 7.16, 5.58, 6.63 | 9.92, 9.57, 8.79 |
+| the same afterwards, ingest included | 3.11, 2.60, 2.87 | 3.68, 3.37, 3.22 |
+
+With 1,000 jobs a run the p99s overlap. But the nodes take about 45% more CPU while they upload, and 17% more afterwards. Neither has been traced to a fix.

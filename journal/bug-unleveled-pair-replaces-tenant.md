@@ -1,6 +1,6 @@
 # A pair in a message replaces its request's tenant
 
-State: fixed
+State: open
 
 **Found by** an independent test of ingest.
 
@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The header filled the field only where a line lacked it, and a field that ingest had read from the message passed for the sender's.
 
-**Fix.** From cluster version 5, a chunk lists such lines, and the header replaces their field. That happens after they are measured, so no ID changes. A record's own member or a stream's label still wins.
+**What failed.** The header was made to replace any `tenant` that came from the message. An independent test found that this discarded an application's own member, from logfmt lines and from JSON inside a container's record. Masks and deletes on it then missed lines, so it was taken back.
 
-**Cost.** Rules and searches on `tenant` now see the header's value in such lines.
+**Left to try.** Keep both values, as a repeated name does. That must not change the line's ID.
 
-**Test.** `TestNoTextReplacesATenant` and `TestARetryIsStoredOnceIfTheUpgradeGivesALineItsRequestsTenant` in `internal/write/intake`.
+**Test.** `TestNoTextReplacesATenant` in `internal/write/intake`.

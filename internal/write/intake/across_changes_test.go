@@ -218,21 +218,3 @@ func TestAPreciseRetryCrossesAMoveAndADeleteOfOtherLines(t *testing.T) {
 		t.Errorf("the request makes %d batches", batches)
 	}
 }
-
-func TestARetryIsStoredOnceIfTheUpgradeGivesALineItsRequestsTenant(t *testing.T) {
-	for _, rules := range []string{"[]", "[{match: 'tenant:=acme', dataset: b}]", "[{match: 'tenant:=shop', dataset: b}]"} {
-		for _, version := range []shardmap.ClusterVersion{3, 4} {
-			inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-				r.body = "2026-12-24T00:00:00Z INFO paid\n2026-12-24T00:00:00Z INFO copied tenant=acme n=7\n"
-				w.setVersion(version)
-				w.change("datasets: {default: {aliases: [shop]}, b: {}}\nrules: " + rules)
-				r.send(w.gateways[0])
-				w.setVersion(5)
-				r.send(w.gateways[1])
-				if got := w.messages(); len(got) != 2 {
-					t.Errorf("from version %d with %s, %q are stored", version, rules, got)
-				}
-			})
-		}
-	}
-}

@@ -9,12 +9,10 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/write/ingest"
-	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
 // tenantField keeps a header that is not a dataset's own name, so that the tenants which share a dataset can be told apart.
@@ -115,9 +113,8 @@ func (d destination) scoped(name string) string {
 	return name + "/" + d.dataset
 }
 
-// addTenant returns the records with the tenant's field, but for those that were sent with one, or have no room.
-func (d destination) addTenant(chunk normal.Chunk) []line.Record {
-	records := chunk.Records
+// addTenant returns the records with the tenant's field, but for those that have one already, or have no room.
+func (d destination) addTenant(records []line.Record) []line.Record {
 	if d.tenant == "" {
 		return records
 	}
@@ -126,9 +123,6 @@ func (d destination) addTenant(chunk normal.Chunk) []line.Record {
 		count += len(records[i].Fields)
 	}
 	marked, fields := slices.Clone(records), make([]line.Field, 0, count)
-	for _, i := range chunk.Mentions {
-		marked[i].Fields = pushed.FieldsWithout(&marked[i], tenantField)
-	}
 	for i := range marked {
 		r, start := &marked[i], len(fields)
 		if _, has := r.Field(tenantField); has || r.Size()+len(tenantField)+len(d.tenant) > line.MaxLineBytes {

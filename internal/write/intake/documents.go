@@ -209,7 +209,7 @@ func (d *documents) refused(to destination, decode func(sink func(normal.Chunk) 
 	}
 	decode(func(chunk normal.Chunk) error {
 		sent := d.sent[chunk.Number]
-		sent.request.Records, sent.request.Sizes, sent.request.Long = to.addTenant(chunk), chunk.Sizes, to.addTenantToLong(chunk.Long)
+		sent.request.Records, sent.request.Sizes, sent.request.Long = to.addTenant(chunk.Records), chunk.Sizes, to.addTenantToLong(chunk.Long)
 		if len(sent.without) < len(chunk.Records) {
 			request := without(sent.request, sent.without)
 			hashes := hashDocuments(request.Records)

@@ -251,3 +251,21 @@ func TestAMovedSenderIsToldFromOneThatStayed(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayWithNoSurveyDivertsNewLines(t *testing.T) {
+	known.Bug(t, "bug-change-beside-missing-shard-stops-diverting.md", func(t *testing.T) {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.latest = w.latest.Clone()
+			w.latest.Shards = append(w.latest.Shards, shardmap.Shard{Epoch: 1, Members: []shardmap.NodeID{4, 5, 6}})
+			w.change("rules: [{mask: card}]") // The gateways first hear of it beside the missing shard.
+			for _, key := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+				r.header.Set("Idempotency-Key", key)
+				r.saved.Store(false)
+				r.send(w.gateways[0])
+				if !r.saved.Load() {
+					t.Errorf("request %s is refused", key)
+				}
+			}
+		})
+	})
+}

@@ -66,7 +66,7 @@ func (n *namer) pieceOf(chunk normal.Chunk, keyed bool) (ingest.Request, piece) 
 		}
 		return n.request(chunk, keyed, f)
 	}
-	p := piece{as: as, job: n.job, attempt: new(ingest.Attempt), keyed: keyed && !n.local, gained: len(chunk.Former)+len(chunk.Mentions) > 0, mayBeRetry: request.Digest != nil && (!n.local || n.tried)}
+	p := piece{as: as, job: n.job, attempt: new(ingest.Attempt), keyed: keyed && !n.local, gained: len(chunk.Former) > 0, mayBeRetry: request.Digest != nil && (!n.local || n.tried)}
 	if request.StreamIsHash && n.version >= shardmap.FifthClusterVersion {
 		p.after, p.onSaved = n.last, func(w way) { n.last = &w }
 	}
@@ -77,11 +77,8 @@ func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
 	if f.formerFields {
 		chunk.Records = formerRecords(chunk)
 	}
-	if f.formerFields || f.sharedKeys { // Before cluster version 5, a message's tenant won.
-		chunk.Mentions = nil
-	}
 	request := ingest.Request{
-		Records: f.addTenant(chunk), Sizes: chunk.Sizes, Long: f.addTenantToLong(chunk.Long), Dataset: line.DatasetNamed(f.dataset),
+		Records: f.addTenant(chunk.Records), Sizes: chunk.Sizes, Long: f.addTenantToLong(chunk.Long), Dataset: line.DatasetNamed(f.dataset),
 		Stream: n.stream, Sequence: n.sequence*normal.MaxChunks + uint64(chunk.Number),
 	}
 	if request.Stream == "" && !chunk.Only {

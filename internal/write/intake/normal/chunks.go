@@ -24,8 +24,6 @@ type Chunk struct {
 	Long []line.Part
 	// Former lists the records that may have gained fields since cluster version 4.
 	Former []Former
-	// Mentions lists the records that have the SendersField only from their message.
-	Mentions []int
 	// Variant is nil as long as the input's lines and times are those that the
 	// base rules give. From then on it is a hash of them, to go into the batches'
 	// IDs, so that a batch which other rules have stored never passes for this one.
@@ -69,10 +67,6 @@ type chunks struct {
 	searching bool
 	// Nor can one with an ambiguous line, until all its neighbours have been read.
 	postponed bool
-
-	// mentioned says that the open record belongs in mentions.
-	mentioned bool
-	mentions  []int
 
 	sendersField string
 	arrival      int64
@@ -175,9 +169,6 @@ func (b *Builder) push(record *line.Record, size, fields int, timed bool) {
 	if b.part.Of != nil {
 		b.long = append(b.paddedLong(), b.part)
 	}
-	if b.mentioned {
-		b.mentions = append(b.mentions, len(b.records))
-	}
 	b.records, b.sizes = append(b.records, *record), append(b.sizes, size)
 	if b.hasPushedText {
 		b.keepPushedText(&b.records[len(b.records)-1], size)
@@ -219,8 +210,7 @@ func (b *Builder) flush(last bool) {
 			b.long = b.paddedLong()
 		}
 		b.err = b.sink(Chunk{
-			Records: b.records, Sizes: b.sizes, Long: b.long, Former: b.former, Mentions: b.mentions,
-			Variant: b.variant, Number: b.number, Only: last && b.number == 0, OwnTimes: !b.borrowed,
+			Records: b.records, Sizes: b.sizes, Long: b.long, Former: b.former, Variant: b.variant, Number: b.number, Only: last && b.number == 0, OwnTimes: !b.borrowed,
 		})
 	}
 	b.number++
@@ -252,7 +242,7 @@ func (b *Builder) Regroup() { b.departed = true }
 func (b *Builder) dropChunk() {
 	b.sizes, b.long, b.excessHidden = b.sizes[:0], nil, 0
 	clear(b.former)
-	b.former, b.mentions = b.former[:0], nil
+	b.former = b.former[:0]
 	clear(b.records)
 	clear(b.fields)
 	b.records, b.fields, b.open, b.weight, b.untimed = b.records[:0], b.fields[:0], 0, 0, 0

@@ -9,11 +9,8 @@ func (b *Builder) normalise(s *Survey) {
 	if leveled && !s.hasBase(levelKind) { // a severity number may say that there is no level
 		leveled = b.hasAny("level")
 	}
-	b.mentioned = false
 	if b.needsReading(raw, leveled) {
-		free := b.sendersField != "" && !b.reader.Former && !b.hasAny(b.sendersField)
 		unsure = b.readBody(leveled) || unsure
-		b.mentioned = free && b.hasAny(b.sendersField)
 	}
 	if unsure {
 		b.settleNames()

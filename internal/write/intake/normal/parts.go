@@ -59,7 +59,6 @@ func (b *Builder) pushParts(record line.Record, timed bool) {
 	record.Fields = numbered(fields, sent+" ") // An equal value would drop the sender's field, which some part has.
 	record.Fields[0] = parts[0].Fields[0]
 	long := &line.Long{Whole: record, Cuts: cutsOf(&record, parts)}
-	b.mentioned = false // The parts must agree with the whole.
 	for i, part := range parts {
 		b.part = line.Part{Of: long, Index: i}
 		b.push(&part, part.Size(), len(part.Fields), timed)

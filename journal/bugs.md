@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
+- [A change of rules beside a missing shard refuses keyed writes](bug-change-beside-missing-shard-stops-diverting.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
@@ -20,6 +21,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule on most fields misses a shipped record of over 8 MiB](bug-rules-miss-pieces-by-other-fields.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
+- [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
 - [An upload that lands over 2 minutes late can follow "erased"](bug-very-late-upload-follows-erasure.md)
 
 ## Cannot be fixed
@@ -766,9 +768,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two control members that go back to old copies crash](bug-two-old-control-disks-crash.md)
 - [Two old disks give a complete answer without the later lines](bug-two-old-disks.md)
 - [Two restores that run at once store a batch on two shards](bug-two-restores-at-once.md)
+- [Two tests failed now and then, and both were wrong](bug-two-tests-lag-behind-their-subjects.md)
 - [`level:warning`, `a=b&&c=d` and other typed queries are complete and wrong, with no hint](bug-typed-queries-get-no-hint.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
-- [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
 - [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
 - [Any `apply` began a new archive on a bare mount point](bug-unmounted-archive-is-begun-anew.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)

@@ -185,7 +185,7 @@ func interruptBackup(t *testing.T, c *clustertest.Cluster, dir string) {
 func TestAResumedBackupLacksTheLinesThatWereDeletedMeanwhile(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "backup")
-	c := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2})
+	c := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2, InMemory: true})
 	feed(t, c, 0, time.Second)
 	interruptBackup(t, c, dir)
 	clustertest.Eventually(t, "the delete", func() error {
@@ -200,7 +200,7 @@ func TestAResumedBackupLacksTheLinesThatWereDeletedMeanwhile(t *testing.T) {
 func TestAnInterruptedBackupResumes(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "backup")
-	c := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2})
+	c := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2, InMemory: true})
 	feed(t, c, 0, time.Second)
 	want, _ := everything(t, c)
 	interruptBackup(t, c, dir)

@@ -172,7 +172,7 @@ func TestARestoreSaysToRepeatADeleteThatFoundNothingAndKeptNoQuery(t *testing.T)
 func TestAResumedBackupLacksTheLinesOfADatasetThatWasRemovedMeanwhile(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir() + "/backup"
-	c := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2})
+	c := clustertest.Start(t, clustertest.Options{Nodes: 6, Shards: 2, InMemory: true})
 	c.SetDatasets("gone")
 	for i := range 20 {
 		sendKeyed(t, c, "gone", fmt.Sprint("order ", i))

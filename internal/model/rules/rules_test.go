@@ -125,15 +125,18 @@ func TestMasksAgreeWithPlainReplacement(t *testing.T) {
 var endsInKey, smallNumber = regexp.MustCompile(`[\pL\d]\s*=\s*$`), regexp.MustCompile(`^\d{1,3}$`)
 
 // replaceWithCopies is plain replacement in a message and in a field that it does not name, but for the value's copies.
-// Those share the value's matches. The value shares theirs, unless it is a small number or they follow another key.
+// Those share the value's matches. The value shares theirs, unless it is a small number, or they follow another key or are pieces of a word.
 func replaceWithCopies(re *regexp.Regexp, message, value string) (string, string) {
 	inMessage, inValue := re.FindAllStringIndex(message, -1), re.FindAllStringIndex(value, -1)
-	isEdge := func(at int) bool {
-		return at == 0 || at == len(message) || strings.ContainsAny(message[at-1:at+1], " =\n")
+	isBetween := func(at int, edges string) bool {
+		isEdge := func(at int) bool {
+			return at == 0 || at == len(message) || strings.ContainsAny(message[at-1:at+1], edges)
+		}
+		return isEdge(at) && isEdge(at+len(value))
 	}
 	var copies []int
 	for at := range message {
-		if value != "" && strings.HasPrefix(message[at:], value) && isEdge(at) && isEdge(at+len(value)) {
+		if value != "" && strings.HasPrefix(message[at:], value) && isBetween(at, " =#\n") {
 			copies = append(copies, at)
 			for _, s := range inValue {
 				inMessage = append(inMessage, []int{at + s[0], at + s[1]})
@@ -141,7 +144,7 @@ func replaceWithCopies(re *regexp.Regexp, message, value string) (string, string
 		}
 	}
 	for _, at := range copies {
-		if smallNumber.MatchString(value) || endsInKey.MatchString(message[:at]) {
+		if smallNumber.MatchString(value) || endsInKey.MatchString(message[:at]) || !isBetween(at, " =\n") {
 			continue
 		}
 		for _, s := range inMessage {

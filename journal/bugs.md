@@ -8,12 +8,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [A change of rules beside a missing shard refuses keyed writes](bug-change-beside-missing-shard-stops-diverting.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
+- [A request that is saved as the cluster version rises can be stored twice](bug-first-try-at-a-change-doubles-after-upgrade.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
+- [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
 - [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)

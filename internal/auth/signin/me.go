@@ -40,7 +40,7 @@ func SignOut(end func(ctx context.Context, id string) error) http.Handler {
 		defer cancel()
 		if end(ctx, grant.ID) != nil {
 			guard.Refuse(w, r, refusal(http.StatusServiceUnavailable,
-				"control has not confirmed the sign-out, so a copy of the sign-in may work until %s", grant.Expires.Format(time.RFC3339)))
+				"control, or the archive, has not confirmed the sign-out, so a copy of the sign-in may work until %s", grant.Expires.Format(time.RFC3339)))
 			return
 		}
 		writeJSON(w, api.AdminReply{Message: "Signed out."})

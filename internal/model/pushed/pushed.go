@@ -52,22 +52,6 @@ func HasHidden(fields []line.Field) bool { return slices.ContainsFunc(fields, is
 // WithoutHidden removes the hidden fields, in place.
 func WithoutHidden(fields []line.Field) []line.Field { return slices.DeleteFunc(fields, isHiddenField) }
 
-// FieldsWithout returns a copy of r's fields less one, which gives the same Text if the line has room.
-func FieldsWithout(r *line.Record, name string) (fields []line.Field) {
-	for _, f := range r.Fields {
-		if f.Name == SkeletonField && strings.Contains(f.Value, Slot(name)) {
-			f = line.Field{Name: TextField, Value: string(fill(nil, f.Value, r))}
-		}
-		if f.Name != name {
-			fields = append(fields, f)
-		}
-	}
-	if without := (line.Record{Message: r.Message, Fields: fields}); without.Size() > line.MaxLineBytes {
-		return WithoutHidden(fields)
-	}
-	return fields
-}
-
 // Text returns a line as it was pushed. If that is not known, it returns the message. The text may lie in scratch, which grows as needed.
 func Text(r *line.Record, scratch *[]byte) (text string, known bool) {
 	if text, ok := r.Field(TextField); ok {

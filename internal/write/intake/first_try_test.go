@@ -269,3 +269,16 @@ func TestAGatewayWithNoSurveyDivertsNewLines(t *testing.T) {
 		})
 	})
 }
+
+func TestAChangeBesideADeadNodeHoldsNobody(t *testing.T) {
+	known.Bug(t, "bug-node-dies-at-a-change.md", func(t *testing.T) {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.replicas[2].setPaused(true)
+			w.change("rules: [{mask: card}]")
+			r.send(w.gateways[0])
+			if !r.saved.Load() {
+				t.Error("the request is refused")
+			}
+		})
+	})
+}

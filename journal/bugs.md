@@ -16,6 +16,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
+- [A retry with no key is stored twice while a delete of other lines spreads](bug-precise-retry-doubles-during-other-delete.md)
 - [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/store"
+	"github.com/shardlight/shardlight/internal/testing/known"
+)
+
+func TestAReplicaThatLacksADeleteDoesNotDenyAFirstTry(t *testing.T) {
+	shared := store.NewShared(store.SharedConfig{})
+	defer shared.Close()
+	s, err := shared.Open(t.TempDir(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	ref := line.BatchRef{ID: line.BatchID{1}, MinTime: 1}
+	_, _, err = s.AppendUnlessHeld(&line.Batch{BatchRef: ref, MaxTime: 1, Lines: 1, Payload: segment.EncodeBatch([]line.Record{{Time: 1, Message: "paid"}})}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	snapshot, err := s.Snapshot()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer snapshot.Release()
+	answer := &msg.Held{Proven: true}
+	err = lookFor(snapshot, &msg.AskHeld{Intact: 1}, ref, answer)
+	known.Bug(t, "bug-precise-retry-doubles-during-other-delete.md", func(t *testing.T) {
+		if err == nil && answer.Proven && !answer.Any {
+			t.Error("it says no, though it has the batch")
+		}
+	})
+}

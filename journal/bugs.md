@@ -239,6 +239,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A command that failed ran later, and deleted a newer dataset](bug-hung-directory-replays-old-apply.md)
 - [A node whose writes hung was never replaced](bug-hung-disk-is-never-replaced.md)
 - [A gateway whose disk hangs takes no new map, and honours revoked tokens](bug-hung-disk-stops-a-gateways-maps.md)
+- [A test of a damaged segment paused a second node too soon](bug-hurt-disk-test-overlaps-two-faults.md)
 - [`status` calls a cluster healthy whose disks are full, until a write is tried](bug-idle-full-disks-look-healthy.md)
 - [One node's death strands a shard, if a gateway that has been idle searches just then](bug-idle-gateway-strands-a-shard.md)
 - [Importing an export puts every dataset in `default`](bug-import-recipe-merges-datasets.md)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -169,6 +170,17 @@ func TestRebootedReplicaBesideAPausedOne(t *testing.T) {
 
 // In each case the lines of the second save are on a and b alone, until a's disk
 // is hurt. So a and c must not answer without b, and must once they have had it.
+// awaitRepair is for damage that a search has only just met, of which the status may know nothing yet.
+func (s *shard) awaitRepair(m *clustertest.Member) {
+	s.t.Helper()
+	clustertest.Eventually(s.t, "the repair", func() error {
+		if said := m.Output(); strings.LastIndex(said, "replica is proven") < max(strings.LastIndex(said, "found damage"), strings.LastIndex(said, "replica is damaged")) {
+			return errors.New("it is not proven since its damage")
+		}
+		return nil
+	})
+}
+
 func TestHurtDisk(t *testing.T) {
 	for name, hurt := range map[string]func(s *shard, rollBack func()){
 		"empty":           func(s *shard, _ func()) { s.a.Wipe() },
@@ -197,6 +209,7 @@ func TestHurtDisk(t *testing.T) {
 			s.b.Resume()
 			s.WaitHealthy()
 			s.expectComplete()
+			s.awaitRepair(s.a)
 			s.c.Pause()
 			s.expectComplete()
 			s.c.Resume()

@@ -33,7 +33,7 @@ func openFake(l *Link, h Handler, send func(uint64, msg.Message)) FakeConn {
 	c := newConn(nil, nil)
 	c.link, c.fake = l, send
 	if l != nil {
-		l.conn.Store(c)
+		l.endAttempt(c, nil)
 	}
 	if opener, ok := h.(Opener); ok {
 		opener.Opened(c)

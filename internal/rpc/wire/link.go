@@ -144,18 +144,23 @@ func (l *Link) takeCall(id uint64) chan msg.Message {
 	return replies
 }
 
+// endAttempt records the outcome of one to connect, and wakes the calls that await it.
+func (l *Link) endAttempt(c *Conn, err error) {
+	l.conn.Store(c)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lastErr = err
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
 // maintain connects, and connects again, until the link is closed.
 func (l *Link) maintain() {
 	delay, reported := redial.Min, ""
 	for {
 		c, err := l.dial()
 		failed := err != nil
-		l.conn.Store(c)
-		l.mu.Lock()
-		l.lastErr = err
-		close(l.changed)
-		l.changed = make(chan struct{})
-		l.mu.Unlock()
+		l.endAttempt(c, err)
 		if err == nil {
 			stop := context.AfterFunc(l.ctx, c.Close)
 			l.pool.wg.Go(func() { c.beat(&l.pool.config) })

@@ -17,7 +17,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
 - [A retry with no key is stored twice while a delete of other lines spreads](bug-precise-retry-doubles-during-other-delete.md)
-- [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
@@ -436,6 +435,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One replica's odd read error was reported as a malformed batch](bug-read-error-called-bad-batch.md)
 - [Lines of a dataset that was just added again escape a delete](bug-readded-dataset-lines-escape-delete.md)
 - [The lines of a dataset that was removed and added again stayed in the archive](bug-readded-dataset-stays-in-archive.md)
+- [A test takes a member that has exited for running](bug-reaped-process-seems-to-run.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [After one recovery, every later replica needed the store before it answered](bug-recovered-shard-needs-store-for-good.md)
 - [A recovered cluster surveys its shards before they have the archive](bug-recovery-leaves-empty-survey.md)

@@ -47,7 +47,7 @@ func (p Process) Running() bool {
 		return false
 	}
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
-	if err != nil { // It was reaped just now.
+	if err != nil || strings.Contains(string(status), "(dead)") || strings.Contains(string(status), "Threads:\t0\n") { // It is being reaped, or was just now.
 		return false
 	}
 	// An orphan stays a zombie where nothing reaps it, as in some containers.

@@ -36,3 +36,21 @@ func TestAProcessIsPausedResumedAndKilled(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessThatIsBeingReapedStaysGone(t *testing.T) {
+	for range 300 {
+		cmd := exec.CommandContext(t.Context(), "true")
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		p, reaped := Find(cmd.Process.Pid), make(chan error, 1)
+		for p.Running() {
+		}
+		go func() { reaped <- cmd.Wait() }()
+		for len(reaped) == 0 {
+			if p.Running() {
+				t.Fatal("it runs again")
+			}
+		}
+	}
+}

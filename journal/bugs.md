@@ -17,6 +17,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
 - [A retry with no key is stored twice while a delete of other lines spreads](bug-precise-retry-doubles-during-other-delete.md)
+- [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
@@ -201,6 +202,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An expression with two numbers that start alike misses lines](bug-expression-with-two-like-numbers.md)
 - [Control gives replicas to a disk that still fails](bug-failing-disk-gets-replicas-back.md)
 - [A replica whose disk has failed says that it is busy, and writes are not diverted](bug-failing-laggard-says-busy.md)
+- [A test of diversion fails about once in a hundred runs](bug-fake-link-wakes-no-call.md)
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
 - [The first rule reorders an upload that is being saved](bug-first-rule-reorders-large-upload.md)

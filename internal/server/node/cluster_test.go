@@ -168,8 +168,6 @@ func TestRebootedReplicaBesideAPausedOne(t *testing.T) {
 	s.expectComplete()
 }
 
-// In each case the lines of the second save are on a and b alone, until a's disk
-// is hurt. So a and c must not answer without b, and must once they have had it.
 // awaitRepair is for damage that a search has only just met, of which the status may know nothing yet.
 func (s *shard) awaitRepair(m *clustertest.Member) {
 	s.t.Helper()
@@ -181,6 +179,8 @@ func (s *shard) awaitRepair(m *clustertest.Member) {
 	})
 }
 
+// In each case the lines of the second save are on a and b alone, until a's disk
+// is hurt. So a and c must not answer without b, and must once they have had it.
 func TestHurtDisk(t *testing.T) {
 	for name, hurt := range map[string]func(s *shard, rollBack func()){
 		"empty":           func(s *shard, _ func()) { s.a.Wipe() },

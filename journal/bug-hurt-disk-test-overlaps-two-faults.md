@@ -4,10 +4,10 @@ State: fixed
 
 **Found by** the full test suite, on a busy machine.
 
-**How it showed.** `TestHurtDisk/flipped_segment` once waited in vain for a complete answer. The partial ones had every line.
+**How it showed.** `TestHurtDisk/flipped_segment` twice waited in vain for a complete answer. The partial ones had every line.
 
-**Cause.** The test was wrong. Damage is found only when it is read, which in ten other runs was before the first healthy status. Here it was just before the test paused a peer, which the damaged replica needs for its proof. Two of three replicas were then out, so partial was right.
+**Cause.** The test was wrong. Damage is found only when it is read, which in ten other runs was before the first healthy status. Here it was just as the test paused a peer, which the damaged replica needs for its proof. Two of three replicas were then out, so partial was right.
 
-**Fix.** Before that pause, the test waits until the replica has been proven after any damage that it has logged. Damage that is first read during the pause would still fail it.
+**Fix.** The test searches until the damage has been found, and pauses the peer only once the replica is proven again.
 
 **Test.** The same.

@@ -204,7 +204,13 @@ func TestHurtDisk(t *testing.T) {
 			s.a.Start()
 			s.c.Start()
 			s.control((*clustertest.Member).Resume)
-			s.expectMissing()
+			clustertest.Eventually(t, "the damage to be read", func() error { // or it would add to a later fault
+				s.expectMissing()
+				if name == "flipped segment" && !strings.Contains(s.a.Output(), "replica is damaged") {
+					return errors.New("it is not logged")
+				}
+				return nil
+			})
 
 			s.b.Resume()
 			s.WaitHealthy()

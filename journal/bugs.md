@@ -229,6 +229,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [OTLP over gRPC is refused if it is compressed with `snappy`](bug-grpc-snappy-is-refused.md)
 - [Beside a dead machine, a gateway dates lines by its own wrong clock, and a retention deletes them](bug-guessed-time-deletes-new-lines.md)
 - [A gateway went on refusing reads for 250 ms after a cut](bug-healed-gateway-goes-by-old-echoes.md)
+- [An answer was partial just after the cluster was healthy again](bug-healthy-cluster-answers-without-standing.md)
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [A flood of held HTTP/2 uploads takes a gateway past 1 GiB](bug-held-http2-flood-memory.md)
 - [A masked label gets its value back from an equal field](bug-hidden-label-is-unmasked-again.md)

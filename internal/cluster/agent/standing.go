@@ -44,6 +44,21 @@ func (a *Agent) HasStanding() bool {
 	return true
 }
 
+// VouchForRead is Vouch, and then gives a standing that has lapsed a share of ctx's time to be renewed. The answer would be partial without it.
+func (a *Agent) VouchForRead(ctx context.Context) error {
+	err := a.Vouch(ctx)
+	deadline, _ := ctx.Deadline()
+	if err != nil || a.HasStanding() {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(time.Until(deadline)/8, msg.LeaseTime))
+	defer cancel()
+	for !a.HasStanding() && sleep.For(ctx, vouchPoll) {
+		signal(a.leaseWanted)
+	}
+	return nil
+}
+
 // renewByNodes renews the standing, if it is enough that a quorum of nodes knew no more than m when they were asked.
 func (a *Agent) renewByNodes(m *shardmap.Map, agrees func(shardmap.NodeID) bool, asked time.Time) bool {
 	agreeing, all := m.CountNodes(agrees), m.NodesInUse()

@@ -26,7 +26,7 @@ var noWait = func() context.Context {
 
 // Vouch reports whether the gateway has every change of the settings that was confirmed before the call. It may wait for a part of the budget.
 func (s *Service) Vouch(ctx context.Context, budget scatter.Budget) bool {
-	if s.config.Vouch(noWait) == nil {
+	if s.config.Vouch(noWait) == nil && (s.config.HasStanding == nil || s.config.HasStanding()) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(budget.Timeout/vouchShare, budget.Stop()-fanout.Now()))

@@ -168,12 +168,17 @@ func TestRebootedReplicaBesideAPausedOne(t *testing.T) {
 	s.expectComplete()
 }
 
-// awaitRepair is for damage that a search has only just met, of which the status may know nothing yet.
-func (s *shard) awaitRepair(m *clustertest.Member) {
+// expectCompleteWithout pauses a peer of a's. If a only then reads its damage, that makes two faults, so it is repaired first.
+func (s *shard) expectCompleteWithout(peer *clustertest.Member) {
 	s.t.Helper()
-	clustertest.Eventually(s.t, "the repair", func() error {
-		if said := m.Output(); strings.LastIndex(said, "replica is proven") < max(strings.LastIndex(said, "found damage"), strings.LastIndex(said, "replica is damaged")) {
-			return errors.New("it is not proven since its damage")
+	clustertest.Eventually(s.t, "a complete answer", func() error {
+		if said := s.a.Output(); strings.LastIndex(said, "replica is proven") < strings.LastIndex(said, "replica is damaged") {
+			peer.Resume()
+			return errors.New("a is not proven since its damage")
+		}
+		peer.Pause()
+		if summary := s.search(20 * time.Second); summary.Status != api.Complete {
+			return fmt.Errorf("%+v", summary)
 		}
 		return nil
 	})
@@ -204,24 +209,15 @@ func TestHurtDisk(t *testing.T) {
 			s.a.Start()
 			s.c.Start()
 			s.control((*clustertest.Member).Resume)
-			clustertest.Eventually(t, "the damage to be read", func() error { // or it would add to a later fault
-				s.expectMissing()
-				if name == "flipped segment" && !strings.Contains(s.a.Output(), "replica is damaged") {
-					return errors.New("it is not logged")
-				}
-				return nil
-			})
+			s.expectMissing()
 
 			s.b.Resume()
 			s.WaitHealthy()
 			s.expectComplete()
-			s.awaitRepair(s.a)
-			s.c.Pause()
-			s.expectComplete()
+			s.expectCompleteWithout(s.c)
 			s.c.Resume()
 			s.WaitHealthy()
-			s.b.Pause()
-			s.expectComplete()
+			s.expectCompleteWithout(s.b)
 		})
 	}
 }

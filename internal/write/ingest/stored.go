@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/backoff"
@@ -37,6 +38,18 @@ const (
 	Present
 )
 
+// inquiry is a question for each member of a shard.
+type inquiry struct {
+	msg.AskHeld
+	// screen, if set, turns an answer into a no if its payload is another sender's, or fails if it cannot tell.
+	// Each answer is judged alone, since a replica that has missed a renewal has the copy of an earlier carrier.
+	screen func(*msg.Held) error
+}
+
+func (q *inquiry) admits(a *msg.Held) bool {
+	return a != nil && (a.Payload == "" || q.screen == nil || q.screen(a) == nil)
+}
+
 // Stored reports whether the cluster has any of the batches that Write would make of a request. It says no only if no
 // member will yet take one from a gateway whose rules are from before the given revision. If ctx ends first, it returns ErrUnsure.
 func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revision) (Evidence, error) {
@@ -52,13 +65,14 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	for b, records := range req.cut(fresh) {
 		refs, own[b.ID] = append(refs, b.BatchRef), records
 	}
-	found, err := w.find(ctx, msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.IsOwn != nil})
-	if found.Payload != "" && err == nil {
-		stored, err := segment.DecodeBatch([]byte(found.Payload))
-		if err != nil || len(stored) != len(own[found.ID]) || !req.IsOwn(own[found.ID], stored, found.Arrival) {
-			return Absent, err
+	screen := func(a *msg.Held) error {
+		stored, err := segment.DecodeBatch([]byte(a.Payload))
+		if err == nil && (len(stored) != len(own[a.ID]) || !req.IsOwn(own[a.ID], stored, a.Arrival)) {
+			a.Any, a.Expired = false, false
 		}
+		return err
 	}
+	found, err := w.find(ctx, inquiry{msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.IsOwn != nil}, screen})
 	switch {
 	case found.Any:
 		return Present, nil
@@ -75,7 +89,7 @@ func (w *Writer) IsIntact(ctx context.Context, req Request, deletes int) bool {
 	sight, intact := w.sightOf(settings.Revision{}, 0), false
 	for b := range req.cut(line.BatchID{}) {
 		home, _ := sight.layout.HomeOf(b.BatchRef)
-		intact = sight.reaches(home) && w.askShard(ctx, &msg.AskHeld{Shard: home, Refs: []line.BatchRef{b.BatchRef}, Intact: deletes}).found()
+		intact = sight.reaches(home) && w.askShard(ctx, &inquiry{AskHeld: msg.AskHeld{Shard: home, Refs: []line.BatchRef{b.BatchRef}, Intact: deletes}}).found()
 		if !intact {
 			break
 		}
@@ -85,7 +99,7 @@ func (w *Writer) IsIntact(ctx context.Context, req Request, deletes int) bool {
 
 // keepText gives a request's batch the lines of its stored copy, if there is one.
 func (w *Writer) keepText(ctx context.Context, req *Request, b *line.Batch) error {
-	found, err := w.find(ctx, msg.AskHeld{Refs: []line.BatchRef{b.BatchRef}, Rules: req.KeepsText, WantPayload: true})
+	found, err := w.find(ctx, inquiry{AskHeld: msg.AskHeld{Refs: []line.BatchRef{b.BatchRef}, Rules: req.KeepsText, WantPayload: true}})
 	if !found.Any || found.Payload == "" {
 		return err
 	}
@@ -97,9 +111,11 @@ func (w *Writer) keepText(ctx context.Context, req *Request, b *line.Batch) erro
 }
 
 // find puts a question to every shard that may have its batches. It returns the first yes, or else a no.
-func (w *Writer) find(ctx context.Context, question msg.AskHeld) (no msg.Held, _ error) {
+func (w *Writer) find(ctx context.Context, question inquiry) (no msg.Held, _ error) {
 	refs, before := question.Refs, question.Rules
 	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait() // The screen reads the request's records.
 	defer cancel()
 	type verdict struct {
 		shard line.ShardID
@@ -126,7 +142,7 @@ func (w *Writer) find(ctx context.Context, question msg.AskHeld) (no msg.Held, _
 		for _, shard := range sight.witnesses(refs) {
 			if _, asked := saidNo[shard]; !asked && !sight.awaitsSurvey() {
 				saidNo[shard] = false
-				go ask(shard)
+				asking.Go(func() { ask(shard) })
 			}
 			settled = settled && saidNo[shard]
 		}
@@ -181,7 +197,7 @@ func (all answers) speakFor(members []shardmap.NodeID, before settings.Revision)
 }
 
 // askShard puts a question to a shard's members, whoever those come to be, until their answers settle it. It returns nil if ctx ends first.
-func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
+func (w *Writer) askShard(ctx context.Context, question *inquiry) answers {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -191,7 +207,7 @@ func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
 	replies := make(chan answer)
 	ask := func(node shardmap.NodeID) {
 		for delay := askDelays.Min; ctx.Err() == nil; delay = askDelays.Next(delay) {
-			reply, _ := w.CallNode(ctx, node, question) // Any failure is worth another try.
+			reply, _ := w.CallNode(ctx, node, &question.AskHeld) // Any failure is worth another try.
 			held, _ := reply.(*msg.Held)
 			if held != nil && held.Rules.Compare(question.Rules) < 0 && delay >= handOverAfter {
 				w.handMapTo(node)
@@ -229,7 +245,7 @@ func (w *Writer) askShard(ctx context.Context, question *msg.AskHeld) answers {
 		case <-lastWait:
 			waited = true
 		case a := <-replies:
-			if a.held != nil {
+			if question.admits(a.held) {
 				heard[a.node] = a.held
 			}
 		}

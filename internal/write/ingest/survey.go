@@ -72,7 +72,7 @@ func (w *Writer) runSurvey(ctx context.Context, p progress) {
 	rules := p.Rules
 	for _, shard := range p.awaited {
 		asking.Go(func() {
-			heard := w.askShard(ctx, &msg.AskHeld{Shard: shard, Rules: rules, SurveyFrom: from})
+			heard := w.askShard(ctx, &inquiry{AskHeld: msg.AskHeld{Shard: shard, Rules: rules, SurveyFrom: from}})
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			if ctx.Err() == nil {

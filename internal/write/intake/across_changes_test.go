@@ -205,6 +205,29 @@ func TestABatchThatIsRenewedAfterTheUpgradeShowsItsAlias(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatMissedARenewalDoesNotDisownTheBatch(t *testing.T) {
+	batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.change(ledToA)
+		r.from(modelSender{parameter: "a"}).send(w.gateways[0])
+		time.Sleep(time.Minute)
+		unmarked, behind := w.stored(), w.replicas[2]
+		r = r.from(modelSender{parameter: "shop"})
+		r.send(w.gateways[0])
+		w.change(movedToB)
+		time.Sleep(time.Minute)
+		behind.do(func() { behind.batches = unmarked })
+		for _, slow := range w.replicas[:2] {
+			slow.setPaused(true)
+		}
+		time.AfterFunc(100*time.Millisecond, func() { w.setMissing(0, false) })
+		r.send(w.gateways[0])
+		time.Sleep(time.Second)
+	})
+	if batches != 1 {
+		t.Errorf("the request makes %d batches", batches)
+	}
+}
+
 func TestAPreciseRetryCrossesAMoveAndADeleteOfOtherLines(t *testing.T) {
 	batches := inRetryWorld(t, "precise", func(w *retryWorld, r *modelRequest) {
 		w.change(ledToA)

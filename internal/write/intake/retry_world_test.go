@@ -187,7 +187,9 @@ func (r *modelReplica) pull() {
 	r.do(func() {
 		for _, peer := range r.w.shard(r.shard) {
 			if !peer.paused {
-				maps.Copy(r.batches, peer.batches)
+				for _, b := range peer.batches {
+					r.keep(b, 0)
+				}
 				r.rules[peer.slot] = peer.rules[peer.slot]
 			}
 		}
@@ -216,11 +218,15 @@ func (r *modelReplica) take(m *msg.Write) msg.Message {
 	if m.Unless.Rules.Compare(r.rules[r.slot]) < 0 {
 		return &msg.Refuse{Reason: msg.ReasonRules}
 	}
-	const grace = int64(30 * time.Second)
-	if old, held := r.batches[m.Batch.ID]; !held || old.Arrival < m.Batch.Arrival-grace {
-		r.batches[m.Batch.ID] = m.Batch
-	}
+	r.keep(m.Batch, 30*time.Second)
 	return &msg.Confirm{Epoch: 1, Slot: uint32(r.slot), Known: []msg.Incarnation{1, 1, 1}}
+}
+
+// keep stores a batch, unless it has a copy that is at most grace older.
+func (r *modelReplica) keep(b line.Batch, grace time.Duration) {
+	if old, held := r.batches[b.ID]; !held || old.Arrival < b.Arrival-int64(grace) {
+		r.batches[b.ID] = b
+	}
 }
 
 func (r *modelReplica) held(m *msg.AskHeld) *msg.Held {

@@ -705,6 +705,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [While the controller's zone is cut off link by link, one gateway can refuse writes](bug-spreading-cut-stops-a-gateways-writes.md)
 - [A stage reads by other rules than ingest](bug-stage-spoils-stored-fields.md)
 - [A check says that a part may be missing when the parts are spread over the day](bug-staggered-parts-look-missing.md)
+- [A replica that has missed a renewal has a moved sender's retry stored twice](bug-stale-copy-disowns-first-try.md)
 - [A gateway that has missed new shards passes a flush without them](bug-stale-gateway-flushes-old-shards.md)
 - [A paused gateway answers without a dataset that was added again](bug-stale-gateway-omits-readded-dataset.md)
 - [After the clocks jump, "now" is the old time for up to 2 s](bug-stale-now-after-a-jump.md)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -55,6 +56,7 @@ func (a *asker) count(ctx context.Context, request client.CountRequest) error {
 	err = a.conclude(&count.Summary, count.Total)
 	if count.Truncated {
 		a.notices.Warn("%s has too many values to list, so only the largest are shown", request.By)
+		return cmp.Or[error](err, exitError{code: exitPartial})
 	}
 	return err
 }

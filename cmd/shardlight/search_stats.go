@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -43,6 +44,7 @@ func (a *asker) stats(ctx context.Context, cmd *cobra.Command, search client.Sea
 	}
 	if stats.Truncated {
 		a.notices.Warn("there are too many groups, so some rows are left out")
+		return cmp.Or[error](err, exitError{code: exitPartial})
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,30 @@ func TestAScriptLearnsThatASortLeftLinesOut(t *testing.T) {
 	c.Ingest(client.IngestRequest{Body: []byte(strings.Repeat(`{"message":"a","took":1,"errors":[{"code":7}]}`+"\n", 501))})
 	expectRun(t, c.Run("search", "--timeout", "1m", "--fields", "took", "* | sort by took"), exitPartial, strings.Repeat("1\n", 500), "stops at 500 lines")
 	expectRun(t, c.Run("search", "--timeout", "1m", "--fields", "errors.code", "* | sort by took | limit 2"), 0, "7\n7\n", "")
+}
+
+func TestAScriptLearnsThatATableLeftRowsOut(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	var body []byte
+	for i := range 10_001 {
+		body = fmt.Appendf(body, `{"message":"a","order":%d}`+"\n", i)
+	}
+	c.Ingest(client.IngestRequest{Body: body})
+	for _, run := range []struct {
+		args []string
+		code int
+	}{
+		{[]string{"search", "* | stats count() by order"}, exitPartial},
+		{[]string{"search", "-o", "json", "* | stats max(order) by order"}, exitPartial},
+		{[]string{"count", "--by", "order", "*"}, exitPartial},
+		{[]string{"search", "* | stats count() by order | top 5"}, 0},
+		{[]string{"search", "order>0 | stats count() by order"}, 0},
+	} {
+		if got := c.Run(append(run.args, "--timeout", "1m")...); got.Code != run.code {
+			t.Errorf("%q exits %d: %s", run.args, got.Code, got.Stderr)
+		}
+	}
 }
 
 func TestStagesOnARunningCluster(t *testing.T) {

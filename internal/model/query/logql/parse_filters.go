@@ -104,9 +104,13 @@ func (p *parser) labelFilter() *labelFilter {
 }
 
 func (p *parser) allLabelFilters() *labelFilter {
-	f := p.oneLabelFilter()
-	for p.acceptAnd() {
+	f, allSpelled := p.oneLabelFilter(), true
+	for spelled := p.at("and"); p.acceptAnd(); spelled = p.at("and") {
+		allSpelled = allSpelled && spelled
 		f = &labelFilter{join: "and", left: f, right: p.oneLabelFilter()}
+	}
+	if !allSpelled && p.at("or") { // In Loki's grammar, a comma or a space takes all that follows it.
+		p.fail("a, b or c needs parentheses: write (a and b) or c, or else a and (b or c)")
 	}
 	return f
 }

@@ -102,6 +102,8 @@ func FuzzQuery(f *testing.F) {
 func TestAnAndAfterAnOrNeedsParentheses(t *testing.T) {
 	for filter, refused := range map[string]bool{
 		`a>1 or b>1 and c>1`: true, `a>1 or b>1, c>1`: true, `a>1 or b>1 c>1`: true,
+		`a>1, b>1 or c>1`: true, `a>1 b>1 or c>1`: true, `a>1, b>1 and c>1 or d>1`: true, `a>1 and b>1, c>1 or d>1`: true,
+		`(a>1, b>1) or c>1`: false, `a>1, (b>1 or c>1)`: false, `a>1, b>1 | c>1 or d>1`: false, `a>1, b>1 c>1 and d>1`: false,
 		`a>1 and b>1 or c>1 or d>1`: false, `(a>1 or b>1) and c>1`: false, `a>1 or (b>1 and c>1)`: false, `a>1 or b>1 | c>1`: false,
 	} {
 		if _, err := logql.Parse(`{} | ` + filter); (err != nil) != refused {

@@ -82,6 +82,10 @@ func (p *Pipeline) addParsed(r *line.Record, label, value string) {
 			return
 		case !p.origins.listed && (!p.origins.heeded || !p.isRepeatOf(own, value)): // It may have been given.
 			label += besideSuffix
+			if p.origins.heeded && p.label(r, label) != "" {
+				p.noteSet(label)
+				return
+			}
 		}
 	}
 	if len(r.Fields) < 2*maxStageFields && p.fits(label, value) {

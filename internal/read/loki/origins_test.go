@@ -200,3 +200,15 @@ func TestAChanceWordInMaskedTextLeavesTheService(t *testing.T) {
 	c.push(entry{origin + 1, "cannot reach postgres://db/a", labels{"component": "postgres", "engine": "postgres"}})
 	c.expect(`query_range?query={service_name="postgres"}`, http.StatusOK, "cannot reach [masked]")
 }
+
+func TestAParserKeepsTheValueThatIsBesideALabel(t *testing.T) {
+	c := start(t)
+	body := `{"time":"2023-11-14T22:20:01Z","app":"web","app_extracted":"own","msg":"GET app=inner"}
+{"time":"2023-11-14T22:20:02Z","app":"db","msg":"PUT app=inner"}`
+	if status, text := c.do(http.MethodPost, "/api/v1/ingest", []byte(body)); status != http.StatusOK {
+		t.Fatal(status, text)
+	}
+	c.expect(`query_range?query={app="web"} | logfmt`, http.StatusOK, `"app_extracted":"own"`)
+	c.expect(`query?query=sum by (app_extracted) (count_over_time({app="web"} | logfmt [1h]))&time=2023-11-14T22:30:00Z`, http.StatusOK, `"app_extracted":"own"`)
+	c.expect(`query_range?query={app="db"} | logfmt | pattern "<app> "`, http.StatusOK, `"app_extracted":"inner"`)
+}

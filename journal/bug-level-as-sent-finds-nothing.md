@@ -9,11 +9,10 @@ State: fixed
 **Cause.** Ingest rewrites a level, and a query did not.
 
 **Fix.** The gateway sends the nodes a query that also names the stored word. Nodes of every release read that alike, and a page's cursor stays bound to the typed text.
-`warning`, `err` and `W` are forms of the usual word, and find all of its lines. `critical` and `notice` are not, so they test `level_original`, and keep their hint.
+`warning`, `err` and `W` are forms of the usual word, and find all of its lines. `critical` and `notice` are not, so they test `level_original`, and [the level's other names](bug-critical-misses-severity.md).
 
 **Rejected by reasoning.** A new meaning in the parser would give mixed answers during an upgrade. Editing the typed text would change how `and` and `not` beside the filter are read.
 
 **Cost.** These queries change their meaning, in a delete and an alert too. Until every gateway is upgraded, the older ones give the narrow answer and the hint.
-`level:critical` still misses a line that was sent as `severity`, which the hint finds.
 
 **Test.** `TestALevelIsFoundAsItWasSent` in `internal/model/query/syntax` and in `internal/read/search`, and `TestATailFindsALevelAsItWasSent` there.

@@ -65,6 +65,15 @@ func TestALineThatRepeatsItselfWithoutEndIsMasked(t *testing.T) {
 	}
 }
 
+func TestARuleDropsNoLineThatItsSearchSpares(t *testing.T) {
+	critical := record("", "level", "fatal", "severity", "CRITICAL")
+	for match, want := range map[string]bool{"-level:(error OR critical)": false, "level!=critical": false, "level:critical": false, "-level:alert": true} {
+		if got := runOf(t, Rule{Match: match, Drop: true}).Apply(&critical).Dropped; got != want {
+			t.Errorf("%s: got %v", match, got)
+		}
+	}
+}
+
 func TestARuleReadsLevelsAsASearchDoes(t *testing.T) {
 	warning, critical := record("", "level", "warn", "level_original", "WARNING"), record("", "level", "fatal", "level_original", "CRITICAL")
 	for match, want := range map[string][2]bool{

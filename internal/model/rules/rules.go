@@ -42,6 +42,8 @@ type step struct {
 	match *query.Plan // nil for every line
 	// formerMatch is nil unless the former reading of match is another.
 	formerMatch *query.Plan
+	// searchMatch is nil unless the step drops, and a search reads match otherwise. A line is dropped only if it meets both.
+	searchMatch *query.Plan
 	mask        *mask
 	// narrow says that match reads only fields that it names.
 	narrow bool
@@ -65,7 +67,7 @@ func Compile(list []Rule) (*Program, error) {
 			return nil, fmt.Errorf("rule %d: %w", i+1, err)
 		}
 		if s.narrow {
-			p.named.Names = append(p.named.Names, s.match.Filter.Fields().Names...)
+			p.named.Names = append(p.named.Names, cmp.Or(s.searchMatch, s.match).Filter.Fields().Names...)
 		}
 		p.steps = append(p.steps, s)
 		if s.mask != nil {
@@ -112,7 +114,10 @@ func (s *step) parseMatch() error {
 	if err != nil {
 		return err
 	}
-	s.match = q.ToRun()
+	s.match = q.ToRunAsRule()
+	if searched := q.ToRun(); s.Drop && searched.String() != s.match.String() {
+		s.searchMatch = searched
+	}
 	if s.match.String() != q.String() {
 		s.formerMatch = q.Plan
 	}
@@ -122,12 +127,27 @@ func (s *step) parseMatch() error {
 // Former returns the program as members before cluster version 4 run it, which decides the IDs of what they store.
 // They take a level only as it is typed, and judge each part of a long line alone.
 func (p *Program) Former() *Program {
-	former := *p
-	former.former, former.steps = true, slices.Clone(p.steps)
+	former := p.Unsparing()
+	former.former = true
 	for i, s := range p.steps {
 		former.steps[i].match = cmp.Or(s.formerMatch, s.match)
 	}
-	return &former
+	return former
+}
+
+// Unsparing returns the program as members of cluster version 4 run it. They may drop a line that a search for the rule's match does not find.
+func (p *Program) Unsparing() *Program {
+	unsparing := *p
+	unsparing.steps = slices.Clone(p.steps)
+	for i := range unsparing.steps {
+		unsparing.steps[i].searchMatch = nil
+	}
+	return &unsparing
+}
+
+// Spares reports whether Unsparing may judge a line otherwise.
+func (p *Program) Spares() bool {
+	return slices.ContainsFunc(p.steps, func(s step) bool { return s.searchMatch != nil })
 }
 
 // RespellsLevels reports whether Former may judge a line otherwise, though that is not long.

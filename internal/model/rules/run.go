@@ -56,7 +56,7 @@ func (run *Run) matches(s *step, r *line.Record) bool {
 	if s.narrow {
 		r = &run.narrowed
 	}
-	return s.match == nil || s.match.Match(r)
+	return s.match == nil || s.match.Match(r) && (s.searchMatch == nil || s.searchMatch.Match(r))
 }
 
 func (run *Run) narrow(r *line.Record) {

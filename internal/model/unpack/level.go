@@ -5,6 +5,14 @@ import "strings"
 // LevelField is the name under which a line's level is stored, and LevelOriginal that of its spelling before it was rewritten.
 const LevelField, LevelOriginal = "level", "level_original"
 
+// BaseLevelNames and then LaterLevelNames are those from which ingest takes a line's level, in order of preference.
+// The first list belongs to its base rules, and never changes.
+var (
+	BaseLevelNames = []string{LevelField, "severity", "log.level", "lvl", "loglevel", "log_level", "logLevel", "LogLevel", "Level", "levelname",
+		"level_name", "@l", "@level", "severity_text", "severityText", "syslogseverity-text", "PRIORITY", "detected_level"}
+	LaterLevelNames = []string{"SeverityText", "severity_number", "severityNumber", "SeverityNumber", "levelno"}
+)
+
 // startsLevel holds the first letters of the names in UsualLevel.
 var startsLevel = [256]bool{'a': true, 'c': true, 'd': true, 'e': true, 'f': true, 'i': true, 'n': true, 'p': true, 's': true, 't': true, 'v': true, 'w': true}
 

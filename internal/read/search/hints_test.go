@@ -56,18 +56,20 @@ func TestALevelIsFoundAsItWasSent(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	at := time.Now().Add(-time.Minute)
 	c.Save(clustertest.Record{"time": at, "message": "slow", "level": "WARNING"}, clustertest.Record{"time": at, "message": "late", "severity": "Warning"},
-		clustertest.Record{"time": at, "message": "down", "level": "CRITICAL"}, clustertest.Record{"time": at, "message": "gone", "level": "fatal"})
-	for typed, want := range map[string]string{"level:warning": "2\n", "level:WARNING slow": "1\n", "level:warn slow": "1\n", "NOT level=warning": "2\n"} {
+		clustertest.Record{"time": at, "message": "down", "level": "CRITICAL"}, clustertest.Record{"time": at, "message": "gone", "level": "fatal"},
+		clustertest.Record{"time": at, "message": "full", "severity": "CRITICAL"})
+	for typed, want := range map[string]string{"level:warning": "2\n", "level:WARNING slow": "1\n", "level:warn slow": "1\n", "NOT level=warning": "3\n", "level:critical": "2\n"} {
 		if got := c.Run("count", "--timeout", "1m", typed); got.Stdout != want || got.Stderr != "" {
 			t.Errorf("%s: %+v", typed, got)
 		}
 	}
-	for typed, want := range map[string][2]string{"level:critical": {"1\n", "level:fatal"}, "level:=warning": {"0\n", "level:=warn"}} {
-		if got := c.Run("count", "--timeout", "1m", typed); got.Stdout != want[0] || !strings.Contains(got.Stderr, want[1]) {
-			t.Errorf("%s: %+v", typed, got)
-		}
+	if got := c.Run("count", "--timeout", "1m", "level:=warning"); got.Stdout != "0\n" || !strings.Contains(got.Stderr, "level:=warn") {
+		t.Errorf("%+v", got)
 	}
 	if got := c.Run("search", "--timeout", "1m", "-o", "csv", "level:warning | stats count() by message"); !strings.Contains(got.Stdout, "slow") || strings.Contains(got.Stdout, "down") {
+		t.Errorf("%+v", got)
+	}
+	if got := c.Run("admin", "delete", "--from", "1h", "--to", "now", "level:critical"); !strings.Contains(got.Stdout, "2 lines match") {
 		t.Errorf("%+v", got)
 	}
 }

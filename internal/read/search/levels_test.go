@@ -70,3 +70,24 @@ func TestLevelsAreOneGroupAmongManyValues(t *testing.T) {
 		t.Errorf("%.20s leads with %d of %d lines: %+v", *first.Value, first.Count, c.Total, c.Summary)
 	}
 }
+
+func TestALevelIsFoundUnderTheNameThatItWasSentWith(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 1})
+	var records []line.Record
+	for i, fields := range [][]line.Field{
+		fieldsOf("level", "fatal", "severity", "CRITICAL"), fieldsOf("level", "fatal", "levelname", "critical"), fieldsOf("level", "fatal", "level_original", "critical"),
+		fieldsOf("level", "fatal", "severity", "ALERT"), fieldsOf("level", "info", "severity", "critical"),
+	} {
+		records = append(records, line.Record{Time: at(i), Message: "m", Fields: fields})
+	}
+	r.save(records, 0, 0)
+	for q, want := range map[string]int64{
+		"level:critical": 3, "level=critical": 3, "* | where level:critical": 3, "NOT level:critical": 2, "level:(alert OR critical)": 4, "level:notice": 0,
+		strings.Repeat("level:alert ", 200): 1,
+	} {
+		if c := r.count("q", q, "timeout", "1m"); c.Total != want {
+			t.Errorf("%.40s counts %d lines, want %d", q, c.Total, want)
+		}
+	}
+}

@@ -80,6 +80,23 @@ func TestARetryCrossesTheChangeInHowRulesAreRead(t *testing.T) {
 	}
 }
 
+func TestARetryCrossesTheSparingOfASeverity(t *testing.T) {
+	lines := []string{`{"severity":"INFO","message":"a"}`, `{"severity":"CRITICAL","message":"b"}`, `{"severity":"WARNING","message":"c"}`}
+	g := newRuled(t, `rules: [{match: "-level:(warning OR critical)", drop: true}]`)
+	g.layout.ClusterVersion = shardmap.FourthClusterVersion
+	// An old gateway stores c alone, so b must have a batch of its own.
+	if got := g.postLines(t, lines...); got != `{"accepted":2,"dropped":1}` || len(g.ids) != 2 || g.records[0].Message != "c" {
+		t.Fatalf("got %s, and %v in %d batches", got, g.records, len(g.ids))
+	}
+	g.layout.ClusterVersion = shardmap.FifthClusterVersion
+	if g.postLines(t, lines...); !slices.Equal(g.ids[:2], g.ids[2:]) {
+		t.Errorf("the retry has other batches: %x", g.ids)
+	}
+	if g.postLines(t, lines[1:]...); len(g.ids) != 5 || len(g.records) != 2 {
+		t.Errorf("a new request gave %v, and there are %d batches", g.records, len(g.ids))
+	}
+}
+
 func TestAQuotaCountsTheBytesOfRoutedLines(t *testing.T) {
 	g := newRuled(t, "datasets: {noisy: {quota: 1KB/s}}\nrules: [{match: noise, dataset: noisy}]")
 	const head = `{"time":"2027-01-01T00:00:00Z","message":"`

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/api"
@@ -8,7 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
-// ToRun returns the plan by which a search, a rule or a delete selects lines. It differs from q.Plan, which is
+// ToRun returns the plan by which a search or a delete selects lines. It differs from q.Plan, which is
 // the query as it was typed, in that a filter on a level also tests what ingest made of that level.
 func (q *Query) ToRun() *query.Plan {
 	plan, _ := q.WithStoredLevels()
@@ -17,8 +18,23 @@ func (q *Query) ToRun() *query.Plan {
 
 // WithStoredLevels is ToRun, with the hints for the filters that may still miss lines.
 func (q *Query) WithStoredLevels() (*query.Plan, []api.Hint) {
-	// served has each word that was widened, in lower case, and says whether it then finds all lines that were sent with it.
-	served := map[string]bool{}
+	plan, served := q.widenLevels(otherLevelNames)
+	return plan, q.levelHints(served)
+}
+
+// ToRunAsRule is ToRun for a rule at ingest. It does not look under a level's other names, since a rule is
+// stored as it was typed, and an upgrade must not make it take more lines.
+func (q *Query) ToRunAsRule() *query.Plan {
+	plan, _ := q.widenLevels(nil)
+	return plan
+}
+
+// otherLevelNames are the fields that keep a level as it was sent, where ingest has taken it from them.
+var otherLevelNames = slices.Concat(unpack.BaseLevelNames[1:], unpack.LaterLevelNames)
+
+// widenLevels also returns each word that it has widened, in lower case.
+func (q *Query) widenLevels(otherNames []string) (_ *query.Plan, served map[string]bool) {
+	served = map[string]bool{}
 	var widen func(leaf *query.Node) *query.Node
 	widen = func(leaf *query.Node) *query.Node {
 		if leaf.Subquery != nil {
@@ -32,14 +48,25 @@ func (q *Query) WithStoredLevels() (*query.Plan, []api.Hint) {
 		if usual == "" || usual == word {
 			return leaf
 		}
+		served[word] = true
 		// warning, wrn and W are the word warn. critical and notice are other words, whose lines are only some of fatal's and info's.
-		field, value := unpack.LevelOriginal, word
-		served[word] = usual[0] == word[0]
-		if served[word] {
-			field, value = unpack.LevelField, usual
+		if usual[0] == word[0] {
+			return query.AnyOf(leaf, inAnyField(usual, unpack.LevelField))
 		}
-		return query.AnyOf(leaf, query.NewPattern(field, []query.Piece{{Text: value}}, true))
+		sent := query.AnyOf(leaf, inAnyField(word, unpack.LevelOriginal))
+		if otherNames == nil {
+			return sent
+		}
+		return query.AnyOf(sent, query.AllOf(inAnyField(usual, unpack.LevelField), inAnyField(word, otherNames...)))
 	}
-	plan := q.MapLeaves(widen)
-	return plan, q.levelHints(served)
+	return q.MapLeaves(widen), served
+}
+
+// inAnyField matches a line in which one of some fields is a word, in any letter case.
+func inAnyField(word string, fields ...string) *query.Node {
+	var leaves []*query.Node
+	for _, field := range fields {
+		leaves = append(leaves, query.NewPattern(field, []query.Piece{{Text: word}}, true))
+	}
+	return query.AnyOf(leaves...)
 }

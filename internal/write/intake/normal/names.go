@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 // The kinds of field.
@@ -29,9 +30,8 @@ var baseNames = [kinds][]string{
 	timeKind: {"time", "@timestamp", "timestamp", "ts", "@t", "timereported", "Timestamp", "timeStamp", "Time",
 		"__REALTIME_TIMESTAMP", "datetime", "asctime", "timeMillis", "date", "t", "t.$date"},
 	messageKind: {"message", "msg", "@message", "@m", "Message", "MESSAGE", "short_message", "_msg", "log", "@mt"},
-	levelKind: {"level", "severity", "log.level", "lvl", "loglevel", "log_level", "logLevel", "LogLevel", "Level", "levelname",
-		"level_name", "@l", "@level", "severity_text", "severityText", "syslogseverity-text", "PRIORITY", "detected_level"},
-	hostKind: {"host", "hostname", "host.name", "host_name", "hostName", "Hostname", "_HOSTNAME", "host.hostname", "fromhost", "k8s.node.name"},
+	levelKind:   unpack.BaseLevelNames,
+	hostKind:    {"host", "hostname", "host.name", "host_name", "hostName", "Hostname", "_HOSTNAME", "host.hostname", "fromhost", "k8s.node.name"},
 }
 
 // laterNames continues each list of baseNames.
@@ -39,7 +39,7 @@ var laterNames = [kinds][]string{
 	timeKind: {"_time", "@time", "eventTime", "eventtime", "event_time", "EventTime", "TimeGenerated", "EdgeStartTimestamp", "log_time", "logTime",
 		"time_iso8601", "time_local", "timeUnixNano", "time_unix_nano"},
 	messageKind: {"fields.message", "jsonPayload.message", "textPayload", "RenderedMessage"},
-	levelKind:   {"SeverityText", "severity_number", "severityNumber", "SeverityNumber", "levelno"},
+	levelKind:   unpack.LaterLevelNames,
 	serviceKind: {"service", "service.name", "service_name", "serviceName", "ServiceName"},
 	traceKind:   {"trace_id", "traceId", "traceID", "TraceId", "TraceID", "traceid", "trace.id"},
 	spanKind:    {"span_id", "spanId", "spanID", "SpanId", "SpanID", "spanid", "span.id"},

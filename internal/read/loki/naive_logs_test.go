@@ -126,7 +126,11 @@ func (d dice) labelFilter() step {
 		return step{a.text + join + b.text, func(e *labelled) bool { return a.run(e) && b.run(e) }}
 	case 1:
 		a, b := d.labelFilter(), d.labelFilter()
-		return step{"(" + a.text + " or (" + b.text + "))", func(e *labelled) bool { return a.run(e) || b.run(e) }}
+		either := "(" + a.text + ") or (" + b.text + ")"
+		if first := d.matcher(d.label()); d.IntN(4) == 0 {
+			return step{"(" + first.text + " and " + either + ")", func(e *labelled) bool { return first.run(e) && a.run(e) || b.run(e) }}
+		}
+		return step{"(" + either + ")", func(e *labelled) bool { return a.run(e) || b.run(e) }}
 	case 2:
 		return d.matcher("__error__")
 	case 3, 4:

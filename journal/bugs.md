@@ -152,6 +152,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A count of 172,800 steps was refused as having over 200,000](bug-count-refused-under-limit.md)
 - [A count is too low once a diverted batch has changed its home](bug-count-remembers-a-former-home.md)
 - [After a crash loop of a whole shard, a busy tail goes on leaving out late lines](bug-crash-loop-blinds-a-tail.md)
+- [`level:critical` misses a line that was sent with that severity](bug-critical-misses-severity.md)
 - [A peer's cursor skips lines after a restored virtual machine has restarted](bug-cursor-outlives-reverted-memory.md)
 - [A diverted try is repeated across a change of the rules](bug-cut-gateway-diverts-retry-by-old-rules.md)
 - [JSON that is cut inside a number gives a field with the wrong number](bug-cut-json-gives-cut-number.md)
@@ -159,6 +160,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway that is cut off from the nodes makes the others refuse its `_bulk` retries](bug-cut-off-gateway-blocks-bulk.md)
 - [A backup through a gateway that missed a restore lets a deleted secret come back](bug-cut-off-gateway-lacks-the-lineage.md)
 - [A gateway and a replica that both missed a delete show its lines](bug-cut-off-gateway-shows-deleted-lines.md)
+- [A table that lacks rows exits 0](bug-cut-table-exits-0.md)
 - [Damage that a node finds as it starts can raise no alert](bug-damage-at-start-raises-no-alert.md)
 - [A date inside a printed object or a quoted value moves its line](bug-date-in-a-value-moves-a-line.md)
 - [Nodes that control does not reach hold keyed requests after a change](bug-deaf-node-refuses-writes-at-change.md)
@@ -290,11 +292,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A green "Live" lacks lines](bug-live-misses-lines.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A Python logger named `alert` makes every line fatal](bug-logger-is-the-level.md)
+- [LogQL reads `a, b or c` otherwise than Loki's grammar](bug-logql-comma-before-or.md)
 - [One LogQL join kills a gateway](bug-logql-join-kills-gateway.md)
 - [Two pushed streams count as one series](bug-logql-merges-streams.md)
 - [A line filter misses text that overlaps a colour code](bug-logql-misses-text-in-colour-codes.md)
 - [A label that one LogQL operand names splits the other's series](bug-logql-operand-splits-the-other.md)
 - [LogQL reads `a or b and c` otherwise than Loki's manual](bug-logql-or-and-precedence.md)
+- [A LogQL parser overwrites `NAME_extracted`](bug-logql-parser-overwrites-extracted.md)
 - [LogQL's parsers give other labels than Loki's](bug-logql-parsers-give-other-labels.md)
 - [LogQL's line filters see only the message of a JSON line](bug-logql-sees-only-the-message.md)
 - [A LogQL selector misses lines of its stream](bug-logql-selector-misses-its-stream.md)

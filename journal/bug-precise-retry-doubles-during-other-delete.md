@@ -1,13 +1,15 @@
 # A retry with no key is stored twice while a delete of other lines spreads
 
-State: open
+State: fixed
 
 **Found by** an independent check of clients' records.
 
-**How it shows.** A request with precise times is sent again as `admin delete` runs on other lines. It was stored twice beside 6 of 16 deletes, with no fault.
+**How it showed.** A request with precise times is sent again as `admin delete` runs on other lines. It was stored twice beside 6 of 16 deletes, with no fault.
 
-**Cause.** The gateway asks whether the first try is whole. A replica that lacks the new delete says no, where it should say that it cannot tell.
+**Cause.** The gateway asks whether the first try is whole. A replica that lacks the new delete said no, though it could not tell.
 
-**Left to try.** Have it say so, and ask again. A delete whose record is lost must not hold senders for good.
+**Fix.** It says that it has the batch and cannot tell, and the gateway asks again, or answers 503.
 
-**Test.** `TestAReplicaThatLacksADeleteDoesNotDenyAFirstTry` in `server/node`.
+**Cost.** Only a true retry waits, and only in the minute after the delete. After that it is stored anew, so that a delete whose record is lost holds no sender for good.
+
+**Test.** `TestAReplicaThatLacksADeleteDoesNotDenyAFirstTry` in `server/node`, and `TestAPreciseRetryWaitsForADeleteToSpreadButNotForGood` in `write/intake`.

@@ -55,6 +55,8 @@ type Held struct {
 	Arrival int64
 	// Expired means that the replica still has one that has expired.
 	Expired bool
+	// Undecided means that the replica has a batch that may be Intact, but lacks a delete to tell by.
+	Undecided bool
 	// Proven means that the replica was, and could read its index. Two such replicas hold every saved batch between them.
 	Proven bool
 	// The answer covers every batch that this replica will take under rules before Rules, and that any member will before Settled.
@@ -86,4 +88,5 @@ func (m *Held) Walk(c *pb.Codec) {
 	pb.Bool(c, 12, &m.Expired)
 	pb.Array(c, 13, m.ID[:])
 	pb.Int(c, 14, &m.Arrival)
+	pb.Bool(c, 20, &m.Undecided)
 }

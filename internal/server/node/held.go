@@ -46,7 +46,9 @@ func (n *Node) held(m *msg.AskHeld) *msg.Held {
 func lookFor(snapshot *store.Snapshot, m *msg.AskHeld, ref line.BatchRef, answer *msg.Held) error {
 	trace, err := snapshot.TraceOf(ref, m.WantPayload || m.Intact > 0)
 	if m.Intact > 0 {
-		trace.Taken = trace.Batch != nil && len(snapshot.Deleted()) >= m.Intact && segment.IsIntact(trace.Batch, snapshot.Deleted())
+		seemsIntact := trace.Batch != nil && segment.IsIntact(trace.Batch, snapshot.Deleted())
+		answer.Undecided = seemsIntact && len(snapshot.Deleted()) < m.Intact
+		trace.Taken = seemsIntact && !answer.Undecided
 	} else if trace.Taken {
 		b := cmp.Or(trace.Batch, new(line.Batch))
 		answer.Payload, answer.ID, answer.Arrival = string(b.Payload), b.ID, b.Arrival

@@ -7,7 +7,6 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAReplicaThatLacksADeleteDoesNotDenyAFirstTry(t *testing.T) {
@@ -30,9 +29,7 @@ func TestAReplicaThatLacksADeleteDoesNotDenyAFirstTry(t *testing.T) {
 	defer snapshot.Release()
 	answer := &msg.Held{Proven: true}
 	err = lookFor(snapshot, &msg.AskHeld{Intact: 1}, ref, answer)
-	known.Bug(t, "bug-precise-retry-doubles-during-other-delete.md", func(t *testing.T) {
-		if err == nil && answer.Proven && !answer.Any {
-			t.Error("it says no, though it has the batch")
-		}
-	})
+	if err != nil || answer.Any || !answer.Undecided {
+		t.Errorf("it answers %+v, %v", answer, err)
+	}
 }

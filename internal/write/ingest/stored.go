@@ -21,6 +21,9 @@ import (
 // ErrUnsure means "send it again later".
 var ErrUnsure = errors.New("the request may have been stored before a change of the rules or the datasets, and a node or the archive that could tell is out of reach, or a restore is unfinished")
 
+// ErrDeleteSpreads means "send it again later".
+var ErrDeleteSpreads = errors.New("the request may have been stored, and its replicas have yet to learn whether a delete has taken its lines")
+
 // askDelays are those before a node whose answer settled nothing is asked again.
 var askDelays = backoff.Policy{Min: 20 * time.Millisecond, Max: time.Second}
 
@@ -44,6 +47,8 @@ type inquiry struct {
 	// screen, if set, turns an answer into a no if its payload is another sender's, or fails if it cannot tell.
 	// Each answer is judged alone, since a replica that has missed a renewal has the copy of an earlier carrier.
 	screen func(*msg.Held) error
+	// patience, if set, is stopped by an Undecided answer.
+	patience *time.Timer
 }
 
 func (q *inquiry) admits(a *msg.Held) bool {
@@ -72,7 +77,7 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 		}
 		return err
 	}
-	found, err := w.find(ctx, inquiry{msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.IsOwn != nil}, screen})
+	found, err := w.find(ctx, inquiry{AskHeld: msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.IsOwn != nil}, screen: screen})
 	switch {
 	case found.Any:
 		return Present, nil
@@ -82,19 +87,25 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	return Absent, err
 }
 
-// IsIntact reports whether each batch of a keyed request is at its home, and untouched by so many deletes. In doubt it says no.
-func (w *Writer) IsIntact(ctx context.Context, req Request, deletes int) bool {
-	ctx, cancel := context.WithTimeout(ctx, divertAfter)
+// IsIntact reports whether each batch of a keyed request is at its home, and untouched by so many deletes. Once a replica
+// has shown a batch and lacked a delete, it waits, and returns ErrDeleteSpreads if ctx ends. In any other doubt it soon says no.
+func (w *Writer) IsIntact(ctx context.Context, req Request, deletes int) (intact bool, _ error) {
+	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sight, intact := w.sightOf(settings.Revision{}, 0), false
+	patience := time.AfterFunc(divertAfter, cancel)
+	defer patience.Stop()
+	sight := w.sightOf(settings.Revision{}, 0)
 	for b := range req.cut(line.BatchID{}) {
 		home, _ := sight.layout.HomeOf(b.BatchRef)
-		intact = sight.reaches(home) && w.askShard(ctx, &inquiry{AskHeld: msg.AskHeld{Shard: home, Refs: []line.BatchRef{b.BatchRef}, Intact: deletes}}).found()
-		if !intact {
+		question := &inquiry{AskHeld: msg.AskHeld{Shard: home, Refs: []line.BatchRef{b.BatchRef}, Intact: deletes}, patience: patience}
+		intact = sight.reaches(home) && w.askShard(asking, question).found()
+		if !intact && ctx.Err() != nil {
+			return false, ErrDeleteSpreads
+		} else if !intact {
 			break
 		}
 	}
-	return intact
+	return intact, nil
 }
 
 // keepText gives a request's batch the lines of its stored copy, if there is one.
@@ -185,6 +196,9 @@ func (all answers) speakFor(members []shardmap.NodeID, before settings.Revision)
 		if !slices.Contains(members, node) {
 			continue
 		}
+		if a.Undecided {
+			return false
+		}
 		if a.Proven {
 			proven++
 			settled = settled || a.Settled.Compare(before) >= 0
@@ -247,6 +261,9 @@ func (w *Writer) askShard(ctx context.Context, question *inquiry) answers {
 		case a := <-replies:
 			if question.admits(a.held) {
 				heard[a.node] = a.held
+				if a.held.Undecided && question.patience != nil {
+					question.patience.Stop()
+				}
 			}
 		}
 	}

@@ -241,3 +241,32 @@ func TestAPreciseRetryCrossesAMoveAndADeleteOfOtherLines(t *testing.T) {
 		t.Errorf("the request makes %d batches", batches)
 	}
 }
+
+func TestAPreciseRetryWaitsForADeleteToSpreadButNotForGood(t *testing.T) {
+	for delay, want := range map[time.Duration]int{100 * time.Millisecond: 1, 40 * time.Second: 1, time.Hour: 2} {
+		batches := inRetryWorld(t, "precise", func(w *retryWorld, r *modelRequest) {
+			r.send(w.gateways[0])
+			time.Sleep(time.Second) // for the other gateway to connect
+			setLacking := func(lacks bool) {
+				for _, replica := range w.replicas {
+					replica.do(func() { replica.lacksDelete = lacks })
+				}
+			}
+			setLacking(true)
+			defer time.AfterFunc(delay, func() { setLacking(false) }).Stop()
+			w.latest = w.latest.Clone()
+			w.latest.Deletions = []shardmap.Deletion{{ID: deletion.ID{1}, At: time.Now().UnixNano(), Lines: 1, Bytes: 1}}
+			w.settle()
+			r.saved.Store(false)
+			for began := time.Now(); !r.saved.Load() && time.Since(began) < 2*time.Minute; time.Sleep(time.Second) {
+				r.send(w.gateways[1])
+			}
+			if !r.saved.Load() {
+				t.Errorf("with a delay of %v, the retry is refused", delay)
+			}
+		})
+		if batches != want {
+			t.Errorf("with a delay of %v, the request makes %d batches", delay, batches)
+		}
+	}
+}

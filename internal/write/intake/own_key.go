@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
@@ -92,21 +93,35 @@ func (s *Service) awaitRestoredDeletes(ctx context.Context, n *namer, chunk norm
 // A retry is looked for across maxCrossedDeletes, if those came after its lines, or up to clockAhead before.
 const maxCrossedDeletes, clockAhead = 4, time.Minute
 
+// deleteSpreadsWithin is how long after a delete a retry waits for replicas to get it. Its record may be lost.
+const deleteSpreadsWithin = time.Minute
+
 // lookPastDeletes gives the latest chunk its key from before some deletes, if it is stored under that, and they have taken none of its lines.
-func (s *Service) lookPastDeletes(ctx context.Context, n *namer, chunk normal.Chunk, former []form) {
+func (s *Service) lookPastDeletes(ctx context.Context, n *namer, chunk normal.Chunk, former []form) error {
 	book, err := s.rulebook()
 	if err == nil && s.config.IsIntact != nil && n.version >= shardmap.FifthClusterVersion {
-		isIntactIn := func(f form) bool {
-			return s.config.IsIntact(ctx, book.divide(book.present, n.request(chunk, false, f)).request, len(n.deletions))
-		}
 		earliest := min(n.own[len(n.own)-1].earliest, time.Now().UnixNano()) - int64(clockAhead)
 		for n.crossed = 1; n.crossed <= min(len(n.deletions), maxCrossedDeletes) && n.deletions[len(n.deletions)-n.crossed].At > earliest; n.crossed++ {
-			if isIntactIn(n.present) || slices.ContainsFunc(former, isIntactIn) {
-				return
+			for _, f := range append([]form{n.present}, former...) {
+				if intact, err := s.isIntact(ctx, book.divide(book.present, n.request(chunk, false, f)).request, n.deletions); intact || err != nil {
+					return err
+				}
 			}
 		}
 	}
 	n.crossed = 0
+	return nil
+}
+
+func (s *Service) isIntact(ctx context.Context, request ingest.Request, deletions []shardmap.Deletion) (bool, error) {
+	age := time.Since(time.Unix(0, deletions[len(deletions)-1].At)).Abs()
+	waiting, cancel := context.WithTimeout(ctx, max(deleteSpreadsWithin-age, time.Second))
+	defer cancel()
+	intact, err := s.config.IsIntact(waiting, request, len(deletions))
+	if ctx.Err() != nil {
+		return intact, err
+	}
+	return intact, nil
 }
 
 func byTime(a, b line.Record) int { return cmp.Compare(a.Time, b.Time) }

@@ -65,8 +65,10 @@ type modelReplica struct {
 	// rules has its own revision, and those of the others as of its last pull.
 	rules   [shardmap.Copies]settings.Revision
 	horizon int64
-	paused  bool
-	unread  []func()
+	// lacksDelete says that the record of the last one has yet to come.
+	lacksDelete bool
+	paused      bool
+	unread      []func()
 }
 
 func newRetryWorld(t *testing.T, shards int) *retryWorld {
@@ -236,7 +238,9 @@ func (r *modelReplica) held(m *msg.AskHeld) *msg.Held {
 	}
 	answer := &msg.Held{Proven: true, Rules: r.rules[r.slot], Settled: slices.MinFunc(r.rules[:], settings.Revision.Compare)}
 	for _, b := range r.batches {
-		if slices.Contains(m.Refs, b.BatchRef) {
+		if asked := slices.Contains(m.Refs, b.BatchRef); asked && m.Intact > 0 && r.lacksDelete {
+			answer.Undecided = true
+		} else if asked {
 			answer.Expired = answer.Expired || b.Arrival < r.horizon
 			answer.Any = answer.Any || b.Arrival >= r.horizon
 			if m.WantPayload {

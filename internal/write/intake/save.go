@@ -152,7 +152,9 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 				return retry(err)
 			}
 			names.addToOwnKey(chunk)
-			s.lookPastDeletes(ctx, names, chunk, former)
+			if err := s.lookPastDeletes(ctx, names, chunk, former); err != nil {
+				return retry(err)
+			}
 		}
 		request, p := names.pieceOf(chunk, keyed)
 		j.all.add(tallyOf(&request))

@@ -44,7 +44,7 @@ type Config struct {
 	// AreNew is ingest.Writer's. It spares most requests the calls of Stored.
 	AreNew func([]line.Record, settings.Revision) bool
 	// IsIntact is ingest.Writer's. It may be nil.
-	IsIntact func(context.Context, ingest.Request, int) bool
+	IsIntact func(context.Context, ingest.Request, int) (bool, error)
 	// Roles returns those of the sender behind a context.
 	Roles func(context.Context) []string
 	// Pacer paces the reading and decoding, so that searches do not wait behind them.

@@ -16,7 +16,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
-- [A retry with no key is stored twice while a delete of other lines spreads](bug-precise-retry-doubles-during-other-delete.md)
 - [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
@@ -430,6 +429,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The check that the fault tool catches a skipped barrier fails by chance](bug-planted-bug-is-missed-by-chance.md)
 - [A precise retry is stored twice across a delete of other lines](bug-precise-retry-doubles-across-a-delete.md)
 - [A precise retry is stored twice if control stops while adding shards](bug-precise-retry-doubles-at-a-fence.md)
+- [A retry with no key is stored twice while a delete of other lines spreads](bug-precise-retry-doubles-during-other-delete.md)
 - [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
 - [Gateways went by a sign-in provider's old addresses until they restarted](bug-provider-changes-need-a-restart.md)
 - [A pushed line with an empty `time`, and then another, reads back changed](bug-pushed-text-changes-repeated-time.md)

@@ -124,23 +124,16 @@ func TestACommittedPairWaitsForBothOfItsMembers(t *testing.T) {
 	w.expectRead(a, 0)
 }
 
-// rollbackMadeGoodLongAgo returns marks of a rollback whose repair no replica remembers any more.
-func rollbackMadeGoodLongAgo(t *testing.T) (*world, shardmap.Marks) {
+// forgottenProofBesideARebuild returns marks of a rollback whose repair no replica remembers any more. b has just been emptied.
+func forgottenProofBesideARebuild(t *testing.T) (*world, shardmap.Marks) {
 	w := newWorld(t, 1)
-	w.run(time.Second)
-	oldB := w.nodes[b].disk.Clone()
-	marks := w.restoreUnnoticed()
-	for range maxProofs {
-		w.empty(c)
-		w.reboot(a)
-	}
-	w.restart(b, oldB)
-	w.awaitHealthy()
+	marks := w.restoreLongAgo(maxProofs)
+	w.restart(b, vfs.NewMem())
 	return w, marks
 }
 
 func TestEvidenceThatIsOlderThanEveryRememberedProofStrandsTheShard(t *testing.T) {
-	w, marks := rollbackMadeGoodLongAgo(t)
+	w, marks := forgottenProofBesideARebuild(t)
 	for _, id := range w.shard.Members {
 		w.show(id, marks)
 	}

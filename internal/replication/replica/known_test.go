@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
@@ -15,34 +15,35 @@ func TestAPairThatLosesAMemberUsesTheOneThatReturned(t *testing.T) {
 	})
 }
 
-func TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing(t *testing.T) {
+func TestEvidenceOlderThanEveryProofStrandsNothingBesideARebuild(t *testing.T) {
 	known.Bug(t, "bug-late-evidence-strands.md", func(t *testing.T) {
-		w, marks := rollbackMadeGoodLongAgo(t)
+		w, marks := forgottenProofBesideARebuild(t)
 		w.expectExcused(marks)
 	})
 }
 
-func TestOneDiskThatGoesBackAcrossACommitStrandsNothing(t *testing.T) {
-	known.Bug(t, "bug-late-evidence-strands.md", func(t *testing.T) {
+// The gateway's last batch was held up, and so expires before the one that it saved just before.
+func TestRevertedMemoryBehindAnExpiredMarkGivesNoWrongAnswer(t *testing.T) {
+	known.Bug(t, "bug-last-mark-expires-first.md", func(t *testing.T) {
 		w := newWorld(t, 1)
-		var saved SavedMarks
-		save := func(to ...shardmap.NodeID) {
-			wr := w.write(to...)
-			w.await("saved", func() bool { return wr.saved })
-			saved.Record(0, wr.batch, &wr.quorum)
+		revert, late := w.checkpoint(a), []*writing{w.write(), w.write()}
+		w.run(time.Second)
+		var gateway SavedMarks
+		w.nodes[c].cut = true
+		w.saveThrough(&gateway, a, b)
+		late[0].send(a, b)
+		w.await("saved", func() bool { return late[0].saved })
+		gateway.Record(0, late[0].batch, &late[0].quorum)
+
+		w.nodes[b].cut, w.nodes[c].cut = true, false
+		revert()
+		for _, wr := range late {
+			wr.send(a, c)
 		}
-		save(b, c)
-		w.crash(c)
-		w.change(func(s shardmap.Shard, r shardmap.Reports) (shardmap.Shard, bool) { return s.Shrink(c, r) })
-		w.run(time.Second)
-		old := w.nodes[b].disk.Clone()
-		save(a, b)
-		w.change(shardmap.Shard.Commit)
-		w.crash(b)
-		w.restart(b, old)
-		w.run(time.Second)
-		w.show(b, saved.Of(0))
-		w.run(time.Minute)
-		w.expectRead(a, 0)
+		w.await("saved", func() bool { return late[1].saved })
+		w.expireThrough(late[1].batch, a, c)
+		w.outrun()
+		w.examine(a, &msg.Ask{Marks: gateway.Of(0)})
+		w.read(a)
 	})
 }

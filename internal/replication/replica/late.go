@@ -15,9 +15,10 @@ import (
 // list, a mark of a peer's latest run may only show what that peer has done since.
 
 const (
-	// A replica remembers its last repair, its latestProofs, and as many older ones that no later proof stands for.
+	// A replica remembers its last repair, its latestProofs, and older ones that no later proof stands for.
 	latestProofs = 3
-	maxProofs    = 2 * latestProofs
+	// maxProofs leaves room for each run that a history lists. A peer would otherwise see a rollback there, and not its proof.
+	maxProofs = maxRuns
 	// unreachable is a position that no log reaches.
 	unreachable = math.MaxUint64
 )

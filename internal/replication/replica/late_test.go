@@ -363,3 +363,25 @@ func TestRestartsPushOutNoProofThatMadeARollbackGood(t *testing.T) {
 		}
 	}
 }
+
+// restoreLongAgo is restoreUnnoticed, followed by so many proofs of a's of which none stands for another.
+func (w *world) restoreLongAgo(proofs int) shardmap.Marks {
+	marks := w.restoreUnnoticed()
+	for range proofs {
+		w.empty(c)
+		w.reboot(a)
+	}
+	return marks
+}
+
+func TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing(t *testing.T) {
+	for proofs := range 2 * maxRuns {
+		w := newWorld(t, 1)
+		w.run(time.Second)
+		oldB := w.nodes[b].disk.Clone()
+		marks := w.restoreLongAgo(proofs)
+		w.restart(b, oldB)
+		w.awaitHealthy()
+		w.expectExcused(marks)
+	}
+}

@@ -118,7 +118,7 @@ func (s *storedMarks) Walk(c *pb.Codec) {
 	})
 }
 
-// walkVote stores a vote as its mark and the runs that it knew of, which is all that SavedMarks reads of it.
+// walkVote stores a vote as its mark, the runs that it knew of and whom it relieves, which is all that SavedMarks reads of it.
 func walkVote(c *pb.Codec, v *vote) {
 	var mark shardmap.Marks
 	if !c.Decoding() {
@@ -127,6 +127,7 @@ func walkVote(c *pb.Codec, v *vote) {
 	mark.Field(c, 1)
 	pb.Uint(c, 2, &v.Slot)
 	pb.Uints(c, 3, &v.Known)
+	pb.Uint(c, 4, &v.Relieves)
 	if !c.Decoding() {
 		return
 	}

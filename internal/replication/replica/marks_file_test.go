@@ -39,6 +39,7 @@ func drawQuorum(t *rapid.T) *Quorum {
 			Known: rapid.SliceOfN(rapid.SampledFrom([]msg.Incarnation{1, 2, 1 << 60}), 3, 3).Draw(t, "known"),
 			End:   line.Pos(rapid.IntRange(1, 9).Draw(t, "end")), Tag: rapid.Uint32().Draw(t, "tag"),
 			Arrived: shardmap.Roughly(rapid.Int64().Draw(t, "arrived")), Until: rapid.Int64().Draw(t, "until"),
+			Relieves: rapid.SampledFrom([]shardmap.NodeID{3, 0}).Draw(t, "relieves"),
 		})
 	}
 	return &q

@@ -237,9 +237,9 @@ func (w *world) expireThrough(batch *line.Batch, nodes ...shardmap.NodeID) {
 }
 
 // revertAndExpireTheMarkedPosition has the restored process put a batch that arrived earlier there, which expires first.
-func (w *world) revertAndExpireTheMarkedPosition() shardmap.Marks {
+func (w *world) revertAndExpireTheMarkedPosition(earlier time.Duration) shardmap.Marks {
 	early := w.write()
-	w.run(time.Minute)
+	w.run(earlier)
 	marks := w.revertBesideACut()
 	early.send(a, c)
 	w.await("saved", func() bool { return early.saved })
@@ -253,7 +253,7 @@ func TestRevertedMemoryWhoseMarkedPositionHasExpiredGivesNoWrongAnswer(t *testin
 		t.Run(fmt.Sprint(asked), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 1)
-			marks := w.revertAndExpireTheMarkedPosition()
+			marks := w.revertAndExpireTheMarkedPosition(time.Minute)
 			w.examine(asked, &msg.Ask{Marks: marks})
 			w.expectRead(asked, want)
 			w.nodes[b].cut = false
@@ -265,7 +265,7 @@ func TestRevertedMemoryWhoseMarkedPositionHasExpiredGivesNoWrongAnswer(t *testin
 
 func TestAPeersMarkOfAPositionThatExpiredTooSoonIsNotMet(t *testing.T) {
 	w := newWorld(t, 1)
-	marks := w.revertAndExpireTheMarkedPosition().Only(a)
+	marks := w.revertAndExpireTheMarkedPosition(time.Minute).Only(a)
 	marks[0].Saved = shardmap.SavedBatch{}
 	w.examine(a, &msg.Ask{Seen: marks})
 	w.expectLost(a)
@@ -413,4 +413,57 @@ func TestAnIdleGatewaysMarkCostsNoAnswerWhenAPeerHandsItOn(t *testing.T) {
 		w.expectMetThoughGone(saved.Of(0))
 		w.run(10 * time.Second)
 	}
+}
+
+// The mark's rough arrival cannot show that its position has gone too soon, but the saved batch has not expired.
+func TestAnExpiredPositionWhoseMarkIsTooRoughGivesNoWrongAnswer(t *testing.T) {
+	for name, revert := range map[string]func(w *world) shardmap.Marks{
+		"the batch is about to expire": func(w *world) shardmap.Marks {
+			w.run(time.Unix(0, (shardmap.Roughly(w.now.UnixNano()) + 1).Nanos()).Sub(w.now)) // so that both batches share a rough time
+			return w.revertAndExpireTheMarkedPosition(0)
+		},
+		"an earlier build has stored the mark": func(w *world) shardmap.Marks {
+			marks := w.revertAndExpireTheMarkedPosition(time.Minute)
+			for i := range marks {
+				marks[i].Arrived = 0
+			}
+			return marks
+		},
+	} {
+		for _, asked := range []shardmap.NodeID{a, c} {
+			t.Run(fmt.Sprint(name, "/", asked), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 1)
+				marks := revert(w)
+				w.examine(asked, &msg.Ask{Marks: marks})
+				if v, _ := w.read(asked); v.Refusal == 0 {
+					t.Error("the search passed")
+				}
+				w.nodes[b].cut = false
+				w.run(time.Minute)
+				w.expectExcused(marks)
+			})
+		}
+		t.Run(name+"/the other holder is dropped", func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1)
+			marks := revert(w)
+			w.shrink(b)
+			w.run(time.Second)
+			w.examine(a, &msg.Ask{Marks: marks})
+			w.read(a)
+			w.expectStranded()
+		})
+	}
+}
+
+// Damage ends the run, and the proof that follows needs the other holder, whatever the mark says.
+func TestDamageAfterRevertedMemoryGivesNoWrongAnswer(t *testing.T) {
+	w := newWorld(t, 1)
+	marks := w.revertAndExpireTheMarkedPosition(time.Minute)
+	w.damage(a)
+	w.run(time.Minute)
+	w.examine(a, &msg.Ask{Marks: marks})
+	w.expectRead(a, msg.ReasonUnproven)
+	w.expectRead(c, msg.ReasonAlone)
 }

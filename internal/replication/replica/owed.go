@@ -42,13 +42,17 @@ type debt struct {
 	absent, missing bool
 }
 
-// owe takes in the batch that a mark names, if any. While the mark's run lasts, that run answers for it.
+// owe takes in the batch that a mark names, if any. While the mark's run lasts, that run answers
+// for it, until the marked position may have expired. A mark's rough time can put that before the batch's own end.
 func (r *Replica) owe(m shardmap.Mark) {
 	run := r.known[m.Node]
 	if m.Node == r.self {
 		run = r.chain.last()
 	}
-	if m.Saved == (shardmap.SavedBatch{}) || m.Incarnation == uint64(run) || r.found[m.Saved] || r.recent.has(m.Saved.ID, m.Saved.Until) {
+	if m.Saved == (shardmap.SavedBatch{}) || r.found[m.Saved] || r.recent.has(m.Saved.ID, m.Saved.Until) {
+		return
+	}
+	if m.Incarnation == uint64(run) && r.heldFrom(m.Dataset) <= m.Arrived.Nanos() {
 		return
 	}
 	if len(r.owed) < maxOwed && !slices.ContainsFunc(r.owed, func(d *debt) bool { return d.SavedBatch == m.Saved }) {

@@ -19,7 +19,7 @@ type SavedMarks struct {
 // confirmed is each member's latest confirmation in one shard.
 type confirmed struct {
 	votes []vote
-	// Their marks are in ended if another's confirmation shows that run to be over, and otherwise in marks.
+	// Their marks are in ended if another's confirmation shows that run to be over, or two have relieved it. The rest are in marks.
 	marks, ended shardmap.Marks
 	// others has the last marks of each dataset but the latest batch's, the newest first. They may outlive that one's.
 	others []shardmap.Marks
@@ -67,7 +67,7 @@ func (s *SavedMarks) Record(shard line.ShardID, b *line.Batch, q *Quorum) {
 		}
 		next.votes = append(next.votes, v)
 		ended := slices.ContainsFunc(votes, func(o vote) bool { return o.outdates(v) && !slices.Contains(o.Known, v.Known[v.Slot]) })
-		if ended {
+		if ended || v.isRelievedBy(next.votes) {
 			next.ended = append(next.ended, v.mark())
 		} else {
 			next.marks = append(next.marks, v.mark())
@@ -77,7 +77,19 @@ func (s *SavedMarks) Record(shard line.ShardID, b *line.Batch, q *Quorum) {
 	s.byShard.Store(shard, next)
 }
 
-// WithEnded returns a shard's marks together with those of the members that have restarted since
+// isRelievedBy reports whether two members held all that v's sender had saved, when they gave their later votes.
+// Their own marks then stand for those batches, so either may go back alone, and be repaired from the other.
+func (v vote) isRelievedBy(latest []vote) bool {
+	holders := 0
+	for _, o := range latest {
+		if o.Relieves == v.from && o.Epoch > v.Epoch {
+			holders++
+		}
+	}
+	return holders >= 2
+}
+
+// WithEnded returns a shard's marks together with those of the members that have restarted or been relieved since
 // they last confirmed, or nil if there is no such member. These marks are not simultaneous.
 func (s *SavedMarks) WithEnded(shard *shardmap.Shard) shardmap.Marks {
 	if s == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
@@ -111,13 +112,21 @@ func (r *Replica) confirmDurable() {
 			last := r.recent.stamp(end)
 			r.answer(w, &msg.Confirm{
 				Epoch: r.config.Epoch, Slot: uint32(slot), Known: r.incarnations(), End: end, Tag: last.tag, Arrived: last.arrived,
-				Dataset: last.dataset, Until: w.held.Arrival,
+				Dataset: last.dataset, Until: w.held.Arrival, Relieves: r.relieved(),
 			})
 		default:
 			return false
 		}
 		return true
 	})
+}
+
+// relieved is as in msg.Confirm's Relieves.
+func (r *Replica) relieved() shardmap.NodeID {
+	if !r.synced {
+		return 0
+	}
+	return r.config.Leaving
 }
 
 func (r *Replica) answer(w write, m msg.Message) {

@@ -101,6 +101,8 @@ type Confirm struct {
 	Until int64
 	// Machine is where the sender runs. The node fills it in.
 	Machine Machine
+	// Relieves, unless 0, is the node that is leaving. The sender has caught up in this epoch, and so holds all that was saved there.
+	Relieves shardmap.NodeID
 }
 
 // Kind implements Message.
@@ -117,6 +119,7 @@ func (m *Confirm) Walk(c *pb.Codec) {
 	pb.Uint(c, 12, &m.Arrived)
 	pb.Uint(c, 13, &m.Dataset)
 	pb.Uint(c, 15, &m.Machine)
+	pb.Uint(c, 16, &m.Relieves)
 }
 
 // Refuse says that a replica will not do what was asked.

@@ -50,8 +50,5 @@ The default 100 histories miss some planted faults, such as trusting a sum that 
 
 ## What is left
 
-An unconfirmed change can win over a later, confirmed one. That takes a loss of control's state, every node that saved the first change being away during
-the second, and a clock that was behind at one of the two. The entries are the same as if the first change had been made last, so nothing can tell.
-Every member agrees on the result, and the operator was told that the first change was in force. `TestAnUnconfirmedChangeWithALaterDateWinsEverywhere` shows it.
-
-Two majorities meet only if the nodes keep their disks, and a stale map still names most of the nodes that hold replicas. Beyond that, the order rests on the clocks, as before.
+An unconfirmed change could win over a later, confirmed one, until controllers [claimed their eras](bug-unconfirmed-setting-wins.md).
+Two majorities meet only if the nodes keep their disks, and a stale map still names most of the nodes that hold replicas. Beyond that, [the order rests on the clocks](bug-settings-whose-majorities-do-not-meet.md).

@@ -90,6 +90,7 @@ type controller struct {
 	// positionsDue, unless 0, is when positions can stand for the marks of a gateway that was excused without them.
 	positionsDue time.Duration
 	lossNews     lossNews
+	era          era
 }
 
 func newController(m *Member, e *etcd, revision int64) *controller {
@@ -234,6 +235,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		c.fenceLate(draft)
 		c.noteUnsurveyed(draft)
 		c.advanceGrowth(draft)
+		c.openEra(draft)
 		c.raiseClusterVersion(draft)
 		c.horizon.advance(draft, c.roster.now, c.timeForDeleting)
 		c.member.metrics.observe(view, c.roster.heard(nil), c.planner)

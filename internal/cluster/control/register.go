@@ -212,7 +212,7 @@ func (c *controller) recoverFromMembers() *shardmap.Map {
 	c.member.env.Log.Warn("control's map was behind the members'; recovered theirs", "version", m.Version)
 	m.BeginRecovery()
 	m.Version++
-	c.recoveredAt, c.recoveredVersion = c.roster.now, m.Version
+	c.recoveredAt, c.recoveredVersion, c.era = c.roster.now, m.Version, era{}
 	c.feed.restart()
 	for _, s := range c.roster.byConn {
 		s.version = 0

@@ -61,7 +61,11 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 	if expiring != nil && !confirm {
 		return expiring
 	}
-	d.edit().Settings = withRemovals(next, d.read(), c.changeTime()).WithoutOrphanedRestores(c.changeTime())
+	next = withRemovals(next, d.read(), c.changeTime()).WithoutOrphanedRestores(c.changeTime())
+	if !next.Equal(d.read().Settings) {
+		c.claimEra(d)
+	}
+	d.edit().Settings = next
 	if !next.HasArchive() {
 		d.edit().EndRecoveries()
 	}
@@ -128,6 +132,15 @@ func (c *controller) confirm(version uint64) error {
 	if c.recoveredVersion > version {
 		return errCaughtUp
 	}
+	err := c.savedByMost(max(version, c.era.openedIn))
+	if err == nil && c.era.pending() {
+		return errors.New("the change is in force, but is not confirmed yet. It is safe to repeat the request")
+	}
+	return err
+}
+
+// savedByMost returns nil if most nodes have saved the map of that version or a later one, and know of nothing else.
+func (c *controller) savedByMost(version uint64) error {
 	holds := map[shardmap.NodeID]bool{}
 	for _, s := range c.current.Shards {
 		for _, id := range s.Sources() {

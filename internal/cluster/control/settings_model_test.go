@@ -57,7 +57,11 @@ func (h controllerHandler) Handle(c *wire.Conn, id uint64, m msg.Message) { h.ha
 func (h controllerHandler) Closed(c *wire.Conn)                           { h.closed(c) }
 
 func newSettingsWorld(t rapid.TB, first *shardmap.Map) *settingsWorld {
-	first.ClusterVersion = shardmap.FirstClusterVersion
+	return newSettingsWorldAt(t, first, shardmap.FirstClusterVersion)
+}
+
+func newSettingsWorldAt(t rapid.TB, first *shardmap.Map, version shardmap.ClusterVersion) *settingsWorld {
+	first.ClusterVersion = version
 	// The nodes' clocks are ahead of the controller's, and so date the changes.
 	w := &settingsWorld{t: t, stored: []*shardmap.Map{nil, first}, clock: time.Now().AddDate(50, 0, 0).UnixNano(), changes: map[string][]rateChange{}}
 	for _, n := range first.Nodes {
@@ -205,9 +209,18 @@ func (w *settingsWorld) heal() settings.Set {
 // With right clocks, a confirmed value gives way only to a later change. With
 // wrong ones it may also give way to an earlier change, but never to one that was confirmed.
 func TestAConfirmedSettingNeverGoesBack(t *testing.T) {
+	checkConfirmedSettings(t, shardmap.FirstClusterVersion)
+}
+
+func TestWithClaimedErasAConfirmedSettingGivesWayOnlyToALaterChange(t *testing.T) {
+	checkConfirmedSettings(t, shardmap.FifthClusterVersion)
+}
+
+func checkConfirmedSettings(t *testing.T, version shardmap.ClusterVersion) {
+	claimsEras := version >= shardmap.FifthClusterVersion
 	names := []string{"a", "b"}
 	rapid.Check(t, func(rt *rapid.T) {
-		w := newSettingsWorld(rt, formedMap(t, rapid.IntRange(3, 5).Draw(rt, "nodes")))
+		w := newSettingsWorldAt(rt, formedMap(t, rapid.IntRange(3, 5).Draw(rt, "nodes")), version)
 		wrongClocks := rapid.Bool().Draw(rt, "wrong clocks")
 		for step := range rapid.IntRange(4, 20).Draw(rt, "steps") {
 			for _, n := range w.nodes {
@@ -241,7 +254,7 @@ func TestAConfirmedSettingNeverGoesBack(t *testing.T) {
 			for _, c := range changes {
 				if c.confirmed {
 					allowed = nil
-				} else if wrongClocks {
+				} else if wrongClocks && !claimsEras {
 					unconfirmed = append(unconfirmed, c.rate)
 				}
 				allowed = append(allowed, c.rate)
@@ -250,16 +263,17 @@ func TestAConfirmedSettingNeverGoesBack(t *testing.T) {
 				rt.Fatalf("%s ends at %d, after %+v", name, rate, changes)
 			}
 		}
+		if claimsEras && !w.setRate("a", 4000, 4*time.Second) {
+			rt.Fatal("a healed cluster opens no era in two rounds")
+		}
 		if !w.setRate("a", 5000, 3*time.Second) {
 			rt.Fatal("a healed cluster confirms no change")
 		}
 	})
 }
 
-// Either the clocks went back after an unconfirmed change, or it was made later by clocks that were right. The
-// entries are the same in both histories, and the later date wins. The operator was told that the change might take effect.
-func TestAnUnconfirmedChangeWithALaterDateWinsEverywhere(t *testing.T) {
-	w := newSettingsWorld(t, formedMap(t, 3))
+func TestAConfirmedChangeOutranksAnUnconfirmedOneWithALaterDate(t *testing.T) {
+	w := newSettingsWorldAt(t, formedMap(t, 3), shardmap.FifthClusterVersion)
 	first := w.c.current
 	w.clock += int64(time.Hour)
 	w.nodes[1].diskFull, w.nodes[2].diskFull = true, true
@@ -276,7 +290,34 @@ func TestAnUnconfirmedChangeWithALaterDateWinsEverywhere(t *testing.T) {
 	if !w.setRate("a", 2000, 6*time.Second) {
 		t.Fatal("two disks did not confirm a change")
 	}
-	if rate, _ := settings.Rates.Get(w.heal(), "a"); rate != 1000 {
+	if rate, _ := settings.Rates.Get(w.heal(), "a"); rate != 2000 {
+		t.Errorf("the rate is %d", rate)
+	}
+}
+
+// No disk that is left has seen the first change or its claim, so only the clocks can order the two.
+func TestRightClocksOrderTwoChangesWhoseMajoritiesShareNoDisk(t *testing.T) {
+	w := newSettingsWorldAt(t, formedMap(t, 3), shardmap.FifthClusterVersion)
+	first := w.c.current
+	for range 3 {
+		w.elect(w.c.current)
+		w.run(5 * time.Second)
+		w.setRate("a", 1000, 6*time.Second)
+		w.clock -= int64(time.Hour) // A clock that was once set back has opened eras too.
+		w.setRate("a", 1000, 6*time.Second)
+		w.clock += int64(time.Hour)
+	}
+	w.stop(w.nodes[0])
+	for _, n := range w.nodes[1:] {
+		n.saved = first
+		w.start(n)
+	}
+	w.elect(first)
+	w.run(5 * time.Second)
+	if !w.setRate("a", 2000, 6*time.Second) {
+		t.Fatal("two disks did not confirm a change")
+	}
+	if rate, _ := settings.Rates.Get(w.heal(), "a"); rate != 2000 {
 		t.Errorf("the rate is %d", rate)
 	}
 }

@@ -30,6 +30,7 @@ import (
 type Revision struct {
 	// Era rises when a change is made by a clock that is behind the last change's. So a
 	// clock that was once far ahead does not leave the later changes without an order.
+	// It also rises with a new controller's first change.
 	Era uint64
 	At  int64 // Unix nanoseconds
 }
@@ -171,7 +172,10 @@ func (s Set) Since(revision Revision) Set {
 // With returns the set after one change, whose entries all get a revision above any in s.
 // That includes those whose values stay, so that they outrank any change that s has missed. now is in Unix nanoseconds.
 func (s Set) With(now int64, change ...Entry) Set {
-	revision := s.Latest().next(now)
+	return s.at(s.Latest().next(now), change)
+}
+
+func (s Set) at(revision Revision, change []Entry) Set {
 	entries := slices.Concat(change, s.entries)
 	for i := range change {
 		entries[i].Revision = revision

@@ -85,6 +85,8 @@ type Map struct {
 	Horizons line.Horizons
 	// Settings are what operators have set.
 	Settings settings.Set
+	// ClaimedEra is the highest that a controller has asked for, for the revisions of its settings. It never falls.
+	ClaimedEra uint64
 	// Deletions are the deletes that operators have made, oldest first. The list only grows.
 	Deletions []Deletion
 	// Present is the time that the horizons trail, so nothing arrives before it.

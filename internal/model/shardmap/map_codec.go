@@ -65,6 +65,7 @@ func (m *Map) Walk(c *pb.Codec) {
 	pb.Uint(c, 60, &m.ClusterVersion)
 	pb.Struct(c, 61, &m.Settings)
 	pb.Horizons(c, 62, &m.Horizons)
+	pb.Uint(c, 65, &m.ClaimedEra)
 	pb.Structs(c, 70, &m.Gateways)
 }
 

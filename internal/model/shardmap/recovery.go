@@ -15,6 +15,7 @@ import (
 func (m *Map) mergeCommon(other *Map) {
 	m.ClusterVersion = max(m.ClusterVersion, other.ClusterVersion)
 	m.Settings = settings.Merge(m.Settings, other.Settings)
+	m.ClaimedEra = max(m.ClaimedEra, other.ClaimedEra)
 	if other.GrowthStep() > m.GrowthStep() {
 		m.Growths = other.Growths
 	}
@@ -41,6 +42,7 @@ func (p *commonParts) Walk(c *pb.Codec) {
 		pb.Array(c, 1, d.ID[:])
 		pb.Bool(c, 2, &d.Lost)
 	})
+	pb.Uint(c, 5, &p.ClaimedEra)
 }
 
 // BeginRecovery records that m was pieced together from members' maps, so that

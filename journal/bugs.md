@@ -12,6 +12,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
+- [A restored virtual machine goes unnoticed once a gateway's last batch has expired](bug-last-mark-expires-first.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
@@ -62,6 +63,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request with no key is stored twice if its reply is lost](bug-retry-after-a-lost-reply.md)
 - [Two disks that go back unseen give a complete answer without saved lines](bug-rollback-without-witness.md)
 - [A round date in a logged object moves a line that has only a clock](bug-round-payload-date-moves-a-line.md)
+- [Only clocks order two confirmed changes of a setting that no disk has both seen](bug-settings-whose-majorities-do-not-meet.md)
 - [`ship` cannot tell whether a log that left no copy had unread lines](bug-ship-cannot-see-unread-lines.md)
 - [`ship` cannot always tell that a log was overwritten with the same bytes](bug-ship-cannot-tell-a-refill.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
@@ -372,6 +374,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A tenant's retry is stored twice after an old backup is restored](bug-old-backup-doubles-tenants-retry.md)
 - [A cluster whose archive was emptied removed the next cluster's cold segments](bug-old-cluster-sweeps-new-clusters-archive.md)
 - [A control on old disks replaces a longer retention without asking](bug-old-control-shortens-retention.md)
+- [One disk that goes back just as a dead fellow is dropped strands its shard](bug-old-disk-across-a-commit-strands.md)
 - [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [After an upgrade, every node ran out of memory while it opened its logs](bug-old-log-fills-memory.md)
 - [A minute of 0.1.0 takes the deletes and growths out of an upgraded cluster's map](bug-old-release-strips-the-map.md)
@@ -532,6 +535,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A revoked sender goes on storing lines](bug-revoked-sender-goes-on.md)
 - [After a recovery, a member keeps a map that is not control's](bug-rival-map-keeps-its-version.md)
 - [An open tail skips a dataset that its role has gained](bug-role-tail-skips-new-dataset.md)
+- [A restored virtual machine goes unnoticed just before its lost batch expires](bug-rough-mark-passes.md)
 - [A request is stored twice if the rules change beside a paused node](bug-rule-change-beside-paused-node-doubles.md)
 - [A rule loses an unquoted `!` term](bug-rule-loses-its-negation.md)
 - [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
@@ -783,6 +787,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two tests failed now and then, and both were wrong](bug-two-tests-lag-behind-their-subjects.md)
 - [`level:warning`, `a=b&&c=d` and other typed queries are complete and wrong, with no hint](bug-typed-queries-get-no-hint.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
+- [A change of a setting that was never confirmed undoes a later, confirmed one](bug-unconfirmed-setting-wins.md)
 - [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
 - [Any `apply` began a new archive on a bare mount point](bug-unmounted-archive-is-begun-anew.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)

@@ -10,6 +10,7 @@ State: fixed
 
 **Fix.** A control member that has followed a controller which was sure of its map is a *witness*, for as long as its etcd runs. It remembers how many deletes it has known of.
 A new controller is sure too once a majority are witnesses in its term, and none knows of more deletes than its map lists. Every delete was stored by a majority, and so by one of them. That majority also [hears of its commit](legacy.md) before it is given out.
+That holds in every cluster version, and for a map that a new controller has loaded. Otherwise two followers that were cut off at once could let an old disk overwrite a delete that they had stored.
 
 The same mistake the other way: control counted as sure for the 3 s in which it gathers members' maps, though gateways could not yet have a delete that was offered. It no longer does.
 
@@ -24,4 +25,4 @@ It was first changed to put back all three, which a tester judged weaker, since 
 **Cost.** Three more fields in a control member's answer to a probe, and one more reading of the map each second. The lines are hidden for a few seconds after an election. Members of earlier builds are no witnesses.
 
 **Test.** `TestALoneReplicasLinesStillShowAfterAnElection`, `TestOneWitnessLetsNoDeletedLineShow` and `TestAControlOnOldDisksLetsNoDeletedLineShow` in `internal/server/node`.
-`TestOnlyAMajorityThatKnowsOfNoOtherDeleteVouches` and `TestControlIsUnsureWhileItGathersMaps` in `internal/cluster/control`.
+`TestOnlyAMajorityThatKnowsOfNoOtherDeleteVouches`, `TestOneMoreEntryFollowsAnEpochBeforeItIsGivenOut` and `TestControlIsUnsureWhileItGathersMaps` in `internal/cluster/control`.

@@ -10,7 +10,7 @@ A new controller takes it up if a majority hold the same controller's, and each 
 
 One of that majority stored every later map. But it could have stored one without hearing it committed, and lost it to a leader that an old disk helped to elect.
 So before a controller gives out a new epoch or delete, it commits one more entry, whose append tells a majority of the first commit.
-Only a cluster of version 5 does either, since every member that may lead must.
+Only a cluster of version 5 has legacies, since every member that may lead must do that.
 
 ## Options
 

@@ -37,6 +37,9 @@ type controller struct {
 	// supports is the highest cluster version that this program does.
 	supports shardmap.ClusterVersion
 	sure     atomic.Bool // as in msg.Standing
+	// awakeAt is when the process was last known to run.
+	awakeAt atomic.Pointer[time.Time]
+	frozen  atomic.Bool
 
 	mu          sync.Mutex
 	current     *shardmap.Map // the committed map; nil before creation
@@ -105,6 +108,9 @@ func newController(m *Member, e *etcd, revision int64) *controller {
 // outcome is unknown; its successor starts from what etcd holds.
 func (m *Member) lead(ctx context.Context, e *etcd) error {
 	stored, revision, err := e.load(ctx)
+	if err == nil && stored != nil {
+		err = e.spreadCommit(ctx) // The last controller may have stopped before it did.
+	}
 	if err != nil {
 		return err
 	}
@@ -181,9 +187,12 @@ func (c *controller) tick(ctx context.Context, elapsed time.Duration) error {
 	if tooOld != nil {
 		return tooOld
 	}
+	if c.wasFrozen() {
+		return errFrozen
+	}
 	if next != nil {
 		revision, err := c.etcd.store(ctx, next, !next.Settings.Equal(c.storedSettings), c.revision)
-		if err == nil && bequeaths(next) && hasNewEpochOrDelete(c.committed(), next) {
+		if err == nil && hasNewEpochOrDelete(c.committed(), next) {
 			err = c.etcd.spreadCommit(ctx)
 		}
 		if err != nil {

@@ -25,6 +25,7 @@ const (
 // keepLead has etcd confirm, until ctx ends, that there is no other controller.
 func (c *controller) keepLead(ctx context.Context) {
 	for running := true; running; running = sleep.For(ctx, leadCheck) {
+		c.noteAwake()
 		asked := time.Now()
 		try, cancel := context.WithTimeout(ctx, leadTime)
 		reply, err := c.etcd.client.Get(try, mapKey, clientv3.WithKeysOnly())
@@ -40,7 +41,7 @@ func (c *controller) keepLead(ctx context.Context) {
 // mayLease reports whether the controller leads, and has no sign that its map lacks a confirmed change.
 // It does not wait to be sure, or a restart of control beside many dead nodes would stop the shards that work.
 func (c *controller) mayLease() bool {
-	leads := max(time.Since(c.ledAt), time.Since(c.ledAt.Round(0))) < leadTime
+	leads := longestSince(c.ledAt) < leadTime
 	noSign := c.current != nil && c.offered == nil && c.roster.now > quietAfter && !c.isBehind() && len(c.current.Unheard()) == 0
 	return leads && (noSign || !c.mayHaveForgotten())
 }

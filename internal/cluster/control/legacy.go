@@ -65,7 +65,7 @@ func (m *Member) keepLegacy(ctx context.Context, e *etcd, d decision) {
 func (c *controller) legacy() msg.Legacy {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !bequeaths(c.current) || !c.roster.founded && !c.inherited && c.roster.now < regroupTime {
+	if !bequeaths(c.current) || c.awaitsLegacy() {
 		return msg.Legacy{}
 	}
 	legacy := msg.Legacy{Term: c.term, Version: c.current.Version, CaughtUp: slices.Sorted(maps.Keys(c.caughtUpWith))}
@@ -78,12 +78,17 @@ func (c *controller) legacy() msg.Legacy {
 	return legacy
 }
 
+// awaitsLegacy ends before the controller leaves its own, which could pass for that of a predecessor in the same term.
+func (c *controller) awaitsLegacy() bool {
+	return !c.roster.founded && !c.inherited && c.roster.now < regroupTime
+}
+
 // takeUpLegacy takes the control members' standings, this one's included.
 func (c *controller) takeUpLegacy(members []msg.Standing) {
 	voters := c.etcd.voters()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.inherited {
+	if !c.awaitsLegacy() {
 		return
 	}
 	follows := func(h msg.Heirloom) bool {

@@ -147,7 +147,7 @@ func (m *Member) checkedStanding() *msg.Standing {
 			s.Heirloom = *heirloom
 		}
 	}
-	if c := m.controller.Load(); c != nil {
+	if c := m.controller.Load(); c != nil && !c.wasFrozen() {
 		s.Sure, s.Bequeathed = c.sure.Load(), c.legacy()
 	}
 	return &s

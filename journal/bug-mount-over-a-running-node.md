@@ -10,8 +10,9 @@ State: fixed
 
 **Fix.** The node records which folder each replica opened, and its file system refuses to create, edit, rename or remove a file once another folder has that path. A released replica is not deleted then either.
 
-**What was weighed.** Calls relative to a handle of the folder would close that window too, but every layer between the store and the system, and the fake file system, takes paths.
+**Wrong guesses.** At first the node checked the path and then used it, so a mount between the two still reached the real disk. Handles seemed to need a change in every layer, since all take paths.
+Only the lowest has to know: it opens the folder, checks that handle, and makes the call through it.
 
-**Cost.** One `stat` for each file that is created, renamed or removed. A mount in the microseconds between that and the call is not seen.
+**Cost.** The folder is opened once for each file that is created, renamed or removed.
 
-**Test.** `TestAStoreLeavesAloneAFolderThatTakesItsPath` in `internal/server/node`.
+**Test.** `TestAStoreLeavesAloneAFolderThatTakesItsPath` and `TestNoCallReachesAFolderThatTakesItsPathMeanwhile` in `internal/server/node`.

@@ -28,7 +28,8 @@ const (
 
 // disk is the node's view of the file system under its replicas.
 type disk struct {
-	files       *pinnedFS // for the stores
+	files       vfs.FS // for the stores
+	pinned      vfs.Pinned
 	ballast     vfs.Ballast
 	pace        vfs.SyncPace
 	hangs       vfs.Hangs
@@ -36,8 +37,9 @@ type disk struct {
 }
 
 func newDisk(dir string) *disk {
-	d := &disk{ballast: vfs.Ballast{FS: vfs.OS, Dir: filepath.Join(dir, ballastDir), Bytes: ballastBytes}}
-	d.files = &pinnedFS{FS: d.hangs.Watched(d.pace.Timed(d.ballast.For(store.IsLog)))}
+	d := new(disk)
+	d.ballast = vfs.Ballast{FS: &d.pinned, Dir: filepath.Join(dir, ballastDir), Bytes: ballastBytes}
+	d.files = d.hangs.Watched(d.pace.Timed(d.ballast.For(store.IsLog)))
 	return d
 }
 

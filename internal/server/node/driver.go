@@ -37,7 +37,7 @@ type queue struct {
 type job struct{ work, then func() }
 
 func openReplica(n *Node, dir string, a *host.Assignment, shard shardmap.Shard) (*driver, error) {
-	opened, err := n.disk.files.pin(dir)
+	opened, err := n.disk.pinned.Pin(dir)
 	if err != nil {
 		return nil, err
 	}

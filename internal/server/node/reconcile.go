@@ -180,7 +180,7 @@ func (r *reconciler) delete(d *driver) {
 		return // What is there now is not what was released.
 	}
 	dir := r.dir(d.Shard)
-	if err := cmp.Or(os.Rename(dir, dir+deletedSuffix), os.RemoveAll(dir+deletedSuffix)); err != nil {
+	if err := cmp.Or(r.disk.pinned.Rename(dir, dir+deletedSuffix), os.RemoveAll(dir+deletedSuffix)); err != nil {
 		r.env.Log.Error("cannot delete a replica that has moved away", "shard", d.Shard, "error", err)
 		return
 	}

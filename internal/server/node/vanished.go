@@ -8,9 +8,8 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/store"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
-
-var errVanished = errors.New("the replica's files have been deleted or moved")
 
 // checkedStore is a store whose syncs fail once its files are no longer in their place.
 // An open file takes writes and syncs as ever after it has been deleted, and loses them all at the next start.
@@ -29,7 +28,7 @@ func (s *checkedStore) Sync() (line.Pos, error) {
 		s.synced.Store(true)
 	}
 	if s.check() {
-		return 0, errVanished
+		return 0, vfs.ErrVanished
 	}
 	return end, err
 }

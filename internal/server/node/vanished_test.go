@@ -33,7 +33,7 @@ func TestASyncFailsOnceTheFilesHaveVanished(t *testing.T) {
 				t.Fatal(err)
 			}
 			s.SaveState([]byte("second"))
-			if _, err := s.Sync(); !errors.Is(err, errVanished) {
+			if _, err := s.Sync(); !errors.Is(err, vfs.ErrVanished) {
 				t.Errorf("got %v", err)
 			}
 		})

@@ -62,6 +62,22 @@ func TestAnotherClustersFoldersAreSetAside(t *testing.T) {
 // At the first start after an upgrade no folder has a label, and two clusters that were
 // set up alike have records that differ only in their incarnations.
 func TestAnotherClustersFoldersAreSetAsideAtAnUpgrade(t *testing.T) {
+	upgradeBesideForeignFolders(t, func(*shard) {})
+}
+
+func TestAnotherClustersFoldersAreSetAsideIfTheirNodeIsUpgradedLongBeforeTheRest(t *testing.T) {
+	upgradeBesideForeignFolders(t, func(s *shard) {
+		clustertest.Eventually(t, "the node to stop waiting for its peers", func() error {
+			if strings.Contains(s.a.Output(), "cannot open a replica") {
+				return nil
+			}
+			_, err := os.Stat(filepath.Join(s.a.Dir, "labelled"))
+			return err
+		})
+	})
+}
+
+func upgradeBesideForeignFolders(t *testing.T, afterFirstNode func(*shard)) {
 	s := startShard(t)
 	other := otherCluster(t)
 	other.Stop()
@@ -73,9 +89,10 @@ func TestAnotherClustersFoldersAreSetAsideAtAnUpgrade(t *testing.T) {
 	shards := filepath.Join(s.a.Dir, "shards")
 	check(t, os.RemoveAll(shards))
 	check(t, os.Rename(filepath.Join(other.Nodes[0].Dir, "shards"), shards))
-	for _, m := range s.Nodes {
-		m.Start()
-	}
+	s.a.Start()
+	afterFirstNode(s)
+	s.b.Start()
+	s.c.Start()
 	s.expectCompleteFromEach()
 	if aside, _ := filepath.Glob(filepath.Join(s.Dir, "*", "shards", "*misplaced*")); len(aside) != 1 {
 		t.Errorf("these were set aside: %q", aside)

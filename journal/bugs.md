@@ -214,6 +214,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`flush` passed an archive that `recover` could not use](bug-flush-passes-unrecoverable-archive.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
 - [After control loses its data, a node that stays away can lose its ID](bug-forgotten-node-loses-its-id.md)
+- [A controller that was frozen can commit a shrink that has since been undone](bug-frozen-controller-commits.md)
 - [An HTTP/2 reader that stops reading is never cut off](bug-frozen-http2-reader-keeps-memory.md)
 - [With two datasets, a full disk never freed its expired lines](bug-full-disk-keeps-expired-datasets.md)
 - [Two full disks leave a shard unwritable for good, beside empty nodes](bug-full-disk-stores-no-epoch.md)
@@ -794,6 +795,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
+- [Another cluster's folder is taken at the upgrade from 0.1.0, if its node starts first](bug-unvouched-folder-spreads.md)
 - [A node that could not write its receipt panicked](bug-unwritten-receipt-ends-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
 - [A dataset that was removed before the upgrade came back in a restore](bug-upgrade-forgets-removed-dataset.md)

@@ -1,14 +1,19 @@
 # Lines that are restored under a name that was used before arrive anew
 
-State: open
+State: fixed
 
 **Found by** an independent test of restores.
 
-**How it shows.** A dataset is removed and added again, and `restore --into` gives it lines from before the removal. Their age counts from the restore, so they stay for up to twice the retention. None is lost.
+**How it showed.** A dataset was removed and added again, and `restore --into` gave it lines from before the removal. Their age counted from the restore, so they stayed for up to twice the retention. None was lost.
 
 **Cause.** A dataset's number follows from its name, and a removal raises that number's horizon for good. A batch that kept its arrival would be dropped at once.
 
-**What a fix needs.** A new number for each use of a name. Lowering the horizon will not do: a node that was away for the removal would bring the old lines back.
+**Fix.** Adding the name again sets aside the 2 s of arrivals after that horizon, as a prelude that stands for all earlier time, with a nanosecond for each second. Restored batches and the retention's horizon are folded into it alike, and lines that are sent arrive after it.
+So replicas still only compare arrivals with a horizon that never falls. Segments are trimmed on the same scale, and a restore of a later backup unfolds the arrivals.
+
+**Cost.** An arrival is kept to the second. `hot` counts from the removal for such lines. The name must be added again under cluster version 5, and not while control awaits nodes after a recovery: otherwise the lines arrive anew, as `restore` says.
+
+**Options.** A new number for each use of a name would have to be mapped in queries, backups, the archive and the records of deletes, which cannot change. Lowering the horizon would let a node that was away bring the old lines back.
 Refusing the name would stop an operator from clearing away a restore and making it again.
 
-**Test.** `TestLinesKeepTheirArrivalUnderANameThatWasUsedBefore` is expected to fail.
+**Test.** `TestLinesKeepTheirArrivalUnderANameThatWasUsedBefore` in `cluster/backup`, and `TestUnderAReusedNameEachLineLastsItsRetention` in `model/shardmap`.

@@ -171,9 +171,9 @@ func (a *archiver) expire(ctx context.Context) (worked bool, err error) {
 	var toTrim *catalog.Segment
 	for _, s := range a.log.Segments {
 		isOverdue := func(share catalog.Share) bool {
-			horizon := a.store.HorizonOf(share.Dataset)
+			horizon, slack := a.store.HorizonOf(share.Dataset), a.host.Assignment().PreludeOf(share.Dataset).FoldDuration(trimAfter)
 			return share.MinArrival < horizon &&
-				(share.MinArrival < horizon-int64(trimAfter) || a.horizonStands(share.Dataset) || share.MaxArrival < horizon && a.outlives(s, share))
+				(share.MinArrival < horizon-slack || a.horizonStands(share.Dataset) || share.MaxArrival < horizon && a.outlives(s, share))
 		}
 		if a.hasExpired(s) {
 			change.Remove = append(change.Remove, s.Name)
@@ -212,7 +212,7 @@ func (a *archiver) hasExpired(s *catalog.Segment) bool {
 func (a *archiver) horizonStands(d line.Dataset) bool {
 	m := a.host.Assignment()
 	retention := m.RetentionOf(d)
-	return retention == 0 || m.HorizonOf(d) > shardmap.HorizonAt(m.Present, retention)
+	return retention == 0 || m.HorizonOf(d) > m.PreludeOf(d).Fold(shardmap.HorizonAt(m.Present, retention))
 }
 
 // outlives reports whether a segment has a dataset that is now kept otherwise than one of its shares.

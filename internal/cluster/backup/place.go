@@ -21,11 +21,18 @@ func WriteFor(m *shardmap.Map, b *line.Batch, now int64) (*msg.Write, error) {
 	if !decided {
 		return nil, errGrowing
 	}
-	write := &msg.Write{Shard: home, Batch: *b, Since: max(b.Arrival, m.HorizonOf(b.Dataset)), GrowthStep: m.GrowthStep()}
-	write.Batch.Arrival = m.Unexpired(b, now)
+	arrival, horizon := keptArrival(m, b), m.HorizonOf(b.Dataset)
+	write := &msg.Write{Shard: home, Batch: *b, Since: max(arrival, horizon), GrowthStep: m.GrowthStep()}
+	if arrival < horizon {
+		arrival = m.Unexpired(b, now)
+	}
+	write.Batch.Arrival = arrival
 	write.Batch.Home, write.Batch.Diverted = home, false
 	return write, nil
 }
+
+// keptArrival returns the arrival by which a restored batch keeps its age.
+func keptArrival(m *shardmap.Map, b *line.Batch) int64 { return m.PreludeOf(b.Dataset).Fold(b.Arrival) }
 
 // copyInto returns a batch's copy in another dataset. That needs an ID of its own, since the cluster may hold the original.
 // Only the ID's digest differs, so lines keep their order. A later release may finish a restore, so this never changes.

@@ -213,15 +213,23 @@ func (r *restore) writeBackup(ctx context.Context, m *Manifest) (Restored, error
 	t, id := &restoreCounts{counted: map[line.BatchID]bool{}}, m.id()
 	isRemoved := removedFrom(m, r.backups).takes()
 	isLeftOut := func(b *line.Batch) bool { return isRemoved(b) || r.resent.replaces(b) }
+	own, err := m.ownSettings()
+	if err != nil {
+		return Restored{}, err
+	}
+	isFolded := func(b *line.Batch) bool { return own.PreludeOf(b.Dataset).Has(b.Arrival) }
 	group, writing := errgroup.WithContext(ctx)
 	group.SetLimit(shardsAtOnce)
 	for _, f := range m.Files {
 		group.Go(func() error {
 			shard := newShardCaller(r.caller.client, f.Shard, r.caller.notices)
 			return m.eachPage(f, func(p *page, data []byte) error {
-				if slices.ContainsFunc(p.batches, isLeftOut) {
+				if slices.ContainsFunc(p.batches, isLeftOut) || slices.ContainsFunc(p.batches, isFolded) {
 					t.addRemoved(p, isRemoved)
 					p = &page{shard: p.shard, batches: slices.DeleteFunc(p.batches, isLeftOut)}
+					for _, b := range p.batches {
+						b.Arrival = own.PreludeOf(b.Dataset).Unfold(b.Arrival)
+					}
 					data = p.encode()
 				}
 				var reply written
@@ -232,6 +240,6 @@ func (r *restore) writeBackup(ctx context.Context, m *Manifest) (Restored, error
 			})
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	return t.Restored, err
 }

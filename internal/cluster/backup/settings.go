@@ -39,9 +39,9 @@ func keptIn(backups []*Manifest) (KeptSettings, error) {
 	var retries []byte
 	var version shardmap.ClusterVersion
 	for _, m := range slices.Backward(newestFirst(backups)) {
-		var own settings.Set
-		if err := pb.Decode(m.Settings, &own); err != nil {
-			return KeptSettings{}, fmt.Errorf("the settings in %s: %w", m.dir, err)
+		own, err := m.ownSettings()
+		if err != nil {
+			return KeptSettings{}, err
 		}
 		all, version = settings.Merge(all, own), m.clusterVersion()
 		if len(m.Retries) > 0 {
@@ -49,6 +49,13 @@ func keptIn(backups []*Manifest) (KeptSettings, error) {
 		}
 	}
 	return KeptSettings{pb.Append(nil, &all), retries, version}, nil
+}
+
+func (m *Manifest) ownSettings() (own settings.Set, _ error) {
+	if err := pb.Decode(m.Settings, &own); err != nil {
+		return own, fmt.Errorf("the settings in %s: %w", m.dir, err)
+	}
+	return own, nil
 }
 
 func (m *Manifest) clusterVersion() shardmap.ClusterVersion {

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
@@ -14,7 +16,6 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func post(t *testing.T, c *clustertest.Cluster, path string, request any) {
@@ -118,7 +119,7 @@ func TestAChainKeepsLinesThatWereSentAgainAfterADelete(t *testing.T) {
 	expireAll(t, c)
 	run(t, c, 0, "0 lines match", "admin", "delete", "--from", "2020-01-01T00:00:00Z", "--to", "2030-01-01T00:00:00Z", "--yes", "import")
 	sendKeyed(t, c, "", "import")
-	run(t, c, 0, "Backed up 1", "backup", dir+"/second")
+	run(t, c, 0, "Backed up 2", "backup", dir+"/second")
 	c.Stop()
 
 	c = clustertest.Start(t, clustertest.Options{Shards: 1})
@@ -131,17 +132,36 @@ func TestAChainKeepsLinesThatWereSentAgainAfterADelete(t *testing.T) {
 }
 
 func TestLinesKeepTheirArrivalUnderANameThatWasUsedBefore(t *testing.T) {
-	known.Bug(t, "bug-restore-renews-lines-under-reused-name.md", func(t *testing.T) {
-		dir, c := t.TempDir(), clustertest.Start(t, clustertest.Options{Shards: 1})
-		sendKeyed(t, c, "", "order")
-		run(t, c, 0, "Backed up 1", "backup", dir)
-		for _, name := range []string{"old", "default", "old"} {
-			c.SetDatasets(name)
+	t.Parallel()
+	dir, c := t.TempDir(), clustertest.Start(t, clustertest.Options{Shards: 1})
+	sendKeyed(t, c, "", "order")
+	horizon := time.Now().Add(2 * time.Second) // well before that of any removal, which leads by 10 s
+	run(t, c, 0, "Backed up 1", "backup", dir+"/first")
+	expectAged := func(restore ...string) {
+		t.Helper()
+		if got := c.Run(append([]string{"restore", "--yes"}, restore...)...); got.Code != 0 || strings.Contains(got.Stdout, "Their age now counts") {
+			t.Fatalf("%+v", got)
 		}
-		if got := c.Run("restore", "--yes", "--into", "old", dir); got.Code != 0 || strings.Contains(got.Stdout, "Their age now counts") {
-			t.Errorf("%+v", got)
-		}
-	})
+		clustertest.Eventually(t, "the preview to count the line", func() error {
+			retention := max(time.Since(horizon)*16/17, time.Second).Truncate(time.Second) // The horizon trails by a sixteenth more.
+			if err := os.WriteFile(dir+"/short.yaml", fmt.Appendf(nil, "datasets: {old: {retention: %v}}", retention), 0o600); err != nil {
+				return err
+			}
+			if got := c.Run("admin", "apply", dir+"/short.yaml"); !strings.Contains(got.Stdout+got.Stderr, "1 now)") {
+				return fmt.Errorf("%+v", got)
+			}
+			return nil
+		})
+	}
+	for _, name := range []string{"old", "default", "old"} {
+		c.SetDatasets(name)
+	}
+	expectAged("--into", "old", dir+"/first")
+	run(t, c, 0, "Backed up 2", "backup", dir+"/second")
+	c.Stop()
+	c = clustertest.Start(t, clustertest.Options{Shards: 1})
+	c.SetDatasets("old")
+	expectAged(dir + "/second")
 }
 
 func TestOneClustersRemovalTakesNoLinesOfAnother(t *testing.T) {

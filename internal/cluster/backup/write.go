@@ -77,7 +77,7 @@ func (g Gateway) write(ctx context.Context, in pageWrite) (any, error) {
 		if erased.Changed > 0 {
 			out.Deleted[i] = int64(erased.Changed)
 		}
-		if write.Batch.Arrival != b.Arrival {
+		if write.Batch.Arrival != keptArrival(m, erased.Batch) {
 			out.Renewed += int64(b.Lines) - int64(erased.Deleted)
 		}
 	}

@@ -60,7 +60,7 @@ func (c *controller) expiryBy(d *draft, next settings.Set) (*expiry, error) {
 	}
 	for name := range d.read().Settings.EachDataset {
 		if _, kept := settings.Datasets.Get(next, name); !kept {
-			e.cuts = append(e.cuts, cut{dataset: name, horizon: present + int64(removalLead)})
+			e.cuts = append(e.cuts, cut{dataset: name, horizon: max(present+int64(removalLead), d.read().EarliestArrival(line.DatasetNamed(name))+1)})
 		}
 	}
 	switch {
@@ -120,7 +120,8 @@ func (e *expiry) measure(m *Member) {
 		if c.isNew {
 			continue
 		}
-		lines, cold, all := backup.LinesBefore(ctx, m.env.Security, e.layout, line.Horizon{Dataset: line.DatasetNamed(c.dataset), Arrival: c.horizon})
+		dataset := line.DatasetNamed(c.dataset)
+		lines, cold, all := backup.LinesBefore(ctx, m.env.Security, e.layout, line.Horizon{Dataset: dataset, Arrival: e.layout.PreludeOf(dataset).Fold(c.horizon)})
 		switch {
 		case all && cold > 0:
 			c.amount = fmt.Sprintf(" (about %d now, of which %d are only in the archive)", lines+cold, cold)

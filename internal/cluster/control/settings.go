@@ -61,6 +61,7 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 	if expiring != nil && !confirm {
 		return expiring
 	}
+	next = d.read().WithPreludes(next, c.changeTime())
 	next = withRemovals(next, d.read(), c.changeTime()).WithoutOrphanedRestores(c.changeTime())
 	if !next.Equal(d.read().Settings) {
 		c.claimEra(d)

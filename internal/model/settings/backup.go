@@ -14,7 +14,7 @@ import (
 
 // ForBackup returns the sign-outs, and what roles have made for themselves, with tombstones. The datasets and roles are only for WithNamesOf.
 func (s Set) ForBackup() Set {
-	return Of(slices.Concat(s.ofKind(SignOuts.Name), s.ofKind(teamAlerts.Name), s.ofKind(searches.Name), s.ofKind(datasetsKind), s.ofKind(Roles.Name))...)
+	return Of(slices.Concat(s.ofKind(SignOuts.Name), s.ofKind(teamAlerts.Name), s.ofKind(searches.Name), s.ofKind(datasetsKind), s.ofKind(Roles.Name), s.ofKind(Preludes.Name))...)
 }
 
 // ForRetries returns the settings from which the IDs of lines follow. They are secret.

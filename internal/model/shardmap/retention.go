@@ -45,12 +45,12 @@ func (m *Map) Removals() map[string]int64 {
 	return removed
 }
 
-// RaiseHorizon moves a dataset's horizon, unless that would take it back.
+// RaiseHorizon moves a dataset's horizon to a time, unless that would take it back.
 func (m *Map) RaiseHorizon(d line.Dataset, horizon int64) {
 	if d == 0 {
 		m.Horizon = max(m.Horizon, horizon)
 	} else {
-		m.Horizons, _ = m.Horizons.Raise(line.Horizon{Dataset: d, Arrival: horizon})
+		m.Horizons, _ = m.Horizons.Raise(line.Horizon{Dataset: d, Arrival: m.PreludeOf(d).Fold(horizon)})
 	}
 }
 
@@ -109,10 +109,13 @@ func (m *Map) RetentionOf(d line.Dataset) time.Duration {
 	return time.Duration(dataset.Retention)
 }
 
-// Unexpired returns a batch's arrival, unless that is before its horizon. Then it returns the arrival of a line that comes now.
+// EarliestArrival returns the earliest that a line which is sent to a dataset may be given.
+func (m *Map) EarliestArrival(d line.Dataset) int64 { return max(m.HorizonOf(d), m.PreludeOf(d).End()) }
+
+// Unexpired returns a batch's arrival, unless that is before the EarliestArrival. Then it returns the arrival of a line that comes now.
 // A batch of a dataset that has been removed stays expired, so that replicas refuse it.
 func (m *Map) Unexpired(b *line.Batch, now int64) int64 {
-	horizon := m.HorizonOf(b.Dataset)
+	horizon := m.EarliestArrival(b.Dataset)
 	if b.Arrival >= horizon {
 		return b.Arrival
 	}
@@ -124,7 +127,11 @@ func (m *Map) Unexpired(b *line.Batch, now int64) int64 {
 
 // LatestArrival returns the latest that a gateway can have given a batch by now. The horizon of a dataset that was lately removed lies ahead.
 func (m *Map) LatestArrival(now int64) int64 {
-	return max(now, m.Present, m.AfterDeletes(), m.LatestHorizon())
+	latest := max(now, m.Present, m.AfterDeletes(), m.Horizon)
+	for _, h := range m.Horizons {
+		latest = max(latest, m.EarliestArrival(h.Dataset))
+	}
+	return latest
 }
 
 // StandsSince returns the earliest arrival of a copy that may stand for a batch.
@@ -134,5 +141,5 @@ func (m *Map) StandsSince(b *line.Batch) int64 {
 	if retention == 0 {
 		return horizon
 	}
-	return max(horizon, b.Arrival-grace(retention))
+	return max(horizon, m.PreludeOf(b.Dataset).Fold(b.Arrival-grace(retention)))
 }

@@ -233,10 +233,14 @@ func (c *Call) LeaveWindow() { c.permit.mayBlock(true) }
 // Strays is the present map's StraysToTail.
 func (c *Call) Strays() shardmap.Strays { return c.service.cluster.Map().StraysToTail() }
 
-// RemovalMillis returns the horizons of the present map's Removals, in Unix milliseconds.
+// RemovalMillis returns the horizons of the present map's Removals, and those in their preludes, in Unix milliseconds.
 func (c *Call) RemovalMillis() (horizons []int64) {
-	for _, horizon := range c.service.cluster.Map().Removals() {
+	m := c.service.cluster.Map()
+	for name, horizon := range m.Removals() {
 		horizons = append(horizons, horizon/int64(time.Millisecond))
+		if d := line.DatasetNamed(name); m.PreludeOf(d) != 0 {
+			horizons = append(horizons, m.HorizonOf(d)/int64(time.Millisecond))
+		}
 	}
 	return horizons
 }

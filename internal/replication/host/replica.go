@@ -46,6 +46,7 @@ func (r *Replica) Hosted() *Replica { return r }
 func (r *Replica) Start(driver Driver, stored replica.Log, a *Assignment, shard shardmap.Shard, random *rand.Rand, log *slog.Logger) (err error) {
 	r.driver = driver
 	r.Store.Delete(a.Deleted)
+	r.Store.SetFoldedRetentions(a.FoldedRetentions())
 	r.Store.Expire(a.Horizon, a.Horizons...)
 	r.Core, err = replica.New(replica.Config{
 		Self: a.Self, Shard: shard, Log: stored, Host: driver, Memory: r.Memory, Rand: random, Logger: log.With("shard", r.Shard),
@@ -64,6 +65,7 @@ func (r *Replica) Follow(a *Assignment) (held bool, peers []shardmap.NodeID) {
 		r.Store.Delete(a.Deleted) // This comes before the epoch that demands the deletes lets a waiting search go on.
 		r.Core.Configure(mapped)
 		r.Core.SetRules(a.Settings.RulesRevision())
+		r.Store.SetFoldedRetentions(a.FoldedRetentions())
 		r.Core.Expire(a.Horizon, a.Horizons...)
 		latest := r.Core.Shard()
 		held = mapped.Holds(a.Self) || !r.Core.Released()

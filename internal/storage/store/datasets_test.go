@@ -252,3 +252,19 @@ func TestARemovedDatasetLeavesTheDiskHoweverLateItIsRewritten(t *testing.T) {
 		must(t, m.store.Close())
 	}
 }
+
+func TestFoldedArrivalsAreTrimmedOnTheirOwnScale(t *testing.T) {
+	m, debug := &datasetModel{fs: vfs.NewMem(), horizons: map[string]int64{}}, line.DatasetNamed("debug")
+	m.open(t)
+	defer m.store.Close()
+	m.send(t, 5)
+	must(t, m.store.Flush())
+	m.sent = 1100 // Much later, and for another dataset.
+	m.send(t, 1)
+	m.store.SetFoldedRetentions(map[line.Dataset]int64{debug: 5})
+	m.expire("debug", 1004)
+	settle(t, m.store)
+	if left := m.store.Holdings()[debug].Lines; left != int64(inDataset(4).Lines) {
+		t.Errorf("%d lines are left", left)
+	}
+}

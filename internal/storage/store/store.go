@@ -95,12 +95,14 @@ type Store struct {
 	// horizon is the default dataset's, and horizons are the others'.
 	horizon  int64
 	horizons line.Horizons
-	slack    map[line.Dataset]int64 // see noteSlack
-	mask     *segment.Mask          // the copies that later ones have replaced, or nil
-	boundary *line.Boundary         // or nil
-	archive  *cold.Shard            // or nil
-	nextFile uint64
-	closing  bool
+	// foldedRetentions is as SetFoldedRetentions was given it.
+	foldedRetentions map[line.Dataset]int64
+	slack            map[line.Dataset]int64 // see noteSlack
+	mask             *segment.Mask          // the copies that later ones have replaced, or nil
+	boundary         *line.Boundary         // or nil
+	archive          *cold.Shard            // or nil
+	nextFile         uint64
+	closing          bool
 
 	durable        line.Pos
 	logBytes       int64

@@ -24,6 +24,9 @@ func (s *Store) overdueBefore(d line.Dataset) int64 {
 	if horizon == noHorizon {
 		return noHorizon
 	}
+	if retention, isFolded := s.foldedRetentions[d]; isFolded {
+		return horizon - retention/overdueShare
+	}
 	if d != 0 {
 		return horizon - s.slack[d]
 	}
@@ -31,6 +34,13 @@ func (s *Store) overdueBefore(d line.Dataset) int64 {
 }
 
 const overdueShare = 5
+
+// SetFoldedRetentions gives the store those that it cannot tell from their horizons, as shardmap.Map.FoldedRetentions has them.
+func (s *Store) SetFoldedRetentions(retentions map[line.Dataset]int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.foldedRetentions = retentions
+}
 
 // noteSlack records a fifth of the retention for each dataset whose horizon has just risen. Only then does a horizon tell the
 // retention: that of a removed dataset stands still, so its last batches would never be overdue by a later reckoning.

@@ -270,3 +270,21 @@ func TestAPreciseRetryWaitsForADeleteToSpreadButNotForGood(t *testing.T) {
 		}
 	}
 }
+
+func TestAWholeRequestMakesUpForNoLinesThatAnotherSenderLost(t *testing.T) {
+	for key := range 8 {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			r.header.Set("Idempotency-Key", fmt.Sprint(key))
+			w.change(ledToA)
+			r.from(modelSender{parameter: "b"}).send(w.gateways[0])
+			w.change(movedToB + "\nrules: [{match: noise, drop: true}]")
+			r.from(modelSender{parameter: "shop"}).send(w.gateways[0])
+			w.change("rules: [{mask: card}]")
+			before := len(w.messages())
+			r.from(modelSender{parameter: "b"}).send(w.gateways[0])
+			if added := len(w.messages()) - before; added != 0 {
+				t.Errorf("the retry adds %d lines", added)
+			}
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/settings"
@@ -87,6 +88,8 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 		others := distinct(append([]division{present}, tries...))
 		if begun == nil {
 			others = slices.DeleteFunc(others, chosen.sameBatches)
+		} else if i := slices.IndexFunc(others, begun.sameBatches); i >= 0 {
+			others[i].begun = true
 		}
 		stored, err = s.firstStored(ctx, book, others, present)
 		if stored == nil && err == nil {
@@ -182,37 +185,41 @@ func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, pres
 	return others
 }
 
-// firstStored returns a division of which some batch is stored, or nil. If the present one is not stored
-// either, it returns one that has expired, since only its own batches can replace those that searches still show.
+// rivalWait is how long a division that is stored waits to hear of the others.
+const rivalWait = 200 * time.Millisecond
+
+// firstStored returns a division of which some batch is stored, or nil. Equal requests of two senders may have left
+// several: it prefers one that it has begun, then the one that drops the fewest lines, and then the latest.
+// If the present one is not stored either, it returns one that has expired, since only its own batches can replace those that searches still show.
 func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []division, present division) (expired *division, err error) {
 	if len(divisions) == 0 {
 		return nil, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	var asking sync.WaitGroup
-	defer asking.Wait() // The records are the request's.
 	defer cancel()
-	type answer struct {
-		*division
-		evidence ingest.Evidence
-		err      error
-	}
-	answers := make(chan answer, len(divisions))
-	for _, d := range divisions {
+	found, failures := make([]ingest.Evidence, len(divisions)), make([]error, len(divisions))
+	var asking sync.WaitGroup
+	for i, d := range divisions {
 		asking.Go(func() {
-			evidence, err := s.config.Stored(ctx, d.request, d.end)
-			answers <- answer{&d, evidence, err}
+			found[i], failures[i] = s.config.Stored(ctx, d.request, d.end)
+			if found[i] == ingest.Present {
+				time.AfterFunc(rivalWait, cancel)
+			}
 		})
 	}
-	for range divisions {
-		a := <-answers
-		if a.evidence == ingest.Present {
-			return a.division, nil
-		} else if a.evidence == ingest.Expired && !slices.ContainsFunc(a.request.AllParts(), book.isRemoved) {
-			expired = a.division
+	asking.Wait()
+	var stored *division
+	for i, d := range divisions {
+		if found[i] == ingest.Present && (stored == nil || d.begun || !stored.begun && len(d.left) < len(stored.left)) {
+			stored = &d
+		} else if found[i] == ingest.Expired && !slices.ContainsFunc(d.request.AllParts(), book.isRemoved) {
+			expired = cmp.Or(expired, &d)
 		}
-		err = cmp.Or(err, a.err)
 	}
+	if stored != nil {
+		return stored, nil
+	}
+	err = cmp.Or(failures...)
 	if expired == nil || err != nil {
 		return nil, err
 	}

@@ -158,9 +158,10 @@ func (h *retryHistory) check() {
 		sent := slices.DeleteFunc(slices.Clone(equals), func(r *modelRequest) bool { return h.sentUnder[r] == nil })
 		saved := slices.DeleteFunc(slices.Clone(equals), func(r *modelRequest) bool { return !r.saved.Load() })
 		for i, message := range equals[0].messages {
-			n, untouched := len(copies[message]), copies[equals[0].messages[i/3*3+2]] // No rule moves or drops every third line.
-			if n > len(sent) || n != len(untouched) && !strings.HasPrefix(message, "noise") || equals[0].kind == "precise" && len(untouched) < len(saved) {
-				h.t.Fatalf("%q is in %v. %d sent it, and %d were told that it is saved", message, copies[message], len(sent), len(saved))
+			n, untouched := len(copies[message]), copies[equals[0].messages[i/3*3+2]]                        // No rule moves or drops every third line.
+			isWhole := n == len(untouched) || len(saved) < len(sent) && n >= min(len(saved), len(untouched)) // A refused request may be stored in part.
+			if n > len(sent) || !isWhole && !strings.HasPrefix(message, "noise") || equals[0].kind == "precise" && len(untouched) < len(saved) {
+				h.t.Fatalf("%q is in %v, and its neighbour in %v. %d sent it, and %d were told that it is saved", message, copies[message], untouched, len(sent), len(saved))
 			}
 			for _, r := range saved {
 				if !slices.ContainsFunc(untouched, func(p place) bool { return h.standsFor(p, r, equals) }) {

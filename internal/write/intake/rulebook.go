@@ -87,6 +87,8 @@ type division struct {
 	name [sha256.Size]byte
 	// earlier says that the list is no longer in force.
 	earlier bool
+	// begun says that this gateway has sent some of its batches.
+	begun bool
 }
 
 func (d division) sameBatches(other division) bool {

@@ -19,7 +19,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
 - [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
-- [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
 - [A rule on most fields misses a shipped record of over 8 MiB](bug-rules-miss-pieces-by-other-fields.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
@@ -510,6 +509,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restore leaves out lines that an earlier restore had brought back before a delete](bug-restore-leaves-out-revived-lines.md)
 - [A restore lost the page's alert rules](bug-restore-loses-page-alerts.md)
 - [A part with no shard could not be restored](bug-restore-refuses-empty-part.md)
+- [Lines that are restored under a name that was used before arrive anew](bug-restore-renews-lines-under-reused-name.md)
 - [An older cluster shows the hidden labels of a newer backup](bug-restore-shows-hidden-labels.md)
 - [A restore undid a delete that had found no line, without its notice](bug-restore-silently-undoes-empty-delete.md)
 - [`restore` says that it restored lines, and restores none](bug-restore-skips.md)
@@ -529,6 +529,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry after the retention is acknowledged, and goes with its first copy, while the horizon lags](bug-retry-beside-lagging-horizon.md)
 - [A keyed retry is stored twice, or undoes a delete, after a change of the datasets](bug-retry-crosses-dataset-change.md)
 - [A late retry is acknowledged, and deleted seconds later](bug-retry-past-horizon.md)
+- [A retry makes up for lines that were dropped from another sender's equal request](bug-retry-takes-any-stored-division.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
 - [`token revoke` says "Revoked", and the token still works](bug-revoke-confirms-nothing.md)

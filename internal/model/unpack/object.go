@@ -11,6 +11,12 @@ const MaxDepth, MaxNameBytes = 32, 1024
 // ExtraFields is the field that has name=value lines for those beyond the limits of a line.
 const ExtraFields = "extra_fields"
 
+// maxMembers is more than a text of line.MaxLineBytes can have. A field takes up to six times the memory of its text.
+const maxMembers = line.MaxLineBytes / 4
+
+// maxVital bounds the members past maxMembers that are kept.
+const maxVital = 1000
+
 // Object turns a JSON object's members into fields. Nested members get dotted names, a null makes no field, and an array stays as its text.
 type Object struct {
 	// Fields is appended to.
@@ -20,6 +26,10 @@ type Object struct {
 	NameBytes int
 	// SawArray, which may be nil, is called with each value that is an array, and not a string that looks like one.
 	SawArray func(text string)
+	// IsVital, which may be nil, names the members to keep past maxMembers. The others are passed over.
+	IsVital func(name string) bool
+
+	members int
 }
 
 // Read takes the object that comes next. The caller asks j whether it was sound.
@@ -35,7 +45,9 @@ func (o *Object) read(j *scan.JSON, prefix string, depth int) {
 	}
 	for ; more; more = j.More('}') {
 		name := j.Key()
-		if depth > 1 {
+		if depth > 1 && o.members >= maxMembers {
+			name = prefix + "." + name // The arena would keep it.
+		} else if depth > 1 {
 			name = o.Arena.Dotted(prefix, name)
 		}
 		o.NameBytes -= len(name)
@@ -58,5 +70,9 @@ func (o *Object) read(j *scan.JSON, prefix string, depth int) {
 }
 
 func (o *Object) add(name, value string) {
+	if o.members >= maxMembers && (o.members >= maxMembers+maxVital || o.IsVital == nil || !o.IsVital(name)) {
+		return
+	}
+	o.members++
 	o.Fields = append(o.Fields, line.Field{Name: name, Value: value})
 }

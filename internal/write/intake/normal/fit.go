@@ -33,11 +33,12 @@ func (b *Builder) rereadObject(text string, listed [2]int) {
 	b.listedText = true // the text stays the message only if no member is one
 }
 
-// addLooseJSON adds an object's members, whatever their number, and reports
+// addLooseJSON adds an object's members, even past MaxFields, and reports
 // whether text was one. A member that is too deep is kept as its text.
 func (b *Builder) addLooseJSON(text string) bool {
 	j := scan.NewJSON(text, &b.Arena)
 	object := unpack.Object{Fields: b.fields, Arena: &b.Arena, NameBytes: 2 * growthLimit(text), SawArray: func(array string) { b.NoteArray(array) }}
+	object.IsVital = func(name string) bool { return roleOf(name).kind != ordinary }
 	object.Read(&j)
 	if j.Done() {
 		b.fields = object.Fields

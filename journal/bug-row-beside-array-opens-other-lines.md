@@ -4,10 +4,15 @@ State: open
 
 **Found by** an independent test of [the fix for arrays](bug-links-match-inside-arrays.md).
 
-**How it shows.** A value of about 2,000 characters also opens lines that have it inside an array. Under a second `stats`, the text `[7]]` opens with `7`, and `[]` after a `fields` stage opens nothing. The counts are right.
+**How it shows.** Under a second `stats`, the text `[7]]` opens with `7`. After a `fields` stage there, `[]` opens nothing. The counts are right.
 
-**Cause.** No filter reads a value as a group does, so a row's query is built from regular expressions. Those have a limit on their size, and mark an array by its brackets.
+**Cause.** No filter reads a value as a group does, so a row's query is built from regular expressions, which mark an array by its brackets.
 
-**Left to try.** A filter in the query language that compares a value's bytes. Nodes have one already, for LogQL.
+**Partly fixed.** A value of about 2,000 characters passed the limit on expressions, and then also opened lines that have it inside an array. The expression now spells out 200 characters, and has the set of the others.
+A row whose exact query passes a limit for any other reason says so.
 
-**Test.** `TestALongValuesRowHasAnExactQueryOrACaveat` in `model/query/syntax`.
+**Rejected by reasoning.** Cutting other brackets only moves the clash. The copy is a piece of the value, so some other value always has the same copy.
+
+**Left to try.** A subquery that compares a value's bytes. That is new syntax.
+
+**Test.** `TestAWholeCopyIsNoArray` in `model/query/syntax` is expected to fail. `TestALongValuesRowHasAnExactQuery` and `TestARowWithNoExactQuerySaysSo` cover the part that is fixed.

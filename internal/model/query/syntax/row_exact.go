@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,7 +28,8 @@ func (q *Query) ExactLinesOf(by map[string]string) ExactLines {
 	for _, name := range slices.Sorted(maps.Keys(by)) {
 		tests = append(tests, newGroupTest(name, by))
 	}
-	return q.exactLines(tests, nil, takenGroups{})
+	exact, _ := q.exactLines(tests, nil, takenGroups{})
+	return exact
 }
 
 // valuesOf returns nil unless each test is of a value that its filter always finds, or of an absence.
@@ -50,8 +52,8 @@ func wholeCopy(field string) string {
 	return fmt.Sprintf(`| extract /(?s)^\x1b{0}(?:(?P<%s>\[\s*(?:(?:[-"\d\[{]|true|false|null).*)?)\]|(?P<%[1]s>.*))$/ from %s`, copyField, spellName(field))
 }
 
-// exactLines takes the tests of a group, and any other terms that its lines meet.
-func (q *Query) exactLines(tests []groupTest, others []string, taken takenGroups) ExactLines {
+// exactLines takes the tests of a group, and any other terms that its lines meet. It fails if the way is past a limit on queries.
+func (q *Query) exactLines(tests []groupTest, others []string, taken takenGroups) (ExactLines, error) {
 	filters := slices.Clone(others)
 	var stages string
 	var suspects, conditions []string
@@ -77,7 +79,7 @@ func (q *Query) exactLines(tests []groupTest, others []string, taken takenGroups
 		conditions, suspects = append(conditions, taken.wholeTerm), slices.Concat(suspects, inArrays(taken.field), []string{mayBeArray(taken.field)})
 	}
 	if len(suspects) == 0 {
-		return ExactLines{}
+		return ExactLines{}, nil
 	}
 	strays, err := q.Narrow("(" + strings.Join(suspects, " OR ") + ")")
 	start := q.Source
@@ -86,7 +88,7 @@ func (q *Query) exactLines(tests []groupTest, others []string, taken takenGroups
 	}
 	filtered, parseErr := Parse(start)
 	if err != nil || parseErr != nil {
-		return ExactLines{}
+		return ExactLines{}, cmp.Or(err, parseErr)
 	}
 	stages += " | where " + strings.Join(conditions, " ")
 	steps := lineSteps(filtered.Plan)
@@ -95,10 +97,10 @@ func (q *Query) exactLines(tests []groupTest, others []string, taken takenGroups
 		return len(whole.Stages) > len(filtered.Stages)+len(conditions) && len(all) > len(steps) && slices.Equal(all[:len(steps)], steps)
 	}
 	exact, err := firstThat(goesOn, start+stages, filtered.String()+stages)
-	if err != nil { // It is past a limit on queries.
-		return ExactLines{}
+	if err != nil {
+		return ExactLines{}, err
 	}
-	return ExactLines{Query: exact, Strays: strays}
+	return ExactLines{Query: exact, Strays: strays}, nil
 }
 
 // filterFindsAll reports whether the test's filter matches every line of the group. No filter sees the array that stands for several elements of one name.
@@ -120,15 +122,29 @@ func (t groupTest) expression() string {
 	if agg.FoldsCase(t.name) {
 		text.WriteString("(?i)")
 	}
-	for _, r := range t.value {
+	runes := []rune(t.value)
+	spelled := min(len(runes), maxSpelledRunes)
+	for _, r := range runes[:spelled] {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) || r == '-' || r == '_' {
 			text.WriteRune(r)
 		} else {
 			fmt.Fprintf(&text, `\x{%x}`, r)
 		}
 	}
+	if rest := runes[spelled:]; len(rest) > 0 {
+		slices.Sort(rest)
+		text.WriteByte('[')
+		for _, r := range slices.Compact(rest) {
+			fmt.Fprintf(&text, `\x{%x}`, r)
+		}
+		text.WriteString("]+")
+	}
 	return text.String()
 }
+
+// An expression spells out a value's first maxSpelledRunes, which tell it from an array that holds it. Of the
+// rest it has only the set of characters, which tells it from another Unicode form. The filter compares all of it.
+const maxSpelledRunes = 200
 
 // coloured returns a term for values in colour, if the test's filter would take those for its own.
 func (t groupTest) coloured() string {

@@ -67,7 +67,11 @@ func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (R
 			found.Caveat = strings.TrimSpace(found.Caveat + " " + caveat)
 		}
 	}
-	found.Query, found.Exact = lines.Source, lines.exactLines(ofFields, terms[len(ofFields):], taken)
+	exact, pastLimit := lines.exactLines(ofFields, terms[len(ofFields):], taken)
+	if pastLimit != nil && !strings.Contains(found.Caveat, caveatWider) {
+		found.Caveat = strings.TrimSpace(caveatWider + " " + found.Caveat)
+	}
+	found.Query, found.Exact = lines.Source, exact
 	if taken.term == "" {
 		found.Values = valuesOf(ofFields)
 	}

@@ -309,6 +309,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One confirmation from a newer epoch holds up a write that two others have confirmed](bug-lone-newer-confirmation-blocks-a-write.md)
 - [A lone slow search is refused as busy on an idle cluster](bug-lone-search-is-called-busy.md)
 - [A restart of a shard's only member strands it, though it holds every line](bug-lone-survivor-restarts.md)
+- [One line of 60 MiB takes a gateway past 1 GiB](bug-long-line-fills-gateway.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)
 - [After an archive had been lost and begun anew, every backup failed](bug-lost-archive-ends-backups.md)

@@ -13,6 +13,7 @@ of every shard. The one node of the small zone would hold 21, and the cap, which
 
 The cap is the one to keep. A small zone looks the same as a misspelt `--zone`, and among 600 nodes that one would get 200 times the usual load.
 It would fill or fall behind, and every shard would be left with two working replicas, with no other fault.
+Lifting the cap was tried. Every shard then spans three zones, and the one node holds 21 replicas among 21 nodes, or 600 among 600.
 
 `status` names such a zone, and says to add nodes there or correct its name. For each other zone it lists the shards that have two replicas there, and says what losing it would cost. That does not mend the shards.
 

@@ -11,4 +11,7 @@ State: cannot be fixed
 **Why no fix is possible.** The gateway's own clock agrees with one of the two. But it often shares that node's machine or its time server, and then both are wrong together, while the dead node and the other are right.
 The gateway sees the same in both cases, and they need different ranges. Searching a range that covers both would give a count over "the last 5 minutes" more than 5 minutes. The gateway now logs why it refuses.
 
+**What would narrow it.** Nodes could poll each other's clocks, and tell a new gateway what the dead one last said. That was only reasoned about. It needs a new exchange between nodes,
+fails after their own restart, and gives a wrong time if their machines have slept, where today's refusal gives none.
+
 **Test.** `TestANewGatewaySearchesBesideADeadNodeAndAWrongClock` in `internal/read/search`.

@@ -1,13 +1,18 @@
-# An upload that lands over 2 minutes late can follow "erased"
+# An upload that landed over 2 minutes late could follow "erased"
 
-State: open
+State: fixed
 
 **Found by** a review of [the fix for late uploads](bug-late-upload-outlasts-erasure.md).
 
-**How it shows.** `status` calls a delete erased, and then the store completes an old upload with its text. No search reads that object. A sweep removes it, after about as long as it was late.
+**How it showed.** `status` called a delete erased, and then the store completed an old upload with its text. No search read that object.
 
-**Cause.** Nothing bounds a store's lateness, and a replica waits only 2 minutes after a failed upload.
+**Cause.** Nothing bounds a store's lateness, and a sweep could not see an upload that was under way.
 
-**Left to try.** Put an empty object under the failed name, and keep it. A killed node would need to have recorded each name before its upload.
+**Fix.** An upload makes an empty object, checks that the catalog can still add its name, and replaces it by `If-Match`. Any later sweep sees that object, and by removing it makes the upload fail. In a directory the unfinished file serves.
+The wait of 2 minutes and the repeated sweeps stay, for stores that pass over the condition or refuse it.
 
-**Test.** `TestNoUploadLandsAfterItsLinesAreCalledErased` in `cluster/archive`.
+**Cost.** Four small requests more for each segment and each object of an index.
+
+**Test.** `TestNoUploadLandsAfterItsLinesAreCalledErased` and `TestAReplicaThatWakesAfterAnErasureUploadsNoText` in `cluster/archive`, and `TestAnArchiveInSeaweedFS`.
+
+**A wrong guess.** Keeping an empty object under each failed name would need a killed node to have recorded that name.

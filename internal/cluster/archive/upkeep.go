@@ -24,7 +24,7 @@ const (
 	examinedAtOnce = 64
 	// trimAfter is how long a segment may outlive its oldest batch before it is written again. Only a change of retention, or a restore, brings that about.
 	trimAfter = 6 * time.Hour
-	// lateUpload is how long a failed upload keeps a delete from counting as erased, since the store may yet complete it.
+	// lateUpload is how long a failed upload keeps a delete from counting as erased, since a store that cannot fence it may yet complete it.
 	lateUpload = 2 * time.Minute
 	// A store that refuses refusalsWhenFull commits in a row, and can be read, is taken to be full.
 	refusalsWhenFull = 8
@@ -65,7 +65,7 @@ type upkeep struct {
 
 // uploadFailed returns its argument.
 func (a *archiver) uploadFailed(err error) error {
-	if _, isFinal := errors.AsType[*fs.PathError](err); !isFinal {
+	if _, isFinal := errors.AsType[*fs.PathError](err); !isFinal && !errors.Is(err, catalog.ErrOvertaken) {
 		a.sweptBefore = a.erasedForSure()
 		a.uploadFailedAt, a.resweepAfter = time.Now(), retryPass
 	}

@@ -220,7 +220,7 @@ func (w *world) archived() map[line.BatchRef]*line.Batch {
 // segmentsWith counts the objects that hold a text, whether or not the catalog lists them.
 func (w *world) segmentsWith(text string) (count int) {
 	for name, data := range w.objects.All() {
-		if strings.Contains(name, "/segments/") {
+		if strings.Contains(name, "/segments/") && len(data) > 0 {
 			batches, err := residue.Batches("000001.seg", data)
 			w.must(err)
 			if residue.Holds(batches, text) {

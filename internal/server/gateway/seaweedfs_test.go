@@ -97,8 +97,23 @@ func TestAnArchiveInSeaweedFS(t *testing.T) {
 	if err := store.Create(t.Context(), "first", nil); !errors.Is(err, objstore.ErrExists) {
 		t.Errorf("creating an object again gives %v", err)
 	}
+	checkFence(t, store)
 	testArchive(t, location)
 	checkRemovalWithVersioning(t, store, admin)
+	checkFence(t, store)
+}
+
+func checkFence(t *testing.T, store objstore.Store) {
+	const name = "fenced/a"
+	ctx := t.Context()
+	err := store.CreateFenced(ctx, name, []byte("hunter2"), func() error { return store.Remove(ctx, name) })
+	if _, left := store.Read(ctx, name, 0, objstore.Whole); !errors.Is(err, objstore.ErrFenced) || !errors.Is(left, objstore.ErrAbsent) {
+		t.Errorf("an upload without its placeholder gives %v, and reading it %v", err, left)
+	}
+	err = store.CreateFenced(ctx, name, []byte("kept"), func() error { return nil })
+	if data, _ := store.Read(ctx, name, 0, objstore.Whole); string(data) != "kept" || errors.Join(err, store.Remove(ctx, name)) != nil {
+		t.Errorf("an upload gives %v, and stores %q", err, data)
+	}
 }
 
 func checkRemovalWithVersioning(t *testing.T, store objstore.Store, admin *minio.Client) {

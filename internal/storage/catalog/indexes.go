@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,11 +75,8 @@ func (f Files) partPath(name string, part int) string {
 }
 
 // UploadPart stores one of an index's objects.
-func (f Files) UploadPart(ctx context.Context, name string, part int, data []byte) error {
-	if err := f.store.Create(ctx, f.partPath(name, part), data); !errors.Is(err, objstore.ErrExists) { // Only a lost reply gives that.
-		return err
-	}
-	return nil
+func (l *Log) UploadPart(ctx context.Context, name string, part int, data []byte) error {
+	return l.upload(ctx, name, l.partPath(name, part), data)
 }
 
 // ReadPages returns up to so many of an index's pages, from the one numbered first. It stops at the end of an object.

@@ -256,10 +256,7 @@ func (l *Log) NewName() string { return fmt.Sprintf("%012d-%s", l.Edition+1, ran
 func (l *Log) Upload(ctx context.Context, s *Segment, data []byte) error {
 	s.Name, s.Bytes = l.NewName(), int64(len(data))
 	s.Owner = cmp.Or(s.Owner, l.owner)
-	if err := l.store.Create(ctx, l.path(s.Name), data); !errors.Is(err, objstore.ErrExists) { // Only a lost reply gives that.
-		return err
-	}
-	return nil
+	return l.upload(ctx, s.Name, l.path(s.Name), data)
 }
 
 // Sweep removes the segments and indexes that no version from this one on can have. undecided says that it left some that a later edition may add.

@@ -59,11 +59,17 @@ func allow(ctx context.Context, bytes int64) (context.Context, context.CancelFun
 }
 
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	return b.put(ctx, name, data, options)
+}
+
+// put returns ErrExists if the options' condition fails.
+func (b *bucket) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	ctx, cancel := allow(ctx, int64(len(data)))
 	defer cancel()
 	// The parts of an interrupted upload would outlast a delete, where no listing shows them.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
-	options.SetMatchETagExcept("*")
+	options.DisableMultipart, options.SendContentMd5 = true, true
 	info, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
 	b.noteVersion(info.VersionID)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
@@ -144,14 +150,26 @@ func (b *bucket) Remove(ctx context.Context, name string) error {
 	if !b.hasVersions.Load() {
 		return b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
 	}
+	hadPlaceholder, err := b.removeVersions(ctx, key)
+	if err == nil && hadPlaceholder { // It may have been filled since the listing.
+		_, err = b.removeVersions(ctx, key)
+	}
+	if err != nil {
+		return fmt.Errorf("the bucket keeps versions, and those of %s cannot be removed: %w", name, err)
+	}
+	return ctx.Err()
+}
+
+func (b *bucket) removeVersions(ctx context.Context, key string) (hadPlaceholder bool, _ error) {
 	for version := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key, WithVersions: true}) {
 		err := version.Err
 		if err == nil && version.Key == key {
+			hadPlaceholder = hadPlaceholder || version.Size == 0
 			err = b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{VersionID: version.VersionID})
 		}
 		if err != nil {
-			return fmt.Errorf("the bucket keeps versions, and those of %s cannot be removed: %w", name, err)
+			return false, err
 		}
 	}
-	return ctx.Err()
+	return hadPlaceholder, nil
 }

@@ -26,20 +26,56 @@ func (d Directory) path(name string) string {
 
 // Create implements Store.
 func (d Directory) Create(ctx context.Context, name string, data []byte) error {
-	_, err := detached(ctx, d, func() (any, error) { return nil, d.create(ctx, name, data) })
+	_, err := detached(ctx, d, func() (any, error) {
+		partial, err := d.begin(name)
+		if err != nil {
+			return nil, err
+		}
+		defer os.Remove(partial)
+		return nil, d.finish(ctx, partial, name, data)
+	})
 	return err
 }
 
-func (d Directory) create(ctx context.Context, name string, data []byte) error {
-	dir, base := filepath.Split(d.path(name))
-	if err := makeDurably(filepath.Clean(dir)); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(dir, base+partialMark)
+// CreateFenced implements Store. The unfinished file is the placeholder.
+func (d Directory) CreateFenced(ctx context.Context, name string, data []byte, proceed func() error) error {
+	partial, err := detached(ctx, d, func() (string, error) { return d.begin(name) })
 	if err != nil {
 		return err
 	}
-	defer os.Remove(file.Name())
+	refusal := proceed()
+	_, err = detached(ctx, d, func() (any, error) {
+		defer os.Remove(partial)
+		if refusal != nil {
+			return nil, refusal
+		}
+		return nil, d.finish(ctx, partial, name, data)
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrFenced
+	}
+	return err
+}
+
+// begin returns the path of a new, empty file for an object.
+func (d Directory) begin(name string) (string, error) {
+	dir, base := filepath.Split(d.path(name))
+	if err := makeDurably(filepath.Clean(dir)); err != nil {
+		return "", err
+	}
+	file, err := os.CreateTemp(dir, base+partialMark)
+	if err != nil {
+		return "", err
+	}
+	return file.Name(), file.Close()
+}
+
+func (d Directory) finish(ctx context.Context, partial, name string, data []byte) error {
+	dir := filepath.Dir(partial)
+	file, err := os.OpenFile(partial, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
 	_, err = file.Write(data)
 	// A caller that has given up may have reused data.
 	if err := errors.Join(err, file.Sync(), file.Close(), ctx.Err()); err != nil {

@@ -15,6 +15,8 @@ var (
 	ErrAbsent = errors.New("there is no such object")
 	// ErrShort is Read's error for a range that passes the object's end.
 	ErrShort = errors.New("the object is too short")
+	// ErrFenced is CreateFenced's error once its placeholder has been removed.
+	ErrFenced = errors.New("an upload was removed before it had ended")
 )
 
 // Whole, as a length, reads to an object's end.
@@ -25,6 +27,10 @@ const Whole = -1
 type Store interface {
 	// Create durably stores an object, whole or not at all. Of any two calls with one name, at most one does so.
 	Create(ctx context.Context, name string, data []byte) error
+	// CreateFenced is Create for a name that is the caller's own, and for data that must not arrive once it is unwanted, however
+	// long the caller or the request is held up. It makes an empty placeholder, which ListWithUnfinished shows, and then calls proceed.
+	// The data is stored only if that returns nil, and only while the placeholder has not been removed.
+	CreateFenced(ctx context.Context, name string, data []byte, proceed func() error) error
 	// Read returns exactly length bytes, or fails.
 	Read(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// List returns the last parts of the names of a folder's objects, sorted. It leaves out those up to after, which may be empty.

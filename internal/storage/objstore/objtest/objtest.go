@@ -23,6 +23,8 @@ const (
 	LosesReply
 	// Garbles flips a bit of what is read. Any other request works.
 	Garbles
+	// Lingers fails, and is carried out at the next call of Objects.Land.
+	Lingers
 )
 
 var errPlanted = errors.New("the store failed")
@@ -31,6 +33,18 @@ var errPlanted = errors.New("the store failed")
 type Objects struct {
 	mu     sync.Mutex
 	byName map[string][]byte
+	// lingering are the requests that wait for Land.
+	lingering []func(Outcome) error
+}
+
+// Land carries out the requests that linger.
+func (o *Objects) Land() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, act := range o.lingering {
+		_ = act(Works) // Its client has gone.
+	}
+	o.lingering = nil
 }
 
 // All returns every object by its name.
@@ -70,6 +84,10 @@ func (s Store) do(ctx context.Context, verb, name string, act func(Outcome) erro
 	if s.byName == nil {
 		s.byName = map[string][]byte{}
 	}
+	if outcome == Lingers {
+		s.lingering = append(s.lingering, act)
+		return errPlanted
+	}
 	err := act(outcome)
 	if outcome == LosesReply {
 		return errPlanted
@@ -81,6 +99,31 @@ func (s Store) do(ctx context.Context, verb, name string, act func(Outcome) erro
 func (s Store) Create(ctx context.Context, name string, data []byte) error {
 	return s.do(ctx, "create", name, func(Outcome) error {
 		if _, taken := s.byName[name]; taken {
+			return objstore.ErrExists
+		}
+		s.byName[name] = slices.Clone(data)
+		return nil
+	})
+}
+
+// CreateFenced implements objstore.Store. Its requests are "begin" and "create".
+func (s Store) CreateFenced(ctx context.Context, name string, data []byte, proceed func() error) error {
+	err := s.do(ctx, "begin", name, func(Outcome) error {
+		if _, taken := s.byName[name]; !taken {
+			s.byName[name] = []byte{}
+		}
+		return nil
+	})
+	if err == nil {
+		err = proceed()
+	}
+	if err != nil {
+		return err
+	}
+	return s.do(ctx, "create", name, func(Outcome) error {
+		if held, ok := s.byName[name]; !ok {
+			return objstore.ErrFenced
+		} else if len(held) > 0 {
 			return objstore.ErrExists
 		}
 		s.byName[name] = slices.Clone(data)

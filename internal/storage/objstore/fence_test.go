@@ -1,0 +1,42 @@
+package objstore
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func TestAnUploadToADirectoryEndsWithItsPlaceholder(t *testing.T) {
+	ctx, store := t.Context(), Directory(t.TempDir())
+	err := store.CreateFenced(ctx, "a/b", []byte("hunter2"), func() error {
+		names, err := ListWithUnfinished(ctx, store, "a")
+		return errors.Join(err, store.Remove(ctx, "a/"+names[0]))
+	})
+	if left, _ := ListWithUnfinished(ctx, store, "a"); !errors.Is(err, ErrFenced) || len(left) > 0 {
+		t.Errorf("got %v, and %q are left", err, left)
+	}
+}
+
+func TestAStoreThatRefusesIfMatchStillTakesUploads(t *testing.T) {
+	for _, refusal := range []int{http.StatusNotImplemented, http.StatusPreconditionFailed} {
+		var filled atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			w.Header().Set("ETag", `"tag"`)
+			w.Header().Set("Last-Modified", "Sat, 09 Jan 2027 00:00:00 GMT")
+			if r.Header.Get("If-Match") != "" {
+				w.WriteHeader(refusal)
+			} else if strings.Contains(string(body), "hunter2") {
+				filled.Store(true)
+			}
+		}))
+		t.Cleanup(server.Close)
+		if err := openAt(t, server.URL).CreateFenced(t.Context(), "a", []byte("hunter2"), func() error { return nil }); err != nil || !filled.Load() {
+			t.Errorf("after %d: %v", refusal, err)
+		}
+	}
+}

@@ -1,13 +1,15 @@
-# A full store cannot erase a delete
+# A full store could not erase a delete
 
-State: open
+State: fixed
 
 **Found by** a review of [the fix for expiry in a full store](bug-full-store-keeps-expired-lines.md).
 
-**How it shows.** The text stays in a bucket that is at its quota. The replicas report the store's error, and do not call the delete erased.
+**How it showed.** The text stayed in a bucket that was at its quota. The replicas reported the store's error, and did not call the delete erased.
 
-**Cause.** Erasing uploads the segment without those lines, commits that, and only then removes the old one.
+**Cause.** Erasing uploads the segment without those lines, commits that, and only then removes the old one. Removing that first would risk the only copy of its other lines.
 
-**Left to try.** Keep an object as a reserve, and remove it to make room. Removing the old segment first would risk the only copy of its other lines.
+**Fix.** The archive holds spare objects, which an erasure removes once the store has refused it. New lines are committed only if those are found after the upload, which is otherwise withdrawn. An empty commit frees what failed commits have left.
 
-**Test.** `TestAFullStoreErasesADelete` in `cluster/archive`.
+**Cost.** That room, once for the whole archive, and a listing for each upload. An archive of an earlier release gets it at its next upload.
+
+**Test.** `TestAFullStoreErasesADelete` and the two after it, in `cluster/archive`.

@@ -333,6 +333,9 @@ func (a *archiver) commit(ctx context.Context, change catalog.Change, segments .
 	if err := a.checkCharter(ctx); err != nil {
 		return err
 	}
+	if err := a.makeRoom(ctx); err != nil {
+		return err
+	}
 	if m := a.host.Assignment(); len(segments) > 0 { // A new cluster needs the shards, datasets and deletes that they were built with.
 		if err := record(ctx, a.objects, m.Map, m.Deleted, a.credentials); err != nil {
 			return err
@@ -340,23 +343,11 @@ func (a *archiver) commit(ctx context.Context, change catalog.Change, segments .
 	}
 	sweptAt := a.sweptAt
 	a.sweptAt = time.Time{} // A failure from here on may leave garbage.
-	for _, s := range segments {
-		if err := a.log.Upload(ctx, s.Segment, s.data); err != nil {
-			return a.uploadFailed(err)
+	if err := a.uploadAll(ctx, &change, segments); err != nil {
+		for _, s := range segments {
+			a.log.Withdraw(ctx, s.Name, len(s.index.parts))
 		}
-		if s.Cold { // The segment that it replaces is the only other copy.
-			if _, err := a.log.Load(ctx, s.Segment); err != nil {
-				return err
-			}
-		}
-		change.Add = append(change.Add, s.Segment)
-		if a.host.Assignment().AllowsColdLines() {
-			index, err := a.uploadIndex(ctx, s)
-			if err != nil {
-				return a.uploadFailed(err)
-			}
-			change.AddIndexes = append(change.AddIndexes, index)
-		}
+		return err
 	}
 	if len(a.log.Segments) == 0 && a.log.Place != a.url {
 		change.Place = a.url
@@ -375,5 +366,36 @@ func (a *archiver) commit(ctx context.Context, change catalog.Change, segments .
 		}
 	}
 	a.sweptAt = sweptAt
+	return nil
+}
+
+// uploadAll adds the segments and their indexes to a change.
+func (a *archiver) uploadAll(ctx context.Context, change *catalog.Change, segments []built) error {
+	if len(segments) > 0 {
+		if err := a.giveUpUndecided(ctx); err != nil {
+			return err
+		}
+	}
+	for _, s := range segments {
+		if err := a.log.Upload(ctx, s.Segment, s.data); err != nil {
+			return a.uploadFailed(err)
+		}
+		if s.Cold { // The segment that it replaces is the only other copy.
+			if _, err := a.log.Load(ctx, s.Segment); err != nil {
+				return err
+			}
+		}
+		change.Add = append(change.Add, s.Segment)
+		if a.host.Assignment().AllowsColdLines() {
+			index, err := a.uploadIndex(ctx, s)
+			if err != nil {
+				return a.uploadFailed(err)
+			}
+			change.AddIndexes = append(change.AddIndexes, index)
+		}
+	}
+	if bytes := largestAdded(change); bytes > 0 && change.Remove == nil && !a.erasing {
+		return a.holdRoom(ctx, bytes)
+	}
 	return nil
 }

@@ -101,6 +101,17 @@ type indexMerge struct {
 }
 
 func (a *archiver) index(ctx context.Context) (worked bool, err error) {
+	if !a.awaitsIndexes {
+		return a.tendIndexes(ctx)
+	}
+	err = a.forErasure(func() error {
+		worked, err = a.tendIndexes(ctx)
+		return err
+	})
+	return worked, err
+}
+
+func (a *archiver) tendIndexes(ctx context.Context) (worked bool, err error) {
 	if !a.host.Assignment().AllowsColdLines() {
 		return false, nil
 	}
@@ -230,7 +241,14 @@ func (a *archiver) continueMerge(ctx context.Context) error {
 		}
 	}
 	a.sweepIn = a.log.Edition + 1 // If another has taken the work over, the object is garbage.
-	if err := a.log.UploadPart(ctx, m.result.Name, m.part, m.ready); err != nil {
+	err := a.makeRoom(ctx)
+	if !a.erasing {
+		err = a.holdRoom(ctx, 0)
+	}
+	if err == nil {
+		err = a.log.UploadPart(ctx, m.result.Name, m.part, m.ready)
+	}
+	if err != nil {
 		return err
 	}
 	m.result.Bytes += int64(len(m.ready))

@@ -58,6 +58,9 @@ type upkeep struct {
 	sweptBefore    []deletion.ID
 	// refusals counts the commits of expire that have failed in a row.
 	refusals int
+	// erasing is set inside forErasure, and erasureFailed after one that failed. gaveUpAt is for giveUpUndecided.
+	erasing, erasureFailed bool
+	gaveUpAt               time.Time
 	// These are for audit. flushesSeen is how many flushes have asked for one.
 	rereadAt, recordedAt time.Time
 	flushesSeen          int
@@ -114,7 +117,7 @@ func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
 		if found, err := segment.Hide(deleted, nil).HasText(source, ctx.Err); err != nil {
 			return false, a.suspect(s, err)
 		} else if found {
-			return true, a.rewrite(ctx, s)
+			return true, a.forErasure(func() error { return a.rewrite(ctx, s) })
 		}
 		a.clean[s.Name] = true
 		examined++
@@ -130,7 +133,7 @@ func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
 	for _, r := range deleted {
 		change.Erased = append(change.Erased, r.ID())
 	}
-	return true, a.commit(ctx, change)
+	return true, a.forErasure(func() error { return a.commit(ctx, change) })
 }
 
 func mayTouch(deleted deletion.Set, s *catalog.Segment) bool {

@@ -29,3 +29,14 @@ func (l *Log) upload(ctx context.Context, name, path string, data []byte) error 
 	}
 	return err
 }
+
+// Withdraw removes a segment that no commit was tried for, and the objects of its index. It leaves to a sweep what it cannot remove.
+func (l *Log) Withdraw(ctx context.Context, name string, indexParts int) {
+	if name == "" {
+		return
+	}
+	err := l.store.Remove(ctx, l.path(name))
+	for part := 0; part < indexParts && err == nil; part++ {
+		err = l.store.Remove(ctx, l.partPath(name, part))
+	}
+}

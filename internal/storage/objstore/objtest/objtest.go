@@ -33,8 +33,32 @@ var errPlanted = errors.New("the store failed")
 type Objects struct {
 	mu     sync.Mutex
 	byName map[string][]byte
+	// quota is the most bytes that the objects may have, or 0.
+	quota int
 	// lingering are the requests that wait for Land.
 	lingering []func(Outcome) error
+}
+
+// LeaveRoom sets a quota of so many bytes more than the objects have now.
+func (o *Objects) LeaveRoom(bytes int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.quota = o.used() + bytes
+}
+
+func (o *Objects) used() (bytes int) {
+	for _, data := range o.byName {
+		bytes += len(data)
+	}
+	return bytes
+}
+
+func (o *Objects) put(name string, data []byte) error {
+	if o.quota > 0 && o.used()+len(data) > o.quota {
+		return errors.New("the store is full")
+	}
+	o.byName[name] = slices.Clone(data)
+	return nil
 }
 
 // Land carries out the requests that linger.
@@ -101,8 +125,7 @@ func (s Store) Create(ctx context.Context, name string, data []byte) error {
 		if _, taken := s.byName[name]; taken {
 			return objstore.ErrExists
 		}
-		s.byName[name] = slices.Clone(data)
-		return nil
+		return s.put(name, data)
 	})
 }
 
@@ -126,8 +149,7 @@ func (s Store) CreateFenced(ctx context.Context, name string, data []byte, proce
 		} else if len(held) > 0 {
 			return objstore.ErrExists
 		}
-		s.byName[name] = slices.Clone(data)
-		return nil
+		return s.put(name, data)
 	})
 }
 

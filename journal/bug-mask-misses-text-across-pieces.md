@@ -1,13 +1,16 @@
-# A rule sees each piece of a very long line alone
+# A mask missed text across two pieces of a very long line
 
-State: open
+State: fixed
 
 **Found by** an independent test of rules.
 
-**How it shows.** `ship` cuts a line at 8 MiB, and syslog at 4. `Bearer \S+` misses a token if the cut falls on that space. A `match` on words or on unusual fields takes only the pieces that have them.
+**How it showed.** `ship` cuts a line at 8 MiB, and syslog at 4. `Bearer \S+` missed a token if the cut fell on that space.
 
-**Cause.** The pieces travel in different requests, perhaps to different gateways. Both cut at a space or a comma, so a secret of one word stays whole.
+**Cause.** The pieces travel in different requests, perhaps to different gateways, and the rules met each alone.
 
-**Left to try.** Send each piece with some text from beyond its ends, which the masks read and the gateway does not store. An older gateway would store it, so `ship` must first learn the cluster's version.
+**Fix.** A piece comes with its line's first 64 KiB, and 16 KiB from beyond each end. The rules read those as they read the other parts of a long line, and nothing of them is stored.
+`ship` puts them in the name of a null member, which older gateways pass over, so a retry has the same bytes wherever it goes.
 
-**Test.** `TestAMaskReachesAcrossTwoPieces` in `internal/write/ship/parse`.
+**Cost.** About 1% more bytes in such a request, and 80 KiB in a cursor while it is inside such a line. It takes cluster version 5.
+
+**Test.** `TestAMaskReachesAcrossTwoPieces`, `TestAMaskReachesAcrossPiecesOfSyslog` and `TestARetryOfAPieceCrossesTheUpgrade` in `internal/write/intake`.

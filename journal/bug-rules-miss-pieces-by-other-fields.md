@@ -1,15 +1,15 @@
 # A rule on most fields misses a shipped record of over 8 MiB
 
-State: open
+State: fixed
 
 **Found by** an independent test of rules.
 
-**How it shows.** `team:=pay` routes no piece of such a record, and `path:=/healthz` drops none. All are stored in the dataset that they were sent to.
+**How it showed.** `team:=pay` routes no piece of such a record, and `path:=/healthz` drops none. All are stored in the dataset that they were sent to.
 
 **Cause.** `ship` sends the pieces as plain text, and repeats only [ten fields](bug-rules-miss-pieces-of-a-line.md) in them.
 
 **What failed.** Repeating every short field leaked masked values, since later pieces lack the text that a mask needs. Giving them to the first piece alone would split a line between datasets.
 
-**Left to try.** Send the line's start with each piece, for the rules to read and the gateway not to store. [Masks need much the same](bug-mask-misses-text-across-pieces.md).
+**Fix.** [Each piece comes with its line's start](bug-mask-misses-text-across-pieces.md), whose fields the rules read. [Those further in](bug-rules-miss-far-fields-of-pieces.md) are still missed.
 
-**Test.** `TestARuleOnAnyFieldTakesEveryPiece` in `internal/write/ship/parse`.
+**Test.** `TestARuleOnAnyFieldTakesEveryPiece` in `internal/write/intake`.

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** Each piece gets `level`, `service` and eight such fields from the line's first 64 KiB. Syslog cut its pieces inside a word, which hid a secret from its mask, and now cuts between words too.
 
-**Cost.** A cursor has one more key while it is inside such a line. [The rest](bug-mask-misses-text-across-pieces.md) is open.
+**Cost.** A cursor has one more key while it is inside such a line. [The rest](bug-mask-misses-text-across-pieces.md) was fixed later.
 
 **Test.** `TestEveryPieceOfALineHasTheFieldsOfItsStart` in `internal/write/ship/parse`, and `TestAPieceEndsBetweenWords` in `internal/write/intake/syslog`.
 

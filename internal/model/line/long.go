@@ -7,6 +7,7 @@ type Long struct {
 	Whole Record
 	// Cuts has each text that is spread over the parts, by its field's name, or by "" for the message.
 	// Part i has the bytes from offset i up to offset i+1. Every part repeats the other fields.
+	// If the parts are of one piece of a longer line, Whole also has text and fields from around that, which are in no part.
 	Cuts map[string][]int
 }
 

@@ -29,8 +29,10 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 	if !k.examined {
 		k.examined, k.suspect = true, k.run.suspects(r)
 		if k.suspect {
-			k.room = max(0, min(r.Size()+growthBytes, line.MaxLineBytes-r.Size()-len(r.Fields)*len("_1000")))
 			r.Fields = slices.Clone(r.Fields)
+		}
+		if k.suspect && k.cuts == nil {
+			k.room = max(0, min(r.Size()+growthBytes, line.MaxLineBytes-r.Size()-len(r.Fields)*len("_1000")))
 		}
 	}
 	if !k.suspect {

@@ -75,7 +75,7 @@ func (n *namer) pieceOf(chunk normal.Chunk, keyed bool) (ingest.Request, piece) 
 
 func (n *namer) request(chunk normal.Chunk, keyed bool, f form) ingest.Request {
 	if f.formerFields {
-		chunk.Records = formerRecords(chunk)
+		chunk.Records, chunk.Long = formerRecords(chunk), chunk.FormerLong()
 	}
 	request := ingest.Request{
 		Records: f.addTenant(chunk.Records), Sizes: chunk.Sizes, Long: f.addTenantToLong(chunk.Long), Dataset: line.DatasetNamed(f.dataset),

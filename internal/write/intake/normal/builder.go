@@ -121,6 +121,8 @@ type draft struct {
 	listedText bool
 	// exported says that the record has been through these rules before.
 	exported bool
+	// surroundings is nil unless the message is a piece of a line.
+	surroundings *Surroundings
 }
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
@@ -286,13 +288,18 @@ func (b *Builder) End() {
 		b.addLate(size)
 		record.Fields = slices.Clip(b.fields[b.open:])
 	}
+	around := b.surroundings
 	b.open = len(b.fields)
 	b.Discard()
 	b.lines++
 
+	if around != nil && size <= line.MaxLineBytes {
+		b.noteAlone(&record, line.Part{})
+		b.part.Of = b.surrounded(inOnePart(record), around)
+	}
 	switch {
 	case size > line.MaxLineBytes:
-		b.pushParts(record, timed)
+		b.pushParts(record, timed, around)
 	case keyed:
 		b.push(&record, base.size, base.fields, timed)
 	default:

@@ -73,7 +73,7 @@ type chunks struct {
 	// dismissedAhead says that a time was passed over for lying far beyond the arrival.
 	dismissedAhead bool
 
-	// part is set while a part of a long line is pushed.
+	// part is that of the next record to be pushed.
 	part line.Part
 
 	// hasPushedText is set while EndPushed closes a record, if the options say to keep that text.
@@ -150,6 +150,9 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 // of fields. Lines with no time wait for the next that has one, and then each
 // takes the time of the nearer neighbour.
 func (b *Builder) push(record *line.Record, size, fields int, timed bool) {
+	if b.part.Of != nil {
+		b.long, b.part = append(b.paddedLong(), b.part), line.Part{}
+	}
 	if b.skip > 0 {
 		b.skip--
 		b.dropChunk()
@@ -165,9 +168,6 @@ func (b *Builder) push(record *line.Record, size, fields int, timed bool) {
 			b.lendTimes(record.Time)
 		}
 		b.previous, b.anyTime = record.Time, true
-	}
-	if b.part.Of != nil {
-		b.long = append(b.paddedLong(), b.part)
 	}
 	b.records, b.sizes = append(b.records, *record), append(b.sizes, size)
 	if b.hasPushedText {

@@ -21,6 +21,8 @@ type late struct {
 type Former struct {
 	Index  int
 	Fields []line.Field
+	// Part is as in Chunk.Long, with no Surroundings.
+	Part line.Part
 }
 
 // addLate takes the open record's size. One that could become too long gains nothing.
@@ -30,7 +32,7 @@ func (b *Builder) addLate(size int) {
 	if b.reader.Former || size > line.MaxLineBytes/8 {
 		return
 	}
-	former := Former{len(b.records), slices.Clip(b.fields[b.open:])}
+	former := Former{Index: len(b.records), Fields: slices.Clip(b.fields[b.open:])}
 	b.fields = append(b.fields, waiting.displaced...)
 	pairs := b.reader.ReadClosingPairs(waiting.closing, &b.Arena)
 	pairs.Fields = slices.DeleteFunc(pairs.Fields, func(f line.Field) bool { return f.Name == b.sendersField })
@@ -39,4 +41,13 @@ func (b *Builder) addLate(size int) {
 		b.settleNames()
 	}
 	b.former = append(b.former, former)
+}
+
+// FormerLong returns Long as gateways before cluster version 5 have it.
+func (c Chunk) FormerLong() []line.Part {
+	parts := slices.Clone(c.Long)
+	for i := 0; parts != nil && i < len(c.Former); i++ {
+		parts[c.Former[i].Index] = c.Former[i].Part
+	}
+	return parts
 }

@@ -19,7 +19,7 @@ const markBytes = 32
 // pushParts cuts a long record into consecutive parts. Each has the record's
 // small fields, so that a search by host or level finds them all. The message,
 // and then each large field, is spread over as many parts as it needs.
-func (b *Builder) pushParts(record line.Record, timed bool) {
+func (b *Builder) pushParts(record line.Record, timed bool, around *Surroundings) {
 	fields := slices.Clone(record.Fields)
 	slices.SortStableFunc(fields, func(a, b line.Field) int { return cmp.Compare(fieldSize(a), fieldSize(b)) })
 	small, used := 0, markBytes
@@ -59,11 +59,17 @@ func (b *Builder) pushParts(record line.Record, timed bool) {
 	record.Fields = numbered(fields, sent+" ") // An equal value would drop the sender's field, which some part has.
 	record.Fields[0] = parts[0].Fields[0]
 	long := &line.Long{Whole: record, Cuts: cutsOf(&record, parts)}
+	seen := long
+	if around != nil {
+		seen = b.surrounded(long, around)
+	}
 	for i, part := range parts {
-		b.part = line.Part{Of: long, Index: i}
+		if around != nil {
+			b.noteAlone(&part, line.Part{Of: long, Index: i})
+		}
+		b.part = line.Part{Of: seen, Index: i}
 		b.push(&part, part.Size(), len(part.Fields), timed)
 	}
-	b.part = line.Part{}
 }
 
 // cutsOf gives the Cuts of a line.Long. Its keys outlive the input.

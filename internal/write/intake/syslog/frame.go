@@ -20,9 +20,6 @@ const Piece = "line_piece"
 // Cut is the field that marks a message whose connection ended before it did.
 const Cut = "line_cut"
 
-// headerBytes of a message in pieces are kept, for the later pieces' time and fields.
-const headerBytes = 1 << 10
-
 // Framer cuts one TCP connection's bytes into messages. Each may be framed
 // either way: "LENGTH <PRI>…", or ended by a newline or a NUL.
 type Framer struct {
@@ -32,7 +29,7 @@ type Framer struct {
 	// In a message beyond MaxFrameBytes: how many pieces it has had, and how
 	// many bytes it has left, or 0 if it runs to a newline.
 	pieces, left int
-	header       string
+	around       normal.Surroundings
 	// started says that a message has been whole, so the sender is one that shows where they end.
 	started bool
 	// nul says that the last message ended with a NUL, so the next may have newlines.
@@ -45,8 +42,8 @@ type Framer struct {
 type Frame struct {
 	Text  string
 	Piece int
-	// Header is the start of the first piece, in the later ones.
-	Header string
+	// Around is for a piece. Its Head has the header too.
+	Around normal.Surroundings
 	// Cut says that the message's end never came.
 	Cut bool
 }
@@ -70,7 +67,7 @@ func (f *Framer) Next(data string, last bool) (Frame, int) {
 	} else if length <= len(text) {
 		end = length
 	}
-	frame := Frame{Header: f.header}
+	frame := Frame{Around: f.around}
 	if end < 0 && last {
 		end = len(text)
 		frame.Cut = length > 0 || f.started || f.Broken
@@ -86,14 +83,12 @@ func (f *Framer) Next(data string, last bool) (Frame, int) {
 	if len(text) < MaxFrameBytes {
 		return Frame{}, 0
 	}
-	if f.pieces == 0 {
-		f.header = strings.Clone(text[:headerBytes])
-	}
-	text, rest := normal.Cut(text, len(text)-1) // Something stays, to carry the mark if no more comes.
+	text, frame.Around.After = normal.CutPiece(text) // Something stays, to carry the mark if no more comes.
+	f.around = f.around.Next(text)
 	f.pieces++
 	f.left = max(length-len(text), 0)
 	frame.Text, frame.Piece = text, f.pieces
-	return frame, len(data) - len(rest)
+	return frame, start + len(text)
 }
 
 // mayBePriority reports whether text, which follows a "<", can be the rest of a priority.
@@ -182,12 +177,21 @@ func AddFrame(b *normal.Builder, frame Frame, peer string) {
 	if frame.Cut {
 		b.Add(Cut, "true")
 	}
-	if frame.Header == "" {
+	if frame.Piece == 0 {
 		Add(b, frame.Text, peer)
 		return
 	}
-	addHeader(b, frame.Header, peer)
-	b.SetMessage(trimTrailer(frame.Text))
+	text, around := trimTrailer(frame.Text), frame.Around
+	if around.After != "" {
+		around.After = frame.Text[len(text):] + around.After
+	}
+	if around.Head == "" {
+		text = addHeader(b, text, peer)
+	} else {
+		around.Head = addHeader(b, around.Head, peer)
+	}
+	b.Surround(around)
+	b.SetMessage(text)
 	b.End()
 }
 

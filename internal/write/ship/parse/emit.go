@@ -31,6 +31,9 @@ func (p *Parser) emit(e *entry, end int) {
 	default:
 		p.emitLine(e, end)
 	}
+	if e.piece > 0 {
+		p.passPiece(e)
+	}
 }
 
 // recordFollows reports whether the first line from an offset that is not blank starts an object.
@@ -48,6 +51,9 @@ func (p *Parser) emitLine(e *entry, end int) {
 		p.Split++
 	}
 	p.out = append(p.out, '{')
+	if e.piece > 0 {
+		p.out = p.surroundingsOf(e).AppendMember(p.out)
+	}
 	if !e.json {
 		p.out = append(p.appendTime(append(p.out, `"time":`...), nanos), ',')
 	} else if !own {

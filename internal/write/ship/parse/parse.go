@@ -50,6 +50,8 @@ type Carry struct {
 	Piece int `json:"piece,omitempty"`
 	// PieceFields is a JSON object of the fields that each of them gets.
 	PieceFields string `json:"piece_fields,omitempty"`
+	// PieceAround is what the next of them is sent with, from the text before it.
+	PieceAround normal.Surroundings `json:"piece_around,omitzero"`
 	// Cut, if not 0, counts the unread bytes up to and including one whose line may not be as it was written.
 	Cut int `json:"cut,omitempty"`
 	// Order is the order of day, month and year that the file's dates have shown.
@@ -166,7 +168,8 @@ type entry struct {
 	guessed    bool // the time has another reading
 	wantsVotes bool // as in text.Line
 	piece      int
-	cut        bool // it may be a part of a line, or hold parts of two
+	afterPiece string // as in normal.Surroundings
+	cut        bool   // it may be a part of a line, or hold parts of two
 	start      text.Start
 	level      string // of a plain line
 	source     string // the container's name before the line
@@ -257,7 +260,7 @@ func (p *Parser) read(at int, e *entry) (end int, ok bool) {
 	*e = entry{fields: e.fields[:0]}
 	raw, end, ok := p.physical(at)
 	if !ok && at == 0 && len(p.in.Data) >= MaxLineBytes || at == 0 && end > MaxLineBytes+1 {
-		e.text, _ = normal.Cut(p.in.Data, MaxLineBytes-1)
+		e.text, e.afterPiece = normal.CutPiece(p.in.Data[:MaxLineBytes])
 		e.piece = p.in.Carry.Piece + 1
 		p.recognisePlain(e, p.reader.ReadHead(e.text, p.clock, &p.builder.Arena))
 		return len(e.text), true

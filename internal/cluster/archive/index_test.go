@@ -171,8 +171,9 @@ func TestARareIDIsFoundInFewRequests(t *testing.T) {
 func TestAnIndexOfSeveralObjectsIsMerged(t *testing.T) {
 	t.Parallel()
 	w, ctx := &world{t: t}, t.Context()
-	a := &archiver{log: catalog.NewLog(objtest.Store{Objects: new(objtest.Objects)}, 0, 1)}
-	m := &indexMerge{result: catalog.Index{Name: "merged", Segments: []string{"0", "1"}}}
+	objects := objtest.Store{Objects: new(objtest.Objects)}
+	a := &archiver{objects: objects, log: catalog.NewLog(objects, 0, 1)}
+	m := &indexMerge{result: catalog.Index{Name: a.log.NewName(), Segments: []string{"0", "1"}}}
 	keys := [][]uint64{make([]uint64, 5_000_000), make([]uint64, 1000)}
 	for number, own := range keys {
 		random := rand.NewPCG(uint64(number), 0)
@@ -181,7 +182,7 @@ func TestAnIndexOfSeveralObjectsIsMerged(t *testing.T) {
 		}
 		index, err := indexKeys(own, ctx.Err)
 		w.must(err)
-		x, err := a.uploadIndex(ctx, built{Segment: &catalog.Segment{Name: fmt.Sprint(number)}, index: index})
+		x, err := a.uploadIndex(ctx, built{Segment: &catalog.Segment{Name: a.log.NewName()}, index: index})
 		w.must(err)
 		m.inputs = append(m.inputs, &indexReader{files: a.log.Files, index: x, numbers: map[int]int{0: number}})
 	}

@@ -19,6 +19,8 @@ import (
 type cover struct {
 	message []span
 	fields  [][]span
+	// names has what is covered of the fields' names, as copies of the message's text.
+	names map[string][]span
 
 	values []value
 	// selectors are the fields by which the rules select lines.
@@ -54,6 +56,7 @@ func (m *mask) cover(r *line.Record, selectors query.Fields) *cover {
 	c.message = joined(c.message)
 	if len(c.message) > 0 {
 		c.spreadToFields(views)
+		c.spreadToNames(m, views)
 	}
 	c.spreadToCopiedFields(r.Fields)
 	return c
@@ -169,13 +172,27 @@ func (c *cover) spreadToCopiedFields(fields []line.Field) {
 	for i, f := range fields {
 		if slices.Contains(copiedFields, f.Name) {
 			for from, other := range fields {
-				if from != i && other.Value == f.Value && (f.Name != "service" || slices.Contains(serviceFields, other.Name)) {
+				if from != i && other.Value == f.Value && mayFill(other.Name, f.Name) {
 					c.fields[i] = append(c.fields[i], c.fields[from]...)
 				}
 			}
 		}
 		c.fields[i] = joined(c.fields[i])
 	}
+}
+
+// mayFill reports whether ingest may have filled one of the copiedFields from another. IDs are not equal by chance.
+func mayFill(from, copied string) bool {
+	from = strings.TrimSuffix(strings.TrimSuffix(from, "_2"), "_original")
+	switch copied {
+	case "service":
+		return slices.Contains(serviceFields, from)
+	case "host":
+		return strings.Contains(strings.ToLower(from), "host") || from == "k8s.node.name"
+	case unpack.LevelField, unpack.LevelOriginal:
+		return slices.Contains(unpack.BaseLevelNames, from) || slices.Contains(unpack.LaterLevelNames, from)
+	}
+	return true
 }
 
 // mention is a value's text, with the last word of the name before it, if any.

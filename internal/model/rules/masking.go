@@ -48,7 +48,7 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 	for i := range r.Fields {
 		found = k.replace(m, &r.Fields[i].Value, covered.fields[i], k.cuts[i]) || found
 	}
-	inKey = k.rename(m, r.Fields) || inKey
+	inKey = k.rename(m, r.Fields, covered.names) || inKey
 	switch {
 	case k.cuts != nil: // A long line has no hidden fields.
 	case inKey:
@@ -108,12 +108,12 @@ func (k *masking) replace(m *mask, text *string, spans []span, cuts []int) (foun
 }
 
 // rename masks the fields' names. It numbers a name that is taken, or that no field may have.
-func (k *masking) rename(m *mask, fields []line.Field) (found bool) {
+func (k *masking) rename(m *mask, fields []line.Field, copies map[string][]span) (found bool) {
 	var taken map[string]bool
 	var lastNumber map[string]int
 	for i, f := range fields {
 		wanted := f.Name
-		if pushed.IsHidden(f.Name) || !k.replace(m, &wanted, m.spans(wanted), nil) {
+		if pushed.IsHidden(f.Name) || !k.replace(m, &wanted, joined(append(m.spans(wanted), copies[wanted]...)), nil) {
 			continue
 		}
 		if !found {

@@ -13,6 +13,34 @@ import (
 // pairSpellings are logfmt's and JSON's: what comes before a name, between it and its value, and after that.
 var pairSpellings = [][3]string{{"", "=", ""}, {"", `="`, `"`}, {`"`, `":"`, `"`}, {`"`, `": "`, `"`}, {`"`, `":`, ","}, {`"`, `": `, ","}}
 
+// spellingsOf returns each way in which a line may have had a field, as the text before its sign, the sign, and the text after its value.
+// A pair stands alone or beside its neighbours' delimiters, and a dotted name may have been objects inside one another.
+func spellingsOf(name string) (all [][3]string) {
+	for _, s := range pairSpellings {
+		head, sign, tail := s[0]+name, s[1], s[2]
+		all = append(all, [3]string{head, sign, tail})
+		if s[0] == "" {
+			all = append(all, [3]string{" " + head, sign, tail + " "}, [3]string{" " + head, sign, tail})
+			continue
+		}
+		tail = strings.TrimSuffix(tail, ",")
+		colon := strings.TrimSuffix(sign, `"`)
+		all = append(all,
+			[3]string{"," + colon[len(`":`):] + head, sign, tail + ","},
+			[3]string{"{" + strings.ReplaceAll(head, ".", colon+`{"`), sign, tail + strings.Repeat("}", 1+strings.Count(name, "."))})
+	}
+	return all
+}
+
+func disguised(name string) string {
+	return strings.Map(func(r rune) rune {
+		if r == '.' {
+			return r
+		}
+		return 'q'
+	}, name)
+}
+
 // inQuotes stands in for the bytes that a quoted value would escape, and keeps its length.
 var inQuotes = strings.NewReplacer(`"`, "_", `\`, "_", "\n", "_", "\r", "_", "\t", "_")
 
@@ -50,13 +78,14 @@ func (m *mask) spansAsPair(v *value) (covered []span) {
 	names := []string{v.name, sent, v.name[last:], sent[last:]}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		for _, spelling := range pairSpellings {
+		others := spellingsOf(disguised(name))
+		for i, spelling := range spellingsOf(name) {
 			text := v.text
-			if spelling[2] == `"` {
+			if strings.HasPrefix(spelling[2], `"`) {
 				text = inQuotes.Replace(text)
 			}
 			// What matches after any name, as `\S+:\S+@` may, does not name this one.
-			if spans := m.acrossSign(spelling, name, text); spans != nil && m.acrossSign(spelling, strings.Repeat("q", len(name)), text) == nil {
+			if spans := m.acrossSign(spelling, text); spans != nil && m.acrossSign(others[i], text) == nil {
 				covered = append(covered, spans...)
 			}
 		}
@@ -65,8 +94,8 @@ func (m *mask) spansAsPair(v *value) (covered []span) {
 }
 
 // acrossSign returns what a match that begins by a pair's name covers of its value.
-func (m *mask) acrossSign(spelling [3]string, name, text string) []span {
-	head := spelling[0] + name + spelling[1]
-	matches := slices.DeleteFunc(m.matches(head+text+spelling[2]), func(s span) bool { return s.Start >= len(spelling[0])+len(name) })
+func (m *mask) acrossSign(spelling [3]string, text string) []span {
+	head := spelling[0] + spelling[1]
+	matches := slices.DeleteFunc(m.matches(head+text+spelling[2]), func(s span) bool { return s.Start >= len(spelling[0]) })
 	return within(matches, span{Start: len(head), End: len(head) + len(text)})
 }

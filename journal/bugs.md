@@ -10,21 +10,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A request that is saved as the cluster version rises can be stored twice](bug-first-try-at-a-change-doubles-after-upgrade.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
-- [A full store cannot erase a delete](bug-full-store-cannot-erase.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [A restored virtual machine goes unnoticed once a gateway's last batch has expired](bug-last-mark-expires-first.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
-- [A rule sees each piece of a very long line alone](bug-mask-misses-text-across-pieces.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
 - [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
-- [A rule on most fields misses a shipped record of over 8 MiB](bug-rules-miss-pieces-by-other-fields.md)
+- [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
-- [An upload that lands over 2 minutes late can follow "erased"](bug-very-late-upload-follows-erasure.md)
 
 ## Cannot be fixed
 
@@ -218,6 +215,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [With two datasets, a full disk never freed its expired lines](bug-full-disk-keeps-expired-datasets.md)
 - [Two full disks leave a shard unwritable for good, beside empty nodes](bug-full-disk-stores-no-epoch.md)
 - [Writes do not resume after two disks fill, though there is room again](bug-full-disks-block-writes.md)
+- [A full store could not erase a delete](bug-full-store-cannot-erase.md)
 - [A full store never dropped its expired lines](bug-full-store-keeps-expired-lines.md)
 - [Bytes that were garbled on their way from the store failed a later search](bug-garbled-download-fails-a-later-search.md)
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
@@ -326,11 +324,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A settings file with tens of thousands of names kept control busy](bug-many-keys-stall-control.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A chance word in masked text erases a pushed line's service](bug-mask-erases-pushed-service.md)
+- [A mask replaced a level or a host that equalled a masked value](bug-mask-hits-level-by-chance.md)
 - [A masked secret stayed in a field](bug-mask-leaves-secret-in-field.md)
+- [A masked token that ended in `=` was stored as a field's name](bug-mask-leaves-token-as-field-name.md)
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
 - [A mask misses a copy beside a full stop or a slash](bug-mask-misses-copy-in-a-path.md)
 - [A masked value stays in the field `service`](bug-mask-misses-derived-service.md)
 - [A mask misses a member whose name a label has](bug-mask-misses-member-beside-label.md)
+- [A mask missed text across two pieces of a very long line](bug-mask-misses-text-across-pieces.md)
+- [A mask with a delimiter, or over a nested object, missed a record](bug-mask-with-delimiter-misses-record.md)
 - [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)
 - [A masked field of equal value takes a stream's service](bug-masked-name-takes-pushed-service.md)
 - [Masking many names took cubic time](bug-masked-names-stall-ingest.md)
@@ -543,6 +545,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule loses an unquoted `!` term](bug-rule-loses-its-negation.md)
 - [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
 - [A rule that seems to spare a dataset is accepted](bug-rule-takes-excluded-dataset.md)
+- [A rule on most fields misses a shipped record of over 8 MiB](bug-rules-miss-pieces-by-other-fields.md)
 - [Rules miss a line that `ship` sends in pieces](bug-rules-miss-pieces-of-a-line.md)
 - [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
 - [A minority of wrong clocks moves "now"](bug-sample-of-clocks-moves-now.md)
@@ -808,6 +811,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stats values(f) by g` passes its deadline](bug-values-by-group-passes-deadline.md)
 - [`values(message)` over large lines kills every node](bug-values-of-large-lines-kill-nodes.md)
 - [A bucket with versioning kept erased text](bug-versioned-bucket-keeps-erased-text.md)
+- [An upload that landed over 2 minutes late could follow "erased"](bug-very-late-upload-follows-erasure.md)
 - [The stages after `stats` heed neither the deadline nor a client that has left](bug-where-after-stats-passes-deadline.md)
 - ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)

@@ -15,4 +15,4 @@ The wait of 2 minutes and the repeated sweeps stay, for stores that pass over th
 
 **Test.** `TestNoUploadLandsAfterItsLinesAreCalledErased` and `TestAReplicaThatWakesAfterAnErasureUploadsNoText` in `cluster/archive`, and `TestAnArchiveInSeaweedFS`.
 
-**A wrong guess.** Keeping an empty object under each failed name would need a killed node to have recorded that name.
+**Wrong guesses.** A store that refuses `If-Match` may refuse any overwriting, so there the placeholder is removed first. Keeping an empty object under each failed name would need a killed node to have recorded that name.

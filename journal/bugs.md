@@ -333,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A mask misses a member whose name a label has](bug-mask-misses-member-beside-label.md)
 - [A mask missed text across two pieces of a very long line](bug-mask-misses-text-across-pieces.md)
 - [A mask with a delimiter, or over a nested object, missed a record](bug-mask-with-delimiter-misses-record.md)
+- [A long array in a masked line filled a gateway](bug-masked-array-fills-gateway.md)
 - [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)
 - [A masked field of equal value takes a stream's service](bug-masked-name-takes-pushed-service.md)
 - [Masking many names took cubic time](bug-masked-names-stall-ingest.md)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -22,6 +24,7 @@ type cover struct {
 	// names has what is covered of the fields' names, as copies of the message's text.
 	names map[string][]span
 
+	// values are those that the message may have too.
 	values []value
 	// selectors are the fields by which the rules select lines.
 	selectors query.Fields
@@ -37,15 +40,16 @@ const leastSteps, stepsPerByte = 1 << 22, 64
 var copiedFields = []string{"host", "service", "trace_id", "span_id", unpack.LevelField, unpack.LevelOriginal}
 
 func (m *mask) cover(r *line.Record, selectors query.Fields) *cover {
-	c := &cover{message: m.spans(r.Message), fields: make([][]span, len(r.Fields)), values: valuesOf(r), selectors: selectors, steps: leastSteps + stepsPerByte*r.Size()}
+	c := &cover{message: m.spans(r.Message), fields: make([][]span, len(r.Fields)), selectors: selectors, steps: leastSteps + stepsPerByte*r.Size()}
 	var hit []value
 	var alone, paired [][]span // for each of hit
-	for _, v := range c.values {
+	for v := range valuesOf(r) {
 		if a, p := m.spans(v.text), m.spansAsPair(&v); len(a)+len(p) > 0 {
 			hit, alone, paired = append(hit, v), append(alone, a), append(paired, joined(slices.Concat(a, p)))
 			c.add(&v, paired[len(paired)-1])
 		}
 	}
+	c.coverPaddedNames(m, r)
 	if len(hit)+len(c.message) == 0 {
 		return c
 	}
@@ -55,11 +59,30 @@ func (m *mask) cover(r *line.Record, selectors query.Fields) *cover {
 	}
 	c.message = joined(c.message)
 	if len(c.message) > 0 {
+		c.values = mayBeIn(views, r)
 		c.spreadToFields(views)
 		c.spreadToNames(m, views)
 	}
 	c.spreadToCopiedFields(r.Fields)
 	return c
+}
+
+// mayBeIn returns those of a line's values that start with a word of its message, and a few more.
+func mayBeIn(views *view, r *line.Record) (values []value) {
+	hasWord := make([]bool, max(2*len(r.Message), r.Size()/8)+1)
+	slot := func(word string) *bool { return &hasWord[xxh3.HashString(word)%uint64(len(hasWord))] }
+	for view := views; view != nil; view = view.from {
+		for rest := view.text; rest != ""; {
+			word := endsWord.firstToken(rest)
+			*slot(word), rest = true, rest[len(word):]
+		}
+	}
+	for v := range valuesOf(r) {
+		if v.start == 0 || *slot(endsWord.firstToken(v.text)) {
+			values = append(values, v)
+		}
+	}
+	return values
 }
 
 func (c *cover) add(v *value, spans []span) {

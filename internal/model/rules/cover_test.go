@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -37,6 +38,7 @@ func TestAMaskCoversCopiesAndNothingElse(t *testing.T) {
 		{`(lvl|hostname)=\S+`, record("in", "lvl", "a", "level", "a", "hostname", "b", "host", "b"), record("in", "lvl", "#", "level", "#", "hostname", "#", "host", "#")},
 		{`(Basic|Bearer) \S+`, record("Basic YWbR+t/cw== status=401", "YWbR+t/cw", "=", "status", "401"), record("# status=401", "#", "#", "status", "401")},
 		{`\w{8,}=`, record("got YWbRtaWcw= n=1", "YWbRtaWcw", "", "n", "1"), record("got # n=1", "#", "", "n", "1")},
+		{`Bearer \S+`, record("in", "auth", "Bearer", "YWbRcw", "=", "ref", ""), record("in", "auth", "Bearer", "#", "=", "ref", "")},
 		{`word is \S+`, record("word is hunter=22x", "hunter", "22x"), record("#", "#", "#")},
 		{`login \S+ pin=\S+`, record("login ann pin=1234", "pin", "1234"), record("#", "pin", "#")},
 		{`\s\w*key=\S+`, record("a db_key=b", "db_key", "b"), record("a#", "db_key", "#")},
@@ -52,6 +54,18 @@ func TestAMaskCoversCopiesAndNothingElse(t *testing.T) {
 		if runOf(t, Rule{Mask: c.mask, With: new("#")}).Apply(&got); !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s on %v: got %v", c.mask, c.sent, got)
 		}
+	}
+}
+
+func TestALongArrayInAMaskedLineTakesLittleMemory(t *testing.T) {
+	r := record("upload 7 failed for ann@x", "data", "["+strings.Repeat("12,", 1<<20)+`"ann@x"]`)
+	run := runOf(t, Rule{Mask: `\w+@\w+`})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run.Apply(&r)
+	runtime.ReadMemStats(&after)
+	if took := int(after.TotalAlloc - before.TotalAlloc); took > 8*r.Size() || strings.Contains(fmt.Sprint(r), "ann") {
+		t.Errorf("%d bytes took %d", r.Size(), took)
 	}
 }
 

@@ -69,7 +69,7 @@ func (run *Run) suspects(r *line.Record) bool {
 	}
 	return masks(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
 		return run.masked.answer(f.Value, masks) || run.masked.answer(f.Name, masks) ||
-			run.paired.answer(f.Name, names) || holdsValues(f) && names(f.Value) ||
+			run.paired.answer(f.Name, names) || mayBeToken(f) || holdsValues(f) && names(f.Value) ||
 			pushed.IsHidden(f.Name) && pushed.HasNullKey(r, func(key string) bool { return run.masked.answer(key, masks) })
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 // spreadToNames covers the names of the pairs that ingest may have read from inside a secret, such as base64 with its padding.
@@ -28,13 +30,42 @@ func (c *cover) coverNamesIn(m *mask, text string, s span, values map[string]str
 		isPadded := rest == "" || strings.IndexByte(blanks+"=", rest[0]) >= 0
 		isRead := isPair && strings.HasPrefix(rest, values[name])
 		if isRead && (isPadded || firstWord < start) && !m.spells(name) && !c.describesSender(name) && !slices.Contains(copiedFields, name) {
-			if c.names == nil {
-				c.names = map[string][]span{}
-			}
-			c.names[name] = []span{{End: len(name)}}
+			c.coverName(name)
 		}
 		start += len(name)
 	}
+}
+
+// coverPaddedNames is for a record with no text of its own, where "Bearer YWJj==" has become a value and the name of the next field.
+func (c *cover) coverPaddedNames(m *mask, r *line.Record) {
+	for i, f := range r.Fields {
+		if !mayBeToken(f) || m.spells(f.Name) || c.describesSender(f.Name) {
+			continue
+		}
+		before := []string{r.Message}
+		if i > 0 {
+			before = append(before, r.Fields[i-1].Name+"="+r.Fields[i-1].Value)
+		}
+		for _, text := range before {
+			const nearBytes = 256
+			text = text[max(0, len(text)-nearBytes):] + " "
+			if slices.ContainsFunc(m.matches(text+f.Name+"="+f.Value), func(s span) bool { return s.Start < len(text)-1 && s.End >= len(text)+len(f.Name) }) && m.matches(text) == nil {
+				c.coverName(f.Name)
+			}
+		}
+	}
+}
+
+func (c *cover) coverName(name string) {
+	if c.names == nil {
+		c.names = map[string][]span{}
+	}
+	c.names[name] = []span{{End: len(name)}}
+}
+
+// mayBeToken reports whether a field may have been read from base64 with its padding.
+func mayBeToken(f line.Field) bool {
+	return (f.Value == "" || f.Value == "=") && (len(f.Name)+len("=")+len(f.Value))%4 == 0
 }
 
 // spells reports whether each run of letters in a name is in the mask's expression.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -38,13 +39,16 @@ func holdsValues(f line.Field) bool {
 	return f.Value != "" && (f.Value[0] == '[' || f.Value[0] == '{' || f.Name == unpack.ExtraFields) && !pushed.IsHidden(f.Name)
 }
 
-// valuesOf leaves out empty values, and the hidden fields that only repeat the others.
-func valuesOf(r *line.Record) (values []value) {
+// valuesOf leaves out empty values, and the hidden fields that only repeat the others. An array may have millions.
+func valuesOf(r *line.Record) iter.Seq[value] {
+	return func(yield func(value) bool) { eachValue(r, yield) }
+}
+
+func eachValue(r *line.Record, yield func(value) bool) {
+	more := true
 	for i, f := range r.Fields {
 		add := func(name, text string, start, end int) {
-			if text != "" {
-				values = append(values, value{name, text, i, start, f.Value[start:end]})
-			}
+			more = more && (text == "" || yield(value{name, text, i, start, f.Value[start:end]}))
 		}
 		if f.Name != pushed.SkeletonField && f.Name != pushed.TextField && f.Name != pushed.LabelsField {
 			add(f.Name, f.Value, 0, len(f.Value))
@@ -60,7 +64,6 @@ func valuesOf(r *line.Record) (values []value) {
 			eachScalar(f, add)
 		}
 	}
-	return values
 }
 
 // eachScalar visits the strings and numbers of a field that is JSON, at any depth, each with the last key before it.

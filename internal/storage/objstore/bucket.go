@@ -34,6 +34,8 @@ type bucket struct {
 	name, prefix string
 	// hasVersions is set once a reply shows that the bucket keeps them.
 	hasVersions atomic.Bool
+	// unfenced counts the uploads in a row that the store has taken only without a placeholder.
+	unfenced atomic.Int32
 }
 
 func openBucket(name, prefix string) (Store, error) {
@@ -70,6 +72,7 @@ func (b *bucket) put(ctx context.Context, name string, data []byte, options mini
 	defer cancel()
 	// The parts of an interrupted upload would outlast a delete, where no listing shows them.
 	options.DisableMultipart, options.SendContentMd5 = true, true
+	options.DisableContentSha256 = len(data) == 0 // Otherwise the request has no Content-Length.
 	info, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
 	b.noteVersion(info.VersionID)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {

@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +13,12 @@ import (
 
 // CreateFenced replaces an empty object, on the condition If-Match. Where the store refuses that condition, the upload is not fenced.
 func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, proceed func() error) error {
+	if b.unfenced.Load() >= tries {
+		if err := proceed(); err != nil {
+			return err
+		}
+		return b.createAnew(ctx, name, data)
+	}
 	if err := b.Create(ctx, name, nil); err != nil && !errors.Is(err, ErrExists) {
 		return err
 	}
@@ -24,10 +31,27 @@ func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, pro
 	}
 	if tag != "" {
 		if refused, err := b.fill(ctx, name, tag, data); !refused {
+			b.unfenced.Store(0)
 			return err
 		}
 	}
-	return b.put(ctx, name, data, minio.PutObjectOptions{})
+	if err = b.createAnew(ctx, name, data); err == nil {
+		b.unfenced.Add(1)
+	}
+	return err
+}
+
+// createAnew is Create, in place of any placeholder.
+func (b *bucket) createAnew(ctx context.Context, name string, data []byte) error {
+	if err := b.Remove(ctx, name); err != nil {
+		return err
+	}
+	err := b.Create(ctx, name, data)
+	if errors.Is(err, ErrExists) { // That may be a placeholder which came late.
+		_, err = b.placeholderTag(ctx, name)
+		return cmp.Or(err, ErrFenced)
+	}
+	return err
 }
 
 // fill reports whether the store refused the condition though it was true.
@@ -40,7 +64,8 @@ func (b *bucket) fill(ctx context.Context, name, tag string, data []byte) (refus
 		_, err = b.placeholderTag(ctx, name)
 		return err == nil, err
 	}
-	return reply.StatusCode == http.StatusNotImplemented || reply.Code == minio.NotImplemented, err
+	// A policy may require If-None-Match.
+	return reply.StatusCode == http.StatusForbidden || reply.StatusCode == http.StatusNotImplemented || reply.Code == minio.NotImplemented, err
 }
 
 // placeholderTag returns an empty object's ETag. It fails with ErrExists for one that has been filled.

@@ -22,13 +22,17 @@ func TestAnUploadToADirectoryEndsWithItsPlaceholder(t *testing.T) {
 }
 
 func TestAStoreThatRefusesIfMatchStillTakesUploads(t *testing.T) {
-	for _, refusal := range []int{http.StatusNotImplemented, http.StatusPreconditionFailed} {
+	for _, refusal := range []int{http.StatusNotImplemented, http.StatusPreconditionFailed, http.StatusForbidden} {
 		var filled atomic.Bool
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			w.Header().Set("ETag", `"tag"`)
 			w.Header().Set("Last-Modified", "Sat, 09 Jan 2027 00:00:00 GMT")
-			if r.Header.Get("If-Match") != "" {
+			if r.Method == http.MethodDelete {
+				w.WriteHeader(http.StatusNoContent)
+			} else if r.ContentLength < 0 {
+				w.WriteHeader(http.StatusLengthRequired)
+			} else if r.Method == http.MethodPut && r.Header.Get("If-None-Match") == "" {
 				w.WriteHeader(refusal)
 			} else if strings.Contains(string(body), "hunter2") {
 				filled.Store(true)

@@ -66,7 +66,9 @@ func TestAMaskReachesAcrossPiecesOfSyslog(t *testing.T) {
 	g := newRuled(t, bearerMask)
 	g.layout.ClusterVersion = shardmap.FifthClusterVersion
 	text, masked := bearers(2 * syslog.MaxFrameBytes)
-	converse(dial(t, (&gateway{t: t}).listen(g.ServeSyslog, intake.Port{}), nil), "<14>1 2027-01-05T10:00:00Z web app - - - opening "+text+"\n")
+	t.Run("send", func(t *testing.T) { // Its end waits for the port.
+		converse(dial(t, (&gateway{t: t}).listen(g.ServeSyslog, intake.Port{}), nil), "<14>1 2027-01-05T10:00:00Z web app - - - opening "+text+"\n")
+	})
 	expectPieces(t, g.records, "opening "+masked)
 }
 
@@ -85,11 +87,11 @@ func TestARuleSeesAFieldFarIntoALine(t *testing.T) {
 
 func TestARetryOfAPieceCrossesTheUpgrade(t *testing.T) {
 	for _, rest := range []int{0, line.MaxLineBytes} {
-		last := shipped(`{"team":"pay","msg":"` + strings.Repeat("-", parse.MaxLineBytes+rest) + `"}`)[1]
+		last := shipped(`{"team":"pay","msg":"` + strings.Repeat("-", parse.MaxLineBytes+rest) + ` last"}`)[1]
 		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
 			r.body = last
 			w.setVersion(shardmap.FourthClusterVersion)
-			w.change(`{datasets: {default: {aliases: [shop]}, pay: {}}, rules: [{match: "team:=pay", dataset: pay}]}`)
+			w.change(`{datasets: {default: {aliases: [shop]}, pay: {}, b: {}}, rules: [{match: last, dataset: b}, {match: "team:=pay", dataset: pay}]}`)
 			r.send(w.gateways[0])
 			first := w.messages()
 			w.setVersion(shardmap.FifthClusterVersion)

@@ -8,6 +8,6 @@ State: open
 
 **Cause.** The missing shard may have a first try of any date, and no [survey](first-tries.md) can rule that out. Diverting without one [stored retries twice](bug-cut-gateway-diverts-retry-by-old-rules.md).
 
-**Left to try.** Keep a survey of each shard's times from before any change.
+**Left to try.** Keep a survey of each shard's times from before any change. That alone is unsafe: the shard may have taken a batch of any date since. It would have to tell others before it confirms one outside its surveyed times.
 
 **Test.** `TestAGatewayWithNoSurveyDivertsNewLines` in `write/intake`.

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** A date is passed over inside a printed object, a pair's list or quoted sentence, or JSON behind a level, unless its name is one for the time of logging. So is one that is the subject of a record's message, or the value of a pair such as `created_at` once the message has begun.
 
-**Cost.** A log that gives its own time such a name needs `--time-field`. Gateways keep the old reading until cluster version 5, so old and new ones agree. A request with such a line whose retry crosses that very moment is [stored in both forms](one-reading.md). `ship` is not affected.
+**Cost.** A log that gives its own time such a name needs `--time-field`. Gateways keep the old reading until cluster version 5, so old and new ones agree. A retry that crosses that moment [keeps its first dates](bug-redated-retry-crosses-upgrade.md). `ship` is not affected.
 
 **Test.** `TestADateInsideAValueMovesNoLine` in `internal/write/intake`, and `TestAMentionedDateMovesNoLine` in `internal/write/ship/parse`.
 

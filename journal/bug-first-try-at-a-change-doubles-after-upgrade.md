@@ -1,13 +1,15 @@
 # A request that is saved as the cluster version rises can be stored twice
 
-State: open
+State: fixed
 
 **Found by** an independent check of clients' records, in a rolling upgrade.
 
-**How it shows.** A keyed request comes by an alias while control commits the raise to version 5. The alias later moves, and the request is sent again. It is then in both datasets. So is one that was saved just as its alias moved under version 4, and is sent again after the upgrade.
+**How it shows.** A keyed request comes by an alias while control commits the raise to version 5. The alias later moves, and the request is sent again. It is then in both datasets.
 
-**Cause.** A batch that [does not show its sender](bug-old-batch-does-not-show-its-sender.md) counts as a first try only if it arrived before the raise. That is dated before it is committed, and before gateways have it.
+**Cause.** A batch that [does not show its sender](bug-old-batch-does-not-show-its-sender.md) counted as a first try only if it arrived before the raise. That is dated before it is committed, and before gateways have it.
 
-**Left to try.** A margin after that date. It would also widen the time in which another sender's equal request is taken for a retry, and lost.
+**Fix.** Such a batch counts for 10 minutes after that date. A margin alone would take another sender's equal request for a retry, and lose it. So for an hour after the raise, even a batch that comes by its dataset's own name says so.
 
-**Test.** `TestAFirstTryThatIsSavedAsTheUpgradeCommitsIsKnownAfterAMove` in `write/intake`.
+**What is left.** A request that is saved just as its alias moves under version 4 [cannot be told](bug-old-batch-does-not-show-its-sender.md) from another sender's.
+
+**Test.** `TestAFirstTryThatIsSavedAsTheUpgradeCommitsIsKnownAfterAMove` and `TestAMovedSenderIsToldFromOneThatStayed` in `write/intake`.

@@ -11,3 +11,5 @@ State: undecidable
 A request with no tenant likewise has the IDs of a tenant's equal one from before version 4, so replicas take it for that. Other IDs would make every such sender's retry cross the upgrade.
 
 A batch of any release names only its first carrier. If that has stayed, and the same key and body come by an alias or role that has moved away, the batch is the same whether or not they came that way before. The request is stored in its new dataset.
+
+A move under version 4 is dated some milliseconds before gateways have it. A batch that arrives in between may have come by the alias, or by the dataset's name after the move. Its retry is stored anew, since the other choice could lose lines.

@@ -75,6 +75,16 @@ func (s Set) WithSeparateNames(now int64) Set {
 	return s.withRecorded(EarlierRules{SameRules: true, SharedNames: true}, now)
 }
 
+// SeparateNamesSince returns the revision of the latest WithSeparateNames, or zero if the history has none.
+func (s Set) SeparateNamesSince() Revision {
+	for _, e := range s.RuleHistory().Earlier {
+		if e.SharedNames {
+			return s.EndOf(e)
+		}
+	}
+	return Revision{}
+}
+
 func (s Set) withRecorded(e EarlierRules, now int64) Set {
 	return s.With(now, s.recording(e, now), s.find(rulesKind, rulesKind))
 }

@@ -61,6 +61,7 @@ func (s *Service) serveElastic(w http.ResponseWriter, r *http.Request) {
 func (s *Service) serveBulk(w http.ResponseWriter, r *http.Request, index string) {
 	request := bulk.Request{Index: index}
 	j := &job{protocol: "bulk", variant: index, hold: longHold, decode: request.Decode, identified: request.Identified}
+	j.rewind = func() { request = bulk.Request{Index: index} }
 	if _, refused := s.take(w, r, s.uploadOf(w, r, MaxBulkBytes), j); refused != nil {
 		writeElasticRefusal(w, refused)
 		return

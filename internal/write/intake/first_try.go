@@ -81,10 +81,7 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 	var stored *division
 	if p.mayBeRetry {
 		ways := s.earlierWays(ctx, book, p, present)
-		tries = book.divideByEach(ways, p)
-		for i := 0; p.keyed && i < len(tries); i++ {
-			tries[i].request.IsOwn = book.ownTest(tries[i].form, present.form, tries)
-		}
+		tries = book.triesBy(ways, p, present.form)
 		others := distinct(append([]division{present}, tries...))
 		if begun == nil {
 			others = slices.DeleteFunc(others, chosen.sameBatches)
@@ -114,6 +111,15 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 		chosen.request.KeepsText = tries[i].end
 	}
 	return chosen, nil
+}
+
+// triesBy returns a piece's division by each earlier way, with the test of whose a stored batch is.
+func (b *rulebook) triesBy(ways []way, p piece, present form) []division {
+	tries := b.divideByEach(ways, p)
+	for i := 0; p.keyed && i < len(tries); i++ {
+		tries[i].request.IsOwn = b.ownTest(tries[i].form, present, tries)
+	}
+	return tries
 }
 
 func (b *rulebook) divideByEach(ways []way, p piece) (divisions []division) {

@@ -282,3 +282,21 @@ func TestAChangeBesideADeadNodeHoldsNobody(t *testing.T) {
 		})
 	})
 }
+
+func TestARetryRevivesNoLinesOfARemovedDataset(t *testing.T) {
+	known.Bug(t, "bug-retry-revives-removed-dataset.md", func(t *testing.T) {
+		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.change("datasets: {a: {aliases: [shop]}, b: {}}")
+			r.send(w.gateways[0])
+			w.change("datasets: {b: {aliases: [shop]}}")
+			synctest.Wait()
+			for _, each := range w.replicas {
+				each.do(func() { clear(each.batches) })
+			}
+			r.send(w.gateways[0])
+		})
+		if batches != 0 {
+			t.Errorf("the retry makes %d batches", batches)
+		}
+	})
+}

@@ -55,6 +55,27 @@ type ownChunk struct {
 
 func (n *namer) isOwnKey() bool { return n.own != nil }
 
+// isOwnKeyWith is isOwnKey, given one more chunk.
+func (n *namer) isOwnKeyWith(chunk normal.Chunk) bool {
+	return n.isOwnKey() || ingest.CannotRecur(chunk.Records)
+}
+
+// nameChunk adds the next chunk to the request's own key, if it has one, and returns its pieceOf.
+func (s *Service) nameChunk(ctx context.Context, n *namer, chunk normal.Chunk, former []form) (request ingest.Request, p piece, _ error) {
+	keyed := n.isKeyed()
+	if !keyed && n.isOwnKeyWith(chunk) {
+		if err := s.awaitRestoredDeletes(ctx, n, chunk); err != nil {
+			return request, p, err
+		}
+		n.addToOwnKey(chunk)
+		if err := s.lookPastDeletes(ctx, n, chunk, former); err != nil {
+			return request, p, err
+		}
+	}
+	request, p = n.pieceOf(chunk, keyed)
+	return request, p, nil
+}
+
 func (n *namer) addToOwnKey(chunk normal.Chunk) {
 	n.own = append(n.own, ownChunk{chunk.Number, slices.Clone(chunk.Hash()), earliestOf(chunk.Records)})
 }

@@ -92,18 +92,3 @@ func TestNoTextReplacesATenant(t *testing.T) {
 		}
 	})
 }
-
-func TestAKeyedRetryIsStoredOnceIfTheUpgradeDatesALineOtherwise(t *testing.T) {
-	known.Bug(t, "bug-redated-retry-crosses-upgrade.md", func(t *testing.T) {
-		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-			r.body = "2026-12-24T00:00:00Z INFO paid\nINFO saved Order(date=2026-12-23T08:00:00Z)\n"
-			w.setVersion(4)
-			r.send(w.gateways[0])
-			w.setVersion(5)
-			r.send(w.gateways[1])
-			if got := w.messages(); len(got) != 2 {
-				t.Errorf("%q are stored", got)
-			}
-		})
-	})
-}

@@ -80,6 +80,8 @@ type job struct {
 	// identified, if set, reports whether every line decoded so far carries
 	// its sender's own ID. Such lines need no key to be recognised.
 	identified func() bool
+	// rewind, if set, makes identified forget the lines so far.
+	rewind func()
 	// local says that the key is the gateway's own, so no other release will see it. tried then says that it has been used.
 	local, tried bool
 	// charged is the bytes that have been counted against the rate of the sender's token.
@@ -89,6 +91,9 @@ type job struct {
 	// fates is set once the job is saved.
 	fates
 }
+
+// isKeyed reports whether the lines so far have a key, or IDs, from their sender.
+func (j *job) isKeyed() bool { return j.key != "" || j.identified != nil && j.identified() }
 
 // save normalises and writes a body, and returns the number of lines that it saved.
 func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body string) (int, error) {
@@ -139,24 +144,19 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	identified := func() bool { return j.key == "" && j.identified != nil && j.identified() }
 	j.fates = fates{}
 	docs := s.newDocuments(names, former)
+	read := readings{service: s, names: names, former: former, decode: decode, options: options, within: func() (context.Context, context.CancelFunc) {
+		return context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5)) // A request that was slow to admit or to upload still gets a fair try.
+	}}
 	sink := func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
 		}
-		// A request that was slow to admit or to upload still gets a fair try.
-		ctx, cancel := context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5))
+		ctx, cancel := read.within()
 		defer cancel()
-		keyed := j.key != "" || identified()
-		if !keyed && (names.isOwnKey() || ingest.CannotRecur(chunk.Records)) {
-			if err := s.awaitRestoredDeletes(ctx, names, chunk); err != nil {
-				return retry(err)
-			}
-			names.addToOwnKey(chunk)
-			if err := s.lookPastDeletes(ctx, names, chunk, former); err != nil {
-				return retry(err)
-			}
+		request, p, err := s.nameChunk(ctx, names, chunk, former)
+		if err != nil {
+			return retry(err)
 		}
-		request, p := names.pieceOf(chunk, keyed)
 		j.all.add(tallyOf(&request))
 		var attempt *chunkAttempt
 		if request.Digest == nil && chunk.OwnTimes { // or else a retry's records would differ
@@ -166,7 +166,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 				p = p.fixedIn(refusedIn)
 			}
 		}
-		var err error
 		if identified() {
 			err = docs.write(ctx, request, p)
 		} else {
@@ -183,7 +182,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		}
 		return nil
 	}
-	lines, err := normal.Run(options, decode, sink)
+	lines, err := read.run(sink)
 	if err == nil {
 		s.metrics.saved(j.protocol, s.config.Token(j.sender), lines-j.dropped.lines, len(body))
 		s.metrics.dropped.Add(float64(j.dropped.lines))
@@ -197,7 +196,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		hints = append(hints, refusedAs().hint())
 	}
 	if identified() { // or else a second reading would not be cut as the first was
-		hints = append(hints, docs.refused(j.destination, func(sink func(normal.Chunk) error) { _, _ = normal.Run(options, decode, sink) })...) // it ends as the sink says
+		hints = append(hints, docs.refused(j.destination, func(sink func(normal.Chunk) error) { _, _ = normal.Run(read.options, decode, sink) })...) // it ends as the sink says
 	}
 	if len(hints) > 0 {
 		s.hints.add(hints) // The refusal may move to another gateway, and its retry come back here.

@@ -3,6 +3,7 @@ package intake
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -18,10 +19,20 @@ import (
 // aliasSign tells an alias from the roles in a mark.
 const aliasSign = "="
 
+// upgradeLag is how long after the date of the upgrade to version 5 a gateway may still write batches with no mark.
+// For far longer, later gateways mark even those that come by a dataset's own name, so that none is taken for such a batch.
+const upgradeLag = 10 * time.Minute
+
 // markOf returns the field that says by which alias or roles the batches come, or else none.
 func (n *namer) markOf(f form) line.Field {
-	if f.via == "" || n.version < shardmap.FifthClusterVersion {
+	if n.version < shardmap.FifthClusterVersion {
 		return line.Field{}
+	}
+	if f.via == "" {
+		if n.local || time.Since(time.Unix(0, n.settings.SeparateNamesSince().At)) > recentUpgrade {
+			return line.Field{}
+		}
+		return line.Field{Name: pushed.ViaField, Value: aliasSign + f.dataset}
 	}
 	writing := settings.Without(n.roles, func(role string) bool { return !settings.AccessOf(n.settings, role).MayWrite(f.dataset) })
 	if len(writing) == 0 {
@@ -49,7 +60,13 @@ func (b *rulebook) ownTest(f, present form, tries []division) func(own, stored [
 		if deletion.IsBlank(&ends[0]) && deletion.IsBlank(&ends[1]) { // Deleted lines must not come back.
 			return true
 		}
-		return slices.ContainsFunc(tries, func(d division) bool { return d.form.unmarked && d.form.dataset == f.dataset && arrival < d.end.At })
+		return slices.ContainsFunc(tries, func(d division) bool {
+			until := d.end.At
+			if d.end == b.settings.SeparateNamesSince() {
+				until += int64(upgradeLag)
+			}
+			return d.form.unmarked && d.form.dataset == f.dataset && arrival < until
+		})
 	}
 }
 

@@ -1,21 +1,28 @@
-package intake
+package intake_test
 
 import (
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 func TestAFirstTryThatIsSavedAsTheUpgradeCommitsIsKnownAfterAMove(t *testing.T) {
-	known.Bug(t, "bug-first-try-at-a-change-doubles-after-upgrade.md", func(t *testing.T) {
-		old, present := form{destination: destination{dataset: "a"}, via: "=shop", unmarked: true}, form{destination: destination{dataset: "b"}, via: "=shop"}
-		raised := division{way: way{form: old}}
-		raised.end.At = time.Now().UnixNano()
-		stored := []line.Record{{Message: "paid"}}
-		if !new(rulebook).ownTest(old, present, []division{raised})(stored, stored, raised.end.At+int64(100*time.Millisecond)) {
-			t.Error("it passes for another sender's")
+	for _, sender := range []modelSender{{parameter: "shop"}, {asRole: true}} {
+		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			r = r.from(sender)
+			w.setVersion(4)
+			w.change(ledToA)
+			time.Sleep(time.Second)
+			w.latest = w.latest.Clone()
+			w.latest.Settings, w.latest.ClusterVersion = shardmap.WithUpgrade(w.latest.Settings, 4, 5, time.Now().UnixNano()), 5
+			time.Sleep(5 * time.Second) // in which nobody hears of it
+			r.send(w.gateways[0])
+			w.change(movedToB)
+			r.send(w.gateways[1])
+		})
+		if batches != 1 {
+			t.Errorf("the request of %v makes %d batches", sender, batches)
 		}
-	})
+	}
 }

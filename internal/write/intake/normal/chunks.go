@@ -24,6 +24,8 @@ type Chunk struct {
 	Long []line.Part
 	// Former lists the records that may have gained fields since cluster version 4.
 	Former []Former
+	// Redated says that gateways before cluster version 5 may give some of the input so far other times.
+	Redated bool
 	// Variant is nil as long as the input's lines and times are those that the
 	// base rules give. From then on it is a hash of them, to go into the batches'
 	// IDs, so that a batch which other rules have stored never passes for this one.
@@ -107,6 +109,7 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 	b.clock, b.decodeOTLP, b.reader.Former = options.Clock, options.DecodeOTLP, options.Former
 	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes, former: b.former}
 	b.keepsPushedText, b.keepsPushedLabels = options.KeepPushedText, options.KeepPushedLabels
+	b.reader.Redated = false
 	b.arrival, b.sendersField = options.Arrival, options.SendersField
 
 	err := decode(b)
@@ -211,6 +214,7 @@ func (b *Builder) flush(last bool) {
 		}
 		b.err = b.sink(Chunk{
 			Records: b.records, Sizes: b.sizes, Long: b.long, Former: b.former, Variant: b.variant, Number: b.number, Only: last && b.number == 0, OwnTimes: !b.borrowed,
+			Redated: b.reader.Redated || b.dismissedAhead,
 		})
 	}
 	b.number++

@@ -1,0 +1,13 @@
+# A retry is stored anew if all its lines went to a dataset that has been removed
+
+State: open
+
+**Found by** an independent check of clients' records.
+
+**How it shows.** A rule or an alias leads every line of a keyed request to one dataset. That is removed, and the request is sent again. Its lines are stored where they now lead, though they should count as dropped. 0.3.1 does the same.
+
+**Cause.** A removal erases the batches within moments, with their IDs. Only a batch in another dataset can then show that there was a first try.
+
+**Why it is left.** The cluster looks the same as if the first try had never come. Going by the lines' dates would drop backlogs that were never stored. A fix needs each removal to keep the IDs of its batches, as a delete's record does.
+
+**Test.** `TestARetryRevivesNoLinesOfARemovedDataset` in `write/intake` is expected to fail.

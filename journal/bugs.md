@@ -8,15 +8,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [A change of rules beside a missing shard refuses keyed writes](bug-change-beside-missing-shard-stops-diverting.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
-- [A request that is saved as the cluster version rises can be stored twice](bug-first-try-at-a-change-doubles-after-upgrade.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [A restored virtual machine goes unnoticed once a gateway's last batch has expired](bug-last-mark-expires-first.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
-- [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
+- [A retry is stored anew if all its lines went to a dataset that has been removed](bug-retry-revives-removed-dataset.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
 - [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
@@ -205,6 +204,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
 - [The first rule reorders an upload that is being saved](bug-first-rule-reorders-large-upload.md)
+- [A request that is saved as the cluster version rises can be stored twice](bug-first-try-at-a-change-doubles-after-upgrade.md)
 - [A message's first word becomes the line's host](bug-first-word-is-the-host.md)
 - [A flush passed a damaged copy that an earlier release had written](bug-flush-passes-copy-from-before-upgrade.md)
 - [`flush` passed an archive that `recover` could not use](bug-flush-passes-unrecoverable-archive.md)
@@ -354,6 +354,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A delete with a mistyped path writes its secret to the audit](bug-mistyped-delete-is-audited.md)
 - [Part way through an upgrade, complete counts are too high or too low once a shard is marked as strayed](bug-mixed-builds-miscount-strays.md)
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
+- [An alias that moves during an upgrade from 0.3.0 has retries stored twice](bug-move-during-upgrade-doubles-retries.md)
 - [Moving an archive made lines go cold in the one that was left](bug-move-evicts-into-the-old-archive.md)
 - [A failure during a move leaves two replicas on one machine, which acknowledges alone](bug-move-shares-a-machine.md)
 - [`status --wait` waited for a moved control member's old address](bug-moved-control-blocks-status-wait.md)
@@ -455,6 +456,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A recovered cluster surveys its shards before they have the archive](bug-recovery-leaves-empty-survey.md)
 - [After `recover`, retention lagged by the age of the last change of settings](bug-recovery-turns-retention-back.md)
 - [A recovery undid a revocation or a longer retention that had been confirmed](bug-recovery-undoes-a-confirmed-change.md)
+- [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
 - [Some 503s lack `Retry-After`, and the API's description differs from the gateway](bug-reference-contradicts-gateway.md)
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)

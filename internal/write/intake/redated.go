@@ -91,7 +91,8 @@ func (r *readings) choose(upgrade settings.Revision) (failure error) {
 	former.Former, former.Arrival, names.own = true, 0, slices.Clone(names.own)
 	_, err := r.readRest(former, func(chunk normal.Chunk) error {
 		var stored bool
-		if stored, failure = r.isStored(&names, chunk, upgrade); stored {
+		stored, failure = r.isStored(&names, chunk, upgrade)
+		if stored {
 			return errStoredFormer
 		}
 		return failure

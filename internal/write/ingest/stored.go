@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/backoff"
@@ -44,7 +45,7 @@ const (
 // inquiry is a question for each member of a shard.
 type inquiry struct {
 	msg.AskHeld
-	// screen, if set, turns an answer into a no if its payload is another sender's, or fails if it cannot tell.
+	// screen, if set, turns an answer into a no if it does not show the batch that is wanted, or fails if it cannot tell.
 	// Each answer is judged alone, since a replica that has missed a renewal has the copy of an earlier carrier.
 	screen func(*msg.Held) error
 	// patience, if set, is stopped by an Undecided answer.
@@ -52,7 +53,13 @@ type inquiry struct {
 }
 
 func (q *inquiry) admits(a *msg.Held) bool {
-	return a != nil && (a.Payload == "" || q.screen == nil || q.screen(a) == nil)
+	return a != nil && (q.screen == nil || q.screen(a) == nil)
+}
+
+// needsPayload is a screen. Every replica of every shard says yes to a batch that a delete lists, whether or not it has a copy.
+func needsPayload(a *msg.Held) error {
+	a.Any = a.Any && a.Payload != ""
+	return nil
 }
 
 // Stored reports whether the cluster has any of the batches that Write would make of a request. It says no only if no
@@ -70,16 +77,25 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	for b, records := range req.cut(fresh) {
 		refs, own[b.ID] = append(refs, b.BatchRef), records
 	}
+	// A yes with no payload, as from a delete's list, cannot show whose the batch is. It counts unless a copy shows another sender.
+	var unseen, foreign atomic.Bool
 	screen := func(a *msg.Held) error {
+		if req.IsOwn == nil {
+			return nil
+		} else if a.Payload == "" {
+			unseen.CompareAndSwap(false, a.Any)
+			return needsPayload(a)
+		}
 		stored, err := segment.DecodeBatch([]byte(a.Payload))
 		if err == nil && (len(stored) != len(own[a.ID]) || !req.IsOwn(own[a.ID], stored, a.Arrival)) {
 			a.Any, a.Expired = false, false
+			foreign.Store(true)
 		}
 		return err
 	}
 	found, err := w.find(ctx, inquiry{AskHeld: msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.IsOwn != nil}, screen: screen})
 	switch {
-	case found.Any:
+	case found.Any, err == nil && unseen.Load() && !foreign.Load():
 		return Present, nil
 	case found.Expired && err == nil:
 		return Expired, nil
@@ -110,8 +126,8 @@ func (w *Writer) IsIntact(ctx context.Context, req Request, deletes int) (intact
 
 // keepText gives a request's batch the lines of its stored copy, if there is one.
 func (w *Writer) keepText(ctx context.Context, req *Request, b *line.Batch) error {
-	found, err := w.find(ctx, inquiry{AskHeld: msg.AskHeld{Refs: []line.BatchRef{b.BatchRef}, Rules: req.KeepsText, WantPayload: true}})
-	if !found.Any || found.Payload == "" {
+	found, err := w.find(ctx, inquiry{AskHeld: msg.AskHeld{Refs: []line.BatchRef{b.BatchRef}, Rules: req.KeepsText, WantPayload: true}, screen: needsPayload})
+	if !found.Any {
 		return err
 	}
 	stored, err := segment.DecodeBatch([]byte(found.Payload))

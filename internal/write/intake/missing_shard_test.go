@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 // sendUnderKeys sends a request under each of 8 keys, and returns how many of those were saved.
@@ -113,4 +115,44 @@ func TestEveryCopyOfABatchHasOneText(t *testing.T) {
 			})
 		}
 	})
+}
+
+// answerFirstByDelete has the next question answered first by a replica that knows the stored batches only from a delete's list.
+func (w *retryWorld) answerFirstByDelete() {
+	time.Sleep(time.Minute) // for the survey
+	all, empty := w.stored(), w.replicas[2]
+	empty.do(func() { empty.listed, empty.batches = all, map[line.BatchID]line.Batch{} })
+	for _, slow := range w.replicas[:2] {
+		slow.setPaused(true)
+	}
+	time.AfterFunc(100*time.Millisecond, func() { w.setMissing(0, false) })
+}
+
+func TestADeletesListDoesNotGiveABatchAnotherText(t *testing.T) {
+	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.change("rules: [{mask: other}]")
+		r = r.dated(-time.Hour)
+		r.send(w.gateways[0])
+		w.change("rules: [{mask: card}]")
+		w.answerFirstByDelete()
+		r.send(w.gateways[0])
+		time.Sleep(time.Second)
+		if got := w.messages(); len(got) != 1 || got[0] != "paid by card" {
+			t.Errorf("%q are stored", got)
+		}
+	})
+}
+
+func TestADeletesListDoesNotMakeAnotherSendersBatchAFirstTry(t *testing.T) {
+	batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.change(ledToA)
+		r.from(modelSender{parameter: "a"}).send(w.gateways[0])
+		w.change(movedToB)
+		w.answerFirstByDelete()
+		r.from(modelSender{parameter: "shop"}).send(w.gateways[0])
+		time.Sleep(time.Second)
+	})
+	if batches != 2 {
+		t.Errorf("two senders make %d batches", batches)
+	}
 }

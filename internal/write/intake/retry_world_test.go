@@ -65,6 +65,8 @@ type modelReplica struct {
 	// rules has its own revision, and those of the others as of its last pull.
 	rules   [shardmap.Copies]settings.Revision
 	horizon int64
+	// listed has the batches of which a delete lists some line.
+	listed map[line.BatchID]line.Batch
 	// lacksDelete says that the record of the last one has yet to come.
 	lacksDelete bool
 	paused      bool
@@ -237,6 +239,9 @@ func (r *modelReplica) held(m *msg.AskHeld) *msg.Held {
 		return &msg.Held{Surveys: r.surveys.Bytes()}
 	}
 	answer := &msg.Held{Proven: true, Rules: r.rules[r.slot], Settled: slices.MinFunc(r.rules[:], settings.Revision.Compare)}
+	for _, b := range r.listed {
+		answer.Any = answer.Any || slices.Contains(m.Refs, b.BatchRef)
+	}
 	for _, b := range r.batches {
 		if asked := slices.Contains(m.Refs, b.BatchRef); asked && m.Intact > 0 && r.lacksDelete {
 			answer.Undecided = true

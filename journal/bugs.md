@@ -337,6 +337,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)
 - [A masked field of equal value takes a stream's service](bug-masked-name-takes-pushed-service.md)
 - [Masking many names took cubic time](bug-masked-names-stall-ingest.md)
+- [After a delete and a new mask, a retry gives one line two texts](bug-masked-retry-after-delete-splits-text.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [Members never heard control's new addresses](bug-members-never-hear-controls-addresses.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/storage/store"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -168,22 +169,6 @@ func TestRebootedReplicaBesideAPausedOne(t *testing.T) {
 	s.expectComplete()
 }
 
-// expectCompleteWithout pauses a peer of a's. If a only then reads its damage, that makes two faults, so it is repaired first.
-func (s *shard) expectCompleteWithout(peer *clustertest.Member) {
-	s.t.Helper()
-	clustertest.Eventually(s.t, "a complete answer", func() error {
-		if said := s.a.Output(); strings.LastIndex(said, "replica is proven") < strings.LastIndex(said, "replica is damaged") {
-			peer.Resume()
-			return errors.New("a is not proven since its damage")
-		}
-		peer.Pause()
-		if summary := s.search(20 * time.Second); summary.Status != api.Complete {
-			return fmt.Errorf("%+v", summary)
-		}
-		return nil
-	})
-}
-
 // In each case the lines of the second save are on a and b alone, until a's disk
 // is hurt. So a and c must not answer without b, and must once they have had it.
 func TestHurtDisk(t *testing.T) {
@@ -201,7 +186,7 @@ func TestHurtDisk(t *testing.T) {
 			s.restart(s.a)
 			s.c.Kill()
 			s.save(70_000) // enough to seal a segment
-			clustertest.Eventually(t, "a segment", func() error { _, err := findFile(s.a.Dir, "*.seg"); return err })
+			clustertest.Eventually(t, "a segment", func() error { return listsASegment(t, s.a.Dir) })
 
 			s.a.Kill()
 			hurt(s, rollBack)
@@ -209,15 +194,23 @@ func TestHurtDisk(t *testing.T) {
 			s.a.Start()
 			s.c.Start()
 			s.control((*clustertest.Member).Resume)
-			s.expectMissing()
+			clustertest.Eventually(t, "the damage to be read", func() error { // or it would add to a later fault
+				s.expectMissing()
+				if name == "flipped segment" && !strings.Contains(s.a.Output(), "replica is damaged") {
+					return errors.New("it is not logged")
+				}
+				return nil
+			})
 
 			s.b.Resume()
 			s.WaitHealthy()
 			s.expectComplete()
-			s.expectCompleteWithout(s.c)
+			s.c.Pause()
+			s.expectComplete()
 			s.c.Resume()
 			s.WaitHealthy()
-			s.expectCompleteWithout(s.b)
+			s.b.Pause()
+			s.expectComplete()
 		})
 	}
 }
@@ -288,6 +281,25 @@ func findFile(dir, pattern string) (string, error) {
 		return "", fs.ErrNotExist
 	}
 	return paths[0], nil
+}
+
+// listsASegment returns nil once a replica's log lists a segment. Until then, a restart would not use the segment's file.
+func listsASegment(t *testing.T, dir string) error {
+	copied := t.TempDir()
+	if err := os.CopyFS(copied, os.DirFS(filepath.Join(dir, "shards", "0"))); err != nil {
+		return err
+	}
+	shared := store.NewShared(store.SharedConfig{Manual: true})
+	defer shared.Close()
+	s, err := shared.Open(copied, nil)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if _, ok := s.SegmentAfter(0); !ok {
+		return errors.New("the log lists none")
+	}
+	return s.Damage() // A salvage takes unlisted files too.
 }
 
 // flipBit damages a replica's file, some way through it.

@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** An answer that stays partial for want of the standing is that much later.
 
-**Test.** `TestANodeThatRecoveredControlNeverHeardOfCanReturn` in `cluster/control`, which showed it only now and then.
+**Test.** `TestAReadWaitsBrieflyForTheStanding` in `cluster/agent`, and `TestANodeThatRecoveredControlNeverHeardOfCanReturn` in `cluster/control`, which showed it only now and then.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,6 +66,36 @@ func TestWhenNodesAloneKeepAGatewaysStanding(t *testing.T) {
 				if got, vouches := w.gateway.HasStanding(), w.vouchesWithin(0); got != c.want || !vouches {
 					t.Fatalf("%s: it has its standing: %t, and its lease: %t", name, got, vouches)
 				}
+			}
+		})
+	}
+}
+
+func TestAReadWaitsBrieflyForTheStanding(t *testing.T) {
+	for name, c := range map[string]struct {
+		cutFor, patience, within time.Duration
+		want                     bool
+	}{
+		"the last node returns": {cutFor: 300 * time.Millisecond, patience: 8 * time.Second, within: 600 * time.Millisecond, want: true},
+		"it stays away":         {cutFor: time.Hour, patience: 8 * time.Second, within: time.Second},
+		"with much time":        {cutFor: time.Hour, patience: time.Minute, within: 2 * time.Second},
+		"with no time":          {cutFor: time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := sixNodes()
+			m.ClusterVersion = shardmap.FifthClusterVersion
+			w, stop := startLeaseWorld(m, make([]time.Duration, 6))
+			defer stop()
+			w.cut[0].Store(true)
+			time.Sleep(3 * time.Second)
+			defer time.AfterFunc(c.cutFor, func() { w.cut[0].Store(false) }).Stop()
+
+			ctx, cancel := context.WithTimeout(t.Context(), c.patience)
+			defer cancel()
+			began := time.Now()
+			err := w.gateway.VouchForRead(ctx)
+			if got, took := w.gateway.HasStanding(), time.Since(began); err != nil || got != c.want || took > c.within {
+				t.Errorf("%s: after %v it has its standing: %t, and the error is %v", name, took, got, err)
 			}
 		})
 	}

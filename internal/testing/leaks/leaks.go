@@ -15,8 +15,12 @@ var runtimesOwn = []goleak.Option{
 	goleak.IgnoreAnyFunction("runtime.runFinalizers"),
 }
 
+// lingering is net/http's sleep of 500 ms before it closes a connection that has unread bytes.
+// No server can end it or wait for it, and the check waits for only 430 ms.
+var lingering = goleak.IgnoreAnyFunction("net/http.(*conn).closeWriteAndWait")
+
 // Main runs a package's tests, and then checks that every goroutine has ended.
 // Call it from TestMain.
 func Main(m *testing.M) {
-	goleak.VerifyTestMain(m, runtimesOwn...)
+	goleak.VerifyTestMain(m, append(runtimesOwn, lingering)...)
 }

@@ -1,6 +1,9 @@
 package leaks
 
 import (
+	"io"
+	"net"
+	"net/http"
 	"runtime"
 	"strings"
 	"testing"
@@ -49,5 +52,29 @@ func TestAGoroutineThatIsLeftIsALeak(t *testing.T) {
 
 	if err := goleak.Find(runtimesOwn...); err == nil || !strings.Contains(err.Error(), t.Name()) {
 		t.Errorf("got %v, want this test's goroutine", err)
+	}
+}
+
+func TestAConnectionThatNetHTTPIsClosingIsNoLeak(t *testing.T) {
+	before := goleak.IgnoreCurrent()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := &http.Server{Handler: http.NotFoundHandler(), ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(conn, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9000000\r\n\r\n")
+	if reply, err := io.ReadAll(conn); len(reply) == 0 {
+		t.Fatalf("no reply: %v", err)
+	}
+	server.Close()
+
+	if err := goleak.Find(append(runtimesOwn, before, lingering)...); err != nil {
+		t.Errorf("taken for a leak: %v", err)
 	}
 }

@@ -11,9 +11,11 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/connlimit"
+	"github.com/shardlight/shardlight/internal/testing/fakewire"
 )
 
 // port serves /logs and /form, which read their bodies, and /held, which then
@@ -28,6 +30,11 @@ func startPort(t *testing.T, maxConnections int) port {
 	if err != nil {
 		t.Fatal(err)
 	}
+	servePort(t, listener, maxConnections)
+	return port{t, listener.Addr().String()}
+}
+
+func servePort(t *testing.T, listener net.Listener, maxConnections int) {
 	read := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		if r.URL.Path == "/held" {
@@ -40,7 +47,6 @@ func startPort(t *testing.T, maxConnections int) port {
 	mux.Handle("/", LetInWhole(read))
 	server, _ := (&Env{Log: slog.New(slog.DiscardHandler)}).ServeHTTP(listener, maxConnections, mux)
 	t.Cleanup(func() { server.Close() })
-	return port{t, listener.Addr().String()}
 }
 
 func (p port) dial(ip string) net.Conn {
@@ -107,10 +113,25 @@ func TestOneAddressMayFillAPortButNotShutIt(t *testing.T) {
 	}
 }
 
+// On a real clock, a slow machine would reach bodyTimeout, which closes the spared requests too.
 func TestOnlyHalfSentRequestsAreClosedForMemory(t *testing.T) {
+	synctest.Test(t, floodWithHalfSentForms)
+}
+
+func floodWithHalfSentForms(t *testing.T) {
 	const mib = 1 << 20
-	p := startPort(t, 1024)
-	dial := func() net.Conn { return p.dial("127.0.0.1") }
+	listener := fakewire.NewListener()
+	t.Cleanup(func() { time.Sleep(time.Second) }) // net/http lingers before it closes a connection.
+	servePort(t, listener, 1024)
+	dial := func() net.Conn {
+		conn, err := listener.Dial(t.Context(), "", "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		_ = conn.SetDeadline(time.Now().Add(time.Minute))
+		return conn
+	}
 	idle, running := dial(), dial()
 	if ask(idle, "/form", mib) != http.StatusOK || ask(running, "/held", mib) != http.StatusOK {
 		t.Fatal("a whole form was refused")

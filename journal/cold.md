@@ -66,7 +66,7 @@ Three shards were then tried on four cores, with the same store and proxy. The c
 | every member is killed under load, and a new cluster serves the last hour | 4.5 s | 1,171 | 7.5 MB |
 | reading it all back: each of 643,800 flushed lines once, but for the 13 that were deleted | 3 s | 1,718 | 26 MB |
 
-While the proxy failed, cut or held up one request in ten, nine counts of all 1,200 segments were each partial at their 5 s, and none was empty.
+While the proxy failed, cut or held up one request in ten, nine counts of all 1,200 segments were each partial at their 5 s, and none was empty. Such reads are [now raced](bug-cold-read-waits-for-one-request.md).
 
 The main job was run 40 times a second on 2M container lines, for 15 s at a time. No answer was wrong.
 

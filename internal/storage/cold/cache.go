@@ -6,13 +6,11 @@ package cold
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/contain"
-	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -26,8 +24,8 @@ const (
 	partBytes, maxParts, maxSmallReads = 8 << 20, 16, 64
 	// maxFiles bounds the file descriptors, and the segments' directories in memory.
 	maxFiles = 512
-	// A request is made up to tries times, and a download takes at most maxDownload.
-	tries, maxDownload = 3, time.Minute
+	// maxDownload bounds the time of a download.
+	maxDownload = time.Minute
 )
 
 // Cache keeps the blocks of a node's cold segments that were read last. It is safe for concurrent use.
@@ -37,7 +35,7 @@ type Cache struct {
 	dir               string
 	maxBytes          int64
 	pages             *segment.Cache
-	parts, smallReads chan struct{}
+	parts, smallReads *lane
 
 	// Requests and Downloaded count the reads of the store, and their bytes.
 	Requests, Downloaded atomic.Int64
@@ -52,7 +50,7 @@ type Cache struct {
 func NewCache(dir string, maxBytes int64, pages *segment.Cache) *Cache {
 	return &Cache{
 		dir: dir, maxBytes: maxBytes, pages: pages, files: map[*file]struct{}{},
-		parts: make(chan struct{}, maxParts), smallReads: make(chan struct{}, maxSmallReads),
+		parts: newLane(maxParts, maxParts/4), smallReads: newLane(maxSmallReads, maxSmallReads),
 	}
 }
 
@@ -110,29 +108,4 @@ func underWay(d *segment.Download) bool {
 	default:
 		return true
 	}
-}
-
-// request makes one read of the store, of so many bytes, once it has its turn.
-func (c *Cache) request(ctx context.Context, bytes int64, read func() error) (err error) {
-	slots := c.parts
-	if bytes <= smallMisses*blockBytes {
-		slots = c.smallReads
-	}
-	select {
-	case slots <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	defer func() { <-slots }()
-	for range tries {
-		c.Requests.Add(1)
-		err = read()
-		if err == nil {
-			c.Downloaded.Add(bytes)
-		}
-		if err == nil || errors.Is(err, objstore.ErrAbsent) || ctx.Err() != nil {
-			break
-		}
-	}
-	return err
 }

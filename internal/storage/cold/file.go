@@ -134,9 +134,9 @@ func (f *file) fetch(ctx context.Context, from, to int) error {
 	const downloads = 4
 	var data []byte
 	for range downloads {
-		err := f.shard.cache.request(ctx, bytes, func() (err error) {
-			data, err = f.files.Read(ctx, f.about, offset, bytes)
-			return err
+		var err error
+		data, err = request(ctx, f.shard.cache, bytes, func(ctx context.Context) ([]byte, error) {
+			return f.files.Read(ctx, f.about, offset, bytes)
 		})
 		if err != nil {
 			return err

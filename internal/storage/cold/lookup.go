@@ -70,13 +70,12 @@ func (s *Shard) lookUp(c *Catalog, x *catalog.Index, key uint64) *lookup {
 }
 
 func (s *Shard) readIndex(ctx context.Context, c *Catalog, x *catalog.Index, key uint64) (names []string, err error) {
-	var numbers []int
-	err = s.cache.request(ctx, min(idindex.PageBytes, x.Bytes), func() error {
+	numbers, err := request(ctx, s.cache, min(idindex.PageBytes, x.Bytes), func(ctx context.Context) ([]int, error) {
 		page, err := c.ReadPages(ctx, x, x.Layout().PageOf(key), 1)
-		if err == nil {
-			numbers, err = x.Layout().Find(key, page)
+		if err != nil {
+			return nil, err
 		}
-		return err
+		return x.Layout().Find(key, page)
 	})
 	if catalog.IsDamage(err) {
 		latest, err := s.latest()

@@ -92,7 +92,7 @@ Each is one run, on 3 shards with 1.5 million groups, with all members on 3 core
 
 - [Working in bulk](statistics-bulk.md) has what still misses half of ClickHouse's CPU.
 - Turns are a gateway's, so many gateways can still crowd a node. A sum is known to be large only after its first search of the range. Without turns, nodes peaked at 790 MiB under 32 sums.
-- A sum of several ranges waits for a dead shard in the first, and may then lack the time for the others. It is partial either way, but then names every shard.
+- A sum of several ranges waits in the first for a shard that is [connected and silent](bug-large-sum-waits-for-dead-shard.md), and may then lack the time for the others. It is partial either way, but then names every shard.
 - One goroutine merges a question's pages, at about 150 ns a cell. Stages other than a first `where` take 1.5 µs a row.
 - Nothing was measured on several machines. The simulation asks no statistics.
 

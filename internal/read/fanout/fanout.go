@@ -195,6 +195,12 @@ func (f *Fanout) Exclude(reason string, shards ...line.ShardID) {
 	f.act()
 }
 
+// ExcludeUnreachable is scatter.Scatter.ExcludeUnreachable.
+func (f *Fanout) ExcludeUnreachable() {
+	f.scatter.ExcludeUnreachable(Now())
+	f.act()
+}
+
 // Suspended says that the caller was away for d, which is no fault of the shards.
 func (f *Fanout) Suspended(d time.Duration) { f.scatter.Suspended(d) }
 

@@ -23,6 +23,7 @@ package scatter
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -274,6 +275,16 @@ func (s *Scatter) Exclude(id line.ShardID, reason string, now Time) {
 	}
 	sh.excluded, sh.trouble = true, reason
 	s.actions = append(s.actions, Action{Verb: Exclude, Shard: id})
+}
+
+// ExcludeUnreachable gives up on each shard that owes an answer, and has no replica connected.
+func (s *Scatter) ExcludeUnreachable(now Time) {
+	isUp := func(node *Node) bool { return node.up.Load() }
+	for i := range s.shards {
+		if sh := &s.shards[i]; sh.open && sh.inFlight() == 0 && !slices.ContainsFunc(s.config.Replicas(sh.id), isUp) {
+			s.giveUp(sh, now)
+		}
+	}
 }
 
 // Abandon ends every round without an answer, and excludes no shard.

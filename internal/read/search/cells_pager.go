@@ -104,6 +104,7 @@ func (p *pager) beginSharing() {
 func (p *pager) sumRange() error {
 	c, g := p.call, p.group
 	for {
+		waitUntil := p.spareLaterRanges()
 		if !p.firsts.settled && g.owed[p.firsts.part] == 0 {
 			if err := p.firsts.await(); err != nil {
 				return err
@@ -134,6 +135,7 @@ func (p *pager) sumRange() error {
 		case !p.firsts.settled && now < p.mergeFrom:
 			until = p.mergeFrom
 		}
+		until = min(until, waitUntil)
 		if c.sumUntil != 0 {
 			until = min(until, c.sumUntil)
 		}
@@ -144,6 +146,18 @@ func (p *pager) sumRange() error {
 			return err
 		}
 	}
+}
+
+// spareLaterRanges gives up on dead shards after a quarter of the timeout, if other ranges wait for this one. It returns when to look again.
+func (p *pager) spareLaterRanges() (next scatter.Time) {
+	budget := p.call.Budget
+	if p.table.To != agg.LastPlace {
+		if impatient := budget.Arrival + budget.Timeout/4; fanout.Now() < impatient {
+			return impatient
+		}
+		p.call.Fanout.ExcludeUnreachable()
+	}
+	return budget.Deadline()
 }
 
 // joinFirstPages takes the first pages that are due into the range at hand.

@@ -118,6 +118,26 @@ func TestADeadShardDoesNotHoldUpTheOthersPages(t *testing.T) {
 	})
 }
 
+func TestADeadShardLeavesTimeForTheOtherRanges(t *testing.T) {
+	t.Parallel()
+	config := rigConfig{shards: 4, perMachine: 2, pagerBytes: 20 << 10, wrap: onPages(func(m *msg.Count) {
+		m.Page.Bytes = 3000
+		if m.Page.Later && m.Shard == 0 {
+			time.Sleep(500 * time.Millisecond)
+		}
+	})}
+	onFakeClock(t, config, func(t *testing.T, r *rig) {
+		saveGroups(r, 500, 2)
+		for _, kill := range r.kill[3:] {
+			kill()
+		}
+		s := r.stats("q", "* | stats sum(n) by id", "timeout", "10s")
+		if expectEveryRow(t, s, 500, "sum(n)", 3); !slices.Equal(missingShards(s.Summary), []int{3}) {
+			t.Errorf("%+v", s.Summary)
+		}
+	})
+}
+
 // The stand-in's copy is counted, since the home's first page lacks the batch. A later page has it, from a replica with a newer snapshot.
 func TestACopyThatReachesItsHomeBetweenPagesCountsOnce(t *testing.T) {
 	t.Parallel()

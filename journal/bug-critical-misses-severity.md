@@ -11,6 +11,7 @@ State: fixed
 **Fix.** The filter also takes a `fatal` line that has the word under any name for a level. Ingest and queries share that list.
 A stored delete is spelled out, so it keeps its meaning. A rule is stored as typed, so it takes no more lines than before, and a drop also needs the search's reading to match.
 That divides a request otherwise, so until cluster version 5 a keyed request is first divided as an earlier gateway would.
+After `stats` or `fields` only the stored level may be left, so a filter there gets the hint.
 
 **Rejected by reasoning.** With the search's reading alone, an upgrade would make `level:critical` drop or route more lines, and `-level:critical` mask fewer.
 

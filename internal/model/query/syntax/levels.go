@@ -21,7 +21,9 @@ var levelWord = regexp.MustCompile(`\\?[\pL\d]+`)
 // levelHints returns the hints for filters on a level that is stored in another spelling, but for the served words.
 func (q *Query) levelHints(served map[string]bool) []api.Hint {
 	var named, numbered []edit
-	for _, m := range q.mentions {
+	filters := slices.Concat(q.mentions, q.ofColumns)
+	slices.SortStableFunc(filters, func(a, b mention) int { return a.Start - b.Start })
+	for _, m := range slices.CompactFunc(filters, func(a, b mention) bool { return a.Start == b.Start }) {
 		if m.Name != "level" {
 			continue
 		}

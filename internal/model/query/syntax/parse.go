@@ -49,9 +49,11 @@ type Query struct {
 	statsAt, lateTopAt, subqueryAt int
 
 	mentions []mention
-	made     []MadeField
-	amounts  []amount
-	timed    []string
+	// ofColumns has the filters on rows, which mentions lacks.
+	ofColumns []mention
+	made      []MadeField
+	amounts   []amount
+	timed     []string
 	// asTyped has the nodes that are a term's second reading, as pasted text.
 	asTyped     []*query.Node
 	ambiguities []ambiguity
@@ -90,6 +92,7 @@ func (p *parser) parse() (*Query, error) {
 	if p.rest() != "" {
 		return nil, p.errorAt(p.at, `this ")" closes nothing; to search for it, put the text in quotes`)
 	}
+	q.ofColumns = p.ofColumns
 	q.mentions, q.amounts, q.asTyped, q.subqueryAt = append(p.mentions, p.inner...), p.amounts, p.asTyped, p.subqueryAt
 	q.ambiguities = p.ambiguities
 	slices.SortStableFunc(q.mentions, func(a, b mention) int { return a.Start - b.Start })
@@ -137,6 +140,8 @@ type parser struct {
 	forRule bool
 	scope
 	progress
+	// ofColumns is that of the Query.
+	ofColumns []mention
 	// inner has the mentions inside subqueries.
 	inner                  []mention
 	subqueries, subqueryAt int

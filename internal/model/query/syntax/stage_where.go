@@ -34,6 +34,7 @@ func (p *parser) parseCondition(q *Query, start int) (*query.Node, error) {
 			if err := p.checkColumn(m.Name, m.Start); err != nil {
 				return nil, err
 			}
+			p.ofColumns = append(p.ofColumns, m)
 		case q.MayMake(m.Name) && !m.MayBeText:
 			q.made = append(q.made, MadeField{Name: m.Name, Before: p.src[p.start:start]})
 		}

@@ -19,8 +19,32 @@ func (q *Query) ToRun() *query.Plan {
 // WithStoredLevels is ToRun, with the hints for the filters that may still miss lines.
 func (q *Query) WithStoredLevels() (*query.Plan, []api.Hint) {
 	plan, served := q.widenLevels(otherLevelNames)
+	forgetUnseen(served, q.Plan)
 	return plan, q.levelHints(served)
 }
+
+// forgetUnseen removes the words that a plan tests where only the stored level is left: in rows, or after a fields stage.
+func forgetUnseen(served map[string]bool, p *query.Plan) {
+	late := &query.Plan{Filter: query.Everything(), Table: p.Table}
+	if at := slices.IndexFunc(p.Stages, func(s query.LineStage) bool { _, keeps := s.(*query.Keep); return keeps }); at >= 0 {
+		late.Stages, late.Aggregate = p.Stages[at:], p.Aggregate
+	}
+	late.MapLeaves(func(leaf *query.Node) *query.Node {
+		if word := strings.ToLower(leaf.WholeValue()); leaf.Field == unpack.LevelField && served[word] && !isFormOfUsual(word) {
+			delete(served, word)
+		}
+		return leaf
+	})
+	p.MapLeaves(func(leaf *query.Node) *query.Node {
+		if leaf.Subquery != nil {
+			forgetUnseen(served, leaf.Subquery)
+		}
+		return leaf
+	})
+}
+
+// isFormOfUsual holds for warning, wrn and w, which are the word warn. critical and notice are other words, whose lines are only some of fatal's and info's.
+func isFormOfUsual(word string) bool { return usualOf(word)[0] == word[0] }
 
 // ToRunAsRule is ToRun for a rule at ingest. It does not look under a level's other names, since a rule is
 // stored as it was typed, and an upgrade must not make it take more lines.
@@ -49,8 +73,7 @@ func (q *Query) widenLevels(otherNames []string) (_ *query.Plan, served map[stri
 			return leaf
 		}
 		served[word] = true
-		// warning, wrn and W are the word warn. critical and notice are other words, whose lines are only some of fatal's and info's.
-		if usual[0] == word[0] {
+		if isFormOfUsual(word) {
 			return query.AnyOf(leaf, inAnyField(usual, unpack.LevelField))
 		}
 		sent := query.AnyOf(leaf, inAnyField(word, unpack.LevelOriginal))

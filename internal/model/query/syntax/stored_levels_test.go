@@ -46,6 +46,20 @@ func TestALevelIsFoundAsItWasSent(t *testing.T) {
 	}
 }
 
+func TestALevelKeepsItsHintWhereTheSendersWordIsGone(t *testing.T) {
+	for source, hinted := range map[string]bool{
+		"* | stats count() by level | where level:critical": true, "* | fields level | where level:notice": true,
+		"host:in(* | stats count() by host, level | where level:critical | fields host)": true,
+		"* | stats count() by level | where level:warning":                               false,
+		"level:critical | fields level":                                                  false,
+		"* | stats count() if (level:critical)":                                          false,
+	} {
+		if _, hints := MustParse(source).WithStoredLevels(); (hints != nil) != hinted {
+			t.Errorf("%s has the hints %v", source, hints)
+		}
+	}
+}
+
 func TestStoredLevelsKeepTheRestOfAQuery(t *testing.T) {
 	const stages = ` | json | extract /a(?P<b>.)/ | where "b":"c" | stats count() by level | top 3`
 	if sent, _ := MustParse("level:W" + stages).WithStoredLevels(); sent.String() != `("level":"W" OR "level"=="warn")`+stages {

@@ -16,7 +16,7 @@ set aside a frame of 1 MiB, so its frames are now at most 16 KiB, as on the gRPC
 
 **What was tried.** Charging a request while its handler ran, or until its context ended, missed the wait, which comes after both.
 
-**What stays.** A client with a valid token is counted as before. Charging it so would close honest senders, whose bodies arrive just ahead of being let in.
+**What stays.** A client with a valid token is [counted as before](bug-admitted-http2-headers-are-undercounted.md). Charging it so would close honest senders, whose bodies arrive just ahead of being let in.
 
 **Cost.** If over about 500 new HTTP/2 connections are all between their first large request and its admission, the oldest is closed. Uploads over HTTP/2 come in smaller frames, which was not timed.
 

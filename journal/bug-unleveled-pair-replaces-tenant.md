@@ -10,6 +10,13 @@ State: open
 
 **What failed.** The header was made to replace any `tenant` that came from the message. An independent test found that this discarded an application's own member, from logfmt lines and from JSON inside a container's record. Masks and deletes on it then missed lines, so it was taken back.
 
-**Left to try.** Keep both values, as a repeated name does. That must not change the line's ID.
+Keeping both values, as `["acme","shop"]`, was built and run on a cluster. `tenant:shop` then found the lines, but four other things went wrong:
+
+- A stored rule that drops `tenant:shop noise` dropped a line that it had kept.
+- A mask for `-tenant:shop` let a secret through.
+- LogQL's `{tenant="acme"}` found nothing.
+- `stats count() by tenant` had a row for the array, and none for either tenant.
+
+**Left to try.** A name of its own for the header's value. One name cannot serve both.
 
 **Test.** `TestNoTextReplacesATenant` in `internal/write/intake`.

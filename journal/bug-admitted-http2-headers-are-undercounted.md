@@ -1,0 +1,15 @@
+# A client with a token can pass a port's memory with half-sent HTTP/2 headers
+
+State: open
+
+**Found by** a review of [the fix for strangers](bug-http2-headers-are-undercounted.md).
+
+**How it shows.** Connections that have each been let in once hold headers that may decode to 128 MiB, and none is closed. Only the port's limit on connections bounds that, at 128 KiB of headers each.
+
+**Cause.** `connlimit` sees bytes beneath TLS, and `net/http` shows no header until all are whole. So such a connection is charged what it sent, and nothing while it has a request running.
+
+**Rejected by reasoning.** Charging it as a stranger would close honest senders, whose bodies arrive just ahead of being let in, and whose pings add up. One open request would also avoid the charge.
+
+**Left to try.** Follow the frames above TLS, and charge only while a block of headers is open.
+
+**Test.** `TestAnAdmittedClientsHalfSentHeadersAreCountedAsDecoded` in `internal/base/connlimit`.

@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Open
 
+- [A client with a token can pass a port's memory with half-sent HTTP/2 headers](bug-admitted-http2-headers-are-undercounted.md)
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [A change of rules beside a missing shard refuses keyed writes](bug-change-beside-missing-shard-stops-diverting.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
@@ -131,6 +132,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A line loses its only date, if the object that has it has no message or level](bug-clock-head-loses-its-date.md)
 - [If every clock jumps ahead while control is down, retention deletes lines early](bug-clocks-jump-unseen.md)
 - [A cloned node keeps outdating the real one, and `status --wait` passes](bug-clone-takes-a-running-nodes-place.md)
+- [A store that spoils one request in ten makes every large cold search partial](bug-cold-read-waits-for-one-request.md)
 - [A resend of cold lines is stored twice if the rules have changed](bug-cold-resend-across-rules.md)
 - [With the documented configuration, the Collector drops a backlog of long lines](bug-collector-drops-a-backlog.md)
 - [`ship` stores a container's lines hours or decades from the runtime's time](bug-container-lines-get-wrong-times.md)
@@ -266,6 +268,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [klog lines that `ship` sends have no level](bug-klog-has-no-level.md)
 - [One large machine's wrong clock makes a new retention delete new lines](bug-large-machine-sets-the-horizon.md)
 - [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
+- [A large sum names every shard as missing if one is dead](bug-large-sum-waits-for-dead-shard.md)
 - [An object's last other copy could go while nobody knew it to be sound](bug-last-copy-goes-unchecked.md)
 - [A retry across the upgrade is stored twice if a rule goes by a newly read field](bug-late-pairs-double-retry-under-rules.md)
 - [A node that pauses briefly moves "now", and a search lacks a line that was just saved](bug-late-reading-moves-now.md)

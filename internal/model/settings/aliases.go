@@ -1,12 +1,13 @@
 package settings
 
 import (
+	"cmp"
 	"slices"
 
 	"go.yaml.in/yaml/v4"
 )
 
-// maxExpandedBytes bounds a file with its aliases written out. The YAML package counts only their nodes.
+// maxExpandedBytes bounds a file with its aliases written out.
 const maxExpandedBytes = 8 << 20
 
 // maxKeys is more than any section may have. The YAML package compares each pair of a mapping's keys.
@@ -18,24 +19,24 @@ var ownTags = []string{"!!str", "!!int", "!!float", "!!bool", "!!null", "!!times
 // sizes has the bytes that each anchored node stands for.
 type sizes map[*yaml.Node]int
 
-// of measures a node without following its aliases, since an anchor comes before them.
+// of measures a node, and puts in the place of each alias the node that it names. An anchor comes before its aliases.
 func (anchors sizes) of(node *yaml.Node) (int, error) {
 	size := 1 + len(node.Value) + len(node.Tag) + anchors[node.Alias]
 	if node.Kind == yaml.MappingNode && len(node.Content) > 2*maxKeys {
 		return 0, errorAt(node.Line, "%d entries are more than any section may have", len(node.Content)/2)
 	}
-	if err := refuseRepeatedKey(node); err != nil {
-		return 0, err
+	if node.Kind == yaml.AliasNode && anchors[node.Alias] == 0 {
+		return 0, errorAt(node.Line, "the anchor %.80q contains itself", node.Value)
 	}
 	if node.Tag != "" && !slices.Contains(ownTags, node.Tag) {
 		return 0, errorAt(node.Line, "YAML takes %.80q for a tag, and would leave it out: put the whole value in quotes", node.Tag)
 	}
-	for _, child := range node.Content {
+	for i, child := range node.Content {
 		more, err := anchors.of(child)
 		if err != nil {
 			return 0, err
 		}
-		size += more
+		size, node.Content[i] = size+more, cmp.Or(child.Alias, child)
 		if size > maxExpandedBytes {
 			return 0, errorAt(child.Line, "with its aliases written out, the file is over %d MiB", maxExpandedBytes>>20)
 		}
@@ -43,7 +44,7 @@ func (anchors sizes) of(node *yaml.Node) (int, error) {
 	if node.Anchor != "" {
 		anchors[node] = size
 	}
-	return size, nil
+	return size, refuseRepeatedKey(node)
 }
 
 // refuseRepeatedKey stops at the first. The YAML package makes an error for each pair of equal keys.

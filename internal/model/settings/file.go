@@ -73,8 +73,7 @@ func readDocument(text string) (*yaml.Node, error) {
 	if _, err := (sizes{}).of(&document); err != nil {
 		return nil, err
 	}
-	// This refuses repeated keys, and aliases that loop or multiply.
-	return document.Content[0], withLine(document.Decode(new(any)))
+	return document.Content[0], nil
 }
 
 func (f *File) addSection(k *kind, section pair) error {
@@ -100,8 +99,11 @@ func (f *File) addEntry(k *kind, p pair) error {
 		return errorAt(p.key.Line, "an entry of %s has no name", k.name)
 	}
 	value := reflect.New(k.typ)
-	if err := cmp.Or(checkShape(p.value, k.typ, "this entry"), withLine(p.value.Decode(value.Interface()))); err != nil {
+	if err := checkShape(p.value, k.typ, "this entry"); err != nil {
 		return err
+	}
+	if err := p.value.Decode(value.Interface()); err != nil {
+		return withLine(err)
 	}
 	f.entries, f.lines = append(f.entries, newEntry(k.name, p.key.Value, value.Elem().Interface())), append(f.lines, p.key.Line)
 	return nil

@@ -43,23 +43,15 @@ func unknownKey(key *yaml.Node, known []string) error {
 
 type pair struct{ key, value *yaml.Node }
 
-func resolve(node *yaml.Node) *yaml.Node {
-	for node.Kind == yaml.AliasNode {
-		node = node.Alias
-	}
-	return node
-}
-
 // pairsOf returns the keys and values of a mapping, with those that it merges in by "<<". what names it in an error.
 func pairsOf(node *yaml.Node, what string) (pairs []pair, err error) {
-	node = resolve(node)
 	if node.Kind != yaml.MappingNode {
 		return nil, errorAt(node.Line, "%s must be keys with values, or {} for none", what)
 	}
 	var merged []*yaml.Node
 	seen := map[string]bool{}
 	for i := 0; i < len(node.Content); i += 2 {
-		key, value := resolve(node.Content[i]), resolve(node.Content[i+1])
+		key, value := node.Content[i], node.Content[i+1]
 		switch {
 		case key.ShortTag() == "!!merge" && value.Kind == yaml.SequenceNode:
 			merged = append(merged, value.Content...)
@@ -111,7 +103,6 @@ func namedItemsOf(node *yaml.Node, what string) (items []pair, _ error) {
 
 // checkShape refuses what decoding into typ would pass over in silence: an unknown key, or a key with no value.
 func checkShape(node *yaml.Node, typ reflect.Type, what string) error {
-	node = resolve(node)
 	switch {
 	case node.ShortTag() == "!!null":
 		return errorAt(node.Line, "%s has no value", what)

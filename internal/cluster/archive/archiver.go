@@ -179,6 +179,9 @@ func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
 		if errors.Is(failure, catalog.ErrRewound) {
 			return false, failure
 		}
+		if errors.Is(failure, objstore.ErrAbsent) && a.log.IsOvertaken(ctx) { // A peer may have replaced that object.
+			failure = catalog.ErrOvertaken
+		}
 		worked = worked || did
 		if err == nil || errors.Is(err, catalog.ErrOvertaken) && failure != nil {
 			err = failure

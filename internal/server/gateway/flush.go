@@ -21,6 +21,7 @@ func serveFlush(archives archive.Gateway, current func() *shardmap.Map) http.Han
 		if errors.Is(err, archive.ErrNone) {
 			status, reply = http.StatusConflict, api.Error{Error: err.Error() + ": name one with `shardlight admin apply`"}
 		} else if err != nil {
+			w.Header().Set("Retry-After", "3")
 			status, reply = http.StatusServiceUnavailable, api.Error{Error: "some lines may not be in the archive: " + err.Error()}
 		}
 		w.Header().Set("Content-Type", "application/json")

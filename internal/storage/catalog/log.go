@@ -307,3 +307,9 @@ func (l *Log) RemoveEarly(ctx context.Context, names []string) error {
 	}
 	return l.remove(ctx, paths)
 }
+
+// IsOvertaken reports whether the store has a later edition. The Log stays as it is.
+func (l *Log) IsOvertaken(ctx context.Context) bool {
+	latest := *l
+	return latest.Follow(ctx) == nil && latest.Edition != l.Edition
+}

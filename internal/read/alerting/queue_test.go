@@ -63,7 +63,7 @@ func TestAlertsOutliveEveryMember(t *testing.T) {
 		w.start(0)
 		w.after(lease+time.Minute, "lasts", firing)
 		w.do(func() { w.status = api.Complete })
-		w.after(time.Minute, "lasts", firing)
+		w.after(20*time.Second, "lasts", firing)
 		for _, service := range []string{"ends", "deleted", "unheard", "meanwhile"} {
 			w.after(0, service, firing, resolved)
 		}

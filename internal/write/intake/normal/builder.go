@@ -284,7 +284,7 @@ func (b *Builder) End() {
 		b.departed = true
 		b.dismissedTime = b.dismissedTime || base.timed && !timed
 	}
-	if b.closing != "" || b.displaced != nil {
+	if b.closing != "" || b.displaced != nil || b.pythonNumber != "" {
 		b.addLate(size)
 		record.Fields = slices.Clip(b.fields[b.open:])
 	}

@@ -15,6 +15,8 @@ type late struct {
 	closing string
 	// displaced are the parts of a request whose names an object has too.
 	displaced []line.Field
+	// pythonNumber is a level that has been read on pino's scale, and is on Python's.
+	pythonNumber string
 }
 
 // Former is the fields that a gateway before cluster version 5 gives one of a chunk's records, less any hidden ones.
@@ -39,6 +41,13 @@ func (b *Builder) addLate(size int) {
 	if b.addDetails(pairs).unsure || len(waiting.displaced) > 0 {
 		former.Fields = slices.Clone(former.Fields)
 		b.settleNames()
+	}
+	if number := waiting.pythonNumber; number != "" {
+		former.Fields = slices.Clone(former.Fields)
+		fields := b.fields[b.open:]
+		if at := indexOf(fields, "level"); at >= 0 && slices.Contains(fields, line.Field{Name: LevelOriginal, Value: number}) {
+			fields[at].Value = onScale(pythonScale, number, 10)
+		}
 	}
 	b.former = append(b.former, former)
 }

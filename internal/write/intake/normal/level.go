@@ -44,6 +44,27 @@ func numberedLevel(name, value string, fields []line.Field) string {
 	return ""
 }
 
+// pythonNames are those of Python's own record that other loggers seldom have.
+var pythonNames = []string{"lineno", "funcName", "pathname", "threadName", "processName", "exc_info", "relativeCreated"}
+
+// pythonLevel returns a number's level on Python's scale, if the record has two of Python's names and none of pino's.
+func pythonLevel(number string, fields []line.Field) string {
+	level := onScale(pythonScale, number, 10)
+	if level == "" {
+		return ""
+	}
+	names := 0
+	for _, f := range fields {
+		if slices.Contains(pythonNames, f.Name) {
+			names++
+		}
+	}
+	if names < 2 || indexOf(fields, "v") >= 0 || indexOf(fields, "levelname") >= 0 || indexOf(fields, "pid") >= 0 && indexOf(fields, "hostname") >= 0 {
+		return ""
+	}
+	return level
+}
+
 // onScale returns the level of a number on a scale whose steps are step apart, or "".
 func onScale(scale []string, number string, step int) string {
 	if number == "" || len(number) > 2 || number[0]-'0' >= 10 {

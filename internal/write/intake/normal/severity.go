@@ -77,6 +77,9 @@ func (b *Builder) settleLevel(s *Survey) bool {
 	case s.rank[levelKind] == 0 && level != sent.Value:
 		original := sent.Value
 		sent.Value = level
+		if level == onScale(bunyanScale, original, 10) && pythonLevel(original, b.fields[b.open:]) != "" {
+			b.pythonNumber = original
+		}
 		b.put(LevelOriginal, original)
 		return true
 	}

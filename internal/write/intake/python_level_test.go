@@ -1,0 +1,24 @@
+package intake_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+func TestAPythonRecordIsReadOnItsOwnScale(t *testing.T) {
+	for members, want := range map[string]string{
+		`"threadName":"main","funcName":"f"`: "error", `"lineno":3,"pathname":"a.py"`: "error",
+		`"lineno":3`: "warn", `"pathname":"/","lineno":3,"pid":1,"hostname":"h"`: "warn", `"levelname":"warn"`: "warn",
+	} {
+		g, text := newRuled(t, "rules: []"), `{"time":"2027-01-05T10:00:00Z","level":40,"msg":"x",`+members+`}`
+		g.postLines(t, text)
+		before, _ := g.records[0].Field("level")
+		g.layout.ClusterVersion = shardmap.FifthClusterVersion
+		g.postLines(t, text)
+		if got, _ := g.records[0].Field("level"); before != "warn" || got != want || !slices.Equal(g.ids[:1], g.ids[1:]) {
+			t.Errorf("%s: the level goes from %s to %s, with the IDs %x", members, before, got, g.ids)
+		}
+	}
+}

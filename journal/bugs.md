@@ -208,6 +208,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The first rule reorders an upload that is being saved](bug-first-rule-reorders-large-upload.md)
 - [A request that is saved as the cluster version rises can be stored twice](bug-first-try-at-a-change-doubles-after-upgrade.md)
 - [A message's first word becomes the line's host](bug-first-word-is-the-host.md)
+- [A flush failed on a segment that a peer had just replaced](bug-flush-fails-on-replaced-segment.md)
 - [A flush passed a damaged copy that an earlier release had written](bug-flush-passes-copy-from-before-upgrade.md)
 - [`flush` passed an archive that `recover` could not use](bug-flush-passes-unrecoverable-archive.md)
 - [A misplaced shard folder spreads foreign lines to all three copies](bug-foreign-replica-spreads.md)
@@ -445,6 +446,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
 - [Gateways went by a sign-in provider's old addresses until they restarted](bug-provider-changes-need-a-restart.md)
 - [A pushed line with an empty `time`, and then another, reads back changed](bug-pushed-text-changes-repeated-time.md)
+- [A Python record's errors were stored as warnings](bug-python-record-on-pino-scale.md)
 - [After a first message that comes in two reads, Python's syslog is held back and glued into one line](bug-python-syslog-is-glued.md)
 - [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
@@ -551,6 +553,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A request is stored twice if the rules change beside a paused node](bug-rule-change-beside-paused-node-doubles.md)
 - [A rule loses an unquoted `!` term](bug-rule-loses-its-negation.md)
 - [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
+- [A rule with a stage on an array gave a retry other batches across an upgrade](bug-rule-on-arrays-doubles-retry.md)
 - [A rule that seems to spare a dataset is accepted](bug-rule-takes-excluded-dataset.md)
 - [A rule on most fields misses a shipped record of over 8 MiB](bug-rules-miss-pieces-by-other-fields.md)
 - [Rules miss a line that `ship` sends in pieces](bug-rules-miss-pieces-of-a-line.md)
@@ -827,6 +830,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A record's message is not read when the record itself comes as text](bug-wrapped-message-is-not-read.md)
 - [One wrong clock at `accept-loss` ends the doubt with no acknowledgement](bug-wrong-clock-ends-a-doubt.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)
+- [A settings file could not merge an aliased list](bug-yaml-alias-of-merges-is-refused.md)
 - [The test of a yield fails when one thread loses its processor](bug-yield-test-counts-one-stall.md)
 - [After a click on the time zone, statistics keep the other zone's times](bug-zone-button-leaves-old-times.md)
 - [With a zone down, a busy cluster gives partial answers](bug-zone-outage-under-load.md)

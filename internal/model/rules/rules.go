@@ -150,9 +150,9 @@ func (p *Program) Spares() bool {
 	return slices.ContainsFunc(p.steps, func(s step) bool { return s.searchMatch != nil })
 }
 
-// RespellsLevels reports whether Former may judge a line otherwise, though that is not long.
-func (p *Program) RespellsLevels() bool {
-	return slices.ContainsFunc(p.steps, func(s step) bool { return s.formerMatch != nil })
+// WasReadOtherwise reports whether Former may judge a line otherwise, though that is not long.
+func (p *Program) WasReadOtherwise() bool {
+	return slices.ContainsFunc(p.steps, func(s step) bool { return s.formerMatch != nil || s.match != nil && len(s.match.Stages) > 0 })
 }
 
 // Masks returns a program of the masks of some others, in order, less those that an earlier one has. Any may be nil.

@@ -56,6 +56,9 @@ func (run *Run) matches(s *step, r *line.Record) bool {
 	if s.narrow {
 		r = &run.narrowed
 	}
+	if run.program.former && s.match != nil {
+		return s.match.MatchWithoutElements(r)
+	}
 	return s.match == nil || s.match.Match(r) && (s.searchMatch == nil || s.searchMatch.Match(r))
 }
 

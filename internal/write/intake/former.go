@@ -18,7 +18,7 @@ import (
 func readingAt(version shardmap.ClusterVersion, program *rules.Program, chunk *ingest.Request) *rules.Program {
 	switch {
 	case program == nil:
-	case version < shardmap.FourthClusterVersion && (chunk.Long != nil || program.RespellsLevels()):
+	case version < shardmap.FourthClusterVersion && (chunk.Long != nil || program.WasReadOtherwise()):
 		return program.Former()
 	case version < shardmap.FifthClusterVersion && program.Spares():
 		return program.Unsparing()

@@ -144,6 +144,12 @@ func (r *Record) Bytes() []byte { return r.data }
 // Lines returns how many lines the record has.
 func (r *Record) Lines() int { return r.lines }
 
+// TimesFrom returns those of the record's times that are not before first. It has that of one deleted line of each batch.
+func (r *Record) TimesFrom(first int64) []int64 {
+	at, _ := slices.BinarySearch(r.times, first)
+	return r.times[at:]
+}
+
 // touches reports whether one of the record's times has first <= time <= last.
 func (r *Record) touches(first, last int64) bool {
 	at, _ := slices.BinarySearch(r.times, first)

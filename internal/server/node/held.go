@@ -69,8 +69,14 @@ func listTimes(s *store.Store, snapshot *store.Snapshot, from int64, answer *msg
 	if cold := s.Boundary().Latest(); cold >= from {
 		answer.Ahead = []shardmap.Span{{First: from, Last: cold}}
 	}
-	_, err := s.BatchTimes(0, from, func(at int64) {
+	addAhead := func(at int64) {
 		answer.Ahead = shardmap.AddSpan(answer.Ahead, shardmap.Span{First: at, Last: at}, maxSpans)
-	})
+	}
+	for _, record := range snapshot.Deleted() { // Its batches may be lost or have expired, and are first tries all the same.
+		for _, at := range record.TimesFrom(from) {
+			addAhead(at)
+		}
+	}
+	_, err := s.BatchTimes(0, from, addAhead)
 	return err
 }

@@ -40,6 +40,8 @@ func (s *sight) witnesses(refs []line.BatchRef) (shards []line.ShardID) {
 		// A home that answers is believed over the survey, since a gateway may have finished a write after that.
 		if !s.rulesOut(ref) || s.reaches(home) && s.waited < divertAfter {
 			shards = append(shards, home)
+		} else if other, found := s.reachedAfter(home); found && len(s.layout.Deletions) > 0 {
+			shards = append(shards, other) // Any shard knows whether a delete lists the batch.
 		}
 		switch {
 		case s.whole != nil:
@@ -65,6 +67,16 @@ func (s *sight) awaitsSurvey() bool {
 // awaitsRestore reports whether a batch that no shard has may be in a backup that is being restored.
 func (s *sight) awaitsRestore(ref line.BatchRef) bool {
 	return s.before != (settings.Revision{}) && s.restore.MayBringFrom(s.before, ref.MinTime)
+}
+
+// reachedAfter returns the next shard that the gateway reaches.
+func (s *sight) reachedAfter(shard line.ShardID) (_ line.ShardID, found bool) {
+	for step, count := 1, s.layout.Written(); step < count; step++ {
+		if next := line.ShardID((int(shard) + step) % count); s.reaches(next) {
+			return next, true
+		}
+	}
+	return 0, false
 }
 
 func (s *sight) reaches(shard line.ShardID) bool {

@@ -2,10 +2,12 @@ package intake_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // sendUnderKeys sends a request under each of 8 keys, and returns how many of those were saved.
@@ -155,4 +157,26 @@ func TestADeletesListDoesNotMakeAnotherSendersBatchAFirstTry(t *testing.T) {
 	if batches != 2 {
 		t.Errorf("two senders make %d batches", batches)
 	}
+}
+
+func TestADeletesListIsHeardWhileTheHomeIsMissing(t *testing.T) {
+	inShards(t, 2, "keyed", func(w *retryWorld, r *modelRequest) {
+		r = r.dated(-time.Hour)
+		sendUnderKeys(r, w.gateways[0])
+		time.Sleep(time.Second)
+		w.latest = w.latest.Clone()
+		w.latest.Deletions = []shardmap.Deletion{{Lines: 8, Bytes: 1}}
+		lost := w.stored()
+		for _, replica := range w.replicas {
+			replica.do(func() { replica.listed, replica.batches = lost, map[line.BatchID]line.Batch{} })
+		}
+		w.change("rules: [{mask: other}]")
+		time.Sleep(time.Minute) // for the survey
+		w.setMissing(0, true)
+		time.Sleep(time.Minute)
+		saved := sendUnderKeys(r, w.gateways[0])
+		if saved != 8 || !maps.EqualFunc(lost, w.stored(), func(_, _ line.Batch) bool { return true }) {
+			t.Errorf("%d of 8 retries are saved, and not all under the IDs that the delete lists", saved)
+		}
+	})
 }

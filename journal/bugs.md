@@ -492,6 +492,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A replaced node with a damaged log deletes the last copy of lost lines](bug-replaced-node-without-its-record.md)
 - [A restore that was run twice lets an expired, deleted secret come back](bug-rerun-restore-disarms-a-delete.md)
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
+- [A resend of lines that are dated ahead undoes a delete, after a recovery](bug-resend-after-recovery-undoes-delete.md)
 - [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
 - [Lines that are resent after their retention never reach a replica that missed the write](bug-resent-lines-miss-a-replica.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)

@@ -14,6 +14,6 @@ issued tokens whenever it has their directory, and only then says "Revoked". Oth
 **What failed.** The first attempt printed a warning if the text had no digit. The command still exited 0 with the token working, and the API was unchanged. Refusing
 twelve-letter names when tokens are created would not help those that exist, and would refuse `alertmanager`.
 
-**Cost.** A name that is revoked without the directory cannot be used again. A mistyped ID cannot be noticed without the directory.
+**Cost.** A name that is revoked without the directory cannot be used again. [A mistyped ID](bug-mistyped-id-passes-for-revoked.md) was a bug of its own.
 
 **Test.** `checkRevokingByName` in `internal/server/gateway/credentials_test.go`.

@@ -357,6 +357,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A loss accepted on a map that missed a growth makes counts too high](bug-missed-growth-counts-retries-twice.md)
 - [A stage that we lack is searched for as text](bug-missing-stage-is-text.md)
 - [A delete with a mistyped path writes its secret to the audit](bug-mistyped-delete-is-audited.md)
+- [`token revoke` exits 0 for a mistyped ID](bug-mistyped-id-passes-for-revoked.md)
 - [Part way through an upgrade, complete counts are too high or too low once a shard is marked as strayed](bug-mixed-builds-miscount-strays.md)
 - [A disk that is mounted under a running node has its log overwritten](bug-mount-over-a-running-node.md)
 - [An alias that moves during an upgrade from 0.3.0 has retries stored twice](bug-move-during-upgrade-doubles-retries.md)

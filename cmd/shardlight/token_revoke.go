@@ -49,6 +49,9 @@ func newTokenRevokeCommand() *cobra.Command {
 			if err := c.Call(cmd.Context(), http.MethodPost, "/api/v1/admin/tokens/revoke", api.AdminRequest{ID: id}, &reply); err != nil {
 				return err
 			}
+			if !lookUp && !creds.IsCheckedID(id) {
+				return fmt.Errorf("any token with the ID %s is now refused, but that ID is mistyped, or from before 0.3.2. To be sure, run: shardlight token revoke DIR %[1]s", id)
+			}
 			if repeated {
 				reply.Message = fmt.Sprintf("%s was revoked already, and no other working token issued from %s has that name", id, dir)
 			} else if lookUp {

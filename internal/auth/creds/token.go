@@ -128,7 +128,20 @@ func newGrant(name string, scope Scope, expires time.Time, roles []string) (Gran
 	return grant, err
 }
 
-func newID() string { return strings.ToLower(rand.Text()[:idLength]) }
+// IsCheckedID reports whether an ID, read as a number, is a multiple of a prime, as every new one is. So it fails
+// if a character is wrong, or two have changed places. Nearly all IDs from before 0.3.2 fail too.
+func IsCheckedID(id string) bool {
+	n, err := strconv.ParseUint(id, 36, 64)
+	return err == nil && IsGrantID(id) && n%1021 == 0
+}
+
+func newID() string {
+	for {
+		if id := strings.ToLower(rand.Text()[:idLength]); IsCheckedID(id) {
+			return id
+		}
+	}
+}
 
 func signToken(key ed25519.PrivateKey, g Grant) string {
 	roles := strings.Join(g.AllRoles(), roleSeparator)

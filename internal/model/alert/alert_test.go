@@ -143,3 +143,15 @@ func TestSkippedTimeDoesNotCountTowardsFor(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAnEditNotesTheRunsThatItCannotMakeUp(t *testing.T) {
+	rule := settings.Alert{Name: "A", Over: settings.Span(24 * time.Hour), Every: settings.Span(12 * time.Hour)}
+	ran := LatestRun(rule, time.Unix(1e9, 0))
+	s := State{Rule: rule, Evaluated: ran}
+	rule.Over, rule.Every = settings.Span(time.Minute), settings.Span(time.Minute)
+	now := ran.Add(time.Hour)
+	s.Follow(&rule, settings.Revision{}, now)
+	if next, _ := s.Due(now); s.Skipped.From.Sub(ran).Abs() > time.Minute || next.Sub(s.Skipped.To) != time.Minute {
+		t.Errorf("it ran at %v, skips %v, and goes on at %v", ran, s.Skipped, next)
+	}
+}

@@ -16,6 +16,9 @@ import (
 // MaxCatchUp is how far back a rule makes up for runs that it has missed.
 const MaxCatchUp = 10 * time.Minute
 
+// editRuns is the most runs that an edit adds to those that a rule owes.
+const editRuns = 60
+
 // SkippedAnnotation is in the notices of a rule's own alert, once the rule has skipped some runs.
 const SkippedAnnotation = "skipped"
 
@@ -46,6 +49,23 @@ func (s *State) next() time.Time {
 	}
 	return at
 }
+
+// reschedule takes an edited rule. It owes runs from before the old one's next only if some time would otherwise be in no run's range.
+// Those that would make it late are noted as skipped, which pages nobody for an edit.
+func (s *State) reschedule(rule settings.Alert, now time.Time) {
+	seen, owed := s.Position(), earliest(s.next(), now)
+	s.Rule, s.Edited, s.Passed = rule, now, latest(s.Passed, owed.Add(-1))
+	if s.Evaluated.IsZero() || s.reaches(seen) {
+		return
+	}
+	s.Passed = latest(seen, owed.Add(-min(editRuns*time.Duration(rule.Every), MaxCatchUp/2)))
+	if !s.reaches(seen) {
+		s.Skipped = Span{LatestRun(rule, seen).Add(time.Duration(rule.Every)), LatestRun(rule, s.Passed)}
+	}
+}
+
+// reaches reports whether the next run's range begins by some time.
+func (s *State) reaches(at time.Time) bool { return s.next().Sub(at) <= time.Duration(s.Rule.Over) }
 
 // isAhead reports whether the clock that made the last run was wrong.
 func (s *State) isAhead(now time.Time) bool { return s.Position().Sub(now) > time.Minute }

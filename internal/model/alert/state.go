@@ -127,9 +127,8 @@ func (s *State) Follow(rule *settings.Alert, revision settings.Revision, now tim
 		s.Rule, s.Passed = *rule, LatestRun(*rule, now).Add(-1)
 	case *rule == s.Rule:
 		return false
-	default: // The new schedule owes nothing from before the old one's next run.
-		s.Passed = latest(s.Passed, earliest(s.next(), now).Add(-1))
-		s.Rule, s.Edited = *rule, now
+	default:
+		s.reschedule(*rule, now)
 	}
 	s.Removed, s.Revision = rule == nil, revision
 	s.Error, s.Hints = "", nil

@@ -77,6 +77,19 @@ func TestAnEditedRuleRunsAtOnceAndNeverInThePast(t *testing.T) {
 	})
 }
 
+func TestAnEditToAShorterRangeLeavesNoTimeUnseen(t *testing.T) {
+	inWorld(t, 1, brief, func(w *world) {
+		time.Sleep(time.Minute)
+		w.apply(strings.Replace(brief, "over: 5m, every: 2s", "over: 1d, every: 12h", 1))
+		time.Sleep(10 * time.Second)
+		w.burst("pay", 7*time.Second)
+		time.Sleep(90 * time.Second)
+		w.apply(strings.Replace(brief, "over: 5m", "over: 4s", 1))
+		w.after(time.Minute, "pay", firing, resolved)
+		w.after(0, settings.FailingAlert)
+	})
+}
+
 func TestARangeThatAlwaysFailsIsSkippedAndNoOther(t *testing.T) {
 	inWorld(t, 1, brief, func(w *world) {
 		w.do(func() { w.tooLarge = alert.Span{From: time.Now(), To: time.Now().Add(time.Minute)} })

@@ -37,11 +37,16 @@ func (g Grant) IsSignIn() bool { return g.ID != "" && g.Scope == "" && len(g.Rol
 // NewSignIn returns the grant of an engineer who has just signed in.
 func NewSignIn(name string, groups []string) Grant {
 	now := time.Now().UTC()
-	return Grant{ID: newID(), Name: name, Groups: groups, Issued: now, Expires: now.Add(settings.SignInLife).Truncate(time.Second)}
+	return Grant{ID: newID(), Name: name, Aliases: []string{}, Groups: groups, Issued: now, Expires: now.Add(settings.SignInLife).Truncate(time.Second)}
 }
 
-// Names returns every name that a sign-in's engineer has.
-func (g Grant) Names() []string { return append([]string{g.Name}, g.Aliases...) }
+// Names returns every name that a sign-in's engineer has, or nil if it does not list them, as none from 0.3.0 does.
+func (g Grant) Names() []string {
+	if g.Aliases == nil {
+		return nil
+	}
+	return append([]string{g.Name}, g.Aliases...)
+}
 
 // SignInToken returns the secret form of a sign-in, which serves as a cookie or as a bearer token.
 func (m *Member) SignInToken(g Grant) string { return signInPrefix + m.Seal(signInPrefix, g) }

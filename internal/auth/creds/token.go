@@ -40,7 +40,7 @@ type Grant struct {
 	// Groups are those of an engineer who signed in.
 	Groups []string `json:"groups,omitempty"`
 	// Aliases are the engineer's other names at the provider.
-	Aliases []string `json:"aliases,omitempty"`
+	Aliases []string `json:"aliases,omitzero"`
 	// Issued is not part of a token. In a sign-in it comes from no clock: it is just after
 	// the engineer's last sign-out that the gateway knew of, so that every other sign-out ends it.
 	Issued time.Time `json:"issued"`

@@ -249,7 +249,7 @@ func (s *Service) finish(w http.ResponseWriter, r *http.Request) *guard.Refusal 
 		return refused
 	}
 	grant := creds.NewSignIn(who.name, who.groups)
-	grant.Aliases = who.aliases
+	grant.Aliases = append(grant.Aliases, who.aliases...)
 	grant.Issued = s.guard.LastSignOut(grant.Names()).Add(time.Nanosecond)
 	entry := audit.EntryOf(r.Context())
 	entry.Who, entry.TokenID, entry.Request = grant.Name, grant.ID, url.Values{"subject": {who.subject}, "group": who.groups}.Encode()

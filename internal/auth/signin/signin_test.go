@@ -225,6 +225,23 @@ func TestASignOutEndsEverySignInThatDidNotKnowOfIt(t *testing.T) {
 	}
 }
 
+func TestASignInThatDoesNotListItsNamesEndsWithAnybodys(t *testing.T) {
+	s := newSite(t)
+	listed, unlisted := creds.NewSignIn("bo", []string{"team"}), creds.NewSignIn("ana@example.com", []string{"team"})
+	unlisted.Aliases = nil
+	expect := func(grant creds.Grant, status int) {
+		t.Helper()
+		s.visit(s.browser(), s.URL, status, "Cookie", guard.CookieName+"="+s.member.SignInToken(grant))
+	}
+	at := unlisted.Issued.Add(time.Second)
+	known := settings.Set{}.With(1, settings.SignOuts.Put("anothersid22", at))
+	s.guard.SetSettings(known)
+	expect(unlisted, 200)
+	s.guard.SetSettings(known.With(2, settings.SignOuts.Put(settings.EverySignInOf("id-ana"), at)))
+	expect(unlisted, 401)
+	expect(listed, 200)
+}
+
 func TestASignInFitsBehindAProxy(t *testing.T) {
 	s := newSite(t)
 	if to := s.visit(s.browser(), s.URL+"/api/v1/signin", 302, "X-Forwarded-Host", "logs.example:443"); !strings.Contains(to, url.QueryEscape("https://logs.example"+CallbackPath)) {

@@ -20,8 +20,15 @@ func IsSignedOut(s Set, id string, names []string, began time.Time) bool {
 	return ended || !began.After(LastSignOut(s, names))
 }
 
-// LastSignOut returns the zero time if none of an engineer's names has been signed out.
+// LastSignOut returns the zero time if none of an engineer's names has been signed out. One whose names are unknown may be anybody.
 func LastSignOut(s Set, names []string) (last time.Time) {
+	if names == nil {
+		for _, entry := range SignOuts.Names(s) {
+			if name, ok := strings.CutPrefix(entry, EverySignInOf("")); ok {
+				names = append(names, name)
+			}
+		}
+	}
 	for _, name := range names {
 		if at, _ := SignOuts.Get(s, EverySignInOf(name)); at.After(last) {
 			last = at

@@ -84,6 +84,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A delete that a restore brings removes the cluster's expired lines, and keeps them out of later restores](bug-adopted-delete-takes-a-horizon.md)
 - [A retry whose lines are dated ahead is stored twice after a change of the rules](bug-ahead-dated-retry-crosses-rules.md)
 - [A rule makes up its runs before the senders have retried](bug-alert-catch-up-outruns-shipper.md)
+- [An edit that shortens a rule's range leaves some time unseen](bug-alert-edit-leaves-unseen-time.md)
 - [An edit runs a rule in the past, and resolves its alert](bug-alert-edit-resolves-falsely.md)
 - [An edit, or a long outage, forgets all missed runs](bug-alert-forgets-missed-ranges.md)
 - [An alert rule could leave time between its runs' ranges](bug-alert-misses-lines-between-runs.md)
@@ -711,6 +712,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Engineers were signed in without their groups, and without a word](bug-sign-in-drops-groups-in-silence.md)
 - [Signing in failed behind nginx](bug-sign-in-fails-behind-nginx.md)
 - [`admin sign-out` missed a leaver, and exited 0](bug-sign-out-misses-leaver.md)
+- [`admin sign-out` by user name or subject misses a sign-in from 0.3.0](bug-sign-out-misses-old-sign-in.md)
 - [The simulation demands a lost batch because a survivor has an expired copy](bug-simulation-owes-a-lost-renewal.md)
 - [Restored lines are in no later `--since` backup](bug-since-misses-restored-lines.md)
 - [Lines that are saved after a cut are in neither a backup nor the next](bug-since-misses-retried-lines.md)

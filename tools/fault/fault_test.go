@@ -48,6 +48,11 @@ func play(t *testing.T, r *run) (*judge.Report, string) {
 // machine's speed. `fault run` applies them all.
 func requireRight(t *testing.T, r *run) {
 	t.Helper()
+	defer func() {
+		if t.Failed() {
+			clustertest.ShowLogs(t, r.Dir)
+		}
+	}()
 	report, out := play(t, r)
 	for rule := range report.Violations {
 		if rule != judge.Deadline && rule != judge.Available && rule != judge.Recovers {

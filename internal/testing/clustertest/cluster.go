@@ -99,6 +99,7 @@ func (c *Cluster) Reopen() {
 	var manifest *local.Manifest
 	Eventually(c.t, "the cluster to be ready", func() (err error) {
 		if !c.Up.Running() {
+			ShowLogs(c.t, c.Dir)
 			c.t.Fatal("up has stopped")
 		}
 		manifest, err = local.ReadManifest(c.Dir)

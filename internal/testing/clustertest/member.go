@@ -6,15 +6,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/server/local"
 	"github.com/shardlight/shardlight/internal/testing/process"
 )
-
-const logLinesShown = 25
 
 // Member is one process, which a test may stop and start again.
 type Member struct {
@@ -50,8 +47,7 @@ func adoptMember(t testing.TB, spec *local.Member) *Member {
 		}
 		checkForRaces(t, m.Name, m.Output())
 		if t.Failed() {
-			lines := strings.Split(strings.TrimSpace(m.Output()), "\n")
-			t.Logf("the log of %s ends:\n%s", m.Name, strings.Join(lines[max(0, len(lines)-logLinesShown):], "\n"))
+			showLog(t, m.Log)
 		}
 	})
 	return m

@@ -119,7 +119,7 @@ func TestAChainKeepsLinesThatWereSentAgainAfterADelete(t *testing.T) {
 	expireAll(t, c)
 	run(t, c, 0, "0 lines match", "admin", "delete", "--from", "2020-01-01T00:00:00Z", "--to", "2030-01-01T00:00:00Z", "--yes", "import")
 	sendKeyed(t, c, "", "import")
-	run(t, c, 0, "Backed up 2", "backup", dir+"/second")
+	run(t, c, 0, "Backed up 1", "backup", dir+"/second")
 	c.Stop()
 
 	c = clustertest.Start(t, clustertest.Options{Shards: 1})

@@ -48,8 +48,8 @@ sealed. Their sealing could run beside a merge, and the collector added a quarte
 The figure for plain lines with no piles was taken without the collector's rule. The scene `overload-ingest-gateways` peaked at 1,040 and 940 MiB before, and at 741, 734 and 758 after.
 `overload-burst-gateways` peaked at 736.
 
-**What is not bounded by this.** A node's memory still grows with its replicas and its history, as [this table](collector.md#what-a-node-holds) lists.
-Loads of many more replicas a node were not measured.
+**What is not bounded by this.** A node's memory still grows with its history, as [this table](collector.md#what-a-node-holds) lists.
+Many replicas [share the memory of a few tables](bug-many-replicas-fill-a-node.md).
 
 **Cost.** A bulk load builds each line twice, as a steady one does. That [was measured](ingest-cpu.md) at about 1.5 times the CPU on plain lines, and 1.8 times on real ones.
 A short load showed no clear difference. Six million plain lines went into three nodes under `up`, three times in turn on 32 cores: 667, 502 and 734 thousand lines a second before,

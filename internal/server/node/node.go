@@ -91,6 +91,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes),
 		stores: store.NewShared(store.SharedConfig{
 			FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes(), WarmBytes: store.WarmBytes(), CheckState: replica.CheckRecord,
+			FullTables: store.FullTables(),
 		}),
 	}
 	defer n.stores.Close()

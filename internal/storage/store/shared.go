@@ -39,6 +39,8 @@ type SharedConfig struct {
 	Manual bool
 	// SealLines seals a memory table at this many lines, for tests; 0 leaves it to the table.
 	SealLines int64
+	// FullTables bounds the stores' active tables together, counted in full ones; 0 is no bound.
+	FullTables int
 	// CacheBytes bounds the cache of the parts of segments that searches come back to. With 0 there is none.
 	CacheBytes int
 	// WarmBytes bounds how much of the newest segments is read into the page cache as stores are opened. It must be 0 with Manual.
@@ -55,6 +57,7 @@ type Shared struct {
 	metrics    metrics
 	manual     bool
 	sealLines  int64
+	fullTables int
 	cache      *segment.Cache // or nil
 	checkState func(state []byte) error
 	warmer     warmer
@@ -67,6 +70,7 @@ type Shared struct {
 	goroutines            sync.WaitGroup
 	searched, behind      event
 	indexesGrams          atomic.Bool
+	storeCount            atomic.Int32 // len(stores)
 	shortOfMemory         atomic.Bool
 	sealed                atomic.Pointer[time.Time] // the last moment of work on a table
 	scrubbed              atomic.Pointer[time.Time] // the start of the last scrub that read every file
@@ -81,7 +85,7 @@ func NewShared(c SharedConfig) *Shared {
 	cores := runtime.GOMAXPROCS(0)
 	h := &Shared{
 		fs: cmp.Or(c.FS, vfs.OS), log: cmp.Or(c.Log, slog.New(slog.DiscardHandler)),
-		manual: c.Manual, sealLines: c.SealLines,
+		manual: c.Manual, sealLines: c.SealLines, fullTables: c.FullTables,
 		sealSlots:  make(chan struct{}, max(1, cores/2)),
 		mergeSlots: make(chan struct{}, maxMerges),
 		done:       make(chan struct{}),
@@ -118,12 +122,14 @@ func (h *Shared) remember(s *Store) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.stores[s] = struct{}{}
+	h.storeCount.Store(int32(len(h.stores)))
 }
 
 func (h *Shared) forget(s *Store) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.stores, s)
+	h.storeCount.Store(int32(len(h.stores)))
 }
 
 func (h *Shared) openStores() []*Store {

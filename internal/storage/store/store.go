@@ -223,7 +223,7 @@ func (s *Store) add(batch *line.Batch, replaced ...segment.MaskedBatch) error {
 	active.recent = append(active.recent, RecentBatch{Arrival: b.Arrival, MaxTime: b.MaxTime, Lines: b.Lines, Span: span})
 	active.payloadBytes += int64(len(b.Payload))
 	active.minArrival = min(active.minArrival, b.Arrival)
-	active.fullness = max(s.memtable.Fullness(), float64(active.payloadBytes)/fullPayloadBytes)
+	active.fullness = max(s.memtable.Fullness(), float64(active.payloadBytes)/fullPayloadBytes) / s.shared.tableShare()
 	if limit := s.shared.sealLines; limit > 0 {
 		active.fullness = max(active.fullness, float64(source.Info().Lines)/float64(limit))
 	}

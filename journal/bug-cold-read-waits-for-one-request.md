@@ -12,6 +12,6 @@ State: fixed
 
 **Cost.** Up to a quarter more requests while the store is erratic.
 
-**Not covered.** Reads of the catalog are not raced. A check of clients' records also saw 363 of some thousands of cold reads partial under single faults, which was not traced.
+**Not covered.** Reads of the catalog are not raced. A check of clients' records also saw 363 of some thousands of cold reads partial under single faults, which was not traced. [A node that is cut off from the store](bug-one-node-cut-from-store.md) may explain some.
 
 **Test.** `TestReadsOutlastAStoreThatSpoilsOneInTen` and `TestAStoreThatIsDownOrSlowGetsFewSpareTries` in `internal/storage/cold`.

@@ -276,6 +276,9 @@ func (f *Fanout) handle(e *event, taken *answers) {
 	case *msg.Working:
 		f.heard = e.at
 		f.scatter.Working(a.Shard, a.Serial, e.at)
+		if reply.Stalled {
+			f.scatter.Stalled(a.Shard, a.Serial, e.at)
+		}
 		if reply.Archive && !f.readsArchive {
 			f.readsArchive, f.news = true, true
 		}

@@ -182,6 +182,18 @@ func (s *Scatter) Working(id line.ShardID, serial uint32, now Time) {
 	}
 }
 
+// Stalled notes that an attempt is alive, but waits for something that does not answer its node. Once
+// it has had a fifth of the timeout, one other replica races it.
+func (s *Scatter) Stalled(id line.ShardID, serial uint32, now Time) {
+	sh, a := s.running(id, serial)
+	if a == nil || sh.inFlight() > 1 || now-a.start < min(s.config.Budget.Timeout/5, maxPatience) {
+		return
+	}
+	if node := s.choose(sh, false, now); node != nil {
+		s.launch(sh, node, now)
+	}
+}
+
 // heard notes a sign of life from an attempt.
 func (s *Scatter) heard(sh *shard, a *attempt, now Time) {
 	if sh.working {

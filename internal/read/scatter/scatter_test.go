@@ -312,3 +312,14 @@ func TestAShardInDebtStillLeavesASilentNode(t *testing.T) {
 		t.Errorf("the answer was not taken: %+v", s.Report(0))
 	}
 }
+
+func TestAReplicaThatIsStalledByItsStoreIsRacedOnce(t *testing.T) {
+	s := newScript(t, 2, new(Fleet))
+	for elapsed := time.Duration(0); elapsed < time.Second; elapsed += 50 * ms {
+		s.until(elapsed)
+		s.Working(0, s.serials["0a"], s.now)
+		s.Working(1, s.serials["1a"], s.now)
+		s.Stalled(0, s.serials["0a"], s.now)
+	}
+	s.expect(time.Second, "400ms send 0b")
+}

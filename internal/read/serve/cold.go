@@ -67,6 +67,12 @@ func (r *request) slowArchive(now time.Time) error {
 	return &cold.Error{Err: errSlowArchive}
 }
 
+// isStalled reports whether the request waits for a store that has stopped answering the node. Another replica may still reach it.
+func (r *request) isStalled(now time.Time) bool {
+	const silence = 250 * time.Millisecond
+	return r.awaitsArchive && now.Sub(r.awaitedSince) >= silence && r.session.snapshot.ArchiveSilentSince(now.Add(-silence))
+}
+
 // archiveFailed reports whether the request goes on.
 func (r *request) archiveFailed(failure *cold.Error) bool {
 	s := r.session

@@ -65,6 +65,8 @@ type request struct {
 	maySuspend bool
 	// awaitsArchive is set while the request holds the server's semaphore of that name.
 	awaitsArchive bool
+	// awaitedSince is when awaitsArchive was last set.
+	awaitedSince time.Time
 	// heldPauses counts the times that the current step should have given way, and could not.
 	heldPauses int
 }
@@ -167,7 +169,7 @@ func (r *request) report(now time.Time) {
 	age := now.Sub(r.arrival)
 	if age >= max(r.reportAt, r.firstReport()) {
 		r.reportAt = age + progressEvery
-		r.hold(&msg.Working{Archive: r.awaitsArchive})
+		r.hold(&msg.Working{Archive: r.awaitsArchive, Stalled: r.isStalled(now)})
 		if age > progressEvery {
 			r.server.plans.keep(r.id.search, now)
 		}

@@ -72,7 +72,7 @@ func (r *request) await(done <-chan struct{}) error {
 		if !r.server.awaitsArchive.tryAcquire(maxAwaitingArchive) {
 			return &cold.Error{Err: errManyCold}
 		}
-		r.awaitsArchive = true
+		r.awaitsArchive, r.awaitedSince = true, time.Now()
 		defer func() {
 			r.awaitsArchive = false
 			r.server.awaitsArchive.release()

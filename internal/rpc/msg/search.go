@@ -240,12 +240,15 @@ type Working struct {
 	Answer
 	// Archive says that the work reads the archive, and so goes at the store's pace.
 	Archive bool
+	// Stalled says that the store has stopped answering this node.
+	Stalled bool
 }
 
 func (*Working) Kind() Kind { return 43 }
 func (m *Working) Walk(c *pb.Codec) {
 	m.WalkAnswer(c)
 	pb.Bool(c, 8, &m.Archive)
+	pb.Bool(c, 9, &m.Stalled)
 }
 
 // Cancel makes a request that is still unanswered end in ReadRefused.

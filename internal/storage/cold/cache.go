@@ -40,6 +40,9 @@ type Cache struct {
 	// Requests and Downloaded count the reads of the store, and their bytes.
 	Requests, Downloaded atomic.Int64
 
+	// heard is the Unix time of the last read that succeeded, in nanoseconds.
+	heard atomic.Int64
+
 	mu    sync.Mutex
 	files map[*file]struct{}
 	bytes atomic.Int64

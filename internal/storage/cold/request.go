@@ -111,6 +111,7 @@ func request[T any](ctx context.Context, c *Cache, bytes int64, read func(contex
 		case o := <-outcomes:
 			if o.err == nil {
 				c.Downloaded.Add(bytes)
+				c.heard.Store(time.Now().UnixNano())
 				l.succeeded(o.took)
 			}
 			if o.err == nil || errors.Is(o.err, objstore.ErrAbsent) || ctx.Err() != nil {
@@ -124,4 +125,12 @@ func request[T any](ctx context.Context, c *Cache, bytes int64, read func(contex
 			}
 		}
 	}
+}
+
+// SilentSince reports whether the store owes the node a reply, and has given none since a time.
+func (s *Shard) SilentSince(since time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.cache
+	return (underWay(s.following) || len(c.parts.slots)+len(c.smallReads.slots) > 0) && c.heard.Load() < since.UnixNano()
 }

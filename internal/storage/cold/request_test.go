@@ -67,3 +67,20 @@ func TestAStoreThatIsDownOrSlowGetsFewSpareTries(t *testing.T) {
 		t.Errorf("slow: %d reads failed, after %d tries", failed, tries)
 	}
 }
+
+func TestAStoreIsSilentOnlyWhileItOwesAReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, began := NewCache("", 0, nil), time.Now()
+		s := c.NewShard(t.Context(), nil, nil)
+		idle := s.SilentSince(began)
+		go func() {
+			_, _ = request(t.Context(), c, blockBytes, func(ctx context.Context) (int, error) { <-ctx.Done(); return 0, ctx.Err() })
+		}()
+		synctest.Wait()
+		owing := s.SilentSince(began)
+		_, err := request(t.Context(), c, blockBytes, func(context.Context) (int, error) { return 0, nil })
+		if answering := s.SilentSince(began); idle || !owing || answering || err != nil {
+			t.Errorf("silent while idle %t, owing %t, answering %t: %v", idle, owing, answering, err)
+		}
+	})
+}

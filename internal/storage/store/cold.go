@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -185,6 +186,11 @@ func (n *Snapshot) LimitDownloads(bytes, trialBytes int64) {
 
 // Unread returns that number of bytes, as the latest search found it.
 func (n *Snapshot) Unread() int64 { return n.cold.unread.Load() }
+
+// ArchiveSilentSince is cold.Shard.SilentSince.
+func (n *Snapshot) ArchiveSilentSince(since time.Time) bool {
+	return n.cold != nil && n.cold.archive != nil && n.cold.archive.SilentSince(since)
+}
 
 // coldUse is what a search wants of the archive.
 type coldUse struct {

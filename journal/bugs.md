@@ -327,6 +327,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Hundreds of deletes kept a restore from finishing](bug-many-deletes-block-restore.md)
 - [A table of very many groups is partial at any timeout](bug-many-groups-are-partial.md)
 - [A settings file with tens of thousands of names kept control busy](bug-many-keys-stall-control.md)
+- [A node's memory grows with its replicas](bug-many-replicas-fill-a-node.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A chance word in masked text erases a pushed line's service](bug-mask-erases-pushed-service.md)
 - [A mask replaced a level or a host that equalled a masked value](bug-mask-hits-level-by-chance.md)
@@ -395,6 +396,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One node's wrong clock moves "now" when all nodes claim one machine](bug-one-clock-on-cloned-machines.md)
 - [One machine acknowledges a line alone](bug-one-machine-acknowledges.md)
 - [Retention stops when all nodes name one machine](bug-one-machine-stops-retention.md)
+- [One node that cannot reach the store makes cold searches partial](bug-one-node-cut-from-store.md)
 - [One dead node hid a diverted first try from its retry](bug-one-node-down-doubles-diverted-retry.md)
 - [One paused node makes a shard missing, in a planned move or on a small cluster](bug-one-pause-loses-a-shard.md)
 - [One replica's odd read error fails a write that two others would save](bug-one-replica-fails-a-write.md)

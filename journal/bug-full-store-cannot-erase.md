@@ -12,4 +12,6 @@ State: fixed
 
 **Cost.** That room, once for the whole archive, and a listing for each upload. An archive of an earlier release gets it at its next upload.
 
-**Test.** `TestAFullStoreErasesADelete` and the two after it, in `cluster/archive`.
+**Test.** `TestAFullStoreErasesADelete` and the three after it, in `cluster/archive`.
+
+**What went wrong.** On real processes the text went, but `status` never said so: each refused upload renewed the wait for late ones. That wait now spares the deletes that the upload had applied.

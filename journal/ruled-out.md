@@ -13,3 +13,4 @@
 | A shipped JSON document with line breaks and no indentation is text | yes | No text is lost, but it has no fields and may be several lines. Only indented documents are promised. It could be decided, and was not built |
 | A capped RELP backlog of over 128 MiB is sent again | no | RELP has no IDs and no way to say "wait". Past any bound, the gateway must break the cap, fill the disk or let the sender repeat. [It lets it repeat](bug-capped-rsyslog-blocked-in-a-write.md) |
 | A line with no time takes another neighbour's with a key than without | yes | 5 of 4,000 lines took the time after them in place of the one before. Either is a neighbour's. Moving them would rename the batches of a retry across an upgrade |
+| `ship` refuses the rest of a gzip pipe after a kill, even from the same writer | no | Only the checksum at the stream's end shows that the writer is the same. All lines would have to be held until then, and a log's stream may never end. That was not built, and [guessing garbled lines](bug-ship-loses-next-writer-after-packed-stream.md) |

@@ -58,6 +58,20 @@ func TestWaitingLinesDoNotKeepTheRoomOfAnErasure(t *testing.T) {
 	})
 }
 
+func TestUploadsThatKeepFailingDelayNoErasure(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.archiveEach("hunter2")
+		w.objects.LeaveRoom(0)
+		w.expectErased("hunter2")
+		w.objects.LeaveRoom(4 << 10)
+		w.save(w.newBatch(noise()[:20_000], 0), w.replicas...)
+		if w.replicas[0].flushAll() == nil {
+			w.t.Fatal("the store is not full")
+		}
+		w.expectErased("swordfish")
+	})
+}
+
 func TestFailedCommitsDoNotKeepTheRoomOfAnErasure(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.save(w.newBatch(noise(), 0), w.replicas...)

@@ -53,9 +53,8 @@ type upkeep struct {
 	// resweepAfter, unless 0, is the wait for the next sweep. It doubles from each erasure and each failed upload on,
 	// since nothing bounds how late a store completes an upload, and its sender may have died.
 	resweepAfter time.Duration
-	// uploadFailedAt is when one last did, and sweptBefore is swept from before that.
-	uploadFailedAt time.Time
-	sweptBefore    []deletion.ID
+	// uploadFailedAt is when one last did, by how many deletes the catalog had erased. It has no text of those.
+	uploadFailedAt map[int]time.Time
 	// refusals counts the commits of expire that have failed in a row.
 	refusals int
 	// erasing is set inside forErasure, and erasureFailed after one that failed. gaveUpAt is for giveUpUndecided.
@@ -69,17 +68,24 @@ type upkeep struct {
 // uploadFailed returns its argument.
 func (a *archiver) uploadFailed(err error) error {
 	if _, isFinal := errors.AsType[*fs.PathError](err); !isFinal && !errors.Is(err, catalog.ErrOvertaken) {
-		a.sweptBefore = a.erasedForSure()
-		a.uploadFailedAt, a.resweepAfter = time.Now(), retryPass
+		if a.uploadFailedAt == nil {
+			a.uploadFailedAt = map[int]time.Time{}
+		}
+		a.uploadFailedAt[len(a.log.Erased)], a.resweepAfter = time.Now(), retryPass
 	}
 	return err
 }
 
 func (a *archiver) erasedForSure() []deletion.ID {
-	if time.Since(a.uploadFailedAt) < lateUpload {
-		return a.sweptBefore
+	sure := len(a.swept)
+	for erased, at := range a.uploadFailedAt {
+		if time.Since(at) < lateUpload {
+			sure = min(sure, erased)
+		} else {
+			delete(a.uploadFailedAt, erased)
+		}
 	}
-	return a.swept
+	return a.swept[:sure]
 }
 
 func unerased(deleted deletion.Set, erased []deletion.ID) deletion.Set {

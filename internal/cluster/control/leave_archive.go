@@ -70,10 +70,27 @@ func (c *controller) archiveNeeds(m *shardmap.Map) (needed map[line.ShardID]*lin
 		if !proven {
 			return nil, false, fmt.Errorf("no replica of shard %d is up to say", s.ID)
 		}
+		if c.awaitsArchive(s) && !s.GivesUpArchive() {
+			return nil, false, fmt.Errorf("shard %d has yet to recover from it, so no copy can be checked. "+
+				"Bring the store back, or if it is gone for good, give its lines up with `shardlight admin accept-loss`", s.ID)
+		}
 	}
 	if silent != nil {
 		slices.Sort(silent)
 		return nil, false, fmt.Errorf("every replica must say which. %s: down, starting, or yet to be upgraded", diagnose.Subject("node", slices.Compact(silent)))
 	}
 	return needed, recovering, nil
+}
+
+// awaitsArchive reports whether no replica has finished a shard's recovery. None can then say which of its lines are only in the archive.
+func (c *controller) awaitsArchive(s shardmap.Shard) bool {
+	if s.RecoverBefore == 0 || int(s.ID) >= len(c.roster.reports) {
+		return false
+	}
+	reports := c.roster.reports[s.ID]
+	return !slices.ContainsFunc(s.Members, func(id shardmap.NodeID) bool {
+		session := c.roster.nodes[c.current.Name(id)]
+		waits := func(need msg.ArchiveNeed) bool { return need.Shard == s.ID && need.Recovering } // It may be older than the report beside it.
+		return session != nil && s.Proven(id, reports) && !reports[id].Recovering && !slices.ContainsFunc(session.beat.Archiving.Needs, waits)
+	})
 }

@@ -29,15 +29,18 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 		what = "the cold lines that the archive now lacks, which may be all"
 	}
 	var changes []shardmap.Shard
-	var names []string
+	var names, waiting []string
 	now := c.newDoubt("").Until
 	for _, s := range d.read().Shards {
+		doubt := shardmap.Doubt{Until: max(now, s.LastDoubt().Until+1), Reason: shardmap.LostSegmentsReason}
 		if era, lostHistory := histories[s.ID]; lostHistory || slices.Contains(shards, s.ID) {
-			doubt := shardmap.Doubt{Until: max(now, s.LastDoubt().Until+1), Reason: shardmap.LostSegmentsReason}
 			if lostHistory {
 				doubt.Reason = shardmap.LostHistoryReason(era)
 			}
 			changes, names = append(changes, s.Question(doubt)), append(names, fmt.Sprint(s.ID))
+		} else if c.failsToRecover(s) {
+			doubt.Reason = shardmap.LostArchiveReason
+			changes, waiting = append(changes, s.Question(doubt)), append(waiting, fmt.Sprint(s.ID))
 		}
 	}
 	var effects []string
@@ -46,7 +49,11 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 	} else if some {
 		return "", errors.New("only some replicas find the archive empty. Mount it on every node, or if it is lost, repeat this in a minute")
 	}
-	if changes != nil {
+	if waiting != nil {
+		effects = append(effects, diagnose.Subject("shard", waiting)+" cannot recover from the archive, and may go on without any of its lines, flushed or not. "+
+			"They are lost for good once it is begun anew, or `shardlight admin apply` names another or none. Run `shardlight admin acknowledge` only after that")
+	}
+	if names != nil {
 		effects = append(effects, fmt.Sprintf("%s will go on without %s. "+
 			"Any that the nodes lack are lost for good. Every answer stays partial until you run `shardlight admin acknowledge`", diagnose.Subject("shard", names), what))
 	} else if effects == nil {
@@ -60,6 +67,14 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 		d.edit().Shards[s.ID] = s
 	}
 	return effect + ".", nil
+}
+
+// failsToRecover reports whether a shard waits for an archive that its nodes cannot use.
+func (c *controller) failsToRecover(s shardmap.Shard) bool {
+	return c.awaitsArchive(s) && slices.ContainsFunc(s.Members, func(id shardmap.NodeID) bool {
+		session := c.roster.nodes[c.current.Name(id)]
+		return session != nil && session.up && session.beat.Archiving.Error != "" && s.Proven(id, c.roster.reports[s.ID])
+	})
 }
 
 // finishGivingUp does what accept-loss has announced, and a tick cannot wait for. It returns

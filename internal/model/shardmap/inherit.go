@@ -14,6 +14,14 @@ import (
 const RecoveryReason = "recovered from the archive, which lacks the lines that had yet to be uploaded: " +
 	"usually those of the last 15 minutes at most, and none from before the last flush"
 
+// LostArchiveReason is the Reason of the doubt about a shard that an operator has allowed to do without its recovery.
+const LostArchiveReason = "an operator gave up the archive that it was to recover from, with its lines, flushed or not"
+
+// GivesUpArchive reports whether the archive may be changed before the shard has recovered from it. That ends with the acknowledgement.
+func (s Shard) GivesUpArchive() bool {
+	return s.InDoubt() && s.LastDoubt().Reason == LostArchiveReason
+}
+
 // LostSegmentsReason is the Reason of the doubt about a shard whose lost cold segments an operator has given up.
 const LostSegmentsReason = "an operator gave up the cold segments that the archive had lost"
 

@@ -63,7 +63,7 @@ func (a *archiver) recover(ctx context.Context) (worked bool, err error) {
 		}
 		a.store.RaiseBoundary(boundary)
 	}
-	for _, s := range recovered {
+	for _, s := range a.log.Segments { // An arrival can lie ahead too, so it cannot show that a segment came after the loss.
 		if err := a.saveUncovered(ctx, s); err != nil {
 			return false, err
 		}

@@ -100,6 +100,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Three forms of stuck text and backslashes still ran](bug-ambiguous-forms-still-run.md)
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
+- [While a shard waits to recover, `apply` takes a stale copy, or no archive](bug-apply-leaves-archive-during-recovery.md)
 - [A delete's record was given up although the archive had it](bug-archived-delete-is-given-up.md)
 - [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)
 - [A shard stays in two zones after a zone's only node returns slow or unreliable](bug-avoided-node-keeps-shard-in-two-zones.md)
@@ -464,6 +465,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
 - [After one recovery, every later replica needed the store before it answered](bug-recovered-shard-needs-store-for-good.md)
 - [A recovered cluster surveys its shards before they have the archive](bug-recovery-leaves-empty-survey.md)
+- [A shard's recovery skips flushed lines whose arrival lies ahead](bug-recovery-skips-arrivals-ahead.md)
 - [After `recover`, retention lagged by the age of the last change of settings](bug-recovery-turns-retention-back.md)
 - [A recovery undid a revocation or a longer retention that had been confirmed](bug-recovery-undoes-a-confirmed-change.md)
 - [A keyed retry is stored twice if cluster version 5 dates a line otherwise](bug-redated-retry-crosses-upgrade.md)

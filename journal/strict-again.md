@@ -35,4 +35,9 @@
 | `pause-builders`, the second checker and `BenchmarkZoneOutage` | [Lack of processors](crowded-runs.md) | unchanged |
 | `TestPlantedBugsAreCaught/skipped-barrier` | [Its scene rests on chance](bug-planted-bug-is-missed-by-chance.md) | At 12 catches in 16 scenes, 12 tries all miss once in 16 million runs |
 | `TestMoreValuesThanFitInMemoryAreRanked` | [A starved shard](bug-many-groups-are-partial.md) | It stays on a fake clock, since it checks values and not speed |
+| `TestHurtDisk` | [It damaged an unlisted segment, or overlapped two faults](bug-hurt-disk-test-overlaps-two-faults.md) | fixed, with its first pauses back |
+| `TestOnlyHalfSentRequestsAreClosedForMemory` | Its flood outlasted the 10 s timeout for bodies. Run alone, it also left net/http in a sleep of 500 ms, which passed for a leak | It runs on a fake clock, and the check for leaks passes over that one sleep |
+| `TestContextKeepsTheDeadlineBesideAStalledShard` | Its mock gateway answered at each deadline, so a pause of 1 s rightly made it silent. Pausing it failed 8 runs of 20 | The waiting is checked on a fake clock. A second test checks each timeout that the program sends, with a mock that answers at once |
+| `TestALoneReplicasLinesStillShowAfterAnElection` | **Not known.** It failed once | It passed 100 more runs |
+| `TestTwoOldDisksAreNoticed` | **Not known.** Under the race detector, a control member once died of a signal as it started, and its log was not kept | Hundreds more clusters started soundly. A failed test now prints the start of any crash |
 | `TestExactlyOnceThroughKills` | **Not known.** It failed once | It passed 40 more runs, three at a time on one core |

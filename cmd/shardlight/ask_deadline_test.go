@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -19,9 +20,25 @@ import (
 const partialSummary = `{"summary":{"status":"partial","answered":[0],"missing":[{"shard":1,"reason":"stalled"}]}}`
 
 func TestContextKeepsTheDeadlineBesideAStalledShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, deadline := range []time.Time{time.Now().Add(2 * time.Second), {}} {
+			began, summary := time.Now(), &api.Summary{Status: api.Partial, Answered: []int{0}, Missing: []api.Missing{{Shard: 1}}}
+			found, err := askInRounds(make([]api.Line, 100), deadline, summary, func(some []api.Line, timeout time.Duration) ([][]api.Line, []*api.Summary, error) {
+				time.Sleep(timeout)
+				return make([][]api.Line, len(some)), []*api.Summary{{Status: api.Partial, Missing: []api.Missing{{Shard: 1}}}}, nil
+			})
+			if waited := time.Since(began); err != nil || len(found) != 100 || waited > 2*time.Second {
+				t.Errorf("after waiting %v for the shard, got %d matches and %v", waited, len(found), err)
+			}
+		}
+	})
+}
+
+// A hundred matches take four rounds, so the first may have a quarter of the time, the second a third, and so on.
+func TestContextSharesItsTimeoutBesideAStalledShard(t *testing.T) {
 	t.Parallel()
 	for _, flags := range [][]string{{"--timeout", "2s"}, nil} {
-		var granted atomic.Int64
+		var requests atomic.Int64
 		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch r.URL.Path {
 			case "/api/v1/search":
@@ -33,16 +50,17 @@ func TestContextKeepsTheDeadlineBesideAStalledShard(t *testing.T) {
 				if err != nil {
 					timeout = defaultReadTimeout
 				}
-				granted.Add(int64(timeout))
-				time.Sleep(timeout)
+				if roundsLeft := 4 - (requests.Add(1)-1)/waitingContextRequests; roundsLeft < 1 || timeout*time.Duration(roundsLeft) > 2*time.Second {
+					t.Errorf("%v: with %d rounds left, a request has %v", flags, roundsLeft, timeout)
+				}
 			}
 			fmt.Fprintln(w, partialSummary)
 		}))
 		t.Cleanup(gateway.Close) // Run may skip the test.
 		got := clustertest.Run(t, nil, append([]string{"search", "--url", gateway.URL, "--newest", "100", "-C", "3"}, flags...)...)
 		gateway.Close()
-		if waited := time.Duration(granted.Load()) / waitingContextRequests; got.Code != exitPartial || strings.Count(got.Stdout, "match") != 100 || waited > 2*time.Second {
-			t.Errorf("%v: after waiting %v for the shard, got %+v", flags, waited, got)
+		if got.Code != exitPartial || strings.Count(got.Stdout, "match") != 100 {
+			t.Errorf("%v: got %+v", flags, got)
 		}
 	}
 }

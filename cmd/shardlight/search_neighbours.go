@@ -41,6 +41,16 @@ func (a *asker) asStored(ctx context.Context, matches []api.Line, deadline time.
 // fetchNeighbours gets the lines around each match by the deadline, and makes summary cover that.
 // With a zero deadline it goes on while all shards answer, and for defaultReadTimeout after one has not.
 func (a *asker) fetchNeighbours(ctx context.Context, matches []api.Line, around contextFlags, deadline time.Time, summary *api.Summary) ([][]api.Line, error) {
+	return askInRounds(matches, deadline, summary, func(some []api.Line, timeout time.Duration) ([][]api.Line, []*api.Summary, error) {
+		return a.askContexts(ctx, some, around, timeout)
+	})
+}
+
+// askRound gets the lines around some matches, all at once, and a verdict for each.
+type askRound func(matches []api.Line, timeout time.Duration) ([][]api.Line, []*api.Summary, error)
+
+// askInRounds shares out the matches and the time for fetchNeighbours.
+func askInRounds(matches []api.Line, deadline time.Time, summary *api.Summary, ask askRound) ([][]api.Line, error) {
 	var neighbours [][]api.Line
 	for len(neighbours) < len(matches) {
 		left := matches[len(neighbours):]
@@ -62,7 +72,7 @@ func (a *asker) fetchNeighbours(ctx context.Context, matches []api.Line, around 
 			}
 			return append(neighbours, make([][]api.Line, len(left))...), nil
 		}
-		lines, verdicts, err := a.askContexts(ctx, left[:min(atOnce, len(left))], around, timeout)
+		lines, verdicts, err := ask(left[:min(atOnce, len(left))], timeout)
 		if err != nil {
 			return nil, err
 		}

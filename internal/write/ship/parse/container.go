@@ -1,6 +1,7 @@
 package parse
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -91,8 +92,14 @@ func (p *Parser) open(raw string) (string, envelope) {
 // openDocker reads {"log":"text\n","stream":"stdout","time":"…"}.
 func (p *Parser) openDocker(raw string) (text string, e envelope) {
 	j := scan.NewJSON(raw, &p.builder.Arena)
+	seen := make([]string, 0, 4)
 	for ok := j.Enter('{'); ok; ok = j.More('}') {
-		switch j.Key() {
+		key := j.Key()
+		if slices.Contains(seen, key) { // Docker repeats none.
+			return raw, envelope{}
+		}
+		seen = append(seen, key)
+		switch key {
 		case "log":
 			text = j.String()
 		case "stream":

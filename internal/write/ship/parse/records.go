@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 	"github.com/shardlight/shardlight/internal/write/intake/otlp"
@@ -46,13 +47,22 @@ func (p *Parser) emitOTLP(e *entry, end int) bool {
 	if quote < 0 || !strings.HasPrefix(e.text[quote:], `"resourceLogs"`) && !strings.HasPrefix(e.text[quote:], `"resource_logs"`) || strings.Trim(e.text[:quote], "{ \t") != "" {
 		return false
 	}
+	var others []byte // the export's other members, which each record gets
+	j := scan.NewJSON(e.text, &p.builder.Arena)
+	for ok := j.Enter('{'); ok; ok = j.More('}') {
+		if key := j.Key(); key != "resourceLogs" && key != "resource_logs" {
+			others = append(append(append(scan.AppendQuoted(others, key), ':'), strings.ReplaceAll(j.Raw(), "\n", " ")...), ',')
+		} else {
+			j.Raw()
+		}
+	}
 	start, lines := len(p.out), p.lines
 	fallback, _ := p.timeOf(e, end)
 	options := normal.Options{Clock: stamp.Context{Zone: p.Zone, Near: fallback}, InputBytes: len(e.text)}
 	decode := func(b *normal.Builder) error { return otlp.DecodeJSON(b, e.text) }
 	n, err := normal.Run(options, decode, func(chunk normal.Chunk) error {
 		for i := range chunk.Records {
-			p.emitRecord(&chunk.Records[i])
+			p.emitRecord(&chunk.Records[i], others)
 			if len(p.out)-start > maxRecordsBytes {
 				return normal.ErrExpands
 			}
@@ -66,7 +76,7 @@ func (p *Parser) emitOTLP(e *entry, end int) bool {
 	return true
 }
 
-func (p *Parser) emitRecord(r *line.Record) {
+func (p *Parser) emitRecord(r *line.Record, others []byte) {
 	p.out = append(p.appendTime(append(p.out, `{"time":`...), r.Time), ',')
 	p.member("message", r.Message)
 	for _, f := range r.Fields {
@@ -76,6 +86,9 @@ func (p *Parser) emitRecord(r *line.Record) {
 		if _, has := r.Field(f.Name); !has && f.Value != "" {
 			p.member(f.Name, f.Value)
 		}
+	}
+	if len(others) > 0 { // Under a name of their own, none passes for the record's time or message.
+		p.out = append(append(append(p.out, `"export":{`...), others[:len(others)-1]...), '}')
 	}
 	p.closeObject()
 }

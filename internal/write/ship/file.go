@@ -74,7 +74,8 @@ type file struct {
 	opened   os.FileInfo
 	compared os.FileInfo // the file as it was when it was last found intact
 	broken   bool        // it could not be unpacked to its end
-	cutShort bool        // it ran out in the middle of its compressed data
+	plan     tarPlan
+	cutShort bool // it ran out in the middle of its compressed data
 }
 
 // position is how far the file has been read.

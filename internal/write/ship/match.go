@@ -109,6 +109,8 @@ func (t *tracker) take(a *openedFile) {
 	f.path, f.original, f.rotated = a.path, a.original() && (f.Log == a.log || f.Path == a.named), f.Path != a.named
 	f.Packed = f.packed && withoutCompression(a.path) != a.path
 	f.Rotated = f.rotated || !f.original && (f.Packed || generationSuffix.MatchString(a.path) || a.shaped)
+	f.InTar = f.packed && f.isTar()
+	f.Tar = f.Tar || f.InTar && f.At == f.Log
 	f.fields, f.encoding = fieldsFor(f.cursor, t.fields), t.encoding
 	t.files, t.moving[f.Family], t.batch.dirty = append(t.files, f), true, true
 	if f.original {

@@ -60,7 +60,7 @@ func (t *tracker) byMembers(s orphan, home string) verdict {
 	if c == nil {
 		return dismiss
 	}
-	s.file.cursor, c.Skips = c, skips
+	s.file.cursor, c.Skips, c.Sifted = c, skips, true
 	return taken
 }
 

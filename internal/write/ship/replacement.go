@@ -54,9 +54,13 @@ func (t *tracker) linesBefore(a *openedFile, offset, moment int64) []timedLine {
 
 // lineTimes returns those of the last lines before an offset that carry their own times, and how many lines it looked at.
 func (t *tracker) lineTimes(a *openedFile, offset int64) (times []timedLine, all int) {
-	raw, _, err := a.file.span(offset, timesBytes)
-	if err != nil {
-		return nil, 0
+	raw := a.recent
+	if raw == nil {
+		var err error
+		raw, _, err = a.file.span(offset, timesBytes)
+		if err != nil {
+			return nil, 0
+		}
 	}
 	decoded, err := decode(raw, encodingOf(t.encoding, a.head, a.file.marked), true)
 	if err != nil {

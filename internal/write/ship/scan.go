@@ -57,6 +57,7 @@ func (t *tracker) scan() error {
 		sortOldestFirst(t.files)
 	}
 	t.tryAppended()
+	t.planTars()
 	t.judgeCutShort()
 	err := t.settle()
 	t.lastScan = t.looked.UnixNano()
@@ -257,6 +258,7 @@ func (t *tracker) list() []candidate {
 			if listed[path] || !entry.Type().IsRegular() {
 				continue
 			}
+			t.reportUnreadableGeneration(path, entry)
 			from := t.watches.lineageOf(path)
 			families[from.family] = families[from.family] || from.owner != ""
 			// What rotation has made of a deleted file must be seen before the log's next file passes for a longer copy of it.
@@ -290,6 +292,18 @@ func (t *tracker) list() []candidate {
 	}
 	t.outdated = false
 	return slices.DeleteFunc(found, t.isDismissed)
+}
+
+// reportUnreadableGeneration tells of a generation that rotation has compressed in a way that ship cannot read.
+func (t *tracker) reportUnreadableGeneration(path string, entry fs.DirEntry) {
+	switch suffix := filepath.Ext(path); suffix {
+	case ".zip", ".lz4", ".7z", ".Z":
+		info, err := entry.Info()
+		from := t.watches.lineageOf(strings.TrimSuffix(path, suffix) + ".gz")
+		if err == nil && from.owner != "" && !modifiedBefore(info, from.since) {
+			t.report.once("skipping %s, which may have lines of %s that were never sent: %v", path, from.owner, errUnknownPacking)
+		}
+	}
 }
 
 // noteUnlisted takes the paths that a listing could not look at. Those of the one before are no longer problems.

@@ -81,6 +81,13 @@ type cursor struct {
 	Cuts []byte `json:"cuts,omitempty"`
 	// Skips are the ranges of an archive's text that lie ahead, and are not to be sent.
 	Skips [][2]int64 `json:"skips,omitempty"`
+	// Sifted says that Skips were worked out for all of the archive.
+	Sifted bool `json:"sifted,omitempty"`
+	// InTar says that the text is a tar archive's, and Tar that the log itself is one.
+	InTar bool `json:"in_tar,omitempty"`
+	Tar   bool `json:"tar,omitempty"`
+	// Members says what has been sent of that archive's files.
+	Members []sentMember `json:"members,omitempty"`
 	parse.Carry
 	// End is where the text ended when it was last read to its end, and Paused the file's time of modification then.
 	End    int64 `json:"end,omitempty"`

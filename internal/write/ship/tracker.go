@@ -168,6 +168,10 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.undecided = true
 		return false, nil
 	}
+	if !t.planTar(f) || !t.followPlan(f) {
+		t.undecided = true
+		return false, nil
+	}
 	f.skipMembers()
 	if f.position() == 0 && len(f.Head) > 0 {
 		t.takeUnfinished(f)
@@ -180,6 +184,10 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.retire(f)
 		t.moving[f.Family] = true
 		return false, nil
+	}
+	if f.plan.isTar && !f.hasPlan() { // What was read may be of a member that has not been judged.
+		f.text, f.opened = nil, nil
+		return !t.follow, nil
 	}
 	if f.stopAt > f.position() && f.position()+int64(len(work)-len(f.window)) >= f.stopAt {
 		return false, t.stop(f, work)

@@ -1,0 +1,89 @@
+package ship
+
+import (
+	"fmt"
+	"os"
+	"testing"
+)
+
+// sweep packs some logs into one archive, and empties them.
+func (r *rig) sweep(archive string, names ...string) {
+	tick()
+	r.appendText(archive, string(gzipped(r.tar(".", names...))))
+	for _, name := range names {
+		r.truncate(name)
+	}
+}
+
+func TestAnArchivesOtherFilesAreNotSent(t *testing.T) {
+	for _, stopped := range []bool{false, true} {
+		t.Run(fmt.Sprint(stopped), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "access.log")
+			r.must(os.Mkdir(r.path("other"), 0o700))
+			r.logNow("access.log", "read")
+			p := r.resting()
+			for night, unread := range [][]string{{"unread"}, {"unseen"}, nil} {
+				r.logNow("access.log", unread...)
+				r.appendText("payments.log", "card\n")
+				r.appendText("other/access.log", "elsewhere\n")
+				r.sweep(fmt.Sprintf("logs-2027010%d.tar.gz", night+1), "access.log", "payments.log", "other/access.log")
+				if stopped {
+					p = p.restart()
+					p.scan()
+					r.must(p.s.batch.commit())
+					p = p.restart()
+				}
+				p.storesEachLineOnce()
+			}
+		})
+	}
+}
+
+func TestEachLogInAnArchiveGoesOnFromItsOwnCursor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "*.log")
+	r.config.Join = false
+	for _, message := range []string{"read", "unread"} {
+		r.logNow("a.log", "a "+message)
+		r.logNow("b.log", "b "+message)
+		r.logUntimed("c.log", "c "+message)
+		if message == "unread" {
+			r.sweep("logs.tgz", "a.log", "b.log", "c.log")
+		}
+		r.ship()
+	}
+	r.ship()
+	r.checkInAnyOrder()
+}
+
+func TestAnArchiveThatIsMadeAgainSendsOnlyWhatIsNew(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "logs.tgz")
+	r.config.Join = false
+	for round := range 3 {
+		for n := range 2 * manyLines {
+			r.logNow("a.log", fmt.Sprint("a", round, n))
+			r.logNow("b.log", fmt.Sprint("b", round, n))
+		}
+		r.logUntimed("job.log", "done") // Each run of the job says the same.
+		r.must(os.WriteFile(r.path("logs.tgz"), gzipped(r.tar(".", "a.log", "b.log", "job.log")), 0o600))
+		r.truncate("job.log")
+		r.ship()
+	}
+	r.checkInAnyOrder()
+}
+
+func TestAGenerationThatCannotBeUnpackedIsReported(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "a.log")
+	r.log("a.log", "read")
+	r.ship()
+	tick()
+	r.appendText("a.log.1.zip", "PK\x03\x04 and so on")
+	r.appendText("b.log.1.zip", "PK\x03\x04 and so on")
+	r.ship()
+	if !r.noticed("a.log.1.zip") || r.noticed("b.log.1.zip") {
+		t.Errorf("notices: %q", r.notices)
+	}
+}

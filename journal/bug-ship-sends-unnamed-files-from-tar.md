@@ -1,0 +1,15 @@
+# `ship` sends every file of a tar archive that starts with its log
+
+State: fixed
+
+**Found by** a test of the real programs.
+
+**How it showed.** After `tar czf logs.tgz *.log` and a truncation, `ship access.log` sent `payments.log` too. `ship '*.log'` repeated every member but the first, and so did an archive that was made again. An unseen `a.log.1.zip` was skipped in silence.
+
+**Cause.** The archive inherited its first member's cursor, and all that followed passed for that log's rest.
+
+**Fix.** Each member is judged alone: whether it was asked for, and how much of it a checksum shows to be sent. That costs one more unpacking of each new or changed tar archive. A generation in a format that `ship` cannot read gets a notice.
+
+**What is left.** `cat *.log | gzip` has no members, so nothing shows where the log ends, and all of it is sent. An archive that starts with another file is not searched, and the loss is reported. One that is made again repeats undated members, and those after the 64th.
+
+**Test.** `tarplan_test.go` in `internal/write/ship`.

@@ -76,6 +76,37 @@ func (t *tracker) fork(a *openedFile) {
 	}
 }
 
+// forkByTimes puts a new cursor past sent lines that only copying can have put into its file, whatever its name: they
+// are many, their times are unique, and they were written to another log before the file was born.
+// The source keeps its cursor, since its later lines may be in yet another file.
+func (t *tracker) forkByTimes(a *openedFile) {
+	fresh := a.file.cursor
+	if fresh.Offset > 0 || len(fresh.Cuts) > 0 || len(a.head) == 0 || a.born == 0 {
+		return
+	}
+	for _, c := range t.cursors() {
+		if c.Offset <= fresh.Offset || c.Log == a.log || c.InTar || len(c.Cuts) > 0 || !headsAgree(a.head, c.Head) || !t.patterns.match(c.Path) || c.Path == fresh.Path || t.mayCopy(a, c) {
+			continue
+		}
+		p := a.file.compare(a.head, c)
+		sent := p.sent.last().offset
+		if p.like != same && !p.isShorterCopy() || sent <= fresh.Offset {
+			continue
+		}
+		lines, _ := t.lineTimes(a, sent)
+		isLate := func(l timedLine) bool { return !l.isBefore(a.born) }
+		if current, _ := t.datesOf(a, c, sent); !current || len(lines) < manyLines || a.born < c.Seen || slices.ContainsFunc(lines, isLate) || !t.isUnique(a, sent) {
+			continue
+		}
+		if p.like == same {
+			fresh.Carry, fresh.Unended = c.Carry, c.Unended
+		}
+		a.resume(fresh, p)
+		a.repeats = 0
+		t.report.notice("skipping the %d bytes of %s that were sent from %s", sent, a.path, c.Path)
+	}
+}
+
 // successorOf returns the real path that a cursor's log has now, if that is in another directory than the cursor's file.
 func (t *tracker) successorOf(c *cursor) (log filename) {
 	w := t.watches.byPath[c.Path]

@@ -265,6 +265,7 @@ func (t *tracker) byElimination(a *openedFile) verdict {
 		a.file.since = max(a.born, t.lastScan)
 	}
 	t.fork(a)
+	t.forkByTimes(a)
 	if a.repeats > 0 {
 		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: sending all of it", a.path, a.repeats)
 	}

@@ -44,6 +44,9 @@ func (b *Builder) Message(s *Survey) string { return b.serving(s, messageKind).V
 // IsCounted reports whether the open record's time, which s has found, is a count that may be a duration.
 func (b *Builder) IsCounted(s *Survey) bool { return text.MayBeQuantity(b.serving(s, timeKind).Value) }
 
+// IsPlainDate reports whether the open record's time is a member named "date", which is as often a due date.
+func (b *Builder) IsPlainDate(s *Survey) bool { return b.serving(s, timeKind).Name == "date" }
+
 // Survey says what the open record will offer once it is unwrapped, reading
 // times in the given context. It changes the listing, so it is for callers that
 // Discard the record, and not for decoders.

@@ -29,7 +29,11 @@ func (e *envelope) couldBeFrom(nanos int64) bool {
 // it must stand where only a logger puts one: first, or straight after the level.
 func (e *envelope) yieldsTo(l *text.Line) bool {
 	lead := strings.Trim(l.Body[:l.TimeAt], " \t[]()<>|:\"")
-	return lead == "" || text.IsLevel(lead) || time.Duration(l.Stamp.Nanos-e.time).Abs() < time.Minute
+	return lead == "" || text.IsLevel(lead) || e.agreesWith(l.Stamp.Nanos)
+}
+
+func (e *envelope) agreesWith(nanos int64) bool {
+	return time.Duration(nanos-e.time).Abs() < time.Minute
 }
 
 // unwrap takes a line that lies between start and end out of its envelope.

@@ -55,3 +55,17 @@ func TestAMentionedDateMovesNoLine(t *testing.T) {
 	check("CEF:0|Vendor|Firewall|1.0|100|Connection blocked|5|rt=" + at + " src=10.0.0.1")
 	check(`{"level":50,"time":1799143200000,"time":"2027-02-25T10:00:00.000Z","msg":"late"}`)
 }
+
+func TestAMemberNamedDateMovesNoContainersLine(t *testing.T) {
+	own, _ := time.Parse(time.RFC3339, at)
+	for text, want := range map[string]time.Time{
+		`{"message":"booking failed","date":"2026-12-20T08:00:00Z"}`:                   own,
+		`msg="booking failed" date=2026-12-20T08:00:00Z`:                               own,
+		`{"message":"up","date":"` + own.Add(-time.Second).Format(time.RFC3339) + `"}`: own.Add(-time.Second),
+	} {
+		got := convert(t, at+" stdout F "+text+"\n", 5000)[0]
+		if _, kept := got.Field("date"); got.Time != want.UnixNano() || want.Equal(own) && !kept {
+			t.Errorf("%q became %v", text, got)
+		}
+	}
+}

@@ -68,6 +68,9 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	if timed && leveled && body.Level == "" && b.reader.NewlyPassesOver(text.FollowsSubject(body.Body[body.TimeEnd:])) {
 		timed = false
 	}
+	if timed && b.timeObserved && b.reader.NewlyPassesOver(b.isFarFromSeen(when) && followsWord(body)) {
+		timed = false
+	}
 	timed = timed && b.isPlausible(when, body.Counted)
 	unsteady := false // a retry might find another time
 	if len(body.Fields) > 0 || body.Object != "" {
@@ -211,6 +214,8 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 func (b *Builder) isLinesTime(body *text.Line, s *Survey, outer *draft) bool {
 	switch {
 	case outer.timeObserved && !stamp.Unset(outer.observed) && !CouldPrecede(s.Stamp, b.IsCounted(s), outer.observed):
+		return false
+	case outer.timeObserved && b.isMentionedDate(s, outer):
 		return false
 	case outer.hasTime && !outer.timeObserved && body.Payload && outer.time != s.Stamp.Nanos:
 		return false

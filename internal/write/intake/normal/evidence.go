@@ -1,6 +1,7 @@
 package normal
 
 import (
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -47,6 +48,24 @@ func (b *Builder) noteStamp(t *stamp.Stamp) {
 // isPlausible reports whether a time in the open record could be its own, given when a collector saw it.
 func (b *Builder) isPlausible(t stamp.Stamp, counted bool) bool {
 	return b.observed == 0 || stamp.Unset(b.observed) || CouldPrecede(t, counted, b.observed)
+}
+
+// isFarFromSeen reports whether a collector saw a draft's line, and over a minute from a time.
+func (d *draft) isFarFromSeen(t stamp.Stamp) bool {
+	return d.observed != 0 && !stamp.Unset(d.observed) && time.Duration(t.Nanos-d.observed).Abs() >= sameMoment
+}
+
+// isMentionedDate reports whether the open record's time is a member "date" that gives way to the collector's time in a draft.
+func (b *Builder) isMentionedDate(s *Survey, d *draft) bool {
+	return b.reader.NewlyPassesOver(d.isFarFromSeen(s.Stamp) && b.IsPlainDate(s) && !b.IsCounted(s))
+}
+
+// followsWord reports whether a plain line's time stands after a word in lower case, with no level after it, as in a sentence.
+func followsWord(l *text.Line) bool {
+	lead, spaced := strings.CutSuffix(l.Body[:l.TimeAt], " ")
+	word := lead[strings.LastIndexAny(lead, " :")+1:]
+	return spaced && word != "" && strings.Trim(word, "abcdefghijklmnopqrstuvwxyz") == "" && !text.IsLevel(word) &&
+		strings.Contains(strings.ToLower(lead), strings.ToLower(l.Level))
 }
 
 // CouldPrecede reports whether a line that was seen at one time could have been written at another. A date may be

@@ -23,7 +23,7 @@ func (b *Builder) settleTime(s *Survey) (usedAt int, left bool) {
 	}
 	b.chooseTime(s, b.clock.Near)
 	// A member named "date" is as often a birthday or a due date, so it is trusted no more than a number.
-	if b.observed != 0 && s.HasTime() && !b.hasTime && !b.isPlausible(s.Stamp, b.IsCounted(s) || b.serving(s, timeKind).Name == "date") {
+	if b.observed != 0 && s.HasTime() && !b.hasTime && (!b.isPlausible(s.Stamp, b.IsCounted(s) || b.IsPlainDate(s)) || b.isMentionedDate(s, &b.draft)) {
 		s.at[timeKind] = 0
 	}
 	switch {

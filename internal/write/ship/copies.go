@@ -180,7 +180,7 @@ func (t *tracker) knownGone(c *cursor) bool {
 // still stands beside it. Until then, it could pass for any generation.
 func (t *tracker) beingCompressed(a *openedFile) verdict {
 	path := withoutCompression(strings.TrimSuffix(a.path, temporarySuffix))
-	if path == a.path || !a.file.packed {
+	if path == a.path || !a.file.packed || len(a.head) == 0 {
 		return pass
 	}
 	t.descriptors.pause()

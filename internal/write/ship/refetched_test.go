@@ -57,3 +57,21 @@ func TestTwoLogsOfOneLoggerAreBothSent(t *testing.T) {
 	r.written = append(r.written, r.written...)
 	p.storesEachLineOnce()
 }
+
+func TestCompressingAnEmptyLogLosesNothing(t *testing.T) {
+	for _, archive := range []string{"a.log.gz", "a.log.1.gz"} {
+		t.Run(archive, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "a.log")
+			r.appendText("a.log", "")
+			r.ship()
+			tick()
+			r.reserveInode("a.log")
+			r.remove("a.log")
+			r.log("a.log", "new")
+			r.appendText(archive, string(gzipped(nil)))
+			r.ship()
+			r.check()
+		})
+	}
+}

@@ -63,6 +63,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` cannot tell whether a log that left no copy had unread lines](bug-ship-cannot-see-unread-lines.md)
 - [`ship` cannot always tell that a log was overwritten with the same bytes](bug-ship-cannot-tell-a-refill.md)
 - [`ship` repeats a copy that leaves the same files as new lines would](bug-ship-cannot-tell-some-copies.md)
+- [`ship` sends a file that only looks like a generation](bug-ship-cannot-tell-some-strangers.md)
 - [A new writer's text after an unfinished packed stream adds garbled lines](bug-ship-garbles-text-after-unfinished-stream.md)
 - [A named pipe that is kept open can change its writer while `ship` is down](bug-ship-joins-writers-of-kept-pipe.md)
 - [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
@@ -163,6 +164,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A table that lacks rows exits 0](bug-cut-table-exits-0.md)
 - [Damage that a node finds as it starts can raise no alert](bug-damage-at-start-raises-no-alert.md)
 - [A date inside a printed object or a quoted value moves its line](bug-date-in-a-value-moves-a-line.md)
+- [A mentioned date moves a line that a runtime or a collector has just stamped](bug-date-member-moves-container-line.md)
 - [Nodes that control does not reach hold keyed requests after a change](bug-deaf-node-refuses-writes-at-change.md)
 - [A delete stops every search while the nodes are cut off from control](bug-delete-beside-cut-control-stops-searches.md)
 - [A delete misses a pushed trace ID in base64](bug-delete-misses-base64-trace-id.md)
@@ -350,6 +352,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [One line that mentions a date makes `ship` store a whole file under it](bug-mentioned-date-moves-a-file.md)
 - [A date that a line mentioned became its time](bug-mentioned-date-moves-container-line.md)
+- [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
 - [A resend of a rebatched `_bulk` is acknowledged, and not stored](bug-merged-bulk-resend-is-not-stored.md)
 - [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
@@ -604,6 +607,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship --follow` repeats a generation when the logs' directory is replaced by a copy](bug-ship-directory-replaced-by-copy.md)
 - [`ship` takes `**` for `*`](bug-ship-double-star-is-one-level.md)
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
+- [`ship` drops some members of Docker lines and OTLP exports](bug-ship-drops-members-of-envelopes.md)
 - [`ship` exits 1 after ordinary rotation, and 0 when unread files vanish](bug-ship-exit-status-misjudges-loss.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
 - [`ship --follow` says nothing of an archive that was cut short](bug-ship-follow-hides-cut-archive.md)
@@ -657,10 +661,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a log whose renamed directory is compressed](bug-ship-repeats-compressed-old-directory.md)
 - [`ship` repeats the archives of a directory that is replaced by `cp -r`](bug-ship-repeats-copied-archives.md)
 - [`ship` repeats three kinds of copy that it used to skip](bug-ship-repeats-copies-after-twin-fixes.md)
+- [`ship` repeats a copy that has no rotation's name](bug-ship-repeats-copy-with-other-name.md)
 - [`ship` repeats a log whose directory is copied and replaced within one tick of the clock](bug-ship-repeats-directory-swapped-at-once.md)
 - [`ship` repeats the few lines that a directory's copy shares with it](bug-ship-repeats-directory-with-few-times.md)
 - [`ship` repeats a generation that is unpacked just after it was compressed](bug-ship-repeats-freshly-unpacked.md)
 - [`ship --follow` repeats a generation under logrotate's `extension` and a glob](bug-ship-repeats-generation-with-extension.md)
+- [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
 - [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
 - [`ship` repeats a log that is copied onto an older file](bug-ship-repeats-overwritten-copy.md)
 - [`ship` repeats a generation that is unpacked under another name before its archive is read](bug-ship-repeats-renamed-unpacked-copy.md)
@@ -670,9 +676,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a generation when a log's directory is replaced by its copy a second time](bug-ship-repeats-twice-copied-generation.md)
 - [`ship` repeats a backup that was made while it was stopped](bug-ship-repeats-unseen-backup.md)
 - [`ship` replaces the host of a JSON line that has a trailing comma](bug-ship-replaces-broken-records-host.md)
+- [`ship` reports a loss when an empty log is compressed](bug-ship-reports-loss-of-empty-generation.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
 - [`ship` sends copies that it had rightly skipped](bug-ship-resends-skipped-copies.md)
+- [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
 - [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)

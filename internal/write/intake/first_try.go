@@ -191,11 +191,22 @@ func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, pres
 	return others
 }
 
+// outranks prefers a division that has been begun, then one that drops fewer lines, and then one that has been shown to be this sender's.
+func (d division) outranks(other *division) bool {
+	switch {
+	case d.begun != other.begun:
+		return d.begun
+	case len(d.left) != len(other.left):
+		return len(d.left) < len(other.left)
+	}
+	return d.request.IsOwn != nil && other.request.IsOwn == nil
+}
+
 // rivalWait is how long a division that is stored waits to hear of the others.
 const rivalWait = 200 * time.Millisecond
 
 // firstStored returns a division of which some batch is stored, or nil. Equal requests of two senders may have left
-// several: it prefers one that it has begun, then the one that drops the fewest lines, and then the latest.
+// several: it takes the latest that no other outranks.
 // If the present one is not stored either, it returns one that has expired, since only its own batches can replace those that searches still show.
 func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []division, present division) (expired *division, err error) {
 	if len(divisions) == 0 {
@@ -216,7 +227,7 @@ func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []d
 	asking.Wait()
 	var stored *division
 	for i, d := range divisions {
-		if found[i] == ingest.Present && (stored == nil || d.begun || !stored.begun && len(d.left) < len(stored.left)) {
+		if found[i] == ingest.Present && (stored == nil || d.outranks(stored)) {
 			stored = &d
 		} else if found[i] == ingest.Expired && !slices.ContainsFunc(d.request.AllParts(), book.isRemoved) {
 			expired = cmp.Or(expired, &d)

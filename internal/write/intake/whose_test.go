@@ -26,3 +26,23 @@ func TestAFirstTryThatIsSavedAsTheUpgradeCommitsIsKnownAfterAMove(t *testing.T) 
 		}
 	}
 }
+
+func TestARetryRenewsItsOwnBatchBeforeAnotherSenders(t *testing.T) {
+	batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		sendBoth := func() {
+			r.from(modelSender{parameter: "shop"}).send(w.gateways[0])
+			time.Sleep(time.Second)
+			r.from(modelSender{asRole: true}).send(w.gateways[0])
+			time.Sleep(time.Minute)
+		}
+		w.change("datasets: {a: {aliases: [shop]}, b: {}}\nroles: {sender: {write: [b]}}")
+		sendBoth()
+		w.change("datasets: {a: {}, b: {aliases: [shop]}}\nroles: {sender: {write: [default]}}")
+		time.Sleep(time.Second)
+		w.change("rules: [{mask: card}]")
+		sendBoth()
+	})
+	if batches != 2 {
+		t.Errorf("two senders make %d batches", batches)
+	}
+}

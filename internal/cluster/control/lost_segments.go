@@ -45,6 +45,10 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 	}
 	var effects []string
 	if some, all := diagnose.ArchiveIsEmpty(heard); all {
+		if i := slices.IndexFunc(d.base.Shards, c.lacksMostReplicas); i >= 0 { // The operator may mean that loss, and not know of the other.
+			return "", fmt.Errorf("the archive looks empty, and shard %d lacks most of its replicas. Mount the archive if you can, and repeat this in about 10 s. "+
+				"It is begun anew only once every shard has its replicas", d.base.Shards[i].ID)
+		}
 		effects = append(effects, beginsAnew)
 	} else if some {
 		return "", errors.New("only some replicas find the archive empty. Mount it on every node, or if it is lost, repeat this in a minute")
@@ -67,6 +71,17 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 		d.edit().Shards[s.ID] = s
 	}
 	return effect + ".", nil
+}
+
+// lacksMostReplicas reports whether a shard is stranded, or may soon be.
+func (c *controller) lacksMostReplicas(s shardmap.Shard) bool {
+	sound := 0
+	for _, id := range s.Members {
+		if session := c.roster.nodes[c.current.Name(id)]; session != nil && session.up && c.roster.reports[s.ID][id].Proven {
+			sound++
+		}
+	}
+	return 2*sound <= len(s.Members)
 }
 
 // failsToRecover reports whether a shard waits for an archive that its nodes cannot use.

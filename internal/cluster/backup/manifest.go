@@ -55,6 +55,8 @@ type Manifest struct {
 	Checksum string `json:"checksum,omitempty"`
 
 	dir string
+	// past is nil until pastRemovals has read it.
+	past map[string]int64
 }
 
 // ShardFile describes one shard's file.

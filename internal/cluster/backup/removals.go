@@ -3,6 +3,7 @@ package backup
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 )
@@ -13,7 +14,36 @@ type Removals map[string]int64
 
 // removedFrom returns the removals of a backup's own cluster.
 func removedFrom(m *Manifest, backups []*Manifest) Removals {
-	return removalsIn(backups, func(other *Manifest) bool { return other.Cluster == m.Cluster })
+	removed := Removals{}
+	for key, before := range knownRemovals(backups) {
+		if name, isOwn := strings.CutPrefix(key, m.Cluster+"/"); isOwn {
+			removed[name] = before
+		}
+	}
+	return removed
+}
+
+// knownRemovals returns those that the backups' clusters have made or taken over, as in settings.PastRemovals.
+func knownRemovals(backups []*Manifest) map[string]int64 {
+	known := map[string]int64{}
+	for _, m := range backups {
+		for key, before := range m.pastRemovals() {
+			known[key] = max(known[key], before)
+		}
+		for name, before := range m.Removed {
+			key := m.Cluster + "/" + name
+			known[key] = max(known[key], before)
+		}
+	}
+	return known
+}
+
+func (m *Manifest) pastRemovals() map[string]int64 {
+	if m.past == nil {
+		own, _ := m.ownSettings() // keptIn refuses damaged ones.
+		m.past = own.PastRemovals()
+	}
+	return m.past
 }
 
 // removedElsewhere returns those of later clusters. Nothing says whether one had taken over the backup's lines.

@@ -48,6 +48,7 @@ func keptIn(backups []*Manifest) (KeptSettings, error) {
 			retries = m.Retries
 		}
 	}
+	all = all.WithPastRemovals(knownRemovals(backups), 0)
 	return KeptSettings{pb.Append(nil, &all), retries, version}, nil
 }
 
@@ -78,6 +79,9 @@ func RestoreSettings(s settings.Set, r *api.Restore, keys deletion.Keys, now int
 		return s, nil, nil
 	}
 	s = s.WithRetriesOf(secret, now)
+	if r.ClusterVersion != 0 { // Only a cluster of version 5 is told that.
+		s = s.WithPastRemovals(kept.PastRemovals(), now)
+	}
 	if shardmap.ClusterVersion(r.ClusterVersion) >= shardmap.FifthClusterVersion {
 		s = s.WithNamesOf(kept, now)
 	}

@@ -12,9 +12,10 @@ import (
 
 // A backup carries the settings that no file can state. TestEveryUnlistedKindHasItsPlaceInABackup says where a new kind must go.
 
-// ForBackup returns the sign-outs, and what roles have made for themselves, with tombstones. The datasets and roles are only for WithNamesOf.
+// ForBackup returns the sign-outs, the past removals, and what roles have made for themselves, with tombstones. The datasets and roles are only for WithNamesOf.
 func (s Set) ForBackup() Set {
-	return Of(slices.Concat(s.ofKind(SignOuts.Name), s.ofKind(teamAlerts.Name), s.ofKind(searches.Name), s.ofKind(datasetsKind), s.ofKind(Roles.Name), s.ofKind(Preludes.Name))...)
+	return Of(slices.Concat(s.ofKind(SignOuts.Name), s.ofKind(teamAlerts.Name), s.ofKind(searches.Name), s.ofKind(datasetsKind), s.ofKind(Roles.Name),
+		s.ofKind(Preludes.Name), s.ofKind(PastRemovals.Name))...)
 }
 
 // ForRetries returns the settings from which the IDs of lines follow. They are secret.

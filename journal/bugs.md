@@ -100,6 +100,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A woken gateway makes an alert fire with no notice](bug-alert-woken-gateway-swallows-notice.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Three forms of stuck text and backslashes still ran](bug-ambiguous-forms-still-run.md)
+- [An `apply` with an unchanged archive makes cold reads partial](bug-apply-breaks-cold-reads.md)
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
 - [While a shard waits to recover, `apply` takes a stale copy, or no archive](bug-apply-leaves-archive-during-recovery.md)
 - [A delete's record was given up although the archive had it](bug-archived-delete-is-given-up.md)
@@ -189,6 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An attribute that holds a duration dates a record decades ago](bug-duration-beats-observed-time.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [A threshold on a computed duration matched nothing](bug-duration-threshold-after-stats-finds-nothing.md)
+- [An `accept-loss` for emptied nodes begins an unmounted archive anew](bug-early-accept-loss-begins-archive-anew.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [An election while most nodes are down hides a lone replica's lines](bug-election-hides-a-lone-replica.md)
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)
@@ -524,6 +526,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
 - [Under rules, a restore forgot its idempotency keys](bug-restore-forgets-keys-under-rules.md)
 - [A retry is stored twice if its alias has moved since the backup](bug-restore-forgets-moved-alias.md)
+- [A restored cluster takes over its backups' deletes, but not their removals](bug-restore-forgets-removal.md)
 - [A restore into a dataset makes a live sender's retry count as new](bug-restore-into-doubles-live-retry.md)
 - [A backup cannot be restored into its own cluster, if that has gone back to fewer shards](bug-restore-into-own-smaller-cluster.md)
 - [A restore gives a request that was sent again its first arrival, so its lines go early](bug-restore-keeps-first-arrival.md)

@@ -15,4 +15,4 @@ The wait of 2 minutes and the repeated sweeps stay, for stores that pass over th
 
 **Test.** `TestNoUploadLandsAfterItsLinesAreCalledErased` and `TestAReplicaThatWakesAfterAnErasureUploadsNoText` in `cluster/archive`, and `TestAnArchiveInSeaweedFS`.
 
-**Wrong guesses.** A store that refuses `If-Match` may refuse any overwriting, so there the placeholder is removed first. Keeping an empty object under each failed name would need a killed node to have recorded that name.
+**Wrong guesses.** A store that refuses `If-Match` may refuse any overwriting, so there no placeholder is made. Removing it first [lost lines](bug-late-delete-removes-segment.md). Keeping an empty object under each failed name would need a killed node to have recorded that name.

@@ -34,8 +34,8 @@ type bucket struct {
 	name, prefix string
 	// hasVersions is set once a reply shows that the bucket keeps them.
 	hasVersions atomic.Bool
-	// unfenced counts the uploads in a row that the store has taken only without a placeholder.
-	unfenced atomic.Int32
+	// trial is nil until an upload has needed one.
+	trial atomic.Pointer[fenceTrial]
 }
 
 func openBucket(name, prefix string) (Store, error) {

@@ -3,55 +3,76 @@ package objstore
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net/http"
 	"path"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
 
 // CreateFenced replaces an empty object, on the condition If-Match. Where the store refuses that condition, the upload is not fenced.
+// It never removes name: a removal that the store carried out late would take the object.
 func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, proceed func() error) error {
-	if b.unfenced.Load() >= tries {
-		if err := proceed(); err != nil {
-			return err
-		}
-		return b.createAnew(ctx, name, data)
-	}
-	if err := b.Create(ctx, name, nil); err != nil && !errors.Is(err, ErrExists) {
+	fences, err := b.canFence(ctx)
+	if err != nil {
 		return err
 	}
-	tag, err := b.placeholderTag(ctx, name)
-	if err != nil {
+	if fences {
+		refused, err := b.fence(ctx, name, data, proceed)
+		if refused {
+			b.trial.Store(nil)
+			return cmp.Or(err, errors.New("the store has refused If-Match"))
+		}
 		return err
 	}
 	if err := proceed(); err != nil {
 		return err
 	}
-	if tag != "" {
-		if refused, err := b.fill(ctx, name, tag, data); !refused {
-			b.unfenced.Store(0)
-			return err
+	if err = b.Create(ctx, name, data); errors.Is(err, ErrExists) { // That may be an earlier try's placeholder.
+		if _, err = b.placeholderTag(ctx, name); err == nil {
+			return b.put(ctx, name, data, minio.PutObjectOptions{})
 		}
-	}
-	if err = b.createAnew(ctx, name, data); err == nil {
-		b.unfenced.Add(1)
 	}
 	return err
 }
 
-// createAnew is Create, in place of any placeholder.
-func (b *bucket) createAnew(ctx context.Context, name string, data []byte) error {
-	if err := b.Remove(ctx, name); err != nil {
-		return err
+// fenceTrial says whether the store took If-Match when it was last tried.
+type fenceTrial struct {
+	passed bool
+	at     time.Time
+}
+
+// canFence tries the condition on an object of its own. After a refusal it does so again each hour.
+func (b *bucket) canFence(ctx context.Context) (bool, error) {
+	if last := b.trial.Load(); last != nil && (last.passed || time.Since(last.at) < time.Hour) {
+		return last.passed, nil
 	}
-	err := b.Create(ctx, name, data)
-	if errors.Is(err, ErrExists) { // That may be a placeholder which came late.
-		_, err = b.placeholderTag(ctx, name)
-		return cmp.Or(err, ErrFenced)
+	name := "trial/" + rand.Text()
+	refused, err := b.fence(ctx, name, nil, func() error { return nil })
+	_ = b.Remove(ctx, name) // An empty object does no harm.
+	if err != nil && !refused {
+		return false, err
 	}
-	return err
+	b.trial.Store(&fenceTrial{!refused, time.Now()})
+	return !refused, nil
+}
+
+// fence makes a placeholder, and fills it.
+func (b *bucket) fence(ctx context.Context, name string, data []byte, proceed func() error) (refused bool, err error) {
+	if err := b.Create(ctx, name, nil); err != nil && !errors.Is(err, ErrExists) {
+		return false, err
+	}
+	tag, err := b.placeholderTag(ctx, name)
+	if err != nil || tag == "" {
+		return err == nil, err
+	}
+	if err := proceed(); err != nil {
+		return false, err
+	}
+	return b.fill(ctx, name, tag, data)
 }
 
 // fill reports whether the store refused the condition though it was true.

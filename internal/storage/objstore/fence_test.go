@@ -29,6 +29,9 @@ func TestAStoreThatRefusesIfMatchStillTakesUploads(t *testing.T) {
 			w.Header().Set("ETag", `"tag"`)
 			w.Header().Set("Last-Modified", "Sat, 09 Jan 2027 00:00:00 GMT")
 			if r.Method == http.MethodDelete {
+				if strings.HasSuffix(r.URL.Path, "/a") {
+					t.Error("a removal was sent for the name, which the store may carry out late")
+				}
 				w.WriteHeader(http.StatusNoContent)
 			} else if r.ContentLength < 0 {
 				w.WriteHeader(http.StatusLengthRequired)

@@ -9,6 +9,8 @@ type Long struct {
 	// Part i has the bytes from offset i up to offset i+1. Every part repeats the other fields.
 	// If the parts are of one piece of a longer line, Whole also has text and fields from around that, which are in no part.
 	Cuts map[string][]int
+	// HeadBytes of the message are in no part, and some of the line may be left out after them.
+	HeadBytes int
 }
 
 // Part says which part of a long line a record is. It is zero for a record that is a whole line.
@@ -22,7 +24,7 @@ func MapWholes(parts []Part, change func(Record) Record) []Part {
 	mapped, changed := slices.Clone(parts), map[*Long]*Long{}
 	for i, p := range parts {
 		if p.Of != nil && changed[p.Of] == nil {
-			changed[p.Of] = &Long{Whole: change(p.Of.Whole), Cuts: p.Of.Cuts}
+			changed[p.Of] = &Long{Whole: change(p.Of.Whole), Cuts: p.Of.Cuts, HeadBytes: p.Of.HeadBytes}
 		}
 		mapped[i].Of = changed[p.Of]
 	}

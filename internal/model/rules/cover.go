@@ -39,8 +39,20 @@ const leastSteps, stepsPerByte = 1 << 22, 64
 // copiedFields are those that ingest fills from a field of another name.
 var copiedFields = []string{"host", "service", "trace_id", "span_id", unpack.LevelField, unpack.LevelOriginal}
 
-func (m *mask) cover(r *line.Record, selectors query.Fields) *cover {
-	c := &cover{message: m.spans(r.Message), fields: make([][]span, len(r.Fields)), selectors: selectors, steps: leastSteps + stepsPerByte*r.Size()}
+// spansApart finds no match across the end of a text's head.
+func (m *mask) spansApart(text string, headBytes int) []span {
+	if headBytes == 0 {
+		return m.spans(text)
+	}
+	spans := m.spans(text[:headBytes])
+	for _, s := range m.spans(text[headBytes:]) {
+		spans = append(spans, span{Start: headBytes + s.Start, End: headBytes + s.End})
+	}
+	return spans
+}
+
+func (m *mask) cover(r *line.Record, headBytes int, selectors query.Fields) *cover {
+	c := &cover{message: m.spansApart(r.Message, headBytes), fields: make([][]span, len(r.Fields)), selectors: selectors, steps: leastSteps + stepsPerByte*r.Size()}
 	var hit []value
 	var alone, paired [][]span // for each of hit
 	for v := range valuesOf(r) {

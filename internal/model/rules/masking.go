@@ -43,8 +43,12 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 		before.Fields = slices.Clone(r.Fields)
 	}
 	inKey := pushed.HasNullKey(r, func(key string) bool { return finds(m.expression, key) })
-	covered := m.cover(r, k.run.program.named)
-	found = k.replace(m, &r.Message, covered.message, k.cuts[theMessage])
+	head := 0
+	if k.cuts != nil {
+		head = k.run.long.source.HeadBytes
+	}
+	covered := m.cover(r, head, k.run.program.named)
+	found = k.replace(m, &r.Message, beyond(covered.message, head), k.cuts[theMessage])
 	for i := range r.Fields {
 		found = k.replace(m, &r.Fields[i].Value, covered.fields[i], k.cuts[i]) || found
 	}
@@ -57,6 +61,15 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 		pushed.Rewrite(r, &before)
 	}
 	return found || inKey
+}
+
+// beyond cuts spans to what lies after an offset.
+func beyond(spans []span, offset int) []span {
+	spans = slices.DeleteFunc(spans, func(s span) bool { return s.Start < offset && s.End <= offset })
+	if len(spans) > 0 {
+		spans[0].Start = max(spans[0].Start, offset)
+	}
+	return spans
 }
 
 // suspects reports whether any mask may find anything in r.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -63,10 +64,14 @@ func (c *cover) coverName(name string) {
 	c.names[name] = []span{{End: len(name)}}
 }
 
-// mayBeToken reports whether a field may have been read from base64 with its padding.
+// mayBeToken reports whether a field may have been read from base64 with its padding. Empty fields are common, so such a name must look random.
 func mayBeToken(f line.Field) bool {
-	return (f.Value == "" || f.Value == "=") && (len(f.Name)+len("=")+len(f.Value))%4 == 0
+	const leastBytes = 11
+	return f.Value == "=" || f.Value == "" && len(f.Name) >= leastBytes && !ordinaryName.MatchString(f.Name)
 }
+
+// ordinaryName has letters of one case, or else words of which only the first and last may be in capitals.
+var ordinaryName = regexp.MustCompile(`^(?:[^a-z]*|[^A-Z]*|[A-Z]*(?:[A-Z]?[a-z]{2,}|[-_.])+(?:[A-Z][a-z]|[A-Z]*)\d*)$`)
 
 // spells reports whether each run of letters in a name is in the mask's expression.
 func (m *mask) spells(name string) bool {

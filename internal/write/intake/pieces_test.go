@@ -62,6 +62,12 @@ func TestAMaskReachesAcrossTwoPieces(t *testing.T) {
 	expectPieces(t, shipUnder(t, bearerMask, "opening "+text), "opening "+masked)
 }
 
+func TestNoMatchRunsFromALinesHeadIntoALaterPiece(t *testing.T) {
+	rest := `,"body":"` + strings.Repeat("-", parse.MaxLineBytes) + `"}`
+	text := `{"image":"` + strings.Repeat("A", 100_000) + `"` + rest
+	expectPieces(t, shipUnder(t, `rules: [{mask: '"image":"[^"]*"', with: "*"}]`, text), "{*"+rest)
+}
+
 func TestAMaskReachesAcrossPiecesOfSyslog(t *testing.T) {
 	g := newRuled(t, bearerMask)
 	g.layout.ClusterVersion = shardmap.FifthClusterVersion

@@ -277,6 +277,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
 - [A large sum names every shard as missing if one is dead](bug-large-sum-waits-for-dead-shard.md)
 - [An object's last other copy could go while nobody knew it to be sound](bug-last-copy-goes-unchecked.md)
+- [A removal that the store carries out late takes a cold segment](bug-late-delete-removes-segment.md)
 - [A retry across the upgrade is stored twice if a rule goes by a newly read field](bug-late-pairs-double-retry-under-rules.md)
 - [A node that pauses briefly moves "now", and a search lacks a line that was just saved](bug-late-reading-moves-now.md)
 - [A retry that comes over half a retention late can strand a shard needlessly](bug-late-retry-strands.md)
@@ -334,6 +335,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A settings file with tens of thousands of names kept control busy](bug-many-keys-stall-control.md)
 - [A node's memory grows with its replicas](bug-many-replicas-fill-a-node.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
+- [A mask takes a whole later piece of a long line](bug-mask-blanks-later-piece.md)
 - [A chance word in masked text erases a pushed line's service](bug-mask-erases-pushed-service.md)
 - [A mask replaced a level or a host that equalled a masked value](bug-mask-hits-level-by-chance.md)
 - [A masked secret stayed in a field](bug-mask-leaves-secret-in-field.md)
@@ -343,6 +345,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A masked value stays in the field `service`](bug-mask-misses-derived-service.md)
 - [A mask misses a member whose name a label has](bug-mask-misses-member-beside-label.md)
 - [A mask missed text across two pieces of a very long line](bug-mask-misses-text-across-pieces.md)
+- [A mask that matches nothing renames empty fields](bug-mask-renames-empty-fields.md)
 - [A mask with a delimiter, or over a nested object, missed a record](bug-mask-with-delimiter-misses-record.md)
 - [A long array in a masked line filled a gateway](bug-masked-array-fills-gateway.md)
 - [One line could keep a mask busy for good](bug-masked-line-spins-gateway.md)

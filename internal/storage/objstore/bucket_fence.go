@@ -31,7 +31,8 @@ func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, pro
 	if err := proceed(); err != nil {
 		return err
 	}
-	if err = b.Create(ctx, name, data); errors.Is(err, ErrExists) { // That may be an earlier try's placeholder.
+	err = b.Create(ctx, name, data)
+	if errors.Is(err, ErrExists) { // That may be an earlier try's placeholder.
 		if _, err = b.placeholderTag(ctx, name); err == nil {
 			return b.put(ctx, name, data, minio.PutObjectOptions{})
 		}

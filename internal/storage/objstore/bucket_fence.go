@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -33,7 +34,8 @@ func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, pro
 	}
 	err = b.Create(ctx, name, data)
 	if errors.Is(err, ErrExists) { // That may be an earlier try's placeholder.
-		if _, err = b.placeholderTag(ctx, name); err == nil {
+		_, err = b.placeholderTag(ctx, name)
+		if err == nil {
 			return b.put(ctx, name, data, minio.PutObjectOptions{})
 		}
 	}
@@ -87,7 +89,8 @@ func (b *bucket) fill(ctx context.Context, name, tag string, data []byte) (refus
 		return err == nil, err
 	}
 	// A policy may require If-None-Match.
-	return reply.StatusCode == http.StatusForbidden || reply.StatusCode == http.StatusNotImplemented || reply.Code == minio.NotImplemented, err
+	refusals := []int{http.StatusBadRequest, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented}
+	return slices.Contains(refusals, reply.StatusCode) || reply.Code == minio.NotImplemented, err
 }
 
 // placeholderTag returns an empty object's ETag. It fails with ErrExists for one that has been filled.

@@ -22,7 +22,7 @@ func TestAnUploadToADirectoryEndsWithItsPlaceholder(t *testing.T) {
 }
 
 func TestAStoreThatRefusesIfMatchStillTakesUploads(t *testing.T) {
-	for _, refusal := range []int{http.StatusNotImplemented, http.StatusPreconditionFailed, http.StatusForbidden} {
+	for _, refusal := range []int{http.StatusNotImplemented, http.StatusPreconditionFailed, http.StatusForbidden, http.StatusBadRequest} {
 		var filled atomic.Bool
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)

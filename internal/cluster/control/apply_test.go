@@ -102,16 +102,24 @@ func TestAConfirmedFileOutlivesControlAtOnce(t *testing.T) {
 		}
 		return nil
 	})
-	var late string
-	clustertest.Eventually(t, "control to take changes", func() error {
-		late = mustRun(t, c, 1, "admin", "rate", "late", "1MB/s")
-		if strings.Contains(late, "try again in a few seconds") {
-			return fmt.Errorf("%s", late)
+	// Control gathers for some seconds whenever a member offers a newer map, and may begin after a gateway shows that map's settings.
+	afterGathering := func(code int, args ...string) (said string) {
+		t.Helper()
+		var result clustertest.Result
+		clustertest.Eventually(t, "control to take requests", func() error {
+			result = c.Run(args...)
+			if strings.Contains(result.Stderr, "try again in a few seconds") {
+				return fmt.Errorf("%+v", result)
+			}
+			return nil
+		})
+		if result.Code != code {
+			t.Fatalf("%q: got %+v, want code %d", args, result, code)
 		}
-		return nil
-	})
-	mustSay(t, late, "is not confirmed", "n0, n1")
-	mustSay(t, mustRun(t, c, 1, "admin", "retention", "7d"), "may know of a longer retention")
+		return result.Stdout + result.Stderr
+	}
+	mustSay(t, afterGathering(1, "admin", "rate", "late", "1MB/s"), "is not confirmed", "n0, n1")
+	mustSay(t, afterGathering(1, "admin", "retention", "7d"), "may know of a longer retention")
 
 	c.Nodes[0].Start()
 	clustertest.Eventually(t, "both changes to stand", func() error {
@@ -122,8 +130,9 @@ func TestAConfirmedFileOutlivesControlAtOnce(t *testing.T) {
 	})
 
 	// n1 has yet to report, so a preview has the same warning, unless its file states no retention.
-	mustSay(t, mustRun(t, c, 0, "admin", "apply", settingsFile(t, "datasets: {default: {retention: 40d}}")), "may know of a longer retention")
-	if said := mustRun(t, c, 0, "admin", "apply", settingsFile(t, "rates: {}")); strings.Contains(said, "retention") {
+	mustSay(t, afterGathering(0, "admin", "apply", settingsFile(t, "datasets: {default: {retention: 40d}}")), "may know of a longer retention")
+	said := afterGathering(0, "admin", "apply", settingsFile(t, "rates: {}"))
+	if strings.Contains(said, "retention") {
 		t.Errorf("a file of rates gets %q", said)
 	}
 }

@@ -38,7 +38,7 @@ var retentionMutants = []mutant{
 	plant("retention: a fetched copy replaces nothing", "replication/replica/transfer.go",
 		"r.appendAll(batches, ownArrival,", "r.appendAll(batches, 0,"),
 	plant("retention: a restore keeps an earlier copy", "cluster/backup/place.go",
-		"Since: max(b.Arrival, m.HorizonOf(b.Dataset))", "Since: m.HorizonOf(b.Dataset)"),
+		"Since: max(arrival, horizon)", "Since: horizon"),
 	plant("retention: the newer map's setting wins", "model/shardmap/recovery.go",
 		"m.Settings = settings.Merge(", "_ = settings.Merge("),
 	plant("retention: a heartbeat hides a later setting", "model/shardmap/recovery.go",

@@ -27,8 +27,8 @@ var alwaysShip = flag.Bool("unkeyed", false, "have a sender with no keys retry i
 func init() {
 	rarePaths = append(rarePaths, replyDropped, gatewayKilled)
 	mutants = append(mutants,
-		plant("unkeyed: no request is its own key", "write/intake/save.go", "ingest.CannotRecur(chunk.Records)", "false"),
-		plant("unkeyed: a counter passes for a precise time", "write/intake/save.go", "ingest.CannotRecur(chunk.Records)", "chunk.Records[len(chunk.Records)-1].Time%1e9 != 0"),
+		plant("unkeyed: no request is its own key", "write/intake/own_key.go", "ingest.CannotRecur(chunk.Records)", "false"),
+		plant("unkeyed: a counter passes for a precise time", "write/intake/own_key.go", "ingest.CannotRecur(chunk.Records)", "chunk.Records[len(chunk.Records)-1].Time%1e9 != 0"),
 	)
 }
 

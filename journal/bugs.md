@@ -545,6 +545,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A damaged manifest brought deleted lines back](bug-restore-trusts-damaged-manifest.md)
 - [A restore undid a sign-out](bug-restore-undoes-sign-out.md)
 - [A restored chain could lack a line that had been sent again](bug-restored-chain-once-lacked-its-line.md)
+- [A restored cluster stores a retry twice, if the first cluster had an election](bug-restored-history-keeps-foreign-eras.md)
 - [Lines that are restored while senders write stay for up to twice the retention](bug-restored-lines-outlive-retention.md)
 - [The parts of one restore refused each other's lines](bug-restored-parts-refuse-each-other.md)
 - [A resumed backup keeps lines that were deleted meanwhile](bug-resumed-backup-keeps-deleted-lines.md)

@@ -70,7 +70,13 @@ func (s Set) WithRetriesOf(backup Set, now int64) Set {
 	if secret := backup.RuleHistory().Secret; secret == "" || secret == s.RuleHistory().Secret {
 		return s
 	}
-	return s.With(now, backup.recording(backup.rulesBefore(s), now), ruleList.Put(rulesKind, append([]rules.Rule{}, s.Rules()...)))
+	// Another cluster's eras mean nothing here, so its changes get the revisions that they would if they were made now, with their old dates.
+	history, revision := backup.historyWith(backup.rulesBefore(s), now), s.Latest()
+	for i, e := range slices.Backward(history.Earlier) {
+		revision = revision.next(e.Until)
+		history.Earlier[i].Era = revision.Era
+	}
+	return s.at(revision, []Entry{ruleHistory.Put(ruleHistoryKind, history), ruleList.Put(rulesKind, append([]rules.Rule{}, s.Rules()...))})
 }
 
 // WithNamesOf records, once, where names and roles led when a backup was taken. backup is from ForBackup.

@@ -38,3 +38,33 @@ func TestARestoreBringsWhatTheClusterLacksAndNamesWhatItCannotTake(t *testing.T)
 		t.Errorf("searches %q, sign-outs %q, left out %q: %v", saved, SignOuts.Names(got), leftOut, err)
 	}
 }
+
+func TestAnotherClustersHistoryKeepsItsOrderInAnyEra(t *testing.T) {
+	const claimed = 1_800_000_000_000_000
+	inEra := func(era uint64) Set { return Set{}.at(Revision{era, 1}, []Entry{ruleList.Put(rulesKind, nil)}) }
+	expectOrder := func(how string, s Set) {
+		t.Helper()
+		s = s.With(900, s.find(rulesKind, rulesKind)) // as by an apply that changes nothing
+		later := s.RulesRevision()
+		for i, e := range s.RuleHistory().Earlier {
+			if s.EndOf(e).Compare(later) >= 0 {
+				t.Errorf("%s, entry %d ends at %v, and the next change is at %v", how, i, s.EndOf(e), later)
+			}
+			later = s.EndOf(e)
+		}
+		if at := s.SeparateNamesSince().At; at != 300 {
+			t.Errorf("%s, the upgrade is dated %d", how, at)
+		}
+	}
+	for _, era := range []struct{ old, own uint64 }{{0, 0}, {claimed, 0}, {0, claimed}, {claimed, 2 * claimed}} {
+		for _, now := range []int64{50, 500} {
+			old, own := inEra(era.old).WithSeparateKeys(100).WithSeparateNames(300).WithSeparateKeys(200), inEra(era.own)
+			restored := own.WithRetriesOf(old.ForRetries(), now)
+			expectOrder("restored", restored)
+			expectOrder("recovered", own.Inherit(old, "file:///archive", now))
+			if last := restored.LastIntakeChange(); last != restored.RulesRevision() || last.Era >= era.own+eraGap {
+				t.Errorf("eras %v: the history ends at %v, and the restore is at %v", era, last, restored.RulesRevision())
+			}
+		}
+	}
+}

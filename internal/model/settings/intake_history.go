@@ -139,6 +139,10 @@ func (s Set) datasetsByName() map[string]string {
 
 // recording returns the history with one more change.
 func (s Set) recording(e EarlierRules, now int64) Entry {
+	return ruleHistory.Put(ruleHistoryKind, s.historyWith(e, now))
+}
+
+func (s Set) historyWith(e EarlierRules, now int64) RuleHistory {
 	history := s.RuleHistory()
 	if history.Secret == "" {
 		history.Secret = rand.Text()
@@ -155,5 +159,5 @@ func (s Set) recording(e EarlierRules, now int64) Entry {
 			break
 		}
 	}
-	return ruleHistory.Put(ruleHistoryKind, history)
+	return history
 }

@@ -72,42 +72,14 @@ func (f Folders) Sort(ctx context.Context, m *shardmap.Map, self shardmap.NodeID
 	return nil
 }
 
-// Admit must succeed before a shard's folder is claimed. It fails while that has no label, and no fellow has vouched for it.
-// It sets aside a folder that they disown.
-func (f Folders) Admit(m *shardmap.Map, self shardmap.NodeID, shard line.ShardID) error {
-	s, name := sorter{Folders: f, layout: m, self: self}, fmt.Sprint(shard)
-	dir := filepath.Join(f.Root, name)
-	if _, err := readLabel(f.FS, dir); !errors.Is(err, fs.ErrNotExist) {
-		return nil // Claim judges a label.
-	}
-	r, ok := f.readRecord(dir)
-	if !ok || r.config.ID != shard || !s.needsWord(&r) {
-		return nil
-	}
-	switch s.askPeers(&r) {
-	case accepted:
-		return nil
-	case undecided:
-		return fmt.Errorf("%s is from release 0.1.0, and no other replica has confirmed that it is this cluster's; start the shard's other nodes", dir)
-	}
-	var err error
-	s.names, err = f.FS.List(f.Root)
-	if err == nil {
-		_, err = s.setAside(name, neverMet)
-	}
-	return err
-}
-
-const neverMet = "the shard's other replicas have never met it, so it is another cluster's"
-
-// sorter is one call of Sort or Admit.
+// sorter is one call of Sort.
 type sorter struct {
 	Folders
 	layout     *shardmap.Map
 	self       shardmap.NodeID
 	names      []string // in Root, as they are now
 	required   bool     // labelledFile exists
-	unlabelled bool     // a folder that stays has not been given its label
+	unlabelled bool     // one of the node's own folders could not be given its label
 	misplaced  []misplacedFolder
 }
 
@@ -138,12 +110,11 @@ func (s *sorter) examine(ctx context.Context, name string) error {
 		if !used {
 			return err
 		}
-		var peers word
-		found, peers, why = s.identify(dir, wanted, missing)
+		found, why = s.identify(dir, wanted, missing)
 		if ctx.Err() != nil {
 			return ctx.Err() // the peers were not heard out
 		}
-		if missing && peers == undecided || found.Cluster != "" && found.writeLabel(s.FS, dir) != nil {
+		if found.Cluster != "" && found.writeLabel(s.FS, dir) != nil {
 			s.unlabelled = true
 		}
 	default:
@@ -153,10 +124,11 @@ func (s *sorter) examine(ctx context.Context, name string) error {
 		return nil
 	}
 	if !aside {
-		name, err = s.setAside(name, why)
+		name, err = s.setAside(name)
 		if err != nil {
 			return err
 		}
+		s.Log.Error("a folder does not hold this node's replica of its shard, and has been set aside", "shard", shard, "folder", filepath.Join(s.Root, name), "why", why)
 	}
 	if found.Cluster == wanted.Cluster && found.Node == s.self {
 		s.misplaced = append(s.misplaced, misplacedFolder{name, found.Shard})
@@ -166,33 +138,31 @@ func (s *sorter) examine(ctx context.Context, name string) error {
 
 // identify returns the label for a folder that has no usable one, if its record allows
 // that it is the node's own. Otherwise it returns the zero Replica.
-func (s *sorter) identify(dir string, wanted Replica, missing bool) (found Replica, peers word, why string) {
+func (s *sorter) identify(dir string, wanted Replica, missing bool) (found Replica, why string) {
 	if missing && s.required {
-		return Replica{}, peers, fmt.Sprintf("it has no label, and is new to this node. If it is the node's own, stop the node, move it back, and delete %s",
+		return Replica{}, fmt.Sprintf("it has no label, and is new to this node. If it is the node's own, stop the node, move it back, and delete %s",
 			filepath.Join(s.Dir, labelledFile))
 	}
 	if !missing && namesAnotherCluster(s.FS, dir, wanted.Cluster) {
-		return Replica{}, peers, "its label is damaged, and what is left of it names another cluster"
+		return Replica{}, "its label is damaged, and what is left of it names another cluster"
 	}
 	found = wanted
 	if r, ok := s.readRecord(dir); ok {
 		if !r.fits(s.layout, s.self) {
-			return Replica{}, peers, "its record describes another node's replica, or another cluster's"
+			return Replica{}, "its record describes another node's replica, or another cluster's"
 		}
-		peers = s.askPeers(&r)
-		if peers == disowned {
-			return Replica{}, peers, neverMet
+		if s.disowned(&r) {
+			return Replica{}, "the shard's other replicas have never met it, so it is another cluster's"
 		}
 		found.Shard = r.config.ID
 	}
-	return found, peers, fmt.Sprintf("its record is of shard %d", found.Shard)
+	return found, fmt.Sprintf("its record is of shard %d", found.Shard)
 }
 
-func (s *sorter) setAside(name, why string) (string, error) {
+func (s *sorter) setAside(name string) (string, error) {
 	for i := 1; ; i++ {
 		free := name + misplacedMark + strconv.Itoa(i)
 		if !slices.Contains(s.names, free) {
-			s.Log.Error("a folder does not hold this node's replica of its shard, and has been set aside", "shard", name, "folder", free, "why", why)
 			return free, s.rename(name, free)
 		}
 	}

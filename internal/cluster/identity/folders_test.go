@@ -143,32 +143,3 @@ func TestNoFlippedBitInALabelChangesWhoseTheFolderIs(t *testing.T) {
 		}
 	}
 }
-
-func TestAnUnlabelledFolderWaitsForAFellowsWord(t *testing.T) {
-	pair := &shardmap.Map{Cluster: "ours", Shards: []shardmap.Shard{{Epoch: 4, Members: []shardmap.NodeID{1, 2}}}}
-	givenUp := &shardmap.Map{Cluster: "ours", Shards: []shardmap.Shard{{Epoch: 9, Members: []shardmap.NodeID{2, 3}, GivenUp: []shardmap.NodeID{1}}}}
-	for name, c := range map[string]struct {
-		later    *shardmap.Map
-		lineages [4][]uint64 // by node
-		admitted bool
-		want     string
-	}{
-		"all stay silent":          {layout, [4][]uint64{}, false, "0"},
-		"one denies it":            {layout, [4][]uint64{2: {7, 8}}, false, "0"},
-		"its one fellow denies it": {pair, [4][]uint64{2: {7, 8}}, false, "0"},
-		"one has met it":           {layout, [4][]uint64{3: {2}}, true, "0"},
-		"two disown it":            {layout, [4][]uint64{2: {7, 8}, 3: {8, 9}}, true, "0.misplaced-1"},
-		"a loss is accepted":       {givenUp, [4][]uint64{2: {7, 8}, 3: {8, 9}}, true, "0"},
-	} {
-		d := newDisk(t)
-		d.unlabelled("shards/0", layout.Shards[0], 2)
-		d.PeerLineage = func(shardmap.NodeID) []uint64 { return nil }
-		d.expectAfterSort("0")
-		d.expectAfterSort("0")
-		d.PeerLineage = func(n shardmap.NodeID) []uint64 { return c.lineages[n] }
-		err := d.Admit(c.later, 1, 0)
-		if names, _ := d.files.List("shards"); (err == nil) != c.admitted || !slices.Equal(names, []string{c.want}) {
-			t.Errorf("%s: got %v, and the folders %q", name, err, names)
-		}
-	}
-}

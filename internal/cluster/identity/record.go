@@ -60,46 +60,26 @@ func (f Folders) Lineage() (incarnations []uint64) {
 	return incarnations
 }
 
-// word is what a shard's other sources say of a folder that has no label.
-type word uint8
-
-const (
-	accepted word = iota
-	// disowned means that two of them know each other, and neither has ever met this replica.
-	disowned
-	// undecided means that none has said that it has met this replica. One's denial is not enough, since its own folder may be the stranger.
-	undecided
-)
-
-func (s *sorter) askPeers(r *record) word {
-	mine, shard := r.lineage(), s.layout.Shards[r.config.ID]
+// disowned reports whether two other members of the record's shard know each other,
+// and neither has ever met this replica. One member's word is not enough, since its
+// own folder may be the stranger.
+func (s *sorter) disowned(r *record) bool {
+	mine := r.lineage()
 	if s.PeerLineage == nil || len(mine) == 0 {
-		return accepted
+		return false
 	}
 	var unrelated [][]uint64
-	for _, peer := range shard.Sources() {
+	for _, peer := range s.layout.Shards[r.config.ID].Sources() {
 		if peer == s.self {
 			continue
 		}
 		theirs := s.PeerLineage(peer)
 		if related(mine, theirs) {
-			return accepted
+			return false
 		}
 		unrelated = append(unrelated, theirs)
 	}
-	switch {
-	case len(unrelated) >= 2 && related(unrelated[0], unrelated[1]):
-		return disowned
-	case s.needsWord(r):
-		return undecided
-	}
-	return accepted
-}
-
-// needsWord reports whether the replica should have a fellow that knows it. After an accepted loss it may have none.
-func (s *sorter) needsWord(r *record) bool {
-	shard := s.layout.Shards[r.config.ID]
-	return len(r.peers) > 0 && !shard.Forming && len(shard.Sources()) > 1 && slices.Contains(shard.Sources(), s.self)
+	return len(unrelated) >= 2 && related(unrelated[0], unrelated[1])
 }
 
 func related(a, b []uint64) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func check(t *testing.T, err error) {
@@ -66,13 +67,15 @@ func TestAnotherClustersFoldersAreSetAsideAtAnUpgrade(t *testing.T) {
 }
 
 func TestAnotherClustersFoldersAreSetAsideIfTheirNodeIsUpgradedLongBeforeTheRest(t *testing.T) {
-	upgradeBesideForeignFolders(t, func(s *shard) {
-		clustertest.Eventually(t, "the node to stop waiting for its peers", func() error {
-			if strings.Contains(s.a.Output(), "cannot open a replica") {
-				return nil
-			}
-			_, err := os.Stat(filepath.Join(s.a.Dir, "labelled"))
-			return err
+	known.Bug(t, "bug-unvouched-folder-spreads.md", func(t *testing.T) {
+		upgradeBesideForeignFolders(t, func(s *shard) {
+			clustertest.Eventually(t, "the node to stop waiting for its peers", func() error {
+				if strings.Contains(s.a.Output(), "cannot open a replica") {
+					return nil
+				}
+				_, err := os.Stat(filepath.Join(s.a.Dir, "labelled"))
+				return err
+			})
 		})
 	})
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
-// lineagePatience is how long a start waits for the peers' word on folders with no label. After that, only those folders wait.
+// lineagePatience is how long folders with no label wait for their peers' word, in
+// all. No replica is proven before its peers are up, so the wait costs nothing unless
+// one is gone. Then the replica must open, for an operator to accept the loss.
 const lineagePatience = 30 * time.Second
 
 // lineageHandler answers AskLineage, and passes on the rest.
@@ -33,8 +35,8 @@ func (h lineageHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 }
 
 // lineageAsker returns an identity.Folders.PeerLineage, which asks each peer once.
-func (n *Node) lineageAsker(ctx context.Context, patience time.Duration) func(shardmap.NodeID) []uint64 {
-	answers, giveUpAt := map[shardmap.NodeID][]uint64{}, time.Now().Add(patience)
+func (n *Node) lineageAsker(ctx context.Context) func(shardmap.NodeID) []uint64 {
+	answers, giveUpAt := map[shardmap.NodeID][]uint64{}, time.Now().Add(lineagePatience)
 	return func(peer shardmap.NodeID) []uint64 {
 		if _, asked := answers[peer]; !asked {
 			answers[peer] = n.askLineage(ctx, peer, giveUpAt)
@@ -56,7 +58,7 @@ func (n *Node) askLineage(ctx context.Context, peer shardmap.NodeID, giveUpAt ti
 			return lineage.Incarnations
 		}
 		if ctx.Err() != nil || time.Now().After(giveUpAt) {
-			n.env.Log.Debug("a peer has not vouched for this node's unlabelled folders", "peer", n.agent.Current().Name(peer), "error", err)
+			n.env.Log.Warn("a peer has not vouched for this node's unlabelled folders", "peer", n.agent.Current().Name(peer), "error", err)
 			return nil
 		}
 	}

@@ -153,7 +153,7 @@ func (r *reconciler) dir(shard line.ShardID) string {
 }
 
 func (r *reconciler) open(ctx context.Context, a *host.Assignment, shard shardmap.Shard) {
-	d, err := r.openOwnReplica(ctx, r.dir(shard.ID), a, shard)
+	d, err := r.openOwnReplica(r.dir(shard.ID), a, shard)
 	if err != nil {
 		if _, again := r.unopened.Swap(shard.ID, true); !again {
 			r.env.Log.Error("cannot open a replica, and will keep trying", "shard", shard.ID, "error", err)

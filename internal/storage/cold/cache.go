@@ -40,7 +40,7 @@ type Cache struct {
 	// Requests and Downloaded count the reads of the store, and their bytes.
 	Requests, Downloaded atomic.Int64
 
-	// heard is the Unix time of the last read that succeeded, in nanoseconds.
+	// heard is the Unix time at which some bytes last came, in nanoseconds.
 	heard atomic.Int64
 
 	mu    sync.Mutex

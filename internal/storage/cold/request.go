@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/contain"
@@ -16,7 +17,7 @@ const (
 	freeTries, maxTries = 3, 8
 	// earnedTries is how many spare tries a success pays for.
 	earnedTries = 0.25
-	// A try is held up once it has taken slowFactor times the usual, and at least leastPatience. Until one has succeeded, that is firstPatience.
+	// A try is held up once it has had no bytes for slowFactor times the usual, and at least leastPatience. Until one has succeeded, that is firstPatience.
 	slowFactor                   = 4
 	leastPatience, firstPatience = 150 * time.Millisecond, time.Second
 )
@@ -79,6 +80,11 @@ func request[T any](ctx context.Context, c *Cache, bytes int64, read func(contex
 	defer func() { <-l.slots }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var flowed atomic.Bool
+	ctx = objstore.WithProgress(ctx, func() {
+		flowed.Store(true)
+		c.heard.Store(time.Now().UnixNano())
+	})
 
 	type outcome struct {
 		value T
@@ -105,7 +111,8 @@ func request[T any](ctx context.Context, c *Cache, bytes int64, read func(contex
 		case <-ctx.Done():
 			return none, ctx.Err()
 		case <-time.After(l.patience() << (tries - failures - 1)):
-			if tries < maxTries && l.takeSpareTry() {
+			isFlowing := flowed.Swap(false)
+			if !isFlowing && tries < maxTries && l.takeSpareTry() {
 				try()
 			}
 		case o := <-outcomes:

@@ -3,12 +3,16 @@ package cold
 import (
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/storage/objstore"
 )
 
 const reads, roundTrip = 3000, 30 * time.Millisecond
@@ -66,6 +70,25 @@ func TestAStoreThatIsDownOrSlowGetsFewSpareTries(t *testing.T) {
 	if failed, tries, _ := readAll(t, func(uint64) (time.Duration, error) { return 4 * time.Second, nil }); failed > 0 || tries > reads+maxSmallReads {
 		t.Errorf("slow: %d reads failed, after %d tries", failed, tries)
 	}
+}
+
+func TestASlowDownloadIsNeitherRacedNorCalledSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := NewCache("", 0, nil)
+		s := c.NewShard(t.Context(), nil, nil)
+		silent, err := request(t.Context(), c, blockBytes, func(ctx context.Context) (silent bool, err error) {
+			for i := 0; i < 50 && err == nil; i++ {
+				_, err = io.ReadAll(objstore.Watched(ctx, strings.NewReader("some bytes")))
+				time.Sleep(100 * time.Millisecond)
+				silent = silent || s.SilentSince(time.Now().Add(-200*time.Millisecond))
+			}
+			return silent, err
+		})
+		time.Sleep(time.Minute)
+		if silent || err != nil || c.Requests.Load() != 1 {
+			t.Errorf("silent: %t, after %d tries: %v", silent, c.Requests.Load(), err)
+		}
+	})
 }
 
 func TestAStoreIsSilentOnlyWhileItOwesAReply(t *testing.T) {

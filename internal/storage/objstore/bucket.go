@@ -107,12 +107,12 @@ func (b *bucket) Read(ctx context.Context, name string, offset, length int64) ([
 	defer body.Close()
 	b.noteVersion(info.VersionID)
 	if length == Whole {
-		return io.ReadAll(body)
+		return io.ReadAll(Watched(ctx, body))
 	} else if info.Size >= 0 && info.Size < length {
 		return nil, ErrShort
 	}
 	data := make([]byte, length)
-	_, err = io.ReadFull(body, data)
+	_, err = io.ReadFull(Watched(ctx, body), data)
 	return data, err
 }
 

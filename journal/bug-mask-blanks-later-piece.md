@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The rules saw the line's first 64 KiB joined to the piece. A match that was open at the join ran on to the piece's last quote.
 
-**Fix.** A mask searches the head and the piece apart.
+**Fix.** A mask searches the head and the piece apart. The space between them goes with the piece: without it, `^\S+` matched there again.
 
 **Test.** `TestNoMatchRunsFromALinesHeadIntoALaterPiece` in `write/intake`.

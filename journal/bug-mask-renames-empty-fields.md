@@ -8,6 +8,7 @@ State: fixed
 
 **Cause.** Any empty field whose name had the right length passed for base64 with its padding.
 
-**Fix.** Such a name must have 11 bytes or more, and not be made of words. In a record with no text of its own, that misses 2% of random tokens of 8 bytes, 0.04% of those of 14, and none of 100,000 of 32. A token with two `=` needs no such test.
+**Fix.** Such a name must have 11 bytes or more, and not be made of words. In a record with no text of its own, that misses 4% of random tokens of 8 bytes, 0.15% of those of 14, and none of 100,000 of 32. A token with two `=` may be shorter.
+A first form of that test still took `xForwardedFor`, and any field whose value was `=`.
 
 **Test.** `TestAMaskCoversCopiesAndNothingElse` in `model/rules`.

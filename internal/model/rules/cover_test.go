@@ -43,6 +43,7 @@ func TestAMaskCoversCopiesAndNothingElse(t *testing.T) {
 		{`Bearer \S+`, record("in", "auth", "Bearer", "v1.YWRtaW46czNjcjN0cGE", ""), record("in", "auth", "Bearer", "#", "")},
 		{`Basic \S+`, record("in", "plan", "Basic", "comment", ""), record("in", "plan", "Basic", "comment", "")},
 		{`token[=: ]+\S+`, record("bad token", "err", "", "parentTraceId", "", "client_ipv6", ""), record("bad token", "err", "", "parentTraceId", "", "client_ipv6", "")},
+		{`Basic \S+`, record("Basic", "operator", "=", "X-B3-TraceId", "", "xForwardedFor", ""), record("Basic", "operator", "=", "X-B3-TraceId", "", "xForwardedFor", "")},
 		{`login \S+ pin=\S+`, record("login ann pin=1234", "pin", "1234"), record("#", "pin", "#")},
 		{`\s\w*key=\S+`, record("a db_key=b", "db_key", "b"), record("a#", "db_key", "#")},
 		{`body .*`, record("body status=new", "status", "200"), record("#", "status", "200")},

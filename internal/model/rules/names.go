@@ -67,11 +67,11 @@ func (c *cover) coverName(name string) {
 // mayBeToken reports whether a field may have been read from base64 with its padding. Empty fields are common, so such a name must look random.
 func mayBeToken(f line.Field) bool {
 	const leastBytes = 11
-	return f.Value == "=" || f.Value == "" && len(f.Name) >= leastBytes && !ordinaryName.MatchString(f.Name)
+	return (f.Value == "=" || f.Value == "" && len(f.Name) >= leastBytes) && !ordinaryName.MatchString(f.Name)
 }
 
-// ordinaryName has letters of one case, or else words of which only the first and last may be in capitals.
-var ordinaryName = regexp.MustCompile(`^(?:[^a-z]*|[^A-Z]*|[A-Z]*(?:[A-Z]?[a-z]{2,}|[-_.])+(?:[A-Z][a-z]|[A-Z]*)\d*)$`)
+// ordinaryName has letters of one case, or else is made of words, as xForwardedFor and X-B3-TraceId are.
+var ordinaryName = regexp.MustCompile(`^(?:[^a-z]*|[^A-Z]*|(?:[a-z]|[A-Z]*)(?:[A-Z]?[a-z]{2,}\d*|[A-Z]*\d*[-_.])+(?:[A-Z][a-z]|[A-Z]*)\d*)$`)
 
 // spells reports whether each run of letters in a name is in the mask's expression.
 func (m *mask) spells(name string) bool {

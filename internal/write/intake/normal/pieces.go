@@ -78,7 +78,7 @@ func (b *Builder) surrounded(piece *line.Long, s *Surroundings) *line.Long {
 	if s.Head != "" {
 		start = s.Head + " " + s.Before
 	}
-	long := &line.Long{Whole: piece.Whole, Cuts: map[string][]int{}, HeadBytes: len(start) - len(s.Before)}
+	long := &line.Long{Whole: piece.Whole, Cuts: map[string][]int{}, HeadBytes: len(s.Head)}
 	long.Whole.Message, long.Whole.Fields = start+piece.Whole.Message+s.After, slices.Clone(piece.Whole.Fields)
 	for name, offsets := range piece.Cuts {
 		long.Cuts[name] = slices.Clone(offsets)

@@ -465,6 +465,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
 - [A quota went by a dataset's share of a request's lines](bug-quota-goes-by-line-count.md)
+- [Cold reads are raced while their bytes are arriving](bug-races-slow-a-narrow-store.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
 - [A range between two times of day in one second lasts a day](bug-range-within-a-second.md)
 - [One replica's odd read error was reported as a malformed batch](bug-read-error-called-bad-batch.md)

@@ -66,7 +66,7 @@ func TestNoMatchRunsFromALinesHeadIntoALaterPiece(t *testing.T) {
 	rest := `,"body":"` + strings.Repeat("-", parse.MaxLineBytes) + `"}`
 	text := `{"image":"` + strings.Repeat("A", 100_000) + `"` + rest
 	expectPieces(t, shipUnder(t, `rules: [{mask: '"image":"[^"]*"', with: "*"}]`, text), "{*"+rest)
-	expectPieces(t, shipUnder(t, `rules: [{mask: '^\S+', with: "*"}]`, "10.1.2.3 "+rest), "* "+rest)
+	expectPieces(t, shipUnder(t, `rules: [{mask: '^[\d.-]{8,}', with: "*"}]`, "10.1.2.3 "+rest), "* "+rest)
 }
 
 func TestAMaskReachesAcrossPiecesOfSyslog(t *testing.T) {

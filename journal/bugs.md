@@ -244,6 +244,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Hedges triple the load on a slow group of replicas, for good](bug-hedges-bury-slow-group.md)
 - [A flood of held HTTP/2 uploads takes a gateway past 1 GiB](bug-held-http2-flood-memory.md)
 - [A masked label gets its value back from an equal field](bug-hidden-label-is-unmasked-again.md)
+- [A word matches the hidden mark of a batch's sender](bug-hidden-mark-matches-words.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
 - [With `hot`, beside a sender whose clock was ahead, a tail left out lines that were on time](bug-hot-makes-a-tail-skip.md)
 - [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)

@@ -28,12 +28,15 @@ const (
 	ViaField = "\x00via"
 )
 
+// FixedNames lists every hidden field but those of single labels.
+var FixedNames = []string{SkeletonField, TimeField, TextField, ViaField, LabelsField}
+
 // A slot is a field's name, or messageSlot, between these bytes.
 const slotStart, slotEnd, messageSlot = "\x01", "\x02", "message"
 
 // IsHidden reports whether a field is one of this package's.
 func IsHidden(name string) bool {
-	return name != "" && name[0] == 0 && (name == SkeletonField || name == TimeField || name == TextField || name == ViaField || name == LabelsField || strings.HasPrefix(name, labelPrefix))
+	return name != "" && name[0] == 0 && (slices.Contains(FixedNames, name) || strings.HasPrefix(name, labelPrefix))
 }
 
 // CheckName refuses a hidden field's name in a question.

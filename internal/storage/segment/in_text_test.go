@@ -56,3 +56,23 @@ func TestAWordDoesNotFindARareHiddenLabel(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordDoesNotFindARareMarkOfASender(t *testing.T) {
+	const lines = 100_000
+	memtable := tableOf(t, lines, func(i int) line.Record {
+		r := line.Record{Time: int64(i), Message: "paid"}
+		if i%1000 == 999 {
+			r.Fields = []line.Field{{Name: pushed.ViaField, Value: "=shop"}}
+		}
+		return r
+	})
+	word := query.NewText("", "shop", true, true)
+	for _, s := range []Source{memtable, segmentOf(t, memtable)} {
+		for filter, want := range map[*query.Node]int{word: 0, query.NewOrInName(word): 0, query.Negate(word): lines} {
+			found, err := scanAll(t, s.Scan(NewPlan(&query.Plan{Filter: filter}), Range{After: line.MinKey, Before: line.MaxKey}, false), false)
+			if err != nil || len(found) != want {
+				t.Errorf("%s: got %d lines, want %d (%v)", filter, len(found), want, err)
+			}
+		}
+	}
+}

@@ -64,7 +64,7 @@ func (m *leafMatch) matchRun(column int, r textRun, candidates text.Candidates, 
 // Those of single labels have no fixed names, but come only with a LabelsField.
 func (c *cursor) hasRareHidden() bool {
 	isRare := func(name string) bool { return !c.texts.Name(name).Empty() }
-	return isRare(pushed.SkeletonField) || isRare(pushed.TextField) || isRare(pushed.TimeField) || isRare(pushed.LabelsField) ||
+	return slices.ContainsFunc(pushed.FixedNames, isRare) ||
 		slices.ContainsFunc(c.segment.about, func(column table.Column) bool { return column.Name == pushed.LabelsField })
 }
 

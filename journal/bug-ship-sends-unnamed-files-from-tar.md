@@ -1,6 +1,6 @@
 # `ship` sends every file of a tar archive that starts with its log
 
-State: fixed
+State: open
 
 **Found by** a test of the real programs.
 
@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** The archive inherited its first member's cursor, and all that followed passed for that log's rest.
 
-**Fix.** Each member is judged alone: whether it was asked for, and how much of it a checksum shows to be sent. That costs one more unpacking of each new or changed tar archive. A generation in a format that `ship` cannot read gets a notice.
+**Fix of the repeats.** Each member is judged alone, by how much of it a checksum shows to be sent. That costs one more unpacking of each new or changed tar archive. A generation in a format that `ship` cannot read gets a notice.
 
-**What is left.** `cat *.log | gzip` has no members, so nothing shows where the log ends, and all of it is sent. An archive that starts with another file is not searched, and the loss is reported. One that is made again repeats undated members, and those after the 64th.
+**Failed attempt.** Members whose names were not asked for were skipped. A test of the real programs lost lines that way: of a log in a directory for each day, under a working name, or named by the next command. A name does not prove that a member is unwanted, and the archive's one cursor keeps no record of what it passed unsent. A fix needs such a record for each member.
 
-**Test.** `tarplan_test.go` in `internal/write/ship`.
+**What is left.** Files that were not named are still sent, as the log's. `cat *.log | gzip` has no members, so nothing shows where the log ends, and all of it is sent. An archive that starts with another file is not searched, and the loss is reported. One that is made again repeats undated members, and those after the 64th.
+
+**Test.** `tarplan_test.go` in `internal/write/ship`. `TestAnArchivesOtherFilesAreNotSent` is expected to fail, and `TestAMemberIsNotSkippedForItsName` guards against the attempt.

@@ -14,7 +14,8 @@ import (
 )
 
 // A tar archive has one cursor, but each member is a file of its own. That the first is a log's text says
-// nothing of the others. So each is judged alone: was it asked for, and how much of it has been sent?
+// nothing of the others. So each is judged alone: whose is it, and how much of it has been sent?
+// The cursor never comes back, so it skips only text that a checksum shows to be sent. A name proves nothing.
 
 // maxSentMembers bounds the members that a cursor remembers, apart from those that go on from other cursors.
 const maxSentMembers = 64
@@ -35,7 +36,7 @@ type tarPlan struct {
 	ahead   []plannedMember
 }
 
-// plannedMember is sent under a path, from a place in the archive's text. It has no path if it was not asked for.
+// plannedMember is sent under a path, from a place in the archive's text.
 type plannedMember struct {
 	member
 	path filename
@@ -87,9 +88,6 @@ func (t *tracker) planTar(f *file) bool {
 		return false
 	}
 	f.plan = plan
-	if i := slices.IndexFunc(plan.ahead, func(m plannedMember) bool { return m.path == "" }); i >= 0 {
-		t.report.once("skipping the files in %s that were not asked for, such as %s", string(f.At), plan.ahead[i].name)
-	}
 	return true
 }
 
@@ -121,15 +119,10 @@ func (t *tracker) judgeMembers(f *file, archive *tarText) (ahead []plannedMember
 		}
 		at, err = m.end, rest.err
 	}
-	// An archive of one file, which is named after the log, is a generation like any compressed one.
-	if len(ahead) == 1 && ahead[0].start == 0 && ahead[0].path == "" && errors.Is(err, io.EOF) &&
-		strings.Contains(filepath.Base(string(f.At)), filepath.Base(stemOf(f.Log))) {
-		ahead[0].path, ahead[0].from = f.Path, 0
-	}
 	return ahead, err
 }
 
-// pathOfMember returns the name under which a member's lines are shipped, or "". The member was made from a path.
+// pathOfMember returns the name under which a member's lines are shipped. The member was made from a path.
 func (t *tracker) pathOfMember(f *file, m member, was string) filename {
 	if m.start == 0 && len(f.Members) == 0 && f.inherited {
 		f.noteMember(m, checkpoint{}) // It has the cursor's own text, whatever its name.
@@ -140,20 +133,15 @@ func (t *tracker) pathOfMember(f *file, m member, was string) filename {
 		isLog = isLog || c.Tar
 	}
 	from, named := t.watches.lineageOf(was), t.watches.nameOf(was)
-	isSince := func(since time.Time) bool { return !m.modified.Before(since.Truncate(time.Second)) }
 	switch {
 	case isLog, isBegun:
 		return f.Path
 	case named != "":
 		return named
-	case from.owner != "" && isSince(from.since):
+	case from.owner != "" && !m.modified.Before(from.since.Truncate(time.Second)):
 		return from.owner
-	case t.watches.nameOf(string(f.At)) != "":
-		return f.Path
-	case (strings.HasPrefix(was, string(f.Log)+".") || isNumbered(was, f.Log)) && isSince(t.watches.sinceOf(f.cursor)):
-		return f.Path
 	}
-	return ""
+	return f.Path
 }
 
 // measureMember reads a member to its end, and finds how much of it has been sent.
@@ -169,9 +157,6 @@ func (t *tracker) measureMember(f *file, m *plannedMember, was string, head []by
 	}
 	_ = w.to(math.MaxInt64) // The caller sees what ended it.
 	m.end, m.sum, m.from = m.start+w.at.offset, w.at.sum, m.start
-	if m.path == "" {
-		m.from = m.end
-	}
 	if best.offset == 0 || m.end <= f.Offset {
 		return
 	}
@@ -190,9 +175,9 @@ func (t *tracker) measureMember(f *file, m *plannedMember, was string, head []by
 	}
 }
 
-// precedentsOf returns what a member that was asked for may start with, the shortest first.
+// precedentsOf returns what a member may start with, the shortest first.
 func (t *tracker) precedentsOf(f *file, m *plannedMember, was string, head []byte) (all []precedent) {
-	if m.path == "" || m.start < f.Offset {
+	if m.start < f.Offset {
 		return nil
 	}
 	for i, c := range t.cursors() {
@@ -238,7 +223,7 @@ func (t *tracker) followPlan(f *file) bool {
 			break
 		}
 		isKnown := slices.ContainsFunc(f.Members, func(s sentMember) bool { return s.Start == m.start })
-		if m.path != "" && (isKnown || len(f.Members) < maxSentMembers) {
+		if isKnown || len(f.Members) < maxSentMembers {
 			f.noteMember(m.member, checkpoint{m.end - m.start, m.sum})
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // sweep packs some logs into one archive, and empties them.
@@ -15,7 +17,29 @@ func (r *rig) sweep(archive string, names ...string) {
 	}
 }
 
+func TestAMemberIsNotSkippedForItsName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "a.log")
+	r.logNow("a.log", "read")
+	r.ship()
+	for _, day := range []string{"0101", "0102"} {
+		r.logNow("a.log", "unread on "+day)
+		r.must(os.Mkdir(r.path(day), 0o700))
+		r.rename("a.log", day+"/a.log")
+	}
+	r.sweep("a.log.1.tar.gz", "0101/a.log", "0102/a.log")
+	r.must(os.RemoveAll(r.path("0101")))
+	r.must(os.RemoveAll(r.path("0102")))
+	r.logNow("a.log", "new")
+	r.ship()
+	r.checkInAnyOrder()
+}
+
 func TestAnArchivesOtherFilesAreNotSent(t *testing.T) {
+	known.Bug(t, "bug-ship-sends-unnamed-files-from-tar.md", sweepsSendOnlyTheNamedLog)
+}
+
+func sweepsSendOnlyTheNamedLog(t *testing.T) {
 	for _, stopped := range []bool{false, true} {
 		t.Run(fmt.Sprint(stopped), func(t *testing.T) {
 			t.Parallel()

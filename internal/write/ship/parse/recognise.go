@@ -158,7 +158,7 @@ func (p *Parser) surveyInner(e *entry, l *text.Line) {
 	// Pairs after prose are its details, unless they have a message or a level of their own.
 	details := l.Object == "" && (l.Timed || l.Level != "" || l.Start != text.Headed) && !hasMessage && !inner.leveled
 	for i, f := range p.in.Fields {
-		if f.Name == "level" || l.Object != "" && mayBeObject(l.Body) { // In prose, service=ledger is more often the other end.
+		if f.Name != "host" || l.Object != "" && mayBeObject(l.Body) { // In prose, host=db-1 is more often the other end.
 			e.has |= inner.has & (1 << i)
 		}
 	}

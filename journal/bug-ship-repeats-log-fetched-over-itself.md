@@ -1,6 +1,6 @@
 # `ship` repeats a log that is fetched over itself
 
-State: fixed
+State: open
 
 **Found by** a test of the real programs.
 
@@ -8,8 +8,6 @@ State: fixed
 
 **Cause.** The half-written file passed for one that a loss of power had cut, so the cursor went back and forgot its later checksums.
 
-**Fix.** A file with unique times that is only a start of what was sent must rest for 5 s before the cursor goes back.
+**Failed attempt.** A file with unique times that seemed to be only a start of what was sent had to rest for 5 s before the cursor went back. A test of the real programs cut a log whose program wrote on. It never rested, so `--follow` sent nothing and said nothing. Checksums cannot tell the two apart until the file reaches the next checkpoint, and lines that wait are lost if it is truncated. A repeat is the safer failure.
 
-**What is left.** Lines still repeat if the fetch stalls for longer, or `ship` sees the file empty.
-
-**Test.** `TestALogThatIsFetchedOverItselfIsStoredOnce` in `internal/write/ship`.
+**Test.** `TestALogThatIsFetchedOverItselfIsStoredOnce` in `internal/write/ship` is expected to fail. `TestALogThatLostItsEndIsReadBeforeItRests` guards against the attempt.

@@ -2,7 +2,10 @@ package ship
 
 import (
 	"fmt"
+	"os"
 	"testing"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // logMany is logNow for some numbered lines.
@@ -12,8 +15,30 @@ func (r *rig) logMany(name string, count int) {
 	}
 }
 
-func TestALogThatIsFetchedOverItselfIsStoredOnce(t *testing.T) {
+func TestALogThatLostItsEndIsReadBeforeItRests(t *testing.T) {
 	t.Parallel()
+	r := newRig(t, "a.log")
+	r.config.Join = false
+	r.logMany("a.log", 40)
+	kept := len(r.read("a.log"))
+	r.ship()
+	r.logMany("a.log", 40)
+	r.ship()
+	r.must(os.Truncate(r.path("a.log"), int64(kept)))
+	r.logNow("a.log", "new")
+	p := r.start()
+	for range 4 {
+		p.poll()
+	}
+	p.sendOutbox()
+	r.checkInAnyOrder()
+}
+
+func TestALogThatIsFetchedOverItselfIsStoredOnce(t *testing.T) {
+	known.Bug(t, "bug-ship-repeats-log-fetched-over-itself.md", fetchOverItself)
+}
+
+func fetchOverItself(t *testing.T) {
 	r := newRig(t, "a.log")
 	r.logMany("a.log", 40)
 	p := r.resting()

@@ -228,11 +228,6 @@ func (t *tracker) byCutEnd(a *openedFile, rivals []*openedFile) verdict {
 			a.repeats = kept
 			return pass
 		}
-		// It may be being fetched over itself, and going back would forget the rest of what was sent.
-		if p.like == shorter && !a.file.packed && time.Since(changeOf(a.info)).Abs() < t.patience && t.isUnique(a, kept) {
-			t.moving[a.family], t.undecided = true, true
-			return revisit
-		}
 		if p.like != same {
 			t.report.notice("%s has lost or changed what it held after byte %d, as after a loss of power: reading on from there, which repeats any lines that come back", c.Path, kept)
 		}

@@ -14,12 +14,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restored virtual machine goes unnoticed once a gateway's last batch has expired](bug-last-mark-expires-first.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
+- [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [A retry is stored anew if all its lines went to a dataset that has been removed](bug-retry-revives-removed-dataset.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
 - [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
+- [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
+- [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
 - [Another cluster's folder is taken at the upgrade from 0.1.0, if its node starts first](bug-unvouched-folder-spreads.md)
@@ -359,7 +362,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [One line that mentions a date makes `ship` store a whole file under it](bug-mentioned-date-moves-a-file.md)
 - [A date that a line mentioned became its time](bug-mentioned-date-moves-container-line.md)
-- [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
 - [A resend of a rebatched `_bulk` is acknowledged, and not stored](bug-merged-bulk-resend-is-not-stored.md)
 - [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
@@ -676,7 +678,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats the few lines that a directory's copy shares with it](bug-ship-repeats-directory-with-few-times.md)
 - [`ship` repeats a generation that is unpacked just after it was compressed](bug-ship-repeats-freshly-unpacked.md)
 - [`ship --follow` repeats a generation under logrotate's `extension` and a glob](bug-ship-repeats-generation-with-extension.md)
-- [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
 - [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
 - [`ship` repeats a log that is copied onto an older file](bug-ship-repeats-overwritten-copy.md)
 - [`ship` repeats a generation that is unpacked under another name before its archive is read](bug-ship-repeats-renamed-unpacked-copy.md)
@@ -690,7 +691,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
 - [`ship` sends copies that it had rightly skipped](bug-ship-resends-skipped-copies.md)
-- [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
 - [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)

@@ -60,7 +60,7 @@ func (c *controller) expiryBy(d *draft, next settings.Set) (*expiry, error) {
 	}
 	for name := range d.read().Settings.EachDataset {
 		if _, kept := settings.Datasets.Get(next, name); !kept {
-			e.cuts = append(e.cuts, cut{dataset: name, horizon: max(present+int64(removalLead), d.read().EarliestArrival(line.DatasetNamed(name))+1)})
+			e.cuts = append(e.cuts, cut{dataset: name, horizon: d.read().RemovalHorizon(line.DatasetNamed(name), present+int64(removalLead))})
 		}
 	}
 	switch {

@@ -54,3 +54,14 @@ func TestThereIsNoPreludeWhileAGatewayMayNotKnowOfThem(t *testing.T) {
 		t.Error("there is one")
 	}
 }
+
+func TestARemovalTakesLinesThatADeleteHasDatedAhead(t *testing.T) {
+	const now = removedAt - int64(10*time.Second)
+	m, _ := reusedName(FifthClusterVersion, 0)
+	m.Deletions = []Deletion{{Before: m.LatestArrival(now) + 1}}
+	for _, name := range []string{"old", "pay"} {
+		if horizon := m.RemovalHorizon(line.DatasetNamed(name), removedAt); horizon <= m.AfterDeletes() {
+			t.Errorf("a line of %s arrives %d ns after the horizon", name, m.AfterDeletes()-horizon)
+		}
+	}
+}

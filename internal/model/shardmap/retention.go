@@ -134,6 +134,11 @@ func (m *Map) LatestArrival(now int64) int64 {
 	return latest
 }
 
+// RemovalHorizon returns one that takes every line which is sent to a dataset before a time. Such a line may have been given a later arrival.
+func (m *Map) RemovalHorizon(d line.Dataset, sentBefore int64) int64 {
+	return max(sentBefore, max(m.Present, m.AfterDeletes(), m.EarliestArrival(d))+1)
+}
+
 // StandsSince returns the earliest arrival of a copy that may stand for a batch.
 // With no retention, that is any copy which has not expired.
 func (m *Map) StandsSince(b *line.Batch) int64 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 const redatedLine = "INFO saved Order(date=2026-12-23T08:00:00Z)\n"
@@ -74,4 +75,33 @@ func TestARetryKeepsItsNewFieldsIfBothReadingsGiveOneID(t *testing.T) {
 			t.Error("the retry has changed what is stored")
 		}
 	})
+}
+
+func TestANewRequestThatMentionsAnOldDateIsDiverted(t *testing.T) {
+	send := func(t *testing.T, format string) {
+		inShards(t, 2, "keyed", func(w *retryWorld, r *modelRequest) {
+			sendMany := func(prefix, body string) {
+				for i := range 8 {
+					r.body = body
+					r.header.Set("Idempotency-Key", fmt.Sprint(prefix, i))
+					r.saved.Store(false)
+					if r.send(w.gateways[0]); !r.saved.Load() {
+						t.Errorf("the %s request %d is refused", prefix, i)
+					}
+				}
+			}
+			then := time.Now().UTC().Format(time.RFC3339)
+			w.setVersion(4)
+			sendMany("old", then+" INFO old\n")
+			time.Sleep(time.Minute)
+			w.setVersion(5)
+			time.Sleep(10 * time.Minute)
+			w.replicas[0].setPaused(true)
+			w.replicas[1].setPaused(true)
+			time.Sleep(time.Minute)
+			sendMany("new", time.Now().UTC().Format(time.RFC3339)+" INFO start\n"+strings.ReplaceAll(format, "DATE", then))
+		})
+	}
+	send(t, "INFO saved Order(date=none)\n")
+	known.Bug(t, "bug-mentioned-date-stops-diverting.md", func(t *testing.T) { send(t, "INFO saved Order(date=DATE)\n") })
 }

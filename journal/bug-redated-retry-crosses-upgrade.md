@@ -12,6 +12,6 @@ State: fixed
 
 **Fix.** The reader notes that it has passed over a date by a new rule. If the request may be from before the upgrade, the gateway reads it in the former way too, and asks for the batches that only that reading gives. If one is stored, it saves that reading again.
 
-**Cost.** Such a request is read three times, in the hour after the upgrade, and later if its lines are from before it. Other requests of several chunks are hashed once more.
+**Cost.** Such a request is read three times, in the hour after the upgrade, and later if its lines are from before it. Other requests of several chunks are hashed once more. Beside a missing shard, a request that is read three times [can be refused](bug-mentioned-date-stops-diverting.md), even if it is new.
 
 **Test.** `TestAKeyedRetryIsStoredOnceIfTheUpgradeDatesALineOtherwise` and `TestARedatedLineAmidManyChunksCostsNoLine` in `internal/write/intake`.

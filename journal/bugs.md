@@ -14,6 +14,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A restored virtual machine goes unnoticed once a gateway's last batch has expired](bug-last-mark-expires-first.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
+- [After an upgrade, a keyed request that mentions an old date is refused beside a missing shard](bug-mentioned-date-stops-diverting.md)
 - [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
@@ -300,6 +301,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Subqueries with a limit kill a gateway](bug-limited-subquery-kills-gateway.md)
 - [A line that is sent after a delete is erased by it](bug-line-after-delete-is-erased.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
+- [Lines outlive their dataset's removal just after a delete](bug-lines-outlive-removal.md)
 - [A link's query was lost at a sign-in that ended under another name](bug-link-is-lost-at-sign-in.md)
 - [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAComputedTimeComparesWithDurationsAndWithSeconds(t *testing.T) {
@@ -51,5 +52,18 @@ func TestAComputedTimeComparesWithDurationsAndWithSeconds(t *testing.T) {
 		if got := r.stats("q", "* | math took_ms - 100 as over | where over>1s | stats count()"); len(got.Summary.Hints) != 1 {
 			t.Errorf("bare numbers were taken for seconds, with the hints %+v", got.Summary.Hints)
 		}
+	})
+}
+
+func TestAFilterAfterStatsFindsItsRow(t *testing.T) {
+	known.Bug(t, "bug-where-after-stats-finds-nothing.md", func(t *testing.T) {
+		onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
+			r.save([]line.Record{{Time: at(1), Message: "slow", Fields: fieldsOf("level", "fatal", "level_original", "critical", "took", "2s")}}, 0, 0)
+			for _, q := range []string{"stats last(took) as t | where t>0.5", "stats max(time) as t | where t>1", "stats count() by level | where level:critical"} {
+				if got := r.stats("q", "* | "+q); len(got.Rows) != 1 {
+					t.Errorf("%s: %d rows", q, len(got.Rows))
+				}
+			}
+		})
 	})
 }

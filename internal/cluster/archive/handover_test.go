@@ -310,7 +310,7 @@ func (h *handover) read(snap *store.Snapshot, from int64) (found map[line.BatchI
 	}
 	for _, i := range candidates {
 		if err == nil {
-			shown[refs[i].ID], err = snap.Shows(refs[i])
+			shown[refs[i].ID], err = snap.Shows(refs[i], from)
 		}
 	}
 	return found, counted, shown, err
@@ -404,6 +404,27 @@ func TestBatchesThatTheArchiveLacksAreNotLookedUpAgain(t *testing.T) {
 		away := line.BatchRef{ID: w.newBatch("away", 0).ID, MinTime: held.MinTime}
 		if candidates, err := watched(store.NewWatch([]line.BatchRef{away, held.BatchRef}), snap); !slices.Equal(candidates, []int{1}) || !snap.UsesArchive() {
 			w.t.Errorf("got %v, %v", candidates, err)
+		}
+	}, withHot("default")...)
+}
+
+func TestACountOfHotLinesLooksForNoBatchInTheArchive(t *testing.T) {
+	inWorld(t, func(w *world) {
+		r, held := w.replicas[0], w.newBatch("held", 0)
+		w.save(held, w.replicas...)
+		for range 4 {
+			pass(testHot)
+			w.settle(r)
+		}
+		snap, err := r.store.Snapshot()
+		w.must(err)
+		defer snap.Release()
+		away := line.BatchRef{ID: w.newBatch("away", 0).ID, MinTime: held.MinTime}
+		if shown, err := snap.Shows(away, time.Now().UnixNano()); shown || err != nil || snap.UsesArchive() {
+			w.t.Errorf("a hot count got %t, %v, or used the archive", shown, err)
+		}
+		if shown, err := snap.Shows(held.BatchRef, held.MinTime); !shown || !snap.UsesArchive() {
+			w.t.Errorf("a cold count got %t, %v", shown, err)
 		}
 	}, withHot("default")...)
 }

@@ -115,7 +115,7 @@ func (h *holdings) step(reply *msg.Counts) (err error) {
 }
 
 func (h *holdings) appendIfHeld(held []int, refs []line.BatchRef, index int) ([]int, error) {
-	shown, err := h.snapshot.Shows(refs[index])
+	shown, err := h.snapshot.Shows(refs[index], h.first)
 	if shown {
 		held = append(held, index)
 	}

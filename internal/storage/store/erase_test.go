@@ -298,7 +298,7 @@ func TestADeleteRemovesTheBatchesThatHadExpired(t *testing.T) {
 			checkShown(t, s, left, "*")
 			n, err := s.Snapshot()
 			must(t, err)
-			if shown, err := n.Shows(testBatch(expired - 1).BatchRef); shown || err != nil {
+			if shown, err := n.Shows(testBatch(expired-1).BatchRef, 0); shown || err != nil {
 				t.Fatalf("an expired batch counts as shown: %v", err)
 			}
 			n.Release()

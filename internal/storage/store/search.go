@@ -34,12 +34,16 @@ func (n *Snapshot) Count(p *segment.Plan, from, to int64, c *segment.Counts) seg
 }
 
 // Shows reports whether the snapshot has a batch, and no delete has removed that copy whole.
-func (n *Snapshot) Shows(ref line.BatchRef) (bool, error) {
-	if n.Deleted().Horizon() == 0 && !n.HasCold(ref.MinTime) {
+// The batch must have a line at first or later, which may spare the archive.
+func (n *Snapshot) Shows(ref line.BatchRef, first int64) (bool, error) {
+	lookup := n.Lookup
+	if n.HasCold(max(ref.MinTime, first)) {
+		lookup = n.LookupAnywhere
+	} else if n.Deleted().Horizon() == 0 {
 		pos, err := n.Find(ref)
 		return pos != 0, err
 	}
-	held, err := n.LookupAnywhere(ref)
+	held, err := lookup(ref)
 	return held.Pos != 0 && !n.Deleted().Removes(&held.Batch), err
 }
 

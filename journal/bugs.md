@@ -27,6 +27,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
 - [Another cluster's folder is taken at the upgrade from 0.1.0, if its node starts first](bug-unvouched-folder-spreads.md)
+- [Some filters after `stats` find nothing](bug-where-after-stats-finds-nothing.md)
 
 ## Cannot be fixed
 
@@ -250,6 +251,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A masked label gets its value back from an equal field](bug-hidden-label-is-unmasked-again.md)
 - [A word matches the hidden mark of a batch's sender](bug-hidden-mark-matches-words.md)
 - [Lines from a host named `pm-web1` are stored 12 hours ahead](bug-host-named-pm.md)
+- [A count of hot lines waits for the archive's store](bug-hot-count-waits-for-store.md)
 - [With `hot`, beside a sender whose clock was ahead, a tail left out lines that were on time](bug-hot-makes-a-tail-skip.md)
 - [Clients with no credentials can fill a gateway with half-sent HTTP/2 headers](bug-http2-headers-are-undercounted.md)
 - [An HTTP/2 sender with a backlog stops for 8 s at a time, and so do searches on its connection](bug-http2-sender-deadlocks.md)

@@ -389,19 +389,24 @@ func TestProgressDoesNotOutliveItsLog(t *testing.T) {
 	})
 }
 
+// withColdBatch returns a snapshot that has one, and another batch of its time that the shard lacks.
+func (w *world) withColdBatch() (snap *store.Snapshot, held *line.Batch, away line.BatchRef) {
+	r, held := w.replicas[0], w.newBatch("held", 0)
+	w.save(held, w.replicas...)
+	for range 4 {
+		pass(testHot)
+		w.settle(r)
+	}
+	snap, err := r.store.Snapshot()
+	w.must(err)
+	return snap, held, line.BatchRef{ID: w.newBatch("away", 0).ID, MinTime: held.MinTime}
+}
+
 // Every count asks about each batch that was diverted from the shard.
 func TestBatchesThatTheArchiveLacksAreNotLookedUpAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
-		r, held := w.replicas[0], w.newBatch("held", 0)
-		w.save(held, w.replicas...)
-		for range 4 {
-			pass(testHot)
-			w.settle(r)
-		}
-		snap, err := r.store.Snapshot()
-		w.must(err)
+		snap, held, away := w.withColdBatch()
 		defer snap.Release()
-		away := line.BatchRef{ID: w.newBatch("away", 0).ID, MinTime: held.MinTime}
 		if candidates, err := watched(store.NewWatch([]line.BatchRef{away, held.BatchRef}), snap); !slices.Equal(candidates, []int{1}) || !snap.UsesArchive() {
 			w.t.Errorf("got %v, %v", candidates, err)
 		}
@@ -410,16 +415,8 @@ func TestBatchesThatTheArchiveLacksAreNotLookedUpAgain(t *testing.T) {
 
 func TestACountOfHotLinesLooksForNoBatchInTheArchive(t *testing.T) {
 	inWorld(t, func(w *world) {
-		r, held := w.replicas[0], w.newBatch("held", 0)
-		w.save(held, w.replicas...)
-		for range 4 {
-			pass(testHot)
-			w.settle(r)
-		}
-		snap, err := r.store.Snapshot()
-		w.must(err)
+		snap, held, away := w.withColdBatch()
 		defer snap.Release()
-		away := line.BatchRef{ID: w.newBatch("away", 0).ID, MinTime: held.MinTime}
 		if shown, err := snap.Shows(away, time.Now().UnixNano()); shown || err != nil || snap.UsesArchive() {
 			w.t.Errorf("a hot count got %t, %v, or used the archive", shown, err)
 		}

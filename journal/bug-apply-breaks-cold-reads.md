@@ -1,15 +1,15 @@
 # An `apply` with an unchanged archive makes cold reads partial
 
-State: fixed
+State: open
 
 **Found by** an independent tester of the core.
 
-**How it showed.** Three applies of a file that changed only a quota gave 10 partial searches and 348 downloads of 80 segments.
+**How it shows.** Three applies of a file that changed only a quota gave 10 partial searches and 348 downloads of 80 segments.
 
 **Cause.** A file restates each of its entries, and a new revision of the archive makes every node start its archivers anew. That drops their caches and cancels their downloads.
 
-**Fix.** An unchanged archive keeps its revision. It is still restated while control has recovered its state and some node is unheard, since the file must then outdo a change that only that node knows.
+**What was tried.** Leaving an unchanged archive its revision. An independent test showed that the repeat of an unconfirmed `apply` then changed nothing, so it succeeded without the nodes, and the setting was lost with control's disks. Nor could the file outdo a change that control had forgotten. That was reverted.
 
-**What was rejected.** Having nodes compare URLs: `recover` restates the same URL to make them read it anew.
+**Why it is left.** Nodes cannot just compare URLs: `recover` restates the same URL to make them read it anew. A fix needs a signal for that, apart from the entry's revision.
 
-**Test.** `TestAFileRestatesAnUnchangedArchiveOnlyIfControlMayHaveMissedAChange` in `internal/cluster/control/same_archive_test.go`.
+**Test.** `TestAnUnchangedArchiveIsNotReadAnew` in `cluster/control` is expected to fail.

@@ -11,7 +11,6 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/settings"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -40,7 +39,7 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 	var notes []string
 	run := func(c *controller, d *draft, _ api.AdminRequest) (_ string, err error) {
 		before = d.read().Settings
-		after, err = settingsAfter(d.read(), file, c.changeTime())
+		after, err = file.Apply(before, c.changeTime())
 		if err != nil {
 			return "", badRequest{err}
 		}
@@ -91,16 +90,6 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 		reply.Deletes = append(reply.Deletes, expiring.lines()...)
 	}
 	return jsonReply(http.StatusOK, reply)
-}
-
-// settingsAfter leaves an unchanged archive its revision, since a new one makes every node drop what it has read there.
-// The exception is a file that may have to outdo a change which only an unheard node knows.
-func settingsAfter(m *shardmap.Map, file *settings.File, now int64) (settings.Set, error) {
-	after, err := file.Apply(m.Settings, now)
-	if err != nil || len(m.Unheard()) > 0 {
-		return after, err
-	}
-	return after.WithoutRestatedArchive(m.Settings), nil
 }
 
 // claimArchive refuses a file that names a new archive which the cluster cannot have. One

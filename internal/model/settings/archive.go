@@ -42,7 +42,7 @@ func (a Archive) Location() (*url.URL, error) {
 	return nil, errors.New("an archive's url is like s3://BUCKET/PREFIX or file:///mnt/logs")
 }
 
-// Archive returns the cluster's, and a revision that rises whenever the nodes must read it anew.
+// Archive returns the cluster's, and a revision that rises each time that it is stated.
 func (s Set) Archive() (Archive, Revision) {
 	a, _ := archives.Get(s, archiveKind)
 	return a, s.find(archiveKind, archiveKind).Revision
@@ -50,16 +50,6 @@ func (s Set) Archive() (Archive, Revision) {
 
 // RestateArchive makes every node read the archive anew. now is as for With.
 func (s Set) RestateArchive(now int64) Set { return s.With(now, s.find(archiveKind, archiveKind)) }
-
-// WithoutRestatedArchive returns the set with an earlier one's revision of the archive, if both have the same archive.
-func (s Set) WithoutRestatedArchive(earlier Set) Set {
-	old, _ := earlier.Archive()
-	if present, _ := s.Archive(); present != old || present.URL == "" {
-		return s
-	}
-	others := slices.DeleteFunc(slices.Clone(s.entries), func(e Entry) bool { return e.Kind == archiveKind })
-	return Of(append(others, earlier.ofKind(archiveKind)...)...)
-}
 
 // HasArchive reports whether lines are being archived.
 func (s Set) HasArchive() bool {

@@ -48,14 +48,18 @@ func (m *Manifest) pastRemovals() map[string]int64 {
 
 // removedElsewhere returns those of later clusters. Nothing says whether one had taken over the backup's lines.
 func removedElsewhere(m *Manifest, backups []*Manifest) Removals {
-	return removalsIn(backups, func(other *Manifest) bool { return other.Cluster != m.Cluster && !other.Started.Before(m.Started) })
-}
-
-func removalsIn(backups []*Manifest, chosen func(*Manifest) bool) Removals {
 	removed := Removals{}
-	for _, m := range backups {
-		for name, before := range m.Removed {
-			if chosen(m) {
+	for _, other := range backups {
+		if other.Cluster == m.Cluster || other.Started.Before(m.Started) {
+			continue
+		}
+		for name, before := range other.Removed {
+			removed[name] = max(removed[name], before)
+		}
+		for key, before := range other.pastRemovals() {
+			cluster, name, _ := strings.Cut(key, "/")
+			// A horizon lies ahead, so one that the backup knows can look later than it.
+			if cluster != m.Cluster && before > max(m.Started.UnixNano(), m.pastRemovals()[key]) {
 				removed[name] = max(removed[name], before)
 			}
 		}

@@ -46,11 +46,15 @@ func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, pro
 type fenceTrial struct {
 	passed bool
 	at     time.Time
+	// first is when this run of trials began.
+	first time.Time
 }
 
-// canFence tries the condition on an object of its own. After a refusal it does so again each hour.
+// canFence tries the condition on an object of its own. A refusal may be a passing fault, so it
+// holds only for as long again as the store has been refusing, and for an hour at most.
 func (b *bucket) canFence(ctx context.Context) (bool, error) {
-	if last := b.trial.Load(); last != nil && (last.passed || time.Since(last.at) < time.Hour) {
+	last := b.trial.Load()
+	if last != nil && (last.passed || time.Since(last.at) < min(last.at.Sub(last.first), time.Hour)) {
 		return last.passed, nil
 	}
 	name := "trial/" + rand.Text()
@@ -59,7 +63,12 @@ func (b *bucket) canFence(ctx context.Context) (bool, error) {
 	if err != nil && !refused {
 		return false, err
 	}
-	b.trial.Store(&fenceTrial{!refused, time.Now()})
+	now := time.Now()
+	next := &fenceTrial{passed: !refused, at: now, first: now}
+	if last != nil {
+		next.first = last.first
+	}
+	b.trial.Store(next)
 	return !refused, nil
 }
 

@@ -47,3 +47,30 @@ func TestAStoreThatRefusesIfMatchStillTakesUploads(t *testing.T) {
 		}
 	}
 }
+
+func TestUploadsAreFencedAgainAfterAPassingRefusal(t *testing.T) {
+	var refused, fenced atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("ETag", `"tag"`)
+		w.Header().Set("Last-Modified", "Sat, 09 Jan 2027 00:00:00 GMT")
+		switch conditional := r.Header.Get("If-Match") != ""; {
+		case r.Method == http.MethodDelete:
+			w.WriteHeader(http.StatusNoContent)
+		case conditional && !refused.Swap(true):
+			w.WriteHeader(http.StatusForbidden)
+		case conditional && strings.HasSuffix(r.URL.Path, "/b"):
+			fenced.Store(true)
+		}
+	}))
+	t.Cleanup(server.Close)
+	store := openAt(t, server.URL)
+	for _, name := range []string{"a", "b"} {
+		if err := store.CreateFenced(t.Context(), name, []byte("hunter2"), func() error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !fenced.Load() {
+		t.Error("the second upload had no If-Match")
+	}
+}

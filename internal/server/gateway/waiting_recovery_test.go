@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // startWaitingForArchive returns a cluster whose shard has lost its disks, and cannot read the archive. That lies in dir.away, and dir.old is an early copy.
@@ -80,4 +81,16 @@ func TestAcceptLossFreesAShardFromAnArchiveThatIsGone(t *testing.T) {
 	if got := a.complete("1h"); !slices.Equal(got, a.want[linesPerRequest:]) {
 		t.Errorf("got %v", got)
 	}
+}
+
+func TestAnEmptyStoreCanReplaceAnArchiveThatWasGivenUp(t *testing.T) {
+	known.Bug(t, "bug-given-up-archive-cannot-be-replaced.md", func(t *testing.T) {
+		a := startWaitingForArchive(t)
+		a.WaitFor("the archive to be given up", func(*api.Cluster) bool {
+			return strings.Contains(a.Run("admin", "accept-loss", "--yes").Stdout, "cannot recover")
+		})
+		a.must(os.Mkdir(a.dir+".new", 0o700))
+		a.must(os.WriteFile(a.dir+".yaml", fmt.Appendf(nil, "archive: {url: %q}", a.location()+".new"), 0o600))
+		a.expect(0, "Applied", "admin", "apply", a.dir+".yaml", "--yes")
+	})
 }

@@ -6,10 +6,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A client with a token can pass a port's memory with half-sent HTTP/2 headers](bug-admitted-http2-headers-are-undercounted.md)
+- [An `apply` with an unchanged archive makes cold reads partial](bug-apply-breaks-cold-reads.md)
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [A change of rules beside a missing shard refuses keyed writes](bug-change-beside-missing-shard-stops-diverting.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
+- [An archive whose store is gone for good cannot be replaced](bug-given-up-archive-cannot-be-replaced.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [A restored virtual machine goes unnoticed once a gateway's last batch has expired](bug-last-mark-expires-first.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
@@ -106,7 +108,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A woken gateway makes an alert fire with no notice](bug-alert-woken-gateway-swallows-notice.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Three forms of stuck text and backslashes still ran](bug-ambiguous-forms-still-run.md)
-- [An `apply` with an unchanged archive makes cold reads partial](bug-apply-breaks-cold-reads.md)
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
 - [While a shard waits to recover, `apply` takes a stale copy, or no archive](bug-apply-leaves-archive-during-recovery.md)
 - [A delete's record was given up although the archive had it](bug-archived-delete-is-given-up.md)
@@ -492,6 +493,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A write that the new rules refused is finished beside its retry](bug-refused-division-is-finished-beside-its-retry.md)
 - [A request with no key that is sent again after a refusal and a delete is lost](bug-refused-request-stays-deleted.md)
 - [A refused request is stored twice once its tenant has moved](bug-refused-retry-doubles-across-dataset-move.md)
+- [A passing refusal of `If-Match` leaves an hour's uploads unfenced](bug-refused-trial-ends-fencing.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
 - [A retry after a new mask splits counts from searches](bug-remasked-retry-splits-count-from-search.md)
 - [After a dataset's removal, a resumed tail misses expired lines with no gap](bug-removal-hides-a-tails-gap.md)
@@ -817,6 +819,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
 - [Text after a time is stored nowhere](bug-text-after-a-time-is-dropped.md)
 - [The page misleads in seven ways](bug-the-page-misleads.md)
+- [A third cluster's backup lets an old one bring removed lines back](bug-third-generation-revives-removal.md)
 - [A replica that got a batch only from a late retry lets its resend go early](bug-third-replica-keeps-middle-copy.md)
 - [With `--time-format`, `ship` takes any date that fits over the line's own](bug-time-format-takes-any-date.md)
 - [With `--time-format` alone, a member with a usual name overrules the one that fits](bug-time-format-yields-to-a-usual-name.md)

@@ -32,3 +32,16 @@ The p99 was about twice as high in each run. It is the second slowest of 200 job
 | the same afterwards, ingest included | 3.11, 2.60, 2.87 | 3.68, 3.37, 3.22 |
 
 With 1,000 jobs a run the p99s overlap. But the nodes take about 45% more CPU while they upload, and 17% more afterwards. Neither has been traced to a fix.
+
+Later fixes added fenced uploads, rough marks, wider masks and a check of hidden fields in searches. The same job then ran again, with `CHECK=0.1`. Every job was complete, and none of 5,935 answers was wrong.
+
+| | 30189e7e | 6f095763 |
+| --- | --- | --- |
+| the whole run, s | 69.7, 68.5, 66.7 | 73.1, 73.8, 67.5 |
+| loading, nodes' CPU-s | 120, 115, 112 | 110, 116, 118 |
+| p99 while uploading, ms | 26.8, 17.1, 18.1 | 25.8, 22.0, 30.2 |
+| p99 afterwards, ms | 15.2, 14.7, 13.8 | 14.5, 14.9, 12.5 |
+| CPU for a job and node while uploading, ms | 5.39, 6.19, 5.97 | 6.37, 8.43, 9.19 |
+| the same afterwards, ingest included | 2.49, 2.60, 2.49 | 2.28, 2.83, 2.90 |
+
+The cost while uploading is still there, at about 40%. Afterwards the ranges overlap. The job does not time a bucket, cold searches or retries.

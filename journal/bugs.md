@@ -19,7 +19,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an upgrade, a keyed request that mentions an old date is refused beside a missing shard](bug-mentioned-date-stops-diverting.md)
 - [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
+- [Repeating an unconfirmed removal exits 0](bug-repeated-apply-confirms-removal.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
+- [A restore forgets that an alias has moved, if it once moved alike](bug-restore-forgets-alias-move.md)
 - [A retry is stored anew if all its lines went to a dataset that has been removed](bug-retry-revives-removed-dataset.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
 - [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)

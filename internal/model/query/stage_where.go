@@ -27,23 +27,32 @@ func (s *Where) WithLeaves(change func(*Node) *Node) TableStage {
 }
 
 func (s *Where) Feed(next RowSink, meter *Meter) RowSink {
-	return &whereSink{RowSink: next, filter: s.Filter, reads: s.Reads(), meter: meter}
+	return &whereSink{RowSink: next, filter: s.Filter, reads: s.Reads(), compared: NewComparedColumns(s.Filter), meter: meter}
 }
 
 type whereSink struct {
 	RowSink
-	filter *Node
-	reads  Fields
-	meter  *Meter
-	record line.Record // scratch space
+	filter   *Node
+	reads    Fields
+	compared ComparedColumns
+	meter    *Meter
+	record   line.Record // scratch space
 }
 
 func (s *whereSink) Add(r *Row) error {
 	r.AsLine(&s.record, s.meter)
+	s.compared.Note(&s.record, s.meter)
 	if err := r.RefuseCutLists(s.reads); err != nil || !s.filter.match(&s.record, s.meter) {
 		return err
 	}
 	return s.RowSink.Add(r)
+}
+
+func (s *whereSink) Close() error {
+	if err := s.compared.Check(); err != nil {
+		return err
+	}
+	return s.RowSink.Close()
 }
 
 // AsLine sets a record to one with the row's columns as its fields, for a filter to test.

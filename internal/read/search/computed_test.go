@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAComputedTimeComparesWithDurationsAndWithSeconds(t *testing.T) {
@@ -55,15 +54,43 @@ func TestAComputedTimeComparesWithDurationsAndWithSeconds(t *testing.T) {
 	})
 }
 
-func TestAFilterAfterStatsFindsItsRow(t *testing.T) {
-	known.Bug(t, "bug-where-after-stats-finds-nothing.md", func(t *testing.T) {
-		onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
-			r.save([]line.Record{{Time: at(1), Message: "slow", Fields: fieldsOf("level", "fatal", "level_original", "critical", "took", "2s")}}, 0, 0)
-			for _, q := range []string{"stats last(took) as t | where t>0.5", "stats max(time) as t | where t>1", "stats count() by level | where level:critical"} {
-				if got := r.stats("q", "* | "+q); len(got.Rows) != 1 {
-					t.Errorf("%s: %d rows", q, len(got.Rows))
-				}
+func TestAFilterAfterStatsFindsItsRowOrIsRefused(t *testing.T) {
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
+		r.save([]line.Record{
+			{Time: at(1), Message: "slow", Fields: fieldsOf("host", "a", "level", "fatal", "level_original", "critical", "took", "2s", "ms", "2000", "mixed", "3")},
+			{Time: at(2), Message: "odd", Fields: fieldsOf("host", "b", "level", "info", "took", "-", "ms", "-", "mixed", "3s")},
+		}, 0, 0)
+		for q, reason := range map[string]string{
+			"stats last(took) as t by host | where t>0.5":                                    "has durations, such as 2s",
+			"stats count() by took | where NOT took:[0 TO 1]":                                "has durations, such as 2s",
+			"stats first(ms) as t by host | where t>500ms":                                   "whose unit is not known",
+			"rename level_original as level | stats count() by level | where level:critical": "level:fatal",
+			"stats values(took) as t | where t>0.5":                                          "has durations, such as 2s",
+			"stats max(time) as t | where t>1":                                               "has times",
+			"stats last(took) as t by host | stats count() if (t>0.5)":                       "has durations, such as 2s",
+			"stats count() by level | where level:critical":                                  "level:fatal",
+			"fields level | where level:critical | stats count()":                            "level:fatal",
+			"stats count() by level | stats count() if (level:notice)":                       "level:info",
+		} {
+			r.refuses("stats", reason, "q", "* | "+q)
+		}
+		for q, rows := range map[string]int{
+			"stats last(took) as t by host | where t>500ms":                                           1,
+			"stats last(took) as t by host | where t>5s":                                              0,
+			"stats last(took) as t by host | where t>0.5 OR t>500ms":                                  1,
+			"stats last(mixed) as t by host | where t>9s":                                             0,
+			"stats last(mixed) as t by host | where t>9":                                              0,
+			"stats last(mixed) as t by host | where t>1s":                                             1,
+			"where host:b | stats last(took) as t | where t>1":                                        0,
+			"stats max(time) as t | math t as t | where t>1":                                          1,
+			"stats count() by level | where level:(critical OR fatal)":                                1,
+			"stats count() by level, level_original | where level:critical":                           1,
+			"stats count() by level_original | rename level_original as level | where level:critical": 1,
+		} {
+			if got := r.stats("q", "* | "+q); len(got.Rows) != rows {
+				t.Errorf("%s: %d rows, want %d", q, len(got.Rows), rows)
 			}
-		})
+		}
 	})
 }

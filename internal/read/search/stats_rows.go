@@ -126,7 +126,11 @@ func (t *statsTable) failsWhere(row statsRow) bool {
 			query.AddColumn(&t.record, t.plan.Functions[i].Label, text)
 		}
 	}
-	return err == nil && !where.Filter.MatchLine(&t.record, t.run.meter)
+	if t.compared == nil {
+		t.compared = query.NewComparedColumns(where.Filter)
+	}
+	isNews := t.compared.Note(&t.record, t.run.meter) // The stage must see such a row, to know what it may refuse.
+	return err == nil && !isNews && !where.Filter.MatchLine(&t.record, t.run.meter)
 }
 
 func (j *statsJob) spanOf(step int64) time.Duration { return j.stepper.spanOf(j.stepper.timeOf(step)) }

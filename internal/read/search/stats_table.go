@@ -22,7 +22,9 @@ type statsTable struct {
 	unlisted uint64
 	// memory is that of the rows.
 	memory reservation
-	record line.Record // scratch space
+	// compared watches the rows for a first where, and record is scratch space for that.
+	compared query.ComparedColumns
+	record   line.Record
 }
 
 type statsRow struct {

@@ -29,6 +29,7 @@ func (p *parser) parseCondition(q *Query, start int) (*query.Node, error) {
 		return nil, err
 	}
 	for _, m := range p.mentions[known:] {
+		p.noteLostLevel(q, filter, m)
 		switch {
 		case q.Aggregate != nil:
 			if err := p.checkColumn(m.Name, m.Start); err != nil {

@@ -76,3 +76,15 @@ func TestStoredLevelsKeepTheRestOfAQuery(t *testing.T) {
 		t.Errorf("a long query is sent as %s", sent)
 	}
 }
+
+func TestAStoredFilterOnALostLevelKeepsItsMeaning(t *testing.T) {
+	for _, source := range []string{
+		"* | stats count() by level | where level:critical OR level:error", "* | fields level | where level!=notice | stats count()",
+		"host:in(* | stats count() by host, level | where level:(critical OR error) | fields host)",
+	} {
+		typed, stored := MustParse(source), MustParse(Unambiguous(source))
+		if typed.RefuseAmbiguous() == nil || stored.RefuseAmbiguous() != nil || stored.String() != typed.String() {
+			t.Errorf("%s is refused with %v, and is stored as %s", source, typed.RefuseAmbiguous(), stored.Source)
+		}
+	}
+}

@@ -31,7 +31,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
 - [Another cluster's folder is taken at the upgrade from 0.1.0, if its node starts first](bug-unvouched-folder-spreads.md)
-- [Some filters after `stats` find nothing](bug-where-after-stats-finds-nothing.md)
 
 ## Cannot be fixed
 
@@ -856,6 +855,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`values(message)` over large lines kills every node](bug-values-of-large-lines-kill-nodes.md)
 - [A bucket with versioning kept erased text](bug-versioned-bucket-keeps-erased-text.md)
 - [An upload that landed over 2 minutes late could follow "erased"](bug-very-late-upload-follows-erasure.md)
+- [Some filters after `stats` found nothing](bug-where-after-stats-finds-nothing.md)
 - [The stages after `stats` heed neither the deadline nor a client that has left](bug-where-after-stats-passes-deadline.md)
 - ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)

@@ -62,16 +62,17 @@ func TestAFilterAfterStatsFindsItsRowOrIsRefused(t *testing.T) {
 			{Time: at(2), Message: "odd", Fields: fieldsOf("host", "b", "level", "info", "took", "-", "ms", "-", "mixed", "3s")},
 		}, 0, 0)
 		for q, reason := range map[string]string{
-			"stats last(took) as t by host | where t>0.5":                                    "has durations, such as 2s",
-			"stats count() by took | where NOT took:[0 TO 1]":                                "has durations, such as 2s",
-			"stats first(ms) as t by host | where t>500ms":                                   "whose unit is not known",
-			"rename level_original as level | stats count() by level | where level:critical": "level:fatal",
-			"stats values(took) as t | where t>0.5":                                          "has durations, such as 2s",
-			"stats max(time) as t | where t>1":                                               "has times",
-			"stats last(took) as t by host | stats count() if (t>0.5)":                       "has durations, such as 2s",
-			"stats count() by level | where level:critical":                                  "level:fatal",
-			"fields level | where level:critical | stats count()":                            "level:fatal",
-			"stats count() by level | stats count() if (level:notice)":                       "level:info",
+			"stats last(took) as t by host | where t>0.5":                                              "has durations, such as 2s",
+			"stats count() by took | where NOT took:[0 TO 1]":                                          "has durations, such as 2s",
+			"stats first(ms) as t by host | where t>500ms":                                             "whose unit is not known",
+			"rename level_original as level | stats count() by level | where level:critical":           "level:fatal",
+			"extract /(?P<level>critical)/ from level_original | where level:critical | stats count()": "level:fatal",
+			"stats values(took) as t | where t>0.5":                                                    "has durations, such as 2s",
+			"stats max(time) as t | where t>1":                                                         "has times",
+			"stats last(took) as t by host | stats count() if (t>0.5)":                                 "has durations, such as 2s",
+			"stats count() by level | where level:critical":                                            "level:fatal",
+			"fields level | where level:critical | stats count()":                                      "level:fatal",
+			"stats count() by level | stats count() if (level:notice)":                                 "level:info",
 		} {
 			r.refuses("stats", reason, "q", "* | "+q)
 		}

@@ -30,7 +30,7 @@ func (q *Query) hasOnlyStoredLevel() bool {
 	}
 	dropsWord := func(s query.LineStage) bool {
 		keep, ok := s.(*query.Keep)
-		return ok && !(query.Fields{Names: keep.Names}).Cover(unpack.LevelOriginal)
+		return ok && !(query.Fields{Names: keep.Names}).Cover(unpack.LevelOriginal) || slices.Contains(s.Makes().Names, unpack.LevelField)
 	}
 	switch {
 	case slices.ContainsFunc(q.Table, renames):

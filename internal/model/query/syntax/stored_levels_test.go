@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestALevelIsFoundAsItWasSent(t *testing.T) {
@@ -87,4 +88,13 @@ func TestAStoredFilterOnALostLevelKeepsItsMeaning(t *testing.T) {
 			t.Errorf("%s is refused with %v, and is stored as %s", source, typed.RefuseAmbiguous(), stored.Source)
 		}
 	}
+}
+
+func TestALevelThatAStageUnpackedIsFoundAsItWasSent(t *testing.T) {
+	known.Bug(t, "bug-unpacked-level-loses-its-word.md", func(t *testing.T) {
+		q := MustParse("* | json payload | where level:critical")
+		if q.RefuseAmbiguous() == nil && !q.ToRun().Match(&line.Record{Fields: []line.Field{{Name: "payload", Value: `{"level":"critical"}`}}}) {
+			t.Error("the line is not found")
+		}
+	})
 }

@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** Where the store refused the condition, an upload removed its placeholder, and then created the same name.
 
-**Fix.** No name is committed for which a removal was sent. A node tries the condition on an object of its own, and makes no placeholders in a store that refuses it. That takes four small requests after a start, and each hour in such a store.
+**Fix.** No name is committed for which a removal was sent. A node tries the condition on an object of its own, and makes no placeholders in a store that refuses it. That takes four small requests after a start, and [before each upload](bug-refused-trial-ends-fencing.md) to such a store.
 
 **Test.** `TestAStoreThatRefusesIfMatchStillTakesUploads` in `storage/objstore`.

@@ -34,8 +34,8 @@ type bucket struct {
 	name, prefix string
 	// hasVersions is set once a reply shows that the bucket keeps them.
 	hasVersions atomic.Bool
-	// trial is nil until an upload has needed one.
-	trial atomic.Pointer[fenceTrial]
+	// tookIfMatch is set from a write that worked with that condition, until one is refused.
+	tookIfMatch atomic.Bool
 }
 
 func openBucket(name, prefix string) (Store, error) {

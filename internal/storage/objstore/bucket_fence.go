@@ -5,16 +5,16 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 )
 
-// CreateFenced replaces an empty object, on the condition If-Match. Where the store refuses that condition, the upload is not fenced.
+// CreateFenced replaces an empty object, on the condition If-Match. Where the store cannot take that condition, the upload is not fenced.
 // It never removes name: a removal that the store carried out late would take the object.
 func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, proceed func() error) error {
 	fences, err := b.canFence(ctx)
@@ -24,7 +24,7 @@ func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, pro
 	if fences {
 		refused, err := b.fence(ctx, name, data, proceed)
 		if refused {
-			b.trial.Store(nil)
+			b.tookIfMatch.Store(false)
 			return cmp.Or(err, errors.New("the store has refused If-Match"))
 		}
 		return err
@@ -42,34 +42,44 @@ func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, pro
 	return err
 }
 
-// fenceTrial says whether the store took If-Match when it was last tried.
-type fenceTrial struct {
-	passed bool
-	at     time.Time
-	// first is when this run of trials began.
-	first time.Time
+// canFence returns false only if the store has just shown that it is the condition which it refuses. That is never
+// remembered, so fencing resumes with the first upload that the store allows it for.
+func (b *bucket) canFence(ctx context.Context) (bool, error) {
+	if b.tookIfMatch.Load() {
+		return true, nil
+	}
+	// Each trial begins with a write that works. So a fault of all writes would have to come and go in step with them.
+	for range tries {
+		name := trialName()
+		refused, err := b.fence(ctx, name, nil, func() error { return nil })
+		_ = b.Remove(ctx, name) // An empty object does no harm.
+		if !refused {
+			b.tookIfMatch.Store(err == nil)
+			return err == nil, err
+		}
+		switch minio.ToErrorResponse(err).StatusCode {
+		case http.StatusForbidden:
+			if !b.requiresIfNoneMatch(ctx) {
+				return false, fmt.Errorf("the store forbids a write with If-Match: %w", err)
+			}
+		case http.StatusBadRequest, http.StatusMethodNotAllowed:
+		default: // The reply is about the condition.
+			return false, nil
+		}
+	}
+	return false, nil
 }
 
-// canFence tries the condition on an object of its own. A refusal may be a passing fault, so it
-// holds only for as long again as the store has been refusing, and for an hour at most.
-func (b *bucket) canFence(ctx context.Context) (bool, error) {
-	last := b.trial.Load()
-	if last != nil && (last.passed || time.Since(last.at) < min(last.at.Sub(last.first), time.Hour)) {
-		return last.passed, nil
+func trialName() string { return "trial/" + rand.Text() }
+
+// requiresIfNoneMatch reports whether the store forbids a new object without that condition, as a bucket's policy may.
+func (b *bucket) requiresIfNoneMatch(ctx context.Context) bool {
+	name := trialName()
+	if minio.ToErrorResponse(b.put(ctx, name, nil, minio.PutObjectOptions{})).StatusCode == http.StatusForbidden {
+		return true
 	}
-	name := "trial/" + rand.Text()
-	refused, err := b.fence(ctx, name, nil, func() error { return nil })
-	_ = b.Remove(ctx, name) // An empty object does no harm.
-	if err != nil && !refused {
-		return false, err
-	}
-	now := time.Now()
-	next := &fenceTrial{passed: !refused, at: now, first: now}
-	if last != nil {
-		next.first = last.first
-	}
-	b.trial.Store(next)
-	return !refused, nil
+	_ = b.Remove(ctx, name)
+	return false
 }
 
 // fence makes a placeholder, and fills it.
@@ -87,7 +97,7 @@ func (b *bucket) fence(ctx context.Context, name string, data []byte, proceed fu
 	return b.fill(ctx, name, tag, data)
 }
 
-// fill reports whether the store refused the condition though it was true.
+// fill reports whether the store may have refused the condition though it was true.
 func (b *bucket) fill(ctx context.Context, name, tag string, data []byte) (refused bool, err error) {
 	var options minio.PutObjectOptions
 	options.SetMatchETag(tag)
@@ -97,7 +107,6 @@ func (b *bucket) fill(ctx context.Context, name, tag string, data []byte) (refus
 		_, err = b.placeholderTag(ctx, name)
 		return err == nil, err
 	}
-	// A policy may require If-None-Match.
 	refusals := []int{http.StatusBadRequest, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented}
 	return slices.Contains(refusals, reply.StatusCode) || reply.Code == minio.NotImplemented, err
 }

@@ -48,29 +48,98 @@ func TestAStoreThatRefusesIfMatchStillTakesUploads(t *testing.T) {
 	}
 }
 
-func TestUploadsAreFencedAgainAfterAPassingRefusal(t *testing.T) {
-	var refused, fenced atomic.Bool
+// refusingStore answers a write with the status that refusal gives, unless that is 0. It counts the uploads that it takes.
+type refusingStore struct {
+	Store
+	fenced, unfenced atomic.Int32
+}
+
+func newRefusingStore(t *testing.T, refusal func(hasIfMatch bool) int) *refusingStore {
+	t.Helper()
+	s := new(refusingStore)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, _ = io.Copy(io.Discard, r.Body)
+		body, _ := io.ReadAll(r.Body)
 		w.Header().Set("ETag", `"tag"`)
 		w.Header().Set("Last-Modified", "Sat, 09 Jan 2027 00:00:00 GMT")
-		switch conditional := r.Header.Get("If-Match") != ""; {
-		case r.Method == http.MethodDelete:
+		if r.Method == http.MethodDelete {
 			w.WriteHeader(http.StatusNoContent)
-		case conditional && !refused.Swap(true):
-			w.WriteHeader(http.StatusForbidden)
-		case conditional && strings.HasSuffix(r.URL.Path, "/b"):
-			fenced.Store(true)
+		}
+		if r.Method != http.MethodPut {
+			return
+		}
+		hasIfMatch, hasText := r.Header.Get("If-Match") != "", strings.Contains(string(body), "hunter2")
+		switch status := refusal(hasIfMatch); {
+		case status != 0:
+			w.WriteHeader(status)
+		case hasText && hasIfMatch:
+			s.fenced.Add(1)
+		case hasText:
+			s.unfenced.Add(1)
 		}
 	}))
 	t.Cleanup(server.Close)
-	store := openAt(t, server.URL)
-	for _, name := range []string{"a", "b"} {
-		if err := store.CreateFenced(t.Context(), name, []byte("hunter2"), func() error { return nil }); err != nil {
+	s.Store = openAt(t, server.URL)
+	return s
+}
+
+func (s *refusingStore) upload(t *testing.T) error {
+	t.Helper()
+	return s.CreateFenced(t.Context(), "a", []byte("hunter2"), func() error { return nil })
+}
+
+func TestUploadsWaitWhileIfMatchIsForbidden(t *testing.T) {
+	var forbidden atomic.Bool
+	store := newRefusingStore(t, func(hasIfMatch bool) int {
+		if hasIfMatch && forbidden.Load() {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	for i, forbids := range []bool{true, true, true, true, false, true, true, true, true, false} {
+		forbidden.Store(forbids)
+		if err := store.upload(t); (err != nil) != forbids || store.unfenced.Load() > 0 {
+			t.Fatalf("upload %d: got %v, and %d were not fenced", i, err, store.unfenced.Load())
+		}
+	}
+}
+
+func TestNoRunOfRefusedWritesEndsFencing(t *testing.T) {
+	for _, status := range []int{http.StatusBadRequest, http.StatusForbidden, http.StatusMethodNotAllowed} {
+		for first := range int32(5) {
+			for length := range int32(5) {
+				var writes atomic.Int32
+				store := newRefusingStore(t, func(bool) int {
+					if n := writes.Add(1) - 1; n >= first && n <= first+length {
+						return status
+					}
+					return 0
+				})
+				for range length + 2 {
+					_ = store.upload(t)
+				}
+				if fenced, unfenced := store.fenced.Load(), store.unfenced.Load(); fenced == 0 || unfenced > 0 {
+					t.Errorf("%d for writes %d to %d: %d uploads were fenced, and %d were not", status, first, first+length, fenced, unfenced)
+				}
+			}
+		}
+	}
+}
+
+func TestUploadsAreFencedAsSoonAsTheStoreCan(t *testing.T) {
+	var able atomic.Bool
+	store := newRefusingStore(t, func(hasIfMatch bool) int {
+		if hasIfMatch && !able.Load() {
+			return http.StatusNotImplemented
+		}
+		return 0
+	})
+	for i := range 21 {
+		able.Store(i == 20)
+		if err := store.upload(t); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if !fenced.Load() {
-		t.Error("the second upload had no If-Match")
+	if store.fenced.Load() != 1 {
+		t.Error("the last upload had no If-Match")
 	}
 }

@@ -83,7 +83,7 @@ func RestoreSettings(s settings.Set, r *api.Restore, keys deletion.Keys, now int
 		s = s.WithPastRemovals(kept.PastRemovals(), now)
 	}
 	if shardmap.ClusterVersion(r.ClusterVersion) >= shardmap.FifthClusterVersion {
-		s = s.WithNamesOf(kept, now)
+		s = s.WithNamesOf(kept, secret, now)
 	}
 	s, leftOut, err := s.WithRolesWorkOf(kept, now)
 	if len(r.Retries) > 0 && keyErr != nil {

@@ -79,15 +79,25 @@ func (s Set) WithRetriesOf(backup Set, now int64) Set {
 	return s.at(revision, []Entry{ruleHistory.Put(ruleHistoryKind, history), ruleList.Put(rulesKind, append([]rules.Rule{}, s.Rules()...))})
 }
 
-// WithNamesOf records, once, where names and roles led when a backup was taken. backup is from ForBackup.
-func (s Set) WithNamesOf(backup Set, now int64) Set {
+// WithNamesOf records, once, where names and roles led when a backup was taken. backup is from ForBackup, and retries from ForRetries.
+func (s Set) WithNamesOf(backup, retries Set, now int64) Set {
 	e := EarlierRules{SameRules: true}
 	backup.noteNamesBefore(s, &e)
 	isEqual := func(other EarlierRules) bool {
 		return other.OneDataset == e.OneDataset && maps.Equal(other.Names, e.Names) && maps.EqualFunc(other.Writes, e.Writes, slices.Equal)
 	}
-	if e.isNoChange() || slices.ContainsFunc(s.RuleHistory().Earlier, isEqual) {
+	if e.isNoChange() || slices.ContainsFunc(s.RuleHistory().since(retries.RuleHistory()), isEqual) {
 		return s
 	}
 	return s.withRecorded(e, now)
+}
+
+// since returns the changes that came after all that it shares with a backup's history. A restore keeps their dates.
+func (h RuleHistory) since(backup RuleHistory) []EarlierRules {
+	for i, e := range h.Earlier {
+		if slices.ContainsFunc(backup.Earlier, func(old EarlierRules) bool { return old.Until == e.Until }) {
+			return h.Earlier[:i]
+		}
+	}
+	return h.Earlier
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/settings"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestARestoreRecordsAMoveThatWasAlsoMadeBefore(t *testing.T) {
@@ -23,9 +22,11 @@ func TestARestoreRecordsAMoveThatWasAlsoMadeBefore(t *testing.T) {
 	}
 	old := after(toA, toB, toA, "rules: [{mask: paid}]")
 	restored := after(toB).WithRetriesOf(old.ForRetries(), 10)
-	known.Bug(t, "bug-restore-forgets-alias-move.md", func(t *testing.T) {
-		if restored.WithNamesOf(old.ForBackup(), 11).Equal(restored) {
-			t.Error("the history lacks the move at the restore")
-		}
-	})
+	named := restored.WithNamesOf(old.ForBackup(), old.ForRetries(), 11)
+	if last := named.RuleHistory().Earlier[0]; last.Until != 11 || last.Names["shop"] != "a" {
+		t.Errorf("the history lacks the move at the restore, and ends with %+v", last)
+	}
+	if !named.WithRetriesOf(old.ForRetries(), 12).WithNamesOf(old.ForBackup(), old.ForRetries(), 12).Equal(named) {
+		t.Error("a repeated restore records the move again")
+	}
 }

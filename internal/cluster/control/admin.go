@@ -60,7 +60,7 @@ type adminCall struct {
 	message   string
 	err       error
 	committed chan struct{}
-	// settingsVersion is that of the map in which the call changed the settings, or 0.
+	// settingsVersion is that of the map in which the call stated settings, or 0.
 	settingsVersion uint64
 }
 
@@ -75,14 +75,14 @@ func (call *adminCall) apply(c *controller, d *draft) {
 		call.refuse(errLate)
 		return
 	}
-	d.ticket = call.ticket
+	d.ticket, d.stated = call.ticket, false
 	defer func() { d.ticket = nil }()
 	var before settings.Set
 	if d.base != nil {
 		before = d.read().Settings
 	}
 	call.message, call.err = call.run(c, d, call.request)
-	if d.base != nil && !d.read().Settings.Equal(before) {
+	if d.stated || d.base != nil && !d.read().Settings.Equal(before) {
 		call.settingsVersion = d.base.Version + 1
 	}
 }
@@ -161,7 +161,7 @@ func errorReply(err error) *msg.AdminReply {
 	return jsonReply(status, api.Error{Error: err.Error()})
 }
 
-// perform returns once a call is committed, and any settings that it changed are confirmed.
+// perform returns once a call is committed, and any settings that it stated are confirmed.
 func (c *controller) perform(call *adminCall) error {
 	submitted := c.submit(call)
 	for began := time.Now(); submitted && errors.Is(call.err, errNoQuorum) && time.Since(began) < quietAfter; {

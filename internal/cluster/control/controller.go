@@ -266,6 +266,8 @@ type draft struct {
 	base, changed *shardmap.Map
 	// ticket is that of the operator's request that is being applied, or nil.
 	ticket *ticket
+	// stated says that the request has put settings. Even if it changed none, it may repeat one that was never confirmed.
+	stated bool
 }
 
 func (d *draft) read() *shardmap.Map {

@@ -66,7 +66,7 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 	if !next.Equal(d.read().Settings) {
 		c.claimEra(d)
 	}
-	d.edit().Settings = next
+	d.edit().Settings, d.stated = next, true
 	if !next.HasArchive() {
 		d.edit().EndRecoveries()
 	}

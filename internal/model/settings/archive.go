@@ -11,7 +11,12 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-const archiveKind = "archive"
+const archiveKind, archiveSinceKind = "archive", "archive-since"
+
+// archiveSince goes with an archive that a file has stated as it was, and has the revision since which it has stood.
+// The archive's own must rise all the same, to outrank a change that control has forgotten.
+// It counts only while both entries have one revision, since releases up to 0.3.2 state the archive without it.
+var archiveSince = register(Kind[Revision]{Name: archiveSinceKind, Shape: Unlisted})
 
 var archives = register(Kind[Archive]{Name: archiveKind, Shape: Whole, Check: func(all Set, _ string, a Archive) (err error) {
 	if a.URL != "" {
@@ -42,14 +47,40 @@ func (a Archive) Location() (*url.URL, error) {
 	return nil, errors.New("an archive's url is like s3://BUCKET/PREFIX or file:///mnt/logs")
 }
 
-// Archive returns the cluster's, and a revision that rises each time that it is stated.
+// Archive returns the cluster's, and a revision that changes whenever the nodes must read it anew.
 func (s Set) Archive() (Archive, Revision) {
 	a, _ := archives.Get(s, archiveKind)
-	return a, s.find(archiveKind, archiveKind).Revision
+	stated := s.find(archiveKind, archiveKind).Revision
+	if since, ok := archiveSince.Get(s, archiveSinceKind); ok && s.find(archiveSinceKind, archiveSinceKind).Revision == stated {
+		return a, since
+	}
+	return a, stated
+}
+
+// archiveSinceFor returns what must be changed along with a file's entries.
+func (s Set) archiveSinceFor(file Set) []Entry {
+	present, since := s.Archive()
+	switch next, stated := archives.Get(file, archiveKind); {
+	case !stated:
+		return nil
+	case next == present && next.URL != "":
+		return []Entry{archiveSince.Put(archiveSinceKind, since)}
+	}
+	return s.endArchiveSince()
+}
+
+// endArchiveSince goes with every other statement of the archive. Else Restated could give both entries one revision.
+func (s Set) endArchiveSince() []Entry {
+	if _, ok := archiveSince.Get(s, archiveSinceKind); !ok {
+		return nil
+	}
+	return []Entry{archiveSince.Remove(archiveSinceKind)}
 }
 
 // RestateArchive makes every node read the archive anew. now is as for With.
-func (s Set) RestateArchive(now int64) Set { return s.With(now, s.find(archiveKind, archiveKind)) }
+func (s Set) RestateArchive(now int64) Set {
+	return s.With(now, append(s.endArchiveSince(), s.find(archiveKind, archiveKind))...)
+}
 
 // HasArchive reports whether lines are being archived.
 func (s Set) HasArchive() bool {
@@ -95,6 +126,7 @@ func (s Set) ShortestHot() (shortest time.Duration) {
 func (s Set) Inherit(old Set, url string, now int64) Set {
 	archive, _ := old.Archive()
 	archive = Archive{URL: url, Durable: archive.Durable && path.Clean(url) == path.Clean(archive.URL)}
-	change := slices.DeleteFunc(slices.Clone(old.entries), func(e Entry) bool { return e.Kind == archiveKind })
-	return Merge(s, old).With(now, append(change, archives.Put(archiveKind, archive))...)
+	change := slices.DeleteFunc(slices.Clone(old.entries), func(e Entry) bool { return e.Kind == archiveKind || e.Kind == archiveSinceKind })
+	both := Merge(s, old)
+	return both.With(now, slices.Concat(change, both.endArchiveSince(), []Entry{archives.Put(archiveKind, archive)})...)
 }

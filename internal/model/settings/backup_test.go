@@ -9,8 +9,8 @@ import (
 )
 
 func TestEveryUnlistedKindHasItsPlaceInABackup(t *testing.T) {
-	// A manifest has keys of its own for the first two. The last describes only the cluster that has it.
-	elsewhere := []string{Revoked.Name, Removals.Name, Restores.Name}
+	// A manifest has keys of its own for the first two. The others describe only the cluster that has them.
+	elsewhere := []string{Revoked.Name, Removals.Name, Restores.Name, archiveSinceKind}
 	for _, k := range kinds {
 		s := Of(Entry{Kind: k.name, Name: "any"})
 		if k.shape == Unlisted && s.ForBackup().IsEmpty() && s.ForRetries().IsEmpty() && !slices.Contains(elsewhere, k.name) {

@@ -112,7 +112,7 @@ func (f *File) addEntry(k *kind, p pair) error {
 // Apply returns s with each of the file's sections in place of its own. now is as for Set.With.
 func (f *File) Apply(s Set, now int64) (Set, error) {
 	stated := Of(f.entries...)
-	change := slices.Clone(f.entries)
+	change := slices.Concat(f.entries, s.archiveSinceFor(stated))
 	for _, k := range f.sections {
 		for _, name := range k.names(s) {
 			if e := stated.find(k.name, name); e.removed() && !slices.Contains(k.builtin, name) {

@@ -1,13 +1,13 @@
 # An archive whose store is gone for good cannot be replaced
 
-State: open
+State: fixed
 
 **Found by** an independent test of [the fix for a waiting recovery](bug-apply-leaves-archive-during-recovery.md).
 
-**How it shows.** The store fails for good, and a shard loses its disks. After the second `accept-loss`, `apply` refuses a new, empty `url`. If another shard has cold lines, it refuses `archive: {}` too, and every search stays partial. 0.3.1 refuses the same.
+**How it showed.** The store failed for good, and a shard lost its disks. After the second `accept-loss`, `apply` refused a new, empty `url`. 0.3.1 refuses the same.
 
-**Cause.** `archiveNeeds` still asks for a copy on behalf of a shard that has given up the archive. And `accept-loss` gives up no other shard's cold lines in a store that does not answer.
+**Cause.** `archiveNeeds` still asked for a copy on behalf of a shard that had given up the archive.
 
-**Why it is left.** An outage looks the same, so giving those lines up needs a consent of its own. Without cold lines, `archive: {}` passes.
+**Fix.** Such a shard needs nothing of the next archive, and recovers whatever that has. [Other shards' cold lines still need a copy](bug-dead-store-with-cold-lines-cannot-be-left.md).
 
-**Test.** `TestAnEmptyStoreCanReplaceAnArchiveThatWasGivenUp` in `server/gateway` is expected to fail. It covers the new `url` alone.
+**Test.** `TestAnEmptyStoreCanReplaceAnArchiveThatWasGivenUp` in `internal/server/gateway`.

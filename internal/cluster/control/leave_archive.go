@@ -62,7 +62,7 @@ func (c *controller) archiveNeeds(m *shardmap.Map) (needed map[line.ShardID]*lin
 				continue
 			}
 			need := session.beat.Archiving.Needs[i]
-			recovering = recovering || need.Recovering
+			recovering = recovering || need.Recovering && !s.GivesUpArchive()
 			if need.Boundary != nil {
 				needed[s.ID] = needed[s.ID].Join(need.Boundary)
 			}

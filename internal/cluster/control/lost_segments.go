@@ -55,7 +55,7 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 	}
 	if waiting != nil {
 		effects = append(effects, diagnose.Subject("shard", waiting)+" cannot recover from the archive, and may go on without any of its lines, flushed or not. "+
-			"They are lost for good once it is begun anew, or `shardlight admin apply` names a copy of it or none. None is refused while other shards have cold lines. "+
+			"They are lost for good once it is begun anew, or `shardlight admin apply` names another or none. Only a copy is accepted while other shards have cold lines. "+
 			"Run `shardlight admin acknowledge` only after that")
 	}
 	if names != nil {

@@ -84,13 +84,33 @@ func TestAcceptLossFreesAShardFromAnArchiveThatIsGone(t *testing.T) {
 }
 
 func TestAnEmptyStoreCanReplaceAnArchiveThatWasGivenUp(t *testing.T) {
-	known.Bug(t, "bug-given-up-archive-cannot-be-replaced.md", func(t *testing.T) {
-		a := startWaitingForArchive(t)
-		a.WaitFor("the archive to be given up", func(*api.Cluster) bool {
-			return strings.Contains(a.Run("admin", "accept-loss", "--yes").Stdout, "cannot recover")
+	a := startWaitingForArchive(t)
+	empty := fmt.Sprintf("archive: {url: %q}", a.location()+".new")
+	a.awaitApply(1, "yet to recover", empty)
+	a.WaitFor("the archive to be given up", func(*api.Cluster) bool {
+		return strings.Contains(a.Run("admin", "accept-loss", "--yes").Stdout, "cannot recover")
+	})
+	a.awaitApply(0, "Applied", empty)
+	a.WaitHealthy()
+	a.expect(0, "flushed or not", "admin", "acknowledge", "--yes")
+	a.save(1, 0)
+	if got := a.complete("1h"); !slices.Equal(got, a.want[linesPerRequest:]) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestColdLinesCanBeGivenUpWithAStoreThatNeverAnswers(t *testing.T) {
+	known.Bug(t, "bug-dead-store-with-cold-lines-cannot-be-left.md", func(t *testing.T) {
+		a := startArchived(t, clustertest.Options{Shards: 1}, "{default: {hot: 1s}}")
+		a.save(1, 0)
+		a.expect(0, "", "admin", "flush")
+		a.awaitHotLines(0)
+		a.apply(0, "Applied", "datasets: {default: {}}")
+		clustertest.Eventually(t, "a file in the directory's place", func() error {
+			return errors.Join(os.RemoveAll(a.dir), os.WriteFile(a.dir, nil, 0o600))
 		})
-		a.must(os.Mkdir(a.dir+".new", 0o700))
-		a.must(os.WriteFile(a.dir+".yaml", fmt.Appendf(nil, "archive: {url: %q}", a.location()+".new"), 0o600))
-		a.expect(0, "Applied", "admin", "apply", a.dir+".yaml", "--yes")
+		a.expect(1, "", "admin", "flush")
+		a.Run("admin", "accept-loss", "--yes")
+		a.apply(0, "Applied", "archive: {}")
 	})
 }

@@ -6,12 +6,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 ## Open
 
 - [A client with a token can pass a port's memory with half-sent HTTP/2 headers](bug-admitted-http2-headers-are-undercounted.md)
-- [An `apply` with an unchanged archive makes cold reads partial](bug-apply-breaks-cold-reads.md)
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [A change of rules beside a missing shard refuses keyed writes](bug-change-beside-missing-shard-stops-diverting.md)
+- [Cold lines cannot be given up with a store that never answers](bug-dead-store-with-cold-lines-cannot-be-left.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
-- [An archive whose store is gone for good cannot be replaced](bug-given-up-archive-cannot-be-replaced.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [A restored virtual machine goes unnoticed once a gateway's last batch has expired](bug-last-mark-expires-first.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
@@ -19,9 +18,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an upgrade, a keyed request that mentions an old date is refused beside a missing shard](bug-mentioned-date-stops-diverting.md)
 - [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
-- [Repeating an unconfirmed removal exits 0](bug-repeated-apply-confirms-removal.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
-- [A restore forgets that an alias has moved, if it once moved alike](bug-restore-forgets-alias-move.md)
 - [A retry is stored anew if all its lines went to a dataset that has been removed](bug-retry-revives-removed-dataset.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
 - [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
@@ -110,6 +107,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A woken gateway makes an alert fire with no notice](bug-alert-woken-gateway-swallows-notice.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Three forms of stuck text and backslashes still ran](bug-ambiguous-forms-still-run.md)
+- [An `apply` with an unchanged archive makes cold reads partial](bug-apply-breaks-cold-reads.md)
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
 - [While a shard waits to recover, `apply` takes a stale copy, or no archive](bug-apply-leaves-archive-during-recovery.md)
 - [A delete's record was given up although the archive had it](bug-archived-delete-is-given-up.md)
@@ -240,6 +238,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
 - [Five legal queries keep a gateway busy far past their deadline](bug-gateway-work-passes-deadline.md)
+- [An archive whose store is gone for good cannot be replaced](bug-given-up-archive-cannot-be-replaced.md)
 - [Erased lines came back as blank ones once their delete was given up](bug-given-up-delete-shows-blank-lines.md)
 - [After an archive's history was given up, answers lacked lines that it still had](bug-given-up-history-hides-kept-lines.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
@@ -510,6 +509,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A batch that is renewed after the upgrade is repeated at a move](bug-renewed-old-batch-doubles-at-move.md)
 - [Repair can give a node more replicas than its disk will hold](bug-repair-fills-a-disk.md)
 - [A repair counts though a gateway knows of a saved batch that no replica has](bug-repair-lacks-a-saved-batch.md)
+- [Repeating an unconfirmed removal exits 0](bug-repeated-apply-confirms-removal.md)
 - [A wrapped record with its `body` or `line` twice loses the second](bug-repeated-body-is-dropped.md)
 - [A delete that is repeated after its record was given up awaits no node](bug-repeated-delete-is-not-fenced.md)
 - [A logged `time` displaced the logger's own](bug-repeated-time-member-moves-line.md)
@@ -540,6 +540,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a loss, a restore applies another cluster's deletes unasked](bug-restore-deletes-lost-lines.md)
 - [A retry that is dated ahead is stored twice after a change of rules and a restore](bug-restore-doubles-ahead-dated-retry.md)
 - [A retry that comes just as a restore begins is stored twice](bug-restore-doubles-retry-of-first-sender.md)
+- [A restore forgets that an alias has moved, if it once moved alike](bug-restore-forgets-alias-move.md)
 - [Under rules, a restore forgot its idempotency keys](bug-restore-forgets-keys-under-rules.md)
 - [A retry is stored twice if its alias has moved since the backup](bug-restore-forgets-moved-alias.md)
 - [A restored cluster takes over its backups' deletes, but not their removals](bug-restore-forgets-removal.md)

@@ -12,13 +12,13 @@ By the code, the same holds for a role that has moved, and on an upgraded cluste
 **Fix.** A batch counts as a first try only if it shows whose it is, or lies where the request belongs anyway.
 
 - From cluster version 5, the first and last line of a keyed batch have a hidden field with the alias or the roles that chose its dataset. Built-in roles and a dataset's own name never move, and need none. IDs are as they were.
-- An earlier batch has no such field. It counts if it arrived before the move.
+- An earlier batch has no such field. If it arrived before the move, it may be this sender's.
 - One from before version 4 counts for a tenant only if its lines have that tenant's field.
-- One whose evidence is deleted counts, so that no deleted line comes back.
+- One whose evidence is deleted may be this sender's too.
 
 **Cost.** A few bytes for each such batch. A retry that crosses a move has its first try read.
 
-**What is left.** [Earlier releases' batches](bug-old-batch-does-not-show-its-sender.md) cannot always tell two senders apart.
+**What is left.** Where a batch only may be this sender's, [the request is refused](bug-old-batch-does-not-show-its-sender.md).
 
 **What failed.** Putting the alias and the roles into the IDs. An independent test found a retry stored twice, and a delete undone, when its token had gained a role. Arrivals alone miss another sender's request from before the move, and a retry renews them.
 

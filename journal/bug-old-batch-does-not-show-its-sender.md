@@ -1,17 +1,37 @@
-# A batch of an earlier release does not show whose it is
+# A stored batch does not always show whose it is
 
 State: undecidable
 
-**Found by** an independent test of [the fix for moved senders](bug-moved-sender-is-taken-for-retry.md).
+**Found by** an independent test of [the fix for moved senders](bug-moved-sender-is-taken-for-retry.md), and an independent check of clients' records.
 
-**The two histories.** Before cluster version 5, a request goes to a dataset by an alias in one, and by the dataset's name in the other. The alias moves, and the same key and body come by it. That is a retry in the first history, and a new request in the second. The stored batch is the same.
+**The two histories.** A request goes to a dataset by an alias in one, and by the dataset's name in the other. The alias moves, and the same key and body come by it. That is a retry in the first history, and a new request in the second. What is stored is the same if:
 
-**What happens.** It counts as a retry, as it would have without the move. To store it would repeat every true retry, and undo deletes.
+- the batch is from before cluster version 5, which has no mark;
+- a delete has taken its first and last line, which have the mark;
+- the batch has expired or gone with its dataset, and only a delete's list remains;
+- it is from before version 4, when IDs did not cover the tenant, and all its lines are deleted.
 
-A request with no tenant likewise has the IDs of a tenant's equal one from before version 4, so replicas take it for that. Other IDs would make every such sender's retry cross the upgrade.
+**How it showed.** Such a request counted as a retry. In the second history it got 200, and its dataset had none of its 200 lines.
 
-A batch of any release names only its first carrier. If that has stayed, and the same key and body come by an alias or role that has moved away, the batch is the same whether or not they came that way before. The request is stored in its new dataset.
+**What happens.** It gets 409. No 200 is right in both histories: one needs the lines to be stored, and in the other that repeats them, or undoes their delete.
+It is saved as usual if a batch that is its own is found too, if its present dataset has it, or if it has a `stream`. That is its sender's name, and the IDs cover it.
+
+**Cost.** A true retry in those cases gets 409 where it got 200. If its first try was stored only in part, the rest takes another key, which repeats that part. A gateway of 0.3.2 still answers 200.
+
+**Other options.**
+
+| option | drawback |
+| --- | --- |
+| 503 | No evidence will come, so a shipper would hold all its later lines for good |
+| Store it anew | Every true retry would be stored twice, or bring deleted lines back |
+| Save it as a retry, and then refuse it | The new copy has this sender's mark, so the next try would get 200 |
+| Keep the mark in a tombstone | The archive's check knows a tombstone by its hash, so members of 0.3.2 would not know such a one |
+| Name the sender in a delete's record | It changes a format that every member reads, and does nothing for earlier records |
+
+**What still fails otherwise.** A request with no tenant has the IDs of a tenant's equal one from before version 4, so replicas take it for that. The dataset has its lines. Other IDs would make every such sender's retry cross the upgrade.
+
+A batch of any release names only one carrier. If that has stayed, and the same key and body come by an alias or role that has moved away, the batch is the same whether or not they came that way before. The request is stored in its new dataset.
 
 A move under version 4 is dated some milliseconds before gateways have it. A batch that arrives in between may have come by the alias, or by the dataset's name after the move. Its retry is stored anew, since the other choice could lose lines.
 
-A batch that has expired, or gone with its dataset, may still be listed by a delete, which names no sender. It counts as a first try, since otherwise every true retry would bring the deleted lines back. If its dataset was removed, the reply calls the lines dropped.
+**Test.** `TestARequestIsRefusedIfADeletedBatchMayBeAnotherSenders`, `TestATenantIsRefusedIfADeletedBatchOfBeforeTheUpgradeMayBeAnothers`, `TestAMovedSenderIsToldFromOneThatStayed` and `TestAStreamShowsWhoseADeletedBatchIs` in `write/intake`.

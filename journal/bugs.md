@@ -56,7 +56,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
-- [A batch of an earlier release does not show whose it is](bug-old-batch-does-not-show-its-sender.md)
+- [A stored batch does not always show whose it is](bug-old-batch-does-not-show-its-sender.md)
 - [A loss of power takes a pipe's last lines](bug-power-loss-empties-a-pipe.md)
 - [A retry is stored twice if all its times lie just after a whole second](bug-precise-retry-is-stored-twice.md)
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)

@@ -48,6 +48,8 @@ real clocks, but would leave no margin for a sender that invents its digits.
 **What no measure of the times can see.** A hash or a large offset that fills the fraction, or the part below a millisecond, looks like a clock. So does a shared counter of milliseconds, from about 50 lines on.
 Two senders would also need the same token, coarse times, text and labels. Asking that times rise within a request would catch long runs of hashes, but a push of many quiet streams does not rise either.
 
+The only answer that could drop no such request is to take none for a retry. Every lost reply to an ordinary shipper would then repeat its lines, so that is not done.
+
 ## The key
 
 It covers the body, the protocol, the token's name, [the sender's address](bug-second-tenant-is-taken-for-retry.md), `Authorization`, `X-Scope-OrgID`, the query string, and each line's time and size as read. The last lets a request have some lines with no time,

@@ -42,8 +42,10 @@ type Request struct {
 	Digest *[32]byte
 	// Mark, if it has a name, is added to the first and the last line of each batch.
 	Mark line.Field
-	// IsOwn, if set, tells Stored whether a batch that it has found is this sender's. own is the request's lines of that batch.
-	IsOwn func(own, stored []line.Record, arrival int64) bool
+	// Whose, if set, tells Stored whether a batch that it has found is this sender's. own is the request's lines of that batch.
+	Whose func(own, stored []line.Record, arrival int64) Owner
+	// PresumesOwn makes a batch that does not show whose it is count as this sender's.
+	PresumesOwn bool
 	// Dataset takes the records. Unless it is the default one, the Digest must cover it.
 	Dataset line.Dataset
 	// Parts, if there are any, take the place of Records, Sizes and Dataset.

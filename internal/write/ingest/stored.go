@@ -35,11 +35,22 @@ const handOverAfter, lastAnswerWait = 160 * time.Millisecond, 50 * time.Millisec
 // Evidence is what the cluster has of some batches.
 type Evidence int
 
-// Expired batches show in searches until their files go.
+// Expired batches show in searches until their files go. Unattributed ones may be this sender's or another's.
 const (
 	Absent Evidence = iota
+	Unattributed
 	Expired
 	Present
+)
+
+// Owner is whose a stored batch shows itself to be.
+type Owner int
+
+// A batch has an UnknownOwner if the lines that would tell are deleted, or if it is from a release that did not record its sender.
+const (
+	UnknownOwner Owner = iota
+	ThisSender
+	AnotherSender
 )
 
 // inquiry is a question for each member of a shard.
@@ -77,30 +88,43 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	for b, records := range req.cut(fresh) {
 		refs, own[b.ID] = append(refs, b.BatchRef), records
 	}
-	// A yes with no payload, as from a delete's list, cannot show whose the batch is. It counts unless a copy shows another sender.
-	var unseen, foreign atomic.Bool
+	// A yes with no payload, as from a delete's list, cannot show whose the batch is. A copy may.
+	var unseen, unknown, foreign atomic.Bool
 	screen := func(a *msg.Held) error {
-		if req.IsOwn == nil {
+		if req.Whose == nil {
 			return nil
 		} else if a.Payload == "" {
 			unseen.CompareAndSwap(false, a.Any)
 			return needsPayload(a)
 		}
 		stored, err := segment.DecodeBatch([]byte(a.Payload))
-		if err == nil && (len(stored) != len(own[a.ID]) || !req.IsOwn(own[a.ID], stored, a.Arrival)) {
-			a.Any, a.Expired = false, false
-			foreign.Store(true)
+		if err != nil {
+			return err
 		}
-		return err
+		owner := AnotherSender
+		if len(stored) == len(own[a.ID]) {
+			owner = req.Whose(own[a.ID], stored, a.Arrival)
+		}
+		if owner == AnotherSender || owner == UnknownOwner && !req.PresumesOwn {
+			a.Any, a.Expired = false, false
+			foreign.CompareAndSwap(false, owner == AnotherSender)
+			unknown.CompareAndSwap(false, owner == UnknownOwner)
+		}
+		return nil
 	}
-	found, err := w.find(ctx, inquiry{AskHeld: msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.IsOwn != nil}, screen: screen})
+	found, err := w.find(ctx, inquiry{AskHeld: msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.Whose != nil}, screen: screen})
+	onlyListed := unseen.Load() && !foreign.Load()
 	switch {
-	case found.Any, err == nil && unseen.Load() && !foreign.Load():
+	case err != nil:
+		return Absent, err
+	case found.Any, onlyListed && (req.PresumesOwn || found.Expired):
 		return Present, nil
-	case found.Expired && err == nil:
+	case found.Expired:
 		return Expired, nil
+	case onlyListed, unknown.Load():
+		return Unattributed, nil
 	}
-	return Absent, err
+	return Absent, nil
 }
 
 // IsIntact reports whether each batch of a keyed request is at its home, and untouched by so many deletes. Once a replica

@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -86,11 +87,14 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 		if begun == nil {
 			others = slices.DeleteFunc(others, chosen.sameBatches)
 		} else if i := slices.IndexFunc(others, begun.sameBatches); i >= 0 {
-			others[i].begun = true
+			others[i].begun, others[i].request.PresumesOwn = true, true
 		}
 		stored, err = s.firstStored(ctx, book, others, present)
-		if stored == nil && err == nil {
+		if doubt := err; stored == nil && (doubt == nil || errors.Is(doubt, errUnattributed)) {
 			stored, err = s.firstStored(ctx, book, book.remainders(others, append(ways, now), p), present)
+			if stored == nil {
+				err = cmp.Or(err, doubt)
+			}
 		}
 	}
 	switch {
@@ -117,7 +121,8 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 func (b *rulebook) triesBy(ways []way, p piece, present form) []division {
 	tries := b.divideByEach(ways, p)
 	for i := 0; p.keyed && i < len(tries); i++ {
-		tries[i].request.IsOwn = b.ownTest(tries[i].form, present, tries)
+		request := &tries[i].request
+		request.Whose, request.PresumesOwn = b.ownTest(tries[i].form, present, tries), request.Stream != "" && !request.StreamIsHash
 	}
 	return tries
 }
@@ -149,7 +154,8 @@ func (b *rulebook) remainders(divisions []division, ways []way, p piece) (all []
 		later, rest := slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return !w.follows(d.way) }), d.remainder(p)
 		madeUp := distinct(b.divideByEach(later, rest))
 		for _, each := range append(madeUp, b.remainders(madeUp, later, rest)...) {
-			each.way, each.name, each.chunk, each.request.IsOwn = d.way, d.name, d.chunk, d.request.IsOwn
+			each.way, each.name, each.chunk = d.way, d.name, d.chunk
+			each.request.Whose, each.request.PresumesOwn = d.request.Whose, d.request.PresumesOwn
 			all = append(all, each)
 		}
 	}
@@ -199,7 +205,7 @@ func (d division) outranks(other *division) bool {
 	case len(d.left) != len(other.left):
 		return len(d.left) < len(other.left)
 	}
-	return d.request.IsOwn != nil && other.request.IsOwn == nil
+	return d.request.Whose != nil && other.request.Whose == nil
 }
 
 // rivalWait is how long a division that is stored waits to hear of the others.
@@ -208,6 +214,7 @@ const rivalWait = 200 * time.Millisecond
 // firstStored returns a division of which some batch is stored, or nil. Equal requests of two senders may have left
 // several: it takes the latest that no other outranks.
 // If the present one is not stored either, it returns one that has expired, since only its own batches can replace those that searches still show.
+// Failing that, a batch that may be another sender's gives errUnattributed.
 func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []division, present division) (expired *division, err error) {
 	if len(divisions) == 0 {
 		return nil, nil
@@ -237,12 +244,14 @@ func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []d
 		return stored, nil
 	}
 	err = cmp.Or(failures...)
-	if expired == nil || err != nil {
+	if err != nil || expired == nil && !slices.Contains(found, ingest.Unattributed) {
 		return nil, err
 	}
 	evidence, err := s.config.Stored(ctx, present.request, present.end)
 	if evidence == ingest.Present {
 		return &present, nil
+	} else if expired == nil && err == nil {
+		return nil, errUnattributed
 	}
 	return expired, err
 }

@@ -3,6 +3,7 @@ package intake_test
 import (
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -229,6 +230,7 @@ func TestAMovedSenderIsToldFromOneThatStayed(t *testing.T) {
 		for _, moved := range []modelSender{{parameter: "shop"}, {tenant: "shop"}, {asRole: true}} {
 			for _, versions := range [][2]shardmap.ClusterVersion{{3, 5}, {4, 4}, {4, 5}, {5, 5}} {
 				for _, when := range []int{beforeUpgrade, beforeMove, afterMove} {
+					var status int
 					batches := inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
 						w.setVersion(versions[0])
 						w.change(ledToA)
@@ -237,14 +239,14 @@ func TestAMovedSenderIsToldFromOneThatStayed(t *testing.T) {
 							step()
 							time.Sleep(time.Second)
 						}
-						r.from(moved).send(w.gateways[0])
+						status = r.from(moved).send(w.gateways[0])
 					})
-					want := 2
+					want, wantStatus := 2, http.StatusOK
 					if when != afterMove && versions[when] < shardmap.FifthClusterVersion && moved.tenant == "" {
-						want = 1 // as journal/bug-old-batch-does-not-show-its-sender.md says
+						want, wantStatus = 1, http.StatusConflict // as journal/bug-old-batch-does-not-show-its-sender.md says
 					}
-					if batches != want {
-						t.Errorf("%s requests of %v, and of another at step %d, make %d batches in versions %v", kind, moved, when, batches, versions)
+					if batches != want || status != wantStatus {
+						t.Errorf("%s requests of %v, and of another at step %d, make %d batches and get %d in versions %v", kind, moved, when, batches, status, versions)
 					}
 				}
 			}

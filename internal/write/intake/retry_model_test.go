@@ -81,7 +81,7 @@ func (r *modelRequest) from(sender modelSender) *modelRequest {
 
 type roleKey struct{}
 
-func (r *modelRequest) send(to *modelGateway) {
+func (r *modelRequest) send(to *modelGateway) (status int) {
 	ctx := context.WithValue(context.Background(), roleKey{}, map[bool]string{false: "admin", true: "sender"}[r.asRole]+r.moreRoles)
 	request, reply := httptest.NewRequestWithContext(ctx, http.MethodPost, r.path, strings.NewReader(r.body)), httptest.NewRecorder()
 	request.Header = r.header.Clone()
@@ -89,6 +89,7 @@ func (r *modelRequest) send(to *modelGateway) {
 	if reply.Code == http.StatusOK && !strings.Contains(reply.Body.String(), `"errors":true`) {
 		r.saved.Store(true)
 	}
+	return reply.Code
 }
 
 func TestARequestIsStoredOnceWhateverChangesAroundIt(t *testing.T) {

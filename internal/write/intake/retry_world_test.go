@@ -241,6 +241,9 @@ func (r *modelReplica) held(m *msg.AskHeld) *msg.Held {
 	answer := &msg.Held{Proven: true, Rules: r.rules[r.slot], Settled: slices.MinFunc(r.rules[:], settings.Revision.Compare)}
 	for _, b := range r.listed {
 		answer.Any = answer.Any || slices.Contains(m.Refs, b.BatchRef)
+		if m.SurveyFrom != 0 && b.MinTime >= m.SurveyFrom {
+			answer.Ahead = shardmap.AddSpan(answer.Ahead, shardmap.Span{First: b.MinTime, Last: b.MinTime}, 4)
+		}
 	}
 	for _, b := range r.batches {
 		if asked := slices.Contains(m.Refs, b.BatchRef); asked && m.Intact > 0 && r.lacksDelete {

@@ -27,7 +27,11 @@ func (r *refusal) Error() string { return r.text }
 
 func invalid(err error) *refusal { return &refusal{http.StatusBadRequest, err.Error()} }
 
+// retry is for a failure to save, which nearly always passes.
 func retry(err error) *refusal {
+	if errors.Is(err, errUnattributed) {
+		return &refusal{http.StatusConflict, errUnattributed.Error()}
+	}
 	return &refusal{http.StatusServiceUnavailable, err.Error() + ": send the request again"}
 }
 

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -10,11 +11,19 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
 // One key and body are one request within a dataset and tenant, whatever name or token carried them. So when a sender's alias
 // or role has moved, a batch with its IDs in the earlier dataset may be that of a sender that stayed. It counts as a
 // first try only if it came by this alias or role, or by one that has moved with it. Likewise a tenant's, from when IDs did not cover the tenant.
+//
+// A batch may not show whose it is. To take the request for its retry could then lose lines, and to store it could repeat them
+// or undo a delete. So it is refused, unless it has a stream, which is its sender's name and is part of its IDs.
+
+// errUnattributed is final, since no more evidence will come, and a sender that waited would hold its later lines for good.
+var errUnattributed = errors.New("a request with this key and body was saved before an upgrade, or before this sender's alias or role moved, " +
+	"and what remains of it does not show whether this sender sent it. If so, do not send it again. If not, send it with another Idempotency-Key")
 
 // aliasSign tells an alias from the roles in a mark.
 const aliasSign = "="
@@ -41,32 +50,36 @@ func (n *namer) markOf(f form) line.Field {
 	return line.Field{Name: pushed.ViaField, Value: strings.Join(writing, " ")}
 }
 
-// ownTest returns the IsOwn of a keyed request in an earlier form, or nil if any batch with its IDs will do. tries has all its earlier divisions.
-func (b *rulebook) ownTest(f, present form, tries []division) func(own, stored []line.Record, arrival int64) bool {
+// ownTest returns the Whose of a keyed request in an earlier form, or nil if any batch with its IDs will do. tries has all its earlier divisions.
+func (b *rulebook) ownTest(f, present form, tries []division) func(own, stored []line.Record, arrival int64) ingest.Owner {
 	if f.sharedKeys && f.tenant != "" {
-		return func(own, stored []line.Record, _ int64) bool { return f.isTenantOf(own, stored) }
+		return func(own, stored []line.Record, _ int64) ingest.Owner { return f.ownerByTenant(own, stored) }
 	} else if f.via == "" || f.dataset == present.dataset {
 		return nil
 	}
-	return func(_, stored []line.Record, arrival int64) bool {
+	return func(_, stored []line.Record, arrival int64) ingest.Owner {
 		ends := []line.Record{stored[0], stored[len(stored)-1]}
 		for _, r := range ends {
 			if via, marked := r.Field(pushed.ViaField); marked {
-				return slices.ContainsFunc(strings.Fields(via), func(name string) bool {
+				if slices.ContainsFunc(strings.Fields(via), func(name string) bool {
 					return slices.Contains(strings.Fields(f.via), name) || b.datasetBy(name) == present.dataset
-				})
+				}) {
+					return ingest.ThisSender
+				}
+				return ingest.AnotherSender
 			}
 		}
-		if deletion.IsBlank(&ends[0]) && deletion.IsBlank(&ends[1]) { // Deleted lines must not come back.
-			return true
-		}
-		return slices.ContainsFunc(tries, func(d division) bool {
+		precedesMarks := slices.ContainsFunc(tries, func(d division) bool {
 			until := d.end.At
 			if d.end == b.settings.SeparateNamesSince() {
 				until += int64(upgradeLag)
 			}
 			return d.form.unmarked && d.form.dataset == f.dataset && arrival < until
 		})
+		if precedesMarks || deletion.IsBlank(&ends[0]) && deletion.IsBlank(&ends[1]) {
+			return ingest.UnknownOwner
+		}
+		return ingest.AnotherSender
 	}
 }
 
@@ -80,13 +93,18 @@ func (b *rulebook) datasetBy(name string) string {
 	return to.dataset
 }
 
-// isTenantOf reports whether each stored line that is left has the tenant's field, as it was sent or as the rules left it.
-func (d destination) isTenantOf(own, stored []line.Record) bool {
+// ownerByTenant goes by whether each stored line that is left has the tenant's field, as it was sent or as the rules left it.
+func (d destination) ownerByTenant(own, stored []line.Record) ingest.Owner {
+	owner := ingest.UnknownOwner
 	for i := range stored {
-		want, _ := own[i].Field(tenantField)
-		if got, _ := stored[i].Field(tenantField); got != want && got != d.tenant && !deletion.IsBlank(&stored[i]) {
-			return false
+		if deletion.IsBlank(&stored[i]) {
+			continue
 		}
+		want, _ := own[i].Field(tenantField)
+		if got, _ := stored[i].Field(tenantField); got != want && got != d.tenant {
+			return ingest.AnotherSender
+		}
+		owner = ingest.ThisSender
 	}
-	return true
+	return owner
 }

@@ -1,10 +1,14 @@
 package intake_test
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
 func TestAFirstTryThatIsSavedAsTheUpgradeCommitsIsKnownAfterAMove(t *testing.T) {
@@ -44,5 +48,85 @@ func TestARetryRenewsItsOwnBatchBeforeAnotherSenders(t *testing.T) {
 	})
 	if batches != 2 {
 		t.Errorf("two senders make %d batches", batches)
+	}
+}
+
+// deleteAll has a delete list every batch. It leaves their tombstones, or nothing else.
+func (w *retryWorld) deleteAll(leavesTombstones bool) {
+	time.Sleep(time.Second)
+	listed := w.stored()
+	for _, replica := range w.replicas {
+		replica.do(func() {
+			replica.listed = listed
+			for id, b := range replica.batches {
+				records, _ := segment.DecodeBatch(b.Payload)
+				for i, r := range records {
+					records[i] = line.Record{Time: r.Time, Fields: []line.Field{{Name: deletion.TombstoneField}}}
+				}
+				b.Payload = segment.EncodeBatch(records)
+				replica.batches[id] = b
+			}
+			if !leavesTombstones {
+				clear(replica.batches)
+			}
+		})
+	}
+}
+
+func TestARequestIsRefusedIfADeletedBatchMayBeAnotherSenders(t *testing.T) {
+	for _, kind := range []string{"keyed", "identified"} {
+		for _, moved := range []modelSender{{parameter: "shop"}, {asRole: true}} {
+			for _, leavesTombstones := range []bool{false, true} {
+				inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
+					expect := func(sender modelSender, want, wantAdded int) {
+						before := len(w.stored())
+						status := r.from(sender).send(w.gateways[0])
+						if added := len(w.stored()) - before; status != want || added != wantAdded {
+							t.Errorf("with tombstones %v, the %s request of %v gets %d, and adds %d batches", leavesTombstones, kind, sender, status, added)
+						}
+					}
+					w.change(ledToA)
+					expect(modelSender{parameter: "a"}, http.StatusOK, 1)
+					w.deleteAll(leavesTombstones)
+					w.change(movedToB)
+					expect(moved, http.StatusConflict, 0)
+					expect(modelSender{parameter: "b"}, http.StatusOK, 1)
+					expect(moved, http.StatusOK, 0) // Its new dataset has the lines now.
+				})
+			}
+		}
+	}
+}
+
+func TestATenantIsRefusedIfADeletedBatchOfBeforeTheUpgradeMayBeAnothers(t *testing.T) {
+	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.setVersion(shardmap.ThirdClusterVersion)
+		r.from(modelSender{tenant: "other"}).send(w.gateways[0])
+		w.deleteAll(true)
+		w.setVersion(shardmap.FifthClusterVersion)
+		if status := r.send(w.gateways[0]); status != http.StatusConflict {
+			t.Errorf("the request gets %d", status)
+		}
+	})
+}
+
+func TestAStreamShowsWhoseADeletedBatchIs(t *testing.T) {
+	for _, leavesTombstones := range []bool{false, true} {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			r = r.from(modelSender{parameter: "shop"})
+			r.path += "&stream=host-1&sequence=7"
+			w.change(ledToA)
+			r.send(w.gateways[0])
+			w.deleteAll(leavesTombstones)
+			w.change(movedToB)
+			if status := r.send(w.gateways[0]); status != http.StatusOK {
+				t.Errorf("the retry gets %d", status)
+			}
+			for _, b := range w.stored() {
+				if b.Dataset != line.DatasetNamed("a") {
+					t.Error("the deleted lines are stored anew")
+				}
+			}
+		})
 	}
 }

@@ -236,12 +236,7 @@ func (t *tracker) byShorterCopy(a *openedFile) verdict { return t.inherit(a, sho
 // byElimination deals with files that hold no cursor's place.
 func (t *tracker) byElimination(a *openedFile) verdict {
 	if len(a.head) == 0 && (!a.original() || slices.ContainsFunc(t.files, a.mayBeInOldDirectoryOf)) { // it may yet become a copy of anything
-		for _, c := range t.idle {
-			isNewArchive := a.file.packed && a.info.ModTime().UnixNano() >= c.Seen
-			if len(c.Head) == 0 && a.log == c.Log && (a.keptTimeOf(c) || isNewArchive && !t.stillExists(c)) {
-				c.Rotated = true // An empty log was compressed, so none of it is lost.
-			}
-		}
+		t.noteEmptyGeneration(a)
 		return dismiss
 	}
 	if len(a.head) > 0 && (a.named != "" || a.owner != "") {

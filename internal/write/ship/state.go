@@ -58,6 +58,8 @@ type cursor struct {
 	Seen int64 `json:"seen,omitempty"`
 	// Began is a time before which none of the text was written, in Unix nanoseconds, or 0 if none is known.
 	Began int64 `json:"began,omitempty"`
+	// Outlived is the latest madeOf a generation that was seen beside the file while that was empty.
+	Outlived int64 `json:"outlived,omitempty"`
 	// Rotated says that the file was no longer under the name that a program
 	// writes to, and Packed that it was compressed.
 	Rotated bool `json:"rotated,omitempty"`

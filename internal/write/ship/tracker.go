@@ -286,6 +286,7 @@ func (t *tracker) settle() error {
 		}
 	}
 	t.abandoned = nil
+	t.noteOutlived()
 
 	now, lost, known := time.Now(), 0, len(t.idle)
 	for i := len(t.idle) - 1; i >= 0; i-- {
@@ -333,7 +334,9 @@ func (t *tracker) reportLost(c *cursor) {
 	if c.Pending || !c.Rotated && !c.Deleted && !missing(c.Path) {
 		tell = t.report.loss
 	}
-	isLaterGeneration := func(f *file) bool { return f.Log == c.Log && f.Rotated && f.Seen > c.Seen }
+	isLaterGeneration := func(f *file) bool {
+		return f.Log == c.Log && f.Rotated && f.Seen > c.Seen && madeOf(f.info, f.Born) > c.Outlived
+	}
 	switch {
 	// An empty file leaves no text to know its copy by, so that is read as a new generation.
 	case len(c.Head) == 0 && (c.Rotated || c.Deleted || c.Replaced || slices.ContainsFunc(t.files, isLaterGeneration)):

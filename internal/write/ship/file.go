@@ -56,6 +56,7 @@ type file struct {
 	info     os.FileInfo // as of the last scan
 	lastData time.Time
 	caughtUp bool // the last read reached the end
+	pauses   int  // counts the turns that ended with nothing more to read
 	// lastWrite is the latest time of modification that is known to come from a write.
 	lastWrite time.Time
 	// since, if not 0, is a moment at which the unread text had yet to be written, in Unix nanoseconds.

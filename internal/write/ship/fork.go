@@ -46,7 +46,7 @@ func (t *tracker) fork(a *openedFile) {
 		}
 		old.away = old.away && !namesake
 	}
-	if source == nil {
+	if source == nil || source.Offset == 0 && !source.mayLeaveStartTo(a.file) {
 		return
 	}
 	a.repeats = max(a.repeats, equal)
@@ -81,7 +81,7 @@ func (t *tracker) fork(a *openedFile) {
 // The source keeps its cursor, since its later lines may be in yet another file.
 func (t *tracker) forkByTimes(a *openedFile) {
 	fresh := a.file.cursor
-	if fresh.Offset > 0 || len(fresh.Cuts) > 0 || len(a.head) == 0 || a.born == 0 {
+	if fresh.Offset > 0 || len(fresh.Cuts) > 0 || len(a.head) == 0 || a.born == 0 || a.file.isTar() { // An archive's members are judged one by one.
 		return
 	}
 	for _, c := range t.cursors() {

@@ -308,6 +308,9 @@ func (t *tracker) byNovelty(s orphan, home string, waiting []*openedFile) verdic
 		if isBeside && isLog || !isLate && !isBeside && !isLog && other.path == string(other.log) {
 			continue
 		}
+		if !f.mayLeaveStartTo(other.file) {
+			continue
+		}
 		shared := f.sharedWith(other.file.content)
 		equal = max(equal, shared)
 		isStart, end := f.isStartOf(other.file.content, math.MaxInt64)

@@ -34,6 +34,8 @@ type tarPlan struct {
 	version fs.FileInfo
 	isTar   bool
 	ahead   []plannedMember
+	// sources are those of all these members.
+	sources []memberSource
 }
 
 // plannedMember is sent under a path, from a place in the archive's text.
@@ -42,6 +44,8 @@ type plannedMember struct {
 	path filename
 	from int64
 	sum  uint64
+	// sources are the open files that start as it does, and are to be read first.
+	sources []memberSource
 }
 
 // precedent is some sent text with which a member may start: a cursor's own, or else an earlier member's.
@@ -82,6 +86,9 @@ func (t *tracker) planTar(f *file) bool {
 	plan := tarPlan{version: info, isTar: isTar}
 	if isTar {
 		plan.ahead, err = t.judgeMembers(f, archive)
+	}
+	for _, m := range plan.ahead {
+		plan.sources = append(plan.sources, m.sources...)
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) && t.follow && f.At != f.Log && time.Since(changeOf(info)).Abs() < t.patience {
 		t.undecided = true
@@ -157,6 +164,9 @@ func (t *tracker) measureMember(f *file, m *plannedMember, was string, head []by
 	}
 	_ = w.to(math.MaxInt64) // The caller sees what ended it.
 	m.end, m.sum, m.from = m.start+w.at.offset, w.at.sum, m.start
+	if m.start >= f.Offset {
+		m.sources = t.sourcesOf(&openedFile{candidate: inner.candidate, file: f, head: head, recent: recent.data}, w.at.offset)
+	}
 	if best.offset == 0 || m.end <= f.Offset {
 		return
 	}

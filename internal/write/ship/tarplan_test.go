@@ -3,6 +3,7 @@ package ship
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/testing/known"
@@ -110,4 +111,67 @@ func TestAGenerationThatCannotBeUnpackedIsReported(t *testing.T) {
 	if !r.noticed("a.log.1.zip") || r.noticed("b.log.1.zip") {
 		t.Errorf("notices: %q", r.notices)
 	}
+}
+
+// The generations stay, and the archive beside them has lines that have yet to be read from them.
+func TestAnArchiveOfUnreadGenerationsRepeatsNoLine(t *testing.T) {
+	for _, count := range []int{1, 2 * manyLines} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "*.log", "old/*")
+			r.must(os.Mkdir(r.path("old"), 0o700))
+			logBoth := func(what string) {
+				for n := range count {
+					r.logNow("a.log", fmt.Sprint("a ", what, n))
+					r.logNow("b.log", fmt.Sprint("b ", what, n))
+				}
+			}
+			logBoth("read")
+			p := r.resting()
+			var names []string
+			for night := range 3 {
+				logBoth(fmt.Sprint("unread in night ", night))
+				for _, log := range []string{"b.log", "a.log"} {
+					names = slices.Insert(names, 0, fmt.Sprint("old/", log, "-2027010", night+1))
+					r.rename(log, names[0])
+				}
+				tick()
+				r.appendText(fmt.Sprintf("old/all-%d.tgz", night), string(gzipped(r.tar(".", names...))))
+				logBoth(fmt.Sprint("new in night ", night))
+				p = p.restart()
+				p.storesEachLineOnce()
+			}
+		})
+	}
+}
+
+// Neither has been read, so neither may leave the text to the other.
+func TestALogAndAnArchiveThatStartsWithItAreSentOnce(t *testing.T) {
+	for _, archive := range []string{"a.log.1.gz", "a.log.1.tar.gz"} {
+		t.Run(archive, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "a.log*")
+			r.logMany("a.log", 2*manyLines)
+			r.logNow("b.log", "only in the archive")
+			r.appendText(archive, string(gzipped(r.tar(".", "a.log", "b.log"))))
+			r.start().storesEachLineOnce()
+		})
+	}
+}
+
+func TestARenamedDirectorysUnseenLogAndItsArchiveAreSentOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "logs/a.log*")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.logNow("logs/a.log", "read")
+	r.ship()
+	r.rename("logs/a.log", "logs/a.log.1")
+	tick()
+	r.logMany("logs/a.log", 2*manyLines)
+	tick()
+	r.rename("logs", "before")
+	r.must(os.Mkdir(r.path("logs"), 0o700))
+	r.appendText("logs/a.log.1.gz", string(gzipped(r.tar("before", "a.log"))))
+	r.logNow("logs/a.log", "new")
+	r.start().storesEachLineOnce()
 }

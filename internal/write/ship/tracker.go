@@ -153,9 +153,11 @@ func (t *tracker) readRound(room func() bool) (more bool, err error) {
 				return false, err
 			}
 		}
-		if unread && !t.follow {
+		if !unread {
+			f.pauses++
+		} else if !t.follow {
 			return true, nil
-		} else if unread {
+		} else {
 			more, behind = true, append(behind, f.Family)
 		}
 	}
@@ -168,7 +170,7 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.undecided = true
 		return false, nil
 	}
-	if !t.planTar(f) || !t.followPlan(f) {
+	if !t.planTar(f) || !t.awaitSources(f) || !t.followPlan(f) {
 		t.undecided = true
 		return false, nil
 	}

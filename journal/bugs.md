@@ -613,6 +613,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One bad disk or unreachable node keeps a shard "forming" for good](bug-shard-stays-forming.md)
 - [`ship --follow` abandons a named pipe when its writer restarts](bug-ship-abandons-named-pipe.md)
 - [`--field log=access` becomes the message of a JSON line that has none](bug-ship-added-field-becomes-message.md)
+- [`ship` skips unread lines that a log and a tar archive both have](bug-ship-and-archive-leave-lines-to-each-other.md)
 - [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
 - [A backup made while `ship` is stopped makes it send a rotated file again](bug-ship-backup-takes-cursor.md)
 - [Two hosts with copies of one `ship` state store equal lines once](bug-ship-cloned-state.md)
@@ -670,6 +671,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a full disk, `ship` fails at every start and never sends its outbox](bug-ship-never-sends-on-full-disk.md)
 - [`ship` skips a new file's first lines if a deleted file had the same](bug-ship-new-file-takes-dead-cursor.md)
 - [`ship` skips compressed generations after an upgrade, or when a name is widened to a glob](bug-ship-new-glob-hides-generations.md)
+- [An old generation hides the loss of a log that `ship` saw empty](bug-ship-old-generation-hides-empty-logs-loss.md)
 - [`ship` sends waiting lines to the next command's dataset](bug-ship-outbox-goes-to-another-dataset.md)
 - [`ship` gives the time of shipping to records whose message has a time](bug-ship-overrides-inner-time.md)
 - [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
@@ -694,6 +696,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a short generation when its directory is replaced by a copy](bug-ship-repeats-short-copied-generation.md)
 - [`ship` repeats a generation of a small archive that is half written when it starts](bug-ship-repeats-small-half-written-archive.md)
 - [`ship` repeats a generation when a log's directory is replaced by its copy a second time](bug-ship-repeats-twice-copied-generation.md)
+- [`ship` repeats lines from a tar archive of generations that stay](bug-ship-repeats-unread-lines-from-tar.md)
 - [`ship` repeats a backup that was made while it was stopped](bug-ship-repeats-unseen-backup.md)
 - [`ship` replaces the host of a JSON line that has a trailing comma](bug-ship-replaces-broken-records-host.md)
 - [`ship` reports a loss when an empty log is compressed](bug-ship-reports-loss-of-empty-generation.md)

@@ -243,6 +243,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an archive's history was given up, answers lacked lines that it still had](bug-given-up-history-hides-kept-lines.md)
 - [A given-up node is released with sound lines in a file that it had set aside](bug-given-up-node-retired-too-soon.md)
 - [Lines saved beyond a cut are deleted after `accept-loss`](bug-given-up-nodes-delete-lines.md)
+- [A gateway that connects quickly never greets a node, and rebooted replicas wait for it](bug-greeting-is-skipped.md)
 - [Adding shards repeated retried lines that were dated ahead](bug-growth-repeats-lines-dated-ahead.md)
 - [OTLP over gRPC is refused if it is compressed with `snappy`](bug-grpc-snappy-is-refused.md)
 - [Beside a dead machine, a gateway dates lines by its own wrong clock, and a retention deletes them](bug-guessed-time-deletes-new-lines.md)

@@ -40,5 +40,5 @@
 | `TestContextKeepsTheDeadlineBesideAStalledShard` | Its mock gateway answered at each deadline, so a pause of 1 s rightly made it silent. Pausing it failed 8 runs of 20 | The waiting is checked on a fake clock. A second test checks each timeout that the program sends, with a mock that answers at once |
 | `TestALoneReplicasLinesStillShowAfterAnElection` | **Not known.** It failed once | It passed 100 more runs |
 | `TestTwoOldDisksAreNoticed` | **Not known.** Under the race detector, a control member once died of a signal as it started, and its log was not kept | Hundreds more clusters started soundly. A failed test now prints the start of any crash |
-| `TestTwoOldDisksWaitForTheOnlyGatewayThatCanTell` | **Not known.** On a crowded machine, two replicas once went on waiting for a gateway that had been started again | It passed 255 more runs |
+| `TestTwoOldDisksWaitForTheOnlyGatewayThatCanTell` | [A greeting was skipped](bug-greeting-is-skipped.md) | fixed |
 | `TestExactlyOnceThroughKills` | **Not known.** It failed once | It passed 40 more runs, three at a time on one core |

@@ -260,9 +260,9 @@ func (w *Writer) freshID() (id line.BatchID) {
 }
 
 func (w *Writer) setMap(m *shardmap.Map) {
-	links := newLinks(w.pool, m)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	links := newLinks(w.pool, m) // under the lock, since a link may connect at once, and is greeted only then
 	for i, old := range w.links.byNode {
 		if node := shardmap.NodeID(i); links.of(node) != old {
 			w.router.Disconnected(node)

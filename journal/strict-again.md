@@ -38,7 +38,7 @@
 | `TestHurtDisk` | [It damaged an unlisted segment, or overlapped two faults](bug-hurt-disk-test-overlaps-two-faults.md) | fixed, with its first pauses back |
 | `TestOnlyHalfSentRequestsAreClosedForMemory` | Its flood outlasted the 10 s timeout for bodies. Run alone, it also left net/http in a sleep of 500 ms, which passed for a leak | It runs on a fake clock, and the check for leaks passes over that one sleep |
 | `TestContextKeepsTheDeadlineBesideAStalledShard` | Its mock gateway answered at each deadline, so a pause of 1 s rightly made it silent. Pausing it failed 8 runs of 20 | The waiting is checked on a fake clock. A second test checks each timeout that the program sends, with a mock that answers at once |
-| `TestALoneReplicasLinesStillShowAfterAnElection` | **Not known.** It failed once | It passed 100 more runs |
+| `TestALoneReplicasLinesStillShowAfterAnElection` | Its set-up restarts the survivor. On a crowded machine control dropped that node meanwhile, so no member was left: 2 runs of about 100 | It waits until the node is a member again, as do six other set-ups |
 | `TestTwoOldDisksAreNoticed` | **Not known.** Under the race detector, a control member once died of a signal as it started, and its log was not kept | Hundreds more clusters started soundly. A failed test now prints the start of any crash |
 | `TestTwoOldDisksWaitForTheOnlyGatewayThatCanTell` | [A greeting was skipped](bug-greeting-is-skipped.md) | fixed |
 | `TestExactlyOnceThroughKills` | **Not known.** It failed once | It passed 40 more runs, three at a time on one core |

@@ -115,6 +115,14 @@ func (s *shard) restart(m *clustertest.Member) {
 	s.awaitLog(m, "replica is proven", proofs+1)
 }
 
+// fillC restarts c, whose proof fetches every line. Control drops it if that is slow, so it also waits until c is a member again.
+func (s *shard) fillC() {
+	s.t.Helper()
+	s.c.Stop()
+	s.restart(s.c)
+	s.WaitHealthy()
+}
+
 func TestEveryReplicaPaused(t *testing.T) {
 	s := startShard(t)
 	resume := s.PauseShard(0)

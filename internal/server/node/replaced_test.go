@@ -24,8 +24,7 @@ func (s *shard) succeed(args ...string) {
 
 // loseAllButAReplacedNode leaves the lines on c alone, which is down, and which control has released.
 func (s *shard) loseAllButAReplacedNode() {
-	s.c.Stop()
-	s.restart(s.c) // its proof fetches every line
+	s.fillC()
 	s.c.Kill()
 	d := s.NewNode("n3")
 	d.Start()

@@ -115,6 +115,7 @@ func (s *storedMarks) Walk(c *pb.Codec) {
 		shard.marks.Field(c, 3)
 		shard.ended.Field(c, 4)
 		shardmap.MarkLists(c, 5, &shard.others)
+		shard.outlasting.Field(c, 6)
 	})
 }
 

@@ -23,26 +23,29 @@ type confirmed struct {
 	marks, ended shardmap.Marks
 	// others has the last marks of each dataset but the latest batch's, the newest first. They may outlive that one's.
 	others []shardmap.Marks
+	// outlasting are earlier marks of the same runs as those, whose batches expire later.
+	outlasting shardmap.Marks
 }
 
 // maxOtherDatasets bounds a shard's others.
 const maxOtherDatasets = 4
 
+func ofDataset(d shardmap.RoughDataset) func(shardmap.Marks) bool {
+	return func(marks shardmap.Marks) bool { return len(marks) == 0 || marks[0].Saved.Dataset == d }
+}
+
 // othersThan returns the others that follow a batch of some dataset.
 func (c confirmed) othersThan(dataset shardmap.RoughDataset) []shardmap.Marks {
-	of := func(d shardmap.RoughDataset) func(shardmap.Marks) bool {
-		return func(marks shardmap.Marks) bool { return len(marks) == 0 || marks[0].Saved.Dataset == d }
-	}
 	var others []shardmap.Marks
 	for _, v := range c.votes {
-		if i := slices.IndexFunc(others, of(v.saved.Dataset)); i >= 0 {
+		if i := slices.IndexFunc(others, ofDataset(v.saved.Dataset)); i >= 0 {
 			others[i], _ = others[i].With(v.mark())
 		} else if v.saved.Dataset != dataset && v.saved.Dataset != 0 {
 			others = append(others, shardmap.Marks{v.mark()})
 		}
 	}
 	for _, marks := range c.others {
-		if !of(dataset)(marks) && !slices.ContainsFunc(others, of(marks[0].Saved.Dataset)) {
+		if !ofDataset(dataset)(marks) && !slices.ContainsFunc(others, ofDataset(marks[0].Saved.Dataset)) {
 			others = append(others, marks)
 		}
 	}
@@ -59,7 +62,8 @@ func (s *SavedMarks) Record(shard line.ShardID, b *line.Batch, q *Quorum) {
 	slices.SortFunc(votes, func(a, b vote) int {
 		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Known[b.Slot], a.Known[a.Slot]), cmp.Compare(b.End, a.End))
 	})
-	next := &confirmed{others: earlier.othersThan(shardmap.RoughDatasetOf(b.Dataset))}
+	dataset := shardmap.RoughDatasetOf(b.Dataset)
+	next := &confirmed{others: earlier.othersThan(dataset)}
 	for _, v := range votes {
 		later := slices.ContainsFunc(next.votes, func(o vote) bool { return o.from == v.from })
 		if later || len(next.votes) == maxHistories {
@@ -74,6 +78,7 @@ func (s *SavedMarks) Record(shard line.ShardID, b *line.Batch, q *Quorum) {
 		}
 	}
 	slices.SortFunc(next.marks, func(a, b shardmap.Mark) int { return cmp.Compare(a.Node, b.Node) })
+	next.outlasting = next.outlastingOf(earlier, votes, dataset)
 	s.byShard.Store(shard, next)
 }
 
@@ -90,17 +95,17 @@ func (v vote) isRelievedBy(latest []vote) bool {
 }
 
 // WithEnded returns a shard's marks together with those of the members that have restarted or been relieved since
-// they last confirmed, or nil if there is no such member. These marks are not simultaneous.
+// they last confirmed, and those that outlast them. It is nil if there are no such marks. These marks are not simultaneous.
 func (s *SavedMarks) WithEnded(shard *shardmap.Shard) shardmap.Marks {
 	if s == nil {
 		return nil
 	}
 	latest := s.load(shard.ID)
-	ended := shard.Current(latest.ended)
-	if len(ended) == 0 {
+	ended, outlasting := shard.Current(latest.ended), shard.Current(latest.outlasting)
+	if len(ended)+len(outlasting) == 0 {
 		return nil
 	}
-	return append(ended, latest.marks...)
+	return slices.Concat(ended, latest.marks, outlasting)
 }
 
 // OfOtherDatasets returns the last marks of some datasets that were written before the latest one. No list is simultaneous.

@@ -1,19 +1,26 @@
 # Another cluster's folder is taken at the upgrade from 0.1.0, if its node starts first
 
-State: open
+State: fixed
 
 **Found by** a review of the costs of [labels](identity.md#folders).
 
-**How it shows.** A node has another cluster's `shards/`, and is upgraded over 30 s before its fellows. It gives the folder a label, and complete answers then have the other cluster's lines.
-A shard with two members, or with one fellow down, takes the folder as well.
+**How it showed.** A node had another cluster's `shards/`, and was upgraded over 30 s before its fellows. It gave the folder a label, and complete answers then had the other cluster's lines.
+A shard with two members, or with one fellow down, took the folder as well.
 
-**Cause.** Release 0.1.0 names no cluster in a folder. One with no label is accepted unless two fellows disown it, so silence counts in its favour.
+**Cause.** Release 0.1.0 names no cluster in a folder. One with no label was accepted unless two fellows disowned it, so silence counted in its favour.
 
-**What was tried.** The folder stayed closed until a fellow said that it had met it, or a loss was accepted. Tests on real processes found two faults, and the change was undone:
+**Fix.** The folder stays closed until a fellow has met it, or all have answered. A replica's proof waits for the same nodes, so no complete answer is delayed.
+It is reported as an unproven replica that awaits the silent node. `status` names that node, and `accept-loss` counts the folder as a copy and has it opened.
 
-- If a pair's other member was dead or started empty, the only whole copy stayed closed. `status` took it for a failing disk, and advised emptying it.
-- A node that had been dropped before the upgrade needed nobody's word, as if `accept-loss` had given it up. Its foreign folder still spread.
+An answer now lists the shards of which the node has a replica that is not lost, and only such a fellow can deny a folder. Before, two emptied fellows that had met each other had the only copy set aside.
+If just one fellow denies a member's folder, either may be the stranger. Both stay closed, and their logs say so.
 
-**Left to try.** Tell an empty fellow from a silent one. Exempt only nodes that were given up. Report a folder that waits as such, so that `status` and `accept-loss` count it as a copy.
+**What failed.** A first fix took an emptied fellow for a silent one, so a pair's only whole copy stayed closed. It reported that as a failing disk, which `status` advised emptying.
+It also asked nobody about a node that had been dropped. It was undone.
 
-**Test.** `TestAnotherClustersFoldersAreSetAsideIfTheirNodeIsUpgradedLongBeforeTheRest` in `internal/server/node`.
+**What is left.** Two members that both have the other cluster's folders look just like two sound ones beside a stranger. A folder that no fellow is left to deny, as after `accept-loss`, may be the last copy, and is opened.
+
+**Cost.** A folder that waits gives no lines to partial answers. `Lineage` has two more fields, which earlier releases ignore.
+
+**Test.** In `internal/server/node`: `TestAnotherClustersFoldersAreSetAsideIfTheirNodeIsUpgradedLongBeforeTheRest`, `TestAFolderThatWaitsForADeadFellowCountsAsACopy` and `TestTwoEmptiedFellowsDoNotDisownTheOnlyCopy`.
+`TestAnUnlabelledFolderWaitsForItsFellowsWord` in `internal/cluster/identity` has each case.

@@ -61,8 +61,8 @@ IDs, members and epochs. The evidence, strongest first:
 3. Incarnations have 32 random bits, and peers store each other's. If two other members share one, and neither shares one
    with this folder, it is foreign.
 
-So a foreign folder is taken only at the first start after the upgrade, and only if the shard has one other member, or a peer
-stays down for 30 s, or a second member has that cluster's folder too. Batches' arrival times, against the cluster's creation, were
+A folder that no fellow has met [stays closed](bug-unvouched-folder-spreads.md) until all have answered. So a foreign one is taken only at the upgrade,
+and only if a second member has that cluster's folder too, or no fellow is left with a replica. Batches' arrival times, against the cluster's creation, were
 rejected as evidence: a restore keeps them.
 
 A damaged label is judged by the record, and does not cost the folder. No scrub reads labels, so the damage could wait

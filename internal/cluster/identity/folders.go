@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -32,7 +33,7 @@ type Folders struct {
 	// Record returns the replica's record in a folder, or nil, and changes nothing there.
 	Record func(dir string) []byte
 	// PeerLineage, if set, returns another node's Lineage, or nil if it does not answer.
-	PeerLineage func(shardmap.NodeID) []uint64
+	PeerLineage func(shardmap.NodeID) *msg.Lineage
 	Log         *slog.Logger
 }
 
@@ -72,14 +73,14 @@ func (f Folders) Sort(ctx context.Context, m *shardmap.Map, self shardmap.NodeID
 	return nil
 }
 
-// sorter is one call of Sort.
+// sorter is one call of Sort or Admit.
 type sorter struct {
 	Folders
 	layout     *shardmap.Map
 	self       shardmap.NodeID
 	names      []string // in Root, as they are now
 	required   bool     // labelledFile exists
-	unlabelled bool     // one of the node's own folders could not be given its label
+	unlabelled bool     // a folder that stays has not been given its label
 	misplaced  []misplacedFolder
 }
 
@@ -110,11 +111,12 @@ func (s *sorter) examine(ctx context.Context, name string) error {
 		if !used {
 			return err
 		}
-		found, why = s.identify(dir, wanted, missing)
+		var waits bool
+		found, waits, why = s.identify(dir, wanted, missing)
 		if ctx.Err() != nil {
 			return ctx.Err() // the peers were not heard out
 		}
-		if found.Cluster != "" && found.writeLabel(s.FS, dir) != nil {
+		if missing && waits || found.Cluster != "" && found.writeLabel(s.FS, dir) != nil {
 			s.unlabelled = true
 		}
 	default:
@@ -124,11 +126,10 @@ func (s *sorter) examine(ctx context.Context, name string) error {
 		return nil
 	}
 	if !aside {
-		name, err = s.setAside(name)
+		name, err = s.setAside(name, why)
 		if err != nil {
 			return err
 		}
-		s.Log.Error("a folder does not hold this node's replica of its shard, and has been set aside", "shard", shard, "folder", filepath.Join(s.Root, name), "why", why)
 	}
 	if found.Cluster == wanted.Cluster && found.Node == s.self {
 		s.misplaced = append(s.misplaced, misplacedFolder{name, found.Shard})
@@ -137,32 +138,34 @@ func (s *sorter) examine(ctx context.Context, name string) error {
 }
 
 // identify returns the label for a folder that has no usable one, if its record allows
-// that it is the node's own. Otherwise it returns the zero Replica.
-func (s *sorter) identify(dir string, wanted Replica, missing bool) (found Replica, why string) {
+// that it is the node's own. Otherwise it returns the zero Replica. waits says that its fellows may yet disown it.
+func (s *sorter) identify(dir string, wanted Replica, missing bool) (found Replica, waits bool, why string) {
 	if missing && s.required {
-		return Replica{}, fmt.Sprintf("it has no label, and is new to this node. If it is the node's own, stop the node, move it back, and delete %s",
+		return Replica{}, false, fmt.Sprintf("it has no label, and is new to this node. If it is the node's own, stop the node, move it back, and delete %s",
 			filepath.Join(s.Dir, labelledFile))
 	}
 	if !missing && namesAnotherCluster(s.FS, dir, wanted.Cluster) {
-		return Replica{}, "its label is damaged, and what is left of it names another cluster"
+		return Replica{}, false, "its label is damaged, and what is left of it names another cluster"
 	}
 	found = wanted
 	if r, ok := s.readRecord(dir); ok {
 		if !r.fits(s.layout, s.self) {
-			return Replica{}, "its record describes another node's replica, or another cluster's"
+			return Replica{}, false, "its record describes another node's replica, or another cluster's"
 		}
-		if s.disowned(&r) {
-			return Replica{}, "the shard's other replicas have never met it, so it is another cluster's"
+		err := s.askFellows(&r)
+		if errors.Is(err, errDisowned) {
+			return Replica{}, false, err.Error()
 		}
-		found.Shard = r.config.ID
+		found.Shard, waits = r.config.ID, err != nil
 	}
-	return found, fmt.Sprintf("its record is of shard %d", found.Shard)
+	return found, waits, fmt.Sprintf("its record is of shard %d", found.Shard)
 }
 
-func (s *sorter) setAside(name string) (string, error) {
+func (s *sorter) setAside(name, why string) (string, error) {
 	for i := 1; ; i++ {
 		free := name + misplacedMark + strconv.Itoa(i)
 		if !slices.Contains(s.names, free) {
+			s.Log.Error("a folder does not hold this node's replica of its shard, and has been set aside", "shard", name, "folder", free, "why", why)
 			return free, s.rename(name, free)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -41,7 +42,7 @@ func (d *disk) must(err error) {
 
 func (d *disk) unlabelled(dir string, config shardmap.Shard, peer shardmap.NodeID) {
 	d.must(d.files.MkdirAll(dir))
-	d.must(vfs.ReplaceFile(d.files, dir+"/log", pb.Append(nil, &record{config, map[shardmap.NodeID]uint64{peer: 1}, []uint64{2}})))
+	d.must(vfs.ReplaceFile(d.files, dir+"/log", pb.Append(nil, &record{config, map[shardmap.NodeID]uint64{peer: 1}, []uint64{2}, false})))
 }
 
 func (d *disk) expectAfterSort(want ...string) {
@@ -104,7 +105,7 @@ func TestTwoPeersThatKnowEachOtherCanDisownAnUnlabelledFolder(t *testing.T) {
 	} {
 		d := newDisk(t)
 		d.unlabelled("shards/0", layout.Shards[0], 2)
-		d.PeerLineage = func(n shardmap.NodeID) []uint64 { return c.lineages[n] }
+		d.PeerLineage = func(n shardmap.NodeID) *msg.Lineage { return &msg.Lineage{Incarnations: c.lineages[n]} }
 		d.expectAfterSort(c.want)
 	}
 }

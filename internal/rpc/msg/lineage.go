@@ -1,6 +1,11 @@
 package msg
 
-import "github.com/shardlight/shardlight/internal/model/pb"
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pb"
+)
 
 func init() {
 	register(
@@ -18,7 +23,20 @@ func (*AskLineage) Walk(*pb.Codec) {}
 // Lineage is every incarnation that a node's replicas remember, their own and their peers'.
 type Lineage struct {
 	Incarnations []uint64
+	// Whole are the shards of which it has a replica that is not lost. Releases before 0.3.3 leave ListsWhole unset.
+	Whole      []line.ShardID
+	ListsWhole bool
 }
 
-func (*Lineage) Kind() Kind         { return 111 }
-func (m *Lineage) Walk(c *pb.Codec) { pb.Uints(c, 1, &m.Incarnations) }
+func (*Lineage) Kind() Kind { return 111 }
+
+func (m *Lineage) Walk(c *pb.Codec) {
+	pb.Uints(c, 1, &m.Incarnations)
+	pb.Uints(c, 2, &m.Whole)
+	pb.Bool(c, 3, &m.ListsWhole)
+}
+
+// IsWhole reports whether the node has a replica of the shard that should remember its peers.
+func (m *Lineage) IsWhole(shard line.ShardID) bool {
+	return slices.Contains(m.Whole, shard) || !m.ListsWhole && len(m.Incarnations) > 0
+}

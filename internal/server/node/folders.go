@@ -37,7 +37,7 @@ func (n *Node) keepReplicas(ctx context.Context) error {
 		}
 	}
 	folders := n.folders()
-	folders.PeerLineage = n.lineageAsker(ctx)
+	folders.PeerLineage = n.lineageAsker(ctx, lineagePatience)
 	err := folders.Sort(ctx, n.agent.Current(), n.agent.Identity().Node)
 	if ctx.Err() != nil {
 		return nil
@@ -50,7 +50,12 @@ func (n *Node) keepReplicas(ctx context.Context) error {
 }
 
 // openOwnReplica opens a replica, once it is sure that dir is for this node's copy of the shard.
-func (n *Node) openOwnReplica(dir string, a *host.Assignment, shard shardmap.Shard) (*driver, error) {
+func (n *Node) openOwnReplica(ctx context.Context, dir string, a *host.Assignment, shard shardmap.Shard) (*driver, error) {
+	folders := n.folders()
+	folders.PeerLineage = n.lineageAsker(ctx, 0)
+	if err := folders.Admit(a.Map, a.Self, shard.ID); err != nil {
+		return nil, err
+	}
 	label := identity.Replica{Cluster: a.Cluster, Shard: shard.ID, Node: a.Self}
 	if err := label.Claim(vfs.OS, dir); err != nil {
 		return nil, err

@@ -10,7 +10,6 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func check(t *testing.T, err error) {
@@ -67,15 +66,13 @@ func TestAnotherClustersFoldersAreSetAsideAtAnUpgrade(t *testing.T) {
 }
 
 func TestAnotherClustersFoldersAreSetAsideIfTheirNodeIsUpgradedLongBeforeTheRest(t *testing.T) {
-	known.Bug(t, "bug-unvouched-folder-spreads.md", func(t *testing.T) {
-		upgradeBesideForeignFolders(t, func(s *shard) {
-			clustertest.Eventually(t, "the node to stop waiting for its peers", func() error {
-				if strings.Contains(s.a.Output(), "cannot open a replica") {
-					return nil
-				}
-				_, err := os.Stat(filepath.Join(s.a.Dir, "labelled"))
-				return err
-			})
+	upgradeBesideForeignFolders(t, func(s *shard) {
+		clustertest.Eventually(t, "the node to stop waiting for its peers", func() error {
+			if strings.Contains(s.a.Output(), "cannot open a replica") {
+				return nil
+			}
+			_, err := os.Stat(filepath.Join(s.a.Dir, "labelled"))
+			return err
 		})
 	})
 }
@@ -100,6 +97,37 @@ func upgradeBesideForeignFolders(t *testing.T, afterFirstNode func(*shard)) {
 	if aside, _ := filepath.Glob(filepath.Join(s.Dir, "*", "shards", "*misplaced*")); len(aside) != 1 {
 		t.Errorf("these were set aside: %q", aside)
 	}
+}
+
+// upgradeWithOnlyC leaves the lines on c alone, in a folder with no label. No node is running.
+func upgradeWithOnlyC(t *testing.T) *shard {
+	s := startShard(t)
+	s.fillC()
+	clustertest.KillAll(s.Nodes)
+	dropLabels(t, s.c)
+	s.b.Wipe()
+	s.a.Wipe()
+	return s
+}
+
+func TestAFolderThatWaitsForADeadFellowCountsAsACopy(t *testing.T) {
+	s := upgradeWithOnlyC(t)
+	s.c.Start()
+	s.b.Start()
+	s.awaitLog(s.c, "waits for "+s.a.Name, 1)
+	s.awaitProblem(s.c.Name + " waits to catch up from " + s.a.Name)
+	s.acceptLoss()
+	s.awaitLines(client.SearchRequest{Query: "line", From: "1h", To: client.Time(time.Now())}, s.saved, api.Partial)
+}
+
+func TestTwoEmptiedFellowsDoNotDisownTheOnlyCopy(t *testing.T) {
+	s := upgradeWithOnlyC(t)
+	s.b.Start()
+	s.a.Start()
+	s.awaitProblem("waits to catch up from " + s.c.Name)
+	s.c.Start()
+	s.acceptLoss()
+	s.awaitLines(client.SearchRequest{Query: "line", From: "1h", To: client.Time(time.Now())}, s.saved, api.Partial)
 }
 
 func TestSwappedFoldersAreMovedBack(t *testing.T) {

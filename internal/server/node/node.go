@@ -75,7 +75,7 @@ type Node struct {
 	erased    atomic.Int64 // as in msg.Heartbeat
 
 	replicas host.Set[*driver]
-	// unopened holds the IDs of the shards whose directories could not be opened.
+	// unopened holds, by shard, the replicas whose directories could not be opened.
 	unopened sync.Map
 	followed atomic.Uint64 // as in msg.Heartbeat
 	// mapChanged wakes the reconciler.

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/replication/host"
@@ -152,10 +154,20 @@ func (r *reconciler) dir(shard line.ShardID) string {
 	return filepath.Join(r.env.Dir, shardsDir, fmt.Sprint(shard))
 }
 
+// unopened is a replica that could not be opened. Each change to it is logged.
+type unopened struct {
+	report shardmap.Report
+	wait   string
+}
+
 func (r *reconciler) open(ctx context.Context, a *host.Assignment, shard shardmap.Shard) {
-	d, err := r.openOwnReplica(r.dir(shard.ID), a, shard)
+	d, err := r.openOwnReplica(ctx, r.dir(shard.ID), a, shard)
 	if err != nil {
-		if _, again := r.unopened.Swap(shard.ID, true); !again {
+		state := unopened{report: shardmap.Report{Shard: shard.ID, Failing: true}}
+		if waits, ok := errors.AsType[*identity.UnvouchedError](err); ok { // It counts as a copy, like any that is unproven.
+			state = unopened{shardmap.Report{Shard: shard.ID, Awaiting: waits.Awaited, Lost: waits.Lost}, waits.Error()}
+		}
+		if last, _ := r.unopened.Swap(shard.ID, state); last != state {
 			r.env.Log.Error("cannot open a replica, and will keep trying", "shard", shard.ID, "error", err)
 		}
 		sleep.For(ctx, reopenDelay)
@@ -194,9 +206,9 @@ func (n *Node) reports() []shardmap.Report {
 		reports = append(reports, d.Report())
 	}
 	if a := n.replicas.Assignment(); a != nil {
-		for key := range n.unopened.Range {
+		for key, state := range n.unopened.Range {
 			if shard := key.(line.ShardID); a.Entry(shard).Holds(a.Self) && n.replicas.Get(shard) == nil {
-				reports = append(reports, shardmap.Report{Shard: shard, Failing: true})
+				reports = append(reports, state.(unopened).report)
 			}
 		}
 	}

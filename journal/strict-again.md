@@ -38,7 +38,8 @@
 | `TestHurtDisk` | [It damaged an unlisted segment, or overlapped two faults](bug-hurt-disk-test-overlaps-two-faults.md) | fixed, with its first pauses back |
 | `TestOnlyHalfSentRequestsAreClosedForMemory` | Its flood outlasted the 10 s timeout for bodies. Run alone, it also left net/http in a sleep of 500 ms, which passed for a leak | It runs on a fake clock, and the check for leaks passes over that one sleep |
 | `TestContextKeepsTheDeadlineBesideAStalledShard` | Its mock gateway answered at each deadline, so a pause of 1 s rightly made it silent. Pausing it failed 8 runs of 20 | The waiting is checked on a fake clock. A second test checks each timeout that the program sends, with a mock that answers at once |
-| `TestALoneReplicasLinesStillShowAfterAnElection` | Its set-up restarts the survivor. On a crowded machine control dropped that node meanwhile, so no member was left: 2 runs of about 100 | It waits until the node is a member again, as do six other set-ups |
+| `TestALoneReplicasLinesStillShowAfterAnElection` | Its set-up restarted the survivor, to fill it. On a crowded machine control dropped that node meanwhile, so no member was left: 4 runs of 123. Waiting for a healthy status still failed 2 of 55, with the drop on its way to etcd | It waits for the survivor's lines, with no restart. So does the test beside it |
+| `TestTwoOldDisksAreNoticed`, with control paused | A starved gateway rightly refused a search for want of a lease, where the test wanted a partial answer | A refused search is repeated. Three must still be partial, and none complete |
 | `TestTwoOldDisksAreNoticed` | **Not known.** Under the race detector, a control member once died of a signal as it started, and its log was not kept | Hundreds more clusters started soundly. A failed test now prints the start of any crash |
 | `TestTwoOldDisksWaitForTheOnlyGatewayThatCanTell` | [A greeting was skipped](bug-greeting-is-skipped.md) | fixed |
 | `TestExactlyOnceThroughKills` | **Not known.** It failed once | It passed 40 more runs, three at a time on one core |

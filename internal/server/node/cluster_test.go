@@ -90,7 +90,14 @@ func (s *shard) expectComplete() {
 func (s *shard) expectMissing() {
 	s.t.Helper()
 	for range 3 {
-		if summary := s.search(500 * time.Millisecond); summary.Status != api.Partial || len(summary.Missing) != 1 {
+		var summary *api.Summary
+		clustertest.Eventually(s.t, "a search that is not refused", func() error { // A starved gateway may have no lease just then.
+			if summary = s.search(500 * time.Millisecond); summary.Status == api.Busy {
+				return fmt.Errorf("%+v", summary)
+			}
+			return nil
+		})
+		if summary.Status != api.Partial || len(summary.Missing) != 1 {
 			s.t.Fatalf("want shard 0 missing, got %+v", summary)
 		}
 	}
@@ -115,12 +122,15 @@ func (s *shard) restart(m *clustertest.Member) {
 	s.awaitLog(m, "replica is proven", proofs+1)
 }
 
-// fillC restarts c, whose proof fetches every line. Control drops it if that is slow, so it also waits until c is a member again.
-func (s *shard) fillC() {
+// awaitEveryLine waits until a node holds them. A restart would fetch them too, but control may drop the node meanwhile.
+func (s *shard) awaitEveryLine(m *clustertest.Member) {
 	s.t.Helper()
-	s.c.Stop()
-	s.restart(s.c)
-	s.WaitHealthy()
+	clustertest.Eventually(s.t, m.Name+" to hold every line", func() error {
+		if got := m.Metrics()["shardlight_replica_lines"]; got != float64(s.saved) {
+			return fmt.Errorf("it has %v of %d", got, s.saved)
+		}
+		return nil
+	})
 }
 
 func TestEveryReplicaPaused(t *testing.T) {

@@ -102,8 +102,10 @@ func upgradeBesideForeignFolders(t *testing.T, afterFirstNode func(*shard)) {
 // upgradeWithOnlyC leaves the lines on c alone, in a folder with no label. No node is running.
 func upgradeWithOnlyC(t *testing.T) *shard {
 	s := startShard(t)
-	s.fillC()
-	clustertest.KillAll(s.Nodes)
+	s.awaitEveryLine(s.c)
+	clustertest.KillAll([]*clustertest.Member{s.a, s.b})
+	s.c.Stop()
+	s.c.Argv = append(s.c.Argv, "--run-dir=") // That release left no receipt.
 	dropLabels(t, s.c)
 	s.b.Wipe()
 	s.a.Wipe()

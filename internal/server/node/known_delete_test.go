@@ -28,7 +28,8 @@ func (s *shard) expectNoLine(c *client.Client, query string) {
 
 // loseEveryDisk accepts and acknowledges the loss. It returns what starts c on its old disk.
 func (s *shard) loseEveryDisk() (putBack func()) {
-	s.fillC()
+	s.c.Stop()
+	s.restart(s.c) // its proof fetches every line
 	clustertest.KillAll(s.Nodes)
 	rollBack := s.c.Snapshot()
 	for _, m := range s.Nodes {

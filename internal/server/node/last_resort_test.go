@@ -17,7 +17,8 @@ func missDelete(t *testing.T) (*shard, *clustertest.Member) {
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1, Gateways: 2})
 	s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
 	s.save(100)
-	s.fillC()
+	s.c.Stop()
+	s.restart(s.c)
 	apart := c.Gateways[1]
 	clustertest.KillAll([]*clustertest.Member{apart, s.c})
 	s.succeed(deleteEveryLine...)
@@ -65,7 +66,8 @@ func TestAControlOnOldDisksLetsNoDeletedLineShow(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1, Gateways: 2})
 	s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
 	s.save(100)
-	s.fillC()
+	s.c.Stop()
+	s.restart(s.c)
 	s.awaitWitnesses()
 	apart := c.Gateways[1]
 	s.control((*clustertest.Member).Pause)
@@ -102,7 +104,7 @@ func (s *shard) awaitWitnesses() {
 
 func TestAGatewayThatReachesControlStillShowsALoneReplicasLines(t *testing.T) {
 	s := startShard(t)
-	s.fillC()
+	s.awaitEveryLine(s.c)
 	clustertest.KillAll([]*clustertest.Member{s.a, s.b})
 	clustertest.Eventually(t, "the survivor's lines", func() error {
 		lines, summary, err := s.Client().SearchAll(t.Context(), client.SearchRequest{Query: "line", From: "1h", To: client.Time(time.Now())})
@@ -115,7 +117,7 @@ func TestAGatewayThatReachesControlStillShowsALoneReplicasLines(t *testing.T) {
 
 func TestALoneReplicasLinesStillShowAfterAnElection(t *testing.T) {
 	s := startShard(t)
-	s.fillC()
+	s.awaitEveryLine(s.c)
 	s.awaitWitnesses()
 	clustertest.KillAll([]*clustertest.Member{s.a, s.b})
 	s.Member(s.WaitFor("a controller", func(c *api.Cluster) bool { return c.Controller != "" }).Controller).Kill()

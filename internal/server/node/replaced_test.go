@@ -24,7 +24,8 @@ func (s *shard) succeed(args ...string) {
 
 // loseAllButAReplacedNode leaves the lines on c alone, which is down, and which control has released.
 func (s *shard) loseAllButAReplacedNode() {
-	s.fillC()
+	s.c.Stop()
+	s.restart(s.c) // its proof fetches every line
 	s.c.Kill()
 	d := s.NewNode("n3")
 	d.Start()

@@ -15,7 +15,8 @@ func TestOneWitnessLetsNoDeletedLineShow(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 1, Gateways: 2})
 	s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
 	s.save(100)
-	s.fillC()
+	s.c.Stop()
+	s.restart(s.c)
 	s.awaitWitnesses()
 	controller := c.Member(s.WaitFor("control to settle", diagnose.Settled).Controller)
 	others := slices.DeleteFunc(slices.Clone(c.Controls), func(m *clustertest.Member) bool { return m == controller })

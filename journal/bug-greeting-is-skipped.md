@@ -12,5 +12,6 @@ The same could keep an idle gateway's marks from a node that had just joined the
 **Fix.** The links are made under the lock that a greeting takes. The links for searches already were.
 
 **What was guessed wrong.** 255 more runs passed, and the hang was left as not known. The gap is microseconds unless the gateway loses its processor in it.
+A pause of 300 ms there gave the same hang on real processes at once.
 
 **Test.** `TestANodeThatConnectsAtOnceIsGreeted` in `internal/write/ingest`. `TestTwoOldDisksWaitForTheOnlyGatewayThatCanTell` in `internal/server/node` is the one that hung.

@@ -12,7 +12,7 @@ A shard with two members, or with one fellow down, took the folder as well.
 **Fix.** The folder stays closed until a fellow has met it, or all have answered. A replica's proof waits for the same nodes, so no complete answer is delayed.
 It is reported as an unproven replica that awaits the silent node. `status` names that node, and `accept-loss` counts the folder as a copy and has it opened.
 
-An answer now lists the shards of which the node has a replica that is not lost, and only such a fellow can deny a folder. Before, two emptied fellows that had met each other had the only copy set aside.
+An answer now lists the shards of which the node has a replica that is not lost, and only such a fellow can deny a folder. Two emptied fellows that have met in another shard could otherwise have the only copy set aside.
 If just one fellow denies a member's folder, either may be the stranger. Both stay closed, and their logs say so.
 
 **What failed.** A first fix took an emptied fellow for a silent one, so a pair's only whole copy stayed closed. It reported that as a failing disk, which `status` advised emptying.
@@ -22,5 +22,5 @@ It also asked nobody about a node that had been dropped. It was undone.
 
 **Cost.** A folder that waits gives no lines to partial answers. `Lineage` has two more fields, which earlier releases ignore.
 
-**Test.** In `internal/server/node`: `TestAnotherClustersFoldersAreSetAsideIfTheirNodeIsUpgradedLongBeforeTheRest`, `TestAFolderThatWaitsForADeadFellowCountsAsACopy` and `TestTwoEmptiedFellowsDoNotDisownTheOnlyCopy`.
+**Test.** In `internal/server/node`: `TestAnotherClustersFoldersAreSetAsideIfTheirNodeIsUpgradedLongBeforeTheRest`, `TestAFolderThatWaitsForADeadFellowCountsAsACopy` and `TestEmptiedFellowsDoNotKeepTheOnlyCopyClosed`.
 `TestAnUnlabelledFolderWaitsForItsFellowsWord` in `internal/cluster/identity` has each case.

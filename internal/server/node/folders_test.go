@@ -122,12 +122,15 @@ func TestAFolderThatWaitsForADeadFellowCountsAsACopy(t *testing.T) {
 	s.awaitLines(client.SearchRequest{Query: "line", From: "1h", To: client.Time(time.Now())}, s.saved, api.Partial)
 }
 
-func TestTwoEmptiedFellowsDoNotDisownTheOnlyCopy(t *testing.T) {
+func TestEmptiedFellowsDoNotKeepTheOnlyCopyClosed(t *testing.T) {
 	s := upgradeWithOnlyC(t)
-	s.b.Start()
-	s.a.Start()
-	s.awaitProblem("waits to catch up from " + s.c.Name)
-	s.c.Start()
+	for _, m := range s.Nodes {
+		m.Start()
+	}
+	clustertest.Eventually(t, "the folder's label", func() error {
+		_, err := os.Stat(filepath.Join(s.c.Dir, "shards", "0", "identity"))
+		return err
+	})
 	s.acceptLoss()
 	s.awaitLines(client.SearchRequest{Query: "line", From: "1h", To: client.Time(time.Now())}, s.saved, api.Partial)
 }

@@ -12,7 +12,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
-- [A restored virtual machine goes unnoticed once a gateway's last batch has expired](bug-last-mark-expires-first.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [After an upgrade, a keyed request that mentions an old date is refused beside a missing shard](bug-mentioned-date-stops-diverting.md)
@@ -28,7 +27,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
 - [A level that a stage unpacks loses its word](bug-unpacked-level-loses-its-word.md)
-- [Another cluster's folder is taken at the upgrade from 0.1.0, if its node starts first](bug-unvouched-folder-spreads.md)
 
 ## Cannot be fixed
 
@@ -288,6 +286,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
 - [A large sum names every shard as missing if one is dead](bug-large-sum-waits-for-dead-shard.md)
 - [An object's last other copy could go while nobody knew it to be sound](bug-last-copy-goes-unchecked.md)
+- [A restored virtual machine goes unnoticed once a gateway's last batch has expired](bug-last-mark-expires-first.md)
 - [A removal that the store carries out late takes a cold segment](bug-late-delete-removes-segment.md)
 - [A retry across the upgrade is stored twice if a rule goes by a newly read field](bug-late-pairs-double-retry-under-rules.md)
 - [A node that pauses briefly moves "now", and a search lacks a line that was just saved](bug-late-reading-moves-now.md)
@@ -850,6 +849,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
+- [Another cluster's folder is taken at the upgrade from 0.1.0, if its node starts first](bug-unvouched-folder-spreads.md)
 - [A node that could not write its receipt panicked](bug-unwritten-receipt-ends-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
 - [A dataset that was removed before the upgrade came back in a restore](bug-upgrade-forgets-removed-dataset.md)

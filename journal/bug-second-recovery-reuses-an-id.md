@@ -18,6 +18,8 @@ But three on each side clashed in 2.5% of pairs, against 0.5%, and recoveries up
 It is now told to keep its directory while any shard needs it. Its shards go on as after its death, so no answer is wrong.
 Preferring the node that the shards use was only reasoned about: every member merges maps, at different times, and a removal is for good, so both nodes could end up removed.
 
+**Rejected by reasoning.** Control could give out no ID until most nodes have saved the reserve. But they get it with the same map as the newcomer, so that closes only the moment before they save it. It does nothing where their disks go back too.
+
 **Left to try.** Let a returning node take a new ID. Its replicas' records and its peers' marks name the old one, so it would have to come back as a given-up disk. It was not built.
 
 **Test.** `TestTwoRecoveriesFromOneMapGiveOutNoIDTwice` in `internal/model/shardmap` shows the first form, and `TestTwoRecoveriesFromOneMapSeldomGiveOutAnIDTwice` what narrows it.

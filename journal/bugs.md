@@ -197,6 +197,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [A threshold on a computed duration matched nothing](bug-duration-threshold-after-stats-finds-nothing.md)
 - [An `accept-loss` for emptied nodes begins an unmounted archive anew](bug-early-accept-loss-begins-archive-anew.md)
+- [After a drop rule has been edited 8 times, a keyed backlog takes a gateway's cores](bug-edited-drop-rule-stalls-backlog.md)
 - [The Elasticsearch API confirms deletions and redactions that it does not do](bug-elasticsearch-stubs-confirm.md)
 - [An election while most nodes are down hides a lone replica's lines](bug-election-hides-a-lone-replica.md)
 - [Two empty replicas prove each other, and answer complete with no lines](bug-empty-partner-vouches-for-empty-disk.md)

@@ -91,7 +91,7 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 		}
 		stored, err = s.firstStored(ctx, book, others, present)
 		if doubt := err; stored == nil && (doubt == nil || errors.Is(doubt, errUnattributed)) {
-			stored, err = s.firstStored(ctx, book, book.remainders(others, append(ways, now), p), present)
+			stored, err = s.firstStored(ctx, book, book.remainders(s.config.Map(), others, append(ways, now), p), present)
 			if stored == nil {
 				err = cmp.Or(err, doubt)
 			}
@@ -142,24 +142,6 @@ func distinct(divisions []division) (kept []division) {
 		}
 	}
 	return kept
-}
-
-// remainders returns what may have made up for the lines that some divisions dropped. Each stands for its
-// division, whose own batches may have expired since, or gone with their dataset.
-func (b *rulebook) remainders(divisions []division, ways []way, p piece) (all []division) {
-	for _, d := range divisions {
-		if len(d.left) == 0 || len(d.request.Parts) == 0 {
-			continue
-		}
-		later, rest := slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return !w.follows(d.way) }), d.remainder(p)
-		madeUp := distinct(b.divideByEach(later, rest))
-		for _, each := range append(madeUp, b.remainders(madeUp, later, rest)...) {
-			each.way, each.name, each.chunk = d.way, d.name, d.chunk
-			each.request.Whose, each.request.PresumesOwn = d.request.Whose, d.request.PresumesOwn
-			all = append(all, each)
-		}
-	}
-	return all
 }
 
 // earlierWays returns those, other than the present one, by which a piece may have been stored.

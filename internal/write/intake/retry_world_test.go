@@ -43,6 +43,8 @@ type modelGateway struct {
 	*intake.Service
 	current atomic.Pointer[shardmap.Map]
 	follow  func(*shardmap.Map)
+	// inquiries counts the divisions that it has looked for.
+	inquiries atomic.Int64
 }
 
 func (g *modelGateway) Current() *shardmap.Map { return g.current.Load() }
@@ -100,7 +102,11 @@ func (w *retryWorld) newGateway() *modelGateway {
 	access := func(ctx context.Context) settings.Access {
 		return settings.AccessOf(g.Current().Settings, roles(ctx)...)
 	}
-	g.Service = intake.New(intake.Config{Writer: writer, Stored: writer.Stored, AreNew: writer.AreNew, IsIntact: writer.IsIntact, Map: g.Current, Roles: roles, Access: access})
+	stored := func(ctx context.Context, request ingest.Request, before settings.Revision) (ingest.Evidence, error) {
+		g.inquiries.Add(1)
+		return writer.Stored(ctx, request, before)
+	}
+	g.Service = intake.New(intake.Config{Writer: writer, Stored: stored, AreNew: writer.AreNew, IsIntact: writer.IsIntact, Map: g.Current, Roles: roles, Access: access})
 	return g
 }
 

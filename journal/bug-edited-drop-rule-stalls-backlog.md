@@ -1,0 +1,16 @@
+# After a drop rule has been edited 8 times, a keyed backlog takes a gateway's cores
+
+State: fixed
+
+**Found by** an independent test of rules under load. [The search for made-up lines](bug-removed-dataset-doubles-made-up-lines.md) brought it.
+
+**How it showed.** One keyed request of 6 MB, dated before the edits, took 27 s of a gateway's CPU and got 503. Twelve senders took the gateway to 2 GiB, and saved nothing.
+
+**Cause.** Having found no first try, the gateway divided the dropped lines by every subset of the later lists, and asked for each of the hundreds of results.
+
+**Fix.** Made-up lines matter only if their first try's batches are gone, and the resend that made them up saved those batches again. So they are looked for only if a removal or a horizon has reached that moment, or the cluster has had a loss, a restore or an archive.
+The search begins with the histories of the fewest resends, and ends at 64 divisions or about 8 runs of the rules. The request now takes 0.4 s.
+
+**Cost.** Lines that were made up for in a way that the search does not reach are stored again. That takes several edits of a drop rule, a resend between them, and the loss or expiry of only the earlier batches.
+
+**Test.** `TestEditsOfADropRuleDoNotMultiplyTheSearchForAFirstTry` and `TestLinesThatWereMadeUpTwiceOutliveTheOthers` in `write/intake`.

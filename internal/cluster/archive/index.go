@@ -119,7 +119,7 @@ func (a *archiver) tendIndexes(ctx context.Context) (worked bool, err error) {
 		a.reserved, a.reservedAt = a.log.Reserved, time.Now()
 	}
 	if a.merge != nil && a.merge.result.Name == a.reserved.Name {
-		return true, a.continueMerge(ctx)
+		return a.paced(&a.indexSetback, func() error { return a.continueMerge(ctx) })
 	}
 	a.merge = nil
 	if time.Since(a.listedAt) > sweepEvery && a.place() >= 0 {
@@ -142,7 +142,7 @@ func (a *archiver) tendIndexes(ctx context.Context) (worked bool, err error) {
 	case a.reserved.Name != "":
 		return true, a.commit(ctx, catalog.Change{RemoveIndexes: []string{a.reserved.Name}})
 	}
-	return true, a.rewrite(ctx, unindexed)
+	return a.paced(&a.indexSetback, func() error { return a.rewrite(ctx, unindexed) })
 }
 
 func (a *archiver) isReservedByAnother(inputs []*catalog.Index) bool {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,5 +87,40 @@ func TestFailedCommitsDoNotKeepTheRoomOfAnErasure(t *testing.T) {
 			return objtest.Works
 		})
 		w.expectErased("hunter2")
+	})
+}
+
+func TestAFullStoreIsSentLittle(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.archiveEach("first")
+		w.objects.LeaveRoom(4 << 10)
+		var uploads atomic.Int32
+		w.troubleAll(func(verb, name string) objtest.Outcome {
+			if verb == "create" && strings.Contains(name, "/segments/") {
+				uploads.Add(1)
+			}
+			return objtest.Works
+		})
+		w.save(w.newBatch(noise()[:20_000], 0), w.replicas...)
+		pass(uploadAfter + 10*time.Minute)
+		if status := w.replicas[0].current(); uploads.Load() > 40 || status.Err == nil {
+			w.t.Errorf("%d uploads in 10 minutes, and the error is %v", uploads.Load(), status.Err)
+		}
+		w.objects.LeaveRoom(2 << 20)
+		pass(3 * time.Minute)
+		if status := w.replicas[0].current(); status.Lines != 4 || status.Err != nil {
+			w.t.Errorf("with room, a replica says %+v", status)
+		}
+	})
+}
+
+func TestAFlushEndsTheWaitAfterFailedUploads(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.archiveEach("first")
+		w.objects.LeaveRoom(4 << 10)
+		w.save(w.newBatch(noise()[:20_000], 0), w.replicas...)
+		pass(uploadAfter + 5*time.Minute + time.Second)
+		w.objects.LeaveRoom(2 << 20)
+		w.must(w.replicas[0].flushAll())
 	})
 }

@@ -57,6 +57,8 @@ type upkeep struct {
 	uploadFailedAt map[int]time.Time
 	// refusals counts the commits of expire that have failed in a row.
 	refusals int
+	// These are for paced.
+	uploadSetback, trimSetback, indexSetback setback
 	// erasing is set inside forErasure, and erasureFailed after one that failed. gaveUpAt is for giveUpUndecided.
 	erasing, erasureFailed bool
 	gaveUpAt               time.Time
@@ -198,7 +200,7 @@ func (a *archiver) expire(ctx context.Context) (worked bool, err error) {
 	case !a.hasTurn("expire", a.place()):
 		return false, nil
 	case change.Remove == nil:
-		return true, a.rewrite(ctx, toTrim)
+		return a.paced(&a.trimSetback, func() error { return a.rewrite(ctx, toTrim) })
 	}
 	if a.refusals >= refusalsWhenFull && a.checkCharter(ctx) == nil {
 		if err := a.log.RemoveEarly(ctx, change.Remove); err != nil {

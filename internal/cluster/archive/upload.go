@@ -51,17 +51,22 @@ func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
 	if !a.hasTurn("upload", a.place()) {
 		return false, nil
 	}
+	return a.paced(&a.uploadSetback, func() error { return a.uploadSegment(ctx, snap.PartAt, all, list) })
+}
+
+// uploadSegment takes as many of a list as fit. all has every batch that waits.
+func (a *archiver) uploadSegment(ctx context.Context, partAt partFinder, all, list []pending) error {
 	entries := make([]segment.Entry, len(list))
 	for i, p := range list {
 		entries[i] = p.Entry
 	}
-	segments, taken, err := a.build(ctx, snap.PartAt, entries, maxUploadBytes)
+	segments, taken, err := a.build(ctx, partAt, entries, maxUploadBytes)
 	if err != nil {
-		return false, err
+		return err
 	}
 	change := maskOlder(list[:taken], segments)
 	change.SavedBefore = a.savedBefore(all, list[:taken])
-	return true, a.commit(ctx, change, segments...)
+	return a.commit(ctx, change, segments...)
 }
 
 // maskOlder returns the change that masks the older copies of some batches, which are now in the segments.

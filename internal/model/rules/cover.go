@@ -53,6 +53,7 @@ func (m *mask) spansApart(text string, headBytes int) []span {
 
 func (m *mask) cover(r *line.Record, headBytes int, selectors query.Fields) *cover {
 	c := &cover{message: m.spansApart(r.Message, headBytes), fields: make([][]span, len(r.Fields)), selectors: selectors, steps: leastSteps + stepsPerByte*r.Size()}
+	c.message = append(c.message, m.spansOfMembers(r.Message, headBytes)...)
 	var hit []value
 	var alone, paired [][]span // for each of hit
 	for v := range valuesOf(r) {
@@ -75,6 +76,7 @@ func (m *mask) cover(r *line.Record, headBytes int, selectors query.Fields) *cov
 		c.spreadToFields(views)
 		c.spreadToNames(m, views)
 	}
+	c.spreadToHexIDs(r.Fields, views)
 	c.spreadToCopiedFields(r.Fields)
 	return c
 }

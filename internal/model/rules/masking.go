@@ -80,7 +80,7 @@ func (run *Run) suspects(r *line.Record) bool {
 	names := func(name string) bool {
 		return slices.ContainsFunc(run.program.steps, func(s step) bool { return s.mask != nil && s.mask.mayName(name) })
 	}
-	return masks(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
+	return masks(r.Message) || len(r.Message) >= longBytes && names(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
 		return run.masked.answer(f.Value, masks) || run.masked.answer(f.Name, masks) ||
 			run.paired.answer(f.Name, names) || mayBeToken(f) || holdsValues(f) && names(f.Value) ||
 			pushed.IsHidden(f.Name) && pushed.HasNullKey(r, func(key string) bool { return run.masked.answer(key, masks) })

@@ -126,3 +126,40 @@ func TestAMaskedSecretReachesNoStoredByte(t *testing.T) {
 		}
 	})
 }
+
+func TestAMaskedTraceIDLeavesNoHexCopy(t *testing.T) {
+	const trace, span, traceInHex, spanInHex = "W4qlotLIcugyHPNzCNad8g==", "BRWBvzy1XBM=", "5b8aa5a2d2c872e8321cf37308d69df2", "051581bf3cb55c13"
+	layouts := []string{`{"msg":"kept","traceId":"@","spanId":"#"}`, `level=info msg=kept traceId=@ spanId=#`, `INFO kept traceId=@ spanId=#`, `INFO kept {"traceId":"@","spanId":"#"}`}
+	for mask, more := range map[string][]string{`traceId=\S+`: nil, `[A-Za-z0-9+/]{22}==`: {`INFO kept trace_id=@ span_id=#`}} {
+		g := newRuled(t, `rules: [{mask: '`+mask+`'}]`)
+		for _, layout := range append(more, layouts...) {
+			text := strings.NewReplacer("@", trace, "#", span).Replace(layout)
+			for _, by := range intaketest.Protocols {
+				g.post(t, by, by.Encode([]line.Record{{Time: 1799474400e9, Message: text}}))
+				if stored := fmt.Sprint(g.records); strings.Contains(stored, trace) || strings.Contains(stored, traceInHex) || !strings.Contains(stored, spanInHex) {
+					t.Errorf("under %s, %s by %s is stored as %s", mask, text, by.Name, stored)
+				}
+			}
+		}
+	}
+}
+
+func TestAMaskFindsAMemberOfALongLine(t *testing.T) {
+	const secrets = `"password":"hunter2","db": {"password" : "a \"hunter2\" b", "password":["hunter2",{"a":1}]},"password":77177,`
+	many := strings.Repeat(manyMembers, 1+line.MaxLineBytes/len(manyMembers))
+	filler := strings.Repeat("-", line.MaxLineBytes)
+	for name, text := range map[string]string{
+		"before many members": `{` + secrets + many + `"msg":"kept"}`,
+		"after many members":  `{` + many + secrets + `"msg":"kept"}`,
+		"behind a level":      `INFO got {"body":"` + filler + `",` + secrets + `"msg":"kept"}`,
+		"in a later piece":    `{"body":"` + strings.Repeat(filler, 9) + `",` + secrets + `"msg":"kept"}`,
+	} {
+		var stored strings.Builder
+		for _, r := range shipUnder(t, `rules: [{mask: 'password=("[^"]*"|\S+)'}]`, text) {
+			fmt.Fprint(&stored, r.Message, r.Fields)
+		}
+		if got := stored.String(); strings.Contains(got, "hunter2") || strings.Contains(got, "77177") || !strings.Contains(got, `"msg":"kept"}`) || len(got) < len(text)-len(secrets) {
+			t.Errorf("%s: %d bytes are stored, with %d secrets", name, len(got), strings.Count(got, "hunter2"))
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package rules
+
+import (
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+func maskedBehindFiller(t rapid.TB, expression, text string) string {
+	program, err := Compile([]Rule{{Mask: expression, With: new("*")}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	filler := strings.Repeat("-", longBytes)
+	r := line.Record{Message: filler + text}
+	program.NewRun().Apply(&r)
+	return strings.TrimPrefix(r.Message, filler)
+}
+
+func TestOnlyTheNamedMembersOfALongMessageAreMasked(t *testing.T) {
+	for text, want := range map[string]string{
+		`","pin":"a","user":"pin","n":1}`:       `","pin":"*","user":"pin","n":1}`,
+		`{"pin" : 12, "n":1}`:                   `{"pin" : *, "n":1}`,
+		`{"pin":[1,["a"],null,2],"n":[1]}`:      `{"pin":[*,["*"],null,*],"n":[1]}`,
+		`{"pin":[{"pin":1,"n":1}]}`:             `{"pin":[{"pin":*,"n":1}]}`,
+		`{"pin":{"n":1},"pin":"","pin":null}`:   `{"pin":{"n":1},"pin":"","pin":null}`,
+		`{"pin":"a\"b\\","n":"c"}`:              `{"pin":"*","n":"c"}`,
+		`{"log":"{\"pin\":\"a\",\"n\":\"b\"}"}`: `{"log":"{\"pin\":\"*\",\"n\":\"b\"}"}`,
+		`{"pins":"a","n":1,"pin":"cut`:          `{"pins":"a","n":1,"pin":"*`,
+	} {
+		if got := maskedBehindFiller(t, `pin=\S+`, text); got != want {
+			t.Errorf("%s becomes %s, want %s", text, got, want)
+		}
+	}
+}
+
+func TestMembersLieInOrderInAnyText(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tokens := rapid.SampledFrom([]string{`"pin":`, `"`, `\`, `[`, `]`, `{`, `,`, ` `, `:`, `é`, `1`})
+		text, end := strings.Join(rapid.SliceOf(tokens).Draw(t, "text"), ""), 0
+		eachMember(text, func(string) bool { return true }, func(v value) {
+			if v.start < end || !strings.HasPrefix(text[v.start:], v.text) {
+				t.Fatalf("%+v follows the offset %d", v, end)
+			}
+			end = v.start + len(v.text)
+		})
+	})
+}

@@ -8,6 +8,8 @@ State: open
 
 **Cause.** `ship` and the syslog port hold one piece at a time, and pass it on before the line's end has been read, or even written.
 
+**What was done.** A mask that names a field, as `password=\S+` does, [now finds that member in any piece](bug-mask-misses-member-of-long-line.md). A `match` still does not.
+
 **Left to try.** Have `ship` read a file's line twice, first for its short fields. A pipe or a connection would need the line on disk.
 
 **Test.** `TestARuleSeesAFieldFarIntoALine` in `internal/write/intake`.

@@ -17,6 +17,8 @@ Keeping both values, as `["acme","shop"]`, was built and run on a cluster. `tena
 - LogQL's `{tenant="acme"}` found nothing.
 - `stats count() by tenant` had a row for the array, and none for either tenant.
 
-**Left to try.** A name of its own for the header's value. One name cannot serve both.
+A third attempt let the header win only over pairs after prose, and kept theirs as `tenant_2`. Beside a gateway of 0.3.2, under a route for `tenant:shop`, a keyed request that went to both gateways was stored twice, in either order.
+
+**Left to try.** A name of its own for the header's value. One name cannot serve both. A word in a rule matches any field, so that too needs a new cluster version.
 
 **Test.** `TestNoTextReplacesATenant` in `internal/write/intake`.

@@ -17,10 +17,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After an upgrade, a keyed request that mentions an old date is refused beside a missing shard](bug-mentioned-date-stops-diverting.md)
 - [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
+- [A pino record with two of Python's names gets the next level up](bug-pino-record-on-python-scale.md)
 - [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [A retry is stored anew if all its lines went to a dataset that has been removed](bug-retry-revives-removed-dataset.md)
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
 - [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
+- [A rule misses the members of a record that is past the limits on fields](bug-rules-miss-members-past-limits.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
 - [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
@@ -232,6 +234,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two full disks leave a shard unwritable for good, beside empty nodes](bug-full-disk-stores-no-epoch.md)
 - [Writes do not resume after two disks fill, though there is room again](bug-full-disks-block-writes.md)
 - [A full store could not erase a delete](bug-full-store-cannot-erase.md)
+- [A full store was sent a segment every 3 seconds](bug-full-store-is-retried-heavily.md)
 - [A full store never dropped its expired lines](bug-full-store-keeps-expired-lines.md)
 - [Bytes that were garbled on their way from the store failed a later search](bug-garbled-download-fails-a-later-search.md)
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
@@ -357,6 +360,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A mask misses a copy beside a full stop or a slash](bug-mask-misses-copy-in-a-path.md)
 - [A masked value stays in the field `service`](bug-mask-misses-derived-service.md)
 - [A mask misses a member whose name a label has](bug-mask-misses-member-beside-label.md)
+- [A mask that names a field missed that member of a long line](bug-mask-misses-member-of-long-line.md)
 - [A mask missed text across two pieces of a very long line](bug-mask-misses-text-across-pieces.md)
 - [A mask that matches nothing renames empty fields](bug-mask-renames-empty-fields.md)
 - [A mask with a delimiter, or over a nested object, missed a record](bug-mask-with-delimiter-misses-record.md)
@@ -365,6 +369,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A masked field of equal value takes a stream's service](bug-masked-name-takes-pushed-service.md)
 - [Masking many names took cubic time](bug-masked-names-stall-ingest.md)
 - [After a delete and a new mask, a retry gives one line two texts](bug-masked-retry-after-delete-splits-text.md)
+- [A masked trace ID stayed in hex](bug-masked-trace-id-stays-in-hex.md)
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [Members never heard control's new addresses](bug-members-never-hear-controls-addresses.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)

@@ -109,3 +109,16 @@ func TestARetryOfAPieceCrossesTheUpgrade(t *testing.T) {
 		})
 	}
 }
+
+func TestARuleSeesAMemberPastTheLimits(t *testing.T) {
+	known.Bug(t, "bug-rules-miss-members-past-limits.md", func(t *testing.T) {
+		for _, text := range []string{
+			`{"msg":"x",` + manyMembers + `"path":"/healthz"}`,
+			`{"path":"/healthz",` + manyMembers + `"msg":"` + strings.Repeat("-", line.MaxLineBytes) + `"}`,
+		} {
+			if records := shipUnder(t, `rules: [{match: "path:=/healthz", drop: true}]`, text); len(records) > 0 {
+				t.Errorf("a record of %d bytes is stored", len(text))
+			}
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAPythonRecordIsReadOnItsOwnScale(t *testing.T) {
@@ -21,4 +22,13 @@ func TestAPythonRecordIsReadOnItsOwnScale(t *testing.T) {
 			t.Errorf("%s: the level goes from %s to %s, with the IDs %x", members, before, got, g.ids)
 		}
 	}
+}
+
+func TestAURLsPathIsNoSignOfPython(t *testing.T) {
+	known.Bug(t, "bug-pino-record-on-python-scale.md", func(t *testing.T) {
+		records := shipUnder(t, "rules: []", `{"time":"2027-01-05T10:00:00Z","level":50,"pid":1,"pathname":"/cart","processName":"web","msg":"x"}`)
+		if got, _ := records[0].Field("level"); got != "error" {
+			t.Errorf("the level is %s", got)
+		}
+	})
 }

@@ -1,0 +1,16 @@
+# A pino record with two of Python's names gets the next level up
+
+State: open
+
+**Found by** an independent test of [the fix for Python's levels](bug-python-record-on-pino-scale.md).
+
+**How it shows.** `{"level":50,"pid":1,"pathname":"/cart","processName":"web","msg":…}` is stored as `fatal`. `level_original` keeps the 50. pino's default `pid` and `hostname` together prevent it.
+
+**Cause.** Any two of Python's names choose its scale, and `pathname` is also a part of a URL.
+
+**What failed.** `pathname` was made to count only if it ends in `.py`. A batch's ID covers what the rules did with each line, so the level can change it.
+Beside a gateway of 0.3.2, under a route for `level:fatal`, a keyed request with one such record was sent to both gateways. All its other lines were stored twice, in either order.
+
+**Left to try.** The same change at a new cluster version, with the present reading kept for retries.
+
+**Test.** `TestAURLsPathIsNoSignOfPython` in `internal/write/intake`.

@@ -67,6 +67,9 @@ func TestAFilterAfterStatsFindsItsRowOrIsRefused(t *testing.T) {
 			"stats first(ms) as t by host | where t>500ms":                                             "whose unit is not known",
 			"rename level_original as level | stats count() by level | where level:critical":           "level:fatal",
 			"extract /(?P<level>critical)/ from level_original | where level:critical | stats count()": "level:fatal",
+			"stats count() as a, max(ms) as b by host | where a!=b":                                    "two columns",
+			"stats count(), max(ms) by host | where count() == max(ms)":                                "two",
+			"stats first(took) as a, last(took) as b | stats count() if (a=b)":                         "two columns",
 			"stats values(took) as t | where t>0.5":                                                    "has durations, such as 2s",
 			"stats max(time) as t | where t>1":                                                         "has times",
 			"stats last(took) as t by host | stats count() if (t>0.5)":                                 "has durations, such as 2s",
@@ -77,17 +80,18 @@ func TestAFilterAfterStatsFindsItsRowOrIsRefused(t *testing.T) {
 			r.refuses("stats", reason, "q", "* | "+q)
 		}
 		for q, rows := range map[string]int{
-			"stats last(took) as t by host | where t>500ms":                                           1,
-			"stats last(took) as t by host | where t>5s":                                              0,
-			"stats last(took) as t by host | where t>0.5 OR t>500ms":                                  1,
-			"stats last(mixed) as t by host | where t>9s":                                             0,
-			"stats last(mixed) as t by host | where t>9":                                              0,
-			"stats last(mixed) as t by host | where t>1s":                                             1,
-			"where host:b | stats last(took) as t | where t>1":                                        0,
-			"stats max(time) as t | math t as t | where t>1":                                          1,
-			"stats count() by level | where level:(critical OR fatal)":                                1,
-			"stats count() by level, level_original | where level:critical":                           1,
-			"stats count() by level_original | rename level_original as level | where level:critical": 1,
+			"stats last(took) as t by host | where t>500ms":                                               1,
+			"stats last(took) as t by host | where t>5s":                                                  0,
+			"stats last(took) as t by host | where t>0.5 OR t>500ms":                                      1,
+			"stats last(mixed) as t by host | where t>9s":                                                 0,
+			"stats last(mixed) as t by host | where t>9":                                                  0,
+			`stats count() as a by host | where host=a | stats count() as a, count() as b | where a!="b"`: 1,
+			"stats last(mixed) as t by host | where t>1s":                                                 1,
+			"where host:b | stats last(took) as t | where t>1":                                            0,
+			"stats max(time) as t | math t as t | where t>1":                                              1,
+			"stats count() by level | where level:(critical OR fatal)":                                    1,
+			"stats count() by level, level_original | where level:critical":                               1,
+			"stats count() by level_original | rename level_original as level | where level:critical":     1,
 		} {
 			if got := r.stats("q", "* | "+q); len(got.Rows) != rows {
 				t.Errorf("%s: %d rows, want %d", q, len(got.Rows), rows)

@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 )
@@ -30,6 +31,7 @@ func (p *parser) parseCondition(q *Query, start int) (*query.Node, error) {
 	}
 	for _, m := range p.mentions[known:] {
 		p.noteLostLevel(q, filter, m)
+		p.noteOtherColumn(q, m)
 		switch {
 		case q.Aggregate != nil:
 			if err := p.checkColumn(m.Name, m.Start); err != nil {
@@ -46,4 +48,22 @@ func (p *parser) parseCondition(q *Query, start int) (*query.Node, error) {
 		p.amounts = p.amounts[:amounts]
 	}
 	return p.respellAmounts(q, filter, offset)
+}
+
+// noteOtherColumn judges a filter on rows. In began!=ended, the name of a like column would be taken as text.
+func (p *parser) noteOtherColumn(q *Query, m mention) {
+	const message = "A filter cannot compare two columns. Compute their difference first, as in | math a - b as more. To test for this text, put it in quotes."
+	if q.Aggregate == nil {
+		return
+	}
+	like := q.Columns().Values
+	if !slices.Contains(like, m.Name) {
+		like = q.Columns().By
+	}
+	tail := p.src[m.End:m.termEnd]
+	value := strings.TrimLeft(tail, "!= \t")
+	isEquality := strings.Contains(strings.TrimSuffix(tail, value), "=")
+	if isEquality && value != m.Name && slices.Contains(like, value) && query.KindOf(value) == query.Untyped {
+		p.noteAmbiguity(m.termEnd-len(value), len(value), value, query.Quote(value), message)
+	}
 }

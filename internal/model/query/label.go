@@ -138,7 +138,7 @@ func (s *AsLabels) start(p *Pipeline) func(*line.Record) bool {
 			return !IsStoredLabel(f.Name) || len(only) > 0 && !only[f.Name]
 		})
 		o := &p.origins
-		o.heeded, o.set = len(s.Stream) > 0, o.set[:0]
+		o.heeded, o.set, o.named = len(s.Stream) > 0, o.set[:0], s.Stored
 		o.listed = o.listed && o.heeded
 		if !o.listed {
 			o.given = append(o.given[:0], s.Stream...)

@@ -19,6 +19,8 @@ type origins struct {
 	// listed says that the line has its given labels' names. Otherwise those of a stream are taken for them.
 	listed     bool
 	given, set []string
+	// named has the fields of the labels that the query names.
+	named []string
 	// allSet says that the line's fields have stood in for the members of its text.
 	allSet bool
 }
@@ -60,6 +62,15 @@ func (p *Pipeline) dropRead(r *line.Record, label string) {
 
 // standInMark, before a label's name, is a field that says that the message only stands in for that label. A later parser's value replaces it.
 const standInMark = scratchMark + "for "
+
+// MessageKeys are the usual keys whose value ingest takes for the message.
+var MessageKeys = []string{"log", "message", "msg"}
+
+// standIn gives a line its message as the label of one of those.
+func (p *Pipeline) standIn(r *line.Record, key string) {
+	p.addParsed(r, key, r.Message)
+	p.setLabel(r, standInMark+key, "true")
+}
 
 // addParsed gives a line a label from its text.
 func (p *Pipeline) addParsed(r *line.Record, label, value string) {

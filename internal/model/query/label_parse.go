@@ -12,7 +12,6 @@ import (
 
 func init() {
 	registerLineStage(func() LineStage { return new(JSONLabels) })
-	registerLineStage(func() LineStage { return new(LogfmtLabels) })
 	registerLineStage(func() LineStage { return new(RegexpLabels) })
 	registerLineStage(func() LineStage { return new(PatternLabels) })
 }
@@ -102,8 +101,7 @@ func (s *JSONLabels) readStored(p *Pipeline, r *line.Record) {
 		}
 		for _, key := range s.MessageKeys {
 			if p.label(r, key) == "" {
-				p.addParsed(r, key, r.Message)
-				p.setLabel(r, standInMark+key, "true")
+				p.standIn(r, key)
 			}
 		}
 	}
@@ -167,74 +165,6 @@ func valueAt(j *scan.JSON, path []string) string {
 		}
 	}
 	return ""
-}
-
-// LogfmtLabels makes labels of the key=value pairs of the message: all, or else the Picks. Of a repeated key, the first value counts.
-type LogfmtLabels struct {
-	labelParser
-	Picks []Pick
-	// Strict stops with an error at a malformed pair, which is otherwise passed over.
-	Strict bool
-}
-
-func (*LogfmtLabels) kind() string     { return "logfmt_labels" }
-func (s *LogfmtLabels) String() string { return s.kind() }
-func (s *LogfmtLabels) walk(c *codec) {
-	walkPicks(c, &s.Picks)
-	pb.Bool(c.Codec, 3, &s.Strict)
-}
-
-func (s *LogfmtLabels) start(p *Pipeline) func(*line.Record) bool {
-	var seen []string
-	return p.reading(MessageField, func(r *line.Record, text string) {
-		for _, pick := range s.Picks {
-			p.dropRead(r, pick.Label)
-		}
-		for seen = seen[:0]; text != "" && len(seen) < maxStageFields; {
-			key, value, rest, ok := cutLogfmtPair(text)
-			text = rest
-			if !ok && s.Strict {
-				p.failLine(r, "LogfmtParserErr", "the line is not valid logfmt")
-				return
-			}
-			p.meter.Spend(len(seen))
-			if !ok || value == "" || slices.Contains(seen, key) {
-				continue
-			}
-			seen = append(seen, key)
-			if len(s.Picks) == 0 {
-				p.addParsed(r, LabelName(key), value)
-			}
-			for _, pick := range s.Picks {
-				if pick.Path[0] == key {
-					p.addParsed(r, pick.Label, value)
-				}
-			}
-		}
-	})
-}
-
-// cutLogfmtPair reads a key, and its value if it has one.
-func cutLogfmtPair(text string) (key, value, rest string, ok bool) {
-	isSpace := func(r rune) bool { return r <= ' ' }
-	text = strings.TrimLeftFunc(text, isSpace)
-	end := strings.IndexFunc(text, isSpace)
-	if end < 0 {
-		end = len(text)
-	}
-	key, value, paired := strings.Cut(text[:end], "=")
-	ok = (key != "" || !paired) && !strings.Contains(key, `"`)
-	if !ok || !strings.HasPrefix(value, `"`) {
-		return key, value, text[end:], ok && !strings.ContainsAny(value, `="`)
-	}
-	for end = len(key) + 2; end < len(text) && text[end] != '"'; end++ {
-		if text[end] == '\\' {
-			end++
-		}
-	}
-	end = min(end+1, len(text))
-	value, err := strconv.Unquote(text[len(key)+1 : end])
-	return key, value, text[end:], err == nil
 }
 
 // RegexpLabels makes a label of each named group, in the first match of a Regexp leaf in the message, colour codes and all.

@@ -29,6 +29,7 @@ func (*AsPushed) start(p *Pipeline) func(*line.Record) bool {
 			r.Message, p.knowsText = pushed.Text(r, &text)
 			p.takePushedLabels(r)
 		}
+		p.storedMessage = r.Message
 		p.meter.Spend(len(r.Message))
 		return true
 	}

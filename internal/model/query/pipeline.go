@@ -39,7 +39,9 @@ type Pipeline struct {
 	size int
 	// knowsText says that AsPushed has found the text of the current line.
 	knowsText bool
-	origins   origins
+	// storedMessage is that line's text before any stage rewrote it.
+	storedMessage string
+	origins       origins
 	// order is the current line's place, as the sort stages have given it.
 	order []byte
 }

@@ -103,9 +103,6 @@ func (b *builder) addFilter(n *query.Node, ofStoredLine bool) {
 	}
 }
 
-// messageKeys are the usual members that ingest takes for the message.
-var messageKeys = []string{"log", "message", "msg"}
-
 func (b *builder) addChange(change query.LineStage, named []string) {
 	switch s := change.(type) {
 	case *query.DropLabels: // Grafana adds this one to each volume chart.
@@ -113,7 +110,7 @@ func (b *builder) addChange(change query.LineStage, named []string) {
 			return
 		}
 	case *query.JSONLabels:
-		keys := slices.DeleteFunc(slices.Clone(messageKeys), func(key string) bool { return !slices.Contains(named, key) })
+		keys := slices.DeleteFunc(slices.Clone(query.MessageKeys), func(key string) bool { return !slices.Contains(named, key) })
 		change = &query.JSONLabels{Picks: s.Picks, MessageKeys: keys, Clashes: clashesAmong(named)}
 	case *query.Decolorize:
 		b.changedText = true

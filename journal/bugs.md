@@ -316,6 +316,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)
 - [Under "Live", the chart and the fields go by one machine's clock](bug-live-chart-goes-by-the-date-header.md)
 - [A green "Live" lacks lines](bug-live-misses-lines.md)
+- [LogQL's `logfmt` with names found nothing in shipped lines](bug-logfmt-names-miss-shipped-pairs.md)
 - [`| logfmt` runs a value on past a newline](bug-logfmt-stage-runs-past-newline.md)
 - [A Python logger named `alert` makes every line fatal](bug-logger-is-the-level.md)
 - [LogQL reads `a, b or c` otherwise than Loki's grammar](bug-logql-comma-before-or.md)
@@ -870,6 +871,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [An upload that landed over 2 minutes late could follow "erased"](bug-very-late-upload-follows-erasure.md)
 - [Some filters after `stats` found nothing](bug-where-after-stats-finds-nothing.md)
 - [The stages after `stats` heed neither the deadline nor a client that has left](bug-where-after-stats-passes-deadline.md)
+- [Two columns were compared as a column and some text](bug-where-equal-columns-is-silent.md)
 - ["Whole trace" drops the query's stage if the clicked line also stores the field](bug-whole-trace-drops-a-stage.md)
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
 - [A node that has lost its map crashes when it hears a witness](bug-witness-wakes-a-node-with-no-map.md)

@@ -23,7 +23,11 @@ asked for again, up to three times.
 A connection also remembers every batch that it has shown, the older ones in a Bloom filter of 128 KiB (`seen.go`). A batch that is not among them is new, with no need for any log, unless an earlier connection forgot its timestamp.
 That covers losses, expiry, `hot` and missing shards alike.
 
-**What remains.** A batch is still in doubt if it is dated among those that the tail showed before it last reconnected, which the Go client does every 10 minutes. So is one that the filter mistakes: 3% after 100,000 batches.
+A gateway keeps that filter for its last 64 connections (`reconnect.go`), and the cursor names the connection. So a tail that resumes there, as the Go client does every 10 minutes, still knows the connection before.
+On real processes, with a retention of 30 s, a tail showed 1,500 batches and reconnected, and 20 late lines came. It showed all 20. Through a gateway of 0.3.2 it showed none, under a gap.
+Going on with one filter was not built: it would fill up, and then clear fewer batches than a fresh one. A cursor alone cannot name the memory, since two tails may have the same one.
+
+**What remains.** A batch is still in doubt if it is dated among those that the tail showed before its last two connections, or before it moved to another gateway, or its gateway restarted or dropped the filter. So is one that the filter mistakes: 3% after 100,000 batches.
 For those there is a gap where nobody can tell:
 
 - After a loss or an expiry, the first copy may be gone from every log. No fix is possible then. A cursor has 150 KB, so among the sets of a million batches that a tail may have shown,
@@ -47,7 +51,9 @@ reaches the home later, as `TestLateRetryIsNotRepeated` shows.
 
 **Cost.** Two new messages, `FindPassed` and `FoundPassed`, and a span in the cursor for each stand-in. A round with a doubtful batch takes a second round trip,
 or up to 900 ms more if a shard that is asked is silent. Other rounds ask nothing more.
+The kept filters take up to 8 MiB on a gateway, and a resumed tail holds on to one. A cursor that has forgotten batches is about 15 bytes longer.
 
 **Test.** In `internal/read/explore`: `TestABusyTailShowsLateDivertedLines`, `TestAnInquiryRepeatsNothing`, `TestATailWaitsALittleForAnInquiry` and
 `TestEachBatchIsShownOrAnnounced`. `TestABusyTailShowsLateLinesAfterALoss`, `TestABusyTailShowsALineThatIsLaterThanHot` and `TestEachBatchIsShownOrAnnouncedOverLongConnectionsAndALoss` keep a connection.
+`TestATailThatReconnectsToItsGatewayShowsLateLinesAfterALoss` and `TestEachBatchIsShownOrAnnouncedOverReconnectionsAndALoss` resume at one gateway.
 `TestAResumedBusyTailShowsLateLinesAfterALoss` and `TestAResumedBusyTailShowsALineThatIsLaterThanHot` are expected to fail.

@@ -18,7 +18,8 @@ import (
 //	    | forgotten | (position, first, last, kind*, at*, lead*)...
 //	    | shown | (tag, time, flags*, position)...
 //	| for each batch that was shown in part: tag*, next*
-//	| for the reader and each dataset: earlyTag + early*, CRC-32 of its name* | with none, unless early is 0: earlyTag + early*, 0*
+//	| if any shown batch is forgotten: connectionTag + connection*, 0*
+//	| for the reader and each dataset: earlyTag + early*, CRC-32 of its name* | with none, after a connection or unless early is 0: earlyTag + early*, 0*
 //
 // A position is an incarnation and an offset in its log. Incarnations are XORed with the
 // one before, and positions and times are signed distances from the one before.
@@ -29,6 +30,8 @@ const (
 	maxLead       = 62
 	// earlyTag is above every batch's tag. Clients keep cursors across upgrades, so the layout stays.
 	earlyTag = 1 << 50
+	// Releases before 0.3.3 take a connection for an early, which the next then replaces.
+	connectionTag = 1 << 63
 
 	// With sameLog, the position's incarnation is that of the one before, and is left out.
 	isSettled, sameLog, isDiverted, flagBits = 1, 2, 2, 2
@@ -97,10 +100,14 @@ func (p *progress) cursor(query string) string {
 	for _, begun := range p.begun {
 		put(begun.Tag, uint64(begun.Next))
 	}
+	named := p.connection != 0 && p.hasForgotten()
+	if named {
+		put(connectionTag+p.connection, 0)
+	}
 	for _, sum := range p.datasets {
 		put(earlyTag+uint64(p.early), uint64(sum))
 	}
-	if p.early > 0 && len(p.datasets) == 0 {
+	if (named || p.early > 0) && len(p.datasets) == 0 {
 		put(earlyTag+uint64(p.early), 0)
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
@@ -192,6 +199,8 @@ func parseCursor(text, query string) (*progress, error) {
 	for ok && len(b) > 0 {
 		if begun := (msg.BegunBatch{Tag: get(), Next: uint32(get())}); begun.Tag < earlyTag {
 			p.begun = append(p.begun, begun)
+		} else if begun.Tag >= connectionTag {
+			p.connection = begun.Tag - connectionTag
 		} else {
 			p.early = int64(begun.Tag % earlyTag)
 			if begun.Next != 0 {

@@ -409,7 +409,12 @@ func TestThePresentPassesBetweenTwoWrongClocks(t *testing.T) {
 // besideASteadyClock follows one sender of 150 batches a second, whose clock is ahead, until
 // the present is well into its timestamps. Then lines on time are diverted, and so is a retry.
 func besideASteadyClock(t *testing.T, ahead time.Duration, homeAnswers, connected bool) {
-	p, now := &progress{shards: make([]shardProgress, 2)}, int64(1.8e12)
+	besideASteadyClockAfter(t, ahead, homeAnswers, connected, func(p *progress) *progress { return p })
+}
+
+// besideASteadyClockAfter does something to the tail, once it has shown that sender's batches.
+func besideASteadyClockAfter(t *testing.T, ahead time.Duration, homeAnswers, connected bool, change func(*progress) *progress) {
+	p, now := &progress{shards: make([]shardProgress, 2), connection: 1}, int64(1.8e12)
 	const perSecond = 150
 	var pos line.Pos
 	var sent []msg.TailedBatch
@@ -428,6 +433,7 @@ func besideASteadyClock(t *testing.T, ahead time.Duration, homeAnswers, connecte
 			t.Fatalf("%d batches are listed", listed)
 		}
 	}
+	p = change(p)
 	home := func(_ line.ShardID, m *msg.FindPassed) msg.Reply {
 		if !homeAnswers {
 			return nil

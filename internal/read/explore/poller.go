@@ -43,6 +43,7 @@ type pollers struct {
 	service *search.Service
 	// wideRounds is a semaphore, with an element for each wide round under way.
 	wideRounds chan struct{}
+	ended      endedConnections
 
 	mu         sync.Mutex
 	byDatasets map[line.DatasetList]*poller

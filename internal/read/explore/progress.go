@@ -49,6 +49,8 @@ type progress struct {
 	begun []msg.BegunBatch
 	// datasets has the CRC-32 of the name of each dataset that the tail follows, after that of a slash and its reader's name.
 	datasets []uint32
+	// connection, unless 0, names the one whose seen knows of every batch that was shown.
+	connection uint64
 	// The rest is not part of the cursor.
 	seen   seen
 	strays shardmap.Strays

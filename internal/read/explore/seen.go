@@ -24,6 +24,8 @@ type seen struct {
 	oldest       *[filterBits / 64]uint64
 	// unknown has each shard's spans of the batches that earlier connections showed and forgot.
 	unknown map[line.ShardID][]msg.Forgotten
+	// earlier, if set, is what the last of those connections remembered. Nothing changes it.
+	earlier *seen
 }
 
 // resume takes over what a cursor knows.
@@ -45,15 +47,15 @@ func (s *seen) resume(shards []shardProgress) {
 func (s *seen) add(tag uint64) bool {
 	had := s.has(tag)
 	if s.newer == nil || len(s.newer) >= seenBatches {
-		s.fileOlder()
+		s.file(s.older)
 		s.newer, s.older = map[uint64]struct{}{}, s.newer
 	}
 	s.newer[tag] = struct{}{}
 	return !had
 }
 
-func (s *seen) fileOlder() {
-	for tag := range s.older {
+func (s *seen) file(tags map[uint64]struct{}) {
+	for tag := range tags {
 		if s.oldest == nil {
 			s.oldest = new([filterBits / 64]uint64)
 		}
@@ -82,5 +84,6 @@ func (s *seen) mayHave(home line.ShardID, b *msg.TailedBatch) bool {
 	for _, bit := range bitsOf(tag) {
 		filed = filed && s.oldest[bit/64]&(1<<(bit%64)) != 0
 	}
-	return filed || s.has(tag) || slices.ContainsFunc(s.unknown[home], func(f msg.Forgotten) bool { return f.Covers(b) })
+	unknown := slices.ContainsFunc(s.unknown[home], func(f msg.Forgotten) bool { return f.Covers(b) })
+	return filed || s.has(tag) || unknown && (s.earlier == nil || s.earlier.mayHave(home, b))
 }

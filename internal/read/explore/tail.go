@@ -115,7 +115,10 @@ func serveTail(c *search.Call, all *pollers) (err error) {
 	if err := c.Admit(leastBacklogBytes+pollBytes, true); err != nil {
 		return err
 	}
-	if err := t.follow(); err != nil && !errors.Is(err, errOtherDatasets) {
+	all.ended.begin(t.progress)
+	err = t.follow()
+	all.ended.end(t.progress) // before the summary, on which a client reconnects
+	if err != nil && !errors.Is(err, errOtherDatasets) {
 		return err
 	}
 	summary := c.Fanout.Summary(math.MaxInt64, func(shard line.ShardID) string {

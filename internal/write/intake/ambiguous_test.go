@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
@@ -55,6 +56,14 @@ func TestTheSendingSettlesALoneLiveLine(t *testing.T) {
 	} {
 		expectAtTen(t, "2027-01-05T10:05:00Z", text)
 	}
+}
+
+func TestALiveLineInARareZoneIsOnTime(t *testing.T) {
+	known.Bug(t, "bug-unknown-zone-name-is-utc.md", func(t *testing.T) {
+		for _, text := range []string{`{"time":"2027-01-05 07:00:00 BRT"}`, "Tue Jan 05 17:00:00 ICT 2027 ERROR down"} {
+			expectAtTen(t, "2027-01-05T10:05:00Z", text)
+		}
+	})
 }
 
 func TestNeighboursSettleAnOldLine(t *testing.T) {

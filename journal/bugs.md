@@ -27,6 +27,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
 - [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
+- [A time in `BRT`, `ICT` and some other zones is stored hours off](bug-unknown-zone-name-is-utc.md)
 - [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
 - [A level that a stage unpacks loses its word](bug-unpacked-level-loses-its-word.md)
 

@@ -11,4 +11,7 @@ The same goes for an acknowledged first try on nodes that were given up with `ac
 
 **Why it is left.** Waiting for a dropped node would refuse keyed requests for as long as it is dead, which may be for good. A fix needs the members to remember each no, and a returning node to give up the batches that they have denied.
 
+**Options that were worked through, and not built.** A returning node could discard the batches that no member has, if they are from before a change. But those may be the only copies of acknowledged lines, after two disks went back.
+A gateway could ask the retired members too. That helps only if the node is back by the retry, and a dead one is the case at hand. Both leave the choice between a repeat and a loss, and the repeat is the safe one.
+
 **Test.** `TestAFirstTryOnANodeThatWasDroppedIsNotRepeated` in `write/intake` is expected to fail.

@@ -13,6 +13,8 @@ So replicas still only compare arrivals with a horizon that never falls. Segment
 
 **Cost.** An arrival is kept to the second. `hot` counts from the removal for such lines. The name must be added again under cluster version 5, and not while control awaits nodes after a recovery: otherwise the lines arrive anew, as `restore` says.
 
+**A wrong guess** was that a gateway which had missed the name's return could date a line in the prelude. One that has heard of the removal sends the dataset nothing, and a removal raises the rules' revision, by which nodes refuse one that has not.
+
 **Options.** A new number for each use of a name would have to be mapped in queries, backups, the archive and the records of deletes, which cannot change. Lowering the horizon would let a node that was away bring the old lines back.
 Refusing the name would stop an operator from clearing away a restore and making it again.
 

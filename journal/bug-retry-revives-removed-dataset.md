@@ -10,4 +10,13 @@ State: open
 
 **Why it is left.** The cluster looks the same as if the first try had never come. Going by the lines' dates would drop backlogs that were never stored. A fix needs each removal to keep the IDs of its batches, as a delete's record does.
 
+**Options that were worked through, and not built.**
+
+| option | drawback |
+| --- | --- |
+| Count a removed dataset's batches until they are erased | That takes moments, so the answer would depend on a race |
+| Make a delete of the dataset's lines at each removal | A record has at most 100,000 batches, a cluster takes 1,000 records, and a delete needs every shard |
+| Refuse each keyed request that is dated before the removal and would have led there | It refuses the backlog of every sender that was moved off the dataset, which is the usual case |
+| Have nodes keep the IDs | Repairs, backups and the archive would have to carry them, which members of 0.3.2 do not |
+
 **Test.** `TestARetryRevivesNoLinesOfARemovedDataset` in `write/intake` is expected to fail.

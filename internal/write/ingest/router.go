@@ -302,7 +302,7 @@ func (r *Router) advance(now time.Duration, f *flight) {
 	f.write.Since = r.layout.StandsSince(&f.write.Batch)
 	f.down = !r.viable(f)
 	if f.down && r.noteOutage(now, f.write.Shard) >= divertAfter {
-		if standIn, ok := r.nextUp(now, firstStandIn(f, r.layout.Written())); ok && standIn != f.write.Shard {
+		if standIn, ok := r.nextUp(now, firstStandIn(f.write.Batch.ID, f.write.Shard, r.layout.Written())); ok && standIn != f.write.Shard {
 			r.divert(f, standIn)
 		}
 	}
@@ -331,9 +331,9 @@ func (r *Router) divert(f *flight, standIn line.ShardID) {
 }
 
 // firstStandIn spreads a dead shard's batches over all the others. A retry on any gateway starts at the same one.
-func firstStandIn(f *flight, shards int) line.ShardID {
+func firstStandIn(batch line.BatchID, dead line.ShardID, shards int) line.ShardID {
 	others := uint64(max(shards-1, 1))
-	return f.write.Shard + 1 + line.ShardID(xxh3.HashSeed(f.write.Batch.ID[:], 1)%others)
+	return dead + 1 + line.ShardID(xxh3.HashSeed(batch[:], 1)%others)
 }
 
 // viable reports whether f's shard may yet give it confirmations from two machines.

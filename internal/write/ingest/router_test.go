@@ -203,8 +203,7 @@ func TestADeadShardsBatchesAreSpreadOverTheOthers(t *testing.T) {
 	const shards, home, batches = 5, 2, 4000
 	var taken [shards]int
 	for i := range batches {
-		f := &flight{write: msg.Write{Shard: home, Batch: line.Batch{BatchRef: line.BatchRef{ID: line.BatchID{byte(i), byte(i >> 8)}}}}}
-		taken[firstStandIn(f, shards)%shards]++
+		taken[firstStandIn(line.BatchID{byte(i), byte(i >> 8)}, home, shards)%shards]++
 	}
 	for shard, n := range taken {
 		if shard == home && n > 0 || shard != home && n < batches/shards {

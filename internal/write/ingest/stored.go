@@ -127,8 +127,8 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	return Absent, nil
 }
 
-// IsIntact reports whether each batch of a keyed request is at its home, and untouched by so many deletes. Once a replica
-// has shown a batch and lacked a delete, it waits, and returns ErrDeleteSpreads if ctx ends. In any other doubt it soon says no.
+// IsIntact reports whether each batch of a keyed request is at its home or its first stand-in, and untouched by so many deletes.
+// Once a replica has shown a batch and lacked a delete, it waits, and returns ErrDeleteSpreads if ctx ends. In any other doubt it soon says no.
 func (w *Writer) IsIntact(ctx context.Context, req Request, deletes int) (intact bool, _ error) {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -137,8 +137,11 @@ func (w *Writer) IsIntact(ctx context.Context, req Request, deletes int) (intact
 	sight := w.sightOf(settings.Revision{}, 0)
 	for b := range req.cut(line.BatchID{}) {
 		home, _ := sight.layout.HomeOf(b.BatchRef)
-		question := &inquiry{AskHeld: msg.AskHeld{Shard: home, Refs: []line.BatchRef{b.BatchRef}, Intact: deletes}, patience: patience}
-		intact = sight.reaches(home) && w.askShard(asking, question).found()
+		standIn := firstStandIn(b.ID, home, sight.layout.Written()) % line.ShardID(sight.layout.Written())
+		intact = slices.ContainsFunc(slices.Compact([]line.ShardID{home, standIn}), func(shard line.ShardID) bool {
+			question := &inquiry{AskHeld: msg.AskHeld{Shard: shard, Refs: []line.BatchRef{b.BatchRef}, Intact: deletes}, patience: patience}
+			return sight.reaches(shard) && w.askShard(asking, question).found()
+		})
 		if !intact && ctx.Err() != nil {
 			return false, ErrDeleteSpreads
 		} else if !intact {

@@ -97,6 +97,9 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 			}
 		}
 	}
+	if stored != nil && begun == nil && len(chosen.left) < len(stored.left) { // If that is stored too, there is less to make up for.
+		stored, err = s.firstStored(ctx, book, []division{*stored, chosen}, present)
+	}
 	switch {
 	case err != nil:
 		return division{}, err
@@ -179,13 +182,15 @@ func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, pres
 	return others
 }
 
-// outranks prefers a division that has been begun, then one that drops fewer lines, and then one that has been shown to be this sender's.
+// outranks prefers a division that has been begun, then one that drops fewer lines, and then the one with the better sign of being this sender's.
 func (d division) outranks(other *division) bool {
 	switch {
 	case d.begun != other.begun:
 		return d.begun
 	case len(d.left) != len(other.left):
 		return len(d.left) < len(other.left)
+	case d.hasOwnMark != other.hasOwnMark:
+		return d.hasOwnMark
 	}
 	return d.request.Whose != nil && other.request.Whose == nil
 }
@@ -193,37 +198,61 @@ func (d division) outranks(other *division) bool {
 // rivalWait is how long a division that is stored waits to hear of the others.
 const rivalWait = 200 * time.Millisecond
 
-// firstStored returns a division of which some batch is stored, or nil. Equal requests of two senders may have left
-// several: it takes the latest that no other outranks.
+// bestOf returns the first of some stored divisions that no other outranks.
+func (s *Service) bestOf(ctx context.Context, stored []division) *division {
+	best := &stored[0]
+	if len(stored) == 1 {
+		return best
+	}
+	ctx, cancel := context.WithTimeout(ctx, rivalWait)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i, d := range stored {
+		asking.Go(func() {
+			d.request.Whose, d.request.PresumesOwn = markTest(d.request.Mark), false
+			found, _ := s.config.Stored(ctx, d.request, d.end) // Any of them will do if this fails.
+			stored[i].hasOwnMark = found == ingest.Present
+		})
+	}
+	asking.Wait()
+	for i := range stored {
+		if stored[i].outranks(best) {
+			best = &stored[i]
+		}
+	}
+	return best
+}
+
+// firstStored returns a division of which some batch is stored, or nil. Equal requests of two senders may have left several.
 // If the present one is not stored either, it returns one that has expired, since only its own batches can replace those that searches still show.
 // Failing that, a batch that may be another sender's gives errUnattributed.
 func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []division, present division) (expired *division, err error) {
 	if len(divisions) == 0 {
 		return nil, nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	searching, cancel := context.WithCancel(ctx)
 	defer cancel()
 	found, failures := make([]ingest.Evidence, len(divisions)), make([]error, len(divisions))
 	var asking sync.WaitGroup
 	for i, d := range divisions {
 		asking.Go(func() {
-			found[i], failures[i] = s.config.Stored(ctx, d.request, d.end)
+			found[i], failures[i] = s.config.Stored(searching, d.request, d.end)
 			if found[i] == ingest.Present {
 				time.AfterFunc(rivalWait, cancel)
 			}
 		})
 	}
 	asking.Wait()
-	var stored *division
+	var stored []division
 	for i, d := range divisions {
-		if found[i] == ingest.Present && (stored == nil || d.outranks(stored)) {
-			stored = &d
+		if found[i] == ingest.Present {
+			stored = append(stored, d)
 		} else if found[i] == ingest.Expired && !slices.ContainsFunc(d.request.AllParts(), book.isRemoved) {
 			expired = cmp.Or(expired, &d)
 		}
 	}
-	if stored != nil {
-		return stored, nil
+	if len(stored) > 0 {
+		return s.bestOf(ctx, stored), nil
 	}
 	err = cmp.Or(failures...)
 	if err != nil || expired == nil && !slices.Contains(found, ingest.Unattributed) {

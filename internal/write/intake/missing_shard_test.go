@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // sendUnderKeys sends a request under each of 8 keys, and returns how many of those were saved.
@@ -177,6 +179,45 @@ func TestADeletesListIsHeardWhileTheHomeIsMissing(t *testing.T) {
 		saved := sendUnderKeys(r, w.gateways[0])
 		if saved != 8 || !maps.EqualFunc(lost, w.stored(), func(_, _ line.Batch) bool { return true }) {
 			t.Errorf("%d of 8 retries are saved, and not all under the IDs that the delete lists", saved)
+		}
+	})
+}
+
+// retryAcrossADelete sends a precise request while some of three shards are missing, and again after a delete of other lines.
+func retryAcrossADelete(t *testing.T, missing ...int) {
+	batches := inShards(t, 3, "precise", func(w *retryWorld, r *modelRequest) {
+		for _, shard := range missing {
+			w.setMissing(shard, true)
+		}
+		time.Sleep(10 * time.Second)
+		r.send(w.gateways[0])
+		for _, replica := range w.replicas {
+			w.mu.Lock()
+			replica.unread = nil
+			w.mu.Unlock()
+			replica.setPaused(false)
+		}
+		time.Sleep(10 * time.Second)
+		w.latest = w.latest.Clone()
+		w.latest.Deletions = []shardmap.Deletion{{ID: deletion.ID{1}, At: time.Now().UnixNano(), Lines: 1, Bytes: 1}}
+		w.settle()
+		r.send(w.gateways[1])
+	})
+	if batches != 1 {
+		t.Errorf("with shards %v missing, the request makes %d batches", missing, batches)
+	}
+}
+
+func TestAPreciseRetryOfADivertedRequestCrossesADelete(t *testing.T) {
+	for missing := range 3 {
+		retryAcrossADelete(t, missing)
+	}
+}
+
+func TestAPreciseRetryOfARequestThatPassedItsStandInCrossesADelete(t *testing.T) {
+	known.Bug(t, "bug-far-first-try-crosses-delete.md", func(t *testing.T) {
+		for missing := range 3 {
+			retryAcrossADelete(t, missing, (missing+1)%3)
 		}
 	})
 }

@@ -89,6 +89,8 @@ type division struct {
 	earlier bool
 	// begun says that this gateway has sent some of its batches.
 	begun bool
+	// hasOwnMark says that it is stored with the very mark that this sender would give it.
+	hasOwnMark bool
 }
 
 func (d division) sameBatches(other division) bool {

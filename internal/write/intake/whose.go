@@ -83,6 +83,16 @@ func (b *rulebook) ownTest(f, present form, tries []division) func(own, stored [
 	}
 }
 
+// markTest returns a Whose that wants just one mark, or none if that is empty.
+func markTest(mark line.Field) func(own, stored []line.Record, arrival int64) ingest.Owner {
+	return func(_, stored []line.Record, _ int64) ingest.Owner {
+		if via, _ := stored[0].Field(pushed.ViaField); via == mark.Value {
+			return ingest.ThisSender
+		}
+		return ingest.AnotherSender
+	}
+}
+
 // datasetBy returns where an alias or a role in a mark leads now, or "".
 func (b *rulebook) datasetBy(name string) string {
 	access, named := settings.AccessOf(b.settings, name), naming{}

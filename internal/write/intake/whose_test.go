@@ -130,3 +130,40 @@ func TestAStreamShowsWhoseADeletedBatchIs(t *testing.T) {
 		})
 	}
 }
+
+func TestARetryLeavesTheMarkOfAnotherSenderInItsDataset(t *testing.T) {
+	batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		send := func(sender modelSender) {
+			r.from(sender).send(w.gateways[0])
+			time.Sleep(time.Minute)
+		}
+		w.change("datasets: {a: {}, b: {}}\nroles: {sender: {write: [b]}}")
+		send(modelSender{parameter: "a"})
+		w.change("rules: [{mask: card}]")
+		time.Sleep(time.Second)
+		w.change("roles: {sender: {write: [a]}}")
+		send(modelSender{asRole: true})
+		w.change("roles: {sender: {write: [b]}}\nrules: [{match: noise, drop: true}]")
+		send(modelSender{parameter: "a"})
+		send(modelSender{asRole: true})
+	})
+	if batches != 2 {
+		t.Errorf("two senders make %d batches", batches)
+	}
+}
+
+func TestARetryThatIsStoredWholeByThePresentRulesMakesUpForNothing(t *testing.T) {
+	batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.change("datasets: {a: {}, b: {}}\nroles: {sender: {write: [b]}}")
+		r.from(modelSender{parameter: "a"}).send(w.gateways[0])
+		w.change("rules: [{match: noise, drop: true}]")
+		time.Sleep(time.Second)
+		w.change("roles: {sender: {write: [a]}}")
+		r.from(modelSender{asRole: true}).send(w.gateways[0])
+		w.change("rules: []")
+		r.from(modelSender{parameter: "a"}).send(w.gateways[0])
+	})
+	if batches != 2 {
+		t.Errorf("two senders make %d batches", batches)
+	}
+}

@@ -10,6 +10,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A change of rules beside a missing shard refuses keyed writes](bug-change-beside-missing-shard-stops-diverting.md)
 - [Cold lines cannot be given up with a store that never answers](bug-dead-store-with-cold-lines-cannot-be-left.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
+- [A precise retry is stored twice across a delete, if its first try is hard to find](bug-far-first-try-crosses-delete.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
@@ -191,6 +192,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Two nodes that start once before their disks are mounted strand the shard](bug-disks-mounted-late.md)
 - [A distant gateway's samples of the clocks wander, and a search lacks a line that was just saved](bug-distant-samples-wander.md)
 - [Lines whose field names seldom repeat run every replica out of memory](bug-distinct-names-kill-nodes.md)
+- [A precise retry whose first try was diverted is stored twice after a delete of other lines](bug-diverted-precise-retry-crosses-delete.md)
 - [After a loss, answers about later times are complete without the lost lines](bug-doubt-misses-lines-dated-ahead.md)
 - [Searches stay partial after the retention has passed a restore](bug-doubt-outlives-retention.md)
 - [A drain moves a shard to nodes that still refuse searches](bug-drain-outruns-delete-records.md)

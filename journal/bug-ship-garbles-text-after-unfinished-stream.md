@@ -18,7 +18,7 @@ the other decoders do not say what kind of block they are in, and without that t
 | --- | --- |
 | the writer stays, and sends the next lines of the archive's file | it dies, and a new writer sends those lines |
 
-**Safe behaviour.** No run continues another's packed stream. It sends what the spool unpacks to, and marks the last line if that is cut. It then looks into the pipe without reading it.
+**Safe behaviour.** No run continues another's packed stream, [unless it is compressed and has the same writers](bug-ship-refuses-same-writers-gzip.md). It sends what the spool unpacks to, and marks the last line if that is cut. It then looks into the pipe without reading it.
 It goes on if a packed format begins there, or plain lines do and the old stream was no unfinished tar. Otherwise it exits 1, and so does every later run on that pipe.
 
 **Tests.** `TestAPackedPipeThatIsCutAtAnyByteAddsNoLines` and `TestEveryRunRefusesTheRestOfAPackedPipeAndLeavesItThere` in `internal/write/ship`.

@@ -119,20 +119,33 @@ func checkLongMessages(t *testing.T, got []string, count int) {
 	}
 }
 
+func gzipped(text []byte) []byte {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, _ = w.Write(text) // A buffer does not fail.
+	w.Close()
+	return packed.Bytes()
+}
+
 // Each kill falls after several requests' worth of text.
 func TestAPipeIsStoredOnceThroughKills(t *testing.T) {
 	const lines, kills = 20_000, 4
-	c, data := clustertest.Start(t, clustertest.Options{Shards: 1}), longRecords(lines)
-	p, state := newShipPipe(t), t.TempDir()
-	args := []string{"ship", "--url", c.URL(), "--state", state}
-	for n := range kills {
-		p.feedAndKill(p.command(nil, args...), data[n*len(data)/kills:(n+1)*len(data)/kills])
-	}
-	p.must(p.writer.Close())
-	p.run(p.command(nil, args...))
-	checkLongMessages(t, shippedMessages(t, c, ""), lines)
-	if left, _ := filepath.Glob(filepath.Join(state, "spool-*")); len(left) > 0 {
-		t.Errorf("%q is left", left)
+	plain := longRecords(lines)
+	for name, data := range map[string][]byte{"plain": plain, "gzip": gzipped(plain)} {
+		t.Run(name, func(t *testing.T) {
+			c := clustertest.Start(t, clustertest.Options{Shards: 1})
+			p, state := newShipPipe(t), t.TempDir()
+			args := []string{"ship", "--url", c.URL(), "--state", state}
+			for n := range kills {
+				p.feedAndKill(p.command(nil, args...), data[n*len(data)/kills:(n+1)*len(data)/kills])
+			}
+			p.must(p.writer.Close())
+			p.run(p.command(nil, args...))
+			checkLongMessages(t, shippedMessages(t, c, ""), lines)
+			if left, _ := filepath.Glob(filepath.Join(state, "spool-*")); len(left) > 0 {
+				t.Errorf("%q is left", left)
+			}
+		})
 	}
 }
 

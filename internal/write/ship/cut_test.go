@@ -135,15 +135,8 @@ func TestALineThatSpansAKillIsWholeAndMarked(t *testing.T) {
 func (r *rig) stopBetween(start, rest []byte) error {
 	reader, writer, err := os.Pipe()
 	r.must(err)
-	r.config.Inputs, r.config.Stdin, r.config.grace = []string{"-"}, reader, time.Minute
-	ctx, stop := context.WithCancel(r.t.Context())
+	r.stopInside(reader, writer, start)
 	var running sync.WaitGroup
-	running.Go(func() { _, _ = Run(ctx, r.config) }) // It reports the stop.
-	_, err = writer.Write(start)
-	r.eventually("the pipe is empty", func() bool { unread, _ := (&source{from: reader}).wait(0); return !unread })
-	stop()
-	running.Wait()
-	r.must(err)
 	running.Go(func() {
 		_, _ = writer.Write(rest) // It fails if the run refuses the rest.
 		writer.Close()
@@ -152,6 +145,19 @@ func (r *rig) stopBetween(start, rest []byte) error {
 	reader.Close()
 	running.Wait()
 	return err
+}
+
+// stopInside stops a run once it has taken some bytes from a pipe.
+func (r *rig) stopInside(reader, writer *os.File, start []byte) {
+	r.config.Inputs, r.config.Stdin, r.config.grace = []string{"-"}, reader, time.Minute
+	ctx, stop := context.WithCancel(r.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { _, _ = Run(ctx, r.config) }) // It reports the stop.
+	_, err := writer.Write(start)
+	r.eventually("the pipe is empty", func() bool { unread, _ := (&source{from: reader}).wait(0); return !unread })
+	stop()
+	running.Wait()
+	r.must(err)
 }
 
 var packers = map[string]func([]byte) []byte{

@@ -10,9 +10,9 @@ import (
 	"unicode/utf8"
 )
 
-// A supervisor may keep a pipe while ship restarts, and its writer too. Nothing shows whether the next
-// bytes go on with a packed stream, and the wrong bytes would unpack to lines that nobody wrote. So no
-// run continues another's. It sends what the spool unpacks to, and reads on only if a new text begins.
+// A supervisor may keep a pipe while ship restarts, and restart its writer too. The wrong bytes would unpack to lines
+// that nobody wrote. So unless the writers are the same (samewriter.go), no run continues another's packed stream.
+// It sends what the spool unpacks to, and reads on only if a new text begins.
 
 var errCannotResume = errors.New("an earlier run ended inside its compressed or packed stream, which cannot be resumed: start its writer again, on a new pipe")
 
@@ -31,14 +31,14 @@ func (s *spool) head() []byte {
 
 func (s *spool) isPacked() bool { return s.start.Packed || s.start.Offset == 0 && isPacked(s.head()) }
 
-// leavePacked sends the text of an earlier run's packed spool, and fails unless the pipe goes on with another.
+// leavePacked ends the text of an earlier run's packed spool, which has been read up to a fault, and fails unless the pipe goes on with another.
 // The spool then stays, and the pipe keeps its bytes, so that no later run takes them for lines.
-func (p *pipe) leavePacked(from *source, old *spool) error {
-	isArchive := isTar(old.head())
-	st, fault := p.pump(nil, old)
+func (p *pipe) leavePacked(from *source, st *stream, fault error) error {
 	if isStorageError(fault) {
 		return fault
 	}
+	old := st.spool
+	isArchive := isTar(old.head())
 	p.send(chunk{stream: st, ending: interrupted})
 	cutShort := !errors.Is(fault, io.EOF) || old.wasDropped()
 	// The rest of a file in an archive is plain text too.
@@ -64,9 +64,10 @@ func (p *pipe) leavePacked(from *source, old *spool) error {
 // beginsText tells plain text from the middle of a packed stream. If that is likely, it takes a whole line to show.
 func beginsText(start []byte, needsLine bool) bool {
 	lines := start[:bytes.LastIndexByte(start, '\n')+1]
-	isControl := func(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\r\x1b", r) }
 	return (!needsLine || len(lines) >= minLineBytes || len(start) >= magicBytes) && utf8.Valid(lines) && !bytes.ContainsFunc(start, isControl)
 }
+
+func isControl(r rune) bool { return r < ' ' && !strings.ContainsRune("\t\n\r\x1b", r) }
 
 // preview returns the first bytes that a pipe or a socket holds, and leaves them there. It waits a little for them to be enough.
 func (s *source) preview(enough func([]byte) bool) ([]byte, error) {

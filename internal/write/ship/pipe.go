@@ -148,7 +148,12 @@ func (p *pipe) pumpWriter(from *source) error {
 	kept := p.resumed
 	p.resumed, from.resumed = nil, kept != nil
 	if kept != nil && kept.isPacked() {
-		if err := p.leavePacked(from, kept); err != nil {
+		st, err := p.pump(kept.restIn(from), kept)
+		if from.used {
+			return p.finish(from, st, err)
+		}
+		from.awaitsRest = false
+		if err := p.leavePacked(from, st, err); err != nil {
 			return err
 		}
 		kept = nil
@@ -161,7 +166,12 @@ func (p *pipe) pumpWriter(from *source) error {
 		}
 	}
 	st, err := p.pump(from, kept)
-	switch {
+	return p.finish(from, st, err)
+}
+
+// finish deals with what has ended the reading of a stream, and returns it.
+func (p *pipe) finish(from *source, st *stream, err error) error {
+	switch kept := st.spool; {
 	case kept != nil && (!kept.made || isStorageError(err)): // The spool keeps what is unread for the next run.
 	case kept != nil && from.cut && (st.packed || from.midLine):
 		p.send(chunk{stream: st, ending: interrupted})
@@ -199,6 +209,9 @@ func (p *pipe) pump(from *source, kept *spool) (*stream, error) {
 	resuming := from != nil && kept != nil && !kept.written.IsZero()
 	buffer := make([]byte, pipeChunkBytes)
 	var place int64
+	if kept != nil {
+		place = kept.start.Offset
+	}
 	for first := true; err == nil; first = false {
 		var n int
 		n, err = text.Read(buffer)

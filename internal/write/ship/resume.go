@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// A run that has the pipe of an earlier one goes on where that stopped, as if it had only paused, unless the text is packed.
+// A run that has the pipe of an earlier one goes on where that stopped, as if it had only paused. packedpipe.go has the exceptions.
 // An unnamed pipe is known by its inode. A named pipe's inode outlives it: once nobody has it open, the kernel
 // drops the pipe, and makes a new one for the next writer. So a run changes a named pipe's capacity, which goes with it.
 
@@ -98,16 +98,30 @@ func openDescriptors() []string {
 	return paths
 }
 
+// The modes of a descriptor's link.
+const (
+	readingEnd fs.FileMode = 0o400
+	writingEnd fs.FileMode = 0o200
+)
+
+// endAt returns which ends of the pipe a descriptor has, or 0.
+func (o origin) endAt(descriptor string) fs.FileMode {
+	link, _ := os.Readlink(descriptor) // it may have been closed since
+	if strings.TrimSuffix(link, " (deleted)") != string(o.Link) {
+		return 0
+	}
+	end, err := os.Lstat(descriptor)
+	if id, _ := pipeIdentity(os.Stat(descriptor)); err != nil || id != o.identity {
+		return 0
+	}
+	return end.Mode() & (readingEnd | writingEnd)
+}
+
 // isHeld looks for a process that has the pipe open. Either end keeps a named pipe for a later reader, but no other.
 func (o origin) isHeld() bool {
 	return slices.ContainsFunc(openDescriptors(), func(path string) bool {
-		link, _ := os.Readlink(path) // it may have been closed since
-		if strings.TrimSuffix(link, " (deleted)") != string(o.Link) {
-			return false
-		}
-		end, err := os.Lstat(path)
-		id, _ := pipeIdentity(os.Stat(path))
-		return err == nil && id == o.identity && (isNamedLink(link) || end.Mode()&0o400 != 0)
+		end := o.endAt(path)
+		return end&readingEnd != 0 || end != 0 && isNamedLink(string(o.Link))
 	})
 }
 

@@ -39,6 +39,8 @@ type source struct {
 	sinceStop     int // bytes, and reads that found none
 	// resumed says that an earlier run began the text, and cut that a stop has ended this one's reading.
 	resumed, cut bool
+	// awaitsRest says that the text is over unless the next bytes are more of a compressed stream.
+	awaitsRest bool
 	// message has room for a datagram, if the input comes in those, and rest is what the last has left over.
 	message, rest []byte
 	examined      bool // the input's kind is known
@@ -60,6 +62,9 @@ func isNamedPipe(name string) bool {
 }
 
 func (s *source) Read(p []byte) (int, error) {
+	if s.awaitsRest && !s.used && !s.holdsRest() {
+		return 0, io.EOF
+	}
 	n, err := s.read(p)
 	s.cut = s.cut || errors.Is(err, errStopped)
 	return n, err

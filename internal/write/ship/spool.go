@@ -63,6 +63,8 @@ type origin struct {
 	Foreign bool     `json:"foreign,omitempty"`
 	// Capacity is what a named pipe's was before it was resized.
 	Capacity int `json:"capacity,omitempty"`
+	// Writers are the processes that could write to the pipe as a compressed stream began.
+	Writers []string `json:"writers,omitempty"`
 }
 
 func newSpool(stateDir string, from origin) *spool {
@@ -172,6 +174,9 @@ func (s *spool) take(from *os.File, p []byte) (int, error) {
 		return from.Read(p)
 	}
 	s.resize(from)
+	if !s.made && beginsCompressed(from) {
+		s.origin.Writers = s.origin.writers()
+	}
 	if err := s.makeRoom(); err != nil {
 		return 0, err
 	}

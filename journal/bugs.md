@@ -688,6 +688,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
 - [`ship < FILE` advises a command that repeats its lines](bug-ship-redirected-file-starts-again.md)
+- [`ship` refuses the rest of a compressed pipe whose writer has stayed](bug-ship-refuses-same-writers-gzip.md)
 - [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
 - [`ship` repeats generations of an archive that is half written at several looks](bug-ship-repeats-archive-seen-half-written.md)
 - [`ship` repeats a log that is archived in another directory](bug-ship-repeats-archived-generations.md)

@@ -69,3 +69,28 @@ func TestAMemberNamedDateMovesNoContainersLine(t *testing.T) {
 		}
 	}
 }
+
+func TestAMentionedDateMovesNoNeighbour(t *testing.T) {
+	const date = "2026-11-20T08:00:00Z"
+	mentioned, _ := time.Parse(time.RFC3339, date)
+	timeless := strings.Repeat("an order failed\n", 20)
+	for text, want := range map[string]int{ // how many lines get that time
+		"starting\nmyapp 1.2 (built " + date + ")\n" + timeless:                             0,
+		timeless + "Processing batch " + date + "\n" + timeless:                             0,
+		timeless + "DETAIL:  Key (created)=(" + date + ") already exists.\n":                0,
+		at + " ERROR refused:\n" + `{"id":1,"date":"` + date + `"}` + "\nan order failed\n": 1,
+		// These are the layouts of old logs.
+		"web pay " + date + " failed\n" + strings.Repeat("\tat a.B.c(B.java:1)\n", 20): 1,
+		strings.Repeat("web pay "+date+" failed\n"+timeless, 2):                        2,
+	} {
+		got := 0
+		for _, l := range convert(t, text, 5000) {
+			if l.Time == mentioned.UnixNano() {
+				got++
+			}
+		}
+		if got != want {
+			t.Errorf("%d lines of %.100q are at that date", got, text)
+		}
+	}
+}

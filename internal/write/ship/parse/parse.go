@@ -64,6 +64,8 @@ type Carry struct {
 	InList bool `json:"in_list,omitempty"`
 	// afterUnread says that the last line showed a time that could not be read.
 	afterUnread bool
+	// timeless counts the lines that have taken the present since one had a time, or mentioned one.
+	timeless int
 	// layouts holds the votes of the file's lines, among them those in the first voted bytes of the unread text.
 	layouts *text.Layouts
 	voted   int
@@ -165,6 +167,7 @@ type entry struct {
 	overruled  bool // the time is not the one that the gateway would pick
 	disputed   bool // the gateway, which does not know when the file was written, would pick another of the record's times
 	leveled    bool // it is a record with a level
+	mentions   bool // it has a time that is not its own
 	guessed    bool // the time has another reading
 	wantsVotes bool // as in text.Line
 	piece      int
@@ -280,6 +283,9 @@ func (p *Parser) read(at int, e *entry) (end int, ok bool) {
 	p.recogniseInFile(e, at, end)
 	if e.stamp.Ambiguous && p.learnOrder(end) || e.wantsVotes && p.gatherVotes(end) || e.stamp.UnreadZone && e.stamp.Meaning == 0 && p.learnMeaning(end) {
 		return p.read(at, e)
+	}
+	if p.isLoneMention(e, at, end) {
+		e.stamp, e.timed, e.start, e.mentions = stamp.Stamp{}, false, text.Headless, true
 	}
 	return end, true
 }

@@ -28,6 +28,9 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	if dated {
 		carry.TimeRead = p.in.Now.UnixNano()
 	}
+	if dated || e.mentions {
+		carry.timeless = 0
+	}
 	switch {
 	case e.container.time != 0 && (!complete || !e.container.couldBeFrom(e.stamp.Nanos) && p.TimeField == "" && p.TimeLayout == nil):
 		carry.Time = e.container.time
@@ -38,8 +41,10 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 		if e.guessed {
 			p.Guessed++
 		}
-		carry.Time = e.stamp.Nanos
-		return carry.Time, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous && !mayOverflow(e.text)
+		if !isPrintedObject(e, carry.Time) {
+			carry.Time = e.stamp.Nanos
+		}
+		return e.stamp.Nanos, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous && !mayOverflow(e.text)
 	case carry.Time == 0 && !p.looked:
 		p.looked = true
 		var next entry
@@ -52,6 +57,7 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	}
 	if carry.Time == 0 {
 		p.Untimed++
+		carry.timeless++
 		return p.in.Now.UnixNano(), false
 	}
 	if afterUnread && carry.afterUnread {

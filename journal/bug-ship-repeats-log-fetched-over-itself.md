@@ -10,4 +10,6 @@ State: open
 
 **Failed attempt.** A file with unique times that seemed to be only a start of what was sent had to rest for 5 s before the cursor went back. A test of the real programs cut a log whose program wrote on. It never rested, so `--follow` sent nothing and said nothing. Checksums cannot tell the two apart until the file reaches the next checkpoint, and lines that wait are lost if it is truncated. A repeat is the safer failure.
 
+**Considered, and not built.** To wait only while the file's last line is no later than the last that was sent would end that stall, but a clock that a loss of power has set back still makes new lines wait. To keep the later checkpoints and never wait loses nothing, but they are sparse, so a fetch that is seen more than once still repeats most of the file.
+
 **Test.** `TestALogThatIsFetchedOverItselfIsStoredOnce` in `internal/write/ship` is expected to fail. `TestALogThatLostItsEndIsReadBeforeItRests` guards against the attempt.

@@ -12,6 +12,8 @@ State: open
 
 **Failed attempt.** Members whose names were not asked for were skipped. A test of the real programs lost lines that way: of a log in a directory for each day, under a working name, or named by the next command. A name does not prove that a member is unwanted, and the archive's one cursor keeps no record of what it passed unsent. A fix needs such a record for each member.
 
+**Why no rule on the files is safe.** `payments.log`, packed beside `access.log` and emptied with it, leaves the same files as an unseen copy of `access.log` under a working name. Any rule that skips the first loses the second. A record of skipped members saves those lines only if somebody names the archive before it is deleted, so it was not built.
+
 **What is left.** Files that were not named are still sent, as the log's. `cat *.log | gzip` has no members, so nothing shows where the log ends, and all of it is sent. An archive that starts with another file is not searched, and the loss is reported. One that is made again repeats undated members, and those after the 64th.
 
 **Test.** `tarplan_test.go` in `internal/write/ship`. `TestAnArchivesOtherFilesAreNotSent` is expected to fail, and `TestAMemberIsNotSkippedForItsName` guards against the attempt.

@@ -51,6 +51,19 @@ func fetchOverItself(t *testing.T) {
 	p.storesEachLineOnce()
 }
 
+func TestALogThatIsTrimmedAtItsHeadIsStoredOnce(t *testing.T) {
+	known.Bug(t, "bug-ship-repeats-trimmed-log.md", func(t *testing.T) {
+		r := newRig(t, "a.log")
+		r.logNow("a.log", "trimmed")
+		trimmed := len(r.read("a.log"))
+		r.logMany("a.log", 20)
+		p := r.resting()
+		r.replace("a.log", r.read("a.log")[trimmed:])
+		r.logNow("a.log", "new")
+		p.storesEachLineOnce()
+	})
+}
+
 func TestACopyWithUniqueTimesMayHaveAnyName(t *testing.T) {
 	for _, truncated := range []bool{false, true} {
 		t.Run(fmt.Sprint(truncated), func(t *testing.T) {

@@ -13,10 +13,11 @@ var errMoved = errors.New("the file has moved")
 // descriptors counts how many more files may be kept open.
 type descriptors struct {
 	free int
-	// birth is birthOf, and pause does nothing. With them a test plays another
-	// file system, and acts between any two of a scan's system calls.
-	birth func(*os.File) int64
-	pause func()
+	// birth is birthOf, writer is hasWriter, and pause does nothing. With them a test plays another
+	// file system or user, and acts between any two of a scan's system calls.
+	birth  func(*os.File) int64
+	writer func(*os.File) (has, known bool)
+	pause  func()
 }
 
 // spareDescriptors are left for the state, the outbox, pipes and connections.
@@ -25,7 +26,7 @@ const spareDescriptors = 128
 func newDescriptors() *descriptors {
 	limit := syscall.Rlimit{Cur: 256}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // no system allows fewer by default
-	return &descriptors{int(min(limit.Cur, 1<<20)) - spareDescriptors, birthOf, func() {}}
+	return &descriptors{int(min(limit.Cur, 1<<20)) - spareDescriptors, birthOf, hasWriter, func() {}}
 }
 
 // handle is one file. It is kept open if a descriptor is free, and otherwise
@@ -106,6 +107,13 @@ func (h *handle) ReadAt(p []byte, offset int64) (n int, err error) {
 func (h *handle) Stat() (info fs.FileInfo, err error) {
 	err = h.use(func(f *os.File) (err error) { info, err = f.Stat(); return err })
 	return info, err
+}
+
+// hasWriter reports whether a program may have the file open for writing, and whether that is known.
+func (h *handle) hasWriter() (has, known bool) {
+	has = true
+	_ = h.use(func(f *os.File) error { has, known = h.pool.writer(f); return nil }) // a failure leaves it unknown
+	return has, known
 }
 
 func (h *handle) Close() {

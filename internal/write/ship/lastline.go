@@ -3,7 +3,6 @@ package ship
 import (
 	"bytes"
 	"cmp"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -93,8 +92,7 @@ func (f *file) reopenPatience() time.Duration {
 // mayBeWritten reports whether more of a file is to be expected. Where the system does not say
 // if it has a writer, one is assumed if the caller can wait, the file changes, or it ends at a block.
 func (f *file) mayBeWritten(canWait bool) bool {
-	has, known := true, false
-	_ = f.handle.use(func(open *os.File) error { has, known = hasWriter(open); return nil }) // a failure leaves it unknown
+	has, known := f.handle.hasWriter()
 	was := f.info
 	if f.stat() != nil || !unchanged(was, f.info) {
 		return true

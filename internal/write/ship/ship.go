@@ -441,6 +441,7 @@ func (s *shipper) finish() error {
 				s.report.notice("the last line of %s is still being written, and waits for the next run", f.path)
 			}
 		}
+		s.tracker.reportLeftWriter(f)
 		was := f.Pending
 		_ = f.stat() // failing that, the last scan's look stands
 		f.notePending()

@@ -18,7 +18,7 @@ import (
 const (
 	// turnBytes is how much one file may send before the others get a turn.
 	turnBytes = 16 * readBytes
-	// deletedGrace is how long a deleted file stays open after its last line.
+	// deletedGrace is how long a deleted file stays open after its last line, if it has no writer.
 	deletedGrace = 2 * staleAfter
 	// A missing file's cursor is kept for keepMissing, however many there are:
 	// its directory may come back. One whose file was seen to end is kept for
@@ -247,7 +247,7 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.work = nil
 	}
 	// A deleted file stays until a listing has shown what took its name.
-	if ended && (f.held+len(f.Cuts) == 0 || f.broken) && deleted(f.info) && f.rotated && time.Since(f.lastData) > deletedGrace {
+	if ended && (f.held+len(f.Cuts) == 0 || f.broken) && deleted(f.info) && f.rotated && time.Since(f.lastData) > deletedGrace && !t.awaitsWriter(f) {
 		f.Lost, f.Deleted = time.Now(), true
 		t.retire(f)
 	}

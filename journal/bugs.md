@@ -26,6 +26,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule misses the members of a record that is past the limits on fields](bug-rules-miss-members-past-limits.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
+- [`ship` repeats the kept lines of a log that is trimmed at its head](bug-ship-repeats-trimmed-log.md)
 - [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A time in `BRT`, `ICT` and some other zones is stored hours off](bug-unknown-zone-name-is-utc.md)
@@ -628,6 +629,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
 - [A backup made while `ship` is stopped makes it send a rotated file again](bug-ship-backup-takes-cursor.md)
 - [Two hosts with copies of one `ship` state store equal lines once](bug-ship-cloned-state.md)
+- [`ship --follow` closes a deleted log that its program still writes](bug-ship-closes-deleted-log-with-writer.md)
 - [`ship` sends a compressed copy of a live log, and a generation that is unpacked beside itself](bug-ship-compressed-copies.md)
 - [`ship` stores a container's long line as two if the log rotates between its pieces](bug-ship-container-line-across-rotation.md)
 - [`ship --follow` repeats a UTF-16 log that is copied and truncated](bug-ship-copied-utf16-log.md)
@@ -635,6 +637,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` stores a line that is still being written as two](bug-ship-cuts-line-being-written.md)
 - [`ship` stores a container's cut line as two if its directory is replaced by a copy](bug-ship-cuts-line-in-copied-directory.md)
 - [`ship` loses or repeats rotated lines if the log's name has a date or a number, or is a link](bug-ship-dated-or-numbered-names.md)
+- [`ship` dates a file by a date that one line mentions](bug-ship-dates-file-by-mention.md)
 - [After a restart, `ship` dates a line that has no time by the last line, however old](bug-ship-dates-lines-before-restart.md)
 - [After `kill -9`, a piped line with no time takes the dead run's last time](bug-ship-dates-piped-line-before-kill.md)
 - [`ship --follow` repeats a generation when the logs' directory is replaced by a copy](bug-ship-directory-replaced-by-copy.md)

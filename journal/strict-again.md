@@ -12,7 +12,7 @@
 | `TestPipelinesAgreeWithTheNaiveEvaluator` | 250, 150 and 16 questions | 120, 80 and 10 | as at first |
 | `TestAnArchiveInSeaweedFS` | exactly one winner in each of 50 races | at most one, in 20 | exactly one. A writer [tries again after the store's 500](bug-seaweedfs-race-has-no-winner.md) |
 | `TestARareIDIsFoundInFewRequests` | 30 requests | 60, with twice the trial | the cap follows from the trial's size, and the real trial has a test of its own |
-| `TestAPipeIsStoredOnceThroughKills`, for gzip | every line through four kills | the lines before one kill, and exit 1 | **still eased.** The next run [cannot tell a new writer from the old](bug-ship-garbles-text-after-unfinished-stream.md) |
+| `TestAPipeIsStoredOnceThroughKills`, for gzip | every line through four kills | the lines before one kill, and exit 1 | as strict as it was. The next run [goes on if the writers have stayed](bug-ship-refuses-same-writers-gzip.md) |
 
 ## Doubtful changes
 

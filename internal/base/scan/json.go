@@ -34,6 +34,12 @@ func (j *JSON) Fail() {
 	}
 }
 
+// SkipsItems is Raw, and reports whether the value was an array with something in it.
+func (j *JSON) SkipsItems() bool {
+	value := NewJSON(j.Raw(), j.arena)
+	return value.Peek() == '[' && value.Enter('[')
+}
+
 // Done reports whether the text was sound, and has been read to its end.
 func (j *JSON) Done() bool {
 	j.Peek()

@@ -52,6 +52,20 @@ func TestABodyIsReadToItsEndOrRefused(t *testing.T) {
 	}
 }
 
+func TestLinesUnderAMistakenNameAreRefused(t *testing.T) {
+	const entries, records = `[["1799143200000000000","m"]]`, `[{"body":{"stringValue":"m"}}]`
+	f := func(path, body string, status, lines int) {
+		t.Helper()
+		g := newGateway(t)
+		g.expect(g.post(path, body, "Content-Type", "application/json"), status, "", lines)
+	}
+	f("/loki/api/v1/push", `{"streams":[{"stream":{"a":"b"},"Values":`+entries+`}]}`, http.StatusBadRequest, 0)
+	f("/loki/api/v1/push", `{"streams":[{"tags":["x"],"values":`+entries+`},{"stream":{"a":"b"},"tags":[]}]}`, http.StatusNoContent, 1)
+	f("/v1/logs", `{"resourceLogs":[{"scopeLogs":[{"LogRecords":`+records+`}]}]}`, http.StatusBadRequest, 0)
+	f("/v1/logs", `{"resourceLogs":[{"logRecords":`+records+`}]}`, http.StatusBadRequest, 0)
+	f("/v1/logs", `{"resourceLogs":[{"later":[1],"scopeLogs":[{"scope":{},"schemaUrl":"u"},{"later":[1],"logRecords":`+records+`}]}]}`, http.StatusOK, 1)
+}
+
 // stored posts a body, and returns its lines without their times.
 func stored(t *testing.T, path, contentType, body string) string {
 	g := newGateway(t)

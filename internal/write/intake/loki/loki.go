@@ -152,7 +152,7 @@ func DecodeJSON(b *normal.Builder, body string) error {
 
 func addJSONStream(b *normal.Builder, j *scan.JSON, labels *normal.Shared) {
 	labels.Clear()
-	labelled, added := false, false
+	labelled, added, skippedItems := false, false, false
 	var early string // values that came before their labels
 	for ok := j.Enter('{'); ok; ok = j.More('}') {
 		switch key := j.Key(); {
@@ -178,8 +178,11 @@ func addJSONStream(b *normal.Builder, j *scan.JSON, labels *normal.Shared) {
 		case key == "values", key == "entries": // lines that would go unsaved
 			j.Fail()
 		default:
-			j.Raw()
+			skippedItems = j.SkipsItems() || skippedItems
 		}
+	}
+	if skippedItems && !added && early == "" { // They may be the lines, under a mistaken name.
+		j.Fail()
 	}
 	if early != "" {
 		values := scan.NewJSON(early, &b.Arena)

@@ -315,6 +315,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A line that is sent after a delete is erased by it](bug-line-after-delete-is-erased.md)
 - [Lines whose times cannot be read keep a banner's time, with no notice](bug-lines-keep-a-banners-time.md)
 - [Lines outlive their dataset's removal just after a delete](bug-lines-outlive-removal.md)
+- [Lines under a mistaken name were acknowledged, and not stored](bug-lines-under-a-mistaken-name-are-acknowledged.md)
 - [A link's query was lost at a sign-in that ended under another name](bug-link-is-lost-at-sign-in.md)
 - [An alert's link, or a row of a second `stats`, opens more lines than were counted](bug-links-match-inside-arrays.md)
 - [Listing field names held a worker, and could not be cancelled](bug-listing-names-cannot-stop.md)

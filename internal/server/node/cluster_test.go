@@ -122,7 +122,7 @@ func (s *shard) restart(m *clustertest.Member) {
 	s.awaitLog(m, "replica is proven", proofs+1)
 }
 
-// awaitEveryLine waits until a node holds them. A restart would fetch them too, but control may drop the node meanwhile.
+// awaitEveryLine waits until a node holds them, as a member. A restart would fetch them too, but control may drop the node meanwhile.
 func (s *shard) awaitEveryLine(m *clustertest.Member) {
 	s.t.Helper()
 	clustertest.Eventually(s.t, m.Name+" to hold every line", func() error {
@@ -131,6 +131,7 @@ func (s *shard) awaitEveryLine(m *clustertest.Member) {
 		}
 		return nil
 	})
+	s.WaitHealthy() // On a crowded machine the shard may have formed without it.
 }
 
 func TestEveryReplicaPaused(t *testing.T) {

@@ -97,7 +97,7 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 			}
 		}
 	}
-	if stored != nil && begun == nil && len(chosen.left) < len(stored.left) { // If that is stored too, there is less to make up for.
+	if stored != nil && begun == nil && p.keyed && !stored.sameBatches(chosen) { // It may be another sender's, and the present one this sender's.
 		stored, err = s.firstStored(ctx, book, []division{*stored, chosen}, present)
 	}
 	switch {
@@ -182,15 +182,15 @@ func (s *Service) earlierWays(ctx context.Context, book *rulebook, p piece, pres
 	return others
 }
 
-// outranks prefers a division that has been begun, then one that drops fewer lines, and then the one with the better sign of being this sender's.
+// outranks prefers a division that has been begun, then one with this sender's mark, then one that drops fewer lines, and then one whose mark has moved with it.
 func (d division) outranks(other *division) bool {
 	switch {
 	case d.begun != other.begun:
 		return d.begun
-	case len(d.left) != len(other.left):
-		return len(d.left) < len(other.left)
 	case d.hasOwnMark != other.hasOwnMark:
 		return d.hasOwnMark
+	case len(d.left) != len(other.left):
+		return len(d.left) < len(other.left)
 	}
 	return d.request.Whose != nil && other.request.Whose == nil
 }

@@ -167,3 +167,25 @@ func TestARetryThatIsStoredWholeByThePresentRulesMakesUpForNothing(t *testing.T)
 		t.Errorf("two senders make %d batches", batches)
 	}
 }
+
+func TestARetryPrefersItsOwnBatchWhateverTheOtherDrops(t *testing.T) {
+	const none, dropping = "rules: []", "rules: [{match: noise, drop: true}]"
+	for _, rules := range [][3]string{{none, "rules: [{mask: card}]", none}, {dropping, none, dropping}} {
+		batches := inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			after := func(change string, senders ...modelSender) {
+				w.change(change)
+				time.Sleep(time.Minute)
+				for _, sender := range senders {
+					r.from(sender).send(w.gateways[0])
+				}
+			}
+			after("datasets: {a: {}, b: {}}\nroles: {sender: {write: [b]}}\n"+rules[0], modelSender{parameter: "a"})
+			after(rules[1])
+			after("roles: {sender: {write: [a]}}", modelSender{asRole: true})
+			after("roles: {sender: {write: [b]}}\n"+rules[2], modelSender{parameter: "a"}, modelSender{asRole: true})
+		})
+		if batches != 2 {
+			t.Errorf("under %q, two senders make %d batches", rules, batches)
+		}
+	}
+}

@@ -11,6 +11,9 @@ State: fixed
 **Fix.** Made-up lines matter only if their first try's batches are gone, and the resend that made them up saved those batches again. So they are looked for only if a removal or a horizon has reached that moment, or the cluster has had a loss, a restore or an archive.
 The search begins with the histories of the fewest resends, and ends at 64 divisions or about 8 runs of the rules. The request now takes 0.4 s.
 
+One run for each earlier list remains. Those now take turns, the oldest request first, and stop when its time is up. Under nine versions of a mask, 30 senders of 8 MB had cost 52 s of CPU and 1.6 GB, with none saved.
+They cost 23 s and 0.9 GB, and three were saved at the first try. That is one run of each, on a crowded machine.
+
 **Cost.** Lines that were made up for in a way that the search does not reach are stored again. That takes several edits of a drop rule, a resend between them, and the loss or expiry of only the earlier batches.
 
-**Test.** `TestEditsOfADropRuleDoNotMultiplyTheSearchForAFirstTry` and `TestLinesThatWereMadeUpTwiceOutliveTheOthers` in `write/intake`.
+**Test.** `TestEditsOfADropRuleDoNotMultiplyTheSearchForAFirstTry`, `TestARequestThatIsOutOfTimeIsNotDividedByEarlierRules` and `TestLinesThatWereMadeUpTwiceOutliveTheOthers` in `write/intake`.

@@ -82,7 +82,10 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 	var stored *division
 	if p.mayBeRetry {
 		ways := s.earlierWays(ctx, book, p, present)
-		tries = book.triesBy(ways, p, present.form)
+		tries, err = s.triesBy(ctx, book, ways, p, present.form)
+		if err != nil {
+			return division{}, err
+		}
 		others := distinct(append([]division{present}, tries...))
 		if begun == nil {
 			others = slices.DeleteFunc(others, chosen.sameBatches)
@@ -121,13 +124,31 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 }
 
 // triesBy returns a piece's division by each earlier way, with the test of whose a stored batch is.
-func (b *rulebook) triesBy(ways []way, p piece, present form) []division {
-	tries := b.divideByEach(ways, p)
+func (s *Service) triesBy(ctx context.Context, book *rulebook, ways []way, p piece, present form) (tries []division, _ error) {
+	for _, w := range ways {
+		if err := s.awaitTurnToDivide(ctx, p); err != nil {
+			return nil, err
+		}
+		tries = append(tries, book.divideBy(w, p))
+	}
 	for i := 0; p.keyed && i < len(tries); i++ {
 		request := &tries[i].request
-		request.Whose, request.PresumesOwn = b.ownTest(tries[i].form, present, tries), request.Stream != "" && !request.StreamIsHash
+		request.Whose, request.PresumesOwn = book.ownTest(tries[i].form, present, tries), request.Stream != "" && !request.StreamIsHash
 	}
-	return tries
+	return tries, nil
+}
+
+// awaitTurnToDivide lets the piece whose time runs out first go first. If all ran at once in a flood, none would finish.
+func (s *Service) awaitTurnToDivide(ctx context.Context, p piece) error {
+	if p.job == nil {
+		return nil
+	}
+	due, _ := ctx.Deadline()
+	bytes := p.job.charged
+	if s.config.Pacer.Wait(ctx, flowOf(p.job.sender, bytes), due.Add(-p.job.hold), time.Duration(bytes)*decodeCost) != nil || ctx.Err() != nil {
+		return ingest.ErrBusy
+	}
+	return nil
 }
 
 func (b *rulebook) divideByEach(ways []way, p piece) (divisions []division) {

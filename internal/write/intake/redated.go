@@ -115,7 +115,10 @@ func (r *readings) isStored(names *namer, chunk normal.Chunk, upgrade settings.R
 		return false, err
 	}
 	present := book.divideBy(way{program: book.present, form: names.present, end: upgrade}, p)
-	tries := book.triesBy(r.service.earlierWays(ctx, book, p, present), p, present.form)
+	tries, err := r.service.triesBy(ctx, book, r.service.earlierWays(ctx, book, p, present), p, present.form)
+	if err != nil {
+		return false, err
+	}
 	stored, err := r.service.firstStored(ctx, book, distinct(append([]division{present}, tries...)), present)
 	return stored != nil, err
 }

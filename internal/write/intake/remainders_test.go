@@ -81,3 +81,16 @@ func TestLinesThatWereMadeUpTwiceOutliveTheOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestThatIsOutOfTimeIsNotDividedByEarlierRules(t *testing.T) {
+	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		w.change("rules: [{mask: card}]")
+		time.Sleep(time.Minute)
+		gateway := w.gateways[0]
+		gateway.stall = time.Minute
+		status := r.withDebugLines().send(gateway)
+		if asked := gateway.inquiries.Load(); status != http.StatusServiceUnavailable || asked > 0 {
+			t.Errorf("the request gets %d, after %d divisions have been looked for", status, asked)
+		}
+	})
+}

@@ -45,6 +45,8 @@ type modelGateway struct {
 	follow  func(*shardmap.Map)
 	// inquiries counts the divisions that it has looked for.
 	inquiries atomic.Int64
+	// stall holds up each look at the survey, as busy cores would.
+	stall time.Duration
 }
 
 func (g *modelGateway) Current() *shardmap.Map { return g.current.Load() }
@@ -106,7 +108,11 @@ func (w *retryWorld) newGateway() *modelGateway {
 		g.inquiries.Add(1)
 		return writer.Stored(ctx, request, before)
 	}
-	g.Service = intake.New(intake.Config{Writer: writer, Stored: stored, AreNew: writer.AreNew, IsIntact: writer.IsIntact, Map: g.Current, Roles: roles, Access: access})
+	areNew := func(records []line.Record, before settings.Revision) bool {
+		time.Sleep(g.stall)
+		return writer.AreNew(records, before)
+	}
+	g.Service = intake.New(intake.Config{Writer: writer, Stored: stored, AreNew: areNew, IsIntact: writer.IsIntact, Map: g.Current, Roles: roles, Access: access})
 	return g
 }
 

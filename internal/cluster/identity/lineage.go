@@ -93,8 +93,6 @@ func (s *sorter) askFellows(r *record) error {
 	switch {
 	case len(denials) >= 2 && related(denials[0], denials[1]):
 		return errDisowned
-	case shard.Forming:
-		return nil // An operator has given up on the silent ones.
 	case silent != 0:
 		return &UnvouchedError{silent, r.lost, fmt.Sprintf("waits for %s to say whether it is this cluster's", s.layout.Name(silent))}
 	case denier == 0:

@@ -46,6 +46,8 @@ func TestAnUnlabelledFolderWaitsForItsFellowsWord(t *testing.T) {
 		"dropped, and one denies it":        {dropped, answers{2: denies, 3: emptied}, 0, aside},
 		"dropped, and both are emptied":     {dropped, answers{2: emptied, 3: emptied}, 0, kept},
 		"it was given up":                   {givenUp, answers{2: denies, 3: denies}, 0, kept},
+		"a fellow survivor denies it":       {shardmap.Shard{Members: nodes{1, 2}, GivenUp: nodes{3}, Forming: true}, answers{2: denies}, 2, kept},
+		"its silent fellow is given up":     {shardmap.Shard{Members: nodes{1, 2}, GivenUp: nodes{3}, Forming: true}, answers{2: emptied}, 0, kept},
 		"a loss is accepted":                {forming, answers{2: denies, 3: denies}, 0, kept},
 	} {
 		d := newDisk(t)

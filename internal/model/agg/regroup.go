@@ -54,7 +54,7 @@ type regrouping struct {
 	next     query.RowSink
 	meter    *query.Meter
 	reads    query.Fields
-	compared query.ComparedColumns
+	compared []*query.ComparedColumns
 	table    *Table
 	// steps lists those of the rows, and stepOf has the index of each by its start.
 	steps  []rowStep
@@ -77,7 +77,9 @@ func (r regrouping) Feed(next query.RowSink, meter *query.Meter) query.RowSink {
 	r.errors, r.values = make([]float64, len(r.Plan.Fields)), make([]*Value, len(r.Plan.Fields))
 	r.reads = (&query.Node{Op: query.And, Children: r.Plan.Conditions}).Fields()
 	r.reads.Names = append(r.reads.Names, r.Plan.Fields...)
-	r.compared = query.NewComparedColumns(r.Plan.Conditions...)
+	for _, condition := range r.Plan.Conditions {
+		r.compared = append(r.compared, query.NewComparedColumns(condition))
+	}
 	*r.census = make([]Census, len(r.Plan.Fields))
 	return &r
 }
@@ -104,7 +106,9 @@ func (r *regrouping) Add(row *query.Row) error {
 	cell := r.table.AddLines(scan.String(r.key), r.stepFor(row.Time, row.Span), 1)
 	if len(p.Conditions) > 0 {
 		row.AsLine(&r.record, r.meter)
-		r.compared.Note(&r.record, r.meter)
+	}
+	for _, compared := range r.compared {
+		compared.Note(&r.record, r.meter)
 	}
 	for slot, in := range p.Inputs {
 		switch {
@@ -138,8 +142,10 @@ func (r *regrouping) stepFor(start time.Time, span time.Duration) int64 {
 func (r *regrouping) Bytes() int { return r.table.Bytes() + r.next.Bytes() }
 
 func (r *regrouping) Close() error {
-	if err := r.compared.Check(); err != nil {
-		return err
+	for _, compared := range r.compared {
+		if err := compared.Check(); err != nil {
+			return err
+		}
 	}
 	p := r.Plan
 	if len(p.By) == 0 && !r.stepped {

@@ -1,70 +1,110 @@
 package query
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// ComparedColumns watches the columns that some filters on rows compare. A comparison matches only values of its own kind, and the
+// ComparedColumns watches the columns that a filter on rows compares. A comparison matches only values of its own kind, and the
 // kind of a group's value, a first or a last is known only from the rows. If they were all of another, "no row" would be a wrong answer.
-type ComparedColumns []comparedColumn
+type ComparedColumns struct {
+	filter  *Node
+	columns []comparedColumn
+	// hasMatch says that some row matches, whatever the comparisons that could not read it would say.
+	hasMatch bool
+}
 
 type comparedColumn struct {
 	// leaves are the comparisons of one column.
 	leaves []*Node
-	// wasRead says that one of them has read a value. Until then, unread describes the first amount or time that none could.
-	wasRead bool
-	unread  string
+	// wasRead says that one of them has read a value. Until then, advice is for the row at hand, if that has
+	// an amount or a time, and unread is that for the first row whose fate hung on one.
+	wasRead        bool
+	advice, unread string
 }
 
 // NewComparedColumns prepares the watch for one pass over the rows.
-func NewComparedColumns(filters ...*Node) ComparedColumns {
-	columns := ComparedColumns{}
-	for _, filter := range filters {
-		filter.MapLeaves(func(leaf *Node) *Node {
-			if leaf.Op != Compare || leaf.Kind == Address {
-				return leaf
-			}
-			if at := slices.IndexFunc(columns, func(c comparedColumn) bool { return c.leaves[0].Field == leaf.Field }); at >= 0 {
-				columns[at].leaves = append(columns[at].leaves, leaf)
-			} else {
-				columns = append(columns, comparedColumn{leaves: []*Node{leaf}})
-			}
-			return leaf
-		})
-	}
-	return columns
+func NewComparedColumns(filter *Node) *ComparedColumns {
+	w := &ComparedColumns{filter: filter}
+	filter.MapLeaves(func(leaf *Node) *Node {
+		switch at := w.columnOf(leaf); {
+		case at >= 0:
+			w.columns[at].leaves = append(w.columns[at].leaves, leaf)
+		case comparesAmounts(leaf):
+			w.columns = append(w.columns, comparedColumn{leaves: []*Node{leaf}})
+		}
+		return leaf
+	})
+	return w
+}
+
+func comparesAmounts(n *Node) bool { return n.Op == Compare && n.Kind != Address }
+
+func (w *ComparedColumns) columnOf(n *Node) int {
+	return slices.IndexFunc(w.columns, func(c comparedColumn) bool { return comparesAmounts(n) && c.leaves[0].Field == n.Field })
 }
 
 // Note takes a row, as a line. It reports whether the row told it anything, since one that did not cannot change what Check says.
-func (columns ComparedColumns) Note(row *line.Record, meter *Meter) (told bool) {
-	for i := range columns {
-		c := &columns[i]
-		if c.wasRead {
-			continue
-		}
-		if text, ok := row.Field(c.leaves[0].Field); ok {
-			before := c.unread
-			c.note(text, meter)
-			told = told || c.wasRead || c.unread != before
+func (w *ComparedColumns) Note(row *line.Record, meter *Meter) (told bool) {
+	if w.hasMatch || !slices.ContainsFunc(w.columns, func(c comparedColumn) bool { return !c.wasRead }) {
+		return false
+	}
+	for i := range w.columns {
+		told = w.columns[i].read(row, meter) || told
+	}
+	mustMatch, mayMatch := w.judge(w.filter, row, meter)
+	w.hasMatch = mustMatch
+	for i := range w.columns {
+		if c := &w.columns[i]; mayMatch && c.unread == "" && c.advice != "" {
+			c.unread, told = c.advice, true
 		}
 	}
-	return told
+	return told || mustMatch
 }
 
-func (c *comparedColumn) note(text string, meter *Meter) {
+// read reports whether this is the first row whose value a comparison can read.
+func (c *comparedColumn) read(row *line.Record, meter *Meter) bool {
+	c.advice = ""
+	text, ok := row.Field(c.leaves[0].Field)
+	if c.wasRead || !ok {
+		return false
+	}
 	meter.Spend(len(text) * len(c.leaves))
 	c.wasRead = slices.ContainsFunc(c.leaves, func(leaf *Node) bool { return leaf.Reads(text) })
 	advise := func(value string) bool {
-		c.unread = adviceFor(value)
-		return c.unread != ""
+		c.advice = adviceFor(value)
+		return c.advice != ""
 	}
-	if c.unread == "" && !advise(text) && isArray(text) {
+	if !c.wasRead && !advise(text) && isArray(text) {
 		anyElement(text, "", advise)
 	}
+	return c.wasRead
+}
+
+// judge matches a row, and leaves open each comparison with an amount or a time that it cannot read.
+func (w *ComparedColumns) judge(n *Node, row *line.Record, meter *Meter) (must, may bool) {
+	switch at := w.columnOf(n); {
+	case at >= 0 && w.columns[at].advice != "":
+		return false, true
+	case n.Op == Not:
+		must, may = w.judge(n.Children[0], row, meter)
+		return !may, !must
+	case n.Op != And && n.Op != Or:
+		must = n.match(row, meter)
+		return must, must
+	}
+	must, may = n.Op == And, n.Op == And
+	for _, child := range n.Children {
+		childMust, childMay := w.judge(child, row, meter)
+		if n.Op == And {
+			must, may = must && childMust, may && childMay
+		} else {
+			must, may = must || childMust, may || childMay
+		}
+	}
+	return must, may
 }
 
 // adviceFor says how to compare a value, if it is an amount or a time.
@@ -85,12 +125,12 @@ func adviceFor(text string) string {
 	return ""
 }
 
-// Check follows the last row. It refuses a comparison that could read none of a column's amounts or times.
-func (columns ComparedColumns) Check() (err error) {
-	for _, c := range columns {
-		if leaf := c.leaves[0]; !c.wasRead && c.unread != "" {
-			err = cmp.Or(err, fmt.Errorf("%s cannot be compared with a %s, since it has %s", Quote(leaf.Field), leaf.Kind, c.unread))
+// Check follows the last row. It refuses a filter whose answer hangs wholly on comparisons that could read none of a column's values.
+func (w *ComparedColumns) Check() error {
+	for _, c := range w.columns {
+		if leaf := c.leaves[0]; !w.hasMatch && !c.wasRead && c.unread != "" {
+			return fmt.Errorf("%s cannot be compared with a %s, since it has %s", Quote(leaf.Field), leaf.Kind, c.unread)
 		}
 	}
-	return err
+	return nil
 }

@@ -34,7 +34,7 @@ type whereSink struct {
 	RowSink
 	filter   *Node
 	reads    Fields
-	compared ComparedColumns
+	compared *ComparedColumns
 	meter    *Meter
 	record   line.Record // scratch space
 }

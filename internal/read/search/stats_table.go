@@ -23,7 +23,7 @@ type statsTable struct {
 	// memory is that of the rows.
 	memory reservation
 	// compared watches the rows for a first where, and record is scratch space for that.
-	compared query.ComparedColumns
+	compared *query.ComparedColumns
 	record   line.Record
 }
 

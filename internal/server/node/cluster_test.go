@@ -90,14 +90,7 @@ func (s *shard) expectComplete() {
 func (s *shard) expectMissing() {
 	s.t.Helper()
 	for range 3 {
-		var summary *api.Summary
-		clustertest.Eventually(s.t, "a search that is not refused", func() error { // A starved gateway may have no lease just then.
-			if summary = s.search(500 * time.Millisecond); summary.Status == api.Busy {
-				return fmt.Errorf("%+v", summary)
-			}
-			return nil
-		})
-		if summary.Status != api.Partial || len(summary.Missing) != 1 {
+		if summary := s.search(500 * time.Millisecond); summary.Status != api.Partial || len(summary.Missing) != 1 {
 			s.t.Fatalf("want shard 0 missing, got %+v", summary)
 		}
 	}

@@ -124,9 +124,10 @@ func TestAFolderThatWaitsForADeadFellowCountsAsACopy(t *testing.T) {
 
 func TestEmptiedFellowsDoNotKeepTheOnlyCopyClosed(t *testing.T) {
 	s := upgradeWithOnlyC(t)
-	for _, m := range s.Nodes {
-		m.Start()
-	}
+	s.b.Start()
+	s.a.Start()
+	s.awaitProblem("waits to catch up from ")
+	s.c.Start()
 	clustertest.Eventually(t, "the folder's label", func() error {
 		_, err := os.Stat(filepath.Join(s.c.Dir, "shards", "0", "identity"))
 		return err

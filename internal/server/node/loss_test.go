@@ -101,6 +101,22 @@ func TestAHalvedLogIsDamage(t *testing.T) {
 }
 
 // In each case one kind of member alone knows that a and b have been further than their disks.
+// expectMissingWithoutControl is for nodes that have just started. Until the gateway has heard enough of them, it must refuse searches.
+func (s *shard) expectMissingWithoutControl() {
+	s.t.Helper()
+	partial := 0
+	clustertest.Eventually(s.t, "three searches that are not refused", func() error {
+		for ; partial < 3; partial++ {
+			if summary := s.search(500 * time.Millisecond); summary.Status == api.Busy {
+				return fmt.Errorf("%+v", summary)
+			} else if summary.Status != api.Partial || len(summary.Missing) != 1 {
+				s.t.Fatalf("want shard 0 missing, got %+v", summary)
+			}
+		}
+		return nil
+	})
+}
+
 func TestTwoOldDisksAreNoticed(t *testing.T) {
 	copyDisks := func(s *shard) (rollBack func()) {
 		s.a.Pause()
@@ -134,7 +150,7 @@ func TestTwoOldDisksAreNoticed(t *testing.T) {
 		s.c.Kill()
 		s.save(1000)
 		rollBack()
-		s.expectMissing()
+		s.expectMissingWithoutControl()
 		s.control((*clustertest.Member).Resume)
 		s.awaitStranded()
 	})
@@ -155,7 +171,7 @@ func TestTwoOldDisksAreNoticed(t *testing.T) {
 			end(s)
 			rollBack()
 			s.startGateway()
-			s.expectMissing()
+			s.expectMissingWithoutControl()
 			s.control((*clustertest.Member).Resume)
 			s.awaitStranded()
 		})

@@ -10,8 +10,10 @@ State: fixed
 
 **Fix.** A compressed stream's spool records the processes that can write to its pipe. The next run goes on if all still can, and if the next bytes are neither text nor the start of a packed format. Otherwise it does as before.
 
+**What failed.** At first any stream in the spool went on. An independent tester showed that a later one may come from a process that was never recorded: when that died with `ship`, the next writer's bytes unpacked to lines that nobody wrote. So only a spool's first stream goes on.
+
 **Rejected.** To hold the rest back until gzip's checksum confirms it. A stream that never ends would send nothing, while its writer went on unaware.
 
-**Cost.** A compressed pipe's first read waits for one listing of `/proc`. A stream from a socket, past the spool's bound, or whose writer has finished or is hidden, is still refused.
+**Cost.** A compressed pipe's first read waits for one listing of `/proc`. A stream from a socket, past the spool's bound, in several members or frames, or whose writer has finished or is hidden, is still refused.
 
-**Tests.** `TestAPipeIsStoredOnceThroughKills` in `cmd/shardlight` has its gzip case again, with the same lines and kills. `TestACompressedPipeGoesOnOnlyWithTheSameWriter` in `internal/write/ship`.
+**Tests.** `TestAPipeIsStoredOnceThroughKills` in `cmd/shardlight` has its gzip case again, with the same lines and kills. `TestACompressedPipeGoesOnOnlyWithTheSameWriter` and `TestACompressedPipeDoesNotGoOnInALaterStream` in `internal/write/ship`.

@@ -1,8 +1,11 @@
 package ship
 
 import (
+	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +16,7 @@ import (
 
 // A run goes on with another's compressed stream if every process that could write to the pipe as the stream began
 // still can, and the next bytes could start no other text. The restart has then changed nothing for the writer.
+// A later stream in the same spool may come from a process that was never noted, so only a spool's first goes on.
 
 // beginsCompressed reports whether a pipe's next bytes start a compressed stream. A socket does not show its writers.
 func beginsCompressed(pipe *os.File) bool {
@@ -55,11 +59,57 @@ func (s *spool) restIn(from *source) *source {
 		return nil
 	}
 	present := s.origin.writers()
-	if slices.ContainsFunc(s.origin.Writers, func(name string) bool { return !slices.Contains(present, name) }) {
+	if slices.ContainsFunc(s.origin.Writers, func(name string) bool { return !slices.Contains(present, name) }) || s.hasLaterStream() {
 		return nil
 	}
 	from.awaitsRest = true
 	return from
+}
+
+// hasLaterStream reports whether a second stream of the first one's format may begin in the spool.
+func (s *spool) hasLaterStream() bool {
+	head := s.head()
+	stored, err := s.replay(0)
+	if err != nil || len(head) == 0 {
+		return true
+	}
+	first := head[0]
+	if hasMagic(head, skippableFrame) {
+		first = zstdMagic[0]
+	}
+	raw := bufio.NewReader(stored)
+	for {
+		_, _ = raw.Discard(1) // A failure shows again in the next read.
+		_, err := raw.ReadSlice(first)
+		for errors.Is(err, bufio.ErrBufferFull) {
+			_, err = raw.ReadSlice(first)
+		}
+		if err != nil || raw.UnreadByte() != nil {
+			return !errors.Is(err, io.EOF)
+		}
+		if start, _ := raw.Peek(headerBytes); isSoundHeader(start) {
+			return true
+		}
+	}
+}
+
+// headerBytes is the length of gzip's header, and of bzip2's.
+const headerBytes = 10
+
+// isSoundHeader looks beyond a short magic, which compressed data often spells by chance.
+func isSoundHeader(start []byte) bool {
+	switch {
+	case len(start) < headerBytes:
+		return false
+	case start[0] == gzipMagic[0]:
+		const deflate, lastSystem, unknownSystem = "\x08", 19, 255
+		flags, effort, system := start[3], start[8], start[9]
+		return hasMagic(start, gzipMagic+deflate) && flags < 0x20 && effort&^6 == 0 && (system <= lastSystem || system == unknownSystem)
+	case start[0] == zstdMagic[0]:
+		const unusedBits = 0x18
+		return hasMagic(start, zstdMagic) && start[len(zstdMagic)]&unusedBits == 0
+	}
+	return decompressor(start) != nil
 }
 
 // holdsRest waits for a pipe's next bytes, and reports whether they are neither text nor the start of a packed format.

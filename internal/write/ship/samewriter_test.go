@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -75,5 +76,39 @@ func TestACompressedPipeGoesOnOnlyWithTheSameWriter(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The one recorded writer only keeps the pipe. One job sends a whole stream, a second dies with ship, and a third follows.
+func TestACompressedPipeDoesNotGoOnInALaterStream(t *testing.T) {
+	short.Skip(t)
+	for _, format := range []string{"gzip", "zstd", "xz"} {
+		t.Run(format, func(t *testing.T) {
+			r, pack := newRig(t), packers[format]
+			reader, writer := r.pipeToStdin()
+			end := r.holdOpen(writer)
+			first, second := pack(r.randomLines(1000)), pack(r.randomLines(600_000))
+			at := len(second) / 2
+			for isPacked(second[at:]) || second[at-1] != '\n' { // A stop waits for a newline.
+				at++
+			}
+			r.stopInside(reader, writer, slices.Concat(first, second[:at]))
+			next := slices.Concat(second[at:at+2000], pack(r.randomLines(200_000)))
+			var writing sync.WaitGroup
+			writing.Go(func() {
+				_, _ = writer.Write(next) // It fails if the run refuses the rest.
+				writer.Close()
+				end()
+			})
+			_, err := Run(t.Context(), r.config)
+			reader.Close()
+			writing.Wait()
+
+			whole, _ := r.wholeAndCut()
+			refused := strings.Contains(strings.Join(r.notices, "\n"), errCannotResume.Error())
+			if err == nil || !refused || !slices.Equal(whole, r.written[:min(len(whole), len(r.written))]) {
+				t.Errorf("%v, with %d lines. Notices: %q", err, len(whole), r.notices)
+			}
+		})
 	}
 }

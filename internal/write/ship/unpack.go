@@ -23,6 +23,10 @@ const (
 	magicBytes = 512
 	// maxLayers allows for compressed files in a compressed archive, twice over.
 	maxLayers = 6
+
+	gzipMagic      = "\x1f\x8b"
+	zstdMagic      = "\x28\xb5\x2f\xfd"
+	skippableFrame = "\x50\x2a\x4d\x18" // pzstd starts with one
 )
 
 var (
@@ -42,9 +46,9 @@ func hasMagic(start []byte, magics ...string) bool {
 // decompressor returns the reader for a compressed format, or nil.
 func decompressor(start []byte) func(io.Reader) (io.Reader, error) {
 	switch {
-	case hasMagic(start, "\x1f\x8b"):
+	case hasMagic(start, gzipMagic):
 		return func(r io.Reader) (io.Reader, error) { return &gzipMembers{from: bufio.NewReader(r)}, nil }
-	case hasMagic(start, "\x28\xb5\x2f\xfd", "\x50\x2a\x4d\x18"): // pzstd starts with a skippable frame
+	case hasMagic(start, zstdMagic, skippableFrame):
 		// Without concurrency, the decoder has no goroutines and need not be closed.
 		return func(r io.Reader) (io.Reader, error) { return zstd.NewReader(r, zstd.WithDecoderConcurrency(1)) }
 	case hasMagic(start, "\xfd7zXZ"):

@@ -9,11 +9,11 @@ State: fixed
 **Cause.** Having found no first try, the gateway divided the dropped lines by every subset of the later lists, and asked for each of the hundreds of results.
 
 **Fix.** Made-up lines matter only if their first try's batches are gone, and the resend that made them up saved those batches again. So they are looked for only if a removal or a horizon has reached that moment, or the cluster has had a loss, a restore or an archive.
-The search begins with the histories of the fewest resends, and ends at 64 divisions or about 8 runs of the rules. The request now takes 0.4 s.
+The search begins with the histories of the fewest resends, and ends at 64 divisions. Each list of rules runs over a line at most once for it. The request now takes 0.4 s.
 
 One run for each earlier list remains. Those now take turns, the oldest request first, and stop when its time is up. Under nine versions of a mask, 30 senders of 8 MB had cost 52 s of CPU and 1.6 GB, with none saved.
 They cost 23 s and 0.9 GB, and three were saved at the first try. That is one run of each, on a crowded machine.
 
-**Cost.** Lines that were made up for in a way that the search does not reach are stored again. That takes several edits of a drop rule, a resend between them, and the loss or expiry of only the earlier batches.
+**Cost.** Lines that were made up for in a way that the search does not reach [are stored again](bug-many-resends-repeat-made-up-lines.md).
 
 **Test.** `TestEditsOfADropRuleDoNotMultiplyTheSearchForAFirstTry`, `TestARequestThatIsOutOfTimeIsNotDividedByEarlierRules` and `TestLinesThatWereMadeUpTwiceOutliveTheOthers` in `write/intake`.

@@ -40,10 +40,12 @@ func (w way) follows(other way) bool {
 	return other.end != never && (w.end == never || w.end.Compare(other.end) > 0)
 }
 
-func (b *rulebook) divideBy(w way, p piece) division {
+func (b *rulebook) divideBy(w way, p piece) division { return b.divideWith(w, p, applyRules) }
+
+func (b *rulebook) divideWith(w way, p piece, apply applier) division {
 	request := p.as(w.form)
 	request.Attempt = p.attempt
-	d := b.divide(w.program, request)
+	d := b.divide(w.program, request, apply)
 	d.way = w
 	if w.crossed && w.program == nil {
 		d.request.Stream = b.concealed(request).Stream
@@ -94,7 +96,10 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 		}
 		stored, err = s.firstStored(ctx, book, others, present)
 		if doubt := err; stored == nil && (doubt == nil || errors.Is(doubt, errUnattributed)) {
-			stored, err = s.firstStored(ctx, book, book.remainders(s.config.Map(), others, append(ways, now), p), present)
+			if doubt != nil { // Another's remainder would fit too, if its fates are equal.
+				others = slices.DeleteFunc(others, func(d division) bool { return !d.unattributed })
+			}
+			stored, err = s.firstMadeUp(ctx, &remainderSearch{book: book, layout: s.config.Map(), piece: p, tries: append([]division{present}, tries...)}, others)
 			if stored == nil {
 				err = cmp.Or(err, doubt)
 			}
@@ -149,13 +154,6 @@ func (s *Service) awaitTurnToDivide(ctx context.Context, p piece) error {
 		return ingest.ErrBusy
 	}
 	return nil
-}
-
-func (b *rulebook) divideByEach(ways []way, p piece) (divisions []division) {
-	for _, w := range ways {
-		divisions = append(divisions, b.divideBy(w, p))
-	}
-	return divisions
 }
 
 // distinct leaves out each division that makes the batches of one before it.
@@ -266,6 +264,7 @@ func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []d
 	asking.Wait()
 	var stored []division
 	for i, d := range divisions {
+		divisions[i].unattributed = found[i] == ingest.Unattributed
 		if found[i] == ingest.Present {
 			stored = append(stored, d)
 		} else if found[i] == ingest.Expired && !slices.ContainsFunc(d.request.AllParts(), book.isRemoved) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 )
 
 // logEvery is the least time between two logged refusals. A fleet with a wrong
@@ -17,7 +18,8 @@ const logEvery = 10 * time.Second
 
 type metrics struct {
 	log                                 *slog.Logger
-	logged                              atomic.Int64 // when a refusal was last logged
+	logged                              atomic.Int64   // when a refusal was last logged
+	cutSearches                         rate.Sometimes // spaces their warnings
 	requests, lines, bytes, guesses     *prometheus.CounterVec
 	dropped                             prometheus.Counter
 	tokenLines, tokenBytes, tokenSlowed *prometheus.CounterVec
@@ -28,12 +30,13 @@ func newMetrics(registerer prometheus.Registerer, log *slog.Logger) *metrics {
 		return promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{Name: "shardlight_intake_" + name, Help: help}, labels)
 	}
 	return &metrics{
-		log:      log,
-		requests: counter("requests_total", "Senders' requests, by outcome: saved, retry, invalid, denied or anonymous.", "protocol", "outcome"),
-		lines:    counter("lines_total", "Lines saved.", "protocol"),
-		dropped:  counter("dropped_lines_total", "Lines that a rule dropped.").WithLabelValues(),
-		bytes:    counter("bytes_total", "Size of the saved requests, decompressed.", "protocol"),
-		guesses:  counter("guesses_total", "Times, levels and hosts of saved lines that had two readings, and nothing to decide between them.", "protocol"),
+		log:         log,
+		cutSearches: rate.Sometimes{Interval: logEvery},
+		requests:    counter("requests_total", "Senders' requests, by outcome: saved, retry, invalid, denied or anonymous.", "protocol", "outcome"),
+		lines:       counter("lines_total", "Lines saved.", "protocol"),
+		dropped:     counter("dropped_lines_total", "Lines that a rule dropped.").WithLabelValues(),
+		bytes:       counter("bytes_total", "Size of the saved requests, decompressed.", "protocol"),
+		guesses:     counter("guesses_total", "Times, levels and hosts of saved lines that had two readings, and nothing to decide between them.", "protocol"),
 
 		tokenLines:  counter("token_lines_total", "Lines saved, by the name of the sender's token or certificate.", "token"),
 		tokenBytes:  counter("token_bytes_total", "Size of the saved requests, decompressed, by that name.", "token"),

@@ -124,7 +124,7 @@ func (s *Service) lookPastDeletes(ctx context.Context, n *namer, chunk normal.Ch
 		earliest := min(n.own[len(n.own)-1].earliest, time.Now().UnixNano()) - int64(clockAhead)
 		for n.crossed = 1; n.crossed <= min(len(n.deletions), maxCrossedDeletes) && n.deletions[len(n.deletions)-n.crossed].At > earliest; n.crossed++ {
 			for _, f := range append([]form{n.present}, former...) {
-				if intact, err := s.isIntact(ctx, book.divide(book.present, n.request(chunk, false, f)).request, n.deletions); intact || err != nil {
+				if intact, err := s.isIntact(ctx, book.divide(book.present, n.request(chunk, false, f), applyRules).request, n.deletions); intact || err != nil {
 					return err
 				}
 			}

@@ -1,9 +1,12 @@
 package intake
 
 import (
+	"context"
+	"iter"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
@@ -11,38 +14,174 @@ import (
 // A resend makes up for the lines that its first try dropped, in batches of their own. Those show that there was
 // a first try when its own batches are gone. They may have dropped lines in turn, so n lists of rules allow 2^n of them.
 
-// The search for them ends at maxRemainders, or once it has run the rules over a piece's lines remainderRuns times,
-// and over minRemainderLines. Lines that were made up for in a way that it does not reach are stored again.
-const maxRemainders, remainderRuns, minRemainderLines = 64, 8, 20_000
+// The search ends when it has asked for maxRemainders, or has made maxRemainderCuts, of which many can be equal.
+// It asks for about remainderLines at a time, which bounds its memory.
+const maxRemainders, maxRemainderCuts, remainderLines = 64, 256, 200_000
 
-// remainders returns what may have made up for the lines that some divisions dropped, after the fewest resends first. Each stands for its division.
-func (b *rulebook) remainders(layout *shardmap.Map, divisions []division, ways []way, p piece) (all []division) {
-	type step struct {
-		first, last division
-		piece       piece // that last divides
-		mayBeLost   bool
+// remainderSearch looks for what may have made up for the lines of a piece.
+type remainderSearch struct {
+	book   *rulebook
+	layout *shardmap.Map
+	piece  piece
+	// tries has the present division, and then the earlier ones from the newest.
+	tries []division
+	// verdicts has what each try's rules make of each line, so that they run over it at most once more.
+	verdicts [][]verdict
+	// isCutShort says that the search has ended at a limit.
+	isCutShort bool
+}
+
+type verdict struct {
+	record line.Record
+	fate   rules.Fate
+	known  bool
+}
+
+// resend is a division of what the one before it dropped, if any.
+type resend struct {
+	first *division
+	last  division
+	piece piece // that last divides
+	lines []int // where the lines that last dropped are in the whole piece
+}
+
+// firstMadeUp returns the one of some divisions whose dropped lines a resend has made up for, or nil.
+func (s *Service) firstMadeUp(ctx context.Context, search *remainderSearch, divisions []division) (*division, error) {
+	present := search.tries[0]
+	for round := range search.rounds(divisions) {
+		if err := s.awaitTurnToDivide(ctx, search.piece); err != nil {
+			return nil, err
+		}
+		stored, err := s.firstStored(ctx, search.book, round, present)
+		if stored != nil && stored.name == present.name { // A remainder's IDs cover only the fates, so it fits the present division as well.
+			if own, err := s.firstStored(ctx, search.book, []division{present}, present); own != nil || err != nil {
+				return own, err
+			}
+		}
+		if stored != nil || err != nil {
+			return stored, err
+		}
 	}
-	var steps []step
-	budget := minRemainderLines
+	if search.isCutShort {
+		s.metrics.cutSearches.Do(func() {
+			s.config.Log.Warn("saving a request of older lines as new, though the settings have changed too often to rule out that an earlier resend stored some of them")
+		})
+	}
+	return nil, nil
+}
+
+// rounds yields remainders, after the fewest resends first, and of those the latest first. Each stands for its division.
+func (r *remainderSearch) rounds(divisions []division) iter.Seq[[]division] {
+	return func(yield func([]division) bool) {
+		var round []division
+		var lines int
+		for each := range r.remainders(divisions) {
+			if round, lines = append(round, each), lines+len(each.chunk.Records); lines < remainderLines {
+				continue
+			} else if !yield(round) {
+				return
+			}
+			round, lines = nil, 0
+		}
+		if len(round) > 0 {
+			yield(round)
+		}
+	}
+}
+
+func (r *remainderSearch) remainders(divisions []division) iter.Seq[division] {
+	return func(yield func(division) bool) {
+		asked, cuts := 0, 0
+		for level := r.firstTries(divisions); len(level) > 0; {
+			made := make([][]resend, len(level))
+			for w, try := range r.tries {
+				for i, before := range level {
+					if !try.follows(before.last.way) {
+						continue
+					}
+					if cuts++; asked == maxRemainders || cuts > maxRemainderCuts {
+						r.isCutShort = true
+						return
+					}
+					next := r.resendAfter(before, w)
+					equal := slices.IndexFunc(made[i], func(other resend) bool { return other.last.sameBatches(next.last) })
+					if equal >= 0 {
+						made[i] = slices.Delete(made[i], equal, equal+1) // More ways follow this older one.
+					} else if next.last.program == nil || len(next.last.request.Parts) > 0 {
+						if asked++; !yield(next.standIn(&try)) {
+							return
+						}
+					}
+					made[i] = append(made[i], r.toFollow(next))
+				}
+			}
+			level = slices.DeleteFunc(slices.Concat(made...), func(each resend) bool { return each.lines == nil })
+		}
+	}
+}
+
+// firstTries returns the divisions that dropped some lines, and whose own batches may be gone.
+func (r *remainderSearch) firstTries(divisions []division) (level []resend) {
 	for _, d := range divisions {
-		steps, budget = append(steps, step{d, d, p, mayHaveLostBatches(layout)}), max(budget, remainderRuns*len(d.chunk.Records))
-	}
-	for ; len(steps) > 0; steps = steps[1:] {
-		first, last := steps[0].first, steps[0].last
-		if len(last.left) == 0 || len(last.request.Parts) == 0 || !steps[0].mayBeLost && !b.mayHaveExpired(layout, last) {
+		if len(d.left) == 0 || len(d.request.Parts) == 0 {
 			continue
 		}
-		later, rest := slices.DeleteFunc(slices.Clone(ways), func(w way) bool { return !w.follows(last.way) }), last.remainder(steps[0].piece)
-		later = later[:min(len(later), budget/len(last.left), maxRemainders-len(all))]
-		budget -= len(later) * len(last.left)
-		for _, each := range distinct(b.divideByEach(later, rest)) {
-			steps = append(steps, step{first, each, rest, false})
-			each.way, each.name, each.chunk = first.way, first.name, first.chunk
-			each.request.Whose, each.request.PresumesOwn = first.request.Whose, first.request.PresumesOwn
-			all = append(all, each)
+		oldest := d
+		for _, try := range r.tries {
+			if try.sameBatches(d) {
+				oldest = try
+			}
+		}
+		if mayHaveLostBatches(r.layout) || r.book.mayHaveExpired(r.layout, oldest) {
+			level = append(level, resend{first: &d, last: oldest, piece: r.piece, lines: d.left})
 		}
 	}
-	return all
+	return level
+}
+
+// resendAfter divides what a resend dropped, by the way of one of the tries.
+func (r *remainderSearch) resendAfter(before resend, try int) resend {
+	w := r.tries[try].way
+	if r.verdicts == nil {
+		r.verdicts = make([][]verdict, len(r.tries))
+	}
+	next := resend{first: before.first, piece: before.last.remainder(before.piece)}
+	next.last = r.book.divideWith(w, next.piece, func(run *rules.Run, record *line.Record, part line.Part, i int) rules.Fate {
+		if r.verdicts[try] == nil {
+			r.verdicts[try] = make([]verdict, len(r.tries[try].chunk.Records))
+		}
+		v := &r.verdicts[try][before.lines[i]]
+		if !v.known {
+			v.fate = run.ApplyToPart(record, part)
+			v.record, v.known = *record, true
+		}
+		*record = v.record
+		return v.fate
+	})
+	for _, i := range next.last.left {
+		next.lines = append(next.lines, before.lines[i])
+	}
+	return next
+}
+
+// toFollow lets go of a resend's records, and of its lines too unless it may be gone while they outlive it.
+func (r *remainderSearch) toFollow(done resend) resend {
+	if len(done.last.request.Parts) == 0 || !r.book.mayHaveExpired(r.layout, done.last) {
+		done.lines = nil
+	}
+	done.last.request, done.last.chunk, done.last.taken = ingest.Request{}, done.last.chunk.Only(nil), nil
+	return done
+}
+
+// standIn returns the first try's division, with the batches of the last, which were made by the way of try.
+func (r resend) standIn(try *division) division {
+	d, owned := r.last, r.first.request
+	if owned.Whose == nil {
+		owned = try.request
+	}
+	d.way, d.name, d.chunk = r.first.way, r.first.name, r.first.chunk
+	d.request.Whose, d.request.PresumesOwn = owned.Whose, owned.PresumesOwn
+	return d
 }
 
 // mayHaveLostBatches counts any archive, since the map does not tell of its lost segments.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // sparing drops the debug lines of all but the first few services, and routes the rest.
@@ -21,12 +22,12 @@ func sparing(services int, dataset string) string {
 	return fmt.Sprintf("rules: [{match: %q, drop: true}, {match: '*', dataset: %s}]", match, dataset)
 }
 
-const services = 10
+const services = 20
 
-func (r *modelRequest) withDebugLines() *modelRequest {
+func (r *modelRequest) withDebugLines(lines int) *modelRequest {
 	var body strings.Builder
-	for i := range services {
-		fmt.Fprintf(&body, `{"time":"2026-12-24T00:00:00Z","level":"debug","service":"s%d","message":"%d"}`+"\n", i, i)
+	for i := range lines {
+		fmt.Fprintf(&body, `{"time":"2026-12-24T00:00:00Z","level":"debug","service":"s%d","message":"%d"}`+"\n", i%services, i)
 	}
 	r = r.from(modelSender{})
 	r.body = body.String()
@@ -57,7 +58,7 @@ func TestEditsOfADropRuleDoNotMultiplyTheSearchForAFirstTry(t *testing.T) {
 			if hasExpired {
 				w.expireUntilNow("a")
 			}
-			status := r.withDebugLines().send(w.gateways[0])
+			status := r.withDebugLines(services).send(w.gateways[0])
 			if asked := int(w.gateways[0].inquiries.Load()); status != http.StatusOK || asked > most {
 				t.Errorf("the request gets %d, after %d divisions have been looked for", status, asked)
 			}
@@ -67,7 +68,7 @@ func TestEditsOfADropRuleDoNotMultiplyTheSearchForAFirstTry(t *testing.T) {
 
 func TestLinesThatWereMadeUpTwiceOutliveTheOthers(t *testing.T) {
 	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-		r = r.withDebugLines()
+		r = r.withDebugLines(services)
 		w.change("datasets: {default: {}, a: {retention: 1d}, b: {}}")
 		for _, rules := range []string{sparing(1, "a"), sparing(2, "a"), sparing(services, "b")} {
 			w.change(rules)
@@ -88,9 +89,100 @@ func TestARequestThatIsOutOfTimeIsNotDividedByEarlierRules(t *testing.T) {
 		time.Sleep(time.Minute)
 		gateway := w.gateways[0]
 		gateway.stall = time.Minute
-		status := r.withDebugLines().send(gateway)
+		status := r.withDebugLines(services).send(gateway)
 		if asked := gateway.inquiries.Load(); status != http.StatusServiceUnavailable || asked > 0 {
 			t.Errorf("the request gets %d, after %d divisions have been looked for", status, asked)
 		}
+	})
+}
+
+// Both aliases' divisions give each line the same fate, so one remainder fits either.
+func TestARemainderDoesNotStandForATryThatWasNeverMade(t *testing.T) {
+	const (
+		drop   = "{match: noise, drop: true}"
+		ledToA = "datasets: {a: {aliases: [shop]}, b: {}}\narchive: {url: 'file:///archive', durable: true}\n"
+		ledToB = "datasets: {a: {}, b: {aliases: [shop]}}\narchive: {url: 'file:///archive', durable: true}\n"
+	)
+	for _, deleted := range []bool{false, true} {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			r = r.from(modelSender{parameter: "shop"})
+			w.change(ledToA + "rules: [" + drop + "]")
+			r.send(w.gateways[0])
+			w.change(ledToB + "rules: [" + drop + ", {match: '*', dataset: a}]")
+			w.change(ledToA + "rules: []")
+			r.send(w.gateways[0])
+			if deleted {
+				w.deleteAll(true)
+			}
+			w.change(map[bool]string{false: ledToA, true: ledToB}[deleted] + "rules: [" + drop + "]")
+			before := len(w.stored())
+			if status := r.send(w.gateways[0]); len(w.stored()) != before {
+				t.Errorf("with deleted %v, the retry gets %d, and is stored anew", deleted, status)
+			}
+		})
+	}
+}
+
+func TestMadeUpLinesAreFoundAfterManyEditsOfADropRule(t *testing.T) {
+	for edits, madeUpAfter := range map[int]int{3: 3, 5: 2, 6: 0} {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			const lines = 3000
+			r = r.withDebugLines(lines)
+			w.change("datasets: {default: {}, a: {retention: 1d}, b: {}}")
+			w.change(sparing(1, "a"))
+			r.send(w.gateways[0])
+			for i := range edits + 1 {
+				if i == madeUpAfter {
+					w.change(sparing(services, "b"))
+					r.send(w.gateways[0])
+				}
+				if i < edits {
+					w.change(sparing(i+2, "a"))
+				}
+			}
+			time.Sleep(time.Minute)
+			w.expireUntilNow("a")
+			w.change("rules: [{match: '*', dataset: b}]")
+			if status, got := r.send(w.gateways[0]), len(w.messages()); status != http.StatusOK || got != lines {
+				t.Errorf("after %d edits, the resend gets %d, and %d lines of %d are stored", edits, status, got, lines)
+			}
+		})
+	}
+}
+
+// resendAfterEachEdit makes up for one more service at a time, and for the rest in another dataset. Only that keeps its lines until the last resend.
+func (w *retryWorld) resendAfterEachEdit(r *modelRequest, edits int) {
+	r = r.withDebugLines(services)
+	w.change("datasets: {default: {}, a: {retention: 1d}, b: {}}")
+	for i := range edits + 1 {
+		w.change(sparing(i+1, "a"))
+		r.send(w.gateways[0])
+	}
+	w.change(sparing(services, "b"))
+	r.send(w.gateways[0])
+	time.Sleep(time.Minute)
+	w.expireUntilNow("a")
+	r.send(w.gateways[1])
+}
+
+func TestLinesThatWereMadeUpManyTimesAreRepeatedOnlyWithAWarning(t *testing.T) {
+	for edits := range 8 {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.resendAfterEachEdit(r, edits)
+			repeats, warns := len(w.messages()) > services, strings.Contains(w.gateways[1].log.String(), "changed too often")
+			if repeats != warns || repeats && edits < 5 {
+				t.Errorf("after %d edits, %d lines are stored, and the log is %q", edits, len(w.messages()), w.gateways[1].log.String())
+			}
+		})
+	}
+}
+
+func TestLinesThatWereMadeUpAfterEachOfSevenEditsAreNotRepeated(t *testing.T) {
+	known.Bug(t, "bug-many-resends-repeat-made-up-lines.md", func(t *testing.T) {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			if w.resendAfterEachEdit(r, 7); len(w.messages()) != services {
+				t.Errorf("stored: %q", w.messages())
+			}
+		})
 	})
 }

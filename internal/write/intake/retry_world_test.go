@@ -47,6 +47,7 @@ type modelGateway struct {
 	inquiries atomic.Int64
 	// stall holds up each look at the survey, as busy cores would.
 	stall time.Duration
+	log   strings.Builder
 }
 
 func (g *modelGateway) Current() *shardmap.Map { return g.current.Load() }
@@ -112,7 +113,8 @@ func (w *retryWorld) newGateway() *modelGateway {
 		time.Sleep(g.stall)
 		return writer.AreNew(records, before)
 	}
-	g.Service = intake.New(intake.Config{Writer: writer, Stored: stored, AreNew: areNew, IsIntact: writer.IsIntact, Map: g.Current, Roles: roles, Access: access})
+	g.Service = intake.New(intake.Config{Writer: writer, Stored: stored, AreNew: areNew, IsIntact: writer.IsIntact, Map: g.Current, Roles: roles, Access: access,
+		Log: slog.New(slog.NewTextHandler(&g.log, nil))})
 	return g
 }
 

@@ -91,6 +91,8 @@ type division struct {
 	begun bool
 	// hasOwnMark says that it is stored with the very mark that this sender would give it.
 	hasOwnMark bool
+	// unattributed says that it is stored, by this sender or another.
+	unattributed bool
 }
 
 func (d division) sameBatches(other division) bool {
@@ -110,7 +112,14 @@ func (b *rulebook) isRemoved(part ingest.Part) bool {
 	return !exists
 }
 
-func (b *rulebook) divide(program *rules.Program, request ingest.Request) division {
+// applier masks the ith record of a chunk, and returns its fate.
+type applier func(run *rules.Run, r *line.Record, part line.Part, i int) rules.Fate
+
+func applyRules(run *rules.Run, r *line.Record, part line.Part, _ int) rules.Fate {
+	return run.ApplyToPart(r, part)
+}
+
+func (b *rulebook) divide(program *rules.Program, request ingest.Request, apply applier) division {
 	if program == nil || len(request.Records) == 0 {
 		return division{request: request, chunk: request}
 	}
@@ -118,8 +127,10 @@ func (b *rulebook) divide(program *rules.Program, request ingest.Request) divisi
 	d.request = d.request.Only(nil)
 	const droppedLine = 0
 	var eachFate []byte
-	for i, r := range request.Records {
-		fate, dataset := run.ApplyToPart(&r, request.PartOf(i)), request.Dataset
+	var r line.Record // It escapes, so all lines share it.
+	for i := range request.Records {
+		r = request.Records[i]
+		fate, dataset := apply(run, &r, request.PartOf(i), i), request.Dataset
 		if fate.Dropped {
 			d.dropped.add(tallyOfRecord(&request, i))
 			d.left = append(d.left, i)

@@ -1,0 +1,19 @@
+# After many edits and resends, a resend can repeat made-up lines
+
+State: open
+
+**Found by** a model test of [the bound on the search for them](bug-edited-drop-rule-stalls-backlog.md). 0.3.2 has no bound, and stalls instead.
+
+**How it shows.** A keyed request is sent under seven lists of rules in turn, and each keeps some more of its lines. Only the last lines go to a dataset that still has them. One more resend stores those again, and its gateway logs a warning.
+
+**Cause.** The IDs of made-up lines cover every earlier resend. Once those batches are gone, each subset of the lists is a possible history, and the search ends after 64. That covers any history of six lists, and one resend under nine. Moves of the sender's alias or role count as lists too.
+
+**What was tried.**
+
+| option | result |
+| --- | --- |
+| Remember each list's fate for each line | A history costs less, but still a copy of its lines and a question to the cluster. Nine lists have 502 |
+| Refuse when the search ends undecided | Every new request of older lines ends so, under any key, so a backlog could never be saved |
+| IDs that do not cover earlier resends | Gateways of 0.3.2 would not know them, and would repeat the lines |
+
+**Test.** `TestLinesThatWereMadeUpAfterEachOfSevenEditsAreNotRepeated` in `write/intake` is expected to fail. `TestLinesThatWereMadeUpManyTimesAreRepeatedOnlyWithAWarning` checks the warning.

@@ -15,6 +15,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
+- [After many edits and resends, a resend can repeat made-up lines](bug-many-resends-repeat-made-up-lines.md)
 - [After an upgrade, a keyed request that mentions an old date is refused beside a missing shard](bug-mentioned-date-stops-diverting.md)
 - [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
@@ -509,6 +510,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refused request is stored twice once its tenant has moved](bug-refused-retry-doubles-across-dataset-move.md)
 - [A passing refusal of `If-Match` leaves an hour's uploads unfenced](bug-refused-trial-ends-fencing.md)
 - [A node that returns after a loss deletes the last copy of the lost lines](bug-released-replica-deletes-last-copy.md)
+- [Made-up lines stand for a first try that was never made](bug-remainder-stands-for-wrong-try.md)
 - [A retry after a new mask splits counts from searches](bug-remasked-retry-splits-count-from-search.md)
 - [After a dataset's removal, a resumed tail misses expired lines with no gap](bug-removal-hides-a-tails-gap.md)
 - [A gateway that is removed or emptied at once leaves no marks behind](bug-remove-gateway-skips-positions.md)
@@ -843,6 +845,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The page misleads in seven ways](bug-the-page-misleads.md)
 - [A third cluster's backup lets an old one bring removed lines back](bug-third-generation-revives-removal.md)
 - [A replica that got a batch only from a late retry lets its resend go early](bug-third-replica-keeps-middle-copy.md)
+- [Three edits of a drop rule make a resend repeat its made-up lines](bug-three-edits-repeat-made-up-lines.md)
 - [With `--time-format`, `ship` takes any date that fits over the line's own](bug-time-format-takes-any-date.md)
 - [With `--time-format` alone, a member with a usual name overrules the one that fits](bug-time-format-yields-to-a-usual-name.md)
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)

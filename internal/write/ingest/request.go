@@ -4,6 +4,7 @@ package ingest
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
@@ -99,7 +100,7 @@ func (r *Request) PartOf(i int) line.Part {
 // Only returns the request with just the Records at some indexes.
 func (r *Request) Only(indexes []int) Request {
 	only := *r
-	only.Records, only.Sizes, only.Long = nil, nil, nil
+	only.Records, only.Sizes, only.Long = slices.Grow([]line.Record(nil), len(indexes)), slices.Grow([]int(nil), len(indexes)), nil
 	for _, i := range indexes {
 		only.Records, only.Sizes = append(only.Records, r.Records[i]), append(only.Sizes, r.SizeOf(i))
 		if r.Long != nil {

@@ -18,6 +18,9 @@ import (
 // It asks for about remainderLines at a time, which bounds its memory.
 const maxRemainders, maxRemainderCuts, remainderLines = 64, 256, 200_000
 
+// faultLines bounds the search behind first tries that only a fault can have taken, which any archive allows.
+const faultLines = 400_000
+
 // remainderSearch looks for what may have made up for the lines of a piece.
 type remainderSearch struct {
 	book   *rulebook
@@ -42,15 +45,17 @@ type resend struct {
 	first *division
 	last  division
 	piece piece // that last divides
-	lines []int // where the lines that last dropped are in the whole piece
+	// needsFault says that last cannot have expired or been removed.
+	needsFault bool
+	lines      []int // where the lines that last dropped are in the whole piece
 }
 
 // firstMadeUp returns the one of some divisions whose dropped lines a resend has made up for, or nil.
 func (s *Service) firstMadeUp(ctx context.Context, search *remainderSearch, divisions []division) (*division, error) {
 	present := search.tries[0]
 	for round := range search.rounds(divisions) {
-		if err := s.awaitTurnToDivide(ctx, search.piece); err != nil {
-			return nil, err
+		if ctx.Err() != nil {
+			return nil, ingest.ErrBusy
 		}
 		stored, err := s.firstStored(ctx, search.book, round, present)
 		if stored != nil && stored.name == present.name { // A remainder's IDs cover only the fates, so it fits the present division as well.
@@ -76,7 +81,11 @@ func (r *remainderSearch) rounds(divisions []division) iter.Seq[[]division] {
 		var round []division
 		var lines int
 		for each := range r.remainders(divisions) {
-			if round, lines = append(round, each), lines+len(each.chunk.Records); lines < remainderLines {
+			round = append(round, each)
+			for _, part := range each.request.AllParts() {
+				lines += len(part.Records)
+			}
+			if lines < remainderLines {
 				continue
 			} else if !yield(round) {
 				return
@@ -91,7 +100,7 @@ func (r *remainderSearch) rounds(divisions []division) iter.Seq[[]division] {
 
 func (r *remainderSearch) remainders(divisions []division) iter.Seq[division] {
 	return func(yield func(division) bool) {
-		asked, cuts := 0, 0
+		asked, cuts, afterFault := 0, 0, 0
 		for level := r.firstTries(divisions); len(level) > 0; {
 			made := make([][]resend, len(level))
 			for w, try := range r.tries {
@@ -99,7 +108,14 @@ func (r *remainderSearch) remainders(divisions []division) iter.Seq[division] {
 					if !try.follows(before.last.way) {
 						continue
 					}
-					if cuts++; asked == maxRemainders || cuts > maxRemainderCuts {
+					if before.needsFault && afterFault >= faultLines {
+						r.isCutShort = true
+						continue
+					} else if before.needsFault {
+						afterFault += len(before.lines)
+					}
+					cuts++
+					if asked == maxRemainders || cuts > maxRemainderCuts {
 						r.isCutShort = true
 						return
 					}
@@ -108,7 +124,8 @@ func (r *remainderSearch) remainders(divisions []division) iter.Seq[division] {
 					if equal >= 0 {
 						made[i] = slices.Delete(made[i], equal, equal+1) // More ways follow this older one.
 					} else if next.last.program == nil || len(next.last.request.Parts) > 0 {
-						if asked++; !yield(next.standIn(&try)) {
+						asked++
+						if !yield(next.standIn(&try)) {
 							return
 						}
 					}
@@ -132,8 +149,9 @@ func (r *remainderSearch) firstTries(divisions []division) (level []resend) {
 				oldest = try
 			}
 		}
-		if mayHaveLostBatches(r.layout) || r.book.mayHaveExpired(r.layout, oldest) {
-			level = append(level, resend{first: &d, last: oldest, piece: r.piece, lines: d.left})
+		needsFault := !r.book.mayHaveExpired(r.layout, oldest)
+		if !needsFault || mayHaveLostBatches(r.layout) {
+			level = append(level, resend{first: &d, last: oldest, piece: r.piece, needsFault: needsFault, lines: d.left})
 		}
 	}
 	return level

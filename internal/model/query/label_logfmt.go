@@ -13,7 +13,7 @@ func init() { registerLineStage(func() LineStage { return new(LogfmtLabels) }) }
 
 // LogfmtLabels makes labels of the key=value pairs of the message: all, or else the Picks. Of a repeated key, the first value counts.
 //
-// Ingest takes most such lines apart, and keeps one value as the message. So unless the pushed text is known, the line's fields stand for its pairs.
+// Ingest takes most such lines apart, and keeps one value as the message. So unless the pushed text is known, the line's fields stand for the pairs that its message lacks.
 type LogfmtLabels struct {
 	labelParser
 	Picks []Pick
@@ -39,9 +39,6 @@ func (s *LogfmtLabels) start(p *Pipeline) func(*line.Record) bool {
 		for _, pick := range s.Picks {
 			p.dropRead(r, pick.Label)
 		}
-		for _, f := range stored {
-			p.addParsed(r, f.Name, f.Value)
-		}
 		for seen = seen[:0]; text != "" && len(seen) < maxStageFields; {
 			key, value, rest, ok := cutLogfmtPair(text)
 			text = rest
@@ -63,6 +60,9 @@ func (s *LogfmtLabels) start(p *Pipeline) func(*line.Record) bool {
 				}
 			}
 		}
+		for _, f := range stored {
+			p.addParsed(r, f.Name, f.Value)
+		}
 	})
 }
 
@@ -75,7 +75,7 @@ func (s *LogfmtLabels) appendStored(labels []line.Field, p *Pipeline, r *line.Re
 		switch own := p.label(r, key); {
 		case own == "" && isOneValue && slices.Contains(MessageKeys, key):
 			labels = append(labels, line.Field{Name: pick.Label, Value: r.Message})
-		case !p.isAmong(p.origins.set, key) && (isOneValue || !isArray(own)): // An array may be of a repeated key, which the message has.
+		case !p.isAmong(p.origins.set, key):
 			labels = append(labels, line.Field{Name: pick.Label, Value: own})
 		}
 	}

@@ -23,7 +23,7 @@ func TestLogfmtFindsThePairsThatIngestTookOut(t *testing.T) {
 		`query_range?query={app="shipped"} | logfmt msg | line_format "{{.msg}}!"`:                        `"card declined!"`,
 		`query_range?query={app="shipped"} | logfmt | msg="card declined"`:                                `"card declined"`,
 		`query_range?query={app="shipped"} | line_format "x=1" | logfmt status | status="500"`:            none,
-		`query_range?query={app="inner"} | logfmt status | keep status`:                                   `{"status":"502"}`,
+		`query_range?query={app="inner"} | logfmt status | keep status`:                                   `{"status":"1"}`,
 		`query_range?query={app="whole"} | logfmt a, b, msg | keep a, b, msg`:                             `{"a":"1","b":"3"}`,
 		`query_range?query={app="pushed"} | logfmt status | status="200"`:                                 none,
 		`query_range?query={app="pushed"} | logfmt | msg=~".*paid.*" | msg!="paid"`:                       none,

@@ -34,10 +34,11 @@ func (j *JSON) Fail() {
 	}
 }
 
-// SkipsItems is Raw, and reports whether the value was an array with something in it.
+// SkipsItems is Raw, and reports whether the value was an array or an object with something in it.
 func (j *JSON) SkipsItems() bool {
 	value := NewJSON(j.Raw(), j.arena)
-	return value.Peek() == '[' && value.Enter('[')
+	open := value.Peek()
+	return (open == '[' || open == '{') && value.Enter(open)
 }
 
 // Done reports whether the text was sound, and has been read to its end.

@@ -62,6 +62,7 @@ func TestLinesUnderAMistakenNameAreRefused(t *testing.T) {
 	f("/loki/api/v1/push", `{"streams":[{"stream":{"a":"b"},"Values":`+entries+`}]}`, http.StatusBadRequest, 0)
 	f("/loki/api/v1/push", `{"streams":[{"tags":["x"],"values":`+entries+`},{"stream":{"a":"b"},"tags":[]}]}`, http.StatusNoContent, 1)
 	f("/v1/logs", `{"resourceLogs":[{"scopeLogs":[{"LogRecords":`+records+`}]}]}`, http.StatusBadRequest, 0)
+	f("/v1/logs", `{"resourceLogs":[{"scopeLogs":`+records+`}]}`, http.StatusBadRequest, 0)
 	f("/v1/logs", `{"resourceLogs":[{"logRecords":`+records+`}]}`, http.StatusBadRequest, 0)
 	f("/v1/logs", `{"resourceLogs":[{"later":[1],"scopeLogs":[{"scope":{},"schemaUrl":"u"},{"later":[1],"logRecords":`+records+`}]}]}`, http.StatusOK, 1)
 }

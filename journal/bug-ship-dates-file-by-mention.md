@@ -8,8 +8,12 @@ State: fixed
 
 **Cause.** Any line's time was lent to its neighbours, however weak the sign that it was the line's own.
 
-**Fix.** A time in a late column, over a day before the file's, is a mention if the file has shown no time, none of the next 200 lines has one, and eight lines around it are no stack frames. An object with no message or level lends no time that is over a day behind the log's.
+**Fix.** A time in a late column, over a day before the file's, is a mention if the file has shown no time, none of the next 200 lines has one, and eight lines around it are no stack frames. An object with no message or level, after a logger's line, lends no time that is over a day behind that.
 
-**What is left.** Two such mentions within 200 lines look like an old log with long events, and so does one among fewer than eight lines. They still lend their time.
+**What failed.** An independent tester showed two regressions. No such object lent an older time, so the untimed lines of an access log that came newest file first were days late. And every event of an old log passed for a mention if each had over 200 lines. Now an object that follows another is a record, and a second, different date is no mention.
 
-**Test.** `TestAMentionedDateMovesNoNeighbour` in `internal/write/ship/parse`.
+**Cost.** The first event of such a log still takes the time of shipping, with a notice.
+
+**What is left.** [Two mentions](bug-ship-dates-file-by-two-mentions.md) look like an old log with long events, and so does one among fewer than eight lines. They still lend their time.
+
+**Tests.** `TestAMentionedDateMovesNoNeighbour`, `TestALineTakesTheTimeOfOlderRecordsThatFollowNewer` and `TestAnOldLogWithLongEventsKeepsItsTimes` in `internal/write/ship/parse`.

@@ -15,6 +15,9 @@ func (p *Parser) isLoneMention(e *entry, at, end int) bool {
 	if !e.timed || e.start == text.Headed || p.clock.Previous != 0 || p.peeking {
 		return false
 	}
+	if earlier := p.in.Carry.mentioned; earlier != 0 && earlier != e.stamp.Nanos { // It is an old log with long events.
+		return false
+	}
 	isPlaced := e.json || e.overruled || e.level != "" || e.container.time != 0 || p.TimeLayout != nil || isOtherHead(e)
 	if isPlaced || e.stamp.Nanos > p.in.Modified.Add(-maxAhead).UnixNano() {
 		return false
@@ -29,7 +32,13 @@ func (p *Parser) isLoneMention(e *entry, at, end int) bool {
 	return !anyTimed && timeless >= minTimelessLines
 }
 
-// isPrintedObject reports whether an object is data in a log, such as a request's body, whose date says nothing of the lines after it.
-func isPrintedObject(e *entry, previous int64) bool {
-	return e.json && e.bare && !e.leveled && !e.overruled && previous != 0 && e.stamp.Nanos < previous-int64(maxAhead)
+// mayBeData reports whether an object has nothing of a logger's but a time, so that it may be a printed value, such as a request's body.
+func (e *entry) mayBeData() bool { return e.json && e.bare && !e.leveled && !e.overruled }
+
+// borrowsFrom notes a line with a time, and reports whether the lines after it take that. They do not take the old date
+// of an object that is printed between a logger's lines. An object that follows another is one of the log's records.
+func (c *Carry) borrowsFrom(e *entry) bool {
+	isPrinted := c.afterLogger && e.mayBeData() && c.Time != 0 && e.stamp.Nanos < c.Time-int64(maxAhead)
+	c.afterLogger = !e.mayBeData()
+	return !isPrinted
 }

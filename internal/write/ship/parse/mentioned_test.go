@@ -4,6 +4,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/testing/known"
+	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
 
 func TestAMentionedDateMovesNoLine(t *testing.T) {
@@ -93,4 +97,51 @@ func TestAMentionedDateMovesNoNeighbour(t *testing.T) {
 			t.Errorf("%d lines of %.100q are at that date", got, text)
 		}
 	}
+}
+
+func TestALineTakesTheTimeOfOlderRecordsThatFollowNewer(t *testing.T) {
+	record := func(day string) string { return `{"time":"2026-12-` + day + `T08:00:00Z","status":500}` + "\n" }
+	for _, before := range []string{record("28"), record("28") + at + " INFO stopped\n" + record("19")} {
+		expectTime(t, before+record("20")+"panic: nil map\n", "2026-12-20T08:00:00Z")
+	}
+}
+
+func TestAnOldLogWithLongEventsKeepsItsTimes(t *testing.T) {
+	event := func(day string) string {
+		return "web pay 2026-11-" + day + "T08:00:00Z failed\n" + strings.Repeat("a row\n", 300)
+	}
+	expectTime(t, event("20")+event("21")+event("22"), "2026-11-22T08:00:00Z")
+	expectTime(t, event("20")+event("20"), now) // A banner comes again with each start.
+}
+
+// expectTime checks the time of a text's last line.
+func expectTime(t *testing.T, text, want string) {
+	t.Helper()
+	for _, step := range []int{len(text), 5000} {
+		lines := convert(t, text, step)
+		if got := time.Unix(0, lines[len(lines)-1].Time).UTC().Format(time.RFC3339); got != want {
+			t.Errorf("the last line of %.200q is at %s, not %s", text, got, want)
+		}
+	}
+}
+
+func TestAListThatALogPrintsStaysOneLine(t *testing.T) {
+	const (
+		orders = `[{"date":"2026-11-01T10:00:00Z","id":1},{"date":"2026-11-02T10:00:00Z","id":2}]`
+		logged = `{"time":"` + at + `","msg":"loaded"}` + "\n"
+	)
+	lists := strings.Repeat(`{"orders":`+orders+"}\n", 2)
+	expectTime(t, logged+lists, at)
+	if got := convertWith(t, &parse.Parser{Zone: time.UTC}, logged+lists, 5000); len(got) != 3 || !strings.Contains(intaketest.Format(got[1]), "orders="+orders) {
+		t.Errorf("they became %s", intaketest.Format(got...))
+	}
+	// Alone, or with times of their own, they are records.
+	expectTime(t, lists, "2026-11-02T10:00:00Z")
+	expectTime(t, logged+`{"Records":`+strings.ReplaceAll(orders, "date", "eventTime")+"}\n", "2026-11-02T10:00:00Z")
+}
+
+func TestABannerThatComesTwiceMovesNoLine(t *testing.T) {
+	known.Bug(t, "bug-ship-dates-file-by-two-mentions.md", func(t *testing.T) {
+		expectTime(t, strings.Repeat("myapp 1.2 (built 2026-11-20T08:00:00Z)\n"+strings.Repeat("an order failed\n", 20), 2), now)
+	})
 }

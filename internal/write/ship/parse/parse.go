@@ -66,6 +66,10 @@ type Carry struct {
 	afterUnread bool
 	// timeless counts the lines that have taken the present since one had a time, or mentioned one.
 	timeless int
+	// mentioned is the time that a line has mentioned, if none has had one since.
+	mentioned int64
+	// afterLogger says that the last line with a time was no bare object.
+	afterLogger bool
 	// layouts holds the votes of the file's lines, among them those in the first voted bytes of the unread text.
 	layouts *text.Layouts
 	voted   int
@@ -164,12 +168,13 @@ type entry struct {
 	bare       bool // it is an object with no message
 	stamp      stamp.Stamp
 	timed      bool
-	overruled  bool // the time is not the one that the gateway would pick
-	disputed   bool // the gateway, which does not know when the file was written, would pick another of the record's times
-	leveled    bool // it is a record with a level
-	mentions   bool // it has a time that is not its own
-	guessed    bool // the time has another reading
-	wantsVotes bool // as in text.Line
+	overruled  bool  // the time is not the one that the gateway would pick
+	disputed   bool  // the gateway, which does not know when the file was written, would pick another of the record's times
+	leveled    bool  // it is a record with a level
+	mentions   int64 // a time in it that is not its own
+	plainDate  bool  // its time is a member that is only called a date
+	guessed    bool  // the time has another reading
+	wantsVotes bool  // as in text.Line
 	piece      int
 	afterPiece string // as in normal.Surroundings
 	cut        bool   // it may be a part of a line, or hold parts of two
@@ -285,7 +290,7 @@ func (p *Parser) read(at int, e *entry) (end int, ok bool) {
 		return p.read(at, e)
 	}
 	if p.isLoneMention(e, at, end) {
-		e.stamp, e.timed, e.start, e.mentions = stamp.Stamp{}, false, text.Headless, true
+		e.stamp, e.timed, e.start, e.mentions = stamp.Stamp{}, false, text.Headless, e.stamp.Nanos
 	}
 	return end, true
 }

@@ -28,8 +28,8 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	if dated {
 		carry.TimeRead = p.in.Now.UnixNano()
 	}
-	if dated || e.mentions {
-		carry.timeless = 0
+	if dated || e.mentions != 0 {
+		carry.timeless, carry.mentioned = 0, e.mentions
 	}
 	switch {
 	case e.container.time != 0 && (!complete || !e.container.couldBeFrom(e.stamp.Nanos) && p.TimeField == "" && p.TimeLayout == nil):
@@ -41,7 +41,7 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 		if e.guessed {
 			p.Guessed++
 		}
-		if !isPrintedObject(e, carry.Time) {
+		if carry.borrowsFrom(e) {
 			carry.Time = e.stamp.Nanos
 		}
 		return e.stamp.Nanos, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous && !mayOverflow(e.text)

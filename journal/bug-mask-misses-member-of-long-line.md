@@ -10,9 +10,11 @@ State: fixed
 
 **Fix.** In a message of 64 KiB or more, the mask also meets each value that follows a JSON key. The search needs no whole object, so it works on a piece.
 
+**What failed.** At first a value was known only by its last key. An independent tester showed that `db\.pin=\S+` then missed `{"db":{"pin":…}}`. The search now follows the objects that open in the text.
+
 **Cost.** Only such messages pay, and only under a mask that names a field: 30 ms for 8 MB without that name, and 3 s with 110,000 members to mask.
 A retry across the upgrade has the cost of [any change to the masks](bug-masked-trace-id-stays-in-hex.md).
 
-**What remains.** A rule's `match` [still sees only fields](bug-rules-miss-members-past-limits.md).
+**What remains.** A piece does not show the keys of objects that opened before it, so a dotted name is missed there. A rule's `match` [still sees only fields](bug-rules-miss-members-past-limits.md).
 
-**Test.** `TestAMaskFindsAMemberOfALongLine` in `internal/write/intake`, and `TestOnlyTheNamedMembersOfALongMessageAreMasked` in `internal/model/rules`.
+**Test.** `TestAMaskFindsAMemberOfALongLine` in `internal/write/intake`, and `TestOnlyTheNamedMembersOfALongMessageAreMasked` and `TestADottedNameIsMaskedInALongMessage` in `internal/model/rules`.

@@ -31,19 +31,70 @@ func (m *mask) spansOfMembers(message string, headBytes int) (all []span) {
 	return all
 }
 
-// eachMember visits the scalars, alone or in an array, that follow the wanted keys of JSON. The text may begin and end anywhere.
-func eachMember(text string, isWanted func(key string) bool, visit func(value)) {
-	for at := 0; at < len(text); {
+// eachMember visits the scalars, alone or in an array, that have wanted names in JSON. The text may begin and end anywhere,
+// so only a key shows which side of a quote is a string's.
+func eachMember(text string, isWanted func(name string) bool, visit func(value)) {
+	var around nesting
+	for at, outside := 0, false; at < len(text); {
 		end := nextQuote(text, at)
 		key := text[at:end]
 		at = min(end+1, len(text))
 		rest, isKey := strings.CutPrefix(strings.TrimLeft(text[at:], blanks), ":")
-		if isKey && len(key) <= unpack.MaxNameBytes && isWanted(key) {
-			at = eachScalarAt(text, len(text)-len(rest), func(start, end int) {
-				visit(value{name: key, text: text[start:end], spelled: text[start:end], start: start})
-			})
+		if outside && (!isKey || strings.ContainsAny(key, ":,{[")) {
+			around.pass(key)
+			outside = false
+		} else {
+			around.key, outside = key, true
+		}
+		if !isKey || len(key) > unpack.MaxNameBytes {
+			continue
+		}
+		if name := around.nameOf(key); isWanted(name) {
+			at, outside = eachScalarAt(text, len(text)-len(rest), func(start, end int) {
+				visit(value{name: name, text: text[start:end], spelled: text[start:end], start: start})
+			}), true
 		}
 	}
+}
+
+// maxNesting is as deep as a name of one-letter keys can lead.
+const maxNesting = unpack.MaxNameBytes / 2
+
+// nesting is the objects that are open at some place in JSON.
+type nesting struct {
+	prefix []byte // their keys, each with a dot
+	starts []int  // of each in prefix
+	deeper int    // how many more are open, past maxNesting
+	key    string // the last string, which names an object that follows at once
+}
+
+// pass follows the text between two strings.
+func (n *nesting) pass(between string) {
+	isValue := strings.HasPrefix(strings.TrimLeft(between, blanks), ":") || strings.HasPrefix(between, "{")
+	for _, c := range []byte(between) {
+		switch last := len(n.starts) - 1; {
+		case c == '{' && len(n.starts) == maxNesting:
+			n.deeper++
+		case c == '}' && n.deeper > 0:
+			n.deeper--
+		case c == '{':
+			n.starts = append(n.starts, len(n.prefix))
+			if isValue {
+				n.prefix = append(append(n.prefix, n.key...), '.')
+			}
+		case c == '}' && last >= 0:
+			n.prefix, n.starts = n.prefix[:n.starts[last]], n.starts[:last]
+		}
+		isValue = isValue && c != '{' && c != '}' && c != ','
+	}
+}
+
+// nameOf returns the name that ingest gives a member, such as db.pin.
+func (n *nesting) nameOf(key string) string {
+	if len(n.prefix) == 0 || len(n.prefix)+len(key) > unpack.MaxNameBytes {
+		return key
+	}
+	return string(n.prefix) + key
 }
 
 // eachScalarAt reads one scalar, or an array up to its end or its first object, and returns where it stopped.

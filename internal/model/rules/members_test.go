@@ -49,3 +49,17 @@ func TestMembersLieInOrderInAnyText(t *testing.T) {
 		})
 	})
 }
+
+func TestADottedNameIsMaskedInALongMessage(t *testing.T) {
+	for text, want := range map[string]string{
+		`","db":{"pin":"a"},"pin":"b"}`:                      `","db":{"pin":"*"},"pin":"b"}`,
+		`{"db" : { "n":"}", "m":":{", "o":{}, "pin":1}}`:     `{"db" : { "n":"}", "m":":{", "o":{}, "pin":*}}`,
+		`{"a":{"db":{"o":{"pin":1},"pin":2}},"b":{"pin":3}}`: `{"a":{"db":{"o":{"pin":1},"pin":*}},"b":{"pin":3}}`,
+		`{"db":1,"card":{"pin":2},"db.pin":3}`:               `{"db":1,"card":{"pin":2},"db.pin":*}`,
+		`{"log":"{\"db\":{\"pin\":\"a\"}}"}`:                 `{"log":"{\"db\":{\"pin\":\"*\"}}"}`,
+	} {
+		if got := maskedBehindFiller(t, `db\.pin=\S+`, text); got != want {
+			t.Errorf("%s becomes %s, want %s", text, got, want)
+		}
+	}
+}

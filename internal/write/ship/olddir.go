@@ -40,6 +40,33 @@ func (t *tracker) seekOldDirectories() {
 	}
 }
 
+// seekCopiesOfEmptyLogs looks for the generations of logs that were empty at the last run, and have changed since.
+// They may have been copied and truncated, which leaves their cursors in place, and no text to know the copy by.
+func (t *tracker) seekCopiesOfEmptyLogs() {
+	below := map[string][]string{}
+	for _, c := range t.idle {
+		if len(c.Head) > 0 || c.At != c.Log || !c.Lost.IsZero() || !t.patterns.match(c.Path) {
+			continue
+		}
+		log, err := os.Stat(string(c.Log))
+		if err != nil || identityOf(log) != c.identity || log.ModTime().UnixNano() == c.Modified {
+			continue
+		}
+		home := filepath.Dir(string(c.Log))
+		if _, listed := below[home]; !listed {
+			below[home] = filesBelow(home)
+		}
+		for _, path := range below[home] {
+			if !strings.HasPrefix(filepath.Base(path), filepath.Base(string(c.Log))) || !mayBeInOldDirectory(path, c.Log) {
+				continue
+			}
+			if info, err := os.Stat(path); err == nil && info.Size() > 0 && info.ModTime().UnixNano() > c.Modified && !info.ModTime().After(log.ModTime()) {
+				t.learnOldDirectory(c, path)
+			}
+		}
+	}
+}
+
 // learnOldDirectory notes that a cursor's text has been found at a path, if rotation has put it there.
 func (t *tracker) learnOldDirectory(c *cursor, path string) {
 	w, dir := t.watches.ofLog(c.Log), filepath.Dir(path)

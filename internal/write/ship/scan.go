@@ -27,6 +27,9 @@ const (
 func (t *tracker) scan() error {
 	moved := false
 	t.noteHomes()
+	if !t.scanned {
+		t.seekCopiesOfEmptyLogs()
+	}
 	for look := 0; look == 0 || len(t.moving) > 0 && look < maxLooks; look++ {
 		moved = moved || len(t.moving) > 0
 		clear(t.moving)

@@ -1,0 +1,15 @@
+# `ship` loses the lines of a log that it saw empty, under `copytruncate` with `olddir`
+
+State: fixed
+
+**Found by** an independent tester of `ship`, beside the real logrotate.
+
+**How it showed.** A run saw the log empty. It then got 5 lines, was copied to `old/a.log.1`, and was truncated. The next run sent none of them, said nothing and exited 0.
+
+**Cause.** [An old directory](bug-ship-and-olddir.md) was sought only for a cursor that had lost its file, and by its text. An empty log's cursor has no text, and still fits.
+
+**Fix.** If such a log has changed since the last run, a run begins by looking one directory down. A file counts as a generation if its name starts with the log's, it was written between the log's two times, and no log of that name lies beside it.
+
+**What is left.** A copy elsewhere, or under another name, [leaves no trace](bug-ship-cannot-see-unread-lines.md). Name its directory too.
+
+**Test.** `TestALogThatWasSeenEmptyMayBeCopiedIntoAnotherDirectory` in `internal/write/ship`.

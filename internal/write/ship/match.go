@@ -143,6 +143,8 @@ func (t *tracker) byInode(a *openedFile) verdict {
 	}
 	// Version 1 of the state counts an archive's headers as text. What it finished stays finished.
 	oldArchive := f.packed && own.Tail != 0 && isTar(own.Head) && (own.Finished == a.info.Size() || own.Offset == a.info.Size())
+	// So does any state up to 0.3.2, in the first format of tar. Its cursor stops before the last zeros.
+	oldArchive = oldArchive || f.packed && isV7Tar(own.Head) && (own.Finished == a.info.Size() || own.Offset == own.End && own.Paused == a.info.ModTime().UnixNano())
 	switch {
 	case own.Born != 0 && !t.asksFor(a, own):
 		return dismiss
@@ -265,7 +267,11 @@ func (t *tracker) byElimination(a *openedFile) verdict {
 	t.fork(a)
 	t.forkByTimes(a)
 	if a.repeats > 0 {
-		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: sending all of it", a.path, a.repeats)
+		outcome := "sending all of it"
+		if a.file.isTar() { // Its members have yet to be judged.
+			outcome = "they may repeat"
+		}
+		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: %s", a.path, a.repeats, outcome)
 	}
 	return taken
 }

@@ -62,7 +62,17 @@ func decompressor(start []byte) func(io.Reader) (io.Reader, error) {
 }
 
 func isTar(start []byte) bool {
-	return len(start) > 257 && hasMagic(start[257:], "ustar\x00", "ustar  \x00")
+	return len(start) > 257 && hasMagic(start[257:], "ustar\x00", "ustar  \x00") || isV7Tar(start)
+}
+
+// isV7Tar recognises the first format of tar, which has no magic, by its header's checksum.
+func isV7Tar(start []byte) bool {
+	const magicAt = 257
+	if len(start) < magicBytes || start[0] == 0 || len(trimZeros(start[magicAt:magicAt+8])) > 0 {
+		return false
+	}
+	_, err := tar.NewReader(bytes.NewReader(start[:magicBytes])).Next()
+	return err == nil
 }
 
 func isUTF16(start []byte) bool { return hasMagic(start, "\xff\xfe", "\xfe\xff") }

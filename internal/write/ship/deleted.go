@@ -19,10 +19,7 @@ func (t *tracker) awaitsWriter(f *file) bool {
 		}
 		return has
 	}
-	isWrittenSince := func(next *file) bool {
-		return next != f && next.Log == f.Log && next.isLive() && len(next.Head) > 0 && !next.info.ModTime().Before(f.info.ModTime())
-	}
-	if slices.ContainsFunc(t.files, isWrittenSince) {
+	if t.writerHasMovedOn(f) {
 		return false
 	}
 	if time.Since(f.lastData) < writerPatience {
@@ -32,12 +29,23 @@ func (t *tracker) awaitsWriter(f *file) bool {
 	return false
 }
 
-// reportLeftWriter fails a run that ends while a program has a deleted log open.
+// writerHasMovedOn reports whether a later file of the same log has been written since f was.
+func (t *tracker) writerHasMovedOn(f *file) bool {
+	return slices.ContainsFunc(t.files, func(next *file) bool {
+		return next != f && next.Log == f.Log && next.isLive() && len(next.Head) > 0 && !next.info.ModTime().Before(f.info.ModTime())
+	})
+}
+
+// reportLeftWriter fails a run that ends while a program has a deleted log open. A hidden one shows itself by writing there.
 func (t *tracker) reportLeftWriter(f *file) {
 	if !deleted(f.info) || f.packed {
 		return
 	}
-	if has, known := f.handle.hasWriter(); has && known {
+	has, known := f.handle.hasWriter()
+	if !known { // The deletion sets only the time of change, and a write sets both.
+		has = changeOf(f.info).Equal(f.info.ModTime()) && !t.writerHasMovedOn(f)
+	}
+	if has {
 		t.report.loss("%s has been deleted, and what its program goes on to write there can no longer be read", f.Path)
 	}
 }

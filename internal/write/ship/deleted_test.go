@@ -79,3 +79,30 @@ func TestARunFailsIfItLeavesADeletedLogsWriter(t *testing.T) {
 		t.Errorf("the notices are %q", r.notices)
 	}
 }
+
+func TestARunFailsIfAHiddenWriterHasWrittenToItsDeletedLog(t *testing.T) {
+	for then, isLost := range map[string]bool{"silence": false, "a write": true, "a write to the next log too": false} {
+		t.Run(then, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "a.log")
+			r.hideWriters()
+			write := r.writer("a.log", os.O_APPEND)
+			r.logNow("a.log", "first")
+			p := r.resting()
+			tick()
+			r.remove("a.log")
+			if then != "silence" {
+				write(tied("second"))
+			}
+			if then == "a write to the next log too" {
+				tick()
+				r.logNow("a.log", "third")
+			}
+			p.rest()
+			r.must(p.s.finish())
+			if p.s.report.lost != isLost {
+				t.Errorf("the notices are %q", r.notices)
+			}
+		})
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
@@ -106,4 +107,18 @@ func TestAnOTLPExportAsAJSONLine(t *testing.T) {
 			g.expectSample(p.Name)
 		}
 	}
+}
+
+func TestAnIndexNameMayHaveAnEscapedSlash(t *testing.T) {
+	known.Bug(t, "bug-index-name-is-cut-at-escaped-slash.md", func(t *testing.T) {
+		g := newGateway(t)
+		for _, end := range []string{"/_doc", "/_doc/7"} {
+			body := strings.NewReader(`{"@timestamp":"2027-01-05T10:00:00Z","message":"m"}`)
+			w := httptest.NewRecorder()
+			g.service.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/logs-%7Bnow%2Fd%7D"+end, body))
+			if w.Code != http.StatusCreated || !strings.Contains(w.Body.String(), `"logs-{now/d}"`) {
+				t.Errorf("%s gets %d %s", end, w.Code, w.Body)
+			}
+		}
+	})
 }

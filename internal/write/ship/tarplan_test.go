@@ -175,3 +175,28 @@ func TestARenamedDirectorysUnseenLogAndItsArchiveAreSentOnce(t *testing.T) {
 	r.logNow("logs/a.log", "new")
 	r.start().storesEachLineOnce()
 }
+
+func TestATarOfALogWithUnreadLinesRepeatsNone(t *testing.T) {
+	known.Bug(t, "bug-ship-repeats-from-tar-of-unread-log.md", func(t *testing.T) {
+		for name, then := range map[string]func(r *rig){
+			"the log grows": func(r *rig) { r.logMany("a.log", 1500) },
+			"a second tar follows": func(r *rig) {
+				r.logNow("a.log", "one more")
+				r.sweep("old/2.tgz", "a.log")
+			},
+		} {
+			t.Run(name, func(t *testing.T) {
+				r := newRig(t, "a.log")
+				r.must(os.Mkdir(r.path("old"), 0o700))
+				r.logMany("a.log", 20)
+				r.ship()
+				r.config.Inputs = append(r.config.Inputs, r.path("old/*"))
+				r.logMany("a.log", 1500)
+				r.appendText("old/1.tgz", string(gzipped(r.tar(".", "a.log"))))
+				then(r)
+				r.ship()
+				r.checkInAnyOrder()
+			})
+		}
+	})
+}

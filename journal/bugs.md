@@ -12,6 +12,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A precise retry is stored twice across a delete, if its first try is hard to find](bug-far-first-try-crosses-delete.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
+- [An Elasticsearch index name is cut at an escaped slash](bug-index-name-is-cut-at-escaped-slash.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
@@ -26,8 +27,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
 - [A rule misses the members of a record that is past the limits on fields](bug-rules-miss-members-past-limits.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
+- [`ship` dates a file without times by a date that two lines mention](bug-ship-dates-file-by-two-mentions.md)
+- [`ship` garbles UTF-8 that is appended to a UTF-16 file](bug-ship-garbles-utf8-after-utf16.md)
+- [`ship` repeats lines from a tar archive of a log with unread lines](bug-ship-repeats-from-tar-of-unread-log.md)
 - [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
 - [`ship` repeats the kept lines of a log that is trimmed at its head](bug-ship-repeats-trimmed-log.md)
+- [`ship` reports the loss of an empty log under logrotate's `renamecopy`](bug-ship-reports-loss-of-copied-empty-log.md)
 - [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A time in `BRT`, `ICT` and some other zones is stored hours off](bug-unknown-zone-name-is-utc.md)
@@ -662,12 +667,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After `kill -9`, `ship` joins a named pipe's new writer to the old one's text](bug-ship-joins-new-writer-to-spool.md)
 - [`ship` joins php-fpm's access lines, and log4j's default layout, to the event before them](bug-ship-joins-other-loggers-lines.md)
 - [`ship` joins parts of two lines after `copytruncate`](bug-ship-joins-parts-of-two-lines.md)
+- [`ship` stops in silence while another user's program writes to a deleted log](bug-ship-leaves-hidden-writer-in-silence.md)
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
 - [`ship` loses generations of a compressed log that rotates during the upgrade from 0.1.0](bug-ship-loses-archive-generations-at-upgrade.md)
 - [`ship` can lose a generation of a crash loop that is compressed twice in quick succession](bug-ship-loses-compressed-crash-loop.md)
 - [`ship` skips a crash loop's lines after its directory is copied twice](bug-ship-loses-crash-loop-after-two-copies.md)
 - [`ship --follow` loses a crash loop's generation under logrotate's `extension`](bug-ship-loses-crash-loop-with-extension.md)
 - [`ship` loses a log whose directory moves under another parent](bug-ship-loses-directory-under-another-parent.md)
+- [`ship` loses the lines of a log that it saw empty, under `copytruncate` with `olddir`](bug-ship-loses-empty-logs-copy-in-olddir.md)
 - [`ship` takes a crash loop's generation for a copy of an archive with the same text](bug-ship-loses-generation-equal-to-archive.md)
 - [`ship` loses generations with unusual names in a directory that was replaced by its copy](bug-ship-loses-generation-in-copied-directory.md)
 - [`ship` reads only the first of several joined tar archives](bug-ship-loses-joined-tars.md)
@@ -693,6 +700,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` gives the time of shipping to records whose message has a time](bug-ship-overrides-inner-time.md)
 - [`ship` jams on a request of its own that is too large](bug-ship-oversized-request.md)
 - [`ship` never reads what is written into a preallocated log](bug-ship-passes-zeros-ahead-of-writer.md)
+- [`ship` reads a v7 tar archive as text](bug-ship-reads-v7-tar-as-text.md)
 - [`ship < FILE` advises a command that repeats its lines](bug-ship-redirected-file-starts-again.md)
 - [`ship` refuses the rest of a compressed pipe whose writer has stayed](bug-ship-refuses-same-writers-gzip.md)
 - [`ship` repeats a log that rotation appends to one archive](bug-ship-repeats-appended-archive.md)
@@ -737,6 +745,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` joins the start of a container's line to another line, after two of the kubelet's rotations](bug-ship-splices-lines-after-late-compression.md)
 - [`ship` splits indented JSON at a line that is a whole object](bug-ship-splits-indented-json.md)
 - [`ship` stores a container's long line as two if the other stream writes between its pieces](bug-ship-splits-interleaved-container-lines.md)
+- [`ship` splits a printed list into backdated lines](bug-ship-splits-printed-list.md)
 - [A pipe's spool fills the disk, and then stops every `ship` with that state](bug-ship-spool-jams-full-disk.md)
 - [`ship` stalls after the logs of many directories are deleted](bug-ship-stalls-after-deleted-logs.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)

@@ -14,9 +14,11 @@ State: undecidable
 **How it showed.** Such a request counted as a retry. In the second history it got 200, and its dataset had none of its 200 lines.
 
 **What happens.** It gets 409. No 200 is right in both histories: one needs the lines to be stored, and in the other that repeats them, or undoes their delete.
-It is saved as usual if a batch that is its own is found too, if its present dataset has it, or if it has a `stream`. That is its sender's name, and the IDs cover it.
+It is saved as usual if any of its batches, or [an earlier chunk](bug-conflict-saves-part.md), shows whose it is, if its present dataset has it, or if it has a `stream`. That is its sender's name, and the IDs cover it.
 
 **Cost.** A true retry in those cases gets 409 where it got 200. If its first try was stored only in part, the rest takes another key, which repeats that part. A gateway of 0.3.2 still answers 200.
+
+A random test that deletes lines and resends every request across moves sees it a few times in 20 changes. Most shippers then discard the request, which loses only lines that no reply had confirmed. The 200 lost confirmed lines in silence, so the 409 stays.
 
 **Other options.**
 

@@ -88,6 +88,21 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	for b, records := range req.cut(fresh) {
 		refs, own[b.ID] = append(refs, b.BatchRef), records
 	}
+	evidence, err := w.evidenceOf(ctx, &req, refs, own, before)
+	// A replica shows only one batch, and another may still have its mark.
+	for i := 0; evidence == Unattributed && len(refs) > 1 && i < min(len(refs), maxAskedAlone); i++ {
+		if alone, err := w.evidenceOf(ctx, &req, refs[i:i+1], own, before); err != nil || alone > Unattributed {
+			return alone, err
+		}
+	}
+	return evidence, err
+}
+
+// maxAskedAlone bounds the batches that Stored asks for one by one.
+const maxAskedAlone = 64
+
+// evidenceOf is Stored for some of a request's batches. own has the lines of each.
+func (w *Writer) evidenceOf(ctx context.Context, req *Request, refs []line.BatchRef, own map[line.BatchID][]line.Record, before settings.Revision) (Evidence, error) {
 	// A yes with no payload, as from a delete's list, cannot show whose the batch is. A copy may.
 	var unseen, unknown, foreign atomic.Bool
 	screen := func(a *msg.Held) error {

@@ -139,6 +139,7 @@ func (s *Service) triesBy(ctx context.Context, book *rulebook, ways []way, p pie
 	for i := 0; p.keyed && i < len(tries); i++ {
 		request := &tries[i].request
 		request.Whose, request.PresumesOwn = book.ownTest(tries[i].form, present, tries), request.Stream != "" && !request.StreamIsHash
+		p.owners.apply(&tries[i])
 	}
 	return tries, nil
 }
@@ -258,6 +259,8 @@ func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []d
 			found[i], failures[i] = s.config.Stored(searching, d.request, d.end)
 			if found[i] == ingest.Present {
 				time.AfterFunc(rivalWait, cancel)
+			} else if found[i] == ingest.Unattributed && d.presumesAnothers {
+				found[i] = ingest.Absent
 			}
 		})
 	}

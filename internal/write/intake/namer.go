@@ -37,6 +37,7 @@ type namer struct {
 	crossed int
 	// last is how the latest chunk that kept any line was stored.
 	last     *way
+	owners   *shownOwners
 	version  shardmap.ClusterVersion
 	settings settings.Set
 }
@@ -48,7 +49,7 @@ func (s *Service) newNamer(j *job, body string) (*namer, error) {
 		return nil, ingest.ErrUnavailable
 	}
 	n := &namer{
-		job: j, settings: layout.Settings, version: layout.ClusterVersion, present: j.formAt(layout.ClusterVersion, j.destination), deletions: layout.Deletions, restore: layout.Settings.WholeRestore(),
+		job: j, owners: new(shownOwners), settings: layout.Settings, version: layout.ClusterVersion, present: j.formAt(layout.ClusterVersion, j.destination), deletions: layout.Deletions, restore: layout.Settings.WholeRestore(),
 		token: s.config.Token(j.sender), bodyBytes: len(body), content: sync.OnceValue(func() xxh3.Uint128 { return xxh3.HashString128(body) }),
 	}
 	if !informed {
@@ -66,7 +67,7 @@ func (n *namer) pieceOf(chunk normal.Chunk, keyed bool) (ingest.Request, piece) 
 		}
 		return n.request(chunk, keyed, f)
 	}
-	p := piece{as: as, job: n.job, attempt: new(ingest.Attempt), keyed: keyed && !n.local, gained: len(chunk.Former) > 0, mayBeRetry: request.Digest != nil && (!n.local || n.tried)}
+	p := piece{as: as, job: n.job, owners: n.owners, attempt: new(ingest.Attempt), keyed: keyed && !n.local, gained: len(chunk.Former) > 0, mayBeRetry: request.Digest != nil && (!n.local || n.tried)}
 	if request.StreamIsHash && n.version >= shardmap.FifthClusterVersion {
 		p.after, p.onSaved = n.last, func(w way) { n.last = &w }
 	}

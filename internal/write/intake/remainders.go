@@ -193,12 +193,12 @@ func (r *remainderSearch) toFollow(done resend) resend {
 
 // standIn returns the first try's division, with the batches of the last, which were made by the way of try.
 func (r resend) standIn(try *division) division {
-	d, owned := r.last, r.first.request
-	if owned.Whose == nil {
-		owned = try.request
+	d, owned := r.last, r.first
+	if owned.request.Whose == nil {
+		owned = try
 	}
 	d.way, d.name, d.chunk = r.first.way, r.first.name, r.first.chunk
-	d.request.Whose, d.request.PresumesOwn = owned.Whose, owned.PresumesOwn
+	d.request.Whose, d.request.PresumesOwn, d.presumesAnothers = owned.request.Whose, owned.request.PresumesOwn, owned.presumesAnothers
 	return d
 }
 

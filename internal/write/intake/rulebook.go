@@ -93,6 +93,8 @@ type division struct {
 	hasOwnMark bool
 	// unattributed says that it is stored, by this sender or another.
 	unattributed bool
+	// presumesAnothers says that an earlier chunk of the request was stored in this form by another sender.
+	presumesAnothers bool
 }
 
 func (d division) sameBatches(other division) bool {

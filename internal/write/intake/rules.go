@@ -24,6 +24,8 @@ type piece struct {
 	onSaved func(way) // may be nil
 	// keyed says that its IDs come from a key that another sender may use too.
 	keyed bool
+	// owners is shared by the pieces of a request, and may be nil.
+	owners *shownOwners
 	// gained says that it may differ in a form with formerFields.
 	gained bool
 	// mayBeRetry is false if this is sure to be the only try.

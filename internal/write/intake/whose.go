@@ -2,8 +2,11 @@ package intake
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
@@ -24,6 +27,49 @@ import (
 // errUnattributed is final, since no more evidence will come, and a sender that waited would hold its later lines for good.
 var errUnattributed = errors.New("a request with this key and body was saved before an upgrade, or before this sender's alias or role moved, " +
 	"and what remains of it does not show whether this sender sent it. If so, do not send it again. If not, send it with another Idempotency-Key")
+
+// shownOwners remembers whose the stored batches of one request were, since a delete may have left no sign in its other chunks.
+type shownOwners struct {
+	mu     sync.Mutex
+	owners map[form]ingest.Owner
+}
+
+// apply gives a division what the request's batches have shown so far in its form, and notes what its own show.
+func (s *shownOwners) apply(d *division) {
+	whose := d.request.Whose
+	if s == nil || whose == nil {
+		return
+	}
+	key := form{destination: d.form.destination, sharedKeys: d.form.sharedKeys}
+	shown := s.note(key, ingest.UnknownOwner)
+	d.request.PresumesOwn, d.presumesAnothers = d.request.PresumesOwn || shown == ingest.ThisSender, shown == ingest.AnotherSender
+	d.request.Whose = func(own, stored []line.Record, arrival int64) ingest.Owner {
+		owner := whose(own, stored, arrival)
+		s.note(key, owner)
+		return owner
+	}
+}
+
+// note returns the owner so far. This sender outranks another, who may have carried the same batches.
+func (s *shownOwners) note(key form, owner ingest.Owner) ingest.Owner {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owners == nil {
+		s.owners = map[form]ingest.Owner{}
+	}
+	if owner == ingest.ThisSender || s.owners[key] == ingest.UnknownOwner {
+		s.owners[key] = owner
+	}
+	return s.owners[key]
+}
+
+// savedBefore makes a 409 name the lines that were saved before its chunk, so that another key need not repeat them.
+func savedBefore(err error, lines int) error {
+	if r, ok := errors.AsType[*refusal](err); ok && r.status == http.StatusConflict && lines > 0 {
+		return &refusal{r.status, fmt.Sprintf("%s, and without its first %d lines, which are saved", r.text, lines)}
+	}
+	return err
+}
 
 // aliasSign tells an alias from the roles in a mark.
 const aliasSign = "="

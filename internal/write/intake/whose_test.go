@@ -1,7 +1,9 @@
 package intake_test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -187,5 +189,91 @@ func TestARetryPrefersItsOwnBatchWhateverTheOtherDrops(t *testing.T) {
 		if batches != 2 {
 			t.Errorf("under %q, two senders make %d batches", rules, batches)
 		}
+	}
+}
+
+// chunkOf returns the number of a batch's chunk, which ends its sequence.
+func chunkOf(id line.BatchID) byte { return id[13] }
+
+// deleteLate blanks the late lines from some chunk on, and lists their batches.
+func (w *retryWorld) deleteLate(from byte) {
+	time.Sleep(time.Second)
+	for _, replica := range w.replicas {
+		replica.do(func() {
+			replica.listed = map[line.BatchID]line.Batch{}
+			for id, b := range replica.batches {
+				records, _ := segment.DecodeBatch(b.Payload)
+				for i, r := range records {
+					if r.Message == "late" && chunkOf(id) >= from {
+						records[i], replica.listed[id] = line.Record{Time: r.Time, Fields: []line.Field{{Name: deletion.TombstoneField}}}, b
+					}
+				}
+				b.Payload = segment.EncodeBatch(records)
+				replica.batches[id] = b
+			}
+		})
+	}
+}
+
+func (w *retryWorld) linesIn(dataset string) (lines int) {
+	for _, b := range w.stored() {
+		if records, _ := segment.DecodeBatch(b.Payload); b.Dataset == line.DatasetNamed(dataset) {
+			lines += len(records)
+		}
+	}
+	return lines
+}
+
+const linesOfChunks = 12_000
+
+// inChunks has lines that weigh many times their bytes. Only its first says "early".
+func (r *modelRequest) inChunks(sender modelSender) *modelRequest {
+	r = r.from(sender)
+	r.body = `{"time":"2026-12-24T00:00:00Z","message":"early"}` + strings.Repeat("\nlate", linesOfChunks-1)
+	return r
+}
+
+func TestAnEarlierChunkShowsWhoseTheLaterOnesAre(t *testing.T) {
+	for first, want := range map[string]int{"shop": 0, "a": linesOfChunks} {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.change(ledToA)
+			r.inChunks(modelSender{parameter: first}).send(w.gateways[0])
+			w.deleteLate(1)
+			w.change(movedToB)
+			if status := r.inChunks(modelSender{parameter: "shop"}).send(w.gateways[0]); status != http.StatusOK || w.linesIn("b") != want {
+				t.Errorf("after a request to %s, the reply is %d, and the new dataset has %d lines", first, status, w.linesIn("b"))
+			}
+		})
+	}
+}
+
+func TestARefusalSaysHowManyLinesWereSavedBeforeIt(t *testing.T) {
+	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		r = r.inChunks(modelSender{parameter: "shop"})
+		w.change(ledToA)
+		r.send(w.gateways[0])
+		w.deleteLate(1)
+		for _, replica := range w.replicas { // Only the delete's list is left.
+			replica.do(func() { clear(replica.batches) })
+		}
+		w.change(movedToB)
+		if status := r.send(w.gateways[0]); status != http.StatusConflict || !strings.Contains(r.lastReply(), fmt.Sprintf("first %d lines", w.linesIn("b"))) {
+			t.Errorf("%d lines are saved, and the reply is %d %s", w.linesIn("b"), status, r.lastReply())
+		}
+	})
+}
+
+func TestAnyBatchOfAChunkShowsThatItIsARetry(t *testing.T) {
+	for range 10 { // A replica shows any one of them.
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			r = r.inChunks(modelSender{parameter: "shop"})
+			w.change(ledToA)
+			r.send(w.gateways[0])
+			w.deleteLate(0)
+			w.change(movedToB)
+			if status := r.send(w.gateways[0]); status != http.StatusOK || w.linesIn("b") > 0 {
+				t.Errorf("the retry gets %d, and the new dataset has %d lines", status, w.linesIn("b"))
+			}
+		})
 	}
 }

@@ -6,7 +6,9 @@ State: open
 
 **How it shows.** Under a second `stats`, the text `[7]]` opens with `7`. After a `fields` stage there, `[]` opens nothing. The counts are right.
 
-**Cause.** No filter reads a value as a group does, so a row's query is built from regular expressions, which mark an array by its brackets.
+A second independent test, of the page, found the same for a group of a `first`, `last` or `values`: the row `a` also opens the lines of `["a","b"]`, or of another Unicode form, and the `(none)` of a `bin` of `values` opens nothing.
+
+**Cause.** No filter reads a value as a group does, so a row's query is built from regular expressions, which mark an array by its brackets. A test of a function's result is a plain filter, since no such expression works on rows.
 
 **Partly fixed.** A value of about 2,000 characters passed the limit on expressions, and then also opened lines that have it inside an array. The expression now spells out 200 characters, and has the set of the others.
 A row whose exact query passes a limit for any other reason says so.

@@ -12,6 +12,6 @@ State: fixed
 
 **Cost.** A stored alert with such a comparison now raises `AlertRuleFailing`. One with such a level keeps its meaning, since it may test other levels too. A column with values of both kinds is compared as lines are: each comparison reads its own kind.
 
-**Wrong guesses.** The first plan was to widen `t>0.5` to `t>0.5 OR t>0.5s` in the parser. That does nothing for a time, or for a duration against bare numbers. The first try refused nothing, because the gateway drops rows that fail a first `where` before the stage sees them. The second refused too much, as an independent test found: `where metric:=latency v>500ms` failed whenever the range had only other metrics.
+**Wrong guesses.** The first plan was to widen `t>0.5` to `t>0.5 OR t>0.5s` in the parser. That does nothing for a time, or for a duration against bare numbers. The first try refused nothing, because the gateway drops rows that fail a first `where` before the stage sees them. The second refused too much, as an independent test found: `where metric:=latency v>500ms` failed whenever the range had only other metrics, and so did the page's own filter for rows with no amount. The naive evaluator of random pipelines failed once before it was taught the refusal, which it now demands exactly.
 
 **Tests.** `TestAFilterAfterStatsFindsItsRowOrIsRefused` in `internal/read/search`, and `TestAStoredFilterOnALostLevelKeepsItsMeaning` in `internal/model/query/syntax`.

@@ -37,6 +37,9 @@ func NewComparedColumns(filter *Node) *ComparedColumns {
 		}
 		return leaf
 	})
+	w.columns = slices.DeleteFunc(w.columns, func(c comparedColumn) bool { // A filter that asks for both kinds has mistaken neither.
+		return slices.ContainsFunc(c.leaves, func(leaf *Node) bool { return leaf.Kind != c.leaves[0].Kind })
+	})
 	return w
 }
 

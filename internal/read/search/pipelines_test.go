@@ -67,6 +67,7 @@ type drawer struct {
 	names  int
 	// readCut says that a stage has read a cutList, so the question must be refused.
 	readCut bool
+	kinds   naiveKinds
 }
 
 func (d *drawer) read(values map[string]any, name string) any {
@@ -133,6 +134,7 @@ func (d *drawer) filter(names []string) (string, func(map[string]any) bool) {
 		return "NOT (" + text + ")", func(v map[string]any) bool { return !test(v) }
 	}
 	above := func(v any) bool {
+		d.kinds.meet(v)
 		return v != nil && !strings.HasSuffix(naiveText(v), "s") && naiveNumber(v) > bound
 	}
 	return fmt.Sprint(name, ":>", bound), func(v map[string]any) bool {
@@ -194,7 +196,7 @@ func (d *drawer) reshape(names *[]string, kept int) naiveStage {
 
 func (d *drawer) where(names []string) naiveStage {
 	text, test := d.filter(names)
-	return naiveStage{"where " + text, naiveWhere(test)}
+	return naiveStage{"where " + text, naiveWhere(d.kinds.watch(test))}
 }
 
 func (d *drawer) sort(names ...string) naiveStage {
@@ -209,7 +211,7 @@ func (d *drawer) sort(names ...string) naiveStage {
 
 // lineStages draws a filter, which may have a subquery, and some stages.
 func (d *drawer) lineStages() []naiveStage {
-	d.fields = []string{"id", "m", "a", "n", "rare"}
+	d.fields, d.kinds = []string{"id", "m", "a", "n", "rare"}, naiveKinds{}
 	text, test := d.filter(d.fields)
 	stages := []naiveStage{{"*", slices.Clone[[]item]}}
 	switch field, source := pick(d, "id", "m"), pick(d, "id", "id", "m", "rare"); d.IntN(5) {
@@ -311,6 +313,7 @@ func (d *drawer) stats(names []string, functions ...string) (s statsStage) {
 		if d.IntN(3) == 0 {
 			var text string
 			text, c.test = d.filter(names)
+			c.test = d.kinds.watch(c.test)
 			call += " if (" + text + ")"
 		}
 		s.reads = append(s.reads, c.field)
@@ -324,6 +327,7 @@ func (d *drawer) stats(names []string, functions ...string) (s statsStage) {
 
 // tableStages draws stages that keep the groups' names, so that a limit can follow a sort with no ties. shapes are those that change columns.
 func (d *drawer) tableStages(s *statsStage) (stages, shapes []naiveStage) {
+	d.kinds.onRows = true
 	for range d.IntN(4) {
 		switch kind := d.IntN(4); {
 		case kind == 0:
@@ -350,6 +354,7 @@ func (d *drawer) checkRows() {
 	if d.IntN(3) == 0 {
 		all = append(all, d.stats(all[0].names, rowFunctions...))
 	} else {
+		d.kinds.onRows = false
 		all[0], between = d.stats(d.fields, append(rowFunctions, "first f", "last f", "min time", "max time")...), nil
 	}
 	last := &all[len(all)-1]
@@ -366,6 +371,7 @@ func (d *drawer) checkRows() {
 	span := naiveRange{from: at(3000 + d.IntN(2000)), to: at(6000 + d.IntN(3000)), step: int64(pick(d, 0, 0, time.Second))}
 	compare := pick(d, 0, 0, 3*time.Second, 2500*time.Millisecond)
 	grouped := func(shift int64) []item {
+		d.kinds.pass++
 		first := span
 		first.shift = shift
 		rows := first.stats(all[0].columns, all[0].groups, runAll(lines, d.during(span.from-shift, span.to-shift)))
@@ -408,6 +414,14 @@ func (d *drawer) checkRows() {
 
 	duration := func(d time.Duration) string { return strings.TrimPrefix(d.String(), "0s") }
 	params := []any{"q", q, "from", rfc(span.from), "to", rfc(span.to), "step", duration(time.Duration(span.step)), "compare", duration(compare)}
+	if d.kinds.mustRefuse() {
+		reason := "cannot be compared with a number, since it has durations"
+		if d.readCut { // Either may come first.
+			reason, d.readCut = "", false
+		}
+		d.rig.refuses("stats", reason, params...)
+		return
+	}
 	if d.readCut {
 		d.expectRefusalOfCutList(params)
 		return

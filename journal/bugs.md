@@ -33,6 +33,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
 - [`ship` repeats the kept lines of a log that is trimmed at its head](bug-ship-repeats-trimmed-log.md)
 - [`ship` reports the loss of an empty log under logrotate's `renamecopy`](bug-ship-reports-loss-of-copied-empty-log.md)
+- [`ship` reports the loss of a log that it has read from a shared tar archive](bug-ship-reports-loss-of-log-in-shared-tar.md)
 - [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A time in `BRT`, `ICT` and some other zones is stored hours off](bug-unknown-zone-name-is-utc.md)

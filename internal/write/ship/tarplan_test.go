@@ -200,3 +200,28 @@ func TestATarOfALogWithUnreadLinesRepeatsNone(t *testing.T) {
 		}
 	})
 }
+
+func TestLogsThatAreRenamedIntoOneTarAreNotReportedAsLost(t *testing.T) {
+	known.Bug(t, "bug-ship-reports-loss-of-log-in-shared-tar.md", func(t *testing.T) {
+		r := newRig(t, "*.log", "old/*")
+		r.must(os.Mkdir(r.path("old"), 0o700))
+		r.appendText("old/empty", "")
+		names := []string{"b.log", "a.log"}
+		for _, name := range names {
+			r.logNow(name, "read from "+name)
+		}
+		r.ship()
+		for _, name := range names {
+			r.logNow(name, "unread in "+name)
+			r.reserveInode(name)
+			r.rename(name, "old/"+name+"-20270101")
+			r.appendText(name, "")
+		}
+		r.appendText("old/all.tar", string(r.tar("old", "b.log-20270101", "a.log-20270101")))
+		for _, name := range names {
+			r.remove("old/" + name + "-20270101")
+		}
+		r.ship()
+		r.checkInAnyOrder()
+	})
+}

@@ -11,6 +11,8 @@ State: open
 **What failed.** `pathname` was made to count only if it ends in `.py`. A batch's ID covers what the rules did with each line, so the level can change it.
 Beside a gateway of 0.3.2, under a route for `level:fatal`, a keyed request with one such record was sent to both gateways. All its other lines were stored twice, in either order.
 
-**Left to try.** The same change at a new cluster version, with the present reading kept for retries.
+At a new cluster version retries held, but [Python scripts with no suffix lost a level](sixth-reading.md).
+
+**Left to try.** A sign that the record is pino's, which no Python record has.
 
 **Test.** `TestAURLsPathIsNoSignOfPython` in `internal/write/intake`.

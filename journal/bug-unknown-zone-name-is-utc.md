@@ -8,6 +8,8 @@ State: open
 
 **Cause.** These names are in neither `zoneMinutes` nor the `meanings` that [the time of sending settles](bug-ambiguous-zone-is-utc.md).
 
-**Left to try.** Nothing has been built. The names are easy to add, but a keyed batch's ID covers its lines' times. So a retry across the upgrade [would be stored twice](bug-redated-retry-crosses-upgrade.md), unless the change comes with a new cluster version that keeps the present reading for retries.
+**What failed.** The names were added at a new cluster version, since a retry across the upgrade [would otherwise be stored twice](bug-redated-retry-crosses-upgrade.md). That [moved ordinary lines by hours](sixth-reading.md).
+
+**Left to try.** The same for time fields and Java's layout alone.
 
 **Test.** `TestALiveLineInARareZoneIsOnTime` in `internal/write/intake` is expected to fail.

@@ -19,6 +19,8 @@ Keeping both values, as `["acme","shop"]`, was built and run on a cluster. `tena
 
 A third attempt let the header win only over pairs after prose, and kept theirs as `tenant_2`. Beside a gateway of 0.3.2, under a route for `tenant:shop`, a keyed request that went to both gateways was stored twice, in either order.
 
+A new cluster version could keep such retries single. But `INFO paid tenant=acme card=4111` is also how `log/slog` writes a record's own field. A stored mask for `tenant:acme` would stop covering it at the upgrade, with no sign, which is [the leak that undid a like fix](bug-mentioned-service-escapes-rules.md).
+
 **Left to try.** A name of its own for the header's value. One name cannot serve both. A word in a rule matches any field, so that too needs a new cluster version.
 
 **Test.** `TestNoTextReplacesATenant` in `internal/write/intake`.

@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 )
@@ -122,7 +123,7 @@ func adviceFor(text string) string {
 		return "times, such as " + text + "; use math first, in which a time counts as its seconds since 1970"
 	case kind == Duration:
 		return "durations, such as " + text + "; compare it with a duration"
-	case kind == Number:
+	case kind == Number && strings.Trim(text, "0.") != "": // A zero has no unit to mistake.
 		return "bare numbers, such as " + text + ", whose unit is not known; compare it with a number in their unit"
 	}
 	return ""

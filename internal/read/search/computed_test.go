@@ -92,6 +92,7 @@ func TestAFilterAfterStatsFindsItsRowOrIsRefused(t *testing.T) {
 			"stats last(ms) as t by host | where NOT (host:=a OR t>500ms)":                                1,
 			"stats last(ms) as t by host | stats count() if (host:=c t>1s)":                               1,
 			"stats max(time) as t | where -t:(>=0 OR <0 OR >=0s OR <0s)":                                  1,
+			"extract /(?P<idle>0)/ from ms | stats last(idle) as t | where t>1s":                          0,
 			"stats last(mixed) as t by host | where t>1s":                                                 1,
 			"where host:b | stats last(took) as t | where t>1":                                            0,
 			"stats max(time) as t | math t as t | where t>1":                                              1,

@@ -414,16 +414,8 @@ func (d *drawer) checkRows() {
 
 	duration := func(d time.Duration) string { return strings.TrimPrefix(d.String(), "0s") }
 	params := []any{"q", q, "from", rfc(span.from), "to", rfc(span.to), "step", duration(time.Duration(span.step)), "compare", duration(compare)}
-	if d.kinds.mustRefuse() {
-		reason := "cannot be compared with a number, since it has durations"
-		if d.readCut { // Either may come first.
-			reason, d.readCut = "", false
-		}
-		d.rig.refuses("stats", reason, params...)
-		return
-	}
-	if d.readCut {
-		d.expectRefusalOfCutList(params)
+	if d.readCut || d.kinds.mustRefuse() {
+		d.expectRefusal(params)
 		return
 	}
 	reply := d.rig.stats(params...)
@@ -452,9 +444,11 @@ func (d *drawer) checkRows() {
 	}
 }
 
-func (d *drawer) expectRefusalOfCutList(params []any) {
+func (d *drawer) expectRefusal(params []any) {
+	status, body := d.rig.get("stats", params...)
+	hasReason := d.readCut && strings.Contains(string(body), "was cut") || d.kinds.mustRefuse() && strings.Contains(string(body), "since it has durations")
 	d.readCut = false
-	if status, body := d.rig.get("stats", params...); status != http.StatusBadRequest || !strings.Contains(string(body), "was cut") {
+	if status != http.StatusBadRequest || !hasReason {
 		d.rig.t.Fatalf("%q: %d %.300s", params, status, body)
 	}
 }

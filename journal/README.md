@@ -101,6 +101,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 ## Taking lines in
 
 - [Decoding senders' requests](decoders.md)
+- [Why 0.3.3 reads lines as 0.3.2 does](sixth-reading.md)
 - [One line parser, applied at the gateway](line-parser.md)
 - [What a record means](record-rules.md)
 - [Reading a line costs no more than it did at b2e3646](decode-cost.md)
@@ -169,7 +170,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 
 ## Testing and measuring
 
-- [What the fixes of 0.3.1 cost a search and a write](costs-of-0.3.1.md), and [those of 0.3.2](costs-of-0.3.2.md)
+- [What the fixes of 0.3.1 cost a search and a write](costs-of-0.3.1.md), [those of 0.3.2](costs-of-0.3.2.md), and [those of 0.3.3](costs-of-0.3.3.md)
 - [End losses by their causes, and specify what cannot be decided](losses-by-cause.md)
 - [The quick tests make fewer random trials](quick-tests.md)
 - [One meaning for each word](one-word-each.md)

@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** `logfmt` lets them stand in too, while the line's text is unknown and no stage has rewritten it. The message stands for `msg`, `message` or `log` unless it starts with a pair. Nodes before 0.3.3 answer as they did.
 
+**Cost.** A plain line's message stands for `msg` too, as it does after `json`, since nothing tells the two apart. So `| logfmt | msg=""` no longer finds plain lines that came by another protocol.
+
 **What failed.** At first a field won over a pair in the message. An independent test found that an OTLP body `status=500` then gave its attribute `status=ok`. Nothing tells an envelope's field from a pair that ingest took out, so the message wins, as it always did.
 
 **Rejected.** Sending the message's keys in the plan, as for `json`, would need a new cluster version. The node has the query's labels already.

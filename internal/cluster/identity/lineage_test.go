@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAnUnlabelledFolderWaitsForItsFellowsWord(t *testing.T) {
@@ -65,6 +66,20 @@ func TestAnUnlabelledFolderWaitsForItsFellowsWord(t *testing.T) {
 			t.Errorf("%s: got %v, a wait for node %d, and the folders %q", name, err, awaited, names)
 		}
 	}
+}
+
+func TestTwoFoldersThatDenyEachOtherStayClosedThoughBothAreGivenUp(t *testing.T) {
+	known.Bug(t, "bug-second-accept-loss-merges-folders.md", func(t *testing.T) {
+		d := newDisk(t)
+		d.unlabelled("shards/0", layout.Shards[0], 2)
+		d.PeerLineage = func(shardmap.NodeID) *msg.Lineage {
+			return &msg.Lineage{Incarnations: []uint64{7, 8}, Whole: []line.ShardID{0}, ListsWhole: true}
+		}
+		shard := shardmap.Shard{Members: []shardmap.NodeID{4}, GivenUp: []shardmap.NodeID{1, 2, 3}, Forming: true}
+		if d.Admit(&shardmap.Map{Cluster: "ours", Shards: []shardmap.Shard{shard}}, 1, 0) == nil {
+			t.Error("the folder is opened")
+		}
+	})
 }
 
 func TestALostReplicaDeniesNobody(t *testing.T) {

@@ -26,6 +26,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
 - [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
 - [A rule misses the members of a record that is past the limits on fields](bug-rules-miss-members-past-limits.md)
+- [A second `accept-loss` merges two folders that deny each other](bug-second-accept-loss-merges-folders.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
 - [`ship` dates a file without times by a date that two lines mention](bug-ship-dates-file-by-two-mentions.md)
 - [`ship` garbles UTF-8 that is appended to a UTF-16 file](bug-ship-garbles-utf8-after-utf16.md)

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** Having found no first try, the gateway divided the dropped lines by every subset of the later lists, and asked for each of the hundreds of results.
 
-**Fix.** Made-up lines matter only if their first try's batches are gone, and the resend that made them up saved those batches again. So they are looked for only if a removal or a horizon has reached that moment, or the cluster has had a loss, a restore or an archive.
-The search begins with the histories of the fewest resends, and ends at 64 divisions. Each list of rules runs over a line at most once for it. The request now takes 0.4 s.
+**Fix.** Made-up lines matter only if their first try's batches are gone. So they are looked for only if those batches' datasets have been removed or have a horizon, or the cluster has had a loss, a restore or an archive.
+The search begins with the histories of the fewest resends, and ends at 64 divisions. Each list of rules runs over a line at most once for it. The request now takes 0.4 s, or 0.6 s if its dataset has a retention.
 
 One run for each earlier list remains. Those now take turns, the oldest request first, and stop when its time is up. Under nine versions of a mask, 30 senders of 8 MB had cost 52 s of CPU and 1.6 GB, with none saved.
 They cost 23 s and 0.9 GB, and three were saved at the first try. That is one run of each, on a crowded machine.

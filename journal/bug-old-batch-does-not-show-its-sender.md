@@ -8,7 +8,7 @@ State: undecidable
 
 - the batch is from before cluster version 5, which has no mark;
 - a delete has taken its first and last line, which have the mark;
-- the batch has expired or gone with its dataset, and only a delete's list remains;
+- the batch has expired or gone with its dataset, and only a delete's list remains. A delete of any one line will do, even a middle one, followed by a move of the alias and the dataset's removal;
 - it is from before version 4, when IDs did not cover the tenant, and all its lines are deleted.
 
 **How it showed.** Such a request counted as a retry. In the second history it got 200, and its dataset had none of its 200 lines.

@@ -352,6 +352,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One line of 60 MiB takes a gateway past 1 GiB](bug-long-line-fills-gateway.md)
 - [A step of over 146 years puts lines in the wrong bucket](bug-long-step-wrong-bucket.md)
 - [Returning nodes undo a loss that was accepted on an old map, and the lines saved since are deleted](bug-loss-on-a-recovered-map.md)
+- [After an accepted loss, a resend repeats lines that a second resend made up](bug-loss-repeats-twice-made-up-lines.md)
 - [After an archive had been lost and begun anew, every backup failed](bug-lost-archive-ends-backups.md)
 - [A store that went back forked the catalog, and a recovered cluster counted lines twice](bug-lost-commits-fork-the-catalog.md)
 - [After every disk is lost, a cluster that had a delete can never be searched again](bug-lost-delete-record-stops-searches.md)
@@ -773,6 +774,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Common shippers lose or repeat lines, some with our own configurations](bug-shippers-lose-lines.md)
 - [A log that is cut short gives a complete answer with half the lines](bug-short-log.md)
 - [A tail with short connections stalls on a healthy shard while another is silent](bug-short-tail-stalls.md)
+- [A shorter retention makes a resend repeat its made-up lines](bug-shorter-retention-repeats-made-up-lines.md)
 - [Engineers were signed in without their groups, and without a word](bug-sign-in-drops-groups-in-silence.md)
 - [Signing in failed behind nginx](bug-sign-in-fails-behind-nginx.md)
 - [`admin sign-out` missed a leaver, and exited 0](bug-sign-out-misses-leaver.md)

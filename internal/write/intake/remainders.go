@@ -18,8 +18,8 @@ import (
 // It asks for about remainderLines at a time, which bounds its memory.
 const maxRemainders, maxRemainderCuts, remainderLines = 64, 256, 200_000
 
-// faultLines bounds the search behind first tries that only a fault can have taken, which any archive allows.
-const faultLines = 400_000
+// unlikelyLines bounds the search behind batches that only a fault or a shortened retention can have taken, which any archive or horizon allows.
+const unlikelyLines = 400_000
 
 // remainderSearch looks for what may have made up for the lines of a piece.
 type remainderSearch struct {
@@ -45,8 +45,8 @@ type resend struct {
 	first *division
 	last  division
 	piece piece // that last divides
-	// needsFault says that last cannot have expired or been removed.
-	needsFault bool
+	// isUnlikely says that only a fault or a shortened retention can have taken last.
+	isUnlikely bool
 	lines      []int // where the lines that last dropped are in the whole piece
 }
 
@@ -100,7 +100,7 @@ func (r *remainderSearch) rounds(divisions []division) iter.Seq[[]division] {
 
 func (r *remainderSearch) remainders(divisions []division) iter.Seq[division] {
 	return func(yield func(division) bool) {
-		asked, cuts, afterFault := 0, 0, 0
+		asked, cuts, unlikely := 0, 0, 0
 		for level := r.firstTries(divisions); len(level) > 0; {
 			made := make([][]resend, len(level))
 			for w, try := range r.tries {
@@ -108,11 +108,11 @@ func (r *remainderSearch) remainders(divisions []division) iter.Seq[division] {
 					if !try.follows(before.last.way) {
 						continue
 					}
-					if before.needsFault && afterFault >= faultLines {
+					if before.isUnlikely && unlikely >= unlikelyLines {
 						r.isCutShort = true
 						continue
-					} else if before.needsFault {
-						afterFault += len(before.lines)
+					} else if before.isUnlikely {
+						unlikely += len(before.lines)
 					}
 					cuts++
 					if asked == maxRemainders || cuts > maxRemainderCuts {
@@ -140,18 +140,14 @@ func (r *remainderSearch) remainders(divisions []division) iter.Seq[division] {
 // firstTries returns the divisions that dropped some lines, and whose own batches may be gone.
 func (r *remainderSearch) firstTries(divisions []division) (level []resend) {
 	for _, d := range divisions {
-		if len(d.left) == 0 || len(d.request.Parts) == 0 {
-			continue
-		}
 		oldest := d
 		for _, try := range r.tries {
 			if try.sameBatches(d) {
 				oldest = try
 			}
 		}
-		needsFault := !r.book.mayHaveExpired(r.layout, oldest)
-		if !needsFault || mayHaveLostBatches(r.layout) {
-			level = append(level, resend{first: &d, last: oldest, piece: r.piece, needsFault: needsFault, lines: d.left})
+		if first := r.toFollow(resend{first: &d, last: oldest, piece: r.piece, lines: d.left}); len(first.lines) > 0 {
+			level = append(level, first)
 		}
 	}
 	return level
@@ -184,7 +180,9 @@ func (r *remainderSearch) resendAfter(before resend, try int) resend {
 
 // toFollow lets go of a resend's records, and of its lines too unless it may be gone while they outlive it.
 func (r *remainderSearch) toFollow(done resend) resend {
-	if len(done.last.request.Parts) == 0 || !r.book.mayHaveExpired(r.layout, done.last) {
+	parts := done.last.request.Parts
+	done.isUnlikely = slices.ContainsFunc(parts, func(part ingest.Part) bool { return r.keeps(part) || r.keepsIfRenewed(part, done.last.way) })
+	if len(parts) == 0 || slices.ContainsFunc(parts, r.keeps) && !mayHaveLostBatches(r.layout) {
 		done.lines = nil
 	}
 	done.last.request, done.last.chunk, done.last.taken = ingest.Request{}, done.last.chunk.Only(nil), nil
@@ -207,10 +205,13 @@ func mayHaveLostBatches(layout *shardmap.Map) bool {
 	return lossesOf(layout) != 0 || layout.Settings.LastRestore() != 0 || layout.Settings.HasArchive()
 }
 
-// mayHaveExpired reports whether all of a division's batches may have expired or been removed, though a resend saved them again after its way had ended.
-func (b *rulebook) mayHaveExpired(layout *shardmap.Map, d division) bool {
-	return !slices.ContainsFunc(d.request.Parts, func(part ingest.Part) bool {
-		earliest := layout.EarliestArrival(part.Dataset)
-		return !b.isRemoved(part) && (earliest == 0 || earliest < layout.StandsSince(&line.Batch{Dataset: part.Dataset, Arrival: d.end.At}))
-	})
+// keeps reports whether nothing of a part's dataset has expired or been removed.
+func (r *remainderSearch) keeps(part ingest.Part) bool {
+	return !r.book.isRemoved(part) && r.layout.EarliestArrival(part.Dataset) == 0
+}
+
+// keepsIfRenewed reports whether a part is unexpired, if a resend saved it again under the present retention after its way had ended.
+// That proves nothing, since a longer retention renews a batch less often, or never.
+func (r *remainderSearch) keepsIfRenewed(part ingest.Part, w way) bool {
+	return !r.book.isRemoved(part) && r.layout.EarliestArrival(part.Dataset) < r.layout.StandsSince(&line.Batch{Dataset: part.Dataset, Arrival: w.end.At})
 }

@@ -34,9 +34,14 @@ func (r *modelRequest) withDebugLines(lines int) *modelRequest {
 	return r
 }
 
-func (w *retryWorld) expireUntilNow(dataset string) {
+func (w *retryWorld) expireUntil(dataset string, horizon time.Time) {
 	w.latest = w.latest.Clone()
-	w.latest.Horizons, _ = w.latest.Horizons.Raise(line.Horizon{Dataset: line.DatasetNamed(dataset), Arrival: time.Now().UnixNano()})
+	w.latest.Horizons, _ = w.latest.Horizons.Raise(line.Horizon{Dataset: line.DatasetNamed(dataset), Arrival: horizon.UnixNano()})
+	w.forget(dataset)
+}
+
+// forget spreads the latest map, and takes a dataset's batches from the replicas.
+func (w *retryWorld) forget(dataset string) {
 	w.settle()
 	for _, each := range w.replicas {
 		each.do(func() {
@@ -56,7 +61,7 @@ func TestEditsOfADropRuleDoNotMultiplyTheSearchForAFirstTry(t *testing.T) {
 				time.Sleep(time.Minute)
 			}
 			if hasExpired {
-				w.expireUntilNow("a")
+				w.expireUntil("a", time.Now())
 			}
 			status := r.withDebugLines(services).send(w.gateways[0])
 			if asked := int(w.gateways[0].inquiries.Load()); status != http.StatusOK || asked > most {
@@ -75,7 +80,7 @@ func TestLinesThatWereMadeUpTwiceOutliveTheOthers(t *testing.T) {
 			r.send(w.gateways[0])
 			time.Sleep(time.Minute)
 		}
-		w.expireUntilNow("a")
+		w.expireUntil("a", time.Now())
 		r.send(w.gateways[0])
 		if got := slices.Sorted(slices.Values(w.messages())); len(got) != services {
 			t.Errorf("stored: %q", got)
@@ -141,7 +146,7 @@ func TestMadeUpLinesAreFoundAfterManyEditsOfADropRule(t *testing.T) {
 				}
 			}
 			time.Sleep(time.Minute)
-			w.expireUntilNow("a")
+			w.expireUntil("a", time.Now())
 			w.change("rules: [{match: '*', dataset: b}]")
 			if status, got := r.send(w.gateways[0]), len(w.messages()); status != http.StatusOK || got != lines {
 				t.Errorf("after %d edits, the resend gets %d, and %d lines of %d are stored", edits, status, got, lines)
@@ -161,7 +166,7 @@ func (w *retryWorld) resendAfterEachEdit(r *modelRequest, edits int) {
 	w.change(sparing(services, "b"))
 	r.send(w.gateways[0])
 	time.Sleep(time.Minute)
-	w.expireUntilNow("a")
+	w.expireUntil("a", time.Now())
 	r.send(w.gateways[1])
 }
 
@@ -184,5 +189,44 @@ func TestLinesThatWereMadeUpAfterEachOfSevenEditsAreNotRepeated(t *testing.T) {
 				t.Errorf("stored: %q", w.messages())
 			}
 		})
+	})
+}
+
+// Under the longer retention, the resend had no need to renew the first try.
+func TestMadeUpLinesOutliveAFirstTryThatAShorterRetentionTakes(t *testing.T) {
+	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		r = r.withDebugLines(services)
+		w.change("datasets: {default: {}, a: {retention: 30d}, b: {}}")
+		w.change(sparing(1, "a"))
+		r.send(w.gateways[0])
+		time.Sleep(10 * time.Second)
+		between := time.Now()
+		time.Sleep(15 * time.Second)
+		w.change(sparing(services, "b"))
+		r.send(w.gateways[0])
+		w.change("datasets: {default: {}, a: {retention: 1m}, b: {}}")
+		time.Sleep(time.Minute)
+		w.expireUntil("a", between)
+		if status, got := r.send(w.gateways[0]), w.messages(); status != http.StatusOK || len(got) != services {
+			t.Errorf("the resend gets %d, and these are stored: %q", status, got)
+		}
+	})
+}
+
+func TestLinesThatWereMadeUpTwiceOutliveALossOfTheOthers(t *testing.T) {
+	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+		r = r.withDebugLines(services)
+		w.change("datasets: {default: {}, a: {}, b: {}}")
+		for _, rules := range []string{sparing(1, "a"), sparing(2, "a"), sparing(services, "b")} {
+			w.change(rules)
+			r.send(w.gateways[0])
+			time.Sleep(time.Minute)
+		}
+		w.latest = w.latest.Clone()
+		w.latest.Shards[0].Doubted++
+		w.forget("a")
+		if status, got := r.send(w.gateways[0]), w.messages(); status != http.StatusOK || len(got) != services {
+			t.Errorf("the resend gets %d, and these are stored: %q", status, got)
+		}
 	})
 }

@@ -1,15 +1,13 @@
 # `ship` splits a printed list into backdated lines
 
-State: fixed
+State: open
 
 **Found by** an independent tester of the clients.
 
-**How it showed.** A JSON log had the line `{"orders":[{"date":…},{"date":…}]}`. Each order was stored as a line, on its own date, and the name `orders` was dropped.
+**How it shows.** A JSON log has the line `{"orders":[{"date":…},{"date":…}]}`. Each order is stored as a line, on its own date, and the name `orders` is dropped.
 
-**Cause.** Any object whose only member was a list of objects with times passed for an export, such as `{"Records":[…]}`.
+**Cause.** Any object whose only member is a list of objects with times passes for an export, such as `{"Records":[…]}`.
 
-**Fix.** After a logger's line, it stays one line if its first element has no message or level, and no time but a member `date`.
+**What failed.** A fix kept such a list whole after a logger's line. An independent tester showed that it broke real exports: once a page ended in a record with a message, later pages were each stored as one line, at that record's time. Ignoring a page's own records would still break an export under a logger's heading, which has just the shape of a printed list. The fix was taken out.
 
-**What is left.** With a surer name for the time, or before a run has read a logger's line, it has the shape of an export, and is read as one.
-
-**Test.** `TestAListThatALogPrintsStaysOneLine` in `internal/write/ship/parse`.
+**Tests.** `TestAListThatALogPrintsStaysOneLine` in `internal/write/ship/parse` is expected to fail. `TestAnExportsPagesAreSplitWhateverComesBefore` holds the exports.

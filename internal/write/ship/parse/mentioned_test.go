@@ -126,18 +126,29 @@ func expectTime(t *testing.T, text, want string) {
 }
 
 func TestAListThatALogPrintsStaysOneLine(t *testing.T) {
-	const (
-		orders = `[{"date":"2026-11-01T10:00:00Z","id":1},{"date":"2026-11-02T10:00:00Z","id":2}]`
-		logged = `{"time":"` + at + `","msg":"loaded"}` + "\n"
-	)
-	lists := strings.Repeat(`{"orders":`+orders+"}\n", 2)
-	expectTime(t, logged+lists, at)
-	if got := convertWith(t, &parse.Parser{Zone: time.UTC}, logged+lists, 5000); len(got) != 3 || !strings.Contains(intaketest.Format(got[1]), "orders="+orders) {
-		t.Errorf("they became %s", intaketest.Format(got...))
+	known.Bug(t, "bug-ship-splits-printed-list.md", func(t *testing.T) {
+		const (
+			orders = `[{"date":"2026-11-01T10:00:00Z","id":1},{"date":"2026-11-02T10:00:00Z","id":2}]`
+			logged = `{"time":"` + at + `","msg":"loaded"}` + "\n"
+		)
+		lists := strings.Repeat(`{"orders":`+orders+"}\n", 2)
+		expectTime(t, logged+lists, at)
+		if got := convertWith(t, &parse.Parser{Zone: time.UTC}, logged+lists, 5000); len(got) != 3 || !strings.Contains(intaketest.Format(got[1]), "orders="+orders) {
+			t.Errorf("they became %s", intaketest.Format(got...))
+		}
+	})
+}
+
+func TestAnExportsPagesAreSplitWhateverComesBefore(t *testing.T) {
+	const page = `{"logs":[{"date":"2026-11-03T10:00:00Z","id":3},{"date":"2026-11-04T10:00:00Z","id":4}]}` + "\n"
+	for _, before := range []string{
+		"",
+		`{"logs":[{"date":"2026-11-01T10:00:00Z","id":1},{"date":"2026-11-02T10:00:00Z","message":"bad password"}]}` + "\n",
+		`{"time":"` + at + `","msg":"exporting"}` + "\n",
+	} {
+		expectTime(t, before+page, "2026-11-04T10:00:00Z")
+		expectTime(t, before+strings.ReplaceAll(page, "date", "eventTime"), "2026-11-04T10:00:00Z")
 	}
-	// Alone, or with times of their own, they are records.
-	expectTime(t, lists, "2026-11-02T10:00:00Z")
-	expectTime(t, logged+`{"Records":`+strings.ReplaceAll(orders, "date", "eventTime")+"}\n", "2026-11-02T10:00:00Z")
 }
 
 func TestABannerThatComesTwiceMovesNoLine(t *testing.T) {

@@ -172,7 +172,6 @@ type entry struct {
 	disputed   bool  // the gateway, which does not know when the file was written, would pick another of the record's times
 	leveled    bool  // it is a record with a level
 	mentions   int64 // a time in it that is not its own
-	plainDate  bool  // its time is a member that is only called a date
 	guessed    bool  // the time has another reading
 	wantsVotes bool  // as in text.Line
 	piece      int

@@ -175,7 +175,6 @@ func (p *Parser) surveyInner(e *entry, l *text.Line) {
 func (p *Parser) survey(e *entry) (hasMessage bool) {
 	survey := p.builder.Survey(p.clock)
 	e.stamp, e.timed, e.disputed = survey.Stamp, survey.HasTime(), survey.Disputed
-	e.plainDate = e.timed && p.builder.IsPlainDate(&survey)
 	if e.timed && e.container.time != 0 && (!normal.CouldPrecede(e.stamp, p.builder.IsCounted(&survey), e.container.time) ||
 		p.builder.IsPlainDate(&survey) && !e.container.agreesWith(e.stamp.Nanos)) {
 		e.stamp = stamp.Stamp{Nanos: e.container.time, NoZone: true}

@@ -28,9 +28,6 @@ func (p *Parser) emitArray(e *entry, end int) bool {
 		if i == 0 && e.json && !record.timed {
 			return false // In {"Records":[…]}, a time is what tells records from one line's details.
 		}
-		if i == 0 && e.json && p.in.Carry.afterLogger && record.mayBeData() && record.plainDate {
-			return false // A program has printed some of its data.
-		}
 		p.emitLine(&record, end)
 		if len(p.out)-before.bytes > maxRecordsBytes {
 			p.out, p.lines, p.Counts = p.out[:before.bytes], before.lines, before.Counts

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -44,38 +45,76 @@ func TestAGenerationThatAnEmptyLogHasOutlivedHidesNoLoss(t *testing.T) {
 	}
 }
 
-func TestALogThatWasSeenEmptyMayBeCopiedIntoAnotherDirectory(t *testing.T) {
+func TestAPossibleCopyOfALogThatWasSeenEmptyIsReportedUnlessItIsNamed(t *testing.T) {
 	for _, then := range []string{"empty", "written", "compressed"} {
-		t.Run(then, func(t *testing.T) {
+		for _, inputs := range [][]string{{"a.log"}, {"a.log", "old/*"}} {
+			t.Run(fmt.Sprint(then, len(inputs)), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, inputs...)
+				for _, dir := range []string{"old", "worker", "jobs", "stale"} {
+					r.must(os.Mkdir(r.path(dir), 0o700))
+				}
+				r.appendText("stale/a.log.1", tied("before the first run"))
+				r.appendText("old/empty", "")
+				tick()
+				r.appendText("a.log", "")
+				r.ship()
+				tick()
+				r.appendText("worker/a.log", tied("another program's"))
+				r.appendText("worker/a.log.1", tied("another program's too"))
+				r.appendText("jobs/a-2.log", tied("a job's"))
+				isNamed := len(inputs) > 1
+				if isNamed {
+					r.logNow("a.log", "unread")
+				} else {
+					r.appendText("a.log", tied("unread"))
+				}
+				r.copy("a.log", "old/a.log.1")
+				r.truncate("a.log")
+				tick()
+				switch then {
+				case "written":
+					r.logNow("a.log", "new")
+				case "compressed":
+					r.gzip("old/a.log.1")
+				}
+				r.skipsOnce("old/a.log.1", !isNamed)
+			})
+		}
+	}
+}
+
+func TestALogThatWasSeenEmptyAdoptsNoDirectory(t *testing.T) {
+	for _, other := range []string{"another program's", "a backup"} {
+		t.Run(other, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, "a.log")
-			for _, dir := range []string{"old", "worker", "jobs", "stale"} {
-				r.must(os.Mkdir(r.path(dir), 0o700))
-			}
-			r.appendText("stale/a.log.1", tied("before the first run"))
-			tick()
+			r.must(os.Mkdir(r.path("sub"), 0o700))
 			r.appendText("a.log", "")
 			r.ship()
-			tick()
-			r.appendText("worker/a.log", tied("another program's"))
-			r.appendText("worker/a.log.1", tied("another program's too"))
-			r.appendText("jobs/a-2.log", tied("a job's"))
-			r.logNow("a.log", "unread")
-			r.copy("a.log", "old/a.log.1")
-			r.truncate("a.log")
-			tick()
-			switch then {
-			case "written":
-				r.logNow("a.log", "new")
-			case "compressed":
-				r.gzip("old/a.log.1")
-			}
-			for range 2 {
-				r.ship()
-				r.check()
+			for i, name := range []string{"sub/a.log.2027-01-09", "sub/a.log.2027-01-10"} {
+				tick()
+				r.logNow("a.log", "before "+name)
+				if other == "a backup" {
+					r.copy("a.log", name)
+				} else {
+					r.appendText(name, tied(other))
+				}
+				r.logNow("a.log", "after "+name)
+				r.skipsOnce(name, i == 0)
 			}
 		})
 	}
+}
+
+// skipsOnce runs twice, and checks the lines. Only the first run may fail, and only if it names a file that it leaves out.
+func (r *rig) skipsOnce(name string, want bool) {
+	r.t.Helper()
+	if _, err := Run(r.t.Context(), r.config); (err != nil) != want || r.noticed(name) != want {
+		r.t.Errorf("%v, with notices %q", err, r.notices)
+	}
+	r.ship()
+	r.check()
 }
 
 // This is logrotate's renamecopy.

@@ -40,9 +40,9 @@ func (t *tracker) seekOldDirectories() {
 	}
 }
 
-// seekCopiesOfEmptyLogs looks for the generations of logs that were empty at the last run, and have changed since.
+// seekCopiesOfEmptyLogs lists what may be generations of logs that were empty at the last run, and have changed since.
 // They may have been copied and truncated, which leaves their cursors in place, and no text to know the copy by.
-func (t *tracker) seekCopiesOfEmptyLogs() {
+func (t *tracker) seekCopiesOfEmptyLogs() (found []candidate) {
 	below := map[string][]string{}
 	for _, c := range t.idle {
 		if len(c.Head) > 0 || c.At != c.Log || !c.Lost.IsZero() || !t.patterns.match(c.Path) {
@@ -61,10 +61,20 @@ func (t *tracker) seekCopiesOfEmptyLogs() {
 				continue
 			}
 			if info, err := os.Stat(path); err == nil && info.Size() > 0 && info.ModTime().UnixNano() > c.Modified && !info.ModTime().After(log.ModTime()) {
-				t.learnOldDirectory(c, path)
+				found = append(found, candidate{path: path, info: info, lineage: lineage{log: c.Log}})
 			}
 		}
 	}
+	return found
+}
+
+// reportPossibleCopy fails a run that leaves such a file out. It is not sent, since it may be a backup or another program's.
+func (t *tracker) reportPossibleCopy(a candidate) {
+	isOpen := slices.ContainsFunc(t.files, func(f *file) bool { return f.identity == identityOf(a.info) })
+	if isOpen || t.patterns.match(filename(a.path)) || slices.Contains(t.watches.oldDirectoriesOf(a.log), filename(filepath.Dir(a.path))) {
+		return
+	}
+	t.report.loss("skipping %s, which may have lines of %s that were never sent. If rotation puts files into that directory, name those too", a.path, a.log)
 }
 
 // learnOldDirectory notes that a cursor's text has been found at a path, if rotation has put it there.

@@ -27,8 +27,9 @@ const (
 func (t *tracker) scan() error {
 	moved := false
 	t.noteHomes()
+	var possibleCopies []candidate
 	if !t.scanned {
-		t.seekCopiesOfEmptyLogs()
+		possibleCopies = t.seekCopiesOfEmptyLogs()
 	}
 	for look := 0; look == 0 || len(t.moving) > 0 && look < maxLooks; look++ {
 		moved = moved || len(t.moving) > 0
@@ -58,6 +59,9 @@ func (t *tracker) scan() error {
 			_ = f.stat() // the next scan deals with a failure
 		}
 		sortOldestFirst(t.files)
+	}
+	for _, a := range possibleCopies {
+		t.reportPossibleCopy(a)
 	}
 	t.tryAppended()
 	t.planTars()

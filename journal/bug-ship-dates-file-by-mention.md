@@ -12,7 +12,7 @@ State: fixed
 
 **What failed.** An independent tester showed two regressions. No such object lent an older time, so the untimed lines of an access log that came newest file first were days late. And every event of an old log passed for a mention if each had over 200 lines. Now an object that follows another is a record, and a second, different date is no mention.
 
-**Cost.** The first event of such a log still takes the time of shipping, with a notice.
+**Cost.** The first event of such a log still takes the time of shipping, with a notice. So does a job's log whose only time is in a heading, such as `=== DATE ===` or apt's `Log started:`, if it is shipped over a day later. 0.3.2 gave those lines the heading's date.
 
 **What is left.** [Two mentions](bug-ship-dates-file-by-two-mentions.md) look like an old log with long events, and so does one among fewer than eight lines. They still lend their time.
 

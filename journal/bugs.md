@@ -36,6 +36,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` reports the loss of an empty log under logrotate's `renamecopy`](bug-ship-reports-loss-of-copied-empty-log.md)
 - [`ship` reports the loss of a log that it has read from a shared tar archive](bug-ship-reports-loss-of-log-in-shared-tar.md)
 - [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
+- [`ship` splits a printed list into backdated lines](bug-ship-splits-printed-list.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
 - [A time in `BRT`, `ICT` and some other zones is stored hours off](bug-unknown-zone-name-is-utc.md)
 - [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
@@ -656,6 +657,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` takes `**` for `*`](bug-ship-double-star-is-one-level.md)
 - [`ship` stores rotated files with equal text as one](bug-ship-drops-equal-generations.md)
 - [`ship` drops some members of Docker lines and OTLP exports](bug-ship-drops-members-of-envelopes.md)
+- [`ship` adopts a subdirectory for a log that it once saw empty](bug-ship-empty-log-adopts-subdirectory.md)
 - [`ship` exits 1 after ordinary rotation, and 0 when unread files vanish](bug-ship-exit-status-misjudges-loss.md)
 - [`ship --follow` exits 0 on a pipe that it cannot read](bug-ship-exits-0-on-unreadable-pipe.md)
 - [`ship --follow` says nothing of an archive that was cut short](bug-ship-follow-hides-cut-archive.md)
@@ -749,7 +751,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` joins the start of a container's line to another line, after two of the kubelet's rotations](bug-ship-splices-lines-after-late-compression.md)
 - [`ship` splits indented JSON at a line that is a whole object](bug-ship-splits-indented-json.md)
 - [`ship` stores a container's long line as two if the other stream writes between its pieces](bug-ship-splits-interleaved-container-lines.md)
-- [`ship` splits a printed list into backdated lines](bug-ship-splits-printed-list.md)
 - [A pipe's spool fills the disk, and then stops every `ship` with that state](bug-ship-spool-jams-full-disk.md)
 - [`ship` stalls after the logs of many directories are deleted](bug-ship-stalls-after-deleted-logs.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)

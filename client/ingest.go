@@ -31,9 +31,6 @@ type IngestRequest struct {
 // Ingest returns how many lines were saved, which is all of them unless there
 // is an error. An error promises nothing, and the caller may send the request
 // again; an *Error says whether that can help, and when.
-//
-// Status 409 is final: the Key and Body were stored before an alias or role moved, or before an upgrade,
-// and nothing shows by whom. If the request is new, give it another Key. One with a Stream never gets 409.
 func (c *Client) Ingest(ctx context.Context, r IngestRequest) (accepted int, err error) {
 	params := url.Values{}
 	form(params).text("dataset", c.dataset)

@@ -1,15 +1,15 @@
-# A large request gets 409 after its first chunk is saved
+# Each chunk of a large request is judged alone for whose it is
 
 State: fixed
 
-**Found by** an independent test of [the 409 for a batch that does not show its sender](bug-old-batch-does-not-show-its-sender.md), which brought it. No release has it.
+**Found by** an independent test of [a 409 for a batch that does not show its sender](bug-old-batch-does-not-show-its-sender.md), which was later undone. In 0.3.2 the same request got 200, and its later chunks were not stored.
 
 **How it showed.** A delete took the marks from the later chunks of a stored request, and an alias moved. Another sender's equal request got 409 with 285,396 of its 500,000 lines saved, and a new key repeated those. A true retry got 409 too, though its first chunk had just shown its mark.
 
 **Cause.** Each chunk was judged alone, and by whichever one of its batches a replica showed.
 
-**Fix.** A request remembers whose its batches in each dataset were, and that settles the chunks that do not show it. Before a chunk is refused, up to 64 of its batches are asked for one by one.
+**Fix.** A request remembers whose its batches in each dataset were, and that settles the chunks that do not show it. Before a chunk counts as a retry for want of a sign, up to 64 of its batches are asked for one by one.
 
-**What is left.** If nothing remains of the first chunks, and only a delete's list of a later one, the 409 still comes after some lines are saved. It says how many, so that another key need not repeat them.
+**What is left.** If nothing remains of the first chunks, and only a delete's list of a later one, that chunk counts as a retry.
 
-**Test.** `TestAnEarlierChunkShowsWhoseTheLaterOnesAre`, `TestAnyBatchOfAChunkShowsThatItIsARetry` and `TestARefusalSaysHowManyLinesWereSavedBeforeIt` in `write/intake`.
+**Test.** `TestAnEarlierChunkShowsWhoseTheLaterOnesAre` and `TestAnyBatchOfAChunkShowsThatItIsARetry` in `write/intake`.

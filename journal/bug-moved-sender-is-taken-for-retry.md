@@ -18,7 +18,7 @@ By the code, the same holds for a role that has moved, and on an upgraded cluste
 
 **Cost.** A few bytes for each such batch. A retry that crosses a move has its first try read.
 
-**What is left.** Where a batch only may be this sender's, [the request is refused](bug-old-batch-does-not-show-its-sender.md).
+**What is left.** Where a batch only may be this sender's, [the request counts as its retry](bug-old-batch-does-not-show-its-sender.md).
 
 **What failed.** Putting the alias and the roles into the IDs. An independent test found a retry stored twice, and a delete undone, when its token had gained a role. Arrivals alone miss another sender's request from before the move, and a retry renews them.
 

@@ -13,12 +13,11 @@ State: undecidable
 
 **How it showed.** Such a request counted as a retry. In the second history it got 200, and its dataset had none of its 200 lines.
 
-**What happens.** It gets 409. No 200 is right in both histories: one needs the lines to be stored, and in the other that repeats them, or undoes their delete.
-It is saved as usual if any of its batches, or [an earlier chunk](bug-conflict-saves-part.md), shows whose it is, if its present dataset has it, or if it has a `stream`. That is its sender's name, and the IDs cover it.
+**What happens.** It counts as a retry, and the gateway logs a warning. No 200 is right in both histories: one needs the lines to be stored, and in the other that repeats them, or undoes their delete.
+There is no doubt if any of its batches, or [an earlier chunk](bug-conflict-saves-part.md), shows whose it is, if its present dataset has it, or if it has a `stream`. That is its sender's name, and the IDs cover it.
 
-**Cost.** A true retry in those cases gets 409 where it got 200. If its first try was stored only in part, the rest takes another key, which repeats that part. A gateway of 0.3.2 still answers 200.
-
-A random test that deletes lines and resends every request across moves sees it a few times in 20 changes. Most shippers then discard the request, which loses only lines that no reply had confirmed. The 200 lost confirmed lines in silence, so the 409 stays.
+**What failed.** Such a request was refused with 409. That is right for the second history, which needs two senders with one key and one body. But it met true retries of one sender far more often: 0.5% to 2.7% of the sends in random histories, and four in a check of clients' records across an upgrade on 30 nodes, which called it a broken promise.
+Shippers discard on 409, so a retry whose first try was saved only in part would lose the rest. And a large request could be refused after some of its chunks were saved. The refusal was undone before it was released.
 
 **Other options.**
 
@@ -26,7 +25,6 @@ A random test that deletes lines and resends every request across moves sees it 
 | --- | --- |
 | 503 | No evidence will come, so a shipper would hold all its later lines for good |
 | Store it anew | Every true retry would be stored twice, or bring deleted lines back |
-| Save it as a retry, and then refuse it | The new copy has this sender's mark, so the next try would get 200 |
 | Keep the mark in a tombstone | The archive's check knows a tombstone by its hash, so members of 0.3.2 would not know such a one |
 | Name the sender in a delete's record | It changes a format that every member reads, and does nothing for earlier records |
 
@@ -36,4 +34,4 @@ A batch of any release names only one carrier. If that has stayed, and the same 
 
 A move under version 4 is dated some milliseconds before gateways have it. A batch that arrives in between may have come by the alias, or by the dataset's name after the move. Its retry is stored anew, since the other choice could lose lines.
 
-**Test.** `TestARequestIsRefusedIfADeletedBatchMayBeAnotherSenders`, `TestATenantIsRefusedIfADeletedBatchOfBeforeTheUpgradeMayBeAnothers`, `TestAMovedSenderIsToldFromOneThatStayed` and `TestAStreamShowsWhoseADeletedBatchIs` in `write/intake`.
+**Test.** `TestARequestCountsAsARetryWithAWarningIfADeletedBatchDoesNotShowItsSender`, `TestATenantCountsAsARetryWithAWarningIfADeletedBatchIsFromBeforeTheUpgrade`, `TestAMovedSenderIsToldFromOneThatStayed` and `TestAStreamShowsWhoseADeletedBatchIs` in `write/intake`.

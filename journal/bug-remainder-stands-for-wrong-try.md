@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The IDs of made-up lines cover their first try's fates, but not its alias's dataset, so they fit both divisions. The true one was passed over, since it was the present one, or since it [did not show its sender](bug-old-batch-does-not-show-its-sender.md).
 
-**Fix.** Made-up lines stand for a division only if no other with the same fates has left a trace. So the present one is asked for too, and beside a batch that may be another sender's, only that one's made-up lines count. Those must pass the test of their own dataset's sender, if their first try needs none.
+**Fix.** Made-up lines stand for a division only if no other with the same fates has left a trace. So the present one is asked for too, and a batch that may be another sender's comes before any made-up lines. Those must pass the test of their own dataset's sender, if their first try needs none.
 
 **Test.** `TestARemainderDoesNotStandForATryThatWasNeverMade` in `write/intake`.

@@ -28,7 +28,7 @@ paths:
     post:
       operationId: ingest
       summary: Save lines
-      description: 200 means that every line is saved. Any other outcome promises nothing, and the request may be sent again, though that cannot help after 409.
+      description: 200 means that every line is saved. Any other outcome promises nothing, and the request may be sent again.
       parameters:
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: "The same key and content, sent again to any gateway, is stored once."}
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, deflate, snappy, identity]}}
@@ -49,9 +49,6 @@ paths:
         "200":
           description: Every line is saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/Accepted"}}}
-        "409":
-          description: The key and body are stored where this sender's alias or role used to lead, or from before an upgrade, and nothing shows who sent them. If the request is new, give it another key, and leave out any lines that the error calls saved. A request with a stream never gets this.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Refused"}
     get:

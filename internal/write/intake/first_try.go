@@ -3,7 +3,6 @@ package intake
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -95,14 +94,8 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 			others[i].begun, others[i].request.PresumesOwn = true, true
 		}
 		stored, err = s.firstStored(ctx, book, others, present)
-		if doubt := err; stored == nil && (doubt == nil || errors.Is(doubt, errUnattributed)) {
-			if doubt != nil { // Another's remainder would fit too, if its fates are equal.
-				others = slices.DeleteFunc(others, func(d division) bool { return !d.unattributed })
-			}
+		if stored == nil && err == nil {
 			stored, err = s.firstMadeUp(ctx, &remainderSearch{book: book, layout: s.config.Map(), piece: p, tries: append([]division{present}, tries...)}, others)
-			if stored == nil {
-				err = cmp.Or(err, doubt)
-			}
 		}
 	}
 	if stored != nil && begun == nil && p.keyed && !stored.sameBatches(chosen) { // It may be another sender's, and the present one this sender's.
@@ -245,7 +238,7 @@ func (s *Service) bestOf(ctx context.Context, stored []division) *division {
 
 // firstStored returns a division of which some batch is stored, or nil. Equal requests of two senders may have left several.
 // If the present one is not stored either, it returns one that has expired, since only its own batches can replace those that searches still show.
-// Failing that, a batch that may be another sender's gives errUnattributed.
+// Failing that, it takes a batch that does not show whose it is for this sender's.
 func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []division, present division) (expired *division, err error) {
 	if len(divisions) == 0 {
 		return nil, nil
@@ -265,11 +258,12 @@ func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []d
 		})
 	}
 	asking.Wait()
-	var stored []division
+	var stored, unattributed []division
 	for i, d := range divisions {
-		divisions[i].unattributed = found[i] == ingest.Unattributed
 		if found[i] == ingest.Present {
 			stored = append(stored, d)
+		} else if found[i] == ingest.Unattributed {
+			unattributed = append(unattributed, d)
 		} else if found[i] == ingest.Expired && !slices.ContainsFunc(d.request.AllParts(), book.isRemoved) {
 			expired = cmp.Or(expired, &d)
 		}
@@ -278,14 +272,15 @@ func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []d
 		return s.bestOf(ctx, stored), nil
 	}
 	err = cmp.Or(failures...)
-	if err != nil || expired == nil && !slices.Contains(found, ingest.Unattributed) {
+	if err != nil || expired == nil && unattributed == nil {
 		return nil, err
 	}
 	evidence, err := s.config.Stored(ctx, present.request, present.end)
 	if evidence == ingest.Present {
 		return &present, nil
 	} else if expired == nil && err == nil {
-		return nil, errUnattributed
+		s.warnOfUnattributed()
+		return s.bestOf(ctx, unattributed), nil
 	}
 	return expired, err
 }

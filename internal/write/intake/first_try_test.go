@@ -241,11 +241,11 @@ func TestAMovedSenderIsToldFromOneThatStayed(t *testing.T) {
 						}
 						status = r.from(moved).send(w.gateways[0])
 					})
-					want, wantStatus := 2, http.StatusOK
+					want := 2
 					if when != afterMove && versions[when] < shardmap.FifthClusterVersion && moved.tenant == "" {
-						want, wantStatus = 1, http.StatusConflict // as journal/bug-old-batch-does-not-show-its-sender.md says
+						want = 1 // as journal/bug-old-batch-does-not-show-its-sender.md says
 					}
-					if batches != want || status != wantStatus {
+					if batches != want || status != http.StatusOK {
 						t.Errorf("%s requests of %v, and of another at step %d, make %d batches and get %d in versions %v", kind, moved, when, batches, status, versions)
 					}
 				}

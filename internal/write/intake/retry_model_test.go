@@ -32,10 +32,7 @@ type modelRequest struct {
 	moreRoles        string
 	sent             bool
 	saved            atomic.Bool
-	reply            atomic.Pointer[string]
 }
-
-func (r *modelRequest) lastReply() string { return *r.reply.Load() }
 
 func newModelRequest(random *rand.Rand, number int) *modelRequest {
 	r := &modelRequest{kind: []string{"keyed", "precise", "identified", "plain"}[random.IntN(4)], path: ingestPath, header: http.Header{}}
@@ -89,7 +86,6 @@ func (r *modelRequest) send(to *modelGateway) (status int) {
 	request, reply := httptest.NewRequestWithContext(ctx, http.MethodPost, r.path, strings.NewReader(r.body)), httptest.NewRecorder()
 	request.Header = r.header.Clone()
 	to.ServeHTTP(reply, request)
-	r.reply.Store(new(reply.Body.String()))
 	if reply.Code == http.StatusOK && !strings.Contains(reply.Body.String(), `"errors":true`) {
 		r.saved.Store(true)
 	}

@@ -27,11 +27,7 @@ func (r *refusal) Error() string { return r.text }
 
 func invalid(err error) *refusal { return &refusal{http.StatusBadRequest, err.Error()} }
 
-// retry is for a failure to save, which nearly always passes.
 func retry(err error) *refusal {
-	if errors.Is(err, errUnattributed) {
-		return &refusal{http.StatusConflict, errUnattributed.Error()}
-	}
 	return &refusal{http.StatusServiceUnavailable, err.Error() + ": send the request again"}
 }
 
@@ -151,7 +147,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	read := readings{service: s, names: names, former: former, decode: decode, options: options, within: func() (context.Context, context.CancelFunc) {
 		return context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5)) // A request that was slow to admit or to upload still gets a fair try.
 	}}
-	var savedLines int
 	sink := func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {
 			return retry(errEnded)
@@ -185,7 +180,6 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		if err != nil {
 			return retry(err)
 		}
-		savedLines = j.all.lines
 		return nil
 	}
 	lines, err := read.run(sink)
@@ -208,7 +202,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 		s.hints.add(hints) // The refusal may move to another gateway, and its retry come back here.
 		s.tell(ctx, min(tellWait, j.hold/8), notice{hints: hints})
 	}
-	return lines, savedBefore(err, savedLines)
+	return lines, err
 }
 
 func isUnsent(err error) bool {

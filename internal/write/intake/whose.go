@@ -1,9 +1,6 @@
 package intake
 
 import (
-	"errors"
-	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -21,12 +18,14 @@ import (
 // or role has moved, a batch with its IDs in the earlier dataset may be that of a sender that stayed. It counts as a
 // first try only if it came by this alias or role, or by one that has moved with it. Likewise a tenant's, from when IDs did not cover the tenant.
 //
-// A batch may not show whose it is. To take the request for its retry could then lose lines, and to store it could repeat them
-// or undo a delete. So it is refused, unless it has a stream, which is its sender's name and is part of its IDs.
+// A batch may not show whose it is. To store the request would then repeat a true retry or undo a delete, and shippers discard
+// what is refused. So if nothing else tells, it counts as a retry. A stream leaves no doubt, since it is its sender's name and is part of its IDs.
 
-// errUnattributed is final, since no more evidence will come, and a sender that waited would hold its later lines for good.
-var errUnattributed = errors.New("a request with this key and body was saved before an upgrade, or before this sender's alias or role moved, " +
-	"and what remains of it does not show whether this sender sent it. If so, do not send it again. If not, send it with another Idempotency-Key")
+func (s *Service) warnOfUnattributed() {
+	s.metrics.unattributed.Do(func() {
+		s.config.Log.Warn("taking a request for a retry, though the one with its key and body, from before an upgrade or a move of its alias or role, does not show who sent it")
+	})
+}
 
 // shownOwners remembers whose the stored batches of one request were, since a delete may have left no sign in its other chunks.
 type shownOwners struct {
@@ -61,14 +60,6 @@ func (s *shownOwners) note(key form, owner ingest.Owner) ingest.Owner {
 		s.owners[key] = owner
 	}
 	return s.owners[key]
-}
-
-// savedBefore makes a 409 name the lines that were saved before its chunk, so that another key need not repeat them.
-func savedBefore(err error, lines int) error {
-	if r, ok := errors.AsType[*refusal](err); ok && r.status == http.StatusConflict && lines > 0 {
-		return &refusal{r.status, fmt.Sprintf("%s, and without its first %d lines, which are saved", r.text, lines)}
-	}
-	return err
 }
 
 // aliasSign tells an alias from the roles in a mark.

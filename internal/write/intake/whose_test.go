@@ -1,7 +1,6 @@
 package intake_test
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -75,38 +74,35 @@ func (w *retryWorld) deleteAll(leavesTombstones bool) {
 	}
 }
 
-func TestARequestIsRefusedIfADeletedBatchMayBeAnotherSenders(t *testing.T) {
+func (w *retryWorld) warnsOfSender() bool {
+	return strings.Contains(w.gateways[0].log.String(), "does not show who sent it")
+}
+
+func TestARequestCountsAsARetryWithAWarningIfADeletedBatchDoesNotShowItsSender(t *testing.T) {
 	for _, kind := range []string{"keyed", "identified"} {
 		for _, moved := range []modelSender{{parameter: "shop"}, {asRole: true}} {
 			for _, leavesTombstones := range []bool{false, true} {
 				inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
-					expect := func(sender modelSender, want, wantAdded int) {
-						before := len(w.stored())
-						status := r.from(sender).send(w.gateways[0])
-						if added := len(w.stored()) - before; status != want || added != wantAdded {
-							t.Errorf("with tombstones %v, the %s request of %v gets %d, and adds %d batches", leavesTombstones, kind, sender, status, added)
-						}
-					}
 					w.change(ledToA)
-					expect(modelSender{parameter: "a"}, http.StatusOK, 1)
+					r.from(modelSender{parameter: "a"}).send(w.gateways[0])
 					w.deleteAll(leavesTombstones)
 					w.change(movedToB)
-					expect(moved, http.StatusConflict, 0)
-					expect(modelSender{parameter: "b"}, http.StatusOK, 1)
-					expect(moved, http.StatusOK, 0) // Its new dataset has the lines now.
+					if status := r.from(moved).send(w.gateways[0]); status != http.StatusOK || w.linesIn("b") > 0 || !w.warnsOfSender() {
+						t.Errorf("with tombstones %v, the %s request of %v gets %d, and adds %d lines", leavesTombstones, kind, moved, status, w.linesIn("b"))
+					}
 				})
 			}
 		}
 	}
 }
 
-func TestATenantIsRefusedIfADeletedBatchOfBeforeTheUpgradeMayBeAnothers(t *testing.T) {
+func TestATenantCountsAsARetryWithAWarningIfADeletedBatchIsFromBeforeTheUpgrade(t *testing.T) {
 	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
 		w.setVersion(shardmap.ThirdClusterVersion)
 		r.from(modelSender{tenant: "other"}).send(w.gateways[0])
 		w.deleteAll(true)
 		w.setVersion(shardmap.FifthClusterVersion)
-		if status := r.send(w.gateways[0]); status != http.StatusConflict {
+		if status := r.send(w.gateways[0]); status != http.StatusOK || !w.warnsOfSender() {
 			t.Errorf("the request gets %d", status)
 		}
 	})
@@ -121,7 +117,7 @@ func TestAStreamShowsWhoseADeletedBatchIs(t *testing.T) {
 			r.send(w.gateways[0])
 			w.deleteAll(leavesTombstones)
 			w.change(movedToB)
-			if status := r.send(w.gateways[0]); status != http.StatusOK {
+			if status := r.send(w.gateways[0]); status != http.StatusOK || w.warnsOfSender() {
 				t.Errorf("the retry gets %d", status)
 			}
 			for _, b := range w.stored() {
@@ -247,22 +243,6 @@ func TestAnEarlierChunkShowsWhoseTheLaterOnesAre(t *testing.T) {
 	}
 }
 
-func TestARefusalSaysHowManyLinesWereSavedBeforeIt(t *testing.T) {
-	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-		r = r.inChunks(modelSender{parameter: "shop"})
-		w.change(ledToA)
-		r.send(w.gateways[0])
-		w.deleteLate(1)
-		for _, replica := range w.replicas { // Only the delete's list is left.
-			replica.do(func() { clear(replica.batches) })
-		}
-		w.change(movedToB)
-		if status := r.send(w.gateways[0]); status != http.StatusConflict || !strings.Contains(r.lastReply(), fmt.Sprintf("first %d lines", w.linesIn("b"))) {
-			t.Errorf("%d lines are saved, and the reply is %d %s", w.linesIn("b"), status, r.lastReply())
-		}
-	})
-}
-
 func TestAnyBatchOfAChunkShowsThatItIsARetry(t *testing.T) {
 	for range 10 { // A replica shows any one of them.
 		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
@@ -271,7 +251,7 @@ func TestAnyBatchOfAChunkShowsThatItIsARetry(t *testing.T) {
 			r.send(w.gateways[0])
 			w.deleteLate(0)
 			w.change(movedToB)
-			if status := r.send(w.gateways[0]); status != http.StatusOK || w.linesIn("b") > 0 {
+			if status := r.send(w.gateways[0]); status != http.StatusOK || w.linesIn("b") > 0 || w.warnsOfSender() {
 				t.Errorf("the retry gets %d, and the new dataset has %d lines", status, w.linesIn("b"))
 			}
 		})

@@ -89,7 +89,7 @@ func (j *judge) checkReply(w history.Write, saved bool) {
 		}
 	case w.Code == 0 || w.Code == http.StatusOK:
 		j.report.Tally["writes with no reply"]++
-	default: // 409 too: it needs an alias or role that has moved, or a tenant, and the load has none.
+	default:
 		j.violate(Protocol, w.Period, "batch %d got HTTP %d: %s", w.Batch, w.Code, w.Error)
 	}
 }

@@ -159,7 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A store that spoils one request in ten makes every large cold search partial](bug-cold-read-waits-for-one-request.md)
 - [A resend of cold lines is stored twice if the rules have changed](bug-cold-resend-across-rules.md)
 - [With the documented configuration, the Collector drops a backlog of long lines](bug-collector-drops-a-backlog.md)
-- [A large request gets 409 after its first chunk is saved](bug-conflict-saves-part.md)
+- [Each chunk of a large request is judged alone for whose it is](bug-conflict-saves-part.md)
 - [`ship` stores a container's lines hours or decades from the runtime's time](bug-container-lines-get-wrong-times.md)
 - [`search -C` takes 42 s against a timeout of 2 s](bug-context-ignores-deadline.md)
 - [`search -C` with a stage finds no neighbours](bug-context-ignores-stages.md)

@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** Each chunk was judged alone, and by whichever one of its batches a replica showed.
 
-**Fix.** A request remembers whose its batches in each dataset were, and that settles the chunks that do not show it. Before a chunk counts as a retry for want of a sign, up to 64 of its batches are asked for one by one.
+**Fix.** A request remembers whose its batches in each dataset were, and that settles the chunks that do not show it.
+
+**What failed.** Asking for a chunk's batches one by one, to find a mark. Beside a slow node that took longer than the request had, so a true retry got 503 each time.
 
 **What is left.** If nothing remains of the first chunks, and only a delete's list of a later one, that chunk counts as a retry.
 

@@ -6,7 +6,9 @@ State: open
 
 **How it shows.** A keyed request is sent under seven lists of rules in turn, and each keeps some more of its lines. Only the last lines go to a dataset that still has them. One more resend stores those again, and its gateway logs a warning.
 
-**Cause.** The IDs of made-up lines cover every earlier resend. Once those batches are gone, each subset of the lists is a possible history, and the search ends after 64. That covers any history of six lists, and one resend under nine. Moves of the sender's alias or role count as lists too. Where only a loss or a shortened retention can have taken some of the earlier batches, the search also ends after 400,000 lines.
+**Cause.** The IDs of made-up lines cover every earlier resend. Once those batches are gone, each subset of the lists is a possible history, and the search ends after 64. With no retention, that covers any history of six lists, and one resend under nine. Moves of the sender's alias or role count as lists too. Where only a loss or a shortened retention can have taken some of the earlier batches, the search also ends after 400,000 lines.
+
+An independent test reached both limits sooner. Where a dataset has a retention, unlikely histories use up the 64, so two resends among eight lists can do. And after a shortened retention, one resend of 100,000 lines across five edits can.
 
 **What was tried.**
 

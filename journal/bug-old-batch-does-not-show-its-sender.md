@@ -14,7 +14,7 @@ State: undecidable
 **How it showed.** Such a request counted as a retry. In the second history it got 200, and its dataset had none of its 200 lines.
 
 **What happens.** It counts as a retry, and the gateway logs a warning. No 200 is right in both histories: one needs the lines to be stored, and in the other that repeats them, or undoes their delete.
-There is no doubt if any of its batches, or [an earlier chunk](bug-conflict-saves-part.md), shows whose it is, if its present dataset has it, or if it has a `stream`. That is its sender's name, and the IDs cover it.
+There is no doubt if [an earlier chunk](bug-conflict-saves-part.md) shows whose it is, or if it has a `stream`. That is its sender's name, and the IDs cover it.
 
 **What failed.** Such a request was refused with 409. That is right for the second history, which needs two senders with one key and one body. But it met true retries of one sender far more often: 0.5% to 2.7% of the sends in random histories, and four in a check of clients' records across an upgrade on 30 nodes, which called it a broken promise.
 Shippers discard on 409, so a retry whose first try was saved only in part would lose the rest. And a large request could be refused after some of its chunks were saved. The refusal was undone before it was released.

@@ -45,8 +45,8 @@ type Request struct {
 	Mark line.Field
 	// Whose, if set, tells Stored whether a batch that it has found is this sender's. own is the request's lines of that batch.
 	Whose func(own, stored []line.Record, arrival int64) Owner
-	// PresumesOwn makes a batch that does not show whose it is count as this sender's.
-	PresumesOwn bool
+	// PresumesAnothers makes a batch that does not show whose it is count as another sender's, and not as this one's.
+	PresumesAnothers bool
 	// Dataset takes the records. Unless it is the default one, the Digest must cover it.
 	Dataset line.Dataset
 	// Parts, if there are any, take the place of Records, Sizes and Dataset.

@@ -35,10 +35,9 @@ const handOverAfter, lastAnswerWait = 160 * time.Millisecond, 50 * time.Millisec
 // Evidence is what the cluster has of some batches.
 type Evidence int
 
-// Expired batches show in searches until their files go. Unattributed ones may be this sender's or another's.
+// Expired batches show in searches until their files go.
 const (
 	Absent Evidence = iota
-	Unattributed
 	Expired
 	Present
 )
@@ -88,23 +87,8 @@ func (w *Writer) Stored(ctx context.Context, req Request, before settings.Revisi
 	for b, records := range req.cut(fresh) {
 		refs, own[b.ID] = append(refs, b.BatchRef), records
 	}
-	evidence, err := w.evidenceOf(ctx, &req, refs, own, before)
-	// A replica shows only one batch, and another may still have its mark.
-	for i := 0; evidence == Unattributed && len(refs) > 1 && i < min(len(refs), maxAskedAlone); i++ {
-		if alone, err := w.evidenceOf(ctx, &req, refs[i:i+1], own, before); err != nil || alone > Unattributed {
-			return alone, err
-		}
-	}
-	return evidence, err
-}
-
-// maxAskedAlone bounds the batches that Stored asks for one by one.
-const maxAskedAlone = 64
-
-// evidenceOf is Stored for some of a request's batches. own has the lines of each.
-func (w *Writer) evidenceOf(ctx context.Context, req *Request, refs []line.BatchRef, own map[line.BatchID][]line.Record, before settings.Revision) (Evidence, error) {
 	// A yes with no payload, as from a delete's list, cannot show whose the batch is. A copy may.
-	var unseen, unknown, foreign atomic.Bool
+	var unseen, foreign atomic.Bool
 	screen := func(a *msg.Held) error {
 		if req.Whose == nil {
 			return nil
@@ -120,24 +104,20 @@ func (w *Writer) evidenceOf(ctx context.Context, req *Request, refs []line.Batch
 		if len(stored) == len(own[a.ID]) {
 			owner = req.Whose(own[a.ID], stored, a.Arrival)
 		}
-		if owner == AnotherSender || owner == UnknownOwner && !req.PresumesOwn {
+		if owner == AnotherSender || owner == UnknownOwner && req.PresumesAnothers {
 			a.Any, a.Expired = false, false
-			foreign.CompareAndSwap(false, owner == AnotherSender)
-			unknown.CompareAndSwap(false, owner == UnknownOwner)
+			foreign.Store(true)
 		}
 		return nil
 	}
 	found, err := w.find(ctx, inquiry{AskHeld: msg.AskHeld{Refs: refs, Rules: before, WantPayload: req.Whose != nil}, screen: screen})
-	onlyListed := unseen.Load() && !foreign.Load()
 	switch {
 	case err != nil:
 		return Absent, err
-	case found.Any, onlyListed && (req.PresumesOwn || found.Expired):
+	case found.Any, unseen.Load() && !foreign.Load() && !req.PresumesAnothers:
 		return Present, nil
 	case found.Expired:
 		return Expired, nil
-	case onlyListed, unknown.Load():
-		return Unattributed, nil
 	}
 	return Absent, nil
 }

@@ -91,7 +91,7 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 		if begun == nil {
 			others = slices.DeleteFunc(others, chosen.sameBatches)
 		} else if i := slices.IndexFunc(others, begun.sameBatches); i >= 0 {
-			others[i].begun, others[i].request.PresumesOwn = true, true
+			others[i].begun, others[i].request.PresumesAnothers = true, false
 		}
 		stored, err = s.firstStored(ctx, book, others, present)
 		if stored == nil && err == nil {
@@ -100,6 +100,9 @@ func (s *Service) choose(ctx context.Context, book *rulebook, p piece, begun *be
 	}
 	if stored != nil && begun == nil && p.keyed && !stored.sameBatches(chosen) { // It may be another sender's, and the present one this sender's.
 		stored, err = s.firstStored(ctx, book, []division{*stored, chosen}, present)
+	}
+	if stored != nil && p.owners.leavesDoubt(stored) {
+		s.warnOfUnattributed()
 	}
 	switch {
 	case err != nil:
@@ -130,8 +133,7 @@ func (s *Service) triesBy(ctx context.Context, book *rulebook, ways []way, p pie
 		tries = append(tries, book.divideBy(w, p))
 	}
 	for i := 0; p.keyed && i < len(tries); i++ {
-		request := &tries[i].request
-		request.Whose, request.PresumesOwn = book.ownTest(tries[i].form, present, tries), request.Stream != "" && !request.StreamIsHash
+		tries[i].request.Whose = book.ownTest(tries[i].form, present, tries)
 		p.owners.apply(&tries[i])
 	}
 	return tries, nil
@@ -222,7 +224,7 @@ func (s *Service) bestOf(ctx context.Context, stored []division) *division {
 	var asking sync.WaitGroup
 	for i, d := range stored {
 		asking.Go(func() {
-			d.request.Whose, d.request.PresumesOwn = markTest(d.request.Mark), false
+			d.request.Whose, d.request.PresumesAnothers = markTest(d.request.Mark), true
 			found, _ := s.config.Stored(ctx, d.request, d.end) // Any of them will do if this fails.
 			stored[i].hasOwnMark = found == ingest.Present
 		})
@@ -238,7 +240,6 @@ func (s *Service) bestOf(ctx context.Context, stored []division) *division {
 
 // firstStored returns a division of which some batch is stored, or nil. Equal requests of two senders may have left several.
 // If the present one is not stored either, it returns one that has expired, since only its own batches can replace those that searches still show.
-// Failing that, it takes a batch that does not show whose it is for this sender's.
 func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []division, present division) (expired *division, err error) {
 	if len(divisions) == 0 {
 		return nil, nil
@@ -252,18 +253,14 @@ func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []d
 			found[i], failures[i] = s.config.Stored(searching, d.request, d.end)
 			if found[i] == ingest.Present {
 				time.AfterFunc(rivalWait, cancel)
-			} else if found[i] == ingest.Unattributed && d.presumesAnothers {
-				found[i] = ingest.Absent
 			}
 		})
 	}
 	asking.Wait()
-	var stored, unattributed []division
+	var stored []division
 	for i, d := range divisions {
 		if found[i] == ingest.Present {
 			stored = append(stored, d)
-		} else if found[i] == ingest.Unattributed {
-			unattributed = append(unattributed, d)
 		} else if found[i] == ingest.Expired && !slices.ContainsFunc(d.request.AllParts(), book.isRemoved) {
 			expired = cmp.Or(expired, &d)
 		}
@@ -272,15 +269,12 @@ func (s *Service) firstStored(ctx context.Context, book *rulebook, divisions []d
 		return s.bestOf(ctx, stored), nil
 	}
 	err = cmp.Or(failures...)
-	if err != nil || expired == nil && unattributed == nil {
+	if err != nil || expired == nil {
 		return nil, err
 	}
 	evidence, err := s.config.Stored(ctx, present.request, present.end)
 	if evidence == ingest.Present {
 		return &present, nil
-	} else if expired == nil && err == nil {
-		s.warnOfUnattributed()
-		return s.bestOf(ctx, unattributed), nil
 	}
 	return expired, err
 }

@@ -196,7 +196,7 @@ func (r resend) standIn(try *division) division {
 		owned = try
 	}
 	d.way, d.name, d.chunk = r.first.way, r.first.name, r.first.chunk
-	d.request.Whose, d.request.PresumesOwn, d.presumesAnothers = owned.request.Whose, owned.request.PresumesOwn, owned.presumesAnothers
+	d.request.Whose, d.request.PresumesAnothers = owned.request.Whose, owned.request.PresumesAnothers
 	return d
 }
 

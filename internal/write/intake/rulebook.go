@@ -91,8 +91,6 @@ type division struct {
 	begun bool
 	// hasOwnMark says that it is stored with the very mark that this sender would give it.
 	hasOwnMark bool
-	// presumesAnothers says that an earlier chunk of the request was stored in this form by another sender.
-	presumesAnothers bool
 }
 
 func (d division) sameBatches(other division) bool {

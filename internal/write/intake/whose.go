@@ -39,15 +39,24 @@ func (s *shownOwners) apply(d *division) {
 	if s == nil || whose == nil {
 		return
 	}
-	key := form{destination: d.form.destination, sharedKeys: d.form.sharedKeys}
-	shown := s.note(key, ingest.UnknownOwner)
-	d.request.PresumesOwn, d.presumesAnothers = d.request.PresumesOwn || shown == ingest.ThisSender, shown == ingest.AnotherSender
+	key := ownerKey(d)
+	d.request.PresumesAnothers = !hasStream(d) && s.note(key, ingest.UnknownOwner) == ingest.AnotherSender
 	d.request.Whose = func(own, stored []line.Record, arrival int64) ingest.Owner {
 		owner := whose(own, stored, arrival)
 		s.note(key, owner)
 		return owner
 	}
 }
+
+// leavesDoubt reports whether a stored division has yet to show that it is this sender's.
+func (s *shownOwners) leavesDoubt(d *division) bool {
+	return s != nil && d.request.Whose != nil && !hasStream(d) && s.note(ownerKey(d), ingest.UnknownOwner) != ingest.ThisSender
+}
+
+func ownerKey(d *division) form {
+	return form{destination: d.form.destination, sharedKeys: d.form.sharedKeys}
+}
+func hasStream(d *division) bool { return d.request.Stream != "" && !d.request.StreamIsHash }
 
 // note returns the owner so far. This sender outranks another, who may have carried the same batches.
 func (s *shownOwners) note(key form, owner ingest.Owner) ingest.Owner {

@@ -251,7 +251,7 @@ func TestAnyBatchOfAChunkShowsThatItIsARetry(t *testing.T) {
 			r.send(w.gateways[0])
 			w.deleteLate(0)
 			w.change(movedToB)
-			if status := r.send(w.gateways[0]); status != http.StatusOK || w.linesIn("b") > 0 || w.warnsOfSender() {
+			if status := r.send(w.gateways[0]); status != http.StatusOK || w.linesIn("b") > 0 {
 				t.Errorf("the retry gets %d, and the new dataset has %d lines", status, w.linesIn("b"))
 			}
 		})

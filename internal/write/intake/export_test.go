@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"math"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/base/fair"
 )
@@ -12,3 +13,6 @@ func (s *Service) HoldReserve(ctx context.Context) (release func()) {
 	release, _ = s.reserve[0].slots.Acquire(ctx, fair.Flow{}, math.MaxInt)
 	return release
 }
+
+// TakeAnyTime keeps a slow machine from making the Service refuse a large chunk as busy.
+func (s *Service) TakeAnyTime() { s.extraTime = time.Hour }

@@ -42,6 +42,7 @@ func newRuled(t *testing.T, text string) *ruled {
 	g.layout.ClusterVersion = shardmap.FourthClusterVersion
 	config.Stored = g.stored
 	g.Service = intake.New(config)
+	g.TakeAnyTime()
 	return g
 }
 

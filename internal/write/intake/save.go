@@ -145,7 +145,7 @@ func (s *Service) save(ctx context.Context, j *job, arrival time.Time, body stri
 	j.fates = fates{}
 	docs := s.newDocuments(names, former)
 	read := readings{service: s, names: names, former: former, decode: decode, options: options, within: func() (context.Context, context.CancelFunc) {
-		return context.WithTimeout(ctx, max(j.hold-time.Since(arrival), j.hold/5)) // A request that was slow to admit or to upload still gets a fair try.
+		return context.WithTimeout(ctx, s.extraTime+max(j.hold-time.Since(arrival), j.hold/5)) // A request that was slow to admit or to upload still gets a fair try.
 	}}
 	sink := func(chunk normal.Chunk) error {
 		if errors.Is(ctx.Err(), context.Canceled) {

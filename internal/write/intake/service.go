@@ -86,6 +86,8 @@ type Config struct {
 // Service takes logs by every protocol. It is the http.Handler of the requests
 // that Handles reports.
 type Service struct {
+	// extraTime is added to each chunk's, in tests that must not depend on the machine's speed.
+	extraTime   time.Duration
 	config      Config
 	mux         *http.ServeMux
 	reserve     *reserve

@@ -855,6 +855,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Some of the terminal's flags ignore a line's dataset](bug-terminal-does-not-know-dataset.md)
 - [Commands leave lines out, and exit 0](bug-terminal-exits-0-without-lines.md)
 - [Tests of relays and of shared machines fail under the race detector on a crowded machine](bug-tests-need-a-quiet-machine.md)
+- [A test of masks in long lines got 503 under the race detector](bug-tests-of-long-lines-depend-on-speed.md)
 - [Five tests had been made easier, with no reason given](bug-tests-were-made-easier.md)
 - [Text after a time is stored nowhere](bug-text-after-a-time-is-dropped.md)
 - [The page misleads in seven ways](bug-the-page-misleads.md)

@@ -12,6 +12,6 @@ State: fixed
 
 **What failed.** Asking for a chunk's batches one by one, to find a mark. Beside a slow node that took longer than the request had, so a true retry got 503 each time.
 
-**What is left.** If nothing remains of the first chunks, and only a delete's list of a later one, that chunk counts as a retry.
+**What is left.** If nothing remains of the first chunks, and only a delete's list of a later one, that chunk counts as a retry. And [a later batch settles nothing for an earlier one](bug-first-batch-hides-other-sender.md).
 
 **Test.** `TestAnEarlierChunkShowsWhoseTheLaterOnesAre` and `TestAnyBatchOfAChunkShowsThatItIsARetry` in `write/intake`.

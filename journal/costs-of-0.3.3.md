@@ -13,4 +13,5 @@ The job is the last one of [0.3.2](costs-of-0.3.2.md), with rules, datasets, TLS
 | the same afterwards, ingest included | 2.59, 2.99, 3.36 | 2.78, 2.93, 2.89 |
 
 The ranges overlap in every row. That includes the CPU while uploading, which had looked 40% higher in 0.3.2, and varies by more than that within each build here.
+Three more runs of each, on the last fix, also overlap, with no wrong answer in 5,925. The whole run took 65.9, 69.2 and 65.6 s on 30189e7e, and 68.4, 66.3 and 66.0 s on f2cdce92. The CPU while uploading was 7.39, 5.67 and 7.04 ms, against 6.96, 8.84 and 7.89.
 The job does not time retries or long lines. In single runs on a crowded machine, masking a line of over 1 MiB with 40,000 objects took 1.4 s where 0.3.2 took 0.1 s.

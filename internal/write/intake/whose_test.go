@@ -10,6 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAFirstTryThatIsSavedAsTheUpgradeCommitsIsKnownAfterAMove(t *testing.T) {
@@ -191,8 +192,13 @@ func TestARetryPrefersItsOwnBatchWhateverTheOtherDrops(t *testing.T) {
 // chunkOf returns the number of a batch's chunk, which ends its sequence.
 func chunkOf(id line.BatchID) byte { return id[13] }
 
-// deleteLate blanks the late lines from some chunk on, and lists their batches.
+// deleteLate blanks the late lines from some chunk on.
 func (w *retryWorld) deleteLate(from byte) {
+	w.deleteLines(func(r line.Record, chunk byte) bool { return r.Message == "late" && chunk >= from })
+}
+
+// deleteLines blanks some lines, and lists their batches.
+func (w *retryWorld) deleteLines(takes func(r line.Record, chunk byte) bool) {
 	time.Sleep(time.Second)
 	for _, replica := range w.replicas {
 		replica.do(func() {
@@ -200,7 +206,7 @@ func (w *retryWorld) deleteLate(from byte) {
 			for id, b := range replica.batches {
 				records, _ := segment.DecodeBatch(b.Payload)
 				for i, r := range records {
-					if r.Message == "late" && chunkOf(id) >= from {
+					if takes(r, chunkOf(id)) {
 						records[i], replica.listed[id] = line.Record{Time: r.Time, Fields: []line.Field{{Name: deletion.TombstoneField}}}, b
 					}
 				}
@@ -241,6 +247,20 @@ func TestAnEarlierChunkShowsWhoseTheLaterOnesAre(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALaterBatchShowsThatARequestIsAnotherSenders(t *testing.T) {
+	known.Bug(t, "bug-first-batch-hides-other-sender.md", func(t *testing.T) {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			w.change(ledToA)
+			r.inChunks(modelSender{parameter: "a"}).send(w.gateways[0])
+			w.deleteLines(func(_ line.Record, chunk byte) bool { return chunk == 0 })
+			w.change(movedToB)
+			if status := r.inChunks(modelSender{parameter: "shop"}).send(w.gateways[0]); status == http.StatusOK && w.linesIn("b") != linesOfChunks {
+				t.Errorf("the reply is 200, and the new dataset has %d lines of %d", w.linesIn("b"), linesOfChunks)
+			}
+		})
+	})
 }
 
 func TestAnyBatchOfAChunkShowsThatItIsARetry(t *testing.T) {

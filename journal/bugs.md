@@ -11,6 +11,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Cold lines cannot be given up with a store that never answers](bug-dead-store-with-cold-lines-cannot-be-left.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A precise retry is stored twice across a delete, if its first try is hard to find](bug-far-first-try-crosses-delete.md)
+- [A request's first batch can hide that it is another sender's](bug-first-batch-hides-other-sender.md)
 - [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [An Elasticsearch index name is cut at an escaped slash](bug-index-name-is-cut-at-escaped-slash.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** A request remembers whose its batches in each dataset were, and that settles the chunks that do not show it.
 
-**What failed.** Asking for a chunk's batches one by one, to find a mark. Beside a slow node that took longer than the request had, so a true retry got 503 each time.
+**What failed.** Asking for a chunk's batches one by one, to find a mark. Beside a slow node that took longer than the request had, so a true retry got 503 each time. Taking such a batch only as a last resort let a retry replace another sender's mark, whose own retry was then stored twice. An independent test found both. Undoing them was checked on real processes, and has no test in the project.
 
 **What is left.** If nothing remains of the first chunks, and only a delete's list of a later one, that chunk counts as a retry. And [a later batch settles nothing for an earlier one](bug-first-batch-hides-other-sender.md).
 

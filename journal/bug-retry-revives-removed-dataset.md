@@ -6,6 +6,8 @@ State: open
 
 **How it shows.** A rule or an alias leads every line of a keyed request to one dataset. That is removed, and the request is sent again. Its lines are stored where they now lead, though they should count as dropped. 0.3.1 does the same.
 
+A later check of clients' records found the same for lines that a resend had made up. If only their dataset is removed, the next resend finds its first try, and makes them up again.
+
 **Cause.** A removal erases the batches within moments, with their IDs. Only a batch in another dataset can then show that there was a first try.
 
 **Why it is left.** The cluster looks the same as if the first try had never come. Going by the lines' dates would drop backlogs that were never stored. A fix needs each removal to keep the IDs of its batches, as a delete's record does.

@@ -56,6 +56,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [A cluster of three once did not form](bug-cluster-once-did-not-form.md)
 - [A control member once died of a signal as it started](bug-control-once-died-at-its-start.md)
+- [A gateway of 0.3.0 once did not stop](bug-gateway-once-did-not-stop.md)
 - [Two long stalls on a crowded machine were never explained](bug-unexplained-stalls.md)
 
 ## Undecidable

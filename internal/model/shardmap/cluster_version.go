@@ -24,10 +24,12 @@ const (
 	FourthClusterVersion ClusterVersion = 4
 	// FifthClusterVersion allows what docs/formats/map.md lists for it.
 	FifthClusterVersion ClusterVersion = 5
+	// VersionReceipts has gateways save a receipt of what a request's first try decided.
+	VersionReceipts ClusterVersion = 6
 )
 
 // SupportedClusterVersion is the highest that this program supports. It supports every earlier one too.
-var SupportedClusterVersion = max(FifthClusterVersion, linkedClusterVersion())
+var SupportedClusterVersion = max(VersionReceipts, linkedClusterVersion())
 
 // laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.
 var laterClusterVersion string

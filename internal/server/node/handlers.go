@@ -39,6 +39,18 @@ func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	}
 }
 
+// held answers a gateway that is looking for a request's first try. The zero answer says nothing.
+func (h ingestHandler) held(m *msg.AskHeld) *msg.Held {
+	if m.Exchange {
+		h.surveys.Merge(m.Surveys)
+		return &msg.Held{Surveys: h.surveys.Bytes()}
+	}
+	if d := h.replicas.Get(m.Shard); d != nil {
+		return d.Held(m)
+	}
+	return new(msg.Held)
+}
+
 func (h ingestHandler) write(c *wire.Conn, id uint64, w *msg.Write) {
 	h.noticeSlowDisk(c)
 	size, start := int64(len(w.Batch.Payload)), time.Now()

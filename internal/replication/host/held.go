@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"cmp"
@@ -10,29 +10,21 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
-// held answers a gateway that is looking for a request's first try. The zero answer says nothing.
-func (n *Node) held(m *msg.AskHeld) *msg.Held {
-	if m.Exchange {
-		n.surveys.Merge(m.Surveys)
-		return &msg.Held{Surveys: n.surveys.Bytes()}
-	}
-	d := n.replicas.Get(m.Shard)
-	if d == nil {
-		return new(msg.Held)
-	}
+// Held answers a gateway that is looking for a request's first try. The zero answer says nothing. It may read the disk.
+func (r *Replica) Held(m *msg.AskHeld) *msg.Held {
 	answer := new(msg.Held)
-	d.Event(func() { // before the log is read, which then has all that these stand for
-		report := d.Core.Report()
+	r.driver.Event(func() { // before the log is read, which then has all that these stand for
+		report := r.Core.Report()
 		answer.Proven = report.Proven && !report.Recovering
-		answer.Rules, answer.Settled = d.Core.Rules()
+		answer.Rules, answer.Settled = r.Core.Rules()
 	})
-	snapshot, err := d.Store.Snapshot()
+	snapshot, err := r.Store.Snapshot()
 	if err != nil {
 		return new(msg.Held)
 	}
 	defer snapshot.Release()
 	if m.SurveyFrom != 0 && answer.Rules.Compare(m.Rules) >= 0 {
-		err = listTimes(d.Store, snapshot, m.SurveyFrom, answer)
+		err = listTimes(r.Store, snapshot, m.SurveyFrom, answer)
 	}
 	for i := 0; i < len(m.Refs) && err == nil && !answer.Any; i++ {
 		err = lookFor(snapshot, m, m.Refs[i], answer)

@@ -27,6 +27,9 @@ func (unsettledStandIn) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		answer := &msg.Held{Proven: true, Rules: question.Rules}
 		if question.Shard == 1 {
 			answer.Any, answer.Diverted = len(question.Refs) > 0, []shardmap.Span{{First: 1, Last: 9}}
+			for b := range ingest.Batches(ingest.ReceiptFor(&ingest.Request{Records: []line.Record{{Time: 5}}}, []byte("plan")), line.BatchID{}) {
+				answer.Payload = string(b.Payload)
+			}
 		}
 		_ = c.Send(id, answer)
 	}
@@ -48,8 +51,8 @@ func TestADivertedFirstTryIsFoundBesideADeadNode(t *testing.T) {
 		w := ingest.NewWriter(ingest.Config{Maps: onlyMap{m}, Security: wire.Security{Fake: network}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
 		defer w.Close()
 		for i := range byte(16) {
-			request := ingest.Request{Records: []line.Record{{Time: 5}}, Digest: new(sha256.Sum256([]byte{i}))}
-			if stored, err := w.Stored(t.Context(), request, m.Settings.LastIntakeChange()); stored != ingest.Present {
+			request := ingest.Request{Records: []line.Record{{Time: 5}}, Identity: new(sha256.Sum256([]byte{i}))}
+			if plan, err := w.Recall(t.Context(), ingest.ReceiptFor(&request, nil), m.Settings.LastIntakeChange()); string(plan) != "plan" {
 				t.Errorf("request %d is not found: %v", i, err)
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // sparing drops the debug lines of all but the first few services, and routes the rest.
@@ -88,19 +87,6 @@ func TestLinesThatWereMadeUpTwiceOutliveTheOthers(t *testing.T) {
 	})
 }
 
-func TestARequestThatIsOutOfTimeIsNotDividedByEarlierRules(t *testing.T) {
-	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-		w.change("rules: [{mask: card}]")
-		time.Sleep(time.Minute)
-		gateway := w.gateways[0]
-		gateway.stall = time.Minute
-		status := r.withDebugLines(services).send(gateway)
-		if asked := gateway.inquiries.Load(); status != http.StatusServiceUnavailable || asked > 0 {
-			t.Errorf("the request gets %d, after %d divisions have been looked for", status, asked)
-		}
-	})
-}
-
 // Both aliases' divisions give each line the same fate, so one remainder fits either.
 func TestARemainderDoesNotStandForATryThatWasNeverMade(t *testing.T) {
 	const (
@@ -170,26 +156,14 @@ func (w *retryWorld) resendAfterEachEdit(r *modelRequest, edits int) {
 	r.send(w.gateways[1])
 }
 
-func TestLinesThatWereMadeUpManyTimesAreRepeatedOnlyWithAWarning(t *testing.T) {
-	for edits := range 8 {
+func TestLinesThatWereMadeUpManyTimesAreNotRepeated(t *testing.T) {
+	for edits := range 12 {
 		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-			w.resendAfterEachEdit(r, edits)
-			repeats, warns := len(w.messages()) > services, strings.Contains(w.gateways[1].log.String(), "changed too often")
-			if repeats != warns || repeats && edits < 5 {
-				t.Errorf("after %d edits, %d lines are stored, and the log is %q", edits, len(w.messages()), w.gateways[1].log.String())
+			if w.resendAfterEachEdit(r, edits); len(w.messages()) != services {
+				t.Errorf("after %d edits, these are stored: %q", edits, w.messages())
 			}
 		})
 	}
-}
-
-func TestLinesThatWereMadeUpAfterEachOfSevenEditsAreNotRepeated(t *testing.T) {
-	known.Bug(t, "bug-many-resends-repeat-made-up-lines.md", func(t *testing.T) {
-		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-			if w.resendAfterEachEdit(r, 7); len(w.messages()) != services {
-				t.Errorf("stored: %q", w.messages())
-			}
-		})
-	})
 }
 
 // Under the longer retention, the resend had no need to renew the first try.

@@ -1,6 +1,7 @@
 package text
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 
@@ -12,7 +13,8 @@ import (
 //
 //	client - user [time] "GET /path HTTP/1.1" status bytes "referer" "user agent"
 //
-// Servers add and leave out columns, so each part but the request is optional.
+// Servers add and leave out columns, so each part but the request is optional. Some write the status
+// before the request, and then a number after the request is no status.
 func (r *Reader) readRequest(text string) bool {
 	open := findRequest(text)
 	if open < 0 {
@@ -36,12 +38,19 @@ func (r *Reader) readRequest(text string) bool {
 		r.add("path", target[:space])
 		r.add("protocol", target[space+1:])
 	}
+	size, rest := cutColumn(afterStatus)
+	if isUsual := isCommonStatus(status) && (isNumber(size) || size == "-"); !isUsual {
+		if earlier := earlierStatus(before); earlier != "" && (isCommonStatus(earlier) || !isStatus(status)) {
+			status, size, rest = earlier, status, afterStatus
+			if !strings.HasPrefix(skipBlank(rest), `"`) { // Only the referer after it shows that the number is the size.
+				size = ""
+			}
+		}
+	}
 	if !isStatus(status) {
-		r.readEarlierStatus(before)
 		return true
 	}
 	r.add("status", status)
-	size, rest := cutColumn(afterStatus)
 	if isNumber(size) {
 		r.add("bytes", size)
 	}
@@ -129,7 +138,9 @@ func findRequest(text string) int {
 	version := strings.Index(text, " HTTP/")
 	open := strings.Index(text, `] "`)
 	if open >= 0 && (version < 0 || open < version) && strings.Contains(text[:open], " - ") {
-		return open + len("] ")
+		if column, _ := cutColumn(text[open+len("] "):]); version < 0 || !isStatus(column) {
+			return open + len("] ")
+		}
 	}
 	if version < 0 {
 		return -1
@@ -157,20 +168,22 @@ func (r *Reader) readClient(before string) {
 	}
 }
 
-// readEarlierStatus reads the status that a proxy writes before the request,
-// straight after its timings or the bracketed time.
-func (r *Reader) readEarlierStatus(before string) {
+// earlierStatus returns the status that some servers and proxies write before the request,
+// straight after their timings or the bracketed time, or "".
+func earlierStatus(before string) string {
 	previous := ""
-	for word := range strings.SplitSeq(before, " ") {
+	for word := range strings.FieldsSeq(before) {
 		if isStatus(word) && previous != "" && !isNumber(previous) && strings.Trim(previous, "0123456789./+-") == "" {
-			r.add("status", word)
-			return
+			return word
 		}
 		previous = word
 	}
-	if rest, last := cutLastWord(strings.TrimSuffix(before, " ")); isStatus(last) && strings.HasSuffix(rest, "]") {
-		r.add("status", last)
+	before = strings.TrimRight(before, " \t")
+	last := strings.Trim(previous, `"`)
+	if isStatus(last) && strings.HasSuffix(strings.TrimRight(strings.TrimSuffix(before, previous), " \t"), "]") {
+		return last
 	}
+	return ""
 }
 
 func (r *Reader) addUnlessDash(name, value string) {
@@ -223,6 +236,11 @@ func cutLastWord(text string) (rest, word string) {
 
 func isStatus(word string) bool {
 	return len(word) == 3 && word[0] >= '1' && word[0] <= '5' && isNumber(word)
+}
+
+// isCommonStatus tells a status from most sizes and durations of three digits. 499 is nginx's.
+func isCommonStatus(word string) bool {
+	return isStatus(word) && (word == "499" || http.StatusText(int(word[0]-'0')*100+int(word[1]-'0')*10+int(word[2]-'0')) != "")
 }
 
 func isNumber(word string) bool {

@@ -127,6 +127,20 @@ func TestAccessLogs(t *testing.T) {
 	})
 }
 
+func TestAStatusBeforeTheRequestIsNotMistakenForItsSize(t *testing.T) {
+	const head, get, read = "::1 - - [17/Mar/2026:09:00:00 +0000] ", ` "GET /a HTTP/1.1" `, "T||client_ip=::1|method=GET|path=/a|protocol=HTTP/1.1"
+	expect(t, map[string]string{
+		head + " 200" + get + `512 "-" "curl" "-"`:  read + "|status=200|bytes=512|user_agent=curl",
+		head + " 502" + get + `404 "-" "curl"`:      read + "|status=502|bytes=404|user_agent=curl",
+		head + " 504" + get + `0 "-" "curl"`:        read + "|status=504|bytes=0|user_agent=curl",
+		head + `"200"` + get + `"48211" "-" "curl"`: read + "|status=200|bytes=48211|user_agent=curl",
+		head + "0.003 200" + get + "157 340":        read + "|status=200",
+		// These have a duration there.
+		head + "200" + get + "502 157": read + "|status=502|bytes=157",
+		head + "157" + get + "502":     read + "|status=502",
+	})
+}
+
 func TestArraysOfRecords(t *testing.T) {
 	for text, want := range map[string][]string{
 		`[{"a":1}, {}]`:           {`{"a":1}`, `{}`},

@@ -1,15 +1,15 @@
-# A time in `BRT`, `ICT` and some other zones is stored hours off
+# A time in `BRT`, `ICT` and some other zones was stored hours off
 
-State: open
+State: fixed
 
 **Found by** an independent test of how lines are read.
 
-**How it shows.** A live line with `"time":"2027-01-09 17:40:14 BRT"`, or Java's `Sat Jan 09 17:40:14 BRT 2027`, is read in the request's `zone`, or else as UTC. So the last 30 minutes lack it. The same goes for ART, COT, PET, CLST, ICT, MYT, PHT, TRT and GST, and for PKT, WAT and EAT in Java's layout. What was written is kept, and a gateway counts the guess.
+**How it showed.** A live line with `"time":"2027-01-09 17:40:14 BRT"`, or Java's `Sat Jan 09 17:40:14 BRT 2027`, was read in the request's `zone`, or else as UTC. So the last 30 minutes lacked it.
 
-**Cause.** These names are in neither `zoneMinutes` nor the `meanings` that [the time of sending settles](bug-ambiguous-zone-is-utc.md).
+**Cause.** These names were in neither `zoneMinutes` nor the `meanings` that [the time of sending settles](bug-ambiguous-zone-is-utc.md).
 
-**What failed.** The names were added at a new cluster version, since a retry across the upgrade [would otherwise be stored twice](bug-redated-retry-crosses-upgrade.md). That [moved ordinary lines by hours](sixth-reading.md).
+**What failed.** Reading them after any clock [moved ordinary lines by hours](sixth-reading.md), such as `GST [18%] applied`.
 
-**Left to try.** The same for time fields and Java's layout alone.
+**Fix.** 44 more names are read, but only where nothing else can stand: at the end of a time field, and between the clock and the year in Java's layout. After the clock of a plain line, such a name stays a word of the message.
 
-**Test.** `TestALiveLineInARareZoneIsOnTime` in `internal/write/intake` is expected to fail.
+**Test.** `TestARareZoneIsReadOnlyWhereNothingElseCanStand` in `internal/write/intake`.

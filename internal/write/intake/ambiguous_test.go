@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
@@ -58,12 +57,12 @@ func TestTheSendingSettlesALoneLiveLine(t *testing.T) {
 	}
 }
 
-func TestALiveLineInARareZoneIsOnTime(t *testing.T) {
-	known.Bug(t, "bug-unknown-zone-name-is-utc.md", func(t *testing.T) {
-		for _, text := range []string{`{"time":"2027-01-05 07:00:00 BRT"}`, "Tue Jan 05 17:00:00 ICT 2027 ERROR down"} {
-			expectAtTen(t, "2027-01-05T10:05:00Z", text)
-		}
-	})
+func TestARareZoneIsReadOnlyWhereNothingElseCanStand(t *testing.T) {
+	for _, sent := range []string{"2027-01-05T10:05:00Z", "2027-02-01T00:00:00Z"} {
+		expectAtTen(t, sent, `{"time":"2027-01-05 07:00:00 BRT"}`, `{"ts":"Tue Jan 05 15:45:00 NPT 2027"}`, `time="2027-01-05 14:00:00 GST" msg=up`)
+		expectAtTen(t, sent, "Tue Jan 05 17:00:00 ICT 2027 ERROR down", "Tue Jan 05 15:00:00 PKT 2027 INFO up", "[Tue Jan 05 05:00:00 PET 2027] up")
+	}
+	expectAtTen(t, tenOClock, "2027-01-05 10:00:00 GST [18%] applied", "2027-01-05 10:00:00 NDT [10.0.0.7] up", "2027-01-05 10:00:00 GET /a 200")
 }
 
 func TestNeighboursSettleAnOldLine(t *testing.T) {

@@ -158,7 +158,9 @@ func (r *reader) monthFirst(weekday bool) bool {
 	}
 	if named := r.i > zoned; r.lastYear() {
 		r.bare = 0
-		if named {
+		if minutes, known := certainZone(name); named && known && weekday && !r.hasOffset {
+			r.offset, r.hasOffset = minutes*60, true
+		} else if named {
 			r.unreadZone, r.firstMeaning = true, firstMeaning(name)
 		}
 		if !weekday {

@@ -34,6 +34,8 @@ func (r *reader) zone() {
 		}
 		if word, offset, ok := r.rareZone(); ok {
 			name, minutes, known = word, offset, true
+		} else if r.whole {
+			minutes, known = certainZone(name)
 		}
 	}
 	// A number after UTC or GMT is an offset.

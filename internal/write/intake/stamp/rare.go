@@ -79,6 +79,25 @@ func loadPlace(name string) *time.Location {
 // wordZones holds abbreviations that a message may also start with, as in "PKT dropped".
 var wordZones = map[string]int{"WAT": 60, "CAT": 120, "EAT": 180, "IDT": 180, "PKT": 300, "WIB": 420, "WITA": 480, "WIT": 540}
 
+// localZones holds the abbreviations that Java and older zone files write for the rest of the world.
+var localZones = map[string]int{
+	"HDT": -540, "COT": -300, "PET": -300, "ECT": -300, "BOT": -240, "CLT": -240, "VET": -240, "NST": -210, "ADT": -180, "ART": -180,
+	"BRT": -180, "CLST": -180, "UYT": -180, "NDT": -150, "BRST": -120, "MET": 60, "MEZ": 60, "MEST": 120, "MESZ": 120, "TRT": 180,
+	"IRST": 210, "AZT": 240, "GET": 240, "GST": 240, "MUT": 240, "SAMT": 240, "AFT": 270, "MVT": 300, "UZT": 300, "YEKT": 300,
+	"NPT": 345, "BDT": 360, "OMST": 360, "MMT": 390, "ICT": 420, "KRAT": 420, "NOVT": 420, "BNT": 480, "IRKT": 480, "MYT": 480,
+	"PHT": 480, "PGT": 600, "VLAT": 600, "FJT": 720,
+}
+
+// certainZone returns the offset of a name that stands where only a zone can: at the end of a time field, or between
+// the clock and the year in Java's "Sat Jan 09 17:40:14 BRT 2027". After a line's clock, "GST [18%] applied" is a message.
+func certainZone(name string) (minutes int, ok bool) {
+	minutes, ok = localZones[name]
+	if !ok {
+		minutes, ok = wordZones[name]
+	}
+	return minutes, ok
+}
+
 // rareZone recognises one of wordZones, or a zone that is not in capitals. Either may be a word or a host, so in a line
 // it must follow a year, and then end the time's brackets or stand before PostgreSQL's "[pid]". For a few, it is enough that no prose follows.
 func (r *reader) rareZone() (word string, minutes int, ok bool) {

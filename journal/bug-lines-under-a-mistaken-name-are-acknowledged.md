@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** Both protocols let a reader skip members that it does not know. Only the outermost list was required.
 
-**Fix.** A stream, a resource or a scope gets 400 if it has no list of a known name, and another member is an array or an object with something in it. Beside a known list, such a member is still skipped, as OTLP asks.
+**Fix.** A stream, a resource or a scope gets 400 if it has no list of a known name, and another member is an array or an object with something in it. Beside a known list, such a member is still skipped, as OTLP asks. The rule for OTLP has since been [narrowed](bug-refusals-ignore-the-protocol.md).
 
 **Test.** `TestLinesUnderAMistakenNameAreRefused` in `internal/write/intake`.

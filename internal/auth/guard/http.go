@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/auth/creds"
+	"github.com/shardlight/shardlight/internal/model/otlpstatus"
 )
 
 // Anyone is the scope of pages that hold no data, such as health checks.
@@ -155,7 +156,7 @@ func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && addr.IsLoopback()
 }
 
-// Refuse writes the refusal as the reply to r.
+// Refuse writes the refusal as the reply to r, in the form that its protocol has for one.
 func Refuse(w http.ResponseWriter, r *http.Request, refusal *Refusal) {
 	switch refusal.Status {
 	case http.StatusUnauthorized:
@@ -167,6 +168,10 @@ func Refuse(w http.ResponseWriter, r *http.Request, refusal *Refusal) {
 		}
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
+	}
+	if otlpstatus.IsExport(r) {
+		otlpstatus.Write(w, r, refusal.Status, refusal.Text)
+		return
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(refusal.Status)

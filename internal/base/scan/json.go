@@ -34,11 +34,11 @@ func (j *JSON) Fail() {
 	}
 }
 
-// SkipsItems is Raw, and reports whether the value was an array or an object with something in it.
-func (j *JSON) SkipsItems() bool {
+// SkipsContent is Raw, and reports whether the value was a string, an array or an object with something in it.
+func (j *JSON) SkipsContent() bool {
 	value := NewJSON(j.Raw(), j.arena)
 	open := value.Peek()
-	return (open == '[' || open == '{') && value.Enter(open)
+	return (open == '[' || open == '{') && value.Enter(open) || open == '"' && value.Text() != ""
 }
 
 // Done reports whether the text was sound, and has been read to its end.

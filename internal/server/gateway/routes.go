@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 
 	"github.com/shardlight/shardlight/internal/auth/audit"
@@ -12,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/model/otlpstatus"
 	"github.com/shardlight/shardlight/internal/read/alerting"
 	"github.com/shardlight/shardlight/internal/read/explore"
 	"github.com/shardlight/shardlight/internal/read/loki"
@@ -27,14 +29,28 @@ const maxFormBytes = 1 << 20
 func routes(env *member.Env, maps *agent.Agent, searches *search.Service, senders *intake.Service, alerts *alerting.Service, signIns *signin.Service, trail *audit.Log) http.Handler {
 	scoped := scopedRoutes(env, apiRoutes(env, maps, searches, alerts), maps, searches, signIns, trail)
 	ingesting := env.Guard.WrapAndReport(creds.Ingest, member.LetIn(senders), senders.Denied)
+	// What is not served needs no particular scope, or its refusal would ask for a token that cannot help.
+	unservedElastic := env.Guard.Wrap(guard.Known, senders)
 
 	return env.Guard.Wrap(guard.Anyone, web.Public(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if intake.Handles(r) {
-			ingesting.ServeHTTP(w, r)
-		} else {
+		switch {
+		case !intake.Handles(r):
 			scoped.ServeHTTP(w, r)
+		case senders.Serves(r):
+			ingesting.ServeHTTP(w, r)
+		default:
+			unservedElastic.ServeHTTP(w, r)
 		}
 	})))
+}
+
+// serveNothing answers a path that no API has.
+func serveNothing(w http.ResponseWriter, r *http.Request) {
+	text := fmt.Sprintf("the path %.200q is not served", r.URL.Path)
+	if otlpstatus.IsExport(r) {
+		text = "of OTLP, only logs are served"
+	}
+	guard.Refuse(w, r, &guard.Refusal{Status: http.StatusNotFound, Text: text})
 }
 
 // apiRoutes are not yet guarded.
@@ -83,6 +99,6 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	// The page asks for these two all the time, and they read no lines.
 	scoped.Handle("/api/v1/parse", searching)
 	scoped.Handle("/api/v1/cluster", vouchedIfPossible(maps, searching))
-	scoped.Handle("/", searching)
+	scoped.Handle("/", env.Guard.Wrap(guard.Known, http.HandlerFunc(serveNothing)))
 	return scoped
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -34,33 +35,47 @@ func isElastic(r *http.Request) bool {
 // isIndexPath looks at the path as it was sent, since a name with date math has an escaped slash.
 func isIndexPath(r *http.Request) bool { return strings.Count(r.URL.EscapedPath(), "/") == 1 }
 
-func (s *Service) serveElastic(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("X-Elastic-Product", "Elasticsearch") // official clients refuse to go on without it
-	parts := []string{strings.TrimPrefix(r.URL.Path, "/")}
-	if !isIndexPath(r) {
-		parts = strings.Split(strings.TrimSuffix(parts[0], "/"), "/")
+// pathParts splits the path before it unescapes it, for the same reason.
+func pathParts(r *http.Request) []string {
+	parts := strings.Split(strings.TrimSuffix(strings.TrimPrefix(r.URL.EscapedPath(), "/"), "/"), "/")
+	for i, part := range parts {
+		parts[i], _ = url.PathUnescape(part) // EscapedPath returns only valid escapes
 	}
+	return parts
+}
+
+// elasticHandler returns the handler of one of Elasticsearch's requests, or nil if that request is not served.
+func (s *Service) elasticHandler(r *http.Request) http.HandlerFunc {
+	parts := pathParts(r)
 	first, last := parts[0], parts[len(parts)-1]
 	writes := r.Method == http.MethodPost || r.Method == http.MethodPut
 	switch {
 	case writes && first == "_bulk":
-		s.serveBulk(w, r, "")
+		return func(w http.ResponseWriter, r *http.Request) { s.serveBulk(w, r, "") }
 	case writes && last == "_bulk":
-		s.serveBulk(w, r, first)
+		return func(w http.ResponseWriter, r *http.Request) { s.serveBulk(w, r, first) }
 	case writes && last == "_doc":
-		s.serveDocument(w, r, first, "")
+		return func(w http.ResponseWriter, r *http.Request) { s.serveDocument(w, r, first, "") }
 	case writes && len(parts) > 2 && (parts[1] == "_doc" || parts[1] == "_create"):
-		s.serveDocument(w, r, first, strings.Join(parts[2:], "/"))
-	default:
-		s.serveHandshake(w, r, parts)
+		return func(w http.ResponseWriter, r *http.Request) { s.serveDocument(w, r, first, strings.Join(parts[2:], "/")) }
 	}
+	return s.handshakeHandler(r.Method, parts)
+}
+
+func (s *Service) serveElastic(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Elastic-Product", "Elasticsearch") // official clients refuse to go on without it
+	if handler := s.elasticHandler(r); handler != nil {
+		handler(w, r)
+		return
+	}
+	writeElasticRefusal(w, &refusal{http.StatusNotFound, "of Elasticsearch's API, only indexing and its handshakes are served"})
 }
 
 // serveBulk fails whole requests, never single items, which some senders drop
 // and others take for success.
 func (s *Service) serveBulk(w http.ResponseWriter, r *http.Request, index string) {
 	request := bulk.Request{Index: index}
-	j := &job{protocol: "bulk", variant: index, hold: longHold, decode: request.Decode, identified: request.Identified}
+	j := &job{protocol: "bulk", variant: index, hold: holdFor(r, elasticSenders), decode: request.Decode, identified: request.Identified}
 	j.rewind = func() { request = bulk.Request{Index: index} }
 	if _, refused := s.take(w, r, s.uploadOf(w, r, MaxBulkBytes), j); refused != nil {
 		writeElasticRefusal(w, refused)
@@ -80,7 +95,7 @@ func (s *Service) serveBulk(w http.ResponseWriter, r *http.Request, index string
 
 // serveDocument saves one document. With an ID, a retry is stored once.
 func (s *Service) serveDocument(w http.ResponseWriter, r *http.Request, index, id string) {
-	j := &job{protocol: "bulk", variant: index + "/_doc", hold: longHold, decode: func(b *normal.Builder, body string) error {
+	j := &job{protocol: "bulk", variant: index + "/_doc", hold: holdFor(r, elasticSenders), decode: func(b *normal.Builder, body string) error {
 		text, err := textOf(body)
 		if err != nil {
 			return err

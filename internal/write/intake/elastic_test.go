@@ -11,7 +11,6 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
@@ -110,15 +109,14 @@ func TestAnOTLPExportAsAJSONLine(t *testing.T) {
 }
 
 func TestAnIndexNameMayHaveAnEscapedSlash(t *testing.T) {
-	known.Bug(t, "bug-index-name-is-cut-at-escaped-slash.md", func(t *testing.T) {
+	const document = `{"@timestamp":"2027-01-05T10:00:00Z","message":"m"}`
+	for end, body := range map[string]string{"/_doc": document, "/_doc/7": document, "/_bulk": `{"index":{}}` + "\n" + document + "\n"} {
 		g := newGateway(t)
-		for _, end := range []string{"/_doc", "/_doc/7"} {
-			body := strings.NewReader(`{"@timestamp":"2027-01-05T10:00:00Z","message":"m"}`)
-			w := httptest.NewRecorder()
-			g.service.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/logs-%7Bnow%2Fd%7D"+end, body))
-			if w.Code != http.StatusCreated || !strings.Contains(w.Body.String(), `"logs-{now/d}"`) {
-				t.Errorf("%s gets %d %s", end, w.Code, w.Body)
-			}
+		if w := g.post("/logs-%7Bnow%2Fd%7D"+end, body); w.Code/100 != 2 {
+			t.Fatalf("%s gets %d %s", end, w.Code, w.Body)
 		}
-	})
+		if index, _ := g.store.Records()[0].Field("_index"); index != "logs-{now/d}" {
+			t.Errorf("%s has the index %q", end, index)
+		}
+	}
 }

@@ -15,10 +15,10 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/codes"
 
 	"github.com/shardlight/shardlight/internal/base/connlimit"
 	"github.com/shardlight/shardlight/internal/base/contain"
+	"github.com/shardlight/shardlight/internal/model/otlpstatus"
 	"github.com/shardlight/shardlight/internal/write/intake/otlp"
 )
 
@@ -114,7 +114,7 @@ func (s *Service) serveCall(w http.ResponseWriter, r *http.Request, port Port) {
 	header.Set("Content-Type", "application/grpc")
 	header.Set("Grpc-Accept-Encoding", "gzip,zstd,snappy")
 	if refused := s.export(w, r, port); refused != nil {
-		header.Set("Grpc-Status", strconv.Itoa(int(grpcCode(refused.status))))
+		header.Set("Grpc-Status", strconv.Itoa(int(otlpstatus.Code(refused.status))))
 		header.Set("Grpc-Message", url.PathEscape(refused.text))
 		return
 	}
@@ -184,22 +184,4 @@ func grpcHold(timeout string) time.Duration {
 		return longHold
 	}
 	return min(d/5*4, longHold)
-}
-
-// grpcCode gives UNAVAILABLE for what can be retried: exporters drop their
-// data on nearly every other code.
-func grpcCode(status int) codes.Code {
-	switch status {
-	case http.StatusServiceUnavailable:
-		return codes.Unavailable
-	case http.StatusUnauthorized:
-		return codes.Unauthenticated
-	case http.StatusForbidden:
-		return codes.PermissionDenied
-	case http.StatusRequestEntityTooLarge:
-		return codes.ResourceExhausted
-	case http.StatusNotFound, http.StatusUnsupportedMediaType:
-		return codes.Unimplemented
-	}
-	return codes.InvalidArgument
 }

@@ -19,47 +19,54 @@ const maxSettingsBytes = 4 << 20
 // policies and pipelines before they send.
 var settingsPaths = []string{"_index_template", "_template", "_component_template", "_ilm", "_data_stream", "_ingest", "_alias"}
 
-// serveHandshake answers what senders ask before they send. Settings mean
-// nothing here, so each is reported as present or as stored, unless that would
-// promise that lines are deleted or changed.
-func (s *Service) serveHandshake(w http.ResponseWriter, r *http.Request, parts []string) {
-	first, reads := parts[0], r.Method == http.MethodGet || r.Method == http.MethodHead
+// handshakeHandler returns the handler of what senders ask before they send, or nil for any other
+// request. Settings mean nothing here, so each is reported as present or as stored, unless that
+// would promise that lines are deleted or changed.
+func (s *Service) handshakeHandler(method string, parts []string) http.HandlerFunc {
+	first, last, reads := parts[0], parts[len(parts)-1], method == http.MethodGet || method == http.MethodHead
 	isIndex := first != "" && first[0] != '_' && len(parts) == 1
 	switch {
-	case r.Method == http.MethodDelete:
-		writeElasticRefusal(w, &refusal{http.StatusMethodNotAllowed, "nothing is deleted through Elasticsearch's API"})
+	case method == http.MethodDelete:
+		return refusingMethod("nothing is deleted through Elasticsearch's API")
 	case first == "" && !reads:
-		writeElasticRefusal(w, &refusal{http.StatusMethodNotAllowed, "send logs to " + linesPath + " or /_bulk"})
-	case !reads && (isIndex || slices.Contains(settingsPaths, first) && !strings.HasPrefix(parts[len(parts)-1], "_")):
-		s.serveSettings(w, r, parts)
+		return refusingMethod("send logs to " + linesPath + " or /_bulk")
+	case !reads && (isIndex || slices.Contains(settingsPaths, first) && !strings.HasPrefix(last, "_")):
+		return func(w http.ResponseWriter, r *http.Request) { s.serveSettings(w, r, parts) }
 	case !reads:
-		writeElasticRefusal(w, errNotServed)
+		return nil
 	case first == "":
-		writeJSON(w, http.StatusOK, object{
+		return replying(object{
 			"name": "shardlight", "cluster_name": "shardlight", "cluster_uuid": s.config.ClusterID(),
 			"version": object{"number": s.config.ElasticVersion, "build_flavor": "default"},
 		})
 	case first == "_cluster", first == "_cat":
-		writeJSON(w, http.StatusOK, object{"cluster_name": "shardlight", "status": "green"})
+		return replying(object{"cluster_name": "shardlight", "status": "green"})
 	case first == "_license":
-		writeJSON(w, http.StatusOK, object{"license": object{"uid": "shardlight", "type": "basic", "mode": "basic", "status": "active"}})
-	case first == "_nodes" && parts[len(parts)-1] == "ingest": // A Beat would want its modules' processors on each node listed.
-		writeJSON(w, http.StatusOK, object{"cluster_name": "shardlight", "nodes": object{}})
+		return replying(object{"license": object{"uid": "shardlight", "type": "basic", "mode": "basic", "status": "active"}})
+	case first == "_nodes" && last == "ingest": // A Beat would want its modules' processors on each node listed.
+		return replying(object{"cluster_name": "shardlight", "nodes": object{}})
 	case first == "_nodes":
-		s.serveNodes(w, r)
+		return s.serveNodes
 	case first == "_xpack":
-		writeJSON(w, http.StatusOK, object{"features": object{"ilm": object{"available": true, "enabled": true}}})
+		return replying(object{"features": object{"ilm": object{"available": true, "enabled": true}}})
 	case isIndex, slices.Contains(settingsPaths, first):
-		writeJSON(w, http.StatusOK, object{})
-	default:
-		writeElasticRefusal(w, errNotServed)
+		return replying(object{})
+	}
+	return nil
+}
+
+func replying(body object) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, body) }
+}
+
+func refusingMethod(text string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		writeElasticRefusal(w, &refusal{http.StatusMethodNotAllowed, text})
 	}
 }
 
-var errNotServed = &refusal{http.StatusNotFound, "of Elasticsearch's API, only indexing and its handshakes are served"}
-
 func (s *Service) serveSettings(w http.ResponseWriter, r *http.Request, parts []string) {
-	j := &job{protocol: "bulk", hold: longHold, decode: func(_ *normal.Builder, body string) error { return checkSettings(parts, body) }}
+	j := &job{protocol: "bulk", hold: holdFor(r, elasticSenders), decode: func(_ *normal.Builder, body string) error { return checkSettings(parts, body) }}
 	if _, refused := s.take(w, r, s.uploadOf(w, r, maxSettingsBytes), j); refused != nil {
 		writeElasticRefusal(w, refused)
 		return

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,6 +27,8 @@ type upload struct {
 	limit    int
 	// snappyInside says that protobuf may be under snappy as well as under the encoding.
 	snappyInside bool
+	// mayBePlain says that JSON may come uncompressed despite the encoding, which some of Loki's clients always set.
+	mayBePlain bool
 }
 
 // firstFieldTag starts a push request in plain protobuf. Under snappy that byte
@@ -124,7 +127,8 @@ func (s *Service) receive(ctx context.Context, u upload, held *heldBody, j *job,
 	}
 	body, err := memory.readAll(waiting, held, size, u.limit)
 	defer func() { memory.free(body) }()
-	if err == nil && decompress != nil && len(body) > 0 {
+	isPlain := err == nil && u.mayBePlain && json.Valid(bytes.TrimPrefix(body, []byte(normal.ByteOrderMark)))
+	if err == nil && decompress != nil && len(body) > 0 && !isPlain {
 		if err := s.config.Pacer.Wait(ctx, u.flow(), arrival, time.Duration(len(body))*typicalRatio*readCost); err != nil {
 			return 0, retry(err)
 		}

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/zlib"
@@ -16,11 +15,9 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
-const linesHold = 8 * time.Second
-
 // serveLines is the store's own protocol: one JSON object a line.
 func (s *Service) serveLines(w http.ResponseWriter, r *http.Request) {
-	j := &job{protocol: "json", hold: linesHold, decode: decodeLines}
+	j := &job{protocol: "json", hold: shortHold, decode: decodeLines}
 	lines, refused := s.take(w, r, s.uploadOf(w, r, MaxRequestBytes), j)
 	if refused != nil {
 		writeRefusal(w, refused)

@@ -2,44 +2,35 @@ package intake
 
 import (
 	"net/http"
-	"strings"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
+	"github.com/shardlight/shardlight/internal/model/otlpstatus"
 	"github.com/shardlight/shardlight/internal/write/intake/otlp"
 )
 
-const protobufType = "application/x-protobuf"
-
 func (s *Service) serveOTLP(w http.ResponseWriter, r *http.Request) {
-	j := &job{protocol: "otlp", variant: mediaType(r), hold: shortHold}
-	switch j.variant {
-	case protobufType:
+	j := &job{protocol: "otlp", variant: mediaType(r), hold: holdFor(r, otlpSenders)}
+	switch {
+	case r.Method != http.MethodPost:
+		w.Header().Set("Allow", http.MethodPost)
+		otlpstatus.Write(w, r, http.StatusMethodNotAllowed, "send logs with POST")
+		return
+	case j.variant == otlpstatus.ProtobufType:
 		j.decode = otlp.DecodeProto
-	case "application/json":
+	case j.variant == "application/json":
 		j.decode = otlp.DecodeJSON
 	default:
-		writeRefusal(w, &refusal{http.StatusUnsupportedMediaType, "Content-Type must be application/x-protobuf or application/json"})
+		otlpstatus.Write(w, r, http.StatusUnsupportedMediaType, "Content-Type must be application/x-protobuf or application/json")
 		return
-	}
-	if strings.Contains(strings.ToLower(r.UserAgent()), "collector") {
-		j.hold = longHold
 	}
 	_, refused := s.take(w, r, s.uploadOf(w, r, MaxRequestBytes), j)
 
-	// Success is an empty export response, and failure a google.rpc.Status.
+	// Success is an empty export response.
 	switch {
-	case j.variant != protobufType && refused == nil:
-		writeJSON(w, http.StatusOK, struct{}{})
-	case j.variant != protobufType:
-		writeJSON(w, refused.status, map[string]any{"code": grpcCode(refused.status), "message": refused.text})
-	case refused == nil:
-		w.Header().Set("Content-Type", protobufType)
+	case refused != nil:
+		otlpstatus.Write(w, r, refused.status, refused.text)
+	case j.variant == otlpstatus.ProtobufType:
+		w.Header().Set("Content-Type", otlpstatus.ProtobufType)
 	default:
-		status := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), uint64(grpcCode(refused.status)))
-		status = protowire.AppendString(protowire.AppendTag(status, 2, protowire.BytesType), refused.text)
-		w.Header().Set("Content-Type", protobufType)
-		w.WriteHeader(refused.status)
-		_, _ = w.Write(status) // the sender may be gone
+		writeJSON(w, http.StatusOK, struct{}{})
 	}
 }

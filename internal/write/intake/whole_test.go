@@ -64,6 +64,11 @@ func TestLinesUnderAMistakenNameAreRefused(t *testing.T) {
 	f("/v1/logs", `{"resourceLogs":[{"scopeLogs":[{"LogRecords":`+records+`}]}]}`, http.StatusBadRequest, 0)
 	f("/v1/logs", `{"resourceLogs":[{"scopeLogs":`+records+`}]}`, http.StatusBadRequest, 0)
 	f("/v1/logs", `{"resourceLogs":[{"logRecords":`+records+`}]}`, http.StatusBadRequest, 0)
+	f("/v1/logs", `{"resourceLogs":[{"scopeLogs":[{"records":[{"message":"m"}]}]}]}`, http.StatusBadRequest, 0)
+	f("/v1/logs", `{"resourceLogs":[{"scopeLogs":[{"body":"m"}]}]}`, http.StatusBadRequest, 0)
+	f("/loki/api/v1/push", `{"streams":[{"stream":{"a":"b"},"line":"m"}]}`, http.StatusBadRequest, 0)
+	// A list that a later OTLP may add is ignored, also where there are no records beside it.
+	f("/v1/logs", `{"resourceLogs":[{"later":[{"a":1}]},{"scopeLogs":[{"later":{"a":[1]}},{"logRecords":`+records+`}]}]}`, http.StatusOK, 1)
 	f("/v1/logs", `{"resourceLogs":[{"later":[1],"scopeLogs":[{"scope":{},"schemaUrl":"u"},{"later":[1],"logRecords":`+records+`}]}]}`, http.StatusOK, 1)
 }
 

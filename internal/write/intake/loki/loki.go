@@ -178,7 +178,7 @@ func addJSONStream(b *normal.Builder, j *scan.JSON, labels *normal.Shared) {
 		case key == "values", key == "entries": // lines that would go unsaved
 			j.Fail()
 		default:
-			skippedItems = j.SkipsItems() || skippedItems
+			skippedItems = j.SkipsContent() || skippedItems
 		}
 	}
 	if skippedItems && !added && early == "" { // They may be the lines, under a mistaken name.

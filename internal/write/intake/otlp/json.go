@@ -69,7 +69,7 @@ var (
 
 // container reads an object with a head and a list of items that depend on it.
 func (d *jsonDecoder) container(headKeys []string, head func(), listKeys []string, item func()) {
-	headed, listed, skippedItems := false, false, false
+	headed, listed, skippedRecords := false, false, false
 	var early, old []string
 	for ok := d.j.Enter('{'); ok; ok = d.j.More('}') {
 		key := d.j.Key()
@@ -80,7 +80,7 @@ func (d *jsonDecoder) container(headKeys []string, head func(), listKeys []strin
 			head()
 			headed = true
 		case list < 0:
-			skippedItems = d.j.SkipsItems() || skippedItems
+			skippedRecords = hasRecords(&d.j, key) || skippedRecords
 		case list >= presentNames:
 			old = append(old, d.j.Raw())
 		case headed:
@@ -89,7 +89,7 @@ func (d *jsonDecoder) container(headKeys []string, head func(), listKeys []strin
 			early = append(early, d.j.Raw())
 		}
 	}
-	if !listed && len(old) == 0 && skippedItems { // They may be the records, under a mistaken name.
+	if !listed && len(old) == 0 && skippedRecords {
 		d.j.Fail()
 	}
 	if !listed && len(old) > 0 { // a sender that fills both puts the same records in each

@@ -57,7 +57,9 @@ func (s *Service) elasticHandler(r *http.Request) http.HandlerFunc {
 	case writes && last == "_doc":
 		return func(w http.ResponseWriter, r *http.Request) { s.serveDocument(w, r, first, "") }
 	case writes && len(parts) > 2 && (parts[1] == "_doc" || parts[1] == "_create"):
-		return func(w http.ResponseWriter, r *http.Request) { s.serveDocument(w, r, first, strings.Join(parts[2:], "/")) }
+		return func(w http.ResponseWriter, r *http.Request) {
+			s.serveDocument(w, r, first, strings.Join(parts[2:], "/"))
+		}
 	}
 	return s.handshakeHandler(r.Method, parts)
 }

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-
 	"github.com/shardlight/shardlight/internal/base/connlimit"
 	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/model/otlpstatus"

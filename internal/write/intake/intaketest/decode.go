@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 )
@@ -13,13 +14,15 @@ import (
 // Arrival is the time at which Decode's input arrives.
 var Arrival = time.Date(2027, 1, 1, 0, 0, 30, 0, time.UTC)
 
-// Decode runs a decoder, and fails the test if a record breaks line.Record's rules.
+// Decode runs a decoder, and fails the test if a record breaks line.Record's rules. It leaves out the hidden fields.
 func Decode(t testing.TB, decode func(*normal.Builder, string) error, body string) (records []line.Record, err error) {
 	t.Helper()
 	options := normal.Options{Clock: stamp.Context{Near: Arrival.UnixNano()}, InputBytes: len(body)}
 	_, err = normal.Run(options, func(b *normal.Builder) error { return decode(b, body) }, func(chunk normal.Chunk) error {
 		for _, r := range chunk.Records {
-			records = append(records, Clone(r))
+			r = Clone(r)
+			r.Fields = pushed.WithoutHidden(r.Fields)
+			records = append(records, r)
 		}
 		return nil
 	})

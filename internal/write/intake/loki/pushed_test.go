@@ -14,7 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
-// Batches get their bounds and IDs from the chunks, so a retry across the upgrade needs the same ones.
+// Batches get their bounds and IDs from the chunks, so the hidden fields must count in no size.
 func FuzzKeepingTheTextChangesNothingElse(f *testing.F) {
 	for _, text := range []string{"", "paid", "a=1 service=pay", `{"msg":"paid","user":"ann"}`, `{"ts":1700000400,"log":"a=1 b=\u003c","level":50,"a":{"b":null}}`, `{"msg":"","a":1,"a":2}`} {
 		f.Add(text, true)
@@ -25,11 +25,24 @@ func FuzzKeepingTheTextChangesNothingElse(f *testing.F) {
 		text = strings.ToValidUTF8(text[:min(len(text), 10_000)], "")
 		entries := slices.Repeat([][]string{{"1700000400000000000", text}}, 100_000/(len(text)+30))
 		body, _ := json.Marshal(map[string]any{"streams": []any{map[string]any{"stream": map[string]string{"app": "web", "env": "prod"}, "values": entries}}})
-		read := func(keep bool) (chunks []string) {
-			options := normal.Options{InputBytes: len(body), KeepPushedText: keep, KeepPushedLabels: keep, Keyed: func() bool { return keyed }}
-			_, err := normal.Run(options, func(b *normal.Builder) error { return loki.DecodeJSON(b, string(body)) }, func(c normal.Chunk) error {
+		options := normal.Options{InputBytes: len(body), Keyed: func() bool { return keyed }}
+		read := func(pushes bool) (chunks []string) {
+			decode := func(b *normal.Builder) error {
+				if pushes {
+					return loki.DecodeJSON(b, string(body))
+				}
+				for range entries {
+					b.Add("app", "web")
+					b.Add("env", "prod")
+					b.SetTime(1700000400e9)
+					b.AddBody(text)
+					b.End()
+				}
+				return nil
+			}
+			_, err := normal.Run(options, decode, func(c normal.Chunk) error {
 				for _, r := range []line.Record{c.Records[0], c.Records[len(c.Records)-1]} {
-					if got, known := pushed.Text(&r, new([]byte)); keep && (got != text || !known) {
+					if got, known := pushed.Text(&r, new([]byte)); pushes && (got != text || !known) {
 						t.Fatalf("got %q from %q", got, r.Fields)
 					}
 					chunks = append(chunks, fmt.Sprintf("%x %x %v %q %q", c.Hash(), c.Variant, c.OwnTimes, r.Message, pushed.WithoutHidden(slices.Clone(r.Fields))))
@@ -50,7 +63,7 @@ func TestKeptTextsLeaveABatchSmallEnoughToSend(t *testing.T) {
 	text := `{"msg":"a",` + strings.Repeat(`"`+strings.Repeat("k", 1000)+`":null,`, 9) + `"b":1}`
 	body, _ := json.Marshal(map[string]any{"streams": []any{map[string]any{"values": slices.Repeat([][]string{{"1700000400000000000", text}}, lines)}}})
 	size := 0
-	options := normal.Options{InputBytes: len(body), KeepPushedText: true}
+	options := normal.Options{InputBytes: len(body)}
 	saved, err := normal.Run(options, func(b *normal.Builder) error { return loki.DecodeJSON(b, string(body)) }, func(c normal.Chunk) error {
 		for _, r := range c.Records {
 			size += r.Size()

@@ -65,10 +65,10 @@ func (b *Builder) readBody(leveled bool) (unsure bool) {
 	if timed && b.clock.Near == 0 && b.arrival != 0 && !b.hasTime && when.Nanos-int64(maxAhead) > b.arrival {
 		timed, b.dismissedAhead = false, true
 	}
-	if timed && leveled && body.Level == "" && b.reader.NewlyPassesOver(text.FollowsSubject(body.Body[body.TimeEnd:])) {
+	if timed && leveled && body.Level == "" && text.FollowsSubject(body.Body[body.TimeEnd:]) {
 		timed = false
 	}
-	if timed && b.timeObserved && b.reader.NewlyPassesOver(b.isFarFromSeen(when) && followsWord(body)) {
+	if timed && b.timeObserved && b.isFarFromSeen(when) && followsWord(body) {
 		timed = false
 	}
 	timed = timed && b.isPlausible(when, body.Counted)

@@ -71,12 +71,6 @@ type Options struct {
 	Arrival int64
 	// SendersField names one that the caller will add, and that the pairs at a message's end must leave free.
 	SendersField string
-	// Former reads as gateways do before cluster version 5, one of which may get a retry of the input.
-	Former bool
-	// KeepPushedText lets EndPushed add hidden fields, which a node of cluster version 1 would show.
-	KeepPushedText bool
-	// KeepPushedLabels is the same for those that a node before cluster version 5 would show.
-	KeepPushedLabels bool
 }
 
 // Builder collects one record at a time: Add and Set calls, then End. The
@@ -294,7 +288,6 @@ func (b *Builder) End() {
 	b.lines++
 
 	if around != nil && size <= line.MaxLineBytes {
-		b.noteAlone(&record, line.Part{})
 		b.part.Of = b.surrounded(inOnePart(record), around)
 	}
 	switch {

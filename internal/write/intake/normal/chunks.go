@@ -22,10 +22,6 @@ type Chunk struct {
 	Sizes []int
 	// Long says of each record which part of a long line it is. It is nil if none is one.
 	Long []line.Part
-	// Former lists the records that may have gained fields since cluster version 4.
-	Former []Former
-	// Redated says that gateways before cluster version 5 may give some of the input so far other times.
-	Redated bool
 	// Variant is nil as long as the input's lines and times are those that the
 	// base rules give. From then on it is a hash of them, to go into the batches'
 	// IDs, so that a batch which other rules have stored never passes for this one.
@@ -55,7 +51,6 @@ type chunks struct {
 	records    []line.Record
 	sizes      []int
 	long       []line.Part // of the records up to the last that is a part
-	former     []Former
 	weight     int
 	lines      int
 	untimed    int // how many records at the end still lack a time
@@ -78,12 +73,11 @@ type chunks struct {
 	// part is that of the next record to be pushed.
 	part line.Part
 
-	// hasPushedText is set while EndPushed closes a record, if the options say to keep that text.
-	keepsPushedText, hasPushedText bool
-	pushedText                     string
-	keeper                         pushed.Keeper
-	keepsPushedLabels              bool
-	labelKeeper                    labelKeeper
+	// hasPushedText is set while EndPushed closes a record.
+	hasPushedText bool
+	pushedText    string
+	keeper        pushed.Keeper
+	labelKeeper   labelKeeper
 	// excessHidden is how much of maxExcessHidden the open chunk has used.
 	excessHidden int
 }
@@ -106,10 +100,8 @@ type progress struct {
 func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (int, error) {
 	b := builders.Get().(*Builder)
 	defer b.release()
-	b.clock, b.decodeOTLP, b.reader.Former = options.Clock, options.DecodeOTLP, options.Former
-	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes, former: b.former}
-	b.keepsPushedText, b.keepsPushedLabels = options.KeepPushedText, options.KeepPushedLabels
-	b.reader.Redated = false
+	b.clock, b.decodeOTLP = options.Clock, options.DecodeOTLP
+	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
 	b.arrival, b.sendersField = options.Arrival, options.SendersField
 
 	err := decode(b)
@@ -213,8 +205,7 @@ func (b *Builder) flush(last bool) {
 			b.long = b.paddedLong()
 		}
 		b.err = b.sink(Chunk{
-			Records: b.records, Sizes: b.sizes, Long: b.long, Former: b.former, Variant: b.variant, Number: b.number, Only: last && b.number == 0, OwnTimes: !b.borrowed,
-			Redated: b.reader.Redated || b.dismissedAhead,
+			Records: b.records, Sizes: b.sizes, Long: b.long, Variant: b.variant, Number: b.number, Only: last && b.number == 0, OwnTimes: !b.borrowed,
 		})
 	}
 	b.number++
@@ -245,8 +236,6 @@ func (b *Builder) Regroup() { b.departed = true }
 
 func (b *Builder) dropChunk() {
 	b.sizes, b.long, b.excessHidden = b.sizes[:0], nil, 0
-	clear(b.former)
-	b.former = b.former[:0]
 	clear(b.records)
 	clear(b.fields)
 	b.records, b.fields, b.open, b.weight, b.untimed = b.records[:0], b.fields[:0], 0, 0, 0

@@ -57,7 +57,7 @@ func (d *draft) isFarFromSeen(t stamp.Stamp) bool {
 
 // isMentionedDate reports whether the open record's time is a member "date" that gives way to the collector's time in a draft.
 func (b *Builder) isMentionedDate(s *Survey, d *draft) bool {
-	return b.reader.NewlyPassesOver(d.isFarFromSeen(s.Stamp) && b.IsPlainDate(s) && !b.IsCounted(s))
+	return d.isFarFromSeen(s.Stamp) && b.IsPlainDate(s) && !b.IsCounted(s)
 }
 
 // followsWord reports whether a plain line's time stands after a word in lower case, with no level after it, as in a sentence.

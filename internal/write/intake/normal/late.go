@@ -19,44 +19,23 @@ type late struct {
 	pythonNumber string
 }
 
-// Former is the fields that a gateway before cluster version 5 gives one of a chunk's records, less any hidden ones.
-type Former struct {
-	Index  int
-	Fields []line.Field
-	// Part is as in Chunk.Long, with no Surroundings.
-	Part line.Part
-}
-
 // addLate takes the open record's size. One that could become too long gains nothing.
 func (b *Builder) addLate(size int) {
 	waiting := b.late
 	b.late = late{}
-	if b.reader.Former || size > line.MaxLineBytes/8 {
+	if size > line.MaxLineBytes/8 {
 		return
 	}
-	former := Former{Index: len(b.records), Fields: slices.Clip(b.fields[b.open:])}
 	b.fields = append(b.fields, waiting.displaced...)
 	pairs := b.reader.ReadClosingPairs(waiting.closing, &b.Arena)
 	pairs.Fields = slices.DeleteFunc(pairs.Fields, func(f line.Field) bool { return f.Name == b.sendersField })
 	if b.addDetails(pairs).unsure || len(waiting.displaced) > 0 {
-		former.Fields = slices.Clone(former.Fields)
 		b.settleNames()
 	}
 	if number := waiting.pythonNumber; number != "" {
-		former.Fields = slices.Clone(former.Fields)
 		fields := b.fields[b.open:]
 		if at := indexOf(fields, "level"); at >= 0 && slices.Contains(fields, line.Field{Name: LevelOriginal, Value: number}) {
 			fields[at].Value = onScale(pythonScale, number, 10)
 		}
 	}
-	b.former = append(b.former, former)
-}
-
-// FormerLong returns Long as gateways before cluster version 5 have it.
-func (c Chunk) FormerLong() []line.Part {
-	parts := slices.Clone(c.Long)
-	for i := 0; parts != nil && i < len(c.Former); i++ {
-		parts[c.Former[i].Index] = c.Former[i].Part
-	}
-	return parts
 }

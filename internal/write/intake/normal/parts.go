@@ -64,9 +64,6 @@ func (b *Builder) pushParts(record line.Record, timed bool, around *Surroundings
 		seen = b.surrounded(long, around)
 	}
 	for i, part := range parts {
-		if around != nil {
-			b.noteAlone(&part, line.Part{Of: long, Index: i})
-		}
 		b.part = line.Part{Of: seen, Index: i}
 		b.push(&part, part.Size(), len(part.Fields), timed)
 	}

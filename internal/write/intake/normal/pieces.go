@@ -66,11 +66,7 @@ func (b *Builder) readSurroundings(document string) {
 }
 
 // Surround says that the open record's message is a piece of a line.
-func (b *Builder) Surround(s Surroundings) {
-	if !b.reader.Former {
-		b.surroundings = &s
-	}
-}
+func (b *Builder) Surround(s Surroundings) { b.surroundings = &s }
 
 // surrounded returns a piece as the rules are to see it.
 func (b *Builder) surrounded(piece *line.Long, s *Surroundings) *line.Long {
@@ -98,13 +94,6 @@ func (b *Builder) surrounded(piece *line.Long, s *Surroundings) *line.Long {
 func inOnePart(record line.Record) *line.Long {
 	record.Fields = append([]line.Field{{Name: LinePart}}, record.Fields...)
 	return &line.Long{Whole: record, Cuts: map[string][]int{"": {0, len(record.Message)}}}
-}
-
-// noteAlone says what part the next record is to gateways that pass over its surroundings.
-func (b *Builder) noteAlone(record *line.Record, part line.Part) {
-	if last := len(b.former) - 1; last < 0 || b.former[last].Index != len(b.records) {
-		b.former = append(b.former, Former{Index: len(b.records), Fields: record.Fields, Part: part})
-	}
 }
 
 // Fields returns those at the start of a piece's line.

@@ -9,11 +9,9 @@ import (
 // EndPushed is AddBody and End, for a line that Loki's API must give back as this text.
 // The fields so far are its stream's labels, and then its metadata.
 func (b *Builder) EndPushed(text string, stream *Shared) {
-	if b.keepsPushedLabels {
-		b.labelKeeper.note(b.fields[b.open:], len(stream.fields))
-	}
+	b.labelKeeper.note(b.fields[b.open:], len(stream.fields))
 	b.AddBody(text)
-	b.pushedText, b.hasPushedText = text, b.keepsPushedText
+	b.pushedText, b.hasPushedText = text, true
 	b.End()
 	b.pushedText, b.hasPushedText = "", false
 }
@@ -34,7 +32,7 @@ func (b *Builder) keepPushedText(r *line.Record, size int) {
 	b.keeper.IsTime = isTimeName
 	own := len(r.Fields)
 	b.keeper.Keep(r, b.pushedText, &b.Arena)
-	if b.keepsPushedLabels && len(r.Fields) > own {
+	if len(r.Fields) > own {
 		b.labelKeeper.keep(r)
 	}
 	if excess := max(0, sizeOf(r.Fields[own:])-hiddenFactor*size); b.excessHidden+excess > maxExcessHidden {

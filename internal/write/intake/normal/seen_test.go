@@ -22,26 +22,24 @@ func TestAMentionedDateYieldsToACollectorsTime(t *testing.T) {
 		`{"message":"up","time":"` + date + `"}`:                             false,
 		`10.0.0.1 - ann [27/Dec/2026:00:00:00 +0000] "GET / HTTP/1.1" 200 5`: false,
 	} {
-		for _, former := range []bool{false, true} {
-			want, redated := then, mentioned && !former
-			if redated {
-				want = seen
+		want := then
+		if mentioned {
+			want = seen
+		}
+		decode := func(b *normal.Builder) error {
+			b.SetObservedTime(seen.UnixNano())
+			b.SetMessage(text)
+			b.End()
+			return nil
+		}
+		n, err := normal.Run(normal.Options{InputBytes: len(text)}, decode, func(chunk normal.Chunk) error {
+			if got := chunk.Records[0].Time; got != want.UnixNano() {
+				t.Errorf("%q: at %v", text, time.Unix(0, got).UTC())
 			}
-			decode := func(b *normal.Builder) error {
-				b.SetObservedTime(seen.UnixNano())
-				b.SetMessage(text)
-				b.End()
-				return nil
-			}
-			n, err := normal.Run(normal.Options{Former: former, InputBytes: len(text)}, decode, func(chunk normal.Chunk) error {
-				if got := chunk.Records[0].Time; got != want.UnixNano() || chunk.Redated != redated {
-					t.Errorf("%q, former %v: at %v, redated %v", text, former, time.Unix(0, got).UTC(), chunk.Redated)
-				}
-				return nil
-			})
-			if n != 1 || err != nil {
-				t.Errorf("%q: %d lines, %v", text, n, err)
-			}
+			return nil
+		})
+		if n != 1 || err != nil {
+			t.Errorf("%q: %d lines, %v", text, n, err)
 		}
 	}
 }

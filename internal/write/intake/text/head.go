@@ -17,7 +17,7 @@ func (r *Reader) readHead(first string) {
 		return
 	}
 	start, end := r.findTime(head)
-	if start > 0 && r.Layout == nil && (inMessage(head[:start]) || isLabelled(head[:start], first[max(start, end):]) || r.NewlyPassesOver(isDetail(head[:start], first[max(start, end):]))) {
+	if start > 0 && r.Layout == nil && (inMessage(head[:start]) || isLabelled(head[:start], first[max(start, end):]) || isDetail(head[:start], first[max(start, end):])) {
 		l.Stamp, l.Timed, end = stamp.Stamp{}, false, 0
 	}
 	before := head

@@ -29,7 +29,7 @@ func (r *Reader) HasRecordTime(t stamp.Stamp, isRecord bool) bool {
 	switch {
 	case l.mentions(t, isRecord):
 		return false
-	case !isRecord && !l.Timed && l.Level != "" && !l.Payload && strings.Contains(l.Object, `"date"`) && r.NewlyPassesOver(!namesTime.MatchString(l.Object)):
+	case !isRecord && !l.Timed && l.Level != "" && !l.Payload && strings.Contains(l.Object, `"date"`) && !namesTime.MatchString(l.Object):
 		return false
 	case isRecord && t.Nanos%int64(zoneStep) != 0 && l.agreesWith(t):
 		return true // Only a round time often agrees by chance.

@@ -91,10 +91,6 @@ type Reader struct {
 	// SkipLateLevel leaves out a level that follows the time of a Headed line. It
 	// is for a caller that needs levels only to tell where events start.
 	SkipLateLevel bool
-	// Former reads times as gateways do before cluster version 5.
-	Former bool
-	// Redated is set, until the caller clears it, once a time is passed over that Former might have taken.
-	Redated bool
 	Evidence
 
 	line   Line
@@ -108,13 +104,6 @@ type Reader struct {
 	// lastTime is the text of lastStamp, and the bracket after it.
 	lastTime  []byte
 	lastStamp stamp.Stamp
-}
-
-// NewlyPassesOver reports whether a time is to be passed over, by a rule that came with cluster version 5.
-func (r *Reader) NewlyPassesOver(ruleApplies bool) bool {
-	ruleApplies = ruleApplies && !r.Former
-	r.Redated = r.Redated || ruleApplies
-	return ruleApplies
 }
 
 // inFirstWord holds the bytes of a logfmt key, and the colon of a time.

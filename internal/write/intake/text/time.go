@@ -86,7 +86,7 @@ func (r *Reader) findUsualTime(head string) (start, end int) {
 		if inSentence(head[:i], head[i+n:]) {
 			return 0, 0
 		}
-		if i > first && (isMentioned(head[:i]) || r.NewlyPassesOver(isNested(head[:i], head[i+n:]))) {
+		if i > first && (isMentioned(head[:i]) || isNested(head[:i], head[i+n:])) {
 			i += n - 1
 			continue
 		}

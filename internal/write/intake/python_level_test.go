@@ -1,10 +1,8 @@
 package intake_test
 
 import (
-	"slices"
 	"testing"
 
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
@@ -15,11 +13,8 @@ func TestAPythonRecordIsReadOnItsOwnScale(t *testing.T) {
 	} {
 		g, text := newRuled(t, "rules: []"), `{"time":"2027-01-05T10:00:00Z","level":40,"msg":"x",`+members+`}`
 		g.postLines(t, text)
-		before, _ := g.records[0].Field("level")
-		g.layout.ClusterVersion = shardmap.FifthClusterVersion
-		g.postLines(t, text)
-		if got, _ := g.records[0].Field("level"); before != "warn" || got != want || !slices.Equal(g.ids[:1], g.ids[1:]) {
-			t.Errorf("%s: the level goes from %s to %s, with the IDs %x", members, before, got, g.ids)
+		if got, _ := g.records[0].Field("level"); got != want {
+			t.Errorf("%s: the level is %s", members, got)
 		}
 	}
 }

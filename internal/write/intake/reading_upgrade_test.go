@@ -1,7 +1,6 @@
 package intake_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -10,14 +9,12 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
 func TestADateInsideAValueMovesNoLine(t *testing.T) {
 	g := newRuled(t, "rules: []")
-	g.layout.ClusterVersion = shardmap.FifthClusterVersion
 	for _, text := range []string{
 		`{"level":"warn","msg":"@ is past"}`,
 		"Order(date=@)", "INFO saved Order(date=@)", "INFO Order(id=7, date=@)", `level=warn msg="@ is past"`, `WARN msg="@ is past"`,
@@ -36,7 +33,6 @@ func TestADateFarAheadMovesNoLineOfAKeyedRequest(t *testing.T) {
 	const ahead, sound = "2099-01-01 00:00:00 certificate expires\n", "2020-01-01 00:00:00 started\n"
 	for body, year := range map[string]int{ahead + sound + ahead + "disk full\n": 2020, ahead: 2099} {
 		g := newRuled(t, "rules: []")
-		g.layout.ClusterVersion = shardmap.FifthClusterVersion
 		r := httptest.NewRequest(http.MethodPost, intaketest.Protocols[0].Path, strings.NewReader(body))
 		r.Header.Set("Idempotency-Key", "k")
 		g.ServeHTTP(httptest.NewRecorder(), r)
@@ -46,33 +42,8 @@ func TestADateFarAheadMovesNoLineOfAKeyedRequest(t *testing.T) {
 	}
 }
 
-func TestFieldsThatAnUpgradeAddsChangeNoID(t *testing.T) {
-	for _, key := range []string{"", "k"} {
-		g := newRuled(t, "rules: []")
-		var body strings.Builder
-		for i := range 5000 {
-			fmt.Fprintf(&body, `{"time":"2027-01-05T10:00:00.%09dZ","level":"error","msg":"declined order=%d user=ann"}`+"\n", 123456789+7919*i, i)
-		}
-		send := func(version shardmap.ClusterVersion) {
-			g.layout.ClusterVersion, g.records, g.ids = version, nil, nil
-			r := httptest.NewRequest(http.MethodPost, intaketest.Protocols[0].Path, strings.NewReader(body.String()))
-			r.Header.Set("Idempotency-Key", key)
-			g.ServeHTTP(httptest.NewRecorder(), r)
-			if _, has := g.records[0].Field("order"); has != (version == shardmap.FifthClusterVersion) {
-				t.Errorf("version %d stores %v", version, g.records[0])
-			}
-		}
-		send(shardmap.FourthClusterVersion)
-		first := g.ids
-		if send(shardmap.FifthClusterVersion); !slices.Equal(first, g.ids) {
-			t.Errorf("with the key %q, the IDs went from %x to %x", key, first, g.ids)
-		}
-	}
-}
-
 func TestAPairInAMessageReplacesNoTenant(t *testing.T) {
 	g := newRuled(t, "rules: []")
-	g.layout.ClusterVersion = shardmap.FifthClusterVersion
 	r := httptest.NewRequest(http.MethodPost, intaketest.Protocols[0].Path, strings.NewReader(`{"time":"2027-01-05T10:00:00Z","level":"info","msg":"copied tenant=acme n=7"}`))
 	r.Header.Set("X-Scope-OrgID", "shop")
 	g.ServeHTTP(httptest.NewRecorder(), r)

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
@@ -80,6 +81,7 @@ func stored(t *testing.T, path, contentType, body string) string {
 	}
 	var lines []string
 	for _, r := range g.store.Records() {
+		r.Fields = pushed.WithoutHidden(r.Fields)
 		_, rest, _ := strings.Cut(intaketest.Format(r), "|")
 		lines = append(lines, rest)
 	}

@@ -23,6 +23,53 @@ type labelKeeper struct {
 	list    string
 	// service is the index of the label that names the service, or -1.
 	service int
+
+	// Metadata may differ from line to line, so what name composes is remembered.
+	known map[sentName]query.LabelSource
+	lists map[string]string
+	names []string // scratch
+	text  []byte   // scratch
+}
+
+// sentName is a label's name as it came. extracted says that a stream's label has taken that name.
+type sentName struct {
+	name      string
+	extracted bool
+}
+
+// maxRemembered bounds each of a labelKeeper's maps.
+const maxRemembered = 4 * maxKeptLabels
+
+// sourceOf returns where a stored line has a label.
+func (k *labelKeeper) sourceOf(sent sentName) query.LabelSource {
+	source, ok := k.known[sent]
+	if ok {
+		return source
+	}
+	label := query.LabelName(sent.name)
+	source = query.SourceOf(label)
+	if sent.extracted {
+		source = query.SourceOf(label + "_extracted")
+	} else if label != sent.name && source.Default == "" {
+		source.Fields = append(source.Fields, sent.name)
+	}
+	k.known[sent] = source
+	return source
+}
+
+// listOf returns the value of pushed.LabelsField.
+func (k *labelKeeper) listOf(names []string) string {
+	k.text = k.text[:0]
+	for _, name := range names {
+		k.text = append(append(k.text, name...), pushed.LabelSeparator...)
+	}
+	list, ok := k.lists[string(k.text)]
+	if !ok {
+		key := string(k.text)
+		list = strings.TrimSuffix(key, pushed.LabelSeparator)
+		k.lists[key] = list
+	}
+	return list
 }
 
 // note takes the labels of the next line.
@@ -37,16 +84,17 @@ func (k *labelKeeper) note(labels []line.Field, ofStream int) {
 
 // name decides what each label is called. Metadata goes beside a stream's label of its name. Of other repeats, the first counts.
 func (k *labelKeeper) name() {
-	var names []string
+	if k.known == nil || len(k.known) > maxRemembered || len(k.lists) > maxRemembered {
+		k.known, k.lists = map[sentName]query.LabelSource{}, map[string]string{}
+	}
+	names := k.names[:0]
 	k.sources, k.service = k.sources[:0], -1
 	best, streamNames := len(pushed.ServiceLabels), 0
 	for i, f := range k.sent {
-		label := query.LabelName(f.Name)
-		source := query.SourceOf(label)
+		source := k.sourceOf(sentName{name: f.Name})
+		label := source.Label
 		if i >= k.ofStream && (label == query.ServiceLabel || slices.Contains(names[:streamNames], label)) {
-			source = query.SourceOf(label + "_extracted")
-		} else if label != f.Name && source.Default == "" {
-			source.Fields = append(source.Fields, f.Name)
+			source = k.sourceOf(sentName{f.Name, true})
 		}
 		if f.Value == "" || label == "" || slices.Contains(names, source.Label) {
 			k.sources = append(k.sources, query.LabelSource{})
@@ -64,7 +112,7 @@ func (k *labelKeeper) name() {
 		at := slices.Index(names, k.sources[k.service].Label)
 		names[0], names[at] = names[at], names[0]
 	}
-	k.list = strings.Join(names, pushed.LabelSeparator)
+	k.list, k.names = k.listOf(names), names
 }
 
 // keep appends the hidden fields to those of the finished line.

@@ -197,7 +197,7 @@ func (a *archiver) publish(err error, audited int) {
 		status.Gap = a.log.Gap
 		for _, s := range a.log.Segments {
 			status.Bytes += s.Bytes
-			status.Lines += s.Lines() - s.MaskedLines()
+			status.Lines += s.Lines() - s.MaskedLines() - s.ReceiptLines()
 			if s.Cold && a.suspects[s.Name] != nil {
 				status.LostLines += s.Lines()
 			}

@@ -176,6 +176,7 @@ func storeDeletion(ctx context.Context, store objstore.Store, r *deletion.Record
 // addsTo reports whether a new cluster would need something of m's that an earlier map lacks.
 func addsTo(m, earlier *shardmap.Map) bool {
 	return m.GrowthStep() > earlier.GrowthStep() || len(m.Shards) > len(earlier.Shards) ||
+		m.ClusterVersion > earlier.ClusterVersion || // An earlier release must refuse the archive, rather than misread its segments.
 		!settings.Merge(earlier.Settings, m.Settings).Equal(earlier.Settings) ||
 		slices.ContainsFunc(m.Deletions, func(d shardmap.Deletion) bool { return !earlier.HasDeletion(d.ID) })
 }

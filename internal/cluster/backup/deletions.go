@@ -9,6 +9,7 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -31,6 +32,10 @@ type recordTransfer struct {
 // blankDeleted takes the text of a set's lines out of a page, and names the set.
 func blankDeleted(reply *msg.Exported, set deletion.Set) error {
 	for i, b := range reply.Batches {
+		if b.Dataset == line.Receipts { // So no count of lines includes it.
+			reply.Blanks += int64(b.Lines)
+			continue
+		}
 		erased, err := segment.Erase(b, set)
 		if err != nil {
 			return err

@@ -19,8 +19,9 @@ import (
 
 const (
 	// manifestFile is written last, so a backup without one is unfinished.
-	manifestFile  = "backup.json"
-	formatVersion = 2
+	manifestFile = "backup.json"
+	// Format 3 may have receipts. A cluster that saves none gets format 2, which its own release can restore.
+	formatVersion, formatWithoutReceipts = 3, 2
 	// maxShards is far more than any cluster has.
 	maxShards = 1 << 16
 )

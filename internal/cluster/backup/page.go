@@ -40,7 +40,7 @@ var (
 type page struct {
 	shard   line.ShardID
 	batches []*line.Batch
-	// blanks is how many of the batches' lines were deleted.
+	// blanks is how many of the batches' lines were deleted, or are receipts.
 	blanks int64
 }
 

@@ -175,6 +175,9 @@ func (p *progress) finish() (*Manifest, error) {
 		return nil, err
 	}
 	p.Repeated = repeated
+	if p.ClusterVersion < shardmap.VersionReceipts {
+		p.Version = formatWithoutReceipts
+	}
 	text, err := json.Marshal(&p.Manifest)
 	if err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ func (p *progress) countRepeated() (lines int64, err error) {
 	}
 	diverted, homes := map[line.BatchID]bool{}, map[line.ShardID]bool{}
 	countIfSeen := func(b *line.Batch) {
-		if diverted[b.ID] {
+		if diverted[b.ID] && b.Dataset != line.Receipts {
 			erased, _ := segment.Erase(b, deleted) // A node has just decoded the batch, if it can have a deleted line.
 			lines += int64(b.Lines) - int64(erased.Deleted)
 		}

@@ -115,8 +115,10 @@ func (r *restore) begin(ctx context.Context) (err error) {
 	if info.Restores != restoreVersion || len(kept.Settings)+len(kept.Retries) > 0 && !info.TakesSettings {
 		return ErrOtherRelease
 	}
-	if info.ClusterVersion < shardmap.FifthClusterVersion && slices.ContainsFunc(r.backups, func(m *Manifest) bool { return m.ClusterVersion >= shardmap.FifthClusterVersion }) {
-		return fmt.Errorf("a restore of a later release's backup %w", shardmap.ErrAwaitsUpgrade) // Its nodes would show the lines' hidden labels.
+	if slices.ContainsFunc(r.backups, func(m *Manifest) bool {
+		return m.ClusterVersion > max(info.ClusterVersion, shardmap.FourthClusterVersion)
+	}) {
+		return fmt.Errorf("a restore of a later release's backup %w", shardmap.ErrAwaitsUpgrade) // Its nodes would not know the hidden labels, or the receipts.
 	}
 	r.request.Restore.Settings, r.request.Restore.Retries = kept.Settings, kept.Retries
 	r.deletes, err = carriedDeletes(ctx, r.caller, r.backups, r.ForgetQuery)

@@ -52,7 +52,7 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 				return "", err
 			}
 		}
-		if err := refuseEarlyMoves(d.read().ClusterVersion, before, after); err != nil {
+		if err := refuseEarlyChanges(d.read().ClusterVersion, before, after); err != nil {
 			return "", err
 		}
 		if err := refuseEarlyAlerts(d.read().ClusterVersion, after); err != nil {

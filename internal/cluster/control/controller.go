@@ -51,6 +51,7 @@ type controller struct {
 	quarantiner *placement.Quarantiner
 	grower      placement.Grower
 	horizon     horizonClock
+	receipts    receiptClock
 	quotas      quotas
 	heardAt     time.Duration // the last heartbeat while the controller was not cut off
 	requests    []*adminCall  // waiting for the next tick
@@ -247,6 +248,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		c.openEra(draft)
 		c.raiseClusterVersion(draft)
 		c.horizon.advance(draft, c.roster.now, c.timeForDeleting)
+		c.receipts.advance(draft, c.roster.now, c.timeForDeleting)
 		c.member.metrics.observe(view, c.roster.heard(nil), c.planner)
 	}
 	for _, call := range calls {

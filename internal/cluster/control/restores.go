@@ -89,7 +89,7 @@ func mayRestore(m *shardmap.Map, r *api.Restore) error {
 	})
 	isInTheWay := func(other settings.Restore) bool { return r.Into == "" || slices.Contains(other.Datasets, r.Into) }
 	switch {
-	case m.ClusterVersion < shardmap.ThirdClusterVersion:
+	case m.ClusterVersion < shardmap.VersionReceipts: // The backups' requests were stored under other settings, and a node might not know their receipts.
 		return fmt.Errorf("`restore` %w", shardmap.ErrAwaitsUpgrade)
 	case r.Into == settings.DefaultDataset || slices.Contains(r.Datasets, r.Into):
 		// The lines get new IDs, so a retry or a lost disk would repeat them.

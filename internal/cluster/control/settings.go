@@ -49,6 +49,9 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 			return err
 		}
 	}
+	if err := refuseEarlyChanges(d.read().ClusterVersion, d.read().Settings, next); err != nil {
+		return err
+	}
 	for _, changed := range next.Since(d.read().Settings.Latest()).EachDataset {
 		if changed.Retention != 0 && !confirm && !c.knowsConfirmed() {
 			return errNoQuorum // It could outrank a longer retention.

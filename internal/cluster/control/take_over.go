@@ -20,7 +20,7 @@ import (
 
 const recoverOperation = "recover"
 
-var errNoColdLines = errors.New("`hot` and `recover` need cluster version 2. Upgrade every member first: `shardlight status` names those that hold it back")
+var errNoColdLines = errors.New("`hot` needs cluster version 2. Upgrade every member first: `shardlight status` names those that hold it back")
 
 // takeOver makes a cluster that holds no lines take over an archive. Its replicas then find their lines there.
 func (c *controller) takeOver(t ticket, request api.AdminRequest) (string, error) {
@@ -33,8 +33,8 @@ func (c *controller) takeOver(t ticket, request api.AdminRequest) (string, error
 	c.mu.Unlock()
 	if m == nil {
 		return "", errUncreated
-	} else if !m.AllowsColdLines() {
-		return "", errNoColdLines
+	} else if m.ClusterVersion < shardmap.VersionReceipts { // It brings other rules, datasets and roles.
+		return "", fmt.Errorf("`recover` %w", shardmap.ErrAwaitsUpgrade)
 	}
 	inheritance, err := archive.Inspect(ctx, settings.Archive{URL: request.Archive})
 	if err != nil {

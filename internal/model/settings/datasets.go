@@ -44,6 +44,9 @@ func checkDataset(all Set, name string, d Dataset) error {
 	if !datasetName.MatchString(name) {
 		return fmt.Errorf("a dataset's name is 1 to 63 letters, digits or characters from _.- and starts with a letter or digit, which %q does not", name)
 	}
+	if line.DatasetNamed(name) == line.Receipts {
+		return fmt.Errorf("the name %q has a hash that is reserved, and lines are stored by that: choose another", name)
+	}
 	if a, _ := all.Archive(); d.Hot > 0 {
 		if err := a.MayHoldAlone(); err != nil {
 			return err

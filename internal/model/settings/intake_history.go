@@ -106,8 +106,8 @@ func (e *EarlierRules) isNoChange() bool {
 
 func (s Set) noteNamesBefore(next Set, e *EarlierRules) {
 	e.Names, e.Writes, e.OneDataset = map[string]string{}, map[string][]string{}, !s.HasOtherDatasets() && next.HasOtherDatasets()
-	after := next.datasetsByName()
-	for name, dataset := range s.datasetsByName() {
+	after := next.DatasetsByName()
+	for name, dataset := range s.DatasetsByName() {
 		if after[name] != dataset {
 			e.Names[name] = dataset
 		}
@@ -126,7 +126,8 @@ func (s Set) rulesBefore(next Set) EarlierRules {
 	return EarlierRules{Rules: s.Rules()}
 }
 
-func (s Set) datasetsByName() map[string]string {
+// DatasetsByName returns the dataset that each name or alias leads to.
+func (s Set) DatasetsByName() map[string]string {
 	datasets := map[string]string{}
 	for name, d := range s.EachDataset {
 		datasets[name] = name

@@ -104,6 +104,9 @@ func (m *Map) IsWithinEveryGrace(age time.Duration) bool {
 
 // RetentionOf returns a dataset's retention, which is 0 if its lines are kept for good.
 func (m *Map) RetentionOf(d line.Dataset) time.Duration {
+	if d == line.Receipts {
+		return ReceiptRetention
+	}
 	name, _ := m.Settings.NumberedDataset(d)
 	dataset, _ := settings.Datasets.Get(m.Settings, name)
 	return time.Duration(dataset.Retention)
@@ -119,17 +122,19 @@ func (m *Map) Unexpired(b *line.Batch, now int64) int64 {
 	if b.Arrival >= horizon {
 		return b.Arrival
 	}
-	if _, exists := m.Settings.NumberedDataset(b.Dataset); !exists {
+	if !m.Keeps(b.Dataset) {
 		return b.Arrival
 	}
 	return max(now, m.Present, horizon)
 }
 
-// LatestArrival returns the latest that a gateway can have given a batch by now. The horizon of a dataset that was lately removed lies ahead.
+// LatestArrival returns the latest that a gateway can have given a line by now. The horizon of a dataset that was lately removed lies ahead.
 func (m *Map) LatestArrival(now int64) int64 {
 	latest := max(now, m.Present, m.AfterDeletes(), m.Horizon)
 	for _, h := range m.Horizons {
-		latest = max(latest, m.EarliestArrival(h.Dataset))
+		if h.Dataset != line.Receipts {
+			latest = max(latest, m.EarliestArrival(h.Dataset))
+		}
 	}
 	return latest
 }

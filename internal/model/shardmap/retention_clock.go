@@ -35,11 +35,15 @@ func (m *Map) BoundCount(counted, clock int64) int64 { return max(m.Present, min
 
 // NextRetentionClock returns the retention clock once members have counted so far, and the clocks agree on that time.
 func (m *Map) NextRetentionClock(counted, clock int64) RetentionClock {
-	t := m.RetentionClock
-	t.Counted = m.BoundCount(counted, clock)
+	return m.RetentionClock.Next(m.BoundCount(counted, clock), clock, m.Retentions().Longest)
+}
+
+// Next is NextRetentionClock for a count that has been bounded, and for lines that are kept for at most longest.
+func (t RetentionClock) Next(counted, clock int64, longest time.Duration) RetentionClock {
+	t.Counted = counted
 	lag := time.Duration(max(0, clock-t.Counted))
 	t.Lag = min(t.Lag, lag)
-	if t.Counted-t.LagSince >= int64(m.Retentions().Longest) {
+	if t.Counted-t.LagSince >= int64(longest) {
 		t.Counted += int64(t.Lag)
 		t.Lag, t.LagSince = lag-t.Lag, t.Counted
 	} else if lag > 2*t.Lag {

@@ -102,6 +102,16 @@ func (s *Segment) Lines() (lines int64) {
 	return lines
 }
 
+// ReceiptLines returns how many of the Lines are receipts that are not masked.
+func (s *Segment) ReceiptLines() int64 {
+	for _, share := range s.Shares {
+		if share.Dataset == line.Receipts {
+			return share.Lines - share.Masked
+		}
+	}
+	return 0
+}
+
 // MaxTime returns the time of the segment's last line.
 func (s *Segment) MaxTime() int64 {
 	if len(s.Spans) == 0 {

@@ -102,6 +102,16 @@ func (d *Datasets) Cover(info *Info) Coverage {
 	return CoversNone
 }
 
+// coversAllLines reports whether a source has nothing beside the datasets' lines but receipts.
+func (d *Datasets) coversAllLines(info *Info) bool {
+	for share := range info.Shares {
+		if share.Dataset != line.Receipts && !d.Has(share.Dataset) {
+			return false
+		}
+	}
+	return true
+}
+
 // keep removes from live the rows of other datasets.
 func (d *Datasets) keep(live rowset.Set, t table.Table, c table.Cursor, sets *rowset.Arena) {
 	if d.Cover(t.Info()) == CoversAll || live.Empty() {

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -24,10 +25,10 @@ func (s source) Fields(from, to int64, visible Visible, pause query.Pause, names
 		}
 		return table.Use(s.table, pause, func(c table.Cursor, sets *rowset.Arena) {
 			span := table.Span{First: from, Last: to - 1}
-			if visible.Datasets.Cover(s.Info()) != CoversAll || visible.Hidden.examine(s.table, c, sets).haveFields {
+			if !visible.Datasets.coversAllLines(s.Info()) || visible.Hidden.examine(s.table, c, sets).haveFields {
 				visible.visitNames(s.table, c, sets, span, func(name string) { names.Add(name) })
-			} else {
-				c.Names(span, names.Add)
+			} else { // Only a receipt can have the tombstones' field here.
+				c.Names(span, func(name string) bool { return name == deletion.TombstoneField || names.Add(name) })
 			}
 		})
 	})

@@ -15,7 +15,7 @@ import (
 // BenchmarkDatasets reads a segment of 600,000 lines in 2,000 batches, with a new query each time. Each dataset has 4 field names of its own.
 func BenchmarkDatasets(b *testing.B) {
 	const batches, lines = 2000, 300
-	for _, c := range []struct{ stored, read int }{{1, 1}, {50, 50}, {50, 25}, {50, 1}} {
+	for _, c := range []struct{ stored, read, receipts int }{{1, 1, 0}, {1, 1, 1}, {50, 50, 0}, {50, 25, 0}, {50, 1, 0}} {
 		names := []string{line.DefaultDataset}
 		for len(names) < c.stored {
 			names = append(names, fmt.Sprint("team", len(names)))
@@ -31,7 +31,10 @@ func BenchmarkDatasets(b *testing.B) {
 			}
 			batch := newBatch(n, records)
 			batch.Dataset = line.DatasetNamed(names[n%c.stored])
-			must(b, table.Add(line.Pos(n+1), batch))
+			for range c.receipts {
+				must(b, table.Add(table.Snapshot().Info().Last+1, newReceipt(batches+n, batch.MinTime)))
+			}
+			must(b, table.Add(table.Snapshot().Info().Last+1, batch))
 		}
 		s := openManual(b, vfs.NewMem())
 		f, err := s.writeSegment(func() {}, recipeOf(table.Snapshot()))
@@ -44,10 +47,15 @@ func BenchmarkDatasets(b *testing.B) {
 		must(b, err)
 		n.Restrict(segment.Only(line.ListDatasets(names[:c.read]...)))
 		plan := func() *segment.Plan { return segment.NewPlan(syntax.MustParse("failed").Plan) }
-		prefix := fmt.Sprintf("%dof%d/", c.read, c.stored)
+		prefix := fmt.Sprintf("%dof%d/receipts=%d/", c.read, c.stored, c.receipts)
 		b.Run(prefix+"count", func(b *testing.B) {
 			for b.Loop() {
 				finish(b, n.Count(plan(), 0, 1<<40, &segment.Counts{By: "level"}))
+			}
+		})
+		b.Run(prefix+"all", func(b *testing.B) {
+			for b.Loop() {
+				finish(b, n.Count(segment.NewPlan(syntax.MustParse("*").Plan), 0, 1<<40, &segment.Counts{Step: 10_000, By: "level"}))
 			}
 		})
 		b.Run(prefix+"page", func(b *testing.B) {

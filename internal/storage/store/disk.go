@@ -110,13 +110,13 @@ func (s *Store) Stats() Stats {
 	}
 	stats.Segments, stats.DiskBytes = len(s.view.files), s.logBytes
 	for _, sum := range s.view.summaries {
-		stats.Lines += sum.Lines
+		stats.Lines += sum.Lines - sum.ReceiptLines()
 		stats.DiskBytes += sum.Bytes
 		stats.OldLines += sum.oldLines
 	}
 	for _, t := range s.tables() {
 		info := t.source.Info()
-		stats.Lines += info.Lines
+		stats.Lines += info.Lines - info.ReceiptLines()
 		stats.MemoryBytes += info.Bytes
 	}
 	_, maskedLines := s.mask.Size()

@@ -42,7 +42,7 @@ func (s *Store) latestRanges(f *file) (map[line.Dataset]latestRange, error) {
 // Evictions visits those that are due at a time, in the segments up to a position, until visit returns an error.
 //
 // As with retention, a segment is due once all of its batches are past their hot periods, or one is past it by a fifth.
-// A memory table with such a batch is sealed, for a later call to find.
+// Receipts stay, and hold nothing back. A memory table with such a batch is sealed, for a later call to find.
 func (s *Store) Evictions(now int64, hot map[line.Dataset]time.Duration, through line.Pos, visit func(Eviction) error) error {
 	n, err := s.Snapshot()
 	if err != nil {
@@ -67,9 +67,9 @@ func (s *Store) Evictions(now int64, hot map[line.Dataset]time.Duration, through
 		}
 		allPast, anyOverdue := true, false
 		for d, r := range ranges {
-			allPast, anyOverdue = allPast && past(d, r.greatest), anyOverdue || overdue(d, r.least)
+			allPast, anyOverdue = allPast && (d == line.Receipts || past(d, r.greatest)), anyOverdue || overdue(d, r.least)
 		}
-		if !allPast && !anyOverdue {
+		if !allPast && !anyOverdue || f.info.ReceiptLines() == f.info.Lines {
 			continue
 		}
 		entries, err := f.source.Entries(nil, f.info.First, f.info.Batches())
@@ -109,7 +109,7 @@ func (s *Store) Evict(e Eviction, boundary *line.Boundary) (evicted bool, err er
 	if _, err := r.list(func(b *line.Batch) bool { return leaving[batchCopy{b.BatchRef, b.Arrival}] }); err != nil {
 		return false, err
 	}
-	if len(r.left) > 0 && !s.hasRoomFor(e.file.bytes) {
+	if r.keptLines > e.file.info.ReceiptLines() && !s.hasRoomFor(e.file.bytes) { // Receipts alone take little, and may use the reserve.
 		return false, nil
 	}
 	if err := r.writeRest(); err != nil {

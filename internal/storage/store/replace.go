@@ -28,6 +28,9 @@ func (s *Store) standsFor(held *segment.Entry, b *line.Batch, since int64) bool 
 }
 
 func maskOf(e *segment.Entry) segment.MaskedBatch {
+	if e.Dataset == line.Receipts { // Stats never counted its line.
+		return segment.MaskedBatch{Pos: e.Pos}
+	}
 	return segment.MaskedBatch{Pos: e.Pos, Lines: e.Lines}
 }
 
@@ -86,7 +89,7 @@ func (x *Index) earlierCopies(except map[SegmentInfo]bool) (earlier []segment.Ma
 				return nil, err
 			}
 			for i := 0; i+1 < len(copies); i++ {
-				earlier = append(earlier, segment.MaskedBatch{Pos: copies[i], Lines: e.Lines})
+				earlier = append(earlier, segment.MaskedBatch{Pos: copies[i], Lines: maskOf(&e).Lines})
 			}
 		}
 	}

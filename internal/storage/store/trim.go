@@ -67,7 +67,7 @@ func (s *Store) nextToTrim(v *view, space vfs.Space) *file {
 			continue
 		}
 		for _, f := range v.group(i) {
-			overdue := s.isOverdue(f.info)
+			overdue := s.isOverdue(f.info) || s.outlastsItsLines(f.info)
 			if f.info.Datasets == nil && f.info.MinArrival == 0 {
 				overdue, sawDefault = !sawDefault && f.firstArrival.Load() < s.overdueBefore(0), true
 			}
@@ -88,6 +88,14 @@ func (s *Store) isOverdue(info *segment.Info) bool {
 		return info.MinArrival < s.overdueBefore(0)
 	}
 	return slices.ContainsFunc(info.Datasets, func(share segment.Share) bool { return share.MinArrival < s.overdueBefore(share.Dataset) })
+}
+
+// outlastsItsLines reports whether a file would have gone whole by now, but for its receipts. The caller holds mu.
+func (s *Store) outlastsItsLines(info *segment.Info) bool {
+	isKept := func(share segment.Share) bool {
+		return share.Dataset != line.Receipts && share.MaxArrival >= s.horizonOf(share.Dataset)
+	}
+	return len(info.Datasets) > 1 && !slices.ContainsFunc(info.Datasets, isKept)
 }
 
 // trim drops the expired batches of one segment, if some are overdue and the disk has room. The caller holds mergeMu.

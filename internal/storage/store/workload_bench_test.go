@@ -29,6 +29,7 @@ var (
 	workloadStats   = flag.String("workload-stats", "", "time this query's stats stage, in place of the main job")
 	workloadCache   = flag.Int("workload-cache", 256, "the MiB of the cache of pages")
 	workloadQuery   = flag.String("workload-query", "", "ask this in every job, as if it were new each time")
+	workloadReceipt = flag.Bool("workload-receipts", false, "store a receipt beside each batch, as requests with keys do")
 	workloadSeed    = flag.Uint64("workload-seed", 1, "draws the queries")
 	workloadSlow    = flag.Duration("workload-slow", time.Hour, "log each job that takes more CPU than this")
 )
@@ -98,6 +99,12 @@ func load(b *testing.B, s *Store, g *gen.Generator) {
 		})
 		wireBytes += len(batch.Payload)
 		timed("append", func() (bool, error) {
+			if *workloadReceipt {
+				receipt := newReceipt(int(s.End()), batch.MinTime)
+				receipt.Arrival = batch.Arrival
+				_, _, err := s.Append(receipt)
+				must(b, err)
+			}
 			_, _, err := s.Append(&batch)
 			return false, err
 		})
@@ -136,6 +143,7 @@ func benchmarkJobs(b *testing.B, s *Store, g *gen.Generator, kind string) {
 		b.Fatal(err)
 	}
 	defer snap.Release()
+	snap.Restrict(segment.Only(line.DefaultDataset))
 	queries, from := g.Queries(*workloadSeed), workloadEnd.Add(-*workloadRange)
 	var jobs []time.Duration
 	var total, reading time.Duration
@@ -202,7 +210,7 @@ func reads() (calls, bytes int64) {
 	return calls, bytes
 }
 
-func finish(b *testing.B, counter segment.Counter) {
+func finish(b testing.TB, counter segment.Counter) {
 	defer counter.Close()
 	for done := false; !done; {
 		var err error

@@ -54,3 +54,11 @@ func (i *Info) Shares(yield func(Share) bool) {
 		}
 	}
 }
+
+// ReceiptLines returns how many of the Lines are receipts.
+func (i *Info) ReceiptLines() int64 {
+	if last := len(i.Datasets) - 1; last >= 0 && i.Datasets[last].Dataset == line.Receipts { // No number is higher.
+		return i.Datasets[last].Lines
+	}
+	return 0
+}

@@ -1,0 +1,40 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// refuseEarlyChanges refuses a change of the rules, of the datasets' names and aliases, or of the roles, until gateways save
+// receipts. Only a receipt lets a retry that crosses such a change make its first try's batches. A retention, `hot` or a quota may change.
+func refuseEarlyChanges(version shardmap.ClusterVersion, before, after settings.Set) error {
+	var what string
+	switch {
+	case version >= shardmap.VersionReceipts:
+		return nil
+	case !slices.EqualFunc(before.Rules(), after.Rules(), areEqual):
+		what = "other rules"
+	case !maps.Equal(before.DatasetsByName(), after.DatasetsByName()):
+		what = "other datasets or aliases"
+	case !maps.EqualFunc(rolesOf(before), rolesOf(after), areEqual):
+		what = "other roles"
+	default:
+		return nil
+	}
+	return fmt.Errorf("nothing was changed, since a request that is sent again could be stored twice: %s %w", what, shardmap.ErrAwaitsUpgrade)
+}
+
+func areEqual[T any](a, b T) bool { return reflect.DeepEqual(a, b) }
+
+func rolesOf(s settings.Set) map[string]settings.Role {
+	roles := map[string]settings.Role{}
+	for _, name := range settings.Roles.Names(s) {
+		roles[name], _ = settings.Roles.Get(s, name)
+	}
+	return roles
+}

@@ -10,6 +10,10 @@ info:
     Each read also takes its parameters as a POSTed form. Use that for long
     queries and for a tail's cursor, which grows with the number of shards.
 
+    A read or an admin call gets 400 for a parameter or JSON member that is not
+    listed for it, and for two values of a parameter that takes one. A request
+    that saves lines gets 503 instead, since shippers discard lines on a 400.
+
     A stream (application/x-ndjson) is one JSON record a line, and its schema is
     that of one record. The summary follows the last line, and only an
     overview's counts come after it. A stream that ends without one has failed.
@@ -162,6 +166,7 @@ paths:
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/subquery_range"
         - {name: step, in: query, schema: {type: string, example: 1m}, description: "Give series for each interval of this length, aligned to the Unix epoch."}
+        - {name: zone, in: query, schema: {type: string, example: America/New_York}, description: "Align the steps to this place's days instead."}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
@@ -217,6 +222,7 @@ paths:
         - $ref: "#/components/parameters/q"
         - {name: cursor, in: query, schema: {type: string}, description: "Resume after this checkpoint. Without one, the tail starts now."}
         - {name: timeout, in: query, schema: {type: string, default: 1m}, description: "How long the stream lasts, at most 1h. The summary's next resumes it."}
+        - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
       responses: *stream
     post: {operationId: tailByForm, summary: "The same, as a form", requestBody: *form, responses: *stream}
@@ -234,6 +240,7 @@ paths:
         - {name: window, in: query, schema: {type: string, default: 1h}, description: How far to look on each side.}
         - $ref: "#/components/parameters/q"
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
       responses: *stream
     post: {operationId: contextByForm, summary: "The same, as a form", requestBody: *form, responses: *stream}
@@ -251,6 +258,7 @@ paths:
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/subquery_range"
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
       responses: &fields
         "200":
@@ -528,7 +536,7 @@ paths:
     post:
       operationId: admin
       summary: Change the cluster
-      description: Needs a token with the admin scope. The shardlight program has a command for each operation. The operation ticket changes nothing. Give its message to the next request, in the header Shardlight-Ticket, so that one that is held up on the way is not carried out later.
+      description: Needs a token with the admin scope. The shardlight program has a command for each operation. An operation gets 400 for a member of the request that only other operations use. The operation ticket changes nothing. Give its message to the next request, in the header Shardlight-Ticket, so that one that is held up on the way is not carried out later.
       parameters:
         - name: operation
           in: path
@@ -555,7 +563,7 @@ components:
     to: {name: to, in: query, schema: {type: string, default: now}, description: "The range's end, which is not part of it."}
     subquery_range: {name: subquery_range, in: query, schema: {type: string}, description: "FROM/TO, in RFC 3339: the range of the query's subqueries, if that is not its own. It cannot go with compare."}
     timeout: {name: timeout, in: query, schema: {type: string, default: 2s}, description: "The deadline, counted from the request's arrival; at most 1h."}
-    dataset: {name: dataset, in: query, schema: {type: string}, description: "The datasets to read, with commas between. The default is all that the caller may read, and naming another gets 403."}
+    dataset: {name: dataset, in: query, schema: {type: string}, description: "The datasets to read, with commas between, or one to each repeat of the parameter. The default is all that the caller may read, and naming another gets 403."}
     trace: {name: trace, in: query, schema: {type: boolean, default: false}, description: Add each shard's attempts to the summary's stats.}
 
   requestBodies:

@@ -167,7 +167,7 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.doc = loadDescription(t, description)
 
 	const ok, bad = http.StatusOK, http.StatusBadRequest
-	tailed := c.read(ok, "tail", "q=*&timeout=1s")
+	tailed := c.read(ok, "tail", "q=*&timeout=1s&trace=false")
 	c.check(ok, http.MethodPost, "/api/v1/ingest?dataset=default&zone=UTC&stream=s&sequence=1&sent_at="+client.Time(time.Now().Add(-time.Minute)),
 		api.ContentTypeLines, `{"message":"one","host":"web-1"}`+"\nplain text\n"+`{"message":"three","host":""}`)
 	c.check(bad, http.MethodPost, "/api/v1/ingest?sequence=1", api.ContentTypeLines, "{}")
@@ -213,7 +213,7 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	}
 	c.read(ok, "count", "q=*&from=1h&to=now&step=1m&by=host&timeout=1m&trace=true")
 	for _, endpoint := range []string{"stats", "probe"} {
-		c.read(ok, endpoint, "q="+url.QueryEscape("* | stats count(), p50(n) by host")+"&from=1h&to=now&step=1m&timeout=1m&trace=true")
+		c.read(ok, endpoint, "q="+url.QueryEscape("* | stats count(), p50(n) by host")+"&from=1h&to=now&step=1m&zone=UTC&timeout=1m&trace=true")
 		c.read(bad, endpoint, "q="+url.QueryEscape("* | stats mean(n)"))
 	}
 	c.read(ok, "stats", "q="+url.QueryEscape("* | stats values(host), max(time), avg(none)")+"&step=1d&zone=Asia/Tokyo&compare=1d")
@@ -222,7 +222,7 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.read(bad, "patterns", "limit=1001")
 	c.read(ok, "parse", "q="+url.QueryEscape("* | stats count()")+"&row=%7B%7D&column=n")
 	c.read(ok, "tail", "q=*&timeout=1s&cursor="+tailed.Next)
-	c.read(ok, "fields", "from=1h&to=now&timeout=1m")
+	c.read(ok, "fields", "from=1h&to=now&timeout=1m&trace=true")
 	c.read(ok, "fields", "field=host&q=*&prefix=WEB&limit=1")
 	c.read(ok, "overview", "q=*&from=1h&to=now&newest=2&step=1m&by=host&names=5&field=host&values=1&timeout=1m&trace=true")
 	c.read(ok, "overview", "oldest=1")
@@ -234,7 +234,7 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 		t.Fatal(lines, err)
 	}
 	anchor := "id=" + lines[0].ID + "&time=" + client.Time(lines[0].Time)
-	if around := c.read(ok, "context", anchor+"&before=1&after=1&window=1m&q=*&timeout=1m"); around.Lines != 3 {
+	if around := c.read(ok, "context", anchor+"&before=1&after=1&window=1m&q=*&timeout=1m&trace=true"); around.Lines != 3 {
 		t.Errorf("the context has %d lines, want 3", around.Lines)
 	}
 	for _, endpoint := range []string{"search", "count", "tail", "parse"} {

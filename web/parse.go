@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/display/highlight"
+	"github.com/shardlight/shardlight/internal/model/params"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/search"
@@ -48,7 +49,7 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	r.Body = http.MaxBytesReader(w, r.Body, 7*syntax.MaxLength) // a form may spell a byte with three
 	var q *syntax.Query
-	err := r.ParseForm()
+	err := params.ReadForm(w, r)
 	if err == nil {
 		q, err = syntax.Parse(r.Form.Get("q"))
 	}

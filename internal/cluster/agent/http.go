@@ -73,8 +73,15 @@ func visibleTo(caller string, access settings.Access, cluster api.Cluster) api.C
 	return cluster
 }
 
+// PatientWithBody gives an operator's request longer than others to arrive.
+func PatientWithBody(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * msg.AdminPatience))
+		next.ServeHTTP(w, r)
+	})
+}
+
 func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request, record Recorder) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * msg.AdminPatience))
 	limit := int64(maxAdminBytes)
 	if r.PathValue("operation") == "restore" {
 		limit = maxRestoreBytes

@@ -6,13 +6,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/model/params"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -43,18 +43,15 @@ func refusal(status int, format string, args ...any) *guard.Refusal {
 	return &guard.Refusal{Status: status, Text: fmt.Sprintf(format, args...)}
 }
 
-// readRule reads a rule of one of the caller's roles from a form, which may also have some other parameters.
-func (s *Service) readRule(r *http.Request, others ...string) (rule settings.Alert, _ *guard.Refusal) {
-	if err := r.ParseForm(); err != nil || len(r.Form) == 0 {
+// readRule reads a rule of one of the caller's roles from a form.
+func (s *Service) readRule(r *http.Request) (rule settings.Alert, _ *guard.Refusal) {
+	if err := params.ReadForm(nil, r); err != nil {
+		return rule, refusal(http.StatusBadRequest, "%v", err)
+	}
+	if len(r.Form) == 0 {
 		return rule, refusal(http.StatusBadRequest, "give the rule as a form, with Content-Type: application/x-www-form-urlencoded")
 	}
 	audit.EntryOf(r.Context()).Request = r.Form.Encode()
-	known := append([]string{"name", "query", "over", "every", "for", "role"}, others...)
-	for name := range r.Form {
-		if !slices.Contains(known, name) {
-			return rule, refusal(http.StatusBadRequest, "unknown parameter %.40q; the parameters here are: %s", name, strings.Join(known, ", "))
-		}
-	}
 	rule = settings.Alert{Name: r.Form.Get("name"), Query: r.Form.Get("query"), Role: r.Form.Get("role")}
 	for name, span := range map[string]*settings.Span{"over": &rule.Over, "every": &rule.Every, "for": &rule.For} {
 		var err error
@@ -76,7 +73,7 @@ func (s *Service) readRule(r *http.Request, others ...string) (rule settings.Ale
 }
 
 func (s *Service) serveSave(r *http.Request) (any, *guard.Refusal) {
-	rule, refused := s.readRule(r, "replace", "version")
+	rule, refused := s.readRule(r)
 	if refused != nil {
 		return nil, refused
 	}
@@ -90,7 +87,7 @@ func (s *Service) serveSave(r *http.Request) (any, *guard.Refusal) {
 }
 
 func (s *Service) serveRemove(r *http.Request) (any, *guard.Refusal) {
-	rule, refused := s.readRule(r, "version")
+	rule, refused := s.readRule(r)
 	if refused != nil {
 		return nil, refused
 	}
@@ -123,7 +120,7 @@ func (s *Service) change(r *http.Request, change settings.AlertChange) (any, *gu
 }
 
 func (s *Service) servePreview(r *http.Request) (any, *guard.Refusal) {
-	rule, refused := s.readRule(r, "from", "timeout")
+	rule, refused := s.readRule(r)
 	if refused != nil {
 		return nil, refused
 	}

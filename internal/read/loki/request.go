@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/params"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/logql"
 	"github.com/shardlight/shardlight/internal/read/fanout"
@@ -44,7 +45,7 @@ type span struct{ from, to int64 }
 
 func (r *request) open() (err error) {
 	r.budget = r.searches.NewBudget(r.Request)
-	if err := search.ReadForm(r.writer, r.Request); err != nil {
+	if err := params.ReadForeignForm(r.writer, r.Request); err != nil {
 		return err
 	}
 	others := maps.Clone(r.Form)

@@ -9,14 +9,13 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/httpcoding"
+	"github.com/shardlight/shardlight/internal/model/params"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 )
 
 // This file is all that the package knows of HTTP.
-
-const maxFormBytes = 1 << 20
 
 // Routes adds the service's endpoints to mux.
 func (s *Service) Routes(mux *http.ServeMux) {
@@ -33,7 +32,7 @@ func (s *Service) Routes(mux *http.ServeMux) {
 func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		budget := s.NewBudget(r)
-		if err := ReadForm(w, r); err != nil {
+		if err := params.ReadForm(w, r); err != nil {
 			s.metrics.count(name, "invalid")
 			refuse(w, name, &Refusal{Err: err})
 			return
@@ -66,26 +65,6 @@ func (s *Service) NewBudget(r *http.Request) scatter.Budget {
 	}
 	// A Budget allows for its Lag twice.
 	return scatter.Budget{Arrival: fanout.Now() - unread, Lag: s.cluster.Lag() + max(roundTrip-usualRoundTrip, 0)/2}
-}
-
-// ReadForm fills in a request's Form, from its URL and its body.
-func ReadForm(w http.ResponseWriter, r *http.Request) error {
-	if r.ContentLength > maxFormBytes { // A client that awaits "100 Continue" is then spared sending it.
-		return &http.MaxBytesError{Limit: maxFormBytes}
-	}
-	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
-	if err := r.ParseForm(); err != nil {
-		return err
-	}
-	if r.Method == http.MethodPost {
-		if err := r.ParseMultipartForm(maxFormBytes); err != nil && !errors.Is(err, http.ErrNotMultipart) {
-			return err
-		}
-		if n, _ := r.Body.Read(make([]byte, 1)); n > 0 && r.MultipartForm == nil {
-			return errors.New("a POST takes its parameters as a form, with Content-Type: application/x-www-form-urlencoded")
-		}
-	}
-	return nil
 }
 
 // StatusOf returns the HTTP status for the error of a Refusal.

@@ -2,7 +2,6 @@ package search
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
 	"github.com/shardlight/shardlight/api"
@@ -26,9 +25,6 @@ type Overview struct {
 
 // ParseOverview reads the parameters that an overview shares with a search.
 func (c *Call) ParseOverview() (*Overview, error) {
-	if c.Form.Has("cursor") || c.Form.Has("order") {
-		return nil, errors.New("an overview takes no cursor or order: it gives the first page, from the chosen end")
-	}
 	if !c.Form.Has("newest") && !c.Form.Has("oldest") {
 		c.Form.Set("newest", fmt.Sprint(api.DefaultOverviewLines))
 	}

@@ -32,9 +32,6 @@ func scrape(c *Call) error {
 	if err := c.refuseSlip(); err != nil {
 		return err
 	}
-	if c.Form.Get("compare") != "" {
-		return errors.New("a probe takes no compare: Prometheus has the earlier values, by offset")
-	}
 	reply, err := c.unwatchedStatistics()
 	if err != nil {
 		return err

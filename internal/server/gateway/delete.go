@@ -197,9 +197,6 @@ func unseenLines(m *shardmap.Map) error {
 }
 
 func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
-	if r.URL.RawQuery != "" {
-		return request, errors.New("a delete takes no parameters in its URL; put them in the JSON object")
-	}
 	if err := strictjson.Decode(r.Body, &request); err != nil {
 		return request, fmt.Errorf("the request is not the expected JSON object: %w", err)
 	}

@@ -69,24 +69,24 @@ func apiRoutes(env *member.Env, maps *agent.Agent, searches *search.Service, ale
 // A new path under /api/ needs the search scope, and is audited. It must keep to the datasets of guard.Access.
 // A search.Call waits for the latest settings within its own deadline. Any other path that goes by them must be vouched here.
 func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches *search.Service, signIns *signin.Service, trail *audit.Log) *http.ServeMux {
-	small := member.LetInWhole(http.MaxBytesHandler(compressed(api), maxFormBytes))
+	small := member.LetInWhole(http.MaxBytesHandler(checked(compressed(api)), maxFormBytes))
 
 	archives := archive.Gateway{Security: env.Security}
 	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control, Dir: env.Dir}, Control: maps}
-	deleting := member.LetInWhole(http.MaxBytesHandler(maps.InTime(&deleter{archives: archives, searches: searches, committer: committer, keys: env.Credentials}), maxFormBytes))
+	deleting := member.LetInWhole(http.MaxBytesHandler(checked(maps.InTime(&deleter{archives: archives, searches: searches, committer: committer, keys: env.Credentials})), maxFormBytes))
 	records := &deletes.Cache{Sources: committer.Sources, Keys: env.Credentials}
 	backups := backup.Gateway{Deletes: committer, Records: records, Maps: maps, Security: env.Security, Now: searches.ArrivalTime}
 
 	scoped := http.NewServeMux()
 	env.StatusRoutes(scoped)
 	signIns.Routes(scoped, trail)
-	scoped.Handle("GET /api/v1/me", vouchedIfPossible(maps, env.Guard.Wrap(guard.Known, signin.Me(settingsOf(maps)))))
+	scoped.Handle("GET /api/v1/me", vouchedIfPossible(maps, env.Guard.Wrap(guard.Known, checked(signin.Me(settingsOf(maps))))))
 	scoped.Handle("POST /api/v1/signout", trail.Wrap(env.Guard.Wrap(guard.Known, signin.SignOut(endSignIn(maps, archives.Record)))))
-	scoped.Handle(backup.Prefix, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetIn(backups.Handler())))))
-	scoped.Handle("/api/v1/admin/", trail.Wrap(vouchedIfPossible(maps, env.Guard.Wrap(creds.Admin, small))))
+	scoped.Handle(backup.Prefix, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetIn(checked(backups.Handler()))))))
+	scoped.Handle("/api/v1/admin/", trail.Wrap(vouchedIfPossible(maps, env.Guard.Wrap(creds.Admin, agent.PatientWithBody(small)))))
 	scoped.Handle("POST "+deletePath, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, deleting))))
-	scoped.Handle("POST /api/v1/admin/ticket", env.Guard.Wrap(creds.Admin, http.HandlerFunc(maps.ServeTicket))) // It reads and changes nothing, so it is not audited.
-	scoped.Handle("POST /api/v1/admin/flush", trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetInWhole(serveFlush(archives, maps.Current))))))
+	scoped.Handle("POST /api/v1/admin/ticket", env.Guard.Wrap(creds.Admin, checked(http.HandlerFunc(maps.ServeTicket)))) // It reads and changes nothing, so it is not audited.
+	scoped.Handle("POST /api/v1/admin/flush", trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetInWhole(checked(serveFlush(archives, maps.Current)))))))
 	searching := env.Guard.Wrap(creds.Search, small)
 	scoped.Handle("/api/", trail.Wrap(searching))
 	scoped.Handle(loki.Prefix, trail.Wrap(searching))

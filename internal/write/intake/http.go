@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/scan"
+	apiparams "github.com/shardlight/shardlight/internal/model/params"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
 )
@@ -161,6 +162,9 @@ func paramsOf(r *http.Request) (p params, err error) {
 	p.named.header = r.Header.Get("X-Scope-OrgID")
 	if r.URL.RawQuery == "" {
 		return p, nil
+	}
+	if err := apiparams.CheckURL(r); err != nil {
+		return p, &refusal{http.StatusServiceUnavailable, err.Error()} // Shippers discard their lines on a 400.
 	}
 	query := r.URL.Query()
 	p.named.parameter = query.Get("dataset")

@@ -10,9 +10,6 @@ import { alertTable, cautions, toSecond } from './table.js';
 /** @import {Alert, Rule} from './table.js' */
 /** @import {Hint} from '../lib/types.js' */
 
-/** A rule reads all its role's datasets, whichever the page has chosen. */
-export const aboutRules = { dataset: '', subquery_range: '' };
-
 /**
  * @param {Rule} rule a new one has no name
  * @param {string[]} roles that it may belong to
@@ -56,7 +53,7 @@ export function ruleEditor(rule, roles, onSaved, reads) {
     fill(outcome, h('p', 'muted', 'Running the rule over the past…'));
     try {
       /** @type {{alerts: Alert[], from: string, warnings?: string[], hints?: Hint[]}} */
-      const { alerts, from, warnings, hints } = await ask('alerts/preview', { ...aboutRules, ...typed(), from: past, timeout: '30s' }, signal);
+      const { alerts, from, warnings, hints } = await ask('alerts/preview', { ...typed(), from: past, timeout: '30s' }, signal);
       const fired = alerts.filter((alert) => alert.fired).length;
       fill(outcome, h('strong', {}, `It would ${fired ? `have fired ${counted(fired, 'time')}` : 'not have fired'} since ${toSecond(from)}.`),
         cautions(warnings, hints), alertTable(alerts));
@@ -73,7 +70,7 @@ export function ruleEditor(rule, roles, onSaved, reads) {
       fill(failure, cautions([`A rule over the last ${over} that runs every ${every} would miss the lines between its runs. Shorten “Run every”, or leave it empty.`]));
       return;
     }
-    ask('alerts', { ...aboutRules, ...typed(), name: exists ? name : name.trim(), replace: exists, version: rule.version }).then(() => {
+    ask('alerts', { ...typed(), name: exists ? name : name.trim(), replace: exists, version: rule.version }).then(() => {
       previews.cancel();
       form.closest('dialog')?.close();
       onSaved();

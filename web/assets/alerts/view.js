@@ -3,7 +3,7 @@
 import { ask, Latest, messageOf, pause } from '../lib/api.js';
 import { fill, h, refill } from '../lib/dom.js';
 import { button, deliberate, dialog } from '../lib/widgets.js';
-import { aboutRules, ruleEditor } from './editor.js';
+import { ruleEditor } from './editor.js';
 import { alertTable, cautions, stateMark } from './table.js';
 
 /** @import {Alert, Rule} from './table.js' */
@@ -65,7 +65,7 @@ export class AlertsView {
   /** @param {Rule} rule */
   #remove({ name, role, version }) {
     const failure = h('div', { role: 'alert' });
-    const remove = () => ask('alerts/remove', { ...aboutRules, name, role, version }).then(() => {
+    const remove = () => ask('alerts/remove', { name, role, version }).then(() => {
       question.close();
       this.watch();
     }, (error) => fill(failure, cautions([messageOf(error)])));

@@ -21,7 +21,7 @@ func (r *rig) givenUp(timeout string, serve func(c *Call, reply *api.Count) erro
 	w := httptest.NewRecorder()
 	r.service.Endpoint("count", func(c *Call) error {
 		return serve(c, &api.Count{Buckets: []api.Bucket{}})
-	}).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/?timeout="+timeout, nil))
+	}).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/api/v1/search?timeout="+timeout, nil))
 	if err := json.Unmarshal(w.Body.Bytes(), &got); err != nil {
 		r.t.Fatalf("%.200q: %v", w.Body, err)
 	}

@@ -3,6 +3,7 @@ package search
 import (
 	"encoding/json"
 	"io"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -44,8 +45,12 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 	refused("count", "step must be", "step", "0s")
 	refused("count", "give a step", "by", "time")
 	refused("count", "by may be 1024 bytes", "by", strings.Repeat("x", 1025))
-	refused("count", "field may be 1024 bytes", "field", strings.Repeat("x", 1025))
-	refused("count", "prefix may be 32768 bytes", "prefix", strings.Repeat("x", 32769))
+	for name, most := range map[string]int{"field": 1024, "prefix": 32768} { // Only package explore has calls that take them.
+		c := Call{Form: url.Values{name: {strings.Repeat("x", most+1)}}}
+		if err := c.checkParameters(); err == nil || !strings.Contains(err.Error(), fmt.Sprint(name, " may be ", most, " bytes")) {
+			t.Errorf("a long %s: %v", name, err)
+		}
+	}
 }
 
 func TestPostedFormAndFarRanges(t *testing.T) {

@@ -29,7 +29,7 @@ func TestALongExportIsNotFlushedAfterEachBuffer(t *testing.T) {
 	onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
 		r.fill(4000, strings.Repeat("a long line ", 500))
 		form := url.Values{"from": {rfc(at(0))}, "to": {rfc(at(1e9))}, "timeout": {"1h"}}
-		request := httptest.NewRequest(http.MethodGet, "/?"+form.Encode(), nil)
+		request := httptest.NewRequest(http.MethodGet, "/api/v1/search?"+form.Encode(), nil)
 		request.Header.Set("Accept-Encoding", httpcoding.Zstd)
 		reply := &flushCounter{ResponseRecorder: httptest.NewRecorder()}
 		httpcoding.Compress(r.service.Endpoint("search", search), 1).ServeHTTP(reply, request)

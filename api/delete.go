@@ -7,9 +7,10 @@ import (
 
 // DeleteRequest is the body of POST /api/v1/admin/delete.
 type DeleteRequest struct {
-	// Query, From, To and Timeout are as q, from, to and timeout are for a search. Query and From are required.
+	// Query, From, To and Timeout are as q, from, to and timeout are for a search. Query is required.
+	// With neither From nor To, the delete covers every timestamp. To alone is refused, as is either as an empty member of the JSON.
 	Query   string `json:"query"`
-	From    string `json:"from"`
+	From    string `json:"from,omitempty"`
 	To      string `json:"to,omitempty"`
 	Timeout string `json:"timeout,omitempty"`
 	// Dataset, as for a search, confines the delete to some datasets. The default is all.
@@ -27,6 +28,8 @@ type DeleteReply struct {
 	Lines int64     `json:"lines"`
 	From  time.Time `json:"from"`
 	To    time.Time `json:"to"`
+	// Outside is how many more lines match at other times, and so stay. It is nil if the request had no range, or they could not all be counted.
+	Outside *int64 `json:"outside,omitempty"`
 	// Datasets are those that were searched.
 	Datasets []string `json:"datasets,omitempty"`
 	// Deleted means that the request was confirmed, and that no answer has those lines any more.

@@ -998,11 +998,11 @@ components:
         after: {type: string, description: One line of YAML; absent for a setting that is removed.}
     DeleteRequest:
       type: object
-      required: [query, from]
+      required: [query]
       properties:
         query: {type: string, description: "As q is for a search, but it also matches field names. The cluster keeps it, encrypted, and the audit does not."}
-        from: {type: string, description: As for a search.}
-        to: {type: string, default: now, description: As for a search.}
+        from: {type: string, minLength: 1, description: "As for a search. With neither from nor to, the delete covers every timestamp."}
+        to: {type: string, minLength: 1, description: "As for a search. It needs from, and is then now by default."}
         timeout: {type: string, default: 30s, description: "The deadline for counting the lines, and again for listing them."}
         dataset: {type: string, description: "Confines the delete to some datasets, with commas between. The default is all."}
         confirm: {type: boolean, description: Delete the lines. Without it they are only counted.}
@@ -1014,6 +1014,7 @@ components:
         lines: {type: integer, format: int64, description: How many lines match.}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
+        outside: {type: integer, format: int64, description: "How many more lines match at other times, and so stay. Absent if the request had no range, or if a hint says that they could not be counted."}
         datasets: {type: array, items: {type: string}, description: Those that were searched.}
         deleted: {type: boolean, description: The request was confirmed.}
         sample: {type: array, items: {$ref: "#/components/schemas/Line"}, description: "The newest few lines, unless they were deleted."}

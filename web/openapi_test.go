@@ -190,7 +190,7 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.check(bad, http.MethodPost, "/api/v1/admin/apply", "application/json", `{"settings":"dataset: {}"}`)
 
 	c.check(ok, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*","from":"1h"}`)
-	c.check(bad, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*"}`)
+	c.check(bad, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*","to":"now"}`)
 
 	const form = "application/x-www-form-urlencoded"
 	c.check(ok, http.MethodPost, "/api/v1/alerts", form, "name=Any&query=one")

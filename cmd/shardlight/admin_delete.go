@@ -31,31 +31,39 @@ func newDeleteCommand() *cobra.Command {
 		Short: "Delete the lines that match a query, for good",
 		Long: "Without --yes, this counts the lines that match, and shows the newest few. With it, no answer and no new backup has\n" +
 			"them once the command returns. They leave the disks in the background, and `shardlight status` says when they have.\n" +
+			"Without --from, it covers every timestamp. With a range, it says how many matching lines lie outside it.\n" +
 			"Lines that arrive later are untouched. One delete takes up to a million lines.\n" +
 			"The cluster keeps the query, encrypted, so that no backup or returning disk brings back a line that matches.",
-		Example: `  shardlight admin delete '"hunter2"' --from 7d --to now
+		Example: `  shardlight admin delete '"hunter2"'
   shardlight admin delete customer:=4711 --from 2027-01-01 --to 2027-01-06 --yes`,
 	}
 	cmd.RunE = shared.run(func(ctx context.Context, a *asker) error {
-		if a.query == "" || request.From == "" {
-			return errors.New("give a query, and the start of the range with --from; a delete has no default for either")
+		given := cmd.Flags().Changed
+		switch {
+		case a.query == "":
+			return errors.New("give a query; a delete has no default one, and * is every line")
+		case given("from") && request.From == "", given("to") && request.To == "": // An unset variable must not widen a delete.
+			return errors.New("--from and --to may not be empty; leave both out to cover every timestamp")
+		case given("to") && !given("from"):
+			return errors.New("--to needs --from; leave both out to cover every timestamp")
 		}
 		request.Query, request.Dataset = a.query, shared.dataset
 		if timeout != 0 {
 			request.Timeout = timeout.String()
 		}
-		ctx, cancel := context.WithTimeout(ctx, 3*timeout+commitTime)
+		ctx, cancel := context.WithTimeout(ctx, 6*timeout+commitTime)
 		defer cancel()
 		var reply api.DeleteReply
 		if err := a.client.Call(ctx, http.MethodPost, "/api/v1/admin/delete", request, &reply); err != nil {
 			return err
 		}
-		return a.showDelete(cmd.OutOrStdout(), &reply, request.ForgetQuery)
+		return a.showDelete(cmd.OutOrStdout(), &reply, request)
 	})
 	shared.register(cmd)
 	registerRange(cmd, &request.From, &request.To)
 	flags := cmd.Flags()
-	flags.Lookup("from").Usage = "start at this `TIME`, such as 07:40, '2027-01-06 07:40', or 2h before now (required)"
+	flags.Lookup("from").Usage = "start at this `TIME`, such as 07:40, '2027-01-06 07:40', or 2h before now (default: every timestamp)"
+	flags.Lookup("to").Usage = "with --from, stop before this `TIME` (default now)"
 	flags.Lookup("output").Usage = "write text, or json (the API's reply)"
 	flags.BoolVar(&request.Confirm, "yes", false, "go ahead; without it, only count the lines and show a few")
 	flags.BoolVar(&request.ForgetQuery, "forget-query", false, "keep no copy of the query; the delete then misses lines that are only in a backup or on a disk that is away")
@@ -69,17 +77,36 @@ func newDeleteCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply, forgetsQuery bool) error {
+func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply, request api.DeleteRequest) error {
 	defer a.notices.Hints(reply.Hints)
-	defer a.notices.CheckClock(a.clock, reply.From, reply.To)
+	span := "at any time"
+	if request.From != "" {
+		defer a.notices.CheckClock(a.clock, reply.From, reply.To)
+		span = fmt.Sprintf("from %s to %s", reply.From.In(a.printer.Zone).Format(time.RFC3339), reply.To.In(a.printer.Zone).Format(time.RFC3339))
+	}
 	if a.printer.Format == term.JSON {
 		return errors.Join(a.printer.Value(reply), a.printer.Flush())
 	}
+	if err := a.showDeleted(out, reply, span, request.ForgetQuery); err != nil || reply.Outside == nil {
+		return err
+	}
+	outside := fmt.Sprintf("%d matching lines lie outside that range, and stay. To cover every timestamp, leave out --from and --to.", *reply.Outside)
+	switch *reply.Outside {
+	case 0:
+		outside = "0 matching lines lie outside that range."
+	case 1:
+		outside = strings.Replace(outside, "lines lie outside that range, and stay", "line lies outside that range, and stays", 1)
+	}
+	_, err := fmt.Fprintln(out, outside)
+	return err
+}
+
+// showDeleted says what became of the lines in a span of time.
+func (a *asker) showDeleted(out io.Writer, reply *api.DeleteReply, span string, forgetsQuery bool) error {
 	lines, match := fmt.Sprintf("%d lines", reply.Lines), "match"
 	if reply.Lines == 1 {
 		lines, match = "1 line", "matches"
 	}
-	span := fmt.Sprintf("from %s to %s", reply.From.In(a.printer.Zone).Format(time.RFC3339), reply.To.In(a.printer.Zone).Format(time.RFC3339))
 	if len(reply.Datasets) > 0 && !slices.Equal(reply.Datasets, []string{line.DefaultDataset}) {
 		span += ", in " + term.Safe(strings.Join(reply.Datasets, ", "))
 	}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"time"
 
@@ -76,6 +77,9 @@ func (s *Selection) run(pass func(c *Call) error) error {
 
 // settle decides the range, the filter, and the plan to search by.
 func (s *Selection) settle(c *Call) (err error) {
+	if s.request.From == "" && s.request.To == "" {
+		c.From, c.To, c.ranged = math.MinInt64, math.MaxInt64, true
+	}
 	if err := c.Range(); err != nil {
 		return err
 	}
@@ -101,16 +105,34 @@ func (s *Selection) Count() (lines int64, err error) {
 	if err := s.run(s.settle); err != nil {
 		return 0, err
 	}
+	return s.count(s.From, s.To, true)
+}
+
+// CountOutside counts the lines that match before the range, and after it.
+func (s *Selection) CountOutside() (int64, error) {
+	before, err := s.count(math.MinInt64, s.From, false)
+	if err != nil {
+		return 0, err
+	}
+	after, err := s.count(s.To, math.MaxInt64, false)
+	return before + after, err
+}
+
+func (s *Selection) count(from, to int64, withHints bool) (lines int64, err error) {
 	err = s.run(func(c *Call) error {
-		counted, err := c.Count(msg.Count{Plan: s.searched, From: c.From, To: c.To}, 1)
+		c.From, c.To = from, to
+		defer func() { c.From, c.To = s.From, s.To }() // The audit names the delete's own range.
+		counted, err := c.Count(msg.Count{Plan: s.searched, From: from, To: to}, 1)
 		if err != nil {
 			return err
 		}
-		lines, c.wantsAdvice, c.matched = counted.Total, true, counted.Total
-		summary := c.Fanout.Summary(c.From, counted.Missing)
+		lines, c.wantsAdvice, c.matched = counted.Total, withHints, counted.Total
+		summary := c.Fanout.Summary(from, counted.Missing)
 		c.release(&summary)
 		c.complete(&summary)
-		s.Hints = append(s.Hints, summary.Hints...)
+		if withHints {
+			s.Hints = append(s.Hints, summary.Hints...)
+		}
 		return requireComplete(&summary)
 	})
 	return lines, err

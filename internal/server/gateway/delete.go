@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -29,8 +31,8 @@ import (
 const deletePath = "/api/v1/admin/delete"
 
 var (
-	errTooManyLines   = fmt.Errorf("one delete takes at most %d lines; narrow the query, or divide the range", deletion.MaxLines)
-	errTooManyBatches = fmt.Errorf("one delete takes lines from at most %d batches; narrow the query, or divide the range", deletion.MaxBatches)
+	errTooManyLines   = fmt.Errorf("one delete takes at most %d lines; narrow the query, or delete one range of time after another", deletion.MaxLines)
+	errTooManyBatches = fmt.Errorf("one delete takes lines from at most %d batches; narrow the query, or delete one range of time after another", deletion.MaxBatches)
 )
 
 // deleter serves deletePath. It finds the lines with a search, and commits their IDs and the query.
@@ -115,6 +117,9 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 			return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: the dataset %s has had a retention, so a delete there must keep its query", name)}
 		}
 	}
+	if request.From != "" {
+		countOutside(selection, reply)
+	}
 	if !request.Confirm {
 		if lines > deletion.MaxLines {
 			reply.Obstacle = errTooManyLines.Error()
@@ -153,6 +158,16 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 		return nil, failure{http.StatusServiceUnavailable, fmt.Errorf("the lines are deleted, but the archive has yet to be told, and keeps them until it has been (%w)", err)}
 	}
 	return reply, nil
+}
+
+// countOutside says what a range spares. A delete goes ahead without that count, which may need far more time, or an archive that is away.
+func countOutside(selection *search.Selection, reply *api.DeleteReply) {
+	outside, err := selection.CountOutside()
+	if err != nil {
+		reply.Hints = append(reply.Hints, api.Hint{Message: fmt.Sprintf("More lines may match outside the range, and stay. They could not be counted (%v).", err)})
+		return
+	}
+	reply.Outside = &outside
 }
 
 // tellArchive returns once a cluster that recovers from the archive, if there is one, would have the delete.
@@ -197,7 +212,8 @@ func unseenLines(m *shardmap.Map) error {
 }
 
 func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
-	if err := strictjson.Decode(r.Body, &request); err != nil {
+	var body bytes.Buffer
+	if err := strictjson.Decode(io.TeeReader(r.Body, &body), &request); err != nil {
 		return request, fmt.Errorf("the request is not the expected JSON object: %w", err)
 	}
 	if strings.TrimSpace(request.Query) == "" {
@@ -206,8 +222,13 @@ func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
 	if request.Dataset != "" && strings.Trim(request.Dataset, ", ") == "" {
 		return request, errors.New("dataset has no name in it; leave it out to delete from every dataset")
 	}
-	if request.From == "" {
-		return request, errors.New("a delete needs a from, since a default range could miss some of the lines")
+	var given struct{ From, To json.RawMessage }
+	_ = json.Unmarshal(body.Bytes(), &given) // It has just been decoded.
+	switch {
+	case given.From != nil && request.From == "", given.To != nil && request.To == "": // An unset variable must not widen a delete.
+		return request, errors.New("from and to may not be empty; leave both out to cover every timestamp")
+	case request.From == "" && request.To != "":
+		return request, errors.New("to needs a from; leave both out to cover every timestamp")
 	}
 	return request, nil
 }

@@ -1,0 +1,50 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+func TestADeleteCoversEveryTimestampOrSaysWhatItSpares(t *testing.T) {
+	t.Parallel()
+	s, now := startSecured(t), time.Now()
+	for i, at := range []time.Time{now.Add(-time.Minute), now.Add(time.Hour), now.AddDate(-3, 0, 0), now.AddDate(100, 0, 0)} {
+		body := fmt.Sprintf(`{"time":%q,"message":"sesame"}`+"\n"+`{"time":%[1]q,"message":"other"}`, client.Time(at))
+		s.save(client.IngestRequest{Body: []byte(body), Key: fmt.Sprint(i)})
+	}
+	remove := func(flags ...string) []string { return append([]string{"admin", "delete", "sesame"}, flags...) }
+	for _, flags := range [][]string{{"--from", ""}, {"--from", " "}, {"--to", "now"}, {"--from", "1d", "--to", ""}} {
+		if r := s.run(remove(append(flags, "--yes")...)...); r.Code == 0 || !strings.Contains(r.Stderr, "every timestamp") {
+			t.Errorf("%q: %+v", flags, r)
+		}
+	}
+	s.expect("4 lines match, at any time", remove()...)
+	s.expect("3 matching lines lie outside", remove("--from", "1d")...)
+	s.expect("3 matching lines lie outside", remove("--from", "1d", "--to", "now", "--yes")...)
+	s.expect("Deleted 3 lines, at any time", remove("--yes")...)
+	everyTime := []string{"--from", "1700-01-01", "--to", "2250-01-01"}
+	s.expect("0\n", append([]string{"count", "sesame"}, everyTime...)...)
+	s.expect("4\n", append([]string{"count", "other"}, everyTime...)...)
+	if r := s.run(remove()...); strings.Contains(r.Stderr, "clock") {
+		t.Errorf("a delete with no range warns: %s", r.Stderr)
+	}
+}
+
+func TestADeleteWithHalfARangeIsRefused(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{}).Client()
+	for _, members := range []string{`"from":""`, `"from":null`, `"From":""`, `"to":"now"`, `"to":""`, `"from":"1h","to":""`} {
+		err := c.Call(t.Context(), http.MethodPost, "/api/v1/admin/delete", json.RawMessage(`{"query":"*",`+members+`}`), new(api.DeleteReply))
+		if err == nil || !strings.Contains(err.Error(), "every timestamp") {
+			t.Errorf("%s: %v", members, err)
+		}
+	}
+}

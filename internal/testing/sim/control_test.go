@@ -109,6 +109,7 @@ func (c *control) edit(f func(*shardmap.Map)) {
 	f(m)
 	m.Version++
 	c.layout = m
+	c.w.reviewLeases()
 	c.members = slices.DeleteFunc(c.members, func(e *end) bool { return e.closed })
 	for _, e := range c.members {
 		c.push(e)

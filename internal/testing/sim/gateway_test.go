@@ -51,6 +51,8 @@ type gatewayRun struct {
 	mux        *http.ServeMux
 	subscriber func(*shardmap.Map)
 	searching  int
+
+	intake *realIntake // nil unless the history has receipts
 }
 
 func (w *world) startGateway(g *gateway) {
@@ -82,8 +84,13 @@ func (w *world) startGateway(g *gateway) {
 	service.Routes(r.mux)
 	explore.Routes(r.mux, service)
 	ctx, cancel := context.WithCancel(context.Background())
+	stopIntake := func() {}
+	if w.plan.receipts {
+		stopIntake = r.startIntake()
+	}
 	r.ctx, r.close = ctx, func() {
 		cancel()
+		stopIntake()
 		service.Close()
 		synctest.Wait()
 	}
@@ -105,6 +112,10 @@ func (r *gatewayRun) follow(m *shardmap.Map) {
 		r.layout, r.gateway.savedMap = m, m
 		r.router.SetMap(m)
 		r.subscriber(m)
+		if r.intake != nil {
+			r.w.reviewLeases()
+			r.intake.follow(m)
+		}
 	}
 }
 

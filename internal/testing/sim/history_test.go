@@ -31,8 +31,14 @@ func (w *world) liveAndRecover() {
 	if w.plan.weather == fair {
 		w.servingSince = w.now
 	}
-	w.keepSending()
-	w.keepSearching()
+	if w.plan.receipts {
+		w.keepRetrying()
+		w.keepAskingForRetried()
+		w.after(w.upTo(2*time.Second), w.keepChanging)
+	} else {
+		w.keepSending()
+		w.keepSearching()
+	}
 	w.keepOperating()
 	if w.plan.deletes {
 		w.after(w.upTo(2*time.Second), w.keepDeleting)
@@ -97,6 +103,9 @@ func (w *world) recover() {
 	w.startAll()
 	w.awaitHealthy("the last fault")
 	w.checkRecovery()
+	if w.plan.receipts {
+		w.checkRetries()
+	}
 	w.checkErased()
 }
 

@@ -35,6 +35,8 @@ func (w *world) judge(a *answer) (next string) {
 		w.took(burstRefused)
 	case a.code != http.StatusOK:
 		w.failf("%v got %d: %s", a, a.code, &a.body)
+	case a.judge != nil:
+		a.judge(a)
 	case a.path == "count":
 		w.judgeCount(a)
 	case a.path == "overview":

@@ -49,7 +49,8 @@ func spread(binary string, from, count uint64, f func(outcome), more func(seed u
 			next, end := from+i, from+count
 			cmd := exec.CommandContext(ctx, binary, "-test.run=^TestShare$",
 				fmt.Sprint("-first=", next), fmt.Sprint("-seeds=", count-i), fmt.Sprint("-stride=", *processes), fmt.Sprint("-retention=", *alwaysExpire), fmt.Sprint("-datasets=", *alwaysDatasets),
-				fmt.Sprint("-rollbacks=", *alwaysRollBack), fmt.Sprint("-grow=", *alwaysGrow), fmt.Sprint("-delete=", *alwaysDelete))
+				fmt.Sprint("-rollbacks=", *alwaysRollBack), fmt.Sprint("-grow=", *alwaysGrow), fmt.Sprint("-delete=", *alwaysDelete),
+				fmt.Sprint("-unkeyed=", *alwaysShip), fmt.Sprint("-receipts=", *alwaysReceipts))
 			out, err := cmd.StdoutPipe()
 			if err = errors.Join(err, cmd.Start()); err != nil {
 				panic(err)
@@ -106,6 +107,9 @@ func TestLongRun(t *testing.T) {
 	required := slices.Clone(rarePaths)
 	if *alwaysDelete { // A history with deletes has no sender without keys.
 		required = slices.DeleteFunc(required, func(path string) bool { return path == replyDropped || path == gatewayKilled })
+	}
+	if *alwaysReceipts { // Many paths need the other senders.
+		required = slices.Clone(receiptPaths)
 	}
 	for _, f := range faults {
 		required = append(required, "fault: "+f.name)

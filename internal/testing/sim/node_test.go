@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 	"github.com/shardlight/shardlight/internal/storage/store"
+	"github.com/shardlight/shardlight/internal/write/survey"
 )
 
 // node is a storage machine.
@@ -41,6 +42,7 @@ type nodeRun struct {
 	server   *serve.Server
 	relay    *relay.Relay
 	agent    agent
+	surveys  *survey.Shelf
 	layout   *shardmap.Map
 	replicas host.Set[*driver]
 	// drivers is by shard. Unlike replicas, it has those that are opening or closing.
@@ -63,7 +65,7 @@ func (w *world) startNode(n *node) {
 	if n.running() || n.destroyed {
 		return
 	}
-	r := &nodeRun{process: n.launch(w), node: n, drivers: make([]*driver, maxShards), peers: map[peerLane]*link{}}
+	r := &nodeRun{process: n.launch(w), node: n, drivers: make([]*driver, maxShards), peers: map[peerLane]*link{}, surveys: survey.Open("")}
 	n.run, r.accept = r, r.acceptConnection
 	n.files.SetHook(r.beforeDiskOp)
 	r.stores = store.NewShared(store.SharedConfig{
@@ -183,11 +185,16 @@ func (r *nodeRun) acceptConnection(lane wire.Lane, e *end) {
 		}
 	case wire.Ingest:
 		e.onMessage = func(id uint64, m msg.Message) {
-			if witness, ok := m.(*msg.ShowMarks); ok {
-				r.replicas.ShowMarks(witness)
-				return
+			switch m := m.(type) {
+			case *msg.ShowMarks:
+				r.replicas.ShowMarks(m)
+			case *msg.MapUpdate:
+				r.takeMap(m)
+			case *msg.AskHeld:
+				r.after(r.w.upTo(r.w.plan.hop), func() { e.send(id, r.held(m)) })
+			default:
+				r.write(m.(*msg.Write), func(m msg.Message) { e.send(id, m) })
 			}
-			r.write(m.(*msg.Write), func(m msg.Message) { e.send(id, m) })
 		}
 	default:
 		e.onMessage = func(id uint64, m msg.Message) {

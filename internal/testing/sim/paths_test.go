@@ -111,7 +111,14 @@ func (w *world) observe(from, to *end, id uint64, m msg.Message) {
 		key := flightID{to.owner, id}
 		w.tookIf(len(w.confirms[key]) == 1 && !slices.Equal(w.confirms[key][0].Known, m.Known), "a confirmation is outdated")
 		w.confirms[key] = append(w.confirms[key], m)
+	case *msg.Write:
+		if w.plan.receipts {
+			w.auditWrite(m)
+		}
+	case *msg.Held:
+		w.tookIf(m.Payload != "", receiptRecalled)
 	case *msg.Refuse:
+		w.tookIf(m.Reason == msg.ReasonRules, rulesRefusal)
 		w.took("a write is refused: " + m.Reason.String())
 	case *msg.PeerRefusal:
 		w.took("a peer is refused: " + m.Reason.String())
@@ -186,7 +193,11 @@ func (w *watcher) noteStep(before, after shardmap.Shard) {
 func describe(m msg.Message) string {
 	switch m := m.(type) {
 	case *msg.Write:
-		return fmt.Sprintf("{Shard:%d Batch:%x Diverted:%t}", m.Shard, m.Batch.ID[:4], m.Batch.Diverted)
+		return fmt.Sprintf("{Shard:%d Batch:%x Dataset:%d Diverted:%t}", m.Shard, m.Batch.ID, m.Batch.Dataset, m.Batch.Diverted)
+	case *msg.AskHeld:
+		return fmt.Sprintf("{Shard:%d Refs:%x Rules:%v SurveyFrom:%d Exchange:%t}", m.Shard, m.Refs, m.Rules, m.SurveyFrom, m.Exchange)
+	case *msg.Held:
+		return fmt.Sprintf("{Any:%t ID:%x Arrival:%d Proven:%t Rules:%v Settled:%v}", m.Any, m.ID, m.Arrival, m.Proven, m.Rules, m.Settled)
 	case *msg.Listing:
 		short := *m
 		short.Refs = nil

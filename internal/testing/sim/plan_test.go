@@ -37,6 +37,9 @@ type plan struct {
 	grows                   bool // the operator adds shards
 	deletes                 bool // the operator deletes lines
 	ships                   bool // a sender with no keys retries
+	receipts                bool // senders retry through the real intake, across changes of the settings
+	overlaps                bool // those senders do not wait for a try to end
+	deletesRetried          bool // the operator deletes their lines
 	policy                  placement.Policy
 	retention               time.Duration // 0 is off
 	sealLines               int64

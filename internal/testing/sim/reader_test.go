@@ -23,6 +23,8 @@ type question struct {
 	path    string
 	form    url.Values
 	matches func(*sent) bool
+	// judge, if set, takes the place of the one that the path has.
+	judge   func(*answer)
 	timeout time.Duration
 	// readTime is how long each write to the client takes.
 	readTime time.Duration
@@ -86,9 +88,13 @@ func timeParameter(unixNano int64) string {
 
 // everything asks for every line that has been sent.
 func (w *world) everything(path string) *question {
+	all := "*"
+	if w.plan.receipts { // The retried lines have a judge of their own.
+		all = "request:*"
+	}
 	return &question{
 		path: path, timeout: patientSearch, matches: func(*sent) bool { return true }, delivered: map[*sent]bool{},
-		form: url.Values{"q": {"*"}, "from": {timeParameter(epoch.Add(-time.Hour).UnixNano())}, "to": {timeParameter(epoch.Add(time.Hour).UnixNano())}},
+		form: url.Values{"q": {all}, "from": {timeParameter(epoch.Add(-time.Hour).UnixNano())}, "to": {timeParameter(epoch.Add(time.Hour).UnixNano())}},
 	}
 }
 

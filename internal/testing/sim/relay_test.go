@@ -26,9 +26,14 @@ type searchLane struct{ *process }
 
 // Watch implements wire.Fake.
 func (p searchLane) Watch(l *wire.Link) {
+	p.dialFake(l, wire.Search, func(e *end) wire.FakeConn { return l.ConnectFake(e.sendFromAnyGoroutine) })
+}
+
+// dialFake keeps a link of the real code connected. connect opens each of its connections.
+func (p *process) dialFake(l *wire.Link, lane wire.Lane, connect func(*end) wire.FakeConn) {
 	n := p.w.nodes[slices.IndexFunc(p.w.nodes, func(n *node) bool { return n.name == l.Target().Address })]
-	p.dial(&n.site, wire.Search, func(e *end) {
-		conn := l.ConnectFake(e.sendFromAnyGoroutine)
+	p.dial(&n.site, lane, func(e *end) {
+		conn := connect(e)
 		e.onMessage = func(id uint64, m msg.Message) {
 			conn.Deliver(id, m)
 			synctest.Wait()

@@ -23,6 +23,7 @@ type world struct {
 	losses
 	keeping
 	deleting
+	retrying
 	relapsed *relapse
 	rand     *rand.Rand
 	plan     plan
@@ -70,9 +71,15 @@ func newWorld(seed uint64, adjust func(*plan)) *world {
 	if w.plan.datasets && w.plan.retention == 0 {
 		w.plan.retention = w.between(2*time.Second, 6*time.Second)
 	}
+	if adjust == nil && !w.plan.datasets && hasReceipts(seed) && (*alwaysReceipts || !w.plan.deletes) {
+		w.planReceipts()
+	}
 	w.tracef("plan %+v, faults %v", w.plan, w.plan.faults)
 	layout := &shardmap.Map{Cluster: ourCluster, Version: 1}
 	w.firstSettings(layout)
+	if w.plan.receipts {
+		w.beginReceipts(layout)
+	}
 	w.control = &control{site: site{name: "control"}, layout: layout}
 	for i := 1; i <= w.plan.nodes; i++ {
 		n := &node{site: site{name: fmt.Sprint("n", i), index: i}, id: shardmap.NodeID(i)}

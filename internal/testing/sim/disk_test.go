@@ -106,6 +106,7 @@ func (w *world) mayHurt(n *node) bool {
 
 func (w *world) noteHurt(n *node, how string) {
 	w.took(how)
+	w.strandReceipts(func(_ *seenReceipt, holder shardmap.NodeID) bool { return holder == n.id })
 	w.tracef("%s: %s", n.name, how)
 	w.beyondLimits = w.beyondLimits || slices.ContainsFunc(w.nodes, func(o *node) bool { return o != n && o.hurt })
 	w.twoLacked = w.twoLacked || slices.ContainsFunc(w.nodes, func(o *node) bool { return o != n && o.lacking })

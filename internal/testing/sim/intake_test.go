@@ -100,7 +100,7 @@ func (p ingestLane) Watch(l *wire.Link) {
 	p.dialFake(l, wire.Ingest, func(e *end) wire.FakeConn {
 		conn := l.ConnectFake(func(id uint64, m msg.Message) {
 			kind, data, tie := m.Kind(), pb.Append(nil, m), 0
-			if _, ok := m.(*msg.AskHeld); ok { // Each question has a goroutine of its own.
+			if _, ok := m.(*msg.ShowMarks); !ok { // Each try and each question has a goroutine of its own.
 				tie = 1 + int(xxh3.Hash(data)>>2)
 			}
 			p.w.postTied(e.id, tie, func() { e.sendBytes(id, kind, data) })
@@ -118,6 +118,12 @@ func (p ingestLane) Watch(l *wire.Link) {
 		ping()
 		return conn
 	})
+}
+
+// separateTimers moves the bubble's clock on. The timers that two events start are then never due together, and so fire in a fixed order.
+func separateTimers() {
+	time.Sleep(time.Nanosecond)
+	synctest.Wait()
 }
 
 // held follows package node.

@@ -113,7 +113,7 @@ func (w *world) observe(from, to *end, id uint64, m msg.Message) {
 		w.confirms[key] = append(w.confirms[key], m)
 	case *msg.Write:
 		if w.plan.receipts {
-			w.auditWrite(m)
+			w.auditWrite(w.nodes[to.owner.site.index-1], m)
 		}
 	case *msg.Held:
 		w.tookIf(m.Payload != "", receiptRecalled)
@@ -204,6 +204,8 @@ func describe(m msg.Message) string {
 		return fmt.Sprintf("%+v, %d batches", short, len(m.Refs))
 	case *msg.Fetch:
 		return fmt.Sprintf("%+v, %d batches", m.Route, len(m.Refs))
+	case *msg.Bodies:
+		return fmt.Sprintf("%+v, %d of %d batches", m.Route, len(m.Batches), m.Taken)
 	case *msg.Part:
 		return fmt.Sprintf("%+v", m.Route)
 	case *msg.Scan:

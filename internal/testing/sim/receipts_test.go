@@ -1,10 +1,9 @@
 package sim
 
 import (
-	cryptorand "crypto/rand"
 	"flag"
-	"math/rand/v2"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/testing/race"
@@ -34,12 +33,13 @@ const (
 	receiptOnNewShard  = "a receipt is saved on a new shard"
 	receiptRecalled    = "a replica shows a receipt or a stored batch"
 	rulesRefusal       = "a write by old rules is refused"
+	receiptStranded    = "a node leaves with a receipt that was not saved"
 	mapHanded          = "a gateway hands a node the rules"
 )
 
 var receiptPaths = []string{
 	triesOverlap, retryRefused, retryKeepsDataset, retryAfterRemoval, retryAfterDelete, preciseAfterDelete,
-	droppedLinesMadeUp, receiptDiverted, receiptOnNewShard, receiptRecalled, rulesRefusal, mapHanded,
+	droppedLinesMadeUp, receiptDiverted, receiptOnNewShard, receiptRecalled, rulesRefusal, mapHanded, receiptStranded,
 }
 
 func init() { rarePaths = append(rarePaths, receiptPaths...) }
@@ -63,11 +63,9 @@ func (w *world) planReceipts() {
 	p.writeGap = p.length / 40
 }
 
-// beginReceipts gives the first map its policy. The secret in the lines' IDs must follow from the seed.
+// beginReceipts gives the first map its policy. A secret and the deletes' IDs go into the lines' IDs, so they must follow from the seed.
 func (w *world) beginReceipts(m *shardmap.Map) {
-	system := cryptorand.Reader
-	cryptorand.Reader = rand.NewChaCha8([32]byte{byte(w.rand.Uint32()), byte(w.rand.Uint32())})
-	w.cleanups = append(w.cleanups, func() { cryptorand.Reader = system })
+	cryptotest.SetGlobalRandom(bubble, w.rand.Uint64())
 	w.retriedLines, m.ClusterVersion = map[string]*retriedLine{}, shardmap.SupportedClusterVersion
 	w.apply(m, firstPolicy(), epoch.UnixNano())
 }

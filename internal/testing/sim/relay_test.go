@@ -37,6 +37,9 @@ func (p *process) dialFake(l *wire.Link, lane wire.Lane, connect func(*end) wire
 		e.onMessage = func(id uint64, m msg.Message) {
 			conn.Deliver(id, m)
 			synctest.Wait()
+			if lane == wire.Ingest {
+				separateTimers()
+			}
 		}
 		e.onClose = func() {
 			conn.Break()

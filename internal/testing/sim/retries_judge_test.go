@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +35,8 @@ type lineCopy struct {
 	dataset line.Dataset
 }
 
+func (c lineCopy) String() string { return fmt.Sprint(c.id.String(), " in dataset ", c.dataset) }
+
 func (w *world) retriedLineOf(message string) *retriedLine {
 	name, _, _ := strings.Cut(message, " ")
 	return w.retriedLines[name]
@@ -46,9 +49,9 @@ func (w *world) anyPolicy(q *retried, meets func(policy) bool) bool {
 
 // auditWrite sees each batch that reaches a node. A line that only ever has one ID cannot repeat, come back
 // from a delete, or outlive its dataset. So this finds at once what a search would find only with luck.
-func (w *world) auditWrite(m *msg.Write) {
+func (w *world) auditWrite(to *node, m *msg.Write) {
 	if m.Batch.Dataset == line.Receipts {
-		w.noteReceipt(m)
+		w.noteReceipt(to, m)
 		return
 	}
 	records, _ := segment.DecodeBatch(m.Batch.Payload) // It has just been encoded.
@@ -67,24 +70,13 @@ func (w *world) auditWrite(m *msg.Write) {
 			w.failf("receipts: %s is written to a dataset that no try chose", l.name)
 		case len(l.copies) == 0:
 			l.first = seen
+			q.noteLinesBy(m.Unless.Rules)
 			w.tookIf(slices.ContainsFunc(q.tries, func(t *try) bool { return t.saved }), droppedLinesMadeUp)
 		case !w.mayRepeat(q):
 			w.failf("receipts: %s is written as %v, and earlier as %v", l.name, seen, l.first)
 		}
 		l.copies = append(l.copies, seen)
 	}
-}
-
-func (w *world) noteReceipt(m *msg.Write) {
-	w.tookIf(m.Batch.Diverted, receiptDiverted)
-	w.tookIf(int(m.Shard) >= w.plan.shards, receiptOnNewShard)
-}
-
-// mayRepeat reports whether the manual allows a request's lines to be stored twice.
-func (w *world) mayRepeat(q *retried) bool {
-	crossesDelete := slices.ContainsFunc(q.tries, func(t *try) bool { return t.deletes < len(w.deletes) })
-	w.tookIf(!q.keyed && crossesDelete, preciseAfterDelete)
-	return !q.keyed && crossesDelete
 }
 
 // mayBeAbsent reports whether an acknowledged line can have gone with a delete or with its dataset.
@@ -146,7 +138,7 @@ func (w *world) judgeRetried(a *answer, known policy, isLatest bool) {
 	for _, q := range w.retried {
 		for _, l := range q.lines {
 			if l.owedSince < a.began && !shown[l] && !w.mayBeAbsent(l) {
-				w.failf("promise 1: %v is complete, and lacks %s, which was acknowledged and written as %v", a, l.name, l.copies)
+				w.failf("promise 1: %v is complete, and lacks the %s line %s, which was acknowledged and written as %v", a, l.colour, l.name, l.copies)
 			}
 		}
 	}

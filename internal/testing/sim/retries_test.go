@@ -20,8 +20,9 @@ import (
 
 // retrying is the senders that go through the real intake, and the operator who changes the settings between their tries.
 type retrying struct {
-	policies []policy
-	retried  []*retried
+	policies   []policy
+	retried    []*retried
+	triesBegun int
 	// retriedLines are by the start of their messages.
 	retriedLines map[string]*retriedLine
 	// retriedDeletes has the query of each of the world's deletes.
@@ -43,6 +44,8 @@ type retried struct {
 	body  []byte
 	lines []*retriedLine
 	tries []*try
+	// receipts has one for each plan that has reached a node.
+	receipts []*seenReceipt
 }
 
 // try is one sending of a request.
@@ -139,7 +142,8 @@ func (w *world) try(q *retried, g *gateway) {
 		t.deletes = len(r.layout.Deletions)
 	}
 	w.tracef("%s: try %d of retried request %s, keyed %t, %+v, by policy %d", g.name, len(q.tries), q.name, q.keyed, q.naming, t.firstPolicy)
-	reply, order := httptest.NewRecorder(), len(w.retried)<<16+len(q.tries)
+	w.triesBegun++
+	reply, order := httptest.NewRecorder(), w.triesBegun
 	go func() {
 		r.intake.service.ServeHTTP(reply, q.httpRequest(r.ctx))
 		w.postTied(g.index, order, func() {

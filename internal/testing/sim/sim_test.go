@@ -30,12 +30,16 @@ type outcome struct {
 	Paths           map[string]bool
 }
 
+// bubble is the test that simulate is running.
+var bubble *testing.T
+
 // simulate runs f in a bubble, where it can run histories one after another.
 func simulate(t *testing.T, f func()) {
 	// One processor makes the search server start one worker, and is the quickest.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer debug.SetGCPercent(debug.SetGCPercent(300))
-	synctest.Test(t, func(*testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bubble = t
 		// A bubble starts in 2000, and package fanout counts from the real start.
 		time.Sleep(150 * 365 * 24 * time.Hour)
 		f()
@@ -84,6 +88,9 @@ func TestASeedReplaysExactly(t *testing.T) {
 	simulate(t, func() {
 		for i := range max(seeds()/10, 1) {
 			replay(*first+i, 1)
+		}
+		for i := range max(seeds()/40, 1) {
+			replay(13*(firstReceiptSeed+i)+5, 1)
 		}
 		// In 327 and 2050, a clock request and a search share a connection and an instant.
 		for _, seed := range []uint64{327, 2050, 3605} {

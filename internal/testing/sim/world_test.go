@@ -115,6 +115,9 @@ func (w *world) close() {
 	for _, cleanup := range w.cleanups {
 		cleanup()
 	}
+	if w.plan.receipts { // A write outlasts its sender, until its deadline.
+		time.Sleep(time.Minute)
+	}
 }
 
 // failf ends the history, at its first violation.
@@ -150,6 +153,9 @@ func (w *world) doubted() (shards []line.ShardID) {
 func (w *world) changed(before, after shardmap.Shard) {
 	w.noteStep(before, after)
 	w.noteLoss(before, after)
+	w.strandReceipts(func(r *seenReceipt, holder shardmap.NodeID) bool {
+		return r.shard == after.ID && !after.IsMember(holder)
+	})
 	w.noteMoveIntoCut(after)
 	w.strikeMove(after)
 }

@@ -9,6 +9,9 @@
 //
 // A second model covers what the first leaves out: log positions and cursors.
 // A third covers a loss that is accepted while the given-up nodes go on saving.
+// Two more cover the receipts by which a retry makes the batches of its first
+// try: receipts_test.go how tries agree on one plan, and fates_test.go what
+// becomes of each line as the settings change.
 //
 // Each safety rule can be switched off, and the tests require that every one of
 // them is then missed. With -v they print the shortest way to a wrong answer.

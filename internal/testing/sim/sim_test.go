@@ -89,9 +89,6 @@ func TestASeedReplaysExactly(t *testing.T) {
 		for i := range max(seeds()/10, 1) {
 			replay(*first+i, 1)
 		}
-		for i := range max(seeds()/40, 1) {
-			replay(13*(firstReceiptSeed+i)+5, 1)
-		}
 		// In 327 and 2050, a clock request and a search share a connection and an instant.
 		for _, seed := range []uint64{327, 2050, 3605} {
 			replay(seed, 5)

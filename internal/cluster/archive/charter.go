@@ -87,7 +87,7 @@ func claim(ctx context.Context, store objstore.Store, cluster string, confirm bo
 	} else if stored, _ := shardmap.Decode(c.Map); stored != nil && stored.Cluster != cluster {
 		return errors.New("its recovery is unfinished: run `shardlight admin recover` again")
 	} else if err == nil && confirm { // It may be a copy, in another kind of store.
-		return checkExclusive(ctx, store)
+		return objstore.CheckExclusive(ctx, store)
 	} else if !errors.Is(err, errUnclaimed) {
 		return err
 	}
@@ -99,7 +99,7 @@ func claim(ctx context.Context, store objstore.Store, cluster string, confirm bo
 	if !confirm {
 		return nil
 	}
-	if err := checkExclusive(ctx, store); err != nil {
+	if err := objstore.CheckExclusive(ctx, store); err != nil {
 		return err
 	}
 	first := charter{Format: charterFormat, ID: rand.Text(), Cluster: cluster, Owner: 1}
@@ -108,18 +108,6 @@ func claim(ctx context.Context, store objstore.Store, cluster string, confirm bo
 	}
 	_, err := readCharter(ctx, store, cluster)
 	return err
-}
-
-// checkExclusive refuses a store that passes over the condition on which everything here rests.
-func checkExclusive(ctx context.Context, store objstore.Store) error {
-	for range 2 {
-		if err := store.Create(ctx, "probe", []byte("Shardlight's archive\n")); errors.Is(err, objstore.ErrExists) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-	return errors.New("the store lets an object be overwritten in spite of If-None-Match")
 }
 
 // record brings the charter up to a map, whose deletes must all be in the set.

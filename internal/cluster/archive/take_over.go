@@ -129,7 +129,7 @@ func (h *Inheritance) Take(ctx context.Context, cluster string) error {
 	if c.Cluster == cluster {
 		return nil
 	}
-	if err := checkExclusive(ctx, h.store); err != nil {
+	if err := objstore.CheckExclusive(ctx, h.store); err != nil {
 		return err
 	}
 	c.Cluster = cluster

@@ -34,8 +34,8 @@ type bucket struct {
 	name, prefix string
 	// hasVersions is set once a reply shows that the bucket keeps them.
 	hasVersions atomic.Bool
-	// tookIfMatch is set from a write that worked with that condition, until one is refused.
-	tookIfMatch atomic.Bool
+	// These are the last trials that found no versions, that found If-None-Match enforced, and that found If-Match enforced.
+	hadNoVersions, wasExclusive, fenced finding
 }
 
 func openBucket(name, prefix string) (Store, error) {
@@ -46,21 +46,37 @@ func openBucket(name, prefix string) (Store, error) {
 	if os.Getenv("AWS_ACCESS_KEY_ID") == "" || os.Getenv("AWS_SECRET_ACCESS_KEY") == "" {
 		return nil, errors.New("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be in every member's environment")
 	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	b := &bucket{name: name, prefix: prefix}
+	b.client, err = minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", MaxRetries: tries,
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), Transport: versionWatcher{transport, b},
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &bucket{client: client, name: name, prefix: prefix}, nil
+	return b, nil
 }
 
 func allow(ctx context.Context, bytes int64) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, requestTime+time.Duration(bytes/slowestBytes)*time.Second)
 }
 
+// Create first sees that the store, as this member reaches it, enforces If-None-Match. Some accept that header, and ignore it.
 func (b *bucket) Create(ctx context.Context, name string, data []byte) error {
+	if !b.wasExclusive.isRecent() {
+		if err := checkExclusive(ctx, b.create); err != nil {
+			return err
+		}
+		b.wasExclusive.note()
+	}
+	return b.create(ctx, name, data)
+}
+
+func (b *bucket) create(ctx context.Context, name string, data []byte) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
 	return b.put(ctx, name, data, options)
@@ -73,8 +89,7 @@ func (b *bucket) put(ctx context.Context, name string, data []byte, options mini
 	// The parts of an interrupted upload would outlast a delete, where no listing shows them.
 	options.DisableMultipart, options.SendContentMd5 = true, true
 	options.DisableContentSha256 = len(data) == 0 // Otherwise the request has no Content-Length.
-	info, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
-	b.noteVersion(info.VersionID)
+	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		return ErrExists
 	}
@@ -94,7 +109,7 @@ func (b *bucket) Read(ctx context.Context, name string, offset, length int64) ([
 	}
 	ctx, cancel := allow(ctx, expected)
 	defer cancel()
-	body, info, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	body, info, header, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
 	if reply := minio.ToErrorResponse(err); reply.Code == minio.NoSuchKey && reply.XMLName.Local == "" { // The library makes that code up.
 		return nil, errors.New("the reply is a 404 that does not come from an S3 store, as from a proxy")
 	} else if reply.Code == minio.NoSuchKey {
@@ -105,7 +120,9 @@ func (b *bucket) Read(ctx context.Context, name string, offset, length int64) ([
 		return nil, err
 	}
 	defer body.Close()
-	b.noteVersion(info.VersionID)
+	if offset > 0 && header.Get("Content-Range") == "" { // Its first bytes would pass for damage.
+		return nil, errors.New("the store sends a whole object in spite of Range")
+	}
 	if length == Whole {
 		return io.ReadAll(Watched(ctx, body))
 	} else if info.Size >= 0 && info.Size < length {
@@ -138,41 +155,4 @@ func (b *bucket) List(ctx context.Context, folder, after string) (names []string
 	}
 	slices.Sort(names)
 	return names, context.Cause(ctx) // A listing that is cut short may end with no error.
-}
-
-func (b *bucket) noteVersion(id string) {
-	if id != "" && id != "null" {
-		b.hasVersions.Store(true)
-	}
-}
-
-func (b *bucket) Remove(ctx context.Context, name string) error {
-	ctx, cancel := allow(ctx, 0)
-	defer cancel()
-	key := path.Join(b.prefix, name)
-	if !b.hasVersions.Load() {
-		return b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
-	}
-	hadPlaceholder, err := b.removeVersions(ctx, key)
-	if err == nil && hadPlaceholder { // It may have been filled since the listing.
-		_, err = b.removeVersions(ctx, key)
-	}
-	if err != nil {
-		return fmt.Errorf("the bucket keeps versions, and those of %s cannot be removed: %w", name, err)
-	}
-	return ctx.Err()
-}
-
-func (b *bucket) removeVersions(ctx context.Context, key string) (hadPlaceholder bool, _ error) {
-	for version := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key, WithVersions: true}) {
-		err := version.Err
-		if err == nil && version.Key == key {
-			hadPlaceholder = hadPlaceholder || version.Size == 0
-			err = b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{VersionID: version.VersionID})
-		}
-		if err != nil {
-			return false, err
-		}
-	}
-	return hadPlaceholder, nil
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
-// CreateFenced replaces an empty object, on the condition If-Match. Where the store cannot take that condition, the upload is not fenced.
+// CreateFenced replaces an empty object, on the condition If-Match. Where the store refuses that condition or does not enforce it, the upload is not fenced.
 // It never removes name: a removal that the store carried out late would take the object.
 func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, proceed func() error) error {
 	fences, err := b.canFence(ctx)
@@ -24,7 +24,7 @@ func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, pro
 	if fences {
 		refused, err := b.fence(ctx, name, data, proceed)
 		if refused {
-			b.tookIfMatch.Store(false)
+			b.fenced.forget()
 			return cmp.Or(err, errors.New("the store has refused If-Match"))
 		}
 		return err
@@ -42,10 +42,10 @@ func (b *bucket) CreateFenced(ctx context.Context, name string, data []byte, pro
 	return err
 }
 
-// canFence returns false only if the store has just shown that it is the condition which it refuses. That is never
+// canFence returns false only if the store has just shown that it is the condition which it refuses, or ignores. That is never
 // remembered, so fencing resumes with the first upload that the store allows it for.
 func (b *bucket) canFence(ctx context.Context) (bool, error) {
-	if b.tookIfMatch.Load() {
+	if b.fenced.isRecent() {
 		return true, nil
 	}
 	// Each trial begins with a write that works. So a fault of all writes would have to come and go in step with them.
@@ -53,9 +53,10 @@ func (b *bucket) canFence(ctx context.Context) (bool, error) {
 		name := trialName()
 		refused, err := b.fence(ctx, name, nil, func() error { return nil })
 		_ = b.Remove(ctx, name) // An empty object does no harm.
-		if !refused {
-			b.tookIfMatch.Store(err == nil)
-			return err == nil, err
+		if !refused && err != nil {
+			return false, err
+		} else if !refused {
+			return b.enforcesIfMatch(ctx)
 		}
 		switch minio.ToErrorResponse(err).StatusCode {
 		case http.StatusForbidden:
@@ -68,6 +69,19 @@ func (b *bucket) canFence(ctx context.Context) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// enforcesIfMatch reports whether a placeholder that has been removed can no longer be filled. Some stores
+// ignore the condition, and some test it only against an object that exists.
+func (b *bucket) enforcesIfMatch(ctx context.Context) (bool, error) {
+	name := trialName()
+	_, err := b.fence(ctx, name, nil, func() error { return b.Remove(ctx, name) })
+	if errors.Is(err, ErrFenced) {
+		b.fenced.note()
+		return true, nil
+	}
+	_ = b.Remove(ctx, name)
+	return false, err
 }
 
 func trialName() string { return "trial/" + rand.Text() }

@@ -1,10 +1,9 @@
 package objstore
 
 import (
+	"crypto/rand"
 	"errors"
-	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,68 +22,73 @@ func TestAnUploadToADirectoryEndsWithItsPlaceholder(t *testing.T) {
 
 func TestAStoreThatRefusesIfMatchStillTakesUploads(t *testing.T) {
 	for _, refusal := range []int{http.StatusNotImplemented, http.StatusPreconditionFailed, http.StatusForbidden, http.StatusBadRequest} {
-		var filled atomic.Bool
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			body, _ := io.ReadAll(r.Body)
-			w.Header().Set("ETag", `"tag"`)
-			w.Header().Set("Last-Modified", "Sat, 09 Jan 2027 00:00:00 GMT")
-			if r.Method == http.MethodDelete {
-				if strings.HasSuffix(r.URL.Path, "/a") {
-					t.Error("a removal was sent for the name, which the store may carry out late")
-				}
-				w.WriteHeader(http.StatusNoContent)
-			} else if r.ContentLength < 0 {
-				w.WriteHeader(http.StatusLengthRequired)
-			} else if r.Method == http.MethodPut && r.Header.Get("If-None-Match") == "" {
-				w.WriteHeader(refusal)
-			} else if strings.Contains(string(body), "hunter2") {
-				filled.Store(true)
+		fake := &fakeBucket{refusal: func(r *http.Request) int {
+			if r.Method == http.MethodDelete && strings.HasSuffix(r.URL.Path, "/a") {
+				t.Error("a removal was sent for the name, which the store may carry out late")
 			}
-		}))
-		t.Cleanup(server.Close)
-		if err := openAt(t, server.URL).CreateFenced(t.Context(), "a", []byte("hunter2"), func() error { return nil }); err != nil || !filled.Load() {
+			if r.Method == http.MethodPut && r.Header.Get("If-None-Match") == "" {
+				return refusal
+			}
+			return 0
+		}}
+		if err := upload(t, fake.start(t)); err != nil || !fake.hasSecret() {
 			t.Errorf("after %d: %v", refusal, err)
 		}
 	}
 }
 
-// refusingStore answers a write with the status that refusal gives, unless that is 0. It counts the uploads that it takes.
+func TestAnUploadIsFencedOnlyByAConditionThatTheStoreEnforces(t *testing.T) {
+	for name, fake := range map[string]*fakeBucket{"strict": {}, "with versions": {versioning: "Enabled"}, "deaf": {ignoresIfMatch: true}, "lax": {matchesAbsence: true}} {
+		enforces := !fake.ignoresIfMatch && !fake.matchesAbsence
+		if err := upload(t, fake.start(t)); err != nil || (fake.fenced == 1) != enforces || fake.fenced+fake.unfenced != 1 {
+			t.Errorf("%s: got %v; %d uploads were fenced, and %d were not", name, err, fake.fenced, fake.unfenced)
+		}
+	}
+}
+
+func TestNothingIsCreatedInAStoreThatIgnoresIfNoneMatch(t *testing.T) {
+	fake := &fakeBucket{ignoresIfNoneMatch: true}
+	store := fake.start(t)
+	for _, err := range []error{store.Create(t.Context(), "b", []byte(secret)), upload(t, store)} {
+		if !errors.Is(err, ErrOverwrites) || fake.hasSecret() {
+			t.Errorf("got %v, and the bucket has %v", err, fake.versions)
+		}
+	}
+}
+
+func TestAStoreThatIgnoresRangeGivesNoWrongBytes(t *testing.T) {
+	store := new(fakeBucket).start(t)
+	if err := upload(t, store); err != nil {
+		t.Fatal(err)
+	}
+	if data, err := store.Read(t.Context(), "a", 2, 3); err == nil || errors.Is(err, ErrShort) {
+		t.Errorf("got %q, %v", data, err)
+	}
+}
+
+// refusingStore answers a write with the status that refusal gives, unless that is 0.
 type refusingStore struct {
 	Store
-	fenced, unfenced atomic.Int32
+	*fakeBucket
 }
 
-func newRefusingStore(t *testing.T, refusal func(hasIfMatch bool) int) *refusingStore {
-	t.Helper()
-	s := new(refusingStore)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		w.Header().Set("ETag", `"tag"`)
-		w.Header().Set("Last-Modified", "Sat, 09 Jan 2027 00:00:00 GMT")
-		if r.Method == http.MethodDelete {
-			w.WriteHeader(http.StatusNoContent)
-		}
+func newRefusingStore(t *testing.T, refusal func(hasIfMatch bool) int) refusingStore {
+	fake := &fakeBucket{refusal: func(r *http.Request) int {
 		if r.Method != http.MethodPut {
-			return
+			return 0
 		}
-		hasIfMatch, hasText := r.Header.Get("If-Match") != "", strings.Contains(string(body), "hunter2")
-		switch status := refusal(hasIfMatch); {
-		case status != 0:
-			w.WriteHeader(status)
-		case hasText && hasIfMatch:
-			s.fenced.Add(1)
-		case hasText:
-			s.unfenced.Add(1)
-		}
-	}))
-	t.Cleanup(server.Close)
-	s.Store = openAt(t, server.URL)
-	return s
+		return refusal(r.Header.Get("If-Match") != "")
+	}}
+	return refusingStore{fake.start(t), fake}
 }
 
-func (s *refusingStore) upload(t *testing.T) error {
-	t.Helper()
-	return s.CreateFenced(t.Context(), "a", []byte("hunter2"), func() error { return nil })
+// upload uses a new name each time.
+func (s refusingStore) upload(t *testing.T) error {
+	return s.CreateFenced(t.Context(), rand.Text(), []byte(secret), func() error { return nil })
+}
+
+func upload(t *testing.T, s Store) error {
+	return s.CreateFenced(t.Context(), "a", []byte(secret), func() error { return nil })
 }
 
 func TestUploadsWaitWhileIfMatchIsForbidden(t *testing.T) {
@@ -97,15 +101,15 @@ func TestUploadsWaitWhileIfMatchIsForbidden(t *testing.T) {
 	})
 	for i, forbids := range []bool{true, true, true, true, false, true, true, true, true, false} {
 		forbidden.Store(forbids)
-		if err := store.upload(t); (err != nil) != forbids || store.unfenced.Load() > 0 {
-			t.Fatalf("upload %d: got %v, and %d were not fenced", i, err, store.unfenced.Load())
+		if err := store.upload(t); (err != nil) != forbids || store.unfenced > 0 {
+			t.Fatalf("upload %d: got %v, and %d were not fenced", i, err, store.unfenced)
 		}
 	}
 }
 
 func TestNoRunOfRefusedWritesEndsFencing(t *testing.T) {
 	for _, status := range []int{http.StatusBadRequest, http.StatusForbidden, http.StatusMethodNotAllowed} {
-		for first := range int32(5) {
+		for first := range int32(9) {
 			for length := range int32(5) {
 				var writes atomic.Int32
 				store := newRefusingStore(t, func(bool) int {
@@ -117,7 +121,7 @@ func TestNoRunOfRefusedWritesEndsFencing(t *testing.T) {
 				for range length + 2 {
 					_ = store.upload(t)
 				}
-				if fenced, unfenced := store.fenced.Load(), store.unfenced.Load(); fenced == 0 || unfenced > 0 {
+				if fenced, unfenced := store.fenced, store.unfenced; fenced == 0 || unfenced > 0 {
 					t.Errorf("%d for writes %d to %d: %d uploads were fenced, and %d were not", status, first, first+length, fenced, unfenced)
 				}
 			}
@@ -139,7 +143,7 @@ func TestUploadsAreFencedAsSoonAsTheStoreCan(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if store.fenced.Load() != 1 {
+	if store.fenced != 1 {
 		t.Error("the last upload had no If-Match")
 	}
 }

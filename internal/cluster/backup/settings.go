@@ -82,9 +82,6 @@ func RestoreSettings(s settings.Set, r *api.Restore, keys deletion.Keys, now int
 	if r.ClusterVersion != 0 { // Only a cluster of version 5 is told that.
 		s = s.WithPastRemovals(kept.PastRemovals(), now)
 	}
-	if shardmap.ClusterVersion(r.ClusterVersion) >= shardmap.FifthClusterVersion {
-		s = s.WithNamesOf(kept, secret, now)
-	}
 	s, leftOut, err := s.WithRolesWorkOf(kept, now)
 	if len(r.Retries) > 0 && keyErr != nil {
 		leftOut = append(leftOut, "the backups' idempotency keys are not restored, so a request that is sent again is stored twice. "+

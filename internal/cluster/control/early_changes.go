@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
-	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -17,19 +16,17 @@ func refuseEarlyChanges(version shardmap.ClusterVersion, before, after settings.
 	switch {
 	case version >= shardmap.VersionReceipts:
 		return nil
-	case !slices.EqualFunc(before.Rules(), after.Rules(), areEqual):
+	case !before.HasSameRules(after):
 		what = "other rules"
 	case !maps.Equal(before.DatasetsByName(), after.DatasetsByName()):
 		what = "other datasets or aliases"
-	case !maps.EqualFunc(rolesOf(before), rolesOf(after), areEqual):
+	case !maps.EqualFunc(rolesOf(before), rolesOf(after), func(a, b settings.Role) bool { return reflect.DeepEqual(a, b) }):
 		what = "other roles"
 	default:
 		return nil
 	}
 	return fmt.Errorf("nothing was changed, since a request that is sent again could be stored twice: %s %w", what, shardmap.ErrAwaitsUpgrade)
 }
-
-func areEqual[T any](a, b T) bool { return reflect.DeepEqual(a, b) }
 
 func rolesOf(s settings.Set) map[string]settings.Role {
 	roles := map[string]settings.Role{}

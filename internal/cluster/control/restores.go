@@ -144,8 +144,7 @@ func (c *controller) recordRestore(d *draft, request api.AdminRequest) error {
 	if err != nil {
 		return err
 	}
-	isNewHistory := next.RuleHistory().Secret != m.Settings.RuleHistory().Secret
-	if r.ClusterVersion > 0 && r.Into == "" && (isNewHistory || !continuesRestore(m, r)) {
+	if r.Into == "" && !continuesRestore(m, r) {
 		next = shardmap.WithUpgrade(next, shardmap.ClusterVersion(r.ClusterVersion), m.ClusterVersion, c.changeTime())
 	}
 	next, err = next.Change(c.changeTime(), append(change, settings.Restores.Put(target, settings.Restore{

@@ -2,17 +2,15 @@ package settings
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/model/rules"
 )
 
 // A backup carries the settings that no file can state. TestEveryUnlistedKindHasItsPlaceInABackup says where a new kind must go.
 
-// ForBackup returns the sign-outs, the past removals, and what roles have made for themselves, with tombstones. The datasets and roles are only for WithNamesOf.
+// ForBackup returns the sign-outs, the past removals, and what roles have made for themselves, with tombstones. The datasets and roles are not restored.
 func (s Set) ForBackup() Set {
 	return Of(slices.Concat(s.ofKind(SignOuts.Name), s.ofKind(teamAlerts.Name), s.ofKind(searches.Name), s.ofKind(datasetsKind), s.ofKind(Roles.Name),
 		s.ofKind(Preludes.Name), s.ofKind(PastRemovals.Name))...)
@@ -67,37 +65,9 @@ func (s Set) WithRolesWorkOf(backup Set, now int64) (_ Set, leftOut []string, _ 
 // WithRetriesOf returns the set of a cluster that takes over a backup's lines, and holds no others, so that
 // it knows their requests when they are sent again. backup is from ForRetries. The set keeps its own rules.
 func (s Set) WithRetriesOf(backup Set, now int64) Set {
-	if secret := backup.RuleHistory().Secret; secret == "" || secret == s.RuleHistory().Secret {
+	secret := backup.RuleHistory().Secret
+	if secret == "" || secret == s.RuleHistory().Secret { // Either this cluster has had a change, or neither has.
 		return s
 	}
-	// Another cluster's eras mean nothing here, so its changes get the revisions that they would if they were made now, with their old dates.
-	history, revision := backup.historyWith(backup.rulesBefore(s), now), s.Latest()
-	for i, e := range slices.Backward(history.Earlier) {
-		revision = revision.next(e.Until)
-		history.Earlier[i].Era = revision.Era
-	}
-	return s.at(revision, []Entry{ruleHistory.Put(ruleHistoryKind, history), ruleList.Put(rulesKind, append([]rules.Rule{}, s.Rules()...))})
-}
-
-// WithNamesOf records, once, where names and roles led when a backup was taken. backup is from ForBackup, and retries from ForRetries.
-func (s Set) WithNamesOf(backup, retries Set, now int64) Set {
-	e := EarlierRules{SameRules: true}
-	backup.noteNamesBefore(s, &e)
-	isEqual := func(other EarlierRules) bool {
-		return other.OneDataset == e.OneDataset && maps.Equal(other.Names, e.Names) && maps.EqualFunc(other.Writes, e.Writes, slices.Equal)
-	}
-	if e.isNoChange() || slices.ContainsFunc(s.RuleHistory().since(retries.RuleHistory()), isEqual) {
-		return s
-	}
-	return s.withRecorded(e, now)
-}
-
-// since returns the changes that came after all that it shares with a backup's history. A restore keeps their dates.
-func (h RuleHistory) since(backup RuleHistory) []EarlierRules {
-	for i, e := range h.Earlier {
-		if slices.ContainsFunc(backup.Earlier, func(old EarlierRules) bool { return old.Until == e.Until }) {
-			return h.Earlier[:i]
-		}
-	}
-	return h.Earlier
+	return s.With(now, s.recordingOfChange(s, secret, now)...)
 }

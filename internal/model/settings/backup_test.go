@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
 func TestEveryUnlistedKindHasItsPlaceInABackup(t *testing.T) {
@@ -39,32 +40,36 @@ func TestARestoreBringsWhatTheClusterLacksAndNamesWhatItCannotTake(t *testing.T)
 	}
 }
 
-func TestAnotherClustersHistoryKeepsItsOrderInAnyEra(t *testing.T) {
+func TestAnotherClustersHistoryEndsBeforeTheNextChangeInAnyEra(t *testing.T) {
 	const claimed = 1_800_000_000_000_000
 	inEra := func(era uint64) Set { return Set{}.at(Revision{era, 1}, []Entry{ruleList.Put(rulesKind, nil)}) }
-	expectOrder := func(how string, s Set) {
-		t.Helper()
-		s = s.With(900, s.find(rulesKind, rulesKind)) // as by an apply that changes nothing
-		later := s.RulesRevision()
-		for i, e := range s.RuleHistory().Earlier {
-			if s.EndOf(e).Compare(later) >= 0 {
-				t.Errorf("%s, entry %d ends at %v, and the next change is at %v", how, i, s.EndOf(e), later)
-			}
-			later = s.EndOf(e)
-		}
-		if at := s.SeparateNamesSince().At; at != 300 {
-			t.Errorf("%s, the upgrade is dated %d", how, at)
-		}
-	}
 	for _, era := range []struct{ old, own uint64 }{{0, 0}, {claimed, 0}, {0, claimed}, {claimed, 2 * claimed}} {
 		for _, now := range []int64{50, 500} {
-			old, own := inEra(era.old).WithSeparateKeys(100).WithSeparateNames(300).WithSeparateKeys(200), inEra(era.own)
+			old, own := inEra(era.old).WithIntakeChange(300).WithIntakeChange(200), inEra(era.own)
 			restored := own.WithRetriesOf(old.ForRetries(), now)
-			expectOrder("restored", restored)
-			expectOrder("recovered", own.Inherit(old, "file:///archive", now))
+			for how, s := range map[string]Set{"restored": restored, "recovered": own.Inherit(old, "file:///archive", now)} {
+				last, next := s.LastIntakeChange(), s.WithIntakeChange(900).LastIntakeChange()
+				if last == (Revision{}) || last.Compare(next) >= 0 || s.RuleHistory().Secret != old.RuleHistory().Secret {
+					t.Errorf("%s in eras %v: the history %+v ends at %v, and the next change is at %v", how, era, s.RuleHistory(), last, next)
+				}
+			}
 			if last := restored.LastIntakeChange(); last != restored.RulesRevision() || last.Era >= era.own+eraGap {
 				t.Errorf("eras %v: the history ends at %v, and the restore is at %v", era, last, restored.RulesRevision())
 			}
+			if !restored.WithRetriesOf(old.ForRetries(), now+1).Equal(restored) {
+				t.Errorf("eras %v: a repeated restore records another change", era)
+			}
 		}
+	}
+}
+
+func TestTheHistoryOfAnEarlierReleaseGivesItsLastChange(t *testing.T) {
+	stored := `{"secret":"s","earlier":[{"rules":null,"same_rules":true,"until":7,"shared_names":true},{"rules":[{"mask":"x"}],"until":5}]}`
+	var s Set
+	if err := pb.Decode(pb.Append(nil, new(Set{}.With(9, Entry{Kind: ruleHistoryKind, Name: ruleHistoryKind, Value: stored}, ruleList.Put(rulesKind, nil)))), &s); err != nil {
+		t.Fatal(err)
+	}
+	if s.LastIntakeChange() != (Revision{At: 7}) || s.RuleHistory().Secret != "s" {
+		t.Errorf("got %v from %+v", s.LastIntakeChange(), s.RuleHistory())
 	}
 }

@@ -10,38 +10,21 @@ import (
 
 const ruleHistoryKind = "rule-history"
 
-// A retry can cross maxIntakeChanges changes, of which maxEarlierRules may be of the rules.
-const maxIntakeChanges, maxEarlierRules = 64, 8
-
 var ruleHistory = register(Kind[RuleHistory]{Name: ruleHistoryKind, Shape: Unlisted})
 
-// RuleHistory lets a gateway tell what an earlier try of a request may have stored. It has each
-// change of what decides a request's batches: the rules, and the dataset that its sender's words lead to.
+// RuleHistory dates the last change of what decides a request's batches: the rules, and the dataset that its
+// sender's words lead to. A request whose first try may have come before that change must look for its receipt.
 type RuleHistory struct {
-	// Secret goes into the IDs of lines, which would otherwise let a reader test guesses at masked text. It never changes.
+	// Secret goes into the IDs of lines, which would otherwise let a reader test guesses at masked text. Only a restore changes it.
 	Secret string `json:"secret"`
-	// Earlier is newest first.
-	Earlier []EarlierRules `json:"earlier"`
+	// Changes has the last one. Releases before 0.4.0 listed the earlier ones too.
+	Changes []IntakeChange `json:"earlier"`
 }
 
-// EarlierRules is how things stood until a change. The first list of a cluster is empty.
-type EarlierRules struct {
-	Rules []rules.Rule `json:"rules"`
-	// SameRules says that the change left the rules alone. Rules is then empty.
-	SameRules bool `json:"same_rules,omitempty"`
-	// Until and Era are the change's revision.
+// IntakeChange is the revision of a change.
+type IntakeChange struct {
 	Until int64  `json:"until"`
 	Era   uint64 `json:"era,omitempty"`
-	// Names has the dataset of each name or alias that the change moved or removed.
-	Names map[string]string `json:"names,omitempty"`
-	// OneDataset says that the change added the first besides the default one.
-	OneDataset bool `json:"one_dataset,omitempty"`
-	// Writes has what each role could write, if the change altered that.
-	Writes map[string][]string `json:"writes,omitempty"`
-	// SharedKeys says that a request's IDs did not yet depend on its tenant or its sender.
-	SharedKeys bool `json:"shared_keys,omitempty"`
-	// SharedNames says that its batches did not yet record the alias or the roles that led to its dataset.
-	SharedNames bool `json:"shared_names,omitempty"`
 }
 
 // RuleHistory returns the zero value if the cluster has had no such change.
@@ -50,80 +33,59 @@ func (s Set) RuleHistory() RuleHistory {
 	return history
 }
 
-// EndOf returns the least RulesRevision at which nodes refuse what was made by an entry of the history.
-func (s Set) EndOf(e EarlierRules) Revision {
-	return slices.MinFunc([]Revision{{e.Era, e.Until}, s.RulesRevision()}, Revision.Compare) // The entry may be another cluster's.
-}
-
-// LastIntakeChange returns the latest EndOf, or zero if the history is empty.
+// LastIntakeChange returns the least RulesRevision at which nodes refuse what was made before the last change, or zero if there was none.
 func (s Set) LastIntakeChange() (last Revision) {
-	for _, e := range s.RuleHistory().Earlier {
-		if end := s.EndOf(e); end.Compare(last) > 0 {
+	for _, c := range s.RuleHistory().Changes {
+		end := slices.MinFunc([]Revision{{c.Era, c.Until}, s.RulesRevision()}, Revision.Compare) // The change may be another cluster's.
+		if end.Compare(last) > 0 {
 			last = end
 		}
 	}
 	return last
 }
 
-// WithSeparateKeys records that requests' IDs depend on their tenants and senders from now on.
-func (s Set) WithSeparateKeys(now int64) Set {
-	return s.withRecorded(EarlierRules{SameRules: true, SharedKeys: true}, now)
-}
-
-// WithSeparateNames records that batches show their aliases and roles from now on.
-func (s Set) WithSeparateNames(now int64) Set {
-	return s.withRecorded(EarlierRules{SameRules: true, SharedNames: true}, now)
-}
-
-// SeparateNamesSince returns the revision of the latest WithSeparateNames, or zero if the history has none.
-func (s Set) SeparateNamesSince() Revision {
-	for _, e := range s.RuleHistory().Earlier {
-		if e.SharedNames {
-			return s.EndOf(e)
-		}
-	}
-	return Revision{}
-}
-
-func (s Set) withRecorded(e EarlierRules, now int64) Set {
-	return s.With(now, s.recording(e, now), s.find(rulesKind, rulesKind))
+// WithIntakeChange records that requests may make other batches from now on.
+func (s Set) WithIntakeChange(now int64) Set {
+	return s.With(now, s.recordingOfChange(s, s.RuleHistory().Secret, now)...)
 }
 
 // historyBefore returns what must be changed along with the settings, for them to become next.
 func (s Set) historyBefore(next Set, now int64) []Entry {
-	e := s.rulesBefore(next)
-	s.noteNamesBefore(next, &e)
-	if e.isNoChange() {
+	if s.HasSameRules(next) && !s.movesSenders(next) {
 		return nil
 	}
-	// Stating the rules again raises their revision, by which nodes refuse the batches of a gateway that has missed the change.
-	return []Entry{s.recording(e, now), next.find(rulesKind, rulesKind)}
+	return s.recordingOfChange(next, s.RuleHistory().Secret, now)
 }
 
-func (e *EarlierRules) isNoChange() bool {
-	return e.SameRules && !e.OneDataset && len(e.Names)+len(e.Writes) == 0
+// recordingOfChange returns the entries that record a change. It states next's rules again, which raises
+// their revision, by which nodes refuse the batches of a gateway that has missed the change.
+func (s Set) recordingOfChange(next Set, secret string, now int64) []Entry {
+	if secret == "" {
+		secret = rand.Text()
+	}
+	history := RuleHistory{secret, []IntakeChange{{now, s.Latest().next(now).Era}}}
+	return []Entry{ruleHistory.Put(ruleHistoryKind, history), next.find(rulesKind, rulesKind)}
 }
 
-func (s Set) noteNamesBefore(next Set, e *EarlierRules) {
-	e.Names, e.Writes, e.OneDataset = map[string]string{}, map[string][]string{}, !s.HasOtherDatasets() && next.HasOtherDatasets()
+// HasSameRules reports whether two sets have equal rules, in the same order.
+func (s Set) HasSameRules(other Set) bool {
+	return slices.EqualFunc(s.Rules(), other.Rules(), func(a, b rules.Rule) bool { return reflect.DeepEqual(a, b) })
+}
+
+// movesSenders reports whether a name, an alias or a role that now leads to a dataset may lead elsewhere in next.
+func (s Set) movesSenders(next Set) bool {
+	if !s.HasOtherDatasets() && next.HasOtherDatasets() { // Until then any name leads to the default one.
+		return true
+	}
 	after := next.DatasetsByName()
 	for name, dataset := range s.DatasetsByName() {
 		if after[name] != dataset {
-			e.Names[name] = dataset
+			return true
 		}
 	}
-	for _, name := range slices.Concat(Roles.Names(s), Roles.Names(next)) {
-		if before := AccessOf(s, name).Write; !slices.Equal(before, AccessOf(next, name).Write) {
-			e.Writes[name] = before
-		}
-	}
-}
-
-func (s Set) rulesBefore(next Set) EarlierRules {
-	if slices.EqualFunc(s.Rules(), next.Rules(), func(a, b rules.Rule) bool { return reflect.DeepEqual(a, b) }) {
-		return EarlierRules{SameRules: true}
-	}
-	return EarlierRules{Rules: s.Rules()}
+	return slices.ContainsFunc(slices.Concat(Roles.Names(s), Roles.Names(next)), func(role string) bool {
+		return !slices.Equal(AccessOf(s, role).Write, AccessOf(next, role).Write)
+	})
 }
 
 // DatasetsByName returns the dataset that each name or alias leads to.
@@ -136,29 +98,4 @@ func (s Set) DatasetsByName() map[string]string {
 		}
 	}
 	return datasets
-}
-
-// recording returns the history with one more change.
-func (s Set) recording(e EarlierRules, now int64) Entry {
-	return ruleHistory.Put(ruleHistoryKind, s.historyWith(e, now))
-}
-
-func (s Set) historyWith(e EarlierRules, now int64) RuleHistory {
-	history := s.RuleHistory()
-	if history.Secret == "" {
-		history.Secret = rand.Text()
-	}
-	e.Until, e.Era = now, s.Latest().next(now).Era
-	history.Earlier = append([]EarlierRules{e}, history.Earlier...)
-	lists := 0
-	for i, each := range history.Earlier {
-		if !each.SameRules {
-			lists++
-		}
-		if i == maxIntakeChanges || lists > maxEarlierRules {
-			history.Earlier = history.Earlier[:i]
-			break
-		}
-	}
-	return history
 }

@@ -2,14 +2,11 @@ package shardmap
 
 import "github.com/shardlight/shardlight/internal/model/settings"
 
-// WithUpgrade records how requests' IDs differ between two cluster versions, so that
-// a gateway of the later one knows the retry of a request that the earlier one stored.
+// WithUpgrade counts a rise of the cluster version as a change, since the later release may read a line differently.
+// A retry that crosses it then goes by its receipt. Before VersionReceipts there are none to look for.
 func WithUpgrade(s settings.Set, from, to ClusterVersion, now int64) settings.Set {
-	if from < FourthClusterVersion && to >= FourthClusterVersion {
-		s = s.WithSeparateKeys(now - 1) // Two changes at one moment would begin an era.
-	}
-	if from < FifthClusterVersion && to >= FifthClusterVersion {
-		s = s.WithSeparateNames(now)
+	if from >= VersionReceipts && to > from {
+		return s.WithIntakeChange(now)
 	}
 	return s
 }

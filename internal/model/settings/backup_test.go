@@ -66,7 +66,7 @@ func TestAnotherClustersHistoryEndsBeforeTheNextChangeInAnyEra(t *testing.T) {
 func TestTheHistoryOfAnEarlierReleaseGivesItsLastChange(t *testing.T) {
 	stored := `{"secret":"s","earlier":[{"rules":null,"same_rules":true,"until":7,"shared_names":true},{"rules":[{"mask":"x"}],"until":5}]}`
 	var s Set
-	if err := pb.Decode(pb.Append(nil, new(Set{}.With(9, Entry{Kind: ruleHistoryKind, Name: ruleHistoryKind, Value: stored}, ruleList.Put(rulesKind, nil)))), &s); err != nil {
+	if err := pb.Decode(pb.Append(nil, new(Set{}.With(9, Entry{Kind: ruleHistoryKind, Name: ruleHistoryKind, Value: []byte(stored)}, ruleList.Put(rulesKind, nil)))), &s); err != nil {
 		t.Fatal(err)
 	}
 	if s.LastIntakeChange() != (Revision{At: 7}) || s.RuleHistory().Secret != "s" {

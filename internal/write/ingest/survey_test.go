@@ -43,7 +43,7 @@ func TestADivertedFirstTryIsFoundBesideADeadNode(t *testing.T) {
 			Nodes:          []shardmap.Node{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}, {ID: 3, Address: "c"}},
 			Shards:         []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}, {Epoch: 1, Members: []shardmap.NodeID{1, 2, dead}}},
 		}
-		m.Settings = m.Settings.WithSeparateKeys(time.Now().UnixNano())
+		m.Settings = m.Settings.WithIntakeChange(time.Now().UnixNano())
 		network := fakewire.New(t)
 		for _, node := range m.Nodes {
 			network.Serve(node.Address, unsettledStandIn{})

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** No plain file leaves its start to an archive that has not begun. It is read first, and the archive skips what was really sent.
 
 **Tests.** `TestALogAndAnArchiveThatStartsWithItAreSentOnce` and `TestARenamedDirectorysUnseenLogAndItsArchiveAreSentOnce` in `internal/write/ship`.
+
+**Since replaced.** [The rule for tar archives](ship-guesses-less.md#tar-archives) deleted this fix. Such an archive is now left unread, with a notice, and `tar_test.go` has the tests.

@@ -17,3 +17,5 @@ State: fixed
 **What is left.** [Two mentions](bug-ship-dates-file-by-two-mentions.md) look like an old log with long events, and so does one among fewer than eight lines. They still lend their time.
 
 **Tests.** `TestAMentionedDateMovesNoNeighbour`, `TestALineTakesTheTimeOfOlderRecordsThatFollowNewer` and `TestAnOldLogWithLongEventsKeepsItsTimes` in `internal/write/ship/parse`.
+
+**Since replaced.** [Mentions are no longer counted](ship-guesses-less.md#times-inside-sentences).

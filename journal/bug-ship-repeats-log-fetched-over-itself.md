@@ -1,6 +1,6 @@
 # `ship` repeats a log that is fetched over itself
 
-State: open
+State: undecidable
 
 **Found by** a test of the real programs.
 
@@ -12,4 +12,6 @@ State: open
 
 **Considered, and not built.** To wait only while the file's last line is no later than the last that was sent would end that stall, but a clock that a loss of power has set back still makes new lines wait. To keep the later checkpoints and never wait loses nothing, but they are sparse, so a fetch that is seen more than once still repeats most of the file.
 
-**Test.** `TestALogThatIsFetchedOverItselfIsStoredOnce` in `internal/write/ship` is expected to fail. `TestALogThatLostItsEndIsReadBeforeItRests` guards against the attempt.
+**What it does.** It reads on from the last line that a checksum shows to be sent, or from the start if the file was found nearly empty. Either notice says that lines which come back are stored again.
+
+**Tests.** `TestALogThatIsFetchedOverItselfRepeatsWithANotice` in `internal/write/ship`. `TestALogThatLostItsEndIsReadBeforeItRests` guards against the attempt.

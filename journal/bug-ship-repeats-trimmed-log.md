@@ -1,6 +1,6 @@
 # `ship` repeats the kept lines of a log that is trimmed at its head
 
-State: open
+State: undecidable
 
 **Found by** a test of the real programs.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** A cursor's checksums run from the first byte, so a text is recognised only from its start.
 
-**Why it stays.** No fix was built. Only the last 512 lines have checksums of their own, and 8 in a resting log, so a longer tail cannot be shown to be sent. To skip it on less could lose lines that an edit has added.
+**Why no rule is right.** Only the last 512 lines have checksums of their own, and 8 in a resting log. So a trimmed log leaves the same evidence as one in which an edit has added a line, and to skip the kept lines could lose that one.
 
-**Test.** `TestALogThatIsTrimmedAtItsHeadIsStoredOnce` in `internal/write/ship` is expected to fail.
+**What it does.** It sends the new file whole, and says that kept lines are stored again. `--follow` used to say nothing, since it held the old file open and so had no loss to report.
+
+**Test.** `TestALogThatIsTrimmedAtItsHeadRepeatsWithANotice` in `internal/write/ship`.

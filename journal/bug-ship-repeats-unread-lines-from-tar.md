@@ -13,3 +13,5 @@ State: fixed
 **Cost.** Such an archive is unpacked once more, and starts a poll later.
 
 **Test.** `TestAnArchiveOfUnreadGenerationsRepeatsNoLine` in `internal/write/ship`.
+
+**Since replaced.** [The rule for tar archives](ship-guesses-less.md#tar-archives) deleted this fix. Such an archive is now left unread, with a notice, and `tar_test.go` has the tests.

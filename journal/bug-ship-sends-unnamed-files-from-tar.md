@@ -1,6 +1,6 @@
 # `ship` sends every file of a tar archive that starts with its log
 
-State: open
+State: fixed
 
 **Found by** a test of the real programs.
 
@@ -14,6 +14,6 @@ State: open
 
 **Why no rule on the files is safe.** `payments.log`, packed beside `access.log` and emptied with it, leaves the same files as an unseen copy of `access.log` under a working name. Any rule that skips the first loses the second. A record of skipped members saves those lines only if somebody names the archive before it is deleted, so it was not built.
 
-**What is left.** Files that were not named are still sent, as the log's. `cat *.log | gzip` has no members, so nothing shows where the log ends, and all of it is sent. An archive that starts with another file is not searched, and the loss is reported. One that is made again repeats undated members, and those after the 64th.
+**Fix.** [The rule for tar archives](ship-guesses-less.md#tar-archives) stops choosing between the leak and the loss. The archive is left unread and named in a notice, and the run exits 1. `cat *.log | gzip` has no members, and [remains](bug-ship-cannot-tell-some-strangers.md).
 
-**Test.** `tarplan_test.go` in `internal/write/ship`. `TestAnArchivesOtherFilesAreNotSent` is expected to fail, and `TestAMemberIsNotSkippedForItsName` guards against the attempt.
+**Tests.** `TestALogThatIsRotatedIntoATarArchiveWaitsToBeUnpacked` and `TestAFollowedLogsTarArchivesAreLeftUnread` in `internal/write/ship`.

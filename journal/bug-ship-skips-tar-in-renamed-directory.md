@@ -15,3 +15,5 @@ On real processes it gave no notice. With `gzip` in place of `tar`, each line is
 An archive that lies elsewhere is not found, and the log that was seen is reported as lost.
 
 **Tests.** `TestARenamedDirectorysUnseenLinesMayBeLeftOnlyInATarArchive` and `TestARenamedDirectoryMayBeCompressed` in `internal/write/ship`.
+
+**Since replaced.** [The rule for tar archives](ship-guesses-less.md#tar-archives) deleted this fix. Such an archive is now left unread, with a notice, and `tar_test.go` has the tests.

@@ -51,6 +51,7 @@ func newShipCommand() *cobra.Command {
 	flags.StringVar(&f.spelling.Zone, "time-zone", "", "the `ZONE` of times that name none, such as Europe/Paris (default: this machine's)")
 	flags.StringVar(&f.config.TimeField, "time-field", "", "take each record's time from the field `NAME`")
 	flags.StringVar(&f.spelling.TimeFormat, "time-format", "", "how times are spelled, as a strftime `FORMAT` such as '%d/%m/%y %H:%M:%S'")
+	flags.StringArrayVar(&f.config.Records, "records", nil, "split each object whose only member is the list `NAME` into a line for each record, as Records always is")
 	flags.StringVar(&f.spelling.Encoding, "encoding", "", "the `NAME` of the text's encoding, such as windows-1252, utf-16le or gbk (default: UTF-8)")
 	flags.BoolVar(&f.config.Join, "join", true, "keep each event, such as a stack trace, as one line")
 	flags.Int64Var(&f.outboxMiB, "outbox-mib", ship.DefaultOutboxBytes>>20, "in an outage, read ahead until this many `MiB` wait on disk")

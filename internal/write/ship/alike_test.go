@@ -29,13 +29,22 @@ func (p *stepper) rest() {
 
 // A program says the same in every generation, while a shipper that is seldom
 // restarted still holds the deleted ones open. Every line must be stored once.
-func TestRandomCrashLoops(t *testing.T) { randomCrashLoops(t, "create") }
+func TestRandomCrashLoops(t *testing.T) {
+	t.Parallel()
+	randomCrashLoops(t, "create")
+}
 
 // The same, under logrotate's renamecopy.
-func TestRandomCrashLoopsThatAreRenamedAndCopied(t *testing.T) { randomCrashLoops(t, "renamecopy") }
+func TestRandomCrashLoopsThatAreRenamedAndCopied(t *testing.T) {
+	t.Parallel()
+	randomCrashLoops(t, "renamecopy")
+}
 
 // The same, if the program makes each new log.
-func TestRandomCrashLoopsThatMakeTheirOwnLogs(t *testing.T) { randomCrashLoops(t, "nocreate") }
+func TestRandomCrashLoopsThatMakeTheirOwnLogs(t *testing.T) {
+	t.Parallel()
+	randomCrashLoops(t, "nocreate")
+}
 
 func randomCrashLoops(t *testing.T, directive string) {
 	copies := directive == "renamecopy"
@@ -156,6 +165,7 @@ func randomCrashLoops(t *testing.T, directive string) {
 // Logrotate makes the new log before it compresses the old, so the new one is born
 // beside the old, as rsync's copies are, and the archive after it, as backups are.
 func TestACrashLoopThatIsCompressedTwiceBetweenLooksLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, story := range []string{
 		"rename look gzip crash rename crash gzip",
 		"rename crash gzip rename look crash gzip",
@@ -191,6 +201,7 @@ func TestACrashLoopThatIsCompressedTwiceBetweenLooksLosesNothing(t *testing.T) {
 }
 
 func TestACrashLoopWithNoTimesThatIsCompressedTwiceUnseenLosesNothing(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logUntimed("app.log", "start")
 	tick()
@@ -209,6 +220,7 @@ func TestACrashLoopWithNoTimesThatIsCompressedTwiceUnseenLosesNothing(t *testing
 
 // This is logrotate's "extension", whose names ship has to learn.
 func TestACrashLoopsFirstGenerationMayGetAnUnusualName(t *testing.T) {
+	t.Parallel()
 	for how, finish := range map[string]func(r *rig){
 		"compressed": func(r *rig) { r.rename("app.log.tmp", "app.1.log"); r.gzip("app.1.log") },
 		"copied":     func(r *rig) { r.copy("app.log.tmp", "app.1.log"); r.remove("app.log.tmp") },

@@ -24,6 +24,7 @@ func wentBackAt(t *testing.T, at time.Time) *time.Location {
 }
 
 func TestALineThatIsWrittenAfterTheClocksWentBackIsInTheSecondPass(t *testing.T) {
+	t.Parallel()
 	for name, between := range map[string]func(r *rig){
 		"quiet":     func(*rig) {},
 		"renamed":   func(r *rig) { r.rename("app.log", "app.log.1") },
@@ -52,6 +53,7 @@ func TestALineThatIsWrittenAfterTheClocksWentBackIsInTheSecondPass(t *testing.T)
 }
 
 func TestALogThatIsCopiedAfterTheClocksWentBackGoesByItsOrder(t *testing.T) {
+	t.Parallel()
 	r, now := newRig(t, "app.log"), time.Now()
 	r.config.Zone = wentBackAt(t, now.Add(-20*time.Minute))
 	for at := now.Add(-2 * time.Hour); at.Before(now); at = at.Add(time.Minute) {

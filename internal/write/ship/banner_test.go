@@ -12,6 +12,7 @@ const (
 )
 
 func TestABannersTimeGoesStaleInABusyFile(t *testing.T) {
+	t.Parallel()
 	for age, borrows := range map[time.Duration]bool{-time.Hour: true, time.Hour: false} {
 		r := newRig(t, "app.log")
 		r.appendText("app.log", banner+clockOnly)
@@ -28,6 +29,7 @@ func TestABannersTimeGoesStaleInABusyFile(t *testing.T) {
 }
 
 func TestABannersTimeGoesStaleInABusyPipe(t *testing.T) {
+	t.Parallel()
 	for age, borrows := range map[time.Duration]bool{-time.Hour: true, time.Hour: false} {
 		r := newRig(t, "app.log")
 		b, p, from := r.start().s.batch, newPipe("-", &r.config, r.dir, nil), new(stream)
@@ -41,6 +43,7 @@ func TestABannersTimeGoesStaleInABusyPipe(t *testing.T) {
 }
 
 func TestUnreadTimesUnderABannerAreReported(t *testing.T) {
+	t.Parallel()
 	for text, reported := range map[string]bool{
 		clockOnly:                           true,
 		"03/04/2020 09:00:00 INFO served\n": true,

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -28,7 +29,7 @@ type batch struct {
 	report           *reporter
 	untimed, unzoned untimed
 	unread, guessed  untimed
-	split            untimed
+	split, lists     untimed
 	zoneNamed        bool
 	// describe brings the state's cursors and watches up to date.
 	describe func(*state)
@@ -47,9 +48,14 @@ func newBatch(dir string, config *Config, to destination, report *reporter) (*ba
 	}
 	b := &batch{dir: dir, state: loaded, to: to, report: report, parser: config.parser(), zoneNamed: config.ZoneNamed, describe: func(*state) {}}
 	b.untimed.notice, b.unzoned.notice, b.unread.notice = untimedNotice, unzonedNotice, unreadNotice
-	b.guessed.notice, b.split.notice = guessedNotice, splitNotice
+	b.guessed.notice, b.split.notice, b.lists.notice = guessedNotice, splitNotice, listsNotice
 	b.outbox, b.others, err = openOutboxes(dir, loaded, to, existed)
 	return b, err
+}
+
+// doubts returns the counts of lines that may have been misread.
+func (b *batch) doubts() []*untimed {
+	return []*untimed{&b.untimed, &b.unzoned, &b.unread, &b.guessed, &b.split, &b.lists}
 }
 
 // text is some unread text, and how to read it.
@@ -75,19 +81,21 @@ func (b *batch) add(t text, advance func(used int)) error {
 	}
 	for len(unread.text) > 0 {
 		var used, lines int
+		before := len(b.text)
 		b.text, used, lines = b.parser.Append(b.text, requestBytes, parse.Input{
 			Data: scan.String(unread.text), Flush: t.flush, Fields: t.fields, Modified: t.modified, Now: time.Now(), Since: t.since, Carry: t.carry, Piped: t.piped, Torn: t.torn,
 		})
 		if used == 0 {
 			break
 		}
-		if t.encoding == nil && !utf8.Valid(unread.text[:used]) {
+		if t.encoding == nil && !utf8.Valid(unread.text[:used]) && hasStrayBytes(b.text[before:]) {
 			b.report.notUTF8(t.name)
 		}
 		b.untimed.add(t.name, b.parser.Untimed)
 		b.unread.add(t.name, b.parser.Unread)
 		b.guessed.add(t.name, b.parser.Guessed)
 		b.split.add(t.name, b.parser.Split)
+		b.lists.add(t.name, b.parser.Lists)
 		if !b.zoneNamed {
 			b.unzoned.add(t.name, b.parser.Unzoned)
 		}
@@ -100,6 +108,17 @@ func (b *batch) add(t text, advance func(used int)) error {
 		}
 	}
 	return nil
+}
+
+// hasStrayBytes reports whether some of a request's lines are not UTF-8. A character that a container runtime
+// cut in two is whole again there, and one that a truncation or a stop may have cut says nothing of the encoding.
+func hasStrayBytes(lines []byte) bool {
+	for text := range bytes.Lines(lines) {
+		if !utf8.Valid(text) && !bytes.Contains(text, []byte(`"`+parse.CutField+`":"true"`)) {
+			return true
+		}
+	}
+	return false
 }
 
 // commit stores the request, and then the state. Saving the state is the

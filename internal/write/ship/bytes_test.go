@@ -19,6 +19,7 @@ func sample(t *testing.T, name string) string {
 }
 
 func TestSampleFiles(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ encoding, word string }{
 		"cp1252.log": {"windows-1252", "Müller"}, "gbk.log": {"GBK", "支付"}, "utf16-no-bom.log": {"utf-16le", "failed"},
 		"rotated-bz2.log.1.bz2": {}, "rotated-xz.log.1.xz": {}, "rotated-zst.log.1.zst": {}, "tar-gz.tar.gz": {},
@@ -42,6 +43,7 @@ func TestSampleFiles(t *testing.T) {
 }
 
 func TestBzip2IsKnownAtEveryLevel(t *testing.T) {
+	t.Parallel()
 	for level := '1'; level <= '9'; level++ {
 		r := newRig(t, "log")
 		r.appendText("log", "BZh"+string(level)+sample(t, "rotated-bz2.log.1.bz2")[4:])
@@ -53,6 +55,7 @@ func TestBzip2IsKnownAtEveryLevel(t *testing.T) {
 }
 
 func TestIndentedJSONMayHaveAnObjectOnOneLine(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "log")
 	r.appendText("log", "{\n  \"items\": [\n    {}\n  ],\n  \"message\": \"whole\"\n}\n")
 	r.written = []string{"whole"}
@@ -61,6 +64,7 @@ func TestIndentedJSONMayHaveAnObjectOnOneLine(t *testing.T) {
 }
 
 func TestTextThatIsNotUTF8IsNamed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "latin", "wide")
 	r.appendText("latin", "caf\xe9\n")
 	r.appendText("wide", sample(t, "utf16-no-bom.log"))
@@ -78,6 +82,7 @@ func TestTextThatIsNotUTF8IsNamed(t *testing.T) {
 
 // The file grows a byte at a time, so that characters are cut everywhere.
 func TestEncodedFilesAreFollowed(t *testing.T) {
+	t.Parallel()
 	for name, word := range map[string]string{
 		"utf-16le": "😀Ċ", "UTF-16BE": "ਊ😀", "utf-32le": "😀", "shift_jis": "表示", "iso-2022-jp": "表示", "gb18030": "支😀", "IBM437": "é", "euc-kr": "한",
 	} {
@@ -107,6 +112,7 @@ func TestEncodedFilesAreFollowed(t *testing.T) {
 }
 
 func TestAByteOrderMarkOverrulesTheFlag(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "a", "b", "c")
 	r.config.Encoding, _ = LookupEncoding("gbk")
 	r.appendText("a", "\xef\xbb\xbfé\n")
@@ -121,6 +127,7 @@ func TestAByteOrderMarkOverrulesTheFlag(t *testing.T) {
 }
 
 func TestArchives(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs.tar")
 	var archive bytes.Buffer
 	w := tar.NewWriter(&archive)
@@ -142,6 +149,7 @@ func TestArchives(t *testing.T) {
 
 // A file that is cut short must never pass for complete, or its last line would be sent in part.
 func TestEveryCutOfACompressedFileIsNoticed(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"rotated-bz2.log.1.bz2", "rotated-xz.log.1.xz", "rotated-zst.log.1.zst", "tar-gz.tar.gz"} {
 		packed := sample(t, name)
 		read := func(n int) ([]byte, error) {
@@ -161,6 +169,7 @@ func TestEveryCutOfACompressedFileIsNoticed(t *testing.T) {
 }
 
 func TestPodsLogsNameTheirContainer(t *testing.T) {
+	t.Parallel()
 	link := "containers/web-5d9_shop_nginx-proxy-" + strings.Repeat("0a", 32) + ".log"
 	for _, pattern := range []string{"pods/*/*/*.log", "containers/*.log"} {
 		r := newRig(t, pattern)

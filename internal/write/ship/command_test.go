@@ -116,8 +116,8 @@ func TestCommandRemembersFilesThatAreAway(t *testing.T) {
 func TestCommandReadsOtherBytes(t *testing.T) {
 	s := newScene(t)
 	s.must(os.CopyFS(s.dir, os.DirFS("testdata/bytes")))
-	s.ship(6, "rotated-*")
-	s.ship(8, "tar-gz.tar.gz")
+	s.ship(2, "tar-gz.tar.gz") // It would be left unread after the others, which have the same text.
+	s.ship(8, "rotated-*")
 	s.write("pods/shop_web_1234/app/0.log", "M\xfcller\n")
 	s.ship(9, "pods/*/*/*.log", "--encoding", "windows-1252")
 	if all := intaketest.Format(s.store.Records()...); !strings.Contains(all, "Müller|container=app") {

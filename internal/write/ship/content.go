@@ -23,6 +23,8 @@ type content struct {
 	packed bool
 	// skip is where in the text open starts.
 	skip int64
+	// onlyFirst ends a tar archive's text with its first file.
+	onlyFirst bool
 }
 
 func newContent(h *handle) content {
@@ -37,6 +39,9 @@ func (c content) open() (unpacked, error) {
 		return c.plainFrom(c.skip), nil
 	}
 	text, err := unpack(io.NewSectionReader(c.handle, 0, math.MaxInt64), false, 0)
+	if archive, isArchive := text.Reader.(*tarText); isArchive {
+		archive.onlyFirst = c.onlyFirst
+	}
 	if err == nil {
 		_, err = io.CopyN(io.Discard, text, c.skip)
 	}
@@ -45,6 +50,9 @@ func (c content) open() (unpacked, error) {
 
 // isTar reports whether the text is that of a tar archive's files.
 func (c content) isTar() bool {
+	if !c.packed {
+		return false
+	}
 	text, _ := c.open() // a failure leaves no archive
 	_, isArchive := text.Reader.(*tarText)
 	return isArchive

@@ -9,6 +9,7 @@ import (
 )
 
 func TestACompressorMayKeepOnlyWholeSeconds(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.log("app.log", "unread")
 	written := time.Now().Add(-time.Hour).Truncate(time.Second)
@@ -25,6 +26,7 @@ func TestACompressorMayKeepOnlyWholeSeconds(t *testing.T) {
 }
 
 func TestRotationThroughATemporaryName(t *testing.T) {
+	t.Parallel()
 	for name, rotate := range map[string]func(r *rig, poll func()){
 		"as the kubelet does": func(r *rig, poll func()) {
 			r.rename("0.log", "0.log.20270105-100000")
@@ -64,6 +66,7 @@ func TestRotationThroughATemporaryName(t *testing.T) {
 }
 
 func TestCompressedCopiesOfALiveLogAreNotSent(t *testing.T) {
+	t.Parallel()
 	for _, pattern := range []string{"app.log", "app.log*"} {
 		runningOrStopped(t, pattern, func(r *rig, poll func()) {
 			r.logNow("app.log", "first")
@@ -82,6 +85,7 @@ func TestCompressedCopiesOfALiveLogAreNotSent(t *testing.T) {
 }
 
 func TestAGenerationThatIsUnpackedBesideItselfIsNotSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logNow("app.log", "first")
 	r.ship()
@@ -99,6 +103,7 @@ func TestAGenerationThatIsUnpackedBesideItselfIsNotSent(t *testing.T) {
 }
 
 func TestALogThatHadAnotherNameMayBeCopiedAndTruncated(t *testing.T) {
+	t.Parallel()
 	for how, move := range map[string]func(r *rig, poll func()) string{
 		"put back": func(r *rig, poll func()) string {
 			r.rename("a/app.log", "a/app.log.1")
@@ -135,6 +140,7 @@ func TestALogThatHadAnotherNameMayBeCopiedAndTruncated(t *testing.T) {
 
 // A name that is too long fails for every user, as a directory that cannot be entered does for most.
 func TestAGenerationThatCannotBeReachedEndsTheRun(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	dir := ""
 	for len(r.path(dir)) < 3900 {
@@ -154,6 +160,7 @@ func TestAGenerationThatCannotBeReachedEndsTheRun(t *testing.T) {
 }
 
 func TestALiveLogThatIsNotPlainTextMayBeCopiedAndTruncated(t *testing.T) {
+	t.Parallel()
 	for name, encode := range map[string]func(text string, first bool) string{
 		"gzip": func(text string, _ bool) string { return string(gzipped([]byte(text))) },
 		"UTF-16": func(text string, first bool) string {
@@ -190,6 +197,7 @@ func TestALiveLogThatIsNotPlainTextMayBeCopiedAndTruncated(t *testing.T) {
 }
 
 func TestAnOlderGenerationWithTheSameHeaderDoesNotBlockRsync(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log.1", tied(header)+tied("not asked for"))
 	tick()
@@ -208,6 +216,7 @@ func TestAnOlderGenerationWithTheSameHeaderDoesNotBlockRsync(t *testing.T) {
 }
 
 func TestADamagedCopyOfAnUnfinishedLogIsReported(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.log("app.log", numbers(20_000)...)
 	r.ship()
@@ -223,6 +232,7 @@ func TestADamagedCopyOfAnUnfinishedLogIsReported(t *testing.T) {
 }
 
 func TestADirectoryThatIsReplacedByItsCopyIsNotSentAgain(t *testing.T) {
+	t.Parallel()
 	names := []string{"app.log.2.gz", "app.log.1", "app.log"}
 	for how, replace := range map[string]func(r *rig){
 		"cp -r": func(r *rig) {
@@ -260,6 +270,7 @@ func TestADirectoryThatIsReplacedByItsCopyIsNotSentAgain(t *testing.T) {
 }
 
 func TestACompressedGenerationMayBeOverwrittenByTheNext(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 		for _, message := range numbers(4) {
 			r.log("app.log", "read "+message)
@@ -273,6 +284,7 @@ func TestACompressedGenerationMayBeOverwrittenByTheNext(t *testing.T) {
 }
 
 func TestALogThatIsAppendedToAnArchiveIsNotSentAgain(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	for _, message := range numbers(2) {
 		r.log("app.log", message)
@@ -286,6 +298,7 @@ func TestALogThatIsAppendedToAnArchiveIsNotSentAgain(t *testing.T) {
 }
 
 func TestALogMayBeAppendedToAnArchiveThatIsOlderThanShip(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 		r.appendText("app.log.old.gz", string(gzipped([]byte(tied("from before")))))
 		r.written = append(r.written, "from before") // The archive is sent once it changes.
@@ -303,6 +316,7 @@ func TestALogMayBeAppendedToAnArchiveThatIsOlderThanShip(t *testing.T) {
 }
 
 func TestAGenerationThatSaysTwiceWhatTheLastSaidIsNotAnAppendedOne(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 		r.log("app.log", "crash")
 		poll()

@@ -204,6 +204,7 @@ func TestAPackedPipeThatIsCutAtAnyByteAddsNoLines(t *testing.T) {
 }
 
 func TestTheRestOfAStoppedRunsPackedPipeIsRefused(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for name, pack := range map[string]func([]byte) []byte{"gzip": gzipped, "UTF-16": wide, "tar in gzip": packers["tar in gzip"]} {
 		for _, short := range []bool{false, true} {
@@ -223,6 +224,7 @@ func TestTheRestOfAStoppedRunsPackedPipeIsRefused(t *testing.T) {
 }
 
 func TestEveryRunRefusesTheRestOfAPackedPipeAndLeavesItThere(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	data := gzipped(r.randomLines(20_000))
 	first := r.resume(data[:len(data)/2], data[len(data)/2:])
@@ -236,6 +238,7 @@ func TestEveryRunRefusesTheRestOfAPackedPipeAndLeavesItThere(t *testing.T) {
 }
 
 func TestAContainersCutLineWaitsInTheStateForItsRest(t *testing.T) {
+	t.Parallel()
 	for how, c := range map[string]struct {
 		then       func(r *rig)
 		whole, cut []string

@@ -10,6 +10,7 @@ import (
 
 // Without dates, each story leaves the same files as one in which the text is new.
 func TestACopyIsSkippedIfDatedAndOtherwiseSentWithANotice(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]func(r *rig, log func(string)){
 		"to a generation's name": func(r *rig, _ func(string)) { r.copy("logs/app.log", "logs/app.log.1") },
 		"to a numbered name":     func(r *rig, _ func(string)) { r.copy("logs/app.log", "logs/app.log-1") },
@@ -69,6 +70,7 @@ func TestACopyIsSkippedIfDatedAndOtherwiseSentWithANotice(t *testing.T) {
 }
 
 func TestTwoWholeSecondsDateACopyButNotATwin(t *testing.T) {
+	t.Parallel()
 	for name, times := range map[string]int{"worker.log.1": 1, "worker-1.log": 2} {
 		r := newRig(t, "worker*")
 		r.appendText("worker.log", "")
@@ -83,6 +85,7 @@ func TestTwoWholeSecondsDateACopyButNotATwin(t *testing.T) {
 }
 
 func TestABannersDateOfBuildDatesNothing(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	crash := func() { r.say("app.log", "2026-03-17T09:00:00.123Z built", "fatal: no config"); tick() }
 	crash()
@@ -95,6 +98,7 @@ func TestABannersDateOfBuildDatesNothing(t *testing.T) {
 }
 
 func TestAnUndatedCopyThatAnEarlierReleaseSkippedStaysSkipped(t *testing.T) {
+	t.Parallel()
 	t.Run("version 1", func(t *testing.T) {
 		r := newRig(t, "app.log")
 		r.say("app.log", "once")

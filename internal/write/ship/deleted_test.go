@@ -12,6 +12,7 @@ func (r *rig) hideWriters() {
 }
 
 func TestADeletedLogIsReadForAsLongAsItIsWritten(t *testing.T) {
+	t.Parallel()
 	for _, hidden := range []bool{false, true} {
 		for _, compressed := range []bool{false, true} {
 			t.Run(fmt.Sprint("hidden ", hidden, ", compressed ", compressed), func(t *testing.T) {
@@ -40,6 +41,7 @@ func TestADeletedLogIsReadForAsLongAsItIsWritten(t *testing.T) {
 }
 
 func TestADeletedLogWithAHiddenWriterIsClosedInTheEnd(t *testing.T) {
+	t.Parallel()
 	for name, then := range map[string]func(p *stepper){
 		"the next log is written": func(p *stepper) { p.logNow("a.log", "next") },
 		"an hour passes":          func(p *stepper) { p.elapse(writerPatience) },
@@ -81,6 +83,7 @@ func TestARunFailsIfItLeavesADeletedLogsWriter(t *testing.T) {
 }
 
 func TestARunFailsIfAHiddenWriterHasWrittenToItsDeletedLog(t *testing.T) {
+	t.Parallel()
 	for then, isLost := range map[string]bool{"silence": false, "a write": true, "a write to the next log too": false} {
 		t.Run(then, func(t *testing.T) {
 			t.Parallel()

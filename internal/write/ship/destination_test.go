@@ -93,6 +93,7 @@ func (r *datasetRig) expect(want map[string]string) {
 }
 
 func TestAWaitingLineGoesWhereItWasReadFor(t *testing.T) {
+	t.Parallel()
 	const payments, plain, nowhere = "payments", "default", ""
 	for name, c := range map[string]struct {
 		first, second     command
@@ -139,6 +140,7 @@ func TestAWaitingLineGoesWhereItWasReadFor(t *testing.T) {
 }
 
 func TestASpoolGoesWhereItWasReadFor(t *testing.T) {
+	t.Parallel()
 	r := newDatasetRig(t)
 	killed := newSpool(r.config.StateDir, origin{Name: "-", To: &destination{Dataset: "payments"}})
 	r.must(killed.makeRoom())
@@ -149,6 +151,7 @@ func TestASpoolGoesWhereItWasReadFor(t *testing.T) {
 }
 
 func TestARequestWithNoRecordedDestinationGoesToTheRuns(t *testing.T) {
+	t.Parallel()
 	r := newDatasetRig(t)
 	r.refusing.Store(true)
 	if r.run(command{input: "a"}, "first") == nil {
@@ -164,6 +167,7 @@ func TestARequestWithNoRecordedDestinationGoesToTheRuns(t *testing.T) {
 }
 
 func TestALineOfAnExportKeepsItsDataset(t *testing.T) {
+	t.Parallel()
 	r := newDatasetRig(t)
 	for _, dataset := range []string{"payments", "default", "audit"} {
 		text, err := json.Marshal(api.Line{ID: line.ID{}.String(), Dataset: dataset, Time: time.Now(), Message: dataset, Fields: map[string]string{}})

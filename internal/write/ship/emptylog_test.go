@@ -9,6 +9,7 @@ import (
 )
 
 func TestAGenerationThatAnEmptyLogHasOutlivedHidesNoLoss(t *testing.T) {
+	t.Parallel()
 	for name, rotate := range map[string]func(r *rig){
 		"an empty archive": func(r *rig) { r.appendText("a.log.1.gz", string(gzipped(nil))) },
 		"an empty copy with the log's time": func(r *rig) {
@@ -17,7 +18,11 @@ func TestAGenerationThatAnEmptyLogHasOutlivedHidesNoLoss(t *testing.T) {
 			r.copy("a.log", "a.log.1")
 			r.must(os.Chtimes(r.path("a.log.1"), info.ModTime(), info.ModTime()))
 		},
-		"a copy with lines": func(r *rig) { r.logNow("a.log.1", "copied and truncated") },
+		"a copy with lines": func(r *rig) {
+			r.logNow("a.log", "copied and truncated")
+			r.copy("a.log", "a.log.1")
+			r.truncate("a.log")
+		},
 	} {
 		for then, isLost := range map[string]bool{"deleted": true, "compressed": false} {
 			t.Run(name+", "+then, func(t *testing.T) {
@@ -46,6 +51,7 @@ func TestAGenerationThatAnEmptyLogHasOutlivedHidesNoLoss(t *testing.T) {
 }
 
 func TestAPossibleCopyOfALogThatWasSeenEmptyIsReportedUnlessItIsNamed(t *testing.T) {
+	t.Parallel()
 	for _, then := range []string{"empty", "written", "compressed"} {
 		for _, inputs := range [][]string{{"a.log"}, {"a.log", "old/*"}} {
 			t.Run(fmt.Sprint(then, len(inputs)), func(t *testing.T) {
@@ -85,6 +91,7 @@ func TestAPossibleCopyOfALogThatWasSeenEmptyIsReportedUnlessItIsNamed(t *testing
 }
 
 func TestALogThatWasSeenEmptyAdoptsNoDirectory(t *testing.T) {
+	t.Parallel()
 	for _, other := range []string{"another program's", "a backup"} {
 		t.Run(other, func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAFileThatVanishesFailsARunUnlessItWasFinished(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		file          string
 		age           time.Duration
@@ -40,6 +41,7 @@ func TestAFileThatVanishesFailsARunUnlessItWasFinished(t *testing.T) {
 
 // logrotate's "rotate 0" deletes the log, and ship is restarted a moment later.
 func TestADeletedLogThatWasHeldToItsEndIsNotLost(t *testing.T) {
+	t.Parallel()
 	for _, unread := range []bool{false, true} {
 		t.Run(fmt.Sprint("unread=", unread), func(t *testing.T) {
 			r := newRig(t, "app.log")
@@ -59,6 +61,7 @@ func TestADeletedLogThatWasHeldToItsEndIsNotLost(t *testing.T) {
 }
 
 func TestAnEmptyLogMayBeRotatedAndCompressed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log", "")
 	r.ship()
@@ -72,6 +75,7 @@ func TestAnEmptyLogMayBeRotatedAndCompressed(t *testing.T) {
 
 // Both histories leave the same files.
 func TestACopyThatMayBeAnEarlierReplayIsSentWithANotice(t *testing.T) {
+	t.Parallel()
 	for _, replayed := range []bool{false, true} {
 		r := newRig(t, "app.log")
 		lines := oldLines(2 * manyLines)

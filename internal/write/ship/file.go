@@ -45,6 +45,8 @@ type file struct {
 	away bool
 	// remnant says that the file is deleted, and its cursor is not worth saving.
 	remnant bool
+	// succeeded says that it is deleted, and has been compared with the file that took its place.
+	succeeded bool
 	// heir, if the file is deleted, is a compressed file that waits for its cursor. It is not open.
 	heir *openedFile
 
@@ -56,7 +58,6 @@ type file struct {
 	info     os.FileInfo // as of the last scan
 	lastData time.Time
 	caughtUp bool // the last read reached the end
-	pauses   int  // counts the turns that ended with nothing more to read
 	// lastWrite is the latest time of modification that is known to come from a write.
 	lastWrite time.Time
 	// since, if not 0, is a moment at which the unread text had yet to be written, in Unix nanoseconds.
@@ -75,8 +76,7 @@ type file struct {
 	opened   os.FileInfo
 	compared os.FileInfo // the file as it was when it was last found intact
 	broken   bool        // it could not be unpacked to its end
-	plan     tarPlan
-	cutShort bool // it ran out in the middle of its compressed data
+	cutShort bool        // it ran out in the middle of its compressed data
 }
 
 // position is how far the file has been read.

@@ -20,8 +20,9 @@ import (
 func (t *tracker) fork(a *openedFile) {
 	var source *file
 	var length, equal int64
+	isTar := a.file.isTar()
 	for _, old := range t.files {
-		if old.remnant || deleted(old.info) {
+		if old.remnant || deleted(old.info) || old.InTar != isTar {
 			continue
 		}
 		if t.mayCopy(a, old.cursor) && old.isAllIn(a.file) { // It is a later copy of the same file.
@@ -46,7 +47,7 @@ func (t *tracker) fork(a *openedFile) {
 		}
 		old.away = old.away && !namesake
 	}
-	if source == nil || source.Offset == 0 && !source.mayLeaveStartTo(a.file) {
+	if source == nil {
 		return
 	}
 	a.repeats = max(a.repeats, equal)
@@ -81,7 +82,7 @@ func (t *tracker) fork(a *openedFile) {
 // The source keeps its cursor, since its later lines may be in yet another file.
 func (t *tracker) forkByTimes(a *openedFile) {
 	fresh := a.file.cursor
-	if fresh.Offset > 0 || len(fresh.Cuts) > 0 || len(a.head) == 0 || a.born == 0 || a.file.isTar() { // An archive's members are judged one by one.
+	if fresh.Offset > 0 || len(fresh.Cuts) > 0 || len(a.head) == 0 || a.born == 0 || a.file.isTar() {
 		return
 	}
 	for _, c := range t.cursors() {

@@ -12,6 +12,7 @@ func (r *rig) swapLogs(copied string) {
 }
 
 func TestALogMayGetAnUnusualNameInACopyOfItsDirectory(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"renamed", "compressed", "truncated", "linked"} {
 		t.Run(how, func(t *testing.T) {
 			for _, pattern := range []string{"logs/app.log", "logs/*.log"} {
@@ -51,6 +52,7 @@ func TestALogMayGetAnUnusualNameInACopyOfItsDirectory(t *testing.T) {
 }
 
 func TestACopiedDirectorysOtherFileIsNoGeneration(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "logs/app.log", func(r *rig, poll func()) {
 		r.must(os.Mkdir(r.path("logs"), 0o700))
 		r.logNow("logs/app.log", "banner")
@@ -63,6 +65,7 @@ func TestACopiedDirectorysOtherFileIsNoGeneration(t *testing.T) {
 }
 
 func TestACopiedDirectorysFilesMayBeYoungerThanTheirLines(t *testing.T) {
+	t.Parallel()
 	for name, story := range map[string]func(r *rig){
 		"compressed": func(r *rig) {
 			r.rename("logs/app.log", "logs/app.log.1")
@@ -95,6 +98,7 @@ func TestACopiedDirectorysFilesMayBeYoungerThanTheirLines(t *testing.T) {
 
 // A directory that nobody named may be a mount that never answers, and there may be any number of them.
 func TestTheSearchForAMovedLogListsOnlyWhatHasLostADirectory(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "jobs/*/out.log")
 	job := func(n int) string { return fmt.Sprint("jobs/", n) }
 	for n := range 4 {
@@ -129,6 +133,7 @@ func TestTheSearchForAMovedLogListsOnlyWhatHasLostADirectory(t *testing.T) {
 }
 
 func TestACopyWithAShortDateIsNoTwin(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log*")
 	r.logNow("app.log", "once")
 	p := r.resting()
@@ -140,6 +145,7 @@ func TestACopyWithAShortDateIsNoTwin(t *testing.T) {
 }
 
 func TestANewLogMayBeCopiedBeforeItIsSeen(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "*.log")
 	p := r.resting()
 	for _, to := range []string{"app.log.2", "app.log.1"} {
@@ -152,6 +158,7 @@ func TestANewLogMayBeCopiedBeforeItIsSeen(t *testing.T) {
 }
 
 func TestATarArchiveMayGrowWithinItsPadding(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "logs.tar", func(r *rig, poll func()) {
 		const end, record = 1024, 10240
 		var members []byte

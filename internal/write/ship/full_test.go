@@ -23,6 +23,7 @@ func (r *rig) fillDisk(dir string) {
 }
 
 func TestARunThatCannotSaveItsStateSendsTheOutboxFirst(t *testing.T) {
+	t.Parallel()
 	for name, dirs := range map[string]struct{ outbox, full string }{
 		"its own":          {},
 		"another's":        {"cluster-c/pipe-2", "cluster-c/pipe-0"},
@@ -46,6 +47,7 @@ func TestARunThatCannotSaveItsStateSendsTheOutboxFirst(t *testing.T) {
 }
 
 func TestAFullDiskThatSendingDoesNotClearFailsTheRun(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.log("app.log", "in the outbox")
 	r.start().poll()

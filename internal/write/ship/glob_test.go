@@ -10,6 +10,7 @@ import (
 )
 
 func TestAGlobNamesWhatItMatches(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	files := []string{"top.log", "a/one.log", "a/b/two.log", "a/b/c/three.log", "a/b/notes.txt", "[x]/.hidden/four.log", "\xff/five.log"}
 	for _, name := range files {
@@ -30,6 +31,7 @@ func TestAGlobNamesWhatItMatches(t *testing.T) {
 }
 
 func TestLogsAtAnyDepthAreFollowedThroughLinksAndRotation(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "logs/**/*.log", func(r *rig, poll func()) {
 		r.must(os.MkdirAll(r.path("logs/a/b"), 0o700))
 		r.must(os.Mkdir(r.path("volume"), 0o700))
@@ -48,6 +50,7 @@ func TestLogsAtAnyDepthAreFollowedThroughLinksAndRotation(t *testing.T) {
 }
 
 func TestAGlobOfEverythingLeavesOutTheState(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "**")
 	r.config.StateDir = r.dir
 	r.must(os.MkdirAll(r.path("a/b"), 0o700))
@@ -59,6 +62,7 @@ func TestAGlobOfEverythingLeavesOutTheState(t *testing.T) {
 
 // A name that is too long fails for every user, as a directory that is closed does for most.
 func TestWhatAGlobCannotReadIsReported(t *testing.T) {
+	t.Parallel()
 	deep := func(r *rig) {
 		root, err := os.OpenRoot(r.path("logs"))
 		r.must(err)
@@ -88,6 +92,7 @@ func TestWhatAGlobCannotReadIsReported(t *testing.T) {
 }
 
 func TestAClassMeansWhatItDoesInTheShell(t *testing.T) {
+	t.Parallel()
 	for pattern, names := range map[string][2]string{"[!d]*": {"app", "debug"}, "[^d]*": {"app", "debug"}, `\[!d]`: {"[!d]", "[^d]"}, "[a[!]": {"!", "^"}} {
 		if !matchName(pattern, names[0]) || matchName(pattern, names[1]) {
 			t.Errorf("%s must match %s, and not %s", pattern, names[0], names[1])

@@ -6,6 +6,7 @@ import (
 )
 
 func TestMoreFilesThanDescriptors(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "*.log")
 	r.prepare = func(t *tracker) { t.descriptors.free = 3 }
 	p := r.start()

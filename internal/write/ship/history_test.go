@@ -192,14 +192,21 @@ const (
 // A seed picks a way of rotating, what is logged, and where the shipper looks,
 // stalls and dies. Every line must be stored once.
 func TestRandomHistories(t *testing.T) {
+	t.Parallel()
 	randomHistories(t, oneTime, 7000135, 9000963, 11000009, 11000708, 15000235, 15002262) // these once failed
 }
 
 // Rotation may also use another directory, or leave lasting copies. Dated lines must still be stored once.
-func TestRandomHistoriesOfDatedLines(t *testing.T) { randomHistories(t, ownTimes) }
+func TestRandomHistoriesOfDatedLines(t *testing.T) {
+	t.Parallel()
+	randomHistories(t, ownTimes)
+}
 
 // Lines with no times may then repeat, with a notice. None may be lost, even if a truncated log gets the same text again.
-func TestRandomHistoriesOfUndatedLines(t *testing.T) { randomHistories(t, noTimes) }
+func TestRandomHistoriesOfUndatedLines(t *testing.T) {
+	t.Parallel()
+	randomHistories(t, noTimes)
+}
 
 func randomHistories(t *testing.T, times dating, kept ...uint64) {
 	names := []func(int) string{

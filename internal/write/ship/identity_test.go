@@ -62,6 +62,7 @@ func runningOrStopped(t *testing.T, pattern string, story func(r *rig, poll func
 }
 
 func TestALogMayHaveAnyName(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"app-2027-01-05.log", "worker-1", "job-12345678.log", "10.0.0.1", "app.old"} {
 		for _, pattern := range []string{name, name + "*"} {
 			runningOrStopped(t, pattern, func(r *rig, poll func()) {
@@ -83,6 +84,7 @@ func TestALogMayHaveAnyName(t *testing.T) {
 }
 
 func TestDaysBehindALinkAreAllSent(t *testing.T) {
+	t.Parallel()
 	for _, format := range []string{"app-2027-01-%02d.log", "access_%d.txt", "2027/%02d/access.log"} {
 		runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 			for day := 8; day <= 11; day++ {
@@ -100,6 +102,7 @@ func TestDaysBehindALinkAreAllSent(t *testing.T) {
 }
 
 func TestALogThatCameAndWasRotatedUnseenIsSent(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "*.log", func(r *rig, poll func()) {
 		r.appendText("old.log.1", tied("not asked for"))
 		tick()
@@ -115,6 +118,7 @@ func TestALogThatCameAndWasRotatedUnseenIsSent(t *testing.T) {
 var header = "header" + strings.Repeat(" column", 100)
 
 func TestAShorterFileWithTheSameHeaderIsSent(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 		r.log("app.log", append([]string{header}, numbers(100)...)...)
 		poll()
@@ -125,6 +129,7 @@ func TestAShorterFileWithTheSameHeaderIsSent(t *testing.T) {
 }
 
 func TestALongerDumpIsNoCopy(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "dump*", func(r *rig, poll func()) {
 		r.log("dump", numbers(3000)...)
 		poll()
@@ -135,6 +140,7 @@ func TestALongerDumpIsNoCopy(t *testing.T) {
 }
 
 func TestGenerationsThatStartWithZerosAreAllSent(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 		r.log("app.log", numbers(3000)...)
 		poll()
@@ -150,6 +156,7 @@ func TestGenerationsThatStartWithZerosAreAllSent(t *testing.T) {
 }
 
 func TestAJobThatSaysTheSameAgainIsSentAgain(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "job.log", func(r *rig, poll func()) {
 		r.say("job.log", "started", "failed")
 		poll()
@@ -160,6 +167,7 @@ func TestAJobThatSaysTheSameAgainIsSentAgain(t *testing.T) {
 }
 
 func TestABannerWithADateIsSentAgain(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "job.log", func(r *rig, poll func()) {
 		for run := range 2 {
 			r.must(os.WriteFile(r.path("job.log"), nil, 0o600))
@@ -170,6 +178,7 @@ func TestABannerWithADateIsSentAgain(t *testing.T) {
 }
 
 func TestEqualDatedGenerationsUnderAGlobAreAllSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log*")
 	r.log("app.log", "first")
 	r.ship()
@@ -184,6 +193,7 @@ func TestEqualDatedGenerationsUnderAGlobAreAllSent(t *testing.T) {
 }
 
 func TestAFileRefilledBetweenTheSameEndsIsSent(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "job.log", func(r *rig, poll func()) {
 		for run := range 3 {
 			r.must(os.WriteFile(r.path("job.log"), nil, 0o600))
@@ -197,6 +207,7 @@ func TestAFileRefilledBetweenTheSameEndsIsSent(t *testing.T) {
 }
 
 func TestARsyncedLogIsSentOnce(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "*.log*", func(r *rig, poll func()) {
 		r.log("app.log", "first")
 		poll()
@@ -211,6 +222,7 @@ func TestARsyncedLogIsSentOnce(t *testing.T) {
 }
 
 func TestAQuietLogThatIsRsyncedBetweenAScanAndARead(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.log("app.log", "first")
 	p := r.start()
@@ -226,6 +238,7 @@ func TestAQuietLogThatIsRsyncedBetweenAScanAndARead(t *testing.T) {
 }
 
 func TestAWriterIsFollowedAfterAnEditorReplacesItsLog(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.say("app.log", "first")
 	program, err := os.OpenFile(r.path("app.log"), os.O_WRONLY|os.O_APPEND, 0)
@@ -244,6 +257,7 @@ func TestAWriterIsFollowedAfterAnEditorReplacesItsLog(t *testing.T) {
 }
 
 func TestALogThatLostItsEndIsNotSentAgain(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []int{1, 500} {
 		runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 			r.log("app.log", numbers(2000)...)
@@ -257,6 +271,7 @@ func TestALogThatLostItsEndIsNotSentAgain(t *testing.T) {
 }
 
 func TestAYoungLogThatLostMostOfItsLinesIsNotSentAgain(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 		r.log("app.log", numbers(20)...)
 		synced := len(r.read("app.log"))
@@ -267,6 +282,7 @@ func TestAYoungLogThatLostMostOfItsLinesIsNotSentAgain(t *testing.T) {
 }
 
 func TestZerosAheadOfTheWriterAreNotPassed(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int64{400, 1 << 20} {
 		runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 			f, err := os.Create(r.path("app.log"))
@@ -286,6 +302,7 @@ func TestZerosAheadOfTheWriterAreNotPassed(t *testing.T) {
 }
 
 func TestABackupMadeUnseenDoesNotTakeTheCursor(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 		r.logNow("app.log", "first")
 		poll()
@@ -300,6 +317,7 @@ func TestABackupMadeUnseenDoesNotTakeTheCursor(t *testing.T) {
 }
 
 func TestGenerationsWithEqualTimesAreOrderedByNumber(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.log("app.log", "first")
 	r.ship()
@@ -316,6 +334,7 @@ func TestGenerationsWithEqualTimesAreOrderedByNumber(t *testing.T) {
 }
 
 func TestAGenerationThatCannotBeReadIsReported(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.log("app.log", "first")
 	r.ship()
@@ -327,6 +346,7 @@ func TestAGenerationThatCannotBeReadIsReported(t *testing.T) {
 }
 
 func TestCopiesOfOneStateShareNoNewKeys(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.log("app.log", "in the image")
 	r.start().poll()

@@ -9,6 +9,7 @@ import (
 
 // A run is killed after each step of a read from a socket. The text ends in a zero, as UTF-16 does.
 func TestEachByteOfASocketIsInItOrInTheSpool(t *testing.T) {
+	t.Parallel()
 	text := wide([]byte("first\nsecond\n"))[2:]
 	for name, steps := range map[string]func(s *spool, from *os.File, p []byte) error{
 		"before the read": func(s *spool, from *os.File, p []byte) error {
@@ -57,6 +58,7 @@ func TestEachByteOfASocketIsInItOrInTheSpool(t *testing.T) {
 
 // The run is killed just after a read, on a file system that cannot splice.
 func TestAReadThatCannotBeSplicedOutlivesAKill(t *testing.T) {
+	t.Parallel()
 	if bootID() == "" {
 		t.Skip("this system's pipes cannot be looked into")
 	}

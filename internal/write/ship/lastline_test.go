@@ -49,6 +49,7 @@ func TestOneRunEndsThoughItsLogNeverRests(t *testing.T) {
 }
 
 func TestALineThatWasSentTooSoonIsSentWhole(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	for _, part := range []string{"one\ntw", "o\nthree", "\nfour\n"} {
 		r.appendText("app.log", part)
@@ -60,6 +61,7 @@ func TestALineThatWasSentTooSoonIsSentWhole(t *testing.T) {
 }
 
 func TestAFollowedWideFileWaitsForItsNewline(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log", "\xff\xfea\x00")
 	p := r.start()
@@ -73,6 +75,7 @@ func TestAFollowedWideFileWaitsForItsNewline(t *testing.T) {
 }
 
 func TestAContainersLineIsJoinedAcrossARotation(t *testing.T) {
+	t.Parallel()
 	cut := func(flag, text string) string { return "2027-01-05T10:00:00Z stdout " + flag + " " + text + "\n" }
 	for _, between := range []bool{false, true} {
 		runningOrStopped(t, "0.log", func(r *rig, poll func()) {
@@ -92,6 +95,7 @@ func TestAContainersLineIsJoinedAcrossARotation(t *testing.T) {
 }
 
 func TestALastLineWithNoNewlineStaysInItsEvent(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	const event = "2027-01-05 09:00:01 ERROR query failed:\nduplicate key"
 	record := func(message string) string { return strings.TrimSpace(tied(message)) }

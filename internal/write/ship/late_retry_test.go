@@ -13,6 +13,7 @@ import (
 
 // The lines are live when they are read, and are not by the time that their request is sent again.
 func TestARequestThatIsRetriedAfterARestartIsStoredOnce(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	r, written := newRig(t, "app.log"), time.Date(2025, 12, 31, 23, 55, 0, 0, time.UTC)
 	r.config.Zone = time.UTC

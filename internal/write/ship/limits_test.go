@@ -11,6 +11,7 @@ import (
 )
 
 func TestTheGatewayTakesWhateverALineHolds(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	hole := strings.Repeat("\x00", 6<<20)
 	var members strings.Builder
@@ -37,6 +38,7 @@ func TestTheGatewayTakesWhateverALineHolds(t *testing.T) {
 }
 
 func TestAnAddedFieldNeverBecomesTheMessage(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"log", "msg"} {
 		r := newRig(t, "app.log")
 		r.config.Fields = []line.Field{{Name: name, Value: "access"}}

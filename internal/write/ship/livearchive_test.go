@@ -9,6 +9,7 @@ import (
 )
 
 func TestALogThatIsWrittenCompressedMayBeRotated(t *testing.T) {
+	t.Parallel()
 	for _, generation := range []string{"app.log.%d.gz", "app.log.gz.%d"} {
 		for how, rotate := range map[string]func(r *rig, to string){
 			"renamed":              func(r *rig, to string) { r.rename("app.log.gz", to) },
@@ -35,6 +36,7 @@ func TestALogThatIsWrittenCompressedMayBeRotated(t *testing.T) {
 }
 
 func TestAFinishedArchiveHasNoGenerations(t *testing.T) {
+	t.Parallel()
 	runningOrStopped(t, "*.log.gz", func(r *rig, poll func()) {
 		r.log("app.log", "asked for")
 		r.gzip("app.log")
@@ -48,6 +50,7 @@ func TestAFinishedArchiveHasNoGenerations(t *testing.T) {
 }
 
 func TestArchivesWithTheSameTextAreEachSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "*.gz")
 	p := r.start()
 	for _, message := range numbers(2) {
@@ -64,6 +67,7 @@ func TestArchivesWithTheSameTextAreEachSent(t *testing.T) {
 
 // As TestRandomHistories, for a log that is written compressed.
 func TestRandomHistoriesOfACompressedLog(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds(histories()) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

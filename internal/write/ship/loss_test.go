@@ -24,6 +24,7 @@ func oldLines(count int) (lines []string) {
 }
 
 func TestGenerationsWithTheSameFixedDatesAreAllSent(t *testing.T) {
+	t.Parallel()
 	recent := time.Now().Add(-time.Minute).UTC().Format("2006-01-02T15:04:05") + ".123Z"
 	for text, lines := range map[string][]string{
 		"a time of build": {recent + " built, and out of memory"},
@@ -77,6 +78,7 @@ func TestABuildThatIsYoungerThanTheLogDatesNothing(t *testing.T) {
 }
 
 func TestACopyOfAFetchedLogIsSkipped(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log*")
 	r.say("app.log", oldLines(manyLines)...)
 	tick()
@@ -85,6 +87,7 @@ func TestACopyOfAFetchedLogIsSkipped(t *testing.T) {
 }
 
 func TestARunFailsOnceIfItsLogWasRotatedOutOfSight(t *testing.T) {
+	t.Parallel()
 	for how, rotate := range map[string]func(r *rig){
 		"renamed":   func(r *rig) { r.rename("logs/app.log", "old/app.log.1"); r.logNow("logs/app.log", "new") },
 		"truncated": func(r *rig) { r.copy("logs/app.log", "old/app.log.1"); r.truncate("logs/app.log") },
@@ -105,6 +108,7 @@ func TestARunFailsOnceIfItsLogWasRotatedOutOfSight(t *testing.T) {
 }
 
 func TestAFollowingRunGoesOnAfterALossAndFailsWhenStopped(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logNow("app.log", "read")
 	r.ship()
@@ -122,6 +126,7 @@ func TestAFollowingRunGoesOnAfterALossAndFailsWhenStopped(t *testing.T) {
 }
 
 func TestALogThatWasEmptyWhenLastSeenIsNotLostByCompression(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log", "")
 	r.ship()
@@ -139,6 +144,7 @@ func TestALogThatWasEmptyWhenLastSeenIsNotLostByCompression(t *testing.T) {
 
 // The state is copied while a run reads, which is what a kill leaves.
 func TestAKillBeyondTheBoundOfAPackedSpoolIsReported(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for _, samePipe := range []bool{true, false} {
 		t.Run(fmt.Sprint("same pipe: ", samePipe), func(t *testing.T) {
@@ -193,6 +199,7 @@ func readFile(t *testing.T, path string) []byte {
 
 // Whatever follows the copied text, the log may have been truncated and begun again.
 func TestABackdatedLogThatHasOutgrownItsCopy(t *testing.T) {
+	t.Parallel()
 	for how, then := range map[string]func(r *rig){
 		"has gone on": func(r *rig) { // It leaves the same files as the next case, so the copy repeats.
 			r.written = append(r.written, oldLines(manyLines)...)

@@ -36,6 +36,20 @@ func (t *tracker) match(candidates []candidate) {
 	}
 	// A cursor goes to a rotated file, if one fits, before the log's new file or a backup.
 	opened = t.apply(opened, (*openedFile).claim, t.byInode)
+	var tars, others []*openedFile
+	for _, a := range opened {
+		if a.file.isTar() {
+			tars = append(tars, a)
+		} else {
+			others = append(others, a)
+		}
+	}
+	t.matchByText(others)
+	t.matchByText(t.apply(tars, (*openedFile).claim, t.byTar))
+}
+
+// matchByText applies the rules for files that no cursor was last in.
+func (t *tracker) matchByText(opened []*openedFile) {
 	opened = t.apply(opened, (*openedFile).claim, t.beingCompressed, t.byTime, t.compressesDeletedFile, t.copiesDeletedFile, t.byContent)
 	opened = t.applyAmong(opened, t.byReplacement)
 	// A backup takes the cursor only if rotation left no copy, and the longest backup first.
@@ -91,6 +105,9 @@ const minCompressedBytes = 10
 func (t *tracker) take(a *openedFile) {
 	f := a.file
 	t.idle = slices.DeleteFunc(t.idle, func(c *cursor) bool { return c == f.cursor })
+	if f.fileID != a.id() || f.Replaced || f.mayHaveBeenEmptied(a.info) {
+		t.unsettle(f)
+	}
 	f.fileID, f.Replaced, f.Deleted, f.Lost = a.id(), false, false, time.Time{}
 	f.away = !t.scanned && a.named == "" && f.At == f.Log && filepath.Dir(a.path) != filepath.Dir(string(f.At))
 	f.At, f.Ended, f.heirBorn, f.Checked = filename(a.path), 0, 0, versionOf(a.info, t.looked)
@@ -109,7 +126,7 @@ func (t *tracker) take(a *openedFile) {
 	f.path, f.original, f.rotated = a.path, a.original() && (f.Log == a.log || f.Path == a.named), f.Path != a.named
 	f.Packed = f.packed && withoutCompression(a.path) != a.path
 	f.Rotated = f.rotated || !f.original && (f.Packed || generationSuffix.MatchString(a.path) || a.shaped)
-	f.InTar = f.packed && f.isTar()
+	f.InTar, f.Archive = f.isTar(), ""
 	f.Tar = f.Tar || f.InTar && f.At == f.Log
 	f.fields, f.encoding = fieldsFor(f.cursor, t.fields), t.encoding
 	t.files, t.moving[f.Family], t.batch.dirty = append(t.files, f), true, true
@@ -121,8 +138,9 @@ func (t *tracker) take(a *openedFile) {
 }
 
 // asksFor reports whether this run is to read a file, if it has a cursor's text.
+// A run that names worker does not ask for the worker-2 that an earlier run named.
 func (t *tracker) asksFor(a *openedFile, c *cursor) bool {
-	return a.named != "" || a.owner != "" || t.patterns.match(c.Path)
+	return a.named != "" || t.patterns.match(c.Path) || a.owner != "" && !hasInstanceName(string(c.Path), a.owner)
 }
 
 // ownCursor returns the idle cursor that was last in a's inode.
@@ -148,6 +166,9 @@ func (t *tracker) byInode(a *openedFile) verdict {
 	switch {
 	case own.Born != 0 && !t.asksFor(a, own):
 		return dismiss
+	case len(own.Head) == 0 && f.isTar(): // It was empty, and has yet to be judged.
+		own.Replaced = true
+		return pass
 	case oldArchive:
 		f.cursor, own.Finished, a.head = own, a.info.Size(), own.Head
 	case own.isCheckedAt(a.info) && f.packed:
@@ -256,7 +277,7 @@ func (t *tracker) byElimination(a *openedFile) verdict {
 	case !a.file.packed && !a.file.holds(a.head, 0): // truncated since it was opened
 		t.moving[a.family] = true
 		return revisit
-	case !a.wanted():
+	case !a.wanted(), a.named == "" && t.isAnotherLog(a):
 		return dismiss
 	}
 	// If it is not named, it was rotated before it was ever seen.
@@ -266,12 +287,11 @@ func (t *tracker) byElimination(a *openedFile) verdict {
 	}
 	t.fork(a)
 	t.forkByTimes(a)
+	if a.file.isTar() {
+		t.reportSentMembers(a)
+	}
 	if a.repeats > 0 {
-		outcome := "sending all of it"
-		if a.file.isTar() { // Its members have yet to be judged.
-			outcome = "they may repeat"
-		}
-		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: %s", a.path, a.repeats, outcome)
+		t.report.notice("%s starts with %d bytes that were seen before, but nothing shows that they are the same lines: sending all of it", a.path, a.repeats)
 	}
 	return taken
 }

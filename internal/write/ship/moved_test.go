@@ -30,6 +30,7 @@ func (r *rig) copyLogs(to string, keepingTimes bool) {
 }
 
 func TestADirectoryThatIsReplacedByItsCopyMayBeKept(t *testing.T) {
+	t.Parallel()
 	for _, keepingTimes := range []bool{false, true} {
 		for _, writers := range []string{"", "logs", "old", "logs old"} {
 			t.Run(fmt.Sprint(keepingTimes, " ", writers), func(t *testing.T) {
@@ -60,6 +61,7 @@ func TestADirectoryThatIsReplacedByItsCopyMayBeKept(t *testing.T) {
 }
 
 func TestALogAndItsCopyMayGoOnWithTheSameLine(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.logNow("logs/app.log", "first")
@@ -73,6 +75,7 @@ func TestALogAndItsCopyMayGoOnWithTheSameLine(t *testing.T) {
 }
 
 func TestARenamedDirectorysLogIsFoundUnderAnyParentAndName(t *testing.T) {
+	t.Parallel()
 	for moved, old := range map[string]string{"app": "old/logs/app.log", "app/logs": "app/old/app.log.1"} {
 		runningOrStopped(t, "app/logs/app.log", func(r *rig, poll func()) {
 			r.must(os.MkdirAll(r.path("app/logs"), 0o700))
@@ -92,6 +95,7 @@ func TestARenamedDirectorysLogIsFoundUnderAnyParentAndName(t *testing.T) {
 }
 
 func TestANewReleasesBannerIsNoCopy(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("a"), 0o700))
 	r.must(os.Mkdir(r.path("b"), 0o700))
@@ -105,6 +109,7 @@ func TestANewReleasesBannerIsNoCopy(t *testing.T) {
 }
 
 func TestTheLogOfADirectoryThatWasCopiedMayBeCompressed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("a"), 0o700))
 	r.link("logs", "a")
@@ -125,6 +130,7 @@ func TestTheLogOfADirectoryThatWasCopiedMayBeCompressed(t *testing.T) {
 }
 
 func TestGenerationsMayBeShiftedByCopying(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log.1", "")
 	for _, message := range numbers(3) {
@@ -157,6 +163,7 @@ func (r *rig) keepTime(from, to string) {
 // Generations are shifted by copying, appended to one file, unpacked beside their archives, or moved with
 // their directory. No line may be lost, and none repeated unless it could be a new generation.
 func TestRandomHistoriesOfCopies(t *testing.T) {
+	t.Parallel()
 	for _, seed := range slices.AppendSeq([]uint64{81000905, 81002147, 93000542}, seeds(2*histories())) { // the first few once failed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

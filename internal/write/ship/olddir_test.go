@@ -10,6 +10,7 @@ import (
 )
 
 func TestALogMayBeRotatedIntoAnotherDirectory(t *testing.T) {
+	t.Parallel()
 	for name, inputs := range map[string][]string{"unnamed": {"*.log"}, "named": {"*.log", "old/*"}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, inputs...)
@@ -28,6 +29,7 @@ func TestALogMayBeRotatedIntoAnotherDirectory(t *testing.T) {
 }
 
 func TestAGenerationInASubdirectoryMayBeAnotherLogs(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log*", "worker/app.log*")
 	r.must(os.Mkdir(r.path("worker"), 0o700))
 	r.logUntimed("app.log", "starting")
@@ -39,6 +41,7 @@ func TestAGenerationInASubdirectoryMayBeAnotherLogs(t *testing.T) {
 }
 
 func TestAnOpenLogShowsAnOldDirectoryAnywhere(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.must(os.Mkdir(r.path("old"), 0o700))
@@ -61,6 +64,7 @@ func TestAnOpenLogShowsAnOldDirectoryAnywhere(t *testing.T) {
 var clocks = map[string]string{"no time": "", "seconds": time.DateTime, "milliseconds": time.DateTime + ".000", "microseconds": time.DateTime + ".000000"}
 
 func TestNoNameOfAnArchiveChangesWhatIsStored(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"2027-01/app-01-09-2027-#.log", "2027-0#/app-#.log", "old/app.#.log", "old/2027-01-0#-app.log", "2027-01-0#-app.log"} {
 		for _, how := range []string{"compressed", "copied"} {
 			for _, mode := range []string{"following", "stopped", "unnamed"} {
@@ -113,6 +117,7 @@ func rotateTo(t *testing.T, name, how, mode, clock string) {
 }
 
 func TestAnotherHostsEqualLogIsNoCopy(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][2]string{{"a/job.log.1.gz", "b/job.log.1.gz"}, {"a/job.log", "b/job.log.1.gz"}, {"a/web.log.gz", "a/web-2.log.gz"}} {
 		for _, clock := range []string{"seconds", "milliseconds"} {
 			for _, lines := range []int{2, 3, 4} {
@@ -140,6 +145,7 @@ func TestAnotherHostsEqualLogIsNoCopy(t *testing.T) {
 }
 
 func TestAGenerationMayBeMovedByCopying(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log", "old/*")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.must(os.Mkdir(r.path("old"), 0o700))

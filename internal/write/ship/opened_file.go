@@ -17,8 +17,6 @@ type openedFile struct {
 	file *file
 	head []byte
 	born int64
-	// recent, if not nil, stands in for the text whose times are examined.
-	recent []byte
 	// repeats is how many bytes at its start were sent before, perhaps from another file.
 	repeats int64
 	// inTransit says that it has a temporary name, or may be the copy of a generation that has. That is newer than any archive.

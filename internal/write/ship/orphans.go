@@ -89,16 +89,22 @@ func (t *tracker) adoptFrom(dir string, home place) (done bool) {
 	slices.SortStableFunc(heirs, func(a, b orphan) int {
 		return cmp.Or(cmp.Compare(a.claim(), b.claim()), a.info.ModTime().Compare(b.info.ModTime()), olderName(a.path, b.path, a.log))
 	})
-	present := map[uint64]bool{}
+	present, unclaimed := map[uint64]bool{}, map[identity]bool{}
 	for _, s := range heirs {
 		present[s.id().Inode], s.named = true, ""
 	}
 	byKeptTime := func(a *openedFile) verdict { return t.byDeletedFile(a, true) }
 	byBirth := func(a *openedFile) verdict { return t.byDeletedFile(a, false) }
-	for _, rule := range []func(*openedFile) verdict{t.byInode, byKeptTime, byBirth, t.byOpenFile, t.byTime, t.byContent, t.byRecord, t.byShorterCopy} {
+	notTar := func(a *openedFile) verdict { // Tar archives are left to byNovelty.
+		if a.file.isTar() {
+			unclaimed[a.id().identity] = true
+			return dismiss
+		}
+		return pass
+	}
+	for _, rule := range []func(*openedFile) verdict{t.byInode, notTar, byKeptTime, byBirth, t.byOpenFile, t.byTime, t.byContent, t.byRecord, t.byShorterCopy} {
 		heirs = slices.DeleteFunc(heirs, func(s orphan) bool { return t.place(s, rule(s.openedFile)) })
 	}
-	unclaimed := map[identity]bool{}
 	for _, s := range heirs {
 		unclaimed[s.id().identity] = true
 		s.file.handle.Close()
@@ -283,9 +289,10 @@ func (t *tracker) byNovelty(s orphan, home string, waiting []*openedFile) verdic
 	// A file that is younger than the new directory may have been made after the renaming, out of other files.
 	// Its name then says nothing of what it holds.
 	isLate := a.born > t.descriptors.birthAt(home) || a.born == 0 && f.packed
-	if isLate && f.isTar() { // Rotation makes none, and its members may repeat any files, in any order.
-		return t.byMembers(s, home)
-	} else if !a.wanted() {
+	isTar := f.isTar()
+	if isTar && (isLate || a.named == "") {
+		return t.byOrphanTar(s)
+	} else if !a.wanted() || isTar && t.byTar(a) != pass {
 		return dismiss
 	}
 	f.cursor = &cursor{Path: cmp.Or(a.named, a.owner), Log: a.log, Family: a.family, fileID: a.id(), At: filename(s.real), Seen: time.Now().UnixNano()}
@@ -308,7 +315,7 @@ func (t *tracker) byNovelty(s orphan, home string, waiting []*openedFile) verdic
 		if isBeside && isLog || !isLate && !isBeside && !isLog && other.path == string(other.log) {
 			continue
 		}
-		if !f.mayLeaveStartTo(other.file) {
+		if other.file.isTar() != isTar {
 			continue
 		}
 		shared := f.sharedWith(other.file.content)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestALogMayBeRotatedJustBeforeItsDirectoryIsRenamed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.log("logs/app.log", "read")
@@ -23,6 +24,7 @@ func TestALogMayBeRotatedJustBeforeItsDirectoryIsRenamed(t *testing.T) {
 
 // Two rotations go unseen. The directory's successor is empty or a copy, and the program goes on in both.
 func TestARenamedDirectorysUnseenGenerationsAreSentOnce(t *testing.T) {
+	t.Parallel()
 	for _, pattern := range []string{"logs/app.log", "logs/*"} {
 		for n := range 32 {
 			truncates, compresses, isCopied, restarts := n&1 != 0, n&2 != 0, n&4 != 0, n&8 != 0
@@ -75,6 +77,7 @@ func TestARenamedDirectorysUnseenGenerationsAreSentOnce(t *testing.T) {
 }
 
 func TestARenamedDirectoryMayBeCompressed(t *testing.T) {
+	t.Parallel()
 	for _, pattern := range []string{"logs/app.log", "logs/*"} {
 		for n := range 4 {
 			isCopied, isTarred := n&1 != 0, n&2 != 0
@@ -110,6 +113,7 @@ func TestARenamedDirectoryMayBeCompressed(t *testing.T) {
 }
 
 func TestARenamedDirectoryGivesOnlyWhatWasAskedFor(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/*.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.appendText("logs/app.log.1", tied("rotated before it was asked for"))
@@ -128,6 +132,7 @@ func TestARenamedDirectoryGivesOnlyWhatWasAskedFor(t *testing.T) {
 }
 
 func TestAGlobMayNameTheRenamedDirectoryToo(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "*/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.logNow("logs/app.log", "read")
@@ -144,6 +149,7 @@ func TestAGlobMayNameTheRenamedDirectoryToo(t *testing.T) {
 
 // The orphan log and its rotated copy must not each leave their common line to the other.
 func TestARenamedDirectorysCopyMayBeRotatedToANameThatIsNotKnownYet(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.logNow("logs/app.log", "read")
@@ -166,6 +172,7 @@ func TestARenamedDirectorysCopyMayBeRotatedToANameThatIsNotKnownYet(t *testing.T
 
 // A copy of the directory leaves the same files, so the line is sent with a notice.
 func TestAnUnseenLogMaySayTheSameAsItsSuccessorInANewDirectory(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.logUntimed("logs/app.log", "healthy")
@@ -182,6 +189,7 @@ func TestAnUnseenLogMaySayTheSameAsItsSuccessorInANewDirectory(t *testing.T) {
 }
 
 func TestARenamedDirectorysGenerationMaySayTheSameAsTheNewLog(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.logUntimed("logs/app.log", "healthy")
@@ -196,6 +204,7 @@ func TestARenamedDirectorysGenerationMaySayTheSameAsTheNewLog(t *testing.T) {
 
 // Another program's directory beside the log's leaves the same files.
 func TestADirectoryThatMayHaveComeAndGoneUnseenIsReported(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.log("logs/app.log", "read")
@@ -214,6 +223,7 @@ func TestADirectoryThatMayHaveComeAndGoneUnseenIsReported(t *testing.T) {
 
 // The job's second run is new, although its lines are in the old directory. A copy of that directory leaves the same files.
 func TestAJobMayRepeatItselfInANewDirectoryThatIsRotatedUnseen(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.logUntimed("logs/app.log", "same")

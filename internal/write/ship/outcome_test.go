@@ -11,6 +11,7 @@ import (
 )
 
 func TestAFollowedLogsLastLineWaitsOnlyForAWriter(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	program, err := os.Create(r.path("app.log"))
 	r.must(err)
@@ -31,6 +32,7 @@ func TestAFollowedLogsLastLineWaitsOnlyForAWriter(t *testing.T) {
 }
 
 func TestAFollowedArchiveThatWasCutShortIsOwedUntilItIsWhole(t *testing.T) {
+	t.Parallel()
 	whole := gzipped([]byte(strings.Join(numbers(5000), "\n") + "\n"))
 	for _, length := range []int{1, 20, len(whole) / 2} {
 		for _, restarted := range []bool{false, true} {
@@ -58,6 +60,7 @@ func TestAFollowedArchiveThatWasCutShortIsOwedUntilItIsWhole(t *testing.T) {
 }
 
 func TestAStoppedRunFailsWhileLinesWaitAndItsAdviceFitsItsInput(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		follow, redirected bool
 		advice             string
@@ -84,6 +87,7 @@ func TestAStoppedRunFailsWhileLinesWaitAndItsAdviceFitsItsInput(t *testing.T) {
 }
 
 func TestAStopInsideARedirectedFileSaysHowToGoOn(t *testing.T) {
+	t.Parallel()
 	text := strings.Repeat(tied("line"), 200_000)
 	for advice, content := range map[string]string{"text, skip those": text, "text, unpack it": string(gzipped([]byte(text)))} {
 		for _, follow := range []bool{false, true} {

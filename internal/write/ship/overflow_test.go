@@ -8,6 +8,7 @@ import (
 
 // The run commits only now and then, and is killed once it has unpacked all that it has taken.
 func TestAKillLosesNoUnpackedLineOfAStreamThatIsTooLargeToKeep(t *testing.T) {
+	t.Parallel()
 	for _, commits := range []int{0, 2, 10} {
 		r := newRig(t)
 		reader, writer := r.pipeToStdin()

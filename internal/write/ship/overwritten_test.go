@@ -7,6 +7,7 @@ import (
 )
 
 func TestACopyMayOverwriteAFileThatIsOlderThanTheLog(t *testing.T) {
+	t.Parallel()
 	for how, rotate := range map[string]func(r *rig, poll func(), n int){
 		"copied and truncated": func(r *rig, _ func(), _ int) {
 			r.copy("app.log", "app.log.1")
@@ -46,6 +47,7 @@ func TestACopyMayOverwriteAFileThatIsOlderThanTheLog(t *testing.T) {
 }
 
 func TestAnOlderGenerationThatIsWrittenLateIsNoCopy(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log.1", "")
 	tick()
@@ -60,6 +62,7 @@ func TestAnOlderGenerationThatIsWrittenLateIsNoCopy(t *testing.T) {
 }
 
 func TestANamedLogThatIsRewrittenLikeItsNeighbourIsNoCopy(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "worker*")
 	for _, name := range []string{"worker-1", "worker"} {
 		r.appendText(name, name+"\n")
@@ -77,6 +80,7 @@ func TestANamedLogThatIsRewrittenLikeItsNeighbourIsNoCopy(t *testing.T) {
 }
 
 func TestABackupThatIsMadeUnseenIsKnownByItsLinesTimes(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"app.log.bak", "app.log.bak.gz"} {
 		for _, overwritten := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " ", overwritten), func(t *testing.T) {

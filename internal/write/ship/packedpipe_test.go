@@ -25,6 +25,7 @@ func unfinished(text []byte) []byte {
 
 // A supervisor keeps the pipe, and restarts both the service and ship.
 func TestANewWritersTextIsReadAfterAStoppedRunsPackedStream(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for name, packs := range map[string][2]func([]byte) []byte{
 		"gzip after unfinished gzip": {unfinished, gzipped},
@@ -68,6 +69,7 @@ func (r *rig) resume(start, rest []byte) error {
 }
 
 func TestAResumedStreamThatEndsBadlyIsNotRepeated(t *testing.T) {
+	t.Parallel()
 	for name, stream := range map[string]func(r *rig) (start, rest []byte){
 		"gzip, cut short": func(r *rig) (_, _ []byte) {
 			return gzipped(r.randomLines(5000)), unfinished(r.randomLines(5000))
@@ -85,6 +87,7 @@ func TestAResumedStreamThatEndsBadlyIsNotRepeated(t *testing.T) {
 }
 
 func TestTextAfterAnUnfinishedStreamAddsNoLines(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	start := unfinished(r.randomLines(20_000))
 	r.written = append(r.written, "new")
@@ -94,6 +97,7 @@ func TestTextAfterAnUnfinishedStreamAddsNoLines(t *testing.T) {
 
 // A writer that is killed leaves its gzip at any byte. What that much unpacks to is stored, and then the new text.
 func TestANewWriterMayFollowGzipThatIsCutAnywhere(t *testing.T) {
+	t.Parallel()
 	for name, pack := range map[string]func([]byte) []byte{"text": bytes.Clone, "gzip": gzipped, "xz": compressors[".xz"]} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -128,6 +132,7 @@ func TestANewWriterMayFollowGzipThatIsCutAnywhere(t *testing.T) {
 }
 
 func TestANewWriterMayStartWithTheLinesOfAFinishedStream(t *testing.T) {
+	t.Parallel()
 	for suffix, pack := range compressors {
 		t.Run(suffix, func(t *testing.T) {
 			r := newRig(t)
@@ -164,6 +169,7 @@ func (r *rig) resumeInPieces(start []byte, pieces ...[]byte) error {
 }
 
 func TestANewWriterAfterWideTextMayStartWithNoText(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		pack  func([]byte) []byte
 		first int

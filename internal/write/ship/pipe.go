@@ -212,6 +212,9 @@ func (p *pipe) pump(from *source, kept *spool) (*stream, error) {
 	if kept != nil {
 		place = kept.start.Offset
 	}
+	if err == nil && !st.marked && unitOf(p.config.Encoding) > 1 {
+		text.Reader = onlyWideUnlessMarked(text.Reader, p.config.Encoding, place)
+	}
 	for first := true; err == nil; first = false {
 		var n int
 		n, err = text.Read(buffer)

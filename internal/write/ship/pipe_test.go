@@ -75,6 +75,7 @@ func TestEveryFreeOutboxIsSentByTheNextRun(t *testing.T) {
 }
 
 func TestAFollowedNamedPipeOutlivesItsWriters(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for _, late := range []bool{false, true} {
 		t.Run(fmt.Sprint("late=", late), func(t *testing.T) {
@@ -108,6 +109,7 @@ func TestAFollowedNamedPipeOutlivesItsWriters(t *testing.T) {
 }
 
 func TestAnUnreadablePipeFailsAFollowingRun(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.config.Inputs, r.config.Stdin, r.config.Follow = []string{"-"}, strings.NewReader("PK\x03\x04 and so on"), true
 	if _, err := Run(t.Context(), r.config); err == nil || !r.noticed("it is compressed") {

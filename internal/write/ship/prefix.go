@@ -176,11 +176,6 @@ func (w *walk) to(offset int64) error {
 func (c *cursor) moveTo(p prefixMatch) {
 	if p.like != same {
 		c.Finished, c.Piece, c.Unended = 0, 0, false
-		for i := range c.Members {
-			if c.Members[i].Start > 0 {
-				c.Members[i].Start = -1
-			}
-		}
 	}
 	c.Checkpoints, c.Offset, c.Tail = p.sent, p.sent.last().offset, 0
 }

@@ -58,6 +58,7 @@ func (r *rig) rotateInSteps(random *rand.Rand, copyTruncate bool, beforeBirth, s
 // its system calls, at places that the seed picks. Files are born either each
 // at its own time, or all within one tick of the file system's clock.
 func TestRotationRacesTheScan(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds(race.Trials(200)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -23,6 +23,7 @@ func (r *rig) storedAt(end string) time.Time {
 }
 
 func TestALineThatFollowsASilenceBetweenRunsTakesThePresent(t *testing.T) {
+	t.Parallel()
 	for silence, borrows := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
 		r := newRig(t, "app.log")
 		then := time.Now().Add(-3 * time.Hour).Truncate(time.Second)
@@ -39,6 +40,7 @@ func TestALineThatFollowsASilenceBetweenRunsTakesThePresent(t *testing.T) {
 }
 
 func TestEachFileOfAnArchiveIsReadByItself(t *testing.T) {
+	t.Parallel()
 	var archive bytes.Buffer
 	w := tar.NewWriter(&archive)
 	for n, text := range []string{"2026-01-01 09:00:00 INFO stopped\n", "payment failed", "17/03/2026 09:00:00 INFO eu\n", "03/04/2026 09:00:00 INFO fourth\n03/17/2026 09:00:00 INFO us\n"} {
@@ -60,6 +62,7 @@ func TestEachFileOfAnArchiveIsReadByItself(t *testing.T) {
 }
 
 func TestAnEncodingThatShiftsIsReadAcrossReads(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"iso-2022-jp", "hz-gb-2312"} {
 		r := newRig(t, "app.log")
 		r.must(r.config.Spell(Spelling{Encoding: name}))

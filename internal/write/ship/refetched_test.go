@@ -3,9 +3,9 @@ package ship
 import (
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"testing"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 // logMany is logNow for some numbered lines.
@@ -34,37 +34,65 @@ func TestALogThatLostItsEndIsReadBeforeItRests(t *testing.T) {
 	r.checkInAnyOrder()
 }
 
-func TestALogThatIsFetchedOverItselfIsStoredOnce(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-log-fetched-over-itself.md", fetchOverItself)
+// A loss of power leaves the same half, and its program then writes other lines.
+func TestALogThatIsFetchedOverItselfRepeatsWithANotice(t *testing.T) {
+	t.Parallel()
+	for _, kept := range []int{0, 1, 20} {
+		t.Run(fmt.Sprint(kept), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "a.log")
+			r.logMany("a.log", 40)
+			p := r.resting()
+			lines := slices.Collect(strings.Lines(string(r.read("a.log"))))
+			r.truncate("a.log")
+			r.appendText("a.log", strings.Join(lines[:kept], ""))
+			p.poll()
+			r.appendText("a.log", strings.Join(lines[kept:], ""))
+			if kept < manyLines { // So short a start may be a banner.
+				kept = 0
+			}
+			r.written = append(r.written, r.written[kept:]...)
+			r.logNow("a.log", "new")
+			p.storesEachLineOnce()
+			if !r.noticed("repeats any lines that come back") && !r.noticed("that come back to it, are stored again") {
+				t.Errorf("notices: %q", r.notices)
+			}
+		})
+	}
 }
 
-func fetchOverItself(t *testing.T) {
-	r := newRig(t, "a.log")
-	r.logMany("a.log", 40)
-	p := r.resting()
-	text := string(r.read("a.log"))
-	r.truncate("a.log")
-	r.appendText("a.log", text[:len(text)/2])
-	p.poll()
-	r.appendText("a.log", text[len(text)/2:])
-	r.logNow("a.log", "new")
-	p.storesEachLineOnce()
-}
-
-func TestALogThatIsTrimmedAtItsHeadIsStoredOnce(t *testing.T) {
-	known.Bug(t, "bug-ship-repeats-trimmed-log.md", func(t *testing.T) {
-		r := newRig(t, "a.log")
-		r.logNow("a.log", "trimmed")
-		trimmed := len(r.read("a.log"))
-		r.logMany("a.log", 20)
-		p := r.resting()
-		r.replace("a.log", r.read("a.log")[trimmed:])
-		r.logNow("a.log", "new")
-		p.storesEachLineOnce()
-	})
+// An editor that also added a line among the kept ones leaves the same checksums.
+func TestALogThatIsTrimmedAtItsHeadRepeatsWithANotice(t *testing.T) {
+	t.Parallel()
+	for n := range 4 {
+		inPlace, stopped := n&1 != 0, n&2 != 0
+		t.Run(fmt.Sprintf("%02b", n), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "a.log")
+			r.logNow("a.log", "trimmed")
+			trimmed := len(r.read("a.log"))
+			r.logMany("a.log", 20)
+			p := r.resting()
+			if kept := r.read("a.log")[trimmed:]; inPlace {
+				r.must(os.WriteFile(r.path("a.log"), kept, 0o600))
+			} else {
+				r.replace("a.log", kept)
+			}
+			r.written = append(r.written, r.written[1:]...)
+			r.logNow("a.log", "new")
+			if stopped {
+				p = p.restart()
+			}
+			p.storesEachLineOnce()
+			if !r.noticed("any lines that it has kept") {
+				t.Errorf("notices: %q", r.notices)
+			}
+		})
+	}
 }
 
 func TestACopyWithUniqueTimesMayHaveAnyName(t *testing.T) {
+	t.Parallel()
 	for _, truncated := range []bool{false, true} {
 		t.Run(fmt.Sprint(truncated), func(t *testing.T) {
 			t.Parallel()
@@ -97,6 +125,7 @@ func TestTwoLogsOfOneLoggerAreBothSent(t *testing.T) {
 }
 
 func TestCompressingAnEmptyLogLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, archive := range []string{"a.log.gz", "a.log.1.gz"} {
 		t.Run(archive, func(t *testing.T) {
 			t.Parallel()

@@ -5,6 +5,7 @@ import (
 )
 
 func TestARefilledGenerationIsSentOnceTheLogIsSeenToBeTruncated(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logUntimed("app.log", numbers(1)[0])
 	p := r.resting()
@@ -15,6 +16,7 @@ func TestARefilledGenerationIsSentOnceTheLogIsSeenToBeTruncated(t *testing.T) {
 }
 
 func TestACopyThatIsShorterThanTheLogWasShowsATruncation(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	write := func(lines int) {
 		for _, message := range numbers(lines) {
@@ -33,6 +35,7 @@ func TestACopyThatIsShorterThanTheLogWasShowsATruncation(t *testing.T) {
 }
 
 func TestASkippedCopyIsNotSentAtItsLogsFirstTruncation(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logNow("app.log", "first")
 	p := r.resting()
@@ -49,6 +52,7 @@ func TestASkippedCopyIsNotSentAtItsLogsFirstTruncation(t *testing.T) {
 }
 
 func TestACopyOfAnOlderCopyShowsNoTruncation(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logNow("app.log", "first")
 	p := r.resting()

@@ -54,13 +54,9 @@ func (t *tracker) linesBefore(a *openedFile, offset, moment int64) []timedLine {
 
 // lineTimes returns those of the last lines before an offset that carry their own times, and how many lines it looked at.
 func (t *tracker) lineTimes(a *openedFile, offset int64) (times []timedLine, all int) {
-	raw := a.recent
-	if raw == nil {
-		var err error
-		raw, _, err = a.file.span(offset, timesBytes)
-		if err != nil {
-			return nil, 0
-		}
+	raw, _, err := a.file.span(offset, timesBytes)
+	if err != nil {
+		return nil, 0
 	}
 	decoded, err := decode(raw, encodingOf(t.encoding, a.head, a.file.marked), true)
 	if err != nil {
@@ -71,7 +67,7 @@ func (t *tracker) lineTimes(a *openedFile, offset int64) (times []timedLine, all
 		_, text, _ = bytes.Cut(text, []byte("\n"))
 	}
 	like := &t.batch.parser
-	parser := parse.Parser{Zone: like.Zone, TimeField: like.TimeField, TimeLayout: like.TimeLayout}
+	parser := parse.Parser{Zone: like.Zone, TimeField: like.TimeField, TimeLayout: like.TimeLayout, Records: like.Records}
 	end := offset - int64(len(text))
 	for line := range strings.Lines(string(text)) {
 		end += int64(len(line))
@@ -80,7 +76,7 @@ func (t *tracker) lineTimes(a *openedFile, offset int64) (times []timedLine, all
 			Data: line, Flush: parse.End, Modified: a.info.ModTime(), Now: time.Now(), Carry: &carry,
 		})
 		for range made - parser.Untimed {
-			times = append(times, timedLine{carry.Time, end})
+			times = append(times, timedLine{parser.LastTime, end})
 		}
 		all += made
 	}

@@ -12,6 +12,7 @@ import (
 
 // An earlier release sent the first lines, trimmed its spool to a restart before their end, and was killed.
 func TestASpoolThatWasTrimmedToARestartGivesTheRestOfItsText(t *testing.T) {
+	t.Parallel()
 	for name, pack := range map[string]func(first, second []byte) ([]byte, restart){
 		"UTF-16": func(first, second []byte) ([]byte, restart) {
 			return wide(slices.Concat(first, second)), restart{Raw: 2002, Text: 1000, Mark: []byte("\xff\xfe")}
@@ -42,6 +43,7 @@ func TestASpoolThatWasTrimmedToARestartGivesTheRestOfItsText(t *testing.T) {
 }
 
 func TestAPipesGzipIsChecked(t *testing.T) {
+	t.Parallel()
 	whole := gzipped(bytes.Repeat([]byte("a line\n"), 1000))
 	damaged := slices.Clone(whole)
 	damaged[len(damaged)-5]++

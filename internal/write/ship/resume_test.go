@@ -34,6 +34,7 @@ func (r *rig) randomLines(size int) (text []byte) {
 }
 
 func TestAnotherRunLeavesASpoolWhosePipeGoesOn(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	own := r.pipeIn("rt\n")
 	r.leaveSpool(r.spare("1"), own, bootID(), "cut sho")
@@ -46,6 +47,7 @@ func TestAnotherRunLeavesASpoolWhosePipeGoesOn(t *testing.T) {
 }
 
 func TestAnotherRunSendsTheWholeLinesOfASpoolWhosePipeGoesOn(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for name, pack := range map[string]func([]byte) []byte{"plain": func(text []byte) []byte { return text }, "gzip": gzipped, "UTF-16": wide} {
 		for _, shared := range []bool{false, true} {
@@ -78,6 +80,7 @@ func TestAnotherRunSendsTheWholeLinesOfASpoolWhosePipeGoesOn(t *testing.T) {
 }
 
 func TestAnotherRunEndsASpoolThatNobodyCanGoOnWith(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	reader, writer, err := os.Pipe()
 	r.must(err)
@@ -92,6 +95,7 @@ func TestAnotherRunEndsASpoolThatNobodyCanGoOnWith(t *testing.T) {
 }
 
 func TestAnotherUsersPipeIsAwaitedForAWhile(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	left := r.leaveSpool(r.config.StateDir, r.pipeIn(""), bootID(), "unended")
 	left.origin.Link, left.origin.Foreign = "pipe:[0]", true
@@ -103,6 +107,7 @@ func TestAnotherUsersPipeIsAwaitedForAWhile(t *testing.T) {
 }
 
 func TestARunWaitsForTheDirectoryThatHasItsSpool(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.leaveSpool(r.spare("1"), r.pipeIn("rt\n"), bootID(), "cut sho")
 	locked, err := tryLock(r.spare("1"))
@@ -130,6 +135,7 @@ func TestARunDoesNotWaitForEverForOneThatReadsAnotherPipe(t *testing.T) {
 }
 
 func TestARunTakesNoDirectoryThatAnotherMayComeBackTo(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.leaveSpool(r.spare("0"), r.pipeIn("rt\n"), bootID(), "cut sho")
 	r.pipeIn("")
@@ -140,6 +146,7 @@ func TestARunTakesNoDirectoryThatAnotherMayComeBackTo(t *testing.T) {
 
 // The supervisor keeps the pipe, and the writer leaves while no ship runs.
 func TestAResumedNamedPipeEndsWithItsWriter(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for rest, want := range map[string]string{"": "cut sho", "rt": "cut short"} {
 		r := newRig(t, "fifo")
@@ -158,6 +165,7 @@ func TestAResumedNamedPipeEndsWithItsWriter(t *testing.T) {
 }
 
 func TestAStreamThatTheDiskCannotKeepIsStillSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.config.short = true
 	r.pipeIn(string(gzipped(tarred(string(r.randomLines(10 << 10))))))

@@ -11,6 +11,7 @@ import (
 )
 
 func TestALogThatIsRefilledWithTheSameWordsIsSentAgain(t *testing.T) {
+	t.Parallel()
 	for _, stopped := range []bool{false, true} {
 		r := newRig(t, "*.log")
 		r.say("job.log", "backup failed")
@@ -28,6 +29,7 @@ func TestALogThatIsRefilledWithTheSameWordsIsSentAgain(t *testing.T) {
 }
 
 func TestALongLogIsSentAgainIfItWasWrittenAndNotIfItWasTouched(t *testing.T) {
+	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("this system's times of access are not used")
 	}

@@ -77,6 +77,7 @@ var stories = map[string]func(r *rig, poll func()){
 }
 
 func TestRotation(t *testing.T) {
+	t.Parallel()
 	for name, story := range stories {
 		for _, pattern := range []string{"app.log", "app.log*"} {
 			for _, stopped := range []bool{false, true} {
@@ -107,6 +108,7 @@ func TestRotation(t *testing.T) {
 }
 
 func TestAFileThatOnlyStartsTheSameIsNew(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	banner := strings.Repeat("banner ", 300)
 	r.log("app.log", banner, "old")
@@ -121,6 +123,7 @@ func TestAFileThatOnlyStartsTheSameIsNew(t *testing.T) {
 }
 
 func TestEqualFilesAreNotCopies(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "*")
 	for _, name := range []string{"app-20270105.log", "app-20270106.log", "a.log", "b.log"} {
 		r.log(name, "same", "same")
@@ -130,6 +133,7 @@ func TestEqualFilesAreNotCopies(t *testing.T) {
 }
 
 func TestOlderRotationsAreNotAskedFor(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log.1", tied("history"))
 	tick()
@@ -143,6 +147,7 @@ func TestOlderRotationsAreNotAskedFor(t *testing.T) {
 }
 
 func TestRotationBehindASymbolicLink(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "current")
 	r.must(os.Mkdir(r.path("pod"), 0o700))
 	r.must(os.Symlink(r.path("pod/0.log"), r.path("current")))
@@ -159,6 +164,7 @@ func TestRotationBehindASymbolicLink(t *testing.T) {
 // A seed picks how a log is written, rotated and compressed, one system call at
 // a time, and where the shipper looks and crashes.
 func TestRandomRotationsAndCrashes(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -222,6 +228,7 @@ func TestRandomRotationsAndCrashes(t *testing.T) {
 }
 
 func TestFamilies(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"app.log", "app.log.1", "app.log.12.gz", "app.log.gz", "app.log-20270105", "app.log.2027-01-05_10", "app.log.old", "app-2027-01-05T10-00-00.000.log.gz"} {
 		if got := familyOf("/v1.2/" + name); got != "/v1.2/app.log" {
 			t.Errorf("%s: %s", name, got)

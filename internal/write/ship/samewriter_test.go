@@ -27,6 +27,7 @@ func (r *rig) holdOpen(pipe *os.File) (end func()) {
 
 // It runs alone, since a process that another test starts holds every pipe for a moment.
 func TestACompressedPipeGoesOnOnlyWithTheSameWriter(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for _, format := range []string{"gzip", "zstd", "xz", "tar in gzip"} {
 		for _, then := range []string{"the rest", "the rest, past the spool's bound", "another writer", "new text", "new gzip"} {
@@ -81,6 +82,7 @@ func TestACompressedPipeGoesOnOnlyWithTheSameWriter(t *testing.T) {
 
 // The one recorded writer only keeps the pipe. One job sends a whole stream, a second dies with ship, and a third follows.
 func TestACompressedPipeDoesNotGoOnInALaterStream(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for _, format := range []string{"gzip", "zstd", "xz"} {
 		t.Run(format, func(t *testing.T) {

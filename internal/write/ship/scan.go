@@ -26,6 +26,7 @@ const (
 // A log that is still moving at the end is not read until the next scan.
 func (t *tracker) scan() error {
 	moved := false
+	t.began = time.Now()
 	t.noteHomes()
 	var possibleCopies []candidate
 	if !t.scanned {
@@ -64,8 +65,8 @@ func (t *tracker) scan() error {
 		t.reportPossibleCopy(a)
 	}
 	t.tryAppended()
-	t.planTars()
 	t.judgeCutShort()
+	t.reportTrimmed()
 	err := t.settle()
 	t.lastScan = t.looked.UnixNano()
 	t.scanned, t.batch.dirty, t.watches.changed = true, t.batch.dirty || t.watches.changed, false
@@ -85,11 +86,19 @@ func (t *tracker) refresh(f *file) error {
 			f.auditing, budget = audit{}, math.MaxInt64
 		}
 	}
+	if f.mayHaveBeenEmptied(f.info) {
+		t.unsettle(f)
+	}
 	if !f.refresh(was) || !f.audit(budget, t.looked) {
+		return t.replaced(f)
+	}
+	if seen == 0 && len(f.Head) > 0 && f.isTar() { // It was taken while it was empty, and has yet to be judged.
+		f.Head = nil
 		return t.replaced(f)
 	}
 	if t.mayBeRewritten(f) {
 		t.readAgain(f)
+		t.unsettle(f)
 	}
 	t.batch.dirty = t.batch.dirty || len(f.Head) > seen
 	return nil

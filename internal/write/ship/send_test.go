@@ -131,6 +131,7 @@ func TestARotatedTokenIsReadAgain(t *testing.T) {
 }
 
 func TestARequestInWhichTheGatewayFindsNoTimeIsStored(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	b := r.start().s.batch
 	b.text, b.lines, b.dirty = []byte(`{"message":"untimed"}`+"\n"), 1, true

@@ -41,19 +41,20 @@ func (c *Config) Spell(words Spelling) (err error) {
 }
 
 func (c *Config) parser() parse.Parser {
-	return parse.Parser{Zone: c.Zone, Join: c.Join, TimeField: c.TimeField, TimeLayout: c.TimeLayout}
+	return parse.Parser{Zone: c.Zone, Join: c.Join, TimeField: c.TimeField, TimeLayout: c.TimeLayout, Records: c.Records}
 }
 
 // settings are the part of a Config that turns bytes into lines, as it is stored.
 type settings struct {
 	Spelling
 	TimeField string      `json:"time_field,omitempty"`
+	Records   []string    `json:"records,omitempty"`
 	Join      bool        `json:"join"`
 	Fields    [][2]string `json:"fields,omitempty"`
 }
 
 func (c *Config) settings() settings {
-	s := settings{Spelling: c.spelling, TimeField: c.TimeField, Join: c.Join}
+	s := settings{Spelling: c.spelling, TimeField: c.TimeField, Records: c.Records, Join: c.Join}
 	for _, field := range c.Fields {
 		s.Fields = append(s.Fields, [2]string{field.Name, field.Value})
 	}
@@ -61,7 +62,7 @@ func (c *Config) settings() settings {
 }
 
 func (s settings) config() (*Config, error) {
-	c := &Config{TimeField: s.TimeField, Join: s.Join}
+	c := &Config{TimeField: s.TimeField, Records: s.Records, Join: s.Join}
 	for _, field := range s.Fields {
 		c.Fields = append(c.Fields, line.Field{Name: field[0], Value: field[1]})
 	}

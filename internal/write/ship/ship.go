@@ -75,6 +75,8 @@ type Config struct {
 	// TimeField and TimeLayout, if set, say where times are and how they are spelled.
 	TimeField  string
 	TimeLayout *stamp.Layout
+	// Records names the members, besides "Records", whose lists are split into lines.
+	Records []string
 	// Encoding is that of inputs with no byte-order mark. Nil means UTF-8, with a notice about any that is not.
 	Encoding encoding.Encoding
 	// OutboxBytes is the size at which reading waits for sending.
@@ -169,11 +171,9 @@ func Run(ctx context.Context, config Config) (Progress, error) {
 	}
 	s.leftovers = append(s.leftovers, leftover{outboxes: s.batch.others, stream: s.batch.state.Stream})
 	err = s.run(ctx)
-	s.batch.untimed.tellTotals(s.report)
-	s.batch.unzoned.tellTotals(s.report)
-	s.batch.unread.tellTotals(s.report)
-	s.batch.guessed.tellTotals(s.report)
-	s.batch.split.tellTotals(s.report)
+	for _, doubts := range s.batch.doubts() {
+		doubts.tellTotals(s.report)
+	}
 	return s.progress(), err
 }
 
@@ -382,11 +382,9 @@ func (s *shipper) read(ctx context.Context) error {
 		case more:
 			s.show()
 		case open, s.Follow && len(s.tracker.patterns) > 0:
-			s.batch.untimed.tellNew(s.report)
-			s.batch.unzoned.tellNew(s.report)
-			s.batch.unread.tellNew(s.report)
-			s.batch.guessed.tellNew(s.report)
-			s.batch.split.tellNew(s.report)
+			for _, doubts := range s.batch.doubts() {
+				doubts.tellNew(s.report)
+			}
 			// Reading any sooner than the next commit would send nothing sooner.
 			s.wait(ctx, max(pollEvery, commitEvery-time.Since(s.batch.committed)), s.wake)
 		case len(s.tracker.abandoned) > 0, len(s.tracker.moving) > 0: // rotated while it was being read

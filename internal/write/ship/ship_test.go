@@ -108,6 +108,7 @@ func TestUnreadableInputFailsAfterTheRestIsSent(t *testing.T) {
 }
 
 func TestMistakesAreCaughtFirst(t *testing.T) {
+	t.Parallel()
 	for input, want := range map[string]string{"absent": "no such file", ".": "is a directory"} {
 		if _, err := Run(t.Context(), newRig(t, input).config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: %v", input, err)
@@ -148,6 +149,7 @@ func TestPipesRunSideBySideAndSendTheirLastWords(t *testing.T) {
 }
 
 func TestLinesNameTheirFile(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "odd [1]\xff.log")
 	r.log("odd [1]\xff.log", "m")
 	r.ship()

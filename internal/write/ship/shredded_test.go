@@ -16,6 +16,7 @@ func randomBytes(n int) []byte {
 }
 
 func TestAGenerationIsNotSentWhileItIsShredded(t *testing.T) {
+	t.Parallel()
 	for _, pattern := range []string{"app.log", "app.log*"} {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
@@ -46,6 +47,7 @@ func TestAGenerationIsNotSentWhileItIsShredded(t *testing.T) {
 }
 
 func TestAGenerationThatStartsWithNoiseIsSentOnceItHasRested(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log*")
 	r.log("app.log", "first")
 	p := r.resting()

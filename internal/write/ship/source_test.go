@@ -15,6 +15,7 @@ import (
 )
 
 func TestALargeNamedPipeThatIsTooFullToMarkGoesOn(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for _, reads := range []int{1, 2, 4, 6} {
 		r := newRig(t, "fifo")
@@ -50,6 +51,7 @@ func TestALargeNamedPipeThatIsTooFullToMarkGoesOn(t *testing.T) {
 }
 
 func TestADatagramIsReadWhole(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []int{unix.SOCK_DGRAM, unix.SOCK_SEQPACKET} {
 		r := newRig(t)
 		ends, err := unix.Socketpair(unix.AF_UNIX, kind, 0)

@@ -61,6 +61,7 @@ func TestASpoolDoesNotGrowWithItsStream(t *testing.T) {
 }
 
 func TestANewWriterOfANamedPipeDoesNotFinishTheLastOnesLine(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "fifo")
 	r.must(syscall.Mkfifo(r.path("fifo"), 0o600))
 	id, _ := pipeIdentity(os.Stat(r.path("fifo")))
@@ -125,6 +126,7 @@ func (r *rig) restartOnNamedPipe(waiting string, newWriter bool) {
 }
 
 func TestAWriterThatWaitsAtANamedPipeMayBeNew(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "fifo")
 	r.written = []string{"cut sho", "new"}
 	r.restartOnNamedPipe(tied("new"), true)
@@ -132,6 +134,7 @@ func TestAWriterThatWaitsAtANamedPipeMayBeNew(t *testing.T) {
 }
 
 func TestANamedPipesOldWriterFinishesItsLine(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	r := newRig(t, "fifo")
 	r.written = []string{"cut short"}
@@ -140,6 +143,7 @@ func TestANamedPipesOldWriterFinishesItsLine(t *testing.T) {
 }
 
 func TestAPipesNumberMeansNothingAfterTheMachineRestarts(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.leaveSpool(r.config.StateDir, r.pipeIn("new\n"), "an earlier boot", "cut sho")
 	r.written = []string{"cut sho", "new"}
@@ -150,6 +154,7 @@ func TestAPipesNumberMeansNothingAfterTheMachineRestarts(t *testing.T) {
 }
 
 func TestARunFindsItsSpoolAmongTheSharedDirectories(t *testing.T) {
+	t.Parallel()
 	if bootID() == "" {
 		t.Skip("this system's pipes are not resumed")
 	}
@@ -162,6 +167,7 @@ func TestARunFindsItsSpoolAmongTheSharedDirectories(t *testing.T) {
 }
 
 func TestALineLongAfterAKilledRunsLastTakesThePresent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	left := r.leaveSpool(r.config.StateDir, r.pipeIn("panic\n"), bootID(), "2021-01-01T00:00:00Z started\n")
 	began := time.Now().Add(-time.Minute)
@@ -173,6 +179,7 @@ func TestALineLongAfterAKilledRunsLastTakesThePresent(t *testing.T) {
 }
 
 func TestAFullDiskIsClearedBySendingBeforeASpoolIsRead(t *testing.T) {
+	t.Parallel()
 	if missing("/dev/full") {
 		t.Skip("this system has no /dev/full")
 	}
@@ -190,6 +197,7 @@ func TestAFullDiskIsClearedBySendingBeforeASpoolIsRead(t *testing.T) {
 }
 
 func TestASpoolThatCannotBeReadDoesNotHoldUpARun(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	left := r.leaveSpool(r.config.StateDir, r.pipeIn("new\n"), "", "")
 	r.must(os.Symlink("nowhere", left.partPath(1)))
@@ -201,6 +209,7 @@ func TestASpoolThatCannotBeReadDoesNotHoldUpARun(t *testing.T) {
 }
 
 func TestAWholeSpoolLeavesRoomForRequests(t *testing.T) {
+	t.Parallel()
 	s := spool{dir: t.TempDir()}
 	if s.end = freeBytes(s.dir) / 2 * 3; s.end > 0 && !s.isTooLarge() {
 		t.Error("a spool that is larger than its disk's free room is kept")
@@ -208,6 +217,7 @@ func TestAWholeSpoolLeavesRoomForRequests(t *testing.T) {
 }
 
 func TestRoomThatExt4KeepsForItselfIsNotUsable(t *testing.T) {
+	t.Parallel()
 	const mib = 1 << 20
 	for _, c := range []struct {
 		available, free, want int64

@@ -81,15 +81,16 @@ type cursor struct {
 	// Cuts are text that has been passed and not sent: the start of a container's line from the end of the generation before,
 	// or its records that were put in another order. They are read as if they stood at Offset.
 	Cuts []byte `json:"cuts,omitempty"`
-	// Skips are the ranges of an archive's text that lie ahead, and are not to be sent.
-	Skips [][2]int64 `json:"skips,omitempty"`
-	// Sifted says that Skips were worked out for all of the archive.
-	Sifted bool `json:"sifted,omitempty"`
 	// InTar says that the text is a tar archive's, and Tar that the log itself is one.
 	InTar bool `json:"in_tar,omitempty"`
 	Tar   bool `json:"tar,omitempty"`
-	// Members says what has been sent of that archive's files.
+	// Skips and Members are the parts of a tar archive's text that lie ahead, and that a release up to 0.3.3 had marked as not to be sent.
+	Skips   [][2]int64   `json:"skips,omitempty"`
 	Members []sentMember `json:"members,omitempty"`
+	// Archive is a tar archive in which the file's text was found.
+	Archive filename `json:"archive,omitempty"`
+	// Steady is a time since which the file is known to have been neither rotated nor emptied, in Unix nanoseconds.
+	Steady int64 `json:"steady,omitempty"`
 	parse.Carry
 	// End is where the text ended when it was last read to its end, and Paused the file's time of modification then.
 	End    int64 `json:"end,omitempty"`
@@ -143,6 +144,8 @@ type watch struct {
 	Targets []targets `json:"targets,omitempty"`
 	// OldDirs are the other directories that the log has been rotated into.
 	OldDirs []filename `json:"old_dirs,omitempty"`
+	// Strangers are files that have a generation's name, and were found to be none.
+	Strangers []stranger `json:"strangers,omitempty"`
 	unfinishedLine
 	// If Log is a compressed name, Modified is its time of modification when first
 	// seen, in Unix nanoseconds, and Written says that it has changed or been rotated since.

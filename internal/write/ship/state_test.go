@@ -12,6 +12,7 @@ import (
 // testdata/state-1 was written by the first release, and every later one must
 // open it. It has read two lines of /var/log/app.log, and not yet sent the second.
 func TestOpensTheStoredSample(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.must(os.CopyFS(r.config.StateDir, os.DirFS("testdata/state-1")))
 	s, _, err := loadState(r.config.StateDir)
@@ -27,6 +28,7 @@ func TestOpensTheStoredSample(t *testing.T) {
 }
 
 func TestARequestThatWasNeverCommittedIsNeverSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.log("app.log", "once")
 	p := r.start()
@@ -40,6 +42,7 @@ func TestARequestThatWasNeverCommittedIsNeverSent(t *testing.T) {
 }
 
 func TestDamageStopsTheShipper(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{stateFile, fmt.Sprintf(requestName, 0)} {
 		r := newRig(t, "app.log")
 		r.appendText("app.log", tied("m"))
@@ -57,6 +60,7 @@ func TestDamageStopsTheShipper(t *testing.T) {
 }
 
 func TestOneShipperAtATime(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	first, _ := tryLock(dir)
 	defer first.Close()

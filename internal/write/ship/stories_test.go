@@ -32,6 +32,7 @@ func (r *rig) logUntimed(name, message string) {
 }
 
 func TestANewNumberedLogThatRepeatsItsNeighbourIsSent(t *testing.T) {
+	t.Parallel()
 	for name, first := range map[string]string{"worker-1": "worker", "worker_2.log": "worker.log"} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, "worker*")
@@ -44,6 +45,7 @@ func TestANewNumberedLogThatRepeatsItsNeighbourIsSent(t *testing.T) {
 }
 
 func TestALogWithAGenerationsNameIsSentOnceItGrowsAsNoCopyDoes(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "worker*")
 	r.logUntimed("worker.log", "started")
 	r.logUntimed("worker.log", "alive")
@@ -57,6 +59,7 @@ func TestALogWithAGenerationsNameIsSentOnceItGrowsAsNoCopyDoes(t *testing.T) {
 
 // Logrotate's "copy" leaves the same files.
 func TestALogThatIsWrittenAtOnceUnderAGenerationsNameIsSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "worker*")
 	r.logUntimed("worker.log", "same")
 	p := r.resting()
@@ -65,6 +68,7 @@ func TestALogThatIsWrittenAtOnceUnderAGenerationsNameIsSent(t *testing.T) {
 }
 
 func TestADirectorysCopyMayShareLittleWithIt(t *testing.T) {
+	t.Parallel()
 	for name, shared := range map[string][]string{
 		"few lines": slices.Repeat([]string{strings.Repeat("filler ", 20)}, manyLines-1),
 		"few bytes": numbers(manyLines + 1),
@@ -88,6 +92,7 @@ func TestADirectorysCopyMayShareLittleWithIt(t *testing.T) {
 
 // The bug shows only if the file system's clock stands still between the copy and the renaming, so there are several tries.
 func TestADirectoryMayBeCopiedAndReplacedInOneInstant(t *testing.T) {
+	t.Parallel()
 	for range 20 {
 		r := newRig(t, "logs/app.log")
 		r.must(os.Mkdir(r.path("logs"), 0o700))
@@ -102,6 +107,7 @@ func TestADirectoryMayBeCopiedAndReplacedInOneInstant(t *testing.T) {
 }
 
 func TestASmallArchiveMayBeHalfWrittenWhenShipStarts(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	p := r.resting()
 	for n, message := range numbers(3) {
@@ -125,6 +131,7 @@ func TestASmallArchiveMayBeHalfWrittenWhenShipStarts(t *testing.T) {
 }
 
 func TestAGenerationMayBeUnpackedAndRenamedUnseen(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logNow("app.log", "first")
 	p := r.resting()
@@ -142,6 +149,7 @@ func TestAGenerationMayBeUnpackedAndRenamedUnseen(t *testing.T) {
 }
 
 func TestGenerationsOfOneInstantKeepTheirOrder(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log", "")
 	p := r.resting()
@@ -173,6 +181,7 @@ func (p *stepper) refill(to string, lines int) {
 }
 
 func TestALogThatIsKnownToBeTruncatedMayBeRefilledWithMore(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logUntimed("app.log", "healthy")
 	p := r.resting()
@@ -186,6 +195,7 @@ func TestALogThatIsKnownToBeTruncatedMayBeRefilledWithMore(t *testing.T) {
 
 // Logrotate's "copy", and one more line, leave the same files.
 func TestALogMayBeRefilledWithMoreAtItsFirstTruncation(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logUntimed("app.log", numbers(1)[0])
 	p := r.resting()
@@ -195,6 +205,7 @@ func TestALogMayBeRefilledWithMoreAtItsFirstTruncation(t *testing.T) {
 
 // The second generation's cursor is given up before the archive is whole, and the archive has grown again by then.
 func TestASmallArchiveMayBeHalfWrittenAtEveryLook(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log", "")
 	p := r.resting()

@@ -8,6 +8,7 @@ import (
 )
 
 func TestALogsDirectoryIsFoundUnderAnotherParent(t *testing.T) {
+	t.Parallel()
 	for moved, old := range map[string]string{"app": "attic/2027/old/logs/app.log", "app/logs": "attic/2027/old/app.log"} {
 		runningOrStopped(t, "app/logs/app.log", func(r *rig, poll func()) {
 			r.must(os.MkdirAll(r.path("app/logs"), 0o700))
@@ -26,6 +27,7 @@ func TestALogsDirectoryIsFoundUnderAnotherParent(t *testing.T) {
 }
 
 func TestTheDirectoryOfAFileThatIsBeingWrittenIsInUse(t *testing.T) {
+	t.Parallel()
 	if bootID() == "" {
 		t.Skip("this system does not show open files")
 	}
@@ -38,6 +40,7 @@ func TestTheDirectoryOfAFileThatIsBeingWrittenIsInUse(t *testing.T) {
 }
 
 func TestAStrayedDirectoryIsFoundOnceAnotherTakesItsPlace(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.must(os.Mkdir(r.path("attic"), 0o700))

@@ -26,6 +26,7 @@ func (r *rig) lostAndExtra() (lost, extra []string) {
 // Every run of a program starts with one banner, and some say no more. Its log is rotated unseen, and then its directory
 // is replaced, perhaps by a copy. No line may be lost, and only a copy that nothing proves may be repeated, with a notice.
 func TestRandomHistoriesOfBannersInRenamedDirectories(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds(histories()) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -176,6 +177,7 @@ func TestAGenerationIsNoCopyOfALogInADirectoryThatLeftEarlier(t *testing.T) {
 }
 
 func TestAGlobRepeatsNoGenerationOfADirectoryThatIsCopiedTwice(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log*")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	write := func() {
@@ -206,6 +208,7 @@ func TestAGlobRepeatsNoGenerationOfADirectoryThatIsCopiedTwice(t *testing.T) {
 }
 
 func TestTarMayCopyADirectoryInTheSecondOfARotation(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.logUntimed("logs/app.log", "read")
@@ -225,6 +228,7 @@ func TestTarMayCopyADirectoryInTheSecondOfARotation(t *testing.T) {
 }
 
 func TestACrashLoopsDirectoryMayBeCopiedTwice(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	job := func() {

@@ -96,6 +96,7 @@ func TestTheEndOfABackupIsNotJoinedToTheStartOfItsTwin(t *testing.T) {
 }
 
 func TestTheEndOfACopyIsNotJoinedToAnotherLine(t *testing.T) {
+	t.Parallel()
 	// Each story starts once the log has been copied, and returns the first line of the emptied log.
 	for name, story := range map[string]func(truncate func(), write func(string)) string{
 		"the writer died": func(truncate func(), write func(string)) string {
@@ -135,6 +136,7 @@ func TestTheEndOfACopyIsNotJoinedToAnotherLine(t *testing.T) {
 
 // Later rotations would delete a copy whose end waited for the silent writer.
 func TestTheEndOfACopyIsSentThoughItsLogHasAWriter(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.writer("app.log", os.O_APPEND)("first\nlast words")
 	r.resting().s.tracker.close()
@@ -156,6 +158,7 @@ func cri(records ...string) string {
 }
 
 func TestAnUnfinishedLineDoesNotHoldBackTheOtherStream(t *testing.T) {
+	t.Parallel()
 	for _, errors := range []int{2, 3000, 40000} {
 		t.Run(fmt.Sprint(errors), func(t *testing.T) {
 			t.Parallel()
@@ -228,6 +231,7 @@ func TestACutLineGoesOnThoughItsDirectoryWasReplacedByACopy(t *testing.T) {
 }
 
 func TestACutLineGoesOnInTheNextGenerationThoughItsOwnWasCompressedLater(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		older, newer string
 		want         []string

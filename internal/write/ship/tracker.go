@@ -66,6 +66,7 @@ type tracker struct {
 	abandoned []*file
 	outdated  bool // a name has been learnt since the last listing
 	scanned   bool
+	began     time.Time         // when the last scan began
 	looked    time.Time         // when the last look began
 	lastScan  int64             // when the scan before this one last looked, or 0
 	moving    map[filename]bool // the families that the last look found changing
@@ -153,11 +154,9 @@ func (t *tracker) readRound(room func() bool) (more bool, err error) {
 				return false, err
 			}
 		}
-		if !unread {
-			f.pauses++
-		} else if !t.follow {
+		if unread && !t.follow {
 			return true, nil
-		} else {
+		} else if unread {
 			more, behind = true, append(behind, f.Family)
 		}
 	}
@@ -170,15 +169,11 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.undecided = true
 		return false, nil
 	}
-	if !t.planTar(f) || !t.awaitSources(f) || !t.followPlan(f) {
-		t.undecided = true
-		return false, nil
-	}
 	f.skipMembers()
 	if f.position() == 0 && len(f.Head) > 0 {
 		t.takeUnfinished(f)
 	}
-	work, err := f.read(append(t.work[:0], f.window...))
+	work, err := f.readWide(append(t.work[:0], f.window...))
 	if errors.Is(err, errReplaced) {
 		return false, t.replaced(f)
 	}
@@ -186,10 +181,6 @@ func (t *tracker) readOnce(f *file) (more bool, _ error) {
 		t.retire(f)
 		t.moving[f.Family] = true
 		return false, nil
-	}
-	if f.plan.isTar && !f.hasPlan() { // What was read may be of a member that has not been judged.
-		f.text, f.opened = nil, nil
-		return !t.follow, nil
 	}
 	if f.stopAt > f.position() && f.position()+int64(len(work)-len(f.window)) >= f.stopAt {
 		return false, t.stop(f, work)
@@ -315,7 +306,7 @@ func (t *tracker) settle() error {
 		if c.Replaced || c.Deleted {
 			keep = keepEnded
 		}
-		if lost > minLostKept && now.Sub(c.Lost) > keep {
+		if lost > minLostKept && now.Sub(c.Lost) > keep && !c.isArchived() {
 			t.idle = slices.Delete(t.idle, i, i+1)
 		}
 	}
@@ -340,12 +331,15 @@ func (t *tracker) reportLost(c *cursor) {
 		return f.Log == c.Log && f.Rotated && f.Seen > c.Seen && madeOf(f.info, f.Born) > c.Outlived
 	}
 	switch {
+	case c.isArchived(): // The archive has been reported.
 	// An empty file leaves no text to know its copy by, so that is read as a new generation.
 	case len(c.Head) == 0 && (c.Rotated || c.Deleted || c.Replaced || slices.ContainsFunc(t.files, isLaterGeneration)):
 	case c.Replaced:
 		tell("%s was truncated or replaced, and no copy was found: anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
+		t.reportKeptLines(c)
 	default:
 		tell("%s is gone, and no copy was found: unless it comes back, anything written after byte %d can no longer be read%s", c.Path, c.Offset, advice)
+		t.reportKeptLines(c)
 	}
 }
 

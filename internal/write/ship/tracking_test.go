@@ -11,6 +11,7 @@ import (
 )
 
 func TestAFileSeenButNotReadSurvivesRotation(t *testing.T) {
+	t.Parallel()
 	for name, rotate := range map[string]func(r *rig){
 		"renamed":    func(r *rig) { r.rename("app.log", "app.log.1") },
 		"compressed": func(r *rig) { r.rename("app.log", "app.log.1"); r.gzip("app.log.1") },
@@ -33,6 +34,7 @@ func TestAFileSeenButNotReadSurvivesRotation(t *testing.T) {
 }
 
 func TestAnEmptyFileIsFollowedToAnyName(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"app.log.prev", "app.log.saved", "app.yesterday"} {
 		r := newRig(t, "app.log")
 		r.appendText("app.log", "")
@@ -46,6 +48,7 @@ func TestAnEmptyFileIsFollowedToAnyName(t *testing.T) {
 }
 
 func TestEqualGenerationsAreAllSent(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for _, pattern := range []string{"app.log", "app.log*"} {
 		for _, copyTruncate := range []bool{false, true} {
@@ -75,6 +78,7 @@ func TestEqualGenerationsAreAllSent(t *testing.T) {
 }
 
 func TestABackupIsNeverSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log*")
 	r.logNow("app.log", "first")
 	tick()
@@ -91,6 +95,7 @@ func TestABackupIsNeverSent(t *testing.T) {
 }
 
 func TestADirectoryThatComesBackIsNotSentAgain(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []bool{false, true} {
 		r := newRig(t, "logs/*.log")
 		r.must(os.Mkdir(r.path("logs"), 0o700))
@@ -116,6 +121,7 @@ func TestADirectoryThatComesBackIsNotSentAgain(t *testing.T) {
 }
 
 func TestRotatedCopiesAreFoundWhateverTheirName(t *testing.T) {
+	t.Parallel()
 	for _, format := range []string{"app_%d.log.gz", "app-03-17-2026-%d.log.gz", "archive%d.gz"} {
 		r := newRig(t, "app.log")
 		r.log("app.log", "read")
@@ -136,6 +142,7 @@ func TestRotatedCopiesAreFoundWhateverTheirName(t *testing.T) {
 }
 
 func TestAFileFromAnEarlierRunKeepsItsCursor(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "a.log")
 	r.log("a.log", "same")
 	r.ship()
@@ -150,6 +157,7 @@ func TestAFileFromAnEarlierRunKeepsItsCursor(t *testing.T) {
 }
 
 func TestANeighbourThatStartsTheSameIsNotSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("private.log", tied("banner"))
 	tick()
@@ -164,6 +172,7 @@ func TestANeighbourThatStartsTheSameIsNotSent(t *testing.T) {
 }
 
 func TestCompressingAnOlderRotationDoesNotSendIt(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log.1", tied("history"))
 	tick()
@@ -180,6 +189,7 @@ func TestCompressingAnOlderRotationDoesNotSendIt(t *testing.T) {
 }
 
 func TestOnlyCursorsWhoseFilesEndedExpireSoon(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "*.log")
 	p := r.start()
 	for n := range 4 * minLostKept {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
+	t.Parallel()
 	for _, names := range [][]string{{"worker", "worker-1"}, {"worker", "worker.2"}, {"worker.log", "worker.log.1"}, {"worker.log", "worker-1.log"}} {
 		for _, same := range []string{"same\n", tied("same")} {
 			t.Run(names[1]+" "+same, func(t *testing.T) {
@@ -40,6 +41,7 @@ func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
 }
 
 func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	r := newRig(t, "worker*")
 	names := []string{"worker", "worker-1"}
@@ -59,6 +61,7 @@ func TestTwinsThatAreRewrittenBetweenRunsAreBothSent(t *testing.T) {
 
 // Jobs rewrite numbered logs with texts that their neighbours have, or had. Every line must be stored once.
 func TestRandomHistoriesOfTwins(t *testing.T) {
+	t.Parallel()
 	for seed := range seeds(histories()) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -112,6 +115,7 @@ func TestRandomHistoriesOfTwins(t *testing.T) {
 
 // This is logrotate with "extension", "copytruncate" and "delaycompress".
 func TestANumberedGenerationThatWasCompressedLeavesItsNameToTheNext(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app*")
 	r.logUntimed("app.1.log", "first")
 	tick()

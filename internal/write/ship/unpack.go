@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"github.com/ulikunitz/xz"
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/encoding/unicode/utf32"
 )
@@ -124,11 +125,25 @@ func unpack(r io.Reader, isPipe bool, layers int) (unpacked, error) {
 	case isTar(start):
 		return unpacked{Reader: &tarText{archive: tar.NewReader(buffered), from: buffered, layers: layers + 1}}, nil
 	case isUTF32(start):
-		return unpacked{Reader: utf32.UTF32(utf32.LittleEndian, utf32.ExpectBOM).NewDecoder().Reader(buffered), marked: true}, nil
+		order := utf32.LittleEndian
+		if start[0] == 0 {
+			order = utf32.BigEndian
+		}
+		return unmark(buffered, utf32.UTF32(order, utf32.ExpectBOM)), nil
 	case isUTF16(start):
-		return unpacked{Reader: unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(buffered), marked: true}, nil
+		order := unicode.LittleEndian
+		if start[0] == 0xfe {
+			order = unicode.BigEndian
+		}
+		return unmark(buffered, unicode.UTF16(order, unicode.ExpectBOM)), nil
 	}
 	return unpacked{Reader: buffered, bare: layers == 0}, nil
+}
+
+// unmark decodes a text that starts with a byte-order mark.
+func unmark(raw io.Reader, e encoding.Encoding) unpacked {
+	mark := int64(unitOf(e))
+	return unpacked{Reader: e.NewDecoder().Reader(io.MultiReader(io.LimitReader(raw, mark), onlyWide(raw, e, mark))), marked: true}
 }
 
 // gzipMembers reads one member after another. A gzip.Reader that does so holds back each one's last text until the next begins.
@@ -203,6 +218,8 @@ type tarText struct {
 	midLine      bool
 	// pauses makes Read return errNextFile after each file, and inFile says that it is still to.
 	pauses, inFile bool
+	// onlyFirst ends the text with the first file that has some, and begun says that one has.
+	onlyFirst, begun bool
 }
 
 // errNextFile is no failure: one of an archive's files has ended, and reading may go on.
@@ -224,6 +241,7 @@ func (t *tarText) Read(p []byte) (int, error) {
 				t.member, err = nil, nil
 			}
 			if n > 0 {
+				t.begun = true
 				// The newline of UTF-16LE and UTF-32LE ends in zeros.
 				last := bytes.TrimRight(p[:n], "\x00")
 				t.midLine = len(last) == 0 && t.midLine || len(last) > 0 && last[len(last)-1] != '\n'
@@ -236,6 +254,9 @@ func (t *tarText) Read(p []byte) (int, error) {
 		if t.midLine {
 			p[0], t.midLine = '\n', false
 			return 1, nil
+		}
+		if t.onlyFirst && t.begun {
+			return 0, io.EOF
 		}
 		if t.inFile && t.pauses {
 			t.inFile = false

@@ -21,6 +21,7 @@ func tarredV7(text string) []byte {
 }
 
 func TestTheFirstFormatOfTarIsUnpacked(t *testing.T) {
+	t.Parallel()
 	archive := slices.Concat(tarredV7(tied("a")+tied("b")), tarredV7(tied("c")))
 	for name, data := range map[string][]byte{"a.tar": archive, "a.tgz": gzipped(archive)} {
 		t.Run(name, func(t *testing.T) {
@@ -36,6 +37,7 @@ func TestTheFirstFormatOfTarIsUnpacked(t *testing.T) {
 }
 
 func TestTextWithZerosIsNoTar(t *testing.T) {
+	t.Parallel()
 	damaged := tarredV7(tied("a"))
 	damaged[0]++
 	for _, start := range [][]byte{damaged, make([]byte, magicBytes), append([]byte(tied("a")), make([]byte, magicBytes)...)} {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed(t *testing.T) {
+	t.Parallel()
 	for name, between := range map[string]bool{"seen compressed": true, "unseen": false} {
 		t.Run(name, func(t *testing.T) {
 			runningOrStopped(t, "app.log", func(r *rig, poll func()) {
@@ -30,6 +31,7 @@ func TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed(t *testing.T) {
 }
 
 func TestAGenerationThatIsRenamedBesideAnEqualArchiveIsSent(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	p := r.start()
 	p.poll()
@@ -47,6 +49,7 @@ func TestAGenerationThatIsRenamedBesideAnEqualArchiveIsSent(t *testing.T) {
 }
 
 func TestAnUnpackedGenerationMayBeRenamed(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.logNow("app.log", "first")
 	r.ship()

@@ -19,6 +19,7 @@ func tarred(text string) []byte {
 }
 
 func TestWhatFollowsATarArchiveIsSent(t *testing.T) {
+	t.Parallel()
 	a, b, padding := tarred(tied("a")), tarred(tied("b")), make([]byte, 3000)
 	for name, parts := range map[string][][]byte{
 		"an archive":             {a, padding, b, padding},
@@ -43,6 +44,7 @@ func TestWhatFollowsATarArchiveIsSent(t *testing.T) {
 }
 
 func TestWhatCannotBeReadAfterATarArchiveIsReported(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.pipeIn(string(gzipped(tarred(tied("a")))) + tied("b"))
 	if _, err := Run(t.Context(), r.config); err == nil {
@@ -51,6 +53,7 @@ func TestWhatCannotBeReadAfterATarArchiveIsReported(t *testing.T) {
 }
 
 func TestVersion1StateFindsTheGenerationsOfACompressedLog(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log.gz")
 	r.appendText("app.log.gz", string(gzipped(nil)))
 	cursor := map[string]any{"path": filename(r.path("app.log.gz")), "family": filename(r.path("app.log")), "device": "1", "inode": "1"}
@@ -68,6 +71,7 @@ func TestVersion1StateFindsTheGenerationsOfACompressedLog(t *testing.T) {
 }
 
 func TestACrashLoopsGenerationIsNoCopyOfAnArchive(t *testing.T) {
+	t.Parallel()
 	crash := func(r *stepper, name string) {
 		text := []byte("fatal\n")
 		if isArchive(filename(name)) {
@@ -119,6 +123,7 @@ func TestACrashLoopsGenerationIsNoCopyOfAnArchive(t *testing.T) {
 }
 
 func TestARenamedDirectorysLogIsFinishedAfterARestart(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "logs/app.log")
 	r.must(os.Mkdir(r.path("logs"), 0o700))
 	r.log("logs/app.log", "first")
@@ -135,6 +140,7 @@ func TestARenamedDirectorysLogIsFinishedAfterARestart(t *testing.T) {
 
 // This is logrotate's renamecopy. The bits of polls say after which steps ship looks.
 func TestGenerationsThatAreRenamedAndCopiedMayStartAlike(t *testing.T) {
+	t.Parallel()
 	for polls := range 64 {
 		t.Run(fmt.Sprintf("%06b", polls), func(t *testing.T) {
 			t.Parallel()

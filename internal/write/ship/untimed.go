@@ -12,6 +12,8 @@ const (
 		"Use --time-format to say how times are spelled, or --time-field to name their field"
 	guessedNotice = "%d %s of %s had a time that could be read in two ways, and no other line showed which is meant. " +
 		"Use --time-format to say how times are spelled"
+	listsNotice = "%d %s of %s had a list of objects with times under a name other than Records, and did not take those times. " +
+		"If the objects are log records, give that name with --records"
 	splitNotice   = "at least %d %s of %s continued a container's stack trace, but came too far behind it to be stored as one with it"
 	unzonedNotice = "%d %s of %s named a zone that several places use, such as CST or IST, and took this machine's zone instead. " +
 		"Use --time-zone to say which is meant"

@@ -6,6 +6,7 @@ import (
 )
 
 func TestLinesThatTakeTheShippingTimeAreReported(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "*.log")
 	r.appendText("bare.log", "one\ntwo\nthree\n")
 	r.appendText("dated.log", "banner\n2027-01-05T10:00:00Z up\n")
@@ -16,6 +17,7 @@ func TestLinesThatTakeTheShippingTimeAreReported(t *testing.T) {
 }
 
 func TestLinesWithAZoneOfSeveralPlacesAreCounted(t *testing.T) {
+	t.Parallel()
 	for _, named := range []bool{false, true} {
 		r := newRig(t, "app.log")
 		r.config.ZoneNamed = named
@@ -28,6 +30,7 @@ func TestLinesWithAZoneOfSeveralPlacesAreCounted(t *testing.T) {
 }
 
 func TestATraceThatOtherContainersSplitIsReported(t *testing.T) {
+	t.Parallel()
 	for between, split := range map[int]bool{3: false, 150: true} {
 		r := newRig(t, "app.log")
 		r.appendText("app.log", "web-1  | 2026-01-05 10:00:00 ERROR no\n"+strings.Repeat("db-1   | 2026-01-05 10:00:00 INFO up\n", between)+"web-1  | \tat a.B.c(B.java:1)\n")

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -61,4 +62,32 @@ func archiveAsOf(c *cursor, saved time.Time) (real filename, modified int64) {
 		return filename(path), info.ModTime().UnixNano()
 	}
 	return filename(path), saved.UnixNano() - 1
+}
+
+// sentMember is the start of a tar archive's member, which a release up to 0.3.3 had sent from the member's own file.
+type sentMember struct {
+	// Start is its place in the archive's text.
+	Start  int64  `json:"start"`
+	Length int64  `json:"length"`
+	Sum    uint64 `json:"sum,string"`
+}
+
+// skipMembers moves a tar archive's cursor over the text that a release up to 0.3.3 had marked as not to be sent.
+func (f *file) skipMembers() {
+	if len(f.Skips) > 0 && f.Offset >= f.Skips[0][0] {
+		f.skipTo(f.Skips[0][1]) // A failure shows again at the next read.
+		f.Skips = f.Skips[1:]
+	}
+	for {
+		f.Members = slices.DeleteFunc(f.Members, func(m sentMember) bool { return m.Start < f.Offset || m.Length == 0 })
+		i := slices.IndexFunc(f.Members, func(m sentMember) bool { return m.Start == f.Offset })
+		if i < 0 {
+			return
+		}
+		m, rest := f.Members[i], f.content
+		f.Members, rest.skip = slices.Delete(f.Members, i, i+1), m.Start
+		if rest.matchPrefix(&cursor{Checkpoints: checkpoints{{m.Length, m.Sum}}}).like == same {
+			f.skipTo(m.Start + m.Length)
+		}
+	}
 }

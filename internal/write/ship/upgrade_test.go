@@ -33,6 +33,7 @@ func (r *rig) shippedByVersion1(name, family string) {
 }
 
 func TestVersion1StateSendsNothingTwice(t *testing.T) {
+	t.Parallel()
 	for name, family := range map[string]string{"app.log": "app.log", "worker-1": "worker", "app-2027-01-05.log": "app.log"} {
 		for how, rotate := range map[string]func(r *rig){
 			"not rotated": func(*rig) {},
@@ -59,6 +60,7 @@ func TestVersion1StateSendsNothingTwice(t *testing.T) {
 }
 
 func TestVersion1StateOfALinkFindsTheDaysSince(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "current")
 	r.appendText("day-2027-01-04.log", tied("not asked for"))
 	tick()
@@ -75,6 +77,7 @@ func TestVersion1StateOfALinkFindsTheDaysSince(t *testing.T) {
 }
 
 func TestVersion1StateUnderAGlobFindsCompressedGenerations(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "*.log")
 	r.appendText("app.log", tied("sent"))
 	r.shippedByVersion1("app.log", "app.log")
@@ -87,11 +90,16 @@ func TestVersion1StateUnderAGlobFindsCompressedGenerations(t *testing.T) {
 }
 
 func TestAWiderGlobKeepsALogsGenerations(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.log("app.log", "first")
 	r.ship()
 	tick()
-	r.log("app-2027-01-07-1.log", "rotated")
+	r.rename("app.log", "app-2027-01-06-1.log")
+	r.gzip("app-2027-01-06-1.log")
+	r.log("app.log", "rotated")
+	r.rename("app.log", "app-2027-01-07-1.log")
+	r.appendText("app.log", "")
 	r.gzip("app-2027-01-07-1.log")
 	r.config.Inputs = []string{r.path("*.log")}
 	r.ship()
@@ -115,6 +123,7 @@ func TestVersion1RequestThatNoGatewayTakesIsMended(t *testing.T) {
 }
 
 func TestVersion1StateThatPassedZerosGoesBackToTheText(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, "app.log")
 	r.appendText("app.log", tied("sent"))
 	r.must(os.Truncate(r.path("app.log"), 4096))

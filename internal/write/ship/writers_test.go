@@ -100,6 +100,7 @@ func (w *writer) losePower() {
 // As TestRandomHistories, but the seed also picks the log's name, how it is
 // written, whether its generations share a header, and whether descriptors run out.
 func TestRandomHistoriesOfAnyLog(t *testing.T) {
+	t.Parallel()
 	for _, seed := range slices.AppendSeq([]uint64{9001165, 11000502, 11001583, 26000223}, seeds(2*histories())) { // the first few once failed
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -50,6 +50,9 @@ func (c content) textEnd(from, size int64) (int64, error) {
 // head returns the first bytes of the text, in a file of some size.
 func (c content) head(size int64) (head []byte, marked bool, err error) {
 	head, marked, err = c.span(headBytes, headBytes)
+	if isMixed(err) && len(head) > 0 { // Reading meets it again, after the text before it.
+		err = nil
+	}
 	if err != nil || c.packed || bytes.IndexByte(head, 0) < 0 {
 		return head, marked, err
 	}

@@ -29,6 +29,15 @@ func isMentioned(before string) bool {
 	return isValue && otherEvent.MatchString(label[strings.LastIndexAny(label, ",;=")+1:])
 }
 
+// IsInSentence reports whether a time after this text stands where few loggers put one, in a line with some level or none.
+func IsInSentence(before, level string) bool {
+	if slices.Contains(ownTimeLabels, strings.ToLower(strings.Trim(before, "#-:= "))) { // as in MySQL's "# Time: "
+		return false
+	}
+	earlier, _ := findLevel(before, 3, false)
+	return !timeLeads(before) && (level == "" || earlier != "")
+}
+
 func unescapedQuotes(text string) int { return strings.Count(text, `"`) - strings.Count(text, `\"`) }
 
 // ownTime matches the names that may be that of the time of logging. "date" is as often an order's.

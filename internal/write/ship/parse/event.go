@@ -121,13 +121,14 @@ func (e *event) takes(next *entry, blanks int) bool {
 		return true
 	}
 	e.loose++
-	return !starts && head.start != text.Headless && e.loose <= maxLooseLines && !startsGoTrace(next.written)
+	isLoggers := head.start == text.Headed || head.start == text.Dated && !head.inSentence
+	return !starts && isLoggers && e.loose <= maxLooseLines && !startsGoTrace(next.written)
 }
 
 // startsAnother reports whether a line starts an event. A time in a later
 // column does so only if that is where the head has its own, or with a level.
 func (e *event) startsAnother(next *entry) bool {
-	if next.start != text.Headed && isOtherHead(next) {
+	if next.request || next.start != text.Headed && isOtherHead(next) {
 		return true
 	}
 	if next.start != text.Dated {

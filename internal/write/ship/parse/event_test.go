@@ -126,3 +126,25 @@ func TestADateInAMessageDoesNotMakeItsTimeAToolsPrefix(t *testing.T) {
 	}
 	expectEvents(t, "2027-01-05T11:00:00.123+01:00 2026-12-01T08:00:00Z is due", "2027-01-05T11:00:00.123+01:00 up")
 }
+
+func TestARequestStartsAnEvent(t *testing.T) {
+	t.Parallel()
+	for text, isOwn := range map[string]bool{
+		"GET /cart 200 912 - 3.104 ms":                   true,
+		"::1 - GET /cart HTTP/1.1 200 912 - 3.104 ms":    true,
+		`192.0.2.7 - - "GET /cart HTTP/1.1" 200 912`:     true,
+		"  --> GET /cart 200 3ms 912b":                   true,
+		"method=GET path=/cart status=200 duration=3.10": true,
+		"request: GET /cart 200":                         false,
+		"upstream answered GET /cart 200":                false,
+		"    GET /cart 200":                              false,
+		"GET /cart":                                      false,
+	} {
+		for _, prefix := range []string{"", at + " stdout F "} {
+			got := convert(t, prefix+"2027-01-05 11:00:00 info: refreshed\n"+prefix+text+"\n", 5000)
+			if status, _ := got[len(got)-1].Field("status"); isOwn && (len(got) != 2 || status != "200") || !isOwn && len(got) != 1 {
+				t.Errorf("%q became %v", prefix+text, got)
+			}
+		}
+	}
+}

@@ -6,11 +6,14 @@ import (
 )
 
 // An indented document that is too long to be one event is mostly one array of records. Those are
-// then read one by one, and Carry.InList is set until the document ends.
+// then read one by one, and Carry.InList is set until the document ends. Unless the list's name shows
+// them to be log records, they do not take their own times.
 
 var (
 	// opensList matches a line that opens an array and its first record together, as in `"Records" : [ {`.
 	opensList = regexp.MustCompile(`^\s*(?:"(?:[^"\\]|\\.)*"\s*:\s*)?\[\s*\{$`)
+	// listName matches the name of the list whose first record a text ends with the start of.
+	listName = regexp.MustCompile(`("(?:[^"\\\n]|\\.)*"\s*:)\s*\[\s*\{[^\n]*$`)
 	// onlyWrapper matches the text before a first record, if that has no other member.
 	onlyWrapper = regexp.MustCompile(`^\s*\{\s*(?:"(?:[^"\\]|\\.)*"\s*:\s*\[)?$`)
 )
@@ -63,6 +66,7 @@ func (p *Parser) findList(start, end int) (first int) {
 // of its own, unless it only names them.
 func (p *Parser) gatherList(head *entry, start, first int, next *entry) (end, after int, ok bool) {
 	p.in.Carry.InList = true
+	p.in.Carry.InData = false
 	end, _ = p.read(start, head)
 	if first == start {
 		return p.gather(head, start, end, next)
@@ -73,7 +77,12 @@ func (p *Parser) gatherList(head *entry, start, first int, next *entry) (end, af
 		before = append(before, next.written)
 	}
 	head.text = strings.TrimRight(strings.Join(before, "\n"), " \t\n")
-	if onlyWrapper.MatchString(head.text) {
+	p.read(first, next)
+	if name := listName.FindStringSubmatch(head.text + "\n" + next.written); name != nil {
+		isNamed, isExport := p.judgeWrapper("{" + name[1])
+		p.in.Carry.InData = !isNamed && !isExport
+	}
+	if onlyWrapper.MatchString(head.text) && (!p.in.Carry.InData || strings.TrimSpace(head.text) == "{") {
 		head.text = ""
 	}
 	after, ok = p.read(end, next)

@@ -6,6 +6,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
 
 func TestALongIndentedListIsItsRecords(t *testing.T) {
@@ -34,7 +37,7 @@ func TestALongIndentedListIsItsRecords(t *testing.T) {
 		text := c.open + strings.Join(all, c.between) + c.close + "\n}\n}, {\nlast"
 		for _, step := range []int{len(text), 300_001} {
 			n, others := 0, []string(nil)
-			for _, r := range convert(t, text, step) {
+			for _, r := range convertWith(t, &parse.Parser{Zone: time.UTC, Join: true, Records: []string{`a "b"`, "events"}}, text, step) {
 				if got, _ := r.Field("n"); got == strconv.Itoa(n) && len(r.Fields) == 4 && r.Time == 1799143200e9 {
 					n++
 				} else {
@@ -44,6 +47,21 @@ func TestALongIndentedListIsItsRecords(t *testing.T) {
 			if want := append(c.others, "}", "}, {", "last"); n != records || !slices.Equal(others, want) {
 				t.Errorf("%s, %d bytes at a time: %d records, and %d other lines: %.40q", name, step, n, len(others), others[:min(len(others), 6)])
 			}
+		}
+	}
+}
+
+func TestALongPrintedListLendsNoTime(t *testing.T) {
+	t.Parallel()
+	order := fmt.Sprintf("    {\n      \"date\": %q,\n      \"pad\": %q\n    }", at, strings.Repeat("x", 20_000))
+	text := "{\n  \"orders\": [\n" + strings.Repeat(order+",\n", 99) + order + "\n  ]\n}\n"
+	lines := convert(t, text, 300_001)
+	if len(lines) != 101 || !strings.Contains(lines[0].Message, "orders") {
+		t.Fatalf("%d lines, from %.40q", len(lines), lines[0].Message)
+	}
+	for n, l := range lines {
+		if got := time.Unix(0, l.Time).UTC().Format(time.RFC3339); got != now {
+			t.Fatalf("line %d is at %s", n, got)
 		}
 	}
 }

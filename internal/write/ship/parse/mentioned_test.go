@@ -1,11 +1,11 @@
 package parse_test
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
@@ -79,10 +79,12 @@ func TestAMentionedDateMovesNoNeighbour(t *testing.T) {
 	mentioned, _ := time.Parse(time.RFC3339, date)
 	timeless := strings.Repeat("an order failed\n", 20)
 	for text, want := range map[string]int{ // how many lines get that time
-		"starting\nmyapp 1.2 (built " + date + ")\n" + timeless:                             0,
-		timeless + "Processing batch " + date + "\n" + timeless:                             0,
-		timeless + "DETAIL:  Key (created)=(" + date + ") already exists.\n":                0,
-		at + " ERROR refused:\n" + `{"id":1,"date":"` + date + `"}` + "\nan order failed\n": 1,
+		"starting\nmyapp 1.2 (built " + date + ")\n" + timeless:                                1,
+		timeless + "Processing batch " + date + "\n" + timeless:                                1,
+		timeless + "DETAIL:  Key (created)=(" + date + ") already exists.\n":                   1,
+		at + " ERROR refused:\n" + `{"id":1,"date":"` + date + `"}` + "\nan order failed\n":    1,
+		"INFO myapp built " + date + "\n" + strings.Repeat("INFO an order failed\n", 20): 0,
+		"a few lines\nmyapp 1.2 (built " + date + ")\nan order failed\n":                       1,
 		// These are the layouts of old logs.
 		"web pay " + date + " failed\n" + strings.Repeat("\tat a.B.c(B.java:1)\n", 20): 1,
 		strings.Repeat("web pay "+date+" failed\n"+timeless, 2):                        2,
@@ -106,12 +108,32 @@ func TestALineTakesTheTimeOfOlderRecordsThatFollowNewer(t *testing.T) {
 	}
 }
 
-func TestAnOldLogWithLongEventsKeepsItsTimes(t *testing.T) {
-	event := func(day string) string {
-		return "web pay 2026-11-" + day + "T08:00:00Z failed\n" + strings.Repeat("a row\n", 300)
+func TestATimeInASentenceDatesOnlyItsOwnEvent(t *testing.T) {
+	t.Parallel()
+	var text string
+	for _, day := range []string{"20", "20", "21", "22"} {
+		text += "web pay 2026-11-" + day + "T08:00:00Z failed\n\tat a.B.c(B.java:1)\n" + strings.Repeat("a row\n", 300)
 	}
-	expectTime(t, event("20")+event("21")+event("22"), "2026-11-22T08:00:00Z")
-	expectTime(t, event("20")+event("20"), now) // A banner comes again with each start.
+	for _, step := range []int{len(text), 5000} {
+		lines := convert(t, text, step)
+		for _, l := range lines {
+			want := now
+			if words := strings.Fields(l.Message); words[0] == "web" && strings.HasSuffix(l.Message, "(B.java:1)") {
+				want = words[2]
+			}
+			if got := time.Unix(0, l.Time).UTC().Format(time.RFC3339); got != want {
+				t.Fatalf("%.80q is at %s", l.Message, got)
+			}
+		}
+		if len(lines) != 4*301 {
+			t.Errorf("%d lines", len(lines))
+		}
+	}
+	parser := parse.Parser{Zone: time.UTC, Join: true}
+	parser.Append(nil, math.MaxInt, parse.Input{Data: text, Flush: parse.End, Modified: time.Now(), Now: time.Now(), Carry: new(parse.Carry)})
+	if parser.Untimed != 4*300 {
+		t.Errorf("%d lines are reported", parser.Untimed)
+	}
 }
 
 // expectTime checks the time of a text's last line.
@@ -126,33 +148,39 @@ func expectTime(t *testing.T, text, want string) {
 }
 
 func TestAListThatALogPrintsStaysOneLine(t *testing.T) {
-	known.Bug(t, "bug-ship-splits-printed-list.md", func(t *testing.T) {
-		const (
-			orders = `[{"date":"2026-11-01T10:00:00Z","id":1},{"date":"2026-11-02T10:00:00Z","id":2}]`
-			logged = `{"time":"` + at + `","msg":"loaded"}` + "\n"
-		)
-		lists := strings.Repeat(`{"orders":`+orders+"}\n", 2)
-		expectTime(t, logged+lists, at)
-		if got := convertWith(t, &parse.Parser{Zone: time.UTC}, logged+lists, 5000); len(got) != 3 || !strings.Contains(intaketest.Format(got[1]), "orders="+orders) {
-			t.Errorf("they became %s", intaketest.Format(got...))
-		}
-	})
+	t.Parallel()
+	const (
+		orders = `[{"date":"2026-11-01T10:00:00Z","id":1},{"date":"2026-11-02T10:00:00Z","id":2}]`
+		logged = `{"time":"` + at + `","msg":"loaded"}` + "\n"
+	)
+	lists := strings.Repeat(`{"orders":`+orders+"}\n", 2)
+	expectTime(t, logged+lists, at)
+	expectTime(t, lists, now)
+	expectTime(t, logged+"{\n  \"orders\": "+orders+"\n}\n", at)
+	if got := convertWith(t, &parse.Parser{Zone: time.UTC}, logged+lists, 5000); len(got) != 3 || !strings.Contains(intaketest.Format(got[1]), "orders="+orders) {
+		t.Errorf("they became %s", intaketest.Format(got...))
+	}
 }
 
 func TestAnExportsPagesAreSplitWhateverComesBefore(t *testing.T) {
+	t.Parallel()
 	const page = `{"logs":[{"date":"2026-11-03T10:00:00Z","id":3},{"date":"2026-11-04T10:00:00Z","id":4}]}` + "\n"
+	want, _ := time.Parse(time.RFC3339, "2026-11-04T10:00:00Z")
 	for _, before := range []string{
 		"",
 		`{"logs":[{"date":"2026-11-01T10:00:00Z","id":1},{"date":"2026-11-02T10:00:00Z","message":"bad password"}]}` + "\n",
 		`{"time":"` + at + `","msg":"exporting"}` + "\n",
 	} {
-		expectTime(t, before+page, "2026-11-04T10:00:00Z")
-		expectTime(t, before+strings.ReplaceAll(page, "date", "eventTime"), "2026-11-04T10:00:00Z")
+		for _, text := range []string{before + page, before + strings.ReplaceAll(page, "date", "eventTime")} {
+			expectTime(t, strings.ReplaceAll(text, "logs", "Records"), "2026-11-04T10:00:00Z")
+			if got := convertWith(t, &parse.Parser{Zone: time.UTC, Records: []string{"logs"}}, text, 5000); got[len(got)-1].Time != want.UnixNano() {
+				t.Errorf("%q became %s", text, intaketest.Format(got...))
+			}
+		}
 	}
 }
 
 func TestABannerThatComesTwiceMovesNoLine(t *testing.T) {
-	known.Bug(t, "bug-ship-dates-file-by-two-mentions.md", func(t *testing.T) {
-		expectTime(t, strings.Repeat("myapp 1.2 (built 2026-11-20T08:00:00Z)\n"+strings.Repeat("an order failed\n", 20), 2), now)
-	})
+	t.Parallel()
+	expectTime(t, strings.Repeat("myapp 1.2 (built 2026-11-20T08:00:00Z)\n"+strings.Repeat("an order failed\n", 20), 2), now)
 }

@@ -62,12 +62,10 @@ type Carry struct {
 	AfterRecord bool `json:"after_record,omitempty"`
 	// InList says that the text so far ends inside an indented document whose records are read one by one.
 	InList bool `json:"in_list,omitempty"`
+	// InData says that those are a printed value, whose times are not when they were logged.
+	InData bool `json:"in_data,omitempty"`
 	// afterUnread says that the last line showed a time that could not be read.
 	afterUnread bool
-	// timeless counts the lines that have taken the present since one had a time, or mentioned one.
-	timeless int
-	// mentioned is the time that a line has mentioned, if none has had one since.
-	mentioned int64
 	// afterLogger says that the last line with a time was no bare object.
 	afterLogger bool
 	// layouts holds the votes of the file's lines, among them those in the first voted bytes of the unread text.
@@ -114,6 +112,8 @@ type Counts struct {
 	Unread int
 	// Split counts those that are a frame of a container's stack trace, and yet start an event.
 	Split int
+	// Lists counts those that are a wrapped list of objects with times, which was not taken for records.
+	Lists int
 }
 
 // Parser holds settings and scratch space.
@@ -126,8 +126,12 @@ type Parser struct {
 	// how times are spelled. Lines that they do not fit are read as usual.
 	TimeField  string
 	TimeLayout *stamp.Layout
+	// Records names the members, besides "Records", whose lists are records.
+	Records []string
 
 	Counts
+	// LastTime is the time of the last line that had one of its own.
+	LastTime int64
 	// AwaitsCut says that the last call met a container's line whose rest is still to come.
 	AwaitsCut bool
 
@@ -168,12 +172,13 @@ type entry struct {
 	bare       bool // it is an object with no message
 	stamp      stamp.Stamp
 	timed      bool
-	overruled  bool  // the time is not the one that the gateway would pick
-	disputed   bool  // the gateway, which does not know when the file was written, would pick another of the record's times
-	leveled    bool  // it is a record with a level
-	mentions   int64 // a time in it that is not its own
-	guessed    bool  // the time has another reading
-	wantsVotes bool  // as in text.Line
+	overruled  bool // the time is not the one that the gateway would pick
+	disputed   bool // the gateway, which does not know when the file was written, would pick another of the record's times
+	leveled    bool // it is a record with a level
+	inSentence bool // the time may only be mentioned, so no other event takes it
+	request    bool // it has no time or level, and is the record of an HTTP request
+	guessed    bool // the time has another reading
+	wantsVotes bool // as in text.Line
 	piece      int
 	afterPiece string // as in normal.Surroundings
 	cut        bool   // it may be a part of a line, or hold parts of two
@@ -288,9 +293,7 @@ func (p *Parser) read(at int, e *entry) (end int, ok bool) {
 	if e.stamp.Ambiguous && p.learnOrder(end) || e.wantsVotes && p.gatherVotes(end) || e.stamp.UnreadZone && e.stamp.Meaning == 0 && p.learnMeaning(end) {
 		return p.read(at, e)
 	}
-	if p.isLoneMention(e, at, end) {
-		e.stamp, e.timed, e.start, e.mentions = stamp.Stamp{}, false, text.Headless, e.stamp.Nanos
-	}
+	e.inSentence = p.isInSentence(e)
 	return end, true
 }
 

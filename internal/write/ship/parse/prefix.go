@@ -91,5 +91,6 @@ func (p *Parser) eventBehind(head *entry) *event {
 func (p *Parser) recogniseBehind(e, inner *entry) *entry {
 	l := p.reader.ReadHead(e.behind(), p.clock, &p.builder.Arena)
 	*inner = entry{text: e.behind(), written: e.behind(), stamp: l.Stamp, timed: l.Timed, start: l.Start, level: l.Level, json: l.Whole}
+	inner.request = !l.Timed && p.isRequest(l)
 	return inner
 }

@@ -91,6 +91,7 @@ func (p *Parser) recogniseLogfmt(e *entry, l *text.Line) {
 		p.builder.Add(f.Name, f.Value)
 	}
 	hasMessage := p.survey(e)
+	e.request = !isIndented(e.text) && hasRequest(pairs)
 	if !e.timed {
 		p.findTime(e, l.Body)
 	}
@@ -122,6 +123,7 @@ func (p *Parser) recognisePlain(e *entry, l *text.Line) {
 	if !l.Timed || l.Start != text.Headed || p.TimeField != "" || len(p.in.Fields) > usualFields {
 		p.surveyInner(e, l)
 	}
+	e.request = !l.Timed && p.isRequest(l)
 	e.guessed, e.wantsVotes = l.GuessedTime, l.WantsVotes
 	if e.container.time != 0 && l.Timed && (l.Counted && !normal.CouldPrecede(e.stamp, true, e.container.time) || p.TimeLayout == nil && !e.container.yieldsTo(l)) {
 		e.stamp, e.timed = stamp.Stamp{}, false
@@ -135,6 +137,21 @@ func (p *Parser) recognisePlain(e *entry, l *text.Line) {
 			e.has |= 1 << i
 		}
 	}
+}
+
+// isRequest reports whether a line is the record of an HTTP request, such as "GET /cart 200", and no detail of the event before it, such as "request: GET /cart 200".
+func (p *Parser) isRequest(l *text.Line) bool {
+	if l.Start == text.Headed || isIndented(l.Body) && !strings.HasPrefix(strings.TrimLeft(l.Body, " "), "--> ") { // Koa indents its requests.
+		return false
+	}
+	p.reader.ReadRest()
+	first, _, _ := strings.Cut(l.Body, " ")
+	isLabel := strings.HasSuffix(first, ":") || strings.Trim(first, "abcdefghijklmnopqrstuvwxyz") == "" && first != "" && !strings.Contains(l.Body, " HTTP/")
+	return !isLabel && hasRequest(l.Fields)
+}
+
+func hasRequest(fields []line.Field) bool {
+	return hasField(fields, "method") && hasField(fields, "status")
 }
 
 // usualFields counts the host and the file's name, which ship adds unasked.

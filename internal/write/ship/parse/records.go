@@ -18,6 +18,7 @@ func (p *Parser) emitArray(e *entry, end int) bool {
 	if records == nil {
 		return false
 	}
+	isNamed, isExport := p.judgeWrapper(e.text)
 	p.records = slices.AppendSeq(p.records[:0], records)
 	defer clear(p.records)
 	before := p.progressAt(end)
@@ -25,8 +26,13 @@ func (p *Parser) emitArray(e *entry, end int) bool {
 		object = strings.ReplaceAll(object, "\n", " ")
 		record := entry{text: object, container: e.container, fields: e.fields}
 		p.recogniseJSON(&record, object)
-		if i == 0 && e.json && !record.timed {
+		switch {
+		case i > 0, !e.json, isNamed:
+		case !record.timed:
 			return false // In {"Records":[…]}, a time is what tells records from one line's details.
+		case !isExport:
+			p.Lists++
+			return false
 		}
 		p.emitLine(&record, end)
 		if len(p.out)-before.bytes > maxRecordsBytes {
@@ -35,6 +41,16 @@ func (p *Parser) emitArray(e *entry, end int) bool {
 		}
 	}
 	return len(p.records) > 0
+}
+
+// judgeWrapper looks at the first member of an object. A program may print any list, so only a name shows that one has records.
+func (p *Parser) judgeWrapper(object string) (isNamed, isExport bool) {
+	j := scan.NewJSON(object, &p.builder.Arena)
+	if j.Peek() != '{' || !j.Enter('{') {
+		return false, false
+	}
+	name := j.Key()
+	return slices.Contains(p.Records, name), name == "Records"
 }
 
 // maxRecordsBytes bounds what one line's records may grow to, within a request's limit.

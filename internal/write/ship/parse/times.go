@@ -14,7 +14,13 @@ import (
 // timeOf picks an entry's time, and says whether the gateway would find the same.
 func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	carry := p.in.Carry
-	if !e.timed && e.message != "" && e.container.time == 0 {
+	if carry.InList && carry.InData {
+		p.looked = true // The objects ahead lend no time either.
+		if e.timed {
+			e.timed = false
+			p.Lists++
+		}
+	} else if !e.timed && e.message != "" && e.container.time == 0 {
 		inner := entry{text: strings.TrimRight(e.message, "\r\n")}
 		p.recognise(&inner)
 		if inner.timed && inner.start == text.Headed && !p.isDeadline(inner.stamp.Nanos) && !text.FollowsSubject(inner.body[inner.timeEnd:]) {
@@ -25,15 +31,12 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 	complete := e.timed && !e.stamp.NoZone && !e.stamp.NoYear
 	dated, afterUnread := e.timed || e.container.time != 0, carry.afterUnread
 	carry.afterUnread = !dated && carry.Time != 0 && showsClock(e.text)
-	if dated {
+	if dated && !e.inSentence {
 		carry.TimeRead = p.in.Now.UnixNano()
-	}
-	if dated || e.mentions != 0 {
-		carry.timeless, carry.mentioned = 0, e.mentions
 	}
 	switch {
 	case e.container.time != 0 && (!complete || !e.container.couldBeFrom(e.stamp.Nanos) && p.TimeField == "" && p.TimeLayout == nil):
-		carry.Time = e.container.time
+		carry.Time, p.LastTime = e.container.time, e.container.time
 	case e.timed:
 		if e.stamp.UnreadZone && e.stamp.Meaning == 0 {
 			p.Unzoned++
@@ -41,23 +44,23 @@ func (p *Parser) timeOf(e *entry, end int) (nanos int64, own bool) {
 		if e.guessed {
 			p.Guessed++
 		}
-		if carry.borrowsFrom(e) {
+		p.LastTime = e.stamp.Nanos
+		if !e.inSentence && carry.borrowsFrom(e) {
 			carry.Time = e.stamp.Nanos
 		}
 		return e.stamp.Nanos, complete && !e.overruled && !e.disputed && !e.stamp.Ambiguous && !mayOverflow(e.text)
 	case carry.Time == 0 && !p.looked:
 		p.looked = true
 		var next entry
-		for n, ok := 0, true; n < lookAhead && ok && !next.timed; n++ {
+		for n, ok := 0, true; n < lookAhead && ok && (!next.timed || next.inSentence); n++ {
 			end, ok = p.read(end, &next)
 		}
-		if next.timed {
+		if next.timed && !next.inSentence {
 			carry.Time = next.stamp.Nanos
 		}
 	}
 	if carry.Time == 0 {
 		p.Untimed++
-		carry.timeless++
 		return p.in.Now.UnixNano(), false
 	}
 	if afterUnread && carry.afterUnread {

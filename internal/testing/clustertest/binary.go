@@ -50,41 +50,67 @@ func LaterRelease(t testing.TB) string {
 
 func build() (string, error) { return buildAs("shardlight", "") }
 
-// buildAs uses one file for each checkout, so that all test processes after the
-// first find it up to date.
-func buildAs(name, linkerFlags string) (string, error) {
+// checkout returns the directory of the module under test.
+var checkout = sync.OnceValues(func() (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env: %w", err)
 	}
-	root := filepath.Dir(strings.TrimSpace(string(module)))
+	return filepath.Dir(strings.TrimSpace(string(module))), nil
+})
+
+// nameOf tells one checkout from the machine's others.
+func nameOf(root string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(root))) }
+
+// buildAs uses one file for each checkout, so that all test processes after the
+// first find it up to date.
+func buildAs(name, linkerFlags string) (string, error) {
+	root, err := checkout()
+	if err != nil {
+		return "", err
+	}
 	noteSources(root)
+	dirName := nameOf(root)
+	if race.Enabled {
+		dirName += "-race"
+	}
+	dir, err := lockCache(dirName)
+	if err != nil {
+		return "", err
+	}
+	defer dir.Close()
+	path := filepath.Join(dir.Name(), name)
+	return path, runIn(root, "go", "build", "-buildvcs=false", fmt.Sprint("-race=", race.Enabled), "-ldflags="+linkerFlags, "-o", path, "./cmd/shardlight")
+}
+
+// lockCache opens a directory of built programs, which no other test process has until it is closed.
+func lockCache(name string) (*os.File, error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		cache = os.TempDir()
 	}
-	dir := filepath.Join(cache, "shardlight-test", fmt.Sprintf("%.8x", sha256.Sum256([]byte(root))))
-	if race.Enabled {
-		dir += "-race"
+	path := filepath.Join(cache, "shardlight-test", name)
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return "", err
-	}
-	lock, err := os.Open(dir)
+	dir, err := os.Open(path)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	defer lock.Close()
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
-		return "", err
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
+		dir.Close()
+		return nil, err
 	}
-	path := filepath.Join(dir, name)
-	cmd := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", race.Enabled), "-ldflags="+linkerFlags, "-o", path, "./cmd/shardlight")
-	cmd.Dir = root
+	return dir, nil
+}
+
+func runIn(dir string, argv ...string) error {
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Dir = dir
 	if output, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building shardlight: %w\n%s", err, output)
+		return fmt.Errorf("%q: %w\n%s", argv, err, output)
 	}
-	return path, nil
+	return nil
 }
 
 // noteSources reads the checkout's directories. "go test" sees that, and so does

@@ -44,6 +44,8 @@ type Options struct {
 	// InMemory keeps the members' directories off the disk. Control moves replicas
 	// away from slow fsyncs, so a test that expects them to stay needs this.
 	InMemory bool
+	// Program replaces Binary, for the members and for Cluster.Run.
+	Program string
 }
 
 // Cluster is a running "shardlight up".
@@ -61,6 +63,8 @@ type Cluster struct {
 // Start returns once every shard can be written and read.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	program := cmp.Or(options.Program, Binary(t))
+	awaitTurn(t) // before it takes ports
 	options.Nodes, options.Gateways = cmp.Or(options.Nodes, 3), cmp.Or(options.Gateways, 1)
 	c := &Cluster{Dir: filepath.Join(dataDir(t, options.InMemory), "cluster"), t: t, options: options}
 	args := []string{
@@ -72,7 +76,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		args = append(args, "--no-restart")
 	}
 	c.Up = NewMember(t, "up", slices.Concat(args, options.Args)...)
-	c.Up.Env = options.Env
+	c.Up.Argv[0], c.Up.Env = program, options.Env
 	c.Reopen()
 	return c
 }
@@ -180,10 +184,10 @@ func (c *Cluster) WaitHealthy() *api.Cluster {
 	return c.WaitFor("every shard to be healthy", func(s *api.Cluster) bool { return s.Healthy })
 }
 
-// Run runs a client command against the first gateway.
+// Run runs a client command against the first gateway, with the program that "up" has.
 func (c *Cluster) Run(args ...string) Result {
 	c.t.Helper()
-	return Run(c.t, []string{"SHARDLIGHT_URL=" + c.URL()}, args...)
+	return run(c.t, c.Up.Argv[0], []string{"SHARDLIGHT_URL=" + c.URL()}, args...)
 }
 
 // Result is how a command ended.
@@ -195,10 +199,15 @@ type Result struct {
 // Run runs the program to its end, with more environment.
 func Run(t testing.TB, env []string, args ...string) Result {
 	t.Helper()
+	return run(t, Binary(t), env, args...)
+}
+
+func run(t testing.TB, program string, env []string, args ...string) Result {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, Binary(t), args...)
+	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Environ(), env...), &stdout, &stderr
 	if err := cmd.Run(); cmd.ProcessState == nil || ctx.Err() != nil {
 		t.Fatalf("shardlight %q: %v\n%s", args, err, &stderr)

@@ -1,3 +1,3 @@
-// Package upgrade tests this checkout on the data and backups of an earlier release.
-// It needs that release's program, whose path is given in SHARDLIGHT_OLD_BINARY.
+// Package upgrade tests this checkout against the real programs of earlier releases, one for each stored
+// format. It builds them from the repository's history, so its tests have the build tag "external".
 package upgrade

@@ -1,3 +1,5 @@
+//go:build external
+
 package upgrade
 
 import (
@@ -16,10 +18,11 @@ import (
 )
 
 func TestOldSettingsAreKeptAndTheOldProgramIsShutOut(t *testing.T) {
-	old := oldBinary(t)
-	current := clustertest.Binary(t)
-	t.Setenv(binaryVariable, old)
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	forEach(t, releases, keepSettingsAndShutOut)
+}
+
+func keepSettingsAndShutOut(t *testing.T, old string) {
+	c := clustertest.Start(t, clustertest.Options{Shards: 1, Program: old})
 	admin := func(operation string, request map[string]any) error {
 		return c.Client().Call(t.Context(), "POST", "/api/v1/admin/"+operation, request, nil)
 	}
@@ -37,8 +40,7 @@ func TestOldSettingsAreKeptAndTheOldProgramIsShutOut(t *testing.T) {
 	}
 	c.Stop()
 
-	t.Setenv(binaryVariable, current)
-	c.Up.Argv[0] = current
+	c.Up.Argv[0] = clustertest.Binary(t)
 	c.Reopen()
 	c.WaitHealthy()
 	run(t, c, "admin", "rate", "other", "off") // which returns once the gateway has control's settings

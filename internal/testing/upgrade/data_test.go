@@ -1,3 +1,5 @@
+//go:build external
+
 package upgrade
 
 import (
@@ -24,27 +26,17 @@ import (
 
 var history = flag.Duration("history", 2*time.Minute, "how much of each shape the old release stores, at 2,000 lines a second")
 
-const binaryVariable = "SHARDLIGHT_TEST_BINARY"
-
 // contents is the number of a cluster's lines, and a hash of all their IDs, times, messages and fields in order.
 type contents struct {
 	lines int
 	hash  uint64
 }
 
-func oldBinary(t *testing.T) string {
-	old := os.Getenv("SHARDLIGHT_OLD_BINARY")
-	if old == "" {
-		t.Skip("SHARDLIGHT_OLD_BINARY is not set")
-	}
-	return old
-}
+func TestOldDataAndBackupsOpenWhole(t *testing.T) { forEach(t, releases, openDataAndBackups) }
 
-func TestOldDataAndBackupsOpenWhole(t *testing.T) {
-	old := oldBinary(t)
-	current, backup := clustertest.Binary(t), filepath.Join(t.TempDir(), "backup")
-	t.Setenv(binaryVariable, old)
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+func openDataAndBackups(t *testing.T, old string) {
+	backup := filepath.Join(t.TempDir(), "backup")
+	c := clustertest.Start(t, clustertest.Options{Shards: 1, Program: old})
 	sent := fill(t, c)
 	want := read(t, c)
 	if want.lines != sent {
@@ -53,8 +45,7 @@ func TestOldDataAndBackupsOpenWhole(t *testing.T) {
 	run(t, c, "backup", backup)
 	c.Stop()
 
-	t.Setenv(binaryVariable, current)
-	c.Up.Argv[0] = current
+	c.Up.Argv[0] = clustertest.Binary(t)
 	check := func(when string, c *clustertest.Cluster) {
 		t.Helper()
 		start, before := time.Now(), unconverted(c.Status())
@@ -96,13 +87,6 @@ func TestOldDataAndBackupsOpenWhole(t *testing.T) {
 	restored := clustertest.Start(t, clustertest.Options{Shards: 1})
 	run(t, restored, "restore", "--yes", backup)
 	check("after a restore", restored)
-}
-
-func run(t *testing.T, c *clustertest.Cluster, args ...string) {
-	t.Helper()
-	if result := c.Run(args...); result.Code != 0 {
-		t.Fatalf("%q: %+v", args, result)
-	}
 }
 
 // hasOldSegments reports whether a cluster's segments are of an earlier format. It fails if there are none at all.

@@ -1,0 +1,49 @@
+//go:build external
+
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+type release struct{ name, commit string }
+
+// releases has one entry for each stored format, oldest first. The upgrade from the last must roll.
+var releases = []release{
+	{"0.1.0", "b2e364680df73618058ca2b3012426c6f5df9fb6"},
+	{"0.2.0", "76fe31c5df4abf1a44cee79b3db93ff22fd5d6dc"},
+	{"0.3.0", "30189e7e442c6571c5fb11ba0407883bf9c69080"},
+	{"0.3.3", "7ca0bd1d596514a612c801c27f73b7df81fe9cd9"},
+}
+
+// withArchives are the releases that can write an archive.
+var withArchives = releases[2:]
+
+// forEach runs a test side by side for some releases, and gives it the path of the release's program.
+func forEach(t *testing.T, some []release, test func(t *testing.T, old string)) {
+	t.Parallel()
+	for _, r := range some {
+		t.Run(r.name, func(t *testing.T) {
+			t.Parallel()
+			test(t, clustertest.Release(t, r.commit))
+		})
+	}
+}
+
+func run(t *testing.T, c *clustertest.Cluster, args ...string) {
+	t.Helper()
+	c.Run(args...).MustSucceed(t, args)
+}
+
+func fileWith(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}

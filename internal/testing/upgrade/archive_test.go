@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
@@ -47,6 +48,6 @@ func openArchive(t *testing.T, old string) {
 	if got := read(t, c); got != want {
 		t.Errorf("the upgraded cluster holds %+v, and not %+v", got, want)
 	}
-	c.Save(clustertest.Record{"message": "after the upgrade"})
+	c.Save(clustertest.Record{"time": time.Now(), "message": "after the upgrade"})
 	run(t, c, "admin", "flush")
 }

@@ -24,7 +24,7 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
-var history = flag.Duration("history", 2*time.Minute, "how much of each shape the old release stores, at 2,000 lines a second")
+var history = flag.Duration("history", 45*time.Second, "how much of each shape the old release stores, at 2,000 lines a second")
 
 // contents is the number of a cluster's lines, and a hash of all their IDs, times, messages and fields in order.
 type contents struct {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 )
 
@@ -17,7 +18,17 @@ type watchedWriter struct {
 }
 
 func (w *watchedWriter) Write(ctx context.Context, request ingest.Request) error {
-	err := w.Writer.Write(ctx, request)
+	return w.note(w.Writer.Write(ctx, request))
+}
+
+func (w *watchedWriter) SaveReceipt(ctx context.Context, receipt ingest.Receipt, rules settings.Revision) error {
+	if err := w.Writer.SaveReceipt(ctx, receipt, rules); err != nil {
+		return w.note(err)
+	}
+	return nil
+}
+
+func (w *watchedWriter) note(err error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err == nil {

@@ -29,42 +29,49 @@ type progress struct {
 	began   time.Time
 }
 
-// AreNew reports whether it is known that no batch of any of the records was made by rules before a revision. It does not wait.
-func (w *Writer) AreNew(records []line.Record, before settings.Revision) bool {
-	layout := w.layout.Load()
-	if layout == nil {
-		return false
-	}
-	restore := layout.Settings.WholeRestore()
-	s := w.surveys.Covering(before, restore.Changed)
-	return s != nil && !slices.ContainsFunc(records, func(r line.Record) bool { return r.Time < s.From || s.MayHave(r.Time) || restore.MayBring(r.Time) })
-}
-
-// resurvey starts a survey, if a map has a change or a restore that is new to this gateway. The caller holds mu.
-func (w *Writer) resurvey(m *shardmap.Map) {
-	s := survey.Survey{Rules: m.Settings.LastIntakeChange(), Restored: m.Settings.WholeRestore().Changed, KnowsPast: m.ClusterVersion >= shardmap.FifthClusterVersion}
-	last := w.surveying.Load()
-	if s.Rules == (settings.Revision{}) || m.ClusterVersion < shardmap.FourthClusterVersion || last != nil && last.Rules == s.Rules && last.Restored == s.Restored || w.ctx.Err() != nil {
-		return
-	}
-	w.stopSurvey()
-	ctx, stop := context.WithCancel(w.ctx)
+func newProgress(s survey.Survey, m *shardmap.Map) progress {
 	p := progress{Survey: &s, began: time.Now()}
 	for shard := range line.ShardID(m.Searched()) {
 		p.awaited = append(p.awaited, shard)
 	}
+	return p
+}
+
+// isNewerThan reports whether a survey has shown that no batch from before a change has that earliest time.
+func (w *Writer) isNewerThan(change settings.Revision, minTime int64) bool {
+	restore := w.layout.Load().Settings.WholeRestore()
+	s := w.surveys.Covering(change, restore.Changed)
+	return s != nil && minTime >= s.From && !s.MayHave(minTime) && !restore.MayBring(minTime)
+}
+
+// resurvey starts a survey, if a map has a change or a restore that is new to this gateway. The caller holds mu.
+func (w *Writer) resurvey(m *shardmap.Map) {
+	s := survey.Survey{Rules: m.Settings.LastIntakeChange(), Restored: m.Settings.WholeRestore().Changed, KnowsPast: true}
+	last := w.surveying.Load()
+	if s.Rules == (settings.Revision{}) || last != nil && last.Rules == s.Rules && last.Restored == s.Restored || w.ctx.Err() != nil {
+		return
+	}
+	w.stopSurvey()
+	ctx, stop := context.WithCancel(w.ctx)
+	p := newProgress(s, m)
 	w.stopSurvey = stop
 	w.surveying.Store(new(p))
 	w.shareSurveys(ctx)
 	if w.surveys.Covering(s.Rules, s.Restored) == nil {
-		w.tasks.Go(func() { w.runSurvey(ctx, p) })
+		w.tasks.Go(func() {
+			if whole := w.runSurvey(ctx, p, func(p progress) { w.surveying.Store(&p) }); whole != nil {
+				w.surveys.Add(*whole)
+				w.shareSurveys(ctx)
+			}
+		})
 	}
 }
 
-func (w *Writer) runSurvey(ctx context.Context, p progress) {
+// runSurvey asks the awaited shards, and calls report under mu after each has answered. It returns nil if ctx ends first.
+func (w *Writer) runSurvey(ctx context.Context, p progress, report func(progress)) *survey.Survey {
 	from, err := w.now(ctx)
 	if err != nil {
-		return
+		return nil
 	}
 	p.Survey = new(*p.Survey)
 	p.From = from
@@ -78,22 +85,22 @@ func (w *Writer) runSurvey(ctx context.Context, p progress) {
 			if ctx.Err() == nil {
 				p.Survey = p.With(shard, slices.Collect(maps.Values(heard)))
 				p.awaited = slices.DeleteFunc(slices.Clone(p.awaited), func(each line.ShardID) bool { return each == shard })
-				w.surveying.Store(new(p))
+				report(p)
 			}
 		})
 	}
 	asking.Wait()
-	if len(p.awaited) == 0 {
-		w.surveys.Add(*p.Survey)
-		w.shareSurveys(ctx)
+	if len(p.awaited) > 0 {
+		return nil
 	}
+	return p.Survey
 }
 
 // shareSurveys starts to exchange the whole surveys with each node that keeps them, as soon as that answers.
 func (w *Writer) shareSurveys(ctx context.Context) {
 	layout, keepers := w.layout.Load(), 0
 	for _, node := range layout.Nodes {
-		if node.State == shardmap.Removed || keepers == surveyKeepers || layout.ClusterVersion < shardmap.FifthClusterVersion {
+		if node.State == shardmap.Removed || keepers == surveyKeepers {
 			continue
 		}
 		keepers++

@@ -27,7 +27,7 @@ func (unsettledStandIn) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		answer := &msg.Held{Proven: true, Rules: question.Rules}
 		if question.Shard == 1 {
 			answer.Any, answer.Diverted = len(question.Refs) > 0, []shardmap.Span{{First: 1, Last: 9}}
-			for b := range ingest.Batches(ingest.ReceiptFor(&ingest.Request{Records: []line.Record{{Time: 5}}}, []byte("plan")), line.BatchID{}) {
+			for b := range ingest.Batches(ingest.Receipt{Time: 5, Plan: []byte("plan")}.Request(), line.BatchID{}) {
 				answer.Payload = string(b.Payload)
 			}
 		}
@@ -39,7 +39,7 @@ func TestADivertedFirstTryIsFoundBesideADeadNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const dead = 4
 		m := &shardmap.Map{
-			ClusterVersion: shardmap.FourthClusterVersion,
+			ClusterVersion: shardmap.VersionReceipts,
 			Nodes:          []shardmap.Node{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}, {ID: 3, Address: "c"}},
 			Shards:         []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}, {Epoch: 1, Members: []shardmap.NodeID{1, 2, dead}}},
 		}
@@ -51,8 +51,8 @@ func TestADivertedFirstTryIsFoundBesideADeadNode(t *testing.T) {
 		w := ingest.NewWriter(ingest.Config{Maps: onlyMap{m}, Security: wire.Security{Fake: network}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
 		defer w.Close()
 		for i := range byte(16) {
-			request := ingest.Request{Records: []line.Record{{Time: 5}}, Identity: new(sha256.Sum256([]byte{i}))}
-			if plan, err := w.Recall(t.Context(), ingest.ReceiptFor(&request, nil), m.Settings.LastIntakeChange()); string(plan) != "plan" {
+			receipt := ingest.Receipt{Name: sha256.Sum256([]byte{i}), Time: 5}
+			if plan, err := w.Recall(t.Context(), receipt, m.Settings.LastIntakeChange()); string(plan) != "plan" {
 				t.Errorf("request %d is not found: %v", i, err)
 			}
 		}

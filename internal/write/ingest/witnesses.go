@@ -33,24 +33,25 @@ func (w *Writer) sightOf(before settings.Revision, waited time.Duration) *sight 
 	return s
 }
 
-// witnesses returns the shards that must say no, for none of the batches to be stored.
-func (s *sight) witnesses(refs []line.BatchRef) (shards []line.ShardID) {
-	for _, ref := range refs {
-		home, _ := s.layout.HomeOf(ref) // While a growth is undecided, only the old home can have it.
-		// A home that answers is believed over the survey, since a gateway may have finished a write after that.
-		if !s.rulesOut(ref) || s.reaches(home) && s.waited < divertAfter {
-			shards = append(shards, home)
-		} else if other, found := s.reachedAfter(home); found && len(s.layout.Deletions) > 0 {
-			shards = append(shards, other) // Any shard knows whether a delete lists the batch.
-		}
-		switch {
-		case s.whole != nil:
-			shards = append(shards, s.whole.StandIns(ref.MinTime)...)
-		case s.partial != nil: // An awaited shard may have stood in, or may yet for a gateway that is cut off with it.
-			shards = slices.Concat(shards, s.partial.StandIns(ref.MinTime), s.partial.awaited)
-		}
+// witnesses returns the shards that must say no, for a batch not to be stored.
+func (s *sight) witnesses(ref line.BatchRef) (shards []line.ShardID) {
+	home, _ := s.layout.HomeOf(ref) // While a growth is undecided, only the old home can have it.
+	// A home that answers is believed over the survey, since a gateway may have finished a write after that.
+	if !s.rulesOut(ref) || s.reaches(home) && s.waited < divertAfter {
+		shards = append(shards, home)
+	}
+	switch {
+	case s.whole != nil:
+		shards = append(shards, s.whole.StandIns(ref.MinTime)...)
+	case s.partial != nil: // An awaited shard may have stood in, or may yet for a gateway that is cut off with it.
+		shards = slices.Concat(shards, s.partial.StandIns(ref.MinTime), s.partial.awaited)
 	}
 	return shards
+}
+
+// expectsAnswerOf reports whether a shard is in reach, and has been able to answer the survey.
+func (s *sight) expectsAnswerOf(shard line.ShardID) bool {
+	return s.reaches(shard) && (s.whole != nil || s.partial == nil || !slices.Contains(s.partial.awaited, shard))
 }
 
 // rulesOut reports whether the survey shows that no shard had a batch.
@@ -67,16 +68,6 @@ func (s *sight) awaitsSurvey() bool {
 // awaitsRestore reports whether a batch that no shard has may be in a backup that is being restored.
 func (s *sight) awaitsRestore(ref line.BatchRef) bool {
 	return s.before != (settings.Revision{}) && s.restore.MayBringFrom(s.before, ref.MinTime)
-}
-
-// reachedAfter returns the next shard that the gateway reaches.
-func (s *sight) reachedAfter(shard line.ShardID) (_ line.ShardID, found bool) {
-	for step, count := 1, s.layout.Written(); step < count; step++ {
-		if next := line.ShardID((int(shard) + step) % count); s.reaches(next) {
-			return next, true
-		}
-	}
-	return 0, false
 }
 
 func (s *sight) reaches(shard line.ShardID) bool {

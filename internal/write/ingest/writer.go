@@ -89,10 +89,11 @@ type Writer struct {
 	stream   [8]byte
 	sequence atomic.Uint64
 
-	mu         sync.Mutex
-	router     *Router
-	links      links
-	stopSurvey context.CancelFunc
+	mu          sync.Mutex
+	router      *Router
+	links       links
+	stopSurvey  context.CancelFunc
+	afterDelete deleteSurvey
 	// ticker has slowed down if idle is set.
 	ticker *time.Ticker
 	idle   bool
@@ -152,7 +153,11 @@ func (w *Writer) Write(ctx context.Context, req Request) error {
 	if err == nil && w.awaitMarks != nil {
 		w.awaitMarks(ctx)
 	}
-	w.metrics.observe(len(req.Records), time.Since(start), err)
+	lines := 0
+	for _, part := range req.AllParts() {
+		lines += len(part.Records)
+	}
+	w.metrics.observe(lines, time.Since(start), err)
 	return err
 }
 

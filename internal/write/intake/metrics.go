@@ -19,7 +19,7 @@ const logEvery = 10 * time.Second
 type metrics struct {
 	log                                 *slog.Logger
 	logged                              atomic.Int64   // when a refusal was last logged
-	cutSearches, unattributed           rate.Sometimes // spaces their warnings
+	badReceipts                         rate.Sometimes // spaces their errors
 	requests, lines, bytes, guesses     *prometheus.CounterVec
 	dropped                             prometheus.Counter
 	tokenLines, tokenBytes, tokenSlowed *prometheus.CounterVec
@@ -30,14 +30,13 @@ func newMetrics(registerer prometheus.Registerer, log *slog.Logger) *metrics {
 		return promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{Name: "shardlight_intake_" + name, Help: help}, labels)
 	}
 	return &metrics{
-		log:          log,
-		cutSearches:  rate.Sometimes{Interval: logEvery},
-		unattributed: rate.Sometimes{Interval: logEvery},
-		requests:     counter("requests_total", "Senders' requests, by outcome: saved, retry, invalid, denied or anonymous.", "protocol", "outcome"),
-		lines:        counter("lines_total", "Lines saved.", "protocol"),
-		dropped:      counter("dropped_lines_total", "Lines that a rule dropped.").WithLabelValues(),
-		bytes:        counter("bytes_total", "Size of the saved requests, decompressed.", "protocol"),
-		guesses:      counter("guesses_total", "Times, levels and hosts of saved lines that had two readings, and nothing to decide between them.", "protocol"),
+		log:         log,
+		badReceipts: rate.Sometimes{Interval: logEvery},
+		requests:    counter("requests_total", "Senders' requests, by outcome: saved, retry, invalid, denied or anonymous.", "protocol", "outcome"),
+		lines:       counter("lines_total", "Lines saved.", "protocol"),
+		dropped:     counter("dropped_lines_total", "Lines that a rule dropped.").WithLabelValues(),
+		bytes:       counter("bytes_total", "Size of the saved requests, decompressed.", "protocol"),
+		guesses:     counter("guesses_total", "Times, levels and hosts of saved lines that had two readings, and nothing to decide between them.", "protocol"),
 
 		tokenLines:  counter("token_lines_total", "Lines saved, by the name of the sender's token or certificate.", "token"),
 		tokenBytes:  counter("token_bytes_total", "Size of the saved requests, decompressed, by that name.", "token"),

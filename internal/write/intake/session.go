@@ -313,7 +313,6 @@ func (c *session) save(ctx context.Context, data string, decode func(*normal.Bui
 		err := c.service.direct(ctx, j)
 		if err == nil {
 			_, err = c.service.save(ctx, j, time.Now(), data)
-			j.tried = true
 		}
 		if err == nil {
 			return nil

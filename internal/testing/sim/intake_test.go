@@ -41,7 +41,7 @@ func (r *gatewayRun) startIntake() (stop func()) {
 	})
 	rolesOf := func(ctx context.Context) []string { return ctx.Value(rolesKey{}).([]string) }
 	in.service = intake.New(intake.Config{
-		Writer: writer, Record: writer.Write, Recall: writer.Recall, AreNew: writer.AreNew, IsIntact: writer.IsIntact,
+		Writer: writer, Receipts: writer, IsIntact: writer.IsIntact,
 		Now: r.service.ArrivalTime, Vouch: in.vouch, Map: in.Current, Roles: rolesOf,
 		Informed: func() bool { return in.missedSince.Load() == nil },
 		Access: func(ctx context.Context) settings.Access {

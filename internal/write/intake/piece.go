@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -24,6 +25,9 @@ type piece struct {
 	// keyed says that its sender has given it a key, or IDs.
 	keyed   bool
 	attempt *ingest.Attempt
+	// deletions are the cluster's. If the piece is its own key, that leaves out the last crossed of them.
+	deletions []shardmap.Deletion
+	crossed   int
 	// plans is shared by the pieces of a chunk.
 	plans *plans
 	// stream, if set, has the hashed stream of the request's last chunk that kept any line. Sharing it keeps the chunks in order as the settings change.

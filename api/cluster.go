@@ -44,6 +44,8 @@ type ArchiveStatus struct {
 	LagSeconds uint64 `json:"lag_seconds"`
 	// Cold means that some lines have left the nodes, and are only in the archive.
 	Cold bool `json:"cold"`
+	// ColdLinesUnknown means that some shard's cold lines cannot be counted now. Every count of lines or of cold lines then leaves them out.
+	ColdLinesUnknown bool `json:"cold_lines_unknown,omitempty"`
 }
 
 // Problem is one thing that is wrong, in plain words.

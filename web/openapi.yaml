@@ -1030,6 +1030,7 @@ components:
         bytes: {type: integer}
         lag_seconds: {type: integer, description: The age of the oldest saved line that is not there yet.}
         cold: {type: boolean, description: "Some lines have left the nodes, and are only there."}
+        cold_lines_unknown: {type: boolean, description: "Some shard's cold lines cannot be counted now, so every count of lines here leaves them out."}
     Deletions:
       type: object
       required: [count, lines, latest, erased, erasing]

@@ -97,9 +97,10 @@ type Status struct {
 	Lines, Bytes int64
 	// LostLines are in the cold segments that are missing or damaged.
 	LostLines int64
-	// ColdLines has about how many of each dataset's lines the replica has only in the archive.
-	ColdLines []msg.Holding
-	Gap       catalog.Gap
+	// ColdLines has about how many of each dataset's lines the replica has only in the archive, as last counted. CountedCold says that they have been.
+	ColdLines   []msg.Holding
+	CountedCold bool
+	Gap         catalog.Gap
 }
 
 func newArchiver(h Host, objects objstore.Store, shard line.ShardID, s *store.Store, progressPath string) *archiver {
@@ -192,7 +193,7 @@ func (a *archiver) pass(ctx context.Context) (worked bool, err error) {
 }
 
 func (a *archiver) publish(err error, audited int) {
-	status := Status{WaitingSince: a.waitingSince(), Err: err, Erased: a.erasedForSure(), ColdLines: a.coldLines}
+	status := Status{WaitingSince: a.waitingSince(), Err: err, Erased: a.erasedForSure(), ColdLines: a.coldLines, CountedCold: a.countedCold}
 	if a.log != nil {
 		status.Gap = a.log.Gap
 		for _, s := range a.log.Segments {

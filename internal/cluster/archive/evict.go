@@ -35,14 +35,15 @@ type eviction struct {
 	// settled is a position that the log had reached settleTime ago. It had reached settling at settlingSince.
 	settled, settling line.Pos
 	settlingSince     time.Time
-	// coldLines is as in Status.
-	coldLines []msg.Holding
+	// coldLines and countedCold are as in Status.
+	coldLines   []msg.Holding
+	countedCold bool
 }
 
 // countColdLines needs every batch that has yet to be uploaded. The log's other lines are in the archive too, and the rest of those there are cold.
 func (a *archiver) countColdLines(unarchived []pending) {
 	boundary, lines := a.store.Boundary(), map[line.Dataset]int64{}
-	if boundary == nil {
+	if boundary == nil || a.proof == nil && a.store.HasCold() { // The catalog may be another archive's.
 		return
 	}
 	for _, s := range a.log.Segments {
@@ -59,7 +60,7 @@ func (a *archiver) countColdLines(unarchived []pending) {
 		}
 	}
 	held := a.store.Holdings()
-	a.coldLines = nil
+	a.coldLines, a.countedCold = nil, true
 	for _, h := range boundary.Before {
 		if cold := lines[h.Dataset] - held[h.Dataset].Lines; cold > 0 && h.Arrival > a.store.HorizonOf(h.Dataset) {
 			a.coldLines = append(a.coldLines, msg.Holding{Dataset: h.Dataset, Lines: uint64(cold)})

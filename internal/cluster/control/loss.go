@@ -24,6 +24,10 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.roster.view(), doubt, c.mayKnowMore(d.base)...), func(s shardmap.Shard) bool {
 		return d.read().Shards[s.ID].Epoch != d.base.Shards[s.ID].Epoch
 	})
+	changes, refusals := c.withoutDisputed(d.read(), changes)
+	if len(changes) == 0 && len(refusals) > 0 {
+		return "", fmt.Errorf("nothing was changed: %s", strings.Join(refusals, "; "))
+	}
 	if len(changes) == 0 {
 		if effect, err := c.giveUpRecords(d, request.Confirm); effect != "" || err != nil {
 			return effect, err
@@ -57,6 +61,7 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		slices.Sort(left)
 		effects = append(effects, diagnose.Subject("node", slices.Compact(left))+" will be left out")
 	}
+	effects = append(effects, refusals...)
 	if !request.Confirm {
 		return "", unconfirmed("%s", strings.Join(effects, ". "))
 	}
@@ -70,6 +75,21 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		d.edit().UncheckNodes(d.base.Version + 1)
 	}
 	return strings.Join(effects, ". ") + ".", nil
+}
+
+// withoutDisputed leaves out each shard in which two folders deny each other, and says why. Starting over would merge their lines.
+func (c *controller) withoutDisputed(m *shardmap.Map, changes []shardmap.Shard) (_ []shardmap.Shard, refusals []string) {
+	changes = slices.DeleteFunc(changes, func(s shardmap.Shard) bool {
+		for _, node := range m.Shards[s.ID].Keepers() {
+			if report := c.roster.reports[s.ID][node]; report.Denied {
+				refusals = append(refusals, fmt.Sprintf("shard %d cannot start over, since its folder on %s or the one on %s is another cluster's. "+
+					"Stop that node, move its shards/%[1]d away, and restart both nodes", s.ID, m.Name(node), m.Name(report.Awaiting)))
+				return true
+			}
+		}
+		return false
+	})
+	return changes, refusals
 }
 
 // keepLosses remembers the entries of a map whose losses a merge could undo.

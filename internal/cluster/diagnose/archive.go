@@ -26,6 +26,7 @@ func (d *description) describeArchive() {
 	}
 	// Any replica's word that its batches are in the store will do.
 	best := map[line.ShardID]msg.Archived{}
+	counted, uncounted := map[line.ShardID]bool{}, map[line.ShardID]bool{}
 	var failing []*msg.Heartbeat
 	for _, id := range slices.Sorted(maps.Keys(d.heard)) {
 		beat := d.heard[id]
@@ -33,6 +34,7 @@ func (d *description) describeArchive() {
 			failing = append(failing, beat)
 		}
 		for _, s := range beat.Archiving.Shards {
+			counted[s.Shard], uncounted[s.Shard] = counted[s.Shard] || s.Cold && !s.Uncounted, uncounted[s.Shard] || s.Uncounted
 			if other, ok := best[s.Shard]; !ok || s.LagSeconds < other.LagSeconds || s.LagSeconds == other.LagSeconds && s.Lines > other.Lines {
 				best[s.Shard] = s
 			}
@@ -42,8 +44,10 @@ func (d *description) describeArchive() {
 	for _, s := range best {
 		status.Lines, status.Bytes, status.LagSeconds = status.Lines+s.Lines, status.Bytes+s.Bytes, max(status.LagSeconds, s.LagSeconds)
 		disputed += s.Disputed
-		status.Cold = status.Cold || s.Cold
+		status.Cold = status.Cold || counted[s.Shard] || uncounted[s.Shard]
+		status.ColdLinesUnknown = status.ColdLinesUnknown || uncounted[s.Shard] && !counted[s.Shard]
 	}
+	status.ColdLinesUnknown = status.ColdLinesUnknown || status.Cold && len(best) < len(d.Map.Shards)
 	d.out.Archive = status
 	warn := func(action, format string, args ...any) {
 		d.out.Problems = append(d.out.Problems, api.Problem{Severity: Warning, Message: fmt.Sprintf(format, args...), Action: action})
@@ -88,12 +92,14 @@ func (d *description) describeArchive() {
 	}
 }
 
-// coldLines returns about how many each dataset has. For each shard it takes the mean of the replicas' counts.
+// coldLines returns about how many each dataset has. For each shard it takes the mean of the counts that its replicas have made.
 func coldLines(heard []*msg.Heartbeat) map[line.Dataset]float64 {
 	byShard, lines := map[line.ShardID][]msg.Archived{}, map[line.Dataset]float64{}
 	for _, beat := range heard {
 		for _, s := range beat.Archiving.Shards {
-			byShard[s.Shard] = append(byShard[s.Shard], s)
+			if !s.Uncounted {
+				byShard[s.Shard] = append(byShard[s.Shard], s)
+			}
 		}
 	}
 	for _, replicas := range byShard {
@@ -173,7 +179,10 @@ func RecoveryGap(m *shardmap.Map, heard []*msg.Heartbeat) string {
 func lagOf(a *api.ArchiveStatus) time.Duration { return time.Duration(a.LagSeconds) * time.Second }
 
 func printArchive(w io.Writer, c *api.Cluster) {
-	if a := c.Archive; a != nil {
+	if a := c.Archive; a != nil && a.ColdLinesUnknown {
+		fmt.Fprintf(w, "Archive: %s is %v behind.\n", a.URL, lagOf(a))
+		fmt.Fprintln(w, "Some lines are only there. Their number is not known until every shard can read the archive, so the counts here leave some out.")
+	} else if a != nil {
 		fmt.Fprintf(w, "Archive: %s has %d lines in %s, and is %v behind.\n", a.URL, a.Lines, humanize.Bytes(a.Bytes), lagOf(a))
 		if a.Cold {
 			var lines uint64

@@ -186,6 +186,8 @@ func (d *description) detail(s shardmap.Shard, reports shardmap.Reports) string 
 			say("the disk of %s refuses writes", name)
 		case d.heard[n].Fetching:
 			say("%s lacks the record of a delete", name)
+		case report.Denied:
+			say("the folder on %s or the one on %s is another cluster's", name, d.Map.Name(report.Awaiting))
 		case !report.Proven && report.Awaiting != 0:
 			say("%s waits to catch up from %s", name, d.Map.Name(report.Awaiting))
 		case report.Proven && report.Unwitnessed:

@@ -29,6 +29,9 @@ func (f Folders) Lineage() *msg.Lineage {
 		lineage.Incarnations = append(lineage.Incarnations, r.lineage()...)
 		if ok && !r.lost {
 			lineage.Whole = append(lineage.Whole, r.config.ID)
+			if _, err := readLabel(f.FS, filepath.Join(f.Root, name)); err == nil {
+				lineage.Labelled = append(lineage.Labelled, r.config.ID)
+			}
 		}
 	}
 	return lineage
@@ -37,9 +40,9 @@ func (f Folders) Lineage() *msg.Lineage {
 // UnvouchedError says that a folder with no label must wait for one of the shard's sources.
 type UnvouchedError struct {
 	Awaited shardmap.NodeID
-	// Lost is as in shardmap.Report.
-	Lost bool
-	why  string
+	// Lost and Denied are as in shardmap.Report.
+	Lost, Denied bool
+	why          string
 }
 
 func (e *UnvouchedError) Error() string { return "its folder is from release 0.1.0, and " + e.why }
@@ -72,8 +75,10 @@ func (f Folders) Admit(m *shardmap.Map, self shardmap.NodeID, shard line.ShardID
 // askFellows returns errDisowned, an *UnvouchedError, or nil if the record may pass for this cluster's.
 func (s *sorter) askFellows(r *record) error {
 	mine, shard := r.lineage(), s.layout.Shards[r.config.ID]
-	if s.PeerLineage == nil || len(mine) == 0 || slices.Contains(shard.GivenUp, s.self) {
-		return nil // After a loss, the members may all be strangers to the last copy.
+	if s.PeerLineage == nil || len(mine) == 0 {
+		return nil
+	} else if slices.Contains(shard.GivenUp, s.self) {
+		return s.askGivenUp(r, shard)
 	}
 	var silent, denier shardmap.NodeID
 	var denials [][]uint64
@@ -94,7 +99,7 @@ func (s *sorter) askFellows(r *record) error {
 	case len(denials) >= 2 && related(denials[0], denials[1]):
 		return errDisowned
 	case silent != 0:
-		return &UnvouchedError{silent, r.lost, fmt.Sprintf("waits for %s to say whether it is this cluster's", s.layout.Name(silent))}
+		return &UnvouchedError{Awaited: silent, Lost: r.lost, why: fmt.Sprintf("waits for %s to say whether it is this cluster's", s.layout.Name(silent))}
 	case denier == 0:
 		return nil
 	case !slices.Contains(shard.Sources(), s.self):
@@ -102,7 +107,33 @@ func (s *sorter) askFellows(r *record) error {
 	case r.lost:
 		return nil // It may have met nobody since it was emptied.
 	}
-	return &UnvouchedError{denier, r.lost, fmt.Sprintf("has never met the one on %s. One of the two is another cluster's: "+
+	return s.deniedBy(denier)
+}
+
+// askGivenUp is askFellows for a node that was given up. After a loss, any folder with a label may be a stranger to the
+// last copy, and a silent node may never return. So only another given-up folder with no label can deny this one.
+func (s *sorter) askGivenUp(r *record, shard shardmap.Shard) error {
+	var denier shardmap.NodeID
+	for _, peer := range shard.GivenUp {
+		if peer == s.self {
+			continue
+		}
+		switch theirs := s.PeerLineage(peer); {
+		case theirs == nil:
+		case related(r.lineage(), theirs.Incarnations):
+			return nil
+		case theirs.IsWhole(shard.ID) && !slices.Contains(theirs.Labelled, shard.ID):
+			denier = peer
+		}
+	}
+	if denier == 0 || r.lost {
+		return nil
+	}
+	return s.deniedBy(denier)
+}
+
+func (s *sorter) deniedBy(denier shardmap.NodeID) error {
+	return &UnvouchedError{Awaited: denier, Denied: true, why: fmt.Sprintf("has never met the one on %s. One of the two is another cluster's: "+
 		"stop its node, move the folder away, and restart both nodes", s.layout.Name(denier))}
 }
 

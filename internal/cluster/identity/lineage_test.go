@@ -10,21 +10,22 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAnUnlabelledFolderWaitsForItsFellowsWord(t *testing.T) {
 	type nodes = []shardmap.NodeID
 	type answers = [4]*msg.Lineage // by node
 	var (
-		three   = shardmap.Shard{Members: nodes{1, 2, 3}}
-		pair    = shardmap.Shard{Members: nodes{1, 2}}
-		dropped = shardmap.Shard{Members: nodes{2, 3}, Retired: nodes{1}}
-		givenUp = shardmap.Shard{Members: nodes{2, 3}, GivenUp: nodes{1}}
-		forming = shardmap.Shard{Members: nodes{1, 2, 3}, Recruits: nodes{2, 3}, Forming: true}
+		three      = shardmap.Shard{Members: nodes{1, 2, 3}}
+		pair       = shardmap.Shard{Members: nodes{1, 2}}
+		dropped    = shardmap.Shard{Members: nodes{2, 3}, Retired: nodes{1}}
+		givenUp    = shardmap.Shard{Members: nodes{2, 3}, GivenUp: nodes{1}}
+		allGivenUp = shardmap.Shard{Members: nodes{4}, GivenUp: nodes{1, 2, 3}}
+		forming    = shardmap.Shard{Members: nodes{1, 2, 3}, Recruits: nodes{2, 3}, Forming: true}
 
 		met     = &msg.Lineage{Incarnations: []uint64{2}, ListsWhole: true}
 		denies  = &msg.Lineage{Incarnations: []uint64{7, 8}, Whole: []line.ShardID{0}, ListsWhole: true}
+		later   = &msg.Lineage{Incarnations: []uint64{7, 8}, Whole: []line.ShardID{0}, Labelled: []line.ShardID{0}, ListsWhole: true}
 		emptied = &msg.Lineage{Incarnations: []uint64{7, 8}, Whole: []line.ShardID{1}, ListsWhole: true}
 	)
 	const kept, aside = "0", "0.misplaced-1"
@@ -47,6 +48,8 @@ func TestAnUnlabelledFolderWaitsForItsFellowsWord(t *testing.T) {
 		"dropped, and one denies it":        {dropped, answers{2: denies, 3: emptied}, 0, aside},
 		"dropped, and both are emptied":     {dropped, answers{2: emptied, 3: emptied}, 0, kept},
 		"it was given up":                   {givenUp, answers{2: denies, 3: denies}, 0, kept},
+		"given up beside a later replica":   {allGivenUp, answers{2: later}, 0, kept},
+		"given up, denied, and met":         {allGivenUp, answers{2: denies, 3: met}, 0, kept},
 		"a fellow survivor denies it":       {shardmap.Shard{Members: nodes{1, 2}, GivenUp: nodes{3}, Forming: true}, answers{2: denies}, 2, kept},
 		"its silent fellow is given up":     {shardmap.Shard{Members: nodes{1, 2}, GivenUp: nodes{3}, Forming: true}, answers{2: emptied}, 0, kept},
 		"a loss is accepted":                {forming, answers{2: denies, 3: denies}, 0, kept},
@@ -69,17 +72,15 @@ func TestAnUnlabelledFolderWaitsForItsFellowsWord(t *testing.T) {
 }
 
 func TestTwoFoldersThatDenyEachOtherStayClosedThoughBothAreGivenUp(t *testing.T) {
-	known.Bug(t, "bug-second-accept-loss-merges-folders.md", func(t *testing.T) {
-		d := newDisk(t)
-		d.unlabelled("shards/0", layout.Shards[0], 2)
-		d.PeerLineage = func(shardmap.NodeID) *msg.Lineage {
-			return &msg.Lineage{Incarnations: []uint64{7, 8}, Whole: []line.ShardID{0}, ListsWhole: true}
-		}
-		shard := shardmap.Shard{Members: []shardmap.NodeID{4}, GivenUp: []shardmap.NodeID{1, 2, 3}, Forming: true}
-		if d.Admit(&shardmap.Map{Cluster: "ours", Shards: []shardmap.Shard{shard}}, 1, 0) == nil {
-			t.Error("the folder is opened")
-		}
-	})
+	d := newDisk(t)
+	d.unlabelled("shards/0", layout.Shards[0], 2)
+	d.PeerLineage = func(shardmap.NodeID) *msg.Lineage {
+		return &msg.Lineage{Incarnations: []uint64{7, 8}, Whole: []line.ShardID{0}, ListsWhole: true}
+	}
+	shard := shardmap.Shard{Members: []shardmap.NodeID{4}, GivenUp: []shardmap.NodeID{1, 2, 3}, Forming: true}
+	if d.Admit(&shardmap.Map{Cluster: "ours", Shards: []shardmap.Shard{shard}}, 1, 0) == nil {
+		t.Error("the folder is opened")
+	}
 }
 
 func TestALostReplicaDeniesNobody(t *testing.T) {

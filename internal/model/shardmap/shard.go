@@ -95,6 +95,8 @@ type Report struct {
 	Unwitnessed bool
 	// Awaiting is a peer that an unproven replica has yet to pull from, or 0.
 	Awaiting NodeID
+	// Denied means that its folder stays closed, since the one on Awaiting has never met it. One of the two is another cluster's.
+	Denied bool
 	// Incarnation is the one in which the replica is proven, or is a learner that is ready, or 0.
 	Incarnation uint64
 	// Recovered has bit i set if, in this epoch, the replica has durably copied the whole log of GivenUp[i].

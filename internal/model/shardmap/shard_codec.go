@@ -137,4 +137,5 @@ func (r *Report) Walk(c *pb.Codec) {
 	r.Ahead.Field(c, 21)
 	pb.Bool(c, 30, &r.Recovering)
 	pb.Bool(c, 31, &r.Unwitnessed)
+	pb.Bool(c, 32, &r.Denied)
 }

@@ -74,6 +74,8 @@ type Archived struct {
 	// Cold means that the replica needs the archive for some of its lines. ColdLines says for about how many.
 	Cold      bool
 	ColdLines []Holding
+	// Uncounted means that ColdLines says nothing, since the replica has yet to read the catalog that has those lines.
+	Uncounted bool
 	// ColdVersion is that of the catalog which those lines need. Only a control of an earlier release reads it.
 	ColdVersion uint64
 	// LostLines are in the cold segments that the replica has found missing or damaged.
@@ -102,4 +104,5 @@ func (a *Archived) Walk(c *pb.Codec) {
 	pb.Bool(c, 16, &a.Empty)
 	pb.Bool(c, 17, &a.LostHistory)
 	pb.Uint(c, 18, &a.Era)
+	pb.Bool(c, 19, &a.Uncounted)
 }

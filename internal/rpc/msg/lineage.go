@@ -26,6 +26,8 @@ type Lineage struct {
 	// Whole are the shards of which it has a replica that is not lost. Releases before 0.3.3 leave ListsWhole unset.
 	Whole      []line.ShardID
 	ListsWhole bool
+	// Labelled are those of the Whole whose folders had a label when the node first answered.
+	Labelled []line.ShardID
 }
 
 func (*Lineage) Kind() Kind { return 111 }
@@ -34,6 +36,7 @@ func (m *Lineage) Walk(c *pb.Codec) {
 	pb.Uints(c, 1, &m.Incarnations)
 	pb.Uints(c, 2, &m.Whole)
 	pb.Bool(c, 3, &m.ListsWhole)
+	pb.Uints(c, 4, &m.Labelled)
 }
 
 // IsWhole reports whether the node has a replica of the shard that should remember its peers.

@@ -108,3 +108,21 @@ func TestAnArchiveThatGoesBackBeforeItsRecoveryIsTakenAgain(t *testing.T) {
 	a.expect(0, "", "admin", "acknowledge", "--yes")
 	a.check()
 }
+
+func TestColdLinesAreNotCountedAsNoneWhileTheArchiveIsAway(t *testing.T) {
+	a := startArchived(t, clustertest.Options{Shards: 2}, "{default: {hot: 1s}}")
+	a.save(8, 0)
+	a.awaitHotLines(0)
+	a.Stop()
+	a.must(os.Rename(a.dir, a.dir+".away"))
+	a.Reopen()
+	status := a.WaitFor("the nodes to miss the archive", func(c *api.Cluster) bool {
+		return slices.ContainsFunc(c.Problems, func(p api.Problem) bool { return strings.Contains(p.Message, "cannot find their cold lines") })
+	})
+	if said := a.Run("status").Stdout; !status.Archive.ColdLinesUnknown || !strings.Contains(said, "not known") || strings.Contains(said, " 0 lines are") {
+		t.Errorf("got %+v, and:\n%s", status.Archive, said)
+	}
+	a.must(os.Rename(a.dir+".away", a.dir))
+	a.awaitHotLines(0)
+	a.WaitFor("the count to be known", func(c *api.Cluster) bool { return !c.Archive.ColdLinesUnknown })
+}

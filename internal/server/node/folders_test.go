@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -97,6 +98,38 @@ func upgradeBesideForeignFolders(t *testing.T, afterFirstNode func(*shard)) {
 	if aside, _ := filepath.Glob(filepath.Join(s.Dir, "*", "shards", "*misplaced*")); len(aside) != 1 {
 		t.Errorf("these were set aside: %q", aside)
 	}
+}
+
+func TestNoLossIsAcceptedWhileTwoFoldersDenyEachOther(t *testing.T) {
+	s := startShard(t)
+	s.awaitEveryLine(s.b)
+	other := otherCluster(t)
+	other.Stop()
+	clustertest.KillAll(s.Nodes)
+	for _, m := range []*clustertest.Member{other.Nodes[0], s.a, s.b} {
+		dropLabels(t, m)
+	}
+	shards := filepath.Join(s.a.Dir, "shards")
+	check(t, os.RemoveAll(shards))
+	check(t, os.Rename(filepath.Join(other.Nodes[0].Dir, "shards"), shards))
+	s.a.Start()
+	s.b.Start()
+	s.awaitLog(s.a, "cannot open a replica", 1)
+	s.awaitLog(s.b, "cannot open a replica", 1)
+	s.acceptLoss() // It gives up the dead node, which might have told the two apart.
+	s.awaitProblem("is another cluster's")
+	clustertest.Eventually(t, "a second loss to be refused", func() error {
+		if r := s.Run("admin", "accept-loss", "--yes"); r.Code != 1 || !strings.Contains(r.Stderr, "is another cluster's") {
+			return fmt.Errorf("got %+v", r)
+		}
+		return nil
+	})
+	s.a.Stop()
+	s.b.Stop()
+	check(t, os.RemoveAll(shards))
+	s.a.Start()
+	s.b.Start()
+	s.awaitLines(client.SearchRequest{Query: "line", From: "1h", To: client.Time(time.Now())}, s.saved, api.Partial)
 }
 
 // upgradeWithOnlyC leaves the lines on c alone, in a folder with no label. No node is running.

@@ -165,7 +165,7 @@ func (r *reconciler) open(ctx context.Context, a *host.Assignment, shard shardma
 	if err != nil {
 		state := unopened{report: shardmap.Report{Shard: shard.ID, Failing: true}}
 		if waits, ok := errors.AsType[*identity.UnvouchedError](err); ok { // It counts as a copy, like any that is unproven.
-			state = unopened{shardmap.Report{Shard: shard.ID, Awaiting: waits.Awaited, Lost: waits.Lost}, waits.Error()}
+			state = unopened{shardmap.Report{Shard: shard.ID, Awaiting: waits.Awaited, Denied: waits.Denied, Lost: waits.Lost}, waits.Error()}
 		}
 		if last, _ := r.unopened.Swap(shard.ID, state); last != state {
 			r.env.Log.Error("cannot open a replica, and will keep trying", "shard", shard.ID, "error", err)

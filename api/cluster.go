@@ -211,7 +211,7 @@ type Restore struct {
 	Latest int64 `json:"latest,omitempty"`
 }
 
-// BatchDates tells how the batches of some backups are dated, in Unix nanoseconds.
+// BatchDates tells how the receipts in some backups are dated, in Unix nanoseconds.
 type BatchDates struct {
 	// Arrived is their latest arrival.
 	Arrived int64 `json:"arrived,omitempty"`

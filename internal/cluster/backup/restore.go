@@ -170,7 +170,7 @@ func (r *restore) readThrough(ctx context.Context, m *Manifest) error {
 		} else {
 			kept[b.Dataset], request.Latest = true, max(request.Latest, b.MaxTime)
 			inDoubt[b.Dataset] = inDoubt[b.Dataset] || isInDoubt(b)
-			if request.ClusterVersion != 0 { // or else control would not know the key
+			if b.Dataset == line.Receipts { // A retry waits for nothing else that a restore brings.
 				request.Dates = JoinDates(request.Dates, DatesOf(b))
 			}
 			r.resent.note(b)

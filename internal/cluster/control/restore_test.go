@@ -19,7 +19,7 @@ import (
 
 func restorableMap(t *testing.T) *shardmap.Map {
 	m := formedMap(t, 6)
-	m.ClusterVersion = shardmap.ThirdClusterVersion
+	m.ClusterVersion = shardmap.VersionReceipts
 	return m
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 func TestColdLinesWaitForTheClusterVersion(t *testing.T) {
@@ -19,7 +20,7 @@ func TestColdLinesWaitForTheClusterVersion(t *testing.T) {
 	if err := w.c.claimArchive(file, true); !errors.Is(err, errNoColdLines) {
 		t.Errorf("hot gives %v", err)
 	}
-	if _, err := w.c.takeOver(w.c.newTicket(), api.AdminRequest{Archive: url, Confirm: true}); !errors.Is(err, errNoColdLines) {
+	if _, err := w.c.takeOver(w.c.newTicket(), api.AdminRequest{Archive: url, Confirm: true}); !errors.Is(err, shardmap.ErrAwaitsUpgrade) {
 		t.Errorf("recover gives %v", err)
 	}
 }

@@ -59,7 +59,7 @@ func (s Set) WholeRestore() Restore {
 // MayBring reports whether the restore may yet write a line with that timestamp.
 func (r Restore) MayBring(at int64) bool { return len(r.Unfinished) > 0 && at <= r.Latest }
 
-// MayBringFrom reports whether the restore may yet write a batch with that earliest time, which was made before a change.
+// MayBringFrom reports whether the restore may yet write a receipt with that time, which was made before a change.
 func (r Restore) MayBringFrom(before Revision, minTime int64) bool {
 	const lateGateway = int64(time.Minute)
 	arrived := min(r.Dates.Arrived, before.At+lateGateway)

@@ -50,13 +50,27 @@ func TestNothingShowsAReceipt(t *testing.T) {
 	if names := strings.Fields(a.expect(0, "kind", "fields", "--from", "1h")); slices.Contains(names, "time") {
 		t.Errorf("the fields are %q", names)
 	}
-	a.expect(1, fmt.Sprintf("(%d now)", lines), "admin", "retention", "1s")
+	a.WaitFor("retention's preview to be so too", func(*api.Cluster) bool {
+		return strings.Contains(a.Run("admin", "retention", "1s").Stderr, fmt.Sprintf("(%d now)", lines))
+	})
 	a.expect(0, fmt.Sprintf("Backed up %d lines", lines), "backup", t.TempDir())
 	a.expect(0, fmt.Sprint(lines, " lines"), "admin", "delete", "*", "--from", "1h", "--to", "2200-01-01T00:00:00Z", "--yes")
 	a.WaitFor("the lines to be erased", func(c *api.Cluster) bool { return c.Deletions != nil && c.Deletions.Erased })
 	a.expect(0, "Backed up 0 lines", "backup", t.TempDir())
 	a.want = nil // The receipts have outlived the erasure, if no retry brings a line back.
 	a.retryUnderOtherRules("")
+}
+
+func TestAReceiptOutlivesItsLinesAndKeepsNoneOfThem(t *testing.T) {
+	a := startArchived(t, clustertest.Options{Shards: 1}, "{default: {retention: off}}")
+	a.save(4, 0)
+	a.expect(0, "", "admin", "flush")
+	a.expect(0, "", "admin", "retention", "1s", "--yes")
+	a.WaitFor("the lines to leave the nodes and the archive", func(c *api.Cluster) bool { return c.Datasets[0].StoredBytes == 0 && c.Archive.Lines == 0 })
+	a.retryUnderOtherRules("default: {retention: off},")
+	if got := a.expect(0, "", "count", "--dataset", "other", "--from", "1h", "*"); got != "0\n" {
+		t.Errorf("the retry went by the present rules, which moved %s lines", got)
+	}
 }
 
 func TestARetryFindsItsReceiptAfterARestore(t *testing.T) {

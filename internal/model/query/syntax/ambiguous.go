@@ -116,7 +116,7 @@ func (p *parser) noteEscapes(start int, pieces []query.Piece) {
 var (
 	objectStart = regexp.MustCompile(`^\{\s*"[^"]*"\s*:`)
 	// memberInObject has the comma or brace that no filter has.
-	memberInObject = regexp.MustCompile(`^"[^"]+":\s*(?:(?:"(?:[^"\\]|\\.)*"|[\w.+-]+)(?:\}|,(?:[\s"]|$))|\{\s*"[^"]*"\s*:)`)
+	memberInObject = regexp.MustCompile(`(?s)^"(?:[^"\\]|\\.)+":\s*(?:(?:"(?:[^"\\]|\\.)*"|[\w.+-]+)(?:\}|,(?:[\s"]|$))|\{\s*"[^"]*"\s*:)`)
 )
 
 // noteObject notes a JSON object that comes next as a value of field, or some members of one.

@@ -11,7 +11,7 @@ import (
 
 // A bar that starts none of our stages is either pasted text, as in "10:00:01 | INFO | lookup failed", or a stage
 // that we lack or that is mistyped. Searching for such a stage would find nothing, in an answer marked complete.
-// So a bar is refused where the words around it show a stage. Otherwise it is text, and gets a hint.
+// So a bar is refused where the words around it show a stage, and in a new query wherever they may. Otherwise it is text, and gets a hint.
 
 // foreignStages has the stages of other languages, with what to write in their place.
 var foreignStages = func() map[string]string {
@@ -72,8 +72,12 @@ func (p *parser) judgeBars() error {
 
 // judgeBar judges the bar at an offset, which may be glued to the word before it.
 func (p *parser) judgeBar(at int, glued bool) error {
+	if p.forRule {
+		return nil
+	}
+	defer p.noteUnknownStage(at, glued)
 	parts := barWord.FindStringSubmatch(p.src[at:min(len(p.src), at+maxLookAhead)])
-	if parts == nil || p.forRule {
+	if parts == nil {
 		return nil
 	}
 	typed, arguments := parts[1], parts[2]
@@ -107,6 +111,47 @@ func (p *parser) judgeBar(at int, glued bool) error {
 		p.suspect(len(text), text, "A | and the words after it were searched for as text. If a stage was meant, "+explainStage(typed)+".")
 	}
 	return nil
+}
+
+// anyBarWord is barWord for any word that some language may have as a stage, such as geoip2 or mv-expand. It also has any bar that follows.
+var anyBarWord = regexp.MustCompile(`^\|\s*([A-Za-z][\w-]*)((?:[\s(][^|]*)?)(\||$)`)
+
+// noteUnknownStage refuses in a new query the first bar that would be text, if any word that may be a stage follows it.
+// The bar stays text only where the words around it are plainly a log's columns or a sentence.
+func (p *parser) noteUnknownStage(at int, glued bool) {
+	parts := anyBarWord.FindStringSubmatch(p.src[at:min(len(p.src), at+maxLookAhead)])
+	if parts == nil || p.textBars > 0 {
+		return
+	}
+	typed, arguments, hasLaterBar := parts[1], parts[2], parts[3] != ""
+	before := lastWord(p.src[:at])
+	hasArguments := strings.TrimSpace(arguments) != ""
+	hasStageArguments := hasArguments && stageArguments.MatchString(arguments)
+	var mayBeStage bool
+	switch {
+	case glued && !unicode.IsSpace(rune(p.src[at+1])): // As in level:error|warn.
+		mayBeStage = endsWithFilter(before) && hasStageArguments
+	case endsWithFilter(before):
+		mayBeStage = true
+	case unicode.IsUpper(rune(typed[0])), clockColumn.MatchString(before), hasLaterBar && logColumn.MatchString(before):
+	default:
+		mayBeStage = !prose.MatchString(" "+typed) && (hasStageArguments || !prose.MatchString(arguments) && !moreProse.MatchString(arguments))
+	}
+	if mayBeStage {
+		p.noteAmbiguity(at, 1, "|", `"|"`, explainStage(typed)+"; to search for the text, put it in quotes")
+	}
+}
+
+// moreProse has words that prose lacks. Adding them there would change what some stored queries mean.
+var moreProse = regexp.MustCompile(`\s(?:are|were|has|have|per)\s`)
+
+// clockColumn is the end of a time, such as 10:00:01.5.
+var clockColumn = regexp.MustCompile(`\d:\d\d[\d.,:Z+-]*\]?$`)
+
+// endsWithFilter reports whether the last word before a bar is a comparison, a filter, a wildcard or the end of a phrase.
+func endsWithFilter(word string) bool {
+	h, isFilter := cutHead(strings.TrimLeft(word, "-("))
+	return isFilter && h.operator != "=" || strings.HasSuffix(word, `"`) && !strings.Contains(word, `="`) || strings.HasSuffix(word, "*")
 }
 
 // shellCommands start no sentence.

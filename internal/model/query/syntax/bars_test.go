@@ -113,3 +113,40 @@ func TestWhatMayBeAStageGetsAHint(t *testing.T) {
 		t.Errorf("a stage is taken for a word: %v", hints)
 	}
 }
+
+func TestAnyWordThatMayBeAStageIsRefusedInANewQuery(t *testing.T) {
+	t.Parallel()
+	for _, before := range []string{"status>=500", "status=500", "timeout", "88-4123", "web-1", `"card declined"`, "(a OR b)", "level:error reset", "web*", "* | json | where a:1"} {
+		for _, stage := range []string{
+			" | geoip client_ip", " | geoip ip", " | geoip", " | geoip2 ip", " | mv-expand tags", " | geoIP(ip)", " | geoip from client_ip",
+			" |geoip ip", " | iplocation ip | stats count() by city",
+		} {
+			source := before + stage
+			if before == "web-1" && strings.Contains(stage, "| stats") {
+				continue // Those may be a log's columns.
+			}
+			q, err := Parse(source)
+			if err == nil {
+				err = q.RefuseAmbiguous()
+				if respelled := MustParse(Unambiguous(source)); respelled.RefuseAmbiguous() != nil || respelled.String() != q.String() {
+					t.Errorf("%s, if it was stored, becomes %s", source, respelled.Source)
+				}
+			}
+			if err == nil || !strings.Contains(err.Error(), "there is no stage") {
+				t.Errorf("%s: %v", source, err)
+			}
+		}
+	}
+	for _, pasted := range []string{
+		"10:00:00 | main | ready", "web-1 | listening on 8080", "worker | join request from node 3", "| files are open", "GET | 200 | 12ms", "CEF:0|acme|top", "level:error|warn",
+	} {
+		if err := MustParse(pasted).RefuseAmbiguous(); err != nil {
+			t.Errorf("%s: %v", pasted, err)
+		}
+	}
+	for _, source := range []string{"status>=500|geoip client_ip", "status>=500| geoip ip", "status>=500 | GEOIP ip", "took>1s | geoip the address"} {
+		if q, err := Parse(source); err == nil && q.RefuseAmbiguous() == nil {
+			t.Errorf("%s is accepted", source)
+		}
+	}
+}

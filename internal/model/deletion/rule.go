@@ -72,10 +72,15 @@ const (
 	// Some releases wrote firstLanguage with stages that read into arrays, and some without. It takes only what both readings take.
 	firstLanguage    = 1
 	elementsLanguage = 2
+	// sentLevelsLanguage has json and logfmt stages that make level_original. It needs cluster version 6.
+	sentLevelsLanguage = 3
 )
 
 func (r *Rule) language() byte {
-	if r.ReadsElements {
+	switch {
+	case r.Query.KeepsSentLevels():
+		return sentLevelsLanguage
+	case r.ReadsElements:
 		return elementsLanguage
 	}
 	return firstLanguage
@@ -185,13 +190,16 @@ func storedDatasets(rest []byte) (datasets []line.Dataset) {
 
 func parseStored(plain []byte) (_ *syntax.Query, rest []byte, _ error) {
 	const start = 5 // after the language and the length
-	if len(plain) < start || plain[0] < firstLanguage || plain[0] > elementsLanguage || int64(binary.LittleEndian.Uint32(plain[1:])) > int64(len(plain)-start) {
+	if len(plain) < start || plain[0] < firstLanguage || plain[0] > sentLevelsLanguage || int64(binary.LittleEndian.Uint32(plain[1:])) > int64(len(plain)-start) {
 		return nil, nil, ErrDamaged
 	}
 	end := start + int(binary.LittleEndian.Uint32(plain[1:]))
 	q, err := syntax.ParseRule(string(plain[start:end]))
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: its query does not parse", ErrDamaged) // err may quote the secret.
+	}
+	if plain[0] >= sentLevelsLanguage {
+		q.KeepSentLevels()
 	}
 	return q, plain[end:], nil
 }

@@ -186,7 +186,22 @@ func TestOnlyTheKeyGivesAQueryAway(t *testing.T) {
 }
 
 func TestARuleInALaterLanguageIsRefused(t *testing.T) {
-	if _, _, err := parseStored([]byte{elementsLanguage + 1, 1, 0, 0, 0, '*'}); !errors.Is(err, ErrDamaged) {
+	if _, _, err := parseStored([]byte{sentLevelsLanguage + 1, 1, 0, 0, 0, '*'}); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestOnlyANewRuleSeesTheLevelThatAStageUnpacked(t *testing.T) {
+	t.Parallel()
+	critical := record("", "payload", `{"level":"critical"}`)
+	for _, isNew := range []bool{false, true} {
+		q := syntax.MustParse("* | json payload | where level_original:critical")
+		if isNew {
+			q.KeepSentLevels()
+		}
+		stored, err := New(Rule{Scope: Scope{To: 20}, Filter: Filter{q}, ReadsElements: true}, nil, nil)
+		if err != nil || stored.Rule().Takes(&critical) != isNew {
+			t.Errorf("new: %v, error: %v", isNew, err)
+		}
 	}
 }

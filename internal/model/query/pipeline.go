@@ -125,8 +125,10 @@ func (p *Pipeline) find(r *line.Record, name string) int {
 }
 
 // addUnpacked gives a line the fields that were found, as ingest would store them. The line keeps each field that it has.
-func (p *Pipeline) addUnpacked(r *line.Record) {
+func (p *Pipeline) addUnpacked(r *line.Record, keepsSentLevel bool) {
+	var original string // the word of a level that the line gets under another
 	for _, f := range p.names.MergeRepeats(p.found[:min(len(p.found), maxStageFields)], &p.arena) {
+		sent := f.Value
 		if f.Name == unpack.LevelField {
 			f.Value = unpack.StoredLevel(f.Value)
 		}
@@ -140,7 +142,13 @@ func (p *Pipeline) addUnpacked(r *line.Record) {
 		}
 		if at < 0 && p.fits(f.Name, f.Value) {
 			r.Fields = append(r.Fields, f)
+			if f.Name == unpack.LevelField && f.Value != sent {
+				original = sent
+			}
 		}
+	}
+	if keepsSentLevel && original != "" && p.find(r, unpack.LevelOriginal) < 0 {
+		p.set(r, unpack.LevelOriginal, original)
 	}
 }
 

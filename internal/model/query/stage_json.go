@@ -5,24 +5,18 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/scan"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 // JSON makes fields of the members of the object that starts at a text's first brace, if that object is sound.
 type JSON struct {
-	keepsLines
-	// From is the field that has the text, or MessageField.
-	From string
+	Unpacking
 }
 
 func init() { registerLineStage(func() LineStage { return new(JSON) }) }
 
-func (*JSON) kind() string    { return "json" }
-func (s *JSON) walk(c *codec) { pb.String(c.Codec, 2, &s.From) }
+func (*JSON) kind() string { return "json" }
 
-func (s *JSON) Reads() Fields  { return Fields{Names: []string{s.From}} }
-func (*JSON) Makes() Fields    { return Fields{All: true} }
 func (s *JSON) String() string { return "json" + spellSource(s.From) }
 
 func (s *JSON) start(p *Pipeline) func(*line.Record) bool {
@@ -37,7 +31,7 @@ func (s *JSON) start(p *Pipeline) func(*line.Record) bool {
 		object.Read(&j)
 		p.found = object.Fields
 		if _, sound := j.Rest(); sound {
-			p.addUnpacked(r)
+			p.addUnpacked(r, s.keepsSentLevel)
 		}
 	})
 }

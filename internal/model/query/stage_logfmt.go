@@ -4,24 +4,18 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 // Logfmt makes a field of each key=value pair in a text, and passes over any other words.
 type Logfmt struct {
-	keepsLines
-	// From is the field that has the text, or MessageField.
-	From string
+	Unpacking
 }
 
 func init() { registerLineStage(func() LineStage { return new(Logfmt) }) }
 
-func (*Logfmt) kind() string    { return "logfmt" }
-func (s *Logfmt) walk(c *codec) { pb.String(c.Codec, 2, &s.From) }
+func (*Logfmt) kind() string { return "logfmt" }
 
-func (s *Logfmt) Reads() Fields  { return Fields{Names: []string{s.From}} }
-func (*Logfmt) Makes() Fields    { return Fields{All: true} }
 func (s *Logfmt) String() string { return "logfmt" + spellSource(s.From) }
 
 func (s *Logfmt) start(p *Pipeline) func(*line.Record) bool {
@@ -36,6 +30,6 @@ func (s *Logfmt) start(p *Pipeline) func(*line.Record) bool {
 			}
 			text = run.Rest[space+1:]
 		}
-		p.addUnpacked(r)
+		p.addUnpacked(r, s.keepsSentLevel)
 	})
 }

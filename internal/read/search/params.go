@@ -73,6 +73,9 @@ func (c *Call) parse() (*query.Plan, error) {
 	if !c.nodesNameDatasets() && parsed.DropImpliedStages() {
 		return nil, fmt.Errorf("the stage dataset %w", shardmap.ErrAwaitsUpgrade)
 	}
+	if c.nodesKeepSentLevels() {
+		parsed.KeepSentLevels()
+	}
 	plan, levelHints := parsed.WithStoredLevels()
 	c.parsed, c.Hints = parsed, slices.Concat(parsed.Hints(), levelHints)
 	return plan, nil
@@ -81,6 +84,11 @@ func (c *Call) parse() (*query.Plan, error) {
 // nodesNameDatasets reports whether every node knows the stage dataset.
 func (c *Call) nodesNameDatasets() bool {
 	return c.service.cluster.Map().ClusterVersion >= shardmap.SecondClusterVersion
+}
+
+// nodesKeepSentLevels reports whether every node can run a plan after its KeepSentLevels.
+func (c *Call) nodesKeepSentLevels() bool {
+	return c.service.cluster.Map().ClusterVersion >= shardmap.VersionReceipts
 }
 
 // Encode returns a plan for the call's requests, and has Admit reserve memory for their copies of it.

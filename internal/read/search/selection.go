@@ -93,6 +93,9 @@ func (s *Selection) settle(c *Call) (err error) {
 		}
 		s.Filter.Query = c.parsed
 	}
+	if withLevels.KeepsSentLevels() { // The text does not say so.
+		s.Filter.Query.KeepSentLevels()
+	}
 	s.searched, err = s.Filter.Query.Encode()
 	if err != nil || !s.Filter.HasFreeTerm() {
 		return err

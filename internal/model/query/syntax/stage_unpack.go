@@ -3,8 +3,8 @@ package syntax
 import "github.com/shardlight/shardlight/internal/model/query"
 
 func init() {
-	stages["json"] = unpacking(func(from string) query.LineStage { return &query.JSON{From: from} })
-	stages["logfmt"] = unpacking(func(from string) query.LineStage { return &query.Logfmt{From: from} })
+	stages["json"] = unpacking(func(from string) query.LineStage { return &query.JSON{Unpacking: query.Unpacking{From: from}} })
+	stages["logfmt"] = unpacking(func(from string) query.LineStage { return &query.Logfmt{Unpacking: query.Unpacking{From: from}} })
 }
 
 // unpacking returns the syntax of a stage that takes only the field to read, if that.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestALevelIsFoundAsItWasSent(t *testing.T) {
@@ -91,10 +90,21 @@ func TestAStoredFilterOnALostLevelKeepsItsMeaning(t *testing.T) {
 }
 
 func TestALevelThatAStageUnpackedIsFoundAsItWasSent(t *testing.T) {
-	known.Bug(t, "bug-unpacked-level-loses-its-word.md", func(t *testing.T) {
-		q := MustParse("* | json payload | where level:critical")
-		if q.RefuseAmbiguous() == nil && !q.ToRun().Match(&line.Record{Fields: []line.Field{{Name: "payload", Value: `{"level":"critical"}`}}}) {
-			t.Error("the line is not found")
+	t.Parallel()
+	for stage, payload := range map[string]string{"json": `{"level":"critical"}`, "logfmt": "level=critical"} {
+		q := MustParse("* | " + stage + " payload | where level:critical")
+		q.KeepSentLevels()
+		encoded, _ := q.ToRun().Encode()
+		plan, err := encoded.Decode()
+		if err != nil {
+			t.Fatal(err)
 		}
-	})
+		fields := []line.Field{{Name: "payload", Value: payload}}
+		if !plan.Match(&line.Record{Fields: fields}) {
+			t.Errorf("%s: the line is not found", stage)
+		}
+		if plan.Match(&line.Record{Fields: append(fields, line.Field{Name: "level", Value: "info"})}) {
+			t.Errorf("%s: a line with a level of its own is found", stage)
+		}
+	}
 }

@@ -15,6 +15,10 @@ const (
 	LastResortHeader = "Shardlight-Last-Resort"
 )
 
+// ClusterHeader, on every reply of a gateway that has joined a cluster, is that cluster's ID.
+// A request that has it gets 421 from a gateway of another cluster.
+const ClusterHeader = "Shardlight-Cluster"
+
 // GatewayDelay reads the headers of a reply from /healthz. A gateway that is known to be slow counts as taking a minute.
 func GatewayDelay(h http.Header) time.Duration {
 	if h.Get(SlowHeader) != "" {

@@ -34,7 +34,8 @@ const DefaultURL = "http://127.0.0.1:7480"
 
 // Config says how to reach a cluster.
 type Config struct {
-	// URLs lists gateways, in the order to try them. The default is DefaultURL.
+	// URLs lists gateways of one cluster, in the order to try them. Requests fail with ErrSeveralClusters if they are not.
+	// The default is DefaultURL.
 	URLs []string
 	// Token is sent as a bearer token: over HTTPS, or to a loopback address.
 	Token string
@@ -53,6 +54,7 @@ type Client struct {
 	http     *http.Client
 	current  atomic.Int32 // the index of the gateway to try first
 	speeds   *failover.Servers
+	clusters clusters
 
 	lastProbeTimeout time.Duration
 }
@@ -77,6 +79,7 @@ func New(config Config) (*Client, error) {
 		c.gateways = append(c.gateways, strings.TrimRight(u.String(), "/"))
 	}
 
+	c.clusters.ids = make([]string, len(c.gateways))
 	c.speeds = failover.New(len(c.gateways), func(ctx context.Context, i int) (time.Duration, error) { return c.probe(ctx, c.gateways[i]) })
 
 	transport := &http.Transport{

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,30 @@ type request struct {
 // do sends the request to one gateway after another until accept takes a
 // successful reply. Accept owns the reply's body, whatever it returns.
 func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCloser) error) error {
+	// A read goes on during the survey, and only its answer waits. Anything else may change a cluster.
+	verdict := c.surveyClusters(ctx, min(probeTimeout, cmp.Or(req.timeout/4, probeTimeout)))
+	if req.timeout == 0 {
+		if err := verdict(); err != nil {
+			return err
+		}
+	}
+	err := c.tryInTurn(ctx, req, func(body io.ReadCloser) error {
+		if !c.knowsCluster() { // There is nothing to compare the others with.
+			return accept(body)
+		}
+		if err := verdict(); err != nil {
+			body.Close()
+			return err
+		}
+		return accept(body)
+	})
+	if err != nil {
+		return cmp.Or(c.checkClusters(), err)
+	}
+	return nil
+}
+
+func (c *Client) tryInTurn(ctx context.Context, req request, accept func(body io.ReadCloser) error) error {
 	var errs []error
 	// A gateway that was left for a spare may only have paused, and a slow one still works, so each gets a second turn if all the others fail.
 	untried, left := c.inTurn(), []int(nil)
@@ -72,6 +97,9 @@ func (c *Client) do(ctx context.Context, req request, accept func(body io.ReadCl
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		if errors.Is(err, ErrSeveralClusters) {
+			return err
 		}
 		if moved, ok := errors.AsType[*movedError](err); ok {
 			at := slices.Index(untried, moved.to)
@@ -187,6 +215,9 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spares []int, 
 	if req.lastResort {
 		httpReq.Header.Set(api.LastResortHeader, "true")
 	}
+	if id := c.expectedCluster(i); id != "" {
+		httpReq.Header.Set(api.ClusterHeader, id)
+	}
 	if c.token != "" {
 		httpReq.Header.Set("Authorization", "Bearer "+c.token)
 	}
@@ -209,6 +240,7 @@ func (c *Client) attempt(ctx context.Context, i int, req request, spares []int, 
 		}
 		return connected.Load(), err
 	}
+	c.noteCluster(c.gateways[i], resp.Header)
 	body.body, resp.Body = resp.Body, body
 	httpcoding.Decompress(resp)
 	if resp.Header.Get(api.SlowHeader) != "" {
@@ -261,6 +293,7 @@ func (c *Client) probe(ctx context.Context, gateway string) (time.Duration, erro
 	if err != nil {
 		return 0, err
 	}
+	c.noteCluster(gateway, resp.Header)
 	return api.GatewayDelay(resp.Header), resp.Body.Close()
 }
 

@@ -21,7 +21,7 @@ type clientFlags struct {
 
 func (f *clientFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.urls, "url", []string{client.DefaultURL}, "a gateway's `URL`; give several, with commas, to fail over")
+	flags.StringSliceVar(&f.urls, "url", []string{client.DefaultURL}, "a gateway's `URL`; give several of one cluster, with commas, to fail over")
 	flags.StringVar(&f.tokenFile, "token-file", "", "read the access token from `FILE` (or set SHARDLIGHT_TOKEN)")
 	flags.StringVar(&f.caFile, "ca", "", "trust the certificate authority in this PEM `FILE`")
 }

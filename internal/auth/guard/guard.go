@@ -30,6 +30,7 @@ type Guard struct {
 
 	credentials *creds.Member          // nil on loopback
 	policy      atomic.Pointer[policy] // nil until the settings are known
+	senders     sync.Map               // name → nil
 	running     sync.Map               // *running → nil: what Watch has been given
 }
 
@@ -130,7 +131,11 @@ func (g *Guard) authorize(grant creds.Grant, scope creds.Scope) (Principal, erro
 		return Principal{Name: grant.Name, grant: grant}, &Refusal{http.StatusServiceUnavailable, "this member has not yet heard which tokens are revoked"}
 	}
 	who := policy.principal(grant, scope)
-	return who, policy.check(who)
+	err := policy.check(who)
+	if err == nil && scope == creds.Ingest {
+		g.noteSender(grant.Name)
+	}
+	return who, err
 }
 
 // GroupsWithRoles returns those of the groups that the settings give a role to.

@@ -46,6 +46,8 @@ type Config struct {
 	// OnSettings, if set, is given the settings of each map, and none while
 	// control says that the cluster is yet to be created.
 	OnSettings func(settings.Set)
+	// Senders, if set, returns that part of msg.Heartbeat.
+	Senders func() []string
 	// Readers, if set, lists the tokens that have read through this gateway.
 	Readers func() []api.Token
 	// Intake, which a gateway may set, returns those parts of msg.Heartbeat. OnAllowances is then given the reply's.

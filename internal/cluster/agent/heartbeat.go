@@ -167,6 +167,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	if c.Intake != nil {
 		beat.Intake, beat.Misdirected = c.Intake()
 	}
+	if c.Senders != nil {
+		beat.Senders = c.Senders()
+	}
 	if c.Pace != nil {
 		c.Pace(beat)
 	}

@@ -98,6 +98,12 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request, record Record
 			request.Tokens = append(request.Tokens, a.config.Readers()...)
 			body, _ = json.Marshal(request) // It is plain data.
 		}
+		if r.PathValue("operation") == "rate" && a.config.Senders != nil { // The last heartbeat may lack the newest.
+			for _, name := range a.config.Senders() {
+				request.Tokens = append(request.Tokens, api.Token{Name: name})
+			}
+			body, _ = json.Marshal(request) // It is plain data.
+		}
 	}
 	reply := a.administer(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body, Ticket: callersTicket(r)})
 	relay(w, a.OnceArchived(r.Context(), record, r.PathValue("operation"), request.Confirm, reply))

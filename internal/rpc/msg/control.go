@@ -104,6 +104,8 @@ type Heartbeat struct {
 	Holdings    []Holding
 	Intake      []Intake
 	Misdirected []Misdirected
+	// Senders names the tokens and certificates that have sent lines since the gateway started.
+	Senders []string
 }
 
 func (*Heartbeat) Kind() Kind { return 70 }
@@ -151,6 +153,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Structs(c, 90, &m.Holdings)
 	pb.Structs(c, 91, &m.Intake)
 	pb.Structs(c, 92, &m.Misdirected)
+	pb.Strings(c, 93, &m.Senders)
 	pb.Struct(c, 110, &m.Archiving)
 	pb.Structs(c, 130, &m.Marks)
 	pb.Uint(c, 131, &m.GatewayID)

@@ -64,6 +64,17 @@ func TestATokenIsCountedAndSlowedAlone(t *testing.T) {
 	awaitMetric(`token_lines_total\{token="ingest-user"\} 1\n`)
 	awaitMetric(`token_bytes_total\{token="noisy@shop"\} 1e\+06\n`)
 	s.awaitCount("noisy", "1000")
+	for _, c := range []struct{ name, rate, warning string }{
+		{"ingest-user", "1GB/s", ""},
+		{"ingest-usr", "1GB/s", "The nearest name is ingest-user."},
+		{"ingest-usr", "off", ""},
+		{"ingest-user", "off", ""},
+		{"nosy@shop", "off", "The nearest name is noisy@shop."},
+	} {
+		if said := s.mustRun("admin", "rate", c.name, c.rate); strings.Contains(said, "Warning") != (c.warning != "") || !strings.Contains(said, c.warning) {
+			t.Errorf("%+v: %s", c, said)
+		}
+	}
 
 	s.mustRun("admin", "rate", "noisy@shop", "off")
 	if status := <-held; status != http.StatusOK {

@@ -69,7 +69,8 @@ func (l *link) persist(ctx context.Context, attempt func(context.Context, *clien
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if errors.Is(err, errMisdirected) {
+		// Once lines have been saved, the cluster may be in the midst of being replaced, so that is waited out.
+		if errors.Is(err, errMisdirected) || errors.Is(err, client.ErrSeveralClusters) && !l.answered.Load() {
 			return err
 		}
 		delay := retryDelays.Doubled(failures)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/merge"
 )
 
@@ -107,5 +108,17 @@ func TestCopiesOfAQuestionAreReserved(t *testing.T) {
 	c := &Call{name: "overview", Shards: 600, planBytes: 10_000, Form: url.Values{"field": {"host", "level"}}}
 	if got := c.questionBytes(); got < 4*600*10_000 {
 		t.Errorf("%d bytes are reserved", got)
+	}
+}
+
+func TestStagesKeepASentLevelOnlyOnceEveryNodeCan(t *testing.T) {
+	t.Parallel()
+	for version, want := range map[shardmap.ClusterVersion]int{shardmap.FifthClusterVersion: 0, shardmap.VersionReceipts: 1} {
+		r := newRig(t, rigConfig{shards: 1, editMap: func(m *shardmap.Map) { m.ClusterVersion = version }})
+		payload := line.Field{Name: "payload", Value: `{"level":"critical"}`}
+		r.save([]line.Record{{Time: at(0), Fields: []line.Field{payload}}, {Time: at(1), Fields: []line.Field{{Name: "level", Value: "info"}, payload}}}, 0, 0)
+		if lines, summary := r.search("q", "* | json payload | where level_original:critical"); len(lines) != want || summary.Status != api.Complete {
+			t.Errorf("at version %d: %d lines, %+v", version, len(lines), summary)
+		}
 	}
 }

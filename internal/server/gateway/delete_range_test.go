@@ -33,6 +33,14 @@ func TestADeleteCoversEveryTimestampOrSaysWhatItSpares(t *testing.T) {
 	everyTime := []string{"--from", "1700-01-01", "--to", "2250-01-01"}
 	s.expect("0\n", append([]string{"count", "sesame"}, everyTime...)...)
 	s.expect("4\n", append([]string{"count", "other"}, everyTime...)...)
+	s.awaitErased()
+	clustertest.Eventually(t, "the status to count only the lines that are left", func() error {
+		var status api.Cluster
+		if err := json.Unmarshal([]byte(s.patiently("status", "-o", "json")), &status); err != nil || status.Datasets[0].Lines != 4 {
+			return fmt.Errorf("%+v, %w", status.Datasets, err)
+		}
+		return nil
+	})
 	if r := s.run(remove()...); strings.Contains(r.Stderr, "clock") {
 		t.Errorf("a delete with no range warns: %s", r.Stderr)
 	}

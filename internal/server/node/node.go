@@ -204,8 +204,9 @@ func (b backupReplicas) Read(shard line.ShardID, searches []*msg.Ask, budget tim
 func (n *Node) holdings() (all []msg.Holding) {
 	sums := map[line.Dataset]store.Holding{}
 	for _, s := range n.replicas.All() {
+		deleted := s.Store.DeletedLines()
 		for d, own := range s.Store.Holdings() {
-			sums[d] = store.Holding{Lines: sums[d].Lines + own.Lines, Bytes: sums[d].Bytes + own.Bytes}
+			sums[d] = store.Holding{Lines: sums[d].Lines + max(own.Lines-deleted[d], 0), Bytes: sums[d].Bytes + own.Bytes}
 		}
 	}
 	for d, sum := range sums {

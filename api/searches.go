@@ -13,13 +13,18 @@ type SavedSearch struct {
 	To   string `json:"to,omitempty"`
 	// Datasets is empty for all that the reader may read.
 	Datasets []string `json:"datasets,omitempty"`
-	// Step, Compare and Zone are as for statistics.
+	// Step, Compare and Zone are as for statistics. With Show, Compare is as for patterns.
 	Step    string `json:"step,omitempty"`
 	Compare string `json:"compare,omitempty"`
 	Zone    string `json:"zone,omitempty"`
 	// Show is "patterns" or "changes", and First is "oldest", if the web page is to open it so.
 	Show  string `json:"show,omitempty"`
 	First string `json:"first,omitempty"`
+	// Sort is the column by which the page sorts a table, after + or -. Columns is a JSON array of the fields that it shows beside lines.
+	Sort    string `json:"sort,omitempty"`
+	Columns string `json:"columns,omitempty"`
+	// AutoStep has the page fit the step to the range. Step is then for other readers.
+	AutoStep bool `json:"auto_step,omitempty"`
 	// Version is new after each change. A request gives that of the search which it replaces, renames or deletes, and none for a new one.
 	Version string `json:"version,omitempty"`
 	// SavedBy and SavedAt are of the last change. The gateway sets them.

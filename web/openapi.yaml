@@ -221,6 +221,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/q"
         - {name: cursor, in: query, schema: {type: string}, description: "Resume after this checkpoint. Without one, the tail starts now."}
+        - {name: rewind, in: query, schema: {type: string}, description: "In place of a cursor: start at least this long before the request came, and up to a few seconds more. A shard that cannot go back so far has a gap."}
         - {name: timeout, in: query, schema: {type: string, default: 1m}, description: "How long the stream lasts, at most 1h. The summary's next resumes it."}
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
@@ -295,6 +296,8 @@ paths:
                   subqueries: {type: boolean, description: The query has a subquery.}
                   limited: {type: boolean, description: The query has a limit stage on lines.}
                   caveat: {type: string, description: "With row: how that query's lines may differ from the row's."}
+                  exact_caveat: {type: string, description: "How the lines of exact may differ too, or that there is no such query. It does not apply if strays finds no line."}
+                  count: {type: string, description: "With row: its column that has the number of those lines, if one does."}
                   kept: {type: array, items: {type: string}, description: The names in a last fields stage on lines.}
                   sorted_by: {type: array, items: {type: string}, description: The fields by which lines are sorted.}
                   stats: {type: boolean, description: The query has a stats stage.}
@@ -894,6 +897,9 @@ components:
         zone: {type: string}
         show: {type: string, enum: [patterns, changes], description: What the web page opens in place of the lines.}
         first: {type: string, enum: [oldest], description: The end at which the web page starts.}
+        sort: {type: string, description: "The column by which the web page sorts a table, after + or -."}
+        columns: {type: string, description: "The fields that the web page shows as columns, as a JSON array."}
+        auto_step: {type: boolean, description: "The web page fits the step to the range, and passes over step."}
         version: {type: string, description: "New after each change. A request gives that of the search which it changes, and none for a new one."}
         saved_by: {type: string, description: Who made the last change.}
         saved_at: {type: string, format: date-time}

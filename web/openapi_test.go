@@ -222,6 +222,8 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 	c.read(bad, "patterns", "limit=1001")
 	c.read(ok, "parse", "q="+url.QueryEscape("* | stats count()")+"&row=%7B%7D&column=n")
 	c.read(ok, "tail", "q=*&timeout=1s&cursor="+tailed.Next)
+	c.read(ok, "tail", "q=*&timeout=1s&rewind=1m")
+	c.read(bad, "tail", "q=*&rewind=1m&cursor="+tailed.Next)
 	c.read(ok, "fields", "from=1h&to=now&timeout=1m&trace=true")
 	c.read(ok, "fields", "field=host&q=*&prefix=WEB&limit=1")
 	c.read(ok, "overview", "q=*&from=1h&to=now&newest=2&step=1m&by=host&names=5&field=host&values=1&timeout=1m&trace=true")

@@ -113,6 +113,9 @@ type flagValue struct{ name, value string }
 
 // flagsOf returns the flags of search that a saved search sets.
 func flagsOf(s api.SavedSearch) []flagValue {
+	if s.Show != "" { // The comparison is of the patterns, which only the page shows.
+		s.Compare = ""
+	}
 	all := []flagValue{{"from", s.From}, {"to", s.To}, {"dataset", strings.Join(s.Datasets, ",")}, {"step", s.Step}, {"compare", s.Compare}, {"zone", s.Zone}}
 	return slices.DeleteFunc(all, func(f flagValue) bool { return f.value == "" })
 }

@@ -89,6 +89,9 @@ func (a *Agent) changeSearch(
 	if a.Current().ClusterVersion < shardmap.FourthClusterVersion { // An earlier control would refuse them.
 		search.Show, search.First = "", ""
 	}
+	if a.Current().ClusterVersion < shardmap.VersionReceipts { // So would one before this version.
+		search.Sort, search.Columns, search.AutoStep = "", "", false
+	}
 	entry := audit.EntryOf(r.Context())
 	entry.Query, entry.Request = search.Query, operation+" "+search.Role+"/"+search.Name
 	if err != nil {
@@ -131,8 +134,11 @@ func prepareSearch(s *api.SavedSearch, known settings.Set, who guard.Principal) 
 	if err := q.RefuseAmbiguous(); err != nil {
 		return err
 	}
-	if q.Aggregate == nil && s.Step+s.Compare+s.Zone != "" {
+	if q.Aggregate == nil && (s.Step+s.Zone != "" || s.Compare != "" && s.Show == "") {
 		return errors.New("step, compare and zone need a query with stats")
+	}
+	if s.Sort != "" && s.Sort[0] != '+' && s.Sort[0] != '-' || s.Columns != "" && json.Unmarshal([]byte(s.Columns), new([]string)) != nil {
+		return errors.New("sort is a column's name after + or -, and columns is a JSON array of names")
 	}
 	if !slices.Contains([]string{"", "patterns", "changes"}, s.Show) || s.First != "" && s.First != "oldest" {
 		return errors.New("show may be patterns or changes, and first may be oldest")

@@ -48,7 +48,7 @@ var calls = func() map[string]call {
 	const (
 		span        = "from to subquery_range "
 		rule        = "name query over every for role "
-		savedSearch = "role name query from to datasets step compare zone show first version saved_by saved_at"
+		savedSearch = "role name query from to datasets step compare zone show first sort columns auto_step version saved_by saved_at"
 	)
 	return map[string]call{
 		"POST ingest": takes(inURL, "dataset sent_at zone stream sequence"),
@@ -61,7 +61,7 @@ var calls = func() map[string]call {
 		"overview": read(span+"newest oldest step by names field values", "field"),
 		"fields":   read(span + "field prefix limit"),
 		"context":  read("id time before after window"),
-		"tail":     read("cursor"),
+		"tail":     read("cursor rewind"),
 		"parse":    takes(inForm, "q and group making row column"),
 
 		"GET cluster":          {place: nowhere},

@@ -56,7 +56,7 @@ func (j *tailJob) bookmarks() []msg.Cursor {
 		bookmarks = bookmarksAtEnd(j.logs, j.at, j.peers)
 	}
 	current := len(bookmarks)
-	for _, old := range j.request.Bookmarks {
+	for _, old := range j.from {
 		i := indexOfLog(bookmarks, old)
 		switch {
 		case i > 0:

@@ -87,6 +87,7 @@ type world struct {
 	gaps      []string
 
 	query  string
+	rewind time.Duration
 	parked parkedMatches
 	// The nodes' clock moves by tick at each reading, and steps counts the readings of the last round.
 	tick   time.Duration
@@ -207,6 +208,7 @@ func (w *world) round(shard line.ShardID, r *fakeReplica, credit int, lastResort
 	}
 	w.progress.strays, w.progress.removals = w.strays, w.removals
 	w.progress.request(shard, request)
+	request.Rewind = w.rewind
 	snapshot, err := r.Snapshot()
 	w.check(err)
 	defer snapshot.Release()

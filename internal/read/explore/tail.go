@@ -57,6 +57,9 @@ type tail struct {
 	begun       bool
 	inWideRound bool
 	told        int // the most shards that a replica has said that there are
+	// beginAt, if the tail rewinds, is when it is to have begun.
+	rewinds bool
+	beginAt scatter.Time
 
 	now     int64             // when this round began, in the cluster's Unix milliseconds
 	batches []msg.TailedBatch // of this round
@@ -104,6 +107,9 @@ func serveTail(c *search.Call, all *pollers) (err error) {
 			return err
 		}
 		t.begun = true
+	}
+	if err := t.readRewind(); err != nil {
+		return err
 	}
 	if err := t.followDatasets(); err != nil {
 		return err
@@ -347,6 +353,10 @@ func (t *tail) grant(backlog int) (asked []line.ShardID) {
 func (t *tail) Request(shard line.ShardID) msg.Request {
 	t.progress.request(shard, &t.request)
 	t.request.Bytes, t.request.Broad = t.shards[shard].credit, t.shards[shard].behind
+	t.request.Rewind = 0
+	if len(t.request.Bookmarks) == 0 {
+		t.request.Rewind = t.rewind()
+	}
 	return &t.request
 }
 
@@ -382,7 +392,7 @@ func (t *tail) hear(shard line.ShardID, m *msg.Tailed, by scatter.Time) {
 // take moves the tail past a reply.
 func (t *tail) take(shard line.ShardID, m *msg.Tailed, q *inquiry) {
 	s := &t.shards[shard]
-	late := t.begun && len(t.progress.shards[shard].bookmarks) == 0
+	beginsAtEnd := m.Jumped && len(t.progress.shards[shard].bookmarks) == 0
 	show, gap, more := t.progress.advance(shard, m, t.now, q)
 	s.owed, s.missing, s.behind, s.nextBytes = false, "", more, m.NextBytes
 	t.advanced = true
@@ -390,7 +400,10 @@ func (t *tail) take(shard line.ShardID, m *msg.Tailed, q *inquiry) {
 	if m.Matching {
 		s.missing = missingMatching
 	}
-	if late {
+	switch {
+	case beginsAtEnd && t.rewinds:
+		gap = cmp.Or(m.Gap, gapNotRewound)
+	case beginsAtEnd && t.begun:
 		gap = gapLateStart
 	}
 	if gap != "" {

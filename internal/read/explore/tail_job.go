@@ -61,6 +61,7 @@ type tailJob struct {
 	now     func() time.Time
 
 	plan         *segment.Plan // nil until the first step
+	from         []msg.Cursor  // the request's bookmarks, or those that it rewinds to
 	shown        map[uint64]bool
 	at           line.Pos
 	lines, bytes int
@@ -145,10 +146,17 @@ func (j *tailJob) begin() error {
 	}
 	j.plan = segment.NewPlan(q).Within(j.log.Datasets()).Pausing(j.pauseStep)
 	j.replyAt, j.stepBatches = j.now().Add(min(replyAfter, m.Budget/4)), stepLines
-	if len(m.Bookmarks) == 0 {
+	j.from = m.Bookmarks
+	if len(j.from) == 0 && m.Rewind > 0 {
+		j.from, err = j.rewind()
+		if err != nil {
+			return err
+		}
+	}
+	if len(j.from) == 0 {
 		return j.jump()
 	}
-	j.at = resumeAt(j.logs, m.Bookmarks, j.log.End())
+	j.at = resumeAt(j.logs, j.from, j.log.End())
 	if j.at < j.log.End() {
 		j.shown = make(map[uint64]bool, len(m.Shown))
 		for _, tag := range m.Shown {
@@ -156,7 +164,7 @@ func (j *tailJob) begin() error {
 		}
 	}
 	j.farBehind, err = j.log.SurelyHasAfter(j.at, maxBacklogLines)
-	if err == nil && j.farBehind && m.Bookmarks[0].Incarnation != j.logs.Incarnation() && !m.LastResort {
+	if err == nil && j.farBehind && j.from[0].Incarnation != j.logs.Incarnation() && !m.LastResort {
 		return errStale
 	}
 	return err

@@ -2,6 +2,7 @@ package msg
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
@@ -93,6 +94,8 @@ type Tail struct {
 	Begun []BegunBatch
 	// Began is when the tail did, in Unix milliseconds. No copy that it has shown arrived more than Early before that.
 	Began, Early int64
+	// Rewind makes a tail with no Bookmarks start where the log ended at least that long ago. A replica that cannot do so jumps.
+	Rewind time.Duration
 }
 
 // BegunBatch is a batch that a tail has passed up to the line with the index Next.
@@ -118,6 +121,7 @@ func (m *Tail) Walk(c *pb.Codec) {
 	pb.Structs(c, 13, &m.Begun)
 	pb.Int(c, 14, &m.Began)
 	pb.Int(c, 15, &m.Early)
+	pb.Int(c, 16, &m.Rewind)
 }
 
 // Tailed answers a Tail.

@@ -1,6 +1,6 @@
 # A row with an odd value can open other lines than it counted
 
-State: open
+State: fixed
 
 **Found by** an independent test of [the fix for arrays](bug-links-match-inside-arrays.md).
 
@@ -10,11 +10,13 @@ A second independent test, of the page, found the same for a group of a `first`,
 
 **Cause.** No filter reads a value as a group does, so a row's query is built from regular expressions, which mark an array by its brackets. A test of a function's result is a plain filter, since no such expression works on rows.
 
-**Partly fixed.** A value of about 2,000 characters passed the limit on expressions, and then also opened lines that have it inside an array. The expression now spells out 200 characters, and has the set of the others.
+**A first fix.** A value of about 2,000 characters passed the limit on expressions, and then also opened lines that have it inside an array. The expression now spells out 200 characters, and has the set of the others.
 A row whose exact query passes a limit for any other reason says so.
 
 **Rejected by reasoning.** Cutting other brackets only moves the clash. The copy is a piece of the value, so some other value always has the same copy.
 
-**Left to try.** A subquery that compares a value's bytes. That is new syntax.
+**Fix.** Such rows say that no query finds just their lines, in [a notice that stays](page-clicks.md). A group of a `first`, `last` or `values` always says so. A row that goes by the copy says so only if a search finds a bracket in the field, since the plain filter is otherwise exact.
 
-**Test.** `TestAWholeCopyIsNoArray` in `model/query/syntax` is expected to fail. `TestALongValuesRowHasAnExactQuery` and `TestARowWithNoExactQuerySaysSo` cover the part that is fixed.
+**Not tried.** A subquery that compares a value's bytes would make these rows exact, but is new syntax.
+
+**Test.** `TestARowThatNoFilterTellsFromAnArraySaysSo`, `TestALongValuesRowHasAnExactQuery` and `TestARowWithNoExactQuerySaysSo` in `model/query/syntax`, and `TestARowThatCannotBeOpenedExactlyKeepsSayingSo` in `web`.

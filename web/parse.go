@@ -24,22 +24,24 @@ type group struct {
 
 // parsed is the reply of /api/v1/parse, as openapi.yaml describes it.
 type parsed struct {
-	Terms      []highlight.Term `json:"terms"`
-	Query      string           `json:"query,omitempty"`
-	Exact      string           `json:"exact,omitempty"`
-	Strays     string           `json:"strays,omitempty"`
-	Caveat     string           `json:"caveat,omitempty"`
-	Stats      bool             `json:"stats,omitempty"`
-	Ordered    bool             `json:"ordered,omitempty"`
-	Limited    bool             `json:"limited,omitempty"`
-	Subqueries bool             `json:"subqueries,omitempty"`
-	Reshaped   bool             `json:"reshaped,omitempty"`
-	Lines      string           `json:"lines,omitempty"`
-	Groups     []group          `json:"groups,omitempty"`
-	Making     string           `json:"making,omitempty"`
-	Hints      []api.Hint       `json:"hints,omitempty"`
-	Kept       []string         `json:"kept,omitempty"`
-	SortedBy   []string         `json:"sorted_by,omitempty"`
+	Terms       []highlight.Term `json:"terms"`
+	Query       string           `json:"query,omitempty"`
+	Exact       string           `json:"exact,omitempty"`
+	Strays      string           `json:"strays,omitempty"`
+	Caveat      string           `json:"caveat,omitempty"`
+	ExactCaveat string           `json:"exact_caveat,omitempty"`
+	Count       string           `json:"count,omitempty"`
+	Stats       bool             `json:"stats,omitempty"`
+	Ordered     bool             `json:"ordered,omitempty"`
+	Limited     bool             `json:"limited,omitempty"`
+	Subqueries  bool             `json:"subqueries,omitempty"`
+	Reshaped    bool             `json:"reshaped,omitempty"`
+	Lines       string           `json:"lines,omitempty"`
+	Groups      []group          `json:"groups,omitempty"`
+	Making      string           `json:"making,omitempty"`
+	Hints       []api.Hint       `json:"hints,omitempty"`
+	Kept        []string         `json:"kept,omitempty"`
+	SortedBy    []string         `json:"sorted_by,omitempty"`
 }
 
 // serveParse checks a query without running it and lists what to highlight,
@@ -99,6 +101,7 @@ func serveParse(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = json.NewEncoder(w).Encode(parsed{
 		Terms: highlight.Terms(q.Plan), Query: narrowed, Exact: ofRow.Exact.Query, Strays: ofRow.Exact.Strays, Caveat: ofRow.Caveat,
+		ExactCaveat: ofRow.Exact.Caveat, Count: ofRow.Count,
 		Stats: q.Aggregate != nil, Ordered: ordered, Limited: q.LimitsLines(), Subqueries: len(q.Subqueries()) > 0,
 		Reshaped: q.Aggregate != nil && !q.GoesByFields(), Lines: lines, Groups: groups, Making: making,
 		Hints: q.Hints(), Kept: q.KeptFields(), SortedBy: sortFields(q),

@@ -142,18 +142,31 @@ func clip(text string) string {
 
 // linesOf returns the query for the lines of a row's group, or for all the rule's lines if that would be too long for a link.
 // A filter also matches inside arrays, and the exact query is slow. So suffix may pass the group to the page, which looks whether it needs that.
+// It also tells the page how many lines were counted, and whether the query may find others.
 func linesOf(q *syntax.Query, row api.Row) (lines, suffix string) {
 	own, err := q.LinesOfRow(row.By, "", false)
+	if q.Aggregate == nil {
+		own, err = syntax.RowLines{Query: q.LinesSource(), Count: "count()"}, nil
+	}
+	if n := row.Values[own.Count]; n != nil {
+		suffix = fmt.Sprintf("&counted=%.0f", *n)
+	}
+	inexact, group := own.Caveat != "", ""
 	switch longest := 2*len(q.Source) + 2*maxTextBytes; {
 	case err != nil || len(own.Query) > longest:
-		return q.LinesSource(), ""
+		lines, inexact = q.LinesSource(), true
 	case own.Exact.Query != "" && len(own.Values) > 0:
 		values, _ := json.Marshal(own.Values) // They are strings.
-		return own.Query, groupParameter + url.QueryEscape(string(values))
+		lines, group = own.Query, groupParameter+url.QueryEscape(string(values))
 	case own.Exact.Query != "" && own.Values == nil && len(own.Exact.Query) <= longest:
-		return own.Exact.Query, ""
+		lines, inexact = own.Exact.Query, inexact || own.Exact.Caveat != ""
+	default:
+		lines, inexact = own.Query, inexact || own.Exact.Query != "" && own.Values == nil
 	}
-	return own.Query, ""
+	if inexact {
+		suffix += "&inexact=1"
+	}
+	return lines, suffix + group
 }
 
 const groupParameter = "&group="

@@ -20,6 +20,8 @@ import (
 type ExactLines struct {
 	// Query finds just those lines. If Strays finds none, so do the group's plain filters.
 	Query, Strays string
+	// Caveat, unless it is empty, says that Query is not exact either, or that there is none. It does not apply if Strays finds no line.
+	Caveat string
 }
 
 // ExactLinesOf returns the way to those of the query's lines that a count puts under some fields' values.
@@ -28,7 +30,10 @@ func (q *Query) ExactLinesOf(by map[string]string) ExactLines {
 	for _, name := range slices.Sorted(maps.Keys(by)) {
 		tests = append(tests, newGroupTest(name, by))
 	}
-	exact, _ := q.exactLines(tests, nil, takenGroups{})
+	exact, pastLimit := q.exactLines(tests, nil, takenGroups{})
+	if pastLimit != nil {
+		exact.Caveat = caveatWider
+	}
 	return exact
 }
 
@@ -100,7 +105,11 @@ func (q *Query) exactLines(tests []groupTest, others []string, taken takenGroups
 	if err != nil {
 		return ExactLines{}, err
 	}
-	return ExactLines{Query: exact, Strays: strays}, nil
+	found := ExactLines{Query: exact, Strays: strays}
+	if taken.wholeTerm != "" { // The copy of the text [7]] is the array [7].
+		found.Caveat = caveatOther
+	}
+	return found, nil
 }
 
 // filterFindsAll reports whether the test's filter matches every line of the group. No filter sees the array that stands for several elements of one name.

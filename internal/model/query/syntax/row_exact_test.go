@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAClickMakesNoAmbiguousQuery(t *testing.T) {
@@ -46,10 +45,38 @@ func TestARowWithNoExactQuerySaysSo(t *testing.T) {
 	}
 }
 
-func TestAWholeCopyIsNoArray(t *testing.T) {
-	known.Bug(t, "bug-row-beside-array-opens-other-lines.md", func(t *testing.T) {
-		if MustParse("* " + wholeCopy("tag") + " | where " + copyField + ":=7").Match(&line.Record{Fields: []line.Field{{Name: "tag", Value: "[7]]"}}}) {
-			t.Error("the text [7]] passes for the value 7")
+// No filter tells the text [7]] from 7 in a subquery, nor the array ["a","b"] from a in a function's result.
+func TestARowThatNoFilterTellsFromAnArraySaysSo(t *testing.T) {
+	for source, by := range map[string]map[string]string{
+		"* | stats count() as n by tag | where n:=2 | stats sum(n)":                  nil,
+		"* | stats count() as n by tag | where n:=2 | fields tag, n | stats sum(n)":  nil,
+		"* | stats first(tag) as t by host | stats count() by t":                     {"t": "a"},
+		"* | stats last(tag) as t by host | rename t as u | stats count() by u":      {"u": "a"},
+		"* | stats values(size) as v by host | stats count() by bin(v, 10) as sizes": {},
+	} {
+		found, err := MustParse(source).LinesOfRow(by, "", false)
+		if err != nil || found.Caveat != caveatOther && (by != nil || found.Exact.Caveat != caveatOther) {
+			t.Errorf("%s: %+v, %v", source, found, err)
 		}
-	})
+	}
+}
+
+func TestTheColumnThatCountsARowsLines(t *testing.T) {
+	for _, test := range []struct{ stages, column, want string }{
+		{"stats avg(took), count() by host", "avg(took)", "count()"},
+		{"stats avg(took) by host", "", ""},
+		{"stats count() if (level:error) as bad, count() as all", "", "all"},
+		{"stats count() if (level:error) as bad, count() as all", "bad", "bad"},
+		{"stats count() as all, avg(took) if (level:error) as slow", "slow", ""},
+		{"stats count() as n | rename n as m", "", "m"},
+		{"stats count() as n | math n * 2 as n", "", ""},
+		{"stats count() as n, avg(took) as a by host | fields host, a", "", ""},
+		{"stats count() as n by host | stats count() as hosts, sum(n) as lines", "hosts", "lines"},
+		{"stats count() as n by host | stats count() as n", "", ""},
+	} {
+		found, err := MustParse("* | "+test.stages).LinesOfRow(nil, test.column, false)
+		if err != nil || found.Count != test.want {
+			t.Errorf("%s, in %q: the count is in %q, want %q (%v)", test.stages, test.column, found.Count, test.want, err)
+		}
+	}
 }

@@ -22,11 +22,16 @@ type RowLines struct {
 	// Caveat, unless it is empty, says how the query's lines may differ from the row's.
 	Caveat string
 	Exact  ExactLines
+	// Count, unless it is empty, is the row's column that says how many lines were counted.
+	Count string
 	// Values, unless it is nil, has the fields' values from which ExactLinesOf finds the Exact lines, given only the Query.
 	Values map[string]string
 }
 
-const caveatWider = "No query finds just this row's lines, so others may be among these."
+const (
+	caveatWider = "No query finds just the lines that were counted, so others may be among these."
+	caveatOther = caveatWider + " Some may be left out."
+)
 
 // LinesOfRow returns the query for the row that has these groups. If column names a function with a condition, the lines meet that too.
 // stepped says that the row is of one step, to which the caller narrows the range.
@@ -52,7 +57,7 @@ func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (R
 		return found, err
 	}
 	condition, isExact := q.conditionOf(column)
-	terms = append(terms, condition...)
+	terms, found.Count = append(terms, condition...), q.countColumn(condition)
 	if !isExact {
 		found.Caveat = caveatWider
 	}
@@ -63,9 +68,13 @@ func (q *Query) LinesOfRow(by map[string]string, column string, stepped bool) (R
 		if _, err := lines.Narrow(taken.term); err != nil { // It has too many subqueries, say, or a fields stage has dropped the group.
 			taken, caveat = takenGroups{}, caveatWider
 		}
-		if found.Caveat != caveat {
-			found.Caveat = strings.TrimSpace(found.Caveat + " " + caveat)
+		if taken.term != "" && (q.testsTexts(ofGroups) || taken.lacksCopy) {
+			caveat = caveatOther
 		}
+		if !strings.HasPrefix(caveat, found.Caveat) {
+			caveat = strings.TrimSpace(found.Caveat + " " + caveat)
+		}
+		found.Caveat = caveat
 	}
 	exact, pastLimit := lines.exactLines(ofFields, terms[len(ofFields):], taken)
 	if pastLimit != nil && !strings.Contains(found.Caveat, caveatWider) {
@@ -152,6 +161,8 @@ type takenGroups struct {
 	field, term string
 	// wholeTerm, unless it is empty, is the same for the copy that wholeCopy makes of the field.
 	wholeTerm string
+	// lacksCopy says that the term goes by the field itself, and so takes an array for its elements.
+	lacksCopy bool
 }
 
 // groupsTaken returns the groups of the first stats that reach the second, at that place in Table, and pass some tests there.
@@ -200,8 +211,8 @@ func (q *Query) groupsTaken(second int, tests, settled []groupTest, stepped bool
 	if whole := in(copyField, byCopy, copyField); field != query.DatasetField && !agg.FoldsCase(field) {
 		if _, err := Parse(whole); err == nil {
 			taken.wholeTerm = whole
-		} else if !strings.Contains(caveat, caveatWider) { // A fields stage drops the copy.
-			caveat = strings.TrimSpace(caveatWider + " " + caveat)
+		} else { // A fields stage drops the copy.
+			taken.lacksCopy = true
 		}
 	}
 	return taken, caveat

@@ -14,8 +14,10 @@ The checksums take a place in the cursor that earlier gateways pass over. A remo
 
 **What failed.** The first fix also refused another reader's cursor, which is only a place. The cursor now has a checksum of its reader's name too.
 
-**What remains.** A line with an old date that arrives within 0.3 s of the press counts as one from before it.
+**Since replaced.** The first two fixes gave way to [a tail that rewinds](live-rewinds.md), which also ended what follows.
+
+**What remained.** A line with an old date that arrives within 0.3 s of the press counts as one from before it.
 
 **Cost.** A tail in the page starts with one or two more searches, and over a slow link it usually starts with a gap. A cursor has about 17 more bytes for each dataset.
 
-**Test.** `TestLiveHasEveryLineOrAGap` and `TestAnEngineerWithTwoRoles` in `web`.
+**Test.** `TestLiveHasEveryLineThatWasSentAfterThePress` and `TestAnEngineerWithTwoRoles` in `web`.

@@ -11,10 +11,11 @@ import (
 )
 
 func TestARuleIsPreviewedSavedChangedAndRemovedInThePage(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	c.Save(clustertest.Record{"time": time.Now().Add(-20 * time.Minute), "level": "error", "service": "web", "message": "earlier"},
 		clustertest.Record{"time": time.Now().Add(-2 * time.Minute), "level": "error", "service": "<b>pay</b>", "message": "declined"})
-	b := openBrowser(t, c.URL()+"/?"+url.Values{"q": {"level:error | stats count() as n by service | where n:>0"}}.Encode())
+	b := openBrowser(t, c.URL()+"/?"+url.Values{"from": {"5m"}, "q": {"level:error | stats count() as n by service | where n:>0"}}.Encode())
 	b.click(".stats-status button", "Alert")
 	b.click("dialog button", "Preview")
 	b.expect(".alert-preview", "It would have fired 2 times")

@@ -17,6 +17,7 @@ import (
 )
 
 func TestThePageGivesAScrapeJobAndRulesThatPrometheusTakes(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	const lines = `level:error "say \"{{ .x }}\": #é"`
 	b := openBrowser(t, c.URL())

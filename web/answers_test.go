@@ -16,6 +16,7 @@ import (
 )
 
 func TestAnswers(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	search := func(q string) string { return c.URL() + patient + "&q=" + url.QueryEscape(q) }
 	save := func(app, message string, at time.Time) {

@@ -17,6 +17,7 @@ import (
 )
 
 func TestAnAlertAndASecondStatsLeadToTheirLinesAmongArrays(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	for _, values := range [][4]any{{"prod", []any{"a", "b"}, 7, "[main]"}, {"prod", []any{"a", "b"}, 8, "[main]"}, {[]any{"prod", "eu"}, "a", []any{7, 30}, "[main"}} {
 		c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "a", "tag": values[0], "list": values[1], "size": values[2], "thread": values[3]})

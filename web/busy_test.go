@@ -9,6 +9,7 @@ import (
 )
 
 func TestFieldsThatWereLeftOutWaitForAClick(t *testing.T) {
+	t.Parallel()
 	const busy = `"summary":{"status":"busy","answered":[],"missing":[{"shard":0,"reason":"left out"}]}`
 	s := newScript(t)
 	s.reply("parse", `{}`)

@@ -33,6 +33,7 @@ func (s *script) rangeOf(t *testing.T, endpoint string) func() (from, to string)
 }
 
 func TestARangeThatTheClusterDidNotFixStaysRelative(t *testing.T) {
+	t.Parallel()
 	for name, reply := range map[string]string{
 		"busy":      summary(`"status":"busy","answered":[],"missing":[]`),
 		"broken":    "",
@@ -53,6 +54,7 @@ func TestARangeThatTheClusterDidNotFixStaysRelative(t *testing.T) {
 }
 
 func TestALiveRangeFollowsTheClustersTime(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("tail", `{"checkpoint":{"cursor":"c"}}`, summary(complete))
 	s.reply("search", summary(complete+`,"from":"2020-07-05T10:00:00Z","to":"2020-07-05T10:30:00Z"`))
@@ -65,6 +67,7 @@ func TestALiveRangeFollowsTheClustersTime(t *testing.T) {
 }
 
 func TestALiveRangeOutlastsAStepOfTheBrowsersClock(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("tail", `{"checkpoint":{"cursor":"c"}}`, summary(complete))
 	s.reply("search", lineAt(1, "a"), summary(complete+`,"from":"2020-07-05T10:00:00Z","to":"2020-07-05T10:30:00Z"`))
@@ -80,6 +83,7 @@ func TestALiveRangeOutlastsAStepOfTheBrowsersClock(t *testing.T) {
 }
 
 func TestTheZoneButtonRedrawsStatistics(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("parse", `{"stats":true,"terms":[]}`)
 	s.reply("stats", `{"functions":["count()"],"rows":[{"time":"2027-01-07T10:00:00Z","by":{},"values":{"count()":7}}],`+

@@ -18,6 +18,7 @@ import (
 
 // A proxy makes the clients remote, so their replies are compressed.
 func TestClientsReadCompressedReplies(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	var records []clustertest.Record
 	for i := range 40 {

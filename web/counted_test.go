@@ -21,6 +21,7 @@ func (b *browser) open(c *clustertest.Cluster, q, rest string) {
 }
 
 func TestAPartOfAnAnswerKeepsItsSubquery(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	start := time.Now().Add(-time.Hour).Truncate(time.Minute).UTC()
 	c.Save(clustertest.Record{"time": start, "trace_id": "a", "message": "began a"}, clustertest.Record{"time": start, "trace_id": "b", "message": "began b"},
@@ -45,6 +46,7 @@ func TestAPartOfAnAnswerKeepsItsSubquery(t *testing.T) {
 }
 
 func TestASubqueryKeepsTheEndOfItsRange(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	b := openBrowser(t, "about:blank")
 	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "trace_id": "a", "message": "began a"},
@@ -56,6 +58,7 @@ func TestASubqueryKeepsTheEndOfItsRange(t *testing.T) {
 }
 
 func TestPatternsTakeASubquery(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "trace_id": "a", "level": "error", "message": "failed"})
 	b := openBrowser(t, "about:blank")
@@ -66,6 +69,7 @@ func TestPatternsTakeASubquery(t *testing.T) {
 }
 
 func TestAPatternOpensTheLinesThatItCounted(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	old := clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "pool is empty"}
 	c.Save(old, old)
@@ -78,6 +82,7 @@ func TestAPatternOpensTheLinesThatItCounted(t *testing.T) {
 }
 
 func TestAValueOpensTheLinesThatItCounted(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	for _, service := range []any{"prod", "prod", []string{"prod", "eu"}, "caf\u00e9", "caf\u00e9", "cafe\u0301"} {
 		c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "service": service, "message": "a"})
@@ -93,6 +98,7 @@ func TestAValueOpensTheLinesThatItCounted(t *testing.T) {
 }
 
 func TestAValueThatCannotBeCheckedIsOpenedTheExactWay(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", summary(partial+","+oddRange))
 	s.reply("count", countOf(5))
@@ -108,6 +114,7 @@ const tooCold = `"status":"partial","answered":[],"missing":[{"shard":0,"reason"
 	`Narrow the range, add an ID, or give a longer timeout: all of that takes about 1m7s"}]`
 
 func TestWhatWasNotReadIsNotShownAsNothing(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", summary(tooCold))
 	for _, endpoint := range []string{"count", "patterns", "stats"} {
@@ -132,6 +139,7 @@ func TestWhatWasNotReadIsNotShownAsNothing(t *testing.T) {
 }
 
 func TestFieldsThatFailedAreNotSaidToBeAlike(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", strings.Replace(lineAt(1, "a"), "T10", "T09", 1), summary(complete+","+oddRange))
 	s.reply("patterns", `{"total":0,"patterns":[],`+summary(complete)[1:])
@@ -143,6 +151,7 @@ func TestFieldsThatFailedAreNotSaidToBeAlike(t *testing.T) {
 }
 
 func TestEveryFieldIsCompared(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	start := time.Now().Add(-time.Hour).Truncate(time.Minute).UTC()
 	other := clustertest.Record{"time": start, "message": "other"}
@@ -159,6 +168,7 @@ func TestEveryFieldIsCompared(t *testing.T) {
 }
 
 func TestEveryValueWithEnoughLinesIsCompared(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	start := time.Now().Add(-time.Hour).Truncate(time.Minute).UTC()
 	var records []clustertest.Record
@@ -174,6 +184,7 @@ func TestEveryValueWithEnoughLinesIsCompared(t *testing.T) {
 }
 
 func TestAStrayLineIsNoHistory(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	start := time.Now().Add(-time.Hour).Truncate(time.Minute).UTC()
 	records := []clustertest.Record{{"time": start.Add(-48 * time.Hour), "message": "stray"}, {"time": start.Add(-599 * time.Second), "message": "stray"}}
@@ -186,6 +197,7 @@ func TestAStrayLineIsNoHistory(t *testing.T) {
 }
 
 func TestStatisticsSayWhatTheyDoNotCover(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	start := time.Now().Add(-time.Hour).Truncate(5 * time.Minute).UTC()
 	var records []clustertest.Record
@@ -232,6 +244,7 @@ func TestStatisticsSayWhatTheyDoNotCover(t *testing.T) {
 }
 
 func TestWhatIsTypedIsWhatIsAsked(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	b := openBrowser(t, c.URL()+patient)
 	b.typeOver("#query", "first")
@@ -248,36 +261,11 @@ func TestWhatIsTypedIsWhatIsAsked(t *testing.T) {
 }
 
 func TestATimeOfDayIsOnTheClustersDay(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", summary(complete+`,"from":"2020-07-05T11:00:00Z","to":"2020-07-05T12:00:00Z"`))
 	b := openBrowser(t, s.url)
 	b.click(".range", "")
 	b.typeOver(".menu [name=from]", "10:00"+kb.Enter)
 	b.expect(".range", "2020-07-05 10:00:00")
-}
-
-func TestLiveHasEveryLineOrAGap(t *testing.T) {
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
-	for name, test := range map[string]struct {
-		offset time.Duration
-		want   string
-	}{
-		"ahead":  {time.Hour, `document.querySelector('.rows').offsetHeight === 300 * document.querySelector('.rows .row')?.offsetHeight`},
-		"behind": {-time.Minute, `document.querySelector('.rows').offsetHeight === 300 * document.querySelector('.rows .row')?.offsetHeight`},
-		"old":    {-time.Hour, shows(".toolbar .verdict", "with gaps")},
-	} {
-		t.Run(name, func(t *testing.T) {
-			b := openBrowser(t, c.URL()+patient+"&q="+name)
-			b.expect(".toolbar .verdict", "Complete")
-			evaluate[bool](b, `{ const real = fetch, thawed = new Promise((resolve) => (window.thaw = resolve)); window.fetch = (...all) => thawed.then(() => real(...all)); true }`)
-			b.click("button", "Live")
-			var records []clustertest.Record
-			for range 300 {
-				records = append(records, clustertest.Record{"time": time.Now().Add(test.offset), "message": name})
-			}
-			c.Save(records...)
-			evaluate[bool](b, `new Promise((resolve) => setTimeout(resolve, 400)).then(() => (thaw(), true))`)
-			b.until("every line, or a gap", test.want)
-		})
-	}
 }

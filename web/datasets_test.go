@@ -12,6 +12,7 @@ import (
 )
 
 func TestThePageChoosesAndListsDatasets(t *testing.T) {
+	t.Parallel()
 	c := startWithPayments(t)
 	c.Ingest(client.IngestRequest{Body: []byte("cache warmed\n")})
 	c.Ingest(client.IngestRequest{Body: []byte("card declined\n"), Params: url.Values{"dataset": {"payments"}}})

@@ -19,6 +19,7 @@ import (
 const firstInSight = `(() => { const list = document.querySelector('.answer .list'); return Math.round(list.scrollTop / list.querySelector('.rows .row')?.offsetHeight); })()`
 
 func TestGettingAround(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	start := time.Now().Add(-25 * time.Minute).Truncate(time.Minute).UTC()
 	var records []clustertest.Record
@@ -107,6 +108,7 @@ func TestGettingAround(t *testing.T) {
 }
 
 func TestASmallPhoneHasRoomForAPartialAnswer(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "a"), summary(partial))
 	b := openBrowser(t, s.url)
@@ -118,6 +120,7 @@ func TestASmallPhoneHasRoomForAPartialAnswer(t *testing.T) {
 }
 
 func TestRetryFetchesALinksLine(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	b := openBrowser(t, s.url+"/?line=2027-07-05T10:00:01.000000000Z_01")
 	b.expect(".detail", "out of order")
@@ -128,6 +131,7 @@ func TestRetryFetchesALinksLine(t *testing.T) {
 }
 
 func TestSigningInFromTheClusterViewRenewsTheSearch(t *testing.T) {
+	t.Parallel()
 	address, authority, _ := guardedGateway(t)
 	reader, _, _ := authority.NewToken("reader", creds.Search)
 	b := openBrowser(t, address+"/?q=one")
@@ -140,6 +144,7 @@ func TestSigningInFromTheClusterViewRenewsTheSearch(t *testing.T) {
 }
 
 func TestTheClusterViewDoubtsASilentGateway(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("cluster", clusterStatus("c0", `{"name":"c0","up":true}`, true))
 	b := openBrowser(t, s.url+"/?view=cluster")
@@ -149,6 +154,7 @@ func TestTheClusterViewDoubtsASilentGateway(t *testing.T) {
 }
 
 func TestStatisticsTellARepeatedHourApart(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	row := `{"time":"2026-11-01T0H:30:00Z","by":{},"values":{"count()":7}}`
 	s.reply("stats", `{"functions":["count()"],"rows":[`+strings.Replace(row, "H", "5", 1)+","+strings.Replace(row, "H", "6", 1)+`],`+

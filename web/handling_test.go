@@ -46,6 +46,7 @@ func (b *browser) expectFocus(selector, text string) {
 }
 
 func TestTheListKeepsItsPlace(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	scriptPages(s, complete)
 	s.reply("context", numberedLine(1200), summary(complete))
@@ -60,6 +61,7 @@ func TestTheListKeepsItsPlace(t *testing.T) {
 }
 
 func TestThePageOnAPhone(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	scriptPages(s, partial)
 	b := openBrowser(t, s.url+"/?q=line")
@@ -77,6 +79,7 @@ func TestThePageOnAPhone(t *testing.T) {
 }
 
 func TestColumnsLeaveRoomForTheMessage(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	wide := strings.Repeat("x", 40)
 	s.reply("search", strings.Replace(numberedLine(0), `"host":"a"`, fmt.Sprintf(`"a":%q,"b":%[1]q,"c":%[1]q`, wide), 1), summary(complete))
@@ -87,6 +90,7 @@ func TestColumnsLeaveRoomForTheMessage(t *testing.T) {
 }
 
 func TestTheKeyboardKeepsItsFocus(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", numberedLine(30), summary(complete))
 	s.replies.Store("context", func(r *http.Request) string {
@@ -113,6 +117,7 @@ func TestTheKeyboardKeepsItsFocus(t *testing.T) {
 }
 
 func TestQueriesAreNotLost(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	long := `{"id":"01","shard":0,"time":"2027-07-05T10:00:00.000000000Z","message":"` + strings.Repeat("hay ", 6000) + `needle","fields":{}}`
 	s.reply("search", summary(complete))
@@ -137,6 +142,7 @@ func TestQueriesAreNotLost(t *testing.T) {
 }
 
 func TestAHiddenTailGivesUpItsConnection(t *testing.T) {
+	t.Parallel()
 	var open atomic.Int64
 	gateway := httptest.NewServer(web.Public(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_ = r.ParseForm()

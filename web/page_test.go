@@ -21,6 +21,7 @@ import (
 const patient = "/?timeout=60"
 
 func TestPage(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Nodes: 6})
 	start := time.Now().Add(-10 * time.Minute).Truncate(time.Second).UTC()
 	const stack = "pool exhausted\n\tat Pool.acquire(Pool.java:212)"

@@ -8,6 +8,7 @@ import (
 )
 
 func TestFanOutShowsTheCriticalPath(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	const stats = `"stats":{"elapsed_ms":40,"shard_requests":2,"hedges":0,"failovers":0,"bytes_from_shards":1,"lines_from_shards":1,
 		"path":{"parts":[{"name":"queue","ms":30},{"name":"later_rounds","ms":10}],"node_cpu_ms":2,"rounds":[

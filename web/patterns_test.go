@@ -24,6 +24,7 @@ func (b *browser) drag(from, to float64) {
 }
 
 func TestPatternsAndStatistics(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	start := time.Now().Add(-time.Hour).Truncate(time.Minute).UTC()
 	var records []clustertest.Record

@@ -60,6 +60,7 @@ func randomStatistics(r *rand.Rand) string {
 }
 
 func TestARowLeadsToItsLines(t *testing.T) {
+	t.Parallel()
 	c, seed := startWithPayments(t), rand.Uint64()
 	t.Log("seed", seed)
 	r := rand.New(rand.NewPCG(seed, 0))
@@ -126,6 +127,7 @@ func TestARowLeadsToItsLines(t *testing.T) {
 }
 
 func TestARowLeadsToItsLinesAmongArraysAndOtherForms(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	var records []clustertest.Record
 	for _, value := range []any{
@@ -165,6 +167,7 @@ func TestARowLeadsToItsLinesAmongArraysAndOtherForms(t *testing.T) {
 }
 
 func TestStatisticsByDataset(t *testing.T) {
+	t.Parallel()
 	c := startWithPayments(t)
 	c.Ingest(client.IngestRequest{Body: []byte(`{"message":"one","took":"2s"}` + "\n" + `{"message":"trained","dataset":"faces"}`)})
 	for i := range 6 {
@@ -185,6 +188,7 @@ func TestStatisticsByDataset(t *testing.T) {
 }
 
 func TestAConditionOnDurationsGetsAHint(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "one", "took": "1500ms"})
 	for q, want := range map[string]string{

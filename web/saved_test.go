@@ -12,6 +12,7 @@ import (
 )
 
 func TestSavedSearchesInThePage(t *testing.T) {
+	t.Parallel()
 	c := startWithPayments(t)
 	c.Save(clustertest.Record{"time": time.Now().Add(-time.Minute), "message": "declined", "host": "web-1"})
 	ana := openBrowser(t, c.URL()+patient+"&from=2h&dataset=default&compare=1d")

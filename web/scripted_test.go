@@ -73,6 +73,7 @@ func clusterStatus(controller, controls string, healthy bool) string {
 }
 
 func TestClusterViewStaysTrue(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("cluster", clusterStatus("c0", `{"name":"c0","up":true}`, true))
 	b := openBrowser(t, s.url+"/?view=cluster")
@@ -91,6 +92,7 @@ func TestClusterViewStaysTrue(t *testing.T) {
 }
 
 func TestTimesAroundAChangeOfTheClocks(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "a"), summary(complete))
 	b := openBrowser(t, "about:blank")
@@ -118,6 +120,7 @@ func TestTimesAroundAChangeOfTheClocks(t *testing.T) {
 }
 
 func TestFanOutExplainsALaterPage(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.replies.Store("search", func(r *http.Request) string {
 		if r.FormValue("cursor") == "" {
@@ -134,6 +137,7 @@ func TestFanOutExplainsALaterPage(t *testing.T) {
 }
 
 func TestOneRequestFillsThePage(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	const about = `"summary":{` + complete + `,"from":"2027-07-05T10:00:00Z","to":"2027-07-05T10:30:00Z","stats":{}}`
 	s.reply("search", lineAt(1, "a"), summary(complete),
@@ -147,6 +151,7 @@ func TestOneRequestFillsThePage(t *testing.T) {
 }
 
 func TestATailBegunInAnOutageSaysWhatItLacks(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "a"), summary(partial))
 	s.reply("tail", `{"checkpoint":{"cursor":"1"}}`)
@@ -156,6 +161,7 @@ func TestATailBegunInAnOutageSaysWhatItLacks(t *testing.T) {
 }
 
 func TestLinesAroundInTrouble(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(2, "a"), summary(complete))
 	s.reply("context", lineAt(1, "b"), lineAt(3, "b"), summary(partial))
@@ -172,6 +178,7 @@ func TestLinesAroundInTrouble(t *testing.T) {
 }
 
 func TestALinkCopiedDuringASearchHasAFixedRange(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.replies.Store("search", func(r *http.Request) string {
 		<-r.Context().Done()
@@ -191,6 +198,7 @@ func expectFixed(t *testing.T, link string) {
 }
 
 func TestMarksFollowTheRulesForWords(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", strings.Replace(lineAt(1, "a"), "line 1", "%2F88-4123 88-4123을 188-4123", 1), summary(complete))
 	b := openBrowser(t, s.url+"/?q=88-4123")
@@ -198,6 +206,7 @@ func TestMarksFollowTheRulesForWords(t *testing.T) {
 }
 
 func TestHintsAndDoubts(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", summary(complete+`,"hints":[{"message":"No line has the field <b>servce</b>.","query":"service:payments"},{"message":"Past the retention."}]`))
 	b := openBrowser(t, s.url+"/?q=servce:payments")

@@ -17,6 +17,7 @@ import (
 )
 
 func TestAnEngineerWithTwoRoles(t *testing.T) {
+	t.Parallel()
 	p := provider.Start(t)
 	c := clustertest.StartSecured(t, p.Flags()...)
 	const roles = "datasets: {payments: {}}\nroles: {dev: {read: [default], groups: [devs]}, pay: {read: [payments], groups: [payers]}}"
@@ -78,6 +79,7 @@ func TestAnEngineerWithTwoRoles(t *testing.T) {
 }
 
 func TestNothingOfOneReaderReachesTheNext(t *testing.T) {
+	t.Parallel()
 	for _, ending := range []string{"closed", "revoked", "signed out"} {
 		t.Run(ending, func(t *testing.T) {
 			address, authority, tokens := guardedGateway(t)
@@ -115,6 +117,7 @@ func TestNothingOfOneReaderReachesTheNext(t *testing.T) {
 }
 
 func TestARulesEditorLosesNoLinesAndNoWork(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	b := openBrowser(t, c.URL()+"/?view=alerts")
 	b.click(".alerts button", "New rule")
@@ -141,6 +144,7 @@ func TestARulesEditorLosesNoLinesAndNoWork(t *testing.T) {
 }
 
 func TestASavedSearchIsNotChangedBySlip(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	b := openBrowser(t, c.URL()+"/?q=theirs")
 	b.click(".search-bar button", "Saved")
@@ -161,6 +165,7 @@ func TestASavedSearchIsNotChangedBySlip(t *testing.T) {
 }
 
 func TestASavedSearchOpensAsItWasSaved(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	b := openBrowser(t, c.URL()+"/?show=patterns&first=oldest")
 	b.click(".search-bar button", "Saved")
@@ -173,6 +178,7 @@ func TestASavedSearchOpensAsItWasSaved(t *testing.T) {
 }
 
 func TestAPhoneShowsTheRangeBesideTheDatasets(t *testing.T) {
+	t.Parallel()
 	b := openBrowser(t, newScript(t).url+"/?dataset=payments")
 	b.do(chromedp.EmulateViewport(360, 740))
 	b.box(".range", "Last 30 minutes")
@@ -182,6 +188,7 @@ func TestAPhoneShowsTheRangeBesideTheDatasets(t *testing.T) {
 }
 
 func TestRecentQueriesOutlastATabWhereNobodySignsIn(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("me", "{}")
 	b := openBrowser(t, s.url)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestSignInThroughAProvider(t *testing.T) {
+	t.Parallel()
 	p := provider.Start(t) // at 127.0.0.1, which is another site than the gateways' localhost
 	c := clustertest.StartSecured(t, p.Flags()...)
 	const roles = "roles: {dev: {read: [default], groups: [devs]}}"
@@ -78,6 +79,7 @@ func TestSignInThroughAProvider(t *testing.T) {
 }
 
 func TestALinkSurvivesASignInThatEndsUnderAnotherName(t *testing.T) {
+	t.Parallel()
 	p := provider.Start(t)
 	c := clustertest.StartSecured(t, p.Flags()...)
 	c.Apply("roles: {search: {groups: [devs]}}")

@@ -15,6 +15,7 @@ import (
 var writeStages = flag.Bool("write-stages", false, "write the page's list of stages")
 
 func TestThePageHasTheListOfStages(t *testing.T) {
+	t.Parallel()
 	const path = "assets/search/stage-list.js"
 	want := "// Written by go generate ./web, from the parser's lists.\n\n" +
 		"/** @typedef {{name: string, form: string, note: string, typed: string, closing?: string, on_lines?: boolean, on_rows?: boolean}} Help */\n"

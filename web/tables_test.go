@@ -21,6 +21,7 @@ func (b *browser) choose(name, value string) {
 }
 
 func TestTables(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{})
 	// This day has 25 hours in New York, and these lines are in its last.
 	start := time.Date(2025, 11, 3, 4, 10, 0, 0, time.UTC)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestThePageReadsTheTerminalsTimes(t *testing.T) {
+	t.Parallel()
 	var spellings struct {
 		Zone, Now string
 		Cases     []struct{ Text, From, Want, Error string }
@@ -40,6 +41,7 @@ func TestThePageReadsTheTerminalsTimes(t *testing.T) {
 }
 
 func TestAnAxisDatesEachDayWhereItBegins(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "a"), summary(complete))
 	b := openBrowser(t, s.url)

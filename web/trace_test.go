@@ -13,6 +13,7 @@ import (
 
 // The clicked line stores its trace's ID. Two others have it only in their text, and one stores it and names another.
 func TestWholeTraceKeepsAStageThatOtherLinesNeed(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3})
 	at := time.Now().Add(-time.Minute)
 	for i, r := range []clustertest.Record{
@@ -43,6 +44,7 @@ func TestWholeTraceKeepsAStageThatOtherLinesNeed(t *testing.T) {
 }
 
 func TestAFieldWithTheNameOfOtherSyntaxCanBeFiltered(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3})
 	at := time.Now().Add(-time.Minute)
 	c.Save(clustertest.Record{"time": at, "message": "other"}, clustertest.Record{"time": at, "message": "odd", "_exists_": "a", "_missing_": "b"})
@@ -56,6 +58,7 @@ func TestAFieldWithTheNameOfOtherSyntaxCanBeFiltered(t *testing.T) {
 }
 
 func TestAFieldWhoseNameIsNotUTF8CanBeFiltered(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3})
 	start := `{"time":"` + time.Now().Add(-time.Minute).Format(time.RFC3339) + `",`
 	c.Ingest(client.IngestRequest{Key: "k", Body: []byte(start + "\"message\":\"odd\",\"caf\xe9\":1}\n" + start + "\"message\":\"other\",\"caf\xe8\":1}\n")})

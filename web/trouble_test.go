@@ -42,6 +42,7 @@ func scriptedAPI() http.Handler {
 }
 
 func TestPageNeverPassesTroubleForAnAnswer(t *testing.T) {
+	t.Parallel()
 	gateway := httptest.NewServer(web.Public(scriptedAPI()))
 	defer gateway.Close()
 	b := openBrowser(t, gateway.URL+"/?q=busy")
@@ -50,6 +51,7 @@ func TestPageNeverPassesTroubleForAnAnswer(t *testing.T) {
 	b.typeOver("#query", "cut"+kb.Enter)
 	b.expect(".verdict", "Failed")
 	b.expect(".banner", "lines may be missing")
+	b.typeOver("#query", "whole")
 	b.click("button", "Live")
 	b.expect(".banner", "shard 2: too far behind")
 }
@@ -65,6 +67,7 @@ func guardedGateway(t *testing.T) (url string, authority *creds.Authority, token
 }
 
 func TestSignIn(t *testing.T) {
+	t.Parallel()
 	url, authority, tokens := guardedGateway(t)
 	sender, _, _ := authority.NewToken("sender", creds.Ingest)
 	reader, grant, _ := authority.NewToken("reader", creds.Search)
@@ -91,6 +94,7 @@ func TestSignIn(t *testing.T) {
 }
 
 func TestSignOutLeavesNoLinesAnywhere(t *testing.T) {
+	t.Parallel()
 	url, authority, _ := guardedGateway(t)
 	reader, _, _ := authority.NewToken("reader", creds.Search)
 	b := openBrowser(t, url+"/?q=one")

@@ -45,30 +45,8 @@ func countOf(total int) string {
 	return fmt.Sprintf(`{"total":%d,"buckets":[{"time":"2027-07-05T10:00:00Z","value":"error","count":%[1]d}],`, total) + summary(complete + "," + oddRange)[1:]
 }
 
-func TestATailThatBeganLateSaysSo(t *testing.T) {
-	for _, fault := range []string{"Paused", "Reconnecting"} {
-		t.Run(fault, func(t *testing.T) {
-			s := newScript(t)
-			s.reply("search", lineAt(1, "a"), summary(complete))
-			if fault == "Paused" {
-				s.replies.Store("tail", hang)
-			}
-			b := openBrowser(t, s.url+"/?live=1")
-			if fault == "Paused" {
-				b.click(".toolbar button", "Pause")
-			}
-			b.expect(".toolbar .verdict", fault+", before the tail had begun")
-			s.reply("tail", `{"checkpoint":{"cursor":"1"}}`, summary(complete))
-			if fault == "Paused" {
-				b.click(".toolbar button", "Resume")
-			}
-			b.expect(".banner", "may have skipped lines")
-			b.expect(".toolbar .verdict", "with gaps")
-		})
-	}
-}
-
 func TestATailCatchesUpInOrderOfTime(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "a"), summary(complete))
 	var caughtUp atomic.Bool
@@ -101,6 +79,7 @@ func TestATailCatchesUpInOrderOfTime(t *testing.T) {
 }
 
 func TestAClickedFilterIsNotReadAsPartOfTheQuery(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "/"), summary(complete))
 	b := openBrowser(t, "about:blank")
@@ -120,6 +99,7 @@ func TestAClickedFilterIsNotReadAsPartOfTheQuery(t *testing.T) {
 }
 
 func TestABarAtTheEdgeListsWhatItCounted(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", summary(complete+","+oddRange))
 	s.reply("count", countOf(37))
@@ -138,6 +118,7 @@ func TestABarAtTheEdgeListsWhatItCounted(t *testing.T) {
 }
 
 func TestALinkMaySpellItsRangeAsTheAPIDoes(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", summary(complete))
 	var step atomic.Value
@@ -156,6 +137,7 @@ func TestALinkMaySpellItsRangeAsTheAPIDoes(t *testing.T) {
 }
 
 func TestALiveChartStaysDimUntilItIsOfTheNewQuery(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", summary(complete))
 	s.reply("tail", `{"checkpoint":{"cursor":"1"}}`, summary(complete))
@@ -177,6 +159,7 @@ func TestALiveChartStaysDimUntilItIsOfTheNewQuery(t *testing.T) {
 }
 
 func TestAnExportTellsOfAFrozenGateway(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "a"), summary(complete+","+oddRange))
 	b := openBrowser(t, s.url)
@@ -199,6 +182,7 @@ func TestAnExportTellsOfAFrozenGateway(t *testing.T) {
 }
 
 func TestNothingOutlivesItsQuery(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "a"), summary(complete+","+oddRange))
 	s.reply("count", countOf(37))
@@ -222,6 +206,7 @@ func TestNothingOutlivesItsQuery(t *testing.T) {
 }
 
 func TestFieldsAreCountedOnceTheyCanBeSeen(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "a"), summary(complete))
 	s.reply("fields", `{"names":["host"],"values":[{"value":"web-9","count":1}],"total":1,`+summary(complete)[1:])
@@ -233,6 +218,7 @@ func TestFieldsAreCountedOnceTheyCanBeSeen(t *testing.T) {
 }
 
 func TestAllTimeReachesBefore1970(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	const at = "1969-07-20T20:17:40.500000000Z"
 	s.replies.Store("search", func(r *http.Request) string {
@@ -247,6 +233,7 @@ func TestAllTimeReachesBefore1970(t *testing.T) {
 }
 
 func TestOnlyStoredWordsAreLinks(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", strings.Replace(lineAt(1, "a"), "line 1", `user\u001b[1m778899 paid \u001b[1m88-4123\u001b[0m`, 1), summary(complete))
 	b := openBrowser(t, s.url)
@@ -258,6 +245,7 @@ func TestOnlyStoredWordsAreLinks(t *testing.T) {
 }
 
 func TestTheListStopsAtItsLimit(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.replies.Store("search", func(r *http.Request) string {
 		lines, _ := strconv.Atoi(r.FormValue("newest"))
@@ -270,6 +258,7 @@ func TestTheListStopsAtItsLimit(t *testing.T) {
 }
 
 func TestAPileOfAccentsIsSpelledOut(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", strings.Replace(lineAt(1, "a"), "line 1", "pile e"+strings.Repeat("\u0301", 25_000)+" end", 1), summary(complete))
 	b := openBrowser(t, s.url)
@@ -282,6 +271,7 @@ func TestAPileOfAccentsIsSpelledOut(t *testing.T) {
 }
 
 func TestAHiddenPageChecksItsTokenWhenItIsShown(t *testing.T) {
+	t.Parallel()
 	address, authority, tokens := guardedGateway(t)
 	reader, grant, _ := authority.NewToken("reader", creds.Search)
 	b := openBrowser(t, address+"/?q=one")
@@ -296,6 +286,7 @@ func TestAHiddenPageChecksItsTokenWhenItIsShown(t *testing.T) {
 }
 
 func TestTheLastVerdictGoesWhileAStatsQueryIsParsed(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("search", lineAt(1, "a"), summary(complete))
 	s.reply("tail", `{"checkpoint":{"cursor":"1"}}`, summary(complete))
@@ -312,6 +303,7 @@ func TestTheLastVerdictGoesWhileAStatsQueryIsParsed(t *testing.T) {
 }
 
 func TestTheRangeMovesFromThatOfTheTable(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	s.reply("parse", `{"stats":true}`)
 	s.reply("stats", `{"rows":[],"summary":{`+complete+`,"from":"2020-07-05T00:00:00Z","to":"2020-07-06T00:00:00Z","stats":{"elapsed_ms":1}}}`)

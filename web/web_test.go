@@ -21,6 +21,7 @@ func get(path string, header ...string) *httptest.ResponseRecorder {
 }
 
 func TestEverythingThePageNamesIsServed(t *testing.T) {
+	t.Parallel()
 	page := get("/", "Accept", "text/html,*/*")
 	if policy := page.Header().Get("Content-Security-Policy"); !strings.HasPrefix(policy, "default-src 'none'") || strings.Contains(policy, "unsafe") {
 		t.Errorf("the policy is %q", policy)
@@ -41,6 +42,7 @@ func TestEverythingThePageNamesIsServed(t *testing.T) {
 }
 
 func TestNothingElseIsPublic(t *testing.T) {
+	t.Parallel()
 	for _, path := range []string{"/", "/api/v1/search", "/api/v1/parse", "/assets/", "/assets/../web.go", "/package.json"} {
 		if w := get(path, "Accept", "*/*"); w.Code != http.StatusUnauthorized {
 			t.Errorf("%s: status %d", path, w.Code)

@@ -28,7 +28,7 @@ export function ruleEditor(rule, roles, onSaved, reads) {
   const field = (/** @type {keyof Rule} */ name, /** @type {string} */ label) => h('label', {}, label,
     h('input', { name, value: rule[name], required: name === 'name' || name === 'over', placeholder: name === 'every' && 'automatic', readonly: name === 'name' && exists, autocomplete: 'off' }));
   /** @type {HTMLFormElement} */
-  const form = h('form', { class: 'stack alert-editor', onsubmit: save, oninput: forgetPreview },
+  const form = h('form', { class: 'stack alert-editor', 'data-keeps-work': true, onsubmit: save, oninput: forgetPreview },
     h('label', {}, 'Query', h('textarea', { name: 'query', rows: 3, required: true, spellcheck: 'false' }, rule.query)),
     h('p', 'muted', 'Each row fires, so end with a threshold, such as ', h('code', {}, '| stats count() as n by service | where n:>100'),
       '. With no stats, any matching line fires. The rule reads every dataset of its role.'),

@@ -23,13 +23,13 @@ const pairs = (entries) => h('code', {}, entries.map(([name, value]) => `${name}
 /** @param {Alert[]} alerts */
 export function alertTable(alerts) {
   const ended = alerts.some(({ resolved }) => resolved);
-  return alerts.length > 0 && h('table', 'alert-table',
+  return alerts.length > 0 && h('table', 'alert-table stacks',
     h('tr', {}, ['State', 'Group', 'Values', 'Since', 'Fired', ...(ended ? ['Resolved'] : []), ''].map((title) => h('th', {}, title))),
     alerts.slice(0, maxRows).map((alert) => h('tr', {},
       h('td', {}, stateMark(alert.state)),
       h('td', {}, pairs(Object.entries(alert.labels).filter(([name]) => name !== 'alertname' && name !== 'role'))),
       h('td', {}, pairs(Object.entries(alert.values ?? {}))),
-      [alert.since, alert.fired, ...(ended ? [alert.resolved] : [])].map((time) => h('td', 'time', toSecond(time))),
+      [alert.since, alert.fired, ...(ended ? [alert.resolved] : [])].map((time, i) => h('td', { class: 'time', 'data-title': time && ['Since', 'Fired', 'Resolved'][i] }, toSecond(time))),
       h('td', {}, h('a', { href: alert.link, target: '_blank', rel: 'opener' }, 'Lines')))),
     alerts.length > maxRows && h('tr', {}, h('td', { class: 'muted', colspan: 6 }, `and ${counted(alerts.length - maxRows, 'other')}`)));
 }

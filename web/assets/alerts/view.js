@@ -9,7 +9,7 @@ import { alertTable, cautions, stateMark } from './table.js';
 /** @import {Alert, Rule} from './table.js' */
 /** @import {Hint} from '../lib/types.js' */
 /** @typedef {Rule & {in_file: boolean, state: string, alerts: Alert[], error?: string, notify_error?: string, hints?: Hint[]}} Status */
-/** @typedef {{rules: Status[], roles: string[], warnings?: string[]}} Listing */
+/** @typedef {{rules: Status[], roles: string[], reads?: Record<string, string[]>, warnings?: string[]}} Listing */
 
 const refreshMS = 3000;
 
@@ -19,6 +19,8 @@ export const newRule = { name: '', query: '', over: '5m', every: '', for: '0s', 
 export class AlertsView {
   element = h('div', { class: 'alerts', hidden: true });
   #requests = new Latest();
+  /** The latest, since a button that looks the same outlasts the listing that it was drawn for. @type {Listing} */
+  #listing = { rules: [], roles: [] };
 
   /** Keeps the list fresh for as long as it is in sight. */
   async watch() {
@@ -34,9 +36,10 @@ export class AlertsView {
   }
 
   /** @param {Listing} listing */
-  #draw({ rules, roles, warnings }) {
+  #draw(listing) {
+    const { rules, warnings } = this.#listing = listing;
     refill(this.element,
-      h('div', 'inline', h('h2', {}, 'Alert rules'), button('New rule', () => this.#edit(newRule, roles), { icon: 'plus', class: 'primary' })),
+      h('div', 'inline', h('h2', {}, 'Alert rules'), button('New rule', () => this.#edit(newRule), { icon: 'plus', class: 'primary' })),
       cautions(warnings),
       rules.length === 0 && h('p', 'muted', 'Your roles have no rules yet.'),
       rules.map((rule) => this.#card(rule)));
@@ -47,19 +50,17 @@ export class AlertsView {
     return h('section', 'card stack',
       h('div', 'inline', h('h3', {}, rule.name), stateMark(rule.state),
         rule.in_file ? h('span', 'muted', 'In the settings file')
-          : [button('Edit', () => this.#edit(rule, []), { class: 'small' }), button('Remove', () => this.#remove(rule), { class: 'small' })]),
+          : [button('Edit', () => this.#edit(rule), { class: 'small' }), button('Remove', () => this.#remove(rule), { class: 'small' })]),
       h('code', {}, rule.query),
       h('p', 'muted', `Over the last ${rule.over}, every ${rule.every}. Fires ${rule.for === '0s' ? 'at once' : `after ${rule.for}`}. Role: ${rule.role}.`),
       cautions([rule.error && `The last run failed: ${rule.error}.`, rule.notify_error && `A notice is waiting: ${rule.notify_error}.`], rule.hints),
       alertTable(rule.alerts.filter(({ labels }) => labels.alertname === rule.name)));
   }
 
-  /**
-   * @param {Rule} rule
-   * @param {string[]} roles
-   */
-  #edit(rule, roles) {
-    dialog(rule.name ? 'Edit the rule' : 'New rule', 'stack-body', ruleEditor(rule, roles, () => this.watch()));
+  /** @param {Rule} rule */
+  #edit(rule) {
+    const { roles, reads = {} } = this.#listing, differ = new Set(roles.map((role) => String(reads[role]))).size > 1;
+    dialog(rule.name ? 'Edit the rule' : 'New rule', 'stack-body', ruleEditor(rule, roles, () => this.watch(), !rule.name && differ ? reads : undefined));
   }
 
   /** @param {Rule} rule */

@@ -8,7 +8,7 @@ import { isUTC, setUTC, zoneName } from '../lib/time.js';
 import { button, iconButton } from '../lib/widgets.js';
 import { showHelp } from './help.js';
 import { leave } from './signin.js';
-import { follower, link, state } from './state.js';
+import { follower, go, link, state } from './state.js';
 
 /** @import {Cluster} from '../lib/types.js' */
 
@@ -48,7 +48,7 @@ export class Header {
    * @param {string} label
    */
   #tab(view, label) {
-    return h('a', { 'data-view': view, onclick: follower({ view }) }, label);
+    return h('a', { 'data-view': view, onclick: follower(() => go({ view })) }, label);
   }
 
   update() {

@@ -2,7 +2,7 @@
 
 import { AlertsView } from '../alerts/view.js';
 import { ClusterView } from '../cluster/view.js';
-import { everyRead } from '../lib/api.js';
+import { chosen } from '../lib/api.js';
 import { fill, h } from '../lib/dom.js';
 import { followLinkedGroup, linkedGroup } from '../search/counted.js';
 import { SearchView } from '../search/view.js';
@@ -26,8 +26,8 @@ function show(changed) {
   const onCluster = state.view === 'cluster', onAlerts = state.view === 'alerts';
   fill(/** @type {Element} */ (document.querySelector('title')), onCluster ? 'Cluster · ' : onAlerts ? 'Alerts · ' : state.q && `${state.q} · `, 'Shardlight');
   header.update();
-  everyRead.dataset = state.dataset;
-  everyRead.subquery_range = state.within;
+  chosen.dataset = state.dataset;
+  chosen.subquery_range = state.within;
   search.datasets.update();
   search.element.hidden = onCluster || onAlerts;
   alerts.element.hidden = !onAlerts;

@@ -11,6 +11,8 @@ import { recall, remember } from '../lib/stored.js';
  * @property {string} from
  * @property {string} to
  * @property {string} within the range of the query's subqueries, as from/to, if the view is a part of an answer over that range
+ * @property {string} counted the number of lines that was clicked to come here, with "+" after a partial count, or "unknown"
+ * @property {string} inexact "1" if the query may find other lines than that number counted
  * @property {string} first which end the list starts at: "newest" or "oldest"
  * @property {string} size lines to a page
  * @property {string} timeout the deadline of a page, in seconds
@@ -27,7 +29,7 @@ import { recall, remember } from '../lib/stored.js';
 
 /** @type {State} */
 const defaults = {
-  view: 'search', q: '', dataset: '', from: '30m', to: '', within: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '',
+  view: 'search', q: '', dataset: '', from: '30m', to: '', within: '', counted: '', inexact: '', first: 'newest', size: '500', timeout: '2', columns: '', live: '', show: '',
   step: '', compare: '', zone: '', sort: '', line: '', around: '',
 };
 const names = /** @type {(keyof State)[]} */ (Object.keys(defaults));
@@ -109,12 +111,13 @@ export const onChange = (listener) => listeners.push(listener);
 export const typedQuery = () => (onShow.query() === state.q.trim() ? {} : { q: onShow.query(), line: '', sort: '' });
 
 /**
- * Another query or range has subqueries of its own, unless the changes say otherwise.
+ * Another query or range has subqueries of its own, and other lines than were counted, unless the changes say otherwise.
  * @param {Partial<State>} changes
  */
 function completed(changes) {
-  const isOther = /** @type {const} */ (['q', 'from', 'to']).some((name) => name in changes && changes[name] !== state[name]);
-  return isOther ? { within: '', ...changes } : changes;
+  const differs = (/** @type {(keyof State)[]} */ ...some) => some.some((name) => name in changes && changes[name] !== state[name]);
+  const isOther = differs('q', 'from', 'to');
+  return { ...(isOther && { within: '' }), ...((isOther || differs('dataset', 'live')) && { counted: '', inexact: '' }), ...changes };
 }
 
 /**
@@ -130,7 +133,7 @@ export function link(changes = {}) {
 }
 
 /** The URL of the answer on show. */
-export const fixedLink = () => link({ ...onShow.range(), within: state.within, live: '' });
+export const fixedLink = () => link({ ...onShow.range(), within: state.within, counted: state.counted, inexact: state.inexact, live: '' });
 
 /** @param {Partial<State>} changes */
 function apply(changes) {
@@ -171,13 +174,13 @@ export function go(changes) {
 }
 
 /**
- * A link's click handler, which makes its changes in place unless a new tab is wanted.
- * @param {Partial<State>} changes
+ * A link's click handler, which follows it in place unless a new tab is wanted.
+ * @param {() => unknown} follow
  */
-export const follower = (changes) => (/** @type {MouseEvent} */ event) => {
+export const follower = (follow) => (/** @type {MouseEvent} */ event) => {
   if (event.ctrlKey || event.metaKey || event.shiftKey) return;
   event.preventDefault();
-  go(changes);
+  follow();
 };
 
 addEventListener('popstate', () => {

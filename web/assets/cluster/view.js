@@ -172,15 +172,17 @@ function overview(cluster, outdated) {
 }
 
 /** @param {Cluster} cluster */
-function datasets({ datasets = [], controller }) {
-  return datasets.length > 0 && h('section', 'card datasets', h('h3', {}, 'Datasets'), h('table', {},
-    h('tr', {}, ['Dataset', 'Kept', 'Lines', 'Stored, with copies', 'Taking in', 'Quota'].map((title) => h('th', {}, title))),
+function datasets({ datasets = [], controller, archive }) {
+  const titles = ['Dataset', 'Kept', 'Lines', 'Stored, with copies', 'Taking in', 'Quota'], unknown = archive?.cold_lines_unknown;
+  const inArchive = (/** @type {number | undefined} */ lines) => (unknown ? ' on nodes; how many lines are in the archive is not known' : lines ? ` on nodes, and ${counted(lines, 'line')} in the archive` : '');
+  return datasets.length > 0 && h('section', 'card datasets', h('h3', {}, 'Datasets'), h('table', 'stacks',
+    h('tr', {}, titles.map((title) => h('th', {}, title))),
     datasets.map((dataset) => h('tr', {}, [
-      dataset.name, dataset.retention ?? 'forever', grouped(dataset.lines),
-      bytes(dataset.stored_bytes) + (dataset.cold_lines ? ` on nodes, and ${counted(dataset.cold_lines, 'line')} in the archive` : ''),
+      dataset.name, dataset.retention ?? 'forever', `${unknown ? 'at least ' : ''}${grouped(dataset.lines)}`,
+      bytes(dataset.stored_bytes) + inArchive(dataset.cold_lines),
       controller ? `${counted(dataset.lines_per_second, 'line')}/s, ${bytes(dataset.bytes_per_second)}/s` : 'not known',
       `${dataset.quota ?? 'none'}${dataset.slowed ? ', slowing senders' : ''}`,
-    ].map((text) => h('td', {}, text))))));
+    ].map((text, i) => h('td', { 'data-title': titles[i] }, text))))));
 }
 
 /**

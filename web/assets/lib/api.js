@@ -22,16 +22,16 @@ export class Refusal extends Error {
   }
 }
 
-/** The parameters that every read has. */
-export const everyRead = { dataset: '', subquery_range: '' };
+/** What the view has chosen. A read has these parameters, unless it gives its own. */
+export const chosen = { dataset: '', subquery_range: '' };
 
 /**
- * The part of everyRead that an endpoint takes. A gateway refuses any other parameter.
+ * Those of the chosen parameters that an endpoint takes. A gateway refuses any other.
  * @param {string} endpoint
  */
-function sharedParams(endpoint) {
-  if (['search', 'count', 'stats', 'patterns', 'overview', 'fields'].includes(endpoint)) return everyRead;
-  return ['tail', 'context'].includes(endpoint) ? { dataset: everyRead.dataset } : {};
+function chosenFor(endpoint) {
+  if (['search', 'overview', 'count', 'stats', 'patterns', 'fields'].includes(endpoint)) return chosen;
+  return endpoint === 'tail' ? { dataset: chosen.dataset } : {};
 }
 
 /** Fires "unauthorized" when the gateway wants a token, or a better one. */
@@ -44,7 +44,7 @@ export const session = new EventTarget();
  * @param {object} [json] is sent in place of the parameters
  */
 async function send(endpoint, params, signal, json) {
-  const given = Object.entries({ ...sharedParams(endpoint), ...params }).filter(([, value]) => value !== undefined && value !== '');
+  const given = Object.entries({ ...chosenFor(endpoint), ...params }).filter(([, value]) => value !== undefined && value !== '');
   // A gateway answers by the deadline. One that does not is frozen or cut off.
   const patience = AbortSignal.timeout(Math.ceil(parseDuration(String(params?.timeout ?? '2s'))) + graceMS);
   const token = currentToken();

@@ -38,7 +38,7 @@
 /** @typedef {{severity: string, message: string, action?: string}} Problem */
 /**
  * @typedef {{healthy: boolean, controller: string, retention?: string, problems: Problem[], controls: Member[],
- *   datasets?: DatasetStatus[], gateways: Member[], nodes: NodeStatus[], shards: ShardStatus[]}} Cluster
+ *   archive?: {cold_lines_unknown?: boolean}, datasets?: DatasetStatus[], gateways: Member[], nodes: NodeStatus[], shards: ShardStatus[]}} Cluster
  */
 
 export {};

@@ -118,7 +118,10 @@ export function dialog(title, className, ...content) {
     h('header', {}, h('h2', {}, title), iconButton('close', 'Close', () => element.close())),
     h('div', { class: 'dialog-body', tabindex: -1, autofocus: true }, content));
   element.addEventListener('close', () => element.remove());
-  element.addEventListener('mousedown', (event) => event.target === element && element.close());
+  // A stray click beside it must not discard what has been typed in a rule.
+  let hasWork = false;
+  element.addEventListener('input', (event) => (hasWork ||= event.target instanceof Element && event.target.closest('form[data-keeps-work]') !== null));
+  element.addEventListener('mousedown', (event) => event.target === element && !hasWork && element.close());
   document.body.append(element);
   element.showModal();
   return element;

@@ -33,6 +33,13 @@ export function termFor(name, value, quoted, quotedName) {
 }
 
 /**
+ * Fetches a line again, as it is stored. It names the line's dataset, so a reader who has lost that is refused, and does not get an empty answer.
+ * @param {Line} line
+ * @param {AbortSignal} signal
+ */
+export const fetchAgain = ({ id, time, dataset }, signal) => collect('context', { id, time, dataset, before: 0, after: 0 }, signal);
+
+/**
  * The query for every line that a term on one of this line's fields matches. It keeps the stages that may make the field,
  * since other lines may have it only in their text. A stored host or service needs none: a `host=db` in the text means another thing.
  * @param {Line} line
@@ -45,7 +52,7 @@ export async function queryForAll(line, name, term, signal) {
   if (!state.q.includes('|')) return term;
   const { making } = await ask('parse', { q: state.q, making: name }, signal);
   if (!making) return term;
-  const { lines: [stored] } = await collect('context', { id: line.id, time: line.time, before: 0, after: 0 }, signal);
+  const { lines: [stored] } = await fetchAgain(line, signal);
   const value = line.fields[name], isStored = stored?.fields[name] === value;
   const isLong = !fitsInQuery(value.repeat(8)); // It would not fit twice, and is no ID.
   if (isStored && (isLong || scopeFields.includes(name))) return term;

@@ -7,7 +7,7 @@ import { equals } from '../lib/filters.js';
 import { brief } from '../lib/text.js';
 import { button, dialog } from '../lib/widgets.js';
 import { missingList, verdictOf } from '../search/verdict.js';
-import { queryForAll, scopeFields } from './actions.js';
+import { fetchAgain, queryForAll, scopeFields } from './actions.js';
 import { usualColumns } from './columns.js';
 import { traceFields } from './detail.js';
 import { datesFor, gridFor, renderRow } from './row.js';
@@ -104,7 +104,10 @@ export class ContextDialog {
       const q = name in anchor.fields ? await queryForAll(anchor, name, equals(name, anchor.fields[name], anchor.quoted?.[name]), signal) : '*';
       const { lines, summary } = await collect('context', { id: anchor.id, time: anchor.time, q, ...this.#wanted, timeout: '5s' }, signal);
       const whole = summary.status === 'complete';
-      fill(this.#verdict, verdictOf(summary), !whole && button('Retry', () => this.#load(grown)),
+      // An answer leaves out the datasets that the reader has lost, and the line's may be one.
+      const again = !whole || lines.some(({ id }) => id === anchor.id) ? null : await fetchAgain(anchor, signal);
+      const isGone = again?.summary.status === 'complete' && again.lines.length === 0;
+      fill(this.#verdict, verdictOf(summary), isGone && h('span', 'caveat', 'The line itself is no longer stored.'), !whole && button('Retry', () => this.#load(grown)),
         summary.status === 'partial' && missingList(summary.missing));
       this.#show(withLine(lines, anchor), whole, grown);
     } catch (error) {

@@ -1,15 +1,16 @@
 // The panel that shows one line whole.
 
-import { fixedLink, go, state } from '../app/state.js';
-import { collect, Latest, messageOf } from '../lib/api.js';
+import { fixedLink, go, link, onShow, state } from '../app/state.js';
+import { collect, Latest, messageOf, Refusal } from '../lib/api.js';
 import { fill, h, keepingFocus } from '../lib/dom.js';
 import { bytes } from '../lib/format.js';
 import { levelKind } from '../lib/levels.js';
 import { brief, Highlighter, indentJSON, safeJSON, visibleAtLength } from '../lib/text.js';
-import { between, exactStamp, minute } from '../lib/time.js';
+import { between, exactStamp, minute, resolve, second } from '../lib/time.js';
 import { button, copy, iconButton } from '../lib/widgets.js';
-import { columnButton, filterButtons, mention, queryForAll, scopeFields, termFor } from './actions.js';
-import { linkIDs } from './ids.js';
+import { columnButton, fetchAgain, filterButtons, mention, queryForAll, scopeFields, termFor } from './actions.js';
+import { openEvery } from './everywhere.js';
+import { isID, linkIDs } from './ids.js';
 import { lineRef, parseLineRef } from './row.js';
 
 /** @import {Line} from '../lib/types.js' */
@@ -27,16 +28,21 @@ export const traceFields = (line) => Object.keys(line.fields).filter((name) => /
 const following = new Latest();
 
 /**
- * Lists every line with this line's value of a field, in the order that things happened. The panel closes, so that they can be read whole.
+ * Lists the lines of every dataset that have this line's value of a field, in the order that things happened. The panel closes, so that they can be read whole.
  * @param {Line} line
  * @param {string} name
- * @param {Partial<Range>} [range]
+ * @param {Partial<Range> | null} range null for all time
  */
 async function follow(line, name, range) {
   const [signal, from] = [following.next(), state.line];
   try {
     const q = await queryForAll(line, name, termFor(name, line.fields[name], line.quoted?.[name], line.quoted_names?.[name]), signal);
-    if (state.line === from) go({ q, first: 'oldest', live: '', line: '', ...range });
+    await fetchAgain(line, signal).catch((error) => {
+      if (signal.aborted || error instanceof Refusal && error.status === 403) throw error;
+    });
+    if (state.line !== from) return;
+    if (range) go({ q, dataset: '', first: 'oldest', live: '', line: '', ...range });
+    else await openEvery(q, { first: 'oldest' });
   } catch (error) {
     if (!signal.aborted) mention(messageOf(error));
   }
@@ -49,6 +55,15 @@ async function follow(line, name, range) {
 function traceRange(line) {
   const time = Math.floor(Date.parse(line.time) / minute) * minute;
   return between(time - 15 * minute, time + 15 * minute);
+}
+
+/**
+ * A tail shows lines of any date, so the link's range is widened if the line lies outside it.
+ * @param {Line} line
+ */
+function linkTo(line) {
+  const { start, end } = resolve(onShow.range()), time = Date.parse(line.time);
+  return state.live && !(start < time && time < end) ? link({ ...between(Math.min(start, time), Math.max(end, time + second)), live: '' }) : fixedLink();
 }
 
 export class Detail {
@@ -92,7 +107,7 @@ export class Detail {
       const { lines, summary } = await collect('context', { ...parseLineRef(state.line), before: 0, after: 0 }, signal);
       this.line = lines[0] ?? null;
       if (this.line) return this.redraw();
-      if (summary.status === 'complete') this.#showMessage('This line is not stored here. It may have passed the retention period.');
+      if (summary.status === 'complete') this.#showMessage('This line is not in any dataset that you may read. It may have passed the retention period.');
       else this.#showMessage(`The line was not found, but the answer is ${summary.status}, so it may exist.`, retry);
     } catch (error) {
       if (!signal.aborted) this.#showMessage(messageOf(error), retry);
@@ -120,7 +135,7 @@ export class Detail {
         h('div', 'inline wrap',
           button('Lines around', () => this.lookAround(), { icon: 'around', title: 'Lines around this one (c)' }),
           trace && button('Whole trace', () => this.showTrace(), { icon: 'search', title: 'Its lines from 15 minutes either side (w)' }),
-          iconButton('link', 'Copy a link to this line', () => copy(fixedLink(), 'a link to this line')),
+          iconButton('link', 'Copy a link to this line', () => copy(linkTo(line), 'a link to this line')),
           iconButton('copy', 'Copy the line as JSON', () => copy(safeJSON(line), 'the line'))),
         this.#text('message', line.message, 'full-message'),
         h('dl', 'field-table', Object.keys(line.fields).sort().map((name) => this.#field(line, name))),
@@ -133,12 +148,14 @@ export class Detail {
    */
   #field(line, name) {
     const value = line.fields[name];
+    // The index finds an ID in all time. Any other value, or one that stages may make, would take a scan of everything.
+    const inAllTime = isID(value) && !state.q.includes('|');
     return h('div', value.includes('\n') || value.length > 120 ? 'long' : value.length > 28 ? 'own-row' : '',
       h('dt', {}, brief(name)),
       h('dd', {}, this.#text(name, value, 'value')),
       h('dd', 'tools', filterButtons(name, value, line.quoted?.[name], line.quoted_names?.[name]),
         name === 'level' ? h('span', 'icon-button') : columnButton(name),
-        iconButton('search', `Every line with this ${brief(name, 40)}, oldest first`, () => follow(line, name))));
+        iconButton('search', `Every line with this ${brief(name, 40)}, oldest first${inAllTime ? '' : ', in this time range'}`, () => follow(line, name, inAllTime ? null : {}))));
   }
 
   /**

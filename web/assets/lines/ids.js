@@ -1,15 +1,16 @@
 // Turns the IDs in a message into links, each to the lines that mention it.
 
-import { follower, link } from '../app/state.js';
+import { follower } from '../app/state.js';
 import { h } from '../lib/dom.js';
 import { mentions } from '../lib/filters.js';
 import { colourCode } from '../lib/text.js';
+import { linkToEvery, openEvery } from './everywhere.js';
 
 /** Whole words, perhaps joined by hyphens, dots or underscores. */
 const joinedWords = /(?<![\p{L}\p{M}\p{N}\\])[A-Za-z0-9]+(?:[-._][A-Za-z0-9]+)*(?![\p{L}\p{M}\p{N}])/gu;
 
 /** An order, an address, a UUID or a hash, and not a word or a measurement. @param {string} text */
-const isID = (text) => text.length >= 6 && text.length <= 128 && /\d.*\d/.test(text) && !/^\d+\.\d+$/.test(text);
+export const isID = (text) => text.length >= 6 && text.length <= 128 && /\d.*\d/.test(text) && !/^\d+\.\d+$/.test(text);
 
 /**
  * @param {(string | HTMLElement)[]} parts text and marks. An ID that is marked already stays as it is.
@@ -38,6 +39,6 @@ export function linkIDs(parts, message) {
 
 /** @param {string} id */
 function linkTo(id) {
-  const changes = { q: mentions(id), live: '', line: '' };
-  return h('a', { href: link(changes), title: `Every line that mentions ${id}`, draggable: 'false', onclick: follower(changes) }, id);
+  const q = mentions(id);
+  return h('a', { href: linkToEvery(q), title: `Every line that mentions ${id}`, draggable: 'false', onclick: follower(() => openEvery(q)) }, id);
 }

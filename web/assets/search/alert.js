@@ -7,13 +7,14 @@ import { ask, messageOf, Refusal } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { equals, spellName } from '../lib/filters.js';
 import { digest, safeJSON } from '../lib/text.js';
-import { parseDuration } from '../lib/time.js';
+import { day, parseDuration, resolve, second } from '../lib/time.js';
 import { button, copy, dialog } from '../lib/widgets.js';
+import { stepMS } from './steps.js';
 
 /** @import {Hint} from '../lib/types.js' */
 /** @typedef {{field: string, label: string}} Group A field of by, and its label in a probe's series. */
 
-/** A scrape covers this much, unless the page's own range ends now. */
+/** An alert covers this much, if the page's range does not say. */
 const usualRange = '5m';
 
 /**
@@ -108,34 +109,44 @@ const block = (title, what, text) => h('section', {},
 const scrapedName = (/** @type {string} */ label) => (label === 'job' || label === 'instance' ? `exported_${label}` : label);
 
 /**
+ * How long a time each number on show covers, so that a threshold means the same in a rule or a scrape.
+ * @param {boolean} stats whether the query has them, and so may have steps
+ */
+function spanOfNumbers(stats) {
+  const { start, end } = resolve(state), step = stats ? stepMS() : 0;
+  if (step === 0 && state.to === '' && parseDuration(state.from) > 0) return state.from;
+  if (!step && (!stats || !(end - start <= day))) return usualRange;
+  const seconds = Math.ceil((step || end - start) / second);
+  return seconds % 3600 === 0 ? `${seconds / 3600}h` : seconds % 60 === 0 ? `${seconds / 60}m` : `${seconds}s`;
+}
+
+/**
  * A rule reads all its role's datasets, so it is offered for the roles that read just those of the search.
  * @param {string} q
+ * @param {string} over
  */
-async function offerRule(q) {
+async function offerRule(q, over) {
   /** @type {{roles: string[], reads?: Record<string, string[]>}} */
   const { roles, reads = {} } = await ask('alerts', null);
   const readBy = (/** @type {string} */ role) => reads[role] ?? [];
   const readable = [...new Set(roles.flatMap(readBy))], chosen = [...new Set(state.dataset.split(/[, ]/).filter(Boolean))];
   const searched = chosen.length > 0 ? chosen : readable;
   const fitting = roles.filter((role) => readBy(role).length === searched.length && searched.every((name) => readBy(role).includes(name)));
-  const rule = { ...newRule, query: q }, onSaved = () => go({ view: 'alerts' });
+  const rule = { ...newRule, query: q, over }, onSaved = () => go({ view: 'alerts' });
   if (fitting.length > 0) return ruleEditor(rule, fitting, onSaved);
   if (chosen.length === 0) return ruleEditor(rule, roles, onSaved, reads);
   return h('p', 'alert-caution', `A rule reads every dataset of its role, and none of your roles reads just ${chosen.join(', ')}. Choose “All datasets”, and put `,
     h('code', {}, `| dataset | where ${chosen.map((name) => equals('dataset', name)).join(' OR ')}`), ' in the query, before any stats.');
 }
 
-/**
- * @param {string} q
- * @param {string} from
- */
-async function recipe(q, from) {
-  /** @type {{lines?: string, groups?: Group[], reshaped?: boolean, hints?: Hint[]}} */
-  const { lines = q, groups: named = [], reshaped, hints = [] } = await ask('parse', { q });
+/** @param {string} q */
+async function recipe(q) {
+  /** @type {{stats?: boolean, lines?: string, groups?: Group[], reshaped?: boolean, hints?: Hint[]}} */
+  const { stats = false, lines = q, groups: named = [], reshaped, hints = [] } = await ask('parse', { q });
   if (hints.length > 0) throw new Refusal(400, { error: `${hints[0].message} To alert on the text as it is, put it in quotes.` });
-  const groups = named.map(({ field, label }) => ({ field, label: scrapedName(label) }));
+  const groups = named.map(({ field, label }) => ({ field, label: scrapedName(label) })), from = spanOfNumbers(stats);
   return [
-    await offerRule(q),
+    await offerRule(q, from),
     h('h2', {}, 'Or alert from Prometheus'),
     h('p', {}, 'Prometheus runs the query at each scrape. An answer that is not complete fails the scrape, so the second rule pages for missing shards. ',
       'The third warns if the query gets a hint, as of a field that no line has.'),
@@ -145,8 +156,8 @@ async function recipe(q, from) {
 
 async function showAlert() {
   go(typedQuery());
-  const asked = state.q, from = state.to === '' && parseDuration(state.from) > 0 ? state.from : usualRange;
-  const content = await recipe(asked.trim() || '*', from).catch((error) => [
+  const asked = state.q;
+  const content = await recipe(asked.trim() || '*').catch((error) => [
     h('p', {}, h('strong', {}, error instanceof Refusal && error.status === 400 ? 'Correct the query first. An alert would refuse it.' : 'The query could not be checked.')),
     h('p', {}, messageOf(error))]);
   if (state.q === asked && !document.querySelector('dialog.alert-recipe')) dialog('Alert on this query', 'stack-body alert-recipe', ...content);

@@ -47,6 +47,17 @@ export function timeTicks(start, end, left, width, y) {
   return ticks;
 }
 
+/**
+ * What the bars of some steps add up to.
+ * @param {Count} count
+ * @param {number} start
+ * @param {number} end
+ */
+function clickedIn({ buckets, truncated, summary }, start, end) {
+  const covered = buckets.filter(({ time = '' }) => Date.parse(time) >= start && Date.parse(time) < end);
+  return { count: covered.reduce((sum, { count }) => sum + count, 0), summary, caveat: truncated ? 'The chart had only the largest levels, so these include lines that it left out.' : '' };
+}
+
 export class Chart {
   #plot = svg('svg', { 'aria-hidden': true });
   #band = h('div', { class: 'band', hidden: true });
@@ -60,10 +71,12 @@ export class Chart {
   #step = 1;
   /** The ends of the range, with every digit. */
   #range = { from: '', to: '' };
+  /** @type {Count | null} */
+  #count = null;
   /** Where the pointer went down. @type {number | null} */
   #dragFrom = null;
 
-  /** @param {(part: Range, whole: Range) => void} onZoom */
+  /** @param {(clicked: import('./counted.js').Clicked, part: Range, whole: Range) => void} onZoom */
   constructor(onZoom) {
     const { element } = this;
     new ResizeObserver(() => this.redraw()).observe(element);
@@ -75,7 +88,7 @@ export class Chart {
     element.addEventListener('pointermove', (event) => this.#hover(this.#pointerX(event)));
     element.addEventListener('pointerup', (event) => {
       const [start, end] = this.#selection(this.#pointerX(event));
-      if (this.#dragFrom !== null && start < end) onZoom(this.#clip(start, end), this.#range);
+      if (this.#dragFrom !== null && start < end && this.#count) onZoom(clickedIn(this.#count, start, end), this.#clip(start, end), this.#range);
       this.leave();
     });
     for (const name of ['pointerleave', 'pointercancel']) element.addEventListener(name, () => this.leave());
@@ -87,6 +100,7 @@ export class Chart {
    */
   show(count, step) {
     this.#step = step;
+    this.#count = count;
     this.#range = { from: count?.summary.from ?? '', to: count?.summary.to ?? '' };
     this.#start = Date.parse(this.#range.from);
     this.#end = Date.parse(this.#range.to);

@@ -219,7 +219,7 @@ export class FieldsPanel {
     const warning = caveat(summary);
     return h('div', 'values',
       shown.map(({ value, quoted, count }) => styled(h('div', 'top-value',
-        h('button', { type: 'button', title: `${brief(value)}: ${counted(count, 'line')}`, onclick: () => chooseValue(summary, name, value, quoted) }, brief(value) || '""'),
+        h('button', { type: 'button', title: `${brief(value)}: ${counted(count, 'line')}`, onclick: () => chooseValue(summary, name, { value, quoted, count }) }, brief(value) || '""'),
         h('span', 'count', compact(count)), h('span', 'tools', filterButtons(name, value, quoted))), { '--share': `${(100 * count) / total}%` })),
       shown.length < values.length ? button('More values', expand, { class: 'quiet small' }) : truncated && h('p', 'muted', extent),
       warning ? h('p', 'caveat', warning) : values.length === 0 && h('p', 'muted', 'No matching line has it.'));

@@ -30,7 +30,7 @@ export const countTimeout = (shardsMissing) => `${Math.max(pageTimeout(), shards
 export class Histogram {
   /** How many lines match, if every shard has said. @type {number | null} */
   total = null;
-  chart = new Chart((part, whole) => openCounted(whole, null, { ...part, live: '' }));
+  chart = new Chart((clicked, part, whole) => openCounted(clicked, whole, null, { ...part, live: '' }));
   #legend = h('div', 'legend', h('span', 'muted', 'Counting…'));
   #request = new Latest();
   #patient = false;
@@ -41,6 +41,10 @@ export class Histogram {
   constructor(onChange) {
     this.onChange = onChange;
     this.element = h('section', { class: 'histogram', 'aria-label': 'Matching lines over time' }, this.#legend, this.chart.element);
+  }
+
+  get isCounting() {
+    return this.element.matches('.stale');
   }
 
   /** Dims the last search's chart until the next is counted. */
@@ -54,7 +58,7 @@ export class Histogram {
 
   /** Stops a count from waiting out its long deadline for shards that are known to be missing. */
   hurry() {
-    if (this.#patient && this.element.matches('.stale')) this.load(this.#range, { shardsMissing: true });
+    if (this.#patient && this.isCounting) this.load(this.#range, { shardsMissing: true });
   }
 
   /**
@@ -122,7 +126,7 @@ export class Histogram {
       [...levels].sort((a, b) => b[1] - a[1]).slice(0, maxLegend).sort((a, b) => rank(a[0]) - rank(b[0])).map(([level, n]) =>
         h('button', {
           type: 'button', class: `level-${levelKind(level)}`, disabled: level === undefined, title: level && `Only level ${brief(level, 20)}`,
-          onclick: () => level !== undefined && chooseValue(summary, 'level', level, buckets.find(({ value }) => value === level)?.quoted),
+          onclick: () => level !== undefined && chooseValue(summary, 'level', { value: level, quoted: buckets.find(({ value }) => value === level)?.quoted, count: n }),
         }, h('span', 'swatch'), brief(level ?? 'no level', 20), h('span', 'muted', grouped(n)))),
       searchedLabel(summary),
       warning ? [h('span', 'caveat', warning), this.#retry(), waitButton(summary, 'small')] : total > 0 && this.#offer());

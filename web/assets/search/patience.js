@@ -21,3 +21,15 @@ export function waitButton(summary, className) {
   const timeout = Math.min(needed > had ? needed : Math.ceil(4 * had), maxTimeout);
   return lacksShards(summary) && timeout > had && button(`Retry, waiting ${timeout} s`, () => go({ timeout: String(timeout) }), { class: className });
 }
+
+/**
+ * Offers the part of the range that some shard did not reach, if every such shard says where it stopped.
+ * @param {import('../lib/types.js').Summary} summary
+ */
+export function restButton({ missing, from, to }) {
+  const stops = missing.map(({ reason }) => /For the rest, ask with (from|to)=(\S+Z)\./.exec(reason));
+  if (!from || !to || !stops.every((stop) => stop !== null)) return false;
+  const toNanos = (/** @type {string} */ time) => time.replace(/(?:\.(\d+))?Z$/, (_, digits = '') => `.${digits.padEnd(9, '0')}Z`);
+  const times = stops.map(([, , time]) => toNanos(time)).sort();
+  return button('Search the rest', () => go(stops[0][1] === 'to' ? { from, to: times.at(-1) } : { from: times[0], to }));
+}

@@ -159,7 +159,7 @@ function table(patterns, summary, earlier) {
  * @param {Summary} summary
  */
 function row({ pattern, count, before, change, filter, trend = [], sample }, summary) {
-  const only = () => openCounted(countedRange(summary), { and: filter }, { show: '' });
+  const only = () => openCounted({ count, summary }, countedRange(summary), { and: filter }, { show: '' });
   const name = brief(pattern, 60);
   const text = visible(pattern).split(/(<[_!]>)/).map((part, i) => (i % 2 ? h('var', { title: part === '<!>' && 'A word of failure' }, part) : part));
   const service = sample && Object.hasOwn(sample.fields, 'service') && h('span', 'service', brief(sample.fields.service, 40));

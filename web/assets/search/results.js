@@ -1,13 +1,14 @@
 // Runs the search, page by page, into the list.
 
 import { go, state } from '../app/state.js';
-import { collect, Latest, messageOf, trailers, untilSummary } from '../lib/api.js';
+import { Latest, messageOf, trailers, untilSummary } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
-import { allTime, between, rangeParams, resolve, second } from '../lib/time.js';
+import { allTime, rangeParams, resolve, second } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
-import { maxTimeout, waitButton } from './patience.js';
-import { badge, banner, lacksShards, missingList, verdictOf } from './verdict.js';
+import { rangeOfMatches } from '../lines/everywhere.js';
+import { maxTimeout, restButton, waitButton } from './patience.js';
+import { badge, banner, lacksShards, missingList, onlyLacksArchive, verdictOf } from './verdict.js';
 
 /** @import {LineList} from '../lines/list.js' */
 /** @import {Summary, Trailer} from '../lib/types.js' */
@@ -176,13 +177,10 @@ export class Results {
         state.from !== allTime.from && button('Search all time', () => this.#searchAllTime())));
   }
 
-  /** Fits the range to the first and last match, so that the chart is of use. */
   async #searchAllTime() {
     const signal = this.#request.next();
-    const ends = await Promise.all(['oldest', 'newest'].map((end) =>
-      collect('search', { q: this.#params.q, ...allTime, [end]: 1, timeout: this.#params.timeout }, signal).catch(() => null)));
-    const [first, last] = ends.map((end) => (end?.summary.status === 'complete' ? Date.parse(end.lines[0]?.time) : NaN));
-    if (!signal.aborted) go(first <= last ? between(first - (first % second) - second, last - (last % second) + second) : allTime);
+    const range = await rangeOfMatches({ q: this.#params.q, timeout: this.#params.timeout }, signal);
+    if (!signal.aborted) go(range);
   }
 }
 
@@ -192,6 +190,10 @@ export class Results {
  */
 function partialBanner(summary, again) {
   const silent = lacksShards(summary);
+  if (onlyLacksArchive(summary)) {
+    return banner('caution', [h('strong', {}, 'Some lines may be missing. '), 'The search ran out of time to read the archive:', missingList(summary.missing)],
+      restButton(summary), waitButton(summary), button('Retry', again));
+  }
   const what = silent ? 'did not answer in full' : 'may have lost lines';
   return banner('caution', [h('strong', {}, 'Some lines may be missing. '), `${counted(summary.missing.length, 'shard')} ${what}:`, missingList(summary.missing)],
     silent && button('Retry', again),

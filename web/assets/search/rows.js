@@ -94,5 +94,6 @@ export async function showLines(row, statistics, step, column = '', period = 'va
   if (row.line) return void go({ line: row.line, around: '' });
   const by = Object.fromEntries(Object.entries(row.by).map(([name, value]) => [name, value.slice(0, maxValueLength)]));
   const [whole, part] = [{ ...row, time: undefined }, row].map((each) => rangeOf(each, statistics, step, period));
-  await openCounted(whole, { row: JSON.stringify({ time: row.time, by, quoted: row.quoted }), column }, { ...part, step: '', compare: '', zone: '', sort: '', show: '', live: '' });
+  const clicked = { count: (/** @type {string} */ name) => numberOf(row, name, period), summary: statistics.summary };
+  await openCounted(clicked, whole, { row: JSON.stringify({ time: row.time, by, quoted: row.quoted }), column }, { ...part, step: '', compare: '', zone: '', sort: '', show: '', live: '' });
 }

@@ -6,11 +6,13 @@ import { fill, h, keepingFocus } from '../lib/dom.js';
 import { brief } from '../lib/text.js';
 import { describeRange, spellBound } from '../lib/time.js';
 import { button, deliberate, dialog } from '../lib/widgets.js';
+import { columns } from '../lines/columns.js';
 import { stepMS, zoneOfStep } from './steps.js';
 
 /**
  * @typedef {{role?: string, name: string, query?: string, from?: string, to?: string, datasets?: string[],
- *   step?: string, compare?: string, zone?: string, show?: string, first?: string, version?: string, saved_by?: string, saved_at?: string}} SavedSearch
+ *   step?: string, compare?: string, zone?: string, show?: string, first?: string, sort?: string, columns?: string, auto_step?: boolean,
+ *   version?: string, saved_by?: string, saved_at?: string}} SavedSearch
  */
 
 /** @typedef {(view: Partial<import('../app/state.js').State>) => void} Opener */
@@ -22,14 +24,18 @@ export const savedButton = (onOpen) => button('Saved', () => new SavedDialog(onO
 async function question() {
   if (state.within && !('q' in typedQuery())) throw new Error('A saved search cannot keep the range of this subquery. Use “Copy link”, or save the search that this came from.');
   const query = onShow.query() || '*', { stats } = await ask('parse', { q: query }), step = stats ? stepMS() : 0;
-  const layout = stats ? { step: step ? (state.step === 'auto' ? `${step / 1000}s` : state.step) : '', compare: state.compare, zone: zoneOfStep(step) }
-    : { show: state.live ? '' : state.show, first: state.first === 'oldest' ? 'oldest' : '' };
-  return { query, from: state.from, to: state.to, datasets: state.dataset.split(',').filter(Boolean), ...layout };
+  const isAuto = step > 0 && state.step === 'auto', show = state.live ? '' : state.show;
+  const layout = stats ? { step: isAuto ? `${step / 1000}s` : step ? state.step : '', auto_step: isAuto || undefined, compare: state.compare, zone: zoneOfStep(step) }
+    : { show, compare: show && state.compare, first: state.first === 'oldest' ? 'oldest' : '', columns: state.columns ? JSON.stringify(columns()) : undefined };
+  const sort = !('q' in typedQuery()) && state.sort || undefined;
+  return { query, from: state.from, to: state.to, datasets: state.dataset.split(',').filter(Boolean), sort, ...layout };
 }
 
 /** @param {SavedSearch} search */
-const viewOf = ({ query = '', from = '30m', to = '', datasets = [], step = '', compare = '', zone = '', show = '', first = 'newest' }) => (
-  { q: query, from, to: to === 'now' ? '' : to, dataset: datasets.join(','), within: '', step, compare, zone, sort: '', first, show, live: '', line: '', around: '' });
+const viewOf = ({ query = '', from = '30m', to = '', datasets = [], step = '', auto_step, compare = '', zone = '', show = '', first = 'newest', sort = '', columns = '' }) => ({
+  q: query, from, to: to === 'now' ? '' : to, dataset: datasets.join(','), within: '', counted: '', inexact: '',
+  step: auto_step ? 'auto' : step, compare, zone, sort, columns, first, show, live: '', line: '', around: '',
+});
 
 class SavedDialog {
   #name = h('input', { name: 'name', required: true, 'aria-label': 'Name', placeholder: 'Name this search, or find one', autocomplete: 'off', oninput: () => this.#draw() });
@@ -122,7 +128,7 @@ class SavedDialog {
       action('Replace', h('span', {}, 'With the search on show?'), async () => tell('searches', { ...await question(), role, name, version })),
       action('Delete', h('span', {}, 'For everybody?'), () => tell('searches/delete', search)));
     const facts = [
-      describeRange(view), view.dataset && `in ${view.dataset}`, view.step && `by ${view.step}`, view.compare && `beside ${view.compare} earlier`,
+      describeRange(view), view.dataset && `in ${view.dataset}`, view.step && (view.step === 'auto' ? 'over time' : `by ${view.step}`), view.compare && `beside ${view.compare} earlier`,
       !this.#sharing.hidden && `for ${role}`, `saved ${search.saved_by ? `by ${search.saved_by}, ` : ''}${spellBound(search.saved_at ?? '')}`,
     ];
     return h('li', {}, h('a', { href: link(view), onclick: open },

@@ -102,6 +102,6 @@ function row({ field, value, quoted, count, before, atMost, share, summary }) {
     h('td', 'number', grouped(count)),
     h('td', 'number muted', `${atMost ? '≤ ' : ''}${grouped(before)}`),
     h('td', { class: 'number muted', title: `Of the lines that have ${brief(field, 40)}` }, `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`),
-    h('td', 'pattern', h('button', { type: 'button', onclick: () => openValue(summary, field, value, quoted) }, h('span', 'muted', `${brief(field, 60)}: `), brief(value) || '""')),
+    h('td', 'pattern', h('button', { type: 'button', onclick: () => openValue(summary, field, { value, quoted, count }, { show: '' }) }, h('span', 'muted', `${brief(field, 60)}: `), brief(value) || '""')),
     h('td', {}, h('span', 'tools', filterButtons(field, value, quoted))));
 }

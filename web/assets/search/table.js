@@ -104,6 +104,7 @@ function sortedRows(statistics, step) {
  */
 export function exportRows(statistics, step, cut) {
   const { rows, truncated, summary } = statistics, columns = columnsOf(statistics, step);
+  if (rows.some((row) => isUnfinished(row, statistics, step))) columns.push({ name: 'part of a step', read: (row) => String(isUnfinished(row, statistics, step)) });
   const cells = sortedRows(statistics, step).map((row) => columns.map(({ read, of }) => {
     const cell = read(row) ?? (of || row.line ? '' : none);
     return cell === Infinity || cell === -Infinity ? 'new' : String(cell);

@@ -1,11 +1,15 @@
 // Live tail: lines as they arrive, newest on top.
+//
+// The tail has every line that was stored after the press, or the gateway tells of a gap. Its first request has the gateway rewind
+// to before the press, and counts only if the reply proves that it went back far enough. So no timestamp and no clock decides.
 
 import { state } from '../app/state.js';
-import { collect, Latest, messageOf, pause, Refusal, stream } from '../lib/api.js';
+import { Latest, messageOf, pause, Refusal, stream } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { counted, grouped } from '../lib/format.js';
-import { allTime, between, rangeParams, resolve, stamp } from '../lib/time.js';
+import { between, resolve, stamp } from '../lib/time.js';
 import { button } from '../lib/widgets.js';
+import { searchBacklog } from './backlog.js';
 import { fixedRange } from './range.js';
 import { badge, banner, missingList } from './verdict.js';
 
@@ -14,12 +18,10 @@ import { badge, banner, missingList } from './verdict.js';
 /** @import {Status} from './view.js' */
 
 const maxLines = 100_000;
-/** The backlog has backlogLines, or up to maxBacklogLines if that many have come since the tail was asked for. */
-const backlogLines = 100, maxBacklogLines = 10_000;
 /** Checkpoints come every second. After overdueMS without one the tail is not live, and patienceMS of silence means a dead connection. */
 const overdueMS = 2500, patienceMS = 6000;
-/** A tail that begins within promptMS of the press has begun at the press. */
-const promptMS = 300;
+/** The first checkpoint is expected within the time that the backlog took, or this if it is more. */
+const leastAllowanceMS = 500;
 const retryMS = 1000;
 /** A busy tail is often behind for a moment, which is not worth saying. */
 const briefLagMS = 1000;
@@ -44,6 +46,8 @@ function rest(signal) {
   return pause(restMS, over).finally(() => shown.abort());
 }
 
+const datedAhead = { message: 'Many lines that were stored before Live began are dated ahead of now, and are not listed. A search up to a later time finds them.' };
+
 export class Tail {
   paused = false;
   /** A refusal that reconnecting cannot mend. @type {unknown} */
@@ -66,6 +70,8 @@ export class Tail {
   #onSeeded = () => {};
   /** The backlog's IDs, which the tail may bring again. */
   #backlog = new Set();
+  /** The IDs of some lines that the backlog left out as they are dated ahead, and that the tail has not brought either. */
+  #leftOut = new Set();
   /** Why it is reconnecting. */
   #trouble = '';
   /** @type {Missing[]} */
@@ -80,11 +86,9 @@ export class Tail {
   #overdue = false;
   /** When the tail was asked for, by performance.now. */
   #askedAt = 0;
-  /** Whether it was paused, cut off or kept waiting before its first checkpoint, when it had no place to resume from. */
-  #beganLate = false;
-  #beganAt = 0;
-  /** How long it took to begin. Lines of any date may have arrived meanwhile. */
-  #waitedMS = 0;
+  #allowanceMS = leastAllowanceMS;
+  /** Whether it has yet brought all the lines that it rewound over. */
+  #caughtUp = false;
   /** Since when some shard has had more lines waiting, or 0. */
   #behindSince = 0;
   /** How many of the top lines the next round may belong among, because shards catch up at their own pace. */
@@ -119,7 +123,8 @@ export class Tail {
     this.#seeded = false;
     this.#backlog.clear();
     this.#received = this.#unsettled = 0;
-    this.#beganLate = false;
+    this.#leftOut.clear();
+    this.#caughtUp = false;
     this.#missing = [];
     this.#gaps.clear();
     this.list.clear();
@@ -142,7 +147,6 @@ export class Tail {
     if (this.paused) return void this.#follow();
     this.stop();
     this.paused = true;
-    this.#beganLate ||= !this.#cursor;
     this.onChange();
   }
 
@@ -155,10 +159,9 @@ export class Tail {
     this.onChange();
     while (!signal.aborted) {
       try {
-        // The backlog is read once the tail has begun, so that no line falls between the two.
-        if (this.#cursor && !this.#seeded) await this.#seed(signal);
+        if (!this.#seeded) await this.#seed(signal);
         await this.#connect(signal);
-        if (this.#seeded && sharesConnections()) await rest(signal);
+        if (this.#cursor && sharesConnections()) await rest(signal);
       } catch (error) {
         if (signal.aborted) return;
         this.#onSeeded();
@@ -167,7 +170,6 @@ export class Tail {
           return this.onChange();
         }
         this.#trouble = messageOf(error);
-        this.#beganLate ||= !this.#cursor;
         this.onChange();
         await pause(retryMS, signal);
       }
@@ -178,11 +180,13 @@ export class Tail {
   async #seed(signal) {
     const asked = Date.now();
     this.#offset = clockOffset();
-    const { lines, summary } = await this.#searchBacklog(signal);
-    const shown = new Set(this.list.lines.map((line) => line.id));
+    const { lines, leftOut, summary } = await searchBacklog(this.#q, state.from, signal);
+    const shown = new Set();
     const backlog = lines.filter((line) => !shown.has(line.id) && shown.add(line.id));
     this.backlogSummary = summary;
-    this.#ahead = state.to === '' ? Date.parse(fixedRange(summary)?.to ?? '') - asked : NaN;
+    this.#ahead = Date.parse(fixedRange(summary)?.to ?? '') - asked;
+    this.#allowanceMS = Math.max(Date.now() - asked, leastAllowanceMS);
+    this.#leftOut = new Set(leftOut.map((line) => line.id));
     this.#backlog = new Set(backlog.map((line) => line.id));
     this.list.append(backlog);
     this.#unsettled = this.list.lines.length;
@@ -190,47 +194,6 @@ export class Tail {
     this.#advance();
     this.#onSeeded();
     this.onChange();
-  }
-
-  /**
-   * The tail goes by arrival and a search by timestamps. So the backlog has the newest lines and all that are dated
-   * from the press on, however far ahead. After a wait it has every matching line, or else the tail has a gap.
-   * @param {AbortSignal} signal
-   */
-  async #searchBacklog(signal) {
-    const waited = this.#waitedMS > promptMS;
-    const past = await this.#searchBack(rangeParams(state), (end) => (waited ? -Infinity : end - (performance.now() - this.#askedAt)), signal);
-    const { summary } = past, range = fixedRange(summary);
-    if (!range) return past;
-    const [ahead, older] = await Promise.all([
-      this.#searchBack({ from: range.to, to: allTime.to }, () => -Infinity, signal),
-      waited && !this.#beganLate && collect('search', { q: this.#q, from: allTime.from, to: range.from, newest: 1 }, signal)]);
-    if (older) this.#beganLate ||= older.lines.length > 0 || older.summary.status !== 'complete';
-    if (summary.status === 'complete') Object.assign(summary, { status: ahead.summary.status, missing: ahead.summary.missing });
-    return { lines: [...ahead.lines, ...past.lines], summary };
-  }
-
-  /**
-   * Finds a range's newest lines, and all from some time on. If those are too many, the tail has a gap.
-   * @param {import('../lib/time.js').Range} range
-   * @param {(end: number) => number} since gives that time, from the range's end
-   * @param {AbortSignal} signal
-   */
-  async #searchBack(range, since, signal) {
-    const params = { q: this.#q, ...range, order: 'desc' };
-    const { lines, summary } = await collect('search', { ...params, newest: backlogLines }, signal);
-    const oldest = since(Date.parse(summary.to ?? ''));
-    for (let last = summary; ;) {
-      if (last.status === 'busy') throw new Error('The cluster is busy.');
-      const lacksSome = last.next && Date.parse(lines.at(-1)?.time ?? '') >= oldest;
-      if (!lacksSome || lines.length >= maxBacklogLines || last.lines === 0) {
-        this.#beganLate ||= Boolean(lacksSome);
-        return { lines, summary: Object.assign(summary, { status: last.status, missing: last.missing }) };
-      }
-      const page = await collect('search', { ...params, newest: Math.min(4 * lines.length, maxBacklogLines - lines.length), cursor: last.next }, signal);
-      lines.push(...page.lines);
-      last = page.summary;
-    }
   }
 
   /**
@@ -246,8 +209,9 @@ export class Tail {
       this.onChange();
     };
     let due = setTimeout(doubt, overdueMS);
-    const opened = Date.now();
-    let yielded = false;
+    const opened = Date.now(), sentAt = performance.now();
+    const rewindMS = Math.ceil(sentAt - this.#askedAt + this.#allowanceMS);
+    let dropped = false;
     /** @type {Line[][]} */
     const round = [];
     const onLines = (/** @type {Line[]} */ lines) => {
@@ -258,16 +222,19 @@ export class Tail {
     const onCheckpoint = (/** @type {Checkpoint} */ checkpoint) => {
       clearTimeout(due);
       due = setTimeout(doubt, overdueMS);
-      this.#commit(round.splice(0).flat(), checkpoint);
-      yielded = sharesConnections() && Date.now() - opened >= turnMS;
-      if (!this.#seeded || yielded) connection.abort();
+      // The request reached the gateway before now. Unless rewindMS before now is before the press, the tail may have begun after that.
+      const tooLate = !this.#cursor && performance.now() - rewindMS > this.#askedAt;
+      if (tooLate) this.#allowanceMS = 2 * (performance.now() - sentAt);
+      else this.#commit(round.splice(0).flat(), checkpoint);
+      dropped = tooLate || sharesConnections() && Date.now() - opened >= turnMS;
+      if (dropped) connection.abort();
     };
     try {
-      const params = { q: this.#q, cursor: this.#cursor, timeout: '10m' };
+      const params = { q: this.#q, cursor: this.#cursor, rewind: this.#cursor ? '' : `${rewindMS}ms`, timeout: '10m' };
       const summary = await stream('tail', params, AbortSignal.any([signal, connection.signal]), onLines, onCheckpoint);
       if (summary.status === 'busy') throw new Error('The cluster is busy.');
     } catch (error) {
-      if (!yielded && (this.#seeded || !this.#cursor)) throw error;
+      if (!dropped) throw error;
     } finally {
       clearTimeout(watchdog);
       clearTimeout(due);
@@ -279,11 +246,8 @@ export class Tail {
    * @param {Checkpoint} checkpoint
    */
   #commit(lines, { cursor, missing = [], gaps = [], behind = false }) {
-    if (!this.#cursor) {
-      this.#beganAt = Date.now();
-      this.#waitedMS = performance.now() - this.#askedAt;
-      this.#beganLate ||= this.#waitedMS >= overdueMS;
-    }
+    this.#caughtUp ||= !behind;
+    for (const line of this.#leftOut.size > 0 ? lines : []) this.#leftOut.delete(line.id);
     this.#heard = true;
     this.#overdue = false;
     this.#behindSince = behind ? this.#behindSince || Date.now() : 0;
@@ -311,21 +275,22 @@ export class Tail {
       verdict: this.#verdict(),
       extent: `${counted(this.#received, 'new line')}${shown === maxLines ? `, showing the last ${grouped(maxLines)}` : ''}`,
       banner: this.#banner(again),
-      hints: this.backlogSummary?.hints,
+      hints: [...this.backlogSummary?.hints ?? [], ...(this.#caughtUp && this.#leftOut.size > 0 ? [datedAhead] : [])],
       footer: shown === 0 ? 'Waiting for a matching line…' : undefined,
     };
   }
 
   #verdict() {
-    const outlook = this.#cursor ? 'resumes where it stopped' : 'before the tail had begun';
+    const outlook = this.#cursor ? 'resumes where it stopped' : 'will begin where Live was pressed';
     if (this.paused) return badge('caution', 'Paused', outlook);
     if (this.#trouble) return badge('caution', 'Reconnecting', outlook);
     if (!this.#heard || !this.#seeded) return badge('', 'Connecting');
     if (this.#overdue) return badge('caution', 'Waiting', 'the gateway is silent');
     if (this.#missing.length > 0) return badge('caution', 'Live', `waiting for ${counted(this.#missing.length, 'shard')}`);
     if (this.#behindSince && Date.now() - this.#behindSince >= briefLagMS) return badge('caution', 'Catching up');
+    if (!this.#caughtUp) return badge('', 'Connecting');
     if (this.list.unseen > 0) return badge('caution', 'Held', `${counted(this.list.unseen, 'newer line')} above`);
-    if (this.#gaps.size > 0 || this.#beganLate || this.backlogSummary?.status === 'partial') return badge('caution', 'Live', 'with gaps');
+    if (this.#gaps.size > 0 || this.backlogSummary?.status === 'partial') return badge('caution', 'Live', 'with gaps');
     return badge('live', 'Live', 'following every shard');
   }
 
@@ -334,19 +299,15 @@ export class Tail {
     const holes = this.backlogSummary?.missing ?? [];
     const dismiss = () => {
       this.#gaps.clear();
-      this.#beganLate = false;
       this.onChange();
     };
-    const beganLate = this.#beganLate && this.#seeded;
     const content = [
       this.#trouble && h('p', {}, this.#trouble),
-      beganLate && h('div', {}, h('strong', {}, `The tail began late, at ${stamp(this.#beganAt).slice(11, 19)}, and may have skipped lines. `),
-        `Of those from before then, it has only the newest ${grouped(this.#backlog.size)}. A search finds the rest.`),
       holes.length > 0 && h('div', {}, h('strong', {}, 'Lines from before the tail began may be missing.'), missingList(holes)),
       this.#missing.length > 0 && h('div', {}, h('strong', {}, 'Some lines are held up.'), missingList(this.#missing)),
       this.#gaps.size > 0 && h('div', {}, h('strong', {}, `The tail skipped lines, last at ${stamp(this.#lastGap).slice(11, 19)}. `),
         'A search still finds them.', missingList([...this.#gaps.values()])),
     ];
-    return content.some(Boolean) ? banner('caution', content, holes.length > 0 && button('Start again', again), (beganLate || this.#gaps.size > 0) && button('Dismiss', dismiss)) : undefined;
+    return content.some(Boolean) ? banner('caution', content, holes.length > 0 && button('Start again', again), this.#gaps.size > 0 && button('Dismiss', dismiss)) : undefined;
   }
 }

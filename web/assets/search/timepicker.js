@@ -81,6 +81,7 @@ export class TimePicker {
       if (from === '') return void fill(problem, 'From is not a time or a duration.');
       const { start, end } = resolve({ from, to }, now);
       if (start > end) return void fill(problem, 'From must come before To.');
+      if (from === to) return void fill(problem, 'From and To are the same moment, so the range is empty. For a whole day, give the next date as To.');
       close();
       this.choose({ from, to });
     };

@@ -8,6 +8,7 @@ import { button, copy, menu, segments } from '../lib/widgets.js';
 import { columns } from '../lines/columns.js';
 import { alertButton } from './alert.js';
 import { clockWarning, subqueryNote } from './clock.js';
+import { discrepancyNotice } from './discrepancy.js';
 import { exportLines } from './export.js';
 import { pageSize } from './results.js';
 import { hintList } from './verdict.js';
@@ -21,6 +22,7 @@ export class Toolbar {
   #extent = h('span', 'extent');
   #clock = h('div');
   #banner = h('div');
+  #discrepancy = h('div');
   #hints = h('div');
   #views = segments('Show', [['', 'Lines'], ['patterns', 'Patterns']], (show) => go({ show, line: '' }));
 
@@ -44,7 +46,7 @@ export class Toolbar {
         this.exporter, menu(this.exporter, (close) => this.#exportMenu(close)),
         alertButton(),
         button('Copy link', share, { icon: 'link', class: quiet, title: 'Copy a link, with the time range fixed' }))),
-    this.#clock, this.#banner, this.#hints);
+    this.#clock, this.#banner, this.#discrepancy, this.#hints);
   }
 
   /** @param {Status} status */
@@ -54,6 +56,7 @@ export class Toolbar {
     replaceIfChanged(this.#verdict, verdict);
     replaceIfChanged(this.#clock, clockWarning(live ? tail.backlogSummary : results.first));
     replaceIfChanged(this.#banner, banner);
+    replaceIfChanged(this.#discrepancy, discrepancyNotice(this.view.total));
     replaceIfChanged(this.#hints, hintList([...subqueryNote(), ...hints]));
     replaceIfChanged(list.footer, footer);
     fill(this.#extent, extent);
@@ -65,7 +68,7 @@ export class Toolbar {
     this.fanout.disabled = this.exporter.disabled = !results.first || results.first.status === 'busy';
     const togglerFocused = document.activeElement === this.pause || document.activeElement === this.resume;
     this.newest.hidden = !live || list.unseen === 0;
-    this.pause.hidden = !live || tail.paused;
+    this.pause.hidden = !live || tail.paused || Boolean(tail.error);
     this.resume.hidden = !live || !tail.paused;
     if (togglerFocused) (tail.paused ? this.resume : this.pause).focus();
   }

@@ -65,14 +65,23 @@ export function banner(tone, content, ...actions) {
   return h('div', { class: `banner ${tone}`, role: 'alert' }, h('div', {}, content), h('div', 'inline wrap', actions));
 }
 
+const unreadSize = /may need ([\d.]+) ([kMGTP]?)B of it/;
+
+/**
+ * Whether every shard answered, and some lacked the time to read their cold lines.
+ * @param {Summary} summary
+ */
+export const onlyLacksArchive = ({ missing }) => missing.length > 0 && missing.every(({ reason }) => unreadSize.test(reason));
+
 /**
  * A few words beside a chart or a list that is not whole, or false if it is.
  * @param {Summary} summary
  */
-export function caveat({ status, missing }) {
+export function caveat(summary) {
+  const { status, missing } = summary;
   if (status === 'complete') return false;
-  const unread = missing.map(({ reason }) => /may need ([\d.]+) ([kMGTP]?)B of it/.exec(reason));
-  if (unread.length > 0 && unread.every(Boolean)) {
+  if (onlyLacksArchive(summary)) {
+    const unread = missing.map(({ reason }) => unreadSize.exec(reason));
     const size = unread.reduce((sum, found) => sum + Number(found?.[1]) * 1000 ** ' kMGTP'.indexOf(found?.[2] || ' '), 0);
     return `Partial: needs up to ${bytes(size)} from the archive`;
   }

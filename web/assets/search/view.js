@@ -38,7 +38,7 @@ const longQuery = 70;
 const sampledLines = 100;
 
 /** The parts of the state that decide the answer. */
-const question = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.within, state.first, state.size, state.timeout, state.live, state.step, state.compare, state.zone]);
+const question = () => JSON.stringify([state.q, state.dataset, state.from, state.to, state.within, state.counted, state.inexact, state.first, state.size, state.timeout, state.live, state.step, state.compare, state.zone]);
 
 /** @param {string} q */
 const oneLine = (q) => q.replace(/[\r\n]/g, ' ');
@@ -108,6 +108,13 @@ export class SearchView {
 
   get byPattern() {
     return state.live === '' && ['patterns', 'changes'].includes(state.show);
+  }
+
+  /** How many lines match: undefined while they are being counted, and null if that has failed. */
+  get total() {
+    const { summary, loading, error } = this.results;
+    if (!loading && !error && summary?.status === 'complete' && !summary.next) return this.list.lines.length;
+    return this.#histogram.isCounting ? undefined : this.#histogram.total;
   }
 
   /** Draws everything again, with no new request. */

@@ -2,8 +2,6 @@ package intake_test
 
 import (
 	"testing"
-
-	"github.com/shardlight/shardlight/internal/testing/known"
 )
 
 func TestAPythonRecordIsReadOnItsOwnScale(t *testing.T) {
@@ -20,10 +18,8 @@ func TestAPythonRecordIsReadOnItsOwnScale(t *testing.T) {
 }
 
 func TestAURLsPathIsNoSignOfPython(t *testing.T) {
-	known.Bug(t, "bug-pino-record-on-python-scale.md", func(t *testing.T) {
-		records := shipUnder(t, "rules: []", `{"time":"2027-01-05T10:00:00Z","level":50,"pid":1,"pathname":"/cart","processName":"web","msg":"x"}`)
-		if got, _ := records[0].Field("level"); got != "error" {
-			t.Errorf("the level is %s", got)
-		}
-	})
+	records := shipUnder(t, "rules: []", `{"time":"2027-01-05T10:00:00Z","level":50,"pid":1,"pathname":"/cart","processName":"web","msg":"x"}`)
+	if got, _ := records[0].Field("level"); got != "error" {
+		t.Errorf("the level is %s", got)
+	}
 }

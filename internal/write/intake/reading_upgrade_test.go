@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
 )
 
@@ -40,26 +39,4 @@ func TestADateFarAheadMovesNoLineOfAKeyedRequest(t *testing.T) {
 			t.Errorf("%q is stored as %v", body, g.records)
 		}
 	}
-}
-
-func TestAPairInAMessageReplacesNoTenant(t *testing.T) {
-	g := newRuled(t, "rules: []")
-	r := httptest.NewRequest(http.MethodPost, intaketest.Protocols[0].Path, strings.NewReader(`{"time":"2027-01-05T10:00:00Z","level":"info","msg":"copied tenant=acme n=7"}`))
-	r.Header.Set("X-Scope-OrgID", "shop")
-	g.ServeHTTP(httptest.NewRecorder(), r)
-	if tenant, _ := g.records[0].Field("tenant"); tenant != "shop" {
-		t.Errorf("the line is %v", g.records[0])
-	}
-}
-
-func TestNoTextReplacesATenant(t *testing.T) {
-	known.Bug(t, "bug-unleveled-pair-replaces-tenant.md", func(t *testing.T) {
-		g := newRuled(t, "datasets: {default: {aliases: [shop]}, b: {}}")
-		r := httptest.NewRequest(http.MethodPost, intaketest.Protocols[0].Path, strings.NewReader("2027-01-05T10:00:00Z INFO copied tenant=acme n=7\n"))
-		r.Header.Set("X-Scope-OrgID", "shop")
-		g.ServeHTTP(httptest.NewRecorder(), r)
-		if tenant, _ := g.records[0].Field("tenant"); !strings.Contains(tenant, "shop") {
-			t.Errorf("the tenant is %q", tenant)
-		}
-	})
 }

@@ -23,7 +23,6 @@ type amendments struct {
 	messageText string   // the text of a message that is listed in base64
 	own         []string // names whose fields before ownFrom are displaced
 	ownFrom     int
-	labels      int // how many of the first fields displace later ones of their names
 
 	// object is a JSON record that is listed as text, with its time, level and
 	// host at objectAt.
@@ -91,11 +90,6 @@ func (b *Builder) amend() {
 	for i := range fields[:a.ownFrom] {
 		if slices.Contains(a.own, fields[i].Name) {
 			fields[i].Name = b.Arena.Dotted("attributes", fields[i].Name)
-		}
-	}
-	for i := a.labels; a.labels > 0 && i < len(fields); i++ {
-		if contradicts(fields[:a.labels], fields[i]) {
-			fields[i].Name += "_2"
 		}
 	}
 	if n := len(a.spilled); n > 0 && n <= maxSpilled {

@@ -57,6 +57,7 @@ func mayEndInFields(message string) bool {
 func (b *Builder) readBody(leveled bool) (unsure bool) {
 	b.gatherEvidence(&b.reader.Evidence)
 	body := b.reader.Read(b.message, b.clock, &b.Arena)
+	b.level.proposeWord(body.Level)
 	leveled = leveled || b.addLevel(body.Level)
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Headed || len(body.Fields) > 0 || body.Payload)
 	if timed && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
@@ -139,6 +140,7 @@ func (b *Builder) addAside(aside *text.Line) (unsure bool) {
 
 // addDetails adds a text's level and fields, where the open record lacks them.
 func (b *Builder) addDetails(body *text.Line) innerRecord {
+	b.level.proposeWord(body.Level)
 	leveled := b.hasAny("level") || b.addLevel(body.Level)
 	if len(body.Fields) == 0 && body.Object == "" {
 		return innerRecord{}
@@ -159,7 +161,7 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 	var s Survey
 	unsure, unread := false, ""
 	open, outer, start := b.open, b.draft, len(b.fields)
-	b.open, b.draft = start, draft{}
+	b.open, b.draft = start, draft{origin: slices.Clip(body.Fields[:min(body.SourceFields, len(body.Fields))])}
 	b.fields = append(b.fields, body.Fields...)
 	if body.Object != "" && !b.addLooseJSON(body.Object) {
 		b.AddBrokenJSON(body.Object)
@@ -168,19 +170,32 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 		b.fit()
 	}
 	b.survey(&s)
-	if body.Object == "" && (body.Timed || body.Level != "" || body.Start != text.Headed) {
+	details := body.Object == "" && (body.Timed || body.Level != "" || body.Start != text.Headed)
+	if !details && b.reshape(&s) {
+		b.survey(&s)
+	}
+	if b.claimOrigin(&s) {
+		b.survey(&s)
+	}
+	if details {
 		// Pairs after prose are details, and none is the line's time or message.
 		unsure = s.HasTime() || s.HasMessage()
 		s.at[timeKind], s.at[messageKind] = 0, 0
-	} else if b.reshape(&s) {
-		b.survey(&s)
 	}
 	if s.HasTime() && !b.isLinesTime(body, &s, &outer) {
 		s.at[timeKind], unsure = 0, true
 	}
 	raw, innerLeveled := b.isRaw(&s), s.at[levelKind] > 0
 	unsure = b.settle(&s) || unsure
-	if body.Level == "" && b.needsReading(raw, innerLeveled) { // Behind a level, a record is what the line is about.
+	switch {
+	case b.ownLevel.yields && !leveled:
+		b.level = b.ownLevel
+	case b.ownLevel.yields:
+		b.level.propose(b.ownLevel.offer)
+	case b.level.yields && (!details || s.rank[levelKind] == 0): // After prose, a severity is that of what the line is about.
+		b.level.propose(storedLevel(b.fields[b.open:]))
+	}
+	if body.Level == "" && b.needsReading(raw, innerLeveled && !b.ownLevel.yields) { // Behind a level, a record is what the line is about.
 		unread = b.message
 	}
 	b.fields = slices.Delete(b.fields, start, b.open)
@@ -191,7 +206,7 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 
 	sent := b.fields[open:start]
 	inner := slices.DeleteFunc(b.fields[start:], func(f line.Field) bool {
-		return indexOf(sent, f.Name) >= 0 || leveled && f.Name == LevelOriginal
+		return b.givesWay(f, sent) || leveled && f.Name == LevelOriginal
 	})
 	for _, f := range body.Request {
 		if at := indexOf(inner, f.Name); at >= 0 && f.Name != "status" && roleOf(f.Name).kind == ordinary && inner[at].Value != f.Value {

@@ -69,8 +69,8 @@ type Options struct {
 	DecodeOTLP func(b *Builder, text string) error
 	// Arrival, if set, stands in for a missing Clock.Near, only to pass over times that lie far ahead while other lines have sound ones.
 	Arrival int64
-	// SendersField names one that the caller will add, and that the pairs at a message's end must leave free.
-	SendersField string
+	// Header, if set, is a field that the caller will add to the lines that lack it. It displaces what their content has under its name.
+	Header line.Field
 }
 
 // Builder collects one record at a time: Add and Set calls, then End. The
@@ -115,6 +115,11 @@ type draft struct {
 	listedText bool
 	// exported says that the record has been through these rules before.
 	exported bool
+	// origin has the fields that say where the line came from. It has no spare room unless it is the draft's own.
+	origin []line.Field
+	// originUnlisted says that those are not among the record's fields yet.
+	originUnlisted bool
+	ownLevel       provisionalLevel
 	// surroundings is nil unless the message is a piece of a line.
 	surroundings *Surroundings
 }
@@ -271,14 +276,22 @@ func (b *Builder) End() {
 	if b.reshape(&s) {
 		b.survey(&s)
 	}
+	if b.claimOrigin(&s) {
+		b.survey(&s)
+	}
 	b.normalise(&s)
+	size, late := len(b.message)+sizeOf(b.fields[b.open:]), b.hasLate()
+	if late && size > maxLateBytes {
+		b.addLate(size)
+		size, late = len(b.message)+sizeOf(b.fields[b.open:]), false
+	}
 	record, timed := line.Record{Time: b.time, Message: b.message, Fields: slices.Clip(b.fields[b.open:])}, b.hasTime
-	size, fields := record.Size(), len(record.Fields)
+	fields := len(record.Fields)
 	if keyed && base.departs(&record, size, timed) {
 		b.departed = true
 		b.dismissedTime = b.dismissedTime || base.timed && !timed
 	}
-	if b.closing != "" || b.displaced != nil || b.pythonNumber != "" {
+	if late {
 		b.addLate(size)
 		record.Fields = slices.Clip(b.fields[b.open:])
 	}

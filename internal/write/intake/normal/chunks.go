@@ -65,8 +65,8 @@ type chunks struct {
 	// Nor can one with an ambiguous line, until all its neighbours have been read.
 	postponed bool
 
-	sendersField string
-	arrival      int64
+	header  line.Field
+	arrival int64
 	// dismissedAhead says that a time was passed over for lying far beyond the arrival.
 	dismissedAhead bool
 
@@ -102,7 +102,7 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 	defer b.release()
 	b.clock, b.decodeOTLP = options.Clock, options.DecodeOTLP
 	b.chunks = chunks{sink: sink, inputBytes: options.InputBytes, keyed: options.Keyed, records: b.records, sizes: b.sizes}
-	b.arrival, b.sendersField = options.Arrival, options.SendersField
+	b.arrival, b.header = options.Arrival, options.Header
 
 	err := decode(b)
 	if err == nil && b.dismissedAhead && !b.anyTime { // Nothing has reached the sink.

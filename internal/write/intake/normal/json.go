@@ -68,9 +68,6 @@ func (b *Builder) AddBody(text string) {
 	if b.hasMessage {
 		return
 	}
-	if fields := b.fields[b.open:]; slices.ContainsFunc(fields[labels:], func(f line.Field) bool { return contradicts(fields[:labels], f) }) {
-		b.labels, b.amended = labels, true
-	}
 	var best role
 	isLabel := false
 	for i, f := range b.fields[b.open:] {
@@ -87,16 +84,6 @@ func (b *Builder) AddBody(text string) {
 	}
 	b.SetMessage(text)
 	b.listedText = !isLabel // or else the label would take the text's place
-}
-
-// contradicts reports whether a member has a label's name and another value. A level, a time and a message have rules of their own for that.
-func contradicts(labels []line.Field, member line.Field) bool {
-	i := indexOf(labels, member.Name)
-	if i < 0 || labels[i].Value == member.Value {
-		return false
-	}
-	kind := roleOf(member.Name).kind
-	return kind != levelKind && kind != timeKind && kind != messageKind
 }
 
 func looksLikeObject(text string) bool {

@@ -6,36 +6,60 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// A request with no key is named and cut by its lines' sizes. So the fields that earlier releases did not find
-// are added once a line has been measured, and a retry across the upgrade keeps its IDs.
+// A request with no key is named and cut by its lines' sizes. So what depends on its destination, or on the release
+// that reads it, is added once a line has been measured, and a retry keeps its IDs.
+
+// maxLateBytes is the size of the longest line that grows after it is measured. A longer one might no longer fit.
+const maxLateBytes = line.MaxLineBytes / 8
 
 // late is what the open record has yet to gain.
 type late struct {
 	// closing is a message's first line, which may end in pairs.
 	closing string
-	// displaced are the parts of a request whose names an object has too.
+	// displaced are the fields of its text whose names it has already.
 	displaced []line.Field
 	// pythonNumber is a level that has been read on pino's scale, and is on Python's.
 	pythonNumber string
+	level        provisionalLevel
 }
 
-// addLate takes the open record's size. One that could become too long gains nothing.
+func (b *Builder) hasLate() bool {
+	return b.closing != "" || len(b.displaced) > 0 || b.pythonNumber != "" || b.level.yields || b.header.Name != ""
+}
+
+// addLate takes the open record's size.
 func (b *Builder) addLate(size int) {
-	waiting := b.late
-	b.late = late{}
-	if size > line.MaxLineBytes/8 {
-		return
+	unsure := false
+	if b.closing != "" && size <= maxLateBytes {
+		unsure = b.addDetails(b.reader.ReadClosingPairs(b.closing, &b.Arena)).unsure
 	}
-	b.fields = append(b.fields, waiting.displaced...)
-	pairs := b.reader.ReadClosingPairs(waiting.closing, &b.Arena)
-	pairs.Fields = slices.DeleteFunc(pairs.Fields, func(f line.Field) bool { return f.Name == b.sendersField })
-	if b.addDetails(pairs).unsure || len(waiting.displaced) > 0 {
-		b.settleNames()
+	if len(b.displaced) > 0 {
+		unsure = b.addDisplaced() || unsure
 	}
-	if number := waiting.pythonNumber; number != "" {
+	if number := b.pythonNumber; number != "" {
 		fields := b.fields[b.open:]
 		if at := indexOf(fields, "level"); at >= 0 && slices.Contains(fields, line.Field{Name: LevelOriginal, Value: number}) {
 			fields[at].Value = onScale(pythonScale, number, 10)
 		}
 	}
+	unsure = b.level.offer.stored != "" && b.takeOffer(&b.level) || unsure
+	unsure = b.header.Name != "" && b.claimHeader() || unsure
+	if unsure {
+		b.settleNames()
+	}
+	clear(b.displaced)
+	b.late = late{displaced: b.displaced[:0]}
+}
+
+// addDisplaced reports whether the line has room for them, as it must for any field of its text.
+func (b *Builder) addDisplaced() bool {
+	added := sizeOf(b.displaced)
+	if added > growthLimit(b.message) || len(b.message)+sizeOf(b.fields[b.open:])+added > line.MaxLineBytes-maxLateBytes {
+		return false
+	}
+	b.fields = append(b.fields, b.displaced...)
+	if len(b.fields)-b.open > MaxFields+kinds {
+		b.fit()
+	}
+	return true
 }

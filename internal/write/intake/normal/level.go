@@ -62,6 +62,10 @@ func pythonLevel(number string, fields []line.Field) string {
 	if names < 2 || indexOf(fields, "v") >= 0 || indexOf(fields, "levelname") >= 0 || indexOf(fields, "pid") >= 0 && indexOf(fields, "hostname") >= 0 {
 		return ""
 	}
+	// Python's own name for "pid" is "process".
+	if indexOf(fields, "pid") >= 0 && indexOf(fields, "lineno") < 0 && indexOf(fields, "funcName") < 0 {
+		return ""
+	}
 	return level
 }
 

@@ -20,6 +20,8 @@ const (
 	spanKind
 	// A shapeKind name has no role, but suggests a record that needs reshaping.
 	shapeKind
+	// Nor has a transportKind name, which shows that syslog, journald or Docker has carried the line.
+	transportKind
 	kinds
 )
 
@@ -38,12 +40,13 @@ var baseNames = [kinds][]string{
 var laterNames = [kinds][]string{
 	timeKind: {"_time", "@time", "eventTime", "eventtime", "event_time", "EventTime", "TimeGenerated", "EdgeStartTimestamp", "log_time", "logTime",
 		"time_iso8601", "time_local", "timeUnixNano", "time_unix_nano"},
-	messageKind: {"fields.message", "jsonPayload.message", "textPayload", "RenderedMessage"},
-	levelKind:   unpack.LaterLevelNames,
-	serviceKind: {"service", "service.name", "service_name", "serviceName", "ServiceName"},
-	traceKind:   {"trace_id", "traceId", "traceID", "TraceId", "TraceID", "traceid", "trace.id"},
-	spanKind:    {"span_id", "spanId", "spanID", "SpanId", "SpanID", "spanid", "span.id"},
-	shapeKind:   {"shard", "__CURSOR"},
+	messageKind:   {"fields.message", "jsonPayload.message", "textPayload", "RenderedMessage"},
+	levelKind:     unpack.LaterLevelNames,
+	serviceKind:   {"service", "service.name", "service_name", "serviceName", "ServiceName"},
+	traceKind:     {"trace_id", "traceId", "traceID", "TraceId", "TraceID", "traceid", "trace.id"},
+	spanKind:      {"span_id", "spanId", "spanID", "SpanId", "SpanID", "spanid", "span.id"},
+	shapeKind:     {"shard", "__CURSOR"},
+	transportKind: {"CONTAINER_ID", "_container_id", "_TRANSPORT", "SYSLOG_FACILITY", "syslogfacility", "syslogfacility-text", "facility_label", "facility"},
 }
 
 // role is a name's place in baseNames followed by laterNames.
@@ -116,7 +119,7 @@ func TimeRank(name string) (rank int, ok bool) {
 // and level for severity. It returns "" for a name that has no role.
 func PlainName(name string) string {
 	kind := int(roleOf(name).kind)
-	if kind == ordinary || kind == shapeKind {
+	if kind == ordinary || kind >= shapeKind {
 		return ""
 	}
 	return plainName(kind)

@@ -1,5 +1,7 @@
 package normal
 
+import "github.com/shardlight/shardlight/internal/write/intake/text"
+
 // normalise leaves the open record's time and message in the draft, and its
 // fields as they will be stored.
 func (b *Builder) normalise(s *Survey) {
@@ -9,8 +11,14 @@ func (b *Builder) normalise(s *Survey) {
 	if leveled && !s.hasBase(levelKind) { // a severity number may say that there is no level
 		leveled = b.hasAny("level")
 	}
-	if b.needsReading(raw, leveled) {
+	if b.ownLevel.yields {
+		b.level = b.ownLevel
+	}
+	if b.needsReading(raw, leveled && !b.ownLevel.meansNone) {
 		unsure = b.readBody(leveled) || unsure
+	} else if b.level.yields && !b.listedText && text.MayStartWithLevel(b.message) {
+		b.reader.Evidence = text.Evidence{TimeKnown: true}
+		b.level.proposeWord(b.reader.ReadHead(b.message, b.clock, &b.Arena).Level)
 	}
 	if unsure {
 		b.settleNames()

@@ -93,6 +93,9 @@ func (b *Builder) unwrapOTel() bool {
 		for _, prefix := range otelPrefixes {
 			if name, ok := strings.CutPrefix(b.fields[i].Name, prefix); ok && !own[name] {
 				b.fields[i].Name = name
+				if strings.EqualFold(prefix[:min(len(prefix), len("resource"))], "resource") {
+					b.origin = append(b.origin, b.fields[i])
+				}
 				break
 			}
 		}

@@ -83,7 +83,7 @@ func (b *Builder) surrounded(piece *line.Long, s *Surroundings) *line.Long {
 		long.Cuts[""][i] += len(start)
 	}
 	for _, f := range s.Fields(piece.Whole.Message) {
-		if indexOf(piece.Whole.Fields, f.Name) < 0 && f.Name != b.sendersField {
+		if indexOf(piece.Whole.Fields, f.Name) < 0 && f.Name != b.header.Name {
 			long.Whole.Fields = append(long.Whole.Fields, f)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 // The fields so far are its stream's labels, and then its metadata.
 func (b *Builder) EndPushed(text string, stream *Shared) {
 	b.labelKeeper.note(b.fields[b.open:], len(stream.fields))
+	b.origin = slices.Clip(b.labelKeeper.sent)
 	b.AddBody(text)
 	b.pushedText, b.hasPushedText = text, true
 	b.End()

@@ -18,17 +18,29 @@ type labelKeeper struct {
 	sent     []line.Field
 	ofStream int
 
-	// The rest depends only on the names in sent, which seldom change. sources has an element for each.
-	sources []query.LabelSource
+	// The rest depends only on the names in sent, which seldom change. sources has an element for each, which is nil if that is no label.
+	sources []*labelSource
 	list    string
 	// service is the index of the label that names the service, or -1.
 	service int
 
 	// Metadata may differ from line to line, so what name composes is remembered.
-	known map[sentName]query.LabelSource
+	known map[sentName]*labelSource
 	lists map[string]string
 	names []string // scratch
 	text  []byte   // scratch
+}
+
+// labelSource says where a stored line has a label, and which hidden field has it otherwise.
+type labelSource struct {
+	query.LabelSource
+	hidden string
+}
+
+var serviceSource = newLabelSource(query.SourceOf(query.ServiceLabel))
+
+func newLabelSource(source query.LabelSource) *labelSource {
+	return &labelSource{source, pushed.FieldFor(source.Label)}
 }
 
 // sentName is a label's name as it came. extracted says that a stream's label has taken that name.
@@ -41,20 +53,19 @@ type sentName struct {
 const maxRemembered = 4 * maxKeptLabels
 
 // sourceOf returns where a stored line has a label.
-func (k *labelKeeper) sourceOf(sent sentName) query.LabelSource {
-	source, ok := k.known[sent]
-	if ok {
-		return source
+func (k *labelKeeper) sourceOf(sent sentName) *labelSource {
+	if known := k.known[sent]; known != nil {
+		return known
 	}
 	label := query.LabelName(sent.name)
-	source = query.SourceOf(label)
+	source := query.SourceOf(label)
 	if sent.extracted {
 		source = query.SourceOf(label + "_extracted")
 	} else if label != sent.name && source.Default == "" {
 		source.Fields = append(source.Fields, sent.name)
 	}
-	k.known[sent] = source
-	return source
+	k.known[sent] = newLabelSource(source)
+	return k.known[sent]
 }
 
 // listOf returns the value of pushed.LabelsField.
@@ -85,7 +96,7 @@ func (k *labelKeeper) note(labels []line.Field, ofStream int) {
 // name decides what each label is called. Metadata goes beside a stream's label of its name. Of other repeats, the first counts.
 func (k *labelKeeper) name() {
 	if k.known == nil || len(k.known) > maxRemembered || len(k.lists) > maxRemembered {
-		k.known, k.lists = map[sentName]query.LabelSource{}, map[string]string{}
+		k.known, k.lists = map[sentName]*labelSource{}, map[string]string{}
 	}
 	names := k.names[:0]
 	k.sources, k.service = k.sources[:0], -1
@@ -97,7 +108,7 @@ func (k *labelKeeper) name() {
 			source = k.sourceOf(sentName{f.Name, true})
 		}
 		if f.Value == "" || label == "" || slices.Contains(names, source.Label) {
-			k.sources = append(k.sources, query.LabelSource{})
+			k.sources = append(k.sources, nil)
 			continue
 		}
 		k.sources, names = append(k.sources, source), append(names, source.Label)
@@ -121,13 +132,13 @@ func (k *labelKeeper) keep(r *line.Record) {
 		return
 	}
 	stored := *r
-	ensure := func(source query.LabelSource, value string) {
+	ensure := func(source *labelSource, value string) {
 		if source.Value(stored.Field) != value {
-			r.Fields = append(r.Fields, line.Field{Name: pushed.FieldFor(source.Label), Value: value})
+			r.Fields = append(r.Fields, line.Field{Name: source.hidden, Value: value})
 		}
 	}
 	for i, source := range k.sources {
-		if source.Label != "" && source.Label != query.ServiceLabel && source.Label != query.DetectedLevelLabel {
+		if source != nil && source.Label != query.ServiceLabel && source.Label != query.DetectedLevelLabel {
 			ensure(source, k.sent[i].Value)
 		}
 	}
@@ -135,7 +146,7 @@ func (k *labelKeeper) keep(r *line.Record) {
 	if k.service >= 0 {
 		service = k.sent[k.service].Value
 	}
-	ensure(query.SourceOf(query.ServiceLabel), service)
+	ensure(serviceSource, service)
 	r.Fields = append(r.Fields, line.Field{Name: pushed.LabelsField, Value: k.list})
 	if r.Size() > line.MaxLineBytes {
 		r.Fields = r.Fields[:len(stored.Fields)]

@@ -72,6 +72,7 @@ func (b *Builder) isIndented(body string) bool {
 // addRecords adds the one record that a JSON text is, or all those that it lists.
 func (b *Builder) addRecords(document string) {
 	b.readSurroundings(document)
+	b.readOriginMembers(document)
 	b.AddDocument(document)
 	var records iter.Seq[string]
 	switch fields := b.fields[b.open:]; {

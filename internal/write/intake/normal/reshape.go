@@ -40,8 +40,8 @@ func (b *Builder) reshape(s *Survey) (changed bool) {
 		at := b.open + s.at[messageKind]
 		changed = b.decodeByteArrays(b.fields[at-1:at], false) || changed
 	}
-	if s.at[levelKind] == 0 && b.hasAny("t.$date") {
-		changed = b.addMongoLevel() || changed
+	if s.at[levelKind] == 0 && s.times > 0 {
+		changed = b.hasAny("t.$date") && b.addMongoLevel() || b.addKubernetesLevel() || changed
 	}
 	if !s.HasTime() && (!b.hasTime || b.timeObserved) {
 		changed = b.joinSplitTime() || changed

@@ -95,7 +95,7 @@ func TestArraysOfRecords(t *testing.T) {
 func TestTextBodies(t *testing.T) {
 	f := expecter(t)
 	const inner = `{"level":"error","msg":"m","ts":1700000000,"order":77,"host":"inner"}`
-	f(timed+`"host":"h","log":"{\"level\":\"error\",\"msg\":\"m\",\"ts\":1700000000,\"order\":77,\"host\":\"inner\"}"}`, at+"|"+inner+"|host=h|level=error|order=77")
+	f(timed+`"host":"h","log":"{\"level\":\"error\",\"msg\":\"m\",\"ts\":1700000000,\"order\":77,\"host\":\"inner\"}"}`, at+"|"+inner+"|host=h|host_2=inner|level=error|order=77")
 	f(timed+`"level":"info","message":"level=err order=77"}`, at+"|level=err order=77|level=info|order=77")
 	const day = "2027-01-01T10:00:00Z" // of the arrival
 	f(day+" WARNING slow a=1 b=2", day+"|"+day+" WARNING slow a=1 b=2|a=1|b=2|level=warn|level_original=WARNING")

@@ -43,8 +43,8 @@ func (b *Builder) Level(s *Survey) string {
 	if isUsualLevel(sent.Value) {
 		return sent.Value
 	}
-	if text.IsLevel(sent.Value) {
-		return unpack.StoredLevel(sent.Value)
+	if written := b.uncoloured(sent.Value); text.IsLevel(written) {
+		return unpack.StoredLevel(written)
 	}
 	if b.severity != "" {
 		return b.severity
@@ -71,12 +71,16 @@ func (b *Builder) Level(s *Survey) string {
 // added a name which the record may have already.
 func (b *Builder) settleLevel(s *Survey) bool {
 	level, sent := b.Level(s), b.serving(s, levelKind)
+	b.weighLevel(s, level)
 	switch {
 	case s.rank[levelKind] > 0 && (level != "" || sent.Value == ""):
 		b.put("level", level)
 	case s.rank[levelKind] == 0 && level != sent.Value:
-		original := sent.Value
+		original := b.uncoloured(sent.Value)
 		sent.Value = level
+		if original == level {
+			return false
+		}
 		if level == onScale(bunyanScale, original, 10) && pythonLevel(original, b.fields[b.open:]) != "" {
 			b.pythonNumber = original
 		}

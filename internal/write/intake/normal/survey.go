@@ -24,6 +24,8 @@ type Survey struct {
 	// badTime is set if a field whose name outranks the chosen time's holds something that is no time.
 	badTime bool
 	repeats bool // a name is repeated, or empty
+	// synonyms is set if several fields name the host, or the service.
+	synonyms bool
 }
 
 // HasTime reports whether a field holds a usable time, which is then in Stamp.
@@ -88,7 +90,11 @@ func (b *Builder) survey(s *Survey) {
 		if r.kind == timeKind {
 			s.times++
 		}
-		if r.kind == ordinary || s.at[r.kind] > 0 && s.rank[r.kind] <= r.rank {
+		if r.kind == ordinary {
+			continue
+		}
+		s.synonyms = s.synonyms || s.at[r.kind] > 0 && (r.kind == hostKind || r.kind == serviceKind)
+		if s.at[r.kind] > 0 && s.rank[r.kind] <= r.rank {
 			continue
 		}
 		if r.kind == timeKind && !b.readTime(f.Value, &s.Stamp) {
@@ -104,7 +110,7 @@ func (b *Builder) survey(s *Survey) {
 // For a plain name such as "level" or "host", another name for the same thing counts.
 func (b *Builder) Has(s *Survey, name string) bool {
 	switch want := roleOf(name); {
-	case want.kind == ordinary || want.kind == shapeKind || want.rank > 0:
+	case want.kind == ordinary || want.kind >= shapeKind || want.rank > 0:
 		return indexOf(b.fields[b.open:], name) >= 0
 	case want.kind == timeKind:
 		return s.times > 0

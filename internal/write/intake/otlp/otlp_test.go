@@ -51,7 +51,7 @@ func TestBothEncodingsAgree(t *testing.T) {
 	f(`{"observedTimeUnixNano":"5","body":{"kvlistValue":{"values":[{"key":"msg","value":{"stringValue":"inner"}},{"key":"time","value":{"stringValue":"`+at+`"}}]}}}`,
 		at+"|inner|"+host+"scope.name=lib")
 	f(`{"timeUnixNano":"18446744073709551615","attributes":[{"key":"host.name","value":{"stringValue":"own"}}]}`,
-		`2027-01-01T00:00:30Z||host=own|host.name=["own","web-17"]|scope.name=lib|time_original=18446744073709551615`)
+		`2027-01-01T00:00:30Z||host=web-17|host.name=web-17|host.name_2=own|host_2=own|scope.name=lib|time_original=18446744073709551615`)
 
 	// A record's own members keep their names, and bytes that are text are text.
 	const timed = `{"timeUnixNano":"1799143200000000001",`

@@ -1,7 +1,7 @@
 // Package otlp decodes OpenTelemetry's log export requests.
 //
 // The attributes of a record, its scope and its resource become fields under
-// their own names. A body that is a map is
+// their own names, and the resource's outrank the others. A body that is a map is
 // flattened like a JSON line, and any other body is the message.
 //
 // The generated decoders would not do. They refuse a whole request for one
@@ -40,7 +40,7 @@ func (r *record) end(b *normal.Builder, from *origin) {
 		b.SettleMessage()
 	}
 	b.AddAll(&from.scope)
-	b.AddAll(&from.resource)
+	b.AddOrigin(&from.resource)
 	b.End()
 }
 

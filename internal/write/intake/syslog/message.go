@@ -10,12 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake/text"
 )
 
-var (
-	severities = [...]string{"emerg", "alert", "crit", "err", "warning", "notice", "info", "debug"}
-	facilities = [...]string{"kern", "user", "mail", "daemon", "auth", "syslog", "lpr", "news", "uucp", "cron",
-		"authpriv", "ftp", "ntp", "audit", "alert", "clock",
-		"local0", "local1", "local2", "local3", "local4", "local5", "local6", "local7"}
-)
+var severities = [...]string{"emerg", "alert", "crit", "err", "warning", "notice", "info", "debug"}
 
 // Add adds one message as a record. Whatever is not a recognisable header is
 // text. A message with no time takes b.Clock().Near, and one with no host, peer.
@@ -28,7 +23,7 @@ func Add(b *normal.Builder, message, peer string) {
 func addHeader(b *normal.Builder, message, peer string) string {
 	if priority, rest, ok := cutPriority(message); ok {
 		b.Add("level", severities[priority%8])
-		b.Add("facility", facilities[priority/8])
+		b.Add("facility", normal.Facilities[priority/8])
 		message = strings.TrimLeft(rest, " ")
 	}
 	h, modern := cutModernHeader(b, message)
@@ -60,7 +55,7 @@ func cutPriority(text string) (priority int, rest string, ok bool) {
 	}
 	priority, n := number(text[1:], 3)
 	rest, ok = strings.CutPrefix(text[1+n:], ">")
-	return priority, rest, ok && n > 0 && priority < 8*len(facilities)
+	return priority, rest, ok && n > 0 && priority < 8*len(normal.Facilities)
 }
 
 // number reads up to limit digits, and returns how many there were.

@@ -38,7 +38,7 @@ func TestMessages(t *testing.T) {
 	f("<14> Jan  1 00:00:29 web-17 app: text", "2027-01-01T00:00:29Z|text|app=app|facility=user|host=web-17|level=info")
 	f("<14>Jan  1 00:00:29 1970 web-17 text", arrival+"|text|facility=user|host=web-17|level=info|time_original=Jan  1 00:00:29 1970")
 	f("<14>note: Jan  1 00:00:29 was late", arrival+"|note: Jan  1 00:00:29 was late|facility=user|host=peer|level=info")
-	f(`<14>1 `+at+` h a - - - {"level":"error","order":77}`, at+`|{"level":"error","order":77}|app=a|facility=user|host=h|level=info|order=77`)
+	f(`<14>1 `+at+` h a - - - {"level":"error","order":77}`, at+`|{"level":"error","order":77}|app=a|facility=user|host=h|level=error|level_2=info|order=77`)
 
 	for _, host := range []string{"2001:db8::17", "2001::1", "2003:a:b::c"} {
 		f("<14>Dec 31 03:56:00 "+host+" app[1]: text", "2026-12-31T03:56:00Z|text|app=app|facility=user|host="+host+"|level=info|procid=1")

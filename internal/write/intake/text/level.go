@@ -27,6 +27,16 @@ var (
 
 const noBreakSpace = "\u00a0"
 
+// MayStartWithLevel dismisses most prose quickly. It is for a body that MayHoldFields has dismissed.
+func MayStartWithLevel(body string) bool {
+	words := 3
+	if len(body) > len("Tue Jan 5") && body[3] == ' ' && (isDigit(body[5]) || body[7] == ' ' && isDigit(body[9])) { // "Jan  5" or "Tue Jan  5"
+		words = 8
+	}
+	level, _ := findLevel(body[:min(len(body), headBytes)], words, false)
+	return level != ""
+}
+
 // levelAfterTime finds the level in the text that follows a time.
 func (r *Reader) levelAfterTime(before, after string, tagged bool) string {
 	role := len(before) > 3 && isDigit(before[0]) && before[len(before)-3] == ':'

@@ -42,13 +42,19 @@ func isProse(word string) bool {
 // ReadClosingPairs finds only the pairs that end a line.
 func (r *Reader) ReadClosingPairs(text string, arena *scan.Arena) *Line {
 	r.arena, r.layout = arena, nil
-	r.line = Line{Fields: r.line.Fields[:0], Body: r.withoutEscapes(text)}
+	r.line = Line{Fields: r.line.Fields[:0], Body: WithoutEscapes(text, arena)}
 	r.readLastPairs(r.line.Body)
 	return &r.line
 }
 
-// readLastPairs adds the pairs that end a line of prose, if there are at least two.
+// readLastPairs adds the pairs that end a line of prose, if there are at least two, or the line is klog's.
 func (r *Reader) readLastPairs(text string) {
+	if strings.IndexByte(text, '=') < 0 {
+		return
+	}
+	if details, isKlog := klogDetails(text); isKlog && r.readKlogPairs(details) {
+		return
+	}
 	known := len(r.line.Fields)
 	for {
 		equals := strings.IndexByte(text, '=')

@@ -146,7 +146,7 @@ func (r *Reader) ReadHead(body string, clock stamp.Context, arena *scan.Arena) *
 	r.clock, r.arena, r.rest, r.layout = clock, arena, "", nil
 	l := &r.line
 	*l = Line{Fields: l.Fields[:0]}
-	l.Body = r.withoutEscapes(body)
+	l.Body = WithoutEscapes(body, arena)
 	if l.Body == "" {
 		return l
 	}
@@ -263,12 +263,12 @@ func (r *Reader) add(name, value string) {
 	r.line.Fields = append(r.line.Fields, line.Field{Name: name, Value: value})
 }
 
-// withoutEscapes removes terminal colours, which can fall inside a timestamp.
-func (r *Reader) withoutEscapes(text string) string {
+// WithoutEscapes removes terminal colours, which can fall inside a timestamp.
+func WithoutEscapes(text string, arena *scan.Arena) string {
 	if strings.IndexByte(text, 0x1b) < 0 {
 		return text
 	}
-	plain := r.arena.Room(len(text))
+	plain := arena.Room(len(text))
 	for i := 0; i < len(text); {
 		n := query.EscapeLen(text[i:])
 		if n == 0 {
@@ -276,7 +276,7 @@ func (r *Reader) withoutEscapes(text string) string {
 		}
 		i += max(n, 1)
 	}
-	return r.arena.Keep(plain)
+	return arena.Keep(plain)
 }
 
 func skipBlank(text string) string {

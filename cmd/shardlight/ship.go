@@ -47,7 +47,7 @@ func newShipCommand() *cobra.Command {
 	flags.StringVar(&f.config.Redirect, "redirect", "", "send the lines that wait for the dataset `NAME` to this command's instead")
 	flags.BoolVarP(&f.config.Follow, "follow", "f", false, "keep sending as files grow, rotate and appear")
 	flags.StringVar(&f.config.StateDir, "state", "", "keep progress in `DIR` (default: under ~/.local/state/shardlight)")
-	flags.StringArrayVar(&f.fields, "field", nil, "add `NAME=VALUE` to lines that lack it; NAME= leaves out host or log_file")
+	flags.StringArrayVar(&f.fields, "field", nil, "add `NAME=VALUE` to each line; NAME= leaves out host or log_file")
 	flags.StringVar(&f.spelling.Zone, "time-zone", "", "the `ZONE` of times that name none, such as Europe/Paris (default: this machine's)")
 	flags.StringVar(&f.config.TimeField, "time-field", "", "take each record's time from the field `NAME`")
 	flags.StringVar(&f.spelling.TimeFormat, "time-format", "", "how times are spelled, as a strftime `FORMAT` such as '%d/%m/%y %H:%M:%S'")
@@ -78,6 +78,7 @@ func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
 	if err != nil {
 		return err
 	}
+	config.HostNamed = len(config.Fields) == len(f.fields) // or else shipFields has added the host
 	config.Shared = config.StateDir == ""
 	if config.Shared {
 		config.StateDir, err = defaultShipState()

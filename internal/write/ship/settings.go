@@ -41,7 +41,7 @@ func (c *Config) Spell(words Spelling) (err error) {
 }
 
 func (c *Config) parser() parse.Parser {
-	return parse.Parser{Zone: c.Zone, Join: c.Join, TimeField: c.TimeField, TimeLayout: c.TimeLayout, Records: c.Records}
+	return parse.Parser{Zone: c.Zone, Join: c.Join, TimeField: c.TimeField, TimeLayout: c.TimeLayout, Records: c.Records, HostNamed: c.HostNamed}
 }
 
 // settings are the part of a Config that turns bytes into lines, as it is stored.
@@ -51,10 +51,11 @@ type settings struct {
 	Records   []string    `json:"records,omitempty"`
 	Join      bool        `json:"join"`
 	Fields    [][2]string `json:"fields,omitempty"`
+	HostNamed bool        `json:"host_named,omitempty"`
 }
 
 func (c *Config) settings() settings {
-	s := settings{Spelling: c.spelling, TimeField: c.TimeField, Records: c.Records, Join: c.Join}
+	s := settings{Spelling: c.spelling, TimeField: c.TimeField, Records: c.Records, Join: c.Join, HostNamed: c.HostNamed}
 	for _, field := range c.Fields {
 		s.Fields = append(s.Fields, [2]string{field.Name, field.Value})
 	}
@@ -62,7 +63,7 @@ func (c *Config) settings() settings {
 }
 
 func (s settings) config() (*Config, error) {
-	c := &Config{TimeField: s.TimeField, Records: s.Records, Join: s.Join}
+	c := &Config{TimeField: s.TimeField, Records: s.Records, Join: s.Join, HostNamed: s.HostNamed}
 	for _, field := range s.Fields {
 		c.Fields = append(c.Fields, line.Field{Name: field[0], Value: field[1]})
 	}

@@ -65,8 +65,10 @@ type Config struct {
 	// clusters may use it too, and each cluster gets a directory below it.
 	StateDir string
 	Shared   bool
-	// Fields are added to each line that lacks them, unless their value is empty.
+	// Fields are added to each line, unless their value is empty.
 	Fields []line.Field
+	// HostNamed says that the user chose the host among them. Otherwise it serves only lines that name none.
+	HostNamed bool
 	// Zone is the zone of times that name none. Nil means UTC.
 	Zone *time.Location
 	// ZoneNamed says that the user chose it.

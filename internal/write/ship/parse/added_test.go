@@ -5,43 +5,65 @@ import (
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
+	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
 
-func TestAnAddedFieldYieldsOnlyToARecordsOwn(t *testing.T) {
-	known.Bug(t, "bug-mentioned-service-escapes-rules.md", func(t *testing.T) {
-		checkAddedService(t, "payments",
-			at+" ERROR call failed service=ledger card=4111",
-			at+` ERROR bad reply {"service":"ledger","card":"4111"}`,
-			"call failed service=ledger card=4111")
-	})
+// expectBoth ships a text with one added field, and checks the values of a name and of its second.
+func expectBoth(t *testing.T, parser *parse.Parser, added line.Field, text, name, first, second string) {
+	t.Helper()
+	got := convertWith(t, parser, text+"\n", 5000, added)
+	one, _ := got[0].Field(name)
+	other, _ := got[0].Field(name + "_2")
+	if one != first || other != second {
+		t.Errorf("%q became %s", text, intaketest.Format(got...))
+	}
 }
 
-func TestARecordKeepsItsOwnField(t *testing.T) {
-	checkAddedService(t, "ledger",
+func TestAnAddedFieldOutranksWhatALineSays(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{
+		at + " ERROR call failed service=ledger card=4111",
+		at + ` ERROR bad reply {"service":"ledger","card":"4111"}`,
+		"call failed service=ledger card=4111",
 		`{"service":"ledger","msg":"failed"}`,
+		`{"service":{"name":"ledger"},"msg":"failed"}`,
+		`{"level":"info","msg":"failed service=ledger card=4111"}`,
 		`{"service":"ledger","msg":"cut sho`,
+		`[{"service":"ledger","time":"` + at + `"}]`,
 		"service=ledger msg=failed",
-		at+` {"service":"ledger","msg":"failed"}`,
-		at+" level=info service=ledger msg=failed",
-		at+" INFO paid service=ledger card=4111",
-		at+"\tINFO\tmain.go:1\tpaid\t"+`{"service":"ledger"}`,
+		at + ` {"service":"ledger","msg":"failed"}`,
+		at + ` stdout F {"service":"ledger","msg":"failed"}`,
+		at + " level=info service=ledger msg=failed",
+		at + "\tINFO\tmain.go:1\tpaid\t" + `{"service":"ledger"}`,
 		`Jan  9 10:00:00 web1 pay[7]: {"service":"ledger","msg":"failed"}`,
 		"Jan  9 10:00:00 web1 pay[7]: level=info service=ledger msg=failed",
-		"time="+at+" level=info service=ledger msg=failed retry",
-		"time="+at+` level=info service=ledger msg="cut sho`)
+		"time=" + at + " level=info service=ledger msg=failed retry",
+		"time=" + at + ` level=info service=ledger msg="cut sho`,
+		`{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"attributes":[{"key":"service","value":{"stringValue":"ledger"}}]}]}]}]}`,
+	} {
+		expectBoth(t, new(parse.Parser), line.Field{Name: "service", Value: "payments"}, text, "service", "payments", "ledger")
+		expectBoth(t, new(parse.Parser), line.Field{Name: "service", Value: "ledger"}, text, "service", "ledger", "")
+	}
 }
 
-// checkAddedService ships each text with --field service=payments.
-func checkAddedService(t *testing.T, want string, texts ...string) {
-	t.Helper()
-	for _, text := range texts {
-		got := convert(t, text+"\n", 5000, line.Field{Name: "service", Value: "payments"}, line.Field{Name: "host", Value: "a"}, line.Field{Name: "log_file", Value: "b"})
-		if service, _ := got[0].Field("service"); service != want {
-			t.Errorf("%q has service=%s", text, service)
-		}
+func TestOnlyAHostThatTheUserNamesOutranksALinesOwn(t *testing.T) {
+	t.Parallel()
+	host := line.Field{Name: "host", Value: "here"}
+	for _, text := range []string{`{"host":"web1"}`, `{"hostname":"web1"}`, "Jan  9 10:00:00 web1 pay[7]: paid"} {
+		expectBoth(t, new(parse.Parser), host, text, "host", "web1", "")
+		expectBoth(t, &parse.Parser{HostNamed: true}, host, text, "host", "here", "web1")
 	}
+	expectBoth(t, new(parse.Parser), host, at+" INFO connected host=db port=1", "host", "here", "db")
+}
+
+func TestAContainersWrappingOutranksItsRecords(t *testing.T) {
+	t.Parallel()
+	level := line.Field{Name: "level", Value: "info"}
+	expectBoth(t, new(parse.Parser), level, at+` stderr F {"stream":"orders"}`, "stream", "stderr", "orders")
+	expectBoth(t, new(parse.Parser), level, `[pod/web-7/app] {"pod":"cart-0"}`, "pod", "web-7", "cart-0")
+	expectBoth(t, new(parse.Parser), level, `[pod/web-7/app] msg=evicted pod=cart-0`, "pod", "web-7", "cart-0")
+	expectBoth(t, new(parse.Parser), level, `{"level":"error"}`, "level", "error", "")
 }
 
 func TestAnEnvelopeLosesNoMember(t *testing.T) {

@@ -54,6 +54,7 @@ func (p *Parser) emitLine(e *entry, end int) {
 	if e.piece > 0 {
 		p.out = p.surroundingsOf(e).AppendMember(p.out)
 	}
+	p.appendOrigin(e)
 	if !e.json {
 		p.out = append(p.appendTime(append(p.out, `"time":`...), nanos), ',')
 	} else if !own {
@@ -70,11 +71,11 @@ func (p *Parser) emitLine(e *entry, end int) {
 		p.member(f.Name, f.Value)
 	}
 	if e.container.stream != "" {
-		p.out = append(append(append(p.out, `"stream":"`...), e.container.stream...), `",`...) // stdout or stderr
+		p.out = append(append(append(p.out, `"`+streamField+`":"`...), e.container.stream...), `",`...)
 		p.out = append(p.out, e.container.members...)
 	}
 	for i, f := range p.in.Fields {
-		if f.Value != "" && e.has&(1<<i) == 0 && !hasField(e.fields, f.Name) {
+		if f.Value != "" && !p.has(e, i) {
 			p.out = append(p.out, p.added[i]...)
 		}
 	}

@@ -79,12 +79,12 @@ func TestAMentionedDateMovesNoNeighbour(t *testing.T) {
 	mentioned, _ := time.Parse(time.RFC3339, date)
 	timeless := strings.Repeat("an order failed\n", 20)
 	for text, want := range map[string]int{ // how many lines get that time
-		"starting\nmyapp 1.2 (built " + date + ")\n" + timeless:                                1,
-		timeless + "Processing batch " + date + "\n" + timeless:                                1,
-		timeless + "DETAIL:  Key (created)=(" + date + ") already exists.\n":                   1,
-		at + " ERROR refused:\n" + `{"id":1,"date":"` + date + `"}` + "\nan order failed\n":    1,
-		"INFO myapp built " + date + "\n" + strings.Repeat("INFO an order failed\n", 20): 0,
-		"a few lines\nmyapp 1.2 (built " + date + ")\nan order failed\n":                       1,
+		"starting\nmyapp 1.2 (built " + date + ")\n" + timeless:                             1,
+		timeless + "Processing batch " + date + "\n" + timeless:                             1,
+		timeless + "DETAIL:  Key (created)=(" + date + ") already exists.\n":                1,
+		at + " ERROR refused:\n" + `{"id":1,"date":"` + date + `"}` + "\nan order failed\n": 1,
+		"INFO myapp built " + date + "\n" + strings.Repeat("INFO an order failed\n", 20):    0,
+		"a few lines\nmyapp 1.2 (built " + date + ")\nan order failed\n":                    1,
 		// These are the layouts of old logs.
 		"web pay " + date + " failed\n" + strings.Repeat("\tat a.B.c(B.java:1)\n", 20): 1,
 		strings.Repeat("web pay "+date+" failed\n"+timeless, 2):                        2,

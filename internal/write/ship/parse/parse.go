@@ -87,7 +87,7 @@ func (c *Carry) TimeAge() time.Duration {
 type Input struct {
 	Data  string
 	Flush Flush
-	// Fields are added to each line that lacks them, unless their value is empty.
+	// Fields are added to each line, unless their value is empty.
 	Fields []line.Field
 	// Modified is when the text was last written to, and Now the present.
 	Modified, Now time.Time
@@ -126,6 +126,8 @@ type Parser struct {
 	// how times are spelled. Lines that they do not fit are read as usual.
 	TimeField  string
 	TimeLayout *stamp.Layout
+	// HostNamed says that the user chose the host among Input.Fields. Otherwise it serves only lines that name none.
+	HostNamed bool
 	// Records names the members, besides "Records", whose lists are records.
 	Records []string
 

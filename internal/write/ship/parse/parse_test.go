@@ -169,10 +169,10 @@ func TestABannerTakesTheFirstTime(t *testing.T) {
 	}
 }
 
-func TestFieldsFillGapsOnly(t *testing.T) {
+func TestFieldsAreAddedToEveryLine(t *testing.T) {
 	fields := []line.Field{{Name: "host", Value: "here"}, {Name: "env", Value: "prod"}, {Name: "off"}}
 	got := intaketest.Format(convert(t, `{"hostname":"own","env":"dev"}`+"\ntext", 1000, fields...)...)
-	if want := now + "||env=dev|host=own|hostname=own\n" + now + "|text|env=prod|host=here"; got != want {
+	if want := now + "||env=prod|env_2=dev|host=own|hostname=own\n" + now + "|text|env=prod|host=here"; got != want {
 		t.Error(got)
 	}
 }

@@ -24,7 +24,7 @@ func (p *Parser) emitArray(e *entry, end int) bool {
 	before := p.progressAt(end)
 	for i, object := range p.records {
 		object = strings.ReplaceAll(object, "\n", " ")
-		record := entry{text: object, container: e.container, fields: e.fields}
+		record := entry{text: object, container: e.container, fields: e.fields, prefixed: e.prefixed}
 		p.recogniseJSON(&record, object)
 		switch {
 		case i > 0, !e.json, isNamed:
@@ -93,7 +93,13 @@ func (p *Parser) emitOTLP(e *entry, end int) bool {
 }
 
 func (p *Parser) emitRecord(r *line.Record, others []byte) {
-	p.out = append(p.appendTime(append(p.out, `{"time":`...), r.Time), ',')
+	p.out = append(p.out, '{')
+	for _, f := range p.in.Fields {
+		if _, has := r.Field(f.Name); has && p.isOrigin(f) {
+			p.out = normal.AppendOriginMember(p.out, f)
+		}
+	}
+	p.out = append(p.appendTime(append(p.out, `"time":`...), r.Time), ',')
 	p.member("message", r.Message)
 	for _, f := range r.Fields {
 		p.member(f.Name, f.Value)

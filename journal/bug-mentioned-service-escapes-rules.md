@@ -1,6 +1,6 @@
 # A pair in a sentence replaces a field that `ship` adds
 
-State: open
+State: fixed
 
 **Found by** a test of the real programs.
 
@@ -10,6 +10,6 @@ State: open
 
 **Failed attempt.** An added field yielded only if the whole line was a record. A test of the real programs showed the opposite leak: a record behind a time or a syslog prefix lost its own `service`, and so its mask. Asking for a message or a level among the pairs would not be enough. zap and `log/slog` write a record's own fields after its prose, so `INFO paid service=ledger card=4111` has the very shape of a mention.
 
-**Left to try.** No single value is right for both shapes, and an array of both [misleads drops, negations and counts](bug-unleveled-pair-replaces-tenant.md). So `ship` would send the displaced value too, and masks and routes would take a line by either. That changes fates, and so needs a new cluster version.
+**Fix.** No single value is right for both shapes, so the line has both. The added field wins, the line's own becomes `NAME_2`, and rules try each. The same cause made a pod's log lose its `pod` and `namespace` to the objects that its records named. See [the order of precedence](precedence.md).
 
-**Test.** `TestAnAddedFieldYieldsOnlyToARecordsOwn` in `internal/write/ship/parse` is expected to fail. `TestARecordKeepsItsOwnField` guards against the attempt.
+**Test.** `TestAnAddedFieldOutranksWhatALineSays` in `internal/write/ship/parse`.

@@ -1,6 +1,6 @@
 # A pino record with two of Python's names gets the next level up
 
-State: open
+State: fixed
 
 **Found by** an independent test of [the fix for Python's levels](bug-python-record-on-pino-scale.md).
 
@@ -13,6 +13,6 @@ Beside a gateway of 0.3.2, under a route for `level:fatal`, a keyed request with
 
 At a new cluster version retries held, but [Python scripts with no suffix lost a level](sixth-reading.md).
 
-**Left to try.** A sign that the record is pino's, which no Python record has.
+**Fix.** A record with `pid`, and with neither `lineno` nor `funcName`, is pino's. Python's own name for that number is `process`. No sign is exact: a Python formatter that renames `process` to `pid`, drops those two names and writes no `levelname` is now read one level too low.
 
 **Test.** `TestAURLsPathIsNoSignOfPython` in `internal/write/intake`.

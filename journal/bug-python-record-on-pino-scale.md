@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** Only `lineno` and `funcName` together kept a number off pino's scale.
 
-**Fix.** From cluster version 5, so do any two of Python's names. The level changes after the line is measured, so a retry keeps its IDs.
+**Fix.** So do any two of Python's names. The level changes after the line is measured, so a retry keeps its IDs.
 
 **Test.** `TestAPythonRecordIsReadOnItsOwnScale` in `internal/write/intake`.

@@ -1,6 +1,6 @@
 # A pair in a message replaces its request's tenant
 
-State: open
+State: fixed
 
 **Found by** an independent test of ingest.
 
@@ -21,6 +21,6 @@ A third attempt let the header win only over pairs after prose, and kept theirs 
 
 A new cluster version could keep such retries single. But `INFO paid tenant=acme card=4111` is also how `log/slog` writes a record's own field. A stored mask for `tenant:acme` would stop covering it at the upgrade, with no sign, which is [the leak that undid a like fix](bug-mentioned-service-escapes-rules.md).
 
-**Left to try.** A name of its own for the header's value. One name cannot serve both. A word in a rule matches any field, so that too needs a new cluster version.
+**Fix.** The header wins over a record's members and its text, whose value becomes `tenant_2`. Rules try both values, which ends the leak, and receipts keep a retry single. See [the order of precedence](precedence.md).
 
 **Test.** `TestNoTextReplacesATenant` in `internal/write/intake`.

@@ -11,12 +11,17 @@ type Long struct {
 	Cuts map[string][]int
 	// HeadBytes of the message are in no part, and some of the line may be left out after them.
 	HeadBytes int
+	// Guessed names the fields that were read from a later piece as if it began a line. The line may rightly lack them.
+	Guessed []string
 }
 
-// Part says which part of a long line a record is. It is zero for a record that is a whole line.
+// Part says how a record falls short of its line. It is zero for a record that is a whole line.
 type Part struct {
+	// Of is nil unless the record is a part of a long line, and Index then says which.
 	Of    *Long
 	Index int
+	// Unlisted is nil if the line has no fields beyond those of the record, or of the long line.
+	Unlisted *Unlisted
 }
 
 // MapWholes returns some parts as those of other lines, which change makes of theirs.
@@ -24,7 +29,9 @@ func MapWholes(parts []Part, change func(Record) Record) []Part {
 	mapped, changed := slices.Clone(parts), map[*Long]*Long{}
 	for i, p := range parts {
 		if p.Of != nil && changed[p.Of] == nil {
-			changed[p.Of] = &Long{Whole: change(p.Of.Whole), Cuts: p.Of.Cuts, HeadBytes: p.Of.HeadBytes}
+			other := *p.Of
+			other.Whole = change(other.Whole)
+			changed[p.Of] = &other
 		}
 		mapped[i].Of = changed[p.Of]
 	}

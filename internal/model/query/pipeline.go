@@ -35,6 +35,8 @@ type Pipeline struct {
 	names unpack.Names
 	// room is how many more bytes of fields the current line may get.
 	room int
+	// leftOut says that a limit, or a fault in an object, has kept a field from the current line.
+	leftOut bool
 	// size is that of the current line, before any stage.
 	size int
 	// knowsText says that AsPushed has found the text of the current line.
@@ -58,7 +60,7 @@ func (p *Plan) NewPipeline(pause Pause) *Pipeline {
 // Run adds the stages' fields to r, and reports whether every stage keeps the line. The new strings are valid until the next Run.
 func (p *Pipeline) Run(r *line.Record) bool {
 	p.arena.Reset()
-	p.room, p.size, p.order = maxAddedBytes, shownSize(r), p.order[:0]
+	p.room, p.leftOut, p.size, p.order = maxAddedBytes, false, shownSize(r), p.order[:0]
 	p.origins = origins{given: p.origins.given[:0], set: p.origins.set[:0]}
 	for _, run := range p.stages {
 		if !run(r) {
@@ -127,6 +129,7 @@ func (p *Pipeline) find(r *line.Record, name string) int {
 // addUnpacked gives a line the fields that were found, as ingest would store them. The line keeps each field that it has.
 func (p *Pipeline) addUnpacked(r *line.Record, keepsSentLevel bool) {
 	var original string // the word of a level that the line gets under another
+	p.leftOut = p.leftOut || len(p.found) >= maxStageFields
 	for _, f := range p.names.MergeRepeats(p.found[:min(len(p.found), maxStageFields)], &p.arena) {
 		sent := f.Value
 		if f.Name == unpack.LevelField {
@@ -155,6 +158,7 @@ func (p *Pipeline) addUnpacked(r *line.Record, keepsSentLevel bool) {
 // fits takes room for a field, if there is any.
 func (p *Pipeline) fits(name, value string) bool {
 	if name == "" || len(name) > maxStageNameBytes || len(name)+len(value) > p.room {
+		p.leftOut = true
 		return false
 	}
 	p.room -= len(name) + len(value)

@@ -32,6 +32,8 @@ func (s *JSON) start(p *Pipeline) func(*line.Record) bool {
 		p.found = object.Fields
 		if _, sound := j.Rest(); sound {
 			p.addUnpacked(r, s.keepsSentLevel)
+		} else {
+			p.leftOut = p.leftOut || strings.Contains(text[start:], `":`)
 		}
 	})
 }

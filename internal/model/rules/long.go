@@ -24,12 +24,12 @@ type longLine struct {
 // ApplyToPart is Apply for a record that may be a part of a long line. The rules see that line whole, so its parts share
 // one fate, and a mask reaches across a cut. Each part keeps its stretch of the line, whatever the masks.
 func (run *Run) ApplyToPart(r *line.Record, part line.Part) Fate {
-	if part.Of == nil || run.program.former {
-		return run.Apply(r)
+	if part.Of == nil {
+		return run.apply(r, part, nil)
 	}
 	if run.long == nil || run.long.source != part.Of {
 		run.long = newLongLine(part.Of)
-		run.long.fate = run.apply(&run.long.masked, run.long.cuts)
+		run.long.fate = run.apply(&run.long.masked, part, run.long.cuts)
 	}
 	l := run.long
 	r.Message, r.Fields = l.piece(l.masked.Message, theMessage, part), slices.Clone(r.Fields)

@@ -31,21 +31,18 @@ type Program struct {
 	steps []step
 	// anyMask are expressions that between them find every match of a mask.
 	anyMask []*query.Node
-	// named are the fields that the narrow steps read.
+	// named are the fields that the steps' matches name.
 	named query.Fields
-	// former says that the program is as Former gives it.
-	former bool
 }
 
 type step struct {
 	Rule
 	match *query.Plan // nil for every line
-	// formerMatch is nil unless the former reading of match is another.
-	formerMatch *query.Plan
 	// searchMatch is nil unless the step drops, and a search reads match otherwise. A line is dropped only if it meets both.
 	searchMatch *query.Plan
 	mask        *mask
-	// narrow says that match reads only fields that it names.
+	// named are the fields that match names, and narrow says that it reads no others.
+	named  query.Fields
 	narrow bool
 }
 
@@ -66,9 +63,7 @@ func Compile(list []Rule) (*Program, error) {
 		if err != nil {
 			return nil, fmt.Errorf("rule %d: %w", i+1, err)
 		}
-		if s.narrow {
-			p.named.Names = append(p.named.Names, cmp.Or(s.searchMatch, s.match).Filter.Fields().Names...)
-		}
+		p.named.Names = append(p.named.Names, s.named.Names...)
 		p.steps = append(p.steps, s)
 		if s.mask != nil {
 			masks = append(masks, rule.Mask)
@@ -101,7 +96,9 @@ func compile(rule Rule, budget *query.Budget) (s step, err error) {
 		if err := s.parseMatch(); err != nil {
 			return s, fmt.Errorf("match: %w", err)
 		}
-		s.narrow = len(s.match.Stages) == 0 && !s.match.Filter.Fields().All
+		widest := cmp.Or(s.searchMatch, s.match)
+		read := widest.Needs(widest.Filter.Fields())
+		s.named.Names, s.narrow = read.Names, len(s.match.Stages) == 0 && !read.All
 	}
 	if rule.Mask != "" {
 		s.mask, err = newMask(rule, budget)
@@ -118,41 +115,7 @@ func (s *step) parseMatch() error {
 	if searched := q.ToRun(); s.Drop && searched.String() != s.match.String() {
 		s.searchMatch = searched
 	}
-	if s.match.String() != q.String() {
-		s.formerMatch = q.Plan
-	}
 	return q.RefuseForRule()
-}
-
-// Former returns the program as members before cluster version 4 run it, which decides the IDs of what they store.
-// They take a level only as it is typed, and judge each part of a long line alone.
-func (p *Program) Former() *Program {
-	former := p.Unsparing()
-	former.former = true
-	for i, s := range p.steps {
-		former.steps[i].match = cmp.Or(s.formerMatch, s.match)
-	}
-	return former
-}
-
-// Unsparing returns the program as members of cluster version 4 run it. They may drop a line that a search for the rule's match does not find.
-func (p *Program) Unsparing() *Program {
-	unsparing := *p
-	unsparing.steps = slices.Clone(p.steps)
-	for i := range unsparing.steps {
-		unsparing.steps[i].searchMatch = nil
-	}
-	return &unsparing
-}
-
-// Spares reports whether Unsparing may judge a line otherwise.
-func (p *Program) Spares() bool {
-	return slices.ContainsFunc(p.steps, func(s step) bool { return s.searchMatch != nil })
-}
-
-// WasReadOtherwise reports whether Former may judge a line otherwise, though that is not long.
-func (p *Program) WasReadOtherwise() bool {
-	return slices.ContainsFunc(p.steps, func(s step) bool { return s.formerMatch != nil || s.match != nil && len(s.match.Stages) > 0 })
 }
 
 // Masks returns a program of the masks of some others, in order, less those that an earlier one has. Any may be nil.

@@ -28,6 +28,8 @@ type Object struct {
 	SawArray func(text string)
 	// IsVital, which may be nil, names the members to keep past maxMembers. The others are passed over.
 	IsVital func(name string) bool
+	// PassedOver, which may be nil, is called with each of those others.
+	PassedOver func(line.Field)
 
 	members int
 }
@@ -71,6 +73,9 @@ func (o *Object) read(j *scan.JSON, prefix string, depth int) {
 
 func (o *Object) add(name, value string) {
 	if o.members >= maxMembers && (o.members >= maxMembers+maxVital || o.IsVital == nil || !o.IsVital(name)) {
+		if o.PassedOver != nil {
+			o.PassedOver(line.Field{Name: name, Value: value})
+		}
 		return
 	}
 	o.members++

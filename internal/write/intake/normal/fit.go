@@ -39,9 +39,12 @@ func (b *Builder) addLooseJSON(text string) bool {
 	j := scan.NewJSON(text, &b.Arena)
 	object := unpack.Object{Fields: b.fields, Arena: &b.Arena, NameBytes: 2 * growthLimit(text), SawArray: func(array string) { b.NoteArray(array) }}
 	object.IsVital = func(name string) bool { return roleOf(name).kind != ordinary }
+	object.PassedOver = func(f line.Field) { b.unlist(f) }
 	object.Read(&j)
 	if j.Done() {
 		b.fields = object.Fields
+	} else if len(object.Fields) > len(b.fields) { // Whatever follows the fault is unread.
+		b.unlist()
 	}
 	return j.Done()
 }
@@ -72,6 +75,7 @@ func (b *Builder) fitBeside(usedUp int) {
 			kept = append(kept, f)
 		} else {
 			extra = appendExtra(extra, f.Name, f.Value)
+			b.unlist(f)
 		}
 	}
 	b.fields = kept
@@ -119,6 +123,7 @@ func (b *Builder) fold(member string) {
 			kept = append(kept, f)
 			continue
 		}
+		b.unlist(f)
 		object = append(scan.AppendQuoted(append(scan.AppendQuoted(object, name), ':'), f.Value), ',')
 	}
 	object[len(object)-1] = '}'

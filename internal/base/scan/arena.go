@@ -74,3 +74,12 @@ func String(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b))
 
 // Bytes views s as bytes, which must not be changed.
 func Bytes(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
+
+// OffsetIn returns where a part was sliced from a text, or -1 if it is empty or lies elsewhere in memory.
+func OffsetIn(text, part string) int {
+	at := uintptr(unsafe.Pointer(unsafe.StringData(part))) - uintptr(unsafe.Pointer(unsafe.StringData(text)))
+	if part == "" || len(part) > len(text) || at > uintptr(len(text)-len(part)) {
+		return -1
+	}
+	return int(at)
+}

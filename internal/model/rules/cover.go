@@ -24,6 +24,11 @@ type cover struct {
 	// names has what is covered of the fields' names, as copies of the message's text.
 	names map[string][]span
 
+	// copies are the fields that are covered only as copies of the message's text.
+	copies []int
+
+	// unplaced, unless it is nil, says of each field whether it was read from the message at no known place.
+	unplaced []bool
 	// values are those that the message may have too.
 	values []value
 	// selectors are the fields by which the rules select lines.
@@ -51,9 +56,11 @@ func (m *mask) spansApart(text string, headBytes int) []span {
 	return spans
 }
 
-func (m *mask) cover(r *line.Record, headBytes int, selectors query.Fields) *cover {
-	c := &cover{message: m.spansApart(r.Message, headBytes), fields: make([][]span, len(r.Fields)), selectors: selectors, steps: leastSteps + stepsPerByte*r.Size()}
-	c.message = append(c.message, m.spansOfMembers(r.Message, headBytes)...)
+func (k *masking) cover(m *mask, r *line.Record, headBytes int) *cover {
+	c := &cover{message: m.spansApart(r.Message, headBytes), fields: make([][]span, len(r.Fields)), selectors: k.run.program.named, steps: leastSteps + stepsPerByte*r.Size()}
+	if k.run.mayHoldMembers(r.Message) {
+		c.message = append(c.message, m.spansOfMembers(r.Message, headBytes)...)
+	}
 	var hit []value
 	var alone, paired [][]span // for each of hit
 	for v := range valuesOf(r) {
@@ -72,9 +79,21 @@ func (m *mask) cover(r *line.Record, headBytes int, selectors query.Fields) *cov
 	}
 	c.message = joined(c.message)
 	if len(c.message) > 0 {
+		if !k.knowsOrigins && len(r.Fields) > 0 {
+			k.knowsOrigins = true
+			k.readOrigins(r)
+		}
+		for i, spans := range c.fields {
+			if len(spans) == 0 {
+				c.copies = append(c.copies, i)
+			}
+		}
 		c.values = mayBeIn(views, r)
+		c.spreadFromOrigins(r, k.origins)
 		c.spreadToFields(views)
+		c.copies = slices.DeleteFunc(c.copies, func(i int) bool { return len(c.fields[i]) == 0 })
 		c.spreadToNames(m, views)
+		c.spreadToKeys(m, views, r.Fields, k.origins)
 	}
 	c.spreadToHexIDs(r.Fields, views)
 	c.spreadToCopiedFields(r.Fields)
@@ -132,8 +151,9 @@ const spanSteps = 16
 
 // spreadToFields covers in each value what is covered where the message has it after its name.
 // If the message has no such place, any place counts that is not another name's, as in an access log.
+// A shipper may have read the value from there. If the gateway surely did, even a piece of a word counts.
 func (c *cover) spreadToFields(views *view) {
-	named, unnamed, pieces := map[mention][]span{}, map[string][]span{}, map[string][]span{}
+	named, unnamed, pieces, anywhere := map[mention][]span{}, map[string][]span{}, map[string][]span{}, map[string][]span{}
 	for view := views; view != nil; view = view.from {
 		spans := view.fromText(c.message)
 		c.eachMention(view.text, c.values, func(at span, m mention, isPair bool) {
@@ -147,16 +167,22 @@ func (c *cover) spreadToFields(views *view) {
 			} else if !isPair {
 				pieces[m.text] = append(pieces[m.text], covered...)
 			}
+			if c.unplaced != nil {
+				anywhere[m.text] = append(anywhere[m.text], covered...)
+			}
 			c.steps -= spanSteps * len(covered)
 		})
 	}
 	joinEach(named)
 	joinEach(unnamed)
 	joinEach(pieces)
+	joinEach(anywhere)
 	for _, v := range c.values {
 		spans, isNamed := named[mentionOf(&v)]
 		if c.steps < 0 {
 			spans = []span{{End: len(v.text)}}
+		} else if !isNamed && c.unplaced != nil && c.unplaced[v.field] {
+			spans = anywhere[v.text]
 		} else if !isNamed && !isCommonplace(&v) && !c.describesSender(v.name) {
 			spans = unnamed[v.text]
 			if len(pieces[v.text]) > 0 && mayBeSecret(&v) {
@@ -198,18 +224,21 @@ var senderFields = append([]string{"app", "job", "component", "namespace", "cont
 // serviceFields are "service" and those from which ingest fills it.
 var serviceFields = []string{"service", "service.name", "service_name", "serviceName", "ServiceName"}
 
-// describesSender reports whether a field is taken for a copy only where the message names it. Otherwise a chance word could change a line's fate.
+// describesSender reports whether a field is taken for a copy only where the message names it, or where it was read from.
 func (c *cover) describesSender(name string) bool {
 	_, isLabel := pushed.LabelIn(name) // It follows the field that it copies.
-	return isLabel || slices.Contains(senderFields, name) || slices.Contains(c.selectors.Names, name)
+	return isLabel || slices.Contains(senderFields, strings.TrimSuffix(name, secondSuffix))
 }
+
+// isSelector reports whether a rule selects lines by a field, whose name must then stay.
+func (c *cover) isSelector(name string) bool { return slices.Contains(c.selectors.Names, name) }
 
 // spreadToCopiedFields also joins each field's spans.
 func (c *cover) spreadToCopiedFields(fields []line.Field) {
 	for i, f := range fields {
-		if slices.Contains(copiedFields, f.Name) {
+		if name := strings.TrimSuffix(f.Name, secondSuffix); slices.Contains(copiedFields, name) {
 			for from, other := range fields {
-				if from != i && other.Value == f.Value && mayFill(other.Name, f.Name) {
+				if from != i && other.Value == f.Value && mayFill(other.Name, name) {
 					c.fields[i] = append(c.fields[i], c.fields[from]...)
 				}
 			}
@@ -220,7 +249,7 @@ func (c *cover) spreadToCopiedFields(fields []line.Field) {
 
 // mayFill reports whether ingest may have filled one of the copiedFields from another. IDs are not equal by chance.
 func mayFill(from, copied string) bool {
-	from = strings.TrimSuffix(strings.TrimSuffix(from, "_2"), "_original")
+	from = strings.TrimSuffix(strings.TrimSuffix(from, secondSuffix), "_original")
 	switch copied {
 	case "service":
 		return slices.Contains(serviceFields, from)
@@ -279,8 +308,8 @@ func nameBefore(text string) (name string, isPair bool) {
 	return name, name != "" && (strings.HasSuffix(text, "=") || strings.HasSuffix(text, `":`))
 }
 
-// lastWord leaves out the ending that ingest gives to a reserved name.
+// lastWord leaves out the endings that ingest gives to a name that is reserved or taken.
 func lastWord(name string) string {
-	name = strings.TrimSuffix(name, "_original")
+	name = strings.TrimSuffix(strings.TrimSuffix(name, secondSuffix), "_original")
 	return name[len(strings.TrimRightFunc(name, func(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) })):]
 }

@@ -22,8 +22,8 @@ func FuzzRules(f *testing.F) {
 		newLine := func() *line.Record {
 			return &line.Record{Message: message, Fields: []line.Field{{Name: name, Value: value}, {Name: name + "z", Value: message}}}
 		}
-		run, first, again := program.NewRun(), newLine(), newLine()
-		fate := program.NewRun().Apply(first)
+		run, first, again := program.NewRun(noOrigins), newLine(), newLine()
+		fate := program.NewRun(noOrigins).Apply(first)
 		run.Apply(newLine())
 		if run.Apply(again) != fate || !reflect.DeepEqual(first, again) {
 			t.Fatalf("a line becomes %+v, and the next like it %+v", first, again)

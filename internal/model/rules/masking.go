@@ -22,6 +22,9 @@ type masking struct {
 	examined, suspect bool
 	// room is how many more bytes the line may grow by.
 	room int
+	// origins follow the message as it changes. They are read once a mask has found something there.
+	origins      []origin
+	knowsOrigins bool
 }
 
 // apply reports whether the mask found anything in r.
@@ -47,8 +50,17 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 	if k.cuts != nil {
 		head = k.run.long.source.HeadBytes
 	}
-	covered := m.cover(r, head, k.run.program.named)
-	found = k.replace(m, &r.Message, beyond(covered.message, head), k.cuts[theMessage])
+	covered := k.cover(m, r, head)
+	for _, i := range covered.copies {
+		k.run.keepAsRival(r.Fields[i])
+	}
+	spans := beyond(covered.message, head)
+	var replaced []span
+	if len(k.origins) > 0 {
+		replaced = slices.Clone(spans)
+	}
+	found = k.replace(m, &r.Message, spans, k.cuts[theMessage])
+	moveOrigins(k.origins, replaced, spans)
 	for i := range r.Fields {
 		found = k.replace(m, &r.Fields[i].Value, covered.fields[i], k.cuts[i]) || found
 	}
@@ -80,14 +92,15 @@ func (run *Run) suspects(r *line.Record) bool {
 	names := func(name string) bool {
 		return slices.ContainsFunc(run.program.steps, func(s step) bool { return s.mask != nil && s.mask.mayName(name) })
 	}
-	return masks(r.Message) || len(r.Message) >= longBytes && names(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
+	return masks(r.Message) || run.mayHoldMembers(r.Message) && names(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
 		return run.masked.answer(f.Value, masks) || run.masked.answer(f.Name, masks) ||
 			run.paired.answer(f.Name, names) || mayBeToken(f) || holdsValues(f) && names(f.Value) ||
 			pushed.IsHidden(f.Name) && pushed.HasNullKey(r, func(key string) bool { return run.masked.answer(key, masks) })
 	})
 }
 
-// replace also moves the text's cuts, if it has any. A cut inside a span goes to the end of its replacement.
+// replace moves the spans to their replacements, and the text's cuts, if it has any, with the text.
+// A cut inside a span goes to the end of its replacement.
 func (k *masking) replace(m *mask, text *string, spans []span, cuts []int) (found bool) {
 	if len(spans) == 0 {
 		return false
@@ -100,7 +113,7 @@ func (k *masking) replace(m *mask, text *string, spans []span, cuts []int) (foun
 		}
 		masked.WriteString((*text)[end:offset])
 	}
-	for _, s := range spans {
+	for i, s := range spans {
 		copyUpTo(s.Start)
 		with, freed := m.with, s.End-s.Start
 		if len(cuts) > 0 {
@@ -112,6 +125,7 @@ func (k *masking) replace(m *mask, text *string, spans []span, cuts []int) (foun
 		if k.cuts == nil { // What one part gains is no room for another.
 			k.room -= len(with) - freed
 		}
+		spans[i] = span{Start: masked.Len(), End: masked.Len() + len(with)}
 		masked.WriteString(with)
 		end = s.End
 	}

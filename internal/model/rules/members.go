@@ -3,6 +3,7 @@ package rules
 import (
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
@@ -10,11 +11,13 @@ import (
 // the message is only a piece of its line. So a mask that names a field looks for those members in the text.
 const longBytes = 64 << 10
 
-// spansOfMembers returns what the mask covers of a long message's values because of their keys. No member crosses the end of its head.
+// mayHoldMembers reports whether the present line's message may have members that are not among its fields.
+func (run *Run) mayHoldMembers(message string) bool {
+	return len(message) >= longBytes || run.sight != query.WholeLine
+}
+
+// spansOfMembers returns what the mask covers of a message's values because of their keys. No member crosses the end of its head.
 func (m *mask) spansOfMembers(message string, headBytes int) (all []span) {
-	if len(message) < longBytes {
-		return nil
-	}
 	for _, stretch := range []span{{End: headBytes}, {Start: headBytes, End: len(message)}} {
 		text := message[stretch.Start:stretch.End]
 		if !m.mayName(text) {
@@ -22,8 +25,11 @@ func (m *mask) spansOfMembers(message string, headBytes int) (all []span) {
 		}
 		for view := viewsOf(text); view != nil; view = view.from {
 			var spans []span
-			eachMember(view.text, m.mayName, func(v value) { spans = append(spans, v.inField(m.spansAsPair(&v))...) })
-			for _, s := range view.toText(spans) {
+			visit := func(v value) { spans = append(spans, v.inField(m.spansAsPair(&v))...) }
+			if !eachMember(view.text, m.mayName, visit) {
+				spans = []span{{End: len(view.text)}}
+			}
+			for _, s := range view.toText(joined(spans)) {
 				all = append(all, span{Start: stretch.Start + s.Start, End: stretch.Start + s.End})
 			}
 		}
@@ -31,10 +37,14 @@ func (m *mask) spansOfMembers(message string, headBytes int) (all []span) {
 	return all
 }
 
-// eachMember visits the scalars, alone or in an array, that have wanted names in JSON. The text may begin and end anywhere,
-// so only a key shows which side of a quote is a string's.
-func eachMember(text string, isWanted func(name string) bool, visit func(value)) {
+// maxRereads is how many times over a text may be read for arrays of objects that lie inside one another.
+const maxRereads = 8
+
+// eachMember visits the values that have wanted names in JSON: a scalar, or everything in an array. The text may begin and end
+// anywhere, so only a key shows which side of a quote is a string's. It reports false if it has given up at maxRereads.
+func eachMember(text string, isWanted func(name string) bool, visit func(value)) bool {
 	var around nesting
+	reread := 0
 	for at, outside := 0, false; at < len(text); {
 		end := nextQuote(text, at)
 		key := text[at:end]
@@ -50,11 +60,16 @@ func eachMember(text string, isWanted func(name string) bool, visit func(value))
 			continue
 		}
 		if name := around.nameOf(key); isWanted(name) {
-			at, outside = eachScalarAt(text, len(text)-len(rest), func(start, end int) {
+			firstObject, end := eachScalarAt(text, len(text)-len(rest), func(start, end int) {
 				visit(value{name: name, text: text[start:end], spelled: text[start:end], start: start})
-			}), true
+			})
+			at, outside = firstObject, true // The members of objects have names of their own too.
+			if reread += end - firstObject; reread > maxRereads*len(text) {
+				return false
+			}
 		}
 	}
+	return true
 }
 
 // maxNesting is as deep as a name of one-letter keys can lead.
@@ -97,8 +112,10 @@ func (n *nesting) nameOf(key string) string {
 	return string(n.prefix) + key
 }
 
-// eachScalarAt reads one scalar, or an array up to its end or its first object, and returns where it stopped.
-func eachScalarAt(text string, at int, visit func(start, end int)) int {
+// eachScalarAt reads one scalar, or an array with the keys and values of its objects. It returns where it stopped,
+// and before that where the first object starts, which is the same if there is none.
+func eachScalarAt(text string, at int, visit func(start, end int)) (firstObject, end int) {
+	firstObject = len(text)
 	for depth := 0; at < len(text); {
 		token := endsToken.firstToken(text[at:])
 		switch {
@@ -110,11 +127,13 @@ func eachScalarAt(text string, at int, visit func(start, end int)) int {
 			depth, at = depth+1, at+1
 		case token == "]" && depth > 0:
 			depth, at = depth-1, at+1
-		case token == "," && depth > 0, strings.Contains(blanks, token):
+		case token == "{" && depth > 0:
+			firstObject, at = min(firstObject, at), at+1
+		case depth > 0 && strings.Contains(",:}", token), strings.Contains(blanks, token):
 			at++
 			continue
 		case endsToken[token[0]]:
-			return at
+			return min(firstObject, at), at
 		default:
 			if token != "null" {
 				visit(at, at+len(token))
@@ -125,7 +144,7 @@ func eachScalarAt(text string, at int, visit func(start, end int)) int {
 			break
 		}
 	}
-	return at
+	return min(firstObject, at), at
 }
 
 // nextQuote returns the offset of the first that is not escaped, or the text's length.

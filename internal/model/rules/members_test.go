@@ -16,7 +16,7 @@ func maskedBehindFiller(t rapid.TB, expression, text string) string {
 	}
 	filler := strings.Repeat("-", longBytes)
 	r := line.Record{Message: filler + text}
-	program.NewRun().Apply(&r)
+	program.NewRun(noOrigins).Apply(&r)
 	return strings.TrimPrefix(r.Message, filler)
 }
 

@@ -24,13 +24,13 @@ func (c *cover) spreadToNames(m *mask, views *view) {
 }
 
 func (c *cover) coverNamesIn(m *mask, text string, s span, values map[string]string) {
-	firstWord := s.Start + strings.IndexFunc(text[s.Start:s.End], func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
+	firstWord := s.Start + firstWordIn(text[s.Start:s.End])
 	for start := s.Start; start < s.End; {
 		name := endsToken.firstToken(text[start:min(s.End+1, len(text))])
 		rest, isPair := strings.CutPrefix(text[start+len(name):], "=")
 		isPadded := rest == "" || strings.IndexByte(blanks+"=", rest[0]) >= 0
 		isRead := isPair && strings.HasPrefix(rest, values[name])
-		if isRead && (isPadded || firstWord < start) && !m.spells(name) && !c.describesSender(name) && !slices.Contains(copiedFields, name) {
+		if isRead && (isPadded || firstWord < start) && !m.spells(name) && !c.describesSender(name) && !c.isSelector(name) && !slices.Contains(copiedFields, name) {
 			c.coverName(name)
 		}
 		start += len(name)
@@ -40,7 +40,7 @@ func (c *cover) coverNamesIn(m *mask, text string, s span, values map[string]str
 // coverPaddedNames is for a record with no text of its own, where "Bearer YWJj==" has become a value and the name of the next field.
 func (c *cover) coverPaddedNames(m *mask, r *line.Record) {
 	for i, f := range r.Fields {
-		if !mayBeToken(f) || m.spells(f.Name) || c.describesSender(f.Name) {
+		if !mayBeToken(f) || m.spells(f.Name) || c.describesSender(f.Name) || c.isSelector(f.Name) {
 			continue
 		}
 		before := []string{r.Message}
@@ -57,11 +57,22 @@ func (c *cover) coverPaddedNames(m *mask, r *line.Record) {
 	}
 }
 
+// firstWordIn returns the offset of a text's first letter or digit, or -1.
+func firstWordIn(text string) int {
+	return strings.IndexFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
+}
+
+// coverName also covers the name in that of its second value.
 func (c *cover) coverName(name string) {
+	c.coverInName(name, span{End: len(name)})
+	c.coverInName(name+secondSuffix, span{End: len(name)})
+}
+
+func (c *cover) coverInName(name string, s span) {
 	if c.names == nil {
 		c.names = map[string][]span{}
 	}
-	c.names[name] = []span{{End: len(name)}}
+	c.names[name] = joined(append(c.names[name], s))
 }
 
 // mayBeToken reports whether a field may have been read from base64 with its padding. Empty fields are common, so such a name must look random.

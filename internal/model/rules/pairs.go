@@ -73,7 +73,7 @@ func (m *mask) spansAsPair(v *value) (covered []span) {
 	if !m.mayName(v.name) {
 		return nil
 	}
-	sent := strings.TrimSuffix(v.name, "_2") // Ingest numbers a member whose name a label has.
+	sent := strings.TrimSuffix(v.name, secondSuffix) // Ingest numbers a member whose name a label has.
 	last := strings.LastIndexByte(sent, '.') + 1
 	names := []string{v.name, sent, v.name[last:], sent[last:]}
 	slices.Sort(names)

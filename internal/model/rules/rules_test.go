@@ -19,7 +19,7 @@ func runOf(t rapid.TB, list ...Rule) *Run {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return program.NewRun()
+	return program.NewRun(noOrigins)
 }
 
 func record(message string, fields ...string) (r line.Record) {
@@ -219,3 +219,6 @@ func TestMistakesAreNamed(t *testing.T) {
 		}
 	}
 }
+
+// noOrigins is the Reader for lines that a shipper has taken apart.
+func noOrigins(string) []line.Origin { return nil }

@@ -17,6 +17,7 @@ type Run struct {
 	Hits []int
 
 	program        *Program
+	read           Reader
 	masked, paired memo[bool]
 	named          memo[uint8]
 	seen
@@ -26,7 +27,9 @@ type Run struct {
 }
 
 // NewRun returns a run with no hits.
-func (p *Program) NewRun() *Run { return &Run{program: p, Hits: make([]int, len(p.steps))} }
+func (p *Program) NewRun(read Reader) *Run {
+	return &Run{program: p, read: read, Hits: make([]int, len(p.steps))}
+}
 
 // Apply runs the rules on r, in order. A mask gives r new fields, and leaves its old ones as they are.
 func (run *Run) Apply(r *line.Record) Fate { return run.apply(r, line.Part{}, nil) }

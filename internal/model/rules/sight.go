@@ -147,6 +147,13 @@ func (run *Run) addUnlisted(unlisted *line.Unlisted) {
 	}
 }
 
+// keepAsRival is for a field that is about to be masked as a copy of masked text. The copy may be by chance, and must cost no line.
+func (run *Run) keepAsRival(f line.Field) {
+	if run.named.answer(f.Name, run.program.traitsOf)&isRead != 0 {
+		run.rivals = append(run.rivals, rival{name: f.Name, value: f.Value})
+	}
+}
+
 // takes reports whether a step applies to the present line, r.
 func (run *Run) takes(s *step, r *line.Record) bool {
 	if s.match == nil {

@@ -54,14 +54,19 @@ func eachValue(r *line.Record, yield func(value) bool) {
 			add(f.Name, f.Value, 0, len(f.Value))
 		}
 		if f.Name == unpack.ExtraFields {
-			start := 0
-			for pair := range strings.SplitSeq(f.Value, "\n") {
-				name, text, _ := strings.Cut(pair, "=")
-				add(name, text, start+len(pair)-len(text), start+len(pair))
-				start += len(pair) + 1
-			}
+			eachExtra(f.Value, add)
 		} else if holdsValues(f) {
 			eachScalar(f, add)
+		}
+	}
+}
+
+// eachExtra visits the values in the text of unpack.ExtraFields, and those inside them.
+func eachExtra(extra string, visit func(name, text string, start, end int)) {
+	for f, start := range unpack.Extras(extra) {
+		visit(f.Name, f.Value, start, start+len(f.Value))
+		if holdsValues(f) && f.Name != unpack.ExtraFields {
+			eachScalar(f, func(name, text string, from, to int) { visit(name, text, start+from, start+to) })
 		}
 	}
 }

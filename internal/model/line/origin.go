@@ -1,0 +1,8 @@
+package line
+
+// Origin is a field that ingest reads from a text.
+type Origin struct {
+	Field
+	// At is the offset of the value in the text, or -1 if it had to be decoded or composed.
+	At int
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
 // recentLines are those on which apply tries a file's rules.
@@ -36,11 +38,13 @@ func tryRules(ctx context.Context, c *client.Client, text string) string {
 	if len(lines) == 0 {
 		return "No line of the last day was found to try the rules on.\n"
 	}
-	run, examples := program.NewRun(), make([]string, len(list))
-	for _, l := range lines {
-		record, hits := recordOf(l), slices.Clone(run.Hits)
-		if run.Apply(&record).Dropped {
-			rules.Masks(program).NewRun().Apply(&record) // An example shows no masked text.
+	run, examples := program.NewRun(normal.Origins), make([]string, len(list))
+	records, parts := normal.Rejoin(recordsOf(lines))
+	for n, record := range records {
+		hits := slices.Clone(run.Hits)
+		if run.ApplyToPart(&record, parts[n]).Dropped {
+			record = records[n]
+			rules.Masks(program).NewRun(normal.Origins).ApplyToPart(&record, parts[n]) // An example shows no masked text.
 		}
 		for i := range hits {
 			if run.Hits[i] > hits[i] {
@@ -53,7 +57,7 @@ func tryRules(ctx context.Context, c *client.Client, text string) string {
 	if summary.Status != api.Complete {
 		caveat = " that a partial search found"
 	}
-	fmt.Fprintf(&report, "Of the newest %d lines%s:\n", len(lines), caveat)
+	fmt.Fprintf(&report, "Of the newest %d lines%s:\n", len(records), caveat)
 	for i, rule := range list {
 		action := fmt.Sprintf("masked %d", run.Hits[i])
 		if rule.Drop {
@@ -66,10 +70,15 @@ func tryRules(ctx context.Context, c *client.Client, text string) string {
 	return report.String()
 }
 
-func recordOf(l api.Line) line.Record {
-	record := line.Record{Time: l.Time.UnixNano(), Message: l.Message}
-	for _, name := range slices.Sorted(maps.Keys(l.Fields)) {
-		record.Fields = append(record.Fields, line.Field{Name: name, Value: l.Fields[name]})
+// recordsOf returns the lines oldest first.
+func recordsOf(lines []api.Line) []line.Record {
+	slices.SortFunc(lines, func(a, b api.Line) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID)) })
+	records := make([]line.Record, len(lines))
+	for i, l := range lines {
+		records[i] = line.Record{Time: l.Time.UnixNano(), Message: l.Message}
+		for _, name := range slices.Sorted(maps.Keys(l.Fields)) {
+			records[i].Fields = append(records[i].Fields, line.Field{Name: name, Value: l.Fields[name]})
+		}
 	}
-	return record
+	return records
 }

@@ -11,7 +11,7 @@ type Long struct {
 	Cuts map[string][]int
 	// HeadBytes of the message are in no part, and some of the line may be left out after them.
 	HeadBytes int
-	// Guessed names the fields that were read from a later piece as if it began a line. The line may rightly lack them.
+	// Guessed names the fields that the line may rightly lack: they were read up to a cut, or from one as if a line began there.
 	Guessed []string
 }
 

@@ -25,7 +25,8 @@ func TestOnlyTheNamedMembersOfALongMessageAreMasked(t *testing.T) {
 		`","pin":"a","user":"pin","n":1}`:       `","pin":"*","user":"pin","n":1}`,
 		`{"pin" : 12, "n":1}`:                   `{"pin" : *, "n":1}`,
 		`{"pin":[1,["a"],null,2],"n":[1]}`:      `{"pin":[*,["*"],null,*],"n":[1]}`,
-		`{"pin":[{"pin":1,"n":1}]}`:             `{"pin":[{"pin":*,"n":1}]}`,
+		`{"pin":[{"a":1},2],"n":1}`:             `{"pin":[{"*":*},*],"n":1}`,
+		`{"pins":[{"pin":1,"n":1}]}`:            `{"pins":[{"pin":*,"n":1}]}`,
 		`{"pin":{"n":1},"pin":"","pin":null}`:   `{"pin":{"n":1},"pin":"","pin":null}`,
 		`{"pin":"a\"b\\","n":"c"}`:              `{"pin":"*","n":"c"}`,
 		`{"log":"{\"pin\":\"a\",\"n\":\"b\"}"}`: `{"log":"{\"pin\":\"*\",\"n\":\"b\"}"}`,
@@ -37,15 +38,14 @@ func TestOnlyTheNamedMembersOfALongMessageAreMasked(t *testing.T) {
 	}
 }
 
-func TestMembersLieInOrderInAnyText(t *testing.T) {
+func TestMembersLieWhereTheySayInAnyText(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		tokens := rapid.SampledFrom([]string{`"pin":`, `"`, `\`, `[`, `]`, `{`, `,`, ` `, `:`, `é`, `1`})
-		text, end := strings.Join(rapid.SliceOf(tokens).Draw(t, "text"), ""), 0
+		text := strings.Join(rapid.SliceOf(tokens).Draw(t, "text"), "")
 		eachMember(text, func(string) bool { return true }, func(v value) {
-			if v.start < end || !strings.HasPrefix(text[v.start:], v.text) {
-				t.Fatalf("%+v follows the offset %d", v, end)
+			if !strings.HasPrefix(text[v.start:], v.text) {
+				t.Fatalf("%+v is not at its offset", v)
 			}
-			end = v.start + len(v.text)
 		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/ingest"
+	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
 // division is what a plan makes of a piece. The IDs that it gives must never change, or a retry that crosses an upgrade would be stored twice.
@@ -33,7 +34,7 @@ func (b *rulebook) divide(chunk ingest.Request) division {
 	if b.present != nil {
 		d.request = b.concealed(chunk)
 		d.request = d.request.Only(nil)
-		run, each := b.present.NewRun(), make([]fate, len(chunk.Records))
+		run, each := b.present.NewRun(normal.Origins), make([]fate, len(chunk.Records))
 		var r line.Record // It escapes, so all lines share it.
 		for i := range chunk.Records {
 			r = chunk.Records[i]
@@ -76,7 +77,7 @@ func (b *rulebook) replay(first plan, chunk ingest.Request, keyed bool) (_ divis
 	if changed { // Masks are no part of an ID, and searches and counts agree only if all copies of a batch have one text.
 		d.request.KeepsText = b.change
 	}
-	run := b.masks.NewRun()
+	run := b.masks.NewRun(normal.Origins)
 	var r line.Record // It escapes, so all lines share it.
 	for i, f := range each {
 		name, exists := b.datasets[f]

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
-	"github.com/shardlight/shardlight/internal/testing/known"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/syslog"
 	"github.com/shardlight/shardlight/internal/write/ship/parse"
@@ -83,42 +82,4 @@ func TestARuleOnAnyFieldTakesEveryPiece(t *testing.T) {
 	text := `{"path":"/healthz","password":"hunter2","msg":"` + strings.Repeat("-", parse.MaxLineBytes) + `"}`
 	expectPieces(t, shipUnder(t, `rules: [{match: "path:=/healthz", drop: true}]`, text), "")
 	expectPieces(t, shipUnder(t, `rules: [{match: "-path:=/healthz", drop: true}, {mask: 'password=\S+'}]`, text), strings.Replace(text, "hunter2", "*", 1))
-}
-
-func TestARuleSeesAFieldFarIntoALine(t *testing.T) {
-	known.Bug(t, "bug-rules-miss-far-fields-of-pieces.md", func(t *testing.T) {
-		text := `{"msg":"` + strings.Repeat("-", parse.MaxLineBytes) + `","path":"/healthz"}`
-		expectPieces(t, shipUnder(t, `rules: [{match: "path:=/healthz", drop: true}]`, text), "")
-	})
-}
-
-func TestARetryOfAPieceCrossesTheUpgrade(t *testing.T) {
-	for _, rest := range []int{0, line.MaxLineBytes} {
-		last := shipped(`{"team":"pay","msg":"` + strings.Repeat("-", parse.MaxLineBytes+rest) + ` last"}`)[1]
-		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
-			r.body = last
-			w.setVersion(shardmap.FourthClusterVersion)
-			w.change(`{datasets: {default: {aliases: [shop]}, pay: {}, b: {}}, rules: [{match: last, dataset: b}, {match: "team:=pay", dataset: pay}]}`)
-			r.send(w.gateways[0])
-			first := w.messages()
-			w.setVersion(shardmap.FifthClusterVersion)
-			r.send(w.gateways[1])
-			if got := w.messages(); len(first) == 0 || len(got) != len(first) {
-				t.Errorf("%d records are stored, after %d", len(got), len(first))
-			}
-		})
-	}
-}
-
-func TestARuleSeesAMemberPastTheLimits(t *testing.T) {
-	known.Bug(t, "bug-rules-miss-members-past-limits.md", func(t *testing.T) {
-		for _, text := range []string{
-			`{"msg":"x",` + manyMembers + `"path":"/healthz"}`,
-			`{"path":"/healthz",` + manyMembers + `"msg":"` + strings.Repeat("-", line.MaxLineBytes) + `"}`,
-		} {
-			if records := shipUnder(t, `rules: [{match: "path:=/healthz", drop: true}]`, text); len(records) > 0 {
-				t.Errorf("a record of %d bytes is stored", len(text))
-			}
-		}
-	})
 }

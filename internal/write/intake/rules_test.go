@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
@@ -20,7 +22,7 @@ import (
 )
 
 // withSettings returns the configuration of a cluster that has had a settings file since 1970.
-func withSettings(t testing.TB, text string, write writerFunc) intake.Config {
+func withSettings(t rapid.TB, text string, write writerFunc) intake.Config {
 	file, err := settings.ParseFile(text)
 	if err != nil {
 		t.Fatal(err)

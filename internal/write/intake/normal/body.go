@@ -115,6 +115,9 @@ func (b *Builder) readFurther(inner innerRecord, aside string) (unsure bool) {
 		if aside != "" {
 			unsure = b.addAside(b.reader.ReadAside(aside)) || unsure
 		}
+		if inner.unread != "" && depth == maxWrappers {
+			b.unlist()
+		}
 		if inner.unread == "" || depth == maxWrappers {
 			return unsure
 		}
@@ -131,7 +134,11 @@ func (b *Builder) addAside(aside *text.Line) (unsure bool) {
 	unsure = b.addDetails(aside).unsure
 	mentioned = slices.DeleteFunc(mentioned, func(f line.Field) bool { return b.hasAny(f.Name) })
 	fields := b.fields[b.open:]
-	if len(mentioned) == 0 || len(fields)+len(mentioned) > MaxFields || len(b.message)+sizeOf(fields)+sizeOf(mentioned) > line.MaxLineBytes {
+	if len(mentioned) == 0 {
+		return unsure
+	}
+	if len(fields)+len(mentioned) > MaxFields || len(b.message)+sizeOf(fields)+sizeOf(mentioned) > line.MaxLineBytes {
+		b.unlist(mentioned...)
 		return unsure
 	}
 	b.fields = append(b.fields, mentioned...)
@@ -215,6 +222,7 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 	}
 	added := sizeOf(inner)
 	if added > growthLimit(b.message) || len(b.message)+sizeOf(sent)+added > line.MaxLineBytes {
+		b.unlist(inner...)
 		inner = slices.DeleteFunc(inner, func(f line.Field) bool { return f.Name != "level" })
 	}
 	b.fields = b.fields[:start+len(inner)]

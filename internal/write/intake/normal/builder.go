@@ -40,7 +40,7 @@ const (
 	TimeOriginal    = "time_original"      // a "time" that did not become the timestamp
 	MessageOriginal = "message_original"   // a "message" that did not become the message
 	LevelOriginal   = unpack.LevelOriginal // a "level" before it was rewritten
-	LinePart        = "line_part"          // "2/5" on the second of five parts of a long line
+	LinePart        = line.PartField       // "2/5" on the second of five parts of a long line
 	ExtraFields     = unpack.ExtraFields   // name=value lines, for fields beyond the limits
 )
 
@@ -90,9 +90,10 @@ type Builder struct {
 	decodeOTLP func(*Builder, string) error
 	lastSecond lastSecond
 	reader     text.Reader
-	marks      scan.Specials // of the JSON that is being flattened
-	names      unpack.Names  // scratch for finding repeated names
-	scratch    []line.Field  // the open record as the base rules give it
+	marks      scan.Specials  // of the JSON that is being flattened
+	names      unpack.Names   // scratch for finding repeated names
+	scratch    []line.Field   // the open record as the base rules give it
+	unlisted   *line.Unlisted // nil if the open record has all of its line's fields
 	err        error
 	neighbours
 	chunks
@@ -152,6 +153,7 @@ func (b *Builder) addExtra(name, value string) {
 		return
 	}
 	b.extra = appendExtra(b.extra, name, value)
+	b.unlist(line.Field{Name: name, Value: value})
 	if len(b.spilled) <= maxSpilled {
 		b.spilled, b.amended = append(b.spilled, line.Field{Name: name, Value: value}), true
 	}
@@ -222,7 +224,7 @@ func (b *Builder) closeExtra() {
 // Discard forgets the open record.
 func (b *Builder) Discard() {
 	b.fields = b.fields[:b.open]
-	b.draft = draft{}
+	b.draft, b.unlisted, b.reader.Clipped = draft{}, nil, ""
 	if b.amended {
 		b.amendments = amendments{}
 	}
@@ -295,7 +297,11 @@ func (b *Builder) End() {
 		b.addLate(size)
 		record.Fields = slices.Clip(b.fields[b.open:])
 	}
+	if b.reader.Clipped != "" {
+		b.unlistPairs()
+	}
 	around := b.surroundings
+	b.part.Unlisted = b.unlisted
 	b.open = len(b.fields)
 	b.Discard()
 	b.lines++

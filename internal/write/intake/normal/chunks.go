@@ -20,7 +20,7 @@ type Chunk struct {
 	Records []line.Record
 	// Sizes holds the size of each record by which batches are to be cut.
 	Sizes []int
-	// Long says of each record which part of a long line it is. It is nil if none is one.
+	// Long says how each record falls short of its line. It is nil if none does.
 	Long []line.Part
 	// Variant is nil as long as the input's lines and times are those that the
 	// base rules give. From then on it is a hash of them, to go into the batches'
@@ -145,7 +145,7 @@ func Run(options Options, decode func(*Builder) error, sink func(Chunk) error) (
 // of fields. Lines with no time wait for the next that has one, and then each
 // takes the time of the nearer neighbour.
 func (b *Builder) push(record *line.Record, size, fields int, timed bool) {
-	if b.part.Of != nil {
+	if b.part.Of != nil || b.part.Unlisted != nil {
 		b.long, b.part = append(b.paddedLong(), b.part), line.Part{}
 	}
 	if b.skip > 0 {

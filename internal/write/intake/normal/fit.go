@@ -43,7 +43,7 @@ func (b *Builder) addLooseJSON(text string) bool {
 	object.Read(&j)
 	if j.Done() {
 		b.fields = object.Fields
-	} else if len(object.Fields) > len(b.fields) { // Whatever follows the fault is unread.
+	} else if strings.Contains(text, `":`) { // Whatever follows the fault is unread.
 		b.unlist()
 	}
 	return j.Done()

@@ -32,6 +32,8 @@ func (b *Builder) addLate(size int) {
 	unsure := false
 	if b.closing != "" && size <= maxLateBytes {
 		unsure = b.addDetails(b.reader.ReadClosingPairs(b.closing, &b.Arena)).unsure
+	} else if b.closing != "" {
+		b.unlist(b.reader.ReadClosingPairs(b.closing, &b.Arena).Fields...)
 	}
 	if len(b.displaced) > 0 {
 		unsure = b.addDisplaced() || unsure

@@ -63,8 +63,9 @@ func (b *Builder) pushParts(record line.Record, timed bool, around *Surroundings
 	if around != nil {
 		seen = b.surrounded(long, around)
 	}
+	unlisted := b.part.Unlisted
 	for i, part := range parts {
-		b.part = line.Part{Of: seen, Index: i}
+		b.part = line.Part{Of: seen, Index: i, Unlisted: unlisted}
 		b.push(&part, part.Size(), len(part.Fields), timed)
 	}
 }

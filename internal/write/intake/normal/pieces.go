@@ -82,9 +82,27 @@ func (b *Builder) surrounded(piece *line.Long, s *Surroundings) *line.Long {
 	for i := range long.Cuts[""] {
 		long.Cuts[""][i] += len(start)
 	}
-	for _, f := range s.Fields(piece.Whole.Message) {
-		if indexOf(piece.Whole.Fields, f.Name) < 0 && f.Name != b.header.Name {
-			long.Whole.Fields = append(long.Whole.Fields, f)
+	head := s.headOf(piece.Whole.Message)
+	ofHead := fieldsOf(head)
+	for _, f := range ofHead {
+		if value, has := piece.Whole.Field(f.Name); has && value == f.Value {
+			continue
+		} else if has || f.Name == b.header.Name {
+			f.Name += "_2"
+		}
+		if indexOf(long.Whole.Fields, f.Name) >= 0 {
+			continue
+		}
+		long.Whole.Fields = append(long.Whole.Fields, f)
+		if f.Value != "" && strings.HasSuffix(strings.TrimRight(head, " \t,"), f.Value) { // It may go on.
+			long.Guessed = append(long.Guessed, f.Name)
+		}
+	}
+	if s.Head != "" {
+		for _, f := range fieldsOf(piece.Whole.Message) {
+			if slices.Contains(piece.Whole.Fields, f) && !slices.Contains(ofHead, f) {
+				long.Guessed = append(long.Guessed, f.Name)
+			}
 		}
 	}
 	return long
@@ -97,20 +115,12 @@ func inOnePart(record line.Record) *line.Long {
 }
 
 // Fields returns those at the start of a piece's line.
-func (s Surroundings) Fields(piece string) (fields []line.Field) {
-	const anyTime = 1e18
-	head := s.headOf(piece)
-	decode := func(b *Builder) error {
-		b.SetTime(anyTime)
-		b.SetMessage(head)
-		b.End()
-		return nil
+func (s Surroundings) Fields(piece string) []line.Field { return fieldsOf(s.headOf(piece)) }
+
+// fieldsOf returns those that a text gives by itself.
+func fieldsOf(text string) (fields []line.Field) {
+	for _, o := range Origins(text) {
+		fields = append(fields, line.Field{Name: strings.Clone(o.Name), Value: strings.Clone(o.Value)})
 	}
-	_, _ = Run(Options{InputBytes: len(head)}, decode, func(chunk Chunk) error { // A failure finds none.
-		for _, f := range chunk.Records[0].Fields {
-			fields = append(fields, line.Field{Name: strings.Clone(f.Name), Value: strings.Clone(f.Value)})
-		}
-		return nil
-	})
 	return fields
 }

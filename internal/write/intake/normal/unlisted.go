@@ -1,8 +1,6 @@
 package normal
 
 import (
-	"strings"
-
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
@@ -20,15 +18,10 @@ func (b *Builder) unlist(fields ...line.Field) {
 	}
 }
 
-// unlistPairs takes the pairs that the reader has passed over at its limit, if there are any.
+// unlistPairs takes the pairs that the reader has passed over at its limit.
 func (b *Builder) unlistPairs() {
-	text := b.reader.Clipped
-	if text == "" {
-		return
-	}
-	b.reader.Clipped = ""
 	b.unlist()
-	for pairs := []line.Field(nil); ; {
+	for text, pairs := b.reader.Clipped, []line.Field(nil); ; {
 		var run unpack.Run
 		if pairs, run = unpack.AppendPairs(pairs[:0], text, MaxFields, &b.Arena); len(pairs) == 0 {
 			return
@@ -61,8 +54,4 @@ func readAlone(text string, use func(r *line.Record, unlisted *line.Unlisted)) {
 		}
 		return nil
 	})
-}
-
-func cloneField(f line.Field) line.Field {
-	return line.Field{Name: strings.Clone(f.Name), Value: strings.Clone(f.Value)}
 }

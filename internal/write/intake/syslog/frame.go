@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
@@ -15,10 +16,10 @@ import (
 const MaxFrameBytes = 4 << 20
 
 // Piece is the field that numbers the pieces of a line too long to read whole.
-const Piece = "line_piece"
+const Piece = line.PieceField
 
 // Cut is the field that marks a message whose connection ended before it did.
-const Cut = "line_cut"
+const Cut = line.CutField
 
 // Framer cuts one TCP connection's bytes into messages. Each may be framed
 // either way: "LENGTH <PRI>…", or ended by a newline or a NUL.

@@ -12,7 +12,18 @@ import (
 func (r *Reader) readPairs(text string) (run unpack.Run, pairs int) {
 	known := len(r.line.Fields)
 	r.line.Fields, run = unpack.AppendPairs(r.line.Fields, text, maxPairs, r.arena)
-	return run, len(r.line.Fields) - known
+	pairs = len(r.line.Fields) - known
+	if pairs == maxPairs {
+		r.clip(text, run.Rest)
+	}
+	return run, pairs
+}
+
+// clip notes that reading stopped at a limit, if the rest of a text may have pairs.
+func (r *Reader) clip(text, rest string) {
+	if r.Clipped == "" && strings.IndexByte(rest, '=') >= 0 {
+		r.Clipped = text
+	}
 }
 
 // readLoosePairs adds the pairs in text, and passes over the words between them.
@@ -31,6 +42,7 @@ func (r *Reader) readLoosePairs(text string) {
 		}
 		previous = word
 	}
+	r.clip(text, text)
 }
 
 // isProse reports whether a word is in lower case, but for the sign that may end it.

@@ -91,6 +91,8 @@ type Reader struct {
 	// SkipLateLevel leaves out a level that follows the time of a Headed line. It
 	// is for a caller that needs levels only to tell where events start.
 	SkipLateLevel bool
+	// Clipped is the text from the first run of pairs that went on past the limit, until the caller clears it.
+	Clipped string
 	Evidence
 
 	line   Line

@@ -1,0 +1,75 @@
+package rules
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
+
+// takenBy returns which of a drop, a mask and a route with one match take a line.
+func takenBy(t *testing.T, match string, sent line.Record, part line.Part) string {
+	var taken []string
+	for i, rule := range []Rule{{Match: match, Drop: true}, {Match: match, Mask: "secret"}, {Match: match, Dataset: "d"}} {
+		run, r := runOf(t, rule), sent
+		if run.ApplyToPart(&r, part); run.Hits[0] > 0 {
+			taken = append(taken, []string{"drop", "mask", "route"}[i])
+		}
+	}
+	return strings.Join(taken, " ")
+}
+
+const byAll = "drop mask route"
+
+func TestRulesTryBothValuesOfAField(t *testing.T) {
+	t.Parallel()
+	r := record("secret", "service", "pay", "service_2", "ledger", "host", "a", "host_2", `["b","c"]`, "level", "debug", "level_2", "info", "step_2", "x")
+	for match, want := range map[string]string{
+		"service:=pay": "mask route", "service:=ledger": "mask route", "-service:=pay": "mask route", "service:=web": "",
+		"service:=pay OR service:=ledger": byAll, "-service:=pay -service:=ledger": "", "-service:=web": byAll,
+		"service:=ledger host:=a": "mask route", "host:(a OR b)": "mask route", "host:(a OR b OR c)": byAll,
+		"service:* pay ledger": byAll, "service:=pay service_2:=ledger": byAll, "* | where service:=ledger": "mask route",
+		"level:debug": byAll, "level:info": "", "step:=x": "",
+	} {
+		if got := takenBy(t, match, r, line.Part{}); got != want {
+			t.Errorf("%s: got %q, want %q", match, got, want)
+		}
+	}
+}
+
+func TestARuleCannotTellAmongTooManyValues(t *testing.T) {
+	t.Parallel()
+	r, names := record("secret"), []string{}
+	for i := range 30 {
+		name := fmt.Sprint("f", i)
+		r.Fields, names = append(r.Fields, line.Field{Name: name, Value: "a"}, line.Field{Name: name + "_2", Value: "b"}), append(names, name+":=c")
+	}
+	either := strings.Join(names, " OR ")
+	if got, negated := takenBy(t, either, r, line.Part{}), takenBy(t, "-("+either+")", r, line.Part{}); got != "mask" || negated != "mask route" {
+		t.Errorf("got %q and %q", got, negated)
+	}
+}
+
+func TestRulesFailSafeWhileFieldsAreUnknown(t *testing.T) {
+	t.Parallel()
+	for match, want := range map[string]string{
+		"app:=web": byAll, "-app:=web": "", "secret": byAll, "-secret": "",
+		"team:=pay": "mask", "-team:=pay": "mask route", "-team:*": "mask route", "word": "mask", "-word": "mask route",
+		"app:=web OR team:=pay": byAll, "-app:=web team:=pay": "", "app:=web -team:=pay": "mask route", "-(app:=web OR team:=pay)": "",
+		"* | logfmt | where -team:=pay": "mask route", "-app:=web | logfmt | where team:=pay": "",
+	} {
+		if got := takenBy(t, match, record("secret", "app", "web"), line.Part{Unlisted: new(line.Unlisted)}); got != want {
+			t.Errorf("%s: got %q, want %q", match, got, want)
+		}
+	}
+}
+
+func TestAFieldThatIsMaskedAsACopyKeepsItsLinesFate(t *testing.T) {
+	t.Parallel()
+	run := runOf(t, Rule{Mask: `sent to \w+`}, Rule{Match: "-team:=pay", Drop: true}, Rule{Match: "team:=pay", Dataset: "pay"})
+	r := record("sent to pay", "team", "pay")
+	if fate := run.Apply(&r); fate != (Fate{Dataset: "pay"}) || r.Fields[0].Value != defaultWith {
+		t.Errorf("got %+v for %v", fate, r)
+	}
+}

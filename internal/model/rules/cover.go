@@ -70,7 +70,8 @@ func (k *masking) cover(m *mask, r *line.Record, headBytes int) *cover {
 		}
 	}
 	c.coverPaddedNames(m, r)
-	if len(hit)+len(c.message) == 0 {
+	c.coverExtraLines(m, r.Fields, k.run.beyond)
+	if len(hit)+len(c.message) == 0 && k.run.beyond == nil {
 		return c
 	}
 	views := viewsOf(r.Message)

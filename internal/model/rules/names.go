@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
 // spreadToNames covers the names of the pairs that ingest may have read from inside a secret, such as base64 with its padding.
@@ -26,12 +27,12 @@ func (c *cover) spreadToNames(m *mask, views *view) {
 func (c *cover) coverNamesIn(m *mask, text string, s span, values map[string]string) {
 	firstWord := s.Start + firstWordIn(text[s.Start:s.End])
 	for start := s.Start; start < s.End; {
-		name := endsToken.firstToken(text[start:min(s.End+1, len(text))])
+		name := endsToken.firstToken(text[start:min(s.End+unpack.MaxNameBytes, len(text))])
 		rest, isPair := strings.CutPrefix(text[start+len(name):], "=")
-		isPadded := rest == "" || strings.IndexByte(blanks+"=", rest[0]) >= 0
+		isPadded := start+len(name) <= s.End && (rest == "" || strings.IndexByte(blanks+"=", rest[0]) >= 0)
 		isRead := isPair && strings.HasPrefix(rest, values[name])
 		if isRead && (isPadded || firstWord < start) && !m.spells(name) && !c.describesSender(name) && !c.isSelector(name) && !slices.Contains(copiedFields, name) {
-			c.coverName(name)
+			c.coverName(name, min(len(name), s.End-start))
 		}
 		start += len(name)
 	}
@@ -51,7 +52,7 @@ func (c *cover) coverPaddedNames(m *mask, r *line.Record) {
 			const nearBytes = 256
 			text = text[max(0, len(text)-nearBytes):] + " "
 			if slices.ContainsFunc(m.matches(text+f.Name+"="+f.Value), func(s span) bool { return s.Start < len(text)-1 && s.End >= len(text)+len(f.Name) }) && m.matches(text) == nil {
-				c.coverName(f.Name)
+				c.coverName(f.Name, len(f.Name))
 			}
 		}
 	}
@@ -62,10 +63,10 @@ func firstWordIn(text string) int {
 	return strings.IndexFunc(text, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
 }
 
-// coverName also covers the name in that of its second value.
-func (c *cover) coverName(name string) {
-	c.coverInName(name, span{End: len(name)})
-	c.coverInName(name+secondSuffix, span{End: len(name)})
+// coverName covers the first bytes of a name, and of that of its second value.
+func (c *cover) coverName(name string, bytes int) {
+	c.coverInName(name, span{End: bytes})
+	c.coverInName(name+secondSuffix, span{End: bytes})
 }
 
 func (c *cover) coverInName(name string, s span) {

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -138,22 +137,20 @@ func startingBefore(spans []span, offset int) int {
 	return n
 }
 
-var jsonKey = regexp.MustCompile(`"([^"\\]+)"\s*:`)
-
 // spreadToKeys covers the parts of names that were read from covered keys of JSON. It spares the names that spreadToNames does.
 func (c *cover) spreadToKeys(m *mask, views *view, fields []line.Field, origins []origin) {
-	covered := map[string]bool{}
+	covered := map[string]int{} // how many bytes, by the part of a dotted name
 	for view := views; view != nil && len(origins) > 0; view = view.from {
 		for _, s := range view.fromText(c.message) {
-			text := view.text[s.Start:s.End]
-			if !strings.Contains(text, `"`) {
-				continue
-			}
-			for _, key := range jsonKey.FindAllStringSubmatchIndex(text, -1) {
-				for part := range strings.SplitSeq(text[key[2]:key[3]], ".") {
-					covered[part] = covered[part] || firstWordIn(text) < key[2] && !m.spells(part)
+			s.Start += max(firstWordIn(view.text[s.Start:s.End]), 0)
+			eachKeyIn(view.text, s, func(start int, key string) {
+				for part := range strings.SplitSeq(key, ".") {
+					if start < s.End && !m.spells(part) {
+						covered[part] = max(covered[part], min(len(part), s.End-start))
+					}
+					start += len(part) + 1
 				}
-			}
+			})
 		}
 	}
 	for i := 0; i < len(origins) && len(covered) > 0; i++ {
@@ -162,10 +159,25 @@ func (c *cover) spreadToKeys(m *mask, views *view, fields []line.Field, origins 
 			continue
 		}
 		for part := range strings.SplitSeq(name, ".") {
-			if covered[part] || covered[strings.TrimSuffix(part, secondSuffix)] {
-				c.coverInName(name, span{Start: start, End: start + len(part)})
+			if bytes := max(covered[part], covered[strings.TrimSuffix(part, secondSuffix)]); bytes > 0 {
+				c.coverInName(name, span{Start: start, End: start + bytes})
 			}
 			start += len(part) + 1
+		}
+	}
+}
+
+// eachKeyIn visits the keys of JSON whose opening quotes lie in a span.
+func eachKeyIn(text string, s span, visit func(start int, key string)) {
+	for start := s.Start; ; {
+		skipped := strings.IndexByte(text[start:s.End], '"')
+		if skipped < 0 {
+			return
+		}
+		start += skipped + 1
+		key, rest, _ := strings.Cut(text[start:min(start+unpack.MaxNameBytes+len(`" :`), len(text))], `"`)
+		if strings.HasPrefix(strings.TrimLeft(rest, blanks), ":") {
+			visit(start, key)
 		}
 	}
 }

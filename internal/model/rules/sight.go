@@ -61,7 +61,8 @@ type seen struct {
 	sight query.Sight
 	// narrowed is the line with only the fields that the rules name, so that twenty rules do not each pass over all the others.
 	narrowed line.Record
-	// unlisted are the named fields that ingest read, and had no room to store as fields.
+	// beyond is what ingest read and had no room to store as fields, or nil. unlisted is what the rules name of that.
+	beyond   *line.Unlisted
 	unlisted []line.Field
 	rivals   []rival
 	// nested says that a named field may have members.
@@ -70,7 +71,7 @@ type seen struct {
 
 // look begins a line.
 func (run *Run) look(r *line.Record, part line.Part) {
-	run.sight, run.unlisted, run.rivals = query.WholeLine, run.unlisted[:0], run.rivals[:0]
+	run.sight, run.beyond, run.unlisted, run.rivals = query.WholeLine, part.Unlisted, run.unlisted[:0], run.rivals[:0]
 	marked := r.Fields
 	if part.Of != nil { // All the parts are in sight, so their number marks nothing.
 		marked = marked[partNumber+1:]

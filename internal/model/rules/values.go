@@ -71,6 +71,33 @@ func eachExtra(extra string, visit func(name, text string, start, end int)) {
 	}
 }
 
+// coverExtraLines is for the values of several lines in unpack.ExtraFields, whose text cannot show where they end.
+func (c *cover) coverExtraLines(m *mask, fields []line.Field, unlisted *line.Unlisted) {
+	if unlisted == nil {
+		return
+	}
+	at := slices.IndexFunc(fields, func(f line.Field) bool { return f.Name == unpack.ExtraFields })
+	for f := range unlisted.Fields() {
+		if at < 0 || !strings.Contains(f.Value, "\n") {
+			continue
+		}
+		spans := m.spansAsPair(&value{name: f.Name, text: f.Value})
+		if spans == nil {
+			continue
+		}
+		extra, start := fields[at].Value, -1
+		if c.steps -= len(extra); c.steps >= 0 {
+			start = strings.Index(extra, f.Name+"="+f.Value+"\n")
+		}
+		if start < 0 && (c.steps < 0 || strings.Contains(extra, f.Name+"=")) { // An earlier mask has changed it, or there are too many.
+			c.fields[at] = []span{{End: len(extra)}}
+			return
+		} else if start >= 0 {
+			c.add(&value{field: at, start: start + len(f.Name) + 1}, spans)
+		}
+	}
+}
+
 // eachScalar visits the strings and numbers of a field that is JSON, at any depth, each with the last key before it.
 func eachScalar(f line.Field, visit func(name, text string, start, end int)) {
 	var arena scan.Arena

@@ -87,14 +87,13 @@ func TestARuleSeesAMemberPastTheLimits(t *testing.T) {
 	for _, c := range slices.DeleteFunc(farFields(), func(c farField) bool { return !c.read }) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			for rule, want := range map[string]string{
-				`{match: "%s:=yes", drop: true}`:     `{"accepted":0,"dropped":1}`,
-				`{match: "%s:=yes", dataset: kept}`:  `{"accepted":1,"routed":{"kept":1}}`,
-				`{match: "-%s:=yes", dataset: kept}`: `{"accepted":1}`,
-			} {
-				g := newRuled(t, "datasets: {kept: {}}\nrules: ["+fmt.Sprintf(rule, c.field)+"]")
-				if got := g.postLines(t, c.text); got != want {
-					t.Errorf("%s gave %s", rule, got)
+			if got := newRuled(t, `rules: [{match: "`+c.field+`:=yes", drop: true}]`).postLines(t, c.text); got != `{"accepted":0,"dropped":1}` {
+				t.Errorf("a drop gave %s", got)
+			}
+			for sign, want := range map[string]bool{"": true, "-": false} {
+				g := newRuled(t, `{datasets: {kept: {}}, rules: [{match: "`+sign+c.field+`:=yes", dataset: kept}]}`)
+				if g.postLines(t, c.text); g.routed != want {
+					t.Errorf("the route with the sign %q: %v", sign, g.routed)
 				}
 			}
 		})

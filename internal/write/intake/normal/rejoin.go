@@ -91,7 +91,14 @@ func wholeOf(parts []line.Record) line.Record {
 // unlistedOf finds a stored line's other fields again: in its message, in ExtraFields, and in the members that fit has folded.
 func unlistedOf(r *line.Record) *line.Unlisted {
 	var b Builder
-	readAlone(r.Message, func(_ *line.Record, unlisted *line.Unlisted) { b.unlisted = unlisted })
+	readAlone(r.Message, func(read *line.Record, unlisted *line.Unlisted) {
+		b.unlisted = unlisted
+		for _, f := range read.Fields {
+			if r.Size() > maxLateBytes && indexOf(r.Fields, f.Name) < 0 {
+				b.unlist(f)
+			}
+		}
+	})
 	for _, f := range r.Fields {
 		if f.Name == ExtraFields {
 			for extra := range unpack.Extras(f.Value) {

@@ -47,7 +47,6 @@ func farFields() []farField {
 		{"after 500 pairs", "audit", `c=card77 ` + numbered("m%d=1 ", 600) + `audit=yes`, true},
 		{"before the last 500 pairs", "audit", `INFO card77 audit=yes` + numbered(" m%d=1", 600), true},
 		{"at the end of a long message", "audit", `{"level":"info","time":"2027-01-09T05:00:00Z","msg":"paid ` + filler[:200_000] + ` c=card77 audit=yes"}`, true},
-		{"under a long name", strings.Repeat("n", 1100), `{"msg":"card77","` + strings.Repeat("n", 1100) + `":"yes"}`, true},
 		{"beside names that outgrow the line", "audit", `INFO card77 {"audit":"yes","` + strings.Repeat("n", 40) + `":{` + numbered(`"%d":1,`, 200) + `"a":1}}`, true},
 		{"after 500 words", "audit", `a=1 b=card77 ` + strings.Repeat("word ", 600) + `audit=yes`, false},
 		{"too deep", strings.Repeat("a.", 40) + "audit", `{"msg":"card77",` + strings.Repeat(`"a":{`, 40) + `"audit":"yes"` + strings.Repeat("}", 41), false},

@@ -22,7 +22,7 @@ type Unlisted struct {
 }
 
 // A value past maxUnlistedValue stays unknown, as do the fields past maxUnlistedBytes.
-const maxUnlistedValue, maxUnlistedBytes = 64 << 10, 16 << 20
+const maxUnlistedValue, maxUnlistedBytes = 64 << 10, 4 << 20
 
 // Add makes a field known.
 func (u *Unlisted) Add(f Field) {

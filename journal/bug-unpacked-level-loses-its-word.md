@@ -1,15 +1,19 @@
 # A level that a stage unpacks loses its word
 
-State: open
+State: fixed
 
 **Found by** reading the stages, while testing [the fix for filters on rows](bug-where-after-stats-finds-nothing.md).
 
-**How it shows.** `json payload | where level:critical` misses a line that has no level of its own, and `{"level":"critical"}` in `payload`. `level:fatal` finds it.
+**How it showed.** `json payload | where level:critical` missed a line that has no level of its own, and `{"level":"critical"}` in `payload`. `level:fatal` finds it.
 
-**Cause.** A stage stores a level as its usual word, as ingest does, but makes no `level_original`.
+**Cause.** A stage stored a level as its usual word, as ingest does, but made no `level_original`.
 
-**Partly fixed.** The filter is refused after an `extract` or a `rename` that names the level. The same was weighed for `json` and `logfmt`, but they seldom make a level, and the filter after them is right for the lines that came with one.
+**First fix.** The filter is refused after an `extract` or a `rename` that names the level. That would be wrong for `json` and `logfmt`: they seldom make a level, and the filter after them is right for the lines that came with one.
 
-**Left to try.** The stages could make `level_original`. A stored delete with such a filter would then take lines that it had spared, so the plan needs a flag for it, and a new cluster version.
+**Fix.** A `json` or `logfmt` stage that gives a line its level also makes `level_original`, if the plan has a flag. A gateway sets the flag from cluster version 6. An earlier node cannot decode such a plan, so no answer mixes the two meanings. A new delete records the flag as language 3, and an older delete keeps its meaning.
 
-**Test.** `TestALevelThatAStageUnpackedIsFoundAsItWasSent` in `internal/model/query/syntax` is expected to fail.
+**Options.** The parser could set the flag, and old text could clear it. But rules at ingest are stored as text too, with no language, and a drop rule would then have taken more lines after an upgrade. So a parsed plan lacks the flag.
+
+**Limit.** A rule's stages make no `level_original`.
+
+**Tests.** `TestALevelThatAStageUnpackedIsFoundAsItWasSent` in `internal/model/query/syntax`, `TestOnlyANewRuleSeesTheLevelThatAStageUnpacked` in `internal/model/deletion`, and `TestStagesKeepASentLevelOnlyOnceEveryNodeCan` in `internal/read/search`.

@@ -79,16 +79,16 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 
 // withoutDisputed leaves out each shard in which two folders deny each other, and says why. Starting over would merge their lines.
 func (c *controller) withoutDisputed(m *shardmap.Map, changes []shardmap.Shard) (_ []shardmap.Shard, refusals []string) {
-	changes = slices.DeleteFunc(changes, func(s shardmap.Shard) bool {
-		for _, node := range m.Shards[s.ID].Keepers() {
-			if report := c.roster.reports[s.ID][node]; report.Denied {
-				refusals = append(refusals, fmt.Sprintf("shard %d cannot start over, since its folder on %s or the one on %s is another cluster's. "+
-					"Stop that node, move its shards/%[1]d away, and restart both nodes", s.ID, m.Name(node), m.Name(report.Awaiting)))
-				return true
-			}
+	for _, s := range m.Shards[:min(len(m.Shards), len(c.roster.reports))] {
+		reports, keepers := c.roster.reports[s.ID], s.Keepers()
+		at := slices.IndexFunc(keepers, func(node shardmap.NodeID) bool { return reports[node].Denied })
+		if at < 0 {
+			continue
 		}
-		return false
-	})
+		changes = slices.DeleteFunc(changes, func(change shardmap.Shard) bool { return change.ID == s.ID })
+		refusals = append(refusals, fmt.Sprintf("shard %d cannot start over, since its folder on %s or the one on %s is another cluster's. "+
+			"Stop that node, move its shards/%[1]d away, and restart both nodes", s.ID, m.Name(keepers[at]), m.Name(reports[keepers[at]].Awaiting)))
+	}
 	return changes, refusals
 }
 

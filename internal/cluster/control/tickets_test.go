@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -62,7 +63,7 @@ func TestARequestThatWasHeldUpUndoesNothing(t *testing.T) {
 	f := func(name string, held *command, delay time.Duration, meanwhile *command, want int) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				w := newSettingsWorld(t, formedMap(t, 3))
+				w := newSettingsWorldAt(t, formedMap(t, 3), shardmap.SupportedClusterVersion)
 				w.c.member.ctx = t.Context()
 				ticket := w.c.issueTicket()
 				time.Sleep(delay)

@@ -36,8 +36,11 @@ func TestNothingShowsAReceipt(t *testing.T) {
 		return len(c.Datasets) == 1 && int(c.Datasets[0].Lines) == lines && int(c.Archive.Lines) == lines
 	})
 	clustertest.Eventually(t, "the metrics to be so too", func() error {
-		if got := a.Nodes[0].Metrics(); int(got["shardlight_replica_lines"]) != lines || int(got["shardlight_store_lines"]) != lines {
-			return fmt.Errorf("got %v and %v", got["shardlight_replica_lines"], got["shardlight_store_lines"])
+		got := a.Nodes[0].Metrics()
+		for _, name := range []string{"shardlight_replica_lines", "shardlight_store_lines", "shardlight_store_appended_lines_total"} {
+			if int(got[name]) != lines {
+				return fmt.Errorf("%s is %v", name, got[name])
+			}
 		}
 		return nil
 	})

@@ -114,6 +114,7 @@ func TestNoLossIsAcceptedWhileTwoFoldersDenyEachOther(t *testing.T) {
 	check(t, os.Rename(filepath.Join(other.Nodes[0].Dir, "shards"), shards))
 	s.a.Start()
 	s.b.Start()
+	s.NewNode("spare").Start() // It joins the shard, and cannot copy from either.
 	s.awaitLog(s.a, "cannot open a replica", 1)
 	s.awaitLog(s.b, "cannot open a replica", 1)
 	s.acceptLoss() // It gives up the dead node, which might have told the two apart.

@@ -130,7 +130,7 @@ func (im *Import) Commit() error {
 	s.manifestDirty = true
 	s.startMerging()
 	s.eraseAgain()
-	s.shared.metrics.appendedLines.Add(float64(f.info.Lines))
+	s.shared.metrics.appendedLines.Add(float64(f.info.Lines - f.info.ReceiptLines()))
 	return nil
 }
 

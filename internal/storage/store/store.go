@@ -203,7 +203,9 @@ func (s *Store) AppendUnlessHeld(b *line.Batch, since int64) (_ Held, fresh bool
 		s.eraseAgain()
 		s.mu.Unlock()
 	}
-	s.shared.metrics.appendedLines.Add(float64(b.Lines))
+	if b.Dataset != line.Receipts {
+		s.shared.metrics.appendedLines.Add(float64(b.Lines))
+	}
 	return Held{snap.End() + 1, b.Arrival}, true, nil
 }
 

@@ -34,7 +34,7 @@ That alone was not enough, in three ways.
 
 One case has no answer: `worker-2` starts with all that was sent of `worker`, which has been written since. It may be a copy from before a truncation and a refill. It is skipped, and that run exits 1.
 
-Two tests had faked a rotation by writing the generation directly, beside a log that never changed. They now rotate the log.
+Two tests failed at first, and both wrote a generation directly, beside a log that never changed. One had faked a rotation, and now makes a real one. The other was right: under `*.log`, `app-DATE.log.gz` is what has become of a file that was asked for, whatever `app.log` does.
 
 ## Times inside sentences
 

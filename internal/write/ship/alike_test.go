@@ -226,6 +226,7 @@ func TestACrashLoopsFirstGenerationMayGetAnUnusualName(t *testing.T) {
 		"copied":     func(r *rig) { r.copy("app.log.tmp", "app.1.log"); r.remove("app.log.tmp") },
 	} {
 		t.Run(how, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "app.log")
 			r.logUntimed("app.log", "fatal")
 			tick()

@@ -31,6 +31,7 @@ func TestALineThatIsWrittenAfterTheClocksWentBackIsInTheSecondPass(t *testing.T)
 		"truncated": func(r *rig) { r.truncate("app.log") },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r, start := newRig(t, "app.log"), time.Now()
 			r.config.Zone = wentBackAt(t, start.Add(-20*time.Minute))
 			var times []int64

@@ -55,6 +55,7 @@ func TestRotationThroughATemporaryName(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runningOrStopped(t, "*", func(r *rig, poll func()) {
 				r.log("0.log", "first")
 				poll()
@@ -120,6 +121,7 @@ func TestALogThatHadAnotherNameMayBeCopiedAndTruncated(t *testing.T) {
 		},
 	} {
 		t.Run(how, func(t *testing.T) {
+			t.Parallel()
 			runningOrStopped(t, "[ab]/*.log", func(r *rig, poll func()) {
 				r.must(os.Mkdir(r.path("a"), 0o700))
 				r.log("a/app.log", "first")
@@ -172,6 +174,7 @@ func TestALiveLogThatIsNotPlainTextMayBeCopiedAndTruncated(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 				log := func(message string, first bool) {
 					r.appendText("app.log", encode(tied(message), first))
@@ -255,6 +258,7 @@ func TestADirectoryThatIsReplacedByItsCopyIsNotSentAgain(t *testing.T) {
 		},
 	} {
 		t.Run(how, func(t *testing.T) {
+			t.Parallel()
 			runningOrStopped(t, "logs/app.log*", func(r *rig, poll func()) {
 				r.must(os.Mkdir(r.path("logs"), 0o700))
 				for _, name := range names {

@@ -64,6 +64,7 @@ func TestBothPartsOfALineThatTruncationCutsAreMarked(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"copied", "copied, and silent", "not copied", "copied, with zeros before the rest"} {
 		t.Run(how, func(t *testing.T) {
+			t.Parallel()
 			atEveryByte(t, len(cutText), func(t *testing.T, at int) {
 				r, flag := newRig(t, "app.log"), os.O_APPEND
 				if strings.Contains(how, "zeros") {

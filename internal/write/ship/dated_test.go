@@ -100,6 +100,7 @@ func TestABannersDateOfBuildDatesNothing(t *testing.T) {
 func TestAnUndatedCopyThatAnEarlierReleaseSkippedStaysSkipped(t *testing.T) {
 	t.Parallel()
 	t.Run("version 1", func(t *testing.T) {
+		t.Parallel()
 		r := newRig(t, "app.log")
 		r.say("app.log", "once")
 		r.must(os.Chtimes(r.path("app.log"), time.Time{}, time.Now().Add(-time.Minute)))
@@ -111,6 +112,7 @@ func TestAnUndatedCopyThatAnEarlierReleaseSkippedStaysSkipped(t *testing.T) {
 		r.resting().restart().storesEachLineOnce()
 	})
 	t.Run("version 3", func(t *testing.T) {
+		t.Parallel()
 		r := newRig(t, "app.log")
 		r.say("app.log", "once")
 		p := r.resting()

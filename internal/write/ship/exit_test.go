@@ -21,6 +21,7 @@ func TestAFileThatVanishesFailsARunUnlessItWasFinished(t *testing.T) {
 		"an unread generation": {"app.log.1", 0, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "*.log*")
 			r.logNow(c.file, "first")
 			r.must(os.Chtimes(r.path(c.file), time.Time{}, time.Now().Add(-c.age)))
@@ -44,6 +45,7 @@ func TestADeletedLogThatWasHeldToItsEndIsNotLost(t *testing.T) {
 	t.Parallel()
 	for _, unread := range []bool{false, true} {
 		t.Run(fmt.Sprint("unread=", unread), func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "app.log")
 			r.logNow("app.log", "read")
 			p := r.resting()

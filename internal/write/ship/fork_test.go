@@ -78,6 +78,7 @@ func TestACopiedDirectorysFilesMayBeYoungerThanTheirLines(t *testing.T) {
 		"fetched": func(*rig) {},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "logs/app.log")
 			r.must(os.Mkdir(r.path("logs"), 0o700))
 			r.say("logs/app.log", oldLines(manyLines)...)

@@ -30,6 +30,7 @@ func TestARunThatCannotSaveItsStateSendsTheOutboxFirst(t *testing.T) {
 		"that of the logs": {"cluster-c", "cluster-c/pipe-0"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "app.log")
 			root := r.config.StateDir
 			r.config.StateDir = filepath.Join(root, dirs.outbox)

@@ -79,6 +79,7 @@ func TestWhatAGlobCannotReadIsReported(t *testing.T) {
 		"a pipe, with no fail": {"logs/*", "skipping", func(r *rig) { r.must(syscall.Mkfifo(r.path("logs/fifo"), 0o600)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, c.pattern)
 			r.must(os.Mkdir(r.path("logs"), 0o700))
 			r.log("logs/app.log", "readable")

@@ -33,6 +33,7 @@ func TestEachByteOfASocketIsInItOrInTheSpool(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t)
 			ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 			r.must(err)

@@ -27,6 +27,7 @@ func TestTheGatewayTakesWhateverALineHolds(t *testing.T) {
 		"a long prefix":   `{"` + strings.Repeat("k", 30_000) + `":{` + members.String() + `"last":1}}`,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "app.log")
 			r.appendText("app.log", tied("before")+text+"\n"+tied("after"))
 			r.ship()

@@ -16,6 +16,7 @@ func TestALogThatIsWrittenCompressedMayBeRotated(t *testing.T) {
 			"copied and truncated": func(r *rig, to string) { r.copy("app.log.gz", to); r.truncate("app.log.gz") },
 		} {
 			t.Run(generation+" "+how, func(t *testing.T) {
+				t.Parallel()
 				runningOrStopped(t, "app.log.gz", func(r *rig, poll func()) {
 					log := func(message string) {
 						r.appendText("app.log.gz", string(gzipped([]byte(tied(message)))))

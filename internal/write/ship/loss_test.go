@@ -94,6 +94,7 @@ func TestARunFailsOnceIfItsLogWasRotatedOutOfSight(t *testing.T) {
 		"ended":     func(r *rig) { r.remove("logs/app.log") },
 	} {
 		t.Run(how, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "logs/*.log")
 			r.must(os.Mkdir(r.path("logs"), 0o700))
 			r.must(os.Mkdir(r.path("old"), 0o700))
@@ -220,6 +221,7 @@ func TestABackdatedLogThatHasOutgrownItsCopy(t *testing.T) {
 		},
 	} {
 		t.Run(how, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "app.log*")
 			r.say("app.log", oldLines(manyLines)...)
 			tick()

@@ -13,6 +13,7 @@ func TestALogMayBeRotatedIntoAnotherDirectory(t *testing.T) {
 	t.Parallel()
 	for name, inputs := range map[string][]string{"unnamed": {"*.log"}, "named": {"*.log", "old/*"}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, inputs...)
 			r.must(os.Mkdir(r.path("old"), 0o700))
 			r.logNow("app.log", "read")

@@ -37,6 +37,7 @@ func TestAFollowedArchiveThatWasCutShortIsOwedUntilItIsWhole(t *testing.T) {
 	for _, length := range []int{1, 20, len(whole) / 2} {
 		for _, restarted := range []bool{false, true} {
 			t.Run(fmt.Sprint(length, restarted), func(t *testing.T) {
+				t.Parallel()
 				r := newRig(t, "app.log.1.gz")
 				r.appendText("app.log.1.gz", string(whole[:length]))
 				p := r.start()

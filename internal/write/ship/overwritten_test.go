@@ -25,6 +25,7 @@ func TestACopyMayOverwriteAFileThatIsOlderThanTheLog(t *testing.T) {
 		},
 	} {
 		t.Run(how, func(t *testing.T) {
+			t.Parallel()
 			runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 				log := r.log
 				if how == "backed up" { // Only dated text shows that a lasting copy is one.
@@ -84,6 +85,7 @@ func TestABackupThatIsMadeUnseenIsKnownByItsLinesTimes(t *testing.T) {
 	for _, name := range []string{"app.log.bak", "app.log.bak.gz"} {
 		for _, overwritten := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " ", overwritten), func(t *testing.T) {
+				t.Parallel()
 				r := newRig(t, "app.log")
 				r.log("app.log", "first")
 				if overwritten {

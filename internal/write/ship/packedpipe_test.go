@@ -79,6 +79,7 @@ func TestAResumedStreamThatEndsBadlyIsNotRepeated(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t)
 			_ = r.resume(stream(r)) // it reports the bad end
 			r.check()
@@ -135,6 +136,7 @@ func TestANewWriterMayStartWithTheLinesOfAFinishedStream(t *testing.T) {
 	t.Parallel()
 	for suffix, pack := range compressors {
 		t.Run(suffix, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t)
 			text := r.randomLines(300)
 			r.written = append(r.written, r.written...)
@@ -181,6 +183,7 @@ func TestANewWriterAfterWideTextMayStartWithNoText(t *testing.T) {
 		"a part of a line": {bytes.Clone, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t)
 			start := wide(r.randomLines(5000))
 			next := c.pack(r.randomLines(5000))

@@ -29,6 +29,7 @@ func TestASpoolThatWasTrimmedToARestartGivesTheRestOfItsText(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t)
 			sent := r.randomLines(200_000)
 			r.written = nil

@@ -32,6 +32,7 @@ func TestACompressedPipeGoesOnOnlyWithTheSameWriter(t *testing.T) {
 	for _, format := range []string{"gzip", "zstd", "xz", "tar in gzip"} {
 		for _, then := range []string{"the rest", "the rest, past the spool's bound", "another writer", "new text", "new gzip"} {
 			t.Run(format+", "+then, func(t *testing.T) {
+				t.Parallel()
 				r := newRig(t)
 				reader, writer := r.pipeToStdin()
 				data := packers[format](r.randomLines(600_000))
@@ -86,6 +87,7 @@ func TestACompressedPipeDoesNotGoOnInALaterStream(t *testing.T) {
 	short.Skip(t)
 	for _, format := range []string{"gzip", "zstd", "xz"} {
 		t.Run(format, func(t *testing.T) {
+			t.Parallel()
 			r, pack := newRig(t), packers[format]
 			reader, writer := r.pipeToStdin()
 			end := r.holdOpen(writer)

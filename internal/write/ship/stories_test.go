@@ -35,6 +35,7 @@ func TestANewNumberedLogThatRepeatsItsNeighbourIsSent(t *testing.T) {
 	t.Parallel()
 	for name, first := range map[string]string{"worker-1": "worker", "worker_2.log": "worker.log"} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "worker*")
 			r.log(first, "same")
 			p := r.resting()
@@ -74,6 +75,7 @@ func TestADirectorysCopyMayShareLittleWithIt(t *testing.T) {
 		"few bytes": numbers(manyLines + 1),
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "logs/app.log")
 			r.must(os.Mkdir(r.path("logs"), 0o700))
 			r.logNow("logs/app.log", shared...)

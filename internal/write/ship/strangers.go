@@ -61,7 +61,8 @@ func (t *tracker) unsettle(f *file) {
 // isAnotherLog reports whether a file that only its name ties to a log is no generation of it. It tells the user, once.
 func (t *tracker) isAnotherLog(a *openedFile) bool {
 	w := t.watches.byPath[a.owner]
-	if w == nil {
+	isNamed := func(earlier filename) bool { return earlier != w.Log && t.watches.nameOf(string(earlier)) != "" }
+	if w == nil || slices.ContainsFunc(a.ancestors, isNamed) { // It may be what has become of another file that was asked for.
 		return false
 	}
 	if slices.ContainsFunc(w.Strangers, func(s stranger) bool { return s.is(a) }) {
@@ -78,7 +79,7 @@ func (t *tracker) isAnotherLog(a *openedFile) bool {
 	case isInstance && live != nil && a.mayBeCopyOf(live):
 		t.report.loss("skipping %s, which starts as %s does: it may be another log, or have lines of that log that were never sent. Name it to send it", a.path, a.owner)
 	case isInstance && (live != nil || rotatedOtherwise), live != nil && !t.startsAsGeneration(a, w):
-		t.report.notice("skipping %s: it is named like a rotated file of %s, but no rotation of that log made it. Name it to send it", a.path, a.owner)
+		t.report.notice("skipping %s: it is named like a rotated file of %s, but no rotation since that log was first shipped can have made it. Name it to send it", a.path, a.owner)
 	default:
 		return false
 	}
@@ -129,7 +130,11 @@ func (t *tracker) steadySince(a *openedFile, w *watch, byLastWrite bool) *file {
 	live := t.files[i]
 	steady := cmp.Or(live.Steady, live.Seen) // A release up to 0.3.3 had already sent whatever appeared in between.
 	wasRotated := steady == 0 || steady > w.Since.UnixNano()
-	if wasRotated && (steady >= t.began.UnixNano() || a.info.ModTime().UnixNano() <= steady || a.born <= steady && !byLastWrite) {
+	if !wasRotated { // A program may still write to app.log.1, which was rotated before the first run.
+		steady = w.Since.UnixNano()
+		byLastWrite = byLastWrite || generationSuffix.MatchString(a.path) && !extensionAndNumber.MatchString(a.path)
+	}
+	if wasRotated && steady >= t.began.UnixNano() || a.info.ModTime().UnixNano() < steady || a.born <= steady && !byLastWrite {
 		return nil
 	}
 	// It may have been rotated since this scan looked at it.

@@ -63,6 +63,17 @@ func TestALogThatAppearsDuringAnothersRotationIsNotSent(t *testing.T) {
 	})
 }
 
+func TestAGenerationFromBeforeTheFirstRunIsSentIfItsProgramWritesOn(t *testing.T) {
+	t.Parallel()
+	runningOrStopped(t, "app.log", func(r *rig, poll func()) {
+		r.logNow("app.log.1", "before")
+		r.logNow("app.log", "first")
+		tick()
+		poll()
+		r.logNow("app.log.1", "after")
+	})
+}
+
 func TestAnIdleLogsNeighbourIsNotSent(t *testing.T) {
 	t.Parallel()
 	runningOrStopped(t, "worker", func(r *rig, poll func()) {

@@ -18,6 +18,7 @@ func TestAFileSeenButNotReadSurvivesRotation(t *testing.T) {
 		"truncated":  func(r *rig) { r.copy("app.log", "kept"); r.truncate("app.log") },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "app.log")
 			r.log("app.log", numbers(100)...)
 			tick()

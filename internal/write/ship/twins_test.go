@@ -15,6 +15,7 @@ func TestAYoungerNamedLogWithItsNeighboursTextIsSent(t *testing.T) {
 	for _, names := range [][]string{{"worker", "worker-1"}, {"worker", "worker.2"}, {"worker.log", "worker.log.1"}, {"worker.log", "worker-1.log"}} {
 		for _, same := range []string{"same\n", tied("same")} {
 			t.Run(names[1]+" "+same, func(t *testing.T) {
+				t.Parallel()
 				r := newRig(t, "worker*")
 				r.config.Join = false
 				p := r.start()

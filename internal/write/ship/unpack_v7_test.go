@@ -25,6 +25,7 @@ func TestTheFirstFormatOfTarIsUnpacked(t *testing.T) {
 	archive := slices.Concat(tarredV7(tied("a")+tied("b")), tarredV7(tied("c")))
 	for name, data := range map[string][]byte{"a.tar": archive, "a.tgz": gzipped(archive)} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, name)
 			r.appendText(name, string(data))
 			r.written = []string{"a", "b", "c"}

@@ -10,6 +10,7 @@ func TestAGenerationMayBeUnpackedAsSoonAsItIsCompressed(t *testing.T) {
 	t.Parallel()
 	for name, between := range map[string]bool{"seen compressed": true, "unseen": false} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			runningOrStopped(t, "app.log", func(r *rig, poll func()) {
 				r.logNow("app.log", "read")
 				poll()

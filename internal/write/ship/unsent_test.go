@@ -29,6 +29,7 @@ func TestWhatFollowsATarArchiveIsSent(t *testing.T) {
 		"text":                   {a, []byte(tied("b"))},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, "joined")
 			r.appendText("joined", string(slices.Concat(parts...)))
 			r.written = []string{"a", "b"}
@@ -113,6 +114,7 @@ func TestACrashLoopsGenerationIsNoCopyOfAnArchive(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r := newRig(t, story.log)
 			crash(&stepper{rig: r}, story.log)
 			p := r.resting()

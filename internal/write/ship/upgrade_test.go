@@ -41,6 +41,7 @@ func TestVersion1StateSendsNothingTwice(t *testing.T) {
 			"compressed":  func(r *rig) { r.rename(name, name+".2"); r.gzip(name + ".2"); tick(); r.log(name+".1", "unseen") },
 		} {
 			t.Run(name+"/"+how, func(t *testing.T) {
+				t.Parallel()
 				r := newRig(t, name)
 				r.appendText(name+".9", tied("not asked for"))
 				tick()
@@ -95,11 +96,7 @@ func TestAWiderGlobKeepsALogsGenerations(t *testing.T) {
 	r.log("app.log", "first")
 	r.ship()
 	tick()
-	r.rename("app.log", "app-2027-01-06-1.log")
-	r.gzip("app-2027-01-06-1.log")
-	r.log("app.log", "rotated")
-	r.rename("app.log", "app-2027-01-07-1.log")
-	r.appendText("app.log", "")
+	r.log("app-2027-01-07-1.log", "rotated")
 	r.gzip("app-2027-01-07-1.log")
 	r.config.Inputs = []string{r.path("*.log")}
 	r.ship()

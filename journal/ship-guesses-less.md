@@ -29,7 +29,7 @@ An unseen generation can only come from a rotation. So each live log's cursor re
 That alone was not enough, in three ways.
 
 - It lasts only until the log is rotated, and logrotate rotates `worker` and `worker-2` together. So a stranger is remembered: by its inode and first bytes, and by its name if that is an instance's, such as `-2`. A name such as `.1` is not remembered, since the next real generation takes it.
-- A stranger may first appear during a rotation. If the log's known text went to `worker.1`, then `worker-2` is not that rotation's kind of name.
+- A stranger may first appear during a rotation. If the log's known text went to `worker.1`, then `worker-2` is not that rotation's kind of name. A run with real logrotate still sent `worker-2.1.gz`: under `compress`, the log's cursor stays in its deleted file for ten seconds. So the archive that waits for that cursor counts too, and a name such as `worker-2.1` needs the log's own text to have been seen under its like.
 - The first version lost lines in 2 of the random crash loops. Under `renamecopy` a generation is born long after its log was renamed, and when all generations have the same text, it may get no cursor. So a file that has the first line of a known generation is still sent, unless it has an instance's name.
 
 One case has no answer: `worker-2` starts with all that was sent of `worker`, which has been written since. It may be a copy from before a truncation and a refill. It is skipped, and that run exits 1.
@@ -42,7 +42,7 @@ A late time counted as a mention if it was over a day old, alone among eight lin
 
 The first attempt changed only who borrows the time, and the file was still backdated: the lines after a dated line were joined to its event. So such an event now takes only a stack trace or indented lines. That split MySQL's slow log at `# Time: DATE`, so a lone label for the time is no sentence.
 
-The cost: a mention dates its own line, which the count had spared. An old log with its time in a late column and no level stores its unindented continuation lines at the time of shipping, with a notice. `--time-format` mends both.
+The cost: a mention dates its own line, which the count had spared. An old log with its time in a late column and no level stores its unindented continuation lines at the time of shipping, with a notice. `--time-format` mends that.
 
 ## UTF-8 after UTF-16
 

@@ -32,6 +32,9 @@ func (s stranger) is(a *openedFile) bool {
 // instanceNumber is what programs add to a log's name to number their instances, as in worker-2. It leaves out dates.
 var instanceNumber = regexp.MustCompile(`^[_-](\d{1,3}([._-]|$)|\d{4,7}(\.|$))`)
 
+// rotatedInstance ends the name that rotation gives to such a log, as in worker-2.1 or worker-2-20270105.
+var rotatedInstance = regexp.MustCompile(`[_-]\d{1,7}(\.\d{1,3}|[._-]20\d\d-?\d\d-?\d\d[\d._T-]*)$`)
+
 // hasInstanceName reports whether a path is named as the log of another instance, or as a generation of that.
 func hasInstanceName(path string, log filename) bool {
 	suffix, ok := strings.CutPrefix(filepath.Base(path), filepath.Base(string(log)))
@@ -78,7 +81,7 @@ func (t *tracker) isAnotherLog(a *openedFile) bool {
 	case isKnown:
 	case isInstance && live != nil && a.mayBeCopyOf(live):
 		t.report.loss("skipping %s, which starts as %s does: it may be another log, or have lines of that log that were never sent. Name it to send it", a.path, a.owner)
-	case isInstance && (live != nil || rotatedOtherwise), live != nil && !t.startsAsGeneration(a, w):
+	case isInstance && (live != nil || rotatedOtherwise || rotatedInstance.MatchString(withoutCompression(a.path))), live != nil && !t.startsAsGeneration(a, w):
 		t.report.notice("skipping %s: it is named like a rotated file of %s, but no rotation since that log was first shipped can have made it. Name it to send it", a.path, a.owner)
 	default:
 		return false
@@ -108,13 +111,21 @@ func (t *tracker) startsAsGeneration(a *openedFile, w *watch) bool {
 
 // knownRotations reports whether a log's text has been seen under a name like a's, and whether under another kind of name.
 func (t *tracker) knownRotations(a *openedFile, w *watch) (so, otherwise bool) {
-	shape := func(path string) filename {
-		return shapeOf(string(inDirectory(filepath.Dir(string(w.Log)), filename(path))), w.Log)
+	shape := func(path filename) filename {
+		return shapeOf(string(inDirectory(filepath.Dir(string(w.Log)), path)), w.Log)
+	}
+	note := func(c *cursor, at filename) {
+		if c.Path == w.Path && at != "" && filepath.Base(string(at)) != filepath.Base(string(w.Log)) && !strings.HasSuffix(string(at), temporarySuffix) {
+			alike := shape(at) == shape(filename(a.path))
+			so, otherwise = so || alike, otherwise || !alike
+		}
 	}
 	for c := range t.cursorsOf(w.Log) {
-		if c.Path == w.Path && c.At != "" && filepath.Base(string(c.At)) != filepath.Base(string(w.Log)) && !c.isTemporary() {
-			alike := shape(string(c.At)) == shape(a.path)
-			so, otherwise = so || alike, otherwise || !alike
+		note(c, c.At)
+	}
+	for _, f := range t.files {
+		if f.heir != nil {
+			note(f.cursor, filename(f.heir.path))
 		}
 	}
 	return so, otherwise

@@ -63,6 +63,21 @@ func TestALogThatAppearsDuringAnothersRotationIsNotSent(t *testing.T) {
 	})
 }
 
+func TestTwoLogsMayBeRotatedAndCompressedTogether(t *testing.T) {
+	t.Parallel()
+	for _, compressed := range []string{"worker-2", "worker-2.1", "worker-2-20270105"} {
+		runningOrStopped(t, "worker", func(r *rig, poll func()) {
+			r.logNow("worker", "first")
+			poll()
+			r.appendText(compressed, stamped("not asked for"))
+			r.gzip(compressed)
+			r.rename("worker", "worker.1")
+			r.gzip("worker.1")
+			r.logNow("worker", "new")
+		})
+	}
+}
+
 func TestAGenerationFromBeforeTheFirstRunIsSentIfItsProgramWritesOn(t *testing.T) {
 	t.Parallel()
 	runningOrStopped(t, "app.log", func(r *rig, poll func()) {

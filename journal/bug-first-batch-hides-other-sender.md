@@ -1,6 +1,6 @@
 # A request's first batch can hide that it is another sender's
 
-State: open
+State: fixed
 
 **Found by** an independent test of retries. 0.3.2 has it too, with no warning.
 
@@ -10,6 +10,8 @@ State: open
 
 **What failed.** Refusing with 409 met true retries. Asking for the batches one by one [stalled true retries beside a slow node](bug-conflict-saves-part.md), and looked only for this sender's mark.
 
-**Left to try.** Ask for all of a chunk's batches at once, and let any other sender's mark decide. A later chunk's mark would also need a pass over the whole request before its first chunk is saved.
+**An idea that was not needed.** Ask for all of a chunk's batches at once, and let any other sender's mark decide. A later chunk's mark would also need a pass over the whole request before its first chunk is saved.
 
-**Test.** `TestALaterBatchShowsThatARequestIsAnotherSenders` in `internal/write/intake` is expected to fail.
+**Fix.** No gateway asks whose a batch is any more. A request's [receipt](retry-receipts.md) is named by its sender's own words, so the second sender finds none, and its lines are stored.
+
+**Test.** `TestALaterBatchShowsThatARequestIsAnotherSenders` and `TestAMovedSendersRequestIsStoredThoughAnothersEqualOneIsDeleted` in `write/intake`.

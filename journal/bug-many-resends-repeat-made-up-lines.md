@@ -1,6 +1,6 @@
 # After many edits and resends, a resend can repeat made-up lines
 
-State: open
+State: fixed
 
 **Found by** a model test of [the bound on the search for them](bug-edited-drop-rule-stalls-backlog.md). 0.3.2 has no bound, and stalls instead.
 
@@ -18,4 +18,6 @@ An independent test reached both limits sooner. Where a dataset has a retention,
 | Refuse when the search ends undecided | Every new request of older lines ends so, under any key, so a backlog could never be saved |
 | IDs that do not cover earlier resends | Gateways of 0.3.2 would not know them, and would repeat the lines |
 
-**Test.** `TestLinesThatWereMadeUpAfterEachOfSevenEditsAreNotRepeated` in `write/intake` is expected to fail. `TestLinesThatWereMadeUpManyTimesAreRepeatedOnlyWithAWarning` checks the warning.
+**Fix.** The lines that a try dropped form a piece with its own [receipt](retry-receipts.md). A resend follows that chain, with one question for each earlier resend that kept lines. Receipts outlast the lines, so there is no search and no bound.
+
+**Test.** `TestLinesThatWereMadeUpManyTimesAreNotRepeated` in `write/intake`.

@@ -1,6 +1,6 @@
 # A stored batch does not always show whose it is
 
-State: undecidable
+State: fixed
 
 **Found by** an independent test of [the fix for moved senders](bug-moved-sender-is-taken-for-retry.md), and an independent check of clients' records.
 
@@ -34,4 +34,6 @@ A batch of any release names only one carrier. If that has stayed, and the same 
 
 A move under version 4 is dated some milliseconds before gateways have it. A batch that arrives in between may have come by the alias, or by the dataset's name after the move. Its retry is stored anew, since the other choice could lose lines.
 
-**Test.** `TestARequestCountsAsARetryWithAWarningIfADeletedBatchDoesNotShowItsSender`, `TestATenantCountsAsARetryWithAWarningIfADeletedBatchIsFromBeforeTheUpgrade`, `TestAMovedSenderIsToldFromOneThatStayed` and `TestAStreamShowsWhoseADeletedBatchIs` in `write/intake`.
+**Test.** `TestAMovedSendersRequestIsStoredThoughAnothersEqualOneIsDeleted`, `TestATenantsRequestIsStoredThoughAnothersEqualOneFromBeforeTheUpgradeIsDeleted` and `TestAMovedSenderIsToldFromOneThatStayed` in `write/intake`.
+
+**Fix, later.** The question went away with [receipts](retry-receipts.md). A retry is a request that names its dataset as its first try did, and the receipt records that first try. A request from before receipts can repeat across a move, and is never taken for another sender's.

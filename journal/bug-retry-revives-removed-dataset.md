@@ -1,6 +1,6 @@
 # A retry is stored anew if all its lines went to a dataset that has been removed
 
-State: open
+State: fixed
 
 **Found by** an independent check of clients' records.
 
@@ -10,7 +10,7 @@ A later check of clients' records found the same for lines that a resend had mad
 
 **Cause.** A removal erases the batches within moments, with their IDs. Only a batch in another dataset can then show that there was a first try.
 
-**Why it is left.** The cluster looks the same as if the first try had never come. Going by the lines' dates would drop backlogs that were never stored. A fix needs each removal to keep the IDs of its batches, as a delete's record does.
+**Why it was left at first.** The cluster looks the same as if the first try had never come. Going by the lines' dates would drop backlogs that were never stored. A fix needs each removal to keep the IDs of its batches, as a delete's record does.
 
 **Options that were worked through, and not built.**
 
@@ -21,4 +21,6 @@ A later check of clients' records found the same for lines that a resend had mad
 | Refuse each keyed request that is dated before the removal and would have led there | It refuses the backlog of every sender that was moved off the dataset, which is the usual case |
 | Have nodes keep the IDs | Repairs, backups and the archive would have to carry them, which members of 0.3.2 do not |
 
-**Test.** `TestARetryRevivesNoLinesOfARemovedDataset` in `write/intake` is expected to fail.
+**Fix.** The request's [receipt](retry-receipts.md) lies in a dataset of its own, which a removal leaves alone. With a key or `_id`s, lines that it sent to a removed dataset count as dropped. Without, they are stored anew, as after a delete, since an equal request need not be a retry.
+
+**Test.** `TestARetryRevivesNoLinesOfARemovedDataset` and `TestLinesWithNoKeyAreStoredAnewOnceTheirDatasetIsRemoved` in `write/intake`.

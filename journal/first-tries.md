@@ -1,5 +1,7 @@
 # A retry is bound to its first try
 
+[Receipts](retry-receipts.md) have replaced the search that this entry describes. Its fence and its surveys remain.
+
 A request's IDs depend on its dataset and on what the rules make of it. So a retry that crosses a change must find out whether its first try was stored.
 Gateways used to ask only about the rules, only for 15 minutes by the lines' own times, and only the nodes that they heard. They took silence for no.
 

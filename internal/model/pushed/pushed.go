@@ -24,7 +24,7 @@ const (
 	TimeField = "\x00time"
 	// TextField is the whole text, where no skeleton gives that exactly.
 	TextField = "\x00text"
-	// ViaField is the alias or the roles by which a batch came to its dataset, whatever the protocol.
+	// ViaField is the alias or the roles by which a batch came to its dataset. Only earlier releases wrote it.
 	ViaField = "\x00via"
 )
 

@@ -172,7 +172,7 @@ func TestKeyedRequests(t *testing.T) {
 	key := []string{"Idempotency-Key", "k"}
 	g.expect(g.post(ingestPath, timed+timed, key...), 200, `{"accepted":2}`, 2)
 	g.expect(g.post(ingestPath, timed+timed, key...), 200, `{"accepted":2}`, 2)
-	g.expect(g.post(ingestPath+"?unrelated=1", compress("gzip", timed+timed), append(key, "Content-Encoding", "gzip")...), 200, "2", 2)
+	g.expect(g.post(ingestPath+"?dataset=default", compress("gzip", timed+timed), append(key, "Content-Encoding", "gzip")...), 200, "2", 2)
 	g.expect(g.post(ingestPath, timed+timed, "Idempotency-Key", "other"), 200, "2", 4)
 	g.expect(g.post(ingestPath, timed, key...), 200, "1", 5)
 	g.expect(g.post(ingestPath+"?zone=Asia/Tokyo", timed, key...), 200, "1", 6)

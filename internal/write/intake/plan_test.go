@@ -19,7 +19,7 @@ func TestThePlanOfTheLargestChunkFitsInALine(t *testing.T) {
 	lines := 0
 	decode := func(b *normal.Builder) error {
 		for range 400_000 {
-			b.SetTime(1)
+			b.SetTime(1e18)
 			b.End()
 		}
 		return nil
@@ -49,7 +49,7 @@ func TestThePlanOfTheLargestChunkFitsInALine(t *testing.T) {
 }
 
 // Later releases must read these bytes. docs/formats/receipt.md explains them.
-const goldenPlan = "GOLD"
+const goldenPlan = "0a040801100410041a206464646464646464646464646464646464646464646464646464646464646464220173280730013a03080001420400010200"
 
 func TestAPlanHasItsDocumentedBytes(t *testing.T) {
 	t.Parallel()

@@ -142,7 +142,7 @@ func TestSyslogIsStoredOnceAcrossAChangeWithNoReceipt(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		sender.Close()
 		stop()
-		if got := w.messages(); !slices.Equal(got, []string{"paid", "noise"}) || len(w.receipts()) > 0 {
+		if got := w.messages(); !slices.Equal(got, []string{"app: paid", "app: noise"}) || len(w.receipts()) > 0 {
 			t.Errorf("%q are stored, with %d receipts", got, len(w.receipts()))
 		}
 	})

@@ -75,7 +75,7 @@ func TestOnlyAPreciseRequestFromTheSameSenderIsARetry(t *testing.T) {
 			case 4:
 				r.tenant = either("team-")
 			case 5:
-				r.query = either("?pipeline=")
+				r.query = rapid.SampledFrom([]string{"", "?zone=UTC", "?sent_at=2027-01-05T10:00:00Z"}).Draw(rt, "query")
 			case 6:
 				r.deletes++
 				layout.Deletions = append(layout.Deletions, shardmap.Deletion{At: int64(r.deletes)})

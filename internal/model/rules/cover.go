@@ -42,7 +42,7 @@ type cover struct {
 const leastSteps, stepsPerByte = 1 << 22, 64
 
 // copiedFields are those that ingest fills from a field of another name.
-var copiedFields = []string{"host", "service", "trace_id", "span_id", unpack.LevelField, unpack.LevelOriginal}
+var copiedFields = []string{"host", "service", "service_name", "trace_id", "span_id", unpack.LevelField, unpack.LevelOriginal}
 
 // spansApart finds no match across the end of a text's head.
 func (m *mask) spansApart(text string, headBytes int) []span {
@@ -58,7 +58,7 @@ func (m *mask) spansApart(text string, headBytes int) []span {
 
 func (k *masking) cover(m *mask, r *line.Record, headBytes int) *cover {
 	c := &cover{message: m.spansApart(r.Message, headBytes), fields: make([][]span, len(r.Fields)), selectors: k.run.program.named, steps: leastSteps + stepsPerByte*r.Size()}
-	if k.run.mayHoldMembers(r.Message) {
+	if inArrays := c.coverObjectsInArrays(m, r.Fields); inArrays || k.run.mayHoldMembers(r.Message) {
 		c.message = append(c.message, m.spansOfMembers(r.Message, headBytes)...)
 	}
 	var hit []value
@@ -71,7 +71,8 @@ func (k *masking) cover(m *mask, r *line.Record, headBytes int) *cover {
 	}
 	c.coverPaddedNames(m, r)
 	c.coverExtraLines(m, r.Fields, k.run.beyond)
-	if len(hit)+len(c.message) == 0 && k.run.beyond == nil {
+	if len(hit)+len(c.message) == 0 {
+		joinAll(c.fields)
 		return c
 	}
 	views := viewsOf(r.Message)
@@ -208,6 +209,12 @@ func mayBeSecret(v *value) bool {
 
 var secretName = regexp.MustCompile(`(?i)token|secret|passw|credential|session|signature|(?:key|code|pin|otp|auth)$`)
 
+func joinAll(spans [][]span) {
+	for i := range spans {
+		spans[i] = joined(spans[i])
+	}
+}
+
 func joinEach[K comparable](spans map[K][]span) {
 	for key := range spans {
 		spans[key] = joined(spans[key])
@@ -228,7 +235,7 @@ var serviceFields = []string{"service", "service.name", "service_name", "service
 // describesSender reports whether a field is taken for a copy only where the message names it, or where it was read from.
 func (c *cover) describesSender(name string) bool {
 	_, isLabel := pushed.LabelIn(name) // It follows the field that it copies.
-	return isLabel || slices.Contains(senderFields, strings.TrimSuffix(name, secondSuffix))
+	return isLabel || slices.Contains(senderFields, strings.TrimSuffix(name, line.SecondSuffix))
 }
 
 // isSelector reports whether a rule selects lines by a field, whose name must then stay.
@@ -237,7 +244,7 @@ func (c *cover) isSelector(name string) bool { return slices.Contains(c.selector
 // spreadToCopiedFields also joins each field's spans.
 func (c *cover) spreadToCopiedFields(fields []line.Field) {
 	for i, f := range fields {
-		if name := strings.TrimSuffix(f.Name, secondSuffix); slices.Contains(copiedFields, name) {
+		if name := strings.TrimSuffix(f.Name, line.SecondSuffix); slices.Contains(copiedFields, name) {
 			for from, other := range fields {
 				if from != i && other.Value == f.Value && mayFill(other.Name, name) {
 					c.fields[i] = append(c.fields[i], c.fields[from]...)
@@ -250,9 +257,9 @@ func (c *cover) spreadToCopiedFields(fields []line.Field) {
 
 // mayFill reports whether ingest may have filled one of the copiedFields from another. IDs are not equal by chance.
 func mayFill(from, copied string) bool {
-	from = strings.TrimSuffix(strings.TrimSuffix(from, secondSuffix), "_original")
+	from = strings.TrimSuffix(strings.TrimSuffix(from, line.SecondSuffix), "_original")
 	switch copied {
-	case "service":
+	case "service", "service_name":
 		return slices.Contains(serviceFields, from)
 	case "host":
 		return strings.Contains(strings.ToLower(from), "host") || from == "k8s.node.name"
@@ -311,6 +318,6 @@ func nameBefore(text string) (name string, isPair bool) {
 
 // lastWord leaves out the endings that ingest gives to a name that is reserved or taken.
 func lastWord(name string) string {
-	name = strings.TrimSuffix(strings.TrimSuffix(name, secondSuffix), "_original")
+	name = strings.TrimSuffix(strings.TrimSuffix(name, line.SecondSuffix), "_original")
 	return name[len(strings.TrimRightFunc(name, func(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsDigit(r) })):]
 }

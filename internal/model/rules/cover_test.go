@@ -32,6 +32,8 @@ func TestAMaskCoversCopiesAndNothingElse(t *testing.T) {
 		{`10\.\S+`, record("from 10.1.22.3", "version", "1.22.3"), record("from #", "version", "1.22.3")},
 		{`user=\S+`, record("in", "user", "www", "user_2", "ann"), record("in", "user", "#", "user_2", "#")},
 		{`service_name=\S+`, record("up", "service_name", "pay", "service", "pay"), record("up", "service_name", "#", "service", "#")},
+		{`\bservice=\S+`, record("up", "service", "pay", "service_name", "pay"), record("up", "service", "#", "service_name", "#")},
+		{`hostname=\S+`, record("up", "host", "a", "hostname", "b", "host_2", "b"), record("up", "host", "a", "hostname", "#", "host_2", "#")},
 		{`user=\S+`, record("in", "user", "pg", "service", "pg"), record("in", "user", "#", "service", "pg")},
 		{`pg://\S+`, record("to pg://a", "service.name", "pg", "service", "pg"), record("to #", "service.name", "pg", "service", "pg")},
 		{`user=\S+`, record("in", "user", "error", "level", "error", "host", "error"), record("in", "user", "#", "level", "error", "host", "error")},

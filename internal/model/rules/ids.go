@@ -11,7 +11,7 @@ import (
 // spreadToHexIDs covers the whole of an ID that ingest has respelled, if any of it is covered in base64.
 func (c *cover) spreadToHexIDs(fields []line.Field, views *view) {
 	for i, f := range fields {
-		if name := strings.TrimSuffix(f.Name, secondSuffix); name != "trace_id" && name != "span_id" || len(f.Value) != 32 && len(f.Value) != 16 {
+		if name := strings.TrimSuffix(f.Name, line.SecondSuffix); name != "trace_id" && name != "span_id" || len(f.Value) != 32 && len(f.Value) != 16 {
 			continue
 		}
 		if id, err := hex.DecodeString(f.Value); err == nil && c.touches(base64.StdEncoding.EncodeToString(id), fields, views) {

@@ -24,6 +24,8 @@ type mask struct {
 	with       string
 	// words are as wordsOf gives them.
 	words []string
+	// dotted are as dottedNamesOf gives them.
+	dotted []string
 	// lowered is the expression in lower case.
 	lowered string
 }
@@ -33,7 +35,7 @@ func newMask(rule Rule, budget *query.Budget) (*mask, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mask: %w", err)
 	}
-	m := &mask{expression, *cmp.Or(rule.With, new(defaultWith)), wordsOf(rule.Mask), strings.ToLower(rule.Mask)}
+	m := &mask{expression, *cmp.Or(rule.With, new(defaultWith)), wordsOf(rule.Mask), dottedNamesOf(rule.Mask), strings.ToLower(rule.Mask)}
 	switch {
 	case expression.FindsRaw(""):
 		return nil, errors.New("the mask matches empty text: write + in place of *")

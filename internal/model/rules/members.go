@@ -1,8 +1,10 @@
 package rules
 
 import (
+	"regexp"
 	"strings"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
@@ -25,7 +27,12 @@ func (m *mask) spansOfMembers(message string, headBytes int) (all []span) {
 		}
 		for view := viewsOf(text); view != nil; view = view.from {
 			var spans []span
-			visit := func(v value) { spans = append(spans, v.inField(m.spansAsPair(&v))...) }
+			visit := func(v value) {
+				spans = append(spans, v.inField(m.spansAsPair(&v))...)
+				if stretch.Start > 0 {
+					spans = append(spans, v.inField(m.spansInUnseenObjects(v))...)
+				}
+			}
 			if !eachMember(view.text, m.mayName, visit) {
 				spans = []span{{End: len(view.text)}}
 			}
@@ -35,6 +42,50 @@ func (m *mask) spansOfMembers(message string, headBytes int) (all []span) {
 		}
 	}
 	return all
+}
+
+// coverObjectsInArrays covers all that an array under a masked key has, though its objects give the values other keys.
+// It reports whether it found any such array in the fields.
+func (c *cover) coverObjectsInArrays(m *mask, fields []line.Field) (found bool) {
+	try := func(field int, f line.Field, start int) {
+		if _, inArray, _ := strings.Cut(f.Value, "["); !holdsValues(f) || !strings.Contains(inArray, "{") || !m.mayName(f.Name) && !m.mayName(f.Value) {
+			return
+		}
+		key := `"` + f.Name + `":`
+		for _, s := range within(joined(m.spansOfMembers(key+f.Value, 0)), span{Start: len(key), End: len(key) + len(f.Value)}) {
+			c.fields[field], found = append(c.fields[field], span{Start: start + s.Start, End: start + s.End}), true
+		}
+	}
+	for i, f := range fields {
+		if f.Name != unpack.ExtraFields {
+			try(i, f, 0)
+			continue
+		}
+		for extra, start := range unpack.Extras(f.Value) {
+			try(i, extra, start)
+		}
+	}
+	return found
+}
+
+var dottedName = regexp.MustCompile(`[\w@-]+(?:\.[\w@-]+)+`)
+
+// dottedNamesOf returns the names such as db.pin that an expression spells out.
+func dottedNamesOf(expression string) []string {
+	plain := strings.NewReplacer(`\.`, ".", `[.]`, ".", `\b`, " ", `\s`, " ").Replace(expression)
+	return dottedName.FindAllString(plain, -1)
+}
+
+// spansInUnseenObjects is spansAsPair in a later piece, where a member may lie in objects that opened before it.
+func (m *mask) spansInUnseenObjects(v value) (spans []span) {
+	shown := "." + v.name
+	for _, name := range m.dotted {
+		if around := len(name) - len(shown); around > 0 && strings.EqualFold(name[around:], shown) {
+			v.name = name[:around] + shown
+			spans = append(spans, m.spansAsPair(&v)...)
+		}
+	}
+	return joined(spans)
 }
 
 // maxRereads is how many times over a text may be read for arrays of objects that lie inside one another.

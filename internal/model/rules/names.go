@@ -66,7 +66,7 @@ func firstWordIn(text string) int {
 // coverName covers the first bytes of a name, and of that of its second value.
 func (c *cover) coverName(name string, bytes int) {
 	c.coverInName(name, span{End: bytes})
-	c.coverInName(name+secondSuffix, span{End: bytes})
+	c.coverInName(name+line.SecondSuffix, span{End: bytes})
 }
 
 func (c *cover) coverInName(name string, s span) {

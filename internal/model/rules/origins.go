@@ -50,12 +50,12 @@ func (k *masking) readOriginsIn(r *line.Record, stretch span) {
 	}
 	byName := make(map[string][]line.Origin, len(read))
 	for _, o := range read {
-		name := strings.TrimSuffix(o.Name, secondSuffix)
+		name := strings.TrimSuffix(o.Name, line.SecondSuffix)
 		byName[name] = append(byName[name], o)
 	}
 	first := len(k.origins)
 	for i, f := range r.Fields {
-		for _, o := range byName[strings.TrimSuffix(f.Name, secondSuffix)] {
+		for _, o := range byName[strings.TrimSuffix(f.Name, line.SecondSuffix)] {
 			isLevelsWord := f.Name == unpack.LevelField && !hasEscapes(plain.text) // It stands for another spelling.
 			if o.Value == f.Value && o.At >= 0 {
 				k.origins = append(k.origins, origin{i, span{Start: o.At, End: o.At + len(o.Value)}})
@@ -159,7 +159,7 @@ func (c *cover) spreadToKeys(m *mask, views *view, fields []line.Field, origins 
 			continue
 		}
 		for part := range strings.SplitSeq(name, ".") {
-			if bytes := max(covered[part], covered[strings.TrimSuffix(part, secondSuffix)]); bytes > 0 {
+			if bytes := max(covered[part], covered[strings.TrimSuffix(part, line.SecondSuffix)]); bytes > 0 {
 				c.coverInName(name, span{Start: start, End: start + bytes})
 			}
 			start += len(part) + 1

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/shardlight/shardlight/internal/model/line"
 )
 
 // A line may be taken apart before the rules run, by its shipper or by the gateway. Then no text says password=x,
@@ -73,7 +75,7 @@ func (m *mask) spansAsPair(v *value) (covered []span) {
 	if !m.mayName(v.name) {
 		return nil
 	}
-	sent := strings.TrimSuffix(v.name, secondSuffix) // Ingest numbers a member whose name a label has.
+	sent := strings.TrimSuffix(v.name, line.SecondSuffix) // Ingest numbers a member whose name a label has.
 	last := strings.LastIndexByte(sent, '.') + 1
 	names := []string{v.name, sent, v.name[last:], sent[last:]}
 	slices.Sort(names)

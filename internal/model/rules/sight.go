@@ -17,9 +17,6 @@ import (
 //	a mask   takes a line unless it surely does not match, with each of them
 //	a route  has no safe side: it takes a line if what is in sight matches, with any of them
 
-// secondSuffix ends the name of a value that lost its name to the sender's.
-const secondSuffix = "_2"
-
 // maxReadings bounds the combinations of rival values that one rule tries. Past it, the rule cannot tell.
 const maxReadings = 64
 
@@ -28,7 +25,7 @@ type rival struct {
 	name, value string
 	// absent says that the line may rightly lack the field.
 	absent bool
-	// second says that the value is stored under the name with secondSuffix.
+	// second says that the value is stored under the name with line.SecondSuffix.
 	second bool
 }
 
@@ -44,7 +41,7 @@ func (p *Program) traitsOf(name string) (traits uint8) {
 	if p.named.DependOn(name) {
 		traits |= isRead
 	}
-	if first, ok := strings.CutSuffix(name, secondSuffix); ok && first != unpack.LevelField && p.named.DependOn(first) {
+	if first, ok := strings.CutSuffix(name, line.SecondSuffix); ok && first != unpack.LevelField && p.named.DependOn(first) {
 		traits |= isSecond
 	}
 	switch name {
@@ -114,7 +111,7 @@ func (run *Run) narrow(r *line.Record, marked []line.Field) (all uint8) {
 
 // addSecond takes each element of an array by itself, since that is how several losers share the second name.
 func (run *Run) addSecond(r *line.Record, f line.Field) {
-	name := strings.TrimSuffix(f.Name, secondSuffix)
+	name := strings.TrimSuffix(f.Name, line.SecondSuffix)
 	if _, contested := r.Field(name); !contested {
 		return
 	}
@@ -136,13 +133,19 @@ const maxUnlisted = 1000
 
 func (run *Run) addUnlisted(unlisted *line.Unlisted) {
 	for f := range unlisted.Fields() {
-		if len(run.unlisted) == maxUnlisted || run.named.answer(f.Name, run.program.traitsOf)&isRead == 0 {
+		traits := run.named.answer(f.Name, run.program.traitsOf)
+		if len(run.unlisted)+len(run.rivals) >= maxUnlisted {
+			return
+		} else if traits&isSecond != 0 {
+			run.addSecond(&run.narrowed, f)
+		}
+		if traits&isRead == 0 {
 			continue
 		}
 		other := rival{name: f.Name, value: f.Value}
 		if stored, listed := run.narrowed.Field(f.Name); !listed {
 			run.unlisted = append(run.unlisted, f)
-		} else if stored != f.Value && len(run.rivals) < maxUnlisted && !slices.Contains(run.rivals, other) {
+		} else if stored != f.Value && !slices.Contains(run.rivals, other) {
 			run.rivals = append(run.rivals, other)
 		}
 	}
@@ -186,7 +189,7 @@ func (run *Run) readings(s *step, r *line.Record) (readings []*line.Record, all 
 	readings, all = append(run.scratch[:0], r), true
 	for _, other := range run.rivals {
 		// A rule that names the second value tells the two apart itself.
-		if !s.named.DependOn(other.name) || other.second && slices.Contains(s.named.Names, other.name+secondSuffix) {
+		if !s.named.DependOn(other.name) || other.second && slices.Contains(s.named.Names, other.name+line.SecondSuffix) {
 			continue
 		}
 		first, _ := r.Field(other.name)
@@ -213,7 +216,7 @@ func (other rival) in(r *line.Record, first string) *line.Record {
 			continue
 		case f.Name == other.name:
 			f.Value = other.value
-		case other.second && f.Name == other.name+secondSuffix: // A word may match either value.
+		case other.second && f.Name == other.name+line.SecondSuffix: // A word may match either value.
 			f.Value = first
 		}
 		fields = append(fields, f)

@@ -3,6 +3,8 @@ package intake_test
 import (
 	"cmp"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -130,6 +132,28 @@ func TestNoPieceIsDroppedOrLeftUnmaskedForWhatAnotherHas(t *testing.T) {
 		})
 		expectPieces(t, g.records, strings.Replace(text, "hunter2", "*", 1))
 	})
+}
+
+func TestADottedNameIsMaskedInAPieceThatLacksItsObjectsKey(t *testing.T) {
+	t.Parallel()
+	text := `{"db":{"dump":"` + strings.Repeat("-", parse.MaxLineBytes+100_000) + `","pin":"hunter2"},"card":{"pin":"kept"}}`
+	expectPieces(t, shipUnder(t, `rules: [{mask: 'db\.pin=\S+', with: "*"}]`, text), strings.Replace(text, "hunter2", "*", 1))
+}
+
+func TestRulesSeeBothTenantsOfALineWithNoRoomForThem(t *testing.T) {
+	t.Parallel()
+	for _, spare := range []int{0, 5, 100, 100_000, line.MaxLineBytes / 2} {
+		for _, pairs := range []string{"", " a=1 tenant=acme"} {
+			g := newRuled(t, `rules: [{match: "-tenant:=shop", drop: true}, {match: "tenant:=shop", mask: card77}, {match: "tenant:=acme", mask: pin77}]`)
+			message := "card77 pin77 " + strings.Repeat("-", line.MaxLineBytes-spare-len("card77 pin77 "+pairs)) + pairs
+			r := httptest.NewRequest(http.MethodPost, "/api/v1/ingest", strings.NewReader(`{"message":"`+message+`"}`))
+			r.Header.Set("X-Scope-OrgID", "shop")
+			g.ServeHTTP(httptest.NewRecorder(), r)
+			if stored := fmt.Sprint(g.records); len(g.records) == 0 || strings.Contains(stored, "card77") || pairs != "" && strings.Contains(stored, "pin77") {
+				t.Errorf("with %d bytes to spare and %q, got %.80s", spare, pairs, stored)
+			}
+		}
+	}
 }
 
 func TestTheStartOfALaterPieceDoesNotPassForItsLines(t *testing.T) {

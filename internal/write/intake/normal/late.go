@@ -49,6 +49,9 @@ func (b *Builder) addLate(size int) {
 	if unsure {
 		b.settleNames()
 	}
+	if b.header.Name != "" {
+		b.unlistHeader()
+	}
 	clear(b.displaced)
 	b.late = late{displaced: b.displaced[:0]}
 }
@@ -57,6 +60,7 @@ func (b *Builder) addLate(size int) {
 func (b *Builder) addDisplaced() bool {
 	added := sizeOf(b.displaced)
 	if added > growthLimit(b.message) || len(b.message)+sizeOf(b.fields[b.open:])+added > line.MaxLineBytes-maxLateBytes {
+		b.unlist(b.displaced...)
 		return false
 	}
 	b.fields = append(b.fields, b.displaced...)

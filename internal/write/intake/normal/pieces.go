@@ -88,7 +88,7 @@ func (b *Builder) surrounded(piece *line.Long, s *Surroundings) *line.Long {
 		if value, has := piece.Whole.Field(f.Name); has && value == f.Value {
 			continue
 		} else if has || f.Name == b.header.Name {
-			f.Name += "_2"
+			f.Name += SecondSuffix
 		}
 		if indexOf(long.Whole.Fields, f.Name) >= 0 {
 			continue

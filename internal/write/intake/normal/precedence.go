@@ -19,7 +19,7 @@ import (
 // go the other way, since the program knows those best: see written_level.go and times.go.
 
 // SecondSuffix ends the name of a value that has given way to another.
-const SecondSuffix = "_2"
+const SecondSuffix = line.SecondSuffix
 
 // labelledService is the field that LogQL prefers to "service".
 const labelledService = "service_name"

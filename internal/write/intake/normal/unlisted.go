@@ -31,6 +31,14 @@ func (b *Builder) unlistPairs() {
 	}
 }
 
+// unlistHeader is for a record so near the limit that the caller may have no room to add the request's header.
+func (b *Builder) unlistHeader() {
+	size := len(b.message) + sizeOf(b.fields[b.open:])
+	if size <= line.MaxLineBytes && size+fieldSize(b.header)+len(SecondSuffix) > line.MaxLineBytes {
+		b.unlist(b.header)
+	}
+}
+
 // readAlone passes on the record that a text gives by itself, which is valid only during that call.
 func readAlone(text string, use func(r *line.Record, unlisted *line.Unlisted)) {
 	const anyTime = 1e18

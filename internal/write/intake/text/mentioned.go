@@ -31,11 +31,11 @@ func isMentioned(before string) bool {
 
 // IsInSentence reports whether a time after this text stands where few loggers put one, in a line with some level or none.
 func IsInSentence(before, level string) bool {
-	if slices.Contains(ownTimeLabels, strings.ToLower(strings.Trim(before, "#-:= "))) { // as in MySQL's "# Time: "
+	if timeLeads(before) || slices.Contains(ownTimeLabels, strings.ToLower(strings.Trim(before, "#-:= "))) { // as in MySQL's "# Time: "
 		return false
 	}
 	earlier, _ := findLevel(before, 3, false)
-	return !timeLeads(before) && (level == "" || earlier != "")
+	return level == "" || earlier != ""
 }
 
 func unescapedQuotes(text string) int { return strings.Count(text, `"`) - strings.Count(text, `\"`) }

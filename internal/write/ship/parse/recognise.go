@@ -91,7 +91,7 @@ func (p *Parser) recogniseLogfmt(e *entry, l *text.Line) {
 		p.builder.Add(f.Name, f.Value)
 	}
 	hasMessage := p.survey(e)
-	e.request = !isIndented(e.text) && hasRequest(pairs)
+	e.request = !e.timed && !isIndented(e.text) && hasRequest(pairs)
 	if !e.timed {
 		p.findTime(e, l.Body)
 	}
@@ -145,9 +145,12 @@ func (p *Parser) isRequest(l *text.Line) bool {
 		return false
 	}
 	p.reader.ReadRest()
+	if !hasRequest(l.Fields) {
+		return false
+	}
 	first, _, _ := strings.Cut(l.Body, " ")
 	isLabel := strings.HasSuffix(first, ":") || strings.Trim(first, "abcdefghijklmnopqrstuvwxyz") == "" && first != "" && !strings.Contains(l.Body, " HTTP/")
-	return !isLabel && hasRequest(l.Fields)
+	return !isLabel
 }
 
 func hasRequest(fields []line.Field) bool {

@@ -34,15 +34,18 @@ func expectTwoDifferentLines(t *testing.T, body string) {
 }
 
 func TestMessagesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
+	t.Parallel()
 	expectInvalidBytesToComeBack(t, "caf")
 }
 
 func TestLongMessagesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
+	t.Parallel()
 	expectInvalidBytesToComeBack(t, strings.Repeat("caf", 3000))
 	expectInvalidBytesToComeBack(t, strings.Repeat("\xe9", 1_000_000))
 }
 
 func TestPastedTextFindsItsLine(t *testing.T) {
+	t.Parallel()
 	const pasted = "localhost:8080 got -5 from /api/ 404 NOT FOUND"
 	if got := searchAfter(t, `{"time":"2026-01-06T10:00:00Z","message":"dial `+pasted+`"}`, pasted); !strings.Contains(got, "dial") {
 		t.Errorf("the search gives %q", got)
@@ -50,11 +53,13 @@ func TestPastedTextFindsItsLine(t *testing.T) {
 }
 
 func TestFieldNamesThatDifferInInvalidBytesComeBackDifferent(t *testing.T) {
+	t.Parallel()
 	start := `{"time":"2026-01-06T10:00:00Z","message":"paid","caf`
 	expectTwoDifferentLines(t, start+"\xe9\":1}\n"+start+"\xe8\":1}\n")
 }
 
 func TestAnExportKeepsNamesThatAreNotUTF8(t *testing.T) {
+	t.Parallel()
 	long := strings.Repeat("\xff", 1000)
 	export := searchAfter(t, `{"time":"2026-01-06T10:00:00Z","message":"paid",`+"\"caf\xe9\":1,\"caf\xe8\":\"\xe8\",\"caf\ufffd\":3,\""+long+"\":4}", "paid")
 	first, _, _ := strings.Cut(export, "\n")

@@ -26,6 +26,7 @@ func paddedLines(n int) (text []byte) {
 }
 
 func TestAKilledShipLosesNoLineOfALongPackedPipe(t *testing.T) {
+	t.Parallel()
 	const lines = 15_000
 	for name, pack := range map[string]func(text []byte) []byte{
 		"gzip": func(text []byte) []byte {
@@ -60,6 +61,7 @@ func TestAKilledShipLosesNoLineOfALongPackedPipe(t *testing.T) {
 
 // Each kill comes the moment that the socket is empty, in the hope that the bytes are not yet in the spool.
 func TestAKilledShipLosesNoLineThatItReadFromASocket(t *testing.T) {
+	t.Parallel()
 	const lines, kills = 500, 30
 	c, p := clustertest.Start(t, clustertest.Options{Shards: 1}), newShipPipe(t)
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -89,6 +91,7 @@ func TestAKilledShipLosesNoLineThatItReadFromASocket(t *testing.T) {
 
 // The first ship dies inside a line. Its writer either stays and finishes it, or leaves, and the next writes a text of its own.
 func TestAKilledShipKnowsWhetherANamedPipesTextGoesOn(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	for name, want := range map[string][]string{"stays": {"cut short"}, "leaves": {"cut sho", "rt"}} {
 		p, path := newShipPipe(t), filepath.Join(t.TempDir(), "fifo")

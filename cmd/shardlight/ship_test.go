@@ -83,6 +83,7 @@ func shippedMessages(t *testing.T, c *clustertest.Cluster, query string) (messag
 
 // The next run reads something else, with other flags, and without --state in another directory.
 func TestAKilledShipLosesNoLineThatItReadFromAPipe(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	empty := filepath.Join(t.TempDir(), "empty.log")
 	for name, state := range map[string][]string{"own": {"--state", t.TempDir()}, "shared": nil} {
@@ -129,6 +130,7 @@ func gzipped(text []byte) []byte {
 
 // Each kill falls after several requests' worth of text.
 func TestAPipeIsStoredOnceThroughKills(t *testing.T) {
+	t.Parallel()
 	const lines, kills = 20_000, 4
 	plain := longRecords(lines)
 	for name, data := range map[string][]byte{"plain": plain, "gzip": gzipped(plain)} {
@@ -150,6 +152,7 @@ func TestAPipeIsStoredOnceThroughKills(t *testing.T) {
 }
 
 func TestAKilledShipsGzipPipeIsStoredAsFarAsItWasTakenAndThenRefused(t *testing.T) {
+	t.Parallel()
 	const taken = 5000
 	c, p := clustertest.Start(t, clustertest.Options{Shards: 1}), newShipPipe(t)
 	args := []string{"ship", "--url", c.URL(), "--state", t.TempDir()}

@@ -29,6 +29,7 @@ func runBench(t *testing.T, flags string) string {
 }
 
 func TestTinyRun(t *testing.T) {
+	t.Parallel()
 	out := runBench(t, "--targets job,costs,export --shape untidy --scale 0.001 --history 1h --jobs 1 --duration 1s --searches 20 --tails 3 --small-senders 20")
 	for _, want := range []string{"answers checked, 0 wrong", "whole page: p99", "tails: delivered", "geometric mean", "cold disk", "bytes a line", "first line"} {
 		if !strings.Contains(out, want) {
@@ -38,6 +39,7 @@ func TestTinyRun(t *testing.T) {
 }
 
 func TestFieldsReadFromLongLinesAreNotWrong(t *testing.T) {
+	t.Parallel()
 	runBench(t, "--targets costs --shape long --rate 100 --history 10s --jobs 1")
 }
 

@@ -12,6 +12,7 @@ import (
 )
 
 func TestNoFlippedBitChangesAManifest(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	p := &progress{Manifest: Manifest{
 		Version: formatVersion, Cluster: "c", Shards: 2, Since: time.Unix(1, 0).UTC(), Started: time.Unix(2, 0).UTC(),

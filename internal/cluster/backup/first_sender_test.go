@@ -29,6 +29,7 @@ func sendPrecise(t *testing.T, c *clustertest.Cluster, patience time.Duration) b
 }
 
 func TestARetryWaitsForTheDeletesOfARestore(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	old := clustertest.Start(t, clustertest.Options{Shards: 1})
 	send(t, old, "secret")

@@ -49,6 +49,7 @@ func (w *settingsWorld) untoldFor(step func()) (took time.Duration) {
 }
 
 func TestALossWaitsForEachGatewayThatMayKeepItsStanding(t *testing.T) {
+	t.Parallel()
 	remove := func(w *settingsWorld) {
 		w.run(modelTick, &adminCall{run: removeGateways, request: api.AdminRequest{Names: []string{"g"}}})
 	}

@@ -88,6 +88,7 @@ func TestHorizonUnderSteppedClocks(t *testing.T) {
 }
 
 func TestClocksThatAllJumpAheadDeleteNothingEarly(t *testing.T) {
+	t.Parallel()
 	const retention = 14 * day
 	for name, jump := range map[string]func(a *aging, by time.Duration){
 		"under a controller": func(a *aging, by time.Duration) {

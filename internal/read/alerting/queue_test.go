@@ -28,6 +28,7 @@ func TestANewWebhookHearsWhatIsFiring(t *testing.T) {
 }
 
 func TestARefusedNoticeHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
 	for _, status := range []int{http.StatusBadRequest, http.StatusInternalServerError, http.StatusServiceUnavailable} {
 		inWorld(t, 1, brief, func(w *world) {
 			refusals := map[string]int{}

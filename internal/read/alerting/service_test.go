@@ -195,6 +195,7 @@ func TestRulesLeaveRoomForSearchesAndForOtherRoles(t *testing.T) {
 }
 
 func TestRulesThatAreDueTogetherAreSpreadOutAndNoneIsLate(t *testing.T) {
+	t.Parallel()
 	const rules = 900
 	file := "alerts:\n- {name: Quick, query: x, every: 1s, role: admin}\n"
 	for i := range rules {
@@ -254,6 +255,7 @@ func TestAPreviewAgreesWithWhatHappened(t *testing.T) {
 
 // TestRandomFaults has one fault at a time, while storms come and go. Each receiver must hear of every storm and of its end, in order, and of nothing else.
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	services := []string{"a", "b", "c"}
 	for seed := range uint64(short.Trials(int(*seeds))) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -136,10 +136,12 @@ func TestAShortTailGetsPastALargeDoubtfulBatch(t *testing.T) {
 // Batches are late, dated ahead, diverted and sent again, the tail forgets them early, and costly matches cut its rounds short.
 // A batch that is not shown must have been passed in a round with a gap. While replicas keep in touch and nothing is sent twice, there is none.
 func TestEachBatchIsShownOrAnnounced(t *testing.T) {
+	t.Parallel()
 	eachBatchIsShownOrAnnounced(t, func(*world, int) {})
 }
 
 func TestEachBatchIsShownOrAnnouncedOverLongConnectionsAndALoss(t *testing.T) {
+	t.Parallel()
 	eachBatchIsShownOrAnnounced(t, func(w *world, step int) {
 		w.connected = step%70 != 69
 		if step == 100 && w.away != nil {

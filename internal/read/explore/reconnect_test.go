@@ -40,6 +40,7 @@ func TestATailThatReconnectsToItsGatewayShowsLateLinesAfterALoss(t *testing.T) {
 }
 
 func TestEachBatchIsShownOrAnnouncedOverReconnectionsAndALoss(t *testing.T) {
+	t.Parallel()
 	var gateways [2]endedConnections
 	eachBatchIsShownOrAnnounced(t, func(w *world, step int) {
 		w.connected = true

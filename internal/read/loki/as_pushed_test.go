@@ -8,6 +8,7 @@ import (
 )
 
 func TestADeleteFindsAPushedIDInBase64(t *testing.T) {
+	t.Parallel()
 	const id = "CvdlGRbNQ92ESOshHIAxnQ=="
 	c := start(t)
 	c.push(entry{origin + 1, `{"msg":"paid","trace_id":"` + id + `"}`, labels{"app": "web"}})
@@ -19,12 +20,14 @@ func TestADeleteFindsAPushedIDInBase64(t *testing.T) {
 }
 
 func TestASelectorFindsItsWholeStream(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.push(entry{origin + 1, `level=error msg=failed service=billing`, labels{"app": "web"}})
 	c.expect(`query_range?query={service_name="web"}`, http.StatusOK, "msg=failed")
 }
 
 func TestParsersGiveTheLabelsOfTheText(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.push(entry{origin + 1, `msg=paid component=api component=db`, labels{"app": "web"}})
 	c.expect(`query_range?query={app="web"} | logfmt | component=~"api|db"`, http.StatusOK, "msg=paid")

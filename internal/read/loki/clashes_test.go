@@ -6,6 +6,7 @@ import (
 )
 
 func TestWhatIngestReadDoesNotChangeWhatAParserGives(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.push(
 		entry{origin + 1, `GET /api/users/7 200`, labels{"app": "web"}},

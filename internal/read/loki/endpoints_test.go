@@ -43,6 +43,7 @@ func (c *cluster) expect(question string, status int, part string) {
 }
 
 func TestEachCall(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.push(few...)
 	const perApp, paid = `sum by (app) (count_over_time({}[1m]))`, `{app="web"} | pattern "paid <n>" | unwrap n [1m]) by ()`
@@ -144,6 +145,7 @@ func (c *cluster) expectPartial(question string) {
 }
 
 func TestAnswersEqualThoseOfOurOwnAPI(t *testing.T) {
+	t.Parallel()
 	c, d := start(t), newDice(t)
 	for range 10 {
 		var records []clustertest.Record
@@ -198,6 +200,7 @@ func TestAnswersEqualThoseOfOurOwnAPI(t *testing.T) {
 }
 
 func TestTail(t *testing.T) {
+	t.Parallel()
 	c, web := start(t), labels{"app": "web"}
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Patience)
 	defer cancel()

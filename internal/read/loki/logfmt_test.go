@@ -6,6 +6,7 @@ import (
 )
 
 func TestLogfmtFindsThePairsThatIngestTookOut(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	const lines = `{"time":"2023-11-14T22:20:01Z","message":"card declined","app":"shipped","status":"500","req.took":"3s"}
 {"time":"2023-11-14T22:20:02Z","message":"retry status=1","app":"inner","status":"502"}

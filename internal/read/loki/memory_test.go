@@ -11,6 +11,7 @@ import (
 )
 
 func TestAReplyIsPartOfTheSearchMemoryUntilItIsRead(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	const lines, lineBytes = 200, 100 << 10
 	for i := range int64(lines) {

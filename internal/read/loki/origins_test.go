@@ -95,6 +95,7 @@ func (c *cluster) expectSeries(query string, lines []clashing, seriesOf func(cla
 }
 
 func TestAPushedLineHasTheLabelsThatLokiGivesIt(t *testing.T) {
+	t.Parallel()
 	c, d := start(t), newDice(t)
 	lines := make([]clashing, 1500)
 	for i := range lines {
@@ -146,6 +147,7 @@ func (c *cluster) checkOneLabel(d dice, lines []clashing) {
 }
 
 func TestAMaskReachesAHiddenLabel(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	if status, text := c.do(http.MethodPost, "/api/v1/admin/apply", []byte(`{"settings": "{rules: [{mask: 'name=\\S+', with: X}]}", "confirm": true}`)); status != http.StatusOK {
 		t.Fatal(status, text)
@@ -163,12 +165,14 @@ func TestAMaskReachesAHiddenLabel(t *testing.T) {
 }
 
 func TestALabelOfOneOperandDoesNotSplitTheOther(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.push(entry{origin + 1, "msg=paid user=ann", labels{"app": "web"}}, entry{origin + 2, "msg=paid user=bo", labels{"app": "web"}})
 	c.expect(`query?query=max(count_over_time({app="web"}[1m])) or sum by (user) (count_over_time({app="db"}[1m]))`, http.StatusOK, `"2"]`)
 }
 
 func TestParsersOnALineOfAnotherProtocol(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	body := `{"time":"2023-11-14T22:20:01Z","log":"msg=paid user=ann tier=api tier=db"}
 {"time":"2023-11-14T22:20:02Z","msg":"served","status":"done","http":{"status":500}}`
@@ -181,18 +185,21 @@ func TestParsersOnALineOfAnotherProtocol(t *testing.T) {
 }
 
 func TestAPairInTheTextDoesNotSplitASeries(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.push(entry{origin + 1, "msg=refused host=db1", labels{"job": "a"}}, entry{origin + 2, "msg=refused host=db2", labels{"job": "a"}})
 	c.expect(`query?query=count_over_time({job="a"}[1m]) > 1`, http.StatusOK, `"job":"a","service_name":"a"`)
 }
 
 func TestStreamsThatDifferInAnyLabelAreTwoSeries(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.push(entry{origin + 1, "up", labels{"job": "a", "tier": "web"}}, entry{origin + 2, "up", labels{"job": "a", "tier": "db"}})
 	c.expect(`query?query=count(count_over_time({job="a"}[1m]))`, http.StatusOK, `"2"]`)
 }
 
 func TestAChanceWordInMaskedTextLeavesTheService(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	if status, text := c.do(http.MethodPost, "/api/v1/admin/apply", []byte(`{"settings": "{rules: [{mask: 'postgres://\\S+'}]}", "confirm": true}`)); status != http.StatusOK {
 		t.Fatal(status, text)
@@ -202,6 +209,7 @@ func TestAChanceWordInMaskedTextLeavesTheService(t *testing.T) {
 }
 
 func TestAParserKeepsTheValueThatIsBesideALabel(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	body := `{"time":"2023-11-14T22:20:01Z","app":"web","app_extracted":"own","msg":"GET app=inner"}
 {"time":"2023-11-14T22:20:02Z","app":"db","msg":"PUT app=inner"}`

@@ -32,6 +32,7 @@ func (d dice) jsonEntry() entry {
 }
 
 func TestAPushedLineReadsAndFiltersAsItsText(t *testing.T) {
+	t.Parallel()
 	c, d := start(t), newDice(t)
 	pushed := make([]entry, 800)
 	for i := range pushed {
@@ -87,6 +88,7 @@ func (c *cluster) checkPieceOfText(d dice, pushed []entry) {
 }
 
 func TestOnlyLogQLSeesThePushedText(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	c.push(entry{origin, `{"msg":"paid","user":"ann","coupon":null}`, labels{"app": "web"}}, entry{origin, `{"msg":"a \u003c b"}`, labels{"app": "web"}})
 	for range 2 {
@@ -105,6 +107,7 @@ func TestOnlyLogQLSeesThePushedText(t *testing.T) {
 }
 
 func TestAHiddenFieldCannotBeNamed(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	for _, call := range [][3]string{
 		{"search", "q", `$"\x00skeleton":*`}, {"search", "q", `* | json | where $"\x00text":a`}, {"search", "q", `* | rename $"\x00text" as a`},
@@ -118,6 +121,7 @@ func TestAHiddenFieldCannotBeNamed(t *testing.T) {
 }
 
 func TestALineFilterSeesTheValuesOfAnotherProtocolsLine(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	if status, text := c.do(http.MethodPost, "/api/v1/ingest", []byte(`{"time":"2023-11-14T22:20:01Z","msg":"paid","user":"ann"}`)); status != http.StatusOK {
 		t.Fatal(status, text)
@@ -127,6 +131,7 @@ func TestALineFilterSeesTheValuesOfAnotherProtocolsLine(t *testing.T) {
 }
 
 func TestAMaskChangesOnlyItsMatchesInAPushedText(t *testing.T) {
+	t.Parallel()
 	c := start(t)
 	settings := `{"settings": "{rules: [{mask: 'sk-[0-9]+', with: KEY}, {mask: hunter2, with: PASS}]}", "confirm": true}`
 	if status, text := c.do(http.MethodPost, "/api/v1/admin/apply", []byte(settings)); status != http.StatusOK {

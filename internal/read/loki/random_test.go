@@ -26,6 +26,7 @@ func newDice(t *testing.T) dice {
 }
 
 func TestRandomQueriesAgreeWithTheNaiveEvaluator(t *testing.T) {
+	t.Parallel()
 	c, d := start(t), newDice(t)
 	pushed := make([]entry, 600)
 	for i := range pushed {

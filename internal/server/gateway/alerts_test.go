@@ -12,6 +12,7 @@ import (
 )
 
 func TestARoleHasItsOwnAlerts(t *testing.T) {
+	t.Parallel()
 	f := &forbidding{Secured: clustertest.StartSecured(t), t: t}
 	const query = "* | stats count() as n by host"
 	f.Apply(teams + `alerts: [{name: Stated, query: "` + query + `", over: 1h, every: 1s, role: payments}]`)

@@ -100,6 +100,7 @@ func expectCounts(t *testing.T, c *clustertest.Cluster, want map[string]int) {
 }
 
 func TestAReadShowsNothingOfOtherDatasets(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	applySettings(t, c, "datasets: {payments: {aliases: [pay]}, secret: {}}", "--yes")
 	const some = "&dataset=default,pay"
@@ -146,6 +147,7 @@ func TestAReadShowsNothingOfOtherDatasets(t *testing.T) {
 }
 
 func TestBackupsAndDeletesKeepToTheirDatasets(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 2})
 	const file = "datasets: {payments: {}, audit: {}}"
 	applySettings(t, c, file, "--yes")
@@ -170,6 +172,7 @@ func TestBackupsAndDeletesKeepToTheirDatasets(t *testing.T) {
 }
 
 func TestEachDatasetHasItsOwnRetention(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	applySettings(t, c, "datasets: {payments: {retention: 400d}, debug: {}, unwanted: {}}", "--yes")
 	const tail = "tail?q=*&timeout=1s&dataset=payments"
@@ -213,6 +216,7 @@ func TestEachDatasetHasItsOwnRetention(t *testing.T) {
 }
 
 func TestStatusTellsOfEachDataset(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 2})
 	applySettings(t, c, "datasets: {payments: {retention: 400d}, noisy: {quota: 1MB/d}}", "--yes")
 	sendTo(c, "payments", "one key")
@@ -239,6 +243,7 @@ func TestStatusTellsOfEachDataset(t *testing.T) {
 }
 
 func TestAnOpenTailFollowsADatasetThatIsAdded(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	tails := map[int]*bufio.Scanner{} // by the lines of payments that each owes
 	for want, datasets := range map[int]string{10: "", 0: "default"} {
@@ -270,6 +275,7 @@ func TestAnOpenTailFollowsADatasetThatIsAdded(t *testing.T) {
 
 // With control down, the gateway goes by its saved map until it has asked the nodes.
 func TestAGatewayThatHasMissedADatasetIsNotCompleteWithoutIt(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1, Gateways: 2})
 	stale := c.Gateways[1]
 	stale.Stop()

@@ -270,6 +270,7 @@ func (r reader) checkNoMark(question, answer string) {
 // get lines. That covers what a search for their text would not: counts, hints and the like. Before each
 // round an admin asks the same, so that whatever a gateway or a node remembers is of all the datasets.
 func TestNothingOfAForbiddenDatasetShows(t *testing.T) {
+	t.Parallel()
 	p := provider.Start(t)
 	f := &forbidding{Secured: clustertest.StartSecured(t, p.Flags()...), t: t}
 	f.Apply(teams)

@@ -28,6 +28,7 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 
 // A request that is held back is not read. A rate holds these, and for 25 s, as they are Loki's.
 func TestRequestsThatAreHeldBackDoNotBlockOthersOnTheirConnection(t *testing.T) {
+	t.Parallel()
 	s := startSecured(t)
 	capped, free := s.token("ingest"), s.token("admin")
 	s.mustRun("admin", "rate", "ingest-user", "1kB/s")
@@ -78,6 +79,7 @@ func TestRequestsThatAreHeldBackDoNotBlockOthersOnTheirConnection(t *testing.T) 
 
 // An upload moves one stream's window in each round trip.
 func TestAnHTTP2UploadMayRunAMegabyteAhead(t *testing.T) {
+	t.Parallel()
 	s := startSecured(t)
 	config := s.http.Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.NextProtos = []string{"h2"}

@@ -24,6 +24,7 @@ func (s *secured) role(name string) []*clustertest.Member {
 }
 
 func TestMembersThatMissedARevocationRefuseTheToken(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "bug-cut-off-member-honours-revoked-token.md", func(t *testing.T) {
 		s := startSecured(t)
 		token := s.token("search")
@@ -78,6 +79,7 @@ func TestAReplacedGatewayCertificateCanBeShutOut(t *testing.T) {
 }
 
 func TestACertificateThatTheFirstReleaseReplacedCanBeShutOut(t *testing.T) {
+	t.Parallel()
 	s := startSecured(t)
 	old := loadCertificate(t, filepath.Join(s.dir, creds.MemberDir, creds.MemberCertFile))
 	s.mustRun("credentials", "renew", s.dir)

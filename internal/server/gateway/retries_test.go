@@ -13,6 +13,7 @@ import (
 // A refusal's notice is not waited for long, and a busy machine may lose it. So each case must hold
 // three times before it has repeated a line three times, with a first copy that is known to be stored. No try may lose one.
 func TestARefusedRequestIsStoredOnceThoughItsGatewayDoesNotGetTheRetry(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1, Gateways: 2})
 	first, second := c.Gateways[0], c.Gateways[1]
 	post := func(to *clustertest.Member, body string) int {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAMembersOldCertificateCanBeShutOut(t *testing.T) {
+	t.Parallel()
 	const etcdPort = controlPort + 2
 	s := startSecured(t)
 	path := filepath.Join(s.dir, creds.MemberDir, creds.MemberCertFile)

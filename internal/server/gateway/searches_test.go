@@ -14,6 +14,7 @@ import (
 )
 
 func TestSavedSearches(t *testing.T) {
+	t.Parallel()
 	const path, get, post = "/api/v1/searches", http.MethodGet, http.MethodPost
 	c := clustertest.StartSecured(t)
 	c.Apply(teams)

@@ -185,6 +185,7 @@ func senderCertificate(t *testing.T, dir string) (cert *tls.Certificate, id stri
 }
 
 func TestEveryPortRefusesStrangers(t *testing.T) {
+	t.Parallel()
 	s := startSecured(t)
 	foreignDir, _ := newCredentials(t)
 	foreignToken := s.mustRun("token", "create", foreignDir, "intruder", "--scope", "admin")
@@ -273,6 +274,7 @@ func TestEveryPortRefusesStrangers(t *testing.T) {
 }
 
 func TestCertificatesRenewWithoutARestart(t *testing.T) {
+	t.Parallel()
 	s := startSecured(t)
 	token := s.token("ingest")
 	s.mustRun("credentials", "renew", s.dir)

@@ -126,6 +126,7 @@ func login(t *testing.T, env []string, b *visitor, paste bool) string {
 }
 
 func TestEngineersSignIn(t *testing.T) {
+	t.Parallel()
 	const get, post, search = http.MethodGet, http.MethodPost, "/api/v1/search?q=*&timeout=1m"
 	p := provider.Start(t)
 	c := clustertest.StartSecured(t, p.Flags()...)

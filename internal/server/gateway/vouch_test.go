@@ -60,6 +60,7 @@ func TestAnUploadGoesWhereItsNameLeadsOnceItHasCome(t *testing.T) {
 }
 
 func TestAnOpenTailReadsADatasetThatItsRoleGains(t *testing.T) {
+	t.Parallel()
 	s := startSecured(t)
 	grant := func(datasets string) {
 		file := filepath.Join(t.TempDir(), "settings.yaml")
@@ -89,6 +90,7 @@ func TestAnOpenTailReadsADatasetThatItsRoleGains(t *testing.T) {
 }
 
 func TestAGatewayThatMissedAConfirmedRevocationRefusesTheToken(t *testing.T) {
+	t.Parallel()
 	s := startSecured(t)
 	token := s.token("search")
 	stale := []*clustertest.Member{s.role("node")[0], s.role("gateway")[0]}

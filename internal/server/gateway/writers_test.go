@@ -12,6 +12,7 @@ import (
 )
 
 func TestARoleWritesOnlyItsDatasetsByAnyProtocol(t *testing.T) {
+	t.Parallel()
 	c := clustertest.StartSecured(t)
 	c.Apply(teams)
 	bodies := map[string]string{

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAResendOfColdLinesIsStoredOnceAcrossAChangeOfRules(t *testing.T) {
+	t.Parallel()
 	url, file := "file://"+t.TempDir(), filepath.Join(t.TempDir(), "settings.yaml")
 	request := client.IngestRequest{Body: fmt.Appendf(nil, `{"time":%q,"message":"kept"}`, client.Time(time.Now().Add(-time.Minute))), Key: "key"}
 	search := client.SearchRequest{Query: "kept", Timeout: time.Minute}

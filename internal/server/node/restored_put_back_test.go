@@ -13,6 +13,7 @@ import (
 )
 
 func TestADiskThatIsPutBackAfterARestoreDoublesNoCount(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 2})
 	s := &shard{Cluster: c, t: t, a: c.Nodes[0], b: c.Nodes[1], c: c.Nodes[2], start: time.Now().Add(-20 * time.Minute)}
 	const requests = 40

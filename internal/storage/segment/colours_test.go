@@ -47,6 +47,7 @@ func expressionFrom(random *rand.Rand, text string) string {
 }
 
 func TestAVerbatimLeafMatchesTheBytesOfColouredValues(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	seed := rand.Uint64()
 	random := rand.New(rand.NewPCG(seed, 0))

@@ -64,6 +64,7 @@ func queryAbout(r querytest.Random, v string) string {
 
 // The stored samples show that no change to the index loses the matches in older files.
 func TestPhrasesOfFrequentWords(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= 2; seed++ {
 		records, r := frequentRecords(seed), querytest.NewRandom(seed)
 		table := tableOf(t, len(records), func(i int) line.Record { return records[i] })
@@ -171,6 +172,7 @@ func TestAnExpressionWithTwoNumbersThatStartAlike(t *testing.T) {
 
 // Each value is made of parts of a few long phrases. So it often has all the contexts of one, but not side by side.
 func TestLongPhrasesOfFrequentWords(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		r := querytest.NewRandom(seed)
 		words := strings.Fields("0 36 537 like Like Gecko geckos Macintosh x86 1234567 aVeryLongWordOfManyBytes 20like")

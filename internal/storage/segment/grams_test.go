@@ -25,6 +25,7 @@ func fileWithGrams(t testing.TB, sources ...Source) []byte {
 
 // IDs of every length lie in groups of many sizes, so zones end both inside groups and between them, and fill more than a tile.
 func TestTheIndexOfGramsChangesNoAnswer(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(4)
 	var records []line.Record
 	var ids, texts []string

@@ -136,6 +136,7 @@ func TestPiecesOfNumbersAndIDsOfEveryLength(t *testing.T) {
 
 // Large groups take an expression over 64 IDs or numbers at a time, unless it has too many states.
 func TestExpressionsOverManyIDs(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(3)
 	records := make([]line.Record, 3000)
 	for i := range records {

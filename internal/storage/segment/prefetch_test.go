@@ -86,6 +86,7 @@ func longUnion(t *testing.T, batches []*line.Batch) (u Union, scheduler *eagerSc
 }
 
 func TestHelpersChangeNoAnswer(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		w, m := newWorld(seed), new(model)
 		for number := range uint64(2 * longSources) {

@@ -54,6 +54,7 @@ func TestLargeBatchesAreNotAllDecodedAtOnce(t *testing.T) {
 }
 
 func TestBatchesStopsAtItsLimit(t *testing.T) {
+	t.Parallel()
 	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, 1<<19)
 	s, want := floodAfterAQuietSpell(t, 80, func(int) string {
 		_, _ = random.Read(noise) // it cannot fail

@@ -36,6 +36,7 @@ func entriesOf(c table.Cursor, column int) (entries []string) {
 
 // The check of a new segment reads it whole, so this is what lets that check speak for searches.
 func TestReadingATableWholeEqualsReadingItsRows(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+uint64(seeds()); seed++ {
 		_, sources := newWorld(seed).sources(t)
 		for name, s := range sources {

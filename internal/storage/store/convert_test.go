@@ -89,6 +89,7 @@ func TestConversionGoesNewestFirst(t *testing.T) {
 
 // The power fails before every single operation, also on a disk that fails one write in thirty.
 func TestConversionSurvivesACrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
 	short.Skip(t)
 	for seed := range uint64(2) {
 		fs, rng := oldDisk(t), rand.New(rand.NewPCG(seed, 0))

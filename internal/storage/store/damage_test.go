@@ -57,6 +57,7 @@ func heal(t *testing.T, s *Store, fs *vfs.Mem) {
 
 // A flipped bit anywhere is either harmless or reported, and then healed.
 func TestFlippedBit(t *testing.T) {
+	t.Parallel()
 	clean, rng := filledDisk(t), rand.New(rand.NewPCG(1, 2))
 	found := map[string]int{}
 	for range 600 {

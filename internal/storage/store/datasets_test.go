@@ -164,6 +164,7 @@ func (m *datasetModel) checkSettled(t fataler) {
 }
 
 func TestDatasetsAreReadAndExpireApart(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &datasetModel{fs: vfs.NewMem(), horizons: map[string]int64{}, plan: segment.NewPlan(syntax.MustParse("paid").Plan)}
 		m.open(t)

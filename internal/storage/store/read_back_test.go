@@ -106,6 +106,7 @@ func TestBatchesThatRepeatALongValueTakeBoundedMemory(t *testing.T) {
 }
 
 func TestSegmentsThatWouldSwellAreMergedApart(t *testing.T) {
+	t.Parallel()
 	s, err := NewShared(SharedConfig{FS: vfs.NewMem(), Manual: true}).Open(testDir, nil)
 	must(t, err)
 	stack, lines := strings.Repeat("at frame; ", 40_000), 0

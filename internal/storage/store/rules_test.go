@@ -170,6 +170,7 @@ func (m *ruledModel) checkDisk(t *rapid.T) {
 }
 
 func TestNoLineShowsThatArrivedBeforeItsDelete(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &ruledModel{fs: vfs.NewMem(), arrival: map[line.BatchID]int64{}}
 		m.store = openManual(t, m.fs)

@@ -12,6 +12,7 @@ import (
 
 // Snapshots of different ages take turns at one Watch, while batches arrive and expire.
 func TestAWatchNamesEveryBatchThatASnapshotHolds(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		s := openManual(t, vfs.NewMem())
 		defer s.Close()

@@ -71,7 +71,9 @@ func (b *Builder) Level(s *Survey) string {
 // added a name which the record may have already.
 func (b *Builder) settleLevel(s *Survey) bool {
 	level, sent := b.Level(s), b.serving(s, levelKind)
-	b.weighLevel(s, level)
+	if s.rank[levelKind] > 0 || s.at[transportKind] > 0 || b.hasPushedText || !isUsualLevel(level) { // Most levels are plainly the sender's.
+		b.weighLevel(s, level)
+	}
 	switch {
 	case s.rank[levelKind] > 0 && (level != "" || sent.Value == ""):
 		b.put("level", level)

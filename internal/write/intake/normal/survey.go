@@ -93,9 +93,11 @@ func (b *Builder) survey(s *Survey) {
 		if r.kind == ordinary {
 			continue
 		}
-		s.synonyms = s.synonyms || s.at[r.kind] > 0 && (r.kind == hostKind || r.kind == serviceKind)
-		if s.at[r.kind] > 0 && s.rank[r.kind] <= r.rank {
-			continue
+		if s.at[r.kind] > 0 {
+			s.synonyms = s.synonyms || r.kind == hostKind || r.kind == serviceKind
+			if s.rank[r.kind] <= r.rank {
+				continue
+			}
 		}
 		if r.kind == timeKind && !b.readTime(f.Value, &s.Stamp) {
 			s.badTime = true

@@ -58,8 +58,8 @@ func (p *provisionalLevel) proposeWord(written string) {
 // weighLevel notes whether the open record's level, which a field gives, is provisional.
 func (b *Builder) weighLevel(s *Survey, level string) {
 	sent := b.serving(s, levelKind)
-	isInfo := len(level) == len("info") && strings.EqualFold(level, "info")
-	labelled := isInfo && len(b.origin) > 0 && slices.Contains(b.origin, *sent)
+	isInfo := level == "info" || len(level) == len("info") && strings.EqualFold(level, "info")
+	labelled := isInfo && b.isStreamLabel(s.at[levelKind]-1)
 	meansNone := !isInfo && !isUsualLevel(level) && slices.ContainsFunc(noLevels, func(none string) bool { return strings.EqualFold(level, none) })
 	if b.exported || !labelled && !meansNone && !b.isTransportsDefault(s, isInfo, level) {
 		return
@@ -74,6 +74,11 @@ func (b *Builder) weighLevel(s *Survey, level string) {
 	}
 }
 
+// isStreamLabel reports whether the open record's field at an index is one that a whole stream of Loki's has.
+func (b *Builder) isStreamLabel(at int) bool {
+	return b.hasPushedText && at < min(b.labelKeeper.ofStream, len(b.origin)) && b.origin[at] == b.fields[b.open+at]
+}
+
 // isTransportsDefault reports whether a level is what syslog or journald gives a line whose program chose none. Docker also gives "error" to all of stderr.
 func (b *Builder) isTransportsDefault(s *Survey, isInfo bool, level string) bool {
 	sent := b.serving(s, levelKind)
@@ -84,9 +89,14 @@ func (b *Builder) isTransportsDefault(s *Survey, isInfo bool, level string) bool
 	case "CONTAINER_ID", "_container_id":
 		return (isInfo || level == "error") && isNumber(sent.Value)
 	case "facility":
-		return isInfo && (isNumber(sign.Value) || slices.Contains(Facilities[:], sign.Value))
+		return isInfo && (isFacility(sign.Value))
 	}
 	return isInfo
+}
+
+// isFacility tells syslog's facility from an application's field of that name.
+func isFacility(value string) bool {
+	return strings.HasPrefix(value, "local") && len(value) == len("local0") || slices.Contains(Facilities[:], value) || isNumber(value)
 }
 
 // isTransportsName reports whether no program writes its own level under a name.

@@ -56,7 +56,7 @@ func (b *Builder) addLate(size int) {
 	b.late = late{displaced: b.displaced[:0]}
 }
 
-// addDisplaced reports whether the line has room for them, as it must for any field of its text.
+// addDisplaced adds the displaced fields if the line has room for them, and reports whether it had.
 func (b *Builder) addDisplaced() bool {
 	added := sizeOf(b.displaced)
 	if added > growthLimit(b.message) || len(b.message)+sizeOf(b.fields[b.open:])+added > line.MaxLineBytes-maxLateBytes {

@@ -3,6 +3,7 @@ package normal_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
@@ -163,6 +164,37 @@ func TestKubernetesRecordsHaveLevelsAndFields(t *testing.T) {
 		expectValues(t, decode, head+`"Failed" try=1 err=<`, "err= try=1")
 		expectValues(t, decode, head+`Setting size=3`, "size=")
 	}
+}
+
+func TestEachSourceOfATimeOutranksTheNext(t *testing.T) {
+	t.Parallel()
+	const protocol, record, text, seen = "2027-01-05T10:00:00Z", "2026-12-31T23:59:51Z", "2026-12-31T23:59:52Z", "2026-12-31T23:59:53Z"
+	collected := func(attributes string) route {
+		return func(b *normal.Builder, body string) error {
+			when, _ := b.ParseTime(seen)
+			b.AddJSON("{" + attributes + "}")
+			b.SetMessage(body)
+			b.SetObservedTime(when.Nanos)
+			b.End()
+			return nil
+		}
+	}
+	f := func(decode route, body, want string) {
+		t.Helper()
+		records, err := intaketest.Decode(t, decode, body)
+		if got := intaketest.Format(records...); err != nil || !strings.HasPrefix(got, want+"|") {
+			t.Errorf("%q gives %s (%v), want the time %s", body, got, err, want)
+		}
+	}
+	const both = `{"time":"` + record + `","msg":"` + text + ` INFO up"}`
+	f(byLoki("app=a"), both, protocol)
+	f(byOTLP("", "time="+record), text+" INFO up", protocol)
+	f(bySyslog, "<14>1 "+protocol+" h a - - - "+both, protocol)
+	f(byJSON, both, record)
+	f(collected(`"time":"`+record+`"`), text+" INFO up", record)
+	f(collected(""), text+" INFO up", text)
+	f(collected(""), "2026-12-31 23:59:52 INFO up", seen)
+	f(byJSON, "INFO up", intaketest.Arrival.Format(time.RFC3339))
 }
 
 // A request with no key gets its IDs from its lines' sizes, which must be those that the previous release found.

@@ -120,7 +120,7 @@ func readArchive(t *testing.T, store objstore.Store) (lines int64, secrets int) 
 		log := catalog.NewLog(store, shard, 1)
 		must(log.Follow(t.Context()))
 		for _, s := range log.Segments {
-			lines += s.Shares[0].Lines
+			lines += s.Lines() - s.ReceiptLines()
 		}
 		folder := fmt.Sprintf("shards/%d/segments", shard)
 		names, err := store.List(t.Context(), folder, "")

@@ -18,6 +18,8 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/base/sleep"
+	"github.com/shardlight/shardlight/internal/storage/catalog"
+	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -136,6 +138,19 @@ func (a *archived) awaitHotLines(lines int) {
 	})
 }
 
+// segmentsWithLines returns the paths of the first shard's segments, oldest first, but for those that have only receipts.
+func (a *archived) segmentsWithLines() (paths []string) {
+	log := catalog.NewLog(objstore.Directory(a.dir), 0, 1)
+	a.must(log.Follow(a.t.Context()))
+	for _, s := range log.Segments {
+		if s.Lines() > s.ReceiptLines() {
+			paths = append(paths, filepath.Join(a.dir, "shards/0/segments", s.Name))
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
 // expectGap requires each shard that has uploaded anything to tell what its recovery may lack.
 func (a *archived) expectGap() {
 	a.t.Helper()
@@ -206,10 +221,7 @@ func TestAnArchiveThatCannotBeReadMakesAnswersPartial(t *testing.T) {
 	a.save(1, 0)
 	hot := a.want[4*linesPerRequest:]
 
-	segments, err := filepath.Glob(filepath.Join(a.dir, "shards/0/segments/*"))
-	a.must(err)
-	segments = slices.DeleteFunc(segments, func(name string) bool { return filepath.Ext(name) != "" })
-	first := segments[0]
+	first := a.segmentsWithLines()[0]
 	sound, err := os.ReadFile(first)
 	a.must(err)
 	putBack := func() error { return os.WriteFile(first, sound, 0o600) }
@@ -249,8 +261,7 @@ func TestAnArchiveThatCannotBeReadMakesAnswersPartial(t *testing.T) {
 func TestALostColdSegmentIsGivenUp(t *testing.T) {
 	a := startWithThreeColdSegments(t)
 	a.expect(0, "Nothing was changed", "admin", "accept-loss", "--yes")
-	segments, err := filepath.Glob(filepath.Join(a.dir, "shards/0/segments/*"))
-	a.must(err)
+	segments := a.segmentsWithLines()
 	// The second is lost after an acknowledgement, and only a search can notice it.
 	for i, lose := range []func(string) error{os.Remove, func(name string) error { return os.Truncate(name, 100) }} {
 		a.Stop() // That empties the caches.

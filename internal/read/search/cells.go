@@ -141,6 +141,7 @@ func (p *pager) nextRange() {
 }
 
 func (p *pager) sum() cellSum {
+	p.firsts.settleShort(func(shard line.ShardID) bool { return p.shards[shard].short })
 	sum := cellSum{}
 	reasons := make([]string, len(p.shards))
 	for i := range p.shards {

@@ -229,6 +229,34 @@ func (n *counter) settleDiverted() {
 		s.late = slices.ContainsFunc(s.diverted, func(d msg.DivertedCounts) bool { return n.unchecked(n.diverted[d.Ref.ID]) })
 	}
 	n.settleOmitted()
+	n.settleShort(func(shard line.ShardID) bool { return n.isCutShort(&n.shards[shard]) })
+}
+
+// settleShort makes a stand-in missing if one of its batches is left to a shard that has given only some of its values or cells.
+// That shard's part may lack any of the batch's lines, and adding the batch again would count the others twice.
+func (n *counter) settleShort(isShort func(line.ShardID) bool) {
+	left := map[line.BatchID]bool{}
+	for i := range n.shards {
+		s, shard := &n.shards[i], line.ShardID(i)
+		if s.reply == nil || !isShort(shard) {
+			continue
+		}
+		for _, index := range s.reply.Held {
+			left[s.holds[index].ID] = true
+		}
+		for _, index := range s.reply.HeldAway {
+			left[n.known.of(shard).Away[index].ID] = true
+		}
+	}
+	for i := 0; i < len(n.shards) && len(left) > 0; i++ {
+		s := &n.shards[i]
+		for _, d := range s.diverted {
+			s.late = s.late || left[d.Ref.ID]
+		}
+		for _, ref := range s.omitted {
+			s.late = s.late || left[ref.ID]
+		}
+	}
 }
 
 // eachDiverted visits each batch that was counted apart, and that no home has counted, once.

@@ -103,11 +103,15 @@ func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
 	return n
 }
 
+// isCutShort reports whether a shard's reply lacks values that the count needs.
+func (n *counter) isCutShort(s *countShard) bool {
+	return s.reply != nil && s.reply.MaxUndercount > 0 && (!s.answered.secondPass || n.only == nil)
+}
+
 // owes reports whether a shard's reply is absent, or will not do.
 func (n *counter) owes(s *countShard) bool {
-	cutShort := s.reply != nil && s.reply.MaxUndercount > 0 && (!s.answered.secondPass || n.only == nil)
 	unresolved := s.answered.holds < len(s.holds) || s.answered.fold && s.mustUnfold
-	return s.reply == nil || s.late || unresolved && !n.settled || cutShort && (n.planned || n.settled)
+	return s.reply == nil || s.late || unresolved && !n.settled || n.isCutShort(s) && (n.planned || n.settled)
 }
 
 // askIfOwed also brings up to date a question that is still waiting for its round.

@@ -43,6 +43,8 @@ type statsJob struct {
 	request msg.Count
 	// streams says that the table stages take every group as it is summed. Otherwise they take the highest, at the end.
 	streams bool
+	// bar is set while only the groups of a ranking are summed.
+	bar *bar
 }
 
 func (c *Call) newStatsJob(q tableQuestion) (*statsJob, error) {

@@ -73,16 +73,17 @@ func (j *statsJob) tableOfExtremes(f query.Function, leading agg.Leading) (*stat
 		return nil, err
 	}
 	var keys []string
+	least := bar{column: slices.IndexFunc(j.plan.Functions, func(own query.Function) bool { return own.Label == f.Label }), lowest: leading.Lowest}
 	for i, row := range leaders.rows {
 		if i >= leading.Groups && (leading.ByKey || row.Values[f.Label] != leaders.rows[i-1].Values[f.Label]) {
 			break
 		}
-		keys = append(keys, j.plan.KeyOf(row.By))
+		keys, least.result = append(keys, j.plan.KeyOf(row.By)), row.Values[f.Label]
 	}
 	if leaders.truncated && len(keys) == len(leaders.rows) {
 		return nil, errManyCells
 	}
-	return j.tableOfGroups(keys, ranked)
+	return j.tableOfGroups(keys, least, ranked)
 }
 
 // tableOfCommonest finds the groups with the most lines, and sums those.
@@ -102,14 +103,51 @@ func (j *statsJob) tableOfCommonest() (*statsTable, error) {
 		return nil, errManyCells
 	}
 	keys := make([]string, len(ranked.rows))
-	for i := range keys {
-		keys[i] = ranked.rows[i].key
+	var least bar
+	for i, row := range ranked.rows {
+		keys[i], least.result = row.key, row.results[0]
 	}
-	return j.tableOfGroups(keys, ranked)
+	return j.tableOfGroups(keys, least, ranked)
+}
+
+// bar is the result of the last group that a ranking has chosen, which no other group passes. A chosen group can have
+// fallen below it by the time that it is summed: lines expire or are deleted, and only some replicas have an unsaved batch.
+type bar struct {
+	column int
+	lowest bool
+	result agg.Result
+}
+
+func (b *bar) isReachedBy(results []agg.Result) bool {
+	own := results[b.column]
+	return !b.result.Valid || own.Valid && (own.Number == b.result.Number || own.Number < b.result.Number == b.lowest)
+}
+
+// countAtBar counts the groups that still reach the job's bar, if it has one.
+func (t *statsTable) countAtBar(cells *agg.Table) {
+	if t.bar == nil {
+		return
+	}
+	for own := range cells.Groups {
+		for _, cell := range own {
+			t.call.overdue(valueWork + cells.States(int(cell)).Bytes()/bytesPerWork)
+		}
+		if t.call.gaveUp {
+			return // addRow heeds that.
+		}
+		if t.bar.isReachedBy(cells.Results(t.stepper.to.Sub(t.stepper.from), own...)) {
+			t.atBar++
+		}
+	}
+}
+
+// isWhole reports whether the table lacks no shard and no group.
+func (t *statsTable) isWhole() bool {
+	return t.call.isAsWholeAs(t.cellSum, func(line.ShardID) string { return "" })
 }
 
 // tableOfGroups sums only the groups that a ranking has chosen. Whatever the ranking lacks, the table lacks too.
-func (j *statsJob) tableOfGroups(keys []string, ranked *statsTable) (t *statsTable, err error) {
+func (j *statsJob) tableOfGroups(keys []string, least bar, ranked *statsTable) (t *statsTable, err error) {
 	requestBytes := 0
 	for _, key := range keys {
 		requestBytes += len(key)
@@ -123,7 +161,13 @@ func (j *statsJob) tableOfGroups(keys []string, ranked *statsTable) (t *statsTab
 		t = j.newTable()
 		t.missing = ranked.missing
 	default:
-		t, err = j.summedTable(msg.CellPage{Only: keys}, false)
+		chosen := *j
+		chosen.bar = &least
+		t, err = chosen.summedTable(msg.CellPage{Only: keys}, false)
+		if err == nil && t.atBar < len(keys) && t.isWhole() { // A group that was not chosen may now be higher.
+			t.discard()
+			return nil, errManyCells
+		}
 	}
 	census := make([]agg.Census, len(j.plan.Fields))
 	for i, own := range ranked.census[:min(len(ranked.census), len(ranked.plan.Fields))] {

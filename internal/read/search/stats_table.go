@@ -20,6 +20,8 @@ type statsTable struct {
 	dropped bool
 	// unlisted is the most lines of a group that the shards left out, or 0 if they left out none.
 	unlisted uint64
+	// atBar counts the groups that reach the job's bar.
+	atBar int
 	// memory is that of the rows.
 	memory reservation
 	// compared watches the rows for a first where, and record is scratch space for that.
@@ -60,6 +62,7 @@ func (t *statsTable) add(cells *agg.Table) error {
 	if len(t.plan.By) == 0 && t.request.Step == 0 {
 		cells.AddLines("", 0, 0) // so that no lines read as a count of 0
 	}
+	t.countAtBar(cells)
 	if t.ranksGroups() {
 		return t.addHighestGroups(cells)
 	}

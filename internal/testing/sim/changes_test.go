@@ -109,7 +109,7 @@ func (w *world) nextPolicy() policy {
 		p.datasets = append(p.datasets, fmt.Sprint("d", len(w.policies)))
 	}
 	other, colour := pick(w, p.datasets), pick(w, colours)
-	switch w.rand.IntN(8) {
+	switch w.rand.IntN(9) {
 	case 0:
 		p.aliased = other
 	case 1:
@@ -126,7 +126,7 @@ func (w *world) nextPolicy() policy {
 		}
 	case 6:
 		clear(p.routes)
-	case 7:
+	case 7, 8:
 		if other != line.DefaultDataset {
 			p.remove(other)
 		}

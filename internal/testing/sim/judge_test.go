@@ -89,19 +89,25 @@ func (a *answer) follows(s, other *sent) bool {
 	return c != 0 && c < 0 == a.descending
 }
 
-func (w *world) judgeSearch(a *answer) (next string) {
-	records := bytes.Split(bytes.TrimSuffix(a.body.Bytes(), []byte("\n")), []byte("\n"))
+// recordsOf splits a search's answer into its lines and its summary, which is nil if there is none.
+func (w *world) recordsOf(a *answer) (records [][]byte, _ *api.Summary) {
+	records = bytes.Split(bytes.TrimSuffix(a.body.Bytes(), []byte("\n")), []byte("\n"))
 	records, last := records[:len(records)-1], records[len(records)-1]
 	var trailer api.Trailer
 	if err := json.Unmarshal(last, &trailer); err != nil || trailer.Summary == nil {
 		w.failf("promise 4: %v ends without a summary", a)
+	} else if trailer.Summary.Lines != int64(len(records)) || a.limit > 0 && len(records) > a.limit {
+		w.failf("%v has %d lines, and its summary says %d", a, len(records), trailer.Summary.Lines)
+	}
+	return records, trailer.Summary
+}
+
+func (w *world) judgeSearch(a *answer) (next string) {
+	records, summary := w.recordsOf(a)
+	if summary == nil {
 		return ""
 	}
-	summary := trailer.Summary
 	w.judgeSummary(a, summary)
-	if summary.Lines != int64(len(records)) || a.limit > 0 && len(records) > a.limit {
-		w.failf("%v has %d lines, and its summary says %d", a, len(records), summary.Lines)
-	}
 	if a.form.Has("cursor") {
 		w.took("a later page is read")
 	}
@@ -185,7 +191,9 @@ func (w *world) judgeCounted(a *answer, count *api.Count, byRequest bool) {
 			w.failf("promise 2: %v is %s, and counts %d of request %s's %d lines", a, summary.Status, n, q.name, want)
 		}
 	}
-	if count.Total < least || count.Total > most || sum != count.Total {
+	// A shard that is missing from a second pass has given its total, and only some of its values.
+	cutShort := w.plan.smallCredits && summary.Status != api.Complete && least <= sum && sum < count.Total
+	if count.Total < least || count.Total > most || sum != count.Total && !cutShort {
 		w.failf("promise 2: %v is %s, with a total of %d and buckets of %d, for %d to %d lines", a, summary.Status, count.Total, sum, least, most)
 	}
 }

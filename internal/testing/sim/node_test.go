@@ -170,6 +170,7 @@ func (r *nodeRun) acceptConnection(lane wire.Lane, e *end) {
 				e.send(id, &msg.Clock{UnixNano: r.w.wall(r.site)})
 				return
 			}
+			r.w.shrinkCredit(m)
 			deliver := func() {
 				if !e.closed {
 					conn.Deliver(id, m)

@@ -40,6 +40,8 @@ type plan struct {
 	receipts                bool // senders retry through the real intake, across changes of the settings
 	overlaps                bool // those senders do not wait for a try to end
 	deletesRetried          bool // the operator deletes their lines
+	sums                    bool // most questions are for statistics, sorted lines or patterns
+	smallCredits            bool // the nodes answer those as if they had many more groups
 	policy                  placement.Policy
 	retention               time.Duration // 0 is off
 	sealLines               int64

@@ -126,6 +126,10 @@ func (w *world) newQuestion() *question {
 			q.readTime = w.upTo(time.Second)
 		}
 	}
+	if w.plan.sums && !w.oneIn(4) {
+		w.makeSum(q)
+		return q
+	}
 	if w.oneIn(4) {
 		q.path = "count"
 		if !w.oneIn(4) {

@@ -22,23 +22,24 @@ func hasReceipts(seed uint64) bool {
 }
 
 const (
-	triesOverlap       = "two tries of a request overlap"
-	retryRefused       = "a retried request is refused"
-	retryKeepsDataset  = "a retry keeps a line's dataset, which the settings have changed"
-	retryAfterRemoval  = "a retry comes after its dataset's removal"
-	retryAfterDelete   = "a keyed retry comes after a delete of its line"
-	preciseAfterDelete = "a precise request is stored anew after a delete"
-	droppedLinesMadeUp = "a resend stores a line that was dropped"
-	receiptDiverted    = "a receipt is diverted"
-	receiptOnNewShard  = "a receipt is saved on a new shard"
-	receiptRecalled    = "a replica shows a receipt or a stored batch"
-	rulesRefusal       = "a write by old rules is refused"
-	receiptStranded    = "a node leaves with a receipt that was not saved"
-	mapHanded          = "a gateway hands a node the rules"
+	triesOverlap        = "two tries of a request overlap"
+	retryRefused        = "a retried request is refused"
+	retryKeepsDataset   = "a retry keeps a line's dataset, which the settings have changed"
+	retryAfterRemoval   = "a retry comes after its dataset's removal"
+	retryAfterDelete    = "a keyed retry comes after a delete of its line"
+	preciseAfterDelete  = "a precise request is stored anew after a delete"
+	preciseAfterRemoval = "a precise request is stored anew after its dataset's removal"
+	droppedLinesMadeUp  = "a resend stores a line that was dropped"
+	receiptDiverted     = "a receipt is diverted"
+	receiptOnNewShard   = "a receipt is saved on a new shard"
+	receiptRecalled     = "a replica shows a receipt or a stored batch"
+	rulesRefusal        = "a write by old rules is refused"
+	receiptStranded     = "a node leaves with a receipt that was not saved"
+	mapHanded           = "a gateway hands a node the rules"
 )
 
 var receiptPaths = []string{
-	triesOverlap, retryRefused, retryKeepsDataset, retryAfterRemoval, retryAfterDelete, preciseAfterDelete,
+	triesOverlap, retryRefused, retryKeepsDataset, retryAfterRemoval, retryAfterDelete, preciseAfterDelete, preciseAfterRemoval,
 	droppedLinesMadeUp, receiptDiverted, receiptOnNewShard, receiptRecalled, rulesRefusal, mapHanded, receiptStranded,
 }
 
@@ -66,6 +67,6 @@ func (w *world) planReceipts() {
 // beginReceipts gives the first map its policy. A secret and the deletes' IDs go into the lines' IDs, so they must follow from the seed.
 func (w *world) beginReceipts(m *shardmap.Map) {
 	cryptotest.SetGlobalRandom(bubble, w.rand.Uint64())
-	w.retriedLines, m.ClusterVersion = map[string]*retriedLine{}, shardmap.SupportedClusterVersion
+	w.retriedLines = map[string]*retriedLine{}
 	w.apply(m, firstPolicy(), epoch.UnixNano())
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -23,9 +22,10 @@ type retriedLine struct {
 	// copies are the forms in which it has reached any node, and first is the earliest of them.
 	copies []lineCopy
 	first  lineCopy
-	// owedSince is when it was acknowledged, or never. The first sparedBy deletes do not excuse its absence.
-	owedSince time.Duration
-	sparedBy  int
+	// owedSince is when it was acknowledged, or never. A request with no key is a new one after a delete or a removal,
+	// so the first sparedBy deletes do not excuse its absence, and nor does a dataset that was gone by the policy savedBy.
+	owedSince         time.Duration
+	sparedBy, savedBy int
 	// listedBy is the first delete whose search found it, or nil.
 	listedBy *deleted
 }
@@ -72,6 +72,8 @@ func (w *world) auditWrite(to *node, m *msg.Write) {
 			l.first = seen
 			q.noteLinesBy(m.Unless.Rules)
 			w.tookIf(slices.ContainsFunc(q.tries, func(t *try) bool { return t.saved }), droppedLinesMadeUp)
+		case !q.keyed && !slices.ContainsFunc(l.copies, func(c lineCopy) bool { return !w.isRemoved(c.dataset) }):
+			w.took(preciseAfterRemoval)
 		case !w.mayRepeat(q):
 			w.failf("receipts: %s is written as %v, and earlier as %v", l.name, seen, l.first)
 		}
@@ -87,7 +89,10 @@ func (w *world) mayBeAbsent(l *retriedLine) bool {
 	if len(l.copies) > 0 && l.request.keyed {
 		return slices.ContainsFunc(l.copies, func(c lineCopy) bool { return w.isRemoved(c.dataset) })
 	}
-	return w.anyPolicy(l.request, func(p policy) bool { return p.fate(l) != dropped && w.isRemoved(line.DatasetNamed(p.fate(l))) })
+	return w.anyPolicy(l.request, func(p policy) bool {
+		dataset := p.fate(l)
+		return w.isRemoved(line.DatasetNamed(dataset)) && slices.ContainsFunc(w.policies[l.savedBy:], func(p policy) bool { return slices.Contains(p.datasets, dataset) })
+	})
 }
 
 // keepAskingForRetried searches until the healing begins.
@@ -108,21 +113,19 @@ func (w *world) askForRetried(g *gateway) {
 
 // judgeRetried judges an answer of a gateway that had a policy. Unless that is still the latest, the gateway may not know of every dataset.
 func (w *world) judgeRetried(a *answer, known policy, isLatest bool) {
-	records := bytes.Split(bytes.TrimSuffix(a.body.Bytes(), []byte("\n")), []byte("\n"))
-	var trailer api.Trailer
-	if err := json.Unmarshal(records[len(records)-1], &trailer); err != nil || trailer.Summary == nil {
-		w.failf("promise 4: %v ends without a summary", a)
+	records, summary := w.recordsOf(a)
+	if summary == nil {
 		return
 	}
-	w.judgeSummary(a, trailer.Summary)
+	w.judgeSummary(a, summary)
 	shown := map[*retriedLine]bool{}
-	for _, record := range records[:len(records)-1] {
+	for _, record := range records {
 		var got api.Line
 		err := json.Unmarshal(record, &got)
 		switch l := w.retriedLineOf(got.Message); {
 		case err != nil || l == nil || got.Time.UnixNano() != l.time:
 			w.failf("promise 2: %v has a line that was not sent: %.200s", a, record)
-		case shown[l] && len(l.copies) < 2:
+		case shown[l] && len(l.copies) < 2: // auditWrite has judged any second copy.
 			w.failf("promise 2: %v repeats %s", a, l.name)
 		case l.listedBy != nil && got.ID == l.first.id.String() && a.began > l.listedBy.inForce && a.knownDeletes >= l.listedBy.number:
 			w.failf("delete: %v has %s, which was deleted", a, l.name)
@@ -132,7 +135,7 @@ func (w *world) judgeRetried(a *answer, known policy, isLatest bool) {
 			shown[l] = true
 		}
 	}
-	if trailer.Summary.Status != api.Complete || !isLatest {
+	if summary.Status != api.Complete || !isLatest {
 		return
 	}
 	for _, q := range w.retried {

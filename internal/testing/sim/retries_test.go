@@ -195,9 +195,8 @@ func (w *world) noteSaved(q *retried, t *try, accepted int) {
 		if slices.ContainsFunc(policies, func(p policy) bool { return p.fate(l) == dropped }) {
 			continue
 		}
-		// After a delete, a request with no key is a new one. A keyed one stays deleted.
-		if !q.keyed && t.deletes > l.sparedBy {
-			l.sparedBy, l.owedSince = t.deletes, w.now
+		if !q.keyed && (t.deletes > l.sparedBy || t.firstPolicy > l.savedBy) {
+			l.sparedBy, l.savedBy, l.owedSince = max(l.sparedBy, t.deletes), max(l.savedBy, t.firstPolicy), w.now
 		}
 		l.owedSince = min(l.owedSince, w.now)
 	}

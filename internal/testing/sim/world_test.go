@@ -74,8 +74,14 @@ func newWorld(seed uint64, adjust func(*plan)) *world {
 	if adjust == nil && !w.plan.datasets && hasReceipts(seed) && (*alwaysReceipts || !w.plan.deletes) {
 		w.planReceipts()
 	}
+	if w.plan.sums = adjust == nil && hasSums(seed); w.plan.sums {
+		w.plan.smallCredits = !w.oneIn(3)
+	}
 	w.tracef("plan %+v, faults %v", w.plan, w.plan.faults)
 	layout := &shardmap.Map{Cluster: ourCluster, Version: 1}
+	if w.plan.receipts || w.plan.sums {
+		layout.ClusterVersion = shardmap.SupportedClusterVersion
+	}
 	w.firstSettings(layout)
 	if w.plan.receipts {
 		w.beginReceipts(layout)

@@ -1,0 +1,21 @@
+package sim
+
+// These spoil counts by a field, statistics, sorted lines and patterns. Only a history with sums can find them.
+func init() {
+	const diverted, pager, leaders = "read/search/count_diverted.go", "read/search/cells_pager.go", "read/search/stats_leaders.go"
+	mutants = append(mutants,
+		plant("sums: statistics count a diverted batch twice", pager,
+			"return p.merge(shardCells{shard: holder, cells: d.States})", "return p.merge(shardCells{shard: holder, cells: d.States}, shardCells{shard: holder, cells: d.States})"),
+		plant("sums: statistics leave out diverted batches", pager, "return p.merge(shardCells{shard: holder, cells: d.States})", "return nil"),
+		plant("sums: statistics ignore the home shard's verdict", diverted,
+			"if b.counted {", "if b.counted && n.request.Page.Ticket == 0 {"),
+		plant("sums: sorted lines leave out diverted batches", "read/search/count_parts.go",
+			"return visit(countPart{shard: shard, table: d.Table, states: d.States})", "return visit(countPart{shard: shard, table: d.Table, states: map[bool][]byte{true: d.States}[n.request.Aggregate != msg.CountStates]})"),
+		plant("sums: patterns count a diverted batch twice", diverted, "if b.counted {", "if b.counted && n.request.Aggregate != msg.CountTemplates {"),
+		plant("sums: a shard that stops between pages counts as answered", pager, "s.short = s.short || s.next.Before(p.table.To)", "_ = s"),
+		plant("sums: a stand-in answers for a home that stops short", diverted, "s.late = s.late || left[d.Ref.ID]", "_ = d"),
+		plant("sums: a leader that has lost its lines keeps its place", leaders, "if err == nil && t.atBar < len(keys)", "if false && t.atBar < len(keys)"),
+		plant("sums: a ranking's missing shard is forgotten", leaders, "cmp.Or(ranked.missing(shard), summed(shard))", "cmp.Or(summed(shard))"),
+		plant("sums: sorted lines stop after one round", "read/search/sorted.go", "case left == 0 || !more:", "case true:"),
+	)
+}

@@ -2,11 +2,13 @@ package history
 
 import (
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
-// Question is a search, a count or an overview of one run's lines.
+// Question is a search, a count, statistics or an overview of one run's lines.
 type Question struct {
 	Filter Filter
 	// Since and Until are the range, in Unix nanoseconds. If Ago is set, the
@@ -23,6 +25,11 @@ type Question struct {
 	Step  time.Duration `json:",omitempty"`
 	By    string        `json:",omitempty"`
 
+	// Stats goes with Count, and asks for all the Functions, with that of index RankBy first.
+	// Top, unless 0, keeps so many of the highest groups, and goes with no Step.
+	Stats       bool `json:",omitempty"`
+	RankBy, Top int  `json:",omitempty"`
+
 	// Overview asks for the page together with a histogram of Step and By, the field
 	// names, and up to Values values of each of Fields.
 	Overview bool     `json:",omitempty"`
@@ -36,6 +43,9 @@ type Question struct {
 	// Final marks the read-back that ends a run.
 	Final bool `json:",omitempty"`
 }
+
+// Functions are those that statistics ask for.
+var Functions = [...]string{"count()", "sum(batch)", "max(batch)"}
 
 // Filter picks the lines that meet all of its conditions.
 type Filter struct {
@@ -76,6 +86,18 @@ func (f *Filter) Query(h *Header) string {
 	return q
 }
 
+// stages spells the statistics in the query language.
+func (q *Question) stages() string {
+	text := " | stats " + strings.Join(slices.Concat(Functions[q.RankBy:], Functions[:q.RankBy]), ", ")
+	if q.By != "" {
+		text += " by " + q.By
+	}
+	if q.Top > 0 {
+		text += " | top " + strconv.Itoa(q.Top)
+	}
+	return text
+}
+
 // Path is the URL of q, less the gateway.
 func (q *Question) Path(h *Header) string {
 	form := url.Values{"q": {q.Filter.Query(h)}, "timeout": {q.Timeout.String()}}
@@ -93,6 +115,10 @@ func (q *Question) Path(h *Header) string {
 	set(q.Cursor != "", "cursor", q.Cursor)
 	set(q.Step > 0, "step", q.Step.String())
 	set(q.Datasets != "", "dataset", q.Datasets)
+	if q.Stats {
+		form.Set("q", form.Get("q")+q.stages())
+		return "/api/v1/stats?" + form.Encode()
+	}
 	set(q.By != "", "by", q.By)
 	if q.Overview {
 		form.Set("names", "100")

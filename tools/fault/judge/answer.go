@@ -43,6 +43,7 @@ type answer struct {
 	// summary has no Status if none came.
 	summary summary
 	counts  counts
+	rows    []row
 	// beyondCut is the Uninformed span in which this page or an earlier one was answered, if any.
 	beyondCut *history.Span
 	// part starts the reports about a record that follows an overview's lines.
@@ -61,6 +62,7 @@ func (j *judge) parse(r *history.Read) *answer {
 	a := &answer{Read: r}
 	var last struct {
 		Summary summary
+		Rows    []row
 		counts
 	}
 	switch {
@@ -70,7 +72,7 @@ func (j *judge) parse(r *history.Read) *answer {
 	case json.Unmarshal(r.Last, &last) != nil || !slices.Contains([]string{complete, partial, busy}, last.Summary.Status):
 		j.wrong(Protocol, a, "the reply ends with no summary: %s", r.Last)
 	default:
-		a.summary, a.counts = last.Summary, last.counts
+		a.summary, a.counts, a.rows = last.Summary, last.counts, last.Rows
 		j.report.Tally[Answers]++
 		j.report.Tally["answers "+a.summary.Status]++
 		j.checkSummary(a)

@@ -3,6 +3,8 @@ package judge
 import (
 	"strconv"
 	"time"
+
+	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
 // counts is a count's reply, less the summary.
@@ -111,6 +113,12 @@ func (j *judge) trueCounts(a *answer) map[bucket]bounds {
 		}
 		return truth
 	}
+	j.eachCounted(a, func(_ *history.Line, at bucket, owed bool) { add(at, 1, owed) })
+	return truth
+}
+
+// eachCounted visits each line that a count or statistics may cover, with its bucket.
+func (j *judge) eachCounted(a *answer, visit func(l *history.Line, at bucket, owed bool)) {
 	lines := j.between(a.summary.From.UnixNano(), a.summary.To.UnixNano())
 	for i := range lines {
 		l := &lines[i]
@@ -124,7 +132,6 @@ func (j *judge) trueCounts(a *answer) map[bucket]bounds {
 		if a.By != "" {
 			at.value = l.Field(a.By)
 		}
-		add(at, 1, j.owed(l, a, a.From))
+		visit(l, at, j.owed(l, a, a.From))
 	}
-	return truth
 }

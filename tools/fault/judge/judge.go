@@ -80,9 +80,12 @@ func Check(h *history.History, available bool) *Report {
 		}
 		c.beyondCut = cmp.Or(c.beyondCut, j.uninformed(a))
 		a.beyondCut = c.beyondCut
-		if a.Count {
+		switch {
+		case a.Stats:
+			j.checkStats(a)
+		case a.Count:
 			j.checkCount(a)
-		} else {
+		default:
 			j.checkPage(c, a)
 		}
 		if a.Overview && a.judged() {

@@ -68,13 +68,22 @@ func (s *sample) read(q history.Question, lines []int, changed changes) *history
 	q.Since, q.Until, q.Timeout = s.Wall(-time.Hour), s.Wall(time.Hour), 2*time.Second
 	summary := changes{"status": complete, "lines": len(lines), "answered": []int{0, 1}, "from": time.Unix(0, q.Since), "to": time.Unix(0, q.Until)}
 	maps.Copy(summary, changed)
-	r := history.Read{Exchange: exchange(2 * time.Second), Question: q, Chain: len(s.Reads), Lines: lines, Last: marshal(changes{"summary": summary, "total": changed["total"]})}
+	r := history.Read{Exchange: exchange(2 * time.Second), Question: q, Chain: len(s.Reads), Lines: lines, Last: marshal(changes{"summary": summary, "total": changed["total"], "rows": changed["rows"]})}
 	s.Reads = append(s.Reads, r)
 	return &s.Reads[len(s.Reads)-1]
 }
 
 func (s *sample) search(lines []int, changed changes) *history.Read {
 	return s.read(history.Question{}, lines, changed)
+}
+
+// stats adds an answer with statistics by batch, ranked by their sums.
+func (s *sample) stats(top int, rows ...changes) {
+	s.read(history.Question{Count: true, Stats: true, By: "batch", RankBy: 1, Top: top}, nil, changes{"rows": rows})
+}
+
+func batchRow(batch, lines int) changes {
+	return changes{"by": changes{"batch": fmt.Sprint(batch)}, "values": changes{"count()": lines, "sum(batch)": batch * lines, "max(batch)": batch}}
 }
 
 // pages adds the oldest 10 lines, and then a page that starts at some line.
@@ -242,6 +251,14 @@ func TestEachRuleAndItsEdge(t *testing.T) {
 		}},
 		"one more":  {Exact, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 41}) }},
 		"one fewer": {Exact, func(s *sample) { s.read(history.Question{Count: true}, nil, changes{"total": 39}) }},
+
+		"statistics":           {fine, func(s *sample) { s.stats(0, batchRow(0, 20), batchRow(1, 20)) }},
+		"a batch summed twice": {Exact, func(s *sample) { s.stats(0, batchRow(0, 20), batchRow(1, 40)) }},
+		"a row left out":       {Exact, func(s *sample) { s.stats(0, batchRow(1, 20)) }},
+		"a row twice":          {Exact, func(s *sample) { s.stats(0, batchRow(0, 20), batchRow(1, 20), batchRow(1, 20)) }},
+		"the top":              {fine, func(s *sample) { s.stats(1, batchRow(1, 20)) }},
+		"not the top":          {Exact, func(s *sample) { s.stats(1, batchRow(0, 20)) }},
+		"a top out of order":   {Ordered, func(s *sample) { s.stats(2, batchRow(0, 20), batchRow(1, 20)) }},
 
 		"a whole tail":        {fine, func(s *sample) { s.tail(0, false) }},
 		"a tail that skips":   {Tail, func(s *sample) { s.tail(1, false) }},

@@ -14,7 +14,7 @@ import (
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
-// These scenes change a mask, an alias and a role while some members cannot hear of it. The steady load
+// These scenes change a mask, an alias and a role while some members cannot hear of it, and then remove a dataset. The steady load
 // goes on, with its retries. Lines of the scene's own show which settings each gateway goes by.
 func settingsScenes() (scenes []Scene) {
 	// Commands go through the first gateway.
@@ -57,7 +57,7 @@ func (d *Director) changeSettingsBeside(what harm, victims members) {
 		return
 	}
 	for gateway := range c.admins { // With its connections open, a gateway that wakes has the requests as soon as the new map.
-		c.save(gateway, "early")
+		c.saveEarly(gateway)
 		c.checkRole(gateway, c.from, "early")
 	}
 
@@ -67,7 +67,7 @@ func (d *Director) changeSettingsBeside(what harm, victims members) {
 		c.apply(c.to, "{mask: secret-"+name+"}", c.from+": {}", fmt.Sprintf("%s: {aliases: [%s]}", c.to, name))
 		c.save(0, "first")
 		for gateway := range c.admins {
-			probes.Go(func() { c.save(gateway, "early") })
+			probes.Go(func() { c.saveEarly(gateway) })
 			probes.Go(func() { c.save(gateway, fmt.Sprint("through", gateway)) })
 			probes.Go(func() { c.checkRole(gateway, c.to, "first") })
 		}
@@ -75,12 +75,19 @@ func (d *Director) changeSettingsBeside(what harm, victims members) {
 	})
 	probes.Wait()
 	d.recover("healthy after the last fault")
+	c.checkStored("early "+c.from+" secret-"+name, "role "+c.from+" secret-"+name)
+
+	// The alias and the role lead to the other dataset, and a retry must not bring its lines back there.
+	c.apply(c.to, "", fmt.Sprintf("%s: {aliases: [%s]}", c.to, name))
+	for gateway := range c.admins {
+		c.saveEarly(gateway)
+	}
 	c.checkStored()
 	d.insist("apply", api.AdminRequest{Settings: "roles: {}\nrules: []\ndatasets: {" + strings.Join(c.others, ", ") + "}", Confirm: true})
 }
 
-func (c *settingsChange) apply(readable, rule string, datasets ...string) {
-	text := fmt.Sprintf("roles: {%s: {read: [%s]}}\nrules: [%s]\ndatasets: {%s}", c.name, readable, rule, strings.Join(slices.Concat(c.others, datasets), ", "))
+func (c *settingsChange) apply(allowed, rule string, datasets ...string) {
+	text := fmt.Sprintf("roles: {%s: {read: [%s], write: [%[2]s]}}\nrules: [%s]\ndatasets: {%s}", c.name, allowed, rule, strings.Join(slices.Concat(c.others, datasets), ", "))
 	c.insist("apply", api.AdminRequest{Settings: text, Confirm: true})
 	c.note("  applied %q", text)
 }
@@ -108,13 +115,24 @@ func (c *settingsChange) connect() (closeAll func()) {
 	}
 }
 
-// save sends one keyed line to the alias, until a gateway takes it. The same label gives the same request.
+// saveEarly sends the two requests whose first tries come before the change. One names the alias, and the other leaves its dataset to the role.
+func (c *settingsChange) saveEarly(gateway int) {
+	c.save(gateway, "early")
+	c.send(c.readers[gateway], "role", nil)
+}
+
+// save sends one line to the alias.
 func (c *settingsChange) save(gateway int, label string) {
+	c.send(c.admins[gateway], label, url.Values{"dataset": {c.name}})
+}
+
+// send sends one keyed line, until a gateway takes it. The same label gives the same request.
+func (c *settingsChange) send(through *client.Client, label string, params url.Values) {
 	body := fmt.Appendf(nil, `{"time":%q,"scene":%q,"label":%q,"message":"secret-%[2]s"}`, c.t.Recorder.Start.Format(time.RFC3339), c.name, label)
 	c.await(func() bool {
 		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 		defer cancel()
-		_, err := c.admins[gateway].Ingest(ctx, client.IngestRequest{Body: body, Key: c.name + label, Params: url.Values{"dataset": {c.name}}})
+		_, err := through.Ingest(ctx, client.IngestRequest{Body: body, Key: c.name + label, Params: params})
 		return err == nil
 	})
 }
@@ -143,11 +161,13 @@ func (c *settingsChange) checkRole(gateway int, dataset, label string) {
 	})
 }
 
-func (c *settingsChange) checkStored() {
-	want := []string{"early " + c.from + " secret-" + c.name, "first " + c.to + " [masked]"}
+// checkStored requires the lines that were first sent after the change, and of the early ones only those given.
+func (c *settingsChange) checkStored(early ...string) {
+	want := append(early, "first "+c.to+" [masked]")
 	for gateway := range c.admins {
 		want = append(want, fmt.Sprint("through", gateway, " ", c.to, " [masked]"))
 	}
+	slices.Sort(want)
 	c.read(c.admins[0], func(lines []api.Line, complete bool) {
 		var got []string
 		for _, l := range lines {

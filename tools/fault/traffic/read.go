@@ -22,7 +22,7 @@ const (
 	maxPages     = 4
 )
 
-// question draws a search or a count. Most are about the last few seconds, where
+// question draws a search, a count or statistics. Most are about the last few seconds, where
 // replicas differ, and the rest about any time since the start.
 func (t *Traffic) question(r *rand.Rand) history.Question {
 	now, elapsed := t.Wall(t.Now()), int64(t.Now())
@@ -59,6 +59,12 @@ func (t *Traffic) question(r *rand.Rand) history.Question {
 		q.Count, q.Since, q.By = true, q.Until-int64(time.Minute), "level"
 	default:
 		q.Count, q.Step, q.By = true, time.Duration(r.IntN(2))*time.Second, []string{"", "batch", "host"}[r.IntN(3)]
+		if r.IntN(2) == 0 {
+			q.Stats, q.RankBy = true, r.IntN(len(history.Functions))
+		}
+		if q.Stats && q.Step == 0 && q.By != "" {
+			q.Top = r.IntN(4) * 2
+		}
 	}
 	q.Descending = !q.Count && r.IntN(4) == 0
 	if r.IntN(10) == 0 {
@@ -128,7 +134,7 @@ func (t *Traffic) read(gateway int, read *history.Read) api.Summary {
 	return trailer.Summary
 }
 
-// ReadBack reads every line of the run in pages, and counts them by batch. It
+// ReadBack reads every line of the run in pages, counts them by batch, and sums them by host. It
 // starts over while the answer is not complete, until ctx ends.
 func (t *Traffic) ReadBack(ctx context.Context) error {
 	return t.readBack(ctx, history.Question{Final: true}, 50_000)
@@ -144,11 +150,12 @@ func (t *Traffic) readBack(ctx context.Context, whole history.Question, pageLine
 	pages, count := whole, whole
 	pages.Oldest = pageLines
 	count.Count, count.By = true, "batch"
-	bulk := count
+	stats, bulk := count, count
+	stats.Stats, stats.By = true, "host"
 	bulk.Filter = history.Filter{Bulk: true, Scan: 1}
 	for gateway := 0; ; gateway = t.nextGateway(gateway) {
 		complete := true
-		for _, q := range []history.Question{pages, count, bulk} {
+		for _, q := range []history.Question{pages, count, stats, bulk} {
 			complete = t.readAll(gateway, q) && complete
 		}
 		if complete {

@@ -24,7 +24,7 @@ func (q *Query) countColumn(condition []string) string {
 		switch stage := stage.(type) {
 		case *agg.Regroup:
 			var sums []string
-			for _, f := range stage.Plan.Stats.Functions {
+			for _, f := range stage.Plan.Functions {
 				if f.Name == "sum" && f.If == nil && slices.Contains(counts, f.Field) {
 					sums = append(sums, f.Label)
 				}

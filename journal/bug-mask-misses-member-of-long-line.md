@@ -15,6 +15,4 @@ State: fixed
 **Cost.** Only such messages pay, and only under a mask that names a field: 30 ms for 8 MB without that name, and 3 s with 110,000 members to mask.
 A retry across the upgrade has the cost of [any change to the masks](bug-masked-trace-id-stays-in-hex.md).
 
-**What remains.** A piece does not show the keys of objects that opened before it, so a dotted name is missed there. A rule's `match` [still sees only fields](bug-rules-miss-members-past-limits.md).
-
 **Test.** `TestAMaskFindsAMemberOfALongLine` in `internal/write/intake`, and `TestOnlyTheNamedMembersOfALongMessageAreMasked` and `TestADottedNameIsMaskedInALongMessage` in `internal/model/rules`.

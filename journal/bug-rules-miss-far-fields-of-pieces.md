@@ -1,6 +1,6 @@
 # A rule misses a field that lies far into a line of over 8 MiB
 
-State: open
+State: fixed
 
 **Found by** a review of [the fix for the fields of its start](bug-rules-miss-pieces-by-other-fields.md).
 
@@ -8,8 +8,12 @@ State: open
 
 **Cause.** `ship` and the syslog port hold one piece at a time, and pass it on before the line's end has been read, or even written.
 
-**What was done.** A mask that names a field, as `password=\S+` does, [now finds that member in any piece](bug-mask-misses-member-of-long-line.md). A `match` still does not.
+**It was a loss.** A drop for `-audit:=yes`, or for the absence of a word, took pieces of a line that had it further on. A mask with a `match` was skipped.
 
-**Left to try.** Have `ship` read a file's line twice, first for its short fields. A pipe or a connection would need the line on disk.
+**Fix.** [Rules fail safe](rules-fail-safe.md): a piece is dropped only if what is in sight proves a match, and masked unless that rules one out. A mask for `db\.pin=\S+` also takes a `pin` whose object opened in an earlier piece.
 
-**Test.** `TestARuleSeesAFieldFarIntoALine` in `internal/write/intake`.
+**A second loss.** A piece that began with `{"level":"debug"}`, inside an array, was read as a record of its own, and dropped by `level:debug`. A field that is read from the start of a later piece now proves nothing.
+
+**What remains.** A drop for a far field keeps the line, and a route misses it. The first piece is passed on before the line's end is written, so a pipe or a connection allows no better.
+
+**Test.** `TestNoPieceIsDroppedOrLeftUnmaskedForWhatAnotherHas`, `TestTheStartOfALaterPieceDoesNotPassForItsLines` and `TestADottedNameIsMaskedInAPieceThatLacksItsObjectsKey` in `internal/write/intake`.

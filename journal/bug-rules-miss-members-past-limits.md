@@ -1,6 +1,6 @@
 # A rule misses the members of a record that is past the limits on fields
 
-State: open
+State: fixed
 
 **Found by** a test of records with very many members.
 
@@ -8,8 +8,10 @@ State: open
 
 **Cause.** A rule's `match` sees the fields that are stored. Those members are kept as text, in `extra_fields` or in the message.
 
-**What was done.** A mask that names a field [now finds it in that text](bug-mask-misses-member-of-long-line.md). The same for a `match` was not built: it would change a line's fate, which [doubles a retry beside a gateway of 0.3.2](bug-pino-record-on-python-scale.md).
+**It was a loss.** Under a drop for `-audit:=yes`, a record with `audit=yes` after 1,100 members was acknowledged and dropped. A mask with a `match` was skipped.
 
-**Left to try.** At a new cluster version, keep the fields that the rules name among the 1,000.
+**Fix.** [Rules fail safe](rules-fail-safe.md). Ingest also hands the rules the members for which it had no room, so drops and routes see them.
 
-**Test.** `TestARuleSeesAMemberPastTheLimits` in `internal/write/intake`.
+**The same cause** was in folded members, objects over 32 deep, arrays over 64 deep, text with over 500 pairs, pairs at the end of a message of 128 KiB, broken JSON, records in too many wrappers, lines marked `line_cut`, a tenant for which a line had no room, and `json` and `logfmt` stages past 1,000 keys.
+
+**Test.** `TestAnUnseenFieldIsNotAnAbsentOne`, `TestARuleSeesAMemberPastTheLimits` and `TestAStageThatStopsAtItsLimitCannotTell` in `internal/write/intake`.

@@ -92,9 +92,10 @@ func (run *Run) suspects(r *line.Record) bool {
 	names := func(name string) bool {
 		return slices.ContainsFunc(run.program.steps, func(s step) bool { return s.mask != nil && s.mask.mayName(name) })
 	}
+	isSuspectName := func(name string) bool { return masks(name) || names(name) }
 	return masks(r.Message) || run.mayHoldMembers(r.Message) && names(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
-		return run.masked.answer(f.Value, masks) || run.masked.answer(f.Name, masks) ||
-			run.paired.answer(f.Name, names) || mayBeToken(f) || holdsValues(f) && names(f.Value) ||
+		return run.masked.answer(f.Value, masks) || run.suspectNames.answer(f.Name, isSuspectName) ||
+			mayBeToken(f) || holdsValues(f) && names(f.Value) ||
 			pushed.IsHidden(f.Name) && pushed.HasNullKey(r, func(key string) bool { return run.masked.answer(key, masks) })
 	})
 }

@@ -115,7 +115,8 @@ func eachMember(text string, isWanted func(name string) bool, visit func(value))
 				visit(value{name: name, text: text[start:end], spelled: text[start:end], start: start})
 			})
 			at, outside = firstObject, true // The members of objects have names of their own too.
-			if reread += end - firstObject; reread > maxRereads*len(text) {
+			reread += end - firstObject
+			if reread > maxRereads*len(text) {
 				return false
 			}
 		}

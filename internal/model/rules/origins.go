@@ -26,6 +26,10 @@ const headBytes = 64 << 10
 
 // readOrigins must be called before any mask has changed the message.
 func (k *masking) readOrigins(r *line.Record) {
+	mayBeRead := func(f line.Field) bool { return holdsValues(f) || strings.Contains(r.Message, f.Value) }
+	if len(r.Fields) <= unpack.FewFields && !hasEscapes(r.Message) && !slices.ContainsFunc(r.Fields, mayBeRead) {
+		return
+	}
 	stretches := []span{{End: len(r.Message)}}
 	if k.cuts != nil {
 		own := k.cuts[theMessage]

@@ -16,10 +16,10 @@ type Run struct {
 	// Hits counts the lines that each rule has dropped, routed or changed.
 	Hits []int
 
-	program        *Program
-	read           Reader
-	masked, paired memo[bool]
-	named          memo[uint8]
+	program              *Program
+	read                 Reader
+	masked, suspectNames memo[bool]
+	named                memo[uint8]
 	seen
 	scratch []*line.Record
 	// long is the last long line.

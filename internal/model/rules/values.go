@@ -86,7 +86,8 @@ func (c *cover) coverExtraLines(m *mask, fields []line.Field, unlisted *line.Unl
 			continue
 		}
 		extra, start := fields[at].Value, -1
-		if c.steps -= len(extra); c.steps >= 0 {
+		c.steps -= len(extra)
+		if c.steps >= 0 {
 			start = strings.Index(extra, f.Name+"="+f.Value+"\n")
 		}
 		if start < 0 && (c.steps < 0 || strings.Contains(extra, f.Name+"=")) { // An earlier mask has changed it, or there are too many.

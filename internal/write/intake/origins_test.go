@@ -98,6 +98,35 @@ func TestNoFieldKeepsWhatIsMaskedInTheTextThatItWasReadFrom(t *testing.T) {
 	})
 }
 
+func TestMasksInTurnLeaveNoMatchInAnyText(t *testing.T) {
+	t.Parallel()
+	tokens := rapid.SampledFrom([]string{
+		"[pod/", "a/b] ", "web-1 | ", "INFO ", " ", "a=", "b=1", "Z9", `"`, `\"`, `\u0041`, "\x1b[1m", "\n", "{", "}", "[", "]", `"pin":`, ",", "é", `"GET /Z9 HTTP/1.1" 200 `,
+	})
+	masks := rapid.SampledFrom([]string{`\S+ `, `.{3}=`, `pin=\S+`, `"[^"]*"`, `/.`, `a`, `\[.+`, `.$`, `INFO .*`})
+	rapid.Check(t, func(t *rapid.T) {
+		var list []rules.Rule
+		for _, mask := range rapid.SliceOfN(masks, 1, 4).Draw(t, "masks") {
+			list = append(list, rules.Rule{Mask: mask, With: new(rapid.SampledFrom([]string{"", "#", "<longer>"}).Draw(t, "with"))})
+		}
+		program, err := rules.Compile(append(list, rules.Rule{Mask: "Z9", With: new("#")}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		run := program.NewRun(normal.Origins)
+		for range 50 {
+			r := line.Record{Message: strings.Join(rapid.SliceOfN(tokens, 1, 20).Draw(t, "text"), "")}
+			for _, o := range normal.Origins(r.Message) {
+				r.Fields = append(r.Fields, o.Field)
+			}
+			run.Apply(&r)
+			if stored := fmt.Sprint(r.Message, r.Fields); strings.Contains(stored, "Z9") {
+				t.Fatalf("got %q", stored)
+			}
+		}
+	})
+}
+
 // syslogUnder returns what a gateway's rules make of a syslog message.
 func syslogUnder(t *rapid.T, g *ruled, text string) (records []line.Record) {
 	program, _ := rules.Compile(g.layout.Settings.Rules()) // The settings have checked them.

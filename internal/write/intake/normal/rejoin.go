@@ -54,7 +54,8 @@ func joinParts(stored []line.Record) (joined []line.Record) {
 		if k := (key{r.Time, count, number}); len(waiting[k]) > 0 {
 			parts, waiting[k] = waiting[k][0], waiting[k][1:]
 		}
-		if parts = append(parts, r); len(parts) == count {
+		parts = append(parts, r)
+		if len(parts) == count {
 			joined = append(joined, wholeOf(parts))
 			continue
 		}
@@ -107,7 +108,8 @@ func unlistedOf(r *line.Record) *line.Unlisted {
 		} else if strings.HasPrefix(f.Value, `{"`) {
 			j := scan.NewJSON(f.Value, &b.Arena)
 			object := unpack.Object{Arena: &b.Arena, NameBytes: growthLimit(f.Value)}
-			if object.Read(&j); len(object.Fields) < unpack.FewFields || len(object.Fields)+len(r.Fields) <= MaxFields {
+			object.Read(&j)
+			if len(object.Fields) < unpack.FewFields || len(object.Fields)+len(r.Fields) <= MaxFields {
 				continue
 			}
 			for _, member := range object.Fields {

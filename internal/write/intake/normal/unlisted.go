@@ -23,7 +23,8 @@ func (b *Builder) unlistPairs() {
 	b.unlist()
 	for text, pairs := b.reader.Clipped, []line.Field(nil); ; {
 		var run unpack.Run
-		if pairs, run = unpack.AppendPairs(pairs[:0], text, MaxFields, &b.Arena); len(pairs) == 0 {
+		pairs, run = unpack.AppendPairs(pairs[:0], text, MaxFields, &b.Arena)
+		if len(pairs) == 0 {
 			return
 		}
 		b.unlist(pairs...)

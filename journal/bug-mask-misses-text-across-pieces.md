@@ -13,4 +13,4 @@ State: fixed
 
 **Cost.** About 1% more bytes in such a request, and 80 KiB in a cursor while it is inside such a line. It takes cluster version 5.
 
-**Test.** `TestAMaskReachesAcrossTwoPieces`, `TestAMaskReachesAcrossPiecesOfSyslog` and `TestARetryOfAPieceCrossesTheUpgrade` in `internal/write/intake`.
+**Test.** `TestAMaskReachesAcrossTwoPieces` and `TestAMaskReachesAcrossPiecesOfSyslog` in `internal/write/intake`.

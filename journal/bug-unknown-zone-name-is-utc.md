@@ -10,6 +10,6 @@ State: fixed
 
 **What failed.** Reading them after any clock [moved ordinary lines by hours](sixth-reading.md), such as `GST [18%] applied`.
 
-**Fix.** 44 more names are read, but only where nothing else can stand: at the end of a time field, and between the clock and the year in Java's layout. After the clock of a plain line, such a name stays a word of the message.
+**Fix.** 43 more names are read, but only where nothing else can stand: at the end of a time field, and between the clock and the year in Java's layout. After the clock of a plain line, such a name stays a word of the message.
 
 **Test.** `TestARareZoneIsReadOnlyWhereNothingElseCanStand` in `internal/write/intake`.

@@ -81,7 +81,7 @@ var wordZones = map[string]int{"WAT": 60, "CAT": 120, "EAT": 180, "IDT": 180, "P
 
 // localZones holds the abbreviations that Java and older zone files write for the rest of the world.
 var localZones = map[string]int{
-	"HDT": -540, "COT": -300, "PET": -300, "ECT": -300, "BOT": -240, "CLT": -240, "VET": -240, "NST": -210, "ADT": -180, "ART": -180,
+	"HDT": -540, "COT": -300, "PET": -300, "BOT": -240, "CLT": -240, "VET": -240, "NST": -210, "ADT": -180, "ART": -180,
 	"BRT": -180, "CLST": -180, "UYT": -180, "NDT": -150, "BRST": -120, "MET": 60, "MEZ": 60, "MEST": 120, "MESZ": 120, "TRT": 180,
 	"IRST": 210, "AZT": 240, "GET": 240, "GST": 240, "MUT": 240, "SAMT": 240, "AFT": 270, "MVT": 300, "UZT": 300, "YEKT": 300,
 	"NPT": 345, "BDT": 360, "OMST": 360, "MMT": 390, "ICT": 420, "KRAT": 420, "NOVT": 420, "BNT": 480, "IRKT": 480, "MYT": 480,

@@ -53,7 +53,11 @@ func TestPagesEqualFilterAndSort(t *testing.T) {
 		order := rapid.SampledFrom([]string{"asc", "desc"}).Draw(t, "order")
 		size := rapid.IntRange(1+len(want)/40, len(want)+2).Draw(t, "size")
 		for cursor := ""; ; {
-			lines, summary := r.search("q", q, "from", rfc(from), "to", rfc(to), end, size, "order", order, "cursor", cursor)
+			params := []any{"q", q, "from", rfc(from), "to", rfc(to), "order", order, "cursor", cursor}
+			if end != "all" {
+				params = append(params, end, size)
+			}
+			lines, summary := r.search(params...)
 			page, n := want, min(size, len(want))
 			switch end {
 			case "newest":

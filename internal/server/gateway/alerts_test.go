@@ -52,6 +52,7 @@ func TestARoleHasItsOwnAlerts(t *testing.T) {
 	}
 
 	const rule = "over=1h&every=1s&query=" + query
+	ruleFor := map[string]string{"": rule, "/preview": rule} // A removal takes only a name.
 	has(post(personnel, "/preview", "from=5s&"+rule), "200 ", "zephyr0")
 	has(post(personnel, "", "name=Stated&"+rule), "200 ") // Another role's name is no obstacle.
 	has(post(personnel, "", "name=Stated&query=other"), "409 ")
@@ -61,7 +62,7 @@ func TestARoleHasItsOwnAlerts(t *testing.T) {
 	has(post(payments, "/remove", "name=Stated"), "409 ", "settings file")
 	for _, path := range []string{"", "/preview", "/remove"} {
 		for _, role := range []string{"payments", "admin", "search", "unknown"} {
-			has(post(personnel, path, "name=Stated&role="+role+"&"+rule), "403 ")
+			has(post(personnel, path, "name=Stated&role="+role+"&"+ruleFor[path]), "403 ")
 		}
 	}
 	awaitListed(payments, "walrus0")
@@ -72,7 +73,7 @@ func TestARoleHasItsOwnAlerts(t *testing.T) {
 	dashboard := reader{with("--scope=search"), []string{"default"}}
 	has(post(dashboard, "/preview", "from=5s&"+rule), "200 ")
 	for _, path := range []string{"", "/remove"} {
-		has(post(dashboard, path, "name=Noise&"+rule), "403 ", "only reads")
+		has(post(dashboard, path, "name=Noise&"+ruleFor[path]), "403 ", "only reads")
 	}
 	awaitListed(dashboard, `"rules":[]`)
 

@@ -132,14 +132,15 @@ func TestSyslogIsStoredOnceAcrossAChangeWithNoReceipt(t *testing.T) {
 	inRetryWorld(t, "keyed", func(w *retryWorld, _ *modelRequest) {
 		w.replicas[0].setPaused(true)
 		w.replicas[1].setPaused(true)
-		time.AfterFunc(time.Minute, func() {
+		time.AfterFunc(10*time.Second, func() { w.replicas[2].setPaused(true) })
+		time.AfterFunc(3*time.Minute, func() { // The first try has timed out by then.
 			w.change("rules: [{match: noise, drop: true}]")
 			w.setMissing(0, false)
 		})
 		g := &gateway{t: w.t, service: w.gateways[0].Service}
 		sender, stop := g.connect(g.service.ServeSyslog, intake.Port{}, nil)
 		_, _ = io.WriteString(sender, "<11>app: paid\n<11>app: noise\n")
-		time.Sleep(2 * time.Minute)
+		time.Sleep(5 * time.Minute)
 		sender.Close()
 		stop()
 		if got := w.messages(); !slices.Equal(got, []string{"app: paid", "app: noise"}) || len(w.receipts()) > 0 {

@@ -141,8 +141,13 @@ func (p *Plan) Within(d *Datasets) *Plan {
 
 // filter removes from live the rows that are in other datasets, or that the query's filter does not match.
 func (p *Plan) filter(t table.Table, c table.Cursor, sets *rowset.Arena, live rowset.Set) {
-	p.datasets.keep(live, t, c, sets)
+	if p.datasets == nil || !p.datasets.coversAllLines(t.Info()) {
+		p.datasets.keep(live, t, c, sets)
+		p.root.filter(c, sets, live)
+		return
+	}
 	p.root.filter(c, sets, live)
+	removeReceipts(live, t, c, sets)
 }
 
 // soleDataset returns the dataset of every match in a table, if that is known without reading any.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -36,7 +37,8 @@ func (s *Store) nextToCompress(files []*file) *file {
 // expiresWithin reports whether all of a file's lines of some dataset do. The caller holds mu.
 func (s *Store) expiresWithin(f *file, life time.Duration) bool {
 	for share := range f.info.Shares {
-		if share.MaxArrival-int64(life) < s.horizonOf(share.Dataset) {
+		isBesideLines := share.Dataset == line.Receipts && len(f.info.Datasets) > 1
+		if !isBesideLines && share.MaxArrival-int64(life) < s.horizonOf(share.Dataset) {
 			return true
 		}
 	}

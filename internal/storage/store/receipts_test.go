@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
@@ -70,6 +71,25 @@ func TestReceiptsExpireBesideLinesThatAreKeptForGood(t *testing.T) {
 	expectHoldings(t, s, lines, 0)
 }
 
+func TestAFewExpiredReceiptsAreNotFoundAndCostNoRewrite(t *testing.T) {
+	t.Parallel()
+	s, receipt := openManual(t, vfs.NewMem()), newReceipt(100, 1)
+	for _, b := range []*line.Batch{receipt, newBatch(0, slices.Repeat(testRecords(0)[:1], 300))} {
+		_, _, err := s.Append(b)
+		must(t, err)
+	}
+	settle(t, s)
+	before := slices.Clone(s.view.files)
+	s.Expire(0, line.Horizon{Dataset: line.Receipts, Arrival: receipt.Arrival + 1})
+	settle(t, s)
+	n, err := s.Snapshot()
+	must(t, err)
+	defer n.Release()
+	if trace, err := n.TraceOf(receipt.BatchRef, true); err != nil || !trace.Expired || len(before) != 1 || !slices.Equal(before, s.view.files) {
+		t.Errorf("got %+v, %v; the segments were %v, and are %v", trace, err, before, s.view.files)
+	}
+}
+
 func TestReceiptsStayHotAndHoldNoEvictionBack(t *testing.T) {
 	t.Parallel()
 	s, _, receipts := storeWithReceipts(t)
@@ -102,5 +122,31 @@ func TestReceiptsHaveNoFieldNames(t *testing.T) {
 	finish(t, n.Fields(0, 1<<40, nil, names))
 	if got, _ := names.List(); !slices.Equal(got, []string{"level"}) {
 		t.Errorf("the names are %q", got)
+	}
+}
+
+func TestNoQueryMatchesAReceipt(t *testing.T) {
+	t.Parallel()
+	for _, hasLookalike := range []bool{false, true} {
+		s, lines, _ := storeWithReceipts(t)
+		record := line.Record{Time: 1, Message: "in memory"}
+		if hasLookalike {
+			record.Fields = []line.Field{{Name: deletion.TombstoneField, Value: "x"}}
+		}
+		for _, b := range []*line.Batch{newReceipt(200, 1), newBatch(3, []line.Record{record})} {
+			_, _, err := s.Append(b)
+			must(t, err)
+		}
+		n, err := s.Snapshot()
+		must(t, err)
+		n.Restrict(segment.Only(line.DefaultDataset))
+		for text, want := range map[string]int64{"*": lines + 1, "-absent": lines + 1, "-level:*": 1, fmt.Sprintf("%x", batchID(100)): 0} {
+			var counts segment.Counts
+			finish(t, n.Count(segment.NewPlan(syntax.MustParse(text).Plan), 0, 1<<40, &counts))
+			if got := counts.Buckets[segment.Bucket{}]; int64(got) != want {
+				t.Errorf("%s counts %d lines, and not %d", text, got, want)
+			}
+		}
+		n.Release()
 	}
 }

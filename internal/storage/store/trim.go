@@ -87,8 +87,14 @@ func (s *Store) isOverdue(info *segment.Info) bool {
 	if info.MinArrival != 0 {
 		return info.MinArrival < s.overdueBefore(0)
 	}
-	return slices.ContainsFunc(info.Datasets, func(share segment.Share) bool { return share.MinArrival < s.overdueBefore(share.Dataset) })
+	return slices.ContainsFunc(info.Datasets, func(share segment.Share) bool {
+		return share.MinArrival < s.overdueBefore(share.Dataset) && (share.Dataset != line.Receipts || weightOf(share, info) >= leastReceiptsTrimmed)
+	})
 }
+
+// leastReceiptsTrimmed is the part of a segment that expired receipts must take, for it to be rewritten on their account. Fewer go with
+// its lines, and no retry finds them meanwhile. Otherwise every line that is kept for over a week would be written again, to free a few bytes in a thousand.
+const leastReceiptsTrimmed = 1.0 / 32
 
 // outlastsItsLines reports whether a file would have gone whole by now, but for its receipts. The caller holds mu.
 func (s *Store) outlastsItsLines(info *segment.Info) bool {

@@ -27,7 +27,7 @@ The chosen way caches the few rows to remove, where a dataset's entry is the man
 A listing of field names also fell off its quick path: 0.05 ms for a segment of 600,000 lines became 0.76 ms. It now reads the segment's list of names again, and passes over the receipts' field: 0.03 ms.
 Sealing and merging cost the same with receipts as without: 6.8 and 5.6 µs a line.
 
-A cluster with several datasets still pays the first figure for a search of only some of them. That was so before, and is worth a look.
+A search of only some of several datasets still pays that fivefold cost wherever the cache misses. That was so before, and is worth a look.
 
 ## Expiry
 

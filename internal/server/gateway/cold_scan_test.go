@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"regexp"
 	"syscall"
 	"testing"
@@ -32,10 +31,10 @@ func TestAScanHasEveryLineAsFarAsItSaysThatItGot(t *testing.T) {
 	all, _, err := a.Client().SearchAll(t.Context(), request)
 	a.must(err)
 	middle := all[linesPerRequest].Time
-	segments, err := filepath.Glob(filepath.Join(a.dir, "shards/0/segments/*"))
+	segments := a.segmentsWithLines()
 	a.Stop() // That empties the caches.
 
-	a.must(errors.Join(err, os.Remove(segments[1]), syscall.Mkfifo(segments[1], 0o600))) // Opening a pipe hangs.
+	a.must(errors.Join(os.Remove(segments[1]), syscall.Mkfifo(segments[1], 0o600))) // Opening a pipe hangs.
 	a.Reopen()
 	for order, want := range map[string]string{"asc": "from=" + middle.UTC().Format(time.RFC3339Nano), "desc": "to=" + middle.Add(1).UTC().Format(time.RFC3339Nano)} {
 		request.Order = order

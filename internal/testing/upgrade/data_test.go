@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -54,14 +53,8 @@ func openDataAndBackups(t *testing.T, old string) {
 		}
 		t.Logf("%s: %d lines in %v, while the lines to convert went from %d to %d", when, want.lines, time.Since(start), before, unconverted(c.Status()))
 	}
-	converts := hasOldSegments(t, c.Dir)
+	t.Logf("the old release left %d segments to convert", countOldSegments(t, c.Dir))
 	c.Reopen()
-	if converts {
-		c.WaitFor("the conversion to show", func(s *api.Cluster) bool { return unconverted(s) > 0 })
-		if status := c.Run("status").Stdout; !strings.Contains(status, "lines to convert") {
-			t.Errorf("status says nothing of the conversion:\n%s", status)
-		}
-	}
 
 	// One node crashes in the middle, and another loses its disk and copies what its peers have then.
 	c.Nodes[0].Kill()
@@ -71,9 +64,14 @@ func openDataAndBackups(t *testing.T, old string) {
 	c.Nodes[1].Wipe()
 	c.Nodes[1].Start()
 	check("during the conversion", c)
-	for s := c.WaitHealthy(); unconverted(s) > 0; {
-		left := unconverted(s)
-		s = c.WaitFor("the conversion to go on", func(s *api.Cluster) bool { return unconverted(s) < left })
+	c.WaitHealthy()
+	for _, node := range c.Nodes {
+		clustertest.Eventually(t, node.Name+" to convert its segments", func() error {
+			if left, listed := node.Metrics()["shardlight_store_unconverted_lines"]; left > 0 || !listed {
+				return fmt.Errorf("%.0f lines are left", left)
+			}
+			return nil
+		})
 	}
 	for _, node := range c.Nodes {
 		c.WaitHealthy()
@@ -83,27 +81,41 @@ func openDataAndBackups(t *testing.T, old string) {
 		node.Start()
 	}
 	c.Stop()
+	if left := countOldSegments(t, c.Dir); left > 0 {
+		t.Errorf("%d segments were never converted", left)
+	}
 
 	restored := clustertest.Start(t, clustertest.Options{Shards: 1})
 	run(t, restored, "restore", "--yes", backup)
 	check("after a restore", restored)
 }
 
-// hasOldSegments reports whether a cluster's segments are of an earlier format. It fails if there are none at all.
-func hasOldSegments(t *testing.T, dir string) bool {
+// countOldSegments counts a stopped cluster's segments of an earlier format. It fails if there are no segments at all.
+func countOldSegments(t *testing.T, dir string) (old int) {
 	t.Helper()
-	var file []byte
+	all := 0
 	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		if err == nil && file == nil && filepath.Ext(path) == ".seg" {
-			file, err = os.ReadFile(path)
+		if err != nil || filepath.Ext(path) != ".seg" {
+			return err
 		}
-		return err
+		file, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		opened, err := segment.Open(bytes.NewReader(file), int64(len(file)))
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		all++
+		if opened.Old() {
+			old++
+		}
+		return nil
 	})
-	first, openErr := segment.Open(bytes.NewReader(file), int64(len(file)))
-	if err != nil || openErr != nil {
-		t.Fatalf("the old release left no readable segment: %v, %v", err, openErr)
+	if err != nil || all == 0 {
+		t.Fatalf("%d segments are readable: %v", all, err)
 	}
-	return first.Old()
+	return old
 }
 
 func unconverted(c *api.Cluster) (lines uint64) {

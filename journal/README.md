@@ -97,11 +97,12 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [The text of a line that was pushed](pushed-text.md)
 - [The labels of a line that was pushed](pushed-labels.md)
 - [Queries with two readings](ambiguous-queries.md)
+- [Unknown parameters](unknown-parameters.md)
+- [A client's gateways are of one cluster](one-cluster-per-client.md)
 
 ## Taking lines in
 
 - [Decoding senders' requests](decoders.md)
-- [Why 0.3.3 reads lines as 0.3.2 does](sixth-reading.md)
 - [One line parser, applied at the gateway](line-parser.md)
 - [What a record means](record-rules.md)
 - [Reading a line costs no more than it did at b2e3646](decode-cost.md)
@@ -117,6 +118,12 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A doubtful reading needs support from outside its line](doubtful-readings.md)
 - [A waiting line keeps its destination](ship-destinations.md)
 - [Skip a lasting copy only if it is dated, and mark what was cut](ship-dated-text.md)
+- [A receipt records what a request's first try decided](retry-receipts.md)
+- [Keeping receipts beside the lines](keeping-receipts.md)
+- [Rules fail safe](rules-fail-safe.md)
+- [Masks ask where a field was read from](masks-follow-origins.md)
+- [One order of precedence](precedence.md)
+- [`ship` guesses less](ship-guesses-less.md)
 
 ## Replication and control
 
@@ -143,7 +150,6 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Adding shards without moving a line](adding-shards.md)
 - [Growing from 3 nodes to 30, its model, and a line's size](growing-to-thirty.md)
 - [Growths that stood still, and answers that were needlessly partial](stalls-and-partial-answers.md)
-- [A retry is bound to its first try](first-tries.md)
 - [A gateway goes by its settings only under a lease](leases.md)
 - [A gateway stores its marks](stored-marks.md)
 - [The map lists the gateways, and two rare events wait for them](listed-gateways.md)
@@ -167,6 +173,8 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Roles, and a sign-in that needs nobody once it is made](sign-in.md)
 - [Alert rules that outlive their gateway](alert-rules.md)
 - [Observe every run in order, and record a notice before sending it](alert-order-and-notices.md)
+- [A click takes its number along](page-clicks.md)
+- [Live begins at the press, by rewinding the tail](live-rewinds.md)
 
 ## Testing and measuring
 
@@ -194,6 +202,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [600 nodes, one to a machine](one-core-fleet.md)
 - [Getting to 600 nodes on separate machines](fleet-run.md)
 - [Run every package under the race detector, real processes included](race-detector.md)
+- [Suspected bugs that were left as they are](ruled-out.md)
 
 ## Designs that have been replaced
 
@@ -204,3 +213,5 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Figures that were taken only with the first storage engine](first-engine-figures.md)
 - [An expired copy makes way for a new one](expired-copies.md)
 - [A copy that has not expired is not renewed](renewals.md)
+- [A retry is bound to its first try](first-tries.md)
+- [Why 0.3.3 reads lines as 0.3.2 does](sixth-reading.md)

@@ -10,38 +10,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A change of rules beside a missing shard refuses keyed writes](bug-change-beside-missing-shard-stops-diverting.md)
 - [Cold lines cannot be given up with a store that never answers](bug-dead-store-with-cold-lines-cannot-be-left.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
-- [A precise retry is stored twice across a delete, if its first try is hard to find](bug-far-first-try-crosses-delete.md)
-- [A request's first batch can hide that it is another sender's](bug-first-batch-hides-other-sender.md)
-- [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
-- [An Elasticsearch index name is cut at an escaped slash](bug-index-name-is-cut-at-escaped-slash.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
-- [After many edits and resends, a resend can repeat made-up lines](bug-many-resends-repeat-made-up-lines.md)
-- [After an upgrade, a keyed request that mentions an old date is refused beside a missing shard](bug-mentioned-date-stops-diverting.md)
-- [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
-- [A pino record with two of Python's names gets the next level up](bug-pino-record-on-python-scale.md)
-- [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
-- [A retry is stored anew if all its lines went to a dataset that has been removed](bug-retry-revives-removed-dataset.md)
-- [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
-- [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
-- [A rule misses the members of a record that is past the limits on fields](bug-rules-miss-members-past-limits.md)
-- [A second `accept-loss` merges two folders that deny each other](bug-second-accept-loss-merges-folders.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)
-- [`ship` dates a file without times by a date that two lines mention](bug-ship-dates-file-by-two-mentions.md)
-- [`ship` garbles UTF-8 that is appended to a UTF-16 file](bug-ship-garbles-utf8-after-utf16.md)
-- [`ship` repeats lines from a tar archive of a log with unread lines](bug-ship-repeats-from-tar-of-unread-log.md)
-- [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
-- [`ship` repeats the kept lines of a log that is trimmed at its head](bug-ship-repeats-trimmed-log.md)
 - [`ship` reports the loss of an empty log under logrotate's `renamecopy`](bug-ship-reports-loss-of-copied-empty-log.md)
-- [`ship` reports the loss of a log that it has read from a shared tar archive](bug-ship-reports-loss-of-log-in-shared-tar.md)
-- [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
-- [`ship` splits a printed list into backdated lines](bug-ship-splits-printed-list.md)
 - [Beside a sender whose clock is ahead, a tail leaves out lines that are on time, with a gap](bug-tail-skips-beside-wrong-clock.md)
-- [A time in `BRT`, `ICT` and some other zones is stored hours off](bug-unknown-zone-name-is-utc.md)
-- [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
-- [A level that a stage unpacks loses its word](bug-unpacked-level-loses-its-word.md)
 
 ## Cannot be fixed
 
@@ -71,7 +46,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A logger that is named like a level, and stands before the level, is taken for it](bug-logger-and-level-look-alike.md)
 - [A retry of a request that an earlier release misread, or gave no key, can bring back a deleted line](bug-misread-request-undoes-delete.md)
 - [If most nodes' clocks are wrong, "the last 30 minutes" are other minutes](bug-most-clocks-wrong.md)
-- [A stored batch does not always show whose it is](bug-old-batch-does-not-show-its-sender.md)
 - [A loss of power takes a pipe's last lines](bug-power-loss-empties-a-pipe.md)
 - [A retry is stored twice if all its times lie just after a whole second](bug-precise-retry-is-stored-twice.md)
 - [Prose that has the shape of a header gives a plain line a wrong time](bug-prose-looks-like-a-header.md)
@@ -91,6 +65,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` loses a crash loop's lines under `copytruncate`](bug-ship-loses-refilled-crash-loop.md)
 - [`ship` does not read a directory that came and went before it looked](bug-ship-loses-unseen-directory.md)
 - [`ship` repeats a generation if its directory is copied between two unseen rotations](bug-ship-repeats-copy-between-rotations.md)
+- [`ship` repeats a log that is fetched over itself](bug-ship-repeats-log-fetched-over-itself.md)
+- [`ship` repeats the kept lines of a log that is trimmed at its head](bug-ship-repeats-trimmed-log.md)
 - [`ship` skips a new numbered log that repeats its neighbour](bug-ship-skips-new-numbered-twin.md)
 - [`ship` stores a line as two at every `copytruncate` of a buffered log](bug-ship-tears-line-at-truncation.md)
 - [A stop tears a pipe's line if its writer pauses inside it](bug-stopped-ship-tears-paused-line.md)
@@ -100,6 +76,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [`accept-loss` is not offered when it is needed, or is needed when nothing is lost](bug-accept-loss-withheld-or-needless.md)
 - [One accepted loss covered a later one of the archive](bug-accepted-loss-covers-later-rewind.md)
+- [An access log's size was taken for its status](bug-access-log-size-is-taken-for-status.md)
 - [Adding a filter to a query with stages can change what the query means](bug-added-filter-changes-stages.md)
 - [An address with a port or a full stop, after a syslog clock, is read as the year 2001](bug-address-with-a-port-is-a-year.md)
 - [An admin request's text after its first JSON object is ignored, and audited](bug-admin-ignores-a-second-request.md)
@@ -126,6 +103,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
 - [While a shard waits to recover, `apply` takes a stale copy, or no archive](bug-apply-leaves-archive-during-recovery.md)
 - [A delete's record was given up although the archive had it](bug-archived-delete-is-given-up.md)
+- [An OTLP attribute moved a line to another service](bug-attribute-moves-line-to-another-service.md)
 - [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)
 - [A shard stays in two zones after a zone's only node returns slow or unreliable](bug-avoided-node-keeps-shard-in-two-zones.md)
 - [After the clocks go back, a chart labels each day with the day before](bug-axis-dates-are-a-day-early.md)
@@ -195,6 +173,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A delete misses lines that have just passed the retention](bug-delete-misses-expired-lines.md)
 - [A delete leaves a secret that is the name of a field](bug-delete-misses-field-names.md)
 - [A delete or a growth does not wait for nodes that 0.1.0 gave up](bug-delete-misses-nodes-given-up-before-an-upgrade.md)
+- [A delete misses lines that are dated ahead or long ago](bug-delete-misses-other-times.md)
 - [A delete took the dataset that its query seemed to spare](bug-delete-takes-excluded-dataset.md)
 - [A given-up node brings back lines that a delete should have removed](bug-delete-undone-by-given-up-node.md)
 - [A node whose folder is deleted confirms lines into the deleted log, and is never refilled](bug-deleted-folder.md)
@@ -223,6 +202,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Nodes keep the plan of every tail that has ended](bug-ended-tails-fill-nodes.md)
 - [Of equal unkeyed requests that are retried at two gateways at once, one can be stored twice](bug-equal-retries-race.md)
 - [Statistics by a repeated stack trace kill every node](bug-error-loop-statistics-kill-all-nodes.md)
+- [`level:error` missed errors from journald, Kubernetes and others](bug-errors-are-stored-under-other-levels.md)
 - [A quoted query with `\"~0` in it is refused](bug-escaped-quote-ends-a-phrase.md)
 - [Without credentials, etcd's port answers other web sites](bug-etcd-port-serves-any-site.md)
 - [A resend shows twice beside its expired first try, once its alias has moved](bug-expired-retry-shows-twice-across-move.md)
@@ -234,10 +214,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Control gives replicas to a disk that still fails](bug-failing-disk-gets-replicas-back.md)
 - [A replica whose disk has failed says that it is busy, and writes are not diverted](bug-failing-laggard-says-busy.md)
 - [A test of diversion fails about once in a hundred runs](bug-fake-link-wakes-no-call.md)
+- [A precise retry is stored twice across a delete, if its first try is hard to find](bug-far-first-try-crosses-delete.md)
 - [A keyed retry with a far time in a message brings back a deleted line after an upgrade](bug-far-time-retry-undoes-delete.md)
+- [A request's first batch can hide that it is another sender's](bug-first-batch-hides-other-sender.md)
 - [The first machine to boot sets the time, though its clock is wrong](bug-first-machine-up-sets-the-time.md)
 - [The first rule reorders an upload that is being saved](bug-first-rule-reorders-large-upload.md)
 - [A request that is saved as the cluster version rises can be stored twice](bug-first-try-at-a-change-doubles-after-upgrade.md)
+- [A retry across a change is stored twice if its first try is out of sight](bug-first-try-on-a-dropped-node.md)
 - [A message's first word becomes the line's host](bug-first-word-is-the-host.md)
 - [A flush failed on a segment that a peer had just replaced](bug-flush-fails-on-replaced-segment.md)
 - [A flush passed a damaged copy that an earlier release had written](bug-flush-passes-copy-from-before-upgrade.md)
@@ -286,6 +269,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [One node's death strands a shard, if a gateway that has been idle searches just then](bug-idle-gateway-strands-a-shard.md)
 - [Importing an export puts every dataset in `default`](bug-import-recipe-merges-datasets.md)
 - [Several indented objects in one request are stored line by line](bug-indented-objects-are-fragments.md)
+- [An Elasticsearch index name was cut at an escaped slash](bug-index-name-is-cut-at-escaped-slash.md)
 - [A restore that stopped among its deletes is refused when it is run again](bug-interrupted-restore-is-refused.md)
 - [A tail that is interrupted while behind exits 0](bug-interrupted-tail-hides-its-lag.md)
 - [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
@@ -303,6 +287,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A killed `ship` loses a read where files cannot be spliced or mapped](bug-killed-ship-loses-unspliced-read.md)
 - [`kill -9` of `ship` tears the text of a named pipe whose writer stays](bug-killed-ship-tears-named-pipe.md)
 - [klog lines that `ship` sends have no level](bug-klog-has-no-level.md)
+- [A klog line with one pair had no field](bug-klog-line-with-one-pair-has-no-field.md)
 - [One large machine's wrong clock makes a new retention delete new lines](bug-large-machine-sets-the-horizon.md)
 - [Large replies close a link that other searches share](bug-large-replies-close-a-link.md)
 - [A large sum names every shard as missing if one is dead](bug-large-sum-waits-for-dead-shard.md)
@@ -364,15 +349,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Losing a zone with half of the nodes and the controller makes searches partial](bug-lost-zone-lapses-standing.md)
 - [A value with Lucene's backslashes finds nothing](bug-lucene-backslashes-find-nothing.md)
 - [One metric by a long made label kills every node](bug-made-labels-kill-all-nodes.md)
+- [Made-up lines with no key stay deleted when they are sent again](bug-made-up-lines-stay-deleted.md)
 - [A node's malformed count is a 400 for the client](bug-malformed-count-blames-client.md)
 - [Hundreds of deletes kept a restore from finishing](bug-many-deletes-block-restore.md)
 - [A table of very many groups is partial at any timeout](bug-many-groups-are-partial.md)
 - [A settings file with tens of thousands of names kept control busy](bug-many-keys-stall-control.md)
 - [A node's memory grows with its replicas](bug-many-replicas-fill-a-node.md)
+- [After many edits and resends, a resend can repeat made-up lines](bug-many-resends-repeat-made-up-lines.md)
 - [A restored virtual machine goes unnoticed once the batch in the marked position has expired](bug-mark-on-an-expired-position.md)
 - [A mask takes a whole later piece of a long line](bug-mask-blanks-later-piece.md)
 - [A chance word in masked text erases a pushed line's service](bug-mask-erases-pushed-service.md)
 - [A mask replaced a level or a host that equalled a masked value](bug-mask-hits-level-by-chance.md)
+- [A field keeps text that is masked in its message](bug-mask-leaves-prefix-in-field.md)
 - [A masked secret stayed in a field](bug-mask-leaves-secret-in-field.md)
 - [A masked token that ended in `=` was stored as a field's name](bug-mask-leaves-token-as-field-name.md)
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
@@ -380,6 +368,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A masked value stays in the field `service`](bug-mask-misses-derived-service.md)
 - [A mask misses a member whose name a label has](bug-mask-misses-member-beside-label.md)
 - [A mask that names a field missed that member of a long line](bug-mask-misses-member-of-long-line.md)
+- [A mask misses the objects in an array under its key](bug-mask-misses-objects-in-array.md)
 - [A mask missed text across two pieces of a very long line](bug-mask-misses-text-across-pieces.md)
 - [A mask that matches nothing renames empty fields](bug-mask-renames-empty-fields.md)
 - [A mask with a delimiter, or over a nested object, missed a record](bug-mask-with-delimiter-misses-record.md)
@@ -394,6 +383,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
 - [One line that mentions a date makes `ship` store a whole file under it](bug-mentioned-date-moves-a-file.md)
 - [A date that a line mentioned became its time](bug-mentioned-date-moves-container-line.md)
+- [After an upgrade, a keyed request that mentions an old date is refused beside a missing shard](bug-mentioned-date-stops-diverting.md)
+- [A pair in a sentence replaces a field that `ship` adds](bug-mentioned-service-escapes-rules.md)
 - [A `_bulk` request that includes refused documents is stored again if it is retried elsewhere](bug-merged-bulk-loses-its-key.md)
 - [A resend of a rebatched `_bulk` is acknowledged, and not stored](bug-merged-bulk-resend-is-not-stored.md)
 - [Lines outlive a new or shorter retention by more than a quarter](bug-merged-lines-outlive-retention.md)
@@ -430,6 +421,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Odd requests are confirmed, though their lines were dropped or changed](bug-odd-requests-confirmed-changed.md)
 - [After a delete, the backup command of 0.1.0 makes backups that nothing can restore](bug-old-backup-command-ignores-deletes.md)
 - [A tenant's retry is stored twice after an old backup is restored](bug-old-backup-doubles-tenants-retry.md)
+- [A stored batch does not always show whose it is](bug-old-batch-does-not-show-its-sender.md)
 - [A cluster whose archive was emptied removed the next cluster's cold segments](bug-old-cluster-sweeps-new-clusters-archive.md)
 - [A control on old disks replaces a longer retention without asking](bug-old-control-shortens-retention.md)
 - [One disk that goes back just as a dead fellow is dropped strands its shard](bug-old-disk-across-a-commit-strands.md)
@@ -455,6 +447,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A record's own `line` is taken for logcli's wrapping](bug-own-line-is-unwrapped.md)
 - [After signing out, Back shows the lines again](bug-page-after-sign-out.md)
 - [The page and the terminal show totals and states that are not true](bug-page-and-terminal-mislead.md)
+- [The page answers another question than the one that was clicked](bug-page-answers-a-narrower-question.md)
 - [The page's filters fail on a field named `_exists_` or `_missing_`](bug-page-cannot-filter-foreign-names.md)
 - [Three ways from statistics opened other lines](bug-page-cell-opens-other-lines.md)
 - [A clicked filter gives "Complete, 0 lines"](bug-page-filter-changes-query.md)
@@ -486,6 +479,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A paused machine stores text that a new rule masks](bug-paused-machine-skips-new-rules.md)
 - [A node that was paused during a move dropped lines by the old archive](bug-paused-node-evicts-into-left-archive.md)
 - [An object in a line's message replaces the line's time](bug-payload-gives-the-time.md)
+- [A pino record with two of Python's names gets the next level up](bug-pino-record-on-python-scale.md)
 - [Some of other tools' habits are searched for as text, with no hint](bug-plain-looking-habits-get-no-hint.md)
 - [The test of queries fails by chance on a network with two stars](bug-plain-matcher-knows-one-star.md)
 - [The check that the fault tool catches a skipped barrier fails by chance](bug-planted-bug-is-missed-by-chance.md)
@@ -500,9 +494,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Python's `SysLogHandler` loses its message's first word to the host](bug-python-syslog-loses-first-word.md)
 - [Quiet senders wait for seconds while others replay a backlog](bug-quiet-senders-wait.md)
 - [A quota went by a dataset's share of a request's lines](bug-quota-goes-by-line-count.md)
+- [A quoted piece of JSON is refused](bug-quoted-json-is-refused.md)
 - [Cold reads are raced while their bytes are arriving](bug-races-slow-a-narrow-store.md)
 - [A search that reaches past the retention gives no notice](bug-range-past-retention.md)
 - [A range between two times of day in one second lasts a day](bug-range-within-a-second.md)
+- [A rate for a mistyped name is accepted in silence](bug-rate-for-a-mistyped-name.md)
 - [One replica's odd read error was reported as a malformed batch](bug-read-error-called-bad-batch.md)
 - [Lines of a dataset that was just added again escape a delete](bug-readded-dataset-lines-escape-delete.md)
 - [The lines of a dataset that was removed and added again stayed in the archive](bug-readded-dataset-stays-in-archive.md)
@@ -517,6 +513,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a busy machine, a member redials dead nodes faster than its limit](bug-redials-pass-their-rate.md)
 - [Some 503s lack `Retry-After`, and the API's description differs from the gateway](bug-reference-contradicts-gateway.md)
 - [Another sender's equal request is taken for a retry, and a tail misses it](bug-refusal-taken-by-another-sender.md)
+- [Refusals did not follow the sender's protocol](bug-refusals-ignore-the-protocol.md)
 - [A write that the new rules refused is finished beside its retry](bug-refused-division-is-finished-beside-its-retry.md)
 - [A request with no key that is sent again after a refusal and a delete is lost](bug-refused-request-stays-deleted.md)
 - [A refused request is stored twice once its tenant has moved](bug-refused-retry-doubles-across-dataset-move.md)
@@ -548,6 +545,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A diverted request with old or future times goes early, if it is resent both before and after the retention](bug-resend-after-diversion-goes-early.md)
 - [A resend of lines that are dated ahead undoes a delete, after a recovery](bug-resend-after-recovery-undoes-delete.md)
 - [On one or two shards, a resend waits for a lagging horizon](bug-resends-use-up-a-small-cluster.md)
+- [Lines that a rule dropped, and that are sent again, lose their place among equal times](bug-resent-dropped-lines-lose-their-order.md)
 - [Lines that are resent after their retention never reach a replica that missed the write](bug-resent-lines-miss-a-replica.md)
 - [A restart just after another node has died leaves their shards missing](bug-restart-beside-dead-peer.md)
 - [Two restores at once can store a batch twice if nodes restart while a gateway is stalled](bug-restart-forgets-a-restores-intent.md)
@@ -599,6 +597,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A retry after the retention is acknowledged, and goes with its first copy, while the horizon lags](bug-retry-beside-lagging-horizon.md)
 - [A keyed retry is stored twice, or undoes a delete, after a change of the datasets](bug-retry-crosses-dataset-change.md)
 - [A late retry is acknowledged, and deleted seconds later](bug-retry-past-horizon.md)
+- [A retry is stored anew if all its lines went to a dataset that has been removed](bug-retry-revives-removed-dataset.md)
 - [A retry makes up for lines that were dropped from another sender's equal request](bug-retry-takes-any-stored-division.md)
 - [A restored virtual machine that goes on working hides the lines that it lost](bug-revert-outruns-its-mark.md)
 - [A revoked token works again after control loses its data](bug-revocation-is-forgotten.md)
@@ -608,11 +607,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After a recovery, a member keeps a map that is not control's](bug-rival-map-keeps-its-version.md)
 - [An open tail skips a dataset that its role has gained](bug-role-tail-skips-new-dataset.md)
 - [A restored virtual machine goes unnoticed just before its lost batch expires](bug-rough-mark-passes.md)
+- [A row with an odd value can open other lines than it counted](bug-row-beside-array-opens-other-lines.md)
 - [A request is stored twice if the rules change beside a paused node](bug-rule-change-beside-paused-node-doubles.md)
 - [A rule loses an unquoted `!` term](bug-rule-loses-its-negation.md)
 - [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
 - [A rule with a stage on an array gave a retry other batches across an upgrade](bug-rule-on-arrays-doubles-retry.md)
 - [A rule that seems to spare a dataset is accepted](bug-rule-takes-excluded-dataset.md)
+- [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
+- [A rule misses the members of a record that is past the limits on fields](bug-rules-miss-members-past-limits.md)
 - [A rule on most fields misses a shipped record of over 8 MiB](bug-rules-miss-pieces-by-other-fields.md)
 - [Rules miss a line that `ship` sends in pieces](bug-rules-miss-pieces-of-a-line.md)
 - [With eight machines whose clocks differ a little, a search up to now lacks a line that was just saved](bug-sample-narrows-the-clocks.md)
@@ -621,6 +623,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A test of patterns fails by chance, with a count that is too low](bug-search-tests-share-a-port.md)
 - [Legal searches made nodes and gateways run out of memory](bug-searches-fill-memory.md)
 - [The test of SeaweedFS failed when the store answered 500](bug-seaweedfs-race-has-no-winner.md)
+- [A second `accept-loss` merges two folders that deny each other](bug-second-accept-loss-merges-folders.md)
 - [Lines that went cold in a second archive could not be read](bug-second-archive-orphans-cold-lines.md)
 - [A retry by a second role or alias is repeated at a move](bug-second-carrier-doubles-at-move.md)
 - [A lost disk that is put back doubles a count for good, if the shard has had another loss since the growth](bug-second-loss-hides-strays.md)
@@ -636,6 +639,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Turning on credentials stopped control for good](bug-securing-a-cluster-ends-control.md)
 - [One sender gets two shares by using two ports](bug-sender-has-two-names.md)
 - [Half-sent handshakes can fill a gateway through its gRPC, syslog and RELP ports](bug-sender-ports-have-no-memory-rule.md)
+- [A sender gave up before its refusal came, and its retry was stored twice](bug-sender-times-out-before-its-refusal.md)
 - [A settings file's aliases take all of control's memory](bug-settings-aliases-kill-control.md)
 - [One bad disk or unreachable node keeps a shard "forming" for good](bug-shard-stays-forming.md)
 - [`ship --follow` abandons a named pipe when its writer restarts](bug-ship-abandons-named-pipe.md)
@@ -643,6 +647,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` skips unread lines that a log and a tar archive both have](bug-ship-and-archive-leave-lines-to-each-other.md)
 - [`ship` loses or repeats lines under logrotate's `olddir`](bug-ship-and-olddir.md)
 - [A backup made while `ship` is stopped makes it send a rotated file again](bug-ship-backup-takes-cursor.md)
+- [`ship` says that a container's cut line is not UTF-8](bug-ship-calls-cut-container-line-not-utf8.md)
 - [Two hosts with copies of one `ship` state store equal lines once](bug-ship-cloned-state.md)
 - [`ship --follow` closes a deleted log that its program still writes](bug-ship-closes-deleted-log-with-writer.md)
 - [`ship` sends a compressed copy of a live log, and a generation that is unpacked beside itself](bug-ship-compressed-copies.md)
@@ -653,6 +658,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` stores a container's cut line as two if its directory is replaced by a copy](bug-ship-cuts-line-in-copied-directory.md)
 - [`ship` loses or repeats rotated lines if the log's name has a date or a number, or is a link](bug-ship-dated-or-numbered-names.md)
 - [`ship` dates a file by a date that one line mentions](bug-ship-dates-file-by-mention.md)
+- [`ship` dates a file without times by a date that two lines mention](bug-ship-dates-file-by-two-mentions.md)
 - [After a restart, `ship` dates a line that has no time by the last line, however old](bug-ship-dates-lines-before-restart.md)
 - [After `kill -9`, a piped line with no time takes the dead run's last time](bug-ship-dates-piped-line-before-kill.md)
 - [`ship --follow` repeats a generation when the logs' directory is replaced by a copy](bug-ship-directory-replaced-by-copy.md)
@@ -666,6 +672,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship --follow` never sends a last line that has no newline](bug-ship-follow-holds-last-line.md)
 - [`ship` sends logs again if their folder is absent when it starts](bug-ship-forgets-absent-files.md)
 - [`ship` garbles one line in each read of ISO-2022-JP](bug-ship-garbles-shifting-encodings.md)
+- [`ship` garbles UTF-8 that is appended to a UTF-16 file](bug-ship-garbles-utf8-after-utf16.md)
 - [`ship` reads a zone such as CST as the machine's own, and says nothing](bug-ship-guesses-zone-in-silence.md)
 - [A dead mount beside a log's directory hangs `ship`](bug-ship-hangs-beside-dead-mount.md)
 - [A piped container's unfinished line holds back 16,384 records](bug-ship-holds-more-of-a-pipe.md)
@@ -675,6 +682,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [After `kill -9`, `ship` joins a named pipe's new writer to the old one's text](bug-ship-joins-new-writer-to-spool.md)
 - [`ship` joins php-fpm's access lines, and log4j's default layout, to the event before them](bug-ship-joins-other-loggers-lines.md)
 - [`ship` joins parts of two lines after `copytruncate`](bug-ship-joins-parts-of-two-lines.md)
+- [`ship` joins requests to an earlier line](bug-ship-joins-requests-to-an-earlier-line.md)
 - [`ship` stops in silence while another user's program writes to a deleted log](bug-ship-leaves-hidden-writer-in-silence.md)
 - [`ship` repeats a log that is copied and truncated after it has had another name](bug-ship-log-with-a-second-name.md)
 - [`ship` loses generations of a compressed log that rotates during the upgrade from 0.1.0](bug-ship-loses-archive-generations-at-upgrade.md)
@@ -722,6 +730,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a log whose directory is copied and replaced within one tick of the clock](bug-ship-repeats-directory-swapped-at-once.md)
 - [`ship` repeats the few lines that a directory's copy shares with it](bug-ship-repeats-directory-with-few-times.md)
 - [`ship` repeats a generation that is unpacked just after it was compressed](bug-ship-repeats-freshly-unpacked.md)
+- [`ship` repeats lines from a tar archive of a log with unread lines](bug-ship-repeats-from-tar-of-unread-log.md)
 - [`ship --follow` repeats a generation under logrotate's `extension` and a glob](bug-ship-repeats-generation-with-extension.md)
 - [`ship` repeats the logs of a directory that is replaced by its copy, if the old one is kept](bug-ship-repeats-moved-directory.md)
 - [`ship` repeats a log that is copied onto an older file](bug-ship-repeats-overwritten-copy.md)
@@ -734,9 +743,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` repeats a backup that was made while it was stopped](bug-ship-repeats-unseen-backup.md)
 - [`ship` replaces the host of a JSON line that has a trailing comma](bug-ship-replaces-broken-records-host.md)
 - [`ship` reports a loss when an empty log is compressed](bug-ship-reports-loss-of-empty-generation.md)
+- [`ship` reports the loss of a log that it has read from a shared tar archive](bug-ship-reports-loss-of-log-in-shared-tar.md)
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
 - [`ship` sends copies that it had rightly skipped](bug-ship-resends-skipped-copies.md)
+- [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
 - [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
 - [`ship` skips a file because it begins or ends like one that it has sent](bug-ship-skips-files-that-begin-alike.md)
@@ -753,6 +764,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` joins the start of a container's line to another line, after two of the kubelet's rotations](bug-ship-splices-lines-after-late-compression.md)
 - [`ship` splits indented JSON at a line that is a whole object](bug-ship-splits-indented-json.md)
 - [`ship` stores a container's long line as two if the other stream writes between its pieces](bug-ship-splits-interleaved-container-lines.md)
+- [`ship` splits a printed list into backdated lines](bug-ship-splits-printed-list.md)
 - [A pipe's spool fills the disk, and then stops every `ship` with that state](bug-ship-spool-jams-full-disk.md)
 - [`ship` stalls after the logs of many directories are deleted](bug-ship-stalls-after-deleted-logs.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)
@@ -807,20 +819,24 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A paused gateway answers without a dataset that was added again](bug-stale-gateway-omits-readded-dataset.md)
 - [After the clocks jump, "now" is the old time for up to 2 s](bug-stale-now-after-a-jump.md)
 - [While its output is blocked, `search` or `tail` ignores Ctrl-C and SIGTERM](bug-stalled-reader-blocks-signals.md)
+- [A partial sum lacked lines of a shard that it listed as answered](bug-stand-in-answers-for-a-short-home.md)
 - [A gateway that is short of processors or network passes its deadline](bug-starved-gateway-is-late.md)
 - [`stats` leaves out very large and very long numbers, in a complete answer](bug-stats-leaves-out-vast-numbers.md)
 - [Statistics on a name inside an array are empty, with no hint](bug-stats-of-array-members-are-silently-empty.md)
 - [Statistics leave values out in silence](bug-stats-skip-values.md)
+- [The status counts lines that have been erased](bug-status-counts-erased-lines.md)
 - [`status` does not tell of a shard that has left a zone out](bug-status-misses-a-narrow-shard.md)
 - [`status` showed a role the name of another team's token](bug-status-names-anothers-token.md)
 - [`status` named a hidden dataset that was being restored](bug-status-names-hidden-dataset.md)
 - [`status --wait` passes while a refilled node still refuses searches](bug-status-passes-before-delete-records.md)
 - [No command resumed an archive that had gone back to before its recovery](bug-store-back-before-recovery-is-dead-end.md)
+- [The archive took a store's acceptance of a condition for its enforcement](bug-store-conditions-are-not-tried.md)
 - [The archive took four things about its store on trust](bug-store-is-taken-at-its-word.md)
 - [Stuck relays make searches partial, though every replica can be reached](bug-stuck-relays-look-like-overload.md)
 - [Text that is stuck to quotes and a wildcard is searched for as another term](bug-stuck-text-is-another-term.md)
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
+- [A bucket whose versioning was suspended kept expired lines](bug-suspended-bucket-keeps-expired-lines.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [32 statistics by an ID at once kill a gateway](bug-sweeps-kill-a-gateway.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
@@ -869,6 +885,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
 - [Syslog over TLS loses a sender's last lines when it closes the connection](bug-tls-syslog-close-loses-lines.md)
 - [A stack trace is split where a tool has put its time before each line](bug-tools-time-splits-a-trace.md)
+- [A complete top lacked a row if a leader lost lines between its two rounds](bug-top-loses-a-row-between-rounds.md)
 - [`top` lacks the highest rows, well within the limit on groups](bug-top-misses-spread-groups.md)
 - [After one `token create` on a full disk, tokens cannot be listed or revoked by name](bug-torn-token-list.md)
 - [A complete table may lack its highest rows](bug-truncated-rows-not-highest.md)
@@ -880,9 +897,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`level:warning`, `a=b&&c=d` and other typed queries are complete and wrong, with no hint](bug-typed-queries-get-no-hint.md)
 - [A line that only a stopped node has outlives a delete](bug-unconfirmed-line-outlives-a-delete.md)
 - [A change of a setting that was never confirmed undoes a later, confirmed one](bug-unconfirmed-setting-wins.md)
+- [`status` said that no lines were cold while the archive was away](bug-uncounted-cold-lines-are-none.md)
+- [A time in `BRT`, `ICT` and some other zones was stored hours off](bug-unknown-zone-name-is-utc.md)
+- [A pair in a message replaces its request's tenant](bug-unleveled-pair-replaces-tenant.md)
 - [A restored copy that counts do not look for doubles unkeyed lines](bug-unmarked-copy-doubles-a-count.md)
 - [Any `apply` began a new archive on a bare mount point](bug-unmounted-archive-is-begun-anew.md)
 - [A members' certificate that 0.1.0 replaced cannot be revoked](bug-unnoted-certificate-outlives-revoke.md)
+- [A level that a stage unpacks loses its word](bug-unpacked-level-loses-its-word.md)
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)

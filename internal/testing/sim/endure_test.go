@@ -175,7 +175,8 @@ func (o *ordeal) slowForGood() {
 		o.startNode(o.a)
 	}
 	if replaceable {
-		o.expect("a slow node is replaced", o.replaced)
+		// The substitute may take another member's place, to give the shard a third zone. The slow node then has none.
+		o.expect("a slow node is replaced", func() bool { return o.replaced() || o.kept() && !o.hasSubstitute() })
 	} else {
 		o.expect("a slow node is kept", o.kept)
 	}

@@ -190,6 +190,10 @@ func (w *world) shrinkCredit(m msg.Message) {
 				*credit = min(*credit, 200)
 			}
 		}
+		if plan, err := m.Plan.Decode(); err == nil && plan.Ranking != nil && plan.Ranking.After == "" {
+			plan.Ranking.Lines = min(plan.Ranking.Lines, 5)
+			m.Plan, _ = plan.Encode() // It is no larger than it was.
+		}
 	}
 }
 

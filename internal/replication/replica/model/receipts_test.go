@@ -119,7 +119,7 @@ func count(s set) int { return bits.OnesCount8(uint8(s)) }
 func (m agreement) start() agreementState { return agreementState{} }
 
 func (m agreement) wrong(s agreementState) string {
-	if count(s.plans) > 1 && !(m.excusesHole && s.stranded) {
+	if excused := m.excusesHole && s.stranded; count(s.plans) > 1 && !excused {
 		return "the lines are stored twice"
 	}
 	return ""

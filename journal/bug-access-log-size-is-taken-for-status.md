@@ -10,5 +10,6 @@ State: fixed
 
 **Fix.** The usual layout still wins: a registered status after the request, followed by a size. Otherwise a registered status before the request wins, and the number after the request is the size if a referer follows it.
 Giving no status when both places have a registered one was rejected. Apache's `%D` before the request would then cost about one quick request in 15 its status.
+The first fix took the user in `- 200 [time] "GET / HTTP/1.1" 520 0` for an earlier status, so that column is now passed over.
 
 **Test.** `TestAStatusBeforeTheRequestIsNotMistakenForItsSize` in `internal/write/intake/text`.

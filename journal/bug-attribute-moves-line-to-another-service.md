@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** The resource is the line's [origin](precedence.md), and wins under any of the names for a service or a host.
 
+The first fix let a resource's `unknown_service:java` displace an attribute `service.name`. That placeholder now displaces nothing.
+
 **Test.** `TestALinesOriginOutranksItsContent` in `internal/write/intake/normal`.

@@ -10,4 +10,7 @@ State: fixed
 
 **Fix.** A transport's default and a word that means no level [give way](precedence.md) to what the program wrote. Kubernetes' records get a level from `v`, and colours are removed.
 
-**Test.** `TestTheProgramsLevelOutranksItsTransports` and the three tests after it, in `internal/write/intake/normal`.
+An independent test then found what that fix had missed. Kubernetes' and MongoDB's JSON kept a default that stood in the same record, such as a Loki stream's label. So did Google's `jsonPayload.level` beside `DEFAULT`, and Docker's syslog driver made every line on stderr an error.
+The fix had also made an error of any Go record with a `caller` and a time in milliseconds. Kubernetes' callers have a directory, which is now required unless the record has `err`.
+
+**Test.** `TestTheProgramsLevelOutranksItsTransports` and the three tests after it, `TestALevelUnderNoUsualNameOutranksADefault` and `TestDockersSyslogDriverHidesNoLevel`, in `internal/write/intake/normal`.

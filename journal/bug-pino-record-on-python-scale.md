@@ -13,6 +13,7 @@ Beside a gateway of 0.3.2, under a route for `level:fatal`, a keyed request with
 
 At a new cluster version retries held, but [Python scripts with no suffix lost a level](sixth-reading.md).
 
-**Fix.** A record with `pid`, and with neither `lineno` nor `funcName`, is pino's. Python's own name for that number is `process`. No sign is exact: a Python formatter that renames `process` to `pid`, drops those two names and writes no `levelname` is now read one level too low.
+**Fix.** A record with `pid` is pino's, since Python's own name for that number is `process`, unless it has something that only Python writes: a name such as `lineno` or `funcName`, a path that ends in `.py`, `MainThread` or `MainProcess`.
+The first fix looked only for `lineno` and `funcName`. A test against the previous release showed that it stored a Python record's INFO as `debug`, which rules often drop. No sign is exact: a Python record with `pid`, no `levelname` and none of these signs is read one level too low.
 
 **Test.** `TestAURLsPathIsNoSignOfPython` in `internal/write/intake`.

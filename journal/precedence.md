@@ -22,11 +22,11 @@ The price is that `--field` is no longer a default for lines that lack the field
 
 ## The level
 
-"The text always beats syslog's priority" is wrong: the kernel logs `INFO: task blocked` at the priority `err`, on purpose. Only `info` and `notice` can be a transport's default, and so can Docker's number for stderr, which its container's ID gives away. Docker's syslog driver leaves no such sign, so its `err` stays.
+"The text always beats syslog's priority" is wrong: the kernel logs `INFO: task blocked` at the priority `err`, on purpose. Only `info` and `notice` can be a transport's default, and so can Docker's number for stderr, which its container's ID gives away. Docker's syslog driver leaves that sign only in its default tag. Under another tag, its `err` stays.
 
 A displaced level cannot go in `level_original`. LogQL's label `level` reads that first, so it would have disagreed with searches. It goes in `level_2`, which rules do not try.
 
-After prose, `severity=critical` is what the line is about, so only a pair named `level` replaces a default. A level in a Loki entry's metadata is that line's own, so only a stream's label gives way.
+A word in a sentence [replaces no default](bug-word-in-a-sentence-replaces-a-level.md). After prose, `severity=critical` is what the line is about, so only a pair named `level` replaces a default. A level in a Loki entry's metadata is that line's own, so only a stream's label gives way.
 
 ## Retries across the upgrade
 

@@ -7,6 +7,7 @@ import (
 func TestAPythonRecordIsReadOnItsOwnScale(t *testing.T) {
 	for members, want := range map[string]string{
 		`"threadName":"main","funcName":"f"`: "error", `"lineno":3,"pathname":"a.py"`: "error",
+		`"pid":1,"pathname":"a.py","threadName":"t"`: "error", `"pid":1,"pathname":"/bin/job","threadName":"MainThread"`: "error",
 		`"lineno":3`: "warn", `"pathname":"/","lineno":3,"pid":1,"hostname":"h"`: "warn", `"levelname":"warn"`: "warn",
 	} {
 		g, text := newRuled(t, "rules: []"), `{"time":"2027-01-05T10:00:00Z","level":40,"msg":"x",`+members+`}`

@@ -57,8 +57,7 @@ func mayEndInFields(message string) bool {
 func (b *Builder) readBody(leveled bool) (unsure bool) {
 	b.gatherEvidence(&b.reader.Evidence)
 	body := b.reader.Read(b.message, b.clock, &b.Arena)
-	b.level.proposeWord(body.Level)
-	leveled = leveled || b.addLevel(body.Level)
+	leveled = b.addHeadLevel(body, leveled)
 	when, timed := body.Stamp, body.Timed && (body.Start == text.Headed || len(body.Fields) > 0 || body.Payload)
 	if timed && b.clock.Near != 0 && when.Nanos-int64(maxAhead) > max(b.clock.Near, b.observed) {
 		timed = false
@@ -147,8 +146,7 @@ func (b *Builder) addAside(aside *text.Line) (unsure bool) {
 
 // addDetails adds a text's level and fields, where the open record lacks them.
 func (b *Builder) addDetails(body *text.Line) innerRecord {
-	b.level.proposeWord(body.Level)
-	leveled := b.hasAny("level") || b.addLevel(body.Level)
+	leveled := b.addHeadLevel(body, b.hasAny("level"))
 	if len(body.Fields) == 0 && body.Object == "" {
 		return innerRecord{}
 	}
@@ -202,6 +200,7 @@ func (b *Builder) addInnerRecord(body *text.Line, leveled bool) innerRecord {
 	case b.level.yields && (!details || s.rank[levelKind] == 0): // After prose, a severity is that of what the line is about.
 		b.level.propose(storedLevel(b.fields[b.open:]))
 	}
+	b.level.proposeHead(body)
 	if body.Level == "" && b.needsReading(raw, innerLeveled && !b.ownLevel.yields) { // Behind a level, a record is what the line is about.
 		unread = b.message
 	}

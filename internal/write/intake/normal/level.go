@@ -63,10 +63,21 @@ func pythonLevel(number string, fields []line.Field) string {
 		return ""
 	}
 	// Python's own name for "pid" is "process".
-	if indexOf(fields, "pid") >= 0 && indexOf(fields, "lineno") < 0 && indexOf(fields, "funcName") < 0 {
+	if indexOf(fields, "pid") >= 0 && !slices.ContainsFunc(fields, isOnlyPythons) {
 		return ""
 	}
 	return level
+}
+
+// isOnlyPythons reports whether no program in JavaScript would write a field. It might well have a URL's "pathname", or a "processName".
+func isOnlyPythons(f line.Field) bool {
+	switch f.Name {
+	case "pathname":
+		return strings.HasSuffix(f.Value, ".py")
+	case "processName", "threadName":
+		return f.Value == "MainProcess" || f.Value == "MainThread"
+	}
+	return slices.Contains(pythonNames, f.Name)
 }
 
 // onScale returns the level of a number on a scale whose steps are step apart, or "".

@@ -18,7 +18,7 @@ func (b *Builder) normalise(s *Survey) {
 		unsure = b.readBody(leveled) || unsure
 	} else if b.level.yields && !b.listedText && text.MayStartWithLevel(b.message) {
 		b.reader.Evidence = text.Evidence{TimeKnown: true}
-		b.level.proposeWord(b.reader.ReadHead(b.message, b.clock, &b.Arena).Level)
+		b.level.proposeHead(b.reader.ReadHead(b.message, b.clock, &b.Arena))
 	}
 	if unsure {
 		b.settleNames()

@@ -96,7 +96,7 @@ func (b *Builder) claimOrigin(s *Survey) (changed bool) {
 	claimed.Reset(b.scratch)
 	defer claimed.Reset(nil)
 	for _, f := range b.origin {
-		if claimed.Find(f.Name) < 0 {
+		if claimed.Find(f.Name) < 0 && !isPlaceholder(f) {
 			claimed.Add(f)
 		}
 	}
@@ -120,7 +120,7 @@ func (b *Builder) claimKinds(s *Survey) {
 	}
 	for _, f := range b.origin {
 		r := roleOf(f.Name)
-		if known := &best[r.kind]; (known.value == "" || r.rank < known.rank) && !strings.HasPrefix(f.Value, "unknown_service") {
+		if known := &best[r.kind]; (known.value == "" || r.rank < known.rank) && !isPlaceholder(f) {
 			known.value, known.rank = f.Value, r.rank
 		}
 	}
@@ -142,6 +142,9 @@ func (b *Builder) claimKinds(s *Survey) {
 		claim(labelledService, best[serviceKind].value)
 	}
 }
+
+// isPlaceholder reports whether a field is what OpenTelemetry and Loki call a service that nobody has named.
+func isPlaceholder(f line.Field) bool { return strings.HasPrefix(f.Value, "unknown_service") }
 
 // second returns a field under the name of one that has given way.
 func (b *Builder) second(f line.Field) line.Field {

@@ -41,7 +41,10 @@ func (b *Builder) reshape(s *Survey) (changed bool) {
 		changed = b.decodeByteArrays(b.fields[at-1:at], false) || changed
 	}
 	if s.at[levelKind] == 0 && s.times > 0 {
-		changed = b.hasAny("t.$date") && b.addMongoLevel() || b.addKubernetesLevel() || changed
+		if level := b.impliedLevel(); level != "" {
+			b.put("level", level)
+			changed = true
+		}
 	}
 	if !s.HasTime() && (!b.hasTime || b.timeObserved) {
 		changed = b.joinSplitTime() || changed

@@ -91,13 +91,3 @@ func (b *Builder) settleLevel(s *Survey) bool {
 	}
 	return false
 }
-
-// addMongoLevel reads MongoDB's severity, a letter in the member "s".
-func (b *Builder) addMongoLevel() bool {
-	letter, _ := b.value("s")
-	level := numberedLevel("s", letter, b.fields[b.open:])
-	if level != "" {
-		b.put("level", level)
-	}
-	return level != ""
-}

@@ -49,10 +49,24 @@ func (p *provisionalLevel) propose(level spelledLevel) {
 	}
 }
 
-func (p *provisionalLevel) proposeWord(written string) {
-	if p.yields {
-		p.propose(spelledLevel{unpack.StoredLevel(written), written})
+// proposeHead offers the level in a text's head. A word in a sentence is too weak to replace a level, and serves only where there is none.
+func (p *provisionalLevel) proposeHead(body *text.Line) {
+	if p.yields && body.Level != "" && (p.meansNone || !body.LevelIsInSentence()) {
+		p.propose(spelledLevel{unpack.StoredLevel(body.Level), body.Level})
 	}
+}
+
+// addHeadLevel adds or offers the level in a text's head, and reports whether the open record then has a level.
+// A word inside the text's record gives way to that record's own level, so addInnerRecord offers it afterwards.
+func (b *Builder) addHeadLevel(body *text.Line, leveled bool) bool {
+	switch {
+	case leveled && !b.level.yields:
+	case body.LevelIsInRecord():
+		b.level.yields = true
+	default:
+		b.level.proposeHead(body)
+	}
+	return leveled || b.addLevel(body.Level)
 }
 
 // weighLevel notes whether the open record's level, which a field gives, is provisional.
@@ -72,6 +86,10 @@ func (b *Builder) weighLevel(s *Survey, level string) {
 	if labelled || meansNone || s.rank[levelKind] > 0 {
 		b.ownLevel.propose(b.otherLevel(s, meansNone))
 	}
+	if s.times > 0 && (labelled || meansNone || isTransportsName(sent.Name)) && !b.namesOtherLevel(s) {
+		implied := b.impliedLevel()
+		b.ownLevel.propose(spelledLevel{implied, implied})
+	}
 }
 
 // isStreamLabel reports whether the open record's field at an index is one that a whole stream of Loki's has.
@@ -89,9 +107,15 @@ func (b *Builder) isTransportsDefault(s *Survey, isInfo bool, level string) bool
 	case "CONTAINER_ID", "_container_id":
 		return (isInfo || level == "error") && isNumber(sent.Value)
 	case "facility":
-		return isInfo && (isFacility(sign.Value))
+		return (isInfo || level == "error" && b.hasContainersTag()) && isFacility(sign.Value)
 	}
 	return isInfo
+}
+
+// hasContainersTag reports whether the open record's "app" is the start of a container's ID, which Docker's syslog driver sends by default.
+func (b *Builder) hasContainersTag() bool {
+	app, _ := b.value("app")
+	return len(app) == len("5790672ab6a0") && strings.Trim(app, "0123456789abcdef") == ""
 }
 
 // isFacility tells syslog's facility from an application's field of that name.
@@ -108,7 +132,7 @@ func isTransportsName(name string) bool {
 func (b *Builder) otherLevel(s *Survey, anyName bool) (other spelledLevel) {
 	fields, best := b.fields[b.open:], role{}
 	for i, f := range fields {
-		r := roleOf(f.Name)
+		r := roleOf(withoutEnvelope(f.Name))
 		if r.kind != levelKind || i == s.at[levelKind]-1 || other.stored != "" && r.rank >= best.rank || !anyName && isTransportsName(f.Name) {
 			continue
 		}
@@ -124,6 +148,21 @@ func (b *Builder) otherLevel(s *Survey, anyName bool) (other spelledLevel) {
 		}
 	}
 	return other
+}
+
+// namesOtherLevel reports whether the open record has a level of the program's, well-known or not, beside the one that serves.
+func (b *Builder) namesOtherLevel(s *Survey) bool {
+	for i, f := range b.fields[b.open:] {
+		if roleOf(f.Name).kind == levelKind && i != s.at[levelKind]-1 && !isTransportsName(f.Name) {
+			return true
+		}
+	}
+	return false
+}
+
+// withoutEnvelope returns the name that a program gave a member which Google's logging or OTLP has put under a prefix.
+func withoutEnvelope(name string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(name, "jsonPayload."), "attributes.")
 }
 
 // storedLevel returns the level of a record that has been settled.
@@ -168,12 +207,21 @@ func (b *Builder) uncoloured(level string) string {
 	return level
 }
 
-// addKubernetesLevel reads the JSON of Kubernetes' components, which write no level. Only a record that is no error has a verbosity.
-// An error may lack "err", and then only its time in milliseconds tells it from another Go logger's record.
-func (b *Builder) addKubernetesLevel() bool {
+// impliedLevel returns the level of a record that has it under none of the level's names, or "".
+func (b *Builder) impliedLevel() string {
+	if b.hasAny("t.$date") {
+		letter, _ := b.value("s") // MongoDB's severity
+		return numberedLevel("s", letter, b.fields[b.open:])
+	}
+	return b.kubernetesLevel()
+}
+
+// kubernetesLevel reads the JSON of Kubernetes' components, which write no level. Only a record that is no error has a verbosity.
+// An error may lack "err", and then only its time in milliseconds and its caller's directory tell it from another Go logger's record.
+func (b *Builder) kubernetesLevel() string {
 	ts, _ := b.value("ts")
 	if !isNumber(ts) || !b.hasAny("msg") {
-		return false
+		return ""
 	}
 	whole, _, _ := strings.Cut(ts, ".")
 	inMillis := len(whole) == len("1799143200000")
@@ -182,13 +230,11 @@ func (b *Builder) addKubernetesLevel() bool {
 	_, notNumber := strconv.ParseUint(verbosity, 10, 8)
 	switch {
 	case !strings.Contains(caller, ".go:"), verbose && notNumber != nil:
-		return false
+		return ""
 	case verbose:
-		b.put("level", "info")
-	case inMillis || b.hasAny("err"):
-		b.put("level", "error")
-	default:
-		return false
+		return "info"
+	case inMillis && strings.Contains(caller, "/"), b.hasAny("err"):
+		return "error"
 	}
-	return true
+	return ""
 }

@@ -173,7 +173,8 @@ func (r *Reader) readClient(before string) {
 func earlierStatus(before string) string {
 	previous := ""
 	for word := range strings.FieldsSeq(before) {
-		if isStatus(word) && previous != "" && !isNumber(previous) && strings.Trim(previous, "0123456789./+-") == "" {
+		isUser := previous == "-" && strings.HasPrefix(before[scan.OffsetIn(before, word)+len(word):], " [")
+		if isStatus(word) && !isUser && previous != "" && !isNumber(previous) && strings.Trim(previous, "0123456789./+-") == "" {
 			return word
 		}
 		previous = word

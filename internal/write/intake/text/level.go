@@ -1,8 +1,12 @@
 package text
 
 import (
+	"slices"
 	"strings"
+	"unicode"
 
+	"github.com/shardlight/shardlight/internal/base/scan"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
 
@@ -35,6 +39,30 @@ func MayStartWithLevel(body string) bool {
 	}
 	level, _ := findLevel(body[:min(len(body), headBytes)], words, false)
 	return level != ""
+}
+
+// LevelIsInSentence reports whether the Level follows the first words of a sentence, as in "Invalid user DEBUG from …".
+// One word in lower or mixed case is more often a logger's name, and a level with a colon is a heading, as in "PHP Warning:".
+func (l *Line) LevelIsInSentence() bool {
+	at := scan.OffsetIn(l.Body, l.Level)
+	if l.Start != Headless || at <= 0 || strings.HasPrefix(l.Body[at+len(l.Level):], ":") && isPlainLevel(l.Level) {
+		return false
+	}
+	before := strings.TrimSpace(l.Body[:at])
+	if before == "" || strings.ContainsFunc(before, func(c rune) bool { return !unicode.IsLetter(c) && c != ' ' && c != ':' }) {
+		return false
+	}
+	if strings.Contains(before, " ") {
+		return true
+	}
+	rest := before[1:]
+	return before[0] <= 'Z' && !strings.Contains(before, ":") && (rest == strings.ToLower(rest) || rest == strings.ToUpper(rest))
+}
+
+// LevelIsInRecord reports whether the Level stands inside the Object or a pair's value, as in msg="no ERROR seen".
+func (l *Line) LevelIsInRecord() bool {
+	holds := func(text string) bool { return scan.OffsetIn(text, l.Level) >= 0 }
+	return l.Level != "" && (holds(l.Object) || slices.ContainsFunc(l.Fields, func(f line.Field) bool { return holds(f.Value) }))
 }
 
 // levelAfterTime finds the level in the text that follows a time.
@@ -100,6 +128,8 @@ func findLevel(text string, words int, afterTime bool) (string, int) {
 		case word == "Note" && before == '[' && after == ']':
 			return "info", start // MySQL's name for it
 		case before == ' ' && after == ' ' && !capitals && !leading && !nearMark(text, i), !IsLevel(word):
+		case before == '"' && strings.HasPrefix(text[i:], `":`): // the name of a JSON member
+		case strings.HasSuffix(text[:start], "=<"): // a mailbox, as in to=<info>
 		case capitals && beforeCapitals[before] && afterCapitals[after] && (before != '-' || start == 1),
 			isBracketed(text[:start], text[i:]),
 			isColumn(text[:start], text[i:]),

@@ -138,6 +138,8 @@ func TestAStatusBeforeTheRequestIsNotMistakenForItsSize(t *testing.T) {
 		// These have a duration there.
 		head + "200" + get + "502 157": read + "|status=502|bytes=157",
 		head + "157" + get + "502":     read + "|status=502",
+		// This has a user's number before its time.
+		"::1 - 200 [17/Mar/2026:09:00:00 +0000]" + get + "520 0": "T||client_ip=::1|user=200|method=GET|path=/a|protocol=HTTP/1.1|status=520|bytes=0",
 	})
 }
 

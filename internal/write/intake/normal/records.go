@@ -82,7 +82,7 @@ func (b *Builder) addRecords(document string) {
 	case b.decodeOTLP != nil && (fields[0].Name == "resourceLogs" || fields[0].Name == "resource_logs"):
 		b.addExport(document)
 		return
-	default:
+	case fields[0].Name == text.ExportMember:
 		// In {"Records":[…]}, a time is what tells records from one line's details.
 		records = text.RecordsOf(document, &b.Arena)
 		if records != nil && !b.startsWithTime(records) {

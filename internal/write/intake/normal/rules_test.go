@@ -89,6 +89,7 @@ func TestArraysOfRecords(t *testing.T) {
 	}
 	f("{\n  \"time\": \""+at+"\",\n  \"message\": \"1\"\n}\n", at+"|1")
 	f(`{"errors":[{"code":"E42"}]}`, arrival+`||errors=[{"code":"E42"}]`)
+	f(`{"orders":[`+one+","+two+"]}", arrival+"||orders=["+one+","+two+"]")
 	f(`[{},1]`, arrival+"|[{},1]")
 }
 

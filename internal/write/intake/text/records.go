@@ -6,6 +6,9 @@ import (
 	"github.com/shardlight/shardlight/internal/base/scan"
 )
 
+// ExportMember is the one name that shows a wrapped list to be log records. A program may print a list under any other.
+const ExportMember = "Records"
+
 // RecordsOf yields the objects of a JSON array of records. The array may stand alone, or be
 // the only member of an object, as in {"Records":[…]}. For any other text it returns nil.
 // In an array that stands alone and is mostly objects, an odd element is yielded like the rest.

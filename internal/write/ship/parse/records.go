@@ -50,7 +50,7 @@ func (p *Parser) judgeWrapper(object string) (isNamed, isExport bool) {
 		return false, false
 	}
 	name := j.Key()
-	return slices.Contains(p.Records, name), name == "Records"
+	return slices.Contains(p.Records, name), name == text.ExportMember
 }
 
 // maxRecordsBytes bounds what one line's records may grow to, within a request's limit.

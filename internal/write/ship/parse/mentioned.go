@@ -1,6 +1,10 @@
 package parse
 
-import "github.com/shardlight/shardlight/internal/write/intake/text"
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/write/intake/text"
+)
 
 // isInSentence reports whether a plain line's time stands behind some words, as in "myapp 1.2 (built DATE)".
 // That may be a logger's late column, or a date that the line only mentions. So it dates its own event, and no other.
@@ -8,7 +12,15 @@ func (p *Parser) isInSentence(e *entry) bool {
 	if !e.timed || e.timeAt == 0 || e.json || e.overruled || e.container.time != 0 || p.TimeLayout != nil {
 		return false
 	}
-	return text.IsInSentence(e.body[:e.timeAt], e.level) && !isOtherHead(e)
+	before := e.body[:e.timeAt]
+	return text.IsInSentence(before, e.level) && !isOtherHead(e) && !isLoggersSentence(before)
+}
+
+// isLoggersSentence recognises the words that some loggers always put before an event's time:
+// Rails' `Started GET "/cart" for 127.0.0.1 at `, and those of apt's two logs.
+func isLoggersSentence(before string) bool {
+	isRails := strings.HasSuffix(before, " at ") && strings.Contains(before, "Started ") && strings.Contains(before, `" for `)
+	return isRails || before == "Start-Date: " || before == "Log started: "
 }
 
 // mayBeData reports whether an object has nothing of a logger's but a time, so that it may be a printed value, such as a request's body.

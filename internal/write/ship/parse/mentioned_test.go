@@ -184,3 +184,17 @@ func TestABannerThatComesTwiceMovesNoLine(t *testing.T) {
 	t.Parallel()
 	expectTime(t, strings.Repeat("myapp 1.2 (built 2026-11-20T08:00:00Z)\n"+strings.Repeat("an order failed\n", 20), 2), now)
 }
+
+func TestALoggersOwnSentenceDatesItsWholeEvent(t *testing.T) {
+	for _, event := range []string{
+		"Started GET \"/cart\" for 127.0.0.1 at 2026-12-01 10:00:00 +0000\nProcessing by CartController#show as HTML\nCompleted 200 OK in 12ms",
+		"[7f3a] Started POST \"/pay\" for ::1 at 2026-12-01 10:00:00 +0000\n[7f3a] Completed 500 Internal Server Error in 3ms",
+		"Start-Date: 2026-12-01  10:00:00\nCommandline: apt install foo\nInstall: foo:amd64 (1.0)",
+		"Log started: 2026-12-01  10:00:00\nUnpacking foo",
+	} {
+		got := convert(t, event+"\n\n"+event+"\n", 5000)
+		if len(got) != 2 || got[1].Message != event || time.Unix(0, got[1].Time).Year() != 2026 {
+			t.Errorf("%q became %v", event, got)
+		}
+	}
+}

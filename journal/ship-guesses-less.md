@@ -34,6 +34,8 @@ That alone was not enough, in three ways.
 
 One case has no answer: `worker-2` starts with all that was sent of `worker`, which has been written since. It may be a copy from before a truncation and a refill. It is skipped, and that run exits 1.
 
+An independent test with real logrotate then found [three more ways in](bug-ship-sends-other-instance-after-rotation.md), and turned the default round for an instance's name: it is skipped unless the log's own text has been seen under its like.
+
 Two tests failed at first, and both wrote a generation directly, beside a log that never changed. One had faked a rotation, and now makes a real one. The other was right: under `*.log`, `app-DATE.log.gz` is what has become of a file that was asked for, whatever `app.log` does.
 
 ## Times inside sentences
@@ -42,7 +44,7 @@ A late time counted as a mention if it was over a day old, alone among eight lin
 
 The first attempt changed only who borrows the time, and the file was still backdated: the lines after a dated line were joined to its event. So such an event now takes only a stack trace or indented lines. That split MySQL's slow log at `# Time: DATE`, so a lone label for the time is no sentence.
 
-The cost: a mention dates its own line, which the count had spared. An old log with its time in a late column and no level stores its unindented continuation lines at the time of shipping, with a notice. `--time-format` mends that.
+The cost: a mention dates its own line, which the count had spared. An old log with its time in a late column and no level stores its unindented continuation lines at the time of shipping, with a notice. `--time-format` mends that. [Rails and apt](bug-ship-splits-rails-requests.md) write such logs, so their layouts are known by name.
 
 ## UTF-8 after UTF-16
 

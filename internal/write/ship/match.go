@@ -319,6 +319,11 @@ func (t *tracker) inherit(a *openedFile, want likeness, only func(*cursor) bool)
 	if best == nil {
 		return pass
 	}
+	if a.named == "" && hasInstanceName(a.path, a.owner) { // It may only share a banner with a log that has gone into an old directory.
+		if t.seekOldDirectories(); t.outdated {
+			return revisit
+		}
+	}
 	return t.handOver(a, best, bestMatch)
 }
 

@@ -103,12 +103,15 @@ func (a *openedFile) distance() int {
 	return 3
 }
 
-// claim ranks the files that fit one cursor.
+// claim ranks the files that fit one cursor. Another instance's log may start with the same banner, so it comes after the generations.
 func (a *openedFile) claim() int {
-	if a.inTransit && a.distance() == 1 {
-		return 2
+	switch {
+	case a.inTransit && a.distance() == 1:
+		return 4
+	case a.named == "" && hasInstanceName(a.path, a.owner):
+		return [...]int{4, 2, 3, 3, 5}[a.distance()]
 	}
-	return [...]int{2, 0, 1, 1, 3}[a.distance()]
+	return [...]int{4, 0, 1, 1, 5}[a.distance()]
 }
 
 // resume gives a file a cursor, at the place up to which its text is known to be sent.

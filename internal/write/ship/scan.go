@@ -64,6 +64,7 @@ func (t *tracker) scan() error {
 	for _, a := range possibleCopies {
 		t.reportPossibleCopy(a)
 	}
+	t.reportDoubtful()
 	t.tryAppended()
 	t.judgeCutShort()
 	t.reportTrimmed()

@@ -15,6 +15,7 @@ import (
 // A name does not make a file a generation: worker-2 may be what rotation made of worker, or another program's log.
 // A generation that ship never saw can only have come from a rotation. So a file that nobody named, and that has
 // no cursor's text, is sent only if its log may have been renamed or truncated since the file appeared.
+// A file with an instance's name needs more: the log's own text must have been seen under such a name.
 
 // stranger is a file that has a generation's name, and is none.
 type stranger struct {
@@ -23,6 +24,8 @@ type stranger struct {
 	// Length and Sum are of its first bytes. Rotation may later copy a generation over the file.
 	Length int64  `json:"length"`
 	Sum    uint64 `json:"sum,string"`
+	// Doubtful says that it may be a generation after all, so that the next file under its name must be judged anew.
+	Doubtful bool `json:"doubtful,omitempty"`
 }
 
 func (s stranger) is(a *openedFile) bool {
@@ -30,7 +33,13 @@ func (s stranger) is(a *openedFile) bool {
 }
 
 // instanceNumber is what programs add to a log's name to number their instances, as in worker-2. It leaves out dates.
-var instanceNumber = regexp.MustCompile(`^[_-](\d{1,3}([._-]|$)|\d{4,7}(\.|$))`)
+var instanceNumber = regexp.MustCompile(`^[_-](\d{1,3}([._-]|$)|\d{4,7}(\.|$|[_-](\d{8}|20\d\d-\d\d-\d\d)))`)
+
+// monthOrWeek is a date that is as short as such a number, as in worker-202701.
+var monthOrWeek = regexp.MustCompile(`^[_-]20\d\d[0-5]\d(\.|$)`)
+
+// extension ends a name such as app.log, to which only rotation adds a number.
+var extension = regexp.MustCompile(`[^/]\.[A-Za-z]+$`)
 
 // rotatedInstance ends the name that rotation gives to such a log, as in worker-2.1 or worker-2-20270105.
 var rotatedInstance = regexp.MustCompile(`[_-]\d{1,7}(\.\d{1,3}|[._-]20\d\d-?\d\d-?\d\d[\d._T-]*)$`)
@@ -38,7 +47,7 @@ var rotatedInstance = regexp.MustCompile(`[_-]\d{1,7}(\.\d{1,3}|[._-]20\d\d-?\d\
 // hasInstanceName reports whether a path is named as the log of another instance, or as a generation of that.
 func hasInstanceName(path string, log filename) bool {
 	suffix, ok := strings.CutPrefix(filepath.Base(path), filepath.Base(string(log)))
-	return ok && instanceNumber.MatchString(suffix)
+	return ok && instanceNumber.MatchString(suffix) && !monthOrWeek.MatchString(suffix)
 }
 
 // mayHaveBeenEmptied reports whether a file has changed since it was seen empty. It may have been written, copied and truncated.
@@ -64,32 +73,62 @@ func (t *tracker) unsettle(f *file) {
 // isAnotherLog reports whether a file that only its name ties to a log is no generation of it. It tells the user, once.
 func (t *tracker) isAnotherLog(a *openedFile) bool {
 	w := t.watches.byPath[a.owner]
+	if w == nil { // The log has never been seen.
+		w = &watch{Path: a.owner, Log: inDirectory(filepath.Dir(a.path), a.owner)}
+	}
 	isNamed := func(earlier filename) bool { return earlier != w.Log && t.watches.nameOf(string(earlier)) != "" }
-	if w == nil || slices.ContainsFunc(a.ancestors, isNamed) { // It may be what has become of another file that was asked for.
+	if slices.ContainsFunc(a.ancestors, isNamed) { // It may be what has become of another file that was asked for.
 		return false
 	}
 	if slices.ContainsFunc(w.Strangers, func(s stranger) bool { return s.is(a) }) {
 		return true
 	}
-	rotatedSo, rotatedOtherwise := t.knownRotations(a, w)
+	rotatedSo, rotatedOtherwise := t.knownRotations(a.path, w)
 	isInstance := hasInstanceName(a.path, w.Log) && !rotatedSo
 	isKnown := isInstance && slices.ContainsFunc(w.Strangers, func(s stranger) bool {
-		return string(s.Path) == a.path || slices.Contains(a.ancestors, s.Path)
+		return !s.Doubtful && (string(s.Path) == a.path || slices.Contains(a.ancestors, s.Path))
 	})
 	live := t.steadySince(a, w, isInstance)
+	doubtful := false
 	switch {
 	case isKnown:
 	case isInstance && live != nil && a.mayBeCopyOf(live):
+		doubtful = true
 		t.report.loss("skipping %s, which starts as %s does: it may be another log, or have lines of that log that were never sent. Name it to send it", a.path, a.owner)
 	case isInstance && (live != nil || rotatedOtherwise || rotatedInstance.MatchString(withoutCompression(a.path))), live != nil && !t.startsAsGeneration(a, w):
-		t.report.notice("skipping %s: it is named like a rotated file of %s, but no rotation since that log was first shipped can have made it. Name it to send it", a.path, a.owner)
+		t.reportStranger(a.path, w)
+	case isInstance && !extension.MatchString(string(w.Log)):
+		doubtful, t.doubtful = true, append(t.doubtful, doubt{a.path, w})
 	default:
 		return false
 	}
 	w.Strangers = slices.DeleteFunc(w.Strangers, func(s stranger) bool { return string(s.Path) == a.path || missing(s.Path) })
 	start := checkpoint{}.after(a.head)
-	w.Strangers, t.watches.changed = append(w.Strangers, stranger{filename(a.path), a.id(), start.offset, start.sum}), true
+	w.Strangers, t.watches.changed = append(w.Strangers, stranger{filename(a.path), a.id(), start.offset, start.sum, doubtful}), true
 	return true
+}
+
+func (t *tracker) reportStranger(path string, w *watch) {
+	t.report.notice("skipping %s: it is named like a rotated file of %s, but no rotation since that log was first shipped can have made it. Name it to send it", path, w.Path)
+}
+
+// doubt is a skipped file with an instance's name, beside a log that may have been rotated to it.
+type doubt struct {
+	path string
+	log  *watch
+}
+
+// reportDoubtful fails the run for such files, unless the rest of the scan has shown how their logs are rotated.
+func (t *tracker) reportDoubtful() {
+	for _, d := range t.doubtful {
+		if so, otherwise := t.knownRotations(d.path, d.log); otherwise && !so {
+			t.reportStranger(d.path, d.log)
+			continue
+		}
+		t.report.lost = true
+		t.report.once("skipping %s: it may be another log, or a rotated file with lines of %s that were never sent. Name it to send it", d.path, d.log.Path)
+	}
+	t.doubtful = nil
 }
 
 // mayBeCopyOf reports whether a log may have been copied to a, truncated, and given the text that it had before.
@@ -109,14 +148,14 @@ func (t *tracker) startsAsGeneration(a *openedFile, w *watch) bool {
 	return a.repeats > 0
 }
 
-// knownRotations reports whether a log's text has been seen under a name like a's, and whether under another kind of name.
-func (t *tracker) knownRotations(a *openedFile, w *watch) (so, otherwise bool) {
+// knownRotations reports whether a log's text has been seen under a name like a path's, and whether under another kind of name.
+func (t *tracker) knownRotations(path string, w *watch) (so, otherwise bool) {
 	shape := func(path filename) filename {
 		return shapeOf(string(inDirectory(filepath.Dir(string(w.Log)), path)), w.Log)
 	}
 	note := func(c *cursor, at filename) {
 		if c.Path == w.Path && at != "" && filepath.Base(string(at)) != filepath.Base(string(w.Log)) && !strings.HasSuffix(string(at), temporarySuffix) {
-			alike := shape(at) == shape(filename(a.path))
+			alike := shape(at) == shape(filename(path)) && hasInstanceName(string(at), w.Log) == hasInstanceName(path, w.Log) // A date has a number's shape.
 			so, otherwise = so || alike, otherwise || !alike
 		}
 	}

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"fmt"
+	"os"
 	"testing"
 )
 
@@ -141,6 +142,135 @@ func TestANeighbourThatMayBeACopyFailsTheRun(t *testing.T) {
 	if _, err := Run(t.Context(), r.config); err == nil || !r.noticed("it may be another log") {
 		t.Errorf("%v, with notices %q", err, r.notices)
 	}
+	r.ship()
+	r.check()
+}
+
+func TestADateInAGenerationsNameIsNoInstancesNumber(t *testing.T) {
+	t.Parallel()
+	for _, date := range []string{"-20270105", "-2027-01-05", "-20270105-1799143200"} {
+		for _, other := range []string{"worker-2", "worker-8081"} {
+			runningOrStopped(t, "worker", func(r *rig, poll func()) {
+				r.appendText(other, stamped("not asked for"))
+				r.logNow("worker", "first")
+				tick()
+				poll()
+				r.appendText(other, stamped("nor this"))
+				r.rename("worker", "worker"+date)
+				r.rename(other, other+date)
+				r.appendText(other, stamped("nor now"))
+				r.logNow("worker", "new")
+			})
+		}
+	}
+}
+
+func TestAnotherInstanceWithTheSameBannerTakesNoCursor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "worker")
+	r.log("worker", "banner")
+	r.ship()
+	tick()
+	r.appendText("worker-2", tied("banner")+tied("not asked for"))
+	r.log("worker", "unread")
+	for _, name := range []string{"worker-2", "worker"} {
+		r.copy(name, name+".1")
+		r.truncate(name)
+		tick()
+	}
+	r.ship()
+	r.check()
+}
+
+func TestAnOldDirectoryShowsThatANeighbourIsAnotherLog(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "worker")
+	r.must(os.Mkdir(r.path("old"), 0o700))
+	r.logNow("worker", "first")
+	r.ship()
+	tick()
+	r.rename("worker", "old/worker.1")
+	r.appendText("worker-2", stamped("not asked for"))
+	r.logNow("worker", "new")
+	r.ship()
+	r.check()
+}
+
+// With no text of the log to show how it is rotated, worker-2 may be its generation or another log.
+func TestAnInstancesNameWithNoEvidenceFailsTheRun(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(*rig){
+		"the log was empty":   func(r *rig) { r.appendText("worker", "") },
+		"the log was missing": func(*rig) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, "worker")
+			before(r)
+			p := r.start()
+			p.poll()
+			tick()
+			r.appendText("worker-2", stamped("whose?"))
+			if name == "the log was missing" {
+				p.poll()
+			}
+			r.logNow("worker", "first")
+			p.poll()
+			if !p.s.tracker.report.lost || !r.noticed("skipping "+r.path("worker-2")) {
+				t.Errorf("notices: %q", r.notices)
+			}
+			r.ship()
+			r.check()
+		})
+	}
+}
+
+func TestEachDoubtfulFileUnderOneNameFailsARun(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "worker")
+	r.appendText("worker", "")
+	r.ship()
+	for _, message := range []string{"first", "second"} {
+		tick()
+		r.appendText("worker", stamped(message))
+		r.copy("worker", "worker-1")
+		r.truncate("worker")
+		if _, err := Run(t.Context(), r.config); err == nil {
+			t.Fatalf("%s is skipped, and the run succeeds with notices %q", message, r.notices)
+		}
+		r.ship()
+	}
+	r.config.Inputs, r.written = append(r.config.Inputs, r.path("worker-1")), []string{"second"}
+	r.ship()
+	r.check()
+}
+
+func TestAnEmptyLogsCopyIsSentUnlessItMayBeAnotherInstance(t *testing.T) {
+	t.Parallel()
+	for log, copied := range map[string]string{"worker": "worker-202701", "app.log": "app.log-1"} {
+		r := newRig(t, log)
+		r.appendText(log, "")
+		r.ship()
+		tick()
+		r.logNow(log, "unseen")
+		r.copy(log, copied)
+		r.truncate(log)
+		r.ship()
+		r.check()
+	}
+}
+
+func TestAnotherInstanceWithTheSameBannerHidesNoOldDirectory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "worker")
+	r.must(os.Mkdir(r.path("old"), 0o700))
+	r.log("worker", "banner")
+	r.ship()
+	tick()
+	r.log("worker", "unread")
+	r.rename("worker", "old/worker.1")
+	r.appendText("worker-2", tied("banner")+tied("not asked for"))
+	r.logNow("worker", "new")
 	r.ship()
 	r.check()
 }

@@ -64,7 +64,8 @@ type tracker struct {
 	strayed map[uint64]string
 	// abandoned holds replaced files' last bytes, in case no copy has them.
 	abandoned []*file
-	outdated  bool // a name has been learnt since the last listing
+	doubtful  []doubt // those that this scan has skipped
+	outdated  bool    // a name has been learnt since the last listing
 	scanned   bool
 	began     time.Time         // when the last scan began
 	looked    time.Time         // when the last look began

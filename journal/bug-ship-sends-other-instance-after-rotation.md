@@ -12,7 +12,7 @@ State: fixed
 2. With no evidence, the file was sent: if the log had been empty or missing, or its `olddir` was not yet known.
 3. If only a banner had been sent, the other log's copy had the same text, and took the cursor first. If the real generation was in an `olddir`, that was then never sought, and its unread lines were lost in silence.
 
-**Fix.** A date is no instance's number. An instance's name claims a cursor after the usual names, and after the search for an `olddir`. With no evidence the file is skipped, and the run exits 1, unless the rest of that scan shows how the log is rotated. Such a file is remembered by its inode and not by its name, since the next one may be a real generation. None of 800 further histories sent another log's line.
+**Fix.** A date is no instance's number. An instance's name claims a cursor after the usual names, and after the search for an `olddir`. With no evidence the file is skipped, and the run exits 1, unless the rest of that scan shows how the log is rotated. Such a file is remembered by its inode and not by its name, since the next one may be a real generation. None of 900 further histories sent another log's line.
 
 **What failed.** The first version refused every `NAME-1` of a log that had been empty. In 400 histories that rotate by hand, 40 then left real generations unsent, with a notice. So `app.log-1` and `worker-202701` are sent as before: programs put no number after an extension, and six such digits are a month.
 

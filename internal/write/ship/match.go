@@ -320,7 +320,8 @@ func (t *tracker) inherit(a *openedFile, want likeness, only func(*cursor) bool)
 		return pass
 	}
 	if a.named == "" && hasInstanceName(a.path, a.owner) { // It may only share a banner with a log that has gone into an old directory.
-		if t.seekOldDirectories(); t.outdated {
+		t.seekOldDirectories()
+		if t.outdated {
 			return revisit
 		}
 	}

@@ -82,7 +82,7 @@ func (b *rulebook) replay(first plan, chunk ingest.Request, keyed bool) (_ divis
 	for i, f := range each {
 		name, exists := b.datasets[f]
 		switch {
-		case exists:
+		case exists && !slices.Contains(first.left, f):
 			r = chunk.Records[i]
 			run.ApplyToPart(&r, chunk.PartOf(i))
 			d.keep(r, i, f.dataset(), name)
@@ -115,6 +115,9 @@ func (d *division) leave(i int, f fate) {
 	at := slices.IndexFunc(d.left, func(l leftLines) bool { return l.fate == f })
 	if at < 0 {
 		at, d.left = len(d.left), append(d.left, leftLines{fate: f})
+		if f != dropped && !slices.Contains(d.plan.left, f) {
+			d.plan.left = append(slices.Clip(d.plan.left), f)
+		}
 	}
 	d.left[at].indexes = append(d.left[at].indexes, i)
 }

@@ -27,6 +27,8 @@ type plan struct {
 	// picks has an index of fates for each line, as a varint. It is empty if all lines had one fate.
 	// A chunk has under 350,000 lines, and 256 rules give at most 258 fates, so this takes under 700 KB.
 	picks []byte
+	// left has the fates whose dataset a retry found removed. That try stored their lines anew, so they stay out of the dataset if it is added again.
+	left []fate
 }
 
 // fate is where the rules send a line: the number of a dataset plus one, or else dropped.
@@ -47,6 +49,7 @@ func (p *plan) Walk(c *pb.Codec) {
 	pb.Bool(c, 6, &p.addsTenant)
 	pb.Uints(c, 7, &p.fates)
 	pb.Bytes(c, 8, &p.picks)
+	pb.Uints(c, 9, &p.left)
 	if c.Decoding() { // A plan outlives the message that brought it.
 		p.digest, p.picks = slices.Clone(p.digest), slices.Clone(p.picks)
 	}
@@ -115,9 +118,11 @@ func (all plans) of(name pieceName) *plan {
 	return nil
 }
 
-// add leaves a piece that has a plan as it is.
-func (all *plans) add(name pieceName, p plan) {
-	if all.of(name) == nil {
+// put records a piece's plan, as its latest try has left it.
+func (all *plans) put(name pieceName, p plan) {
+	if known := all.of(name); known != nil {
+		*known = p
+	} else {
 		*all = append(*all, namedPlan{name, p})
 	}
 }

@@ -336,3 +336,18 @@ func TestANewRequestThatMentionsAnOldDateIsDiverted(t *testing.T) {
 		})
 	}
 }
+
+func TestLinesThatWereStoredAnewStayOutOfADatasetThatIsAddedAgain(t *testing.T) {
+	const routed = "datasets: {a: {aliases: [shop]}, b: {}}\nrules: [{match: paid, dataset: b}]"
+	inRetryWorld(t, "precise", func(w *retryWorld, r *modelRequest) {
+		w.change(routed)
+		r.send(w.gateways[0])
+		w.change("datasets: {a: {aliases: [shop]}}\nrules: []")
+		w.forget("b")
+		r.send(w.gateways[0])
+		w.change(routed)
+		if status := r.send(w.gateways[1]); status != http.StatusOK || !w.isStoredOnce(r) {
+			t.Errorf("the retry gets %d, and %q are stored", status, w.messages())
+		}
+	})
+}

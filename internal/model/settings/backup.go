@@ -69,5 +69,5 @@ func (s Set) WithRetriesOf(backup Set, now int64) Set {
 	if secret == "" || secret == s.RuleHistory().Secret { // Either this cluster has had a change, or neither has.
 		return s
 	}
-	return s.With(now, s.recordingOfChange(s, secret, now)...)
+	return s.With(now, s.recordingOfChange(s, RuleHistory{Secret: secret}, now)...)
 }

@@ -19,6 +19,9 @@ type RuleHistory struct {
 	Secret string `json:"secret"`
 	// Changes has the last one. Releases before 0.4.0 listed the earlier ones too.
 	Changes []IntakeChange `json:"earlier"`
+	// Follows is the change before the last, or zero if there was none. It is nil if the settings do not show all that the last one
+	// altered, as after an upgrade or a restore.
+	Follows *IntakeChange `json:"follows,omitempty"`
 }
 
 // IntakeChange is the revision of a change.
@@ -44,9 +47,15 @@ func (s Set) LastIntakeChange() (last Revision) {
 	return last
 }
 
+// IsNextIntakeChangeAfter reports whether only one change lies between an earlier set and s, and it altered nothing but settings.
+func (s Set) IsNextIntakeChangeAfter(earlier Set) bool {
+	follows := s.RuleHistory().Follows
+	return follows != nil && Revision{follows.Era, follows.Until} == earlier.LastIntakeChange()
+}
+
 // WithIntakeChange records that requests may make other batches from now on.
 func (s Set) WithIntakeChange(now int64) Set {
-	return s.With(now, s.recordingOfChange(s, s.RuleHistory().Secret, now)...)
+	return s.With(now, s.recordingOfChange(s, RuleHistory{Secret: s.RuleHistory().Secret}, now)...)
 }
 
 // historyBefore returns what must be changed along with the settings, for them to become next.
@@ -54,16 +63,17 @@ func (s Set) historyBefore(next Set, now int64) []Entry {
 	if s.HasSameRules(next) && !s.movesSenders(next) {
 		return nil
 	}
-	return s.recordingOfChange(next, s.RuleHistory().Secret, now)
+	last := s.LastIntakeChange()
+	return s.recordingOfChange(next, RuleHistory{Secret: s.RuleHistory().Secret, Follows: &IntakeChange{last.At, last.Era}}, now)
 }
 
 // recordingOfChange returns the entries that record a change. It states next's rules again, which raises
 // their revision, by which nodes refuse the batches of a gateway that has missed the change.
-func (s Set) recordingOfChange(next Set, secret string, now int64) []Entry {
-	if secret == "" {
-		secret = rand.Text()
+func (s Set) recordingOfChange(next Set, history RuleHistory, now int64) []Entry {
+	if history.Secret == "" {
+		history.Secret = rand.Text()
 	}
-	history := RuleHistory{secret, []IntakeChange{{now, s.Latest().next(now).Era}}}
+	history.Changes = []IntakeChange{{now, s.Latest().next(now).Era}}
 	return []Entry{ruleHistory.Put(ruleHistoryKind, history), next.find(rulesKind, rulesKind)}
 }
 

@@ -37,6 +37,12 @@ func newProgress(s survey.Survey, m *shardmap.Map) progress {
 	return p
 }
 
+// IsSurveyed reports whether every shard has told which times it held at a change.
+func (w *Writer) IsSurveyed(change settings.Revision) bool {
+	layout := w.layout.Load()
+	return layout != nil && w.surveys.Covering(change, layout.Settings.WholeRestore().Changed) != nil
+}
+
 // isNewerThan reports whether a survey has shown that no batch from before a change has that earliest time.
 func (w *Writer) isNewerThan(change settings.Revision, minTime int64) bool {
 	restore := w.layout.Load().Settings.WholeRestore()

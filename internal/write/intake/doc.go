@@ -23,6 +23,7 @@
 //  1. Between two changes of the settings, every gateway makes the same plan of a chunk.
 //  2. After a change, a gateway makes a plan only once it knows that no receipt from before the change exists, or ever will.
 //     Nodes refuse a receipt that was made by settings older than their own, which makes their no final.
+//     A change that leaves a chunk's batches as they were need not count (unaltered.go).
 //  3. Lines are written only by a plan whose receipt two replicas have, so any two replicas show it.
 //     A receipt that never got so far is harmless: the next try either adopts it, or saves a later one, and the latest counts.
 //

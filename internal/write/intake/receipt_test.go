@@ -31,6 +31,8 @@ func (h heldReceipts) Recall(_ context.Context, r ingest.Receipt, _ settings.Rev
 	return h[r.Name], nil
 }
 
+func (heldReceipts) IsSurveyed(settings.Revision) bool { return true }
+
 func (w *retryWorld) receipts() []line.Batch {
 	return slices.DeleteFunc(slices.Collect(maps.Values(w.everything())), func(b line.Batch) bool { return b.Dataset != line.Receipts })
 }

@@ -18,8 +18,13 @@ import (
 const longShare = 0.2
 
 // byShape picks the goal for the trial's shape. The values are for plain, container, real and untidy lines.
+// Mixed lines have the goals of real ones.
 func (t *trial) byShape(values ...float64) float64 {
-	i := slices.Index([]gen.Shape{gen.Fleet, gen.Container, gen.Real, gen.Untidy}, t.shape)
+	shape := t.shape
+	if shape == gen.Mixed {
+		shape = gen.Real
+	}
+	i := slices.Index([]gen.Shape{gen.Fleet, gen.Container, gen.Real, gen.Untidy}, shape)
 	if i < 0 {
 		return 0
 	}

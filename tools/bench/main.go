@@ -76,7 +76,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&o.baseline, "baseline", "", "an older shardlight binary to compare with")
 	flags.StringVar(&o.clickHouse, "clickhouse", "", "a directory in which the npm package chdb is installed, to compare with")
 	flags.StringSliceVar(&o.targets, "targets", []string{"job", "costs"}, "what to measure")
-	flags.StringSliceVar(&o.shapeNames, "shape", nil, fmt.Sprint("kinds of line, from ", gen.AllShapes, " (default: the first three, and real if it has logs)"))
+	flags.StringSliceVar(&o.shapeNames, "shape", nil, fmt.Sprint("kinds of line, from ", gen.AllShapes, " (default: the first four, and real if it has logs)"))
 	flags.StringVar(&o.realLogs, "real-logs", os.Getenv(gen.RealLogsVariable), "the directory of *.log files that the real shape replays")
 	flags.DurationVar(&o.history, "history", 6*time.Hour, "how much the nodes hold in job and costs")
 	flags.Float64Var(&o.shardRate, "rate", 2000, "lines a second and shard in job and costs")

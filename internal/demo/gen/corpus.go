@@ -73,8 +73,6 @@ func (c *corpus) lines() int { return c.upTo[len(c.upTo)-1] }
 
 // sourceOf gives each source a share of the hosts that equals its share of the lines.
 func (c *corpus) sourceOf(rank int) *source {
-	// Multiples of the golden ratio spread evenly, even over the few busiest hosts.
-	share := uint64(rank) * 0x9e3779b97f4a7c15 >> 32
-	i, _ := slices.BinarySearch(c.upTo, int(share*uint64(c.lines())>>32)+1)
+	i, _ := slices.BinarySearch(c.upTo, spread(rank, c.lines())+1)
 	return c.sources[i]
 }

@@ -12,7 +12,8 @@ type host struct {
 	service      *service
 	lag          int64 // how far its clock is behind, in nanoseconds
 	rank         int
-	source       *source // what it replays, in the Real shape
+	source       *source  // what it replays, in the Real shape
+	program      *program // what it runs, in the Mixed shape
 }
 
 // sender is one connection's worth of hosts.
@@ -59,6 +60,10 @@ func newSenders(config Config, replayed *corpus) []sender {
 	busy, small := senders[:config.Senders-config.SmallSenders], senders[config.Senders-config.SmallSenders:]
 	all := services()
 	numbered := map[*service]int{}
+	var programs []*program
+	if config.Shape == Mixed {
+		programs = newPrograms(config.Seed)
+	}
 	total := 0.0
 	for rank := range config.Hosts {
 		r := newRandom(config.Seed, math.MaxUint64, uint64(rank))
@@ -75,6 +80,9 @@ func newSenders(config Config, replayed *corpus) []sender {
 		switch config.Shape {
 		case Container:
 			h.name = fmt.Sprintf("ip-10-%d-%d-%d", rank%16, rank/16, 4+byRank.below(250))
+		case Mixed:
+			h.program = programOf(programs, rank)
+			h.service, h.name = &h.program.service, fmt.Sprintf("%s-%d", h.program.name, rank)
 		case Real:
 			h.source = replayed.sourceOf(rank)
 			h.name = fmt.Sprintf("%s-%d", h.source.name, rank)

@@ -25,6 +25,7 @@ type writer struct {
 	// pods are those of the batch's host that have written a line so far.
 	pods   [maxPods]pod
 	replay replay
+	mixed  mixedBatch
 	// firstField is where the last record's fields begin.
 	firstField int
 }
@@ -64,6 +65,8 @@ func (g *Generator) Append(b *Batch, sender int, slot int64) {
 			w.writeContainerLine(at, h, storm)
 		case Untidy:
 			w.writeUntidyLine(at, h, storm)
+		case Mixed:
+			w.writeMixedLine(at, h, storm)
 		case Real:
 			w.writeRealLine(at, h)
 		default:

@@ -42,6 +42,7 @@ var httpMessages = []message{
 	{420, "info", `{method} {path} HTTP/1.1 from {ip} "{agent}"`, "status={ok} duration_ms={ms} " + traced},
 	{170, "info", "{method} /api/v2/orders/{order} completed, {bytes} bytes sent", "status={ok} duration_ms={ms} " + traced},
 	{90, "debug", "forwarding request to upstream {peer} over a pooled connection", traced},
+	{45, "info", "address lookup for {street} {n}, {city} gave {n} suggestions", "status=200 duration_ms={ms} " + traced},
 	{35, "warn", `{method} {path} HTTP/1.1 rejected for {ip} "{agent}"`, "status={refused} duration_ms={ms} " + traced},
 	{8, "warn", "rate limit reached for user {user}, {count} requests in the last minute", ""},
 	{7, "error", "upstream {peer} gave no reply to {method} {path} after {slow} ms", "status={failed} " + traced},
@@ -50,7 +51,7 @@ var httpMessages = []message{
 
 var orderMessages = []message{
 	{250, "info", "order {order} moved to state {state} by the fulfilment workflow", traced},
-	{170, "info", "created order {order} for user {user} with {n} items, total {money} {currency}", traced},
+	{170, "info", "created order {order} for user {user} ({name}) with {n} items, total {money} {currency}", traced},
 	{130, "info", "quote for {city} to {city} via {carrier} computed in {ms} ms", traced},
 	{80, "debug", "cart validated for user {user}: {n} items, no restricted goods", traced},
 	{20, "warn", "order {order} is waiting on {peer}, attempt {n} will follow shortly", traced},
@@ -61,7 +62,8 @@ var orderMessages = []message{
 var paymentMessages = []message{
 	{250, "info", "payment authorised for order {order}, amount {money} {currency}", "duration_ms={ms} " + traced},
 	{170, "info", "posted {n} journal entries for order {order} to the receivables account", traced},
-	{60, "info", "invoice INV-{hex} issued to user {user} and queued for delivery", ""},
+	{60, "info", "invoice INV-{hex} issued to {name}, user {user}, and queued for delivery", ""},
+	{45, "info", "settled €{money} with carrier {carrier} for the {city} depot", traced},
 	{70, "debug", "risk score {count} is below the review threshold, continuing", traced},
 	{22, "warn", "card declined for order {order}: insufficient funds", "status=402 " + traced},
 	{6, "error", "refund for order {order} was rejected by the acquirer, reference {uuid}", traced},
@@ -72,6 +74,7 @@ var transportMessages = []message{
 	{160, "info", "order {order} scanned at the {city} depot, now {state}", traced},
 	{120, "info", "planned route {city} to {city} with {n} stops in {ms} ms", traced},
 	{70, "debug", "evaluated {count} candidate routes for carrier {carrier}", traced},
+	{25, "info", "driver {name} left a note on order {order}: {remark}", traced},
 	{22, "warn", "vehicle {truck} is running {count} minutes behind schedule", ""},
 	{6, "error", "carrier {carrier} refused the booking for order {order}: no capacity left", traced},
 }
@@ -80,6 +83,7 @@ var warehouseMessages = []message{
 	{240, "info", "reserved {n} units for order {order} at the {city} depot", traced},
 	{160, "info", "pallet moved from aisle {n} to dock {n}, gross weight {count} kg", ""},
 	{110, "info", "printed shipping documents for order {order}, carrier {carrier}", traced},
+	{30, "info", "cold room {n} is at {n} °C, checked by {name}", ""},
 	{20, "warn", "stock is low at the {city} depot: {n} units left of item SKU{user}", ""},
 	{7, "error", "customs declaration for order {order} is missing a tariff code", traced},
 }
@@ -87,7 +91,7 @@ var warehouseMessages = []message{
 var accountMessages = []message{
 	{280, "info", "session refreshed for user {user} from {ip}", traced},
 	{150, "info", "sent the {state} notice for order {order} to customer{user}@example.com", traced},
-	{40, "info", "user {user} signed in with a passkey, session {uuid}", traced},
+	{40, "info", "user {user} ({name}) signed in with a passkey, session {uuid}", traced},
 	{25, "warn", "invalid password for user {user} from {ip}, attempt {n}", ""},
 	{6, "error", "mail to customer{user}@example.com bounced: 550 mailbox unavailable", ""},
 }
@@ -95,7 +99,8 @@ var accountMessages = []message{
 var commonMessages = []message{
 	{80, "debug", "SELECT * FROM {table} WHERE id = $1 returned {n} rows in {ms} ms", traced},
 	{60, "info", "committed {count} messages on topic {topic}, partition {n}, offset {offset}", ""},
-	{45, "debug", "cache hit for key {table}:{user}, expires in {count} s", ""},
+	{45, "debug", "cache hit for key {table}:{user} in {count}µs, expires in {count} s", ""},
+	{62, "info", "updated the contact {name} of the {city} office", traced},
 	{40, "info", "health check passed: database, queue and cache are all reachable", ""},
 	{15, "info", `runtime statistics {"heap_mb":{count},"threads":{n},"gc_pause_ms":{n}}`, ""},
 	{10, "warn", "slow query on {table} took {slow} ms, consider adding an index", traced},

@@ -2,120 +2,24 @@ package gen
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// taker returns something to search for in a line, or "" if the line has nothing suitable.
-type taker func(*line.Record) string
-
-// sample takes a value from a random line of the range. Every line is about as likely as any other.
-func (q *Queries) sample(take taker) string {
-	const tries = 1000
-	first := q.logs.SlotAt(q.from)
-	slots := max(1, int(q.logs.SlotAt(q.to)-first))
-	oldest := q.from.Add(-q.logs.config.Shape.Spread() - maxLateness).UnixNano()
-	for range tries {
-		sender, _ := slices.BinarySearch(q.upTo, q.float()*q.upTo[len(q.upTo)-1])
-		q.batch.Reset()
-		q.logs.Append(&q.batch, sender, first+int64(q.below(slots)))
-		records := q.batch.Records
-		start := q.below(len(records))
-		for i := range records {
-			r := &records[(start+i)%len(records)]
-			if r.Time < oldest || r.Time >= q.to.Add(q.logs.config.Slot).UnixNano() {
-				continue
-			}
-			if value := take(r); value != "" {
-				return strings.Clone(value) // the batch is reused
-			}
-		}
-	}
-	return "nothing"
-}
-
-func field(r *line.Record, name string) string {
-	value, _ := r.Field(name)
-	return value
-}
-
-func (q *Queries) sampleField(name string) string {
-	return q.sample(func(r *line.Record) string { return field(r, name) })
-}
-
-// rareID asks for an ID that was logged, half the time for its errors alone.
-func (q *Queries) rareID() Filter {
-	errorsOnly := q.below(2) == 0
-	id := Clause{Value: q.sample(func(r *line.Record) string {
-		if errorsOnly && field(r, "level") != "error" {
-			return ""
-		}
-		if q.real() {
-			return q.idIn(r)
-		}
-		order, _ := OrderIn(r.Message)
-		if q.busyOrders[order] {
-			return ""
-		}
-		return order
-	})}
-	if errorsOnly {
-		return Filter{onlyErrors, id}
-	}
-	return Filter{id}
-}
-
-var (
-	idPattern    = regexp.MustCompile(`\b[0-9a-f]{8}(?:(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]*)\b`)
-	longWord     = regexp.MustCompile(`[0-9A-Za-z]{8,}`)
-	wordToNumber = regexp.MustCompile(`([A-Za-z]{3,}[ =:#-]{1,2})(\d)\d*`)
+const (
+	// longField is the length from which a field's value is pasted in part.
+	longField     = 40
+	maxPasteBytes = 200
 )
 
-// anyMatch returns the submatches of one of the pattern's matches in the line's message, or nil.
-func (q *Queries) anyMatch(pattern *regexp.Regexp, r *line.Record) []string {
-	all := pattern.FindAllStringSubmatch(r.Message, 16)
-	if len(all) == 0 {
-		return nil
-	}
-	return all[q.below(len(all))]
-}
-
-func (q *Queries) idIn(r *line.Record) string {
-	match := q.anyMatch(idPattern, r)
-	if match == nil {
-		return ""
-	}
-	return match[0]
-}
-
-// insideWord takes six characters from the middle of a word.
-func (q *Queries) insideWord(r *line.Record) string {
-	const length = 6
-	match := q.anyMatch(longWord, r)
-	if match == nil {
-		return ""
-	}
-	return match[0][1+q.below(len(match[0])-length-1):][:length]
-}
-
-// expressionFor turns "took 532" into `took 5\d\d\D`.
-func (q *Queries) expressionFor(r *line.Record) string {
-	match := q.anyMatch(wordToNumber, r)
-	if match == nil {
-		return ""
-	}
-	return match[1] + match[2] + strings.Repeat(`\d`, len(match[0])-len(match[1])-1) + `\D`
-}
-
-// pasted takes one to five neighbouring words of a line. It asks for them as a
-// phrase, or one time in three as separate terms.
+// pasted takes text from a line, and at times adds the line's service and level.
 func (q *Queries) pasted() (filter Filter) {
 	q.sample(func(r *line.Record) string {
-		text := strings.Clone(q.selection(r.Message))
-		if text == "" {
+		terms := q.pastedTerms(r)
+		if len(terms) == 0 {
 			return ""
 		}
 		filter = nil
@@ -124,36 +28,119 @@ func (q *Queries) pasted() (filter Filter) {
 				filter = append(filter, Clause{Field: name, Value: strings.Clone(field(r, name))})
 			}
 		}
-		terms := []string{text}
-		if q.below(3) == 0 {
-			terms = strings.Fields(text)
-		}
-		for _, term := range terms {
-			if strings.ContainsFunc(term, isWordRune) {
-				filter = append(filter, Clause{Value: term})
-			}
-		}
+		filter = append(filter, terms...)
 		if q.drawn[filter.String()] {
 			return ""
 		}
-		return text
+		return terms[0].Value
 	})
 	return filter
 }
 
-func isWordRune(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
+// pastedTerms is mostly a phrase. It may also be separate words, or name the field or the array's member that it came from.
+func (q *Queries) pastedTerms(r *line.Record) (terms []Clause) {
+	source := q.pasteSource(r)
+	isArray := strings.HasPrefix(source.Value, "[")
+	named := source.Name != "" && q.below(3) == 0
+	if named && isArray {
+		return q.member(source)
+	}
+	text := strings.Clone(q.selection(source.Value))
+	switch {
+	case !strings.ContainsFunc(text, isWordRune):
+		return nil
+	case named:
+		return []Clause{{Field: strings.Clone(source.Name), Value: text}}
+	case q.below(3) > 0:
+		return []Clause{{Value: text}}
+	}
+	for term := range strings.FieldsSeq(text) {
+		if strings.ContainsFunc(term, isWordRune) {
+			terms = append(terms, Clause{Value: term})
+		}
+	}
+	return terms
+}
 
-// selection is what a drag of the mouse takes from one row of a message: whole
-// words, without the punctuation around them.
-func (q *Queries) selection(message string) string {
-	const maxWords, maxBytes = 5, 200
-	rows := strings.Split(message, "\n")
-	words := strings.Split(rows[q.below(len(rows))], " ")
-	words = words[q.below(len(words)):]
-	text := strings.Join(words[:min(len(words), 1+q.below(maxWords))], " ")
-	text = strings.TrimLeft(text, "\t")
-	if len(text) > maxBytes || strings.ContainsFunc(text, unicode.IsControl) {
+// pasteSource returns the message, with no name, or a long field. The message is taken two
+// times in three, and otherwise each byte of the message and the long fields is as likely as any other.
+func (q *Queries) pasteSource(r *line.Record) line.Field {
+	source, bytes := line.Field{Value: r.Message}, len(r.Message)
+	if q.below(3) > 0 {
+		return source
+	}
+	for _, f := range r.Fields {
+		if len(f.Value) < longField {
+			continue
+		}
+		bytes += len(f.Value)
+		if q.below(bytes) < len(f.Value) {
+			source = f
+		}
+	}
+	return source
+}
+
+// firstMember finds the first member of each object in an array, if that is a plain string.
+var firstMember = regexp.MustCompile(`[\[,]\{"(\w+)":"([^"\\]+)"`)
+
+// member asks for the lines whose array has an object like one of this array's.
+func (q *Queries) member(array line.Field) []Clause {
+	all := firstMember.FindAllStringSubmatch(array.Value, -1)
+	if len(all) == 0 {
+		return nil
+	}
+	match := all[q.below(len(all))]
+	return []Clause{{Op: Exact, Field: array.Name + "." + match[1], Value: strings.Clone(match[2])}}
+}
+
+func isWordRune(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) || unicode.IsMark(r) }
+
+// colour is a terminal's escape, which the screen does not show as text.
+var colour = regexp.MustCompile("\x1b\\[[0-?]*[@-~]")
+
+// selection is what a drag of the mouse takes from one row of a value. Half the time that is one to five
+// words between spaces. Otherwise it starts at any word, as inside a URL, a time or JSON, and takes up to eight.
+func (q *Queries) selection(value string) string {
+	rows := strings.Split(value, "\n")
+	row := colour.ReplaceAllString(rows[q.below(len(rows))], "")
+	var text string
+	if q.below(2) == 0 {
+		words := strings.Split(row, " ")
+		words = words[q.below(len(words)):]
+		text = strings.Join(words[:min(len(words), 1+q.below(5))], " ")
+	}
+	if text == "" || len(text) > maxPasteBytes {
+		text = q.anyWords(row)
+	}
+	// One drag in four keeps the punctuation at its ends.
+	if q.below(4) > 0 {
+		text = strings.TrimFunc(text, func(r rune) bool { return r < utf8.RuneSelf && !isWordRune(r) })
+	}
+	text = strings.TrimSpace(text)
+	if len(text) > maxPasteBytes || strings.ContainsFunc(text, unicode.IsControl) {
 		return ""
 	}
-	return strings.TrimFunc(text, func(r rune) bool { return r < unicode.MaxASCII && !isWordRune(r) })
+	return text
+}
+
+// anyWords returns some neighbouring runs of letters and digits, with the separators that follow the last.
+func (q *Queries) anyWords(row string) string {
+	var starts []int
+	inWord := false
+	for i, r := range row {
+		wasInWord := inWord
+		inWord = isWordRune(r)
+		if inWord && !wasInWord {
+			starts = append(starts, i)
+		}
+	}
+	if len(starts) == 0 {
+		return ""
+	}
+	first := q.below(len(starts))
+	if next := first + 1 + q.below(8); next < len(starts) {
+		return row[starts[first]:starts[next]]
+	}
+	return row[starts[first]:]
 }

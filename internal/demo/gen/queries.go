@@ -7,7 +7,7 @@ import (
 
 // The kinds of query that callers treat apart from the others.
 const (
-	// Pasted is words from a random line, with or without its service and level. It is never drawn twice.
+	// Pasted is text from anywhere in a random line, with or without its service and level. It is never drawn twice.
 	Pasted = "pasted"
 	// RareID is an order that was logged, or in real logs any long ID.
 	RareID = "rare-id"
@@ -105,6 +105,9 @@ func (q *Queries) OfKind(kind string, from, to time.Time) Query {
 
 func (q *Queries) real() bool { return q.logs.config.Shape == Real }
 
+// ordinary says whether the logs have the fleet's ordinary messages, whose words some queries name.
+func (q *Queries) ordinary() bool { return !q.real() && q.logs.config.Shape != Mixed }
+
 func (q *Queries) anyOf(op Op, values ...string) Clause {
 	return Clause{Op: op, Value: values[q.below(len(values))]}
 }
@@ -117,14 +120,14 @@ func (q *Queries) busyOrder() Filter {
 }
 
 func (q *Queries) trace() Filter {
-	if q.real() {
+	if q.real() || !q.ordinary() && q.below(2) == 0 {
 		return Filter{{Value: q.sample(q.idIn)}}
 	}
 	return Filter{{Field: "trace_id", Value: q.sampleField("trace_id")}}
 }
 
 func (q *Queries) phrase() Filter {
-	if q.real() {
+	if !q.ordinary() {
 		return Filter{q.anyOf(Words, "connection reset", "not found", "timed out", "no such file", "failed to",
 			"permission denied", "closing because", "does not exist", "out of memory")}
 	}
@@ -133,14 +136,14 @@ func (q *Queries) phrase() Filter {
 }
 
 func (q *Queries) substring() Filter {
-	if q.real() || q.below(2) == 0 {
+	if !q.ordinary() || q.below(2) == 0 {
 		return Filter{{Op: Substring, Value: q.sample(q.insideWord)}}
 	}
 	return Filter{q.anyOf(Substring, "NullPointer", "exhaust", "mailbox", "nsufficien", "geofenc", "SQLTransient")}
 }
 
 func (q *Queries) expression() Filter {
-	if q.real() || q.below(2) == 0 {
+	if !q.ordinary() || q.below(2) == 0 {
 		return Filter{{Op: Pattern, Value: q.sample(q.expressionFor)}}
 	}
 	return Filter{q.anyOf(Pattern, `after \d{4} ms`, `took 5\d\d ms`, `vehicle TB2\d+7 `,

@@ -39,3 +39,8 @@ func pick[T any](r *random, list []T) T {
 	x := r.next()
 	return list[((x>>32)*(x&0xffffffff)>>32)*uint64(len(list))>>32]
 }
+
+// spread gives each rank a place in [0, n). Multiples of the golden ratio lie evenly, even over the first few ranks.
+func spread(rank, n int) int {
+	return int(uint64(rank) * 0x9e3779b97f4a7c15 >> 32 * uint64(n) >> 32)
+}

@@ -6,15 +6,16 @@ import (
 	"time"
 )
 
-// Shape is a kind of line. Every shape but Real includes the fleet's ordinary
+// Shape is a kind of line. Every shape but Mixed and Real includes the fleet's ordinary
 // lines, so the same searches make sense on them.
 type Shape string
 
-// The shapes of the workload. A figure counts only on all four.
+// The shapes of the workload. A figure counts only on all of them.
 const (
 	Fleet     Shape = "plain"     // about 260 bytes as JSON
 	Container Shape = "container" // about 1 KB and 25 fields, from pods that come and go
 	Untidy    Shape = "untidy"    // 40,000 statements, free text, lists, stack traces and blobs
+	Mixed     Shape = "mixed"     // 48 programs, each with its own format and fields, fitted to the statistics of real logs
 	Real      Shape = "real"      // the files in Config.RealLogs, with fresh IDs and times
 )
 
@@ -31,7 +32,7 @@ const (
 var Shapes = []Shape{Fleet, Long, Wide, Unique, Unicode, Years}
 
 // WorkloadShapes lists the shapes of the workload.
-var WorkloadShapes = []Shape{Fleet, Container, Untidy, Real}
+var WorkloadShapes = []Shape{Fleet, Container, Untidy, Mixed, Real}
 
 // AllShapes lists every shape.
 var AllShapes = slices.Concat(WorkloadShapes, Shapes[1:])

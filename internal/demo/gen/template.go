@@ -1,6 +1,7 @@
 package gen
 
 import (
+	"slices"
 	"strings"
 	"sync"
 )
@@ -42,9 +43,14 @@ func (s *service) truncate(t int64) int64 {
 	return t
 }
 
-// compile splits "took {ms} ms" into pieces. Braces around anything but a
-// variable's name are text.
-func compile(text string) []piece {
+// dictionary has the variables that a template can name.
+type dictionary map[string]func(*writer)
+
+func compile(text string) []piece { return variables.compile(text) }
+
+// compile splits "took {ms} ms" into pieces. With "{took=ms}" the value is also
+// the field "took". Braces around anything else are text.
+func (d dictionary) compile(text string) []piece {
 	var pieces []piece
 	fixed := ""
 	for {
@@ -54,13 +60,38 @@ func compile(text string) []piece {
 			return append(pieces, piece{text: fixed})
 		}
 		name, after, _ := strings.Cut(rest, "}")
-		if variable, ok := variables[name]; ok {
+		if variable := d.find(name); variable != nil {
 			pieces = append(pieces, piece{fixed, variable})
 			fixed, text = "", after
 		} else {
 			fixed, text = fixed+"{", rest
 		}
 	}
+}
+
+func (d dictionary) find(name string) func(*writer) {
+	field, name, isField := strings.Cut(name, "=")
+	if !isField {
+		return d[field]
+	}
+	variable := d[name]
+	if variable == nil || strings.Contains(field, "{") {
+		return nil
+	}
+	return func(w *writer) {
+		start := len(w.text)
+		variable(w)
+		w.addField(field, w.since(start))
+	}
+}
+
+// compileFields reads name=value pairs that are separated by spaces.
+func (d dictionary) compileFields(text string) (fields []fieldTemplate) {
+	for pair := range strings.FieldsSeq(text) {
+		name, value, _ := strings.Cut(pair, "=")
+		fields = append(fields, fieldTemplate{name, d.compile(value)})
+	}
+	return fields
 }
 
 func (w *writer) render(pieces []piece) {
@@ -99,14 +130,6 @@ var services = sync.OnceValue(func() []*service {
 
 // repeat compiles the message, and lists it n times.
 func (m message) repeat(n int, storm bool) []*template {
-	t := &template{level: m.level, message: compile(m.text), storm: storm}
-	for f := range strings.FieldsSeq(m.fields) {
-		name, value, _ := strings.Cut(f, "=")
-		t.fields = append(t.fields, fieldTemplate{name, compile(value)})
-	}
-	list := make([]*template, n)
-	for i := range list {
-		list[i] = t
-	}
-	return list
+	t := &template{level: m.level, message: compile(m.text), fields: variables.compileFields(m.fields), storm: storm}
+	return slices.Repeat([]*template{t}, n)
 }

@@ -18,9 +18,10 @@ const (
 
 var (
 	untidyLevels = []string{"info", "info", "info", "info", "info", "info", "info", "info", "info", "debug", "debug", "debug", "debug", "warn", "warn", "error"}
-	slots        = compileAll("{n}", "{count}", "{ms}ms", "{user}", "{uuid}", "{hex}", "{ip}", "order {order}", "{bytes}", "{state}", "'{city}'", "[{peer}]", "{money}", "{offset}", "({table})", "customer{user}@example.com")
+	slots        = compileAll("{n}", "{count}", "{ms}ms", "{user}", "{uuid}", "{hex}", "{ip}", "order {order}", "{bytes}", "{state}", "'{city}'", "'{name}'", "{count}µs", "[{peer}]", "{money}", "{offset}", "({table})", "customer{user}@example.com")
 	fieldValues  = compileAll("{n}", "{count}", "{user}", "{state}", "true", "{uuid}", "{ms}", "{hex}")
 	tracing      = []fieldTemplate{{"trace_id", compile("{trace}")}, {"span_id", compile("{span}")}}
+	signature    = compile(". {remark}, {name}")
 	listItems    = compileAll("{user}", "'{hex}'", "{offset}", "'{city}'")
 )
 
@@ -77,6 +78,9 @@ func (w *writer) writeStatement(statement *random) {
 	case kind < 20:
 		w.put(`: "`)
 		w.words(&w.random, 3+w.below(22), " ")
+		if w.below(4) == 0 {
+			w.render(signature)
+		}
 		w.put(`"`)
 	case kind < 34:
 		w.writeURL(&part)

@@ -135,12 +135,13 @@ func oneOf(list string) func(*writer) {
 }
 
 // variables are what templates can name in braces.
-var variables = map[string]func(*writer){
+var variables = dictionary{
 	"order":   (*writer).order,
 	"trace":   (*writer).trace,
 	"ip":      (*writer).address,
 	"uuid":    (*writer).uuid,
 	"stack":   (*writer).stack,
+	"name":    (*writer).person,
 	"hex":     func(w *writer) { w.hex(w.next(), 8) },
 	"span":    func(w *writer) { w.hex(w.next(), 16) },
 	"offset":  func(w *writer) { w.number(41e7 + w.below(1e7)) },
@@ -160,7 +161,9 @@ var variables = map[string]func(*writer){
 	"failed":   oneOf("503|500|502|504"),
 	"path":     oneOf("/api/v2/shipments|/api/v2/quotes|/api/v2/tracking/events|/api/v2/cart|/api/v2/depots|/api/v2/invoices|/api/v2/account/profile|/api/v1/rates|/static/app.js|/api/v2/labels|/login|/api/v2/customs/declarations"),
 	"agent":    oneOf("TollbridgeApp/5.2 (Android 15)|Mozilla/5.0 (Windows NT 10.0; Win64; x64)|TollbridgeApp/5.1 (iOS 19)|okhttp/4.12.0|python-requests/2.32|curl/8.9.1"),
-	"city":     oneOf("Rotterdam|Hamburg|Antwerp|Chicago|Felixstowe|Memphis|Lyon|Gdansk|Valencia|Mumbai|Oakland|Milan|Leipzig|Savannah|Dublin|Porto"),
+	"city":     oneOf(places),
+	"street":   oneOf(streets),
+	"remark":   oneOf(remarks),
 	"carrier":  oneOf("northline|bluehaul|kestrel|transalp|harbourway|redwing"),
 	"currency": oneOf("EUR|USD|GBP|INR|PLN"),
 	"table":    oneOf("shipments|orders|tracking_events|invoices|customers|rates|depots|ledger_entries"),

@@ -2,6 +2,7 @@ package gen
 
 import (
 	"cmp"
+	"encoding/json"
 	"os"
 	"strings"
 	"testing"
@@ -19,6 +20,7 @@ func workload(shape Shape) *Generator {
 // survey describes some seconds of a shape.
 type survey struct {
 	lines, bytes, fields, stacks, errors int
+	accented, arrays, arrayBytes         int
 	names                                map[string]bool
 }
 
@@ -36,7 +38,13 @@ func surveyOf(g *Generator, length time.Duration) survey {
 			if field(r, "level") == "error" {
 				s.errors++
 			}
+			if beyondASCII(r.Message) {
+				s.accented++
+			}
 			for _, f := range r.Fields {
+				if strings.HasPrefix(f.Value, "[{") && json.Valid([]byte(f.Value)) {
+					s.arrays, s.arrayBytes = s.arrays+1, s.arrayBytes+len(f.Value)
+				}
 				s.names[strings.Clone(f.Name)] = true
 			}
 		}
@@ -52,6 +60,10 @@ func TestShapesHaveTheirTraits(t *testing.T) {
 		switch {
 		case s.lines < 36_000 || s.lines > 44_000:
 			t.Errorf("%s: %d lines in 20 s", shape, s.lines)
+		case shape != Real && (s.accented < s.lines/20 || s.accented > s.lines*21/100), shape == Container && s.accented < s.lines*18/100:
+			t.Errorf("%s: %d of %d messages go beyond ASCII", shape, s.accented, s.lines)
+		case shape == Mixed && (len(s.names) < 150 || s.arrays < s.lines/200 || s.arrayBytes < 3000*s.arrays):
+			t.Errorf("mixed lines have %d names, and %d arrays with %d B in all", len(s.names), s.arrays, s.arrayBytes)
 		case shape == Container && (size < 950 || size > 1250 || fields < 22):
 			t.Errorf("container lines have %d B and %d fields", size, fields)
 		case shape == Untidy && (stacks < 35 || stacks > 50 || len(s.names) < 10_000):

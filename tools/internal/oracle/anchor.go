@@ -36,6 +36,7 @@ func (s *subject) load(r *line.Record) {
 		s.add(r.Fields[i].Value)
 	}
 	s.add(r.Message)
+	s.addEscapedElements()
 
 	for i, c := range s.folded {
 		s.folded[i] = asciiLower[c]

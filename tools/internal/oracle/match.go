@@ -69,12 +69,14 @@ func (t *test) needlesIn(folded []byte) bool {
 	return true
 }
 
-// subject is the line under test. Its values are the fields', then the message.
+// subject is the line under test. Its values are the fields', then the message, then escaped.
 type subject struct {
 	*line.Record
 	rules Rules
 	// pairs says that the store makes fields of those that end the message.
-	pairs   bool
+	pairs bool
+	// escaped has the elements of arrays that read differently from the array's own text.
+	escaped []string
 	folded  []byte // each value, followed by a 0
 	starts  []int  // of each value in folded, and then its length
 	words   []anchor
@@ -90,7 +92,8 @@ func (t *test) matches(s *subject) bool {
 				return t.matchesValue(s, s.Fields[i].Value, s.foldedValue(i))
 			}
 		}
-		return slices.ContainsFunc(s.pairValues(t.Field), func(value string) bool { return t.matchesValue(s, value, t.rules.foldAll(value)) })
+		values := slices.Concat(s.pairValues(t.Field), s.memberValues(t.Field))
+		return slices.ContainsFunc(values, func(value string) bool { return t.matchesValue(s, value, t.rules.foldAll(value)) })
 	}
 	if !t.needlesIn(s.folded) {
 		return false
@@ -103,6 +106,11 @@ func (t *test) matches(s *subject) bool {
 	}
 	for i := range s.Fields {
 		if t.matchesValue(s, s.Fields[i].Value, s.foldedValue(i)) {
+			return true
+		}
+	}
+	for i, element := range s.escaped {
+		if t.matchesValue(s, element, s.foldedValue(len(s.Fields)+1+i)) {
 			return true
 		}
 	}

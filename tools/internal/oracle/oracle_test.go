@@ -12,6 +12,7 @@ import (
 
 func TestClauses(t *testing.T) {
 	order := Clause{Value: "88-4123"}
+	items := line.Field{Name: "items", Value: `[{"sku":"A1","at":"in Malm\u00f6"},{"sku":"B2","gr\u00f6\u00dfe":2,"part":{"sku":"C3"}}]`}
 	for _, c := range []struct {
 		clause  Clause
 		message string
@@ -44,13 +45,20 @@ func TestClauses(t *testing.T) {
 		{Clause{Op: gen.Pattern, Value: `5\d\d ms`}, "took 512 MS", false},
 		{Clause{Op: gen.AtLeast, Field: "status", Value: "503"}, "", true},
 		{Clause{Op: gen.AtLeast, Field: "status", Value: "504"}, "", false},
+		{Clause{Value: `"sku":"A1"`}, "", true},
+		{Clause{Value: "in malmö"}, "", true},
+		{Clause{Value: `malm\u00f6`}, "", true},
+		{Clause{Value: "größe"}, "", false},
+		{Clause{Op: gen.Exact, Field: "items.sku", Value: "B2"}, "", true},
+		{Clause{Op: gen.Exact, Field: "items.sku", Value: "C3"}, "", false},
+		{Clause{Op: gen.Exact, Field: "items.part.sku", Value: "C3"}, "", true},
 	} {
 		_, x, err := newGroups([]*Answer{{Status: Complete, Question: Question{Filter: []Clause{c.clause}, To: Never}}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		var s subject
-		s.load(&line.Record{Message: c.message, Fields: []line.Field{{Name: "host", Value: "web-17"}, {Name: "status", Value: "503"}}})
+		s.load(&line.Record{Message: c.message, Fields: []line.Field{{Name: "host", Value: "web-17"}, {Name: "status", Value: "503"}, items}})
 		if got := len(x.appendMatches(nil, &s)); got > 1 || (got == 1) != c.want {
 			t.Errorf("%v in %q: %d matches, want %v", c.clause, c.message, got, c.want)
 		}

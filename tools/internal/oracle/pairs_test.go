@@ -42,8 +42,11 @@ func TestAGatewayAddsOnlyTheFieldsThatAreExpected(t *testing.T) {
 		if shape.OnlyFields() != nil {
 			continue
 		}
-		wrong := 0
-		for batch := range gen.New(gen.Workload(shape, 5000)).Batches(start, start.Add(4*time.Second)) {
+		wrong, config := 0, gen.Workload(shape, 5000)
+		if shape == gen.Mixed { // Small batches reach every program.
+			config.Senders = 1000
+		}
+		for batch := range gen.New(config).Batches(start, start.Add(4*time.Second)) {
 			stored, err := intaketest.Decode(t, func(b *normal.Builder, body string) error { b.JSONLines(body); return nil }, string(batch.AppendJSON(nil)))
 			if err != nil {
 				t.Fatal(err)

@@ -1,0 +1,102 @@
+package gen
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// This file has the long values of the Mixed shape: stack traces, and JSON arrays of objects.
+
+// stackStyle has formats of the service, a class, a function and a line number.
+type stackStyle struct{ head, frame, tail string }
+
+var (
+	javaStack = stackStyle{"com.tollbridge.%[1]s.%[2]sException: {cause}", "\n\tat com.tollbridge.%[1]s.%[2]s.%[3]s(%[2]s.java:%[4]d)",
+		"{stack}\nCaused by: java.io.IOException: {cause}{stack}\n\t... {n} more"}
+	goStack = stackStyle{"goroutine {bytes} [running]:", "\nexample.com/tollbridge/%[1]s.(*%[2]s).%[3]s(0xc0{hex}, 0x{n})\n\t/src/%[1]s/%[3]s.go:%[4]d +0x%[4]x",
+		"\ncreated by net/http.(*Server).Serve in goroutine 1"}
+	pythonStack = stackStyle{"Traceback (most recent call last):", "\n  File \"/app/%[1]s/%[2]s.py\", line %[4]d, in %[3]s\n    return self.client.%[3]s(request)",
+		"\nRuntimeError: {cause}"}
+	nodeStack = stackStyle{"Error: {cause}", "\n    at async %[2]s.%[3]s (/app/dist/%[1]s/%[2]s.js:%[4]d:17)",
+		"\n    at process.processTicksAndRejections (node:internal/process/task_queues:95:5)"}
+)
+
+func (a *author) stackTrace() []piece {
+	var text strings.Builder
+	write := func(format string) {
+		if !strings.Contains(format, "%") {
+			text.WriteString(format)
+			return
+		}
+		fmt.Fprintf(&text, format, a.name, a.className(), pick(&a.wording, verbs)+title(word(&a.wording)), 20+a.wording.below(600))
+	}
+	write(a.stack.head)
+	for range 4 + a.layout.below(16) {
+		write(a.stack.frame)
+	}
+	write(a.stack.tail)
+	return mixedVariables().compile(text.String())
+}
+
+var (
+	arrayNames = strings.Fields("items results events stops response.rows changes")
+	// numeric variables are written without quotes.
+	numeric = map[string]bool{"n": true, "digit": true, "count": true, "money": true, "ms": true, "bytes": true, "flag": true, "fraction": true, "degrees": true, "epoch": true}
+)
+
+func members(of []attribute) string {
+	var parts []string
+	for _, v := range of {
+		value := "{" + v.variable + "}"
+		if !numeric[v.variable] {
+			value = `"` + value + `"`
+		}
+		parts = append(parts, `"`+v.name+`":`+value)
+	}
+	return strings.Join(parts, ",")
+}
+
+// array lists 3 to 64 records of about 200 bytes. Popular records come again and again, and only their last members change.
+func (a *author) array() []piece {
+	d, told := mixedVariables(), a.someAttributes(7)
+	fixed := d.compile(`{"key":"{hex}",` + members(told[:5]) + `,"detail":{` + members(told[5:]) + `},"tags":["{word}","{state}"],`)
+	changing := d.compile(`"stock":{n},"ok":{flag}}`)
+	table, asciiOnly := a.layout.next(), a.layout.below(3) == 0
+	return []piece{{variable: func(w *writer) {
+		start, flow := len(w.text), w.flow
+		w.put("[")
+		for i := range 1 + w.skewed(5) + w.skewed(5) + w.below(2) {
+			if i > 0 {
+				w.put(",")
+			}
+			record := newRandom(w.seed, table, uint64(w.skewed(7)))
+			outer := w.random
+			w.random, w.flow = record, ^record
+			w.render(fixed)
+			w.random, w.flow = outer, flow
+			w.render(changing)
+		}
+		w.put("]")
+		if asciiOnly {
+			w.escapeFrom(start)
+		}
+	}}}
+}
+
+// escapeFrom rewrites the text's characters beyond ASCII as \uXXXX, as some JSON libraries do.
+func (w *writer) escapeFrom(start int) {
+	text := string(w.text[start:])
+	w.text = w.text[:start]
+	for _, r := range text {
+		if r < utf8.RuneSelf {
+			w.text = append(w.text, byte(r))
+			continue
+		}
+		for _, unit := range utf16.AppendRune(make([]uint16, 0, 2), r) {
+			w.put(`\u`)
+			w.hex(uint64(unit>>8|unit<<8), 4)
+		}
+	}
+}

@@ -69,9 +69,11 @@ func (o *checkOptions) read(paths []string) (drive.Record, error) {
 }
 
 // leavesOut draws by a job's time, so that every part of a check keeps the same jobs.
+// A job that has shown a flaw by itself is always in the sample.
 func (o *checkOptions) leavesOut(j *drive.Job) bool {
 	draw := float64(xxh3.HashString(fmt.Sprint(j.Due))>>11) / (1 << 53)
-	return time.Unix(0, j.Due).Before(o.since) || draw >= o.sample || slices.Contains(o.skipKinds, j.Kind)
+	flawed := slices.ContainsFunc(j.Answers, func(a oracle.Answer) bool { return a.Flaw != "" })
+	return time.Unix(0, j.Due).Before(o.since) || draw >= o.sample && !flawed || slices.Contains(o.skipKinds, j.Kind)
 }
 
 func (o *checkOptions) pass(ctx context.Context, record drive.Record, part drive.Part) (tallyFile, error) {
@@ -126,7 +128,7 @@ func newCheckCommand() *cobra.Command {
 func newReportCommand() *cobra.Command {
 	var o checkOptions
 	var phases []report.Phase
-	var check bool
+	var check, brief bool
 	cmd := &cobra.Command{
 		Use:   "report DIR...",
 		Short: "Judge every answer in the records, and write summary.json, seconds.csv and latency.svg",
@@ -147,13 +149,18 @@ func newReportCommand() *cobra.Command {
 				}
 				result.Judge(record.Answers(), whole.Tallies, whole.Lines)
 			}
-			result.Print(cmd.OutOrStdout())
+			if brief {
+				result.PrintBrief(cmd.OutOrStdout())
+			} else {
+				result.Print(cmd.OutOrStdout())
+			}
 			return errors.Join(result.Save(o.out), result.Err())
 		},
 	}
 	o.register(cmd.Flags())
 	phaseFlag(cmd.Flags(), &phases)
 	cmd.Flags().BoolVar(&check, "check", true, "judge the answers; --check=false gives the figures at once")
+	cmd.Flags().BoolVar(&brief, "brief", false, "print only one line of figures and any failed requests; with --check, only the verdict")
 	return cmd
 }
 

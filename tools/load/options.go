@@ -92,6 +92,7 @@ func (o *options) searchFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&s.Rate, "searches", 50, "jobs a second, over all parts")
 	surgeFlag(flags, &s.Surge, "search-burst", "multiply the jobs")
 	flags.StringSliceVar(&s.Kinds, "kinds", nil, fmt.Sprint("only these kinds of job: ", gen.QueryKinds()))
+	flags.BoolVar(&s.Outage, "outage", false, "the outage mix: add dashboards, alert rules, links, narrowing searches, and a sender that asks for its own lines")
 	flags.DurationVar(&s.Window, "window", 30*time.Minute, "how far back a search looks")
 	flags.Float64Var(&s.LongShare, "long-share", 0.2, "the share of jobs that cover all of --history, if it is longer than --window")
 	flags.BoolVar(&s.Fields, "fields", true, "also list field names and values in each job, as the page does")

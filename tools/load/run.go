@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/tools/internal/drive"
 	"github.com/shardlight/shardlight/tools/internal/oracle"
 	"github.com/shardlight/shardlight/tools/internal/report"
@@ -93,7 +94,9 @@ func (o *runOptions) history(ctx context.Context, store drive.Store, out io.Writ
 	if ledgers := earlier.Ledgers; len(ledgers) > 0 {
 		first, end := ledgers[0].FirstSlot, ledgers[0].EndSlot
 		for _, l := range ledgers {
-			first, end = min(first, l.FirstSlot), max(end, l.EndSlot)
+			if l.Logs.HostName != gen.CanaryHost {
+				first, end = min(first, l.FirstSlot), max(end, l.EndSlot)
+			}
 		}
 		o.plan.Logs = ledgers[0].Logs
 		o.plan.Epoch, o.plan.History = time.Unix(end, 0), time.Duration(end-first)*time.Second

@@ -1,6 +1,7 @@
 package gen
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -87,6 +88,7 @@ func newSenders(config Config, replayed *corpus) []sender {
 			h.source = replayed.sourceOf(rank)
 			h.name = fmt.Sprintf("%s-%d", h.source.name, rank)
 		}
+		h.name = cmp.Or(config.HostName, h.name)
 		if r.below(100) == 0 {
 			h.lag = int64(r.below(3e9))
 		}

@@ -27,6 +27,8 @@ type Config struct {
 	Rate float64
 	// Hosts is the size of the fleet, by default 4,000.
 	Hosts int
+	// HostName, if set, is the name of every host.
+	HostName string
 	// Senders is the number of batches in a slot, at most Hosts. By default a
 	// batch averages 300 lines, as in the fleet. A batch always comes from one
 	// host: with fewer senders than hosts, a sender's hosts take turns.

@@ -1,6 +1,9 @@
 package gen
 
-import "os"
+import (
+	"os"
+	"time"
+)
 
 // RealLogsVariable names the environment variable that holds the default for Config.RealLogs.
 const RealLogsVariable = "SHARDLIGHT_REAL_LOGS"
@@ -16,6 +19,14 @@ func Workload(shape Shape, rate float64) Config {
 		SmallSenders: max(1, int(rate/fleetLinesPerSmallSender)),
 		RealLogs:     os.Getenv(RealLogsVariable),
 	}
+}
+
+// CanaryHost is the host of a Canary's lines, and of no others.
+const CanaryHost = "canary"
+
+// Canary is one further sender beside these logs, which sends a line or so every 100 ms.
+func (c Config) Canary() Config {
+	return Config{Seed: ^c.Seed, Shape: c.Shape, RealLogs: c.RealLogs, Rate: 10, Hosts: 1, HostName: CanaryHost, Slot: 100 * time.Millisecond}
 }
 
 // Shard returns the generator of one shard's Workload: 2,000 lines a second, in

@@ -128,6 +128,11 @@ func (b Backfill) schedule(ctx context.Context, f *feeder, ledger *oracle.Ledger
 // sends its batches in order, each when it is due or as soon after as it can.
 // The ledger is true even if Feed fails or ctx ends.
 func Feed(ctx context.Context, store Store, plan Plan) (oracle.Ledger, error) {
+	return feed(ctx, store, plan, func(int, int64) {})
+}
+
+// feed is Feed, and calls saved on the sender's goroutine as soon as a batch is acknowledged.
+func feed(ctx context.Context, store Store, plan Plan, saved func(sender int, slot int64)) (oracle.Ledger, error) {
 	f := &feeder{logs: gen.New(plan.Logs)}
 	ledger := oracle.Ledger{
 		Logs: f.logs.Config(), Senders: plan.senders(f.logs), Began: plan.Start.UnixNano(), Shift: plan.shift(),
@@ -156,6 +161,7 @@ func Feed(ctx context.Context, store Store, plan Plan) (oracle.Ledger, error) {
 					return err
 				}
 				ledger.Live[i].Add(due, sent, now())
+				saved(sender, slot)
 			}
 			return nil
 		})

@@ -23,6 +23,7 @@ type Live struct {
 func (l Live) Run(ctx context.Context, store Store, plan Plan) (Record, error) {
 	var record Record
 	var floods []*Job
+	var canary Record
 	group, ctx := errgroup.WithContext(ctx)
 	if l.Feed {
 		group.Go(func() error {
@@ -39,6 +40,12 @@ func (l Live) Run(ctx context.Context, store Store, plan Plan) (Record, error) {
 		floods = l.Floods.Run(ctx, store, plan)
 		return nil
 	})
+	if l.Searches.Outage && plan.Part.Index == 0 {
+		group.Go(func() (err error) {
+			canary, err = runCanary(ctx, store, plan, l.Searches.Traffic)
+			return err
+		})
+	}
 	if l.Cluster != nil {
 		group.Go(func() (err error) {
 			record.Usage, record.Events, err = l.Cluster.Run(ctx, l.Faults, plan.Start, plan.Duration, plan.Logs.Seed)
@@ -47,5 +54,6 @@ func (l Live) Run(ctx context.Context, store Store, plan Plan) (Record, error) {
 	}
 	err := group.Wait()
 	record.Jobs = append(record.Jobs, floods...)
+	record.Add(canary)
 	return record, err
 }

@@ -33,7 +33,7 @@ func (t Traffic) pageQuestions(about oracle.Question) []oracle.Answer {
 	lines, histogram := about, about
 	lines.Newest, lines.Descending = cmp.Or(t.Newest, newestLines), true
 	histogram.Count, histogram.By = true, "level"
-	histogram.Step = max(time.Second, (time.Duration(about.To-about.From) / histogramBuckets).Round(time.Second))
+	histogram.Step = histogramStep(time.Duration(about.To - about.From))
 	answers := []oracle.Answer{{Question: lines}, {Question: histogram}}
 	if !t.Fields {
 		return answers
@@ -47,6 +47,10 @@ func (t Traffic) pageQuestions(about oracle.Question) []oracle.Answer {
 		answers = append(answers, oracle.Answer{Question: values})
 	}
 	return answers
+}
+
+func histogramStep(window time.Duration) time.Duration {
+	return max(time.Second, (window / histogramBuckets).Round(time.Second))
 }
 
 // jobAsker is a Store with a better way to answer a whole job than the page's requests.

@@ -74,7 +74,7 @@ func (s Searches) Run(ctx context.Context, store Store, plan Plan) ([]*Job, erro
 		return nil, err
 	}
 	// Jobs are drawn ahead of time, so that drawing one never delays the next.
-	upcoming := make(chan *Job, 256)
+	upcoming := make(chan *Job, 8192)
 	go func() {
 		defer close(upcoming)
 		for at := s.nextArrival(mix, plan, 0); at < plan.Duration && ctx.Err() == nil; at = s.nextArrival(mix, plan, at) {
@@ -93,7 +93,7 @@ func (s Searches) Run(ctx context.Context, store Store, plan Plan) ([]*Job, erro
 		detailed := int(float64(len(jobs))*s.Detail) > int(float64(len(jobs)-1)*s.Detail)
 		wg.Go(func() {
 			job.Run(ctx, store)
-			if search := &job.Answers[linesAnswer]; !detailed && search.Lines >= newestLines {
+			if search := &job.Answers[linesAnswer]; !detailed && !search.Count && search.Lines >= newestLines {
 				search.PrintGaps = nil
 			}
 		})

@@ -189,7 +189,8 @@ func addBucket(a *oracle.Answer, start time.Time, value string, count int64) {
 func (s *shardlight) readSummary(a *oracle.Answer, summary *api.Summary) {
 	a.Status = oracle.Status(summary.Status)
 	a.ShardRequests, a.Hedges, a.BytesFromShards = summary.Stats.ShardRequests, summary.Stats.Hedges, summary.Stats.BytesFromShards
-	a.SecondRound = a.ShardRequests-a.Hedges-summary.Stats.Failovers > len(summary.Answered)+len(summary.Missing)
+	a.Shards = len(summary.Answered) + len(summary.Missing)
+	a.SecondRound = a.ShardRequests-a.Hedges-summary.Stats.Failovers > a.Shards
 	a.Path = summary.Stats.Path
 	for _, missing := range summary.Missing {
 		a.Detail = missing.Reason

@@ -58,6 +58,8 @@ type Answer struct {
 	Truncated      bool
 	UnlistedAtMost int64
 
+	// Shards is how many the summary named.
+	Shards                int
 	ShardRequests, Hedges int
 	BytesFromShards       int64
 	// SecondRound says that some shard was asked again, other than by a hedge or a failover.
@@ -99,6 +101,11 @@ func (a *Answer) SetLines(lines []Stamp) {
 	for i := len(lines) - 1; i > 0; i-- {
 		a.PrintGaps[i] -= a.PrintGaps[i-1]
 	}
+}
+
+// Lacks says whether a complete search is without a matching line that its range and limit leave room for.
+func (a *Answer) Lacks(l Stamp) bool {
+	return a.Status == Complete && a.Floor <= l.Time && l.Time < a.To && !slices.Contains(a.prints(), fingerprint(l.Hash))
 }
 
 func (a *Answer) prints() []uint32 {

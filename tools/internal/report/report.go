@@ -37,6 +37,8 @@ type Report struct {
 	Wrong        []string `json:"wrong"`
 
 	seconds []Period
+	// shards is the most that a summary has named.
+	shards int
 }
 
 // New works out the figures. Jobs and requests belong to the second in which they were due.
@@ -119,6 +121,7 @@ func (r *Report) addJob(job *drive.Job) {
 	}
 	r.addTo(job.Kind, job)
 	for _, a := range job.Answers {
+		r.shards = max(r.shards, a.Shards)
 		if a.Status != oracle.Complete && a.Status != oracle.Stopped {
 			r.Misses[fmt.Sprintf("%s %.160q", a.Status, a.Detail)]++
 		}

@@ -36,6 +36,10 @@ type Jobs struct {
 	Jobs     int `json:"jobs"`
 	Complete int `json:"complete"`
 	Busy     int `json:"busy"`
+	// New counts those whose query their process had not asked before.
+	New int `json:"new"`
+	// Late is how long after their intended start the tool began them.
+	Late Latency `json:"late"`
 	// NoLists counts those whose lines and histogram were complete, and whose field lists were left out. They are among the Busy.
 	NoLists int `json:"no_lists"`
 	Latency
@@ -47,9 +51,18 @@ type Jobs struct {
 	SecondRounds int `json:"second_rounds"`
 }
 
+func (s *Jobs) finish() {
+	s.Latency.finish()
+	s.Late.finish()
+}
+
 func (s *Jobs) add(job *drive.Job) {
 	s.Jobs++
 	s.waits = append(s.waits, job.Wait())
+	s.Late.waits = append(s.Late.waits, time.Duration(job.Answers[0].Sent-job.Due))
+	if job.New {
+		s.New++
+	}
 	if job.Complete() {
 		s.Complete++
 	}

@@ -43,7 +43,7 @@ func (r *Report) Print(out io.Writer) {
 		for _, p := range periods {
 			row(p.Name, &p.Jobs)
 		}
-		for _, kind := range append([]string{ShortJobs, ShortJobsWithoutFields, LongJobs}, gen.QueryKinds()...) {
+		for _, kind := range slices.Concat([]string{ShortJobs, ShortJobsWithoutFields, LongJobs}, gen.QueryKinds(), drive.OutageKinds) {
 			row(kind, r.Kinds[kind])
 		}
 		if len(r.Gateways) > 1 {
@@ -99,6 +99,10 @@ func (r *Report) printNotes(out io.Writer) {
 	for _, reason := range reasons[:min(shown, len(reasons))] {
 		fmt.Fprintf(out, "missed %d: %s\n", r.Misses[reason], reason)
 	}
+	r.printVerdict(out)
+}
+
+func (r *Report) printVerdict(out io.Writer) {
 	for _, wrong := range r.Wrong[:min(shown, len(r.Wrong))] {
 		fmt.Fprintln(out, "WRONG", wrong)
 	}

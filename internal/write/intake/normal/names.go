@@ -40,13 +40,14 @@ var baseNames = [kinds][]string{
 var laterNames = [kinds][]string{
 	timeKind: {"_time", "@time", "eventTime", "eventtime", "event_time", "EventTime", "TimeGenerated", "EdgeStartTimestamp", "log_time", "logTime",
 		"time_iso8601", "time_local", "timeUnixNano", "time_unix_nano"},
-	messageKind:   {"fields.message", "jsonPayload.message", "textPayload", "RenderedMessage"},
-	levelKind:     unpack.LaterLevelNames,
-	serviceKind:   {"service", "service.name", "service_name", "serviceName", "ServiceName"},
-	traceKind:     {"trace_id", "traceId", "traceID", "TraceId", "TraceID", "traceid", "trace.id"},
-	spanKind:      {"span_id", "spanId", "spanID", "SpanId", "SpanID", "spanid", "span.id"},
-	shapeKind:     {"shard", "__CURSOR"},
-	transportKind: {"CONTAINER_ID", "_container_id", "_TRANSPORT", "SYSLOG_FACILITY", "syslogfacility", "syslogfacility-text", "facility_label", "facility"},
+	messageKind: {"fields.message", "jsonPayload.message", "textPayload", "RenderedMessage"},
+	levelKind:   unpack.LaterLevelNames,
+	serviceKind: {"service", "service.name", "service_name", "serviceName", "ServiceName"},
+	traceKind:   {"trace_id", "traceId", "traceID", "TraceId", "TraceID", "traceid", "trace.id"},
+	spanKind:    {"span_id", "spanId", "spanID", "SpanId", "SpanID", "spanid", "span.id"},
+	shapeKind:   {"shard", "__CURSOR"},
+	transportKind: {"CONTAINER_ID", "_container_id", "_TRANSPORT", "SYSLOG_FACILITY", "syslogfacility", "syslogfacility-text", "facility_label", "facility",
+		"log.syslog.facility.code"},
 }
 
 // role is a name's place in baseNames followed by laterNames.

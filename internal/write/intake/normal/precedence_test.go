@@ -114,6 +114,7 @@ func TestTheProgramsLevelOutranksItsTransports(t *testing.T) {
 		want := "level=" + level
 		f(byJSON, journal(`"PRIORITY":"6","_TRANSPORT":"stdout"`, text), want+" PRIORITY=6 level_2=")
 		f(byJSON, journal(`"severity":"info","facility":"daemon"`, text), want)
+		f(byJSON, journal(`"log":{"level":"informational","syslog":{"facility":{"code":3}}}`, text), want)
 		f(bySyslog, "<30>1 2027-01-01T00:00:00Z h a - - - "+text, want)
 		f(byLoki("level=info"), text, want)
 	}

@@ -26,6 +26,9 @@ func (r *Replica) Held(m *msg.AskHeld) *msg.Held {
 	if m.SurveyFrom != 0 && answer.Rules.Compare(m.Rules) >= 0 {
 		err = listTimes(r.Store, snapshot, m.SurveyFrom, answer)
 	}
+	if m.IsReceipt {
+		snapshot.Restrict(segment.OnlyReceipts)
+	}
 	for i := 0; i < len(m.Refs) && err == nil && !answer.Any; i++ {
 		err = lookFor(snapshot, m, m.Refs[i], answer)
 	}

@@ -20,6 +20,8 @@ type AskHeld struct {
 	Rules settings.Revision
 	// WantPayload asks for that of the batch that is found, with its ID and arrival.
 	WantPayload bool
+	// IsReceipt says that the Refs are of receipts, which spares the archive's segments of lines.
+	IsReceipt bool
 	// Intact, unless 0, counts only a batch of which no line is deleted, at a replica that has so many deletes.
 	Intact int
 	// SurveyFrom, unless 0, asks for Ahead and Diverted, once the replica has those Rules.
@@ -45,6 +47,7 @@ func (m *AskHeld) Walk(c *pb.Codec) {
 	pb.Bytes(c, 16, &m.Surveys)
 	pb.Bool(c, 17, &m.WantPayload)
 	pb.Uint(c, 18, &m.Intact)
+	pb.Bool(c, 19, &m.IsReceipt)
 }
 
 // Held answers AskHeld.

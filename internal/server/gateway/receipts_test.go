@@ -126,6 +126,22 @@ func TestARetryFindsItsReceiptAfterItsLinesHaveGoneCold(t *testing.T) {
 	a.retryUnderOtherRules("default: {hot: 1s},")
 }
 
+func TestABacklogThatIsDatedAmongColdLinesDoesNotReadThem(t *testing.T) {
+	a, then := startArchived(t, clustertest.Options{Shards: 1}, "{default: {hot: 1s}}"), time.Now()
+	a.Ingest(numberedRequest(0, then))
+	a.want = make([]int, linesPerRequest)
+	a.awaitHotLines(0)
+	a.apply(0, "Applied", "datasets: {default: {hot: 1d}, other: {}}")
+	a.Stop() // That empties the caches.
+	a.Reopen()
+	a.Ingest(numberedRequest(linesPerRequest, then))
+	for _, node := range a.Nodes {
+		if cached, found := node.Metrics()["shardlight_archive_cache_bytes"]; cached != 0 || !found {
+			t.Errorf("a node has downloaded %v bytes", cached)
+		}
+	}
+}
+
 func TestARetryFindsItsColdReceiptAfterARecovery(t *testing.T) {
 	a := startArchived(t, clustertest.Options{Shards: 2}, "{default: {retention: off}}")
 	a.save(6, 0)

@@ -21,6 +21,9 @@ type Datasets struct {
 
 var defaultOnly = newDatasets(line.DefaultDataset)
 
+// OnlyReceipts allows no dataset of lines. It is for looking a receipt up, and not for a search.
+var OnlyReceipts = &Datasets{numbers: []line.Dataset{line.Receipts}}
+
 // Only returns the datasets in a list. An empty list allows none.
 func Only(list line.DatasetList) *Datasets {
 	if list == defaultOnly.list {

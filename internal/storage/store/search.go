@@ -12,7 +12,7 @@ import (
 // SetScheduler gives the snapshot to one search, before that has begun.
 func (n *Snapshot) SetScheduler(s segment.Scheduler) { n.scheduler = s }
 
-// Restrict keeps the lines of all other datasets out of Scan, Count, Fields and MatchBatches. It must come before any of those.
+// Restrict keeps the lines of all other datasets out of Scan, Count, Fields and MatchBatches, and their cold segments out of TraceOf. It must come before any of those.
 func (n *Snapshot) Restrict(datasets *segment.Datasets) { n.datasets = datasets }
 
 // Datasets returns what Restrict was given.

@@ -18,7 +18,7 @@ const (
 
 var (
 	untidyLevels = []string{"info", "info", "info", "info", "info", "info", "info", "info", "info", "debug", "debug", "debug", "debug", "warn", "warn", "error"}
-	slots        = compileAll("{n}", "{count}", "{ms}ms", "{user}", "{uuid}", "{hex}", "{ip}", "order {order}", "{bytes}", "{state}", "'{city}'", "'{name}'", "{count}µs", "[{peer}]", "{money}", "{offset}", "({table})", "customer{user}@example.com")
+	slots        = compileAll("{n}", "{count}", "{ms}ms", "{user}", "{uuid}", "{hex}", "{ip}", "order {order}", "{bytes}", "{state}", "'{city}'", `"{name}"`, "{count}µs", "[{peer}]", "{money}", "{offset}", "({table})", "customer{user}@example.com")
 	fieldValues  = compileAll("{n}", "{count}", "{user}", "{state}", "true", "{uuid}", "{ms}", "{hex}")
 	tracing      = []fieldTemplate{{"trace_id", compile("{trace}")}, {"span_id", compile("{span}")}}
 	signature    = compile(". {remark}, {name}")

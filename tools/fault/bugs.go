@@ -23,7 +23,7 @@ var bugs = map[string][]rig.Patch{
 	// A gateway forgets the key of a request, so that a retry is stored again.
 	"duplicate": {{File: "internal/write/intake/http.go", Old: `r.Header.Get("Idempotency-Key")`, New: `""`}},
 	// A retry does not look for its first try's receipt, and goes by the present settings.
-	"no-receipt": {{File: "internal/write/intake/receipt.go", Old: "if !s.takesReceipt(book, chunk) || ", New: "if true || "}},
+	"no-receipt": {{File: "internal/write/intake/receipt.go", Old: "change := s.changeToCross(book, p, chunk)", New: "var change settings.Revision"}},
 	// Statistics take one shard's cells twice.
 	"summed-twice": {{File: "internal/read/search/cells_pager.go", Old: "\terr := p.merge(p.arrived[:pages]...)\n", New: "\t_ = p.merge(p.arrived[:min(pages, 1)]...)\n$0"}},
 	// Now and then the gateway sends a line after the one that follows it.

@@ -6,7 +6,7 @@ func init() {
 	mutants = append(mutants,
 		plant("receipts: none is saved", receipt, "err = s.config.Receipts.SaveReceipt(ctx, receipt, book.revision)", "_ = receipt"),
 		plant("receipts: lines are written although it was refused", receipt, "err = s.config.Receipts.SaveReceipt(", "_ = s.config.Receipts.SaveReceipt("),
-		plant("receipts: a retry asks for none", receipt, "if !s.takesReceipt(book, chunk) || ", "if true || "),
+		plant("receipts: a retry asks for none", receipt, "change := s.changeToCross(book, p, chunk)", "var change settings.Revision"),
 		plant("receipts: the name depends on the dataset", receipt, "Name: *chunk.Identity", "Name: *chunkDigest(*chunk.Identity, 0, []byte{byte(chunk.Dataset)})"),
 		plant("receipts: dropped lines are not made up", division, "case f == dropped && changed, ", "case "),
 		plant("receipts: a keyed retry revives a removed dataset", division, "f != dropped && !keyed:", "f != dropped:"),

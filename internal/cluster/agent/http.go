@@ -94,6 +94,10 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request, record Record
 	var request api.AdminRequest
 	if strictjson.Decode(bytes.NewReader(body), &request) == nil { // Any other may be a delete with a mistyped path, and hold a secret.
 		audit.EntryOf(r.Context()).Request = settings.WithoutPasswords(string(body))
+		if err := refuseEarlyApply(a.Current(), r.PathValue("operation"), request); err != nil {
+			writeJSON(w, http.StatusConflict, api.Error{Error: err.Error()})
+			return
+		}
 		if r.PathValue("operation") == "apply" && a.config.Readers != nil {
 			request.Tokens = append(request.Tokens, a.config.Readers()...)
 			body, _ = json.Marshal(request) // It is plain data.
@@ -107,6 +111,22 @@ func (a *Agent) serveAdmin(w http.ResponseWriter, r *http.Request, record Record
 	}
 	reply := a.administer(r.Context(), &msg.Admin{Operation: r.PathValue("operation"), Request: body, Ticket: callersTicket(r)})
 	relay(w, a.OnceArchived(r.Context(), record, r.PathValue("operation"), request.Confirm, reply))
+}
+
+// refuseEarlyApply stands in for a controller that has yet to be upgraded, and would make the change. Other faults of the file are left to control.
+func refuseEarlyApply(m *shardmap.Map, operation string, request api.AdminRequest) error {
+	if operation != "apply" || m == nil || m.ClusterVersion >= shardmap.VersionReceipts {
+		return nil
+	}
+	var after settings.Set
+	file, err := settings.ParseFile(request.Settings)
+	if err == nil {
+		after, err = file.Apply(m.Settings, time.Now().UnixNano())
+	}
+	if err != nil {
+		after = m.Settings
+	}
+	return shardmap.RefuseEarlyChanges(m.ClusterVersion, m.Settings, after)
 }
 
 // administer puts a request to the controller, and returns its reply once any change is in force at this gateway.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -36,5 +37,20 @@ func TestAStatusNamesASenderOnlyToItselfAndAdministrators(t *testing.T) {
 		if !slices.Equal(named, want) || !strings.Contains(told, "it may not write") {
 			t.Errorf("%s is told %s", caller, told)
 		}
+	}
+}
+
+func TestAGatewayRefusesNewRulesDuringAnUpgradeWhateverItsController(t *testing.T) {
+	t.Parallel()
+	a, w := new(Agent), httptest.NewRecorder()
+	a.current.Store(&shardmap.Map{ClusterVersion: shardmap.VersionReceipts - 1})
+	r := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"settings":"rules: [{mask: card}]","confirm":true}`))
+	r.SetPathValue("operation", "apply")
+	a.serveAdmin(w, r, nil)
+	if w.Code != http.StatusConflict || !strings.Contains(w.Body.String(), "until every member has been upgraded") {
+		t.Errorf("got %d %s", w.Code, w.Body)
+	}
+	if err := refuseEarlyApply(a.Current(), "apply", api.AdminRequest{Settings: "datasets: {default: {retention: 3d}}"}); err != nil {
+		t.Errorf("a retention gets %v", err)
 	}
 }

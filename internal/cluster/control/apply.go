@@ -11,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -52,7 +53,7 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 				return "", err
 			}
 		}
-		if err := refuseEarlyChanges(d.read().ClusterVersion, before, after); err != nil {
+		if err := shardmap.RefuseEarlyChanges(d.read().ClusterVersion, before, after); err != nil {
 			return "", err
 		}
 		if err := refuseEarlyAlerts(d.read().ClusterVersion, after); err != nil {

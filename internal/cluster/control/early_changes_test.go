@@ -29,7 +29,7 @@ func TestChangesOfRulesDatasetsAndRolesAwaitTheEndOfAnUpgrade(t *testing.T) {
 		"datasets: {a: {aliases: [shop], retention: 3d}, b: {quota: 1GB/d}}": false, "roles: {sender: {write: [a]}}": false, "rates: {fleet: 1MB/s}": false,
 	} {
 		next := apply(before, text)
-		during, after := refuseEarlyChanges(shardmap.FifthClusterVersion, before, next), refuseEarlyChanges(shardmap.VersionReceipts, before, next)
+		during, after := shardmap.RefuseEarlyChanges(shardmap.FifthClusterVersion, before, next), shardmap.RefuseEarlyChanges(shardmap.VersionReceipts, before, next)
 		if errors.Is(during, shardmap.ErrAwaitsUpgrade) != waits || after != nil {
 			t.Errorf("%s gives %v during an upgrade, and %v after it", text, during, after)
 		}

@@ -49,7 +49,7 @@ func (c *controller) putSettings(d *draft, next settings.Set, confirm bool) erro
 			return err
 		}
 	}
-	if err := refuseEarlyChanges(d.read().ClusterVersion, d.read().Settings, next); err != nil {
+	if err := shardmap.RefuseEarlyChanges(d.read().ClusterVersion, d.read().Settings, next); err != nil {
 		return err
 	}
 	for _, changed := range next.Since(d.read().Settings.Latest()).EachDataset {

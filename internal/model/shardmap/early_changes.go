@@ -1,4 +1,4 @@
-package control
+package shardmap
 
 import (
 	"fmt"
@@ -6,15 +6,14 @@ import (
 	"reflect"
 
 	"github.com/shardlight/shardlight/internal/model/settings"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// refuseEarlyChanges refuses a change of the rules, of the datasets' names and aliases, or of the roles, until gateways save
+// RefuseEarlyChanges refuses a change of the rules, of the datasets' names and aliases, or of the roles, until gateways save
 // receipts. Only a receipt lets a retry that crosses such a change make its first try's batches. A retention, `hot` or a quota may change.
-func refuseEarlyChanges(version shardmap.ClusterVersion, before, after settings.Set) error {
+func RefuseEarlyChanges(version ClusterVersion, before, after settings.Set) error {
 	var what string
 	switch {
-	case version >= shardmap.VersionReceipts:
+	case version >= VersionReceipts:
 		return nil
 	case !before.HasSameRules(after):
 		what = "other rules"
@@ -25,7 +24,7 @@ func refuseEarlyChanges(version shardmap.ClusterVersion, before, after settings.
 	default:
 		return nil
 	}
-	return fmt.Errorf("nothing was changed, since a request that is sent again could be stored twice: %s %w", what, shardmap.ErrAwaitsUpgrade)
+	return fmt.Errorf("nothing was changed, since a request that is sent again could be stored twice: %s %w", what, ErrAwaitsUpgrade)
 }
 
 func rolesOf(s settings.Set) map[string]settings.Role {

@@ -23,6 +23,8 @@ which today takes two. The model finds [the same](swap.md#options). Forbidding t
 
 Nor can A answer alone, or with the dropped C: it cannot know that a second process has not taken its place beside B.
 
+That holds for the evidence that members have today. [An arbiter](zone-and-a-node.md) would add enough for one member to answer, though not to save. It is modelled, and not built.
+
 Planned moves do not pass through a pair. `accept-loss` continues from the remaining member with no loss, on an operator's word that B is gone.
 
 **Tests.** `TestADroppedNodeStandsInForASecondThatIsAway` in `internal/testing/sim` has what is fixed, and `TestAPairThatLosesAMemberUsesTheOneThatReturned` in `internal/replication/replica` what is left. `TestACommittedPairWaitsForBothOfItsMembers` shows that it fails safe.

@@ -12,6 +12,8 @@
 // Two more cover the receipts by which a retry makes the batches of its first
 // try: receipts_test.go how tries agree on one plan, and fates_test.go what
 // becomes of each line as the settings change.
+// The files pair_*_test.go compare designs, which the product does not have yet,
+// for answering with one member of a pair.
 //
 // Each safety rule can be switched off, and the tests require that every one of
 // them is then missed. With -v they print the shortest way to a wrong answer.

@@ -67,7 +67,7 @@ func (m *pairModel) rolledBack(p pairProcess) pairProcess {
 
 func (m *pairModel) faults(w pairWorld, a int, emit pairEmitter) {
 	p := w.processes[a]
-	if w.restarts < m.restarts {
+	if w.restarts < m.restarts && (!m.quietGhost || p.node == nodeW) {
 		next := w
 		next.restarts++
 		next.processes[a] = m.rebooted(p)
@@ -92,13 +92,17 @@ func (m *pairModel) faults(w pairWorld, a int, emit pairEmitter) {
 	if w.processes[spare].started {
 		spare++
 	}
-	suffer(secondProcess, spare, m.emptied(p), "a second process, %a, starts with nothing")
+	if !m.quietGhost || spare == nodeW+1 {
+		suffer(secondProcess, spare, m.emptied(p), "a second process, %a, starts with nothing")
+	}
 	if p.node == nodeW {
 		earlier := pairProcess{started: true, node: nodeW, vouchesFor: p.vouchesFor}
 		suffer(seenRestore, a, earlier, "%a is put back with its memory")
 		return
 	}
-	suffer(secondProcess, spare, m.rebooted(p), "a second process, %a, starts on a copy of the disk")
+	if !m.quietGhost {
+		suffer(secondProcess, spare, m.rebooted(p), "a second process, %a, starts on a copy of the disk")
+	}
 	suffer(emptyDisk, a, m.emptied(p), "%a restarts with an empty disk")
 	suffer(oldDisk, a, m.rolledBack(p), "%a restarts with an old disk")
 	if w.saved && p.proven && p.holds {

@@ -54,8 +54,8 @@ func (z pairSize) String() string {
 	if z.mishaps > 0 {
 		s += fmt.Sprintf(", %d of (%v)", z.mishaps, z.kinds)
 	}
-	if z.quietGhosts {
-		s += ", quiet ghosts"
+	if z.quietGhost {
+		s += ", a quiet ghost"
 	}
 	if z.delays {
 		s += ", delays"
@@ -135,7 +135,7 @@ func TestPairDesignsNeedEveryRule(t *testing.T) {
 		{arbiterRefusesReplaced, oneMishap(byArbiter, "appoints", 0)},
 		{asksAsTheRunThatCaughtUp, oneMishap(byArbiter, shrinkStands, 1)},
 		{vouchOnTheOthersWord, oneMishap(byArbiter, "appoints", 1)},
-		{pollsProvenOnly, pairSize{design: byArbiter, script: "appoints", restarts: 1, mishaps: 2, kinds: emptyDisk | secondProcess, quietGhosts: true}},
+		{pollsProvenOnly, pairSize{design: byArbiter, script: "appoints", restarts: 1, mishaps: 2, kinds: emptyDisk | secondProcess, quietGhost: true}},
 		{arbiterStartsSilent, oneMishap(byArbiter, "appoints", 1)},
 		{registerOnceCaughtUp, oneMishap(byArbiter, "appoints", 1)},
 		{eachTermStartsAfresh, oneMishap(byArbiter, twoTerms, 0)},
@@ -159,7 +159,12 @@ func TestPairDesignsNeedEveryRule(t *testing.T) {
 		)
 	}
 	for _, c := range cases {
-		t.Run(fmt.Sprint(c.size.design, "/", c.without), func(t *testing.T) { expectWrong(t, newPair(c.size, c.without)) })
+		t.Run(fmt.Sprint(c.size.design, "/", c.without), func(t *testing.T) {
+			expectWrong(t, newPair(c.size, c.without))
+			if *long || c.size.restarts == 0 || c.size.quietGhost {
+				expectSafe(t, newPair(c.size, "")) // or the counterexample might have nothing to do with the rule
+			}
+		})
 	}
 }
 

@@ -108,6 +108,7 @@ func TestScenesOfAPair(t *testing.T) {
 		"time passes; control stops; B reboots":                      {bothWork, readsWork, bothWork, bothWork},
 		"time passes; control stops; B reboots; time passes; A goes": {noneWorks, noneWorks, readsWork, bothWork},
 		"time passes; control stops; helper goes":                    {bothWork, bothWork, bothWork, bothWork},
+		"time passes; control stops; helper goes; B restarts":        {bothWork, bothWork, readsWork, bothWork},
 		"time passes; control stops; helper goes; B reboots":         {bothWork, readsWork, readsWork, noneWorks},
 		"time passes; helper reboots; time passes; A goes":           {noneWorks, readsWork, readsWork, bothWork},
 	} {
@@ -163,6 +164,6 @@ func TestAnArbiterNeverStrandsAShard(t *testing.T) {
 		if strings.HasSuffix(script, "releases") {
 			m.goneForGood = 1 << nodeW
 		}
-		t.Run(m.pairSize.String(), func(t *testing.T) { expectSafe(t, m) })
+		t.Run(m.String(), func(t *testing.T) { expectSafe(t, m) })
 	}
 }

@@ -50,8 +50,9 @@ type pairSize struct {
 	kinds   mishap
 	// spared are the nodes that suffer no mishap.
 	spared set
-	// quietGhosts keeps a process that has been replaced from serving a proof, as the main model does.
-	quietGhosts bool
+	// quietGhost allows one second process, with an empty disk. The first then serves no proof, as in the main model.
+	// Only the arbiter may restart, since the first would come back as an old disk.
+	quietGhost bool
 	// delays lets the gateway keep a confirmation while anything else happens. Otherwise both come at once.
 	delays bool
 }
@@ -292,7 +293,7 @@ func (m *pairModel) prove(w pairWorld, a int, emit pairEmitter) {
 		if !m.present(&w, b) || !needed.has(int(peer.node)) || peer.epoch > p.epoch {
 			return false
 		}
-		return peer.run() == 0 || !peer.replacedFor(p) && (!m.quietGhosts || peer.run() == w.lastRun[peer.node])
+		return peer.run() == 0 || !peer.replacedFor(p) && (!m.quietGhost || peer.run() == w.lastRun[peer.node])
 	}
 	for b := range w.processes {
 		if !usable(b) {

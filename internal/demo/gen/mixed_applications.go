@@ -75,8 +75,8 @@ var (
 
 const (
 	routinesEach = 36
-	// An application's routines have weights in proportion to 1/(rank+2).
-	routineWeight = 240
+	// An application's routines have weights in proportion to 1/(rank+2)², so a few statements make most of its lines.
+	routineWeight = 2000
 )
 
 // author writes the statements of one application. The layout, which is what decides a line's
@@ -102,9 +102,9 @@ func newApplication(seed uint64, rank int, name string) *program {
 	}
 	p := &program{service: service{name: name, precision: []int64{1e6, 1, 1e3}[rank%3]}, share: 2 + 360/(rank+2), routinesPerTask: 5}
 	for i := range routinesEach {
-		failing := i%12 == 11
+		failing := i%6 == 5
 		r := a.routine(failing)
-		p.routines = append(p.routines, slices.Repeat([]routine{r}, routineWeight/(i+2))...)
+		p.routines = append(p.routines, slices.Repeat([]routine{r}, routineWeight/((i+2)*(i+2)))...)
 		if failing {
 			p.trouble = append(p.trouble, r)
 		}
@@ -139,9 +139,9 @@ func (a *author) statement(level, class string) *template {
 		t.fields = append(t.fields, fieldTemplate{"stacktrace", a.stackTrace()})
 	case level == "error" && odds < 60:
 		t.message = slices.Concat(t.message, []piece{{text: "\n"}}, a.stackTrace())
-	case odds < 5 && a.values >= inPairs:
+	case odds < 3 && a.values >= inPairs:
 		t.fields = append(t.fields, fieldTemplate{pick(&a.layout, arrayNames), a.array()})
-	case odds < 5:
+	case odds < 5 && a.values < inPairs:
 		t.message = slices.Concat(t.message, []piece{{text: " result: "}}, a.array())
 	}
 	return t

@@ -3,6 +3,7 @@ package gen
 import (
 	"fmt"
 	"strings"
+	"time"
 	"unicode/utf16"
 	"unicode/utf8"
 )
@@ -58,27 +59,33 @@ func members(of []attribute) string {
 	return strings.Join(parts, ",")
 }
 
-// array lists 3 to 64 records of about 200 bytes. Popular records come again and again, and only their last members change.
+// array lists 3 to 64 of a table's latest records, of about 250 bytes each. As in real logs, lists that are written
+// at about the same time mostly agree. The table gains a record every 5 s, and one record in 8 has just changed.
 func (a *author) array() []piece {
+	const recordGap = 5 * time.Second
 	d, told := mixedVariables(), a.someAttributes(7)
 	fixed := d.compile(`{"key":"{hex}",` + members(told[:5]) + `,"detail":{` + members(told[5:]) + `},"tags":["{word}","{state}"],`)
 	changing := d.compile(`"stock":{n},"ok":{flag}}`)
 	table, asciiOnly := a.layout.next(), a.layout.below(3) == 0
 	return []piece{{variable: func(w *writer) {
-		start, flow := len(w.text), w.flow
+		start, count := len(w.text), 1+w.skewed(5)+w.skewed(5)+w.below(2)
+		latest := int(w.now/int64(recordGap)) - w.skewed(3)
+		draws, flow, at := w.random, w.flow, w.mixed.at
 		w.put("[")
-		for i := range 1 + w.skewed(5) + w.skewed(5) + w.below(2) {
+		for i := range count {
 			if i > 0 {
 				w.put(",")
 			}
-			record := newRandom(w.seed, table, uint64(w.skewed(7)))
-			outer := w.random
-			w.random, w.flow = record, ^record
+			w.random = newRandom(w.seed, table, uint64(latest-i))
+			w.flow, w.mixed.at = ^w.random, time.Unix(0, int64(latest-i)*int64(recordGap)).UTC()
 			w.render(fixed)
-			w.random, w.flow = outer, flow
+			if draws.below(8) == 0 {
+				w.random = random(draws.next())
+			}
 			w.render(changing)
 		}
 		w.put("]")
+		w.random, w.flow, w.mixed.at = draws, flow, at
 		if asciiOnly {
 			w.escapeFrom(start)
 		}

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"path"
@@ -62,10 +63,17 @@ func (b *bucket) tryForVersions(ctx context.Context) error {
 	return nil
 }
 
+// removeLatest also reads the object back. While versioning is suspended, MinIO shows a marker only in the reply to a read.
 func (b *bucket) removeLatest(ctx context.Context, name string) error {
 	ctx, cancel := allow(ctx, 0)
 	defer cancel()
-	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+	if err := b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{}); err != nil {
+		return err
+	}
+	if _, err := b.Read(ctx, name, 0, 1); !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrShort) {
+		return err
+	}
+	return nil
 }
 
 func (b *bucket) removeEveryVersion(ctx context.Context, name string) error {

@@ -20,6 +20,8 @@ type fakeBucket struct {
 	// versioning is "", "Enabled" or "Suspended".
 	versioning                                         string
 	ignoresIfNoneMatch, ignoresIfMatch, matchesAbsence bool
+	// marksOnlyOnReads is MinIO's way while versioning is suspended: a removal's reply does not show its marker, and an absent object gets none.
+	marksOnlyOnReads bool
 
 	url string
 	mu  sync.Mutex
@@ -79,6 +81,9 @@ func (f *fakeBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.Method == http.MethodDelete:
 		f.remove(w, key, query.Get("versionId"))
 	case latest.isMarker && needsObject:
+		if f.marksOnlyOnReads && len(f.versions[key]) > 0 {
+			w.Header().Set("X-Amz-Delete-Marker", "true")
+		}
 		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	case r.Method == http.MethodGet:
 		f.describe(w, latest)
@@ -130,6 +135,10 @@ func (f *fakeBucket) drop(key, id string) {
 func (f *fakeBucket) remove(w http.ResponseWriter, key, id string) {
 	if id != "" || f.versioning == "" {
 		f.drop(key, cmp.Or(id, "null"))
+	} else if f.marksOnlyOnReads {
+		if len(f.versions[key]) > 0 {
+			f.add(key, fakeVersion{isMarker: true})
+		}
 	} else {
 		f.describe(w, f.add(key, fakeVersion{isMarker: true}))
 		w.Header().Set("X-Amz-Delete-Marker", "true")

@@ -23,6 +23,25 @@ func TestARemovalTakesTheTextWhateverTheVersioning(t *testing.T) {
 	}
 }
 
+func TestARemovalTakesTheTextWhereOnlyAReadShowsAMarker(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		fake := &fakeBucket{versioning: "Enabled"}
+		if err := upload(t, fake.start(t)); err != nil {
+			t.Fatal(err)
+		}
+		fake.versioning, fake.marksOnlyOnReads = "Suspended", true
+		fake.refusal = func(r *http.Request) int {
+			if full && r.Method == http.MethodPut {
+				return http.StatusForbidden
+			}
+			return 0
+		}
+		if err := openAt(t, fake.url).Remove(t.Context(), "a"); err != nil || fake.hasSecret() {
+			t.Errorf("full %v: got %v, and the bucket has %v", full, err, fake.versions)
+		}
+	}
+}
+
 func forbidVersions(r *http.Request) int {
 	if r.URL.Query().Has("versions") || r.URL.Query().Has("versionId") {
 		return http.StatusForbidden

@@ -10,12 +10,19 @@ import (
 )
 
 // Ingest may not list the members of an object in a message of longBytes or more: they would not fit beside it, or
-// the message is only a piece of its line. So a mask that names a field looks for those members in the text.
+// the message is only a piece of its line. And it reads only one object, in a message's first line.
+// So a mask that names a field looks for those members in the text.
 const longBytes = 64 << 10
 
 // mayHoldMembers reports whether the present line's message may have members that are not among its fields.
 func (run *Run) mayHoldMembers(message string) bool {
-	return len(message) >= longBytes || run.sight != query.WholeLine
+	if len(message) >= longBytes || run.sight != query.WholeLine {
+		return true
+	}
+	if strings.HasPrefix(message, "{") { // Its own members are fields, but those of the JSON in its strings may not be.
+		return strings.Contains(message, `\":`)
+	}
+	return strings.Contains(message, `":`)
 }
 
 // spansOfMembers returns what the mask covers of a message's values because of their keys. No member crosses the end of its head.

@@ -15,7 +15,7 @@ import (
 //
 //	a drop   takes a line only if it surely matches, with each of the rival values
 //	a mask   takes a line unless it surely does not match, with each of them
-//	a route  has no safe side: it takes a line if what is in sight matches, with any of them
+//	a route  has no safe side: it takes a line if what is in sight matches, with any of them that no earlier route has overruled
 
 // maxReadings bounds the combinations of rival values that one rule tries. Past it, the rule cannot tell.
 const maxReadings = 64
@@ -27,6 +27,8 @@ type rival struct {
 	absent bool
 	// second says that the value is stored under the name with line.SecondSuffix.
 	second bool
+	// overruled says that a route has taken the line by the field's first value, and would not have by this one.
+	overruled bool
 }
 
 // What the rules make of a field's name.
@@ -79,11 +81,37 @@ func (run *Run) look(r *line.Record, part line.Part) {
 	traits := run.narrow(r, marked)
 	if traits&hidesText != 0 {
 		run.sight = query.SomeText
-	} else if traits&hidesFields != 0 || part.Unlisted != nil {
+	} else if traits&hidesFields != 0 || part.Unlisted != nil || hasBrokenObject(r.Message) {
 		run.sight = query.SomeFields
 	}
 	if part.Unlisted != nil {
 		run.addUnlisted(part.Unlisted)
+	}
+}
+
+// hasBrokenObject reports whether a message's first line has JSON behind a prefix that is cut short or malformed, and so gave no fields.
+// Ingest passes over such text as prose. It does report the faults of a message that starts as an object.
+func hasBrokenObject(message string) bool {
+	if strings.IndexByte(message, '{') <= 0 {
+		return false
+	}
+	rest, _, _ := strings.Cut(message, "\n")
+	for {
+		at := strings.IndexByte(rest, '{')
+		if at < 0 {
+			return false
+		}
+		if !strings.HasPrefix(strings.TrimLeft(rest[at+1:], blanks), `"`) {
+			rest = rest[at+1:]
+			continue
+		}
+		j := scan.NewJSON(rest[at:], new(scan.Arena))
+		j.Raw()
+		after, sound := j.Rest()
+		if !sound {
+			return true
+		}
+		rest = after
 	}
 }
 
@@ -178,7 +206,22 @@ func (run *Run) takes(s *step, r *line.Record) bool {
 	case s.mask != nil:
 		return !all || slices.ContainsFunc(readings, func(r *line.Record) bool { return s.match.Judge(r, run.sight) != query.No })
 	}
-	return slices.ContainsFunc(readings, s.match.Match)
+	if s.match.Match(readings[0]) {
+		run.overrule(s, readings[0])
+		return true
+	}
+	return slices.ContainsFunc(readings[1:], s.match.Match)
+}
+
+// overrule keeps later routes from the second values against which a route has just decided. The sender wins:
+// with a route for each tenant, a line that only mentions another tenant must not go to that tenant's dataset.
+func (run *Run) overrule(route *step, r *line.Record) {
+	for i, other := range run.rivals {
+		if other.second && route.named.DependOn(other.name) {
+			first, _ := r.Field(other.name)
+			run.rivals[i].overruled = other.overruled || !route.match.Match(other.in(r, first))
+		}
+	}
 }
 
 // readings returns r with its unlisted fields, in each combination of the rival values that a step reads, and whether that is all of them.
@@ -190,6 +233,9 @@ func (run *Run) readings(s *step, r *line.Record) (readings []*line.Record, all 
 	for _, other := range run.rivals {
 		// A rule that names the second value tells the two apart itself.
 		if !s.named.DependOn(other.name) || other.second && slices.Contains(s.named.Names, other.name+line.SecondSuffix) {
+			continue
+		}
+		if other.overruled && s.Dataset != "" {
 			continue
 		}
 		first, _ := r.Field(other.name)

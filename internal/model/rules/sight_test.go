@@ -73,3 +73,63 @@ func TestAFieldThatIsMaskedAsACopyKeepsItsLinesFate(t *testing.T) {
 		t.Errorf("got %+v for %v", fate, r)
 	}
 }
+
+func TestBrokenJSONBehindAPrefixIsOutOfSight(t *testing.T) {
+	t.Parallel()
+	for message, want := range map[string]string{
+		`INFO secret {"audit":"yes","body":"cut sho`:   "mask route",
+		`INFO secret { "ratio": NaN, "audit": "yes" }`: "mask route",
+		`INFO secret {"dir":"C:\dir","audit":"yes"}`:   "mask route",
+		`INFO secret {a} {"n":{"m":1}} {"audit":"yes"`: "mask route",
+		`INFO secret {"n":{"m":"{\"cut"}} took 3ms`:    byAll,
+		`INFO secret {a:1} {} {`:                       byAll,
+		"ERROR secret\n" + `{"later lines give no fi`:  byAll,
+	} {
+		if got := takenBy(t, "-audit:=yes", record(message), line.Part{}); got != want {
+			t.Errorf("%s: got %q, want %q", message, got, want)
+		}
+		if got := takenBy(t, "audit:=yes", record(message), line.Part{}); (got == "mask") == (want == byAll) {
+			t.Errorf("%s: audit:=yes is taken by %q", message, got)
+		}
+	}
+}
+
+func TestAMaskFindsMembersThatAreNoFields(t *testing.T) {
+	t.Parallel()
+	for _, message := range []string{
+		`INFO {"user":"ann","password":"hunter2","body":"cut sho`,
+		"ERROR the request failed\n" + `{"user":"ann","password":"hunter2"}`,
+		"INFO request {\n  \"user\": \"ann\",\n  \"password\": \"hunter2\"\n}",
+		`INFO sent {"user":"ann"} got {"password":"hunter2"}`,
+		`INFO users [{"user":"ann","password":"hunter2"}]`,
+		`{"msg":"failed\n{\"user\":\"ann\",\"password\":\"hunter2\"}"}`,
+	} {
+		r := record(message)
+		runOf(t, Rule{Mask: `password=\S+`}).Apply(&r)
+		if want := strings.Replace(message, "hunter2", defaultWith, 1); r.Message != want {
+			t.Errorf("got %s, want %s", r.Message, want)
+		}
+	}
+}
+
+func TestARouteByTheSendersValueBeatsOneByTheSecondValue(t *testing.T) {
+	t.Parallel()
+	for matches, want := range map[string]string{
+		"tenant:=a,tenant:=b":  "tenant:=a",
+		"tenant:=b,tenant:=a":  "tenant:=a",
+		"tenant:=a,-tenant:=a": "tenant:=a",
+		"tenant:=a,app:=web":   "app:=web",
+		"tenant:=c,tenant:=b":  "tenant:=b",
+		"app:=web,tenant:=b":   "tenant:=b",
+		"tenant:*,tenant:=b":   "tenant:=b",
+	} {
+		var routes []Rule
+		for match := range strings.SplitSeq(matches, ",") {
+			routes = append(routes, Rule{Match: match, Dataset: match})
+		}
+		r := record("copied tenant=b rows=3", "app", "web", "tenant", "a", "tenant_2", "b")
+		if got := runOf(t, routes...).Apply(&r).Dataset; got != want {
+			t.Errorf("%s: the line went by %q, want %q", matches, got, want)
+		}
+	}
+}

@@ -17,6 +17,7 @@ import (
 )
 
 func TestLinesArriveByTheClustersClock(t *testing.T) {
+	t.Parallel()
 	clustertest.Binary(t) // Under -short this skips the test, before the long build.
 	program, err := rig.Build(t.TempDir(), rig.Hooks)
 	if err != nil {

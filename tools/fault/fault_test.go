@@ -73,6 +73,7 @@ func TestPlantedBugsStillApply(t *testing.T) {
 }
 
 func TestProcessAndDiskFaults(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"kill/everything", "pause/two-nodes", "old-disk/node", "flipped-bits/node"} {
 		t.Run(fault, func(t *testing.T) {
 			r := shortRun(t, 4, 1, fault)

@@ -30,6 +30,7 @@ func TestSettingsChangeBesideFaults(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
 	catches := map[string]struct {
 		fault string
 		rule  judge.Rule

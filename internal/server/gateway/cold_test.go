@@ -38,7 +38,8 @@ const linesPerRequest = 50
 func startArchived(t *testing.T, options clustertest.Options, datasets string) *archived {
 	t.Parallel()
 	options.InMemory = true
-	a := &archived{Cluster: clustertest.Start(t, options), t: t, dir: filepath.Join(t.TempDir(), "archive")}
+	a := &archived{Cluster: clustertest.Start(t, options), t: t}
+	a.dir = filepath.Join(filepath.Dir(a.Dir), "archive") // in memory too, since apply gives a store's fsyncs only 5 s
 	a.apply(0, "Applied", fmt.Sprintf("archive: {url: %q, durable: true}\ndatasets: %s", a.location(), datasets))
 	return a
 }
@@ -286,6 +287,7 @@ func TestALostColdSegmentIsGivenUp(t *testing.T) {
 }
 
 func TestANewClusterTakesOverAnArchive(t *testing.T) {
+	t.Parallel()
 	for _, shards := range []int{2, 4, 6} {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
 			a := startArchived(t, clustertest.Options{}, "{default: {retention: 400d}, other: {retention: 7d}}")

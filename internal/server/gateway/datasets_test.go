@@ -118,11 +118,11 @@ func TestAReadShowsNothingOfOtherDatasets(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	// Each is asked of all the datasets first, so that whatever can be remembered is.
+	// Each is asked of all the datasets first, so that whatever can be remembered is. A hint gets only a share of its search's timeout.
 	for _, path := range []string{
 		"search?q=*", "search?q=paid&newest=15", "count?q=*&by=shared", "stats?q=" + url.QueryEscape("* | stats count() by shared"),
 		"probe?q=" + url.QueryEscape("* | stats count() by shared"), "patterns?q=*", "fields?", "fields?q=*&field=shared",
-		"overview?q=*&newest=30&step=1m&field=shared&names=100", "search?q=" + url.QueryEscape("ecretname:x"), "tail?q=*&timeout=1s",
+		"overview?q=*&newest=30&step=1m&field=shared&names=100", "search?timeout=1m&q=" + url.QueryEscape("ecretname:x"), "tail?q=*&timeout=1s",
 		"context?q=*&" + url.Values{"id": {hidden.ID}, "time": {hidden.Time.Format(time.RFC3339Nano)}}.Encode(),
 	} {
 		for _, datasets := range []string{"", some} {

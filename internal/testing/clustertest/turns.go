@@ -38,8 +38,8 @@ func awaitTurn(t testing.TB) {
 
 // takeTurn binds one of the turns' abstract sockets, which the kernel releases however the process ends. It returns nil after maxTurnWait.
 func takeTurn() net.Listener {
-	turns := max(4, 3*runtime.NumCPU()/2) // A test's cluster mostly waits, and takes about half a core.
-	root, _ := checkout()                 // Without one, Binary has already failed.
+	turns := max(4, runtime.NumCPU())
+	root, _ := checkout() // Without one, Binary has already failed.
 	for deadline := time.Now().Add(maxTurnWait); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		for i := range turns {
 			if turn, err := net.Listen("unix", fmt.Sprintf("@shardlight-test-turn-%s-%d", nameOf(root), i)); err == nil {

@@ -69,6 +69,7 @@ func (k *masking) cover(m *mask, r *line.Record, headBytes int) *cover {
 			c.add(&v, paired[len(paired)-1])
 		}
 	}
+	c.coverQuotedObjects(m, r.Fields)
 	c.coverPaddedNames(m, r)
 	c.coverExtraLines(m, r.Fields, k.run.beyond)
 	if len(hit)+len(c.message) == 0 {

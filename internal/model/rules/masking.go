@@ -95,7 +95,7 @@ func (run *Run) suspects(r *line.Record) bool {
 	isSuspectName := func(name string) bool { return masks(name) || names(name) }
 	return masks(r.Message) || run.mayHoldMembers(r.Message) && names(r.Message) || slices.ContainsFunc(r.Fields, func(f line.Field) bool {
 		return run.masked.answer(f.Value, masks) || run.suspectNames.answer(f.Name, isSuspectName) ||
-			mayBeToken(f) || holdsValues(f) && names(f.Value) ||
+			mayBeToken(f) || (holdsValues(f) || quotesObject(f)) && names(f.Value) ||
 			pushed.IsHidden(f.Name) && pushed.HasNullKey(r, func(key string) bool { return run.masked.answer(key, masks) })
 	})
 }

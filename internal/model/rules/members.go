@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/pushed"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/unpack"
 )
@@ -22,7 +23,27 @@ func (run *Run) mayHoldMembers(message string) bool {
 	if strings.HasPrefix(message, "{") { // Its own members are fields, but those of the JSON in its strings may not be.
 		return strings.Contains(message, `\":`)
 	}
-	return strings.Contains(message, `":`)
+	return hasKeys(message)
+}
+
+// hasKeys reports whether a text may have an object of JSON with members.
+func hasKeys(text string) bool {
+	brace := strings.IndexByte(text, '{')
+	return brace >= 0 && strings.Contains(text[brace:], `":`)
+}
+
+// quotesObject reports whether a field has JSON behind other text, as an error that quotes a request does.
+func quotesObject(f line.Field) bool {
+	return hasKeys(f.Value) && !holdsValues(f) && !pushed.IsHidden(f.Name)
+}
+
+// coverQuotedObjects covers the members that the mask names in such fields.
+func (c *cover) coverQuotedObjects(m *mask, fields []line.Field) {
+	for i, f := range fields {
+		if quotesObject(f) {
+			c.fields[i] = append(c.fields[i], m.spansOfMembers(f.Value, 0)...)
+		}
+	}
 }
 
 // spansOfMembers returns what the mask covers of a message's values because of their keys. No member crosses the end of its head.

@@ -112,6 +112,16 @@ func TestAMaskFindsMembersThatAreNoFields(t *testing.T) {
 	}
 }
 
+func TestAMaskFindsAMemberBehindTextInAField(t *testing.T) {
+	t.Parallel()
+	const prose = `the field "password": must be longer`
+	r := record(prose, "err", `bad request: {"user":"ann","password":"hunter2"}`, "hint", prose)
+	runOf(t, Rule{Mask: `password=\S+`}).Apply(&r)
+	if r.Fields[0].Value != `bad request: {"user":"ann","password":"[masked]"}` || r.Message != prose || r.Fields[1].Value != prose {
+		t.Errorf("got %v", r)
+	}
+}
+
 func TestARouteByTheSendersValueBeatsOneByTheSecondValue(t *testing.T) {
 	t.Parallel()
 	for matches, want := range map[string]string{

@@ -31,7 +31,7 @@ func TestTwoRecoveriesFromOneMapSeldomGiveOutAnIDTwice(t *testing.T) {
 }
 
 func TestTwoRecoveriesFromOneMapGiveOutNoIDTwice(t *testing.T) {
-	known.Bug(t, "bug-second-recovery-reuses-an-id.md", func(t *testing.T) {
+	known.IntermittentBug(t, "bug-second-recovery-reuses-an-id.md", func(t *testing.T) {
 		if n := clashes(8000); n > 0 {
 			t.Errorf("in %d of 8,000, both newcomers got one ID, and the map has only one of them", n)
 		}

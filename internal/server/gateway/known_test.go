@@ -25,7 +25,7 @@ func (s *secured) role(name string) []*clustertest.Member {
 
 func TestMembersThatMissedARevocationRefuseTheToken(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "bug-cut-off-member-honours-revoked-token.md", func(t *testing.T) {
+	known.IntermittentBug(t, "bug-cut-off-member-honours-revoked-token.md", func(t *testing.T) {
 		s := startSecured(t)
 		token := s.token("search")
 		cutOff := slices.Concat(s.role("node"), s.role("gateway"))

@@ -101,7 +101,7 @@ func TestAnEmptyStoreCanReplaceAnArchiveThatWasGivenUp(t *testing.T) {
 
 func TestColdLinesCanBeGivenUpWithAStoreThatNeverAnswers(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "bug-dead-store-with-cold-lines-cannot-be-left.md", func(t *testing.T) {
+	known.IntermittentBug(t, "bug-dead-store-with-cold-lines-cannot-be-left.md", func(t *testing.T) {
 		a := startArchived(t, clustertest.Options{Shards: 1}, "{default: {hot: 1s}}")
 		a.save(1, 0)
 		a.expect(0, "", "admin", "flush")

@@ -21,7 +21,7 @@ var states = []string{"open", "cannot be fixed", "not reproduced", "undecidable"
 
 var (
 	headPattern = regexp.MustCompile(`\A# (.+)\n\s*State: (` + strings.Join(states, "|") + `)\b`)
-	callPattern = regexp.MustCompile(`(?m)^\s*(?:[^/\s].*)?known\.Bug\(\s*\w+,\s*"([^"]+)"`)
+	callPattern = regexp.MustCompile(`(?m)^\s*(?:[^/\s].*)?known\.(?:Intermittent)?Bug\(\s*\w+,\s*"([^"]+)"`)
 	linkPattern = regexp.MustCompile(`\(\.\./journal/(bug-[^)#]+)`)
 )
 

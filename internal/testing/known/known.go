@@ -7,8 +7,9 @@
 //	}
 //
 // The body runs in a copy of the test's process, so it may fail, panic, hang or leak, and use any
-// helper that takes a *testing.T. The test logs what happened and passes either way, since a
-// bug that shows only under some timing must not fail a run by showing or by hiding.
+// helper that takes a *testing.T. The test passes while the bug shows, and fails once the body
+// passes, so that a bug which has been fixed cannot stay on record with a test that guards nothing.
+// IntermittentBug is for a bug that timing or chance can hide. Its test passes either way.
 // With SHARDLIGHT_STRICT=1 the body runs as an ordinary test, and its failure counts.
 //
 // The package's own tests keep the journal, its index of bugs, these tests and the manual in step.
@@ -33,10 +34,24 @@ const strictVariable = "SHARDLIGHT_STRICT"
 // patience is how long a body may run before it counts as hung.
 var patience = 2 * time.Minute
 
-// Bug runs body, which is expected to fail because of the bug that journalFile describes.
+// Bug runs body, which must fail because of the bug that journalFile describes.
 // journalFile is a literal name in the journal folder. The call must be the last thing that
 // its test or subtest does, and whatever comes before it runs twice.
 func Bug(t *testing.T, journalFile string, body func(t *testing.T)) {
+	t.Helper()
+	if run(t, journalFile, body) {
+		t.Errorf("the bug in journal/%s no longer shows. If it is fixed, unwrap this test and close the bug, as docs/testing.md says", journalFile)
+	}
+}
+
+// IntermittentBug is Bug for a body that may pass by chance, or under some timing, although the bug remains.
+func IntermittentBug(t *testing.T, journalFile string, body func(t *testing.T)) {
+	t.Helper()
+	run(t, journalFile, body)
+}
+
+// run logs what became of body, and reports whether it passed where it was expected to fail.
+func run(t *testing.T, journalFile string, body func(t *testing.T)) (hid bool) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("-short runs no test that is expected to fail")
@@ -44,10 +59,12 @@ func Bug(t *testing.T, journalFile string, body func(t *testing.T)) {
 	if os.Getenv(strictVariable) != "" {
 		t.Logf("known bug: journal/%s", journalFile)
 		body(t)
-		return
+		return false
 	}
 	output, err := runApart(t)
-	t.Logf("known bug journal/%s: %s\n%s", journalFile, verdict(t.Name(), output, err), quote(output))
+	result := verdict(t.Name(), output, err)
+	t.Logf("known bug journal/%s: %s\n%s", journalFile, result, quote(output))
+	return result == didNotShow
 }
 
 // runApart runs the test alone and strictly in a new process. It leaves the
@@ -82,6 +99,8 @@ func only(name string) string {
 	return strings.Join(levels, "/")
 }
 
+const didNotShow = "DID NOT SHOW this time"
+
 // verdict says what became of the named test, given its process's output and end.
 func verdict(name, output string, err error) string {
 	switch {
@@ -90,7 +109,7 @@ func verdict(name, output string, err error) string {
 	case strings.Contains(output, "--- SKIP: "+name+" "):
 		return "DID NOT RUN (skipped)"
 	case strings.Contains(output, "--- PASS: "+name+" "):
-		return "DID NOT SHOW this time"
+		return didNotShow
 	}
 	return fmt.Sprintf("failed as expected (%v)", err)
 }

@@ -26,24 +26,37 @@ func TestABody(t *testing.T) {
 	}
 }
 
-func runBody(name, strict string) (string, error) {
-	command := exec.Command(os.Args[0], "-test.v", "-test.run=^TestABody$")
+// TestAnIntermittentBody is TestABody for the other form.
+func TestAnIntermittentBody(t *testing.T) {
+	if body := bodies[os.Getenv(bodyVariable)]; body != nil {
+		IntermittentBug(t, "bug-example.md", body)
+	}
+}
+
+func runBody(test, name, strict string) (string, error) {
+	command := exec.Command(os.Args[0], "-test.v", "-test.run="+only(test))
 	command.Env = append(os.Environ(), bodyVariable+"="+name, strictVariable+"="+strict)
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
 
-func TestABugIsReportedAndFailsNothing(t *testing.T) {
+func TestABugFailsItsTestOnlyIfItMustShowAndDoesNot(t *testing.T) {
 	for name, wants := range map[string][]string{
 		"fails":  {"failed as expected", "a line is lost"},
 		"panics": {"failed as expected", "a line is lost"},
 		"passes": {"DID NOT SHOW"},
 		"skips":  {"DID NOT RUN (skipped)"},
 	} {
-		output, err := runBody(name, "")
-		for _, want := range append(wants, "journal/bug-example.md") {
-			if err != nil || !strings.Contains(output, want) {
-				t.Errorf("a body that %s: %v, want success and %q in:\n%s", name, err, want, output)
+		for _, test := range []string{"TestABody", "TestAnIntermittentBody"} {
+			output, err := runBody(test, name, "")
+			fails := name == "passes" && test == "TestABody"
+			if (err != nil) != fails || strings.Contains(output, "no longer shows") != fails {
+				t.Errorf("%s, with a body that %s, ends with %v:\n%s", test, name, err, output)
+			}
+			for _, want := range append(wants, "journal/bug-example.md") {
+				if !strings.Contains(output, want) {
+					t.Errorf("%s, with a body that %s: %q is not in:\n%s", test, name, want, output)
+				}
 			}
 		}
 	}
@@ -62,10 +75,10 @@ func TestAHungBodyIsEnded(t *testing.T) {
 }
 
 func TestAStrictRunShowsTheFailure(t *testing.T) {
-	if output, err := runBody("fails", "1"); err == nil || !strings.Contains(output, "a line is lost") {
+	if output, err := runBody("TestABody", "fails", "1"); err == nil || !strings.Contains(output, "a line is lost") {
 		t.Errorf("%v, want a failure:\n%s", err, output)
 	}
-	if output, err := runBody("passes", "1"); err != nil {
+	if output, err := runBody("TestABody", "passes", "1"); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
 }

@@ -44,6 +44,12 @@ func TestARetryIsStoredOnceAfterAnOldBackupIsRestored(t *testing.T) {
 	run(t, c, 0, "Restored 2 lines", "restore", "--yes", "testdata/shared-keys")
 	sendAsTenant(t, c, "", "plain")
 	expectOnly(t, c, "plain", "tenant")
+
+	// A tenant's request had another name at that version, so it repeats, but only once.
+	for range 2 {
+		sendAsTenant(t, c, "acme", "tenant")
+		expectOnly(t, c, "plain", "tenant", "tenant")
+	}
 }
 
 func TestARetryThatIsDatedAheadIsStoredOnceAfterARestore(t *testing.T) {

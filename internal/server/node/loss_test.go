@@ -13,6 +13,8 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -100,23 +102,27 @@ func TestAHalvedLogIsDamage(t *testing.T) {
 	s.awaitStranded()
 }
 
-// In each case one kind of member alone knows that a and b have been further than their disks.
-// expectMissingWithoutControl is for nodes that have just started. Until the gateway has heard enough of them, it must refuse searches.
+// expectMissingWithoutControl is for nodes that have just started. It asks for a fixed range, since the gateway must refuse
+// a relative one until it has heard enough clocks. Every answer must be partial, until three searches have reached a replica.
 func (s *shard) expectMissingWithoutControl() {
 	s.t.Helper()
-	partial := 0
-	clustertest.Eventually(s.t, "three searches that are not refused", func() error {
-		for ; partial < 3; partial++ {
-			if summary := s.search(500 * time.Millisecond); summary.Status == api.Busy {
-				return fmt.Errorf("%+v", summary)
-			} else if summary.Status != api.Partial || len(summary.Missing) != 1 {
-				s.t.Fatalf("want shard 0 missing, got %+v", summary)
+	request := client.SearchRequest{Query: "line", From: client.Time(s.start), To: client.Time(s.start.Add(time.Hour)), Timeout: 4 * time.Second}
+	unheard := []string{scatter.ReasonUnreachable, scatter.ReasonDisconnected, scatter.ReasonSilent, search.ReasonUnvouched}
+	for range 3 {
+		clustertest.Eventually(s.t, "a search to reach a replica", func() error {
+			_, summary, err := s.Client().SearchAll(s.t.Context(), request)
+			if err != nil || summary.Status != api.Partial || len(summary.Missing) != 1 {
+				s.t.Fatalf("want shard 0 missing, got %+v, %v", summary, err)
 			}
-		}
-		return nil
-	})
+			if reason := summary.Missing[0].Reason; slices.Contains(unheard, reason) {
+				return errors.New(reason)
+			}
+			return nil
+		})
+	}
 }
 
+// In each case one kind of member alone knows that a and b have been further than their disks.
 func TestTwoOldDisksAreNoticed(t *testing.T) {
 	copyDisks := func(s *shard) (rollBack func()) {
 		s.a.Pause()

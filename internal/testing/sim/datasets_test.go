@@ -34,7 +34,7 @@ func init() {
 func TestSeedsWithDatasets(t *testing.T) {
 	simulate(t, func() {
 		for i := range uint64(race.Trials(20)) {
-			runSeed(firstDatasetSeed + i).check(t)
+			checkSeed(t, firstDatasetSeed+i)
 		}
 	})
 }

@@ -59,7 +59,7 @@ var deleteMutants = []mutant{
 func TestSeedsWithDeletes(t *testing.T) {
 	simulate(t, func() {
 		for i := range uint64(race.Trials(10)) {
-			runSeed(7*(firstDeletingSeed+i) + 3).check(t)
+			checkSeed(t, 7*(firstDeletingSeed+i)+3)
 		}
 	})
 }

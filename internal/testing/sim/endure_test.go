@@ -153,6 +153,15 @@ func (o *ordeal) hasSubstitute() bool {
 	})
 }
 
+// zones counts those that the shard spans.
+func (o *ordeal) zones() int {
+	spanned := map[string]bool{}
+	for _, id := range o.shard().Members {
+		spanned[o.control.layout.Node(id).Zone] = true
+	}
+	return len(spanned)
+}
+
 func (o *ordeal) isSpare(n shardmap.Node) bool {
 	return n.State == shardmap.Active && !o.nodes[n.ID-1].destroyed && !o.shard().IsMember(n.ID)
 }
@@ -168,7 +177,7 @@ func (o *ordeal) expect(path string, condition func() bool) {
 
 func (o *ordeal) slowForGood() {
 	defer raise(&o.a.crawling)()
-	replaceable := o.hasSubstitute()
+	replaceable, zones := o.hasSubstitute(), o.zones()
 	if !replaceable || o.oneIn(2) {
 		o.kill(o.a)
 		o.run(o.upTo(2 * o.plan.policy.ShrinkAfter))
@@ -176,7 +185,7 @@ func (o *ordeal) slowForGood() {
 	}
 	if replaceable {
 		// The substitute may take another member's place, to give the shard a third zone. The slow node then has none.
-		o.expect("a slow node is replaced", func() bool { return o.replaced() || o.kept() && !o.hasSubstitute() })
+		o.expect("a slow node is replaced", func() bool { return o.replaced() || o.kept() && !o.hasSubstitute() && o.zones() > zones })
 	} else {
 		o.expect("a slow node is kept", o.kept)
 	}

@@ -12,12 +12,12 @@ import (
 // each seed that has found a bug is kept both as it is and as a script.
 func TestSeedsThatFoundBugs(t *testing.T) {
 	simulate(t, func() {
-		runSeed(3884).check(t)
-		runSeed(3337).check(t)
-		runSeed(8804).check(t)
-		runSeed(9127000532).check(t)
-		runSeed(13966412769).check(t) // its script is package placement's TestNoLossIsOfferedWhileANodeOpensItsReplica
-		runSeed(1016817).check(t)     // its script is package store's TestExpiryIsNotDamageAfterACrash
+		checkSeed(t, 3884)
+		checkSeed(t, 3337)
+		checkSeed(t, 8804)
+		checkSeed(t, 9127000532)
+		checkSeed(t, 13966412769) // its script is package placement's TestNoLossIsOfferedWhileANodeOpensItsReplica
+		checkSeed(t, 1016817)     // its script is package store's TestExpiryIsNotDamageAfterACrash
 	})
 }
 

@@ -46,14 +46,25 @@ func simulate(t *testing.T, f func()) {
 	})
 }
 
-func runSeed(seed uint64) outcome {
+// checkSeed runs a seed's history. Sums take the place of most searches and change every later draw, so a seed that has them runs without them too.
+func checkSeed(t *testing.T, seed uint64) {
+	t.Helper()
+	runSeed(seed).check(t)
+	if hasSums(seed) && !*alwaysSums {
+		runHistory(seed, false).check(t)
+	}
+}
+
+func runSeed(seed uint64) outcome { return runHistory(seed, hasSums(seed)) }
+
+func runHistory(seed uint64, sums bool) outcome {
 	finished := false
 	defer func() {
 		if !finished {
 			fmt.Fprintf(os.Stderr, "seed %d panicked\n", seed)
 		}
 	}()
-	w := newWorld(seed, nil)
+	w := newWorldWith(seed, nil, sums)
 	w.live()
 	w.close()
 	finished = true
@@ -70,7 +81,7 @@ func (o outcome) check(t *testing.T) {
 func TestSeeds(t *testing.T) {
 	simulate(t, func() {
 		for i := range seeds() {
-			runSeed(*first + i).check(t)
+			checkSeed(t, *first+i)
 		}
 	})
 }

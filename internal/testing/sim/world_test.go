@@ -51,7 +51,9 @@ type world struct {
 const never = time.Duration(1<<63 - 1)
 
 // newWorld starts a seed's cluster. adjust, unless nil, may change its plan.
-func newWorld(seed uint64, adjust func(*plan)) *world {
+func newWorld(seed uint64, adjust func(*plan)) *world { return newWorldWith(seed, adjust, false) }
+
+func newWorldWith(seed uint64, adjust func(*plan), sums bool) *world {
 	w := &world{
 		schedule: newSchedule(), ledger: ledger{lines: map[string]*sent{}}, watcher: newWatcher(),
 		rand: rand.New(rand.NewPCG(seed, 0)), agents: map[*process]*agent{}, servingSince: never, hasty: seed%2 == 1, positions: seed%7 >= 5,
@@ -74,7 +76,7 @@ func newWorld(seed uint64, adjust func(*plan)) *world {
 	if adjust == nil && !w.plan.datasets && hasReceipts(seed) && (*alwaysReceipts || !w.plan.deletes) {
 		w.planReceipts()
 	}
-	if w.plan.sums = adjust == nil && hasSums(seed); w.plan.sums {
+	if w.plan.sums = sums; sums {
 		w.plan.smallCredits = !w.oneIn(3)
 	}
 	w.tracef("plan %+v, faults %v", w.plan, w.plan.faults)

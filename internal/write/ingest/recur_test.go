@@ -99,25 +99,29 @@ func TestOneOrTwoTimesCanRecur(t *testing.T) {
 }
 
 // About one burst in 16 starts so near a whole millisecond or second that it is taken for a coarse time with offsets.
+// Each bar is a rate, and the sample is so large that any seed passes it. The rest are in doubt, which must never drop a line.
 func TestTheTimesOfARealClockCannotRecur(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		lines           int
 		gap, resolution time.Duration
+		leastPercent    int
 	}{
-		{4, 100 * time.Millisecond, time.Nanosecond},
-		{5, time.Millisecond, time.Nanosecond},
-		{6, 100 * time.Millisecond, time.Nanosecond},
-		{6, time.Minute, time.Microsecond},
-		{100, 5 * time.Microsecond, time.Nanosecond},
-		{30, 500 * time.Nanosecond, time.Nanosecond}, // a shipper that dates lines as it reads them
-		{100, 20 * time.Microsecond, time.Microsecond},
-		{5000, 100 * time.Microsecond, time.Microsecond},
-		{15, time.Second, time.Millisecond},
-		{50, 20 * time.Millisecond, time.Millisecond},
-		{300, 3 * time.Millisecond, time.Millisecond},
+		{4, 100 * time.Millisecond, time.Nanosecond, 96},
+		{5, time.Millisecond, time.Nanosecond, 94},
+		{6, time.Millisecond, time.Nanosecond, 97},
+		{6, 100 * time.Millisecond, time.Nanosecond, 99},
+		{6, time.Minute, time.Microsecond, 99},
+		{100, 5 * time.Microsecond, time.Nanosecond, 98},
+		{30, 500 * time.Nanosecond, time.Nanosecond, 93}, // a shipper that dates lines as it reads them
+		{100, 20 * time.Microsecond, time.Microsecond, 98},
+		{5000, 100 * time.Microsecond, time.Microsecond, 99},
+		{15, time.Second, time.Millisecond, 99},
+		{50, 20 * time.Millisecond, time.Millisecond, 99},
+		{300, 3 * time.Millisecond, time.Millisecond, 99},
 	} {
-		random, passed := rand.New(rand.NewPCG(1, 2)), 0
-		for range 200 {
+		random, requests, passed := rand.New(rand.NewPCG(1, 2)), min(20_000, 1_000_000/c.lines), 0
+		for range requests {
 			times, at := make([]int64, c.lines), someSecond+random.Int64N(1e9)
 			for i := range times {
 				at += int64(random.ExpFloat64() * float64(c.gap))
@@ -127,12 +131,8 @@ func TestTheTimesOfARealClockCannotRecur(t *testing.T) {
 				passed++
 			}
 		}
-		least := 190
-		if c.lines == 5 { // So few times within a few milliseconds often have too little evidence, and a doubt must never drop a line.
-			least = 188
-		}
-		if passed < least {
-			t.Errorf("%+v: only %d of 200 requests are their own keys", c, passed)
+		if 100*passed < c.leastPercent*requests {
+			t.Errorf("%+v: only %d of %d requests are their own keys", c, passed, requests)
 		}
 	}
 }

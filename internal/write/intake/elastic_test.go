@@ -112,7 +112,9 @@ func TestAnIndexNameMayHaveAnEscapedSlash(t *testing.T) {
 	const document = `{"@timestamp":"2027-01-05T10:00:00Z","message":"m"}`
 	for end, body := range map[string]string{"/_doc": document, "/_doc/7": document, "/_bulk": `{"index":{}}` + "\n" + document + "\n"} {
 		g := newGateway(t)
-		if w := g.post("/logs-%7Bnow%2Fd%7D"+end, body); w.Code/100 != 2 {
+		w := g.post("/logs-%7Bnow%2Fd%7D"+end, body)
+		isCreated := w.Code == http.StatusCreated && strings.Contains(w.Body.String(), `"logs-{now/d}"`)
+		if end == "/_bulk" && w.Code != http.StatusOK || end != "/_bulk" && !isCreated {
 			t.Fatalf("%s gets %d %s", end, w.Code, w.Body)
 		}
 		if index, _ := g.store.Records()[0].Field("_index"); index != "logs-{now/d}" {

@@ -48,10 +48,10 @@ func (r *rig) meetRewrites(reads int) (left func() int) {
 	}
 }
 
-// A rewrite reaches all three replicas, so each may meet it.
+// A rewrite reaches all three replicas, and a delete rewrites one segment after another, so each replica may meet two.
 func TestASearchThatMeetsARewriteOfTheArchiveIsRetried(t *testing.T) {
 	t.Parallel()
-	for reads := 1; reads <= 3; reads++ {
+	for reads := 1; reads <= 6; reads++ {
 		t.Run(fmt.Sprint(reads), func(t *testing.T) {
 			onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
 				r.fill(100, "a line")

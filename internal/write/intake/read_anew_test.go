@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,21 +49,27 @@ func idsOfManyChunks(t *testing.T, path, text, key string) string {
 	case "/v1/logs":
 		body = `{"resourceLogs":[{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"cart"}}]},"scopeLogs":[{"logRecords":[` + all + `]}]}]}`
 	}
-	var batches []string
+	batches := batchesOf(t, path, body, http.Header{"Content-Type": {"application/json"}, "Idempotency-Key": {key}, "X-Scope-Orgid": {"shop"}})
+	var described []string
+	for _, b := range batches {
+		described = append(described, fmt.Sprint(b.BatchRef, b.Lines))
+	}
+	return fmt.Sprintf("%d batches, %016x", len(batches), xxh3.HashString(fmt.Sprint(described)))
+}
+
+func batchesOf(t *testing.T, path, body string, header http.Header) (batches []*line.Batch) {
 	config := withSettings(t, "rules: []", func(request ingest.Request) {
-		for b := range ingest.Batches(request, line.BatchID{}) {
-			batches = append(batches, fmt.Sprint(b.BatchRef, b.Lines))
-		}
+		batches = slices.AppendSeq(batches, ingest.Batches(request, line.BatchID{}))
 	})
 	config.Map().ClusterVersion = shardmap.SupportedClusterVersion
 	service := intake.New(config)
 	service.TakeAnyTime()
 	r, w := httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)), httptest.NewRecorder()
-	r.Header = http.Header{"Content-Type": {"application/json"}, "Idempotency-Key": {key}, "X-Scope-Orgid": {"shop"}}
+	r.Header = header
 	if service.ServeHTTP(w, r); w.Code/100 != 2 {
-		t.Errorf("%s gets %d %s", text, w.Code, w.Body)
+		t.Errorf("%.200s gets %d %s", body, w.Code, w.Body)
 	}
-	return fmt.Sprintf("%d batches, %016x", len(batches), xxh3.HashString(fmt.Sprint(batches)))
+	return batches
 }
 
 // The file was written by release 0.3.3, and must never be rewritten. A request with no key may repeat if its fields differ, but not for late pairs.
@@ -78,5 +85,29 @@ func TestFieldsThatAnUpgradeAddsChangeNoID(t *testing.T) {
 	}
 	if diff := cmp.Diff(strings.Split(strings.TrimSpace(string(golden)), "\n"), got); diff != "" {
 		t.Error(diff)
+	}
+}
+
+// A retry that shared an ID with a first try's batch of other lines would lose its own.
+func TestALineThatAnUpgradeDatesOrSplitsOtherwiseCostsNoLine(t *testing.T) {
+	t.Parallel()
+	half := strings.Repeat("2026-01-05T10:00:00Z n\n", 10_000)
+	const unchanged = `{"time":"2026-01-05T10:00:00Z","PRIORITY":"6","MESSAGE":"{\"time\":\"2026-01-05T09:00:00Z\",\"level\":\"error\"}"}`
+	for text, before := range map[string]string{ // Release 0.3.3 had these bytes in every batch's ID.
+		`{"time":"2026-01-05 07:00:00 BRT","msg":"z"}`:                                               "3960552b",
+		`Mon Jan 05 17:00:00 ICT 2026 ERROR down`:                                                    "126fd9e3",
+		`{"orders":[{"time":"2026-01-05T10:00:00Z","id":1},{"time":"2026-01-05T10:00:00Z","id":2}]}`: "32f1c21e",
+		unchanged: "82acefdc",
+	} {
+		var lines uint32
+		for _, b := range batchesOf(t, ingestPath, half+text+"\n"+half, http.Header{"Idempotency-Key": {"k"}}) {
+			lines += b.Lines
+			if now := fmt.Sprintf("%x", b.ID[16:20]); (now == before) != (text == unchanged) {
+				t.Errorf("%s: the ID had %s, and has %s", text, before, now)
+			}
+		}
+		if lines != 20_001 {
+			t.Errorf("%s: %d lines", text, lines)
+		}
 	}
 }

@@ -43,3 +43,59 @@
 | `TestTwoOldDisksAreNoticed` | **Not known.** Under the race detector, a control member once died of a signal as it started, and its log was not kept | Hundreds more clusters started soundly. A failed test now prints the start of any crash |
 | `TestTwoOldDisksWaitForTheOnlyGatewayThatCanTell` | [A greeting was skipped](bug-greeting-is-skipped.md) | fixed |
 | `TestExactlyOnceThroughKills` | **Not known.** It failed once | It passed 40 more runs, three at a time on one core |
+
+## Four that a later review still found eased
+
+| test | eased to | now |
+| --- | --- | --- |
+| Three tests of interrupted backups | Files in memory, so that no replica moved | They stay so, since they stop one shard's nodes and must spare the other's. `TestABackupResumesAfterEveryReplicaHasMoved` runs on disks. A proxy interrupts it in the middle of a shard, and all three nodes are then replaced |
+| `findOrder`, in the archive's tests | It waits until rewrites stop | It still waits, since it counts requests. One new test holds a download while a delete rewrites the segment, and requires the word to try again. Another requires a complete answer though six reads in turn meet a rewrite |
+| `TestTwoOldDisksAreNoticed` | Refused searches were repeated | No refusal is allowed. The gateway had to refuse because the range was relative and it had heard too few clocks, so the range is now fixed |
+| `TestTheTimesOfARealClockCannotRecur` | 188 of 200 for one case, which was what its seed gave | Each case has a rate, and up to 20,000 requests. Ten bars are at 96 to 99%, where all were at 95% |
+
+**The clock's test hid a second lucky case.** Over 200,000 requests, five lines a millisecond apart pass 94.9% of the time. A shipper that dates 30 lines as it reads them passes 94.0%, and had met its bar of 95% only by its seed.
+Their bars are 94 and 93%, which is over five standard errors below. The measure was not eased to reach 95%, since each step that way risks dropping another sender's lines.
+
+**A wrong guess.** The test of retried searches first let three reads meet a rewrite, one for each replica. A planted bug, in which a node offers a partial answer instead, passed that. The gateway takes up the offer only at its fourth try.
+
+**Expected failures.** `known.Bug` passed whether or not its bug showed, so a fixed bug could keep a test that guarded nothing. It now fails once its body passes. Three tests use `known.IntermittentBug`, which does not: one rests on chance, and two on the timing of real processes.
+
+## The second reading of release 0.4.0
+
+Every test that was changed or removed since 7ca0bd1d was read by someone who had not changed it. No restored test found a fault in the product.
+
+**Weakened, and made strict again**
+
+| test | what it had lost | now |
+| --- | --- | --- |
+| The simulation's named seeds | Four in 19 were given sums, which replace most searches and change every later draw. One of those, 9127000532, was kept because it had found a bug | Such a seed runs both with sums and without |
+| "A slow node is replaced", in the simulation | It might stay whenever no substitute was left | It may stay only if the shard has also gained a zone, which was the reason for the change |
+| `TestFieldsThatAnUpgradeAddsChangeNoID` | Deleted with the old readings. Nothing then showed that the new ones keep a keyed request's IDs | It compares 13 kinds of line that are read anew, in several batches each, with the IDs that 0.3.3 gave |
+| `TestARedatedLineAmidManyChunksCostsNoLine` | Deleted. Such a retry may now repeat, but it must still lose nothing | A request with a line that is dated or split otherwise shares no ID with its first try |
+| The tests of lost cold segments | They pass over the segments of receipts, so no test lost one | A new test removes them all. Answers are complete, a flush uploads them again, and a retry across a change is stored once |
+| A tenant's retry after a backup of version 3 | The step was removed | It repeats, as the changelog says, and exactly once |
+| `TestAnIndexNameMayHaveAnEscapedSlash` | The status 201, and the name in the reply | Both are back |
+
+**Behaviour that was meant to change**
+
+| tests | the change |
+| --- | --- |
+| Retries by another alias or role, of requests from before the upgrade, and of lines that a rule had dropped | [Receipts](retry-receipts.md) define these as other requests |
+| Retries beside a missing shard, in two tests | They may get 503. Both tests require that the retries are stored once when the shard returns |
+| The history of settings, earlier divisions, marks of senders, and cluster versions 3 and 4 | Those mechanisms are gone. The two tests that had required a loss now require the lines |
+| Four tests of retries across a change in how rules read a line | No old reading is kept, so such a retry can repeat at this upgrade. The fault model has that row |
+| `ship`: rotation into tar, a tar that is made again, wrapped lists, mentioned dates, trimmed and refetched logs, a neighbour of an empty log | [`ship` guesses less](ship-guesses-less.md). The new tests require the exact lines, the notice and the exit status |
+| Second values, levels, `--field`, and arrays under a masked key | [One order of precedence](precedence.md), and [rules that fail safe](rules-fail-safe.md). A drop by a far field of a piece is no longer expected, and keeping the piece is |
+| Unknown parameters, a delete with no range, and `recover` during an upgrade | These are refused, accepted and refused |
+| Live's notices that it began late | [Live rewinds](live-rewinds.md). The new tests require every line, where a gap would do |
+
+**As strict, or stricter**
+
+| tests | why |
+| --- | --- |
+| The fault tool's judge and scenes | They only add: statistics, a role's retries, and a dataset's removal. The final reading still has every page and count |
+| The upgrade tests | They store 45 s of lines in place of 2 minutes, and no longer wait to see a conversion under way. But they used to skip, and now run on each format's program and require that no old segment is left |
+| The simulation's judge | A partial count's buckets may fall short of its total only in the new histories with small credits, and never below the lines that are owed |
+| The object store's | Their fake now keeps objects, and still refuses an upload of unknown length |
+| The order of a long message's members | Members of objects in arrays are now visited twice. Their spans are sorted and joined, and each must still lie at its offset |
+| The limits on `field` and `prefix` | They call the check itself, which the same test still reaches over HTTP with `by` |

@@ -53,6 +53,9 @@ Three nodes, three shards and one gateway shared 11 cores of a crowded machine. 
 So small requests **miss** the goal of 5% more CPU by far, at about 40%. The prototype's two short runs had suggested no difference, which was wrong.
 A profile puts two thirds of the nodes' extra time in system calls: a receipt is one more write and sync on three nodes, and at this rate few writes share a sync. The cost is fixed for each request, so it fades as requests grow.
 
+A second measurement looked for waste, and found none. The gateway took 4.7 s (4.1) and the nodes 10.7 s (6.7). A node's extra time is the write, the sync and the reply, and the gateway's is sending to three nodes.
+With a retention of 10 s, 214,000 receipts took about 150 bytes each on a node's disk, its memory stayed level at 320 MB (280), and it had 20 files (12).
+
 Left to try, in order of promise:
 
 - Let a gateway's concurrent receipts for one shard share a write. That helps only where a gateway sends a shard many requests within one sync.

@@ -22,7 +22,8 @@ func (s *Service) changeToCross(book *rulebook, p piece, chunk *ingest.Request) 
 		if !known || !hasSameBatches(earlier.divide(p.as(to)).request, present) {
 			break
 		}
-		if change = earlier.change; s.config.Receipts.IsSurveyed(change) {
+		change = earlier.change
+		if s.config.Receipts.IsSurveyed(change) {
 			break
 		}
 	}

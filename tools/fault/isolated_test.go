@@ -45,6 +45,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"lone-observer":   {"spreading-cut/controllers-zone", judge.Available},
 
 		"no-lease":           {"settings/pause-gateway", judge.Current},
+		"no-receipt":         {"settings/cut-node", judge.Once},
+		"summed-twice":       {"kill/node", judge.Exact},
 		"own-clock":          {"retention/wrong-clock", judge.Present},
 		"shared-horizon":     {"retention/datasets", judge.Present},
 		"expired-restore":    {"restore/after-retention", judge.Present},

@@ -149,7 +149,8 @@ func TestABadDeleteIsRefusedAndDeletesNothing(t *testing.T) {
 	sendAll(c)
 	for want, args := range map[string][]string{
 		"give a query":       {"--from", "1d"},
-		"no default":         {"order"},
+		"may not be empty":   {"order", "--from", ""},
+		"--to needs":         {"order", "--to", "now"},
 		"from is after to":   {"order", "--from", "2027-01-02", "--to", "2027-01-01"},
 		"has no stage stats": {"* | stats count()", "--from", "1d"},
 		"^":                  {"(order", "--from", "1d"},

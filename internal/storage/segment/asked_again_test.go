@@ -13,6 +13,7 @@ import (
 // A plan passes over a segment in which it has found nothing, and keeps its matches while the range moves a little.
 // Here the ends of the range cross the matches, back and forth, so a segment is often empty just before it has one.
 func TestARangeThatMovesAcrossMatches(t *testing.T) {
+	t.Parallel()
 	const lines, burstLines = 20_000, 500
 	record := func(i int) line.Record {
 		return line.Record{Time: int64(i), Message: fmt.Sprint("order ", i), Fields: []line.Field{{Name: "n", Value: fmt.Sprint(i)}}}

@@ -145,6 +145,7 @@ func checkPage(t *testing.T, about string, s Source, p *Plan, all []modelLine, f
 
 // Hundreds of statements have slots of every kind. New IDs and phrases come to use the filters of zones, and the groups that are cached for each shape of word.
 func TestManyPatternsChangeNoAnswer(t *testing.T) {
+	t.Parallel()
 	const statements, linesEach = 700, 70
 	w := newWorld(2)
 	var records []line.Record

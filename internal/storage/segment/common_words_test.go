@@ -13,6 +13,7 @@ import (
 
 // Searches list a large memory table's words a little at a time. The later lines here have more words than it lists.
 func TestCommonWordsInALargeMemoryTable(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	words := []string{"order", "Failed", "for", "in", "ms", "1", "19", "182", "v2", "é", `a\nin`, "\x1b[1mfor", `["in"]`, "-", "."}
 	records := make([]line.Record, 9000)

@@ -102,6 +102,7 @@ func checkCountIn(t *testing.T, sources map[string]Source, records []line.Record
 }
 
 func TestMatchesInEveryBlockAreFoundWithoutReadingTheText(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	const lines = 30_000
 	file := fileOf(t, tableOf(t, lines, func(i int) line.Record {
@@ -126,6 +127,7 @@ func endlessContexts(r querytest.Random) []line.Record {
 }
 
 func TestAWordWithEndlessContextsIsStillFound(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	records := endlessContexts(r)
 	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
@@ -136,6 +138,7 @@ func TestAWordWithEndlessContextsIsStillFound(t *testing.T) {
 
 // Once the index is full, a line that leaves a phrase midway keeps the first word's context, but has none for a later word.
 func TestAWordWithNoContextProvesNoPhrase(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	const phrase = "the task has yet to serialize an access due to a concurrent update"
 	var records []line.Record
@@ -159,6 +162,7 @@ func TestAWordWithNoContextProvesNoPhrase(t *testing.T) {
 
 // What an expression asks of one number's digits must not be joined to the text before another that starts alike.
 func TestAnExpressionWithTwoNumbersThatStartAlike(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	records := make([]line.Record, 3000)
 	for i := range records {
@@ -212,6 +216,7 @@ func TestLongPhrasesOfFrequentWords(t *testing.T) {
 }
 
 func TestALongFrequentPhraseIsFoundWithoutReadingTheText(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	const lines, phrase = 30_000, "AppleWebKit/537.36 (KHTML, like Gecko) Chrome/32.0.1700.107 Safari/537.36"
 	file := fileOf(t, tableOf(t, lines, func(int) line.Record {
@@ -223,6 +228,7 @@ func TestALongFrequentPhraseIsFoundWithoutReadingTheText(t *testing.T) {
 }
 
 func TestAlternationsOfFrequentWords(t *testing.T) {
+	t.Parallel()
 	records, r := frequentRecords(3), querytest.NewRandom(3)
 	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
 	branches := strings.Fields(`not Not knot the then traceID trace sha256 123456 abcdef 20id not=\d (?i:THE) \bnot absent`)
@@ -234,6 +240,7 @@ func TestAlternationsOfFrequentWords(t *testing.T) {
 }
 
 func TestAnAlternationIsFoundWithoutReadingTheText(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	const lines = 30_000
 	file := fileOf(t, tableOf(t, lines, func(i int) line.Record {

@@ -129,6 +129,7 @@ type busyScheduler struct {
 func (s *busyScheduler) Offer(help func(Worker), _ bool) { s.offers = append(s.offers, help) }
 
 func TestAWaitingOfferDoesNotKeepAnEndedCount(t *testing.T) {
+	t.Parallel()
 	scheduler, counts := new(busyScheduler), new(Counts)
 	u := Union{Sources: slices.Repeat([]Source{NewMemtable(1).Snapshot()}, longSources), Scheduler: scheduler}
 	if err := finish(u.Count(NewPlan(syntax.MustParse("*").Plan), 0, 1, counts)); err != nil {

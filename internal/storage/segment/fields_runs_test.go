@@ -15,6 +15,7 @@ import (
 )
 
 func TestNamesOfALongRangeAreReadOnlyAtItsEnds(t *testing.T) {
+	t.Parallel()
 	const segments, each = 400, int64(2 * time.Minute)
 	r := rand.New(rand.NewPCG(1, 2))
 	var counted, plain Union
@@ -70,6 +71,7 @@ func TestNamesOfALongRangeAreReadOnlyAtItsEnds(t *testing.T) {
 }
 
 func TestNamesOfRunsTakeBoundedMemory(t *testing.T) {
+	t.Parallel()
 	var c runNames
 	names := slices.Repeat([]string{strings.Repeat("x", 100)}, 1000)
 	for i := range table.ID(1000) {
@@ -82,6 +84,7 @@ func TestNamesOfRunsTakeBoundedMemory(t *testing.T) {
 }
 
 func TestNamesOfRunsDoNotOutliveADelete(t *testing.T) {
+	t.Parallel()
 	var c runNames
 	for i := range table.ID(3) {
 		l := &nameList{nameKey: nameKey{segments: []table.ID{i}, visible: Visible{Hidden: new(Hidden)}}}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestCachedNamesAreThoseOfTheRange(t *testing.T) {
+	t.Parallel()
 	r := rand.New(rand.NewPCG(1, 2))
 	var u Union
 	var records []line.Record
@@ -74,6 +75,7 @@ func TestCachedNamesAreThoseOfTheRange(t *testing.T) {
 
 // The cache keeps the names of the memory tables too, until a batch comes. Each list must be that of a search with no cache.
 func TestCachedNamesFollowAGrowingTable(t *testing.T) {
+	t.Parallel()
 	w := newWorld(3)
 	record := func(int) line.Record {
 		return line.Record{Fields: []line.Field{{Name: w.Letters("abcd", 4), Value: "x"}}}

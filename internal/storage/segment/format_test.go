@@ -63,6 +63,7 @@ func readSample(t testing.TB, name string) []byte {
 
 // Every release must read, and search rightly, what earlier ones wrote.
 func TestSamplesOpen(t *testing.T) {
+	t.Parallel()
 	if *writeSample {
 		err := errors.Join(
 			os.WriteFile("testdata/segment-v3-dense", denseFileOf(t, sampleSource(t)), 0o600),
@@ -111,6 +112,7 @@ func TestSamplesOpen(t *testing.T) {
 
 // A changed byte must give an error or the right lines, and Verify must notice.
 func TestDamageIsNeverAnAnswer(t *testing.T) {
+	t.Parallel()
 	for _, file := range [][]byte{readSample(t, "segment-v1"), fileOf(t, sampleSource(t)), denseFileOf(t, sampleSource(t))} {
 		scan := func() (Segment, []line.Line, error) {
 			s, err := Open(bytes.NewReader(file), int64(len(file)))
@@ -160,6 +162,7 @@ func textSampleRecords() []line.Record {
 
 // A search trusts the filters, so a change to their hashes would lose the matches in stored files.
 func TestTheSampleOfTextIsSearchedRightly(t *testing.T) {
+	t.Parallel()
 	records := textSampleRecords()
 	s := openBytes(t, readSample(t, "segment-v2-text"))
 	for i := 0; i < len(records); i += 7 {

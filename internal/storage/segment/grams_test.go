@@ -68,6 +68,7 @@ func TestTheIndexOfGramsChangesNoAnswer(t *testing.T) {
 }
 
 func TestTheIndexOfGramsSparesMostIDsUntilTheFileIsDense(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(5)
 	var last string
 	table := tableOf(t, 80_000, func(int) line.Record {
@@ -111,6 +112,7 @@ func gramsSampleRecords() []line.Record {
 
 // A search trusts the index, so a change to the order of its bits would lose the matches in stored files.
 func TestTheSampleOfGramsIsSearchedRightly(t *testing.T) {
+	t.Parallel()
 	records, r := gramsSampleRecords(), querytest.NewRandom(6)
 	table := tableOf(t, len(records), func(i int) line.Record { return records[i] })
 	if *writeSample {

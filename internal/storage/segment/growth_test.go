@@ -52,6 +52,7 @@ func errorLoop(t *testing.T, first line.Pos, others []line.Field) Source {
 }
 
 func TestALongRepeatedValueIsWrittenOnce(t *testing.T) {
+	t.Parallel()
 	full := numberedFields("f", table.MaxFields)
 	long := append(slices.Clip(full), line.Field{Name: "stack", Value: strings.Repeat("at frame; ", 10_000)})
 	for name, sources := range map[string][]Source{
@@ -70,6 +71,7 @@ func TestALongRepeatedValueIsWrittenOnce(t *testing.T) {
 }
 
 func TestTablesThatWouldSwellAreNotJoined(t *testing.T) {
+	t.Parallel()
 	wide := numberedFields("f", table.MaxFields)
 	others := tableAt(t, 21, 1, 1000, func(int) line.Record { return line.Record{Fields: wide} })
 	if err := Write(io.Discard, nil, errorLoop(t, 1, nil), others); !errors.Is(err, ErrTooLarge) {
@@ -78,11 +80,13 @@ func TestTablesThatWouldSwellAreNotJoined(t *testing.T) {
 }
 
 func TestARepeatedNameIsSealedAsItWasSearched(t *testing.T) {
+	t.Parallel()
 	twice := line.Record{Fields: []line.Field{{Name: "a", Value: "1"}, {Name: "a", Value: "2"}}}
 	segmentOf(t, tableAt(t, 1, 20, 1, func(int) line.Record { return twice }))
 }
 
 func TestAnyDifferenceChangesTheDigest(t *testing.T) {
+	t.Parallel()
 	seen := map[uint64]int{}
 	for i, change := range []func(records []line.Record){
 		func([]line.Record) {},
@@ -133,6 +137,7 @@ func mostHeld(t *testing.T, s interface {
 }
 
 func TestLongLinesAmongShortOnesAreReadFewAtATime(t *testing.T) {
+	t.Parallel()
 	padding := strings.Repeat(".", 500_000)
 	message := func(time int64) string { return fmt.Sprint("long ", time, padding) }
 	s := segmentOf(t,
@@ -144,6 +149,7 @@ func TestLongLinesAmongShortOnesAreReadFewAtATime(t *testing.T) {
 }
 
 func TestAScanOfOverlappingSegmentsHoldsLittle(t *testing.T) {
+	t.Parallel()
 	const segments, lines = 40, 100
 	padding := strings.Repeat(".", 10_000)
 	message := func(time int64) string { return fmt.Sprint(time, padding) }
@@ -159,6 +165,7 @@ func TestAScanOfOverlappingSegmentsHoldsLittle(t *testing.T) {
 }
 
 func TestListingManyNamesCanBeStopped(t *testing.T) {
+	t.Parallel()
 	memory := tableAt(t, 1, 10, 4000, func(n int) line.Record { return line.Record{Fields: numberedFields(fmt.Sprint("n", n, "_"), 5)} })
 	errStopped := errors.New("stopped")
 	for _, s := range []Source{memory, segmentOf(t, memory)} {

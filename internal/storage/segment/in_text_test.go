@@ -12,6 +12,7 @@ import (
 
 // With one pushed line in a thousand, the hidden fields are in the column Rare.
 func TestHiddenFieldsServeOnlyLineFiltersAndDeletes(t *testing.T) {
+	t.Parallel()
 	const lines = 100_000
 	member, _ := query.NewLiteral("", query.Literal{Text: `"user":"ann"`})
 	word := func(text string) *query.Node { return query.NewText("", text, true, true) }
@@ -42,6 +43,7 @@ func TestHiddenFieldsServeOnlyLineFiltersAndDeletes(t *testing.T) {
 }
 
 func TestAWordDoesNotFindARareHiddenLabel(t *testing.T) {
+	t.Parallel()
 	memtable := tableOf(t, 100_000, func(i int) line.Record {
 		r := line.Record{Time: int64(i), Message: "paid", Fields: []line.Field{{Name: pushed.SkeletonField}, {Name: pushed.LabelsField, Value: "app"}}}
 		if i%1000 == 999 {
@@ -58,6 +60,7 @@ func TestAWordDoesNotFindARareHiddenLabel(t *testing.T) {
 }
 
 func TestAWordDoesNotFindARareMarkOfASender(t *testing.T) {
+	t.Parallel()
 	const lines = 100_000
 	memtable := tableOf(t, lines, func(i int) line.Record {
 		r := line.Record{Time: int64(i), Message: "paid"}

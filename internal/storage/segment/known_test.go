@@ -12,6 +12,7 @@ import (
 
 // A match pauses after a fixed amount of work, of up to a millisecond. So pauses measure work on any machine.
 func TestAnExpressionOverTwelveHoursFitsItsDeadline(t *testing.T) {
+	t.Parallel()
 	known.Bug(t, "bug-long-searches-run-out-of-time.md", func(t *testing.T) {
 		const sample, searched = 10 * time.Second, 12 * time.Hour
 		// Two cores for 2 s, even if each piece of work took only 50 µs.

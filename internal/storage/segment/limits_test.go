@@ -28,6 +28,7 @@ func tableOf(t testing.TB, lines int, record func(i int) line.Record) Source {
 }
 
 func TestACostlyMatchPausesAndCanBeAbandoned(t *testing.T) {
+	t.Parallel()
 	// No automaton can follow the expression over such letters.
 	random := querytest.NewRandom(1)
 	table := tableOf(t, 200, func(i int) line.Record { return line.Record{Message: random.Letters("xy", 120) + fmt.Sprint(i)} })
@@ -56,6 +57,7 @@ func TestACostlyMatchPausesAndCanBeAbandoned(t *testing.T) {
 }
 
 func TestLongValuesAreCountedInPiecesAndHeldOnce(t *testing.T) {
+	t.Parallel()
 	const values, size = 100, 200 << 10
 	table := tableOf(t, 2*values, func(i int) line.Record {
 		return line.Record{Time: int64(i / values), Message: strings.Repeat("x", size) + fmt.Sprint(100+i%values)}
@@ -88,6 +90,7 @@ func (r *countingReader) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestSearchesThatCannotMatchReadNextToNothing(t *testing.T) {
+	t.Parallel()
 	const hour, year = int64(time.Hour), int64(365 * 24 * time.Hour)
 	file := fileOf(t, tableOf(t, 20_000, func(i int) line.Record {
 		r := line.Record{Time: int64(i) * 1e6, Message: fmt.Sprintf("order 88-%d in %016x", i, uint64(i)*0x9e3779b97f4a7c15)}
@@ -120,6 +123,7 @@ func TestSearchesThatCannotMatchReadNextToNothing(t *testing.T) {
 }
 
 func TestSearchesSideBySideWithWrites(t *testing.T) {
+	t.Parallel()
 	table, plan := NewMemtable(1), NewPlan(syntax.MustParse("order level:error").Plan)
 	const batches, matchesInEach = 60, 10
 	sealed := segmentOf(t, sampleSource(t))

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAMaskIsAnImmutableSet(t *testing.T) {
+	t.Parallel()
 	position := rapid.Map(rapid.IntRange(0, 4*maskBlockSize), func(i int) line.Pos { return line.Pos(i) })
 	rapid.Check(t, func(t *rapid.T) {
 		masks, sets := []*Mask{nil}, []map[line.Pos]bool{{}}

@@ -59,6 +59,7 @@ func TestRememberedFindingsChangeNoAnswer(t *testing.T) {
 }
 
 func TestExpressionsOverLargeGroupsAreSieved(t *testing.T) {
+	t.Parallel()
 	w, m := newWorld(1), new(model)
 	var records []line.Record
 	for i := range 4000 {
@@ -85,6 +86,7 @@ func TestExpressionsOverLargeGroupsAreSieved(t *testing.T) {
 }
 
 func TestTheMemoKeepsWhatWasUsedLast(t *testing.T) {
+	t.Parallel()
 	var m memo
 	rows := rowset.Freeze(slices.Repeat(rowset.Set{0xff}, rowset.Words(MaxLines)))
 	for id := range table.ID(200) {
@@ -98,6 +100,7 @@ func TestTheMemoKeepsWhatWasUsedLast(t *testing.T) {
 }
 
 func TestAMemoHoldsADayWhileItsAccountHasRoom(t *testing.T) {
+	t.Parallel()
 	const tablesInADay = 220
 	var account atomic.Int64
 	rows := rowset.Freeze(slices.Repeat(rowset.Set{0xff}, rowset.Words(MaxLines)))

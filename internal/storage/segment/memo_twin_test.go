@@ -10,6 +10,7 @@ import (
 )
 
 func TestAPlanBorrowsItsTwinsMatchesForAnyRange(t *testing.T) {
+	t.Parallel()
 	const lines, every = 20_000, 7
 	memtable := tableOf(t, lines, func(i int) line.Record { return line.Record{Time: int64(i), Message: fmt.Sprint("kind", i%every)} })
 	q := &query.Plan{Filter: query.NewText("", "kind0", true, true)}

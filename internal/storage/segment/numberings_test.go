@@ -11,6 +11,7 @@ import (
 )
 
 func TestAFullNumberingIsReplacedAfterAWhile(t *testing.T) {
+	t.Parallel()
 	plan := NewPlan(syntax.MustParse("*").Plan)
 	for _, padding := range []int{0, 10_000} {
 		var all Numberings
@@ -33,6 +34,7 @@ func TestAFullNumberingIsReplacedAfterAWhile(t *testing.T) {
 }
 
 func TestAFieldInUseKeepsItsNumbering(t *testing.T) {
+	t.Parallel()
 	var all Numberings
 	host := all.of("host")
 	for i := range 3 * maxNumberedFields {
@@ -43,6 +45,7 @@ func TestAFieldInUseKeepsItsNumbering(t *testing.T) {
 }
 
 func TestANumberingsOrderFollowsItsGrowth(t *testing.T) {
+	t.Parallel()
 	n := table.NewNumbering()
 	for i := range 300 {
 		n.Add([]string{fmt.Sprint(i * 7919 % 1000), fmt.Sprint(i % 50), "x" + fmt.Sprint(i)}, make([]table.Number, 3))

@@ -94,6 +94,7 @@ func countAll(t *testing.T, s Source, from, to int64) uint64 {
 }
 
 func TestStrayTimesWidenNoOldBlock(t *testing.T) {
+	t.Parallel()
 	s, file := openSample(t, "segment-v1-strays")
 	from, to := sampleStart+int64(24*time.Hour), sampleStart+int64(25*time.Hour)
 	search := func() {
@@ -184,6 +185,7 @@ func TestRepeatedLongLinesTakeBoundedMemory(t *testing.T) {
 
 // The release that wrote this block could not read it.
 func TestAnOversizedOldBlockIsReadWhole(t *testing.T) {
+	t.Parallel()
 	s, _ := openSample(t, "segment-v1-wide")
 	want := wideRecords()
 	before, visited := liveHeap(), 0

@@ -27,6 +27,7 @@ func freeText(r querytest.Random, words int) string {
 
 // The property test's tables are too small to have repeated lines.
 func TestPhrasesInALargeText(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	frames := []string{`["a b", 12]`, "10.20.30.40", "1500.000ms"}
 	for range 60 {
@@ -64,6 +65,7 @@ func TestPhrasesInALargeText(t *testing.T) {
 }
 
 func TestPhrasesOfCommonWordsAreFoundWithoutReadingTheText(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	const lines, traces = 10_000, 5000
 	file := fileOf(t, tableOf(t, lines, func(i int) line.Record {
@@ -88,6 +90,7 @@ func TestPhrasesOfCommonWordsAreFoundWithoutReadingTheText(t *testing.T) {
 }
 
 func TestPairsOfNumbersPassTheFilterOfIDsOnlyIfTheyAreThere(t *testing.T) {
+	t.Parallel()
 	values := []string{"q=a%2081-4123", "%2F82-4123", `\n83-4123`, "#01284-4123", "é 85\x1b[0m-41\ufe0f23", `["86\u002d4124"]`, "%20to 87 4123"}
 	file := fileOf(t, tableOf(t, 300*len(values), func(i int) line.Record { return line.Record{Message: values[i%len(values)]} }))
 	read := func(source string, want uint64) int {

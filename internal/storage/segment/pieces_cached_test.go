@@ -12,6 +12,7 @@ import (
 
 // Random tokens make a large vocabulary, of both slots and text. Queries of several forms share each piece, and so what is cached for it.
 func TestPiecesOfManyTokensChangeNoAnswer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(3)
 	records, tokens := make([]line.Record, 24000), []string{}
 	for i := range records {
@@ -51,6 +52,7 @@ func TestPiecesOfManyTokensChangeNoAnswer(t *testing.T) {
 
 // A field of tokens makes so many slot words that the early ones, which the messages have, are searched by themselves.
 func TestPiecesOfEarlyAndLateSlotWordsChangeNoAnswer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(4)
 	word := func(size int) string { return "9" + w.Letters("ghjkXY", size) }
 	records := make([]line.Record, 70_000)

@@ -25,6 +25,7 @@ func countOf(t *testing.T, s Source, source string) uint64 {
 // The property test's tables are too small for some paths: a vocabulary of many
 // zones, thousands of slot words, and automata that overflow.
 func TestPiecesAndExpressionsInALargeVocabulary(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	const letters, hex = "ghijklmnopqrstuvwxyzXYZ", "0123456789abcdef"
 	messages := make([]string, 12_000)
@@ -62,6 +63,7 @@ func TestPiecesAndExpressionsInALargeVocabulary(t *testing.T) {
 }
 
 func TestARarePieceIsFoundWithoutReadingTheText(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	file := fileOf(t, tableOf(t, 30_000, func(i int) line.Record {
 		words := []string{r.Letters("ghijklmnopqrstuvwxyz", 12), r.Letters("ghijklmnopqrstuvwxyz", 12)}
@@ -85,6 +87,7 @@ func TestARarePieceIsFoundWithoutReadingTheText(t *testing.T) {
 
 // With about one new word a line, the vocabulary is many times quicker to search than the text, however short the piece.
 func TestAShortPieceIsFoundWithoutReadingTheText(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(1)
 	const lines = 30_000
 	file := fileOf(t, tableOf(t, lines, func(i int) line.Record {
@@ -102,6 +105,7 @@ func TestAShortPieceIsFoundWithoutReadingTheText(t *testing.T) {
 
 // Each kind of slot has its own search for a piece. Numbers made of few digits lie close to the bounds of a piece's fractions.
 func TestPiecesOfNumbersAndIDsOfEveryLength(t *testing.T) {
+	t.Parallel()
 	r := querytest.NewRandom(2)
 	var words, messages []string
 	for size := 1; size <= 66; size += 1 + size/20*6 {

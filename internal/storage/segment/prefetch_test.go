@@ -139,6 +139,7 @@ func numberedBatches(large int) (batches []*line.Batch) {
 }
 
 func TestASearchRedoesWhatAHelperGaveUp(t *testing.T) {
+	t.Parallel()
 	u, _, _ := longUnion(t, numberedBatches(10))
 	counts := Counts{By: "message"}
 	err := finish(u.Count(NewPlan(syntax.MustParse("line OR extra").Plan), 0, 1000, &counts))
@@ -149,6 +150,7 @@ func TestASearchRedoesWhatAHelperGaveUp(t *testing.T) {
 }
 
 func TestDamageThatAHelperMeetsIsReported(t *testing.T) {
+	t.Parallel()
 	const damaged = 10
 	u, _, files := longUnion(t, numberedBatches(-1))
 	clear(files[damaged])
@@ -174,6 +176,7 @@ func (s slowSource) Count(p *Plan, from, to int64, c *Counts) Counter {
 }
 
 func TestAShortCountGetsHelpersOnlyIfItIsCostly(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		for _, costly := range []bool{false, true} {
 			u, scheduler, _ := longUnion(t, numberedBatches(-1)[:6])
@@ -190,6 +193,7 @@ func TestAShortCountGetsHelpersOnlyIfItIsCostly(t *testing.T) {
 }
 
 func TestHelpersReadAnExportsLinesAhead(t *testing.T) {
+	t.Parallel()
 	var batches []*line.Batch
 	m := new(model)
 	for number := range 12 {

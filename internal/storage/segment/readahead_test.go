@@ -10,6 +10,7 @@ import (
 )
 
 func TestReadingInOrderReadsAhead(t *testing.T) {
+	t.Parallel()
 	const batches, first = 300, 10
 	var want []*line.Batch
 	for number := range batches {

@@ -12,6 +12,7 @@ import (
 
 // Every batch spans the whole range here, so a memory table must cut each window out of far more rows.
 func TestScanOfOverlappingBatches(t *testing.T) {
+	t.Parallel()
 	everything, err := syntax.Parse("*")
 	if err != nil {
 		t.Fatal(err)

@@ -19,6 +19,7 @@ func scatteredFile(t *testing.T) []byte {
 }
 
 func TestAWrongGuessOfTheWantedLinesChangesNone(t *testing.T) {
+	t.Parallel()
 	s, plan, keys := openBytes(t, scatteredFile(t)), NewPlan(syntax.MustParse("*").Plan), Range{After: line.MinKey, Before: line.MaxKey}
 	want, wantErr := scanAll(t, s.Scan(plan, keys, true), true)
 	guessing := plan.Wanting(func(next []line.Key) int { return rand.IntN(len(next) + 1) })
@@ -29,6 +30,7 @@ func TestAWrongGuessOfTheWantedLinesChangesNone(t *testing.T) {
 }
 
 func TestUnwantedLinesAreNotRead(t *testing.T) {
+	t.Parallel()
 	file, plan := scatteredFile(t), NewPlan(syntax.MustParse("*").Plan)
 	bytesForOneLine := func(p *Plan) int {
 		reader := &countingReader{ReaderAt: bytes.NewReader(file)}

@@ -12,6 +12,7 @@ import (
 
 // A group's pattern does not settle the template of a line with a word in a slot, or with no message.
 func TestTemplatesOfGroupsAreThoseOfTheirLines(t *testing.T) {
+	t.Parallel()
 	record := func(i int) line.Record {
 		switch i % 4 {
 		case 0:

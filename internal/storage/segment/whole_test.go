@@ -104,6 +104,7 @@ func checkDictionaries(t *testing.T, c table.Cursor, info *Info) {
 
 // A merge takes files' groups and streams as they are, and memory tables a line at a time.
 func TestMergingFilesEqualsWritingTheirLines(t *testing.T) {
+	t.Parallel()
 	for _, shape := range []gen.Shape{"plain", "container", "untidy"} {
 		g, err := gen.Shard(shape)
 		if err != nil {

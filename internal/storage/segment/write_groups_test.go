@@ -12,6 +12,7 @@ import (
 // Only the commonest levels get sections, and those differ between the inputs. So an input's group
 // is divided among the result's sections, in some of which too few of its lines are left to make a group.
 func TestLinesSurviveWhenAMergeDividesTheirGroups(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		var tables, inputs []Source

@@ -10,6 +10,7 @@ import (
 
 // A build moves its patterns to a larger room once they take 8 MiB. These take 18, and a group's pattern is met before and after the move.
 func TestLinesSurviveWhenTheirPatternsOutgrowTheUsualRoom(t *testing.T) {
+	t.Parallel()
 	r := rand.New(rand.NewPCG(1, 2))
 	var tables, sealed []Source
 	for pos := line.Pos(1); pos <= 6; pos++ {

@@ -77,4 +77,5 @@ Goals for it should therefore be ratios to this baseline. A gain counts when the
 - `'Anna O'Brien'` in an untidy line's pairs was read differently by the oracle and the gateway. That raised a false alarm in three of six short runs. Names now have double quotes there.
 - A paste that began inside a colour code did not find its own line. The screen does not show such codes, so they are removed first.
 
-On three nodes with `container`, `untidy`, `mixed` and held-out lines, 63,000 answers were checked, and none was wrong.
+On three nodes with `container`, `untidy`, `mixed` and held-out lines, 76,000 answers were checked, and none was wrong.
+Release 0.3.3 refuses a few pastes from JSON with a 400, so a baseline on `mixed` may print those as misses. The current build accepted all of 600,000 pastes.

@@ -18,7 +18,11 @@ func TestPastedTermsFindTheirLine(t *testing.T) {
 		for b := range g.Batches(noon, noon.Add(2*time.Second)) {
 			for i := range b.Records {
 				text := Filter(q.pastedTerms(&b.Records[i])).String()
-				if parsed, err := syntax.Parse(text); err != nil || !parsed.Match(&b.Records[i]) {
+				parsed, err := syntax.Parse(text)
+				if err == nil {
+					err = parsed.RefuseAmbiguous()
+				}
+				if err != nil || !parsed.Match(&b.Records[i]) {
 					t.Fatalf("%s: %s does not find %v: %v", shape, text, b.Records[i], err)
 				}
 			}

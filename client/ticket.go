@@ -19,7 +19,7 @@ func takesTicket(method, path string, body any) bool {
 }
 
 // ticket returns a value for api.TicketHeader. It is empty if the cluster
-// is of an earlier release, or refuses the caller, as it then will the request itself.
+// refuses the caller, as it then will the request itself.
 func (c *Client) ticket(ctx context.Context) (string, error) {
 	var reply api.AdminReply
 	err := c.do(ctx, request{method: http.MethodPost, path: api.TicketPath, repeatable: true, patience: patienceOf(ctx)}, decodeInto(&reply))

@@ -28,7 +28,6 @@ func (a *Agent) AskController(ctx context.Context, request *msg.Admin) (*msg.Adm
 	defer cancel()
 	defer context.AfterFunc(a.ctx, cancel)()
 
-	// A controller of an earlier release knows no such operation, so its reply has no ticket.
 	issued, err := a.askController(ctx, &msg.Admin{Operation: msg.TicketOperation, Ticket: request.Ticket}, msg.AdminPatience)
 	a.awaitPublished(ctx) // Any map that shuts the caller out came ahead of the ticket, and ends ctx.
 	if err != nil || ctx.Err() != nil {

@@ -49,6 +49,9 @@ func (a *Agent) followController() {
 }
 
 func (a *Agent) beatUntilFailure(link *wire.Link) error {
+	if err := a.checkFloor(link); err != nil {
+		return err
+	}
 	var conn *wire.Conn
 	var refusedAt time.Time
 	timer := time.NewTimer(heartbeatInterval)

@@ -35,7 +35,7 @@ type diskSpace struct {
 // load reads the member's identity and map from its directory.
 func (a *Agent) load() error {
 	c := &a.config
-	id, err := identity.Open(c.Dir, a.role())
+	id, err := identity.Load(c.Dir, a.role())
 	if err != nil {
 		return err
 	}
@@ -65,10 +65,19 @@ func (a *Agent) load() error {
 	}
 	if a.admit(m) {
 		a.received.Store(m)
-		a.current.Store(m)
-		a.published.Store(m)
+		a.current.Store(a.usable())
+		a.published.Store(a.usable())
 		a.savedSum.Store(m.CommonSum())
 		a.grants.ends = time.Now().Add(msg.LeaseTime) // The last run may have given some.
+	}
+	return nil
+}
+
+// usable returns the newest map, or nil while that is below the floor. The member then only offers it
+// to control, and leaves its directory as it is, so that the release which wrote it can still come back.
+func (a *Agent) usable() *shardmap.Map {
+	if m := a.received.Load(); !m.IsBelowFloor() {
+		return m
 	}
 	return nil
 }
@@ -134,7 +143,7 @@ func (a *Agent) publishAtOnce(published chan struct{}) {
 		case <-a.ctx.Done():
 			return
 		case <-a.arrived:
-			if m := a.received.Load(); m != a.Current() {
+			if m := a.usable(); m != a.Current() {
 				a.publish(m)
 			}
 			signal(published)
@@ -179,7 +188,13 @@ func (a *Agent) keep() {
 		case <-ticker.C:
 			a.measureDisk()
 		}
-		m := a.received.Load()
+		m := a.usable()
+		if saved == nil && m != nil {
+			if err := identity.ShutOutEarlierPrograms(a.config.Dir, a.role()); err != nil {
+				a.exitf("%v", err)
+				return
+			}
+		}
 		if m != saved && !a.isGateway() && a.concerns(saved, m) {
 			save(m) // first, so that a node never forgets a map that it acted on
 		}

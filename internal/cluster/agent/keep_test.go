@@ -15,7 +15,7 @@ func TestAGatewayWhoseDiskHangsTakesNewMaps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		disk := make(chan struct{})
-		m := &shardmap.Map{Cluster: "test", Version: 1, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1}}}, Nodes: []shardmap.Node{{ID: 1, Name: "n1"}}}
+		m := &shardmap.Map{Cluster: "test", ClusterVersion: shardmap.FloorClusterVersion, Version: 1, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1}}}, Nodes: []shardmap.Node{{ID: 1, Name: "n1"}}}
 		a := idleAgent(ctx, m, 0, Config{
 			Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
 			Stored: func() ([]msg.ReplicaSize, uint64) { <-disk; return nil, 0 },

@@ -84,6 +84,9 @@ func (a *Agent) locate(pool *wire.Pool) *wire.Link {
 		case got := <-answers:
 			addr, own := got.link.Target().Address, a.identity.Load().Cluster
 			asking[addr] = got.err
+			if wire.IsEarlierProtocol(got.err) && a.Current() == nil {
+				a.exitBelowFloor(addr)
+			}
 			if got.redirect == nil {
 				continue
 			}

@@ -25,7 +25,7 @@ func idleAgent(ctx context.Context, m *shardmap.Map, node shardmap.NodeID, confi
 
 // Node 4 has taken node 3's place. It alone heard so from control, and the others from their peers.
 func TestACutOffGatewayGetsTheMapFromAShardsNewMember(t *testing.T) {
-	old := &shardmap.Map{Cluster: "test", Version: 1, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}}}
+	old := &shardmap.Map{Cluster: "test", ClusterVersion: shardmap.FloorClusterVersion, Version: 1, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}}}
 	var listeners []net.Listener
 	for id := shardmap.NodeID(1); id <= 4; id++ {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -69,7 +69,7 @@ func TestACutOffGatewayGetsTheMapFromAShardsNewMember(t *testing.T) {
 }
 
 func TestANodesMapUndoesNoAcceptedLoss(t *testing.T) {
-	base := &shardmap.Map{Cluster: "test", Nodes: []shardmap.Node{{ID: 1}, {ID: 2}}, Shards: []shardmap.Shard{shardmap.NewShard(0, []shardmap.NodeID{1, 2})}}
+	base := &shardmap.Map{Cluster: "test", ClusterVersion: shardmap.FloorClusterVersion, Nodes: []shardmap.Node{{ID: 1}, {ID: 2}}, Shards: []shardmap.Shard{shardmap.NewShard(0, []shardmap.NodeID{1, 2})}}
 	accept := func(m *shardmap.Map, survivor shardmap.NodeID, at int64) *shardmap.Map {
 		m = m.Clone()
 		m.Version += uint64(survivor)

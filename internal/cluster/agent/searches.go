@@ -74,10 +74,6 @@ func (a *Agent) changeSearch(
 	if !ok {
 		return search, "", false
 	}
-	if a.Current().ClusterVersion < shardmap.SecondClusterVersion {
-		writeJSON(w, http.StatusServiceUnavailable, api.Error{Error: "saved searches " + shardmap.ErrAwaitsUpgrade.Error()})
-		return search, "", false
-	}
 	who := guard.PrincipalOf(r.Context())
 	err := strictjson.Decode(r.Body, &search)
 	if err == nil {
@@ -86,10 +82,7 @@ func (a *Agent) changeSearch(
 	if err == nil {
 		err = prepare(&search, known, who)
 	}
-	if a.Current().ClusterVersion < shardmap.FourthClusterVersion { // An earlier control would refuse them.
-		search.Show, search.First = "", ""
-	}
-	if a.Current().ClusterVersion < shardmap.VersionReceipts { // So would one before this version.
+	if a.Current().ClusterVersion < shardmap.VersionReceipts { // An earlier control would refuse them.
 		search.Sort, search.Columns, search.AutoStep = "", "", false
 	}
 	entry := audit.EntryOf(r.Context())

@@ -66,7 +66,7 @@ func (a *Agent) renewByNodes(m *shardmap.Map, agrees func(shardmap.NodeID) bool,
 	switch {
 	case agreeing < all && a.config.NeedsEveryNode:
 		return false
-	case agreeing == all, m.ClusterVersion < shardmap.FifthClusterVersion, awaited && 2*agreeing >= all:
+	case agreeing == all, awaited && 2*agreeing >= all:
 		a.renewStanding(asked)
 	case awaited && a.firm.age() < shardmap.MinorityTime:
 		a.standing.asked.Store(&asked)

@@ -37,7 +37,7 @@ func TestWhenNodesAloneKeepAGatewaysStanding(t *testing.T) {
 			time.Sleep(c.away + time.Millisecond)
 
 			m := sixNodes()
-			m.ClusterVersion, m.Shards = shardmap.FifthClusterVersion, m.Shards[1:2]
+			m.ClusterVersion, m.Shards = shardmap.VersionListedGateways, m.Shards[1:2]
 			m.Gateways = []shardmap.Gateway{{ID: last.gatewayID, Gone: c.unlisted}}
 			if c.removed {
 				m.Nodes[0].State = shardmap.Removed
@@ -83,7 +83,7 @@ func TestAReadWaitsBrieflyForTheStanding(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			m := sixNodes()
-			m.ClusterVersion = shardmap.FifthClusterVersion
+			m.ClusterVersion = shardmap.VersionListedGateways
 			w, stop := startLeaseWorld(m, make([]time.Duration, 6))
 			defer stop()
 			w.cut[0].Store(true)

@@ -164,9 +164,6 @@ func askProgress(ctx context.Context, call NodeCaller, node shardmap.NodeID, sha
 	for {
 		reply, _ := call(ctx, node, &msg.AskHeld{Shard: shard, Lease: true}) // Any failure is worth another try.
 		if held, ok := reply.(*msg.Held); ok {
-			if held.Progress.Version == 0 { // An earlier release tells only of its rules.
-				held.Progress.Settings = held.Rules
-			}
 			return held.Progress, true
 		}
 		if !sleep.For(ctx, renewRetry) {

@@ -390,13 +390,11 @@ func (a *archiver) uploadAll(ctx context.Context, change *catalog.Change, segmen
 			}
 		}
 		change.Add = append(change.Add, s.Segment)
-		if a.host.Assignment().AllowsColdLines() {
-			index, err := a.uploadIndex(ctx, s)
-			if err != nil {
-				return a.uploadFailed(err)
-			}
-			change.AddIndexes = append(change.AddIndexes, index)
+		index, err := a.uploadIndex(ctx, s)
+		if err != nil {
+			return a.uploadFailed(err)
 		}
+		change.AddIndexes = append(change.AddIndexes, index)
 	}
 	if bytes := largestAdded(change); bytes > 0 && change.Remove == nil && !a.erasing {
 		return a.holdRoom(ctx, bytes)

@@ -176,8 +176,6 @@ func (a *archiver) boundaryFor(ctx context.Context, before line.Horizons) (*line
 		return a.boundaryAt(0, before), nil
 	case a.proof != nil:
 		return a.boundaryAt(held.Era, before), nil
-	case !a.host.Assignment().AllowsNewEras():
-		return nil, errors.New("lines can go cold in a second archive only once every member has been upgraded")
 	default:
 		return a.newEra(held, before), nil
 	}

@@ -112,9 +112,6 @@ func (a *archiver) index(ctx context.Context) (worked bool, err error) {
 }
 
 func (a *archiver) tendIndexes(ctx context.Context) (worked bool, err error) {
-	if !a.host.Assignment().AllowsColdLines() {
-		return false, nil
-	}
 	if a.reserved != a.log.Reserved {
 		a.reserved, a.reservedAt = a.log.Reserved, time.Now()
 	}

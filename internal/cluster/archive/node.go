@@ -150,7 +150,7 @@ func (n *Node) Report() (report msg.Archiving) {
 		archived.Empty, archived.LostHistory = errors.Is(status.Err, errUnclaimed), errors.Is(status.Err, errLost)
 		if archived.Cold {
 			boundary := n.archivers[shard].store.Boundary()
-			archived.ColdVersion, archived.Era, archived.Uncounted = boundary.Version, boundary.Era, !status.CountedCold
+			archived.Era, archived.Uncounted = boundary.Era, !status.CountedCold
 		}
 		if !status.WaitingSince.IsZero() {
 			archived.LagSeconds = uint64(time.Since(status.WaitingSince) / time.Second)

@@ -40,8 +40,6 @@ const (
 // errBusy gets 429. Nothing has been done, and the same request will be served once others end.
 var errBusy = errors.New("too many backups are under way")
 
-var errOldCommand = errors.New("this shardlight is too old to back up a cluster that has had a delete, more shards or a restore; upgrade it to the cluster's release")
-
 // restoreVersion rises with any change to the requests of a restore, so that a command and a gateway can tell that they differ.
 const restoreVersion = 2
 
@@ -51,7 +49,7 @@ type clusterInfo struct {
 	Shards  int       `json:"shards"`
 	Revoked []string  `json:"revoked"`
 	Now     time.Time `json:"now"`
-	// Restores is the gateway's restoreVersion, or 0 until every member has been upgraded.
+	// Restores is the gateway's restoreVersion.
 	Restores int `json:"restores"`
 	// Restoring means that a restore is unfinished.
 	Restoring bool `json:"restoring,omitempty"`
@@ -73,7 +71,7 @@ type clusterInfo struct {
 	Records []deletion.ID `json:"records,omitempty"`
 	Removed Removals      `json:"removed,omitempty"`
 	KeptSettings
-	// TakesSettings says that every member can restore KeptSettings.
+	// TakesSettings is true from cluster version 4 on. The `restore` of release 0.3.3 needs it.
 	TakesSettings bool `json:"takes_settings,omitempty"`
 }
 
@@ -200,11 +198,8 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: settings.Revoked.Names(m.Settings), Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
 	info.Strays, info.Restoring = m.Strays(), len(m.Settings.UnfinishedRestores()) > 0
-	if m.ClusterVersion >= shardmap.ThirdClusterVersion {
-		info.Restores = restoreVersion
-	}
 	info.Removed, info.KeptSettings = m.Removals(), keptSettings(m.Settings, g.Records.Keys.DeleteKeys())
-	info.ClusterVersion, info.TakesSettings = m.ClusterVersion, m.ClusterVersion >= shardmap.FourthClusterVersion
+	info.ClusterVersion, info.Restores, info.TakesSettings = m.ClusterVersion, restoreVersion, true
 	for _, d := range m.Deletions {
 		if d.NeedsRecord() {
 			info.Records = append(info.Records, d.ID)
@@ -257,6 +252,9 @@ func (g Gateway) read(ctx context.Context, at snapshotPosition) (any, error) {
 	if int(at.Shard) >= len(m.Shards) || at.Node != 0 && m.Node(at.Node) == nil {
 		return nil, invalid{errors.New("no such shard or node")}
 	}
+	if at.GrowthStep == 0 { // Release 0.1.0 sends none. It would keep no record of a delete, and notice no growth.
+		return nil, invalid{errors.New("this shardlight is too old to back up the cluster; upgrade it to the cluster's release")}
+	}
 	nodes := []shardmap.NodeID{at.Node}
 	if at.Node == 0 {
 		nodes = m.Shards[at.Shard].Members
@@ -273,11 +271,6 @@ func (g Gateway) read(ctx context.Context, at snapshotPosition) (any, error) {
 	exported, from, err := askMembers(ctx, pool, m, nodes, &msg.Export{Shard: at.Shard, Session: at.Session, After: at.After, Since: at.Since, GrowthStep: at.GrowthStep})
 	if err != nil {
 		return nil, err
-	}
-	// Release 0.1.0 sends no step. It would keep no record of a delete, and notice no growth or refill.
-	refilled := at.Since != 0 && (m.Shards[at.Shard].InDoubt() || max(m.Shards[at.Shard].Refilled, m.Settings.LastRestore()) >= at.Since)
-	if at.GrowthStep == 0 && (len(exported.Deletions) > 0 || len(m.Growths) > 0 || refilled) {
-		return nil, invalid{errOldCommand}
 	}
 	out := transfer{Deletions: exported.Deletions, Horizon: g.Maps.Current().Horizon}
 	if len(exported.Batches) > 0 {

@@ -27,15 +27,15 @@ func restoreAt(t *testing.T, version shardmap.ClusterVersion, backups ...*Manife
 }
 
 // An earlier controller could not read the request, and would say only that.
-func TestARestoreDuringAnUpgradeIsRefusedBeforeControlIsAsked(t *testing.T) {
-	if err := restoreAt(t, shardmap.SecondClusterVersion); !errors.Is(err, ErrOtherRelease) {
+func TestARestoreIntoAClusterBelowTheFloorIsRefusedBeforeControlIsAsked(t *testing.T) {
+	if err := restoreAt(t, shardmap.VersionColdLines); !errors.Is(err, ErrOtherRelease) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestANewerBackupWaitsForTheUpgrade(t *testing.T) {
-	newer := &Manifest{KeptSettings: KeptSettings{ClusterVersion: shardmap.FifthClusterVersion}}
-	if err := restoreAt(t, shardmap.FourthClusterVersion, newer); !errors.Is(err, shardmap.ErrAwaitsUpgrade) {
+	newer := &Manifest{KeptSettings: KeptSettings{ClusterVersion: shardmap.VersionReceipts}}
+	if err := restoreAt(t, shardmap.FloorClusterVersion, newer); !errors.Is(err, shardmap.ErrAwaitsUpgrade) {
 		t.Errorf("got %v", err)
 	}
 }

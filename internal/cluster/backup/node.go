@@ -84,9 +84,6 @@ func (s *Source) Close() {
 }
 
 func (s *Source) export(request *msg.Export) (*msg.Exported, error) {
-	if len(request.Find)+len(request.Weigh) > 0 {
-		return nil, ErrOtherRelease
-	}
 	if request.SinceAgo != 0 {
 		return &msg.Exported{Further: s.contacts.further(request.Shard, request.SinceAgo, time.Now().UnixNano())}, nil
 	}

@@ -2,13 +2,10 @@ package backup
 
 import (
 	"encoding/hex"
-	"errors"
 	"testing"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
-	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 func TestABackupFitsItsOwnClusterFromBeforeAGrowth(t *testing.T) {
@@ -55,24 +52,3 @@ func TestEveryRestoreAgreesOnTheHomeOfABatch(t *testing.T) {
 		}
 	}
 }
-
-// An earlier gateway would take an empty reply to mean that no line is held, or would be deleted.
-func TestANodeRefusesTheQuestionsOfAnEarlierRestore(t *testing.T) {
-	for _, earlier := range []walkFunc{
-		func(c *pb.Codec) { pb.Refs(c, 6, &[]line.BatchRef{{MinTime: 1}}) },
-		func(c *pb.Codec) { pb.Bytes(c, 8, new([]byte("SLDL"))) },
-	} {
-		var request msg.Export
-		err := pb.Decode(pb.Append(nil, earlier), &request)
-		if err == nil {
-			_, err = new(Source).export(&request)
-		}
-		if !errors.Is(err, ErrOtherRelease) {
-			t.Errorf("%+v: %v", request, err)
-		}
-	}
-}
-
-type walkFunc func(*pb.Codec)
-
-func (f walkFunc) Walk(c *pb.Codec) { f(c) }

@@ -98,7 +98,7 @@ func (p *progress) note(info clusterInfo, notices *log.Logger) {
 	p.InDoubt, p.Restoring = append(p.InDoubt, inDoubt...), p.Restoring || info.Restoring
 	p.Revoked, p.Removed, p.KeptSettings = info.Revoked, info.Removed, info.KeptSettings
 	if p.ClusterVersion == 0 && !info.TakesSettings {
-		p.ClusterVersion = shardmap.ThirdClusterVersion // or an earlier one, which gives the same IDs
+		p.ClusterVersion = shardmap.VersionRestores // or an earlier one, which gives the same IDs
 	}
 }
 

@@ -112,13 +112,11 @@ func (r *restore) begin(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if info.Restores != restoreVersion || len(kept.Settings)+len(kept.Retries) > 0 && !info.TakesSettings {
+	if info.Restores != restoreVersion || info.ClusterVersion < shardmap.FloorClusterVersion {
 		return ErrOtherRelease
 	}
-	if slices.ContainsFunc(r.backups, func(m *Manifest) bool {
-		return m.ClusterVersion > max(info.ClusterVersion, shardmap.FourthClusterVersion)
-	}) {
-		return fmt.Errorf("a restore of a later release's backup %w", shardmap.ErrAwaitsUpgrade) // Its nodes would not know the hidden labels, or the receipts.
+	if slices.ContainsFunc(r.backups, func(m *Manifest) bool { return m.ClusterVersion > info.ClusterVersion }) {
+		return fmt.Errorf("a restore of a later release's backup %w", shardmap.ErrAwaitsUpgrade) // Its nodes would not know the receipts.
 	}
 	r.request.Restore.Settings, r.request.Restore.Retries = kept.Settings, kept.Retries
 	r.deletes, err = carriedDeletes(ctx, r.caller, r.backups, r.ForgetQuery)
@@ -128,11 +126,9 @@ func (r *restore) begin(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if info.ClusterVersion >= shardmap.FifthClusterVersion {
-		r.request.Restore.ClusterVersion = int(kept.ClusterVersion)
-		if records := r.newDeletes(); len(records) > 0 && r.Into == "" {
-			r.request.Restore.LastDelete = records[len(records)-1].ID().String()
-		}
+	r.request.Restore.ClusterVersion = int(kept.ClusterVersion)
+	if records := r.newDeletes(); len(records) > 0 && r.Into == "" {
+		r.request.Restore.LastDelete = records[len(records)-1].ID().String()
 	}
 	if err := r.askControl(ctx, "restore"); err != nil {
 		return err

@@ -155,7 +155,7 @@ func TestWhatARestoreCannotDoIsRefusedWithWhatToDo(t *testing.T) {
 	run(t, c, 1, "nothing was restored", "restore", "--yes", "--into", "empty", "testdata/b2e3646/full", damaged)
 
 	// These are the requests with which earlier commands would first change something.
-	for _, path := range []string{"restore", "restore/lock", "backup/weigh-deletion", "backup/write-deletion", "backup/write"} {
+	for _, path := range []string{"restore", "backup/weigh-deletion", "backup/write-deletion", "backup/write"} {
 		err := c.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/"+path, api.AdminRequest{Confirm: true}, nil)
 		if !strings.Contains(fmt.Sprint(err), "same release") {
 			t.Errorf("%s: %v", path, err)

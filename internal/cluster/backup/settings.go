@@ -61,9 +61,9 @@ func (m *Manifest) ownSettings() (own settings.Set, _ error) {
 
 func (m *Manifest) clusterVersion() shardmap.ClusterVersion {
 	if m.Version == 1 {
-		return shardmap.ThirdClusterVersion
+		return shardmap.VersionRestores
 	}
-	return cmp.Or(m.ClusterVersion, shardmap.FourthClusterVersion)
+	return cmp.Or(m.ClusterVersion, shardmap.VersionTenantIDs)
 }
 
 // RestoreSettings returns a cluster's settings with those that a restore brings, and says what it has left out.
@@ -79,9 +79,7 @@ func RestoreSettings(s settings.Set, r *api.Restore, keys deletion.Keys, now int
 		return s, nil, nil
 	}
 	s = s.WithRetriesOf(secret, now)
-	if r.ClusterVersion != 0 { // Only a cluster of version 5 is told that.
-		s = s.WithPastRemovals(kept.PastRemovals(), now)
-	}
+	s = s.WithPastRemovals(kept.PastRemovals(), now)
 	s, leftOut, err := s.WithRolesWorkOf(kept, now)
 	if len(r.Retries) > 0 && keyErr != nil {
 		leftOut = append(leftOut, "the backups' idempotency keys are not restored, so a request that is sent again is stored twice. "+

@@ -13,7 +13,6 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/strictjson"
-	"github.com/shardlight/shardlight/internal/cluster/backup"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -110,9 +109,6 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	}
 	if m.Operation == msg.ChangeAlertOperation {
 		return c.changeAlert(t, m.Request)
-	}
-	if m.Operation == "restore/lock" { // with which an earlier command begins
-		return errorReply(badRequest{backup.ErrOtherRelease})
 	}
 	call := &adminCall{name: m.Operation, run: operations[m.Operation], ticket: &t}
 	if err := strictjson.Decode(bytes.NewReader(m.Request), &call.request); err != nil && len(m.Request) > 0 {

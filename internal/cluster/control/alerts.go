@@ -3,7 +3,6 @@ package control
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -53,9 +51,6 @@ func (c *controller) changeAlert(t ticket, request []byte) *msg.AdminReply {
 		case err != nil:
 			return "", badRequest{err}
 		}
-		if err := refuseEarlyAlerts(d.read().ClusterVersion, next); err != nil {
-			return "", err
-		}
 		return "", c.putSettings(d, next, false)
 	}
 	if err := c.perform(&adminCall{name: msg.ChangeAlertOperation, run: run, ticket: &t}); err != nil {
@@ -66,15 +61,4 @@ func (c *controller) changeAlert(t ticket, request []byte) *msg.AdminReply {
 		return jsonReply(http.StatusOK, api.AdminReply{Message: "Removed."})
 	}
 	return jsonReply(http.StatusOK, api.AdminReply{Message: "Saved."})
-}
-
-// refuseEarlyAlerts refuses rules, receivers and Loki's labels while a member may still go back to a release that would ignore them, with no word.
-func refuseEarlyAlerts(version shardmap.ClusterVersion, next settings.Set) error {
-	if version < shardmap.SecondClusterVersion && (len(next.Alerts()) > 0 || next.Notify() != settings.Notify{}) {
-		return fmt.Errorf("alerts and notify %w", shardmap.ErrAwaitsUpgrade)
-	}
-	if version < shardmap.SecondClusterVersion && next.Loki().Labels != nil {
-		return fmt.Errorf("the labels in loki %w", shardmap.ErrAwaitsUpgrade)
-	}
-	return nil
 }

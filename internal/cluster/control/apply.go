@@ -56,9 +56,6 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 		if err := shardmap.RefuseEarlyChanges(d.read().ClusterVersion, before, after); err != nil {
 			return "", err
 		}
-		if err := refuseEarlyAlerts(d.read().ClusterVersion, after); err != nil {
-			return "", err
-		}
 		for _, stated := range after.Since(before.Latest()).EachDataset {
 			if mayShortenUnseen(d.read(), stated.Retention) && !request.Confirm {
 				warning = unseenRetention
@@ -106,8 +103,6 @@ func (c *controller) claimArchive(file *settings.File, confirm bool) error {
 	after, err := file.Apply(m.Settings, 0)
 	if err != nil {
 		return err
-	} else if after.ShortestHot() > 0 && !m.AllowsColdLines() {
-		return errNoColdLines
 	}
 	old, _ := m.Settings.Archive()
 	next, _ := after.Archive()

@@ -22,9 +22,13 @@ func (c *controller) raiseClusterVersion(d *draft) {
 		}
 	}
 	if version := c.supportedByAll(); version > m.ClusterVersion {
-		d.edit().Settings = shardmap.WithUpgrade(m.Settings, m.ClusterVersion, version, c.changeTime())
-		d.edit().ClusterVersion = version
+		c.raiseTo(d, version)
 	}
+}
+
+func (c *controller) raiseTo(d *draft, version shardmap.ClusterVersion) {
+	m := d.edit()
+	m.Settings, m.ClusterVersion = shardmap.WithUpgrade(m.Settings, m.ClusterVersion, version, c.changeTime()), version
 }
 
 // supportedByAll returns the highest cluster version that every member which has been heard supports.
@@ -36,7 +40,7 @@ func (c *controller) supportedByAll() shardmap.ClusterVersion {
 	for _, s := range c.roster.byConn {
 		version = min(version, s.beat.Supports)
 	}
-	return max(version, shardmap.FirstClusterVersion)
+	return max(version, shardmap.FloorClusterVersion)
 }
 
 // hearControls takes the standings of the control members that have just answered, this one's included.

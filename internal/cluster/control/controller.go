@@ -76,8 +76,8 @@ type controller struct {
 	controls         map[uint64]shardmap.ClusterVersion
 	controlsExpected int
 	controlAddresses []string
-	// tooOld is set once a member has shown that this program is.
-	tooOld error
+	// wrongRelease is set once a member has shown that this program is too old for the cluster, or must wait for a full stop.
+	wrongRelease error
 	// ledAt is when etcd was last asked whether this is the controller, and said so.
 	ledAt time.Time
 	// heardMost is set once this controller has heard most of the nodes at one time.
@@ -182,11 +182,11 @@ func (c *controller) tick(ctx context.Context, elapsed time.Duration) error {
 	c.requests = nil
 	next := c.plan(calls)
 	c.member.metrics.planSeconds.Observe(time.Since(started).Seconds())
-	tooOld := c.tooOld
+	wrongRelease := c.wrongRelease
 	c.mu.Unlock()
 
-	if tooOld != nil {
-		return tooOld
+	if wrongRelease != nil {
+		return wrongRelease
 	}
 	if c.wasFrozen() {
 		return errFrozen
@@ -222,6 +222,12 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 			call.refuse(errRecovering)
 		}
 		return c.recoverFromMembers()
+	}
+	if c.current.IsBelowFloor() {
+		for _, call := range calls {
+			call.refuse(errRaising)
+		}
+		return c.raisedToFloor()
 	}
 	draft := &draft{base: c.current}
 	if c.current == nil {

@@ -14,7 +14,7 @@ func TestNoClusterIsCreatedBeforeAnOlderOnesMembersCanHaveReported(t *testing.T)
 	for _, node := range formedMap(t, 3).Nodes {
 		n := new(keeper)
 		w.connect(n)
-		n.conn.Deliver(1, &msg.Heartbeat{Name: node.Name, Address: node.Address, Zone: node.Zone, Machine: node.Machine})
+		n.conn.Deliver(1, &msg.Heartbeat{Name: node.Name, Address: node.Address, Zone: node.Zone, Machine: node.Machine, Supports: w.c.supports})
 	}
 	for _, want := range []bool{false, true} {
 		w.run(time.Second)

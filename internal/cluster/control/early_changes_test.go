@@ -29,7 +29,7 @@ func TestChangesOfRulesDatasetsAndRolesAwaitTheEndOfAnUpgrade(t *testing.T) {
 		"datasets: {a: {aliases: [shop], retention: 3d}, b: {quota: 1GB/d}}": false, "roles: {sender: {write: [a]}}": false, "rates: {fleet: 1MB/s}": false,
 	} {
 		next := apply(before, text)
-		during, after := shardmap.RefuseEarlyChanges(shardmap.FifthClusterVersion, before, next), shardmap.RefuseEarlyChanges(shardmap.VersionReceipts, before, next)
+		during, after := shardmap.RefuseEarlyChanges(shardmap.VersionListedGateways, before, next), shardmap.RefuseEarlyChanges(shardmap.VersionReceipts, before, next)
 		if errors.Is(during, shardmap.ErrAwaitsUpgrade) != waits || after != nil {
 			t.Errorf("%s gives %v during an upgrade, and %v after it", text, during, after)
 		}
@@ -38,7 +38,7 @@ func TestChangesOfRulesDatasetsAndRolesAwaitTheEndOfAnUpgrade(t *testing.T) {
 
 func TestARestoreAwaitsTheEndOfAnUpgrade(t *testing.T) {
 	t.Parallel()
-	during := mayRestore(&shardmap.Map{ClusterVersion: shardmap.FifthClusterVersion}, new(api.Restore))
+	during := mayRestore(&shardmap.Map{ClusterVersion: shardmap.VersionListedGateways}, new(api.Restore))
 	after := mayRestore(&shardmap.Map{ClusterVersion: shardmap.VersionReceipts}, new(api.Restore))
 	if !errors.Is(during, shardmap.ErrAwaitsUpgrade) || after != nil {
 		t.Errorf("got %v during an upgrade, and %v after it", during, after)

@@ -2,7 +2,6 @@ package control
 
 import (
 	"github.com/shardlight/shardlight/internal/model/settings"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // A node that is away may hold a change that was never confirmed, that control has forgotten, and that has
@@ -22,7 +21,7 @@ type era struct {
 // claimEra is for a draft whose settings are about to change.
 func (c *controller) claimEra(d *draft) {
 	m, isFirst := d.read(), c.roster.founded && c.recoveredVersion == 0
-	if c.era.claimedIn == 0 && !isFirst && m.ClusterVersion >= shardmap.FifthClusterVersion {
+	if c.era.claimedIn == 0 && !isFirst {
 		c.era = era{claimedIn: d.base.Version + 1, before: m.Settings.Latest()}
 		d.edit().ClaimedEra = m.Settings.NextEra(m.ClaimedEra, c.changeTime())
 	}

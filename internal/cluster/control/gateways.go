@@ -25,7 +25,7 @@ func (s *session) serving() bool { return s != nil && s.up && !s.beat.Stopping }
 
 // listGateways brings the map's gateways into line with what has been heard. It follows any change to the draft's nodes.
 func (c *controller) listGateways(d *draft) {
-	if d.base == nil || d.read().ClusterVersion < shardmap.FifthClusterVersion {
+	if d.base == nil {
 		return
 	}
 	sameNode := func(a, b shardmap.Node) bool {

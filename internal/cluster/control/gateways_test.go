@@ -14,7 +14,7 @@ import (
 func listingWorld(t *testing.T, nodes int) *settingsWorld {
 	w := newSettingsWorld(t, formedMap(t, nodes))
 	m := w.c.current.Clone()
-	m.Version, m.ClusterVersion = m.Version+1, shardmap.FifthClusterVersion
+	m.Version, m.ClusterVersion = m.Version+1, shardmap.VersionListedGateways
 	for _, n := range w.nodes {
 		n.supports = m.ClusterVersion
 	}

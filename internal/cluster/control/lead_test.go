@@ -11,7 +11,6 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/cluster/member"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -28,7 +27,6 @@ func loneController(t *testing.T) *controller {
 	t.Cleanup(e.stop)
 	<-e.Server.ReadyNotify()
 	first := formedMap(t, 3)
-	first.ClusterVersion = shardmap.FirstClusterVersion
 	revision, err := e.store(t.Context(), first, true, 0)
 	if err != nil {
 		t.Fatal(err)

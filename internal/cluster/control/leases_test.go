@@ -30,6 +30,7 @@ func TestAChangeIsNotConfirmedWhileALeaseOnTheOldMapMayRun(t *testing.T) {
 			w.elect(w.c.current)
 			w.run(modelTick)
 		}
+		w.c.era = era{claimedIn: 1, openedIn: 1} // so that the change waits for nothing but leases
 		call := &adminCall{run: setRate, request: api.AdminRequest{Names: []string{"a"}, Rate: "2kB/s"}}
 		w.c.install(w.c.plan([]*adminCall{call}))
 		for _, n := range w.nodes {

@@ -15,11 +15,6 @@ import (
 // A successor takes them up if most members have run since one controller left them, and are still on its own history.
 // One of those has applied every epoch that was given out meanwhile, since a majority hears of its commit first.
 
-// bequeaths reports whether every member that may lead does as this file needs.
-func bequeaths(m *shardmap.Map) bool {
-	return m != nil && m.ClusterVersion >= shardmap.FifthClusterVersion
-}
-
 func hasNewEpochOrDelete(old, next *shardmap.Map) bool {
 	sameEpoch := func(a, b shardmap.Shard) bool { return a.Epoch == b.Epoch }
 	return old != nil && (len(old.Deletions) != len(next.Deletions) || !slices.EqualFunc(old.Shards, next.Shards, sameEpoch))
@@ -65,7 +60,7 @@ func (m *Member) keepLegacy(ctx context.Context, e *etcd, d decision) {
 func (c *controller) legacy() msg.Legacy {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !bequeaths(c.current) || c.awaitsLegacy() {
+	if c.current == nil || c.awaitsLegacy() {
 		return msg.Legacy{}
 	}
 	legacy := msg.Legacy{Term: c.term, Version: c.current.Version, CaughtUp: slices.Sorted(maps.Keys(c.caughtUpWith))}

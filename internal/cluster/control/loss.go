@@ -16,7 +16,7 @@ const acceptLossOperation = "accept-loss"
 
 func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, error) {
 	doubt := c.newDoubt("an operator accepted that lines may have been lost")
-	archived, source := d.read().Settings.HasArchive() && d.read().AllowsColdLines(), "what the nodes that are up still hold"
+	archived, source := d.read().Settings.HasArchive(), "what the nodes that are up still hold"
 	if archived {
 		doubt.Reason, source = shardmap.RecoveryReason, "the archive, and "+source
 	}

@@ -23,9 +23,7 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 	shards, lines := diagnose.LostColdLines(heard)
 	what := fmt.Sprintf("the archive's missing and damaged segments, of which those that have been found so far had %d lines", lines)
 	histories := diagnose.LostHistories(heard)
-	if len(histories) > 0 && !d.read().AllowsNewEras() {
-		return "", errors.New("an archive's cold lines can be given up only once every member has been upgraded: `shardlight status` names those that have not")
-	} else if len(histories) > 0 {
+	if len(histories) > 0 {
 		what = "the cold lines that the archive now lacks, which may be all"
 	}
 	var changes []shardmap.Shard

@@ -83,7 +83,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	if config.Shards != 0 && config.Nodes == 0 {
 		return errors.New("--shards needs --nodes; or leave both out, and run `shardlight admin create --shards N`")
 	}
-	id, err := identity.Open(env.Dir, string(member.Control))
+	id, err := identity.Load(env.Dir, string(member.Control))
 	if err != nil {
 		return err
 	}
@@ -113,6 +113,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	group.Go(func() error {
 		self := func() wire.Identity { return wire.Identity{Cluster: m.cluster()} }
 		server := wire.Server{Security: env.Security, Self: self, Log: env.Log, Lanes: map[wire.Lane]wire.Handler{wire.Control: m.deletions.Handler(m)}}
+		server.OnEarlierProtocol = m.noteEarlierProtocol
 		return server.Serve(ctx, env.Listener)
 	})
 	group.Go(func() error { return m.takePart(ctx) })

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/cluster/identity"
+	"github.com/shardlight/shardlight/internal/cluster/member"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -89,6 +90,9 @@ func (m *Member) look(ctx context.Context) (decision, error) {
 		case !slices.ContainsFunc(others, func(o msg.Standing) bool { return o.ControlMember == s.ControlMember }):
 			others = append(others, *s)
 		}
+	}
+	if err := m.checkFloor(self, others, failures); err != nil {
+		return decision{}, fatalError{err}
 	}
 
 	if !slices.ContainsFunc(answers, func(s *msg.Standing) bool { return s != nil && s.Nonce == self.Nonce }) {
@@ -225,7 +229,7 @@ func (m *Member) attend(ctx context.Context, e *etcd) error {
 	wg.Go(func() {
 		for ; ctx.Err() == nil; sleep.For(ctx, lookInterval) {
 			if e.leading() {
-				if err := m.lead(ctx, e); errors.Is(err, shardmap.ErrTooOld) {
+				if err := m.lead(ctx, e); errors.Is(err, shardmap.ErrTooOld) || errors.Is(err, shardmap.ErrBelowFloor) {
 					cancel(fatalError{err})
 				} else if ctx.Err() == nil {
 					m.env.Log.Info("no longer the controller", "why", err)
@@ -268,8 +272,14 @@ func (m *Member) followMap(ctx context.Context, e *etcd) error {
 	}
 	m.env.Guard.SetSettings(stored.Settings)
 	m.mu.Lock()
+	rose := m.standing.ClusterVersion < stored.ClusterVersion
 	m.standing.ClusterVersion = stored.ClusterVersion
 	m.mu.Unlock()
+	if rose && !stored.IsBelowFloor() {
+		if err := identity.ShutOutEarlierPrograms(m.env.Dir, string(member.Control)); err != nil {
+			return fatalError{err}
+		}
+	}
 	if err := m.belongTo(stored.Cluster); err != nil {
 		return fatalError{err}
 	}

@@ -53,7 +53,7 @@ func TestReceiptsAreKeptForAWeekWhateverTheRetentionAndTheClocks(t *testing.T) {
 
 func TestReceiptsHaveNoHorizonDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	d := &draft{base: &shardmap.Map{ClusterVersion: shardmap.FifthClusterVersion}}
+	d := &draft{base: &shardmap.Map{ClusterVersion: shardmap.VersionListedGateways}}
 	new(receiptClock).advance(d, time.Hour, func() (nodesTime, bool) { return nodesTime{agreed: int64(clocksStart)}, true })
 	if d.changed != nil {
 		t.Errorf("the horizons are %v", d.changed.Horizons)

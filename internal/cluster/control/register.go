@@ -74,8 +74,11 @@ func (c *controller) refusal(conn *wire.Conn, beat *msg.Heartbeat) (why string, 
 		return identity.OtherCluster(beat.Cluster, cluster), true
 	}
 	if err := beat.ClusterVersion.SupportedBy(c.supports); err != nil {
-		c.tooOld = err // Control has lost its state, and was started again with an earlier release.
+		c.wrongRelease = err // Control has lost its state, and was started again with an earlier release.
 		return "the controller runs too old a release", false
+	}
+	if beat.Supports < shardmap.FloorClusterVersion {
+		return c.refuseBelowFloor(beat)
 	}
 	if m := cmp.Or(c.offered, c.current); m != nil {
 		if err := m.ClusterVersion.SupportedBy(beat.Supports); err != nil {

@@ -28,7 +28,7 @@ func restorableMap(t *testing.T) *shardmap.Map {
 func TestARestoreIsUnfinishedUntilEachOfItsBackupsIsSaved(t *testing.T) {
 	m := restorableMap(t)
 	rapid.Check(t, func(t *rapid.T) {
-		c, d := &controller{roster: newRoster()}, &draft{base: m}
+		c, d := &controller{member: &Member{env: new(member.Env)}, roster: newRoster()}, &draft{base: m}
 		c.roster.adopt(m)
 		latest := map[string]int64{"a": 30, "b": 10, "c": 20}
 		owed := map[string]bool{}
@@ -80,7 +80,7 @@ func TestWhichClustersMayTakeARestore(t *testing.T) {
 	f("", "has lost lines", doubt("lost"))
 	f("old", "", doubt("lost"))
 	f("payments", "of their own", func(*shardmap.Map) {})
-	f("old", "upgraded", func(m *shardmap.Map) { m.ClusterVersion = shardmap.SecondClusterVersion })
+	f("old", "upgraded", func(m *shardmap.Map) { m.ClusterVersion = shardmap.FloorClusterVersion })
 }
 
 func TestAPartIsNotRefusedForTheLinesOfOneThatBeganMeanwhile(t *testing.T) {

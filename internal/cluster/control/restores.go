@@ -55,9 +55,6 @@ func (c *controller) beginRestore(t ticket, request api.AdminRequest) (reply api
 }
 
 func (c *controller) restoredSettings(m *shardmap.Map, r *api.Restore, now int64) (_ settings.Set, leftOut []string, _ error) {
-	if len(r.Settings)+len(r.Retries)+r.ClusterVersion == 0 {
-		return m.Settings, nil, nil
-	}
 	return backup.RestoreSettings(m.Settings, r, c.member.env.Credentials.DeleteKeys(), now)
 }
 

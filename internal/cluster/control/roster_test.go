@@ -16,7 +16,7 @@ import (
 
 // formedMap places as many shards as nodes, over three zones.
 func formedMap(t testing.TB, nodes int) *shardmap.Map {
-	m := &shardmap.Map{Cluster: "c", Version: 1}
+	m := &shardmap.Map{Cluster: "c", Version: 1, ClusterVersion: shardmap.FloorClusterVersion}
 	for i := range nodes {
 		name := fmt.Sprint("n", i)
 		m.Nodes = append(m.Nodes, shardmap.Node{ID: shardmap.NodeID(i + 1), Name: name, Address: name + ":7481", Machine: name, Zone: fmt.Sprint("z", i%3)})
@@ -36,7 +36,7 @@ func formedMap(t testing.TB, nodes int) *shardmap.Map {
 func heartbeats(m *shardmap.Map, missedZone string) []*msg.Heartbeat {
 	beats := make([]*msg.Heartbeat, len(m.Nodes))
 	for i, n := range m.Nodes {
-		beats[i] = &msg.Heartbeat{Name: n.Name, Address: n.Address, Zone: n.Zone, Machine: n.Machine, Node: n.ID}
+		beats[i] = &msg.Heartbeat{Name: n.Name, Address: n.Address, Zone: n.Zone, Machine: n.Machine, Node: n.ID, Supports: m.ClusterVersion}
 	}
 	for _, s := range m.Shards {
 		report := shardmap.Report{Shard: s.ID, Epoch: s.Epoch, Proven: true, Synced: true}
@@ -172,7 +172,7 @@ func TestAMemberWhoseNameAMergeGaveAwayIsToldToKeepItsDirectory(t *testing.T) {
 		t.Helper()
 		c := &controller{current: shardmap.Merge(earlier, later), roster: newRoster()}
 		c.roster.adopt(c.current)
-		if why, _ := c.refusal(new(wire.Conn), &msg.Heartbeat{Name: "x", Node: x}); !strings.Contains(why, advice) {
+		if why, _ := c.refusal(new(wire.Conn), &msg.Heartbeat{Name: "x", Node: x, Supports: later.ClusterVersion}); !strings.Contains(why, advice) {
 			t.Errorf("got %q", why)
 		}
 	}

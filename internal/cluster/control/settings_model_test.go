@@ -57,7 +57,7 @@ func (h controllerHandler) Handle(c *wire.Conn, id uint64, m msg.Message) { h.ha
 func (h controllerHandler) Closed(c *wire.Conn)                           { h.closed(c) }
 
 func newSettingsWorld(t rapid.TB, first *shardmap.Map) *settingsWorld {
-	return newSettingsWorldAt(t, first, shardmap.FirstClusterVersion)
+	return newSettingsWorldAt(t, first, shardmap.FloorClusterVersion)
 }
 
 func newSettingsWorldAt(t rapid.TB, first *shardmap.Map, version shardmap.ClusterVersion) *settingsWorld {
@@ -206,21 +206,11 @@ func (w *settingsWorld) heal() settings.Set {
 	return w.c.current.Settings
 }
 
-// With right clocks, a confirmed value gives way only to a later change. With
-// wrong ones it may also give way to an earlier change, but never to one that was confirmed.
+// Even with wrong clocks, a confirmed value gives way only to a later change.
 func TestAConfirmedSettingNeverGoesBack(t *testing.T) {
-	checkConfirmedSettings(t, shardmap.FirstClusterVersion)
-}
-
-func TestWithClaimedErasAConfirmedSettingGivesWayOnlyToALaterChange(t *testing.T) {
-	checkConfirmedSettings(t, shardmap.FifthClusterVersion)
-}
-
-func checkConfirmedSettings(t *testing.T, version shardmap.ClusterVersion) {
-	claimsEras := version >= shardmap.FifthClusterVersion
 	names := []string{"a", "b"}
 	rapid.Check(t, func(rt *rapid.T) {
-		w := newSettingsWorldAt(rt, formedMap(t, rapid.IntRange(3, 5).Draw(rt, "nodes")), version)
+		w := newSettingsWorld(rt, formedMap(t, rapid.IntRange(3, 5).Draw(rt, "nodes")))
 		wrongClocks := rapid.Bool().Draw(rt, "wrong clocks")
 		for step := range rapid.IntRange(4, 20).Draw(rt, "steps") {
 			for _, n := range w.nodes {
@@ -250,20 +240,17 @@ func checkConfirmedSettings(t *testing.T, version shardmap.ClusterVersion) {
 		final := w.heal()
 		for name, changes := range w.changes {
 			allowed := []settings.Rate{0}
-			var unconfirmed []settings.Rate
 			for _, c := range changes {
 				if c.confirmed {
 					allowed = nil
-				} else if wrongClocks && !claimsEras {
-					unconfirmed = append(unconfirmed, c.rate)
 				}
 				allowed = append(allowed, c.rate)
 			}
-			if rate, _ := settings.Rates.Get(final, name); !slices.Contains(slices.Concat(allowed, unconfirmed), rate) {
+			if rate, _ := settings.Rates.Get(final, name); !slices.Contains(allowed, rate) {
 				rt.Fatalf("%s ends at %d, after %+v", name, rate, changes)
 			}
 		}
-		if claimsEras && !w.setRate("a", 4000, 4*time.Second) {
+		if !w.setRate("a", 4000, 4*time.Second) {
 			rt.Fatal("a healed cluster opens no era in two rounds")
 		}
 		if !w.setRate("a", 5000, 3*time.Second) {
@@ -273,7 +260,7 @@ func checkConfirmedSettings(t *testing.T, version shardmap.ClusterVersion) {
 }
 
 func TestAConfirmedChangeOutranksAnUnconfirmedOneWithALaterDate(t *testing.T) {
-	w := newSettingsWorldAt(t, formedMap(t, 3), shardmap.FifthClusterVersion)
+	w := newSettingsWorld(t, formedMap(t, 3))
 	first := w.c.current
 	w.clock += int64(time.Hour)
 	w.nodes[1].diskFull, w.nodes[2].diskFull = true, true
@@ -297,7 +284,7 @@ func TestAConfirmedChangeOutranksAnUnconfirmedOneWithALaterDate(t *testing.T) {
 
 // No disk that is left has seen the first change or its claim, so only the clocks can order the two.
 func TestRightClocksOrderTwoChangesWhoseMajoritiesShareNoDisk(t *testing.T) {
-	w := newSettingsWorldAt(t, formedMap(t, 3), shardmap.FifthClusterVersion)
+	w := newSettingsWorld(t, formedMap(t, 3))
 	first := w.c.current
 	for range 3 {
 		w.elect(w.c.current)
@@ -365,7 +352,7 @@ func TestANodeThatOnlyMissedAChangeStartsNoRecovery(t *testing.T) {
 }
 
 func TestTheClusterVersionRisesWithTheLastMemberAndNeverFalls(t *testing.T) {
-	const first, later = shardmap.FirstClusterVersion, shardmap.FirstClusterVersion + 1
+	const first, later = shardmap.FloorClusterVersion, shardmap.FloorClusterVersion + 1
 	for _, straggler := range []string{"an old node", "a node that is down", "an old control member", "a silent control member", "an old gateway", "none"} {
 		t.Run(straggler, func(t *testing.T) {
 			w := newSettingsWorld(t, formedMap(t, 3))
@@ -406,7 +393,7 @@ func TestTheClusterVersionRisesWithTheLastMemberAndNeverFalls(t *testing.T) {
 			w.elect(nil)
 			w.c.supports = first
 			w.run(time.Second)
-			if w.c.tooOld == nil || w.c.current != nil {
+			if w.c.wrongRelease == nil || w.c.current != nil {
 				t.Error("an old controller goes on")
 			}
 		})

@@ -20,8 +20,6 @@ import (
 
 const recoverOperation = "recover"
 
-var errNoColdLines = errors.New("`hot` needs cluster version 2. Upgrade every member first: `shardlight status` names those that hold it back")
-
 // takeOver makes a cluster that holds no lines take over an archive. Its replicas then find their lines there.
 func (c *controller) takeOver(t ticket, request api.AdminRequest) (string, error) {
 	const patience = 8 * time.Second

@@ -84,7 +84,7 @@ func (c *controller) issueTicket() uint64 {
 	return id
 }
 
-// redeem returns an expired ticket for one that this controller does not have. A gateway of an earlier release gives none.
+// redeem returns an expired ticket for one that this controller does not have. For an ID of 0, it returns a new ticket.
 func (c *controller) redeem(id uint64) ticket {
 	c.mu.Lock()
 	defer c.mu.Unlock()

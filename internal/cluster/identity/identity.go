@@ -55,16 +55,16 @@ func Load(dir, role string) (Identity, error) {
 	return id, err
 }
 
-// Open is Load, for a member that is about to use the directory. From then on, earlier programs refuse it.
-func Open(dir, role string) (Identity, error) {
+// ShutOutEarlierPrograms makes programs from before the cluster version refuse the directory.
+func ShutOutEarlierPrograms(dir, role string) error {
 	id, version, err := load(dir, role)
 	if err != nil || version == 0 || version == formatVersion {
-		return id, err
+		return err
 	}
 	if err := id.Save(dir); err != nil {
-		return id, fmt.Errorf("upgrading %s: %w", dir, err)
+		return fmt.Errorf("upgrading %s: %w", dir, err)
 	}
-	return id, nil
+	return nil
 }
 
 func load(dir, role string) (id Identity, version int, err error) {

@@ -35,14 +35,13 @@ func TestStoredSample(t *testing.T) {
 	}
 }
 
-func TestOpeningAnEarlierDirectoryShutsOutEarlierPrograms(t *testing.T) {
+func TestAnEarlierDirectoryIsRewrittenToShutOutEarlierPrograms(t *testing.T) {
 	dir := t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS("testdata/v1")); err != nil {
 		t.Fatal(err)
 	}
-	want, _ := Load(dir, "node")
-	if got, err := Open(dir, "node"); err != nil || got != want {
-		t.Fatalf("got %+v, %v", got, err)
+	if err := ShutOutEarlierPrograms(dir, "node"); err != nil {
+		t.Fatal(err)
 	}
 	if saved, _ := os.ReadFile(filepath.Join(dir, File)); string(saved) != "shardlight 2 node 5f0c2b7e9a41d3c8 n7 8 1d5d91b0\n" {
 		t.Errorf("the file has %q", saved)

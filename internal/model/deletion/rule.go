@@ -47,7 +47,7 @@ type Rule struct {
 	Datasets []line.Dataset
 	// Search is the Filter's Plan. Unlock sets it.
 	Search *query.Plan
-	// ReadsElements says that its stages surely read names that lead into arrays. It needs cluster version 5.
+	// ReadsElements says that its stages surely read names that lead into arrays. Only rules of earlier releases lack it.
 	ReadsElements bool
 }
 

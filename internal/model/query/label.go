@@ -97,9 +97,7 @@ type AsLabels struct {
 	keepsLines
 	// Stored are the fields that later stages depend on.
 	Stored []string
-	// Only, unless it is empty, lists the labels to keep.
-	Only []string
-	// Stream has the labels that count as given, in a line that does not list its own. It is empty before cluster version 5.
+	// Stream has the labels that count as given, in a line that does not list its own.
 	Stream []string
 }
 
@@ -108,7 +106,7 @@ func init() { registerLineStage(func() LineStage { return new(AsLabels) }) }
 func (*AsLabels) kind() string { return "labels" }
 func (s *AsLabels) walk(c *codec) {
 	pb.Strings(c.Codec, 2, &s.Stored)
-	pb.Strings(c.Codec, 3, &s.Only)
+	// Field 3 is retired.
 	pb.Strings(c.Codec, 4, &s.Stream)
 }
 
@@ -119,10 +117,6 @@ func (s *AsLabels) String() string { return s.kind() }
 func (s *AsLabels) start(p *Pipeline) func(*line.Record) bool {
 	derived := make([]string, len(DerivedLabels))
 	names := map[string]string{}
-	only := map[string]bool{}
-	for _, label := range s.Only {
-		only[FieldOfLabel(label)] = true
-	}
 	return func(r *line.Record) bool {
 		if pushed.HasHidden(r.Fields) {
 			p.takePushedLabels(r)
@@ -134,9 +128,7 @@ func (s *AsLabels) start(p *Pipeline) func(*line.Record) bool {
 		for i, source := range DerivedLabels {
 			p.setLabel(r, source.Label, derived[i])
 		}
-		r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool {
-			return !IsStoredLabel(f.Name) || len(only) > 0 && !only[f.Name]
-		})
+		r.Fields = slices.DeleteFunc(r.Fields, func(f line.Field) bool { return !IsStoredLabel(f.Name) })
 		o := &p.origins
 		o.heeded, o.set, o.named = len(s.Stream) > 0, o.set[:0], s.Stored
 		o.listed = o.listed && o.heeded

@@ -10,11 +10,7 @@ import (
 const DatasetField = "dataset"
 
 // Dataset gives a line the name of its dataset as a field, unless it has a field of that name.
-type Dataset struct {
-	keepsLines
-	// Implied says that NameDatasets added the stage. It is not sent.
-	Implied bool
-}
+type Dataset struct{ keepsLines }
 
 func init() { registerLineStage(func() LineStage { return new(Dataset) }) }
 
@@ -49,6 +45,6 @@ func (p *Plan) NameDatasets() (added bool) {
 	if slices.ContainsFunc(p.Stages, func(s LineStage) bool { return slices.Contains(s.Makes().Names, DatasetField) }) {
 		return false
 	}
-	p.Stages = append(slices.Clip(p.Stages), &Dataset{Implied: true})
+	p.Stages = append(slices.Clip(p.Stages), new(Dataset))
 	return true
 }

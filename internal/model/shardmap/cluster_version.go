@@ -13,22 +13,38 @@ import (
 // use the new form only while Map.ClusterVersion is at least that. The upgrade can then roll.
 type ClusterVersion uint32
 
+// docs/formats/map.md lists all that each version adds.
 const (
-	// FirstClusterVersion is also that of a map that was stored without one.
-	FirstClusterVersion ClusterVersion = 1
-	// SecondClusterVersion allows what docs/formats/map.md lists for it.
-	SecondClusterVersion ClusterVersion = 2
-	// ThirdClusterVersion allows what docs/formats/map.md lists for it.
-	ThirdClusterVersion ClusterVersion = 3
-	// FourthClusterVersion allows what docs/formats/map.md lists for it.
-	FourthClusterVersion ClusterVersion = 4
-	// FifthClusterVersion allows what docs/formats/map.md lists for it.
-	FifthClusterVersion ClusterVersion = 5
+	// VersionSettings has the settings in the map. It is also the version of a map that was stored without one.
+	VersionSettings ClusterVersion = 1
+	// VersionColdLines lets lines live in the archive alone.
+	VersionColdLines ClusterVersion = 2
+	// VersionRestores records each restore in the settings.
+	VersionRestores ClusterVersion = 3
+	// VersionTenantIDs has a batch's ID cover the request's tenant.
+	VersionTenantIDs ClusterVersion = 4
+	// VersionListedGateways has the map list the gateways.
+	VersionListedGateways ClusterVersion = 5
 	// VersionReceipts has gateways save a receipt of what a request's first try decided.
 	VersionReceipts ClusterVersion = 6
 )
 
-// SupportedClusterVersion is the highest that this program supports. It supports every earlier one too.
+// FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.
+// A stored map may have a lower one. No member acts on such a map: control first raises it, once every earlier program has stopped.
+const FloorClusterVersion = VersionListedGateways
+
+// ErrBelowFloor refuses to mix this program with one that does not support FloorClusterVersion.
+var ErrBelowFloor = errors.New("a release before 0.3.3 cannot run beside 0.4.0 or later: stop every member first, upgrade them all, and start them again")
+
+// StillRuns returns ErrBelowFloor, for a member that stops because it has met the other one, which is named.
+func StillRuns(other string) error {
+	return fmt.Errorf("%s runs an old release, and %w. Nothing has been changed, so you can also go back to that release", other, ErrBelowFloor)
+}
+
+// IsBelowFloor reports whether m is a stored map that control has yet to raise. It is false for nil.
+func (m *Map) IsBelowFloor() bool { return m != nil && m.ClusterVersion < FloorClusterVersion }
+
+// SupportedClusterVersion is the highest that this program supports.
 var SupportedClusterVersion = max(VersionReceipts, linkedClusterVersion())
 
 // laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.

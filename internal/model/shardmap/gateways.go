@@ -7,7 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
-// The map lists the gateways, from FifthClusterVersion on, so that two rare events can wait for all of them. A shard whose
+// The map lists the gateways so that two rare events can wait for all of them. A shard whose
 // loss is accepted saves nothing until each has heard of that. Two replicas that have rebooted answer nothing until each has shown its marks.
 
 const (

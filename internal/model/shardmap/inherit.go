@@ -51,12 +51,6 @@ func (m *Map) Succeeds(old *Map) bool {
 	return m.Created == old.Created && recovered(m) > recovered(old)
 }
 
-// AllowsColdLines reports whether every member knows of boundaries, recoveries and the archive's indexes.
-func (m *Map) AllowsColdLines() bool { return m.ClusterVersion >= SecondClusterVersion }
-
-// AllowsNewEras reports whether every member knows of a boundary's Era.
-func (m *Map) AllowsNewEras() bool { return m.ClusterVersion >= FourthClusterVersion }
-
 // MayInherit returns why a cluster that holds no lines cannot take the place of the one whose map is old.
 func (m *Map) MayInherit(old *Map, now int64) error {
 	switch {

@@ -50,6 +50,6 @@ func (m *Map) migrate(body []byte) error {
 	for _, id := range old.revoked {
 		add(0, settings.Revoked.Put(id, struct{}{}))
 	}
-	m.ClusterVersion, m.Settings = FirstClusterVersion, settings.Of(entries...)
+	m.ClusterVersion, m.Settings = VersionSettings, settings.Of(entries...)
 	return err
 }

@@ -19,7 +19,7 @@ func (m *Map) PreludeOf(d line.Dataset) settings.Prelude {
 
 // WithPreludes returns the next settings, with a prelude for each removed dataset whose name they use again.
 func (m *Map) WithPreludes(next settings.Set, now int64) settings.Set {
-	if m.ClusterVersion < FifthClusterVersion || len(m.Unheard()) > 0 { // Lines that are not restored could then arrive within one.
+	if len(m.Unheard()) > 0 { // Lines that are not restored could then arrive within one.
 		return next
 	}
 	for name := range m.Removals() {

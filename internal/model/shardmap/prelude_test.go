@@ -13,8 +13,8 @@ import (
 const removedAt = int64(1_800_000_000_123_456_789)
 
 // reusedName returns a map whose dataset "old" has been removed, and added again.
-func reusedName(version ClusterVersion, retention time.Duration) (*Map, line.Dataset) {
-	m, d := &Map{ClusterVersion: version}, line.DatasetNamed("old")
+func reusedName(retention time.Duration) (*Map, line.Dataset) {
+	m, d := &Map{}, line.DatasetNamed("old")
 	m.RaiseHorizon(d, removedAt)
 	m.Settings = m.Settings.With(1, settings.Removals.Put("old", removedAt))
 	m.Settings = m.WithPreludes(m.Settings.With(2, settings.Datasets.Put("old", settings.Dataset{Retention: settings.Retention(retention)})), 3)
@@ -27,7 +27,7 @@ func TestUnderAReusedNameEachLineLastsItsRetention(t *testing.T) {
 			return removedAt + rapid.Int64Range(-int64(time.Minute), int64(time.Minute)).Draw(t, name)
 		}
 		retention := time.Duration(rapid.Int64Range(1, 40).Draw(t, "retention")) * time.Second
-		m, d := reusedName(FifthClusterVersion, retention)
+		m, d := reusedName(retention)
 		arrived, sentAt, present, prelude := near("arrived"), near("sent"), near("present"), m.PreludeOf(d)
 		restored, sent := prelude.Fold(arrived), &line.Batch{Dataset: d, Arrival: sentAt}
 		sent.Arrival = m.Unexpired(sent, sentAt)
@@ -49,15 +49,9 @@ func TestUnderAReusedNameEachLineLastsItsRetention(t *testing.T) {
 	})
 }
 
-func TestThereIsNoPreludeWhileAGatewayMayNotKnowOfThem(t *testing.T) {
-	if m, d := reusedName(FourthClusterVersion, time.Hour); m.PreludeOf(d) != 0 {
-		t.Error("there is one")
-	}
-}
-
 func TestARemovalTakesLinesThatADeleteHasDatedAhead(t *testing.T) {
 	const now = removedAt - int64(10*time.Second)
-	m, _ := reusedName(FifthClusterVersion, 0)
+	m, _ := reusedName(0)
 	m.Deletions = []Deletion{{Before: m.LatestArrival(now) + 1}}
 	for _, name := range []string{"old", "pay"} {
 		if horizon := m.RemovalHorizon(line.DatasetNamed(name), removedAt); horizon <= m.AfterDeletes() {

@@ -14,7 +14,6 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/model/params"
 	"github.com/shardlight/shardlight/internal/model/settings"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -98,9 +97,6 @@ func (s *Service) change(r *http.Request, change settings.AlertChange) (any, *gu
 	if grant := guard.PrincipalOf(r.Context()).Grant(); grant.Scope == creds.Search && change.Rule.Role == settings.SearchRole {
 		// Dashboards and scrapers are given such tokens, and must not be able to page people, or to silence a rule.
 		return nil, refusal(http.StatusForbidden, "a token with the scope search only reads alert rules; to change them, sign in, or use a token that was made with --role")
-	}
-	if !s.config.Upgraded() {
-		return nil, refusal(http.StatusServiceUnavailable, "alert rules %v", shardmap.ErrAwaitsUpgrade)
 	}
 	if change.Action != settings.RemoveAlert { // Control checks it too, but JSON would first mend a query that is not UTF-8.
 		if err := s.config.Settings().CheckAlert(change.Rule); err != nil {

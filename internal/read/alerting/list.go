@@ -12,7 +12,6 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // skippedShown is how long the list tells of runs that a rule has skipped.
@@ -50,9 +49,7 @@ func (s *Service) list(who guard.Principal) api.Alerts {
 	if notify := s.settings.Notify(); notify.Alertmanager == "" && notify.Webhook == "" {
 		reply.Warnings = append(reply.Warnings, "Nobody is told of alerts, since the settings have no receiver under notify.")
 	}
-	if !s.config.Upgraded() {
-		reply.Warnings = []string{"Alert rules " + shardmap.ErrAwaitsUpgrade.Error() + "."}
-	} else if s.cutOff() {
+	if s.cutOff() {
 		reply.Warnings = append(reply.Warnings, "Control cannot be reached. Rules go on running, but cannot be changed, and the states of other gateways' rules may be old.")
 	}
 	return reply

@@ -33,8 +33,6 @@ type Config struct {
 	// Name and URL are the gateway's.
 	Name, URL string
 	Settings  func() settings.Set
-	// Upgraded reports whether every member knows of alert rules.
-	Upgraded func() bool
 	// Now returns the cluster's time, in Unix nanoseconds.
 	Now func() int64
 	// Query answers a query with a role's access.

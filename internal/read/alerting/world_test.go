@@ -166,7 +166,6 @@ func (w *world) start(i int) {
 			w.do(func() { saved, refused = w.saved, w.refused })
 			return saved, refused
 		},
-		Upgraded: func() bool { return true },
 		Settings: func() (s settings.Set) {
 			w.do(func() { s = w.settings })
 			return s

@@ -54,7 +54,6 @@ func openShard(b *testing.B, shape gen.Shape) *benchShard {
 	lines, name := spreadLines(b, shape)
 	s := &benchShard{dir: filepath.Join(cmp.Or(*shardDir, b.TempDir()), name), lines: lines, replies: make(chan msg.Reply, 1)}
 	shared := store.NewShared(store.SharedConfig{Manual: true, CacheBytes: *shardCache << 20})
-	shared.IndexGrams()
 	var err error
 	s.store, err = shared.Open(s.storeDir(b), nil)
 	must(b, err)

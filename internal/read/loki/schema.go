@@ -21,7 +21,7 @@ type names struct {
 }
 
 func (r *request) schemaOf(during span) logql.Schema {
-	return logql.Schema{Stream: r.stream, Respelled: r.namesOf(during).respelled, Origins: r.searches.NodesKnowOrigins()}
+	return logql.Schema{Stream: r.stream, Respelled: r.namesOf(during).respelled}
 }
 
 func (r *request) namesOf(during span) *names { return &names{r, during, map[string]*api.Fields{}} }

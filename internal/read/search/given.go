@@ -2,12 +2,10 @@ package search
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // A protocol with a language of its own passes these functions to Run.
@@ -15,15 +13,9 @@ import (
 // Search and Patterns serve the endpoints of their names.
 var Search, Patterns = search, patterns
 
-var errUpgrading = errors.New("this API is served once every member of the cluster has been upgraded: `shardlight status` names those that have not")
-
 // WithPlan has serve take a plan in place of the q parameter. The plan has no subqueries.
-// It waits for the second cluster version, since an earlier node refuses what such a plan may have.
 func WithPlan(plan *query.Plan, serve func(*Call) error) func(*Call) error {
 	return func(c *Call) error {
-		if c.service.cluster.Map().ClusterVersion < shardmap.SecondClusterVersion {
-			return errUpgrading
-		}
 		c.given = plan
 		return serve(c)
 	}
@@ -91,10 +83,4 @@ func (t *timelines) add(table *agg.Table) error {
 		return t.tooMany
 	}
 	return t.memory.grow(t.bytes)
-}
-
-// NodesKnowOrigins reports whether every node can run a plan that is made with logql.Schema.Origins.
-func (s *Service) NodesKnowOrigins() bool {
-	layout := s.cluster.Map()
-	return layout != nil && layout.ClusterVersion >= shardmap.FifthClusterVersion
 }

@@ -87,9 +87,6 @@ func (n rigNode) Read(shard line.ShardID, _ []*msg.Ask, _ time.Duration, _ func(
 }
 
 type rigConfig struct {
-	// clusterVersion is the latest, unless it is set.
-	clusterVersion shardmap.ClusterVersion
-
 	shards     int
 	perMachine int    // nodes; 0 means 1
 	machine    string // if set, every node claims it
@@ -119,7 +116,7 @@ func newRig(t fatal, c rigConfig) *rig {
 		host = store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: cmp.Or(c.sealLines, 2000), CacheBytes: c.cacheBytes})
 	})
 	t.Cleanup(host.Close)
-	m := &shardmap.Map{Version: 1, ClusterVersion: cmp.Or(c.clusterVersion, shardmap.SupportedClusterVersion)}
+	m := &shardmap.Map{Version: 1, ClusterVersion: shardmap.SupportedClusterVersion}
 	for i := range c.shards {
 		var st *store.Store
 		var err error

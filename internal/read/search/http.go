@@ -72,7 +72,7 @@ func StatusOf(err error) int {
 	switch {
 	case errors.Is(err, ErrForbidden):
 		return http.StatusForbidden
-	case errors.Is(err, errNoMap), errors.Is(err, errEnded), errors.Is(err, ErrUnvouched), errors.Is(err, errUpgrading):
+	case errors.Is(err, errNoMap), errors.Is(err, errEnded), errors.Is(err, ErrUnvouched):
 		return http.StatusServiceUnavailable
 	case errors.Is(err, ErrBusy):
 		return http.StatusTooManyRequests

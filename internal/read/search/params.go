@@ -37,7 +37,7 @@ func (c *Call) planFor(rangeless string) (query.Encoded, error) {
 	if err := c.parsed.RefuseSubqueries(rangeless); err != nil && rangeless != "" {
 		return "", err
 	}
-	if c.name == "count" && c.Form.Get("by") == query.DatasetField && c.nodesNameDatasets() {
+	if c.name == "count" && c.Form.Get("by") == query.DatasetField {
 		plan.NameDatasets()
 	}
 	return c.encodeResolved(plan)
@@ -69,21 +69,12 @@ func (c *Call) parse() (*query.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Without the stage, the field is only a stored one, as at the other gateways.
-	if !c.nodesNameDatasets() && parsed.DropImpliedStages() {
-		return nil, fmt.Errorf("the stage dataset %w", shardmap.ErrAwaitsUpgrade)
-	}
 	if c.nodesKeepSentLevels() {
 		parsed.KeepSentLevels()
 	}
 	plan, levelHints := parsed.WithStoredLevels()
 	c.parsed, c.Hints = parsed, slices.Concat(parsed.Hints(), levelHints)
 	return plan, nil
-}
-
-// nodesNameDatasets reports whether every node knows the stage dataset.
-func (c *Call) nodesNameDatasets() bool {
-	return c.service.cluster.Map().ClusterVersion >= shardmap.SecondClusterVersion
 }
 
 // nodesKeepSentLevels reports whether every node can run a plan after its KeepSentLevels.

@@ -113,7 +113,7 @@ func TestCopiesOfAQuestionAreReserved(t *testing.T) {
 
 func TestStagesKeepASentLevelOnlyOnceEveryNodeCan(t *testing.T) {
 	t.Parallel()
-	for version, want := range map[shardmap.ClusterVersion]int{shardmap.FifthClusterVersion: 0, shardmap.VersionReceipts: 1} {
+	for version, want := range map[shardmap.ClusterVersion]int{shardmap.VersionListedGateways: 0, shardmap.VersionReceipts: 1} {
 		r := newRig(t, rigConfig{shards: 1, editMap: func(m *shardmap.Map) { m.ClusterVersion = version }})
 		payload := line.Field{Name: "payload", Value: `{"level":"critical"}`}
 		r.save([]line.Record{{Time: at(0), Fields: []line.Field{payload}}, {Time: at(1), Fields: []line.Field{{Name: "level", Value: "info"}, payload}}}, 0, 0)

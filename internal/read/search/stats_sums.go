@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -22,7 +21,7 @@ const (
 )
 
 func (j *statsJob) mayRankBySums() bool {
-	return j.plan.Top > 0 && j.plan.ForCeilings() != nil && j.call.service.cluster.Map().ClusterVersion >= shardmap.SecondClusterVersion
+	return j.plan.Top > 0 && j.plan.ForCeilings() != nil
 }
 
 // highestPartitions keeps those with the highest ceilings. No other has a ceiling above rest.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/testing/short"
 )
@@ -22,7 +21,6 @@ func TestTheHighestSumsAreThoseOfAllGroups(t *testing.T) {
 	for _, config := range []rigConfig{
 		{shards: 3, sealLines: 12_000, cacheBytes: 32 << 20},
 		{shards: 3, cellBytes: 4 << 20, pagerBytes: 2 << 20},
-		{shards: 3, clusterVersion: shardmap.FirstClusterVersion},
 	} {
 		seed := rand.Uint64()
 		t.Log("seed", seed)
@@ -52,7 +50,7 @@ func TestTheHighestSumsAreThoseOfAllGroups(t *testing.T) {
 				}
 				readAll.Store(false)
 				got := ask(" | " + c.ranking)
-				if readAll.Load() == (c.standsOut && config.clusterVersion == 0) {
+				if readAll.Load() == c.standsOut {
 					t.Errorf("%+v read every group: %v", c, readAll.Load())
 				}
 				var want api.Statistics

@@ -76,8 +76,6 @@ type Archived struct {
 	ColdLines []Holding
 	// Uncounted means that ColdLines says nothing, since the replica has yet to read the catalog that has those lines.
 	Uncounted bool
-	// ColdVersion is that of the catalog which those lines need. Only a control of an earlier release reads it.
-	ColdVersion uint64
 	// LostLines are in the cold segments that the replica has found missing or damaged.
 	LostLines uint64
 	// GapFrom and GapUntil are as in catalog.Gap.
@@ -100,7 +98,7 @@ func (a *Archived) Walk(c *pb.Codec) {
 	pb.Uint(c, 12, &a.LostLines)
 	pb.Int(c, 13, &a.GapFrom)
 	pb.Int(c, 14, &a.GapUntil)
-	pb.Uint(c, 15, &a.ColdVersion)
+	// Field 15 is retired.
 	pb.Bool(c, 16, &a.Empty)
 	pb.Bool(c, 17, &a.LostHistory)
 	pb.Uint(c, 18, &a.Era)

@@ -15,7 +15,7 @@ func init() {
 	)
 }
 
-// Export asks a replica for the next page of a shard's batches, for a backup.
+// Export asks a replica for the next page of a shard's batches, for a backup. The fields 6 and 8 are retired.
 type Export struct {
 	Shard line.ShardID
 	// Session is 0 at first, and then names the snapshot that the first page took.
@@ -30,8 +30,6 @@ type Export struct {
 	Dataset     line.Dataset
 	// SinceAgo, unless 0, asks only how much further a backup must read, if it is to reach back so long.
 	SinceAgo time.Duration
-	// Find and Weigh are the questions of an earlier program's restore. They are read only to be refused, since no answer would pass for "none".
-	Find, Weigh []string
 }
 
 func (*Export) Kind() Kind { return 90 }
@@ -41,9 +39,7 @@ func (m *Export) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &m.After)
 	pb.Int(c, 4, &m.Since)
 	pb.Int(c, 5, &m.CountBefore)
-	pb.Strings(c, 6, &m.Find)
 	pb.Int(c, 7, &m.SinceAgo)
-	pb.Strings(c, 8, &m.Weigh)
 	pb.Uint(c, 12, &m.GrowthStep)
 	pb.Uint(c, 13, &m.Dataset)
 }

@@ -107,3 +107,9 @@ type Founding struct {
 
 func (*Founding) Kind() Kind         { return 83 }
 func (m *Founding) Walk(c *pb.Codec) { pb.Structs(c, 1, &m.Members) }
+
+// RunsBelowFloor reports whether the member is of an earlier release, and runs a cluster that this program cannot join.
+func (m *Standing) RunsBelowFloor() bool {
+	const floor = shardmap.FloorClusterVersion
+	return m.Supports < floor || m.Supports == floor && m.ClusterVersion != 0 && m.ClusterVersion < floor
+}

@@ -56,6 +56,12 @@ func (v versionError) Error() string {
 		"their releases cannot work together, so stop every member, upgrade them all, and start them again", byte(v), Version)
 }
 
+// IsEarlierProtocol reports whether err comes from a member that speaks an earlier version than this one.
+func IsEarlierProtocol(err error) bool {
+	theirs, ok := errors.AsType[versionError](err)
+	return ok && theirs < Version
+}
+
 func readGreeting(r io.Reader) (g greeting, err error) {
 	var prefix [prefixSize]byte
 	if _, err := io.ReadFull(r, prefix[:]); err != nil {

@@ -20,6 +20,8 @@ const maxHandshakes = 1024
 type Server struct {
 	Security Security
 	Lanes    map[Lane]Handler
+	// OnEarlierProtocol, if set, is given the address of each member that is refused for speaking an earlier version.
+	OnEarlierProtocol func(addr string)
 	// Self says who this member is. It is asked at each connection.
 	Self func() Identity
 	// Log, if set, hears of members from other releases.
@@ -88,6 +90,9 @@ func (s *Server) accept(tcp *net.TCPConn) (c *Conn, h Handler, err error) {
 		s.complaints.Do(func() {
 			s.Log.Warn("refused a member from another release", "addr", tcp.RemoteAddr().String(), "error", err)
 		})
+	}
+	if IsEarlierProtocol(err) && s.OnEarlierProtocol != nil {
+		s.OnEarlierProtocol(tcp.RemoteAddr().String())
 	}
 	return c, h, err
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/cluster/agent"
 	"github.com/shardlight/shardlight/internal/cluster/member"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/alerting"
 	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
@@ -27,10 +26,6 @@ func newAlerting(env *member.Env, maps *agent.Agent, searches *search.Service, w
 		Name: env.Name, URL: publicURL(env), Log: env.Log, Metrics: env.Metrics, FS: vfs.OS, Path: filepath.Join(env.Dir, alertsFile),
 		Settings: current, Now: searches.Now, Strain: searches.Strain, Control: maps.AskController, Post: alerting.Post,
 		LastWrites: writes.last,
-		Upgraded: func() bool {
-			m := maps.Current()
-			return m == nil || m.ClusterVersion >= shardmap.SecondClusterVersion
-		},
 		Query: func(ctx context.Context, role, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error) {
 			if err := vouch(ctx, maps); err != nil {
 				return nil, err

@@ -251,7 +251,7 @@ func (d *deleter) resolve(m *shardmap.Map, selection *search.Selection, before i
 		return nil, err
 	}
 	rule := deletion.Rule{Scope: deletion.Scope{Before: before, From: selection.From, To: selection.To}, Filter: selection.Filter}
-	rule.ReadsElements = m.ClusterVersion >= shardmap.FifthClusterVersion
+	rule.ReadsElements = true
 	if request.Dataset != "" { // Otherwise it also covers those that only a backup still has.
 		rule.Datasets = selection.Datasets.Numbers()
 	}

@@ -123,7 +123,6 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	}
 	n.machine = msg.MachineNamed(n.agent.Machine())
 	n.agent.Subscribe(n.deletions.Follow)
-	n.agent.Subscribe(n.allowFormats)
 	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })
 	env.SetReady(n.ready)
 
@@ -172,13 +171,6 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		return server.Serve(ctx, env.Listener)
 	})
 	return group.Wait()
-}
-
-// allowFormats lets the stores write what the map's cluster version allows.
-func (n *Node) allowFormats(m *shardmap.Map) {
-	if m.ClusterVersion >= shardmap.ThirdClusterVersion {
-		n.stores.IndexGrams()
-	}
 }
 
 // Read runs a shard's barrier, and calls done once, within budget. The store is

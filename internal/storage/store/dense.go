@@ -61,6 +61,6 @@ func (s *Store) compress(snap *Snapshot) (worked bool, err error) {
 func denseFormOf(f *file) recipe {
 	return recipe{
 		write:  func(w io.Writer, pause query.Pause) error { return segment.WriteDense(w, pause, f.source) },
-		digest: mergeOf([]*file{f}, false).digest,
+		digest: mergeOf([]*file{f}).digest,
 	}
 }

@@ -135,7 +135,7 @@ func (s *Store) mergeStep() (worked bool, err error) {
 // merge joins as many of a run's first segments as can make one.
 func (s *Store) merge(run []*file) (worked bool, err error) {
 	_, err = writeLeading(len(run), 2, func(n int) (err error) {
-		worked, err = s.replaceRun(run[:n], mergeOf(run[:n], s.shared.indexesGrams.Load()))
+		worked, err = s.replaceRun(run[:n], mergeOf(run[:n]))
 		return err
 	})
 	if wouldRecur(err) {

@@ -27,19 +27,14 @@ func recipeOf(sources ...segment.Source) recipe {
 	}
 }
 
-// IndexGrams makes merges use segment.WriteWithGrams from now on. Sealed segments are merged too soon to be worth that.
-func (h *Shared) IndexGrams() { h.indexesGrams.Store(true) }
-
-// mergeOf is recipeOf for a run of files, whose digests are mostly known. The caller holds mergeMu.
-func mergeOf(run []*file, withGrams bool) recipe {
+// mergeOf is recipeOf for a run of files, whose digests are mostly known. It adds the index of grams,
+// which a sealed segment is merged too soon to be worth. The caller holds mergeMu.
+func mergeOf(run []*file) recipe {
 	var sources []segment.Source
 	for _, f := range run {
 		sources = append(sources, f.source)
 	}
-	write := recipeOf(sources...).write
-	if withGrams {
-		write = func(w io.Writer, pause query.Pause) error { return segment.WriteWithGrams(w, pause, sources...) }
-	}
+	write := func(w io.Writer, pause query.Pause) error { return segment.WriteWithGrams(w, pause, sources...) }
 	return recipe{write: write, digest: func(pause query.Pause) (sum uint64, err error) {
 		for _, f := range run {
 			if f.digest == 0 {

@@ -69,7 +69,6 @@ type Shared struct {
 	unused                chan []*file // for closeUnused
 	goroutines            sync.WaitGroup
 	searched, behind      event
-	indexesGrams          atomic.Bool
 	storeCount            atomic.Int32 // len(stores)
 	shortOfMemory         atomic.Bool
 	sealed                atomic.Pointer[time.Time] // the last moment of work on a table

@@ -20,6 +20,9 @@ var releases = []release{
 	{"0.3.3", "7ca0bd1d596514a612c801c27f73b7df81fe9cd9"},
 }
 
+// belowFloor are the releases from which an upgrade takes a full stop.
+var belowFloor = releases[:3]
+
 // withArchives are the releases that can write an archive.
 var withArchives = releases[2:]
 

@@ -120,7 +120,7 @@ func TestNamesAreThoseOfThePreviousRelease(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := strings.Split(strings.TrimSpace(string(golden)), "\n")
-	if diff := cmp.Diff(want, listNames(t, shardmap.FifthClusterVersion, true)); diff != "" {
+	if diff := cmp.Diff(want, listNames(t, shardmap.VersionListedGateways, true)); diff != "" {
 		t.Errorf("during the upgrade:\n%s", diff)
 	}
 	for i := range want {

@@ -25,7 +25,7 @@ func shipped(text string) (requests []string) {
 
 func shipUnder(t *testing.T, rules, text string) (records []line.Record) {
 	g := newRuled(t, rules)
-	g.layout.ClusterVersion = shardmap.FifthClusterVersion
+	g.layout.ClusterVersion = shardmap.VersionListedGateways
 	for _, request := range shipped(text) {
 		g.postLines(t, request)
 		records = append(records, g.records...)
@@ -70,7 +70,7 @@ func TestNoMatchRunsFromALinesHeadIntoALaterPiece(t *testing.T) {
 
 func TestAMaskReachesAcrossPiecesOfSyslog(t *testing.T) {
 	g := newRuled(t, bearerMask)
-	g.layout.ClusterVersion = shardmap.FifthClusterVersion
+	g.layout.ClusterVersion = shardmap.VersionListedGateways
 	text, masked := bearers(2 * syslog.MaxFrameBytes)
 	t.Run("send", func(t *testing.T) { // Its end waits for the port.
 		converse(dial(t, (&gateway{t: t}).listen(g.ServeSyslog, intake.Port{}), nil), "<14>1 2027-01-05T10:00:00Z web app - - - opening "+text+"\n")

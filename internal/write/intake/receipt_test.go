@@ -51,7 +51,7 @@ func (w *retryWorld) addDelete() {
 
 func TestReceiptsBeginWithTheirClusterVersion(t *testing.T) {
 	for _, kind := range []string{"keyed", "precise", "identified", "plain"} {
-		for _, version := range []shardmap.ClusterVersion{shardmap.FifthClusterVersion, shardmap.VersionReceipts} {
+		for _, version := range []shardmap.ClusterVersion{shardmap.VersionListedGateways, shardmap.VersionReceipts} {
 			inRetryWorld(t, kind, func(w *retryWorld, r *modelRequest) {
 				w.setVersion(version)
 				w.change("rules: [{mask: card}]")
@@ -277,7 +277,7 @@ func TestARefusalIsKnownAfterTheUpgradeHasFinished(t *testing.T) {
 		lines              int
 	}{{ingestPath, timed, timed, 1}, {bulkPath, documents(0, 1, 2), documents(0, 1, 2, 3), 3}} {
 		f := newFleet(t)
-		f.layout.ClusterVersion = shardmap.FifthClusterVersion
+		f.layout.ClusterVersion = shardmap.VersionListedGateways
 		first, second := f.start(), f.start()
 		first.refuseAt(c.path, c.first, true, ingest.ErrBusy)
 		f.layout.ClusterVersion = shardmap.VersionReceipts
@@ -319,7 +319,7 @@ func TestMadeUpLinesWithNoKeyAreStoredAnewOnlyIfADeleteHasTakenThem(t *testing.T
 }
 
 func TestANewRequestThatMentionsAnOldDateIsDiverted(t *testing.T) {
-	for _, from := range []shardmap.ClusterVersion{shardmap.FifthClusterVersion, shardmap.VersionReceipts} {
+	for _, from := range []shardmap.ClusterVersion{shardmap.VersionListedGateways, shardmap.VersionReceipts} {
 		inShards(t, 2, "keyed", func(w *retryWorld, r *modelRequest) {
 			then := time.Now().UTC().Format(time.RFC3339)
 			w.setVersion(from)

@@ -11,7 +11,7 @@ import (
 )
 
 func newUpgradedGateway(t *testing.T) (*gateway, *shardmap.Map) {
-	g, layout := newGateway(t), &shardmap.Map{ClusterVersion: shardmap.FourthClusterVersion}
+	g, layout := newGateway(t), &shardmap.Map{ClusterVersion: shardmap.VersionTenantIDs}
 	g.service = intake.New(intake.Config{Writer: g.store, Map: func() *shardmap.Map { return layout }})
 	return g, layout
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ func evaluatorWithRoom(room int) *Evaluator {
 	}
 	sums := func(plan *query.Plan, _, _ int64, _ time.Duration) (all []agg.Timeline, _ error) {
 		steps := []agg.StepResults{{Lines: 1}}
-		if plan.Aggregate.By[0].Field == "stack" {
+		if slices.ContainsFunc(plan.Aggregate.By, func(g query.Group) bool { return g.Field == "stack" }) {
 			return []agg.Timeline{{By: map[string]string{"stack": strings.Repeat("at pay ", 10_000)}, Steps: steps}}, nil
 		}
 		for i := range 5000 {

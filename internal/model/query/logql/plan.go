@@ -17,8 +17,6 @@ type Schema struct {
 	Stream []string
 	// Respelled returns, sorted, the stored fields that give a label and have another name, as k8s.pod.name does.
 	Respelled func(label string) ([]string, error)
-	// Origins says that the nodes tell a line's pushed labels from the fields that ingest has read, as they do from cluster version 5.
-	Origins bool
 }
 
 // builder makes one plan. It keeps the first error.
@@ -32,15 +30,13 @@ type builder struct {
 	// changedText and changedLabels say whether a stage so far may have changed those, so that the index cannot serve a filter on them.
 	changedText   bool
 	changedLabels []query.LineStage
-	// made has the labels that a stage so far sets by name.
-	made []string
 }
 
 // Plan returns the plan for the lines. If its only stage is AsPushed, they come with their stored fields, and not yet as labels.
 func (l *Logs) Plan(schema Schema) (*query.Plan, error) {
 	b := l.build(schema)
 	if len(b.plan.Stages) > 0 {
-		b.startWith(&query.AsLabels{Stored: b.fieldsOf(l.named), Stream: b.ifOrigins(b.Stream)})
+		b.startWith(&query.AsLabels{Stored: b.fieldsOf(l.named), Stream: b.Stream})
 	}
 	b.startWith(&query.AsPushed{ReadsAll: b.readsText()})
 	return b.plan, b.err
@@ -48,14 +44,6 @@ func (l *Logs) Plan(schema Schema) (*query.Plan, error) {
 
 // HasLabels reports whether the nodes give the lines of a plan from Logs.Plan with labels as their fields.
 func HasLabels(plan *query.Plan) bool { return len(plan.Stages) > 1 }
-
-// ifOrigins leaves out a list that the nodes would refuse.
-func (b *builder) ifOrigins(labels []string) []string {
-	if !b.Origins {
-		return nil
-	}
-	return labels
-}
 
 func (b *builder) readsText() bool {
 	return slices.Contains(b.plan.Needs(query.Fields{}).Names, query.MessageField)
@@ -84,7 +72,6 @@ func (l *Logs) build(schema Schema) *builder {
 		case s.labels != nil:
 			b.addLabelFilter(s.labels)
 		default:
-			b.dropStored(s.change)
 			b.addChange(s.change, l.named)
 		}
 	}
@@ -172,7 +159,7 @@ func (b *builder) narrow(m *matcher) {
 		return
 	}
 	var parsed []*query.Node
-	if b.Origins && m.label != query.ServiceLabel {
+	if m.label != query.ServiceLabel {
 		parsed = b.textsThatMayGive(m)
 		if parsed == nil {
 			return
@@ -323,7 +310,7 @@ func (b *builder) sourceOf(label string) query.LabelSource {
 		others, b.err = b.Respelled(label)
 		source.Fields = append(source.Fields, others...)
 	}
-	if b.Origins && label != query.DetectedLevelLabel {
+	if label != query.DetectedLevelLabel {
 		source.Fields = slices.Concat([]string{pushed.FieldFor(label)}, source.Fields)
 	}
 	return source
@@ -338,6 +325,16 @@ func (b *builder) fieldsOf(labels []string) (fields []string) {
 		fields = append(fields, label+query.ClashSuffix)
 	}
 	return sortedSet(fields)
+}
+
+// clashesAmong returns the labels whose NAME_extracted a query names.
+func clashesAmong(named []string) (labels []string) {
+	for _, label := range sortedSet(named) {
+		if name, ok := strings.CutSuffix(label, extractedSuffix); ok {
+			labels = append(labels, name)
+		}
+	}
+	return labels
 }
 
 // withUnextracted adds NAME for each NAME_extracted.

@@ -81,17 +81,14 @@ func (b *builder) addSeries(r *Range) {
 	if r.grouping != nil {
 		series.Labels, series.Without = slices.Clone(r.grouping.labels), r.grouping.without
 	}
-	start, labels := &query.AsLabels{Stream: b.ifOrigins(b.Stream)}, r.Logs.named
+	start, labels := &query.AsLabels{Stream: b.Stream}, r.Logs.named
 	if series.Without {
 		labels = slices.Concat(labels, b.Stream, []string{query.DetectedLevelLabel})
 		if r.unwrapped != "" {
 			series.Labels = append(series.Labels, r.unwrapped)
 		}
-		series.ReadsAll = b.Origins || slices.ContainsFunc(b.plan.Stages, parsesEveryKey)
-		series.Named = b.ifOrigins(sortedSet(slices.Concat(r.Logs.named, []string{query.DetectedLevelLabel})))
-		if !series.ReadsAll {
-			start.Only = withUnextracted(labels)
-		}
+		series.ReadsAll = true
+		series.Named = sortedSet(slices.Concat(r.Logs.named, []string{query.DetectedLevelLabel}))
 	}
 	start.Stored = b.fieldsOf(labels)
 	b.startWith(start)
@@ -99,14 +96,4 @@ func (b *builder) addSeries(r *Range) {
 		b.startWith(&query.AsPushed{ReadsAll: true})
 	}
 	b.add(series)
-}
-
-func parsesEveryKey(stage query.LineStage) bool {
-	switch s := stage.(type) {
-	case *query.JSONLabels:
-		return len(s.Picks) == 0
-	case *query.LogfmtLabels:
-		return len(s.Picks) == 0
-	}
-	return false
 }

@@ -23,21 +23,6 @@ func (p *parser) implyDataset(q *Query, start int) {
 	}
 }
 
-// DropImpliedStages removes each dataset stage that the text lacks, also from subqueries. It reports whether any is left.
-func (q *Query) DropImpliedStages() (left bool) {
-	q.implied = ""
-	return dropImpliedStages(q.Plan)
-}
-
-func dropImpliedStages(p *query.Plan) (left bool) {
-	p.Stages = slices.DeleteFunc(p.Stages, func(s query.LineStage) bool { return query.IsDatasetStage(s) && s.(*query.Dataset).Implied })
-	left = slices.ContainsFunc(p.Stages, query.IsDatasetStage)
-	for _, leaf := range p.Subqueries() {
-		left = dropImpliedStages(leaf.Subquery) || left
-	}
-	return left
-}
-
 // refuseDatasetFilter refuses a filter that seems to spare a dataset. It reads a field that lines lack, and so would spare none.
 func (q *Query) refuseDatasetFilter(taker, advice string) error {
 	var use Use

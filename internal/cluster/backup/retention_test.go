@@ -253,21 +253,10 @@ func TestABackupCommandThatKnowsNoDeletesIsRefused(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 1})
 	send(t, c, "secret")
-	readAsFirstRelease := func() error {
-		return c.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/backup/read", map[string]int{"shard": 0}, nil)
+	err := c.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/backup/read", map[string]int{"shard": 0}, nil) // as release 0.1.0 asks
+	if err == nil || !strings.Contains(err.Error(), "upgrade it") {
+		t.Errorf("got %v", err)
 	}
-	clustertest.Eventually(t, "a read before any delete", readAsFirstRelease)
-	run(t, c, 0, "Deleted 100 lines", append([]string{"admin", "delete", "secret"}, anyTime...)...)
-	clustertest.Eventually(t, "a refusal", func() error {
-		err := readAsFirstRelease()
-		if err == nil {
-			t.Fatal("the read was served")
-		}
-		if strings.Contains(err.Error(), "upgrade it") {
-			return nil
-		}
-		return err
-	})
 }
 
 func TestARestoreDeletesNoLineUnasked(t *testing.T) {

@@ -193,7 +193,7 @@ func TestColdLinesAreGivenUpOnlyWhenAnOperatorSaysSo(t *testing.T) {
 					}
 				}
 				w.change(func(m *shardmap.Map) {
-					m.Shards[0] = m.Shards[0].Question(shardmap.Doubt{Until: 1, Reason: shardmap.LostHistoryReason(0)})
+					m.Shards[0] = m.Shards[0].Question(shardmap.Doubt{Until: 1, Kind: shardmap.DoubtLostHistory})
 				})
 				h.saved = append(kept, h.saved[2])
 				h.passHot()
@@ -330,7 +330,7 @@ func TestWhatOneReplicaUploadsAgainIsFoundByTheOthers(t *testing.T) {
 
 func (h *handover) giveUpHistory() {
 	h.change(func(m *shardmap.Map) {
-		m.Shards[0] = m.Shards[0].Question(shardmap.Doubt{Until: 1, Reason: shardmap.LostHistoryReason(0)})
+		m.Shards[0] = m.Shards[0].Question(shardmap.Doubt{Until: 1, Kind: shardmap.DoubtLostHistory})
 	})
 	h.passHot()
 }

@@ -18,7 +18,7 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 	doubt := c.newDoubt("an operator accepted that lines may have been lost")
 	archived, source := d.read().Settings.HasArchive(), "what the nodes that are up still hold"
 	if archived {
-		doubt.Reason, source = shardmap.RecoveryReason, "the archive, and "+source
+		doubt, source = shardmap.Doubt{Until: doubt.Until, Kind: shardmap.DoubtRecovery}, "the archive, and "+source
 	}
 	// A shard that the planner has just changed may be on its way back.
 	changes := slices.DeleteFunc(c.planner.AcceptLoss(c.roster.view(), doubt, c.mayKnowMore(d.base)...), func(s shardmap.Shard) bool {
@@ -189,7 +189,7 @@ func describeDoubts(m *shardmap.Map, shards []shardmap.Shard) string {
 	var text strings.Builder
 	for _, doubt := range doubts {
 		fmt.Fprintf(&text, "%s may lack lines saved before %s, whatever their timestamps: %s.\n",
-			diagnose.Subject("shard", byDoubt[doubt]), time.Unix(0, doubt.Until).UTC().Format(time.RFC3339), doubt.Reason)
+			diagnose.Subject("shard", byDoubt[doubt]), time.Unix(0, doubt.Until).UTC().Format(time.RFC3339), doubt.Explain())
 	}
 	if len(away) > 0 {
 		slices.Sort(away)

@@ -30,14 +30,14 @@ func (c *controller) giveUpSegments(d *draft, confirm bool) (string, error) {
 	var names, waiting []string
 	now := c.newDoubt("").Until
 	for _, s := range d.read().Shards {
-		doubt := shardmap.Doubt{Until: max(now, s.LastDoubt().Until+1), Reason: shardmap.LostSegmentsReason}
+		doubt := shardmap.Doubt{Until: max(now, s.LastDoubt().Until+1), Kind: shardmap.DoubtLostSegments}
 		if era, lostHistory := histories[s.ID]; lostHistory || slices.Contains(shards, s.ID) {
 			if lostHistory {
-				doubt.Reason = shardmap.LostHistoryReason(era)
+				doubt.Kind, doubt.Era = shardmap.DoubtLostHistory, era
 			}
 			changes, names = append(changes, s.Question(doubt)), append(names, fmt.Sprint(s.ID))
 		} else if c.failsToRecover(s) {
-			doubt.Reason = shardmap.LostArchiveReason
+			doubt.Kind = shardmap.DoubtLostArchive
 			changes, waiting = append(changes, s.Question(doubt)), append(waiting, fmt.Sprint(s.ID))
 		}
 	}

@@ -73,12 +73,12 @@ func TestWhichClustersMayTakeARestore(t *testing.T) {
 			t.Errorf("got %v, want %q", err, refusal)
 		}
 	}
-	doubt := func(reason string) func(*shardmap.Map) {
-		return func(m *shardmap.Map) { m.Shards[1] = m.Shards[1].Question(shardmap.Doubt{Until: 1, Reason: reason}) }
+	doubt := func(kind shardmap.DoubtKind) func(*shardmap.Map) {
+		return func(m *shardmap.Map) { m.Shards[1] = m.Shards[1].Question(shardmap.Doubt{Until: 1, Kind: kind}) }
 	}
-	f("", "", doubt(shardmap.RestoreReason))
-	f("", "has lost lines", doubt("lost"))
-	f("old", "", doubt("lost"))
+	f("", "", doubt(shardmap.DoubtRestore))
+	f("", "has lost lines", doubt(shardmap.DoubtLoss))
+	f("old", "", doubt(shardmap.DoubtLoss))
 	f("payments", "of their own", func(*shardmap.Map) {})
 	f("old", "upgraded", func(m *shardmap.Map) { m.ClusterVersion = shardmap.FloorClusterVersion })
 }

@@ -119,7 +119,7 @@ func (c *controller) mayTakeOver(ctx context.Context, m *shardmap.Map, inheritan
 
 // inherit changes the draft only with confirm.
 func (c *controller) inherit(d *draft, old *shardmap.Map, url string, confirm bool) (err error) {
-	m, doubt := d.read(), c.newDoubt(shardmap.RecoveryReason)
+	m, doubt := d.read(), shardmap.Doubt{Until: c.newDoubt("").Until, Kind: shardmap.DoubtRecovery}
 	if err := m.MayInherit(old, doubt.Until); err != nil {
 		return err
 	}

@@ -165,7 +165,7 @@ func RecoveryGap(m *shardmap.Map, heard []*msg.Heartbeat) string {
 	var shards []string
 	from, until := int64(math.MaxInt64), int64(0)
 	for _, s := range m.Shards {
-		if s.InDoubt() && s.LastDoubt().Reason == shardmap.RecoveryReason && began[s.ID] != 0 {
+		if s.InDoubt() && s.LastDoubt().Kind == shardmap.DoubtRecovery && began[s.ID] != 0 {
 			from, until, shards = min(from, began[s.ID]), max(until, s.RecoverBefore), append(shards, fmt.Sprint(s.ID))
 		}
 	}

@@ -10,34 +10,20 @@ import (
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
-// RecoveryReason is the Reason of the doubt about a shard that has come back from the archive.
-const RecoveryReason = "recovered from the archive, which lacks the lines that had yet to be uploaded: " +
-	"usually those of the last 15 minutes at most, and none from before the last flush"
-
-// LostArchiveReason is the Reason of the doubt about a shard that an operator has allowed to do without its recovery.
-const LostArchiveReason = "an operator gave up the archive that it was to recover from, with its lines, flushed or not"
-
 // GivesUpArchive reports whether the archive may be changed before the shard has recovered from it. That ends with the acknowledgement.
 func (s Shard) GivesUpArchive() bool {
-	return s.InDoubt() && s.LastDoubt().Reason == LostArchiveReason
+	return s.InDoubt() && s.LastDoubt().Kind == DoubtLostArchive
 }
-
-// LostSegmentsReason is the Reason of the doubt about a shard whose lost cold segments an operator has given up.
-const LostSegmentsReason = "an operator gave up the cold segments that the archive had lost"
 
 // GivesUpSegments reports whether the shard's replicas may take lost cold segments out of the catalog. That ends with the acknowledgement.
 func (s Shard) GivesUpSegments() bool {
-	return s.InDoubt() && s.LastDoubt().Reason == LostSegmentsReason
-}
-
-// LostHistoryReason returns the Reason of the doubt about a shard whose boundary's commits an operator has given up, in some era.
-func LostHistoryReason(era uint64) string {
-	return fmt.Sprintf("an operator gave up the cold lines that the archive lacked, and began its history number %d", era+2)
+	return s.InDoubt() && s.LastDoubt().Kind == DoubtLostSegments
 }
 
 // GivesUpHistory reports whether the shard's replicas may end an era. So each loss takes an operator's word of its own.
 func (s Shard) GivesUpHistory(era uint64) bool {
-	return s.InDoubt() && s.LastDoubt().Reason == LostHistoryReason(era)
+	last := s.LastDoubt()
+	return s.InDoubt() && last.Kind == DoubtLostHistory && last.Era == era
 }
 
 // Succeeds reports whether the cluster has recovered from the archive of the one whose map is old, and not the other way round.

@@ -113,12 +113,6 @@ func (marks *Marks) unpack(packed []byte) (ok bool) {
 }
 
 // Walk implements pb.Walker.
-func (d *Doubt) Walk(c *pb.Codec) {
-	pb.Int(c, 1, &d.Until)
-	pb.String(c, 2, &d.Reason)
-}
-
-// Walk implements pb.Walker.
 func (r *Report) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &r.Shard)
 	pb.Uint(c, 2, &r.Epoch)

@@ -10,19 +10,9 @@ import (
 // one for each bit of Report.Recovered.
 const MaxRecovering = 64
 
-// Doubt records that lines saved before Until (Unix nanoseconds) may be gone.
-// Their senders may have given them any timestamps.
-type Doubt struct {
-	Until  int64
-	Reason string
-}
-
-// RestoreReason is the Reason of the doubt that a restore by an earlier program gave every shard. Stored maps may have it.
-const RestoreReason = "restored from a backup, which may lack later lines"
-
 // HasAcceptedLoss reports whether the cluster ever has. It cannot go by the doubts alone: see mayHaveLostBeforeFence.
 func (m *Map) HasAcceptedLoss() bool {
-	isLoss := func(d Doubt) bool { return d.Reason != RestoreReason }
+	isLoss := func(d Doubt) bool { return d.Kind != DoubtRestore }
 	return m.OldLossNoted || slices.ContainsFunc(m.Shards, func(s Shard) bool { return s.Epoch >= leastTimedEpoch || slices.ContainsFunc(s.Doubts, isLoss) })
 }
 

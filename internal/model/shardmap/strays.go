@@ -67,7 +67,7 @@ func (m *Map) unsurveyedUntil(s *Shard) int64 {
 // mayHaveLostBeforeFence cannot go by the doubts alone, since an acknowledgement keeps only the last. But a loss
 // leaves its time in every later epoch, unless release 0.1.0 accepted it or the clock was decades behind.
 func (m *Map) mayHaveLostBeforeFence(s Shard) bool {
-	lastWasLoss := s.Fence.Epoch > s.Doubted && s.LastDoubt().Reason != RestoreReason
+	lastWasLoss := s.Fence.Epoch > s.Doubted && s.LastDoubt().Kind != DoubtRestore
 	return s.Fence.Epoch >= leastTimedEpoch || lastWasLoss || s.Fence.Epoch != 0 && m.OldLossNoted
 }
 

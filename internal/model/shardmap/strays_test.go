@@ -68,7 +68,7 @@ func TestOnlyALossBeforeAGrowthMakesCountsLookForUnsurveyedBatches(t *testing.T)
 		m.OpenNewShards(nil)
 	}
 	lose := func(m *Map) { m.Shards[0], _ = m.Shards[0].Outrank(2e18).Accept([]NodeID{1}, Doubt{Until: 50}) }
-	restore := func(m *Map) { m.Shards[0] = m.Shards[0].Question(Doubt{Until: 50, Reason: RestoreReason}) }
+	restore := func(m *Map) { m.Shards[0] = m.Shards[0].Question(Doubt{Until: 50, Kind: DoubtRestore}) }
 	expire := func(m *Map) {
 		m.Shards[0], _ = m.Shards[0].Acknowledge(50)
 		m.Shards[0].GivenUp = nil

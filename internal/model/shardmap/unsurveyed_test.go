@@ -42,7 +42,7 @@ func TestOnlyADiskThatASurveyMissedMakesStrays(t *testing.T) {
 			case "0.1.0":
 				s.Doubts, m.OldLossNoted = []Doubt{doubt}, true
 			case "restore":
-				*s = s.Question(Doubt{Until: at(i), Reason: RestoreReason})
+				*s = s.Question(Doubt{Until: at(i), Kind: DoubtRestore})
 			case "growth":
 				m.BeginGrowth([]Shard{NewShard(line.ShardID(len(m.Shards)), members)})
 				m.SearchNewShards()

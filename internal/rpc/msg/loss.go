@@ -23,7 +23,7 @@ func LossOf(s shardmap.Shard) Loss {
 	doubt := s.LastDoubt()
 	loss := Loss{Until: doubt.Until, Epoch: s.Doubted}
 	if s.InDoubt() {
-		loss.Reason = cmp.Or(doubt.Reason, "lines may have been lost")
+		loss.Reason = cmp.Or(doubt.Explain(), "lines may have been lost")
 	}
 	return loss
 }

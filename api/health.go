@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -18,6 +19,14 @@ const (
 // ClusterHeader, on every reply of a gateway that has joined a cluster, is that cluster's ID.
 // A request that has it gets 421 from a gateway of another cluster.
 const ClusterHeader = "Shardlight-Cluster"
+
+// GatewaysHeader, in a request, lists addresses as host:port. The reply repeats the addresses that are of the cluster's own gateways.
+const GatewaysHeader = "Shardlight-Gateways"
+
+// GatewayAddresses reads GatewaysHeader, whose values a proxy may have joined with commas.
+func GatewayAddresses(h http.Header) []string {
+	return strings.Fields(strings.ReplaceAll(strings.Join(h.Values(GatewaysHeader), " "), ",", " "))
+}
 
 // GatewayDelay reads the headers of a reply from /healthz. A gateway that is known to be slow counts as taking a minute.
 func GatewayDelay(h http.Header) time.Duration {

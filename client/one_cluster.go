@@ -80,7 +80,7 @@ func (c *Client) surveyClusters(ctx context.Context, patience time.Duration) (ve
 	defer c.clusters.mu.Unlock()
 	if c.clusters.surveyed == nil || differ {
 		c.clusters.surveyed = make(chan struct{})
-		go c.probeAll(context.WithoutCancel(ctx), patience, c.clusters.surveyed)
+		go c.survey(context.WithoutCancel(ctx), patience, c.clusters.surveyed)
 	}
 	surveyed := c.clusters.surveyed
 	return func() error {
@@ -91,15 +91,4 @@ func (c *Client) surveyClusters(ctx context.Context, patience time.Duration) (ve
 			return context.Cause(ctx)
 		}
 	}
-}
-
-func (c *Client) probeAll(ctx context.Context, patience time.Duration, done chan<- struct{}) {
-	defer close(done)
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	var probes sync.WaitGroup
-	for _, gateway := range c.gateways {
-		probes.Go(func() { _, _ = c.probe(ctx, gateway) }) // It notes the cluster, and a gateway that is down has none to name.
-	}
-	probes.Wait()
 }

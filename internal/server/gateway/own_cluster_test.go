@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
@@ -73,5 +74,30 @@ func TestGatewaysOfTwoClustersAreRefused(t *testing.T) {
 	}
 	if r := us.Run("count", "stray", "--timeout", "1m"); r.Stdout != "0\n" {
 		t.Errorf("the other cluster has %+v", r)
+	}
+}
+
+func TestAGatewayVouchesOnlyForItsClustersAddresses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	own := strings.TrimPrefix(c.URL(), "http://")
+	vouched := func(asked string) string {
+		r, _ := http.NewRequestWithContext(t.Context(), http.MethodHead, c.URL()+"/healthz", nil) // The test's cluster gave the URL.
+		r.Header.Set(api.GatewaysHeader, asked)
+		reply, err := http.DefaultClient.Do(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		reply.Body.Close()
+		return strings.Join(api.GatewayAddresses(reply.Header), " ")
+	}
+	clustertest.Eventually(t, "the gateway to be listed", func() error {
+		if got := vouched("elsewhere:7480, " + own); got != own {
+			return errors.New(got)
+		}
+		return nil
+	})
+	if got := vouched("elsewhere:7480"); got != "" {
+		t.Errorf("it told of %s", got)
 	}
 }

@@ -2,17 +2,20 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"time"
 )
 
 // DeleteRequest is the body of POST /api/v1/admin/delete.
 type DeleteRequest struct {
 	// Query, From, To and Timeout are as q, from, to and timeout are for a search. Query is required.
-	// With neither From nor To, the delete covers every timestamp. To alone is refused, as is either as an empty member of the JSON.
+	// So is From, unless AllTime is set.
 	Query   string `json:"query"`
 	From    string `json:"from,omitempty"`
 	To      string `json:"to,omitempty"`
 	Timeout string `json:"timeout,omitempty"`
+	// AllTime, in place of From and To, makes the delete cover every timestamp. In JSON, a request with no from does.
+	AllTime bool `json:"-"`
 	// Dataset, as for a search, confines the delete to some datasets. The default is all.
 	Dataset string `json:"dataset,omitempty"`
 	// Confirm deletes the lines. Without it they are only counted.
@@ -20,6 +23,21 @@ type DeleteRequest struct {
 	// ForgetQuery keeps the query out of the delete's record, where it would be encrypted.
 	// The delete then misses the lines that are only in a backup, or on a disk that is away.
 	ForgetQuery bool `json:"forget_query,omitempty"`
+}
+
+// MarshalJSON writes from unless AllTime is set. A gateway refuses an empty from, so a From that was left unset cannot widen a delete.
+func (r DeleteRequest) MarshalJSON() ([]byte, error) {
+	type members DeleteRequest
+	if !r.AllTime {
+		return json.Marshal(struct {
+			members
+			From string `json:"from"`
+		}{members(r), r.From})
+	}
+	if r.From != "" || r.To != "" {
+		return nil, errors.New("a delete takes AllTime or a range, and not both")
+	}
+	return json.Marshal(members(r))
 }
 
 // DeleteReply is the reply of POST /api/v1/admin/delete.

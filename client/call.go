@@ -19,9 +19,9 @@ var errBrokeOff = errors.New("the reply broke off")
 
 // Call makes any JSON request, such as an administrator's. The path starts
 // with "/api/" and may carry a query. In, unless nil, is sent as the body, and
-// the reply is decoded into out, unless nil. Only a GET is repeated.
+// the reply is decoded into out, unless nil. Only a GET, or a delete that only counts, is repeated.
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
-	req := request{method: method, path: path, header: http.Header{}, repeatable: method == http.MethodGet, patience: patienceOf(ctx)}
+	req := request{method: method, path: path, header: http.Header{}, repeatable: method == http.MethodGet || isDryDelete(in), patience: patienceOf(ctx)}
 	if in != nil {
 		body, err := json.Marshal(in)
 		if err != nil {

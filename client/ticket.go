@@ -9,9 +9,15 @@ import (
 	"github.com/shardlight/shardlight/api"
 )
 
+// isDryDelete reports whether a request's body is that of a delete which only counts.
+func isDryDelete(body any) bool {
+	deleting, ok := body.(api.DeleteRequest)
+	return ok && !deleting.Confirm
+}
+
 // takesTicket reports whether a request may change the cluster, and so must not be carried out after its caller has given up.
 func takesTicket(method, path string, body any) bool {
-	if deleting, ok := body.(api.DeleteRequest); ok && !deleting.Confirm { // It needs no control.
+	if isDryDelete(body) { // It needs no control.
 		return false
 	}
 	operation, isAdmin := strings.CutPrefix(path, "/api/v1/admin/")

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 )
 
@@ -122,4 +123,15 @@ func TestAReadPastItsTimeoutIsNotCutWhileItCanGoOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADeleteThatOnlyCountsLeavesAFrozenGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := scripted(t, frozen, func(w io.Writer, _ *http.Request) {
+			fmt.Fprint(w, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\n{}")
+		})
+		if err := c.Call(t.Context(), http.MethodPost, "/api/v1/admin/delete", api.DeleteRequest{Query: "a", AllTime: true}, new(api.DeleteReply)); err != nil {
+			t.Error(err)
+		}
+	})
 }

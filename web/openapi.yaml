@@ -1010,7 +1010,7 @@ components:
         from: {type: string, minLength: 1, description: "As for a search. With neither from nor to, the delete covers every timestamp."}
         to: {type: string, minLength: 1, description: "As for a search. It needs from, and is then now by default."}
         timeout: {type: string, default: 30s, description: "The deadline for counting the lines, and again for listing them."}
-        dataset: {type: string, description: "Confines the delete to some datasets, with commas between. The default is all."}
+        dataset: {type: string, minLength: 1, description: "Confines the delete to some datasets, with commas between. The default is all."}
         confirm: {type: boolean, description: Delete the lines. Without it they are only counted.}
         forget_query: {type: boolean, description: "Keep no copy of the query. The delete then misses lines that are only in a backup, or on a disk that is away."}
     DeleteReply:

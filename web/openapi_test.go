@@ -56,7 +56,12 @@ func TestSchemasMatchTheGoTypes(t *testing.T) {
 		case typ.Kind() == reflect.Slice:
 			compare(typ.Elem(), schema.Items.Value)
 		case typ.Kind() == reflect.Struct && typ != reflect.TypeFor[time.Time]():
+			members := 0
 			for field := range typ.Fields() {
+				if field.Tag.Get("json") == "-" {
+					continue
+				}
+				members++
 				name, omitted, _ := strings.Cut(field.Tag.Get("json"), ",")
 				if schema.Properties[name] == nil || slices.Contains(schema.Required, name) != (omitted == "") {
 					t.Errorf("openapi.yaml lacks %v's %q, or differs on whether it is required", typ, name)
@@ -64,8 +69,8 @@ func TestSchemasMatchTheGoTypes(t *testing.T) {
 				}
 				compare(field.Type, schema.Properties[name].Value)
 			}
-			if len(schema.Properties) != typ.NumField() {
-				t.Errorf("%v has %d members, and its schema %d", typ, typ.NumField(), len(schema.Properties))
+			if len(schema.Properties) != members {
+				t.Errorf("%v has %d members, and its schema %d", typ, members, len(schema.Properties))
 			}
 		}
 	}

@@ -47,7 +47,7 @@ func newDeleteCommand() *cobra.Command {
 		case given("to") && !given("from"):
 			return errors.New("--to needs --from; leave both out to cover every timestamp")
 		}
-		request.Query, request.Dataset = a.query, shared.dataset
+		request.Query, request.Dataset, request.AllTime = a.query, shared.dataset, !given("from")
 		if timeout != 0 {
 			request.Timeout = timeout.String()
 		}

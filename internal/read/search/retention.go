@@ -2,6 +2,7 @@ package search
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -9,10 +10,11 @@ import (
 )
 
 // hintAtRetention says so if the range reaches back to times whose lines may
-// have been deleted. A request with no range, such as a tail, gets no hint.
+// have been deleted. A request with no range, such as a tail or a delete of every timestamp, gets no hint.
 func (c *Call) hintAtRetention(summary *api.Summary) {
 	dataset, horizon := c.latestHorizon()
-	if horizon == 0 || c.From >= horizon || summary.From.IsZero() {
+	hasRange := !summary.From.IsZero() && (c.From != math.MinInt64 || c.Form.Get("from") != "")
+	if horizon == 0 || c.From >= horizon || !hasRange {
 		return
 	}
 	of := ""

@@ -219,14 +219,13 @@ func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
 	if strings.TrimSpace(request.Query) == "" {
 		return request, errors.New("a delete needs a query; * is every line")
 	}
-	if request.Dataset != "" && strings.Trim(request.Dataset, ", ") == "" {
-		return request, errors.New("dataset has no name in it; leave it out to delete from every dataset")
-	}
-	var given struct{ From, To json.RawMessage }
+	var given struct{ From, To, Dataset json.RawMessage }
 	_ = json.Unmarshal(body.Bytes(), &given) // It has just been decoded.
 	switch {
 	case given.From != nil && request.From == "", given.To != nil && request.To == "": // An unset variable must not widen a delete.
-		return request, errors.New("from and to may not be empty; leave both out to cover every timestamp")
+		return request, errors.New("from and to may not be empty; to cover every timestamp, leave both out (in Go, set AllTime)")
+	case given.Dataset != nil && strings.Trim(request.Dataset, ", ") == "":
+		return request, errors.New("dataset has no name in it; leave it out to delete from every dataset")
 	case request.From == "" && request.To != "":
 		return request, errors.New("to needs a from; leave both out to cover every timestamp")
 	}

@@ -41,7 +41,14 @@ func TestADeleteCoversEveryTimestampOrSaysWhatItSpares(t *testing.T) {
 		}
 		return nil
 	})
-	if r := s.run(remove()...); strings.Contains(r.Stderr, "clock") {
+	s.expect("", "admin", "retention", "30d", "--yes")
+	clustertest.Eventually(t, "a range to reach past the retention", func() error {
+		if r := s.run(remove("--from", "400d")...); !strings.Contains(r.Stderr, "retention") {
+			return fmt.Errorf("%+v", r)
+		}
+		return nil
+	})
+	if r := s.run(remove()...); strings.Contains(r.Stderr, "clock") || strings.Contains(r.Stderr, "retention") {
 		t.Errorf("a delete with no range warns: %s", r.Stderr)
 	}
 }
@@ -54,5 +61,28 @@ func TestADeleteWithHalfARangeIsRefused(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "every timestamp") {
 			t.Errorf("%s: %v", members, err)
 		}
+	}
+}
+
+func TestAnUnsetVariableDoesNotWidenADelete(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{Shards: 1})
+	cluster.Save(clustertest.Record{"time": time.Now(), "message": "sesame"})
+	c := cluster.Client()
+	for want, request := range map[string]any{
+		"set AllTime":   api.DeleteRequest{Query: "*", Confirm: true},
+		"not both":      &api.DeleteRequest{Query: "*", Confirm: true, From: "1h", AllTime: true},
+		"every dataset": json.RawMessage(`{"query":"*","confirm":true,"dataset":""}`),
+	} {
+		if err := c.Call(t.Context(), http.MethodPost, "/api/v1/admin/delete", request, new(api.DeleteReply)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v: %v", request, err)
+		}
+	}
+	if r := cluster.Run("admin", "delete", "*", "--dataset", "", "--yes"); r.Code == 0 || !strings.Contains(r.Stderr, "give a name") {
+		t.Errorf("an empty --dataset: %+v", r)
+	}
+	var reply api.DeleteReply
+	if err := c.Call(t.Context(), http.MethodPost, "/api/v1/admin/delete", api.DeleteRequest{Query: "*", AllTime: true}, &reply); err != nil || reply.Lines != 1 {
+		t.Errorf("with AllTime: %+v, %v", reply, err)
 	}
 }

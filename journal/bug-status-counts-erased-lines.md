@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** In a cluster that has had a delete, a node counts each file's listed and erased rows once, and again only after a delete that touches the file. It reads for at most 100 ms a store between heartbeats, so the figure settles soon after a start.
 
-**Limit.** Lines that are only in the archive are counted from its catalog, which still includes erased rows. The metric `lines` of a node also counts rows.
+The archive's own total had the same fault, and said 300,044 after 3,030 had been erased. It now subtracts the erased rows that its catalog lists, as the count of cold lines already did.
 
-**Test.** `TestADeleteCoversEveryTimestampOrSaysWhatItSpares` in `internal/server/gateway`.
+**Limit.** The archive's figures fall only once it has erased the lines. The metric `lines` of a node counts rows.
+
+**Test.** `TestADeleteCoversEveryTimestampOrSaysWhatItSpares` and `TestColdLinesAreReadOnce` in `internal/server/gateway`.

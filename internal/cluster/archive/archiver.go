@@ -198,7 +198,7 @@ func (a *archiver) publish(err error, audited int) {
 		status.Gap = a.log.Gap
 		for _, s := range a.log.Segments {
 			status.Bytes += s.Bytes
-			status.Lines += s.Lines() - s.MaskedLines() - s.ReceiptLines()
+			status.Lines += s.LiveLines()
 			if s.Cold && a.suspects[s.Name] != nil {
 				status.LostLines += s.Lines()
 			}

@@ -135,7 +135,7 @@ func (a *archived) delete(word int) {
 func (a *archived) awaitHotLines(lines int) {
 	a.t.Helper()
 	a.WaitFor("the lines to leave the nodes", func(c *api.Cluster) bool {
-		return c.Archive.Cold && int(c.Archive.Lines) >= len(a.want) && int(c.Datasets[0].Lines) == len(a.want) && int(c.Datasets[0].ColdLines) == len(a.want)-lines
+		return c.Archive.Cold && int(c.Archive.Lines) == len(a.want) && int(c.Datasets[0].Lines) == len(a.want) && int(c.Datasets[0].ColdLines) == len(a.want)-lines
 	})
 }
 

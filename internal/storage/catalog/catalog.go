@@ -102,6 +102,16 @@ func (s *Segment) Lines() (lines int64) {
 	return lines
 }
 
+// LiveLines returns how many of the Lines are neither masked, erased nor receipts.
+func (s *Segment) LiveLines() (lines int64) {
+	for _, share := range s.Shares {
+		if share.Dataset != line.Receipts {
+			lines += share.Lines - share.Masked - share.Erased
+		}
+	}
+	return lines
+}
+
 // ReceiptLines returns how many of the Lines are receipts that are not masked.
 func (s *Segment) ReceiptLines() int64 {
 	for _, share := range s.Shares {

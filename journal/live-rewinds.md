@@ -38,6 +38,7 @@ The backlog is now searched first, and is only context: the newest 100 lines, an
 ## Costs and limits
 
 - The tail also shows lines from just before the press, and counts as new those that the backlog lacks. In 15 tails on three nodes, of which six had a node paused or killed at the press, it began up to 3.2 s early, and had no loss, repeat or gap.
+- So 12,000 lines that were dated ahead, and stored a second before the press, still buried the present. The first test hid that, since it replaced the tail with an empty one. The page cannot tell which of those came after the press, so it drops none: if the backlog left such lines out, it lists the ones that come before the tail has caught up beneath the backlog, and says so.
 - Live turns green after three round trips, or four if the allowance was too short. On the demo, with 320 ms added to each request, that took 1.2 s in one run.
 - Milestones cover 600 busy seconds. A tail that is paused for longer before it has begun gets a gap.
 - A gateway of the release before ignores `rewind`. Behind a balancer, during an upgrade, a new page can reach one, and its tail then begins at the request.

@@ -118,3 +118,19 @@ func TestFewerLinesAndFailedCountsAreNoted(t *testing.T) {
 	b.do(chromedp.Reload())
 	b.expect(".discrepancy", "could not all be counted")
 }
+
+func TestALinkWithAnUnknownParameterSaysSo(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.reply("search", lineAt(1, "a"), summary(complete))
+	b := openBrowser(t, "about:blank")
+	for link, want := range map[string]string{"query=a&start=1h": "ignored: “query”, “start”.", "q=a&q=b": "ignored: “q”.", "call+this+number": "was ignored. So"} {
+		b.do(chromedp.Navigate(s.url + "/?" + link))
+		b.expect(".ignored", want)
+	}
+	b.typeOver("#query", "failed"+kb.Enter)
+	b.expectNo("body", "was ignored")
+	b.do(chromedp.Reload())
+	b.expect(".toolbar .verdict", "Complete")
+	b.expectNo("body", "was ignored")
+}

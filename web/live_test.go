@@ -102,6 +102,27 @@ func TestLiveBeginsWithTheRecentLines(t *testing.T) {
 	}
 }
 
+// A tail begins a little before the press. Here the lines come while its request is held, which has the same effect.
+func TestLinesDatedAheadThatCameAtThePressDoNotBuryTheRecentOnes(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	saveMany(c, 3, time.Now().Add(-time.Minute), "recent")
+	saveMany(c, 200, time.Now().Add(2*time.Hour), "future")
+	b := openBrowser(t, c.URL()+patient)
+	b.expect(".toolbar .verdict", "Complete")
+	b.holdTails()
+	b.click("button", "Live")
+	b.until("the request", "held > 0")
+	saveMany(c, 200, time.Now().Add(2*time.Hour), "future")
+	evaluate[bool](b, "thaw(), true")
+	b.expect(".toolbar .verdict.live", "following every shard")
+	b.until("every line", listedLines+" >= 203")
+	if first := evaluate[string](b, "document.querySelector('.rows .row').textContent"); !strings.Contains(first, "recent") {
+		t.Errorf("the list begins with %q", first)
+	}
+	b.expect(".answer", "listed last")
+}
+
 func TestLiveTellsOfAShardThatCannotRewind(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)

@@ -114,3 +114,23 @@ func TestARuleCoversWhatTheNumbersOnShowCover(t *testing.T) {
 		}
 	}
 }
+
+func TestScrapesOfAShortStepLeaveNoTimeUnseen(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	b := openBrowser(t, "about:blank")
+	b.open(c, "* | stats count() as n | where n:>100", "&from=5m&step=5s")
+	b.click(".stats button", "Alert")
+	for _, want := range []string{`from: ["5s"]`, "scrape_interval: 2s", "scrape_timeout: 2s", "timeout: [1.6s]"} {
+		b.expect("dialog pre", want)
+	}
+}
+
+func TestARuleForLinesFitsItsLimitOnALongRange(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	b := openBrowser(t, "about:blank")
+	b.open(c, "level:fatal", "&from=7d")
+	b.click(".toolbar button", "Alert")
+	b.until("a range that a rule may have", `document.querySelector('dialog [name=over]')?.value === '5m'`)
+}

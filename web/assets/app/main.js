@@ -8,6 +8,7 @@ import { followLinkedGroup, linkedGroup } from '../search/counted.js';
 import { SearchView } from '../search/view.js';
 import { Header } from './header.js';
 import { showHelp } from './help.js';
+import { ignoredNotice } from './ignored.js';
 import { learnWhoIsSignedIn, signInOnDemand } from './signin.js';
 import { onChange, state } from './state.js';
 
@@ -19,7 +20,7 @@ const cluster = new ClusterView((status) => {
   if (status) search.datasets.offer((status.datasets ?? []).map(({ name }) => name));
 });
 const alerts = new AlertsView();
-document.body.append(header.element, h('main', {}, search.element, cluster.element, alerts.element));
+document.body.append(header.element, ...ignoredNotice(), h('main', {}, search.element, cluster.element, alerts.element));
 
 /** @param {Set<string>} [changed] absent for everything */
 function show(changed) {

@@ -43,8 +43,17 @@ const asking = ['first', 'size', 'timeout', 'show', 'step', 'compare', 'zone'];
 /** Proxies refuse long addresses, so a longer state goes after the "#", which is never sent. */
 const maxSearchLength = 2000;
 
+const paramsOfURL = () => new URLSearchParams(`${location.search}&${location.hash.slice(1)}`);
+
+/** The address's parameters that the view does not follow: unknown ones, and those with two values. An alert's link also has a group. */
+export function ignoredParameters() {
+  const params = paramsOfURL();
+  const isFollowed = (/** @type {string} */ name) => (Object.hasOwn(defaults, name) || name === 'group') && new Set(params.getAll(name)).size === 1;
+  return [...new Set(params.keys())].filter((name) => !isFollowed(name));
+}
+
 function fromURL() {
-  const params = new URLSearchParams(`${location.search}&${location.hash.slice(1)}`);
+  const params = paramsOfURL();
   const read = { ...defaults };
   for (const name of names) read[name] = params.get(name) ?? defaults[name];
   if (read.to === 'now') read.to = '';

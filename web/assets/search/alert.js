@@ -31,15 +31,17 @@ const jobName = (q, from) => `logs-${digest(q + state.dataset)}-${from}`;
  */
 function scrapeJob(q, from) {
   const secure = location.protocol === 'https:';
+  // The ranges of two scrapes overlap, as those of a rule's runs do, or the lines between them would never be counted.
+  const intervalSeconds = Math.min(Math.max(Math.floor(parseDuration(from) / second / 2), 1), 30), timeoutSeconds = Math.min(intervalSeconds, 10);
   return `scrape_configs:
   - job_name: ${jobName(q, from)}
-    scrape_interval: 30s
-    scrape_timeout: 10s
+    scrape_interval: ${intervalSeconds}s
+    scrape_timeout: ${timeoutSeconds}s
     metrics_path: ${safeJSON(new URL('api/v1/probe', location.href).pathname)}
     params:
       q: [${safeJSON(q)}]
 ${state.dataset && `      dataset: [${safeJSON(state.dataset)}]\n`}      from: [${safeJSON(from)}]
-      timeout: [8s]
+      timeout: [${timeoutSeconds * 4 / 5}s]
 ${secure ? `    scheme: https
     authorization: {credentials_file: search.token}
     tls_config: {ca_file: ca.pem, server_name: localhost}
@@ -146,7 +148,7 @@ async function recipe(q) {
   if (hints.length > 0) throw new Refusal(400, { error: `${hints[0].message} To alert on the text as it is, put it in quotes.` });
   const groups = named.map(({ field, label }) => ({ field, label: scrapedName(label) })), from = spanOfNumbers(stats);
   return [
-    await offerRule(q, from),
+    await offerRule(q, stats || parseDuration(from) <= day ? from : usualRange), // A rule covers a day at most, and only a threshold depends on the range.
     h('h2', {}, 'Or alert from Prometheus'),
     h('p', {}, 'Prometheus runs the query at each scrape. An answer that is not complete fails the scrape, so the second rule pages for missing shards. ',
       'The third warns if the query gets a hint, as of a field that no line has.'),

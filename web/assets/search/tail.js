@@ -47,6 +47,7 @@ function rest(signal) {
 }
 
 const datedAhead = { message: 'Many lines that were stored before Live began are dated ahead of now, and are not listed. A search up to a later time finds them.' };
+const listedLast = { message: 'Lines that were stored as Live began, and are dated ahead of now, are listed last.' };
 
 export class Tail {
   paused = false;
@@ -72,6 +73,10 @@ export class Tail {
   #backlog = new Set();
   /** The IDs of some lines that the backlog left out as they are dated ahead, and that the tail has not brought either. */
   #leftOut = new Set();
+  /** Whether the backlog left out lines for that reason. The tail begins a little early, so it may bring them, and they must not bury the present. */
+  #manyAhead = false;
+  /** How many such lines it has put beneath the backlog. */
+  #beneath = 0;
   /** Why it is reconnecting. */
   #trouble = '';
   /** @type {Missing[]} */
@@ -122,7 +127,7 @@ export class Tail {
     this.#cursor = '';
     this.#seeded = false;
     this.#backlog.clear();
-    this.#received = this.#unsettled = 0;
+    this.#received = this.#unsettled = this.#beneath = 0;
     this.#leftOut.clear();
     this.#caughtUp = false;
     this.#missing = [];
@@ -187,6 +192,7 @@ export class Tail {
     this.#ahead = Date.parse(fixedRange(summary)?.to ?? '') - asked;
     this.#allowanceMS = Math.max(Date.now() - asked, leastAllowanceMS);
     this.#leftOut = new Set(leftOut.map((line) => line.id));
+    this.#manyAhead = leftOut.length > 0;
     this.#backlog = new Set(backlog.map((line) => line.id));
     this.list.append(backlog);
     this.#unsettled = this.list.lines.length;
@@ -246,6 +252,8 @@ export class Tail {
    * @param {Checkpoint} checkpoint
    */
   #commit(lines, { cursor, missing = [], gaps = [], behind = false }) {
+    const present = this.#manyAhead && !this.#caughtUp ? Date.now() + this.#ahead + maxStepMS : Infinity;
+    const goesBeneath = (/** @type {Line} */ line) => present < Infinity && Date.parse(line.time) > present;
     this.#caughtUp ||= !behind;
     for (const line of this.#leftOut.size > 0 ? lines : []) this.#leftOut.delete(line.id);
     this.#heard = true;
@@ -257,7 +265,10 @@ export class Tail {
     this.#missing = missing;
     for (const gap of gaps) this.#gaps.set(gap.shard, gap);
     if (gaps.length > 0) this.#lastGap = Date.now();
-    const fresh = lines.filter((line) => !this.#backlog.has(line.id));
+    const unlisted = lines.filter((line) => !this.#backlog.has(line.id));
+    const fresh = unlisted.filter((line) => !goesBeneath(line)), beneath = unlisted.filter(goesBeneath).reverse();
+    this.list.append(beneath.slice(0, Math.max(maxLines - this.list.lines.length, 0)));
+    this.#beneath += beneath.length;
     this.#received += fresh.length;
     if (fresh.length > 0) this.list.prepend(fresh.reverse(), maxLines, this.#unsettled);
     this.#unsettled = behind ? this.#unsettled + fresh.length : 0;
@@ -275,7 +286,7 @@ export class Tail {
       verdict: this.#verdict(),
       extent: `${counted(this.#received, 'new line')}${shown === maxLines ? `, showing the last ${grouped(maxLines)}` : ''}`,
       banner: this.#banner(again),
-      hints: [...this.backlogSummary?.hints ?? [], ...(this.#caughtUp && this.#leftOut.size > 0 ? [datedAhead] : [])],
+      hints: [...this.backlogSummary?.hints ?? [], ...(this.#caughtUp && this.#leftOut.size > 0 ? [datedAhead] : []), ...(this.#beneath > 0 ? [listedLast] : [])],
       footer: shown === 0 ? 'Waiting for a matching line…' : undefined,
     };
   }

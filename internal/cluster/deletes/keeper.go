@@ -157,22 +157,23 @@ func (k *Keeper) Follow(m *shardmap.Map) {
 	}
 }
 
-// Held returns those of a map's deletes whose records are here, and unlocked. It may read the disk.
-func (k *Keeper) Held(m *shardmap.Map) (held deletion.Set) {
-	for _, d := range m.Deletions {
-		r := new(deletion.Record)
-		if d.HasRecord() {
-			r, _ = k.get(d.ID)
-			r, _ = k.unlock(r) // Run reports it.
-		}
-		if r == nil && d.Lost {
-			r = new(deletion.Record)
-		}
-		if r != nil && (!r.Locked() || d.Lost) {
-			held = append(held, r.WithHorizon(d.Horizon))
-		}
+// Held returns a map's deletes, up to the first whose record is absent or locked. It may read the disk.
+func (k *Keeper) Held(m *shardmap.Map) deletion.Set { return m.ApplicableDeletions(k.recordOf) }
+
+// recordOf returns what to apply for a delete, or nil if the member has to wait for its record or its key.
+func (k *Keeper) recordOf(d shardmap.Deletion) *deletion.Record {
+	r := new(deletion.Record)
+	if d.HasRecord() {
+		r, _ = k.get(d.ID)
+		r, _ = k.unlock(r) // Run reports it.
 	}
-	return held
+	if r == nil && d.Lost {
+		r = new(deletion.Record)
+	}
+	if r == nil || r.Locked() && !d.Lost {
+		return nil
+	}
+	return r.WithHorizon(d.Horizon)
 }
 
 // Lacking lists the records that the member needs, and that no other has given it when asked, or that it cannot unlock. It never waits for the disk.

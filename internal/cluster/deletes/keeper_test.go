@@ -52,6 +52,33 @@ func TestADeleteCarriesTheHorizonOfItsTimeToTheNodes(t *testing.T) {
 	}
 }
 
+// Barriers, backups, the archive and reports of erasure all take a set of N deletes to be the first N.
+func TestANodeAppliesNoDeleteAfterOneWhoseRecordItLacks(t *testing.T) {
+	t.Parallel()
+	keeper := deletes.NewKeeper(t.TempDir(), deletes.Sources{}, (*creds.Member)(nil), slog.New(slog.DiscardHandler))
+	m, records := new(shardmap.Map), deletion.Set{}
+	for at := range int64(4) {
+		r, err := deletion.Decode(deletion.Encode([]line.Key{{Time: at}}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		m.AddDeletion(r, at)
+		records = append(records, r)
+	}
+	for _, step := range []struct{ arrives, applied int }{{1, 0}, {3, 0}, {0, 2}} {
+		if err := keeper.Store(records[step.arrives]); err != nil {
+			t.Fatal(err)
+		}
+		if held := keeper.Held(m); !held.Equal(records[:step.applied]) {
+			t.Errorf("once record %d has come, the node applies %d deletes, and not the first %d", step.arrives, len(held), step.applied)
+		}
+	}
+	m.SetLost(true, records[2].ID())
+	if held := keeper.Held(m); len(held) != len(records) {
+		t.Errorf("the lacking record has been given up, and the node applies %d deletes", len(held))
+	}
+}
+
 func TestDeletesThatFindNoLineLeaveRoomForThoseThatDo(t *testing.T) {
 	record := func(before int64, lines ...line.Key) *deletion.Record {
 		r, err := deletion.New(deletion.Rule{Scope: deletion.Scope{Before: before}, Filter: deletion.Filter{Query: syntax.MustParse("a")}}, lines, nil)

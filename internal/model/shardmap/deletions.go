@@ -80,6 +80,20 @@ func (m *Map) HasDeletion(id deletion.ID) bool {
 	return slices.ContainsFunc(m.Deletions, func(d Deletion) bool { return d.ID == id })
 }
 
+// ApplicableDeletions returns the deletes that a node may apply: those before the first for which recordOf gives nil.
+// Records reach a node in any order. But epochs, requests, the archive and reports of erasure name a set of deletes
+// only by its size, so a set of N must be the first N of the list.
+func (m *Map) ApplicableDeletions(recordOf func(Deletion) *deletion.Record) (set deletion.Set) {
+	for _, d := range m.Deletions {
+		r := recordOf(d)
+		if r == nil {
+			break
+		}
+		set = append(set, r)
+	}
+	return set
+}
+
 // DeletedBefore returns the arrival before which the deletes have removed every batch, or 0.
 func (m *Map) DeletedBefore() (horizon int64) {
 	for _, d := range m.Deletions {

@@ -12,7 +12,7 @@ type Assignment struct {
 	Self shardmap.NodeID
 	// ClusterSum is the checksum of the cluster's ID, which every request between peers carries.
 	ClusterSum uint32
-	// Deleted is those of the map's deletes whose records the node has.
+	// Deleted is the first of the map's deletes, with no gap: see shardmap.Map.ApplicableDeletions.
 	Deleted deletion.Set
 }
 

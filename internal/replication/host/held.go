@@ -23,10 +23,6 @@ func (r *Replica) Held(m *msg.AskHeld) *msg.Held {
 		return new(msg.Held)
 	}
 	defer snapshot.Release()
-	if m.Intact > 0 { // Records arrive in any order, so only a replica that has them all surely has the first few.
-		m = new(*m)
-		m.Intact = max(m.Intact, int(r.listedDeletes.Load()))
-	}
 	if m.SurveyFrom != 0 && answer.Rules.Compare(m.Rules) >= 0 {
 		err = listTimes(r.Store, snapshot, m.SurveyFrom, answer)
 	}

@@ -37,8 +37,6 @@ type Replica struct {
 	// released is what JustReleased last saw.
 	released bool
 	report   atomic.Pointer[shardmap.Report]
-	// listedDeletes counts those of the latest map. The Store may lack the record of any of them.
-	listedDeletes atomic.Int64
 }
 
 // Hosted lets a Set reach the Replica that a Driver embeds.
@@ -47,7 +45,6 @@ func (r *Replica) Hosted() *Replica { return r }
 // Start makes the Core, once the caller has set Shard and Memory, and opened Store. The Core uses that through stored.
 func (r *Replica) Start(driver Driver, stored replica.Log, a *Assignment, shard shardmap.Shard, random *rand.Rand, log *slog.Logger) (err error) {
 	r.driver = driver
-	r.listedDeletes.Store(int64(len(a.Deletions)))
 	r.Store.Delete(a.Deleted)
 	r.Store.SetFoldedRetentions(a.FoldedRetentions())
 	r.Store.Expire(a.Horizon, a.Horizons...)
@@ -64,7 +61,6 @@ func (r *Replica) Start(driver Driver, stored replica.Log, a *Assignment, shard 
 // the map's. So the peers are those of both, and the node holds the shard until both have released it.
 func (r *Replica) Follow(a *Assignment) (held bool, peers []shardmap.NodeID) {
 	mapped := a.Entry(r.Shard)
-	r.listedDeletes.Store(int64(len(a.Deletions)))
 	r.driver.Event(func() {
 		r.Store.Delete(a.Deleted) // This comes before the epoch that demands the deletes lets a waiting search go on.
 		r.Core.Configure(mapped)

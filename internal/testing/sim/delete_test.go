@@ -212,7 +212,7 @@ func (c *control) advanceDeletions() {
 }
 
 // heldDeletions stands in for a node's keeper. In bad weather, some records take a while to fetch.
-func (r *nodeRun) heldDeletions() (held deletion.Set) {
+func (r *nodeRun) heldDeletions() deletion.Set {
 	w := r.w
 	for len(r.recordsAt) < len(r.layout.Deletions) {
 		var wait time.Duration
@@ -223,12 +223,12 @@ func (r *nodeRun) heldDeletions() (held deletion.Set) {
 		}
 		r.recordsAt = append(r.recordsAt, w.now+wait)
 	}
-	for i, at := range r.recordsAt {
-		if at <= w.now {
-			held = append(held, w.deletes[i].record)
+	return r.layout.ApplicableDeletions(func(d shardmap.Deletion) *deletion.Record {
+		if i := slices.Index(r.layout.Deletions, d); r.recordsAt[i] <= w.now {
+			return w.deletes[i].record
 		}
-	}
-	return held
+		return nil
+	})
 }
 
 // noteArrival hears of each copy of a batch that is sent to a replica.

@@ -86,13 +86,17 @@ func (f *Floor) compareTo(other *Floor) int {
 	return cmp.Or(f.score.compare(other.score), strings.Compare(other.key, f.key))
 }
 
+func (t *Table) scoreAt(cell int, lowest bool) score {
+	e := t.State(cell, 0).(*extremes)
+	if lowest {
+		return score{-e.least, e.valid}
+	}
+	return score{e.most, e.valid}
+}
+
 // floorAt returns the place of a cell's group.
 func (t *Table) floorAt(cell int) Floor {
-	e := t.State(cell, 0).(*extremes)
-	f := Floor{score: score{e.most, e.valid}, lowest: t.Leading.Lowest}
-	if f.lowest {
-		f.score.number = -e.least
-	}
+	f := Floor{score: t.scoreAt(cell, t.Leading.Lowest), lowest: t.Leading.Lowest}
 	if t.Leading.ByKey {
 		f.key = t.Key(cell)
 	}
@@ -111,6 +115,7 @@ func (t *Table) Trim() {
 	slices.SortFunc(places, func(a, b Floor) int { return b.compareTo(&a) })
 	t.floor = places[t.Leading.Groups-1]
 	t.floor.key = strings.Clone(t.floor.key)
+	t.cutoff.Raise(Cutoff{t.floor.score, true})
 	t.Keep(func(cell int) bool {
 		own := t.floorAt(cell)
 		return own.compareTo(&t.floor) >= 0

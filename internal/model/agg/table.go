@@ -38,6 +38,7 @@ type Table struct {
 	// floor has been reached by Leading.Groups groups. trimmed is how many cells the last Trim left.
 	floor   Floor
 	trimmed int
+	cutoff  Cutoff
 	// blocks, if set, has the cell of each block of ceilings, plus one, or else 0.
 	blocks []int32
 	// gathered is the memory of the last result of States.

@@ -173,6 +173,7 @@ func (t *Table) mergeStates(cell int, encoded []byte) error {
 
 // Absorb takes in the cells of a table with the same Plan.
 func (t *Table) Absorb(other *Table) {
+	t.cutoff.Raise(other.cutoff)
 	if err := t.plan.EachCell(other.Encode(), t.Merge); err != nil {
 		panic("agg: a table cannot read its own encoding: " + err.Error())
 	}

@@ -48,7 +48,7 @@ type cellSum struct {
 
 var (
 	errStartOver = errors.New("the shard's replicas keep differing in which diverted batches they hold: ask again")
-	// errManyCells means that a shard has more than the Page's MaxCells.
+	// errManyCells means that a shard has more than the Page's MaxCells, or that its Leading has dropped groups which may now lead.
 	errManyCells = errors.New("there are more cells than the question takes")
 )
 
@@ -78,7 +78,7 @@ func (c *Call) newPager(q cellQuestion, mergeFrom scatter.Time) *pager {
 	page := &q.request.Page
 	page.Ticket, page.To, page.Bytes = rand.Uint64(), agg.LastPlace, min(firstCountBytes/c.Shards, maxPageBytes)
 	p := &pager{cellQuestion: q, call: c, group: c.NewGroup(), shards: make([]pagedShard, c.Shards), mergeFrom: mergeFrom, memory: reservation{call: c}}
-	p.largeMemory.call = c
+	p.largeMemory.call, p.leaders.Leading = c, page.Leading
 	p.firsts = p.group.newCounter(q.request, CountLimits{OnePass: true})
 	p.part = p.group.add(p)
 	return p
@@ -95,13 +95,18 @@ func (p *pager) run(take func(*agg.Table) error) (cellSum, error) {
 		began := fanout.Now()
 		err := p.sumRange()
 		if err == nil {
+			p.leaders.Add(p.table)
 			err = take(p.table)
 		}
 		switch {
 		case err != nil && !errors.Is(err, errOverdue):
 			return cellSum{}, err
 		case err == nil && p.table.To == agg.LastPlace:
-			return p.sum(), nil
+			sum := p.sum()
+			if !p.leaders.ReachCutoff() && p.call.isWhole(sum) {
+				return cellSum{}, errManyCells
+			}
+			return sum, nil
 		case err != nil || p.isHopeless(fanout.Now()-began):
 			sum := p.sum()
 			sum.lacksGroups = true
@@ -169,6 +174,11 @@ func (p *pager) close() {
 	if c.sumUntil != 0 {
 		c.sumUntil, c.gaveUp = 0, false // There is time left to send an answer.
 	}
+}
+
+// isWhole reports whether a sum lacks no shard and no group.
+func (c *Call) isWhole(sum cellSum) bool {
+	return c.isAsWholeAs(sum, func(line.ShardID) string { return "" })
 }
 
 // isAsWholeAs reports whether a sum has every group, and every shard that another answer has.

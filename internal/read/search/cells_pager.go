@@ -47,6 +47,7 @@ type pager struct {
 	table   *agg.Table
 	arrived []shardCells
 	census  []agg.Census
+	leaders agg.Leaders
 	memory  reservation
 	// largeBytes is how far large cells take the pages that have been asked for, and not yet merged, past their credit. largeMemory covers that.
 	largeBytes  int
@@ -177,6 +178,7 @@ func (p *pager) joinFirstPages() error {
 			continue
 		}
 		s.first, s.joined, s.next = reply, true, p.table.From
+		p.leaders.Cutoff.Raise(reply.Cutoff)
 		p.turn.wanted = p.turn.wanted || isOfLargeSum(reply)
 		s.nextBytes = max(s.nextBytes, reply.NeedBytes)
 		if s.next.Before(reply.Next) {
@@ -245,6 +247,7 @@ func (p *pager) Reply(shard line.ShardID, reply msg.Reply) error {
 		p.call.Fanout.Received(shard, 0, len(m.States))
 		s.next, p.arrived = m.Next, append(p.arrived, shardCells{shard, m.States, s.askedBytes})
 		s.nextBytes, s.askedBytes = m.NeedBytes, 0
+		p.leaders.Cutoff.Raise(m.Cutoff)
 		p.census = agg.MergeCensuses(p.census, m.Census)
 	}
 	return nil

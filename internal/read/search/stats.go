@@ -112,6 +112,9 @@ func (j *statsJob) summedTable(page msg.CellPage, optional bool) (*statsTable, e
 	}
 	sum, err := j.call.sumCells(q)
 	t.cellSum = sum
+	if errors.Is(err, errManyCells) {
+		t.discard()
+	}
 	return t, err
 }
 

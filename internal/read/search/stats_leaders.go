@@ -141,11 +141,6 @@ func (t *statsTable) countAtBar(cells *agg.Table) {
 	}
 }
 
-// isWhole reports whether the table lacks no shard and no group.
-func (t *statsTable) isWhole() bool {
-	return t.call.isAsWholeAs(t.cellSum, func(line.ShardID) string { return "" })
-}
-
 // tableOfGroups sums only the groups that a ranking has chosen. Whatever the ranking lacks, the table lacks too.
 func (j *statsJob) tableOfGroups(keys []string, least bar, ranked *statsTable) (t *statsTable, err error) {
 	requestBytes := 0
@@ -164,7 +159,7 @@ func (j *statsJob) tableOfGroups(keys []string, least bar, ranked *statsTable) (
 		chosen := *j
 		chosen.bar = &least
 		t, err = chosen.summedTable(msg.CellPage{Only: keys}, false)
-		if err == nil && t.atBar < len(keys) && t.isWhole() { // A group that was not chosen may now be higher.
+		if err == nil && t.atBar < len(keys) && j.call.isWhole(t.cellSum) { // A group that was not chosen may now be higher.
 			t.discard()
 			return nil, errManyCells
 		}

@@ -167,7 +167,7 @@ func (j *cellsJob) page() (msg.Reply, error) {
 		return nil, tooLarge(&reply)
 	}
 	if page.Later || reply.Next != agg.LastPlace {
-		j.session.park, j.session.paged = true, j
+		j.session.park, j.session.paged, reply.Cutoff = true, j, table.Cutoff()
 	}
 	return &reply, nil
 }

@@ -141,6 +141,8 @@ type Counts struct {
 	// States has a page's cells, as agg encodes them. The next page starts at Next.
 	States []byte
 	Next   agg.Place
+	// Cutoff comes with each page of a Leading, unless that is the shard's only page.
+	Cutoff agg.Cutoff
 	// Census comes with States. It has an element for each field that they read, or none.
 	Census []agg.Census
 	// HeldAway is like Held, for the request's Known.Away.
@@ -169,6 +171,9 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Structs(c, 19, &m.Census)
 	if c.Decoding() || m.Next != (agg.Place{}) {
 		pb.Struct(c, 20, &m.Next)
+	}
+	if c.Decoding() || m.Cutoff != (agg.Cutoff{}) {
+		pb.Struct(c, 21, &m.Cutoff)
 	}
 	pb.Structs(c, 30, &m.Samples)
 	pb.Bool(c, 31, &m.WholeRows)

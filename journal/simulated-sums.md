@@ -23,4 +23,7 @@ Of 2,000 seeds, 1,103 then asked for later pages, 1,474 ranked by an extreme, 1,
 
 **Planted bugs.** All nine are found. Counting a diverted batch twice takes 10 seeds, and the rarest bug takes 1,100. A tenth bug forgot that a shard was missing from the ranking, and 1,600 seeds did not find it. The likely reason is that such a shard is missing from the second round too.
 
-**Not covered:** percentiles, `first`, `last`, `values`, subqueries, comparisons, and a stand-in with too many diverted batches to count apart.
+**Percentiles and subqueries** came later. A percentile is checked, like a mean, only if the two sets are equal, and to within 1%. A subquery narrows a question to the requests of its own lines,
+so the same judge serves, and any value that the subquery loses shows as a missing line. A value too many would not show.
+
+**Not covered:** `first`, `last`, `values`, comparisons, and a stand-in with too many diverted batches to count apart.

@@ -24,6 +24,11 @@ type coverage struct {
 func (w *world) coverageOf(a *answer, summary *api.Summary) (c coverage) {
 	w.judgeSummary(a, summary)
 	c.complete = summary.Status == api.Complete
+	w.tookIf(c.complete && strings.Contains(a.form.Get("q"), ":in("), subqueryJudged)
+	if len(summary.Missing) > 0 && strings.HasPrefix(summary.Missing[0].Reason, "the subquery is partial") {
+		w.took(subqueryPartial)
+		return c
+	}
 	owed := map[*request]bool{}
 	for _, o := range a.owed {
 		owed[o.request] = owed[o.request] || w.vouchesFor(summary, o.shard) && !w.expired(o)
@@ -65,7 +70,8 @@ func (c coverage) allows(f function, result float64) bool {
 	case len(c.may) == 0:
 		return false
 	case len(c.must) == len(c.may):
-		return math.Abs(result-f.of(c.must)) < rounding
+		want := f.of(c.must)
+		return math.Abs(result-want) < rounding+f.relativeError()*want
 	}
 	return f.trend*result <= f.trend*f.of(c.may) && (len(c.must) == 0 || f.trend*result >= f.trend*f.of(c.must))
 }

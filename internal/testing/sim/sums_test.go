@@ -25,6 +25,8 @@ const (
 	patternsJudged  = "patterns are judged"
 	sumBesideCopies = "a complete sum covers a batch that is on two shards"
 	sumAfterDelete  = "a sum leaves out a deleted line"
+	subqueryJudged  = "a complete answer to a subquery is judged"
+	subqueryPartial = "a partial subquery leaves an answer empty"
 	askedSecondPass = "a count asks for only its leading values"
 	askedLaterPage  = "statistics ask for a later page of cells"
 	askedLeading    = "statistics ask for the groups that lead by an extreme"
@@ -35,7 +37,7 @@ const (
 )
 
 func init() {
-	rarePaths = append(rarePaths, statsJudged, sortedJudged, patternsJudged, sumBesideCopies, sumAfterDelete,
+	rarePaths = append(rarePaths, statsJudged, sortedJudged, patternsJudged, sumBesideCopies, sumAfterDelete, subqueryJudged, subqueryPartial,
 		askedSecondPass, askedLaterPage, askedLeading, askedOnly, askedCeilings, askedPartitions, askedLaterLines)
 }
 
@@ -84,7 +86,22 @@ func functionsOf(field string) []function {
 		{"distinct(" + field + ")", func(lines []*sent) float64 {
 			return float64(len(slices.Compact(slices.Sorted(slices.Values(numbersOf(lines, field))))))
 		}, 1},
+		percentileOf(field, 50), percentileOf(field, 90),
 	}
+}
+
+func percentileOf(field string, percent int) function {
+	return function{fmt.Sprintf("p%d(%s)", percent, field), func(lines []*sent) float64 {
+		return slices.Sorted(slices.Values(numbersOf(lines, field)))[(percent*len(lines)+99)/100-1]
+	}, 0}
+}
+
+// relativeError is what the manual allows a function.
+func (f function) relativeError() float64 {
+	if strings.HasPrefix(f.text, "p") {
+		return 0.01
+	}
+	return 0
 }
 
 // table is what a count or a stats stage asks for.
@@ -98,6 +115,9 @@ type table struct {
 
 // makeSum turns a search with only a filter and a range into a question whose answer is a sum.
 func (w *world) makeSum(q *question) {
+	if w.oneIn(5) {
+		w.addSubquery(q)
+	}
 	switch w.rand.IntN(8) {
 	case 0:
 		w.makeCountByField(q)
@@ -111,6 +131,12 @@ func (w *world) makeSum(q *question) {
 	default:
 		w.makeStats(q)
 	}
+}
+
+// addSubquery narrows a question to the requests of its own lines. That changes no right answer, unless the subquery loses a value.
+func (w *world) addSubquery(q *question) {
+	stages := pick(w, []string{"fields request", "stats max(request) by request | fields request", "sort by request | limit 10000 | fields request"})
+	q.form.Set("q", fmt.Sprintf("%s request:in(%[1]s | %s)", q.form.Get("q"), stages))
 }
 
 func (w *world) chooseStep(q *question) (step time.Duration) {

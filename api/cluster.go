@@ -143,12 +143,34 @@ type ShardStatus struct {
 	Epoch     uint64 `json:"epoch"`
 	// Copying names a node that is copying the shard before it becomes a member.
 	Copying string `json:"copying,omitempty"`
+	// FailuresTolerated is how many more of the shard's machines may fail, whichever they are, and leave it available.
+	// It is nil only while the controller is of a release that does not say.
+	FailuresTolerated *int `json:"failures_tolerated,omitempty"`
+	// NextCopy is set while the shard lacks a replica, and no node is copying it yet.
+	NextCopy *NextCopy `json:"next_copy,omitempty"`
 	// DoubtUntil is set after a loss was accepted, until an operator
 	// acknowledges it. Lines saved before it may be missing, so every search is partial.
 	DoubtUntil time.Time `json:"doubt_until,omitzero"`
 	// Detail says why the shard is not healthy.
 	Detail string `json:"detail,omitempty"`
 }
+
+// NextCopy says when a node starts to copy a shard, if nothing else fails or returns.
+type NextCopy struct {
+	// WaitsFor is one of the WaitsFor constants.
+	WaitsFor string `json:"waits_for"`
+	// InSeconds, with WaitsForReturn, is what is left of that wait.
+	InSeconds int `json:"in_seconds,omitempty"`
+}
+
+// What a shard's next copy can wait for.
+const (
+	WaitsForReturn   = "return"   // the node that failed, which still has time to come back
+	WaitsForTurn     = "turn"     // other copies, or a change of the shard's members, to end
+	WaitsForNode     = "node"     // a node with room, on a machine that has no replica of the shard
+	WaitsForReplicas = "replicas" // enough working replicas to copy from
+	WaitsForControl  = "control"  // a controller
+)
 
 // AdminReply is the reply of each POST /api/v1/admin/... request.
 type AdminReply struct {

@@ -1143,5 +1143,16 @@ components:
         available: {type: boolean, description: It can be written and searched.}
         epoch: {type: integer, format: int64}
         copying: {type: string, description: A node that is copying the shard before it becomes a member.}
+        failures_tolerated: {type: integer, description: "How many more of the shard's machines may fail, whichever they are, and leave it available. It is absent only while the controller is of an earlier release."}
+        next_copy:
+          type: object
+          description: When a node starts to copy the shard, if nothing else fails or returns. It is set while the shard lacks a replica and no copy is under way.
+          required: [waits_for]
+          properties:
+            waits_for:
+              type: string
+              enum: [return, turn, node, replicas, control]
+              description: "The failed node's return, the end of other copies, a node with room on another machine, enough working replicas, or a controller."
+            in_seconds: {type: integer, description: "With `return`, what is left of that wait."}
         doubt_until: {type: string, format: date-time, description: "After an accepted loss, until it is acknowledged. Lines saved before this may be missing, so every search is partial."}
         detail: {type: string, description: Why it is not healthy.}

@@ -135,6 +135,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	}
 	if !beat.Gateway {
 		beat.Leased = a.grants.before(beat.CommonSum)
+		beat.RepairMillis = a.stopwatch.repairMillis()
 	}
 	if first && m != nil {
 		beat.Sum = m.Sum()

@@ -130,6 +130,7 @@ func (a *Agent) receive(encoded []byte, fromControl bool) error {
 		// that knows of an epoch.
 		m = shardmap.Merge(m, old)
 	}
+	a.stopwatch.received(m)
 	a.received.Store(m)
 	signal(a.arrived)
 	return nil

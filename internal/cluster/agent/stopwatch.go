@@ -7,12 +7,14 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// stopwatch carries a map's RetentionClock on by the member's monotonic clock. It tells a new
+// stopwatch carries a map's RetentionClock and RepairClock on by the member's monotonic clock. It tells a new
 // controller how much time has truly passed, whatever the wall clocks did meanwhile.
 type stopwatch struct {
 	mu      sync.Mutex
 	counted int64
 	readAt  time.Duration
+	// repairClock is that of the last map received, which came at receivedAt.
+	repairClock, receivedAt time.Duration
 }
 
 // started is the zero of the monotonic times below.
@@ -33,4 +35,21 @@ func (s *stopwatch) read(m *shardmap.Map, now time.Duration, clock int64) int64 
 		s.counted = m.BoundCount(max(s.counted+int64(elapsed), m.RetentionClock.Counted), clock)
 	}
 	return s.counted
+}
+
+// received starts the count of the RepairClock again, from a map that has just come.
+func (s *stopwatch) received(m *shardmap.Map) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.repairClock, s.receivedAt = m.RepairClock, time.Since(started)
+}
+
+// repairMillis is as in msg.Heartbeat.
+func (s *stopwatch) repairMillis() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.repairClock == 0 {
+		return 0
+	}
+	return (s.repairClock + time.Since(started) - s.receivedAt).Milliseconds()
 }

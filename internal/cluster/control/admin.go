@@ -234,6 +234,7 @@ func (c *controller) facts() diagnose.Facts {
 	facts.LateNodes = c.roster.lateNodes()
 	facts.AwaitedByLoss = c.awaitedByLoss()
 	facts.Outage, facts.WantsRoom = c.planner.Outage(), c.planner.WantsRoom()
+	facts.NextCopies = c.planner.NextCopies()
 	for shard := range c.current.Shards {
 		if c.planner.Stranded(shard) {
 			facts.Stranded = append(facts.Stranded, shard)

@@ -52,6 +52,7 @@ type controller struct {
 	grower      placement.Grower
 	horizon     horizonClock
 	receipts    receiptClock
+	repairClock repairClock
 	quotas      quotas
 	heardAt     time.Duration // the last heartbeat while the controller was not cut off
 	requests    []*adminCall  // waiting for the next tick
@@ -236,6 +237,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		view := c.roster.view()
 		view.ControlWhole = len(c.controls) >= len(c.member.env.Control)
 		view.LossUntold = c.lossIsUntold()
+		view.ClockAhead = c.readRepairClock() - c.roster.calm
 		for _, s := range placement.Upkeep(view, c.planner.Plan(view, c.roster.calm)) {
 			draft.edit().Shards[s.ID] = s
 		}
@@ -243,6 +245,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		for id, quarantine := range c.quarantiner.Plan(view, c.roster.calm) {
 			draft.edit().Nodes[id-1].SetQuarantine(quarantine, view.Nodes[id].Run)
 		}
+		c.storeFailures(draft)
 		c.followRecovery(draft)
 		c.checkNodes(draft)
 		if c.mayAddNodes(draft.read()) {
@@ -265,6 +268,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 	c.listGateways(draft)
 	if draft.changed != nil {
 		draft.changed.Version++
+		c.stampRepairClock(draft.changed)
 	}
 	return draft.changed
 }

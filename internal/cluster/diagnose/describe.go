@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -38,6 +39,8 @@ type Facts struct {
 	Misdirected []msg.Misdirected
 	// Outage means that replacing the nodes that are down is held back.
 	Outage bool
+	// NextCopies says when each shard's next copy starts. It may lack the shards that were just added.
+	NextCopies []placement.NextCopy
 	// WantsRoom means that a copy is due, and no disk can take it.
 	WantsRoom bool
 	// Uncreated says what the cluster's creation is waiting for.
@@ -156,11 +159,13 @@ func (d *description) describeShards() {
 		}
 		status.Available = health >= shardmap.Degraded
 		status.Healthy = status.Healthy && !slices.ContainsFunc(s.Members, func(n shardmap.NodeID) bool { return reports[n].Recovering })
+		status.FailuresTolerated = new(d.Map.FailuresTolerated(s, reports))
 		if s.InDoubt() {
 			status.DoubtUntil = timeOf(s.LastDoubt().Until)
 		}
 		if !status.Healthy {
 			d.out.Healthy, status.Detail = false, d.detail(s, reports)
+			status.NextCopy = d.nextCopy(s)
 		}
 		d.out.Shards = append(d.out.Shards, status)
 	}

@@ -52,7 +52,7 @@ func Print(w io.Writer, c *api.Cluster, all bool) error {
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", n.Name, state, n.Zone, n.Replicas, disk, n.Address), state == "up"
 	})
-	printTable(&text, "SHARD\tREPLICAS\tSTATE", c.Shards, all, func(s api.ShardStatus) (string, bool) {
+	printTable(&text, "SHARD\tREPLICAS\tCAN LOSE\tNEXT COPY\tSTATE", c.Shards, all, func(s api.ShardStatus) (string, bool) {
 		state := s.Detail
 		if s.Healthy {
 			state = "healthy"
@@ -62,7 +62,11 @@ func Print(w io.Writer, c *api.Cluster, all bool) error {
 		} else if !s.Available {
 			state = "UNAVAILABLE: " + state
 		}
-		return fmt.Sprintf("%d\t%s\t%s", s.Shard, strings.Join(s.Replicas, " "), state), state == "healthy"
+		tolerated := "-"
+		if s.Available && s.FailuresTolerated != nil {
+			tolerated = fmt.Sprint(*s.FailuresTolerated)
+		}
+		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s", s.Shard, strings.Join(s.Replicas, " "), tolerated, spellNextCopy(s.NextCopy), state), state == "healthy"
 	})
 	_, err := io.WriteString(w, term.SafeLines(text.String()))
 	return err
@@ -114,6 +118,8 @@ func printSummary(w io.Writer, c *api.Cluster) {
 		controls = []string{"out of reach"}
 	}
 	fmt.Fprintf(w, "Control:   %s\nGateways:  %s\n", strings.Join(controls, ", "), strings.Join(gateways, ", "))
+	printTolerance(w, c)
+	printNextCopies(w, c)
 	printReleases(w, c)
 	switch {
 	case hasOtherDatasets(c):

@@ -162,7 +162,7 @@ func (d *description) shardProblems() {
 	if len(machines) < shardmap.Copies {
 		action = "Fewer than 3 machines are up. Bring one back, or start a node on another."
 	} else if d.Outage {
-		action = "Many nodes went down together, so copying is held back for a while. To start it now, run: shardlight admin drain --down"
+		action = "Many nodes went down together, so copying waits longer for them to return. To start it now, run: shardlight admin drain --down"
 	}
 	d.report(Warning, "shard", d.shards(func(s api.ShardStatus) bool { return s.Available && !s.Healthy && !stranded(s) }),
 		"works, with fewer than 3 good replicas.", "work, with fewer than 3 good replicas.", action)

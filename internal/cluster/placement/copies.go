@@ -76,7 +76,7 @@ type copier struct {
 // startCopies gives learners to the shards that need them: first those that are
 // short of members or of disks with room, then those on draining nodes, then the unbalanced and the crowded.
 func (r *round) startCopies() {
-	r.outage.observe(r.View, r.now, r.policy.ReplaceAfter)
+	r.observeOutage()
 	r.wantsRoom = false
 	c := copier{round: r, copies: make([]int, len(r.Nodes)), inbound: make([]uint64, len(r.Nodes)), nodes: r.Map.NodesInUse()}
 	for i := range r.Map.Shards {
@@ -203,10 +203,6 @@ func (c *copier) busy(n nodeID, shard, limit int) bool {
 func (p *Planner) WantsRoom() bool { return p.wantsRoom }
 
 func (c *copier) repair() {
-	grace := c.policy.ReplaceAfter
-	if c.Outage() {
-		grace = max(grace, c.policy.OutageReplaceAfter)
-	}
 	for _, members := range []int{1, 2} { // a lone member serves nothing, so it goes first
 		for i := range c.Map.Shards {
 			s, w := &c.Map.Shards[i], &c.shards[i]
@@ -217,11 +213,8 @@ func (c *copier) repair() {
 			if len(w.out) > 0 && !s.Available(c.Reports[i]) {
 				continue
 			}
-			// A shard that takes no writes waits for nobody.
-			expected := func(n nodeID) bool { return !c.draining(n) && (c.Outage() || !c.passedOver(n, *s)) }
-			awaited := members == 2 && s.Writable(c.Reports[i]) && slices.ContainsFunc(s.Retired, expected)
-			if waited := c.now - w.graceStart(); awaited && waited < grace {
-				if waited >= c.policy.ReplaceAfter {
+			if c.waitLeft(s, s.Retired, c.grace()) > 0 {
+				if c.waitLeft(s, s.Retired, c.policy.ReplaceAfter) == 0 {
 					c.repairInSpareZone(i)
 				}
 				continue

@@ -82,7 +82,10 @@ func (r *round) settleDeferred(s shardmap.Shard) (shardmap.Shard, bool) {
 
 // mayDefer reports whether the dropped node is still worth more to the shard than a commit.
 func (r *round) mayDefer(s shardmap.Shard) bool {
-	reports, waited := r.Reports[s.ID], r.now-r.shards[s.ID].graceStart()
+	reports, waited := r.Reports[s.ID], r.now-r.shards[s.ID].epochSince
+	if failedAt := r.FailedAt(s.Leaving); failedAt != 0 {
+		waited = r.clock() - failedAt
+	}
 	needsCommit := func(n nodeID) bool {
 		report, reported := reports[n]
 		return reported && (!report.Proven || report.Failing)

@@ -12,22 +12,43 @@ import (
 // Such nodes never return at one instant. Were the outage over once few were
 // left, those few would be long past their grace, and all be replaced seconds
 // before they came back. So it lasts for as long as nodes keep returning.
+//
+// One that passes within the usual grace, as a pause or an election does, leaves nobody past theirs.
+// It ends as soon as its nodes are back, so that it does not hold up the repair of an earlier failure.
 type outage struct {
 	on bool
-	// fewest is the least number of nodes that have been down during the outage.
+	// widespread means that many nodes are down now, and lasting that they have been for the usual grace.
+	widespread, lasting bool
+	began               time.Duration
+	// earlier is how many nodes had failed before it began.
+	earlier int
+	// fewest is the least number of nodes that have been down since it was last widespread, and since is when that last fell.
 	fewest int
 	since  time.Duration
 }
 
-func (o *outage) observe(v View, now, patience time.Duration) {
-	down, total := v.holdersDown()
-	switch {
-	case many(down, total), o.on && down < o.fewest:
-		*o = outage{on: down > 0, fewest: down, since: now}
-	case now-o.since >= patience:
-		o.on = false
+func (r *round) observeOutage() {
+	o, patience := &r.outage, r.policy.ReplaceAfter
+	down, total := r.holdersDown()
+	o.widespread = many(down, total)
+	if o.widespread && !o.on {
+		earlier, _ := r.holders(func(n nodeID) bool {
+			return !r.Nodes[n].Up && (r.FailedAt(n) != 0 || r.now-r.failures[n].since > copyInterval)
+		})
+		*o = outage{on: true, widespread: true, began: r.now, earlier: earlier}
+	}
+	if o.widespread || down < o.fewest {
+		o.fewest, o.since = down, r.now
+	}
+	if o.widespread {
+		o.lasting = o.lasting || r.now-o.began >= patience
+	} else if down == 0 || !o.lasting && down <= o.earlier || r.now-o.since >= patience {
+		*o = outage{}
 	}
 }
+
+// LastingOutage returns what the map should store as its Outage.
+func (p *Planner) LastingOutage() bool { return p.outage.lasting }
 
 // Outage reports whether copies are held back, since many nodes went down together.
 func (p *Planner) Outage() bool { return p.outage.on }
@@ -48,6 +69,11 @@ func (c *copier) repairInSpareZone(shard int) {
 // holdersDown counts the nodes that hold replicas, and the active ones of them
 // that are down.
 func (v View) holdersDown() (down, total int) {
+	return v.holders(func(n nodeID) bool { return !v.Nodes[n].Up })
+}
+
+// holders counts the nodes that hold replicas, and the active ones of them that pass a test.
+func (v View) holders(test func(nodeID) bool) (passed, total int) {
 	holding := make([]bool, len(v.Nodes))
 	for i := range v.Map.Shards {
 		s := &v.Map.Shards[i]
@@ -60,8 +86,8 @@ func (v View) holdersDown() (down, total int) {
 	for _, n := range v.Map.Nodes {
 		if holding[n.ID] {
 			total++
-			down += count(!v.Nodes[n.ID].Up && n.State == shardmap.Active)
+			passed += count(test(n.ID) && n.State == shardmap.Active)
 		}
 	}
-	return down, total
+	return passed, total
 }

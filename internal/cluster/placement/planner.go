@@ -68,6 +68,8 @@ type View struct {
 	ControlWhole bool
 	// LossUntold means that some gateway may not have heard of an accepted loss, and may still answer in full.
 	LossUntold bool
+	// ClockAhead is how far the map's RepairClock is now ahead of the time that Plan is given.
+	ClockAhead time.Duration
 }
 
 // sizeOf returns the room that a copy of the shard needs. A small one is growing towards the mean.
@@ -108,12 +110,15 @@ func (v View) usable(n nodeID) bool {
 func (v View) draining(n nodeID) bool { return v.Map.Node(n).State != shardmap.Active }
 
 // Planner decides each shard's next step. It remembers only how long things
-// have been as they are, so a new one merely waits a little longer.
+// have been as they are, so a new one merely waits a little longer. The long waits,
+// for nodes that have failed, go on from what the map stores.
 type Planner struct {
-	policy  Policy
-	shards  []watch
-	conduct []conduct     // by node ID
-	last    time.Duration // the time of the latest Plan
+	policy   Policy
+	shards   []watch
+	conduct  []conduct     // by node ID
+	failures []failure     // by node ID
+	last     time.Duration // the time of the latest Plan
+	forecast []NextCopy    // by shard
 
 	usable      []bool // by node ID, when last looked at
 	usableSince time.Duration
@@ -140,24 +145,14 @@ type watch struct {
 	viable    time.Duration // when the shard was last not stranded
 	useful    time.Duration // when no source was last useless
 
-	// members and deletions are how many the epoch has.
-	members, deletions int
-	// graceFrom is, in an epoch that only brought a delete or a deferred commit, the start of the grace period that was under way.
-	graceFrom *time.Duration
+	// deletions is how many the epoch has.
+	deletions int
 	// deferred are the reports that allow a shrink to commit, while that is put off.
 	deferred shardmap.Reports
 
 	// These two outlast an epoch.
 	displaced bool          // a learner has made way for a retired node, since the shard was last healthy
 	retryAt   time.Duration // a read-only shard's shrink was undone, and may be tried again then
-}
-
-// graceStart returns since when a short shard has waited for the member that it dropped.
-func (w *watch) graceStart() time.Duration {
-	if w.graceFrom != nil {
-		return *w.graceFrom
-	}
-	return w.outSince
 }
 
 // NewPlanner returns a planner that has seen nothing yet.
@@ -174,11 +169,15 @@ func NewPlanner(policy Policy) *Planner {
 func (p *Planner) Plan(v View, now time.Duration) []shardmap.Shard {
 	p.shards = append(p.shards, make([]watch, len(v.Map.Shards)-len(p.shards))...)
 	p.last, v = now, v.underQuarantine()
+	if p.failures == nil && v.Map.Outage {
+		p.outage = outage{on: true, lasting: true, fewest: len(v.Nodes), since: now}
+	}
 	r := round{Planner: p, View: v, now: now, changed: map[int]shardmap.Shard{}}
 	down, holders := v.holdersDown()
 	r.disputes = v.disputed()
 	p.cutOff = many(r.disputes, holders)
 	r.observeNodes(many(down, holders))
+	r.observeFailures()
 	r.observeChanges()
 	for i := range v.Map.Shards {
 		r.observe(i)
@@ -192,6 +191,7 @@ func (p *Planner) Plan(v View, now time.Duration) []shardmap.Shard {
 	if now >= p.nextCopies {
 		p.nextCopies = now + copyInterval
 		r.startCopies()
+		r.foresee()
 	}
 	var changes []shardmap.Shard
 	for i := range v.Map.Shards {
@@ -221,16 +221,12 @@ func (r *round) observe(shard int) {
 		}
 	}
 	if w.epoch != s.Epoch {
-		var graceFrom *time.Duration
-		if (s.Deletions > w.deletions || w.deferred != nil) && len(s.Members) == w.members {
-			graceFrom = new(w.graceStart())
-		}
 		var deferred shardmap.Reports
 		if s.Leaving != 0 && s.Deletions > w.deletions && s.Epoch == w.epoch+1 { // This epoch only brought a delete.
 			deferred = carried(w.deferred, w.epoch)
 		}
 		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, useful: r.now, displaced: w.displaced, retryAt: w.retryAt}
-		w.members, w.deletions, w.graceFrom, w.deferred = len(s.Members), s.Deletions, graceFrom, deferred
+		w.deletions, w.deferred = s.Deletions, deferred
 	}
 	w.displaced = w.displaced && !s.Healthy(reports)
 	if !slices.Equal(out, w.out) {

@@ -72,6 +72,10 @@ func (w *world) run(d time.Duration) {
 			w.Map.Shards[s.ID] = s
 			w.changes++
 		}
+		for i, n := range w.Map.Nodes {
+			w.Map.Nodes[i].FailedAt = w.planner.FailedAt(n.ID)
+		}
+		w.Map.Outage = w.planner.LastingOutage()
 	}
 }
 

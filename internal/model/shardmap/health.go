@@ -30,6 +30,16 @@ func (m *Map) Health(s Shard, reports Reports) Health {
 	return Healthy
 }
 
+// FailuresTolerated returns how many more of the shard's machines may fail, whichever they are, and leave it fit to write and to search.
+// Two replicas are needed for either, so only a shard with three that are caught up can spare one.
+func (m *Map) FailuresTolerated(s Shard, reports Reports) int {
+	unready := func(n NodeID) bool { return reports[n].Unreached || reports[n].Recovering }
+	if !s.Healthy(reports) || m.SharesMachine(s) || slices.ContainsFunc(s.Members, unready) {
+		return 0
+	}
+	return Copies - 2
+}
+
 // TwoMachines reports whether the nodes that count are on at least two machines.
 func (m *Map) TwoMachines(nodes []NodeID, counts func(NodeID) bool) bool {
 	var first NodeID

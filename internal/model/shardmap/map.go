@@ -7,6 +7,7 @@ package shardmap
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
@@ -58,6 +59,8 @@ type Node struct {
 	Quarantine Quarantine
 	// SlowRun is the run of the node that was found slow, while its Quarantine is SlowSearches.
 	SlowRun uint64
+	// FailedAt is when control found the node out of service, on the map's RepairClock. It is 0 once the node is back.
+	FailedAt time.Duration
 }
 
 // Map is one version of the cluster's layout. It is immutable once published.
@@ -94,6 +97,11 @@ type Map struct {
 	Present int64
 	// RetentionClock says how far Present may go.
 	RetentionClock RetentionClock
+	// RepairClock is how long the cluster had run when the map was issued, as far as monotonic clocks have counted.
+	// It times the waits for nodes that have failed. Like FailedAt and Outage, it is not set before VersionReceipts.
+	RepairClock time.Duration
+	// Outage means that many nodes have been down together for a while, and the last of them are still expected back.
+	Outage bool
 	// Created is when the cluster was, in Unix nanoseconds.
 	Created int64
 	// OneMachine marks a cluster whose nodes only pose as separate machines.

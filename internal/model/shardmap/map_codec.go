@@ -41,6 +41,7 @@ func (n *Node) Walk(c *pb.Codec) {
 	pb.Uint(c, 9, &n.Unchecked)
 	pb.Uint(c, 10, &n.Quarantine)
 	pb.Uint(c, 11, &n.SlowRun)
+	pb.Int(c, 12, &n.FailedAt)
 }
 
 // Walk implements pb.Walker. Maps of earlier formats also have the fields in oldSettings, and 50 and 51.
@@ -60,6 +61,8 @@ func (m *Map) Walk(c *pb.Codec) {
 	if c.Decoding() || m.RetentionClock != (RetentionClock{}) {
 		pb.Struct(c, 41, &m.RetentionClock)
 	}
+	pb.Int(c, 42, &m.RepairClock)
+	pb.Bool(c, 43, &m.Outage)
 	pb.Bool(c, 52, &m.HomesFromIDs)
 	pb.Strings(c, 53, &m.Restoring)
 	pb.Uint(c, 60, &m.ClusterVersion)

@@ -95,6 +95,8 @@ type Heartbeat struct {
 	Followed uint64
 	// Counted is the member's own count of the map's Tally, or 0.
 	Counted int64
+	// RepairMillis is the RepairClock of a node's map, counted on since the node received it, in milliseconds. It is 0 until then.
+	RepairMillis int64
 	// Marks has the present state of each replica that is sure to have lost nothing, or those of a gateway that is Stopping.
 	Marks []ShowMarks
 	// GatewayID is as in shardmap.Gateway. Stopping says that the gateway serves no more.
@@ -148,6 +150,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 71, &m.Followed)
 	pb.List(c, 72, &m.Lacking, walkDeletionID)
 	pb.Bool(c, 73, &m.Fetching)
+	pb.Int(c, 74, &m.RepairMillis)
 	pb.Structs(c, 80, &m.Sizes)
 	pb.Int(c, 81, &m.ScrubbedAt)
 	pb.Structs(c, 90, &m.Holdings)

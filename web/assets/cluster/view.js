@@ -6,7 +6,7 @@ import { bytes, counted, groupBy, grouped, shardRanges } from '../lib/format.js'
 import { key } from '../search/fanout.js';
 import { badge, banner } from '../search/verdict.js';
 
-/** @import {Cluster, Member, NodeStatus, ShardStatus} from '../lib/types.js' */
+/** @import {Cluster, Member, NextCopy, NodeStatus, ShardStatus} from '../lib/types.js' */
 
 /** How often to ask: while the view shows, and while only the header's dot does. */
 const shownMS = 2000, hiddenMS = 20_000;
@@ -16,6 +16,30 @@ const maxTroubledShards = 50;
 
 /** @param {ShardStatus} shard */
 const conditionOf = (shard) => (!shard.available ? 'unavailable' : shard.copying ? 'repairing' : shard.healthy ? 'healthy' : 'degraded');
+
+const waits = { turn: 'as soon as the nodes are free', node: 'once another machine has a node with room', replicas: 'once enough replicas work', control: 'once control is back' };
+
+/** @param {NextCopy} next */
+function whenCopied({ waits_for: what, in_seconds: seconds = 0 }) {
+  if (what !== 'return') return waits[what];
+  return seconds < 60 ? `in ${seconds} s` : `in ${grouped(Math.floor(seconds / 60))} min ${seconds % 60} s`;
+}
+
+/**
+ * How many shards can take how many more failures, the worst off first, and when the soonest copy starts.
+ * @param {ShardStatus[]} shards
+ */
+function outlook(shards) {
+  const known = shards.filter((shard) => shard.available && shard.failures_tolerated !== undefined);
+  const tolerances = [...groupBy(known, (shard) => String(shard.failures_tolerated))].sort(([a], [b]) => Number(a) - Number(b))
+    .map(([failures, alike]) => `${counted(alike.length, 'shard')} can take ${failures === '0' ? 'no more failures' : counted(Number(failures), 'more failure')}`);
+  const order = ['turn', 'return', 'node', 'replicas', 'control'];
+  const [soonest] = shards.flatMap((shard) => shard.next_copy ?? [])
+    .sort((a, b) => order.indexOf(a.waits_for) - order.indexOf(b.waits_for) || (a.in_seconds ?? 0) - (b.in_seconds ?? 0));
+  return h('p', {},
+    tolerances.length > 0 && h('span', 'tolerance', `${tolerances.join('; ')}. `),
+    soonest && h('span', 'next-copy', `The next copy starts ${whenCopied(soonest)}.`));
+}
 
 export class ClusterView {
   element = h('div', 'cluster');
@@ -93,21 +117,23 @@ export class ClusterView {
     const isPicked = (/** @type {ShardStatus} */ shard) => shard.shard === picked || [...shard.replicas, shard.copying].some((name) => name === picked);
     const listed = shards.filter((shard) => (picked === null ? conditionOf(shard) !== 'healthy' : isPicked(shard)))
       .sort((a, b) => Number(a.available) - Number(b.available));
-    const alike = [...groupBy(listed, (shard) => JSON.stringify([conditionOf(shard), shard.replicas, shard.copying, shard.detail])).values()];
+    const alike = [...groupBy(listed, (shard) => JSON.stringify([conditionOf(shard), shard.replicas, shard.copying, shard.detail, shard.failures_tolerated, shard.next_copy])).values()];
     return h('section', 'card',
       h('h3', {}, 'Shards', key(['healthy', 'repairing', 'degraded', 'unavailable'].map((condition) =>
         [condition, `${condition} ${grouped(shards.filter((shard) => conditionOf(shard) === condition).length)}`]))),
+      outlook(shards),
       h('div', `shard-grid ${shards.length > 64 ? 'dense' : ''}`, shards.map((shard) => h('button', {
         type: 'button', class: `shard is-${conditionOf(shard)}`, 'data-key': `shard ${shard.shard}`, 'aria-pressed': isPicked(shard),
         title: `Shard ${shard.shard}: ${conditionOf(shard)}, on ${shard.replicas.join(', ')}`, onclick: () => this.#pick(shard.shard),
       }, String(shard.shard)))),
       listed.length > 0 && h('table', {},
-        h('tr', {}, ['Shard', 'State', 'Replicas', 'Detail'].map((title) => h('th', {}, title))),
+        h('tr', {}, ['Shard', 'State', 'Replicas', 'Can lose', 'Detail'].map((title) => h('th', {}, title))),
         alike.slice(0, maxTroubledShards).map(([shard, ...others]) => h('tr', {},
           h('td', {}, shardRanges([shard, ...others].map((each) => each.shard), 4).replace(/^shards? /, '')),
           h('td', {}, key([[conditionOf(shard), conditionOf(shard)]])),
           h('td', {}, shard.replicas.join(', '), shard.copying && `; copying to ${shard.copying}`),
-          h('td', 'muted', shard.detail)))),
+          h('td', {}, String((shard.available ? shard.failures_tolerated : null) ?? '-')),
+          h('td', 'muted', shard.detail, shard.next_copy && `; next copy ${whenCopied(shard.next_copy)}`)))),
       alike.length > maxTroubledShards && h('p', 'muted', `And ${grouped(alike.slice(maxTroubledShards).flat().length)} more. Pick one above to see it.`));
   }
 

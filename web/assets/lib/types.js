@@ -34,7 +34,11 @@
  * @typedef {{name: string, retention?: string, quota?: string, lines: number, stored_bytes: number, cold_lines?: number,
  *   lines_per_second: number, bytes_per_second: number, slowed?: boolean}} DatasetStatus
  */
-/** @typedef {{shard: number, replicas: string[], healthy: boolean, available: boolean, copying?: string, doubt_until?: string, detail?: string}} ShardStatus */
+/** @typedef {{waits_for: 'return' | 'turn' | 'node' | 'replicas' | 'control', in_seconds?: number}} NextCopy */
+/**
+ * @typedef {{shard: number, replicas: string[], healthy: boolean, available: boolean, copying?: string, doubt_until?: string, detail?: string,
+ *   failures_tolerated?: number, next_copy?: NextCopy}} ShardStatus
+ */
 /** @typedef {{severity: string, message: string, action?: string}} Problem */
 /**
  * @typedef {{healthy: boolean, controller: string, retention?: string, problems: Problem[], controls: Member[],

@@ -1,7 +1,7 @@
 # A floor for cluster versions
 
 Every cluster version left a check and a fallback behind, so that a member could run beside any earlier program that spoke the same protocol.
-At version 6 there were 38 comparisons of versions. Only the roll from the last release was tested, and the LogQL planner's own unit tests ran nothing but the fallback that no finished cluster used.
+At version 6 there were about 40 comparisons of versions. Only the roll from the last release was tested, and the LogQL planner's own unit tests ran nothing but the fallback that no finished cluster used.
 
 ## Decision
 
@@ -38,7 +38,7 @@ The cost is that nodes and gateways serve only once control is up, at the first 
 
 ## What went
 
-About 360 lines of the program went, and about 275 came, of which 130 are the floor itself and 60 are renamed constants. Twelve comparisons are left: nine are for version 6, and three are the floor's.
+About 360 lines of the program went, and about 275 came, of which about half are the floor itself. The ten comparisons that are left, besides those of the floor, are for version 6.
 A review had estimated 400 to 500 lines, but receipts had already removed some of those.
 
 - In the map: `AllowsColdLines`, `AllowsNewEras`, and preludes that could be missing.

@@ -69,12 +69,13 @@ Every test that was changed or removed since 7ca0bd1d was read by someone who ha
 | test | what it had lost | now |
 | --- | --- | --- |
 | The simulation's named seeds | Four in 19 were given sums, which replace most searches and change every later draw. One of those, 9127000532, was kept because it had found a bug | Such a seed runs both with sums and without |
-| "A slow node is replaced", in the simulation | It might stay whenever no substitute was left | It may stay only if the shard has also gained a zone, which was the reason for the change |
+| "A slow node is replaced", in the simulation | It might stay whenever no substitute was left | It may stay only if the shard has also gained a zone, which was the reason for the change. The seed that had failed, 21383 with receipts, passes that |
 | `TestFieldsThatAnUpgradeAddsChangeNoID` | Deleted with the old readings. Nothing then showed that the new ones keep a keyed request's IDs | It compares 13 kinds of line that are read anew, in several batches each, with the IDs that 0.3.3 gave |
 | `TestARedatedLineAmidManyChunksCostsNoLine` | Deleted. Such a retry may now repeat, but it must still lose nothing | A request with a line that is dated or split otherwise shares no ID with its first try |
 | The tests of lost cold segments | They pass over the segments of receipts, so no test lost one | A new test removes them all. Answers are complete, a flush uploads them again, and a retry across a change is stored once |
 | A tenant's retry after a backup of version 3 | The step was removed | It repeats, as the changelog says, and exactly once |
 | `TestAnIndexNameMayHaveAnEscapedSlash` | The status 201, and the name in the reply | Both are back |
+| `TestTheDatasetStageAwaitsEveryNodesUpgrade` | Deleted with its gate, though it was the only test of datasets' names in subqueries | That half is back |
 
 **Behaviour that was meant to change**
 
@@ -87,6 +88,7 @@ Every test that was changed or removed since 7ca0bd1d was read by someone who ha
 | `ship`: rotation into tar, a tar that is made again, wrapped lists, mentioned dates, trimmed and refetched logs, a neighbour of an empty log | [`ship` guesses less](ship-guesses-less.md). The new tests require the exact lines, the notice and the exit status |
 | Second values, levels, `--field`, and arrays under a masked key | [One order of precedence](precedence.md), and [rules that fail safe](rules-fail-safe.md). A drop by a far field of a piece is no longer expected, and keeping the piece is |
 | Unknown parameters, a delete with no range, and `recover` during an upgrade | These are refused, accepted and refused |
+| Gates of cluster versions below 5, and commands of earlier releases | The versions have a floor, and those gates are gone. The model of settings kept the stricter of its two rules |
 | Live's notices that it began late | [Live rewinds](live-rewinds.md). The new tests require every line, where a gap would do |
 
 **As strict, or stricter**
@@ -96,6 +98,7 @@ Every test that was changed or removed since 7ca0bd1d was read by someone who ha
 | The fault tool's judge and scenes | They only add: statistics, a role's retries, and a dataset's removal. The final reading still has every page and count |
 | The upgrade tests | They store 45 s of lines in place of 2 minutes, and no longer wait to see a conversion under way. But they used to skip, and now run on each format's program and require that no old segment is left |
 | The simulation's judge | A partial count's buckets may fall short of its total only in the new histories with small credits, and never below the lines that are owed |
+| The gateway's tests of the archive, and one of hints | Their directory is in memory, and one search has a minute. They check content, and no assertion changed |
 | The object store's | Their fake now keeps objects, and still refuses an upload of unknown length |
 | The order of a long message's members | Members of objects in arrays are now visited twice. Their spans are sorted and joined, and each must still lie at its offset |
 | The limits on `field` and `prefix` | They call the check itself, which the same test still reaches over HTTP with `by` |

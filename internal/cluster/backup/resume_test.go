@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -18,6 +19,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
@@ -68,7 +70,12 @@ func TestABackupResumesAfterEveryReplicaHasMoved(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Shards: 2})
-	feed(t, c, 0, 20*time.Second)
+	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, 200_000)
+	for i := range 32 { // Each shard gets more than a page.
+		_, _ = random.Read(noise) // It never fails.
+		body := fmt.Appendf(nil, `{"time":%q,"message":"%x"}`, client.Time(epoch.Add(time.Duration(i))), noise)
+		c.Ingest(client.IngestRequest{Body: body, Key: fmt.Sprint(i)})
+	}
 	want, _ := everything(t, c)
 	var resumed atomic.Bool
 	front := refusingReads(t, c, func(shard int, isFirstPage bool) bool {

@@ -180,6 +180,7 @@ func TestColdLinesAreReadOnce(t *testing.T) {
 	a.check()
 	a.delete(3)
 	a.check()
+	a.WaitFor("the archive to count no erased line", func(c *api.Cluster) bool { return int(c.Archive.Lines) == len(a.want) })
 	a.WaitFor("the lines to be erased", func(c *api.Cluster) bool { return c.Deletions != nil && c.Deletions.Erased })
 	a.check()
 

@@ -25,5 +25,9 @@ Of 2,000 seeds, 1,103 then asked for later pages, 1,474 ranked by an extreme, 1,
 
 **Percentiles and subqueries** came later. A percentile is checked, like a mean, only if the two sets are equal, and to within 1%. A subquery narrows a question to the requests of its own lines,
 so the same judge serves, and any value that the subquery loses shows as a missing line. A value too many would not show.
+With deletes in every history, 3,300 seeds found no wrong answer. A planted bug that lets a partial subquery pass for complete takes 167 seeds.
+
+One of those seeds failed the check that a stuck shard costs no other shard. That check slows every node so that four rounds fit. The lowered credit added a round, and a shard that moved during the question needed a fifth.
+The answer was rightly partial, and the check is unchanged.
 
 **Not covered:** `first`, `last`, `values`, comparisons, and a stand-in with too many diverted batches to count apart.

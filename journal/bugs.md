@@ -99,6 +99,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A woken gateway makes an alert fire with no notice](bug-alert-woken-gateway-swallows-notice.md)
 - [If every clock jumps ahead, retention deletes lines early](bug-all-clocks-jump-ahead.md)
 - [Three forms of stuck text and backslashes still ran](bug-ambiguous-forms-still-run.md)
+- [Any change beside a missing shard stops all ingest with keys](bug-any-change-beside-missing-shard-stops-ingest.md)
 - [An `apply` with an unchanged archive makes cold reads partial](bug-apply-breaks-cold-reads.md)
 - [`apply` let an empty archive replace one with cold lines](bug-apply-drops-archive-with-cold-lines.md)
 - [While a shard waits to recover, `apply` takes a stale copy, or no archive](bug-apply-leaves-archive-during-recovery.md)
@@ -107,6 +108,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [The audit says that a patterns reply had no log lines](bug-audit-omits-pattern-samples.md)
 - [A shard stays in two zones after a zone's only node returns slow or unreliable](bug-avoided-node-keeps-shard-in-two-zones.md)
 - [After the clocks go back, a chart labels each day with the day before](bug-axis-dates-are-a-day-early.md)
+- [A backlog waits for cold lines, after any change](bug-backlog-waits-for-cold-lines.md)
 - [Backups with a hole between them pass `--check`](bug-backup-chain-with-hole.md)
 - [A backup hid a loss that nobody had acknowledged](bug-backup-hides-accepted-loss.md)
 - [A backup never ended while cold segments expired](bug-backup-never-ends-beside-cold-expiry.md)
@@ -190,6 +192,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A drain moves a shard to nodes that still refuse searches](bug-drain-outruns-delete-records.md)
 - [Switching off drained nodes stops the retention](bug-drained-nodes-stop-retention.md)
 - [One dropped line of 1.5 MB killed a gateway](bug-dropped-long-line-kills-gateway.md)
+- [A delete that only counts waits for a frozen gateway](bug-dry-delete-waits-for-frozen-gateway.md)
 - [An attribute that holds a duration dates a record decades ago](bug-duration-beats-observed-time.md)
 - [A duration named `timeSeconds` is rewritten](bug-duration-taken-for-split-time.md)
 - [A threshold on a computed duration matched nothing](bug-duration-threshold-after-stats-finds-nothing.md)
@@ -239,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A gateway that is a second behind leaves just-saved lines out of "the last 30 minutes"](bug-gateway-a-second-behind.md)
 - [After `accept-loss`, a gateway beyond a cut answers without the newer lines](bug-gateway-beyond-a-cut.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`](bug-gateway-certificate-outlives-revoke.md)
+- [A gateway splits a printed list into backdated lines](bug-gateway-splits-printed-list.md)
 - [Five legal queries keep a gateway busy far past their deadline](bug-gateway-work-passes-deadline.md)
 - [An archive whose store is gone for good cannot be replaced](bug-given-up-archive-cannot-be-replaced.md)
 - [Erased lines came back as blank ones once their delete was given up](bug-given-up-delete-shows-blank-lines.md)
@@ -275,6 +279,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Invalid UTF-8 in a long message comes back changed](bug-invalid-utf8-comes-back-changed.md)
 - [Invalid UTF-8 in a field's name comes back changed](bug-invalid-utf8-in-a-name.md)
 - [Syslog from the host `2001:db8::17` is stored in the year 2001](bug-ipv6-host-is-a-year.md)
+- [Behind a time, a JSON member's name was taken for the level](bug-json-member-is-taken-for-the-level.md)
 - [After an overload, a gateway on a slow link cannot connect to control](bug-kept-notices-lock-gateway-out.md)
 - [A change to parsing makes a keyed retry lose or repeat lines](bug-keyed-cut-moves.md)
 - [A keyed request with several indented objects and a `sent_at` is stored line by line](bug-keyed-indented-objects-are-fragments.md)
@@ -300,6 +305,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A shard is missing beside two good replicas, if its hedges have just lost and its node then falls silent](bug-late-silence-is-not-raced.md)
 - [An upload that landed after its timeout left deleted text in the store](bug-late-upload-outlasts-erasure.md)
 - [After the clocks jump, "now" is the old time again if most nodes are heard late](bug-late-wakers-leave-stale-now.md)
+- [Lines that were sent again just after their delete could stay hidden](bug-later-delete-stands-for-a-missing-one.md)
 - [A later full backup hides a gap whose lines had expired](bug-later-full-backup-hides-a-gap.md)
 - [The check for leaked goroutines fails by chance on the runtime's own](bug-leak-check-blames-the-runtime.md)
 - [A rebuilt replica is taken for an old copy, and one more hurt disk strands the shard](bug-learner-refutes-a-repair.md)
@@ -366,6 +372,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A masked line shows a repeated key's merged values](bug-mask-merges-a-repeated-key.md)
 - [A mask misses a copy beside a full stop or a slash](bug-mask-misses-copy-in-a-path.md)
 - [A masked value stays in the field `service`](bug-mask-misses-derived-service.md)
+- [A mask misses a member of JSON that gave no fields](bug-mask-misses-json-that-gave-no-fields.md)
 - [A mask misses a member whose name a label has](bug-mask-misses-member-beside-label.md)
 - [A mask that names a field missed that member of a long line](bug-mask-misses-member-of-long-line.md)
 - [A mask misses the objects in an array under its key](bug-mask-misses-objects-in-array.md)
@@ -381,6 +388,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A member's certificate cannot be revoked](bug-member-cannot-be-revoked.md)
 - [Members never heard control's new addresses](bug-members-never-hear-controls-addresses.md)
 - [A node that is put back with its memory answers without saved lines](bug-memory-snapshot.md)
+- [A line that mentions another tenant goes to that tenant's dataset](bug-mention-reroutes-line.md)
 - [One line that mentions a date makes `ship` store a whole file under it](bug-mentioned-date-moves-a-file.md)
 - [A date that a line mentioned became its time](bug-mentioned-date-moves-container-line.md)
 - [After an upgrade, a keyed request that mentions an old date is refused beside a missing shard](bug-mentioned-date-stops-diverting.md)
@@ -424,6 +432,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A stored batch does not always show whose it is](bug-old-batch-does-not-show-its-sender.md)
 - [A cluster whose archive was emptied removed the next cluster's cold segments](bug-old-cluster-sweeps-new-clusters-archive.md)
 - [A control on old disks replaces a longer retention without asking](bug-old-control-shortens-retention.md)
+- [`apply` changes the rules during an upgrade, until the controller is upgraded](bug-old-controller-accepts-early-changes.md)
 - [One disk that goes back just as a dead fellow is dropped strands its shard](bug-old-disk-across-a-commit-strands.md)
 - [Two old disks revive an ended epoch, whose answers are complete without newer lines](bug-old-disks-revive-an-epoch.md)
 - [After an upgrade, every node ran out of memory while it opened its logs](bug-old-log-fills-memory.md)
@@ -453,6 +462,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A clicked filter gives "Complete, 0 lines"](bug-page-filter-changes-query.md)
 - [The page says "Complete" over other minutes, after the gateway refused the range](bug-page-fixes-a-range-by-its-own-clock.md)
 - [An export, or a long line, hangs the page](bug-page-hangs.md)
+- [The page ignores a link's unknown parameter](bug-page-ignores-a-links-parameter.md)
 - [The page finds no lines for a field that a stage made](bug-page-ignores-stage-fields.md)
 - [The page shows one reader's queries to the next](bug-page-keeps-anothers-queries.md)
 - [The page keeps "Complete" over the last query's lines under a new `stats` query](bug-page-keeps-verdict-for-stats.md)
@@ -487,6 +497,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A precise retry is stored twice if control stops while adding shards](bug-precise-retry-doubles-at-a-fence.md)
 - [A retry with no key is stored twice while a delete of other lines spreads](bug-precise-retry-doubles-during-other-delete.md)
 - [The backup of an earlier cluster brings back an expired secret that was deleted](bug-predecessors-backup-brings-back-a-secret.md)
+- [The alert that the page proposes does not fit its range](bug-proposed-alert-does-not-fit-its-range.md)
 - [Gateways went by a sign-in provider's old addresses until they restarted](bug-provider-changes-need-a-restart.md)
 - [A pushed line with an empty `time`, and then another, reads back changed](bug-pushed-text-changes-repeated-time.md)
 - [A Python record's errors were stored as warnings](bug-python-record-on-pino-scale.md)
@@ -501,6 +512,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A rate for a mistyped name is accepted in silence](bug-rate-for-a-mistyped-name.md)
 - [One replica's odd read error was reported as a malformed batch](bug-read-error-called-bad-batch.md)
 - [Lines of a dataset that was just added again escape a delete](bug-readded-dataset-lines-escape-delete.md)
+- [Lines with no key repeat when their dataset is removed and added again](bug-readded-dataset-repeats-precise-lines.md)
 - [The lines of a dataset that was removed and added again stayed in the archive](bug-readded-dataset-stays-in-archive.md)
 - [A test takes a member that has exited for running](bug-reaped-process-seems-to-run.md)
 - [A reboot that takes the controller with it, soon after a node's death, leaves their shards missing](bug-reboot-with-the-controller-strands.md)
@@ -613,6 +625,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A drop rule took lines that its query spared](bug-rule-misreads-levels.md)
 - [A rule with a stage on an array gave a retry other batches across an upgrade](bug-rule-on-arrays-doubles-retry.md)
 - [A rule that seems to spare a dataset is accepted](bug-rule-takes-excluded-dataset.md)
+- [Rules take broken JSON behind a prefix for a line with no fields](bug-rules-miss-broken-json-behind-prefix.md)
 - [A rule misses a field that lies far into a line of over 8 MiB](bug-rules-miss-far-fields-of-pieces.md)
 - [A rule misses the members of a record that is past the limits on fields](bug-rules-miss-members-past-limits.md)
 - [A rule on most fields misses a shipped record of over 8 MiB](bug-rules-miss-pieces-by-other-fields.md)
@@ -747,6 +760,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` sends a whole log again after the log lost its unsynced end](bug-ship-resends-after-power-loss.md)
 - [`ship --follow` sends a whole log again each time that rsync updates it](bug-ship-resends-rsynced-file.md)
 - [`ship` sends copies that it had rightly skipped](bug-ship-resends-skipped-copies.md)
+- [`ship worker` still sends `worker-2` after a rotation](bug-ship-sends-other-instance-after-rotation.md)
 - [`ship` sends every file of a tar archive that starts with its log](bug-ship-sends-unnamed-files-from-tar.md)
 - [`ship` skips a small file that is added to a tar archive](bug-ship-skips-appended-tar-member.md)
 - [`ship` skips generations in a renamed directory that say no more than another's start](bug-ship-skips-banners-in-renamed-directory.md)
@@ -765,6 +779,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ship` splits indented JSON at a line that is a whole object](bug-ship-splits-indented-json.md)
 - [`ship` stores a container's long line as two if the other stream writes between its pieces](bug-ship-splits-interleaved-container-lines.md)
 - [`ship` splits a printed list into backdated lines](bug-ship-splits-printed-list.md)
+- [`ship` splits a Rails request, and dates most of it today](bug-ship-splits-rails-requests.md)
 - [A pipe's spool fills the disk, and then stops every `ship` with that state](bug-ship-spool-jams-full-disk.md)
 - [`ship` stalls after the logs of many directories are deleted](bug-ship-stalls-after-deleted-logs.md)
 - [On SIGTERM, `ship` drops lines that it has read from a pipe](bug-ship-stop-drops-piped-lines.md)
@@ -837,6 +852,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A lost disk that is put back after a successor's backup was restored doubles unkeyed lines in counts](bug-successor-and-disk-double-a-count.md)
 - [After `accept-loss`, a reboot of the survivor loses most of its lines](bug-survivor-dropped-while-forming.md)
 - [A bucket whose versioning was suspended kept expired lines](bug-suspended-bucket-keeps-expired-lines.md)
+- [MinIO still kept removed objects while versioning was suspended](bug-suspended-minio-shows-no-marker.md)
 - [Searches stay partial after nodes restart on each other's addresses](bug-swapped-addresses.md)
 - [32 statistics by an ID at once kill a gateway](bug-sweeps-kill-a-gateway.md)
 - [`[order=88-4123]` vanishes from the start of a syslog message](bug-syslog-bracket-text-vanishes.md)
@@ -885,6 +901,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Over TLS, an export waits an hour on a frozen gateway](bug-tls-export-hangs.md)
 - [Syslog over TLS loses a sender's last lines when it closes the connection](bug-tls-syslog-close-loses-lines.md)
 - [A stack trace is split where a tool has put its time before each line](bug-tools-time-splits-a-trace.md)
+- [A complete top lacked a group if its leaders lost lines between two pages](bug-top-loses-a-row-between-pages.md)
 - [A complete top lacked a row if a leader lost lines between its two rounds](bug-top-loses-a-row-between-rounds.md)
 - [`top` lacks the highest rows, well within the limit on groups](bug-top-misses-spread-groups.md)
 - [After one `token create` on a full disk, tokens cannot be listed or revoked by name](bug-torn-token-list.md)
@@ -907,6 +924,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A node that reaches control but not its peers is never replaced](bug-unreachable-node-is-kept.md)
 - [One caller's unread pages made everybody's searches busy](bug-unread-pages-shut-out-others.md)
 - [One bad sector under `map` or `identity` keeps a node down](bug-unreadable-map-stops-node.md)
+- [An unset variable widens a delete](bug-unset-variable-widens-a-delete.md)
 - [Another cluster's folder is taken at the upgrade from 0.1.0, if its node starts first](bug-unvouched-folder-spreads.md)
 - [A node that could not write its receipt panicked](bug-unwritten-receipt-ends-node.md)
 - [After an upgrade, nodes that 0.1.0 gave up delete the last copies of lost lines](bug-upgrade-forgets-given-up-nodes.md)
@@ -919,6 +937,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`values(message)` over large lines kills every node](bug-values-of-large-lines-kill-nodes.md)
 - [A bucket with versioning kept erased text](bug-versioned-bucket-keeps-erased-text.md)
 - [An upload that landed over 2 minutes late could follow "erased"](bug-very-late-upload-follows-erasure.md)
+- [A new controller, or a pause, starts the wait for a third copy again](bug-wait-for-third-copy-restarts.md)
 - [Some filters after `stats` found nothing](bug-where-after-stats-finds-nothing.md)
 - [The stages after `stats` heed neither the deadline nor a client that has left](bug-where-after-stats-passes-deadline.md)
 - [Two columns were compared as a column and some text](bug-where-equal-columns-is-silent.md)
@@ -926,6 +945,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A few wide lines made all three replicas run out of memory, again at every start](bug-wide-lines-swell-a-segment.md)
 - [A node that has lost its map crashes when it hears a witness](bug-witness-wakes-a-node-with-no-map.md)
 - [A gateway that was paused stores a keyed retry twice after a change of the rules](bug-woken-gateway-repeats-retry-across-rules.md)
+- [A word in a sentence replaced syslog's level](bug-word-in-a-sentence-replaces-a-level.md)
 - [A record's message is not read when the record itself comes as text](bug-wrapped-message-is-not-read.md)
 - [One wrong clock at `accept-loss` ends the doubt with no acknowledgement](bug-wrong-clock-ends-a-doubt.md)
 - [Words after escapes, Hangul, accents, numbers and arrays match wrongly](bug-wrong-matches.md)

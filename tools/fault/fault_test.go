@@ -39,6 +39,7 @@ func play(t *testing.T, r *run) (*judge.Report, string) {
 		t.Fatal(err)
 	}
 	if report.Tally[judge.Faults] < r.Scenes || report.Tally[judge.Answers] == 0 {
+		clustertest.ShowLogs(t, r.Dir)
 		t.Fatalf("too little happened:\n%s", &out)
 	}
 	return report, out.String()

@@ -56,7 +56,8 @@ type Director struct {
 func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic.Rates, scenes []Scene, count int, log io.Writer) error {
 	d := &Director{Cluster: c, t: t, r: rand.New(rand.NewPCG(t.Seed, 0)), log: log, ctx: ctx}
 	defer d.closeNeighbour()
-	d.allowOutage() // the cluster is still forming
+	defer d.recordCrashes() // A run that is stuck, or over, has no later recovery to do that.
+	d.allowOutage()         // the cluster is still forming
 	d.await(d.whole)
 	for _, m := range d.Members {
 		d.check(m.Snapshot())
@@ -142,14 +143,19 @@ func (d *Director) breach(format string, args ...any) {
 	d.t.Begin(history.Span{Kind: history.Breach, What: fmt.Sprintf(format, args...)})()
 }
 
+// recordCrashes records each exit that nobody asked for.
+func (d *Director) recordCrashes() {
+	for len(d.Crashes) > 0 {
+		d.breach("%s", <-d.Crashes)
+	}
+}
+
 // recover waits until the cluster is whole and each gateway serves, and records
 // the wait unless it has no name. A member that has crashed is reported, and restarted.
 func (d *Director) recover(name string) {
 	start := d.t.Now()
 	d.await(func() bool {
-		for len(d.Crashes) > 0 {
-			d.breach("%s", <-d.Crashes)
-		}
+		d.recordCrashes()
 		for _, m := range d.Members {
 			d.check(m.Start())
 		}

@@ -164,6 +164,10 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Cold lines: one boundary, and the replica's own copy wins](cold.md)
 - [One archive and one history](one-history.md)
 - [The archive at full size: 70,000 segments, and building by column](archive-at-size.md)
+- [A doubt has a kind](doubt-kinds.md)
+- [A floor for cluster versions](version-floor.md)
+- [The wait for a third copy runs from the failure](wait-from-the-failure.md)
+- [Answering with a zone down and one more node away](zone-and-a-node.md)
 
 ## The page and the audit
 
@@ -203,6 +207,10 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Getting to 600 nodes on separate machines](fleet-run.md)
 - [Run every package under the race detector, real processes included](race-detector.md)
 - [Suspected bugs that were left as they are](ruled-out.md)
+- [What receipts and the new readings cost a search and a write](costs-of-0.4.0.md)
+- [Checking receipts with two models and the simulation](checking-receipts.md)
+- [Statistics in the simulation and the fault tool](simulated-sums.md)
+- [Generate accents, many programs, and pastes from anywhere](honest-generator.md)
 
 ## Designs that have been replaced
 

@@ -6,7 +6,7 @@ Each column has three runs on a quiet AMD EPYC, in turn with the other build and
 
 ## The main job
 
-The two shapes ran at once, on separate cores of one machine. None of 9,513 sampled answers was wrong. A few of 0.3.3's jobs got 400 for [quoted JSON](bug-quoted-json-is-refused.md), and count as incomplete. CPU is the nodes', for a complete job and shard, with ingest.
+The two shapes ran at once, on separate cores of one machine. None of 9,613 sampled answers was wrong. A few of 0.3.3's jobs got 400 for [quoted JSON](bug-quoted-json-is-refused.md), and count as incomplete. CPU is the nodes', for a complete job and shard, with ingest.
 
 | container | 7ca0bd1d | db382108 |
 | --- | --- | --- |

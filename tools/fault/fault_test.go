@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 
 // shortRun is one round at a light load.
 func shortRun(t *testing.T, nodes, scenes int, faults ...string) *run {
+	clustertest.AwaitTurn(t)
 	return &run{rounds: 1, clusters: 1, round: round{
 		Config: rig.Config{Dir: t.TempDir(), Nodes: nodes},
 		Seed:   rand.Uint64N(1e9), Scenes: scenes, Faults: faults, Rates: traffic.Rates{Lines: 1000, Reads: 20, HeavyReads: 0.3},

@@ -64,7 +64,7 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	program := cmp.Or(options.Program, Binary(t))
-	awaitTurn(t) // before it takes ports
+	AwaitTurn(t) // before it takes ports
 	options.Nodes, options.Gateways = cmp.Or(options.Nodes, 3), cmp.Or(options.Gateways, 1)
 	c := &Cluster{Dir: filepath.Join(dataDir(t, options.InMemory), "cluster"), t: t, options: options}
 	args := []string{

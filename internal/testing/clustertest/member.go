@@ -30,7 +30,7 @@ func NewMember(t testing.TB, name string, args ...string) *Member {
 func newMemberIn(t testing.TB, dir, name string, args ...string) *Member {
 	t.Helper()
 	program := Binary(t)
-	awaitTurn(t)
+	AwaitTurn(t)
 	return adoptMember(t, &local.Member{
 		Name: name, Dir: filepath.Join(dir, name), Log: filepath.Join(dir, name+".log"), Argv: append([]string{program}, args...),
 	})

@@ -17,9 +17,10 @@ const maxTurnWait = 5 * time.Minute
 // turnHolders has the names of this process's tests that hold a turn.
 var turnHolders sync.Map
 
-// awaitTurn caps how many tests run real processes at a time, across all the test processes of this checkout.
+// AwaitTurn caps how many tests run real processes at a time, across all the test processes of this checkout.
 // Members keep real deadlines, so clusters that starve one another fail sound tests. A test's turn covers its subtests.
-func awaitTurn(t testing.TB) {
+// Making a Member takes one, so only a test that starts its processes in another way calls this.
+func AwaitTurn(t testing.TB) {
 	levels := strings.Split(t.Name(), "/")
 	for i := range levels {
 		if _, holds := turnHolders.Load(strings.Join(levels[:i+1], "/")); holds {
@@ -38,7 +39,7 @@ func awaitTurn(t testing.TB) {
 
 // takeTurn binds one of the turns' abstract sockets, which the kernel releases however the process ends. It returns nil after maxTurnWait.
 func takeTurn() net.Listener {
-	turns := max(4, runtime.NumCPU())
+	turns := max(4, 3*runtime.NumCPU()/4)
 	root, _ := checkout() // Without one, Binary has already failed.
 	for deadline := time.Now().Add(maxTurnWait); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		for i := range turns {

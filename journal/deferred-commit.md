@@ -32,7 +32,7 @@ Only the last was built.
 | --- | --- |
 | a member reports that it is unproven or failing | it needs the commit |
 | the dropped node is drained, unfit or unreliable, or returns empty | nobody waits for it |
-| 20 s pass, or `--replace-after` if that is less | a process has restarted by then, and a longer wait widens the first cost below. It runs alongside the wait for a copy, so none starts later |
+| 20 s pass, or `--replace-after` if that is less | a process has restarted by then, and a longer wait widens the first cost below. It runs alongside the wait for a copy, so none starts later, [unless the shrink came late](bug-second-failure-commits-at-once.md) |
 | a control member is down, and both members are well | the next fault could leave no controller. So when one of three machines dies whole, nothing is put off |
 | a member has been away for `--outage-replace-after` | the controller will not last for ever |
 

@@ -1,6 +1,6 @@
 # The wait for a third copy runs from the failure
 
-**Decision.** The map stores when each node failed, on a *repair clock* that only monotonic clocks advance. Every wait for a dropped node is measured from that one time.
+**Decision.** The map stores when each node failed, on a *repair clock* that only monotonic clocks advance. Every wait before a dropped node is replaced is measured from that one time.
 
 ## The problem
 

@@ -82,10 +82,7 @@ func (r *round) settleDeferred(s shardmap.Shard) (shardmap.Shard, bool) {
 
 // mayDefer reports whether the dropped node is still worth more to the shard than a commit.
 func (r *round) mayDefer(s shardmap.Shard) bool {
-	reports, waited := r.Reports[s.ID], r.now-r.shards[s.ID].epochSince
-	if failedAt := r.FailedAt(s.Leaving); failedAt != 0 {
-		waited = r.clock() - failedAt
-	}
+	reports, waited := r.Reports[s.ID], r.sinceShrink(s)
 	needsCommit := func(n nodeID) bool {
 		report, reported := reports[n]
 		return reported && (!report.Proven || report.Failing)
@@ -103,6 +100,16 @@ func (r *round) mayDefer(s shardmap.Shard) bool {
 		// With a control member down, the second fault could leave no controller to choose.
 		return r.ControlWhole && s.Learner == 0 && !r.avoided(s.Leaving) && waited < r.policy.commitAfter()
 	}
+}
+
+// sinceShrink returns how long ago the shard dropped the node that is leaving. The node's failure may be far older,
+// if it has rejoined this shard since and not another, so that stands in only for a shrink which this planner did not see.
+func (r *round) sinceShrink(s shardmap.Shard) time.Duration {
+	w, failedAt := &r.shards[s.ID], r.FailedAt(s.Leaving)
+	if w.fullAt == 0 && failedAt != 0 {
+		return r.clock() - failedAt
+	}
+	return r.now - w.fullAt
 }
 
 // committed returns the shard and its reports as they would be had no commit been deferred.

@@ -56,3 +56,39 @@ func TestADeferredCommitOutlastsADeleteAndCostsTheSurvivorNoDoubt(t *testing.T) 
 		t.Errorf("got %+v", changes)
 	}
 }
+
+// The node's first failure still dates its wait for a copy, since another shard lacks it.
+func TestACommitIsDeferredAnewForANodeThatHadRejoinedOnlySomeShards(t *testing.T) {
+	t.Parallel()
+	w, _, c := deferring(t)
+	w.run(15 * time.Second)
+	w.setUp(true, only(c))
+	slow := 1 + slices.IndexFunc(w.Map.Shards[1:], func(s shardmap.Shard) bool { return slices.Contains(s.Retired, c) })
+	w.readyAt[slow][c] = w.now + time.Hour
+	w.run(5 * time.Second)
+	if !w.Map.Shards[0].Healthy(w.Reports[0]) || w.Map.Shards[slow].Learner != c {
+		t.Fatalf("the node should be in shard 0, and catching up in shard %d: %+v", slow, w.Map.Shards)
+	}
+	w.setUp(false, only(c))
+	w.run(22 * time.Second)
+	if s := w.Map.Shards[0]; s.Leaving != c {
+		t.Fatalf("the commit is not deferred: %+v", s)
+	}
+	w.run(3 * time.Second)
+	if s := w.Map.Shards[0]; s.Learner == 0 {
+		t.Errorf("no copy has started: %+v", s)
+	}
+}
+
+func TestACommitIsDeferredAfterAShrinkThatComesLate(t *testing.T) {
+	t.Parallel()
+	w := worldOf(12, 3)
+	w.ControlWhole = true
+	b, c := w.Map.Shards[0].Members[1], w.Map.Shards[0].Members[2]
+	w.setUp(false, only(c))
+	w.pause(only(b), 22*time.Second)
+	w.run(10 * time.Second)
+	if s := w.Map.Shards[0]; s.Leaving != c {
+		t.Errorf("the commit is not deferred: %+v", s)
+	}
+}

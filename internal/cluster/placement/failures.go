@@ -7,7 +7,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// Every wait for a node that a shard has dropped runs from one time: when the node failed, on the map's
+// Every wait before a dropped node is replaced runs from one time: when the node failed, on the map's
 // RepairClock. Nothing that happens to other nodes or to the shard moves that time. Control stores it in
 // the map, so the next planner goes on from it. journal/wait-from-the-failure.md has the reasons.
 //

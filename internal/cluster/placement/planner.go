@@ -150,7 +150,8 @@ type watch struct {
 	// deferred are the reports that allow a shrink to commit, while that is put off.
 	deferred shardmap.Reports
 
-	// These two outlast an epoch.
+	// These outlast an epoch.
+	fullAt    time.Duration // when the shard last had all its members, if this planner has seen that
 	displaced bool          // a learner has made way for a retired node, since the shard was last healthy
 	retryAt   time.Duration // a read-only shard's shrink was undone, and may be tried again then
 }
@@ -225,8 +226,11 @@ func (r *round) observe(shard int) {
 		if s.Leaving != 0 && s.Deletions > w.deletions && s.Epoch == w.epoch+1 { // This epoch only brought a delete.
 			deferred = carried(w.deferred, w.epoch)
 		}
-		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, useful: r.now, displaced: w.displaced, retryAt: w.retryAt}
+		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, useful: r.now, fullAt: w.fullAt, displaced: w.displaced, retryAt: w.retryAt}
 		w.deletions, w.deferred = s.Deletions, deferred
+	}
+	if len(s.Members) == shardmap.Copies {
+		w.fullAt = r.now
 	}
 	w.displaced = w.displaced && !s.Healthy(reports)
 	if !slices.Equal(out, w.out) {

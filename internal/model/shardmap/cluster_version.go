@@ -34,7 +34,7 @@ const (
 const FloorClusterVersion = VersionListedGateways
 
 // ErrBelowFloor refuses to mix this program with one that does not support FloorClusterVersion.
-var ErrBelowFloor = errors.New("a release before 0.3.3 cannot run beside 0.4.0 or later: stop every member first, upgrade them all, and start them again")
+var ErrBelowFloor = errors.New("a release before 0.3.3, or 0.3.3 at a cluster version below 5, cannot run beside 0.4.0 or later: stop every member first, upgrade them all, and start them again")
 
 // StillRuns returns ErrBelowFloor, for a member that stops because it has met the other one, which is named.
 func StillRuns(other string) error {

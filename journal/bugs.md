@@ -32,6 +32,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A cluster of three once did not form](bug-cluster-once-did-not-form.md)
 - [A control member once died of a signal as it started](bug-control-once-died-at-its-start.md)
 - [A gateway of 0.3.0 once did not stop](bug-gateway-once-did-not-stop.md)
+- [A gateway once vanished, about when the settings first changed](bug-gateway-once-vanished.md)
 - [Two long stalls on a crowded machine were never explained](bug-unexplained-stalls.md)
 
 ## Undecidable
@@ -639,6 +640,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A second `accept-loss` merges two folders that deny each other](bug-second-accept-loss-merges-folders.md)
 - [Lines that went cold in a second archive could not be read](bug-second-archive-orphans-cold-lines.md)
 - [A retry by a second role or alias is repeated at a move](bug-second-carrier-doubles-at-move.md)
+- [A node that failed twice had its shrink committed at once](bug-second-failure-commits-at-once.md)
 - [A lost disk that is put back doubles a count for good, if the shard has had another loss since the growth](bug-second-loss-hides-strays.md)
 - [An accepted loss is undone by an earlier one that control has missed, if its clock has gone back](bug-second-loss-on-an-earlier-clock.md)
 - [A test of a count's second pass fails on a crowded machine](bug-second-pass-test-needs-a-quick-machine.md)

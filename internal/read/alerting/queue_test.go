@@ -14,7 +14,6 @@ import (
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
-	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
 func TestANewWebhookHearsWhatIsFiring(t *testing.T) {
@@ -92,7 +91,7 @@ func TestABrokenDiskStopsNoNotice(t *testing.T) {
 // TestOverlappingFaults has short storms, edits, and several faults at once. Each of the rule's times must be
 // observed, each receiver must hear of every storm, and its last notice must be right.
 func TestOverlappingFaults(t *testing.T) {
-	for seed := range uint64(short.Trials(int(*seeds))) {
+	for seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			inWorld(t, 1+int(seed%3), brief, func(w *world) {

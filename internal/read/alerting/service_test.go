@@ -1,7 +1,6 @@
 package alerting
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,12 +12,12 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
-	"github.com/shardlight/shardlight/internal/testing/short"
+	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
 const firing, resolved = api.AlertFiring, api.AlertResolved
 
-var seeds = flag.Uint64("seeds", 60, "how many runs TestRandomFaults makes")
+var seeds = race.TrialsFlag[uint64]("seeds", 60, "how many runs the tests of random faults make")
 
 func inWorld(t *testing.T, gateways int, file string, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) { test(newWorld(t, gateways, file)) })
@@ -257,7 +256,7 @@ func TestAPreviewAgreesWithWhatHappened(t *testing.T) {
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	services := []string{"a", "b", "c"}
-	for seed := range uint64(short.Trials(int(*seeds))) {
+	for seed := range seeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inWorld(t, 3, storm, func(w *world) {
 				random := rand.New(rand.NewPCG(seed, 0))

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** the fix of [the same bug in `ship`](bug-ship-splits-printed-list.md), and confirmed by an independent tester.
+**Found by** the fix of [the same bug in `ship`](bug-ship-splits-printed-list.md), and confirmed by an independent test.
 
 **How it showed.** The JSON line `{"orders":[{"date":…},{"date":…}]}` was posted to a gateway. Each order became a line on its own date, and the name `orders` was dropped. The manual says that an object is one line, and that its arrays stay as text.
 

@@ -10,6 +10,6 @@ State: fixed
 
 **Why it was left at first.** A batch would have to number its lines by their places in the request, and two batches would have to sort as one. That changes the stored format.
 
-**Fix.** The promise changed, and the behaviour did not. [The manual](../docs/ingest.md#across-a-change-of-the-settings) now says that lines which are sent again after a rule dropped them are a second request. Each of the two keeps its own order. The only other way was to withhold those lines, which users get today.
+**Fix.** The promise changed, and the behaviour did not. [The manual](../docs/ingest.md#across-a-change-of-the-settings) now says that lines which are sent again after a rule dropped them are a second request. Each of the two keeps its own order. The only other way was to withhold those lines, which users already get.
 
 **Test.** `TestLinesThatWereDroppedAndSentAgainAreASecondRequest` in `write/intake`.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a tester, on real processes, before any release had it.
+**Found by** a test on real processes, before any release had it.
 
 **How it showed.** A node was killed, and started 27 s later. It rejoined shard 0, while two other shards still lacked it. It was killed again, a second member of shard 0 followed 10 s later, and the first came back.
 The shard stayed missing. Release 0.3.3 served it.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** an independent tester, with random histories of real logrotate: each mode, with and without `--follow`, and with kills. Of about 300 that had a second log, 34 sent its lines. The previous release, which ran in a quarter of the histories, accounts for some of those.
+**Found by** an independent test, with random histories of real logrotate: each mode, with and without `--follow`, and with kills. Of about 300 that had a second log, 34 sent its lines. The previous release, which ran in a quarter of the histories, accounts for some of those.
 
 **How it showed.** `worker-2` was stored as `worker`, with no notice.
 

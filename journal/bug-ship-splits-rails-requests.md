@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** an independent tester, who compared common logs with the previous release. The bug was never in a numbered release.
+**Found by** an independent test, which compared common logs with the previous release. The bug was never in a numbered release.
 
 **How it showed.** `Started GET "/cart" for 127.0.0.1 at DATE` kept its time, but `Processing by…` and `Completed 500…` became lines of their own, at the time of shipping. So did the lines after apt's `Start-Date:` and `Log started:`.
 

@@ -38,7 +38,7 @@ The judge watches each batch that reaches a node, and requires a line to keep on
 
 | run | result |
 | --- | --- |
-| 2,000 seeds, on the prototype | [A loss](bug-made-up-lines-stay-deleted.md) in 2 seeds, and the hole in 1. Two more lacked a line of a precise request after a delete, and did not replay |
+| 2,000 seeds, on [the prototype](retry-receipts.md#what-the-prototype-got-wrong) | [A loss](bug-made-up-lines-stay-deleted.md) in 2 seeds, and the hole in 1. Two more lacked a line of a precise request after a delete, and did not replay |
 | 3,000 seeds, with the fix | No loss. The hole in 1 seed, although a node left with an unsaved receipt in 2,255 |
 | 4,000 more | [Another loss](bug-later-delete-stands-for-a-missing-one.md) in 2 seeds, and the hole in 1 |
 | 16 planted bugs | All found: 11 within 5 seeds, and the last in 473 |

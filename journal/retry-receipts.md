@@ -28,6 +28,8 @@ The lines' IDs are those of 0.3.3. `TestNamesAreThoseOfThePreviousRelease` holds
 
 ## What the prototype got wrong
 
+A prototype of receipts came first, to try the design in the simulation.
+
 | it | which meant | now |
 | --- | --- | --- |
 | stored each fate as a dataset's number, in up to five bytes | A chunk can have 349,526 lines, so a receipt could pass a line's 1 MiB | A table of fates, and one or two bytes a line. None if all lines have one fate |

@@ -1,6 +1,6 @@
 # `ship` guesses less
 
-Nine of the known issues were `ship`'s, and most came from a guess that an earlier fix had added. Each guess was right for the history that had prompted it, and a tester soon found another history with the same files.
+Nine of the known issues were `ship`'s, and most came from a guess that an earlier fix had added. Each guess was right for the history that had prompted it, and a later test soon found another history with the same files.
 One rule replaces them: skip only what a checksum proves, send only what was named or continues a named log, and otherwise stop, say so, and exit 1.
 
 ## Tar archives

@@ -35,7 +35,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		fault string
 		rule  judge.Rule
 	}{
-		"early-ack":       {"full-disk/all-but-one-node", judge.Durable},
+		"early-ack":       {"pause/all-but-one-node", judge.Durable},
 		"unsynced-ack":    {"slow-disk/all-nodes", judge.Durable},
 		"no-fsync":        {"power-loss/everything", judge.Present}, // or the gateways would notice the rollback
 		"skipped-barrier": {"lose/briefly-lagging-survivor", judge.Present},

@@ -185,7 +185,6 @@ func TestRepeatedLongLinesTakeBoundedMemory(t *testing.T) {
 
 // The release that wrote this block could not read it.
 func TestAnOversizedOldBlockIsReadWhole(t *testing.T) {
-	t.Parallel()
 	s, _ := openSample(t, "segment-v1-wide")
 	want := wideRecords()
 	before, visited := liveHeap(), 0

@@ -211,6 +211,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Checking receipts with two models and the simulation](checking-receipts.md)
 - [Statistics in the simulation and the fault tool](simulated-sums.md)
 - [Generate accents, many programs, and pastes from anywhere](honest-generator.md)
+- [CI runs its stages side by side, and tests real upgrades](ci.md)
 
 ## Designs that have been replaced
 

@@ -8,14 +8,15 @@ CI took 30 to 35 minutes. Its stages ran in turn, and each waited for a package 
 
 ## What was tried
 
-The goal was 15 minutes on 32 cores. No run below had the machine to itself.
+The goal was 15 minutes on 32 cores. Only the last run below had the machine to itself.
 
 | change | result |
 | --- | --- |
 | `t.Parallel()` in the tests that took over 2 s | `server/gateway` went from 425 s to 142, `read/loki` from 121 to 19, and `cmd/shardlight` from 69 to 15 |
 | Three stages at once, with 48 turns, at a load of up to 480 | 30 minutes. Five tests failed for lack of processors or of a quick disk |
 | 32 turns, and the fault tool's tests overlapped, beside other work on 8 cores | 24 minutes, at a load of 270. One run of the race detector crashed |
-| 24 turns, which the fault tool's tests take too, and 8 threads a test process | About 19 minutes, at a load of 70 to 130, with some other work in the second half |
+| 24 turns, which the fault tool's tests take too, and 8 threads a test process | 21 minutes, at a load of 70 to 130, with some other work in the second half |
+| Three more slow packages first, on a quiet machine, with the tools installed and the libraries built | **18 minutes**, which misses the goal. The checks took 6, the tests 13, and the race detector 18 |
 
 **The first guess was wrong.** The plain tests need only two minutes of 32 cores, so CI seemed to be mostly waiting. But a whole run takes over 20,000 CPU-seconds, or 11 minutes of every core. The race detector and the fault tool, which builds the program once for each planted bug, take most of that. So overlapping alone cannot halve the time with room to spare.
 
@@ -30,7 +31,7 @@ Left to try: build the fault tool's program once, with each bug behind a knob; a
 | Three tests of `read/search` under the race detector | Real deadlines of over a minute passed, at a load of over 400 | None. They passed at 270, and are why the turns are few. They should move to the fake clock |
 | `read/alerting` under the race detector | Go gives all of a `synctest` bubble's timers one context in the detector. Two goroutines that take due timers at once can corrupt it, which fits the crash | That package has one processor there, and so makes 8 random runs where the plain test makes 60 |
 | `TestAnOversizedOldBlockIsReadWhole` | It measures the heap through a helper, and had been made parallel | It runs alone again |
-| `TestPlantedBugsAreCaught/early-ack` | It missed in 12 scenes running. Beside two full disks a gateway soon stops writing to the third, so the bug has only a moment to show. 0.3.3 needed up to four scenes too, and a receipt may have made it rarer | The scene pauses the two nodes. It caught the bug in 7 of 8 first scenes. A second reader found it as strict |
+| `TestPlantedBugsAreCaught/early-ack` | It missed in 12 scenes running. Beside two full disks a gateway soon stops writing to the third, so the bug has only a moment to show. 0.3.3 needed up to four scenes too, and a receipt may have made it rarer | The scene pauses the two nodes. A second reader found it as strict, and saw it catch the bug in the first scene of four runs |
 
 ## Upgrades
 

@@ -27,6 +27,8 @@ const (
 	VersionListedGateways ClusterVersion = 5
 	// VersionReceipts has gateways save a receipt of what a request's first try decided.
 	VersionReceipts ClusterVersion = 6
+	// VersionArbiters lets one member of a pair answer while the other is away.
+	VersionArbiters ClusterVersion = 7
 )
 
 // FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.
@@ -45,7 +47,7 @@ func StillRuns(other string) error {
 func (m *Map) IsBelowFloor() bool { return m != nil && m.ClusterVersion < FloorClusterVersion }
 
 // SupportedClusterVersion is the highest that this program supports.
-var SupportedClusterVersion = max(VersionReceipts, linkedClusterVersion())
+var SupportedClusterVersion = max(VersionArbiters, linkedClusterVersion())
 
 // laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.
 var laterClusterVersion string

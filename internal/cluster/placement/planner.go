@@ -266,7 +266,7 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 	case !s.Settled():
 		return r.settle(s)
 	case drop != 0:
-		next, ok := s.Shrink(drop, reports)
+		next, ok := s.Shrink(drop, 0, reports)
 		if ok && r.Nodes[drop].Up {
 			r.noteFailure(drop)
 		}
@@ -281,7 +281,7 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 		}
 		return s.Swap(r.surplusOf(s), reports)
 	case s.LearnerReady(reports) && r.readOnly(s) && r.now >= w.retryAt && !r.cutOff:
-		return s.Shrink(r.surplusOf(s), reports)
+		return s.Shrink(r.surplusOf(s), 0, reports)
 	}
 	return s.Release(reports)
 }

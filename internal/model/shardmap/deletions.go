@@ -180,7 +180,7 @@ func (m *Map) FenceDeletions() {
 	for i := range m.Shards {
 		s := &m.Shards[i]
 		if s.Deletions < len(m.Deletions) {
-			s.Epoch++
+			s.nextEpochInTerm()
 			s.Deletions = len(m.Deletions)
 		}
 	}

@@ -135,7 +135,7 @@ func (m *Map) FenceOldShards(from int64) {
 	m.setGrowth(g)
 	for i := range g.Before {
 		s := &m.Shards[i]
-		s.Epoch++
+		s.nextEpoch()
 		s.Fence = Fence{Shards: g.After, Step: m.GrowthStep(), Epoch: s.Epoch, SurveyFrom: from}
 	}
 }

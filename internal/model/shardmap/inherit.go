@@ -84,7 +84,7 @@ func (m *Map) Inherit(old *Map, added []Shard, inherited settings.Set, doubt Dou
 func (m *Map) EndRecoveries() {
 	for i := range m.Shards {
 		if s := &m.Shards[i]; s.RecoverBefore != 0 {
-			s.Epoch++
+			s.nextEpoch()
 			s.RecoverBefore = 0
 		}
 	}

@@ -156,6 +156,9 @@ func (m *Map) wellFormed() bool {
 		if int(s.ID) != i || int(s.Leaving) > len(m.Nodes) || int(s.Learner) > len(m.Nodes) {
 			return false
 		}
+		if a := s.Arbitration; a.Exists() && (m.Node(a.Arbiter) == nil || m.Node(a.Pair[0]) == nil || m.Node(a.Pair[1]) == nil) {
+			return false
+		}
 		for _, ids := range [][]NodeID{s.Members, s.Retired, s.GivenUp} {
 			for _, id := range ids {
 				if m.Node(id) == nil {

@@ -62,6 +62,8 @@ type Shard struct {
 	Deletions int
 	// RecoverBefore, unless 0, is when the shard last came back from the archive, in Unix nanoseconds. Lines from before then may be only there.
 	RecoverBefore int64
+	// Arbitration is the term in which each of a pair may answer alone.
+	Arbitration Arbitration
 
 	// The rest changes without a new epoch, since a stale copy breaks no promise.
 
@@ -84,6 +86,8 @@ type Report struct {
 	// Synced means that, in this epoch, the replica has pulled all that its
 	// proven peers held; in a swap, one of them. From a learner, it means ready to be added.
 	Synced bool
+	// Cleared means that this run may confirm writes in the present term: the arbiter would vouch for no earlier one.
+	Cleared bool
 	// Lost means that the replica knows its disk to have been emptied, damaged
 	// or rolled back, and has not made that good yet.
 	Lost bool
@@ -188,11 +192,16 @@ func (s Shard) Stranded(reports Reports) bool {
 }
 
 // Shrink starts to drop one of three members. The two that stay must be proven.
-func (s Shard) Shrink(drop NodeID, reports Reports) (Shard, bool) {
-	if len(s.Members) != Copies {
+// It begins a term for them, unless arbiter is 0.
+func (s Shard) Shrink(drop, arbiter NodeID, reports Reports) (Shard, bool) {
+	if len(s.Members) != Copies || s.IsMember(arbiter) || s.Arbitration.Dismissed {
 		return s, false
 	}
-	return s.drop(drop, reports)
+	s, ok := s.drop(drop, reports)
+	if ok && arbiter != 0 {
+		s.beginTerm(arbiter)
+	}
+	return s, ok
 }
 
 // Abandon starts to drop one member of a pair. Nothing is lost, since the other
@@ -214,7 +223,7 @@ func (s Shard) drop(drop NodeID, reports Reports) (Shard, bool) {
 	if slices.ContainsFunc(stay, func(n NodeID) bool { return !s.Proven(n, reports) }) {
 		return s, false
 	}
-	s.Epoch++
+	s.nextEpoch()
 	s.Members, s.Leaving = stay, drop
 	s.noteLone()
 	return s, true
@@ -226,14 +235,14 @@ func (s Shard) Restore() (Shard, bool) {
 	if s.Leaving == 0 || s.Swapping() {
 		return s, false
 	}
-	s.Epoch++
+	s.nextEpoch()
 	s.Members, s.Leaving, s.Lone = s.Sources(), 0, 0
 	return s, true
 }
 
 // Commit ends a shrink, a swap or a forming, once enough members hold every saved line.
 func (s Shard) Commit(reports Reports) (Shard, bool) {
-	if s.Settled() || !s.mayCommit(reports) {
+	if s.Arbitration.Dismissed || s.Settled() || !s.mayCommit(reports) {
 		return s, false
 	}
 	if s.Leaving != 0 {
@@ -242,7 +251,7 @@ func (s Shard) Commit(reports Reports) (Shard, bool) {
 		delete(s.Since, s.Leaving)
 		s.Seen = s.Current(s.Seen)
 	}
-	s.Epoch++
+	s.nextEpochInTerm()
 	s.Leaving, s.Entrant, s.Forming, s.Recruits = 0, 0, false, nil
 	return s, true
 }
@@ -265,13 +274,13 @@ func (s Shard) LearnerReady(reports Reports) bool {
 
 // Add makes the learner a member, which starts unproven.
 func (s Shard) Add(reports Reports) (Shard, bool) {
-	if !s.Settled() || len(s.Members) >= Copies || !s.LearnerReady(reports) || !s.synced(reports) {
+	if !s.Settled() || s.Arbitration.Dismissed || len(s.Members) >= Copies || !s.LearnerReady(reports) || !s.synced(reports) {
 		return s, false
 	}
 	if slices.Contains(s.GivenUp, s.Learner) {
 		return s, false // as a member, it could be dropped again before its batches were copied
 	}
-	s.Epoch++
+	s.nextEpoch()
 	s.Members, s.Lone = append(slices.Clone(s.Members), s.Learner), 0
 	s.Since = maps.Clone(s.Since)
 	s.Since[s.Learner] = s.Epoch

@@ -32,6 +32,18 @@ func (s *Shard) Walk(c *pb.Codec) {
 	pb.Int(c, 40, &s.Refilled)
 	pb.Int(c, 41, &s.Strayed)
 	pb.Int(c, 42, &s.RecoverBefore)
+	if c.Decoding() || s.Arbitration.Exists() {
+		pb.Struct(c, 50, &s.Arbitration)
+	}
+}
+
+// Walk implements pb.Walker.
+func (a *Arbitration) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &a.Arbiter)
+	pb.Uint(c, 2, &a.Term)
+	pb.Uint(c, 3, &a.Pair[0])
+	pb.Uint(c, 4, &a.Pair[1])
+	pb.Bool(c, 5, &a.Dismissed)
 }
 
 const (
@@ -132,4 +144,5 @@ func (r *Report) Walk(c *pb.Codec) {
 	pb.Bool(c, 30, &r.Recovering)
 	pb.Bool(c, 31, &r.Unwitnessed)
 	pb.Bool(c, 32, &r.Denied)
+	pb.Bool(c, 33, &r.Cleared)
 }

@@ -32,7 +32,8 @@ func (s Shard) form(members, holders []NodeID) Shard {
 	}
 	s.GivenUp, s.Seen = without(s.GivenUp, members...), nil
 	s.Retired = without(slices.Concat(s.Retired, s.Sources()), members...)
-	s.Epoch++
+	s.Arbitration = Arbitration{} // A shard that starts over outwaits the gateways before it serves.
+	s.nextEpoch()
 	s.Members, s.Recruits, s.Forming = slices.Clone(members), without(members, holders...), true
 	s.Leaving, s.Entrant, s.Learner = 0, 0, 0
 	s.noteLone()

@@ -54,7 +54,7 @@ func (s Shard) Accept(members []NodeID, doubt Doubt) (Shard, bool) {
 // serving, and any that are out of reach are dropped, or not, as at any other time.
 func (s Shard) Question(doubt Doubt) Shard {
 	s = s.withDoubt(doubt)
-	s.Epoch++
+	s.nextEpoch()
 	return s
 }
 
@@ -120,7 +120,7 @@ func (s Shard) Reclaim(reports Reports) (Shard, bool) {
 		return s, false
 	}
 	slices.Sort(found)
-	s.Epoch++
+	s.nextEpoch()
 	s.GivenUp = slices.Concat(s.GivenUp, found)
 	return s, true
 }
@@ -132,7 +132,7 @@ func (s Shard) Forget(nodes ...NodeID) (Shard, bool) {
 	if len(left) == len(s.GivenUp) {
 		return s, false
 	}
-	s.Epoch++
+	s.nextEpoch()
 	s.GivenUp = left
 	return s, true
 }

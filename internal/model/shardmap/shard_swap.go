@@ -24,10 +24,10 @@ func (s Shard) Swapping() bool { return s.Leaving != 0 && len(s.Members) == Copi
 // Swap starts to replace a member of a healthy shard with its learner.
 func (s Shard) Swap(drop NodeID, reports Reports) (Shard, bool) {
 	entrant := reports[s.Learner].Incarnation
-	if !s.Healthy(reports) || !s.IsMember(drop) || !s.LearnerReady(reports) || entrant == 0 || slices.Contains(s.GivenUp, s.Learner) {
+	if !s.Healthy(reports) || s.Arbitration.Dismissed || !s.IsMember(drop) || !s.LearnerReady(reports) || entrant == 0 || slices.Contains(s.GivenUp, s.Learner) {
 		return s, false
 	}
-	s.Epoch++
+	s.nextEpoch()
 	s.Members, s.Leaving, s.Entrant = append(without(s.Members, drop), s.Learner), drop, entrant
 	s.Since = maps.Clone(s.Since)
 	s.Since[s.Learner] = s.Epoch

@@ -33,7 +33,7 @@ func (m *Map) MissedGrowth(s *Shard, before *Map) bool {
 
 // FenceLate gives a shard that has missed a growth its fence, in a new epoch. now is in Unix nanoseconds.
 func (m *Map) FenceLate(s Shard, now int64) Shard {
-	s.Epoch++
+	s.nextEpoch()
 	s.Fence = Fence{Shards: m.Written(), Step: uint64(len(m.openGrowths()))<<32 | openStep, Epoch: s.Epoch}
 	s.Strayed = max(s.Strayed, now+int64(strayMargin))
 	return s

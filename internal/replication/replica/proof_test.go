@@ -111,7 +111,7 @@ func TestOperatorReplacesHalfAPairWithNoDoubt(t *testing.T) {
 	w.await("a pair", func() bool { return w.shard.Proven(a, w.reports()) && w.shard.Proven(b, w.reports()) })
 	w.save(a, b)
 	w.crash(b)
-	if _, ok := w.shard.Shrink(b, w.reports()); ok || !w.shard.Stranded(w.reports()) {
+	if _, ok := w.shard.Shrink(b, 0, w.reports()); ok || !w.shard.Stranded(w.reports()) {
 		t.Fatal("a pair must wait for the operator")
 	}
 	w.try(w.shard.Abandon(b, w.reports()))

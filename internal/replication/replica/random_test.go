@@ -119,7 +119,7 @@ func (tr *trial) control(id shardmap.NodeID) {
 	s, reports := tr.shard, tr.reports()
 	switch tr.rand.IntN(8) {
 	case 0:
-		tr.try(s.Shrink(id, reports))
+		tr.try(s.Shrink(id, 0, reports))
 	case 1:
 		tr.try(s.Restore())
 	case 2:

@@ -89,7 +89,7 @@ func TestSegmentThatCannotBeWrittenIsCopiedBatchByBatch(t *testing.T) {
 
 func TestTheTurnToCopyDoesNotStayWithALeavingMember(t *testing.T) {
 	w := newWorld(t, 1)
-	w.try(w.shard.Shrink(c, w.reports()))
+	w.try(w.shard.Shrink(c, 0, w.reports()))
 	w.run(time.Second)
 	// a is proven between two listings of a long pull from c.
 	r := w.nodes[a].replica

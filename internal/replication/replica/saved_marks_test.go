@@ -19,7 +19,7 @@ func (w *world) saveAndDropC() *SavedMarks {
 	gateway := new(SavedMarks)
 	w.saveThrough(gateway, b, c)
 	w.crash(c)
-	w.change(func(s shardmap.Shard, r shardmap.Reports) (shardmap.Shard, bool) { return s.Shrink(c, r) })
+	w.change(func(s shardmap.Shard, r shardmap.Reports) (shardmap.Shard, bool) { return s.Shrink(c, 0, r) })
 	w.run(time.Second)
 	return gateway
 }

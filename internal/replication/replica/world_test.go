@@ -165,7 +165,7 @@ func (w *world) publish() {
 
 func (w *world) shrink(drop shardmap.NodeID) {
 	w.t.Helper()
-	w.change(func(s shardmap.Shard, r shardmap.Reports) (shardmap.Shard, bool) { return s.Shrink(drop, r) })
+	w.change(func(s shardmap.Shard, r shardmap.Reports) (shardmap.Shard, bool) { return s.Shrink(drop, 0, r) })
 	w.change(shardmap.Shard.Commit)
 }
 

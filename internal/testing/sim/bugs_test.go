@@ -56,7 +56,7 @@ var mutants = []mutant{
 		"r.proven = r.proven && stays(r.self)", "r.proven = r.proven || s.Since[r.self] == s.Epoch && !s.Forming"),
 
 	plant("a shrink commits at once", "model/shardmap/shard.go",
-		"if s.Settled() || !s.mayCommit(reports) {", "if s.Settled() || s.Forming && !s.mayCommit(reports) {"),
+		"s.Settled() || !s.mayCommit(reports) {", "s.Settled() || s.Forming && !s.mayCommit(reports) {"),
 	plant("a proof leaves out the leaving member", "replication/replica/proof.go",
 		"return p.pulled() }", "return p.pulled() || p.id == r.config.Leaving }",
 		"return p.told }", "return p.told || p.id == r.config.Leaving }"),

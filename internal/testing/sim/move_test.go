@@ -11,7 +11,7 @@ func init() {
 	rarePaths = append(rarePaths, "a node is paused during a planned move")
 	mutants = append(mutants,
 		plant("a planned move passes through a pair", "cluster/placement/planner.go",
-			"return s.Swap(", "return s.Shrink("),
+			"return s.Swap(r.surplusOf(s), ", "return s.Shrink(r.surplusOf(s), 0, "),
 		plant("an entrant waits for every old member", "replication/replica/entering.go",
 			"entrantPeers = 2", "entrantPeers = 3"),
 	)

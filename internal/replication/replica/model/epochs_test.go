@@ -80,7 +80,7 @@ func (m *protocol) grow(s shardmap.Shard, parent uint8, changes int) uint8 {
 	try("restores", 0, func(shardmap.Reports) (shardmap.Shard, bool) { return s.Restore() })
 	for n := range m.nodes {
 		if at != 0 || n == 2 { // at first the three members are alike
-			try("drops %a", n, func(r shardmap.Reports) (shardmap.Shard, bool) { return s.Shrink(id(n), r) })
+			try("drops %a", n, func(r shardmap.Reports) (shardmap.Shard, bool) { return s.Shrink(id(n), 0, r) })
 		}
 		learning, ok := s.Learn(id(entrant))
 		if ok && m.script != "" { // beside every other change, swaps would need too much memory

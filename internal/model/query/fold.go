@@ -87,22 +87,29 @@ func appendFold(dst []byte, s string, meter *Meter) []byte {
 
 // appendFoldUnicode folds s, which has lost its escapes, onto the text in dst[origin:].
 func appendFoldUnicode(dst []byte, origin int, s string, meter *Meter) []byte {
-	const workPerCodePoint = 40
 	for s != "" {
-		length := nonASCIILen(s)
-		if length == 0 {
+		var length int
+		if dst, length = appendFoldedRun(dst, origin, s, meter); length > 0 {
+			s = s[length:]
+		} else if len(s) > 1 && s[0] == ' ' && s[1] >= utf8.RuneSelf {
+			dst, s = append(dst, ' '), s[1:]
+		} else {
 			length = 1 + find.BareASCII(asBytes(s[1:]))
 			dst, s = find.AppendLower(dst, asBytes(s[:length])), s[length:]
-			continue
 		}
-		for _, r := range norm.NFD.String(s[:length]) {
-			meter.Spend(workPerCodePoint)
-			dotOfI := r == dotAbove && len(dst) > origin && dst[len(dst)-1] == 'i'
-			if !dotOfI && !isVariationSelector(r) {
-				dst = utf8.AppendRune(dst, foldRune(r))
-			}
+	}
+	return dst
+}
+
+// appendFoldByNorm folds valid characters beyond ASCII onto the text in dst[origin:].
+func appendFoldByNorm(dst []byte, origin int, s string, meter *Meter) []byte {
+	const workPerCodePoint = 40
+	for _, r := range norm.NFD.String(s) {
+		meter.Spend(workPerCodePoint)
+		dotOfI := r == dotAbove && len(dst) > origin && dst[len(dst)-1] == 'i'
+		if !dotOfI && !isVariationSelector(r) {
+			dst = utf8.AppendRune(dst, foldRune(r))
 		}
-		s = s[length:]
 	}
 	return dst
 }
@@ -134,20 +141,7 @@ func isVariationSelector(r rune) bool {
 }
 
 // foldRune goes through the upper case, which joins ς with σ, and ı with i.
-func foldRune(r rune) rune {
-	if int(r) < len(smallFolds) {
-		return smallFolds[r]
-	}
-	return unicode.ToLower(unicode.ToUpper(r))
-}
-
-// smallFolds has the folded form of each character of one or two bytes.
-var smallFolds = func() (t [0x800]rune) {
-	for r := range t {
-		t[r] = unicode.ToLower(unicode.ToUpper(rune(r)))
-	}
-	return t
-}()
+func foldRune(r rune) rune { return unicode.ToLower(unicode.ToUpper(r)) }
 
 // canonicallyEqual reports whether a and b differ at most in how their accents are encoded.
 func canonicallyEqual(a, b string) bool {

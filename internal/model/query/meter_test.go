@@ -20,7 +20,8 @@ func TestOneLongValueIsMatchedInPieces(t *testing.T) {
 		{`/a[a-z]{100}\b.é$/`, mixed + long[:101] + "\xffé"},
 		{`/[a-z]{100}[#%]/`, strings.Repeat(long, 100)},
 		{`*` + long[:100] + "b" + long[:150] + `*`, long},
-		{`*é` + long[:200] + `*`, strings.Repeat("é", 20_000)},
+		{`*é` + long[:200] + `*`, strings.Repeat("é", 400_000)},
+		{`*é` + long[:200] + `*`, strings.Repeat("e\u0301\u0323", 20_000)}, // Marks that need sorting are the slowest to fold.
 		{strings.Repeat("1", 200), strings.Repeat("1", 20_000)},
 	} {
 		pauses, leaf := 0, syntax.MustParse(c.query).Filter

@@ -42,8 +42,10 @@ func (n *Node) matchText(v string, meter *Meter) bool {
 	case n.Folded == "":
 		// Every value has the empty substring, but "" asks for an empty value.
 		return n.Op != Text || Fold(v) == ""
-	case isBareASCII(v):
-		return n.ascii && n.find(v, 0, meter) >= 0
+	case n.ascii && showsItsASCII(v):
+		return n.find(v, 0, meter) >= 0
+	case !n.ascii && isBareASCII(v):
+		return false
 	}
 	return withFolded(v, meter, func(folded string) bool { return n.find(folded, 0, meter) >= 0 })
 }
@@ -71,7 +73,7 @@ func (n *Node) mayEnd(s string, at int) bool {
 	return isCharacterEdge(s, at) && (!n.Ends || isWordEdge(s, at))
 }
 
-// find returns the offset of the first match in s[from:], or -1. s is folded, or is bare ASCII.
+// find returns the offset of the first match in s[from:], or -1. s is folded, or the leaf is ASCII and s showsItsASCII.
 func (n *Node) find(s string, from int, meter *Meter) int {
 	for at := from; ; at++ {
 		skipped := n.probe.Next(asBytes(s[at:]))

@@ -7,7 +7,7 @@ import (
 
 // A character is a code point with the marks that follow it. A word is a run of
 // letters and digits, except that in some scripts each character is a word.
-// The functions in this file take folded text, or ASCII with no ESC.
+// The functions in this file take folded text, or text that showsItsASCII.
 //
 // Stored indexes are built from these rules, so changing them changes their format.
 
@@ -35,6 +35,9 @@ var unspaced = []*unicode.RangeTable{
 func classOf(r rune) class {
 	if int(r) < len(smallClasses) {
 		return smallClasses[r]
+	}
+	if r < tabledRunes {
+		return factsOf(r).class
 	}
 	return lookUpClass(r)
 }

@@ -20,8 +20,8 @@ import (
 //
 //	leaf              how it is matched                                 rows left
 //	level:error       rows are sorted by level, so this is one range       40,000
-//	timeout           the word is looked up in the patterns and index       3,000
-//	service:payments  one code of each remaining row is compared              200
+//	service:payments  one code of each remaining row is compared            3,000
+//	timeout           the word is looked up in the patterns and index         200
 //	/took 5\d\d ms/   the expression runs on the remaining rows alone          12
 //
 // Before that, mayMatch passes over a table that surely has no match for some leaf of the
@@ -158,6 +158,8 @@ type cost uint8
 const (
 	// Rows are sorted by level, so it costs nothing, and leaves one range of them.
 	costLevel cost = iota
+	// Within a pattern rows are sorted by service, and the rows of a service are soon cached.
+	costService
 	// A word that is not variable is found among the patterns and in the index, without a look at any row.
 	costWord
 	// An ID or a named field is compared with one code or slot of each row.
@@ -178,6 +180,8 @@ func costOf(leaf *table.Leaf) cost {
 		return costLevel
 	case leaf.Op == query.Regexp || leaf.Op == query.In:
 		return costExpression
+	case leaf.Field == "service":
+		return costService
 	case named || len(leaf.IDs) > 0:
 		return costCompare
 	case leaf.Op != query.Text && leaf.Op != query.Exact:

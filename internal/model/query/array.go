@@ -16,9 +16,9 @@ import (
 // maxArrayDepth is the deepest nesting that is read. A deeper value is only text.
 const maxArrayDepth = 64
 
-func isArray(v string) bool {
-	return len(v) >= 2 && v[0] == '[' && v[len(v)-1] == ']' && isValidArray(v)
-}
+func isArray(v string) bool { return looksLikeArray(v) && isValidArray(v) }
+
+func looksLikeArray(v string) bool { return len(v) >= 2 && v[0] == '[' && v[len(v)-1] == ']' }
 
 func isValidArray(v string) bool {
 	r := arrayReader{rest: v}
@@ -108,13 +108,22 @@ func (r *arrayReader) scalar() (text string, ok bool) {
 	if r.take('"') {
 		return r.quoted()
 	}
-	end := strings.IndexAny(r.rest, ",]} \t\r\n")
-	if end < 0 {
-		return "", false
+	digits := 0
+	for digits < len(r.rest) && r.rest[digits]-'0' <= 9 {
+		digits++
+	}
+	end := digits
+	for end < len(r.rest) && !endsScalar[r.rest[end]] {
+		end++
 	}
 	text, r.rest = r.rest[:end], r.rest[end:]
+	if 0 < digits && digits == end {
+		return text, digits == 1 || text[0] != '0'
+	}
 	return text, text == "true" || text == "false" || text == "null" || isJSONNumber(text)
 }
+
+var endsScalar = [256]bool{',': true, ']': true, '}': true, ' ': true, '\t': true, '\r': true, '\n': true}
 
 func isJSONNumber(s string) bool {
 	whole, rest := cutDigits(strings.TrimPrefix(s, "-"))

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pushed"
 )
@@ -79,7 +78,7 @@ func (n *Node) MatchField(stored, v string, meter *Meter) bool {
 		return false
 	}
 	meter.Spend(1 + len(v))
-	return isArray(v) && n.matchElements(v, n.Field[len(stored):], meter)
+	return looksLikeArray(v) && n.mayMatchElement(v) && n.matchElements(v, n.Field[len(stored):], meter) && isArray(v)
 }
 
 // MatchValue reports whether a leaf matches one value of its own field, or any
@@ -95,34 +94,10 @@ func (n *Node) MatchMetered(v string, meter *Meter) bool {
 	if n.Op == In {
 		return n.hasMember(v) || isArray(v) && n.matchElements(v, "", meter)
 	}
-	if n.lacksNeedleAsArray(v) {
-		return false
-	}
-	if n.Op == Present || n.Op == OfPattern || !isArray(v) {
+	if n.Op == Present || n.Op == OfPattern || !looksLikeArray(v) {
 		return n.matchOne(v, meter)
 	}
-	return n.matchElements(v, "", meter) || n.readsArrayText() && n.matchOne(v, meter)
-}
-
-// lacksNeedleAsArray reports whether v may be an array, but surely has no match. That is far quicker to tell than its elements are.
-func (n *Node) lacksNeedleAsArray(v string) bool {
-	if len(n.Needles) == 0 || len(v) < 2 || v[0] != '[' || v[len(v)-1] != ']' {
-		return false
-	}
-	// A longer needle could be compared at length at every offset.
-	const maxNeedleBytes = 32
-	needle := n.Needles[0]
-	return find.Index(asBytes(v), needle[:min(len(needle), maxNeedleBytes)]) < 0 && spellsItsElements(v)
-}
-
-// readsArrayText reports whether a leaf also tests an array's JSON text. A filter
-// does so only if it has JSON's punctuation, lest exit:1 find [-1].
-func (n *Node) readsArrayText() bool {
-	return !n.namesField() || n.Op != Regexp && strings.ContainsAny(n.Value, `["`)
-}
-
-func (n *Node) matchElements(array, path string, meter *Meter) bool {
-	return anyElement(array, path, func(element string) bool { return n.matchOne(element, meter) })
+	return n.matchBracketed(v, meter)
 }
 
 // matchOne tests a value that is not taken apart any further.

@@ -20,6 +20,8 @@ type expression struct {
 	seesEscapes bool
 	// seesEnds says that the expression has a ^ or a $ that stands for an end of the whole value.
 	seesEnds bool
+	// seesLines says that it has one that stands for an end of a line.
+	seesLines bool
 	// parts are what every match passes through, unless seesEscapes is set.
 	parts []*syntax.Regexp
 	// longest finds the longest of the leaf's Needles, if it has any.
@@ -65,7 +67,8 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	e := &expression{re: re, cost: cost, parseCost: parseCostOf(expr), seesEscapes: namesEscape(tree), seesEnds: namesEnd(tree)}
+	e := &expression{re: re, cost: cost, parseCost: parseCostOf(expr), seesEscapes: namesEscape(tree)}
+	e.seesEnds, e.seesLines = hasOp(tree, syntax.OpBeginText, syntax.OpEndText), hasOp(tree, syntax.OpBeginLine, syntax.OpEndLine)
 	e.program = sync.OnceValue(func() *syntax.Prog { return compile(tree) })
 	e.alphabet = sync.OnceValue(func() *alphabet { return newAlphabet(e.program()) })
 	n = &Node{Op: Regexp, Field: field, Value: expr, expression: e}
@@ -156,6 +159,6 @@ func namesEscape(re *syntax.Regexp) bool {
 	return re.Op == syntax.OpLiteral && slices.Contains(re.Rune, escape) || slices.ContainsFunc(re.Sub, namesEscape)
 }
 
-func namesEnd(re *syntax.Regexp) bool {
-	return re.Op == syntax.OpBeginText || re.Op == syntax.OpEndText || slices.ContainsFunc(re.Sub, namesEnd)
+func hasOp(re *syntax.Regexp, ops ...syntax.Op) bool {
+	return slices.Contains(ops, re.Op) || slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return hasOp(sub, ops...) })
 }

@@ -225,7 +225,7 @@ func (c *cursor) Sections(column int, visit func(from, to int, code uint32)) boo
 
 // Values spells each distinct entry once, in ascending order.
 func (c *cursor) Values(column int, codes []uint32, out []string, text *[]byte) {
-	dictionary := c.Dictionary(column)
+	dictionary := c.dictionaryFor(column, len(codes))
 	if dictionary != nil {
 		for i, code := range codes {
 			out[i] = ""

@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -11,13 +12,25 @@ import (
 // A dictionary of up to so many entries and bytes is kept whole in the cache, once searches have come back to it.
 const maxKeptEntries, maxKeptBytes = 16 << 10, 1 << 20
 
-func (c *cursor) Dictionary(column int) *table.Dictionary {
+func (c *cursor) Dictionary(column int) *table.Dictionary { return c.dictionary(column, page.Soon) }
+
+// dictionaryFor is Dictionary for a reader of so many values. Its miss counts only with the odds of their share of the entries.
+// So a dictionary is built once about as much has gone into single values, and one search does not build those of all columns.
+func (c *cursor) dictionaryFor(column, values int) *table.Dictionary {
+	const entriesPerValue = 16 // So many are spelled in a row in the time of one by itself.
+	if rand.IntN(c.segment.columns[column].Entries+1) > entriesPerValue*values {
+		return c.dictionary(column, page.Never)
+	}
+	return c.dictionary(column, page.Soon)
+}
+
+func (c *cursor) dictionary(column int, when page.When) *table.Dictionary {
 	const usualEntryBytes = 32
 	col := &c.segment.columns[column]
 	if column < table.FirstField || col.Entries > maxKeptEntries {
 		return nil
 	}
-	list, _ := page.Derived(&c.file, page.Dictionary, column, usualEntryBytes*col.Entries, func() (*table.Dictionary, int) {
+	list, _ := page.DerivedWhen(&c.file, page.Dictionary, column, usualEntryBytes*col.Entries, when, func() (*table.Dictionary, int) {
 		list := &table.Dictionary{List: intern.List{Ends: make([]uint32, 0, col.Entries)}, Hashes: make([]uint64, col.Entries)}
 		bytes := c.guessBytes(col)
 		if bytes > maxKeptBytes {

@@ -37,20 +37,24 @@ func (m *leafMatch) wantedInRun(column int, r textRun, candidates text.Candidate
 
 func (m *leafMatch) matchRun(column int, r textRun, candidates text.Candidates, wanted, found rowset.Set) {
 	defer m.sets.Release(m.sets.Mark())
-	name, unsure := m.segment.columns[column].Name, candidates.Set
+	// The run's first string is number first of unsure.
+	name, unsure, first := m.segment.columns[column].Name, candidates.Set, r.text
 	if candidates.Sure != nil && candidates.Sure.AnyIn(r.text, r.text+r.count) && (column != table.Rare || !m.hasRareHidden()) {
 		found.OrMoved(r.entry, candidates.Sure, r.text, r.text+r.count)
-		unsure = m.sets.Clone(unsure)
-		unsure.AndNot(candidates.Sure)
+		if !candidates.All {
+			from, to := r.text/64, rowset.Words(r.text+r.count)
+			unsure, first = m.sets.Clone(unsure[from:to]), r.text%64
+			unsure.AndNot(candidates.Sure[from:to])
+		}
 	}
 	for i := 0; i < r.count; i += packed.LaneValues {
 		mask := ^uint64(0)
 		if !candidates.All {
-			i = unsure.Next(r.text+i, r.text+r.count) - r.text
+			i = unsure.Next(first+i, first+r.count) - first
 			if i == r.count {
 				return
 			}
-			mask = unsure.WordAt(r.text + i)
+			mask = unsure.WordAt(first + i)
 		}
 		for mask &= wanted.WordAt(r.entry+i) & rowset.Below(min(packed.LaneValues, r.count-i)); mask != 0; mask &= mask - 1 {
 			if at := i + bits.TrailingZeros64(mask); m.leaf.MatchEntry(column, name, m.texts.Get(r.text+at), m.file.Meter) {

@@ -114,6 +114,9 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	b.ReportMetric(waited[len(waited)*999/1000].Seconds()*1000, "p99.9-wait-ms")
 	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/1000/n, "garbage-KB")
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/n, "allocs")
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(float64(after.HeapAlloc>>20), "live-MiB")
 	b.ReportMetric(float64(s.sentBytes)/1000/n, "sent-KB")
 	b.ReportMetric(100*float64(secondRounds)/n, "%-second-round")
 }
@@ -127,6 +130,8 @@ type shardJob struct {
 	from, to   int64
 	// spelled says that the replies are neither packed nor compressed.
 	spelled bool
+	// count, if set, is all that the job asks.
+	count *msg.Count
 	// arrivals are appended before the job.
 	arrivals []line.Batch
 }
@@ -136,14 +141,21 @@ func newShardJob(text string, end time.Time) shardJob {
 }
 
 func (s *benchShard) drawJobs(seed uint64, n int) []shardJob {
-	return s.drawJobsApart(seed, n, *shardApart)
+	return s.drawJobsApart(seed, n, *shardApart, shardEnd)
 }
 
-func (s *benchShard) drawJobsApart(seed uint64, n int, apart time.Duration) (jobs []shardJob) {
+// drawJobsApart returns jobs that are asked one after another, up to a time.
+func (s *benchShard) drawJobsApart(seed uint64, n int, apart time.Duration, end time.Time) (jobs []shardJob) {
+	outage := newOutageJobs(s.lines, seed)
 	queries, kinds := s.lines.Queries(seed), slices.DeleteFunc([]string{*shardKind}, func(kind string) bool { return kind == "" })
 	for i := range n {
+		now := end.Add(-time.Duration(n-i) * apart)
+		if *shardOutage {
+			jobs = append(jobs, outage.next(now))
+			continue
+		}
 		drawn := queries.Next(shardEnd.Add(-jobRange), shardEnd, kinds...)
-		job := newShardJob(drawn.Filter.String(), shardEnd.Add(-time.Duration(n-i)*apart))
+		job := newShardJob(drawn.Filter.String(), now)
 		job.kind = drawn.Kind
 		jobs = append(jobs, job)
 	}
@@ -152,6 +164,9 @@ func (s *benchShard) drawJobsApart(seed uint64, n int, apart time.Duration) (job
 
 // firstRound returns what a gateway asks each shard: the histogram, the names, the values and the lines.
 func (s *benchShard) firstRound(job shardJob) []msg.Request {
+	if job.count != nil {
+		return []msg.Request{new(*job.count)}
+	}
 	const reachBytes = 64 << 20
 	mean := float64(jobLines) / float64(*fleetShards)
 	firstLines := int(math.Ceil(mean+3*math.Sqrt(mean))) + 1

@@ -26,7 +26,7 @@ func (s *benchShard) warmBeside(b *testing.B, timed int) (next func() (cpu time.
 	if s.beside == nil {
 		return func() time.Duration { return 0 }
 	}
-	jobs := s.drawJobsApart(*shardSeed+1, maxJobs+timed**shardBeside, *shardApart/time.Duration(*shardBeside))
+	jobs := s.drawJobsApart(*shardSeed+1, maxJobs+timed**shardBeside, *shardApart/time.Duration(*shardBeside), shardEnd)
 	run := func(n int) {
 		s.store, s.beside = s.beside, s.store
 		for ; n > 0 && len(jobs) > 0; n, jobs = n-1, jobs[1:] {

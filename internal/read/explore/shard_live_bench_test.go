@@ -40,11 +40,10 @@ func (s *benchShard) timedJobs() []shardJob {
 	if *shardLive == 0 {
 		return s.drawJobs(*shardSeed, maxJobs)
 	}
-	jobs, length := s.drawJobs(*shardSeed, *shardLive), time.Duration(*shardLive)**shardApart
+	length := time.Duration(*shardLive) * *shardApart
+	jobs := s.drawJobsApart(*shardSeed, *shardLive, *shardApart, shardEnd.Add(length))
 	batches := slices.Collect(s.batches(shardEnd, shardEnd.Add(length)))
 	for i := range jobs {
-		jobs[i].from += int64(length)
-		jobs[i].to += int64(length)
 		jobs[i].arrivals = batches[i*len(batches)/len(jobs) : (i+1)*len(batches)/len(jobs)]
 	}
 	return jobs

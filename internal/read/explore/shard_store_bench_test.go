@@ -2,6 +2,7 @@ package explore_test
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"flag"
 	"iter"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/read/explore"
@@ -25,6 +27,8 @@ import (
 var shardDir = flag.String("shard-dir", "", "keep the shard's stores and plain counts here, and reuse them; by default they are temporary")
 
 var shardCache = flag.Int("shard-cache", 256, "the MiB of cache. A node of 4 GB has 256, and a shard gets about half of that while a zone is down")
+
+var shardReceipts = flag.Bool("shard-receipts", false, "store a receipt before each batch, as for requests with keys")
 
 // The shard holds shardHistory of the workload, up to shardEnd.
 const shardHistory = 35 * time.Minute
@@ -52,6 +56,9 @@ type benchShard struct {
 
 func openShard(b *testing.B, shape gen.Shape) *benchShard {
 	lines, name := spreadLines(b, shape)
+	if *shardReceipts {
+		name += "-receipts"
+	}
 	s := &benchShard{dir: filepath.Join(cmp.Or(*shardDir, b.TempDir()), name), lines: lines, replies: make(chan msg.Reply, 1)}
 	shared := store.NewShared(store.SharedConfig{Manual: true, CacheBytes: *shardCache << 20})
 	var err error
@@ -88,11 +95,21 @@ func (s *benchShard) batches(from, to time.Time) iter.Seq[line.Batch] {
 			records := generated.Records
 			batch := line.Batch{Lines: uint32(len(records)), Arrival: shardEnd.UnixNano(), Payload: segment.EncodeBatch(records)}
 			batch.MinTime, batch.MaxTime = slices.MinFunc(records, byTime).Time, slices.MaxFunc(records, byTime).Time
-			if !yield(batch) {
+			if *shardReceipts && !yield(receiptOf(&batch)) || !yield(batch) {
 				return
 			}
 		}
 	}
+}
+
+// receiptOf returns a batch of the shape and size of a receipt.
+func receiptOf(b *line.Batch) line.Batch {
+	digest := sha256.Sum256(b.Payload)
+	plan := "\x0a\x0c\x08\x01\x10\x80\xa0\xe7\xf1\xc9\x93\xd1\xf7\x31\x10\xac\x02\x1a\x20" + string(digest[:])
+	record := line.Record{Time: b.MinTime, Fields: []line.Field{{Name: deletion.TombstoneField, Value: plan}}}
+	receipt := line.Batch{Dataset: line.Receipts, Lines: 1, Arrival: b.Arrival, Payload: segment.EncodeBatch([]line.Record{record})}
+	receipt.MinTime, receipt.MaxTime = b.MinTime, b.MinTime
+	return receipt
 }
 
 // append appends a batch, and seals and merges if a node then would.

@@ -28,6 +28,8 @@ var shardDir = flag.String("shard-dir", "", "keep the shard's stores and plain c
 
 var shardCache = flag.Int("shard-cache", 256, "the MiB of cache. A node of 4 GB has 256, and a shard gets about half of that while a zone is down")
 
+var shardRepeats = flag.Int64("shard-repeats", 96, "the MiB for what repeated queries have found, as on a node of 4 GB")
+
 var shardReceipts = flag.Bool("shard-receipts", false, "store a receipt before each batch, as for requests with keys")
 
 // The shard holds shardHistory of the workload, up to shardEnd.
@@ -67,7 +69,7 @@ func openShard(b *testing.B, shape gen.Shape) *benchShard {
 	if s.store.End() == 0 {
 		s.fill(b)
 	}
-	server := serve.New(serve.Config{Replicas: s, Jobs: explore.Job})
+	server := serve.New(serve.Config{Replicas: s, Jobs: explore.Job, RepeatBytes: *shardRepeats << 20})
 	s.conn = wire.AcceptFake(server, s.receive)
 	b.Cleanup(func() {
 		server.Close()

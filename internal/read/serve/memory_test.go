@@ -22,7 +22,7 @@ func TestCachedPlansAreBoundedInBytes(t *testing.T) {
 		}
 	}
 	// Each takes over 2 MB.
-	if most := (maxNewBytes + maxRepeatedBytes) / (2 << 20); len(cache.plans) > most {
+	if most := (maxNewBytes + maxLargeBytes) / (2 << 20); len(cache.plans) > most {
 		t.Errorf("%d plans are kept", len(cache.plans))
 	}
 }

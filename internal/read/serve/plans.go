@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 	"sync/atomic"
@@ -14,29 +15,37 @@ import (
 )
 
 // Most queries are used for a moment: by the parts and rounds of one search, on each of the node's shards.
-// Others are asked again and again, as in an outage. Those have places of their own, which the rest cannot take.
+// Others are asked again and again, as in an outage. Those have room of their own, which the rest cannot take.
+// See journal/node-roofline.md.
 const (
-	maxNewPlans, maxNewBytes           = 32, 64 << 20
-	maxRepeatedPlans, maxRepeatedBytes = 192, 64 << 20
+	maxNewPlans, maxNewBytes = 32, 64 << 20
 	// maxIdleNewBytes leaves the rest to searches that are under way. One over a day may need half.
 	maxIdleNewBytes = maxNewBytes / 4
-	// Only a search over hours makes a plan of over largePlanBytes.
-	largePlanBytes = 4 << 20
+	// Only a search that is broad or covers hours makes a plan of over largePlanBytes.
+	// The repeated ones among those displace only each other, since one takes the room of a hundred others.
+	largePlanBytes, maxLargeBytes = 1536 << 10, 48 << 20
 	// For searchLasts, a plan is dropped only to save bytes. On a busy node, hundreds
 	// of searches may begin between two parts of a costly one, which would then match all over again.
 	searchLasts = time.Second
-	// rememberedQueries is how many queries are known by their hashes, to tell when one comes back.
-	rememberedQueries = 4096
+	// A plan that nobody has asked for in repeatsWithin gives its memory back.
+	repeatsWithin = 15 * time.Minute
+	// One query is known by its hash for each bytesPerHash of the room, to tell when it comes back.
+	bytesPerHash = 1 << 10
+	// defaultPlanBytes is the room of a planCache that has been given none.
+	defaultPlanBytes = 32 << 20
 )
 
 // planCache keeps plans for the sake of what they have found.
 type planCache struct {
+	// room bounds the bytes of the repeated plans that are not large.
+	room int64
+
 	mu    sync.Mutex
 	plans map[planKey]*cachedPlan
 	// byFilter has the latest plan of each filter.
-	byFilter        map[filterKey]*cachedPlan
-	fresh, repeated planKind
-	hashes          [rememberedQueries]uint64
+	byFilter               map[filterKey]*cachedPlan
+	fresh, repeated, large planKind
+	hashes                 []uint32
 }
 
 // planKind lists the plans of one kind, the least recently used first.
@@ -63,8 +72,10 @@ type cachedPlan struct {
 	// search is the last one that used the plan, and used is when that began.
 	search uint64
 	used   time.Time
-	kind   *planKind
-	place  *list.Element
+	// swept is when the plan last forgot the tables that its searches no longer meet.
+	swept time.Time
+	kind  *planKind
+	place *list.Element
 }
 
 // get returns the prepared plan that has these bytes, for the search with this ID.
@@ -119,54 +130,66 @@ func (c *planCache) add(key planKey, search uint64, plan *segment.Plan) *segment
 	}
 	if c.plans == nil {
 		c.plans, c.byFilter = map[planKey]*cachedPlan{}, map[filterKey]*cachedPlan{}
+		c.room = cmp.Or(c.room, defaultPlanBytes)
+		c.hashes = make([]uint32, c.room/bytesPerHash)
 	}
 	hash := xxh3.HashString(string(key.plan))
-	remembered := &c.hashes[hash%rememberedQueries]
+	remembered, mark := &c.hashes[hash%uint64(len(c.hashes))], uint32(hash>>32)
 	p := &cachedPlan{Plan: plan, key: key, filter: filter}
 	if twin := c.byFilter[filter]; twin != nil && filter.filter != "" {
 		plan.ShareMatches(twin.Plan)
 	}
 	c.plans[key], c.byFilter[filter] = p, p
-	c.use(p, search, *remembered == hash)
-	*remembered = hash
+	c.use(p, search, *remembered == mark)
+	*remembered = mark
 	return plan
 }
 
 // use makes a plan the latest of its kind, and drops the earliest of each kind that is past its bounds.
 func (c *planCache) use(p *cachedPlan, search uint64, repeated bool) {
-	p.search, p.used, p.kind = search, time.Now(), &c.fresh
-	if repeated {
+	// A memory table lasts about so long, and each seal and merge leaves a plan with the matches of a table that is gone.
+	const sweepEvery = 30 * time.Second
+	p.search, p.used = search, time.Now()
+	if p.used.Sub(p.swept) >= sweepEvery {
+		p.swept = p.used
+		p.ForgetUnused()
+	}
+	switch {
+	case !repeated:
+		p.kind = &c.fresh
+	case p.Bytes() > largePlanBytes:
+		p.kind = &c.large
+	default:
 		p.kind = &c.repeated
 	}
 	p.place = p.kind.PushBack(p)
 	p.ChargeTo(&p.kind.bytes)
-	if repeated && p.Bytes() > largePlanBytes {
-		c.dropLarge(largePlanBytes, maxRepeatedBytes/2)
-	}
-	c.trim(&c.fresh, maxNewPlans, maxIdleNewBytes, maxNewBytes, p.used)
-	c.trim(&c.repeated, maxRepeatedPlans, maxRepeatedBytes, maxRepeatedBytes, p.used)
-}
-
-func (c *planCache) trim(kind *planKind, maxPlans int, maxIdleBytes, maxBytes int64, now time.Time) {
-	for kind.Len() > 0 {
-		p := kind.Front().Value.(*cachedPlan)
-		bytes := kind.bytes.Load()
-		if bytes <= maxIdleBytes && kind.Len() <= maxPlans || bytes <= maxBytes && now.Sub(p.used) < searchLasts {
-			return
-		}
-		c.drop(p)
-	}
-}
-
-// dropLarge makes room for the latest repeated plan at the cost of other large ones, so that it displaces few small ones.
-func (c *planCache) dropLarge(largeBytes, maxBytes int64) {
-	for place := c.repeated.Front(); place != c.repeated.Back() && c.repeated.bytes.Load() > maxBytes; {
-		p := place.Value.(*cachedPlan)
-		place = place.Next()
-		if p.Bytes() > largeBytes {
-			c.drop(p)
+	c.trim(&c.fresh, maxNewBytes, p.used.Add(-repeatsWithin))
+	for c.fresh.Len() > maxNewPlans || c.fresh.bytes.Load() > maxIdleNewBytes {
+		if !c.dropEarliest(&c.fresh, p.used.Add(-searchLasts)) {
+			break
 		}
 	}
+	c.trim(&c.repeated, c.room, p.used.Add(-repeatsWithin))
+	c.trim(&c.large, maxLargeBytes, p.used.Add(-repeatsWithin))
+}
+
+// trim drops the earliest plans of a kind until the rest fit, and have all been used since a time.
+func (c *planCache) trim(kind *planKind, maxBytes int64, since time.Time) {
+	for kind.Len() > 0 && kind.bytes.Load() > maxBytes {
+		c.drop(kind.Front().Value.(*cachedPlan))
+	}
+	for c.dropEarliest(kind, since) {
+	}
+}
+
+// dropEarliest drops the first plan of a kind, unless that has been used since a time. It reports whether it has.
+func (c *planCache) dropEarliest(kind *planKind, since time.Time) bool {
+	if kind.Len() == 0 || kind.Front().Value.(*cachedPlan).used.After(since) {
+		return false
+	}
+	c.drop(kind.Front().Value.(*cachedPlan))
+	return true
 }
 
 func (c *planCache) drop(p *cachedPlan) {
@@ -178,7 +201,7 @@ func (c *planCache) drop(p *cachedPlan) {
 	}
 }
 
-// PolledPlans keeps the plans of tails between polls, within the same bounds as those of searches, which they so cannot displace.
+// PolledPlans keeps the plans of tails between polls, apart from those of searches, which they so cannot displace.
 // The zero value is empty.
 type PolledPlans struct {
 	cache planCache

@@ -15,7 +15,7 @@ import (
 func TestRepeatedPlansOutlastNewOnes(t *testing.T) { synctest.Test(t, testRepeatedPlansOutlastNewOnes) }
 
 func testRepeatedPlansOutlastNewOnes(t *testing.T) {
-	var cache planCache
+	cache := planCache{room: 256 << 10}
 	var search uint64
 	ask := func(source string) *segment.Plan {
 		search++
@@ -42,12 +42,18 @@ func testRepeatedPlansOutlastNewOnes(t *testing.T) {
 	if ask("timeout") != repeated || cameBack == once || ask("refused") != cameBack {
 		t.Error("only the plans of repeated queries should outlast many new ones")
 	}
-	for i := range 2 * maxRepeatedPlans {
-		ask(fmt.Sprint("c", i))
-		ask(fmt.Sprint("c", i))
+	fit := int(cache.room / repeated.Bytes())
+	for i := range 2 * fit {
+		ask(fmt.Sprint("longer", i))
+		ask(fmt.Sprint("longer", i))
 	}
-	if len(cache.plans) > maxNewPlans+maxRepeatedPlans {
-		t.Errorf("the cache holds %d plans", len(cache.plans))
+	if len(cache.plans) > maxNewPlans+fit || len(cache.plans) < fit/2 {
+		t.Errorf("the cache holds %d plans, and has room for %d", len(cache.plans), fit)
+	}
+	time.Sleep(repeatsWithin)
+	ask("timeout")
+	if len(cache.plans) != 1 {
+		t.Errorf("the cache holds %d plans after a quiet time", len(cache.plans))
 	}
 }
 
@@ -88,7 +94,7 @@ func TestALongSearchKeepsItsPlanOnlyWhileItWorks(t *testing.T) {
 	})
 }
 
-func TestALargePlanDisplacesOtherLargeOnesFirst(t *testing.T) {
+func TestALargePlanDisplacesOnlyLargeOnes(t *testing.T) {
 	var cache planCache
 	repeat := func(source string) (plan *segment.Plan) {
 		for search := range uint64(2) {
@@ -96,11 +102,18 @@ func TestALargePlanDisplacesOtherLargeOnesFirst(t *testing.T) {
 		}
 		return plan
 	}
-	words := strings.Repeat("x", 1000)
-	small, earlier, latest := repeat("a"), repeat("b"+words), repeat("c"+words)
-	cache.dropLarge(small.Bytes(), 0)
-	if repeat("a") != small || repeat("c"+words) != latest || repeat("b"+words) == earlier {
-		t.Error("only the earlier large plan should have been dropped")
+	large := func(i int) string { return fmt.Sprint(strings.Repeat("88-412* OR /a./ OR ", 500), i) }
+	small, earliest := repeat("a"), repeat(large(0))
+	if earliest.Bytes() <= largePlanBytes {
+		t.Fatalf("a plan of %d bytes is not large", earliest.Bytes())
+	}
+	var latest *segment.Plan
+	count := int(2 * maxLargeBytes / earliest.Bytes())
+	for i := range count {
+		latest = repeat(large(1 + i))
+	}
+	if repeat("a") != small || repeat(large(count)) != latest || repeat(large(0)) == earliest {
+		t.Error("only the earlier large plans should have been dropped")
 	}
 }
 

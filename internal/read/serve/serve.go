@@ -17,6 +17,7 @@ package serve
 import (
 	"cmp"
 	"log/slog"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,8 +64,16 @@ type Config struct {
 	Stall Stall
 	// CellBytes is the memory that running statistics share. As much again keeps their cells between pages.
 	CellBytes int
+	// RepeatBytes is the memory for what repeated queries have found. Half as much again keeps gateways' dictionaries.
+	RepeatBytes int64
 	// Warming, if set, reports whether the node is still reading its newest segments from the disk.
 	Warming func() bool
+}
+
+// RepeatBytes returns a Config.RepeatBytes that suits the process's memory limit. A node of 4 GB gets 96 MiB, which holds some thousands of dashboards' queries.
+func RepeatBytes() int64 {
+	const share, least, most = 32, 8 << 20, 512 << 20
+	return min(max(debug.SetMemoryLimit(-1)/share, least), most)
 }
 
 // Server is the wire.Handler of a node's search lane.
@@ -103,6 +112,7 @@ func New(config Config) *Server {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, metrics: newMetrics(config.Metrics), pending: map[requestID]*request{}}
 	s.cells.bytes = cmp.Or(config.CellBytes, defaultCellBytes)
+	s.plans.room, s.dictionaries.room = config.RepeatBytes, int(config.RepeatBytes/2)
 	s.workers.start()
 	return s
 }

@@ -10,11 +10,13 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// A node keeps gateways' dictionaries of maxDictionariesBytes in all. One of 4,000 hosts counts for about 150 KB.
-const maxDictionariesBytes, dictionaryOverhead, valueOverhead = 32 << 20, 16 << 10, 20
+// A node has room for at least leastDictionariesBytes of gateways' dictionaries. One of 4,000 hosts counts for about 150 KB.
+const leastDictionariesBytes, dictionaryOverhead, valueOverhead = 32 << 20, 16 << 10, 20
 
 // dictionaries has those that were used last. It only saves bytes: values that it lacks are spelled out.
 type dictionaries struct {
+	room int
+
 	mu           sync.Mutex
 	byID         map[uint64]*dictionary
 	bytes, clock int
@@ -59,7 +61,7 @@ func (c *dictionaries) learn(m *msg.Dictionary) *dictionary {
 			d.bytes, c.bytes = d.bytes+valueOverhead+len(value), c.bytes+valueOverhead+len(value)
 		}
 	}
-	for c.bytes > maxDictionariesBytes {
+	for c.bytes > max(c.room, leastDictionariesBytes) {
 		oldest := slices.MinFunc(slices.Collect(maps.Keys(c.byID)), func(a, b uint64) int { return c.byID[a].used - c.byID[b].used })
 		c.bytes -= c.byID[oldest].bytes
 		delete(c.byID, oldest)

@@ -131,6 +131,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.agent.Subscribe(func(m *shardmap.Map) { neighbours.Follow(m, env.Name) })
 	searches := serve.New(serve.Config{
 		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall, Warming: n.stores.Warming,
+		RepeatBytes: serve.RepeatBytes(),
 	})
 	defer searches.Close()
 	n.backpressure.headroom = newHeadroom(runtime.GOMAXPROCS(0), searches.Searched, machine.ProcessCPU)

@@ -16,6 +16,8 @@ type memo struct {
 	tables map[table.ID]*memoEntry
 	// clock counts the uses of entries.
 	clock uint64
+	// swept is what the clock read at the last ForgetUnused.
+	swept uint64
 	bytes atomic.Int64
 	// account, if set, also gets each change of bytes.
 	account *atomic.Int64
@@ -48,6 +50,8 @@ func (m *memo) grow(bytes int64) {
 type memoEntry struct {
 	findings
 	used uint64
+	// idle counts the last calls of ForgetUnused that have found the entry unused.
+	idle int
 	// counted is set once the table's values have been counted. values is nil until they have been again.
 	counted bool
 	values  *rememberedValues
@@ -186,12 +190,33 @@ func (m *memo) dropOlderHalf() {
 	for _, e := range m.tables {
 		oldest = min(oldest, e.used)
 	}
+	m.drop(func(e *memoEntry) bool { return e.used <= oldest+(m.clock-oldest)/2 })
+}
+
+func (m *memo) drop(unwanted func(*memoEntry) bool) {
 	for id, e := range m.tables {
-		if e.used <= oldest+(m.clock-oldest)/2 {
+		if unwanted(e) {
 			m.grow(-e.bytes())
 			delete(m.tables, id)
 		}
 	}
+}
+
+// ForgetUnused drops what the Plan has found in the tables that it has not searched since the last call.
+// A large table is seldom gone, and is dear to search again, so it is kept for some more calls.
+func (p *Plan) ForgetUnused() {
+	const linesPerCall = 100_000
+	m := p.memo
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.drop(func(e *memoEntry) bool {
+		e.idle++
+		if e.used > m.swept {
+			e.idle = 0
+		}
+		return e.idle > e.lines/linesPerCall
+	})
+	m.swept = m.clock
 }
 
 // Bytes returns the memory of the Plan and of what it remembers.

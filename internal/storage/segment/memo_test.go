@@ -116,3 +116,21 @@ func TestAMemoHoldsADayWhileItsAccountHasRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanForgetsUnusedTablesAndSmallOnesFirst(t *testing.T) {
+	t.Parallel()
+	const used, small, large = 1, 2, 3
+	p := NewPlan(syntax.MustParse("a").Plan)
+	p.memo.put(used, findings{lines: 10})
+	p.memo.put(small, findings{lines: 10})
+	p.memo.put(large, findings{lines: MaxLines})
+	for call := range 20 {
+		p.ForgetUnused()
+		if _, kept := p.memo.get(used); !kept || (p.memo.tables[small] != nil) != (call == 0) || call == 2 && p.memo.tables[large] == nil {
+			t.Fatalf("after call %d the plan has %v", call, p.memo.tables)
+		}
+	}
+	if p.memo.bytes.Load() != memoEntryBytes {
+		t.Errorf("one empty entry should be left, but the memo has %d bytes", p.memo.bytes.Load())
+	}
+}

@@ -27,7 +27,8 @@ const (
 	goodbyePatience = 500 * time.Millisecond
 )
 
-// HasStanding reports whether every shard that has saved lines since an accepted loss has that loss in a gateway's map.
+// HasStanding reports whether every shard that has saved lines since an accepted loss has that loss in a gateway's map,
+// and whether no term that stands in that map has ended.
 func (a *Agent) HasStanding() bool {
 	if a.standing.age() >= msg.LeaseTime {
 		return false
@@ -37,7 +38,9 @@ func (a *Agent) HasStanding() bool {
 		return published != nil
 	}
 	for i := range published.Shards {
-		if published.Shards[i].Doubted != received.Shards[i].Doubted {
+		used, latest := &published.Shards[i], &received.Shards[i]
+		term := used.Arbitration.StandingTerm()
+		if used.Doubted != latest.Doubted || term != 0 && term != latest.Arbitration.StandingTerm() {
 			return false
 		}
 	}

@@ -17,6 +17,7 @@ func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
 	ask.Deletions, ask.Datasets = len(f.cluster.Map().Deletions), f.datasets
 	ask.Expected, ask.Refusable = f.scatter.Expected(), a.Refusable
 	f.cluster.addEvidence(ask)
+	ask.Term = f.term(a.Shard)
 	p := f.choose(a, ask.Broad, now)
 	if p.relay != nil {
 		routeTo(p.relay).quietSince.CompareAndSwap(0, int64(now))

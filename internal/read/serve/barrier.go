@@ -41,19 +41,24 @@ func (s *Server) begin(arrived []*request) {
 	s.workers.arrivals.add(arrived, s.workers.queue.batchWait(), s.barriers)
 }
 
-// barriers runs one barrier for each shard that the requests name.
+// barriers runs one barrier for each shard that the requests name. Those that name different
+// terms go apart, so that a gateway with an old map keeps no other's search from an appeal.
 func (s *Server) barriers(arrived []*request) {
 	now := time.Now()
 	arrived = slices.DeleteFunc(arrived, func(r *request) bool { return !r.wanted(now) })
-	slices.SortStableFunc(arrived, func(a, b *request) int { return cmp.Compare(a.id.shard, b.id.shard) })
+	slices.SortStableFunc(arrived, compareBarriers)
 	for len(arrived) > 0 {
 		n, budget := 0, time.Duration(0)
-		for ; n < len(arrived) && arrived[n].id.shard == arrived[0].id.shard; n++ {
+		for ; n < len(arrived) && compareBarriers(arrived[n], arrived[0]) == 0; n++ {
 			budget = max(budget, arrived[n].timeLeft(now))
 		}
 		s.barrier(arrived[:n], budget)
 		arrived = arrived[n:]
 	}
+}
+
+func compareBarriers(a, b *request) int {
+	return cmp.Or(cmp.Compare(a.id.shard, b.id.shard), cmp.Compare(a.message.Asking().Term, b.message.Asking().Term))
 }
 
 func (s *Server) barrier(group []*request, budget time.Duration) {

@@ -83,7 +83,11 @@ func (r *Replica) JustReleased() bool {
 
 // Peers returns the nodes that a shard's replica may need to reach, perhaps with its own.
 func Peers(shard shardmap.Shard) []shardmap.NodeID {
-	return slices.Concat(shard.Sources(), shard.GivenUp)
+	peers := slices.Concat(shard.Sources(), shard.GivenUp)
+	if shard.Arbitration.Exists() {
+		peers = append(peers, shard.Arbitration.Arbiter)
+	}
+	return peers
 }
 
 // Write hands the replica a gateway's write, after the marks that came with it.

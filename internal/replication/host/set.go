@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/replication/arbiter"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -25,6 +26,9 @@ type Set[D interface {
 	Driver
 	Hosted() *Replica
 }] struct {
+	// Arbiter follows the assignment, and is handed its messages. The Set's owner sends its polls.
+	Arbiter arbiter.Arbiter
+
 	assignment atomic.Pointer[Assignment]
 
 	mu   sync.RWMutex
@@ -39,7 +43,10 @@ type Set[D interface {
 }
 
 // Assign records a new map. The caller then has each replica Follow it, and opens and deletes replicas to match.
-func (s *Set[D]) Assign(a *Assignment) { s.assignment.Store(a) }
+func (s *Set[D]) Assign(a *Assignment) {
+	s.assignment.Store(a)
+	s.Arbiter.Follow(a.Map, a.Self)
+}
 
 // Assignment returns the latest, or nil while the node has no map.
 func (s *Set[D]) Assignment() *Assignment { return s.assignment.Load() }
@@ -130,8 +137,11 @@ func (s *Set[D]) Absence(shard line.ShardID) msg.Reason {
 	return msg.ReasonUnproven // It is still opening.
 }
 
-// ShowMarks shows a gateway's marks to a replica, now or once it is open.
+// ShowMarks shows a gateway's marks to the shard's arbiter, or to its replica, now or once that is open.
 func (s *Set[D]) ShowMarks(m *msg.ShowMarks) {
+	if s.Arbiter.ShowMarks(m) && !s.Assignment().Entry(m.Shard).Holds(s.Assignment().Self) {
+		return
+	}
 	s.earlyMu.Lock()
 	defer s.earlyMu.Unlock()
 	if d, ok := s.find(m.Shard); ok {
@@ -170,9 +180,12 @@ func (s *Set[D]) Read(shard line.ShardID, searches []*msg.Ask, budget time.Durat
 // Serve answers a peer's request. It refuses one that was meant for another cluster or node.
 func (s *Set[D]) Serve(request msg.Peer, urgent bool, reply func(msg.Message)) {
 	a, route := s.Assignment(), request.Header()
+	plea, forArbiter := request.(*msg.Plea)
 	switch d, ok := s.find(route.Shard); {
 	case a == nil || route.Cluster != a.ClusterSum || route.Asked != a.Self:
 		reply(&msg.PeerRefusal{Route: *route, Reason: msg.ReasonNotMember})
+	case forArbiter:
+		reply(s.Arbiter.Serve(plea))
 	case !ok:
 		reply(&msg.PeerRefusal{Route: *route, Reason: s.Absence(route.Shard), Config: a.Entry(route.Shard)})
 	default:
@@ -180,9 +193,11 @@ func (s *Set[D]) Serve(request msg.Peer, urgent bool, reply func(msg.Message)) {
 	}
 }
 
-// Receive hands a peer's reply to the replica that asked, if that is still open.
+// Receive hands a peer's reply to the arbiter, or to the replica that asked, if that is still open.
 func (s *Set[D]) Receive(reply msg.Peer) {
-	if d, ok := s.find(reply.Header().Shard); ok {
+	if answer, ok := reply.(*msg.PollAnswer); ok {
+		s.Arbiter.Receive(answer)
+	} else if d, ok := s.find(reply.Header().Shard); ok {
 		d.Event(func() { d.Hosted().Core.Receive(reply) })
 	}
 }

@@ -22,11 +22,13 @@ type reads struct {
 }
 
 type read struct {
-	number   uint64
-	deadline time.Time
-	searches []*msg.Ask
-	done     func(Verdict)
-	began    readStart
+	number          uint64
+	since, deadline time.Time
+	searches        []*msg.Ask
+	done            func(Verdict)
+	began           readStart
+	// term is the one in which it may appeal, or 0.
+	term shardmap.Epoch
 }
 
 // Read runs the barrier, and calls done once, within budget. A snapshot of the
@@ -44,7 +46,7 @@ func (r *Replica) Read(searches []*msg.Ask, budget time.Duration, done func(Verd
 		done(r.verdict(msg.ReasonBusy))
 	} else {
 		r.lastRead++
-		r.waiting = append(r.waiting, read{r.lastRead, r.now.Add(budget), searches, done, r.readStart()})
+		r.waiting = append(r.waiting, read{r.lastRead, r.now, r.now.Add(budget), searches, done, r.readStart(), r.termOf(searches)})
 	}
 	r.advance()
 }
@@ -54,8 +56,9 @@ func (r *Replica) advanceReads() {
 		r.step(p.barrier)
 	}
 	if refusal := r.refusal(); refusal != 0 {
-		r.settle(r.lastRead, refusal)
-	} else if r.recovering() {
+		r.settleUnlessAppealing(r.lastRead, refusal)
+	}
+	if r.recovering() {
 		r.settle(r.lastRead, msg.ReasonRecovering)
 	} else if r.cannotCheck() {
 		r.settle(r.lastRead, msg.ReasonDisk)
@@ -63,23 +66,25 @@ func (r *Replica) advanceReads() {
 		r.settle(r.lastRead, msg.ReasonUnproven)
 	} else if !r.checking() && !r.inDebt() && !r.lacksSavedBatch() {
 		r.settle(r.passed, 0)
+		r.settleAppeals()
 	}
 	if len(r.waiting) == 0 {
 		return
 	}
 	r.sendBarriers()
+	r.sendAppeal()
 
-	// A read fails once every peer has failed it, or its time is up.
+	// A read fails once every peer has failed it, and the arbiter too, or its time is up.
 	hopeless, why := r.lastRead, msg.ReasonAlone
 	for _, p := range r.peers {
-		if r.config.IsMember(p.id) {
+		if r.config.IsMember(p.id) && !r.appealsOnly() {
 			hopeless = min(hopeless, p.failedThrough)
 			if p.failure == msg.ReasonBehind {
 				why = p.failure
 			}
 		}
 	}
-	r.settle(hopeless, why)
+	r.settleUnlessAppealing(hopeless, why)
 	r.waiting = slices.DeleteFunc(r.waiting, func(w read) bool {
 		expired := r.due(w.deadline)
 		if expired {
@@ -93,10 +98,10 @@ func (r *Replica) advanceReads() {
 // if any peer is free to take one. Peers are in order of preference.
 func (r *Replica) sendBarriers() {
 	newest := r.waiting[len(r.waiting)-1].number
-	if newest <= r.passed {
+	if newest <= r.passed || r.appealsOnly() {
 		return
 	}
-	patience := min(minHedge+3*r.roundTrip, maxHedge)
+	patience := r.barrierPatience()
 	hedge := false
 	for _, p := range r.peers {
 		if t := p.barrier; t != nil && t.covers >= newest {
@@ -127,6 +132,9 @@ func (r *Replica) sendBarriers() {
 	}
 }
 
+// barrierPatience is how long a barrier may take before another is asked for the same reads.
+func (r *Replica) barrierPatience() time.Duration { return min(minHedge+3*r.roundTrip, maxHedge) }
+
 // waitingMarks returns the marks of the searches that wait: each gateway's simultaneous ones, and all the others.
 func (r *Replica) waitingMarks() (saved []shardmap.Marks, others shardmap.Marks) {
 	var last shardmap.Marks
@@ -149,11 +157,15 @@ func (r *Replica) waitingMarks() (saved []shardmap.Marks, others shardmap.Marks)
 func (r *Replica) settle(through uint64, refusal msg.Reason) {
 	n := 0
 	for ; n < len(r.waiting) && r.waiting[n].number <= through; n++ {
-		verdict := r.verdict(refusal)
-		verdict.HadAll = refusal == 0 && r.hadAll(r.waiting[n].began)
-		r.waiting[n].done(verdict)
+		r.giveVerdict(&r.waiting[n], refusal)
 	}
 	r.waiting = slices.Delete(r.waiting, 0, n)
+}
+
+func (r *Replica) giveVerdict(w *read, refusal msg.Reason) {
+	verdict := r.verdict(refusal)
+	verdict.HadAll = refusal == 0 && r.hadAll(w.began)
+	w.done(verdict)
 }
 
 func (r *Replica) barrierPassed(t *transfer) {

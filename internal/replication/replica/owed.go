@@ -49,13 +49,18 @@ func (r *Replica) owe(m shardmap.Mark) {
 	if m.Node == r.self {
 		run = r.chain.last()
 	}
-	if m.Saved == (shardmap.SavedBatch{}) || r.found[m.Saved] || r.recent.has(m.Saved.ID, m.Saved.Until) {
-		return
+	if r.mayLackBatchOf(m) && (m.Incarnation != uint64(run) || r.heldFrom(m.Dataset) > m.Arrived.Nanos()) {
+		r.oweRegardless(m)
 	}
-	if m.Incarnation == uint64(run) && r.heldFrom(m.Dataset) <= m.Arrived.Nanos() {
-		return
-	}
-	if len(r.owed) < maxOwed && !slices.ContainsFunc(r.owed, func(d *debt) bool { return d.SavedBatch == m.Saved }) {
+}
+
+func (r *Replica) mayLackBatchOf(m shardmap.Mark) bool {
+	return m.Saved != (shardmap.SavedBatch{}) && !r.found[m.Saved] && !r.recent.has(m.Saved.ID, m.Saved.Until)
+}
+
+// oweRegardless is owe, even while the mark's run lasts.
+func (r *Replica) oweRegardless(m shardmap.Mark) {
+	if r.mayLackBatchOf(m) && len(r.owed) < maxOwed && !slices.ContainsFunc(r.owed, func(d *debt) bool { return d.SavedBatch == m.Saved }) {
 		r.lastDebt++
 		r.owed = append(r.owed, &debt{SavedBatch: m.Saved, number: r.lastDebt, epoch: m.Epoch})
 	}
@@ -106,7 +111,7 @@ func (r *Replica) forgiven(d *debt) bool {
 
 func (r *Replica) advanceDebts() {
 	r.owed = slices.DeleteFunc(r.owed, r.forgiven)
-	if r.inDebt() && !r.seeking && r.refusal() == 0 && r.due(r.seekAt) {
+	if r.inDebt() && !r.seeking && (r.refusal() == 0 || r.termAlone() != 0) && r.due(r.seekAt) {
 		r.seekOwed()
 	}
 }

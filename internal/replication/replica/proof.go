@@ -66,6 +66,7 @@ func (r *Replica) adopt(s shardmap.Shard) {
 		r.witnessing = needsNoWitness
 	}
 	r.followLone(s)
+	r.followTerm(s, stays(r.self))
 	r.followPooling(s, stays(r.self))
 	r.noteDepartures(stays)
 	maps.DeleteFunc(r.known, func(n shardmap.NodeID, _ msg.Incarnation) bool { return !stays(n) })
@@ -83,6 +84,7 @@ func (r *Replica) adopt(s shardmap.Shard) {
 func (r *Replica) reincarnate(floor msg.Incarnation) {
 	r.chain = r.chain.extend(floor, r.rand.Uint32(), r.end, r.config.Epoch)
 	r.proven, r.footing = false, unknownDisk
+	r.forgetTerm()
 	r.changed()
 	r.startOver()
 }
@@ -260,6 +262,9 @@ func (r *Replica) advanceProof() {
 	}
 	if proven {
 		r.alone = r.config.Lone
+	}
+	if proven && synced {
+		r.noteCaughtUp()
 	}
 	if !r.proven {
 		r.provenAlone = byRecord

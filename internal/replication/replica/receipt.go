@@ -58,9 +58,10 @@ func (r *Replica) start() {
 		r.receipt = r.memory.Load()
 	}
 	intact := !r.lost && r.receipt.Run != 0 && r.receipt.Run == r.chain.last() && r.receipt.Saves <= r.saves && r.receipt.End <= r.end
+	caughtUpAs := r.caughtUpAs
 	r.reincarnate(0)
 	if intact {
-		r.footing, r.startedAt = intactDisk, r.now
+		r.footing, r.startedAt, r.caughtUpAs = intactDisk, r.now, caughtUpAs
 	}
 }
 

@@ -41,6 +41,7 @@ type Replica struct {
 	receipts
 	writes
 	reads
+	arbitration
 	pendingEvidence
 	release
 
@@ -63,7 +64,7 @@ type Replica struct {
 
 // Stats counts a replica's work since it started.
 type Stats struct {
-	Barriers, BarrierHedges, BarrierFetches          uint64 // requests sent
+	Barriers, BarrierHedges, BarrierFetches, Appeals uint64 // requests sent
 	RepairedBatches, RepairedSegments, RepairedBytes uint64 // fetched by pulls
 	// Lag is the batches that the replica knows itself to lack.
 	Lag uint64
@@ -147,6 +148,9 @@ func (r *Replica) Connected(node shardmap.NodeID, urgent, up bool) {
 		}
 		p.unanswered = p.unanswered || !up && !urgent
 	}
+	if urgent && !up && node == r.config.Arbitration.Arbiter && r.appeal.request != 0 {
+		r.appealFailed()
+	}
 	r.advance()
 }
 
@@ -171,6 +175,7 @@ func (r *Replica) Report() shardmap.Report {
 		Unpooled: r.unpooled, Recovering: r.recovering(), Unwitnessed: r.witnessing == unwitnessed,
 	}
 	report.Synced = report.Synced && !report.Unwitnessed // No member may be added, since it would wait for nobody.
+	report.Cleared = r.config.Arbitration.Exists() && r.mayConfirm()
 	if r.proven {
 		report.Incarnation, report.Recovered = uint64(r.chain.last()), r.recovered()
 	} else if r.isLearner() && r.synced {
@@ -229,6 +234,7 @@ func (r *Replica) advance() {
 	r.advanceTakingBack()
 	r.advanceProofWithoutRoom()
 	r.advanceProof()
+	r.advanceRegistration()
 	r.advanceSurvey()
 	r.advanceDisk()
 	r.leaveReceipt()

@@ -31,6 +31,8 @@ func (r *Replica) Serve(request msg.Peer, urgent bool, reply func(msg.Message)) 
 			r.serveFetch(q, m)
 		case *msg.FetchPart:
 			r.servePart(q, m)
+		case *msg.PollMember:
+			r.servePoll(q, m)
 		}
 	}
 }

@@ -44,6 +44,9 @@ type state struct {
 	saves uint64
 	// recoveredBefore is the last RecoverBefore for which the log has taken in the archive.
 	recoveredBefore int64
+	// caughtUpAs is the incarnation that pulled all of the other member's log during the configuration's term, or 0.
+	// A later one keeps it only if it starts intact.
+	caughtUpAs msg.Incarnation
 }
 
 func (s *state) Walk(c *pb.Codec) {
@@ -77,6 +80,7 @@ func (s *state) Walk(c *pb.Codec) {
 	s.history.walk(c)
 	pb.Uint(c, 28, &s.saves)
 	pb.Int(c, 30, &s.recoveredBefore)
+	pb.Uint(c, 31, &s.caughtUpAs)
 }
 
 // CheckRecord returns why a stored record, which may be empty, cannot be read.

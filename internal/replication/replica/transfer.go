@@ -77,6 +77,9 @@ func (r *Replica) ask(t *transfer, m msg.Peer) {
 func (r *Replica) Receive(reply msg.Peer) {
 	r.begin()
 	defer r.advance()
+	if r.hearArbiter(reply) {
+		return
+	}
 	t := r.awaiting(reply.Header())
 	if t == nil {
 		return

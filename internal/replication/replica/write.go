@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -19,6 +20,7 @@ type writes struct {
 type write struct {
 	held  store.Held
 	bytes int
+	since time.Time
 	reply func(msg.Message)
 }
 
@@ -27,7 +29,7 @@ type write struct {
 func (r *Replica) Write(b *line.Batch, since int64, reply func(msg.Message)) {
 	r.begin()
 	defer r.advance()
-	w := write{bytes: len(b.Payload) + writeOverhead, reply: reply}
+	w := write{bytes: len(b.Payload) + writeOverhead, since: r.now, reply: reply}
 	refusal := r.refusal()
 	if refusal == 0 && r.lag() > r.recent.allowance.maxLag() && !r.failing() {
 		// Under overload each replica would miss a different third, until none
@@ -106,6 +108,11 @@ func (r *Replica) confirmDurable() {
 		switch {
 		case refusal != 0:
 			r.answer(w, &msg.Refuse{Reason: refusal})
+		case !r.mayConfirm():
+			if !r.due(w.since.Add(unclearedPatience)) {
+				return false
+			}
+			r.answer(w, &msg.Refuse{Reason: msg.ReasonUnproven})
 		case w.held.Pos <= r.vouched() && r.stored() && !r.checking():
 			slot := slices.Index(r.config.Members, r.self)
 			end := r.recent.lastToOutlive(w.held.Pos, r.vouched())

@@ -57,6 +57,8 @@ type Ask struct {
 	Marks shardmap.Marks
 	// Seen are the marks in the gateway's map, unless Marks imply them, and then any as in ShowMarks's WithEnded.
 	Seen shardmap.Marks
+	// Term, unless 0, lets a member of a pair answer on its arbiter's word. It stands in the map of a gateway that has its standing.
+	Term shardmap.Epoch
 }
 
 // Asking returns a itself.
@@ -75,6 +77,7 @@ func (a *Ask) WalkAsk(c *pb.Codec) {
 		pb.String(c, 9, &a.Datasets)
 		pb.Uint(c, 10, &a.Expected)
 		pb.Bool(c, 11, &a.Refusable)
+		pb.Uint(c, 12, &a.Term)
 	})
 }
 

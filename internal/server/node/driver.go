@@ -120,16 +120,19 @@ func (d *driver) tick() {
 func (d *driver) Now() time.Time { return time.Now() }
 
 // Send implements replica.Host.
-func (d *driver) Send(m msg.Peer, urgent bool) bool {
-	a, route := d.node.replicas.Assignment(), m.Header()
+func (d *driver) Send(m msg.Peer, urgent bool) bool { return d.node.send(m, urgent) }
+
+// send sends a request to another node, and reports whether there was a connection.
+func (n *Node) send(m msg.Peer, urgent bool) bool {
+	a, route := n.replicas.Assignment(), m.Header()
 	to := a.Node(route.Asked)
 	if to == nil {
 		return false
 	}
 	route.Cluster = a.ClusterSum
-	pool := d.node.bulk
+	pool := n.bulk
 	if urgent {
-		pool = d.node.urgent
+		pool = n.urgent
 	}
 	return pool.Link(wire.NodeTarget(a.Map, to.ID)).SendNow(0, m) == nil
 }

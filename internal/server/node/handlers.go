@@ -85,6 +85,9 @@ func (h requestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	if !ok {
 		return
 	}
+	if _, ok := m.(*msg.Plea); ok {
+		h.checkArbitersContinuity()
+	}
 	route := request.Header()
 	reply := func(m msg.Message) {
 		if c.Queued() > maxReplyBacklog {

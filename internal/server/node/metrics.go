@@ -89,6 +89,7 @@ var replicaSeries = []series{
 	perShard("disk_bytes", gauge, "Size of the replica's files.", func(s *sample) float64 { return float64(s.disk.DiskBytes) }),
 	perShard("barriers_total", counter, "Barriers sent to peers.", func(s *sample) float64 { return float64(s.Barriers) }),
 	perShard("barrier_hedges_total", counter, "Barriers sent because another peer was slow.", func(s *sample) float64 { return float64(s.BarrierHedges) }),
+	perShard("appeals_total", counter, "Appeals sent to a pair's arbiter, because the other member was slow or away.", func(s *sample) float64 { return float64(s.Appeals) }),
 	perShard("barrier_fetches_total", counter, "Fetches that a search had to wait for.", func(s *sample) float64 { return float64(s.BarrierFetches) }),
 	perShard("repaired_batches_total", counter, "Batches copied from peers in the background.", func(s *sample) float64 { return float64(s.RepairedBatches) }),
 	perShard("repaired_segments_total", counter, "Segment files copied whole from peers.", func(s *sample) float64 { return float64(s.RepairedSegments) }),

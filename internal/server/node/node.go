@@ -79,7 +79,8 @@ type Node struct {
 	unopened sync.Map
 	followed atomic.Uint64 // as in msg.Heartbeat
 	// mapChanged wakes the reconciler.
-	mapChanged chan struct{}
+	mapChanged  chan struct{}
+	arbitration arbitration
 }
 
 // Run serves until ctx ends, or until the node cannot go on.
@@ -87,7 +88,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	disk := newDisk(env.Dir)
 	n := &Node{
 		disk: disk, contacts: backup.LoadContacts(env.Dir), surveys: survey.Open(env.Dir),
-		env: env, mapChanged: make(chan struct{}, 1),
+		env: env, mapChanged: make(chan struct{}, 1), arbitration: arbitration{wake: make(chan struct{}, 1)},
 		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes),
 		stores: store.NewShared(store.SharedConfig{
 			FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes(), WarmBytes: store.WarmBytes(), CheckState: replica.CheckRecord,
@@ -159,6 +160,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	group.Go(func() error { return n.watchContacts(ctx) })
 	group.Go(func() error { return n.saveContacts(ctx) })
 	group.Go(func() error { return n.awaitLatestMap(ctx) })
+	group.Go(func() error { return n.pollPairs(ctx) })
 	group.Go(func() error { return n.tendDisk(ctx) })
 	group.Go(func() error { return n.keepReplicas(ctx) })
 	group.Go(func() error {

@@ -131,12 +131,14 @@ func (r *reconciler) follow(ctx context.Context, m *shardmap.Map) {
 	if self.Unchecked != 0 {
 		r.agent.ReportNow()
 	}
+	pairs := arbitrated(a)
 	for _, pool := range r.pools() {
-		pool.Retain(func(t wire.Target) bool { return peers[t] })
+		pool.Retain(func(t wire.Target) bool { return peers[t] || pool == r.urgent && pairs[t] })
 		for peer := range peers {
 			pool.Link(peer)
 		}
 	}
+	r.wakeArbiter()
 }
 
 // start runs a shard's task, unless it has one, and then looks at the map again.

@@ -49,9 +49,9 @@ type member struct {
 	latest msg.Incarnation
 	// answered says that it has answered a poll, and marks are those of its last answer.
 	answered bool
-	marks     shardmap.Marks
-	polls     int
-	pollAt    time.Time
+	marks    shardmap.Marks
+	polls    int
+	pollAt   time.Time
 }
 
 // Follow takes up the terms that a map gives the node, and forgets the others.

@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/replication/arbiter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -44,6 +45,8 @@ type world struct {
 	// delay is how long a message or a job takes.
 	delay func() time.Duration
 	sent  map[msg.Kind]int
+	// arbiter runs on d, once a term has begun.
+	arbiter *arbiter.Arbiter
 }
 
 type event struct {
@@ -366,6 +369,10 @@ func (p *process) Send(m msg.Peer, urgent bool) bool {
 	}
 	p.w.sent[m.Kind()]++
 	p.carry(to, m, func(request msg.Peer) {
+		if plea, ok := request.(*msg.Plea); ok {
+			to.carry(p, p.w.arbiter.Serve(plea), p.replica.Receive)
+			return
+		}
 		to.replica.Serve(request, urgent, func(reply msg.Message) {
 			if part, ok := reply.(*msg.Part); ok {
 				part.Data = part.Data[:min(len(part.Data), shortPart)]

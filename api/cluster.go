@@ -139,11 +139,15 @@ type ShardStatus struct {
 	// Healthy means that 3 replicas are up and caught up.
 	Healthy bool `json:"healthy"`
 	// Available means that the shard can be written and searched.
-	Available bool   `json:"available"`
-	Epoch     uint64 `json:"epoch"`
+	Available bool `json:"available"`
+	// Diverted means that it is not available, but one replica and the arbiter answer searches in full. New lines go to other shards.
+	Diverted bool `json:"diverted,omitempty"`
+	// Arbiter names the node that lets each of two replicas answer while the other is away.
+	Arbiter string `json:"arbiter,omitempty"`
+	Epoch   uint64 `json:"epoch"`
 	// Copying names a node that is copying the shard before it becomes a member.
 	Copying string `json:"copying,omitempty"`
-	// FailuresTolerated is how many more of the shard's machines may fail, whichever they are, and leave it available.
+	// FailuresTolerated is how many more of the shard's machines may fail, whichever they are, and leave its searches complete.
 	// It is nil only while the controller is of a release that does not say.
 	FailuresTolerated *int `json:"failures_tolerated,omitempty"`
 	// NextCopy is set while the shard lacks a replica, and no node is copying it yet.

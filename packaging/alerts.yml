@@ -3,7 +3,7 @@ groups:
   - name: shardlight
     rules:
       - alert: ShardlightShardsUnavailable
-        expr: sum(shardlight_control_shards{state=~"unavailable|stranded"}) > 0
+        expr: sum(shardlight_control_shards{state=~"unavailable|stranded|diverted"}) > 0
         for: 30s
         labels: {severity: page}
         annotations:

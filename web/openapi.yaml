@@ -1141,9 +1141,11 @@ components:
         replicas: {type: array, items: {type: string}}
         healthy: {type: boolean, description: Three replicas are up and caught up.}
         available: {type: boolean, description: It can be written and searched.}
+        diverted: {type: boolean, description: "It is not available, but one replica and the arbiter answer searches in full. New lines go to other shards."}
+        arbiter: {type: string, description: The node that lets each of two replicas answer while the other is away.}
         epoch: {type: integer, format: int64}
         copying: {type: string, description: A node that is copying the shard before it becomes a member.}
-        failures_tolerated: {type: integer, description: "How many more of the shard's machines may fail, whichever they are, and leave it available. It is absent only while the controller is of an earlier release."}
+        failures_tolerated: {type: integer, description: "How many more of the shard's machines may fail, whichever they are, and leave its searches complete. It is absent only while the controller is of an earlier release."}
         next_copy:
           type: object
           description: When a node starts to copy the shard, if nothing else fails or returns. It is set while the shard lacks a replica and no copy is under way.

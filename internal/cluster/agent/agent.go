@@ -72,6 +72,8 @@ type Config struct {
 	Unreachable func() []shardmap.NodeID
 	// Reaches is as in msg.Heartbeat. It is called as Reports is.
 	Reaches func() []shardmap.NodeID
+	// Vouches is as in msg.Heartbeat. It is called as Reports is.
+	Vouches func() []shardmap.Vouch
 	// SlowDisk reports whether the node's fsyncs are slow. It is called as Reports is.
 	SlowDisk func() bool
 	// FailingDisk is as in msg.Heartbeat. It is called as Reports is.

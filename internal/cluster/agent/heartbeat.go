@@ -148,6 +148,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 		if c.Reaches != nil {
 			beat.Reaches = c.Reaches()
 		}
+		if c.Vouches != nil {
+			beat.Vouches = c.Vouches()
+		}
 		beat.SlowDisk = c.SlowDisk != nil && c.SlowDisk()
 		beat.FailingDisk = c.FailingDisk != nil && c.FailingDisk()
 	}

@@ -218,13 +218,16 @@ func (a *Agent) concerns(old, m *shardmap.Map) bool {
 	self := a.identity.Load().Node
 	for i := range m.Shards {
 		before, after := &old.Shards[i], &m.Shards[i]
-		if !before.Holds(self) && !after.Holds(self) {
+		if after.Arbitration.Dismissed && after.Arbitration != before.Arbitration {
+			return true // After a restart, it must give no gateway a lease on a map without that.
+		}
+		if !before.Involves(self) && !after.Involves(self) {
 			continue
 		}
 		if !before.Same(after) {
 			return true
 		}
-		for _, peer := range after.Keepers() {
+		for _, peer := range after.Involved() {
 			if old.Node(peer).Address != m.Node(peer).Address {
 				return true
 			}

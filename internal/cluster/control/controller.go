@@ -95,6 +95,7 @@ type controller struct {
 	// positionsDue, unless 0, is when positions can stand for the marks of a gateway that was excused without them.
 	positionsDue time.Duration
 	lossNews     lossNews
+	dismissals   dismissals
 	era          era
 }
 
@@ -236,7 +237,7 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 	} else {
 		view := c.roster.view()
 		view.ControlWhole = len(c.controls) >= len(c.member.env.Control)
-		view.LossUntold = c.lossIsUntold()
+		view.LossUntold, view.Outwaited = c.lossIsUntold(), c.outwaitedTerms()
 		view.ClockAhead = c.readRepairClock() - c.roster.calm
 		for _, s := range placement.Upkeep(view, c.planner.Plan(view, c.roster.calm)) {
 			draft.edit().Shards[s.ID] = s
@@ -389,8 +390,8 @@ func (c *controller) logChanges(next *shardmap.Map) {
 		log.Info("adding shards", "before", g.Before, "after", g.After, "searched", !g.Forming(), "fenced", g.Fenced(), "open", g.Open())
 	}
 	for i := range c.current.Shards {
-		if s, old := &next.Shards[i], &c.current.Shards[i]; !slices.Equal(s.Members, old.Members) || s.Learner != old.Learner {
-			log.Info("shard changed", "shard", i, "epoch", s.Epoch, "members", names(s.Members...), "learner", next.Name(s.Learner))
+		if s, old := &next.Shards[i], &c.current.Shards[i]; !slices.Equal(s.Members, old.Members) || s.Learner != old.Learner || s.Arbitration.Arbiter != old.Arbitration.Arbiter {
+			log.Info("shard changed", "shard", i, "epoch", s.Epoch, "members", names(s.Members...), "learner", next.Name(s.Learner), "arbiter", next.Name(s.Arbitration.Arbiter))
 		}
 	}
 }

@@ -58,12 +58,12 @@ func (f *feed) advance(m *shardmap.Map) (concerned func(shardmap.NodeID) bool) {
 		}
 	}
 	for i := range m.Shards {
-		keepers := m.Shards[i].Keepers()
+		keepers := m.Shards[i].Involved()
 		changed := i >= len(old.Shards) || !m.Shards[i].Same(&old.Shards[i])
 		if changed {
 			f.shardChanged[i] = m.Version
 			if i < len(old.Shards) {
-				keepers = append(keepers, old.Shards[i].Keepers()...)
+				keepers = append(keepers, old.Shards[i].Involved()...)
 			}
 		}
 		for _, n := range keepers {

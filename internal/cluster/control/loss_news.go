@@ -10,27 +10,37 @@ import (
 // Nodes that are given up may be running beyond a cut, and a gateway there would answer in full without the lines that are saved here.
 // So a shard that starts over stays forming until every gateway has heard of the loss, or has lost its standing.
 
-// lossNews follows the news of the losses whose shards are forming.
-type lossNews struct {
-	// doubted has each shard's Doubted, as the map of that version does.
-	doubted []shardmap.Epoch
+// news follows one map on its way to the gateways.
+type news struct {
 	version uint64
 	// awaitedAt is when some gateway could last renew its standing without that map.
 	awaitedAt time.Duration
 }
 
+// lossNews follows the news of the losses whose shards are forming.
+type lossNews struct {
+	news
+	// doubted has each shard's Doubted, as the map of that version does.
+	doubted []shardmap.Epoch
+}
+
 // lossIsUntold reports whether some gateway may still answer in full from a shard that has started over.
 func (c *controller) lossIsUntold() bool {
-	m, news := c.current, &c.lossNews
+	m, losses := c.current, &c.lossNews
 	if !slices.ContainsFunc(m.Shards, shardmap.Shard.StartsOver) {
 		return false
 	}
-	if !slices.EqualFunc(m.Shards, news.doubted, func(s shardmap.Shard, e shardmap.Epoch) bool { return s.Doubted == e }) {
-		*news = lossNews{version: m.Version, awaitedAt: c.roster.now}
+	if !slices.EqualFunc(m.Shards, losses.doubted, func(s shardmap.Shard, e shardmap.Epoch) bool { return s.Doubted == e }) {
+		*losses = lossNews{news: news{version: m.Version, awaitedAt: c.roster.now}}
 		for _, s := range m.Shards {
-			news.doubted = append(news.doubted, s.Doubted)
+			losses.doubted = append(losses.doubted, s.Doubted)
 		}
 	}
+	return c.isUntold(&losses.news)
+}
+
+// isUntold reports whether some gateway may still have its standing without a map. It must be called at every tick.
+func (c *controller) isUntold(news *news) bool {
 	if len(c.unaware(news.version)) > 0 {
 		news.awaitedAt = c.roster.now
 	}
@@ -61,10 +71,10 @@ func (c *controller) unaware(version uint64) []shardmap.Gateway {
 	return slices.DeleteFunc(c.unheardOf(version), func(g shardmap.Gateway) bool { return told && g.Behind == 0 })
 }
 
-// awaitedByLoss returns the gateways for which shards that have started over are waiting.
+// awaitedByLoss returns the gateways for which shards that have started over, or have given up a member, are waiting.
 func (c *controller) awaitedByLoss() []shardmap.Gateway {
 	if !slices.ContainsFunc(c.current.Shards, shardmap.Shard.StartsOver) {
-		return nil
+		return c.awaitedByDismissal()
 	}
 	return c.unaware(c.lossNews.version)
 }

@@ -28,7 +28,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		leading:    with.NewGauge(gauge("leading", "1 on the member that is the controller.")),
-		shards:     with.NewGaugeVec(gauge("shards", "Shards that are healthy, degraded, unavailable or stranded. Only the controller has this."), []string{"state"}),
+		shards:     with.NewGaugeVec(gauge("shards", "Shards that are healthy, degraded, diverted, unavailable or stranded. Only the controller has this."), []string{"state"}),
 		nodes:      with.NewGaugeVec(gauge("nodes", "Nodes that are up or down. Only the controller has this."), []string{"state"}),
 		copies:     with.NewGauge(gauge("copies", "Replicas being copied, for repair or balance.")),
 		horizon:    with.NewGauge(gauge("horizon_timestamp_seconds", "The retention horizon, or 0.")),
@@ -43,13 +43,15 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) observe(v placement.View, heard []*msg.Heartbeat, planner *placement.Planner) {
-	shards := map[string]float64{"healthy": 0, "degraded": 0, "unavailable": 0, "stranded": 0}
+	shards := map[string]float64{"healthy": 0, "degraded": 0, "diverted": 0, "unavailable": 0, "stranded": 0}
 	copies, reports := 0.0, diagnose.Reports(v.Map, heard)
 	for i, s := range v.Map.Shards {
 		health := v.Map.Health(s, reports[i])
 		switch {
 		case health == shardmap.Healthy:
 			shards["healthy"]++
+		case health == shardmap.Diverted:
+			shards["diverted"]++
 		case planner.Stranded(i):
 			shards["stranded"]++
 		case health == shardmap.Degraded:

@@ -112,7 +112,7 @@ func (w *settingsWorld) beat(n *keeper) {
 	n.conn.Deliver(1, &msg.Heartbeat{
 		Name: n.Name, Address: n.Address, Zone: n.Zone, Machine: n.Machine, Node: n.ID, Cluster: m.Cluster, Clock: w.clock, Supports: n.supports,
 		Version: m.Version, Sum: m.Sum(), ClusterVersion: m.ClusterVersion, CommonSum: m.CommonSum(), SavedSum: n.saved.CommonSum(), Nodes: len(m.Nodes),
-		Marks: w.marksOf(n),
+		Marks: w.marksOf(n), Followed: n.saved.Version,
 	})
 	for _, received := range n.inbox {
 		switch received := received.(type) {

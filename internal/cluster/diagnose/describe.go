@@ -124,6 +124,21 @@ func (d *description) index() {
 			}
 		}
 	}
+	for i := range d.Map.Shards {
+		d.checkVouches(&d.Map.Shards[i])
+	}
+}
+
+// checkVouches takes back a member's word that it can answer alone, unless its arbiter says so too.
+func (d *description) checkVouches(s *shardmap.Shard) {
+	arbiter := d.heard[s.Arbitration.Arbiter]
+	for id, report := range d.reports[s.ID] {
+		vouched := arbiter != nil && slices.Contains(arbiter.Vouches, shardmap.Vouch{Shard: s.ID, Term: s.Arbitration.Term, Member: id})
+		if report.Alone && (!vouched || d.heard[id].Fetching) {
+			report.Alone = false
+			d.reports[s.ID][id] = report
+		}
+	}
 }
 
 func (d *description) describeNodes() {
@@ -157,7 +172,10 @@ func (d *description) describeShards() {
 		for _, n := range s.Members {
 			status.Replicas = append(status.Replicas, d.Map.Name(n))
 		}
-		status.Available = health >= shardmap.Degraded
+		status.Available, status.Diverted = health >= shardmap.Degraded, health == shardmap.Diverted
+		if s.Arbitration.Stands() {
+			status.Arbiter = d.Map.Name(s.Arbitration.Arbiter)
+		}
 		status.Healthy = status.Healthy && !slices.ContainsFunc(s.Members, func(n shardmap.NodeID) bool { return reports[n].Recovering })
 		status.FailuresTolerated = new(d.Map.FailuresTolerated(s, reports))
 		if s.InDoubt() {
@@ -201,11 +219,19 @@ func (d *description) detail(s shardmap.Shard, reports shardmap.Reports) string 
 			say("%s is catching up", name)
 		case report.Recovering:
 			say("%s is recovering from the archive", name)
+		case s.Arbitration.Stands() && !report.Cleared:
+			say("%s takes no writes until it reaches the arbiter", name)
 		case report.Unreached:
 			say("a peer has yet to reach %s", name)
 		case report.Slow:
 			say("the disk of %s is slow", name)
 		}
+	}
+	if a := s.Arbitration; a.Stands() && d.heard[a.Arbiter] == nil {
+		say("the arbiter %s is down", d.Map.Name(a.Arbiter))
+	}
+	if i := slices.IndexFunc(s.Members, func(n shardmap.NodeID) bool { return s.AnswersAlone(n, reports) }); i >= 0 && !s.Available(reports) {
+		say("%s and its arbiter answer searches, and new lines go to other shards", d.Map.Name(s.Members[i]))
 	}
 	if d.Map.SharesMachine(s) {
 		say("two replicas share a machine")

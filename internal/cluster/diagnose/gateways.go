@@ -33,7 +33,7 @@ func (d *description) gatewayProblems() {
 	}
 	all := func(shardmap.Gateway) bool { return true }
 	if names := d.silent(d.AwaitedByLoss, all); len(names) > 0 {
-		const effect = " not heard of an accepted loss, so its shards do not start over yet."
+		const effect = " not heard of an accepted loss or a change of members, so those shards take no lines yet."
 		d.report(Critical, "gateway", names, "has"+effect, "have"+effect, startOrRemove(names))
 	} else if names := d.silent(d.Map.Gateways, func(g shardmap.Gateway) bool { return !g.Excused }); len(names) > 0 && len(unwitnessed) > 0 {
 		d.report(Critical, "gateway", names, "is down, and replicas wait for it.", "are down, and replicas wait for them.", startOrRemove(names))

@@ -70,7 +70,7 @@ func printTolerance(w io.Writer, c *api.Cluster) {
 		switch {
 		case s.FailuresTolerated == nil:
 			return // The controller is of an earlier release.
-		case !s.Available:
+		case !s.Available && !s.Diverted:
 			unavailable++
 		default:
 			shards[min(max(0, *s.FailuresTolerated), len(shards)-1)]++

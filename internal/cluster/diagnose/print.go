@@ -15,9 +15,10 @@ import (
 // rowsListed is the longest table that Print shows unless asked for all.
 const rowsListed = 20
 
-// Working reports whether every shard can be written and searched.
+// Working reports whether every shard can be searched, and takes its own lines or has others to take them.
 func Working(c *api.Cluster) bool {
-	return len(c.Shards) > 0 && !slices.ContainsFunc(c.Shards, func(s api.ShardStatus) bool { return !s.Available })
+	return slices.ContainsFunc(c.Shards, func(s api.ShardStatus) bool { return s.Available }) &&
+		!slices.ContainsFunc(c.Shards, func(s api.ShardStatus) bool { return !s.Available && !s.Diverted })
 }
 
 // Settled reports whether any one member could now stop at no cost, and no shards are being added.
@@ -59,6 +60,8 @@ func Print(w io.Writer, c *api.Cluster, all bool) error {
 			if s.Copying != "" {
 				state += "; moving to " + s.Copying
 			}
+		} else if s.Diverted {
+			state = "DIVERTED: " + state
 		} else if !s.Available {
 			state = "UNAVAILABLE: " + state
 		}
@@ -66,7 +69,11 @@ func Print(w io.Writer, c *api.Cluster, all bool) error {
 		if s.Available && s.FailuresTolerated != nil {
 			tolerated = fmt.Sprint(*s.FailuresTolerated)
 		}
-		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s", s.Shard, strings.Join(s.Replicas, " "), tolerated, spellNextCopy(s.NextCopy), state), state == "healthy"
+		replicas := strings.Join(s.Replicas, " ")
+		if s.Arbiter != "" {
+			replicas += " (arbiter " + s.Arbiter + ")"
+		}
+		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s", s.Shard, replicas, tolerated, spellNextCopy(s.NextCopy), state), state == "healthy"
 	})
 	_, err := io.WriteString(w, term.SafeLines(text.String()))
 	return err

@@ -117,19 +117,33 @@ func (d *description) controlProblems() {
 	d.report(Warning, "control member", down, "is down.", "are down.", "Start it again. An empty directory will do.")
 }
 
-func (d *description) shardProblems() {
-	stranded := func(s api.ShardStatus) bool { return slices.Contains(d.Stranded, s.Shard) }
+// awaitedBy names the nodes that some shards are waiting for.
+func (d *description) awaitedBy(waits func(api.ShardStatus) bool) []string {
 	awaited := map[string]bool{}
-	for _, shard := range d.Stranded {
-		s, reports := d.Map.Shards[shard], d.reports[shard]
+	for i, s := range d.Map.Shards {
 		for _, n := range s.Sources() {
-			if _, reported := reports[n]; !reported || s.Unusable(n, reports) {
+			if _, reported := d.reports[i][n]; (!reported || s.Unusable(n, d.reports[i])) && waits(d.out.Shards[i]) {
 				awaited[d.Map.Name(n)] = true
 			}
 		}
 	}
+	return d.nodes(func(n api.NodeStatus) bool { return awaited[n.Name] })
+}
+
+// divertedProblems reports the shards that one replica answers for.
+func (d *description) divertedProblems() {
+	diverted, action := func(s api.ShardStatus) bool { return s.Diverted }, ""
+	if names := d.awaitedBy(diverted); len(names) > 0 {
+		action = fmt.Sprintf("Bring back %s. If that cannot be done, wait until another node has copied each shard, and run: shardlight admin accept-loss", lower(Subject("node", names)))
+	}
+	const effect = " one working replica, which answers searches in full with its arbiter. New lines go to other shards."
+	d.report(Critical, "shard", d.shards(diverted), "has"+effect, "each have"+effect, action)
+}
+
+func (d *description) shardProblems() {
+	stranded := func(s api.ShardStatus) bool { return slices.Contains(d.Stranded, s.Shard) && !s.Diverted }
 	action := "Two disks were emptied, damaged or put back to old copies. Bring back their latest contents if you can. To go on without what they held, run: shardlight admin accept-loss"
-	if names := d.nodes(func(n api.NodeStatus) bool { return awaited[n.Name] }); len(names) > 0 {
+	if names := d.awaitedBy(stranded); len(names) > 0 {
 		action = fmt.Sprintf("Bring back %s. If that cannot be done, run: shardlight admin accept-loss", lower(Subject("node", names)))
 	}
 	d.report(Critical, "shard", d.shards(stranded),
@@ -155,8 +169,9 @@ func (d *description) shardProblems() {
 		"has two replicas on one machine.", "have two replicas on one machine.", separate)
 	d.report(Critical, "shard", d.shards(func(s api.ShardStatus) bool { return !twoDisks(s) && searchable(s) }),
 		"can be searched, but not written, since disks are full or failing.", "can be searched, but not written, since disks are full or failing.", makeRoom)
-	d.report(Critical, "shard", d.shards(func(s api.ShardStatus) bool { return !searchable(s) && !stranded(s) }),
+	d.report(Critical, "shard", d.shards(func(s api.ShardStatus) bool { return !searchable(s) && !stranded(s) && !s.Diverted }),
 		"lacks two working replicas, so searches are partial.", "lack two working replicas, so searches are partial.", action)
+	d.divertedProblems()
 
 	action = ""
 	if len(machines) < shardmap.Copies {

@@ -202,15 +202,20 @@ func (c *copier) busy(n nodeID, shard, limit int) bool {
 // WantsRoom reports whether a repair or a drain is waiting for disk space.
 func (p *Planner) WantsRoom() bool { return p.wantsRoom }
 
+// hasSource reports whether a shard that is short of members can be copied. A member whose disk is full is out, but can still be copied from.
+// So can one that answers alone: its shard answers nothing from when an operator gives up the other until a learner is added.
+func (r *round) hasSource(s *shardmap.Shard) bool {
+	return len(r.shards[s.ID].out) == 0 || s.Available(r.Reports[s.ID]) || r.awayFromPair(s) != 0
+}
+
 func (c *copier) repair() {
 	for _, members := range []int{1, 2} { // a lone member serves nothing, so it goes first
 		for i := range c.Map.Shards {
-			s, w := &c.Map.Shards[i], &c.shards[i]
+			s := &c.Map.Shards[i]
 			if len(s.Members) != members || !c.free(i, repairsPerNode) {
 				continue
 			}
-			// A member whose disk is full is out, but can still be copied from.
-			if len(w.out) > 0 && !s.Available(c.Reports[i]) {
+			if !c.hasSource(s) {
 				continue
 			}
 			if c.waitLeft(s, s.Retired, c.grace()) > 0 {

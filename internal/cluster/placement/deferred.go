@@ -95,10 +95,10 @@ func (r *round) mayDefer(s shardmap.Shard) bool {
 	case slices.ContainsFunc(s.Members, needsCommit), r.draining(s.Leaving), r.Nodes[s.Leaving].Unfit, reports[s.Leaving].Lost:
 		return false
 	case slices.ContainsFunc(s.Members, away):
-		return waited < r.policy.OutageReplaceAfter // The pair serves nothing, committed or not.
+		return waited < r.policy.OutageReplaceAfter // The pair saves nothing, committed or not.
 	default:
 		// With a control member down, the second fault could leave no controller to choose.
-		return r.ControlWhole && s.Learner == 0 && !r.avoided(s.Leaving) && waited < r.policy.commitAfter()
+		return r.ControlWhole && s.Learner == 0 && !r.avoided(s.Leaving) && !r.arbiterFailed(&s) && waited < r.policy.commitAfter()
 	}
 }
 

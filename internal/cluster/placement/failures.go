@@ -90,6 +90,10 @@ func (r *round) graceLeft(n nodeID, grace time.Duration) time.Duration {
 
 // waitLeft returns how long a shard still waits for the nodes that it lacks, if each has that grace period.
 func (r *round) waitLeft(s *shardmap.Shard, lacks []nodeID, grace time.Duration) (left time.Duration) {
+	// A shard that has one copy in reach waits for a restart of the other, whatever else is down.
+	if away := r.awayFromPair(s); away != 0 {
+		return r.graceLeft(away, r.policy.ReplaceAfter)
+	}
 	// A shard that takes no writes waits for nobody.
 	if !s.Writable(r.Reports[s.ID]) {
 		return 0

@@ -58,7 +58,7 @@ func (r *round) nextCopy(s *shardmap.Shard) NextCopy {
 	if len(staying) == shardmap.Copies || s.Forming || s.Learner != 0 {
 		return NextCopy{}
 	}
-	if len(r.shards[s.ID].out) > 0 && !s.Available(r.Reports[s.ID]) {
+	if !r.hasSource(s) {
 		return NextCopy{Obstacle: NoSource}
 	}
 	canTake := func(n nodeID) bool {

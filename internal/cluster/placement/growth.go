@@ -87,7 +87,7 @@ func (g *Grower) endFence(m *shardmap.Map, reports []shardmap.Reports, now time.
 
 // mayFence reports whether a shard is likely to finish a survey, and control knows its latest epoch.
 func mayFence(s shardmap.Shard, reports shardmap.Reports) bool {
-	return s.Settled() && allHeard(s, reports) && len(s.CannotSurvey(reports)) == 0
+	return s.Settled() && !s.Arbitration.Exists() && allHeard(s, reports) && len(s.CannotSurvey(reports)) == 0
 }
 
 func allHeard(s shardmap.Shard, reports shardmap.Reports) bool {

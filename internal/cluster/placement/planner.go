@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
@@ -19,6 +20,8 @@ type Policy struct {
 	OutageReplaceAfter time.Duration
 	// BalanceAfter is how long no node may have come or gone before balancing.
 	BalanceAfter time.Duration
+	// Arbiters gives each pair an arbiter.
+	Arbiters bool
 }
 
 // DefaultPolicy suits any cluster: a copy that turns out needless is dropped.
@@ -68,6 +71,8 @@ type View struct {
 	ControlWhole bool
 	// LossUntold means that some gateway may not have heard of an accepted loss, and may still answer in full.
 	LossUntold bool
+	// Outwaited has the dismissed terms, by shard, for which no gateway can still get a full answer from one member.
+	Outwaited map[line.ShardID]shardmap.Epoch
 	// ClockAhead is how far the map's RepairClock is now ahead of the time that Plan is given.
 	ClockAhead time.Duration
 }
@@ -144,6 +149,7 @@ type watch struct {
 	learnerOK time.Duration // when the learner was last fit to go on
 	viable    time.Duration // when the shard was last not stranded
 	useful    time.Duration // when no source was last useless
+	cleared   time.Duration // when no member was last waiting for the arbiter
 
 	// deletions is how many the epoch has.
 	deletions int
@@ -154,6 +160,8 @@ type watch struct {
 	fullAt    time.Duration // when the shard last had all its members, if this planner has seen that
 	displaced bool          // a learner has made way for a retired node, since the shard was last healthy
 	retryAt   time.Duration // a read-only shard's shrink was undone, and may be tried again then
+	// failedArbiter is the last that was dismissed for being out of reach, or 0.
+	failedArbiter nodeID
 }
 
 // NewPlanner returns a planner that has seen nothing yet.
@@ -209,8 +217,12 @@ type round struct {
 	View
 	now      time.Duration
 	changed  map[int]shardmap.Shard
-	layout   *layout // made on demand
-	disputes int     // the nodes that control does not hear, and that a peer does
+	disputes int // the nodes that control does not hear, and that a peer does
+
+	// These are made on demand.
+	layout   *layout
+	duties   *duties
+	fenceDue *bool
 }
 
 func (r *round) observe(shard int) {
@@ -226,7 +238,10 @@ func (r *round) observe(shard int) {
 		if s.Leaving != 0 && s.Deletions > w.deletions && s.Epoch == w.epoch+1 { // This epoch only brought a delete.
 			deferred = carried(w.deferred, w.epoch)
 		}
-		*w = watch{epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, useful: r.now, fullAt: w.fullAt, displaced: w.displaced, retryAt: w.retryAt}
+		*w = watch{
+			epoch: s.Epoch, epochSince: r.now, outSince: r.now, goneSince: r.now, learnerOK: r.now, viable: r.now, useful: r.now, cleared: r.now,
+			fullAt: w.fullAt, displaced: w.displaced, retryAt: w.retryAt, failedArbiter: w.failedArbiter,
+		}
 		w.deletions, w.deferred = s.Deletions, deferred
 	}
 	if len(s.Members) == shardmap.Copies {
@@ -238,6 +253,7 @@ func (r *round) observe(shard int) {
 	}
 	r.observeSilence(s)
 	r.observeDeferral(s)
+	r.observeClearance(s)
 	if !r.hasUseless(s) {
 		w.useful = r.now
 	}
@@ -259,6 +275,9 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 			return s, false // control is behind, and is about to catch up
 		}
 	}
+	if next, ok := s.EndTerm(reports, r.Outwaited[s.ID] == s.Arbitration.Term); ok {
+		return next, true
+	}
 	drop := r.toDrop(s)
 	switch {
 	case w.deferred != nil:
@@ -266,7 +285,7 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 	case !s.Settled():
 		return r.settle(s)
 	case drop != 0:
-		next, ok := s.Shrink(drop, 0, reports)
+		next, ok := r.shrink(s, drop)
 		if ok && r.Nodes[drop].Up {
 			r.noteFailure(drop)
 		}
@@ -274,7 +293,10 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 	case s.Learner != 0 && r.now-w.learnerOK >= r.policy.ShrinkAfter:
 		return s.Learn(0)
 	case len(s.Members) < shardmap.Copies:
-		return r.grow(s)
+		if next, ok := r.grow(s); ok {
+			return next, true
+		}
+		return r.tendArbiter(s)
 	case s.LearnerReady(reports) && s.Healthy(reports):
 		if r.Nodes[s.Learner].Fetching && !r.Nodes[r.surplusOf(s)].Fetching {
 			return s, false // It would take the place of a member that can answer.

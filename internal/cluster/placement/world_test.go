@@ -23,6 +23,8 @@ type world struct {
 	opening nodeID           // a node that reports no replica yet, or 0
 	// reaches says whether one node gets answers from another. If nil, the nodes that control hears answer.
 	reaches func(from, to nodeID) bool
+	// cleared says whether a replica has reached its arbiter. If nil, all have.
+	cleared func(shardmap.Shard, nodeID) bool
 
 	copies, mostAtOnce, mostOnANode, changes int
 }
@@ -101,7 +103,7 @@ func (w *world) report() {
 				w.mostOnANode = max(w.mostOnANode, onNode[n])
 			}
 			if w.Nodes[n].Up && n != w.opening {
-				w.Reports[i][n] = shardmap.Report{Shard: s.ID, Epoch: s.Epoch, Proven: s.IsMember(n), Incarnation: 1, Synced: readyAt <= w.now, Unanswered: w.unanswered(s, n)}
+				w.Reports[i][n] = shardmap.Report{Shard: s.ID, Epoch: s.Epoch, Proven: s.IsMember(n), Incarnation: 1, Synced: readyAt <= w.now, Unanswered: w.unanswered(s, n), Cleared: w.cleared == nil || w.cleared(s, n)}
 			}
 		}
 	}

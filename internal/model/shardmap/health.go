@@ -9,6 +9,8 @@ type Health uint8
 const (
 	// Unavailable shards cannot be written, and perhaps not searched.
 	Unavailable Health = iota
+	// Diverted shards cannot be written either, but one member and the arbiter answer searches in full.
+	Diverted
 	// Degraded shards work, but the loss of one more machine could stop or slow them.
 	Degraded
 	Healthy
@@ -18,6 +20,9 @@ const (
 func (m *Map) Health(s Shard, reports Reports) Health {
 	writes := func(n NodeID) bool { return reports[n].Proven && !reports[n].Failing }
 	if !s.Serving() || !m.TwoMachines(s.Members, writes) {
+		if !s.Available(reports) && slices.ContainsFunc(s.Members, func(n NodeID) bool { return s.AnswersAlone(n, reports) }) {
+			return Diverted
+		}
 		return Unavailable
 	}
 	// Where every disk is slow, the shard is as well as its hardware lets it be.
@@ -30,11 +35,12 @@ func (m *Map) Health(s Shard, reports Reports) Health {
 	return Healthy
 }
 
-// FailuresTolerated returns how many more of the shard's machines may fail, whichever they are, and leave it fit to write and to search.
-// Two replicas are needed for either, so only a shard with three that are caught up can spare one.
+// FailuresTolerated returns how many more of the shard's machines may fail, whichever they are, and leave its searches complete.
+// A shard can spare one if it has three members that are caught up, or two and an arbiter that vouches for each.
 func (m *Map) FailuresTolerated(s Shard, reports Reports) int {
 	unready := func(n NodeID) bool { return reports[n].Unreached || reports[n].Recovering }
-	if !s.Healthy(reports) || m.SharesMachine(s) || slices.ContainsFunc(s.Members, unready) {
+	arbitrated := !slices.ContainsFunc(s.Members, func(n NodeID) bool { return !reports[n].Proven || !s.AnswersAlone(n, reports) })
+	if !s.Healthy(reports) && !arbitrated || m.SharesMachine(s) || slices.ContainsFunc(s.Members, unready) {
 		return 0
 	}
 	return Copies - 2

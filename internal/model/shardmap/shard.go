@@ -88,6 +88,8 @@ type Report struct {
 	Synced bool
 	// Cleared means that this run may confirm writes in the present term: the arbiter would vouch for no earlier one.
 	Cleared bool
+	// Alone means that the replica has caught up in the present term, and so may appeal to the arbiter. Only status goes by it.
+	Alone bool
 	// Lost means that the replica knows its disk to have been emptied, damaged
 	// or rolled back, and has not made that good yet.
 	Lost bool

@@ -1,6 +1,10 @@
 package shardmap
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/line"
+)
 
 // Each member of a pair holds every saved batch. To answer while the other is away, it only needs to know that it
 // has not been replaced, and it asks a third node, the arbiter. A term is the time in which it may. That ends in two steps:
@@ -44,6 +48,30 @@ func (a Arbitration) Other(member NodeID) NodeID {
 		return a.Pair[1]
 	}
 	return a.Pair[0]
+}
+
+// Involves reports whether the node keeps files of the shard, or is its arbiter.
+func (s Shard) Involves(node NodeID) bool { return s.Holds(node) || node == s.Arbitration.Arbiter }
+
+// Involved lists the Keepers, and then any arbiter.
+func (s Shard) Involved() []NodeID {
+	if a := s.Arbitration; a.Exists() && !s.Holds(a.Arbiter) {
+		return append(s.Keepers(), a.Arbiter)
+	}
+	return s.Keepers()
+}
+
+// Vouch is an arbiter's word that it has polled a member's fellow, and so can grant that member's appeals.
+type Vouch struct {
+	Shard  line.ShardID
+	Term   Epoch
+	Member NodeID
+}
+
+// AnswersAlone reports whether the node can answer for the shard without its fellow.
+func (s Shard) AnswersAlone(node NodeID, reports Reports) bool {
+	r := reports[node]
+	return s.Arbitration.Stands() && s.IsMember(node) && r.Epoch >= s.Arbitration.Term && r.Alone
 }
 
 // nextEpoch starts an epoch and dismisses any term, so that a new kind of epoch is safe by default.

@@ -145,4 +145,12 @@ func (r *Report) Walk(c *pb.Codec) {
 	pb.Bool(c, 31, &r.Unwitnessed)
 	pb.Bool(c, 32, &r.Denied)
 	pb.Bool(c, 33, &r.Cleared)
+	pb.Bool(c, 34, &r.Alone)
+}
+
+// Walk implements pb.Walker.
+func (v *Vouch) Walk(c *pb.Codec) {
+	pb.Uint(c, 1, &v.Shard)
+	pb.Uint(c, 2, &v.Term)
+	pb.Uint(c, 3, &v.Member)
 }

@@ -59,6 +59,8 @@ type Heartbeat struct {
 	DiskTotal uint64
 	Stored    uint64 // bytes in the files of the replicas reported
 	Reports   []shardmap.Report
+	// Vouches are the members for which the node can vouch, as their arbiter.
+	Vouches []shardmap.Vouch
 	// Sizes divides Stored among the replicas.
 	Sizes []ReplicaSize
 	// Unconverted is how many lines of those replicas are in segments of an earlier format.
@@ -162,6 +164,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Uint(c, 131, &m.GatewayID)
 	pb.Bool(c, 132, &m.Stopping)
 	pb.Bool(c, 133, &m.FailingDisk)
+	pb.Structs(c, 140, &m.Vouches)
 }
 
 // MarksOf returns one shard's part of Marks.

@@ -15,7 +15,7 @@ const overdueMS = 3000;
 const maxTroubledShards = 50;
 
 /** @param {ShardStatus} shard */
-const conditionOf = (shard) => (!shard.available ? 'unavailable' : shard.copying ? 'repairing' : shard.healthy ? 'healthy' : 'degraded');
+const conditionOf = (shard) => (shard.diverted ? 'diverted' : !shard.available ? 'unavailable' : shard.copying ? 'repairing' : shard.healthy ? 'healthy' : 'degraded');
 
 const waits = { turn: 'as soon as the nodes are free', node: 'once another machine has a node with room', replicas: 'once enough replicas work', control: 'once control is back' };
 
@@ -114,12 +114,13 @@ export class ClusterView {
   /** @param {ShardStatus[]} shards */
   #shards(shards) {
     const picked = this.#picked;
-    const isPicked = (/** @type {ShardStatus} */ shard) => shard.shard === picked || [...shard.replicas, shard.copying].some((name) => name === picked);
+    const isPicked = (/** @type {ShardStatus} */ shard) => shard.shard === picked || [...shard.replicas, shard.arbiter, shard.copying].some((name) => name === picked);
     const listed = shards.filter((shard) => (picked === null ? conditionOf(shard) !== 'healthy' : isPicked(shard)))
       .sort((a, b) => Number(a.available) - Number(b.available));
-    const alike = [...groupBy(listed, (shard) => JSON.stringify([conditionOf(shard), shard.replicas, shard.copying, shard.detail, shard.failures_tolerated, shard.next_copy])).values()];
+    const alike = [...groupBy(listed, (shard) => JSON.stringify([conditionOf(shard), shard.replicas, shard.arbiter, shard.copying, shard.detail, shard.failures_tolerated, shard.next_copy])).values()];
     return h('section', 'card',
-      h('h3', {}, 'Shards', key(['healthy', 'repairing', 'degraded', 'unavailable'].map((condition) =>
+      h('h3', {}, 'Shards', key(['healthy', 'repairing', 'degraded', 'diverted', 'unavailable']
+        .filter((condition) => condition !== 'diverted' || shards.some((shard) => shard.diverted)).map((condition) =>
         [condition, `${condition} ${grouped(shards.filter((shard) => conditionOf(shard) === condition).length)}`]))),
       outlook(shards),
       h('div', `shard-grid ${shards.length > 64 ? 'dense' : ''}`, shards.map((shard) => h('button', {
@@ -131,7 +132,7 @@ export class ClusterView {
         alike.slice(0, maxTroubledShards).map(([shard, ...others]) => h('tr', {},
           h('td', {}, shardRanges([shard, ...others].map((each) => each.shard), 4).replace(/^shards? /, '')),
           h('td', {}, key([[conditionOf(shard), conditionOf(shard)]])),
-          h('td', {}, shard.replicas.join(', '), shard.copying && `; copying to ${shard.copying}`),
+          h('td', {}, shard.replicas.join(', '), shard.arbiter && `; arbiter ${shard.arbiter}`, shard.copying && `; copying to ${shard.copying}`),
           h('td', {}, String((shard.available ? shard.failures_tolerated : null) ?? '-')),
           h('td', 'muted', shard.detail, shard.next_copy && `; next copy ${whenCopied(shard.next_copy)}`)))),
       alike.length > maxTroubledShards && h('p', 'muted', `And ${grouped(alike.slice(maxTroubledShards).flat().length)} more. Pick one above to see it.`));
@@ -173,9 +174,11 @@ const upOf = (group) => group.length === 0 ? 'unknown' : `${grouped(group.filter
  */
 export function troubleOf({ shards, controller, problems }) {
   const count = (/** @type {(shard: ShardStatus) => unknown} */ test) => shards.filter(test).length;
-  const [stranded, doubted, short] = [count((shard) => !shard.available), count((shard) => shard.doubt_until), count((shard) => !shard.healthy)];
+  const [stranded, doubted, short] = [count((shard) => !shard.available && !shard.diverted), count((shard) => shard.doubt_until), count((shard) => !shard.healthy)];
+  const diverted = count((shard) => shard.diverted);
   const serious = problems.filter(({ severity }) => severity !== 'notice');
   if (stranded > 0) return ['bad', `${counted(stranded, 'shard')} out of reach`, 'so searches are partial'];
+  if (diverted > 0 && doubted === 0) return ['bad', `${counted(diverted, 'shard')} down to one replica`, 'but searches are complete'];
   if (!controller) return ['caution', 'Control is out of reach', 'so nothing is repaired'];
   if (doubted > 0) return ['caution', `${counted(doubted, 'shard')} may have lost lines`, 'so searches are partial'];
   if (short > 0) return ['caution', `${counted(short, 'shard')} short of replicas`, 'but every shard can be searched'];

@@ -37,7 +37,7 @@
 /** @typedef {{waits_for: 'return' | 'turn' | 'node' | 'replicas' | 'control', in_seconds?: number}} NextCopy */
 /**
  * @typedef {{shard: number, replicas: string[], healthy: boolean, available: boolean, copying?: string, doubt_until?: string, detail?: string,
- *   failures_tolerated?: number, next_copy?: NextCopy}} ShardStatus
+ *   diverted?: boolean, arbiter?: string, failures_tolerated?: number, next_copy?: NextCopy}} ShardStatus
  */
 /** @typedef {{severity: string, message: string, action?: string}} Problem */
 /**

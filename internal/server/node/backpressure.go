@@ -14,7 +14,7 @@ import (
 const (
 	reviewEvery = 10 * time.Millisecond
 	// noticeEvery is well within the silence after which a gateway stops waiting for a node.
-	noticeEvery = 100 * time.Millisecond
+	noticeEvery = 40 * time.Millisecond
 	// exemptLines a second, in small writes, are never held. That is a third of a node's usual load.
 	exemptLines = 2000
 )

@@ -14,9 +14,9 @@ func (r *Router) Greetings(node shardmap.NodeID) (greetings []*msg.ShowMarks) {
 	}
 	for i := range r.layout.Shards {
 		shard := &r.layout.Shards[i]
-		m := msg.ShowMarks{Shard: shard.ID, Marks: r.Saved.Of(shard.ID), WithEnded: r.Saved.WithEnded(shard)}
-		if m.Marks.Of(node).Node != 0 || m.WithEnded.Of(node).Node != 0 {
-			greetings = append(greetings, &m)
+		m, arbitrates := r.marksOf(shard), shard.Arbitration.Stands() && shard.Arbitration.Arbiter == node
+		if m.Marks.Of(node).Node != 0 || m.WithEnded.Of(node).Node != 0 || arbitrates && len(m.Marks)+len(m.WithEnded) > 0 {
+			greetings = append(greetings, m)
 		}
 		for _, marks := range r.Saved.OfOtherDatasets(shard.ID) {
 			if shard.IsMember(node) {

@@ -50,6 +50,9 @@ func (l *lag) review(now time.Duration, holding bool) {
 // leavesBehind reports whether a shard's batches may pass a member's full window.
 func (r *Router) leavesBehind(now time.Duration, shard line.ShardID, node shardmap.NodeID) bool {
 	w := r.window(node)
+	if r.divertsAtOnce(shard) && r.stalled(node) {
+		return true
+	}
 	if !w.slowDisk(now) && !w.strained(now) {
 		return false
 	}

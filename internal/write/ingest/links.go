@@ -40,3 +40,11 @@ func (l *links) Send(node shardmap.NodeID, id uint64, m *msg.Write) bool {
 	c := l.of(node).Conn()
 	return c != nil && c.Queued() < maxQueuedBytes && c.Send(id, m) == nil
 }
+
+func (l *links) showMarks(node shardmap.NodeID, m *msg.ShowMarks) {
+	if link := l.of(node); link != nil {
+		if c := link.Conn(); c != nil && c.Queued() < maxQueuedBytes {
+			_ = c.Send(0, m) // if the connection has closed, the next one's greetings have them
+		}
+	}
+}

@@ -34,6 +34,7 @@ const (
 // what it missed costs the nodes many times what taking it would have.
 type window struct {
 	lag
+	silence    silence
 	copies     []sentCopy // oldest first
 	bytes      int
 	smallBytes int           // the part of bytes that is small batches
@@ -72,20 +73,21 @@ func (w *window) answered(now time.Duration, id uint64, m msg.Message) {
 		if notice.SlowDisk {
 			w.slowUntil = now + slowFor
 		} else {
-			w.pacedUntil = now + trailingAfter
+			w.pacedUntil, w.silence.lasted = now+trailingAfter, 0
 		}
 		return
 	}
 	if i := slices.IndexFunc(w.copies, func(c sentCopy) bool { return c.id == id }); i >= 0 {
 		w.count(w.copies[i], -1)
 		w.heard = now
+		w.silence.replied(now, w.copies[i].at)
 		copy(w.copies[1:], w.copies[:i]) // i is mostly 0
 		w.copies = w.copies[1:]
 	}
 }
 
 // forget is for copies that will never be answered.
-func (w *window) forget() { w.copies, w.bytes, w.smallBytes = nil, 0, 0 }
+func (w *window) forget() { w.copies, w.bytes, w.smallBytes, w.silence.lasted = nil, 0, 0, 0 }
 
 func (w *window) full(now time.Duration) bool {
 	return w.bytes >= windowBytes && (now < w.pacedUntil || now-w.heard < stuckAfter && now-w.copies[0].at < trailingAfter)

@@ -5,4 +5,6 @@ const (
 	Sick Kind = "sick"
 	// Job: a page was asked for through the Go client, which knew every gateway. What says why it was not complete, if it was not.
 	Job Kind = "job"
+	// SwiftWrites: 99.9% of the writes had to be saved, and 99% within Limit.
+	SwiftWrites Kind = "swift-writes"
 )

@@ -26,3 +26,13 @@ func TestJobsBesideASickMachineMustBeSwift(t *testing.T) {
 		}
 	}
 }
+
+func TestAcknowledgementsMustBeSwiftWhereASceneSaysSo(t *testing.T) {
+	for limit, violations := range map[time.Duration]int{time.Nanosecond: 1, time.Hour: 0} {
+		s := newSample()
+		s.Spans = append(s.Spans, history.Span{Kind: history.SwiftWrites, Limit: limit, Period: history.Period{To: time.Hour}})
+		if got := Check(s.History, true).Violations[Swift]; got != violations {
+			t.Errorf("a limit of %v gives %d violations", limit, got)
+		}
+	}
+}

@@ -102,6 +102,8 @@ func (j *judge) checkSpans() {
 			j.report.Figures = append(j.report.Figures, s.What)
 		case history.Sick:
 			j.checkSwift(s)
+		case history.SwiftWrites:
+			j.checkSwiftWrites(s)
 		case history.OldSettings:
 			j.violate(Current, s.Period, "%s", s.What)
 		case history.Breach:

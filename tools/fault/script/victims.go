@@ -34,9 +34,11 @@ func (d *Director) replicas() members {
 	return d.some(len(all), all)
 }
 
-// ridesOut reports whether every shard has two replicas beside the victims.
+// ridesOut reports whether every shard has two replicas beside the victims, or one and its arbiter.
 func (d *Director) ridesOut(victims members) bool {
-	return !slices.ContainsFunc(d.status.Shards, func(s api.ShardStatus) bool { return len(without(d.named(s.Replicas...), victims)) < 2 })
+	return !slices.ContainsFunc(d.status.Shards, func(s api.ShardStatus) bool {
+		return len(without(d.named(append(slices.Clip(s.Replicas), s.Arbiter)...), victims)) < 2
+	})
 }
 
 // A target picks the victims of a harm.

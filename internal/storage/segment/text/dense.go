@@ -29,18 +29,15 @@ func appendPlace(places []byte, offset int64, size int) []byte {
 
 // decompress returns a block's text, in room if that is large enough.
 func (c *Cursor) decompress(room []byte, block int) (text []byte) {
-	place := c.place(block)
-	compressed := c.compressed.At(place.From, int(place.To-place.From))
+	compressed := c.compressedAt(c.place(block))
 	var err error
 	if c.store.Dense {
 		text, err = codec.Decompress(room[:0], compressed)
 	} else {
 		text, err = minlz.Decode(room[:cap(room)], compressed)
 	}
-	if err != nil {
-		page.Fail(codec.Unreadable("a block of text"))
-	}
-	c.file.Meter.Spend(len(text) / 16)
+	mustDecode(err == nil)
+	c.file.Meter.Spend(len(text) / decodedBytesPerWork)
 	return text
 }
 

@@ -113,7 +113,7 @@ func (w *world) probe(n *node, shard line.ShardID) {
 	s, owed := n.run.replicas.Get(shard), w.acks
 	s.Event(func() {
 		end := s.Store.End()
-		s.Core.Read(nil, time.Second, func(v replica.Verdict) {
+		s.Core.Read(w.asStaleAsCanBe(s.Core.Shard()), time.Second, func(v replica.Verdict) {
 			if v.Refusal != 0 || v.Loss.Reason != "" {
 				return
 			}

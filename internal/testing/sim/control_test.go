@@ -29,7 +29,8 @@ type control struct {
 	members  []*end     // those that are sent the map
 	sessions []*session // by node ID
 	// crowded is the node whose disk is nearly full, or 0.
-	crowded shardmap.NodeID
+	crowded    shardmap.NodeID
+	dismissals map[termID]dismissal
 }
 
 // session is what the controller last heard from a node.
@@ -52,12 +53,13 @@ func (w *world) startControl() {
 	if last != nil && !w.plan.controlShort { // Most members have then run throughout.
 		c.planner.Inherit(last.Deferred())
 	}
-	c.grower = placement.Grower{}
+	c.grower, c.dismissals = placement.Grower{}, map[termID]dismissal{}
 	c.members, c.sessions = nil, make([]*session, len(w.nodes)+1)
 	c.accept = func(_ wire.Lane, e *end) { c.members = append(c.members, e) }
 	c.every(planEvery, func() {
 		c.listened += planEvery
 		view := c.view()
+		c.outwait(&view)
 		c.change(placement.Upkeep(view, c.planner.Plan(view, c.listened)))
 		c.grow()
 		c.recordPositions()

@@ -191,7 +191,7 @@ func (w *world) madeGood(n *node) bool {
 		return !slices.ContainsFunc(w.control.layout.Shards, isSource)
 	}
 	r := n.run
-	if !n.running() || r.paused || r.layout == nil || r.layout.Version < n.hurtAt {
+	if !n.running() || w.runsTwice(n) || r.paused || r.layout == nil || r.layout.Version < n.hurtAt {
 		return false
 	}
 	for i, shard := range w.control.layout.Shards {

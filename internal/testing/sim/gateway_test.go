@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing/synctest"
 	"time"
 
@@ -37,6 +38,7 @@ type gatewayRun struct {
 	gateway *gateway
 	agent   agent
 	layout  *shardmap.Map
+	version atomic.Uint64 // the layout's, for searches
 
 	router  *ingest.Router
 	ticking bool
@@ -63,6 +65,11 @@ func (w *world) startGateway(g *gateway) {
 	g.run, r.router = r, ingest.NewRouter(r, nil)
 	r.router.Saved = r.keepMarks()
 	r.router.OnDivert = func() { w.took("a batch is diverted") }
+	r.router.ShowMarks = func(arbiter shardmap.NodeID, m *msg.ShowMarks) {
+		if e := r.links[arbiter].end; e != nil {
+			e.send(0, m)
+		}
+	}
 	for _, n := range w.nodes {
 		r.links = append(r.links, r.dial(&n.site, wire.Ingest, func(e *end) {
 			e.onClose = func() { r.router.Disconnected(n.id) }
@@ -78,7 +85,7 @@ func (w *world) startGateway(g *gateway) {
 
 	service := search.New(search.Config{
 		Maps: r, Tree: fanout.Tree{SectorSize: w.plan.sectorSize, Seed: uint64(g.index)},
-		Saved: r.router.Saved, Security: wire.Security{Fake: searchLane{r.process}}, MemoryBytes: w.plan.searchBytes,
+		Saved: r.router.Saved, Security: wire.Security{Fake: searchLane{r.process}}, MemoryBytes: w.plan.searchBytes, HasStanding: r.hasStanding,
 	})
 	r.service = service
 	service.Routes(r.mux)
@@ -112,6 +119,7 @@ func (r *gatewayRun) follow(m *shardmap.Map) {
 		r.layout, r.gateway.savedMap = m, m
 		r.router.SetMap(m)
 		r.subscriber(m)
+		r.version.Store(m.Version)
 		if r.intake != nil {
 			r.w.reviewLeases()
 			r.intake.follow(m)

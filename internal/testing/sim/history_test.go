@@ -28,6 +28,11 @@ func (w *world) liveAndRecover() {
 	if !w.plan.early {
 		w.awaitHealthy("the start")
 	}
+	if w.plan.pairs && w.plan.weather == fair {
+		w.beginWithAZoneDown()
+	} else if w.plan.pairs {
+		w.stormWithAZoneDown()
+	}
 	if w.plan.weather == fair {
 		w.servingSince = w.now
 	}
@@ -49,7 +54,9 @@ func (w *world) liveAndRecover() {
 	if w.plan.grows {
 		w.after(w.upTo(2*time.Second), w.keepGrowing)
 	}
-	if w.plan.weather == fair {
+	if w.plan.pairs && w.plan.weather == fair {
+		w.failSurvivorsInTurn()
+	} else if w.plan.weather == fair {
 		for end := w.now + w.plan.length; w.now < end && !w.stopped; {
 			w.faultOnce()
 		}
@@ -142,15 +149,17 @@ func (w *world) settled() bool {
 			return false
 		}
 	}
-	for _, l := range w.links {
-		if l.from.dead || l.dropped != nil && l.dropped() || !l.to.running() {
-			continue
-		}
-		if e := l.end; e == nil || e.peer.closed || e.peer.owner.dead || e.silentSince != 0 {
-			return false
-		}
+	return !slices.ContainsFunc(w.links, (*link).troubled) &&
+		!slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.run.layout != w.control.layout })
+}
+
+// troubled reports whether a link that is wanted, between two processes that run, has no connection that works.
+func (l *link) troubled() bool {
+	if l.from.dead || l.dropped != nil && l.dropped() || !l.to.running() {
+		return false
 	}
-	return !slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.run.layout != w.control.layout })
+	e := l.end
+	return e == nil || e.peer.closed || e.peer.owner.dead || e.silentSince != 0
 }
 
 func (w *world) reports(s shardmap.Shard) shardmap.Reports {

@@ -50,7 +50,7 @@ func spread(binary string, from, count uint64, f func(outcome), more func(seed u
 			cmd := exec.CommandContext(ctx, binary, "-test.run=^TestShare$",
 				fmt.Sprint("-first=", next), fmt.Sprint("-seeds=", count-i), fmt.Sprint("-stride=", *processes), fmt.Sprint("-retention=", *alwaysExpire), fmt.Sprint("-datasets=", *alwaysDatasets),
 				fmt.Sprint("-rollbacks=", *alwaysRollBack), fmt.Sprint("-grow=", *alwaysGrow), fmt.Sprint("-delete=", *alwaysDelete),
-				fmt.Sprint("-unkeyed=", *alwaysShip), fmt.Sprint("-receipts=", *alwaysReceipts), fmt.Sprint("-sums=", *alwaysSums))
+				fmt.Sprint("-unkeyed=", *alwaysShip), fmt.Sprint("-receipts=", *alwaysReceipts), fmt.Sprint("-sums=", *alwaysSums), fmt.Sprint("-pairs=", *alwaysPairs))
 			out, err := cmd.StdoutPipe()
 			if err = errors.Join(err, cmd.Start()); err != nil {
 				panic(err)
@@ -113,6 +113,9 @@ func TestLongRun(t *testing.T) {
 	}
 	for _, f := range faults {
 		required = append(required, "fault: "+f.name)
+	}
+	if hasPairs(*first) && hasPairs(*first+1) {
+		required = pairPaths
 	}
 	for _, path := range required {
 		if taken[path] == 0 {

@@ -29,14 +29,16 @@ func (w *world) splitAndAccept() {
 	end := w.cutWhere(func(from, to int) bool { return slices.Contains(far, from) != slices.Contains(far, to) })
 	stranded := quietAfter + heartbeatEvery + w.plan.policy.ShrinkAfter
 	w.endAfter(stranded+w.between(0, 4*time.Second), end)
-	w.after(stranded, func() {
-		if c := w.control; c.running() && !c.paused && !w.healing {
-			before := len(w.doubted())
-			c.acceptLoss()
-			w.split = true
-			w.tookIf(len(w.doubted()) > before, "a loss is accepted across a cut")
-		}
-	})
+	w.after(stranded, w.acceptAcrossACut)
+}
+
+func (w *world) acceptAcrossACut() {
+	if c := w.control; c.running() && !c.paused && !w.healing {
+		before := len(w.doubted())
+		c.acceptLoss()
+		w.split = true
+		w.tookIf(len(w.doubted()) > before, "a loss is accepted across a cut")
+	}
 }
 
 // noteLoss hears of each step that control takes with a shard.

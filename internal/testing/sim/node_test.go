@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"strconv"
 	"testing/synctest"
 	"time"
@@ -25,7 +26,7 @@ type node struct {
 	id  shardmap.NodeID
 	run *nodeRun // the latest
 	// receipts are by shard. They last until the power is cut.
-	receipts [maxShards]receiptSlot
+	receipts *[maxShards]receiptSlot
 }
 
 type receiptSlot struct{ receipt replica.Receipt }
@@ -52,6 +53,9 @@ type nodeRun struct {
 	recordsAt []time.Duration
 	// reverted are the replicas that are to go on as they were, once open.
 	reverted map[line.ShardID]shardmap.Mark
+	// random and pollAt are the arbiter's.
+	random *rand.Rand
+	pollAt time.Time
 }
 
 type peerLane struct {
@@ -89,7 +93,8 @@ func (r *nodeRun) follow(m *shardmap.Map) {
 	r.layout, r.node.savedMap = m, m
 	assignment := &host.Assignment{Map: m, Self: r.node.id, Deleted: r.heldDeletions()}
 	r.replicas.Assign(assignment)
-	r.relay.Follow(m, r.node.name)
+	r.pollPairs()
+	r.relay.Follow(m, m.Name(r.node.id))
 	for i, shard := range m.Shards {
 		switch d := r.drivers[i]; {
 		case d == nil:

@@ -115,6 +115,8 @@ func (w *world) observe(from, to *end, id uint64, m msg.Message) {
 		if w.plan.receipts {
 			w.auditWrite(w.nodes[to.owner.site.index-1], m)
 		}
+	case *msg.Ruling:
+		w.tookIf(len(m.Marks) > 0, appealGranted)
 	case *msg.Held:
 		w.tookIf(m.Payload != "", receiptRecalled)
 	case *msg.Refuse:

@@ -56,6 +56,10 @@ func (w *world) takeSnapshot(n *node) snapshot {
 	for _, d := range n.run.replicas.All() {
 		if r := d.Report(); r.Proven && n.running() {
 			s.proven[d.Shard] = shardmap.Mark{Incarnation: r.Incarnation, Epoch: d.Core.Shard().Epoch, Pos: d.Store.End()}
+			if mark := s.proven[d.Shard]; r.Cleared && r.Synced {
+				mark.Tag = 1
+				s.proven[d.Shard] = mark
+			}
 		}
 	}
 	return s
@@ -175,6 +179,10 @@ func resumeAsBefore(r *replica.Replica, before shardmap.Mark) {
 	}
 	chain.SetLen(chain.Len() - 1)
 	field("proven").SetBool(true)
+	if r.Shard().Arbitration.Exists() {
+		field("caughtUpAs").SetUint(uint64(before.Tag) * before.Incarnation)
+		field("cleared").SetBool(before.Tag != 0)
+	}
 	field("edits").SetUint(field("edits").Uint() + 1)
 }
 

@@ -24,6 +24,8 @@ type world struct {
 	keeping
 	deleting
 	retrying
+	terms
+	outage   zoneOutage
 	relapsed *relapse
 	rand     *rand.Rand
 	plan     plan
@@ -58,7 +60,10 @@ func newWorldWith(seed uint64, adjust func(*plan), sums bool) *world {
 		schedule: newSchedule(), ledger: ledger{lines: map[string]*sent{}}, watcher: newWatcher(),
 		rand: rand.New(rand.NewPCG(seed, 0)), agents: map[*process]*agent{}, servingSince: never, hasty: seed%2 == 1, positions: seed%7 >= 5,
 	}
-	w.plan = w.newPlan()
+	w.plan, w.outwaited = w.newPlan(), map[termID]bool{}
+	if adjust == nil && hasPairs(seed) {
+		w.planPairs()
+	}
 	if adjust != nil {
 		adjust(&w.plan)
 	} else if seed%5 == 4 || *alwaysGrow {
@@ -73,7 +78,7 @@ func newWorldWith(seed uint64, adjust func(*plan), sums bool) *world {
 	if w.plan.datasets && w.plan.retention == 0 {
 		w.plan.retention = w.between(2*time.Second, 6*time.Second)
 	}
-	if adjust == nil && !w.plan.datasets && hasReceipts(seed) && (*alwaysReceipts || !w.plan.deletes) {
+	if adjust == nil && !w.plan.datasets && hasReceipts(seed) && (*alwaysReceipts || !w.plan.deletes && !w.plan.pairs) {
 		w.planReceipts()
 	}
 	if w.plan.sums = sums; sums {
@@ -81,7 +86,7 @@ func newWorldWith(seed uint64, adjust func(*plan), sums bool) *world {
 	}
 	w.tracef("plan %+v, faults %v", w.plan, w.plan.faults)
 	layout := &shardmap.Map{Cluster: ourCluster, Version: 1}
-	if w.plan.receipts || w.plan.sums {
+	if w.plan.receipts || w.plan.sums || w.plan.pairs {
 		layout.ClusterVersion = shardmap.SupportedClusterVersion
 	}
 	w.firstSettings(layout)
@@ -90,7 +95,7 @@ func newWorldWith(seed uint64, adjust func(*plan), sums bool) *world {
 	}
 	w.control = &control{site: site{name: "control"}, layout: layout}
 	for i := 1; i <= w.plan.nodes; i++ {
-		n := &node{site: site{name: fmt.Sprint("n", i), index: i}, id: shardmap.NodeID(i)}
+		n := &node{site: site{name: fmt.Sprint("n", i), index: i}, id: shardmap.NodeID(i), receipts: new([maxShards]receiptSlot)}
 		n.files, w.nodes = vfs.NewMem(), append(w.nodes, n)
 		layout.Nodes = append(layout.Nodes, shardmap.Node{ID: n.id, Name: n.name, Address: n.name, Machine: n.name, Zone: fmt.Sprint(i % 3)})
 	}
@@ -166,6 +171,7 @@ func (w *world) changed(before, after shardmap.Shard) {
 	})
 	w.noteMoveIntoCut(after)
 	w.strikeMove(after)
+	w.noteTerm(before, after)
 }
 
 func (w *world) oneIn(n int) bool { return w.rand.IntN(n) == 0 }

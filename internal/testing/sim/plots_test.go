@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+)
+
+// Random faults seldom leave one of a pair running where the rest of the cluster goes on without it.
+// These plots do, with the parts that the model's counterexamples have, in any order and at any time.
+
+// stormWithAZoneDown loses a zone early in a storm, and may bring it back before the end.
+func (w *world) stormWithAZoneDown() {
+	w.keepProbingPairs()
+	w.after(w.upTo(2*time.Second), func() {
+		lost := pick(w, w.nodes)
+		if !w.oneIn(4) {
+			w.loseZone(lost)
+			return
+		}
+		// One node then lacks what the lost one saved, and cannot catch up.
+		behind := pick(w, w.nodes)
+		w.endAfter(w.between(time.Second, 8*time.Second), w.cutWhere(func(from, to int) bool {
+			return to == behind.index && from != w.control.index && (from > len(w.nodes) || w.sharesAShard(behind, w.nodes[from-1]))
+		}))
+		w.flood(8)
+		w.after(100*time.Millisecond, func() { w.loseZone(lost) })
+	})
+	w.after(w.between(3*time.Second, 3*w.plan.length), w.returnZone)
+	w.after(3*time.Second, w.keepPlotting)
+}
+
+func (w *world) sharesAShard(a, b *node) bool {
+	return slices.ContainsFunc(w.control.layout.Shards, func(s shardmap.Shard) bool { return s.IsMember(a.id) && s.IsMember(b.id) })
+}
+
+func (w *world) returnZone() {
+	if w.outage.bringBack != nil {
+		w.outage.bringBack()
+	}
+}
+
+func (w *world) keepPlotting() {
+	if w.healing {
+		return
+	}
+	if s := pick(w, w.control.layout.Shards); s.Arbitration.Exists() {
+		pick(w, []func(cast){w.maroon, w.maroon, w.maroon, w.deafenArbiter, w.tamperAlone})(w.castOf(s))
+	}
+	w.after(w.between(0, 4*time.Second), w.keepPlotting)
+}
+
+// noteTerm hears of each step that control takes with a shard. A member that is marooned now misses that step.
+func (w *world) noteTerm(before, after shardmap.Shard) {
+	w.tookIf(before.Arbitration.Exists() && !after.Arbitration.Exists(), termEnded)
+	if !w.plan.pairs || w.plan.weather == fair || w.healing || before.Arbitration == after.Arbitration || !w.oneIn(3) {
+		return
+	}
+	if before.Arbitration.Exists() {
+		w.maroon(w.castOf(before))
+	} else {
+		c := w.castOf(after)
+		w.endAfter(w.upTo(4*time.Second), w.part(c.a.index, c.b.index))
+	}
+}
+
+func (w *world) part(a, b int) (rejoin func()) { return raise(&w.cuts[a][b], &w.cuts[b][a]) }
+
+// soon runs f within d, unless the healing has begun.
+func (w *world) soon(d time.Duration, f func()) {
+	w.after(w.between(0, d), func() {
+		if !w.healing {
+			f()
+		}
+	})
+}
+
+// deafenArbiter keeps the maps from it, so that it vouches on after its dismissal.
+func (w *world) deafenArbiter(c cast) {
+	heal := raise(&w.cuts[w.control.index][c.arbiter.index])
+	if w.oneIn(2) {
+		heal = all([]func(){heal, raise(&w.cuts[c.arbiter.index][w.control.index])})
+	}
+	w.endAfter(w.between(time.Second, 12*time.Second), heal)
+}
+
+// tamperAlone restarts a member, perhaps on another disk, where it cannot reach the other.
+func (w *world) tamperAlone(c cast) {
+	w.backUp(c.b)
+	w.flood(6)
+	w.soon(time.Second, func() {
+		w.endAfter(w.between(time.Second, 4*time.Second), w.part(c.a.index, c.b.index))
+		w.inject(tampering, c.b, w.upTo(time.Second))
+	})
+}
+
+// maroon leaves b's process with little but its arbiter, while the rest goes on with a second process, the third member, or neither.
+func (w *world) maroon(c cast) {
+	w.faults++
+	lasts, g := w.between(2*time.Second, 10*time.Second), pick(w, w.gateways)
+	side := []int{c.arbiter.index, g.index}
+	marooned, end := w.startElsewhere(c.b)
+	if marooned != nil {
+		w.endAfter(lasts, end)
+		w.redirect(marooned, side[w.rand.IntN(2):])
+		w.besideASecondProcess(c, marooned, lasts)
+		if c.third != nil {
+			side = append(side, c.third.index)
+		}
+	} else {
+		marooned = c.b
+	}
+	w.tracef("FAULT %s is marooned for %v, with sites %v", marooned.name, lasts, side)
+	if quiet := marooned == c.b || !w.oneIn(5); quiet {
+		w.endAfter(lasts, w.cutWhere(func(from, to int) bool {
+			return from == marooned.index && !slices.Contains(side, to) || to == marooned.index && !slices.Contains(side, from)
+		}))
+		w.soon(lasts, func() { w.emptyBesideAQuietProcess(c, marooned) })
+	}
+	if w.oneIn(2) {
+		w.endAfter(lasts, w.cutWhere(func(from, to int) bool { return to == g.index && from != marooned.index && from != c.arbiter.index }))
+	}
+	if w.oneIn(2) {
+		w.deafenArbiter(c)
+	}
+	if w.oneIn(2) {
+		w.endAfter(lasts, w.part(c.a.index, c.arbiter.index))
+	}
+	if w.oneIn(2) {
+		w.soon(lasts/2, w.returnZone)
+	}
+	if w.oneIn(3) {
+		w.soon(lasts/2, func() { w.inject(crashing, c.arbiter, w.upTo(100*time.Millisecond)) })
+	}
+	if w.plan.weather == split && w.oneIn(2) {
+		w.after(quietAfter+heartbeatEvery+w.plan.policy.ShrinkAfter, w.acceptAcrossACut)
+	}
+	for range 3 {
+		w.soon(lasts, func() { w.flood(4) })
+	}
+}
+
+func (w *world) besideASecondProcess(c cast, first *node, lasts time.Duration) {
+	if w.oneIn(3) {
+		w.endAfter(w.upTo(2*lasts), w.part(c.b.index, c.arbiter.index))
+	}
+	for range w.rand.IntN(3) {
+		w.soon(lasts/2, func() {
+			if first.running() {
+				w.kill(first)
+				w.startNode(first)
+			}
+		})
+	}
+}
+
+// emptyBesideAQuietProcess takes the only other witness of a second process. That makes two bad disks,
+// which is safe while the first process serves no proof, and the second has been proven.
+func (w *world) emptyBesideAQuietProcess(c cast, first *node) {
+	unproven := slices.ContainsFunc(w.control.layout.Shards, func(s shardmap.Shard) bool { return s.Holds(c.b.id) && !s.Proven(c.b.id, w.reports(s)) })
+	if first == c.b || !w.runsTwice(c.b) || unproven || c.third != nil || !w.oneIn(2) {
+		return
+	}
+	w.endAfter(time.Second, w.part(c.a.index, c.b.index))
+	w.replaceDisk(c.a)
+	w.inject(crashing, c.arbiter, 0)
+}

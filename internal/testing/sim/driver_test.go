@@ -58,9 +58,9 @@ func (d *driver) open(shard shardmap.Shard) (err error) {
 		w.failf("%s cannot start its replica of shard %d: %v", r.site.name, d.Shard, err)
 		return err
 	}
-	if before, ok := r.reverted[d.Shard]; ok {
-		delete(r.reverted, d.Shard)
-		resumeAsBefore(d.Core, before)
+	if before, ok := r.reverted.proven[d.Shard]; ok {
+		delete(r.reverted.proven, d.Shard)
+		resumeAsBefore(d.Core, before, r.reverted.alone[d.Shard])
 	}
 	d.tick()
 	d.maintain()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -28,7 +29,11 @@ func TestMutants(t *testing.T) {
 	if *mutantSeeds == 0 {
 		t.Skip("give -mutants")
 	}
-	for _, m := range mutants {
+	chosen := mutants
+	if *alwaysPairs {
+		chosen = pairMutants
+	}
+	for _, m := range chosen {
 		t.Run(m.name, func(t *testing.T) {
 			earliest := outcome{Seed: math.MaxUint64}
 			spread(m.build(t), *first, *mutantSeeds, func(o outcome) {
@@ -52,7 +57,7 @@ func passes(seed uint64) (ok bool) {
 }
 
 func TestEveryMutantStillApplies(t *testing.T) {
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, pairMutants) {
 		m.apply(t)
 	}
 }

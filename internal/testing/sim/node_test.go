@@ -51,8 +51,8 @@ type nodeRun struct {
 	peers   map[peerLane]*link
 	// recordsAt is when the node gets the record of each delete.
 	recordsAt []time.Duration
-	// reverted are the replicas that are to go on as they were, once open.
-	reverted map[line.ShardID]shardmap.Mark
+	// reverted has the replicas that are to go on as they were, once open.
+	reverted snapshot
 	// random and pollAt are the arbiter's.
 	random *rand.Rand
 	pollAt time.Time

@@ -49,17 +49,16 @@ type snapshot struct {
 	node *node
 	image
 	proven map[line.ShardID]shardmap.Mark
+	// alone has those that had caught up in a term.
+	alone map[line.ShardID]bool
 }
 
 func (w *world) takeSnapshot(n *node) snapshot {
-	s := snapshot{n, image{n.files.Clone(), n.savedMap}, map[line.ShardID]shardmap.Mark{}}
+	s := snapshot{n, image{n.files.Clone(), n.savedMap}, map[line.ShardID]shardmap.Mark{}, map[line.ShardID]bool{}}
 	for _, d := range n.run.replicas.All() {
 		if r := d.Report(); r.Proven && n.running() {
 			s.proven[d.Shard] = shardmap.Mark{Incarnation: r.Incarnation, Epoch: d.Core.Shard().Epoch, Pos: d.Store.End()}
-			if mark := s.proven[d.Shard]; r.Cleared && r.Synced {
-				mark.Tag = 1
-				s.proven[d.Shard] = mark
-			}
+			s.alone[d.Shard] = r.Cleared && r.Synced
 		}
 	}
 	return s
@@ -163,12 +162,12 @@ func (w *world) revertMemory(s snapshot, other *node) {
 	w.cutPower(s.node)
 	s.putBack()
 	w.startNode(s.node)
-	s.node.run.reverted = s.proven
+	s.node.run.reverted = s
 }
 
 // resumeAsBefore turns a replica that has just started into the run that its disk
 // last held, still proven. Go cannot copy a running process, so it sets the fields.
-func resumeAsBefore(r *replica.Replica, before shardmap.Mark) {
+func resumeAsBefore(r *replica.Replica, before shardmap.Mark, alone bool) {
 	field := func(name string) reflect.Value {
 		f := reflect.ValueOf(r).Elem().FieldByName(name)
 		return reflect.NewAt(f.Type(), unsafe.Pointer(f.UnsafeAddr())).Elem()
@@ -179,9 +178,9 @@ func resumeAsBefore(r *replica.Replica, before shardmap.Mark) {
 	}
 	chain.SetLen(chain.Len() - 1)
 	field("proven").SetBool(true)
-	if r.Shard().Arbitration.Exists() {
-		field("caughtUpAs").SetUint(uint64(before.Tag) * before.Incarnation)
-		field("cleared").SetBool(before.Tag != 0)
+	if alone {
+		field("caughtUpAs").SetUint(before.Incarnation)
+		field("cleared").SetBool(true)
 	}
 	field("edits").SetUint(field("edits").Uint() + 1)
 }

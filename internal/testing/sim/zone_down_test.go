@@ -32,10 +32,11 @@ const (
 	aloneRestarted = "a member restarts while the other is away"
 	thirdReturns   = "the dropped member returns while another is away"
 	arbiterDies    = "a member reboots while its arbiter is dead"
+	controlStopped = "survivors fail with control stopped"
 	memberPutBack  = "a member is put back while the other is away"
 )
 
-var pairPaths = []string{appealGranted, termOutwaited, termEnded, secondProcess, aloneRestarted, thirdReturns, arbiterDies, memberPutBack}
+var pairPaths = []string{appealGranted, termOutwaited, termEnded, secondProcess, aloneRestarted, thirdReturns, arbiterDies, controlStopped, memberPutBack}
 
 func TestSeedsWithAZoneDown(t *testing.T) {
 	simulate(t, func() {
@@ -58,6 +59,7 @@ func (w *world) planPairs() {
 	}
 	if p.weather == fair {
 		p.policy.OutageReplaceAfter = time.Hour
+		p.writeGap, p.searchGap = 2*p.writeGap, 2*p.searchGap // The faults are long.
 		if w.oneIn(3) {
 			p.nodes, p.shards, p.gateways = 9, 3*(1+w.rand.IntN(2)), 2
 		}
@@ -179,7 +181,7 @@ func (w *world) putBackAlone(c cast) {
 	before.putBack()
 	w.noteHurt(c.b, memberPutBack)
 	w.startNode(c.b)
-	c.b.run.reverted = before.proven
+	c.b.run.reverted = before
 	for range 3 {
 		w.run(w.upTo(time.Second))
 		w.ask(w.everything("search"), pick(w, w.gateways), w.turnPage)
@@ -198,16 +200,18 @@ func (w *world) failSurvivorsInTurn() {
 		return
 	}
 	if s := pick(w, w.control.layout.Shards); s.Arbitration.Stands() && w.oneIn(2) {
-		if c := w.castOf(s); c.third != nil && w.oneIn(2) {
+		c := w.castOf(s)
+		if c.third != nil && w.oneIn(2) {
 			w.returnThird(c)
 			return
-		} else {
-			pick(w, []func(cast){w.restartAlone, w.rebootWithoutArbiter})(c)
 		}
+		pick(w, []func(cast){w.restartAlone, w.rebootWithoutArbiter})(c)
 		w.awaitCovered("two faults")
 		w.servingSince = w.now
 	}
-	if w.oneIn(3) && !w.plan.grows {
+	// A reboot needs the commit, and so needs control until then.
+	if w.oneIn(2) && !slices.ContainsFunc(w.control.layout.Shards, func(s shardmap.Shard) bool { return !s.Settled() }) {
+		w.took(controlStopped)
 		w.control.die(w.oneIn(2))
 		w.run(time.Second)
 		w.awaitCovered("control stopped")
@@ -218,6 +222,10 @@ func (w *world) failSurvivorsInTurn() {
 		w.backUp(pick(w, w.survivors()))
 		w.inject(f, pick(w, w.survivors()), d)
 		w.run(d + w.between(time.Millisecond, 2*w.plan.faultGap))
+		if slices.ContainsFunc(w.survivors(), func(n *node) bool { return n.savedMap == nil }) {
+			w.run(time.Second)
+			w.startControl() // An empty disk has no map.
+		}
 		w.awaitCovered("a fault")
 	}
 }
@@ -254,8 +262,7 @@ func (w *world) returnThird(c cast) {
 	resume := c.a.pause()
 	w.run(w.upTo(2 * time.Second))
 	w.outage.bringBack()
-	w.run(time.Second)
-	if !w.control.layout.Shards[c.shard.ID].Settled() || w.control.layout.Shards[c.shard.ID].IsMember(c.third.id) {
+	if w.runUntil(backWithin, func() bool { return w.control.layout.Shards[c.shard.ID].IsMember(c.third.id) }) {
 		w.expectSaves(c, thirdReturns)
 	}
 	resume()

@@ -70,6 +70,8 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 type Window struct {
 	// Scanning says that most of the bytes after each read will be used.
 	Scanning bool
+	// Picking says that the scan's owner has the processor load the parts that it needs.
+	Picking bool
 
 	file   *File
 	start  int64
@@ -152,7 +154,9 @@ func (w *Window) prefetchScan(offset int64) {
 	for at := 0; at < stride+memoryPage; at += memoryPage {
 		w.Prefetch(w.start+stride+int64(min(at, stride-1)), 1)
 	}
-	Prefetch(w.data[offset-w.start : min(len(w.data), stride)])
+	if !w.Picking {
+		Prefetch(w.data[offset-w.start : min(len(w.data), stride)])
+	}
 }
 
 func (w *Window) room(size int) []byte {

@@ -48,9 +48,11 @@ type groupMemory struct {
 
 // Open returns a Cursor on the store. The caller closes it, and then texts.
 func (s *Store) Open(f *page.File, texts *text.Cursor) Cursor {
+	area := f.Window()
+	area.Picking = true
 	return Cursor{
 		store: s, file: f, texts: texts,
-		groupWindow: f.Window(), slotWindow: f.Window(), textWindow: f.Window(), areas: [areas]page.Window{f.Window(), f.Window()},
+		groupWindow: f.Window(), slotWindow: f.Window(), textWindow: f.Window(), areas: [areas]page.Window{area, area},
 	}
 }
 

@@ -241,7 +241,7 @@ func (m *Matcher) keepIDsWith(p *piece, s *slot, first int, masks rowset.Set) {
 		to = 1
 	}
 	keep := func(first int, masks rowset.Set) {
-		m.narrowIDs(s, first, masks, func(ids packed.IDs, masks []uint64) { ids.KeepWith(p.hexDigits, from, to, masks) })
+		m.narrowIDs(s, to-1+len(p.Word), first, masks, func(ids packed.IDs, masks []uint64) { ids.KeepWith(p.hexDigits, from, to, masks) })
 	}
 	if m.isIndexed(p) {
 		m.eachPartWith(p, first, masks, keep)

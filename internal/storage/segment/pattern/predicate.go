@@ -14,7 +14,8 @@ type predicate struct {
 	base   uint64
 	set    rowset.Set
 	ranges []numberRange
-	// If machine is set, the predicate instead keeps the IDs of a slot that it accepts.
+	// If machine is set, the predicate instead keeps the IDs of a slot whose first digits it accepts.
+	digits  int
 	machine *packed.Machine
 	ids     *slot
 	// to is the state that those entries go to.
@@ -27,8 +28,8 @@ type numberRange struct{ low, high uint64 }
 // keepPassing keeps in the masks of a run of blocks the entries that pass a predicate.
 func (m *Matcher) keepPassing(s *predicate, first int, masks []uint64) {
 	if s.machine != nil {
-		m.file.Meter.Spend(len(masks) * s.ids.digits)
-		m.narrowIDs(s.ids, first, masks, func(ids packed.IDs, masks []uint64) { ids.KeepAccepted(s.machine, masks) })
+		m.file.Meter.Spend(len(masks) * s.digits)
+		m.narrowIDs(s.ids, s.digits, first, masks, func(ids packed.IDs, masks []uint64) { ids.KeepAccepted(s.machine, masks) })
 		return
 	}
 	m.narrow(s.limb, first, masks, func(lanes packed.Lanes, masks []uint64) {
@@ -50,9 +51,10 @@ func (m *Matcher) keepPassing(s *predicate, first int, masks []uint64) {
 // listKey stands for the words of a slot that lead to some states. wanted has a byte for each state that they reach, in the order of reach.
 type listKey struct {
 	reachKey
-	padded bool
-	form   listForm
-	wanted string
+	padded    bool
+	farDigits uint8
+	form      listForm
+	wanted    string
 }
 
 // listForm says which part of a wordList is filled.
@@ -70,8 +72,9 @@ type wordList struct {
 	tooMany bool
 	// set has those below setNumbers, once it is needed.
 	set rowset.Set
-	// machine accepts them, if they are IDs.
+	// machine accepts so many of their first digits, if they are IDs.
 	machine *packed.Machine
+	digits  int
 }
 
 const (
@@ -92,7 +95,11 @@ func (m *Matcher) listOf(h *hop, from query.State, form listForm, wanted func(qu
 	for i, state := range reached {
 		flags[i] = byte(bit(wanted(h.after[state])))
 	}
-	key := listKey{keyOf(from, h.slot), h.slot.digits != 0, form, string(flags)}
+	var farDigits uint8
+	if h.slot.isHex() {
+		farDigits = uint8(h.slot.farDigits())
+	}
+	key := listKey{keyOf(from, h.slot), h.slot.digits != 0, farDigits, form, string(flags)}
 	if known := m.runner.lists[key]; known != nil {
 		return known
 	}
@@ -105,7 +112,7 @@ func (m *Matcher) listOf(h *hop, from query.State, form listForm, wanted func(qu
 	if m.runner.lists == nil || m.runner.listBytes >= maxListBytes {
 		m.runner.lists, m.runner.listBytes = map[listKey]*wordList{}, 0
 	}
-	list := &wordList{slices.Clip(l.ranges), l.tooMany, l.set, l.machine}
+	list := &wordList{slices.Clip(l.ranges), l.tooMany, l.set, l.machine, l.digits}
 	m.runner.lists[key] = list
 	m.runner.listBytes += len(flags) + list.bytes()
 	return list
@@ -159,9 +166,10 @@ func (n *wordList) asSet() rowset.Set {
 // idPredicate returns the predicate of the IDs that take a hop from one state to another, unless they lead through too many.
 func (m *Matcher) idPredicate(h *hop, from, to query.State) (predicate, bool) {
 	ids := m.listOf(h, from, asMachine, func(after query.State) bool { return after == to }, func(l *lister, _ reachKey) {
-		l.machine = l.machineOf(from, h.slot.digits)
+		l.digits = l.decidingDigits(from, h.slot)
+		l.machine = l.machineOf(from, l.digits, h.slot.digits-l.digits)
 	})
-	return predicate{machine: ids.machine, ids: h.slot, to: to}, ids.machine != nil
+	return predicate{machine: ids.machine, digits: ids.digits, ids: h.slot, to: to}, ids.machine != nil
 }
 
 // prefixPredicate returns the predicate of the IDs whose first digits do not doom them, or nil if it would keep most.
@@ -224,8 +232,30 @@ func (l *lister) listPrefixes(s query.State, prefix, taken, digits int) {
 	}
 }
 
+// decidingDigits returns how many of an ID's first digits tell whether it is wanted. For /trace 1\d\D/ they are three.
+func (l *lister) decidingDigits(from query.State, s *slot) int {
+	states := []query.State{from}
+	for digits := 1; digits <= s.farDigits() && len(states) <= packed.MaxMachineStates; digits++ {
+		var open []query.State
+		for _, state := range states {
+			l.Meter.Spend(maxSpread)
+			for _, c := range l.alphabet {
+				next := l.Step(state, c)
+				if f := l.fatesOf(next, s.digits-digits); f.wanted && f.unwanted && !slices.Contains(open, next) {
+					open = append(open, next)
+				}
+			}
+		}
+		if states = open; len(states) == 0 {
+			return digits
+		}
+	}
+	return s.digits
+}
+
 // machineOf returns the part of the automaton that so many digits can reach from a state, or nil if that is too large.
-func (l *lister) machineOf(from query.State, digits int) *packed.Machine {
+// It accepts the states from which some further digits lead to a wanted one.
+func (l *lister) machineOf(from query.State, digits, further int) *packed.Machine {
 	machine, states := new(packed.Machine), []query.State{from}
 	for done := 0; digits > 0; digits-- {
 		for end := len(states); done < end; done++ {
@@ -243,7 +273,7 @@ func (l *lister) machineOf(from query.State, digits int) *packed.Machine {
 		}
 	}
 	for number, s := range states {
-		if l.wanted[s] {
+		if l.fatesOf(s, further).wanted {
 			machine.Accept(number)
 		}
 	}

@@ -2,6 +2,7 @@ package pattern
 
 import (
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
+	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
@@ -55,21 +56,31 @@ func (c *Cursor) narrow(l limb, first int, masks rowset.Set, keep func(lanes pac
 	for i := masks.NextWord(0); i < len(masks); {
 		lanes, count := c.lanesFrom(l, first+i)
 		end := min(len(masks), i+count)
+		prefetch(lanes, masks[i:end])
 		keep(lanes, masks[i:end])
 		i = masks.NextWord(end)
 	}
 }
 
-// narrowIDs is narrow for all the digits of a slot of IDs.
-func (c *Cursor) narrowIDs(s *slot, first int, masks rowset.Set, keep func(ids packed.IDs, masks []uint64)) {
+// narrowIDs is narrow for at least so many of the first digits of a slot of IDs, and for no more unless some are in the near area.
+func (c *Cursor) narrowIDs(s *slot, digits, first int, masks rowset.Set, keep func(ids packed.IDs, masks []uint64)) {
 	for i := masks.NextWord(0); i < len(masks); {
-		head, heads := c.lanesFrom(limb{far, s.bit[far], packed.DigitBits * s.farDigits()}, first+i)
+		head, heads := c.lanesFrom(limb{far, s.bit[far], packed.DigitBits * min(digits, s.farDigits())}, first+i)
 		ids, end := packed.IDs{Head: head}, min(len(masks), i+heads)
-		if s.width > 0 {
+		if digits > s.farDigits() {
 			tail, tails := c.lanesFrom(limb{near, s.bit[near], s.width}, first+i)
 			ids.Tail, end = tail, min(end, i+tails)
 		}
+		prefetch(ids.Head, masks[i:end])
+		prefetch(ids.Tail, masks[i:end])
 		keep(ids, masks[i:end])
 		i = masks.NextWord(end)
+	}
+}
+
+// prefetch has the processor start to load the lanes whose masks are not empty. A block's other lanes are mostly not needed.
+func prefetch(lanes packed.Lanes, masks []uint64) {
+	if lanes.Width > 0 {
+		page.PrefetchEach(lanes.Data, 8*lanes.Width, lanes.Stride, masks)
 	}
 }

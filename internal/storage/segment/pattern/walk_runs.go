@@ -114,6 +114,9 @@ func (m *Matcher) newFork(h *hop, from query.State) *fork {
 		f.byEntry = !ok
 		f.predicates = append(f.predicates, s)
 	}
+	if !f.byEntry && len(f.predicates) == 1 && f.predicates[0].digits <= 2*prefixDigits { // The filter would read about as much.
+		f.filter = nil
+	}
 	return f
 }
 

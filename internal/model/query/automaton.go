@@ -30,8 +30,6 @@ const (
 const (
 	maxStates            = 2048
 	statesPerInstruction = 12
-	// wideStepsPerState bounds the remembered steps on characters beyond ASCII.
-	wideStepsPerState = 8
 )
 
 // Automaton is a deterministic automaton that finds an expression anywhere in a
@@ -58,7 +56,10 @@ type Automaton struct {
 	states  []threads
 	numbers map[string]State
 	ascii   [][utf8.RuneSelf]State
-	wide    map[wideStep]State
+	// wide has the steps beyond ASCII, by the number of the character's range. bounds has where each range ends. wideSteps is the size of wide.
+	wide      [][]State
+	bounds    []rune
+	wideSteps int
 
 	// keyBytes is the size of the keys of numbers. charged is the automaton's part of keptBytes.
 	keyBytes int
@@ -78,11 +79,6 @@ type threads struct {
 	// previous stands in for the last character, as far as ^, $ and \b care.
 	previous rune
 	atEnd    State
-}
-
-type wideStep struct {
-	from State
-	r    rune
 }
 
 // maxAutomatonText is the longest text that is worth an automaton. A longer one leaves few values to test.
@@ -120,7 +116,7 @@ func compile(tree *syntax.Regexp) *syntax.Prog {
 }
 
 func newAutomaton(program *syntax.Prog) *Automaton {
-	a := &Automaton{program: program, numbers: map[string]State{}, wide: map[wideStep]State{}}
+	a := &Automaton{program: program, numbers: map[string]State{}}
 	a.prefix, _ = program.Prefix()
 	if a.prefix != "" {
 		a.probe = find.NewProbe(a.prefix)
@@ -160,15 +156,7 @@ func (a *Automaton) Step(s State, r rune) State {
 		}
 		return a.ascii[s][r]
 	}
-	next, known := a.wide[wideStep{s, r}]
-	if known {
-		return next
-	}
-	next = a.advance(s, r)
-	if len(a.wide) < wideStepsPerState*a.limit {
-		a.wide[wideStep{s, r}] = next
-	}
-	return next
+	return a.stepWide(s, r)
 }
 
 // End returns the final state of a value that ends in this state.

@@ -38,6 +38,25 @@ func TestSkippingChangesNoMatch(t *testing.T) {
 	}
 }
 
+func TestStepsBeyondASCIIAreRememberedByRange(t *testing.T) {
+	random := rand.New(rand.NewPCG(rand.Uint64(), 2))
+	parts := strings.Fields(`я (?i:я) (?i:σ) (?i:k) (?i:s) [а-ж] [^ж] \p{Han} \pL{2} \PL . \x{fffd} [\x{7f}-\x{81}] \x{10ffff} 😀+ \b $`)
+	characters := strings.Split("аежзюяѐЯσςΣ\u212aſk東\ufffd\xff\x7f\u0080\u0081\u0082😀😁\U0010fffe\U0010ffff ", "")
+	for range 500 {
+		expression := parts[random.IntN(len(parts))] + parts[random.IntN(len(parts))] + "|^" + parts[random.IntN(len(parts))] + "$"
+		a, plain := mustRegexp(t, expression).NewAutomaton(), regexp.MustCompile(expression)
+		for range 200 {
+			v := ""
+			for range 1 + random.IntN(3) {
+				v += characters[random.IntN(len(characters))]
+			}
+			if got := a.match(v); got != Overflowed && plain.MatchString(v) != (got == Accepted) {
+				t.Fatalf("/%s/ on %+q ends in state %d", expression, v, got)
+			}
+		}
+	}
+}
+
 func TestChoicesAreWholeAgainAfterParsing(t *testing.T) {
 	for expression, want := range map[string]string{
 		`timeout|refused|reset`: "refused reset timeout",

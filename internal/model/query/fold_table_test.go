@@ -2,6 +2,7 @@ package query
 
 import (
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -111,6 +112,36 @@ func FuzzUnfoldedText(f *testing.F) {
 			n := NewText("", text, edges&1 != 0, edges&2 != 0)
 			if n.Folded != "" && n.matchText(v, nil) != (n.find(folded, 0, nil) >= 0) {
 				t.Fatalf("%s on %+q = %t", n, v, n.matchText(v, nil))
+			}
+		}
+	})
+}
+
+// FuzzLongValues puts ASCII between the parts of a value, so that only some of it is folded or searched.
+func FuzzLongValues(f *testing.F) {
+	for gap := range uint8(40) {
+		f.Add("%2F", "é", "x東", "e\u0301", gap)
+		f.Add("İ", "éa", "a", "aéa", gap)
+		f.Add("ca\ufe0ff", "CAF\u0301", "\u212a", "caf", gap)
+	}
+	f.Fuzz(func(t *testing.T, a, b, c, text string, gap uint8) {
+		filler := strings.Repeat("a", int(gap))
+		v := filler + a + filler + b + filler + c + filler
+		folded := foldByNorm(v)
+		for edges := range 4 {
+			n := NewText("", text, edges&1 != 0, edges&2 != 0)
+			if n.Folded != "" && n.matchText(v, nil) != (n.find(folded, 0, nil) >= 0) {
+				t.Fatalf("%s on %+q = %t", n, v, n.matchText(v, nil))
+			}
+			p := NewPattern("", []Piece{{Text: a}, {Wildcard: "*?"[edges&1]}, {Text: text}}, edges&2 != 0)
+			if _, _, want := p.findPattern(folded, 0, nil); p.matchPattern(v, nil) != want {
+				t.Fatalf("%s on %+q: want %t", p, v, want)
+			}
+		}
+		for _, flags := range []string{"", "(?i)"} {
+			n, err := NewRegexp("", flags+regexp.QuoteMeta(a)+".*"+regexp.QuoteMeta(text), new(Budget))
+			if err == nil && n.expression.matchBytes(v, nil) != n.expression.re.MatchString(v) {
+				t.Fatalf("%s on %+q: want %t", n, v, n.expression.re.MatchString(v))
 			}
 		}
 	})

@@ -14,8 +14,8 @@ var keptBytes atomic.Int64
 
 // Keep reports whether there is room to keep the automaton for later, with so many bytes of its owner's. If not, it must be dropped.
 func (a *Automaton) Keep(otherBytes int) bool {
-	const stateBytes, wideStepBytes, instructionBytes = 384, 32, 16
-	bytes := int64(otherBytes + cap(a.ascii)*stateBytes + a.keyBytes + len(a.wide)*wideStepBytes + len(a.program.Inst)*instructionBytes)
+	const stateBytes, instructionBytes = 384, 16
+	bytes := int64(otherBytes + cap(a.ascii)*stateBytes + a.keyBytes + 24*cap(a.wide) + 2*a.wideSteps + 4*len(a.bounds) + len(a.program.Inst)*instructionBytes)
 	if a.charged == nil {
 		a.charged = new(atomic.Int64)
 		runtime.AddCleanup(a, func(charged *atomic.Int64) { keptBytes.Add(-charged.Load()) }, a.charged)

@@ -78,7 +78,7 @@ func (n *Node) MatchField(stored, v string, meter *Meter) bool {
 		return false
 	}
 	meter.Spend(1 + len(v))
-	return looksLikeArray(v) && n.mayMatchElement(v) && n.matchElements(v, n.Field[len(stored):], meter) && isArray(v)
+	return looksLikeArray(v) && n.mayHaveMember(v) && n.mayMatchElement(v) && n.matchElements(v, n.Field[len(stored):], meter) && isArray(v)
 }
 
 // MatchValue reports whether a leaf matches one value of its own field, or any

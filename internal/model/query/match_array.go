@@ -52,6 +52,11 @@ func (n *Node) mayMatchElement(v string) bool {
 	return longest == "" || find.Index(asBytes(v), longest[:min(len(longest), maxWordBytes)]) >= 0 || strings.Contains(v, `\u`) || !showsItsASCII(v)
 }
 
+// mayHaveMember is false if v lacks the last part of the leaf's dotted name.
+func (n *Node) mayHaveMember(v string) bool {
+	return strings.Contains(v, n.Field[strings.LastIndexByte(n.Field, '.')+1:]) || strings.IndexByte(v, '\\') >= 0
+}
+
 // matchElements reads v as far as it is an array, and reports whether an element under the path matches.
 func (n *Node) matchElements(v, path string, meter *Meter) bool {
 	return anyElement(v, path, func(element string) bool { return n.matchOne(element, meter) })

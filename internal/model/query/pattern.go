@@ -1,6 +1,10 @@
 package query
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/shardlight/shardlight/internal/base/find"
+)
 
 // Piece is a part of a term: literal text, or one wildcard.
 type Piece struct {
@@ -32,6 +36,8 @@ type pattern struct {
 	runs [][]Piece
 	// whole says that the pattern must match a whole value, and not just whole words.
 	whole bool
+	// counts says that it has a wildcard for one character.
+	counts bool
 }
 
 // NewPattern returns a Pattern leaf. No two pieces of text may be neighbours.
@@ -43,12 +49,14 @@ func NewPattern(field string, pieces []Piece, whole bool) *Node {
 	} else if strings.HasSuffix(n.Value, ".*") && pieces[len(pieces)-1].Wildcard != 0 && allIn(n.Value[len(pieces[0].Text):], ".*") {
 		n.setOperand(parseOctets(pieces[0].Text))
 	}
+	n.ascii = true
 	for i, p := range pieces {
 		if p.Wildcard == '*' {
 			n.pattern.runs = append(n.pattern.runs, nil)
 			continue
 		}
 		p.Text = Fold(p.Text)
+		n.ascii, n.pattern.counts = n.ascii && IsASCII(p.Text), n.pattern.counts || p.Wildcard != 0
 		run := &n.pattern.runs[len(n.pattern.runs)-1]
 		*run = append(*run, p)
 		n.require(p.Text, i == 0, i == len(pieces)-1)
@@ -57,13 +65,17 @@ func NewPattern(field string, pieces []Piece, whole bool) *Node {
 }
 
 func (n *Node) matchPattern(v string, meter *Meter) bool {
-	return withFolded(v, meter, func(folded string) bool {
-		_, _, ok := n.findPattern(folded, 0, meter)
+	test := func(s string) bool {
+		_, _, ok := n.findPattern(s, 0, meter)
 		return ok
-	})
+	}
+	if isBareASCII(v) || n.ascii && !n.pattern.counts && showsItsASCII(v) {
+		return test(v)
+	}
+	return withFolded(v, meter, test)
 }
 
-// findPattern returns the bounds of the first match in s[from:], which is folded.
+// findPattern returns the bounds of the first match in s[from:], which is folded or need not be.
 // The first place where a run fits is the best, as it leaves most for the rest.
 func (n *Node) findPattern(s string, from int, meter *Meter) (start, end int, ok bool) {
 	runs, whole := n.pattern.runs, n.pattern.whole
@@ -71,6 +83,9 @@ func (n *Node) findPattern(s string, from int, meter *Meter) (start, end int, ok
 	for i, run := range runs {
 		first, last := i == 0, i == len(runs)-1
 		for ; ; at++ {
+			if last && whole && !n.pattern.counts { // It can stand only at the end.
+				at = max(at, len(s)-textBytes(run))
+			}
 			at = skipToRun(s, at, run)
 			if at > len(s) || first && whole && at > 0 {
 				return 0, 0, false
@@ -88,12 +103,20 @@ func (n *Node) findPattern(s string, from int, meter *Meter) (start, end int, ok
 	return start, end, true
 }
 
+func textBytes(run []Piece) (bytes int) {
+	for _, p := range run {
+		bytes += len(p.Text)
+	}
+	return bytes
+}
+
 // skipToRun returns the first offset from at where run could start, or one past the end of s.
 func skipToRun(s string, at int, run []Piece) int {
-	if len(run) == 0 || at > len(s) {
+	if len(run) == 0 || run[0].Text == "" || at > len(s) {
 		return at
 	}
-	skipped := strings.Index(s[at:], run[0].Text)
+	probe := find.NewProbe(run[0].Text)
+	skipped := probe.Next(asBytes(s[at:]))
 	if skipped < 0 {
 		return len(s) + 1
 	}
@@ -109,7 +132,7 @@ func matchRun(s string, at int, run []Piece, meter *Meter) int {
 	for _, p := range run {
 		meter.Spend(1 + len(p.Text))
 		if p.Wildcard == 0 {
-			if !strings.HasPrefix(s[at:], p.Text) || !isCharacterEdge(s, at+len(p.Text)) {
+			if !find.HasPrefix(asBytes(s[at:]), p.Text) || !isCharacterEdge(s, at+len(p.Text)) {
 				return -1
 			}
 			at += len(p.Text)

@@ -7,6 +7,8 @@ import (
 	"regexp/syntax"
 	"slices"
 	"sync"
+
+	"github.com/shardlight/shardlight/internal/base/find"
 )
 
 // expression is the operand of a Regexp leaf.
@@ -24,8 +26,10 @@ type expression struct {
 	seesLines bool
 	// parts are what every match passes through, unless seesEscapes is set.
 	parts []*syntax.Regexp
-	// longest finds the longest of the leaf's Needles, if it has any.
-	longest *Node
+	// composes says that the expression has a character beyond ASCII. The needles of /é/ have an e, which a matching value may lack.
+	composes bool
+	// needles stand in this order in every match, letter case aside.
+	needles []string
 	// program is compiled at the first match. automata has idle automata of it.
 	program  func() *syntax.Prog
 	automata sync.Pool
@@ -77,12 +81,9 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 		n.requireLiterals(e.parts)
 		n.requireChoice(e.parts)
 	}
-	if len(n.Needles) > 0 {
-		longest := slices.MaxFunc(n.Needles, func(a, b string) int { return len(a) - len(b) })
-		// The automaton itself skips to the expression's prefix.
-		if prefix, _ := re.LiteralPrefix(); len(longest) > len(prefix) {
-			e.longest = NewText("", longest, false, false)
-		}
+	// The automaton itself skips to the expression's prefix.
+	if prefix, _ := re.LiteralPrefix(); len(n.Needles) > 1 || len(n.Needles) == 1 && len(n.Needles[0]) > len(prefix) {
+		e.needles, e.composes = needlesToSeek(n.Needles), slices.ContainsFunc(e.parts, spellsBeyondASCII)
 	}
 	return n, cost, nil
 }
@@ -94,9 +95,33 @@ func (e *expression) match(v string, meter *Meter) bool {
 	return e.matchBytes(v, meter)
 }
 
+// needlesToSeek returns the first few needles that are ASCII. Each is cut short, since it could be compared at length at every offset.
+func needlesToSeek(all []string) (needles []string) {
+	const mostNeedles, mostBytes = 4, 24
+	for _, needle := range all {
+		if IsASCII(needle) && len(needles) < mostNeedles {
+			needles = append(needles, needle[:min(len(needle), mostBytes)])
+		}
+	}
+	return needles
+}
+
+// lacksNeedles reports whether v surely has no match. A search for text takes a fiftieth of the time of an automaton's steps.
+func (e *expression) lacksNeedles(v string) bool {
+	rest := asBytes(v)
+	for _, needle := range e.needles {
+		at := find.Index(rest, needle)
+		if at < 0 {
+			return showsItsASCII(v) && (!e.composes || IsASCII(v))
+		}
+		rest = rest[at+len(needle):]
+	}
+	return false
+}
+
 // matchBytes is match with any colour codes left in.
 func (e *expression) matchBytes(v string, meter *Meter) bool {
-	if e.longest != nil && isBareASCII(v) && e.longest.find(v, 0, meter) < 0 {
+	if e.lacksNeedles(v) {
 		return false
 	}
 	a, ok := e.automata.Get().(*Automaton)
@@ -158,6 +183,8 @@ func runesIn(re *syntax.Regexp) int {
 func namesEscape(re *syntax.Regexp) bool {
 	return re.Op == syntax.OpLiteral && slices.Contains(re.Rune, escape) || slices.ContainsFunc(re.Sub, namesEscape)
 }
+
+func spellsBeyondASCII(re *syntax.Regexp) bool { return isLiteral(re) && !IsASCII(string(re.Rune)) }
 
 func hasOp(re *syntax.Regexp, ops ...syntax.Op) bool {
 	return slices.Contains(ops, re.Op) || slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return hasOp(sub, ops...) })

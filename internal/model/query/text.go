@@ -44,9 +44,26 @@ func (n *Node) matchText(v string, meter *Meter) bool {
 		return n.Op != Text || Fold(v) == ""
 	case n.ascii && showsItsASCII(v):
 		return n.find(v, 0, meter) >= 0
-	case !n.ascii && isBareASCII(v):
-		return false
+	case n.ascii || HasEscape(v):
+		return n.findsFolded(v, meter)
 	}
+	// A match has a character beyond ASCII, so only the text around those is folded. The margin keeps its cut ends out of a match's sight.
+	margin := len(n.Folded) + maxWrittenEscape
+	for at := find.BareASCII(asBytes(v)); at < len(v); {
+		from, end := max(at-margin, 0), at
+		for at < len(v) && at-end <= 2*margin {
+			// Scripts with spaces have short stretches of ASCII, which are not worth a call.
+			end = min(at+32, len(v))
+			at = end + find.BareASCII(asBytes(v[end:]))
+		}
+		if n.findsFolded(v[from:min(end+margin, len(v))], meter) {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *Node) findsFolded(v string, meter *Meter) bool {
 	return withFolded(v, meter, func(folded string) bool { return n.find(folded, 0, meter) >= 0 })
 }
 

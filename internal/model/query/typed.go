@@ -79,8 +79,20 @@ func ParseDuration(s string) (time.Duration, bool) {
 func parseAddress(s string) (netip.Addr, bool) {
 	// No address, before its zone, is longer.
 	const maxAddressBytes = 45
-	host, _, _ := strings.Cut(s[:min(len(s), maxAddressBytes+1)], "%")
-	if len(host) > maxAddressBytes || !allIn(host, "0123456789abcdefABCDEF.:") || strings.Count(host, ".") != 3 && strings.Count(host, ":") < 2 {
+	dots, colons := 0, 0
+	for i := 0; i < len(s) && s[i] != '%'; i++ {
+		switch c := s[i]; {
+		case i == maxAddressBytes:
+			return netip.Addr{}, false
+		case c == '.':
+			dots++
+		case c == ':':
+			colons++
+		case c-'0' > 9 && c|0x20-'a' > 5:
+			return netip.Addr{}, false
+		}
+	}
+	if dots != 3 && colons < 2 {
 		return netip.Addr{}, false
 	}
 	a, err := netip.ParseAddr(s)
@@ -124,6 +136,11 @@ func (n *Node) compare(v string) bool {
 		return n.relation[0] == '>'
 	}
 	return strings.HasSuffix(n.relation, "=")
+}
+
+// Network returns the addresses that the leaf matches, if it matches those of one network in any spelling and no others.
+func (n *Node) Network() (_ netip.Prefix, ok bool) {
+	return n.operand.network.Masked(), n.Kind == Address && n.Op != Compare && !n.spelled
 }
 
 // Relation returns a Compare leaf's operator: "<", "<=", ">" or ">=".

@@ -286,7 +286,7 @@ func (m *leafMatch) candidatesIn(column int, r textRun) (candidates text.Candida
 	case column == table.Rare && m.leaf.Field != "":
 		candidates = m.rareCandidates()
 	case !testsWhole(m.leaf, column, m.segment.columns[column].Name):
-		candidates = text.Candidates{Set: m.arrayTexts()}
+		candidates = m.arrayCandidates()
 	case r.count > fewTexts || m.leaf.Field == "":
 		candidates = m.textCandidates()
 	default:

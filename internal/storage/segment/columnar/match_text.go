@@ -80,6 +80,14 @@ func (m *leafMatch) arrayTexts() rowset.Set {
 	return m.arrays
 }
 
+// arrayCandidates returns the arrays that may have a matching member.
+func (m *leafMatch) arrayCandidates() text.Candidates {
+	if m.arrayTexts().Empty() {
+		return text.Candidates{}
+	}
+	return m.candidatesAmong(m.arrayTexts())
+}
+
 // wantedTexts guesses how many strings of the text the live rows have, in the columns that the leaf tests.
 func (m *leafMatch) wantedTexts() (count int) {
 	for column := range m.segment.columns {
@@ -181,13 +189,19 @@ func (m *leafMatch) rareCandidates() text.Candidates {
 	if len(m.namedTexts()) == 0 {
 		return text.Candidates{}
 	}
-	named := m.sets.Clone(m.namedTexts())
+	return m.candidatesAmong(m.namedTexts())
+}
+
+// candidatesAmong returns those of some strings that may match, and is sure of none.
+func (m *leafMatch) candidatesAmong(some rowset.Set) text.Candidates {
 	words := m.textCandidates()
 	switch {
-	case words.Set != nil:
-		named.And(words.Set)
-	case !words.All:
+	case words.All:
+		return text.Candidates{Set: some}
+	case words.Set == nil:
 		return text.Candidates{}
 	}
-	return text.Candidates{Set: named}
+	both := m.sets.Clone(some)
+	both.And(words.Set)
+	return text.Candidates{Set: both}
 }

@@ -52,13 +52,32 @@ func (l Lanes) KeepBetween(low, high uint64, masks []uint64) {
 	case l.suitVectors():
 		keepBetween(l.first(len(masks)), l.Width, l.Stride, &masks[0], len(masks), int(low), int(high-low))
 	case hasVectors:
-		// The highest bits settle all but the values near the two ends.
-		shift := l.Width - vectorBits
-		top := Lanes{l.Data[8*shift:], vectorBits, l.Stride}
-		top.KeepBetween(low>>shift, high>>shift, masks)
-		l.keepBetweenPlainly(low, high, masks)
+		l.keepBetweenWide(low, high, masks)
 	default:
 		l.keepBetweenPlainly(low, high, masks)
+	}
+}
+
+// keepBetweenWide goes by the highest bits, which settle all but the values near the two ends.
+func (l Lanes) keepBetweenWide(low, high uint64, masks []uint64) {
+	shift := l.Width - vectorBits
+	var room [64]uint64
+	for first := 0; first < len(masks); first += len(room) {
+		some := masks[first:min(first+len(room), len(masks))]
+		whole, inside := Lanes{l.Data[first*l.Stride:], l.Width, l.Stride}, rowset.Set(room[:len(some)])
+		top := Lanes{whole.Data[8*shift:], vectorBits, l.Stride}
+		top.KeepBetween(low>>shift, high>>shift, some)
+		// The range has all the values whose highest bits lie from least up to end.
+		least, end := low>>shift+min(low&rowset.Below(shift), 1), high>>shift+1-min(^high&rowset.Below(shift), 1)
+		if least >= end {
+			whole.keepBetweenPlainly(low, high, some)
+			continue
+		}
+		copy(inside, some)
+		top.KeepBetween(least, end-1, inside)
+		rowset.Set(some).AndNot(inside)
+		whole.keepBetweenPlainly(low, high, some)
+		rowset.Set(some).Or(inside)
 	}
 }
 

@@ -165,6 +165,10 @@ func (m *Matcher) keepNumbersWith(p *piece, s *slot, first int, masks rowset.Set
 	// Fractions of up to exactDigits differ by more than their error.
 	const exactDigits = 9
 	size, longest := len(p.Word), s.longest()
+	if p.Starts {
+		m.keepNumbersStarting(p, s, first, masks)
+		return
+	}
 	if p.Ends {
 		longest = size
 	}
@@ -181,13 +185,30 @@ func (m *Matcher) keepNumbersWith(p *piece, s *slot, first int, masks rowset.Set
 		f.Span += 2 * packed.FractionError
 	}
 	// A fraction does not show where its number starts.
-	exact := longest <= exactDigits && !p.Starts && (p.Word[0] != '0' || s.digits != 0)
+	exact := longest <= exactDigits && (p.Word[0] != '0' || s.digits != 0)
 	m.narrow(limb{near, s.bit[near], s.width}, first, masks, func(lanes packed.Lanes, masks []uint64) {
 		lanes.KeepFractions(&f, s.base, masks)
 		if !exact && !rowset.Set(masks).Empty() {
 			s.keepHaving(p, lanes, masks)
 		}
 	})
+}
+
+// keepNumbersStarting keeps the numbers that start with the piece. Those of each length are one range.
+func (m *Matcher) keepNumbersStarting(p *piece, s *slot, first int, masks rowset.Set) {
+	var withinRoom, passedRoom runMasks
+	within, passed := withinRoom[:len(masks)], rowset.Set(passedRoom[:len(masks)])
+	longest := s.longest()
+	if s.digits == 0 && p.Word[0] == '0' {
+		longest = 1
+	}
+	for digits := max(len(p.Word), s.digits); digits <= longest; digits++ {
+		unit := powersOfTen[digits-len(p.Word)]
+		copy(within, masks)
+		m.keepBetween(s, numberRange{p.value * unit, p.value*unit + unit - 1}, first, within)
+		passed.Or(within)
+	}
+	copy(masks, passed)
 }
 
 // mayHaveBefore reports whether some number within the slot's bounds has the piece just before its last few digits.

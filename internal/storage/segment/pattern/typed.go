@@ -2,11 +2,14 @@ package pattern
 
 import (
 	"bytes"
+	"math"
+	"net/netip"
 	"strconv"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
+	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 )
 
 // This file matches the leaves that compare a whole value as a number, a duration or an address.
@@ -40,6 +43,7 @@ func (m *Matcher) matchTyped() {
 	}
 	const integer, address = "\x80", "\x80.\x80.\x80.\x80"
 	pattern := intern.String(m.pattern)
+	network, isNetwork := l.Network()
 	switch {
 	case !integers:
 		m.eachBlock(m.check)
@@ -48,6 +52,8 @@ func (m *Matcher) matchTyped() {
 	case l.Op == query.Text && pattern == l.pattern && (pattern == integer || pattern == address) && !l.hasPaddedNumber():
 		// Such values have one spelling each, so equal values are equal text.
 		m.matchWholeWords()
+	case isNetwork && network.Addr().Is4() && pattern == address:
+		m.matchNetwork(network)
 	default:
 		m.eachBlock(m.check)
 	}
@@ -84,11 +90,40 @@ func (m *Matcher) compareIntegers(s *slot) {
 			high = middle
 		}
 	}
-	m.eachBlock(func(block int, mask uint64) uint64 {
-		below := m.lane(limb{near, s.bit[near], s.width}, block).Less(high - s.base)
-		if lowMatches {
-			return mask & below
+	matching := numberRange{high, s.greatest()}
+	if lowMatches {
+		matching = numberRange{s.base, low}
+	}
+	m.eachRun([areas]bool{near: true}, func(first int, masks []uint64) { m.keepBetween(s, matching, first, masks) })
+}
+
+// keepBetween keeps in the masks of a run of blocks the entries whose number in a slot lies in a range.
+func (m *Matcher) keepBetween(s *slot, r numberRange, first int, masks []uint64) {
+	switch {
+	case r.high < s.base || r.low > s.greatest():
+		clear(masks)
+	case r.low > s.base || r.high < s.greatest():
+		m.narrow(s.nearLimb(), first, masks, func(lanes packed.Lanes, masks []uint64) {
+			lanes.KeepBetween(max(r.low, s.base)-s.base, r.high-s.base, masks)
+		})
+	}
+}
+
+// matchNetwork compares each of four slots with a range. A value with a number above 255 is no address, and is tested as text.
+func (m *Matcher) matchNetwork(network netip.Prefix) {
+	octets := network.Addr().As4()
+	m.eachRun([areas]bool{near: true}, func(first int, masks []uint64) {
+		all, addresses := m.left[:len(masks)], m.part[:len(masks)]
+		copy(all, masks)
+		for i := range octets {
+			m.keepBetween(&m.slots[i], numberRange{0, math.MaxUint8}, first, masks)
 		}
-		return mask &^ below
+		copy(addresses, masks)
+		for i, octet := range octets {
+			m.keepBetween(&m.slots[i], numberRange{uint64(octet), uint64(octet | 0xff>>max(network.Bits()-8*i, 0))}, first, masks)
+		}
+		for i := range masks {
+			masks[i] |= m.check(first+i, all[i]&^addresses[i])
+		}
 	})
 }

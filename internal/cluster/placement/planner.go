@@ -30,6 +30,7 @@ var DefaultPolicy = Policy{
 	ReplaceAfter:       30 * time.Second,
 	OutageReplaceAfter: 15 * time.Minute,
 	BalanceAfter:       10 * time.Second,
+	Arbiters:           true,
 }
 
 // Condition is what control hears of a node.

@@ -176,6 +176,7 @@ func (r *Replica) Report() shardmap.Report {
 	}
 	report.Synced = report.Synced && !report.Unwitnessed // No member may be added, since it would wait for nobody.
 	report.Cleared = r.config.Arbitration.Exists() && r.mayConfirm()
+	report.Alone = r.termAlone() != 0
 	if r.proven {
 		report.Incarnation, report.Recovered = uint64(r.chain.last()), r.recovered()
 	} else if r.isLearner() && r.synced {

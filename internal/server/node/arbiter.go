@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/replication/host"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -70,4 +72,12 @@ func (n *Node) checkArbitersContinuity() {
 		n.replicas.Arbiter.Interrupted()
 		n.wakeArbiter()
 	}
+}
+
+// vouches is as in msg.Heartbeat.
+func (n *Node) vouches() (vouches []shardmap.Vouch) {
+	n.replicas.Arbiter.Vouching(func(shard line.ShardID, term shardmap.Epoch, member shardmap.NodeID) {
+		vouches = append(vouches, shardmap.Vouch{Shard: shard, Term: term, Member: member})
+	})
+	return vouches
 }

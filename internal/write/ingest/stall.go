@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -10,8 +11,9 @@ import (
 // A pair saves nothing while either member is away. If it has an arbiter, its searches go on, so its batches
 // should not wait either. They move to another shard as soon as a member is gone, refuses them or has stalled.
 //
-// A batch that is stored at home and on a stand-in costs counts more than one that is only on the stand-in.
+// A batch that is stored at home and on a stand-in costs every count that covers it, and one that is only on the stand-in does not.
 // So a shard that is known to be out is sent nothing, but for a probe now and then if its member only refuses.
+// And while stalls are frequent, the batches that were already sent to a stalled node wait for it.
 
 const (
 	// A node has stalled once it has owed a reply for stallAfter, and for stallFactor times as long as its replies usually take.
@@ -19,8 +21,10 @@ const (
 	stallFactor = 4
 	// No node counts as stalled while over fewStalled would, and over one in stalledOneIn. That is overload, or the gateway's own trouble.
 	fewStalled, stalledOneIn = 2, 20
-	// probeEvery is how often a pair is tried again whose member refuses.
-	probeEvery = 250 * time.Millisecond
+	// A pair whose member refuses is tried again after half of the time that this has lasted, within these bounds.
+	minProbeDelay, maxProbeDelay = 250 * time.Millisecond, 10 * time.Second
+	// Stalls may cause copiesAtOnce second copies, and then one in each copyEvery.
+	copiesAtOnce, copyEvery = 256, 4 * time.Second
 )
 
 // silence times how long a node has owed a reply, and has said nothing.
@@ -79,15 +83,31 @@ func (r *Router) shouldLeave(now time.Duration, f *flight) bool {
 	if !r.divertsAtOnce(shard) {
 		return f.down && r.noteOutage(now, shard) >= divertAfter
 	}
+	members := r.layout.Shards[shard].Members
 	mayReply := func(node shardmap.NodeID) bool { return f.attempt(node).confirmed || r.responds(node) }
-	if !r.layout.TwoMachines(r.layout.Shards[shard].Members, mayReply) {
+	if !r.layout.TwoMachines(members, mayReply) {
 		r.noteOutage(now, shard)
-		return true
+		return f.down || !f.isUnderWay() || r.copiesPaidAt-now < copiesAtOnce*copyEvery
 	}
-	if f.down && r.noteOutage(now, shard) >= stallAfter { // Most refusals come from a change of epoch, which is over sooner.
-		o := r.outages[shard]
-		o.probeAt = now + probeEvery
+	if !f.down && now >= r.outages[shard].probeAt {
+		return false
+	}
+	lasted := r.noteOutage(now, shard)
+	if o := r.outages[shard]; f.down && lasted >= stallAfter { // Most refusals come from a change of epoch, which is over sooner.
+		o.probeAt = now + min(max(lasted/2, minProbeDelay), maxProbeDelay)
 		r.outages[shard] = o
 	}
 	return now < r.outages[shard].probeAt
+}
+
+// chargeCopy is for a flight that is about to be diverted.
+func (r *Router) chargeCopy(now time.Duration, f *flight) {
+	if !f.down && f.isUnderWay() {
+		r.copiesPaidAt = max(r.copiesPaidAt, now) + copyEvery
+	}
+}
+
+// isUnderWay reports whether a node of the flight's present shard has it, or soon will.
+func (f *flight) isUnderWay() bool {
+	return slices.ContainsFunc(f.attempts, func(a attempt) bool { return a.waiting || a.confirmed })
 }

@@ -125,7 +125,7 @@ func TestBatchesGoRoundAMemberOfAPairThatIsAway(t *testing.T) {
 			if clear(p.refusal); on {
 				p.refusal[1] = msg.ReasonUnproven
 			}
-		}, 100, 45},
+		}, 100, 25},
 	} {
 		p := newPairs()
 		for range 3 {
@@ -135,7 +135,7 @@ func TestBatchesGoRoundAMemberOfAPairThatIsAway(t *testing.T) {
 				t.Errorf("%s: %d batches went to a stand-in alone, and %d home as well", name, away, both)
 			}
 			c.harm(p, false)
-			p.run(probeEvery+TickEvery, 0)
+			p.run(3*time.Second, 0)
 			p.run(time.Second, c.bytes)
 			if _, away, both := p.tally(); away+both > 0 {
 				t.Errorf("%s: %d batches were diverted after the member's return", name, away+both)
@@ -170,6 +170,21 @@ func TestAPairThatIsOnlySlowOrBusyKeepsItsBatches(t *testing.T) {
 	}
 	if _, away, both := p.tally(); away+both > 0 {
 		t.Errorf("%d batches left nodes that are busy", away+both)
+	}
+}
+
+func TestFrequentStallsCauseFewSecondCopies(t *testing.T) {
+	const pauses, lasts = 1000, 1000 * time.Second
+	p := newPairs()
+	for range pauses {
+		p.paused[1] = true
+		p.run(lasts/pauses/4, 1)
+		p.paused[1] = false
+		p.run(lasts/pauses/4, 1)
+		p.run(lasts/pauses/2, 0)
+	}
+	if home, away, both := p.tally(); both > copiesAtOnce+int(lasts/copyEvery)+2*pauses/100 || away < pauses || len(p.took) != home+away+both {
+		t.Errorf("%d batches stayed, %d went to a stand-in alone, %d to both, and %d were saved", home, away, both, len(p.took))
 	}
 }
 

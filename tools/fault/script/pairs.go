@@ -142,7 +142,8 @@ func (d *Director) hurtSurvivorsWithoutControl() {
 		return !slices.ContainsFunc(d.status.Controls, func(c api.ControlStatus) bool { return c.Name == m.Name && c.Up })
 	})
 	d.inflict(kill, running, d.r, func() {
-		if a, b, _ := d.somePair(); d.r.IntN(2) == 0 {
+		// Until its shrink has committed, a member that has lost anything needs the dropped node or control. A whole control defers that.
+		if a, b, _ := d.somePair(); len(running) < len(d.controls()) {
 			d.check(a.Snapshot()) // An older one would have a map without the term.
 			d.sleep(time.Second)
 			d.inflict(oldDisk, members{a}, d.r, func() {})

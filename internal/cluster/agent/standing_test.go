@@ -100,3 +100,23 @@ func TestAReadWaitsBrieflyForTheStanding(t *testing.T) {
 		})
 	}
 }
+
+// A heartbeat tells control of the map that was received, while searches still go by the one that was published.
+func TestAGatewayHasNoStandingUntilItHasPublishedADismissal(t *testing.T) {
+	withTerm := func(a shardmap.Arbitration) *shardmap.Map {
+		return &shardmap.Map{Shards: []shardmap.Shard{{Arbitration: a}}}
+	}
+	none, stands, dismissed := shardmap.Arbitration{}, shardmap.Arbitration{Term: 5}, shardmap.Arbitration{Term: 5, Dismissed: true}
+	for _, c := range []struct {
+		published, received shardmap.Arbitration
+		want                bool
+	}{{none, stands, true}, {stands, stands, true}, {dismissed, none, true}, {stands, dismissed, false}, {stands, none, false}, {stands, shardmap.Arbitration{Term: 8}, false}} {
+		var a Agent
+		a.standing.asked.Store(new(time.Now().Add(time.Hour)))
+		a.published.Store(withTerm(c.published))
+		a.received.Store(withTerm(c.received))
+		if a.HasStanding() != c.want {
+			t.Errorf("%+v: got the opposite", c)
+		}
+	}
+}

@@ -161,8 +161,8 @@ func (w *world) beginWithAZoneDown() {
 	w.loseZone(pick(w, w.nodes))
 	w.awaitCovered("the zone's loss")
 	w.keepProbingPairs()
-	if !w.stopped && w.oneIn(6) {
-		w.putBackAlone(w.castOf(pick(w, w.control.layout.Shards)))
+	if s := pick(w, w.control.layout.Shards); !w.stopped && s.Arbitration.Stands() && w.oneIn(6) {
+		w.putBackAlone(w.castOf(s))
 	}
 }
 
@@ -227,6 +227,7 @@ func (w *world) failSurvivorsInTurn() {
 			w.startControl() // An empty disk has no map.
 		}
 		w.awaitCovered("a fault")
+		w.servingSince = min(w.servingSince, w.now)
 	}
 }
 

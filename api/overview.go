@@ -10,8 +10,8 @@ package api
 //   - names, the most to list: a Trailer with the Fields' names
 //   - each field, with values the most to list: a Trailer with its Fields' values
 //
-// All cover one range, and each has a summary of its own. A cluster that is past
-// its capacity leaves out the names and values: their records are then empty, and Busy.
+// All cover one range, and each has a summary of its own. A gateway of a release before 0.5.0
+// may leave out the names and values when it is overloaded: their records are then empty, and Busy.
 const (
 	DefaultOverviewLines  = 500
 	MaxOverviewLines      = 10_000

@@ -292,7 +292,6 @@ func (c *Controller[T]) expireHolds(now Time) {
 }
 
 func (c *Controller[T]) start(now Time, s *Search[T]) {
-	s.PastCapacity = c.pastCapacity(now, s)
 	if c.queuedForNodes(now, s) {
 		s.excess.strained(now)
 	}
@@ -308,15 +307,6 @@ func (c *Controller[T]) start(now Time, s *Search[T]) {
 	c.running[s.Flow.Caller] = caller
 	s.Memory = c.pool.lease(s.LeastBytes, s.Flow.Bulk, caller)
 	c.decisions = append(c.decisions, Decision[T]{Search: s, Start: true})
-}
-
-// pastCapacity reports whether a search that starts now has nearly been refused, has met a lasting queue, or others like it are being refused.
-// In a severe overload no saving would make room for most of those, so the few that run are left whole.
-func (c *Controller[T]) pastCapacity(now Time, s *Search[T]) bool {
-	if c.fullness(s) < nodesLimitFrom || c.severity[s.tier].severe() {
-		return false
-	}
-	return now-s.Arrival > s.Patience*3/4 || s.excess.at(now) > 0 || s.excess.lasting(now) && c.queuedForNodes(now, s)
 }
 
 // queuedForNodes reports whether a search that starts now has waited for longer than a queue should stand.

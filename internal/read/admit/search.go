@@ -33,8 +33,6 @@ type Search[T any] struct {
 	Memory Lease
 	// Expected is the search's likely cost. Arrive sets it.
 	Expected time.Duration
-	// PastCapacity is set at the start, if others will be refused unless the search leaves out what it can.
-	PastCapacity bool
 
 	tier   msg.Tier
 	excess *excess

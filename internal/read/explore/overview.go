@@ -101,18 +101,7 @@ func (o *overview) askHistogram() record {
 	}
 }
 
-// leaveOut gives an empty list, marked as busy.
-func (o *overview) leaveOut(empty *api.Fields) record {
-	return func() (api.Trailer, error) {
-		empty.Summary = o.LeftOut()
-		return api.Trailer{Fields: empty}, nil
-	}
-}
-
 func (o *overview) askNames(known *knownNames) record {
-	if o.PastCapacity() {
-		return o.leaveOut(&api.Fields{Names: []string{}})
-	}
 	c := o.call
 	asker := newNameAsker(c, known, msg.ListFields{From: c.From, To: c.To, Limit: o.names})
 	part := o.AskAll(asker)
@@ -126,9 +115,6 @@ func (o *overview) askNames(known *knownNames) record {
 }
 
 func (o *overview) askValues(field string, limits search.CountLimits) record {
-	if o.PastCapacity() {
-		return o.leaveOut(&api.Fields{Field: field, Values: []api.Value{}})
-	}
 	c := o.call
 	await := o.Count(msg.Count{Plan: o.Plan, From: c.From, To: c.To, By: field}, limits)
 	return func() (api.Trailer, error) {

@@ -18,7 +18,7 @@ type metrics struct {
 	parts       [len(api.PathParts)]prometheus.Observer
 	laterRounds *prometheus.HistogramVec
 
-	requests, hedges, failovers, missing, bytes, lines, listsLeftOut prometheus.Counter
+	requests, hedges, failovers, missing, bytes, lines prometheus.Counter
 	// These are the refusals that admission does not count.
 	leftToOthers, noProcessor prometheus.Counter
 }
@@ -74,7 +74,6 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 		failovers:    counter("failovers_total", "Requests that replaced a failed one."),
 		missing:      counter("missing_shards_total", "Shards listed as missing, over all partial answers."),
 		bytes:        counter("shard_bytes_total", "Bytes of lines and counts received from shards."),
-		listsLeftOut: counter("field_lists_left_out_total", "Field lists that overviews left out, since the cluster was past its capacity."),
 		noProcessor:  with.NewCounter(refusals("processors")),
 		leftToOthers: with.NewCounter(refusals("slow_gateway")),
 		lines:        counter("lines_total", "Lines delivered to clients."),

@@ -106,15 +106,3 @@ func (o *Overview) Summary(missing func(line.ShardID) string) api.Summary {
 	c.addTimes(&summary.Stats, c.trace && o.Last)
 	return summary
 }
-
-// PastCapacity reports whether the field lists are to be left out, so that more engineers get their lines.
-func (o *Overview) PastCapacity() bool { return o.call.permit.search.PastCapacity }
-
-// LeftOut gives the verdict on a field list that no shard was asked for.
-func (o *Overview) LeftOut() api.Summary {
-	c := o.call
-	c.service.metrics.listsLeftOut.Inc()
-	summary := c.busySummary("left out, since the cluster is busy")
-	summary.Stats = o.Summary(func(line.ShardID) string { return "" }).Stats
-	return summary
-}

@@ -25,8 +25,6 @@ const (
 	modelStall   = 500 * time.Millisecond
 	modelStalls  = 0.01
 	modelTimeout = 2 * time.Second
-	// The field lists are one part in listsPart of a search's cost.
-	listsPart = 5
 	// The logarithms of the searches' costs, and of one search's on its shards, have these deviations.
 	searchSpread, shardSpread = 1.3, 0.2
 )
@@ -73,7 +71,6 @@ type modelSearch struct {
 type modelTally struct {
 	waits            []time.Duration // of the complete ones
 	partial, refused int
-	pastCapacity     int           // searches that left out their field lists
 	refusing         time.Duration // the refused ones' waits
 	work             time.Duration // the complete ones' costs
 	requests, hedges int
@@ -190,10 +187,6 @@ func (m *model) refuse(s *modelSearch) {
 
 func (m *model) start(s *modelSearch) {
 	g := s.gateway
-	if s.serial.PastCapacity {
-		s.tally.pastCapacity++
-		s.cost -= s.cost / listsPart
-	}
 	s.requests = map[uint32]*modelRequest{}
 	s.Reset(scatter.Config{
 		Fleet: &g.fleet, Shards: len(m.nodes), Budget: s.budget,

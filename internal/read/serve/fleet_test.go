@@ -109,8 +109,8 @@ func (t *modelTally) wait(share float64) time.Duration {
 }
 
 func (t *modelTally) String() string {
-	return fmt.Sprintf("%d complete (p50 %v, p99 %v), %d partial, %d busy, %d past capacity, %.1f%% hedges",
-		len(t.waits), t.wait(0.5), t.wait(0.99), t.partial, t.refused, t.pastCapacity, 100*float64(t.hedges)/float64(t.requests))
+	return fmt.Sprintf("%d complete (p50 %v, p99 %v), %d partial, %d busy, %.1f%% hedges",
+		len(t.waits), t.wait(0.5), t.wait(0.99), t.partial, t.refused, 100*float64(t.hedges)/float64(t.requests))
 }
 
 func (r *sceneResult) served() float64 { return float64(len(r.flood.waits)) / r.capacity }
@@ -214,16 +214,16 @@ func TestAFloodWithAZoneDownIsServedWholeOrRefusedAtOnce(t *testing.T) {
 		c.load, c.cutZone = 2, true
 		t.Run(c.name, func(t *testing.T) {
 			c.check(t, func(r *sceneResult) bool {
-				whole, meanRefusal := len(r.flood.waits)-r.flood.pastCapacity, r.flood.refusing/time.Duration(r.flood.refused)
-				return float64(whole) >= 0.9*r.capacityOfTwoZones && r.flood.partial == 0 && meanRefusal < 100*time.Millisecond && r.after.pastCapacity == 0
+				whole, meanRefusal := len(r.flood.waits), r.flood.refusing/time.Duration(r.flood.refused)
+				return float64(whole) >= 0.9*r.capacityOfTwoZones && r.flood.partial == 0 && meanRefusal < 100*time.Millisecond
 			})
 		})
 	}
 }
 
-func TestJustPastCapacityListsAreLeftOutBeforeSearchesAreRefused(t *testing.T) {
+func TestJustPastCapacityOnlyTheExcessIsRefused(t *testing.T) {
 	scene{nodes: 3, gateways: 1, cost: cheapCost, load: 1.1}.check(t, func(r *sceneResult) bool {
-		return r.served() > 1.05 && r.flood.partial == 0 && r.flood.pastCapacity > 5*r.flood.refused
+		return r.served() > 0.97 && r.flood.partial == 0
 	})
 }
 
@@ -241,16 +241,16 @@ func TestAFewUnexpectedlyCostlySearchesSpoilNoOthers(t *testing.T) {
 	for _, c := range []scene{{name: "a fleet", nodes: 30, gateways: 9}, {name: "three nodes", nodes: 3, gateways: 1}} {
 		c.cost, c.load, c.surprises = cheapCost, 0.3, 4
 		t.Run(c.name, func(t *testing.T) {
-			c.check(t, func(r *sceneResult) bool { return r.flood.partial+r.flood.refused+r.flood.pastCapacity == 0 })
+			c.check(t, func(r *sceneResult) bool { return r.flood.partial+r.flood.refused == 0 })
 		})
 	}
 }
 
-func TestNothingIsRefusedOrLeftOutBelowCapacity(t *testing.T) {
+func TestNothingIsRefusedBelowCapacity(t *testing.T) {
 	for _, c := range []scene{{name: "a fleet", nodes: 30, gateways: 9}, {name: "three nodes", nodes: 3, gateways: 1}} {
 		c.cost, c.load = cheapCost, 0.8
 		t.Run(c.name, func(t *testing.T) {
-			c.check(t, func(r *sceneResult) bool { return r.flood.partial+r.flood.refused+r.flood.pastCapacity == 0 })
+			c.check(t, func(r *sceneResult) bool { return r.flood.partial+r.flood.refused == 0 })
 		})
 	}
 }

@@ -67,6 +67,9 @@ func Caller(ctx context.Context) string {
 	return name
 }
 
+// Payer returns the engineer or the token that is charged for a guarded request's searches, from any address. It is "" without credentials.
+func Payer(ctx context.Context) string { return PrincipalOf(ctx).Name }
+
 // Wrap lets through to next the requests that have scope.
 func (g *Guard) Wrap(scope creds.Scope, next http.Handler) http.Handler {
 	return g.WrapAndReport(scope, next, func(*http.Request, int, string) {})

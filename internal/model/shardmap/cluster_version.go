@@ -29,6 +29,8 @@ const (
 	VersionReceipts ClusterVersion = 6
 	// VersionArbiters lets one member of a pair answer while the other is away.
 	VersionArbiters ClusterVersion = 7
+	// VersionCallers has a request name its caller, so that nodes can share their time.
+	VersionCallers ClusterVersion = 7
 )
 
 // FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.

@@ -14,6 +14,7 @@
 //
 // The others wait in a fair queue, and are refused when their patience ends, which type excess shortens in a lasting
 // overload. A caller with nothing running may overdraw the gate and the window, so one person does not wait for a script.
+// Nor does anybody who asks for little wait for the nodes' work on those who ask for much: callers.go says how.
 //
 // For example, there are 600 shards, and the window has shrunk to 1,200 requests:
 //
@@ -39,7 +40,7 @@ import (
 type Time = time.Duration
 
 const (
-	// MaxWaiting bounds the queue. Its last quarter is closed to backlogged flows.
+	// MaxWaiting bounds the queue. Its last quarter is closed to backlogged flows and heavy payers.
 	MaxWaiting = 4096
 	// A flow with backloggedFrom searches waiting is a program that asks again at once, so
 	// refusing it only takes time from its answers. Unless the nodes are the limit, its searches have twice the patience.
@@ -79,27 +80,28 @@ type Decision[T any] struct {
 
 // Controller admits searches. Every Search that has arrived must Leave.
 type Controller[T any] struct {
-	pool   pool
-	window window
-	gate   gate
-	costs  costs
-	// Searches that face different limits are refused at different rates.
-	excess, overdraftExcess [msg.Tiers]excess
-	severity                [msg.Tiers]severity
-	queue                   fair.Queue[*Search[T]]
-	holders                 list.List           // of *Search[T], oldest first
-	running                 map[string]*account // by caller
-	decisions               []Decision[T]
+	pool pool
+	// window and gate count all searches, and the other two the light ones.
+	window, lightWindow window
+	gate, lightGate     gate
+	costs               costs
+	payers              payers
+	strains             [msg.Tiers]strains
+	queue               fair.Queue[*Search[T]]
+	holders             list.List           // of *Search[T], oldest first
+	running             map[string]*account // by caller
+	decisions           []Decision[T]
 	// pacedOpen is the part of the window that paced streams take.
 	pacedOpen int
 	refused   [Reasons]uint64
 }
 
-// New returns a Controller whose searches share so much memory. backlog returns that of the slowest shard.
-func New[T any](memoryBytes int, backlog func(Time) msg.Backlog) *Controller[T] {
-	c := &Controller[T]{window: window{searches: firstSearches}, running: map[string]*account{}}
+// New returns a Controller whose searches share so much memory. backlog and lightBacklog return those of the slowest shard.
+func New[T any](memoryBytes int, backlog, lightBacklog func(Time) msg.Backlog) *Controller[T] {
+	c := &Controller[T]{window: window{searches: firstSearches}, lightWindow: window{searches: firstSearches}, running: map[string]*account{}}
 	c.pool.size = int64(memoryBytes)
-	c.gate.read, c.costs = backlog, costs{}
+	c.gate.read, c.lightGate.read = backlog, lightBacklog
+	c.costs, c.payers.byName = costs{}, map[string]*payer{}
 	c.queue.Burst = int64(burstCost)
 	return c
 }
@@ -113,14 +115,20 @@ func (c *Controller[T]) Decisions() []Decision[T] {
 
 // Arrive takes a new search. If no Decision follows at once, the driver calls Overdue when its patience ends.
 func (c *Controller[T]) Arrive(now Time, s *Search[T]) {
+	s.Payer = cmp.Or(s.Payer, s.Flow.Caller)
+	s.payer = c.payers.join(now, &s.Request)
 	c.estimate(s)
-	s.Patience = s.excess.shorten(s.Patience, c.severity[s.tier].severe(), now)
+	s.strain = c.strains[s.tier].of(!s.ofHeavyPayer(now), c.running[s.Flow.Caller] == nil)
+	s.fullPatience = s.Patience
+	if !s.Assured {
+		s.Patience = s.strain.shorten(s.Patience, s.strain.severe(), now)
+	}
 	waiting := c.queue.Len()
-	if waiting >= MaxWaiting || waiting >= MaxWaiting/4*3 && c.backlogged(s) {
+	if waiting >= MaxWaiting || waiting >= MaxWaiting/4*3 && (c.backlogged(s) || s.ofHeavyPayer(now)) {
 		c.refuse(s, FullQueue)
 		return
 	}
-	c.window.shards = s.Shards
+	c.window.shards, c.lightWindow.shards = s.Shards, s.Shards
 	c.queue.Push(&s.entry)
 	c.Tick(now)
 }
@@ -130,16 +138,16 @@ func (c *Controller[T]) Arrive(now Time, s *Search[T]) {
 func (c *Controller[T]) estimate(s *Search[T]) {
 	s.entry = fair.Entry[*Search[T]]{Value: s, Flow: s.Flow, Cost: int64(bulkCost)}
 	if !s.Flow.Bulk { // Nodes give bulk searches only the time that others leave.
-		s.Expected = c.costs.expected(s.Kind)
+		s.Expected = c.costs.expected(s.Kind, s.Payer)
 		s.tier = msg.TierOf(s.Expected)
-		s.entry.Cost, s.entry.Flow.Bulk = int64(max(s.Expected, leastCost)), s.tier > 0
+		s.entry.Cost, s.entry.Flow.Bulk = int64(s.cost()), s.tier > 0
 	}
 	if s.Flow.Bulk && s.Patience >= pacedFrom { // In a flow of their own, they hold up no other search.
 		s.paced, s.entry.Flow.Caller = true, s.Flow.Caller+"\x00paced"
 	}
-	s.excess = &c.excess[s.tier]
-	if c.running[s.Flow.Caller] == nil {
-		s.excess = &c.overdraftExcess[s.tier]
+	s.entry.Cost *= int64(len(s.payer.searches))
+	if s.Assured {
+		s.entry.Cost /= assuredShares
 	}
 }
 
@@ -149,17 +157,50 @@ func (c *Controller[T]) Overdue(now Time, s *Search[T]) (again Time) {
 	if !s.entry.Queued() {
 		return 0
 	}
-	c.gate.advance(now)
-	if c.fullness(s) >= nodesLimitFrom {
-		s.excess.refused(now, s.Expected)
-		c.severity[s.tier].count(now, true)
+	c.advance(now)
+	if last := s.Arrival + s.fullPatience; now < last && c.isNextLight(now, s) {
+		return min(now+max(s.Patience, readEvery), last)
+	}
+	if c.fullness(now, s) >= nodesLimitFrom {
+		c.refusedForNodes(now, s, s.mayBeLight(now))
 	} else if last := s.Arrival + 2*s.Patience; now < last && c.backlogged(s) {
 		return last
 	}
 	c.queue.Remove(&s.entry)
-	c.refuse(s, c.awaited(s))
+	c.refuse(s, c.awaited(now, s))
 	c.Tick(now)
 	return 0
+}
+
+// isNextLight reports whether a search is one of a few light ones whose flow has the next turn among several.
+// An overload that others cause does not cut its patience.
+func (c *Controller[T]) isNextLight(now Time, s *Search[T]) bool {
+	own := c.queue.Waiting(s.entry.Flow)
+	if !s.mayBeLight(now) || own == c.queue.Len() || time.Duration(own)*leastCost > lightAllowance {
+		return false
+	}
+	return c.queue.Peek(func(other *Search[T]) bool { return other.mayBeLight(now) }).Flow == s.entry.Flow
+}
+
+// refusedForNodes notes a refusal for want of the nodes' time. Only that of a light search cuts the light ones' patience.
+func (c *Controller[T]) refusedForNodes(now Time, s *Search[T], light bool) {
+	s.payer.refused(now, s.Expected)
+	c.settleStrain(s, light)
+	s.strain.excess.refused(now, s.Expected)
+	s.strain.count(now, true)
+}
+
+// settleStrain moves a search that has turned out light, or not light, to the strain of those.
+func (c *Controller[T]) settleStrain(s *Search[T], light bool) {
+	if strains := &c.strains[s.tier]; light != (s.strain.excess == &strains.light) {
+		s.strain = strains.of(light, false)
+	}
+}
+
+func (c *Controller[T]) advance(now Time) {
+	c.gate.advance(now)
+	c.gate.refresh()
+	c.lightGate.advance(now)
 }
 
 func (c *Controller[T]) refuse(s *Search[T], why Reason) {
@@ -168,13 +209,13 @@ func (c *Controller[T]) refuse(s *Search[T], why Reason) {
 }
 
 // awaited returns what a search is waiting for. Only the backlog changes between events, so it is the answer if nothing is short now.
-func (c *Controller[T]) awaited(s *Search[T]) Reason {
+func (c *Controller[T]) awaited(now Time, s *Search[T]) Reason {
 	switch caller := c.running[s.Flow.Caller]; {
-	case c.fullness(s) >= 1:
+	case c.fullness(now, s) >= 1:
 		return LongBacklog
-	case !c.window.hasRoom(caller == nil):
+	case !c.hasWindow(now, s, caller):
 		return FullWindow
-	case !c.pool.fits(s.LeastBytes, s.Flow.Bulk, caller):
+	case !c.hasMemory(now, s, caller):
 		return FullPool
 	}
 	return LongBacklog
@@ -205,12 +246,25 @@ func (c *Controller[T]) Worked(s *Search[T], cost time.Duration) {
 	}
 }
 
+// Heavy says that a node has found a running search's payer to be heavy.
+func (c *Controller[T]) Heavy(now Time, s *Search[T]) {
+	s.heavy, s.payer.calledHeavy = true, now
+	s.payer.markHeavy(now)
+	if s.Light && s.asking {
+		c.advance(now)
+		c.lightGate.count(s.tier, -1)
+	}
+	if s.Light && s.holder != nil {
+		c.lightWindow.open -= s.weight()
+	}
+	s.Light = false
+}
+
 // TurnedDown says that a search which had started is refused after all, since a shard had no time for it.
 func (c *Controller[T]) TurnedDown(now Time, s *Search[T]) {
-	s.excess.refused(now, s.Expected)
-	c.severity[s.tier].count(now, true)
+	c.refusedForNodes(now, s, s.Light)
 	c.refused[FullNodes]++
-	c.gate.readAt = now
+	c.gate.readAt, c.lightGate.readAt = now, now
 }
 
 // Blocked says that a running search goes at its client's pace from now on. It keeps only its memory.
@@ -251,15 +305,19 @@ func (c *Controller[T]) Leave(now Time, s *Search[T]) {
 			delete(c.running, s.Flow.Caller)
 		}
 	}
+	if s.payer != nil {
+		s.payer.leave(&s.Request)
+		s.payer = nil
+	}
 	c.Tick(now)
 }
 
 // Tick starts as many waiting searches as there is room for. Every event ends with it.
 func (c *Controller[T]) Tick(now Time) {
-	c.gate.advance(now)
+	c.advance(now)
 	c.expireHolds(now)
-	for c.queue.Len() > 0 && c.window.hasRoom(true) {
-		next := c.queue.Peek(func(s *Search[T]) bool { return c.fits(s) && (!s.paced || c.hasTurn(now, s)) })
+	for c.queue.Len() > 0 && (c.window.hasRoom(true) || c.hasLightWindow()) {
+		next := c.queue.Peek(func(s *Search[T]) bool { return c.fits(now, s) && (!s.paced || c.hasTurn(now, s)) })
 		if next == nil {
 			return
 		}
@@ -292,13 +350,15 @@ func (c *Controller[T]) expireHolds(now Time) {
 }
 
 func (c *Controller[T]) start(now Time, s *Search[T]) {
+	s.Light = s.mayBeLight(now)
+	c.settleStrain(s, s.Light)
 	if c.queuedForNodes(now, s) {
-		s.excess.strained(now)
+		s.strain.strained(now)
 	}
-	s.excess.started(s.Expected)
-	c.severity[s.tier].count(now, false)
+	s.strain.started(s.Expected)
+	s.strain.count(now, false)
 	s.asking = true
-	c.gate.count(s.tier, 1)
+	c.countAsking(s, 1)
 	s.running, s.started, s.measured = true, now, !s.Flow.Bulk
 	s.holder, s.open = c.holders.PushBack(s), s.Shards
 	c.countOpen(s, 1)
@@ -311,7 +371,7 @@ func (c *Controller[T]) start(now Time, s *Search[T]) {
 
 // queuedForNodes reports whether a search that starts now has waited for longer than a queue should stand.
 func (c *Controller[T]) queuedForNodes(now Time, s *Search[T]) bool {
-	return now-s.Arrival > s.Patience/5 && c.fullness(s) >= nodesLimitFrom
+	return now-s.Arrival > s.Patience/5 && c.fullness(now, s) >= nodesLimitFrom
 }
 
 // stopAsking takes a search out of the gate, and learns its cost. Of one that was cut short, that is only a lower bound.
@@ -320,16 +380,36 @@ func (c *Controller[T]) stopAsking(now Time, s *Search[T], complete bool) {
 		return
 	}
 	s.asking = false
-	c.gate.advance(now)
-	c.gate.count(s.tier, -1)
+	c.advance(now)
+	c.countAsking(s, -1)
+	if complete && s.worked > 0 && !s.heavy && s.payer.calledHeavy <= s.started {
+		s.payer.heavyUntil, s.payer.lightUntil = 0, now+lightFor
+	}
 	if s.worked > 0 && (complete || s.stuck()) || s.worked > s.Expected {
-		c.costs.observe(s.Kind, s.worked)
+		c.costs.observe(s.Kind, s.Payer, s.worked)
 	}
 }
 
+// countAsking adds a search to the gates and to its payer, or with -1 takes it away.
+func (c *Controller[T]) countAsking(s *Search[T], sign int) {
+	c.gate.count(s.tier, float64(sign))
+	if s.Light {
+		c.lightGate.count(s.tier, float64(sign))
+	}
+	s.payer.asking += time.Duration(sign) * s.cost()
+}
+
 // fullness is the gate's, by the limit of the search's caller. The search may start below 1.
-func (c *Controller[T]) fullness(s *Search[T]) float64 {
+func (c *Controller[T]) fullness(now Time, s *Search[T]) float64 {
 	fullness := c.gate.fullness(s.tier, s.Expected, s.Timeout)
+	if fullness >= nodesLimitFrom && s.mayBeLight(now) {
+		c.lightGate.refresh()
+		light := c.lightGate.fullness(s.tier, s.Expected, s.Timeout)
+		if !s.payer.provenLight(now) && !s.Assured {
+			light = max(light, fullness/unprovenRoom)
+		}
+		fullness = min(fullness, light)
+	}
 	if c.running[s.Flow.Caller] == nil {
 		return fullness / overdrawnAt
 	}
@@ -341,12 +421,18 @@ func (c *Controller[T]) observe(now Time, s *Search[T], ran time.Duration) {
 	if s.measured {
 		s.measured = false
 		c.window.observe(now, ran)
+		if s.Light {
+			c.lightWindow.observe(now, ran)
+		}
 	}
 }
 
 // countOpen adds a search's requests to the window, or with -1 takes them away.
 func (c *Controller[T]) countOpen(s *Search[T], sign int) {
 	c.window.open += sign * s.weight()
+	if s.Light {
+		c.lightWindow.open += sign * s.weight()
+	}
 	if s.paced {
 		c.pacedOpen += sign * s.weight()
 	}
@@ -361,15 +447,33 @@ func (c *Controller[T]) release(s *Search[T]) {
 	}
 }
 
-func (c *Controller[T]) fits(s *Search[T]) bool {
-	if c.fullness(s) >= 1 {
+func (c *Controller[T]) fits(now Time, s *Search[T]) bool {
+	if c.fullness(now, s) >= 1 {
 		return false
 	}
 	if len(c.running) == 0 {
 		return true // However small the pool, one search runs.
 	}
 	caller := c.running[s.Flow.Caller]
-	return c.window.hasRoom(caller == nil) && c.pool.fits(s.LeastBytes, s.Flow.Bulk, caller)
+	return c.hasWindow(now, s, caller) && c.hasMemory(now, s, caller)
+}
+
+func (c *Controller[T]) hasWindow(now Time, s *Search[T], caller *account) bool {
+	return c.window.hasRoom(caller == nil) || c.hasLightWindow() && s.mayBeLight(now) && (s.payer.provenLight(now) || s.payer.asking == 0)
+}
+
+// hasLightWindow reports whether a light search has room beside others that are not. Slow searches
+// of heavy payers shrink the window to almost nothing, which says little of the room for quick ones.
+func (c *Controller[T]) hasLightWindow() bool {
+	return c.gate.running[0] > c.lightGate.running[0] && c.lightWindow.hasRoom(false) && c.window.open < c.window.mostOverdrawn()
+}
+
+// hasMemory keeps the last eighth of the pool from heavy payers, however many they are.
+func (c *Controller[T]) hasMemory(now Time, s *Search[T], caller *account) bool {
+	if s.ofHeavyPayer(now) && !c.pool.hasRoom(nil, int64(s.LeastBytes)+c.pool.size/8) {
+		return false
+	}
+	return c.pool.fits(s.LeastBytes, s.Flow.Bulk, caller)
 }
 
 func (c *Controller[T]) backlogged(s *Search[T]) bool {

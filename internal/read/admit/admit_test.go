@@ -21,7 +21,7 @@ type script struct {
 func noBacklog(Time) msg.Backlog { return msg.Backlog{} }
 
 func newScript(t *testing.T, shards, memoryBytes int) *script {
-	return &script{t, New[string](memoryBytes, noBacklog), shards}
+	return &script{t, New[string](memoryBytes, noBacklog, noBacklog), shards}
 }
 
 func (s *script) arrive(now Time, name string, flow fair.Flow, leastBytes int) *Search[string] {

@@ -36,14 +36,18 @@ type gate struct {
 	advanced       Time
 }
 
-// advance comes before any other method.
+// advance comes before any other method, and then refresh before fullness.
 func (g *gate) advance(now Time) {
 	kept := math.Exp(-float64(now-g.advanced) / float64(reportDelay))
 	for t := range msg.Tiers {
 		g.usual[t] = g.running[t] + (g.usual[t]-g.running[t])*kept
 	}
 	g.advanced = now
-	if now >= g.readAt {
+}
+
+// refresh reads the backlog if that is due.
+func (g *gate) refresh() {
+	if now := g.advanced; now >= g.readAt {
 		g.backlog, g.readAt = g.read(now), now+readEvery
 	}
 }

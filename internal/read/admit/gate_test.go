@@ -10,6 +10,7 @@ import (
 // report has the nodes report a backlog from now on.
 func (s *script) report(backlog ...time.Duration) {
 	s.gate.read = func(Time) msg.Backlog { return msg.Backlog(backlog) }
+	s.lightGate.read = s.gate.read
 }
 
 func TestTheGatesExample(t *testing.T) {

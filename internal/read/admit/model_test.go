@@ -50,7 +50,7 @@ type outcomes struct {
 }
 
 func (sc scenario) run(t *testing.T, seed uint64) (o outcomes) {
-	r, c := rand.New(rand.NewPCG(seed, 0)), New[*modelSearch](160<<20, noBacklog)
+	r, c := rand.New(rand.NewPCG(seed, 0)), New[*modelSearch](160<<20, noBacklog, noBacklog)
 	free := make([]Time, sc.shards) // when each shard will have served its queue
 	var live []*modelSearch
 	var now, arrival Time

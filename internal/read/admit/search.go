@@ -11,9 +11,13 @@ import (
 // Request describes a search that wants to run.
 type Request struct {
 	// Flow.Bulk says that the search may run long or move many lines.
-	Flow   fair.Flow
-	Kind   Kind
-	Shards int
+	Flow fair.Flow
+	// Payer is the token or the engineer behind Flow.Caller. All of a payer's callers have one share between them.
+	Payer string
+	// Assured is set for the gateway's own searches, which must go on in any overload.
+	Assured bool
+	Kind    Kind
+	Shards  int
 	// LeastBytes is the memory without which it cannot start. IdleBytes is
 	// what must stay reserved once most shards have answered.
 	LeastBytes, IdleBytes int
@@ -33,10 +37,17 @@ type Search[T any] struct {
 	Memory Lease
 	// Expected is the search's likely cost. Arrive sets it.
 	Expected time.Duration
+	// Light is set at the start, if the search is to go ahead of those of heavy payers. Controller.Heavy clears it.
+	Light bool
 
+	payer *payer // nil once the search has left
+	// heavy is set once a node has said that the payer is.
+	heavy  bool
 	tier   msg.Tier
-	excess *excess
-	worked time.Duration
+	strain strain
+	// fullPatience is Patience before Arrive shortened it.
+	fullPatience time.Duration
+	worked       time.Duration
 	// asking is set while the search counts at the gate.
 	asking  bool
 	entry   fair.Entry[*Search[T]]

@@ -25,3 +25,25 @@ func (s *severity) count(now Time, refused bool) {
 }
 
 func (s *severity) severe() bool { return s.refused > severeFrom*s.all }
+
+// strain is how the searches that face one limit have fared.
+type strain struct {
+	*excess
+	*severity
+}
+
+// strains has a strain for each limit, since searches that face different limits are refused at different rates.
+type strains struct {
+	heavy, overdrawn, light      excess
+	heavySeverity, lightSeverity severity
+}
+
+func (s *strains) of(light, overdrawn bool) strain {
+	switch {
+	case light:
+		return strain{&s.light, &s.lightSeverity}
+	case overdrawn:
+		return strain{&s.overdrawn, &s.heavySeverity}
+	}
+	return strain{&s.heavy, &s.heavySeverity}
+}

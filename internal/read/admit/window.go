@@ -37,8 +37,11 @@ func (w *window) size() int { return int(min(w.searches, w.most())) * w.shards }
 
 // hasRoom reports whether a search may start. An overdraft doubles the window, which covers its largest shrink.
 func (w *window) hasRoom(overdraft bool) bool {
-	return w.open < w.size() || overdraft && w.open < min(2*w.size(), maxRequests+maxRequests/8)
+	return w.open < w.size() || overdraft && w.open < min(2*w.size(), w.mostOverdrawn())
 }
+
+// mostOverdrawn is the number of open requests from which no search starts.
+func (w *window) mostOverdrawn() int { return maxRequests + maxRequests/8 }
 
 // limiting reports whether one more search would fill the window.
 func (w *window) limiting() bool { return w.open+w.shards >= w.size() }

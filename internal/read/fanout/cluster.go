@@ -112,6 +112,14 @@ func (c *Cluster) Backlog(now scatter.Time) msg.Backlog {
 	return msg.Backlog{}
 }
 
+// LightBacklog is scatter.SlowestLightBacklog.
+func (c *Cluster) LightBacklog(now scatter.Time) msg.Backlog {
+	if v := c.topology.Load(); v != nil {
+		return scatter.SlowestLightBacklog(v.replicas, now)
+	}
+	return msg.Backlog{}
+}
+
 func (c *Cluster) adopt(m *shardmap.Map) {
 	c.nodesMu.Lock()
 	defer c.nodesMu.Unlock()

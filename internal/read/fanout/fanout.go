@@ -6,8 +6,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -148,6 +151,16 @@ func (f *Fanout) Open() int { return f.scatter.Open() }
 
 // Expect tells the nodes what the search is likely to cost each of them.
 func (f *Fanout) Expect(cost time.Duration) { f.scatter.Expect(cost) }
+
+// Charge is scatter.Scatter.Charge, for a caller's name. It does nothing until every node can share its time by caller.
+func (f *Fanout) Charge(name string, light bool) {
+	if f.cluster.Map().ClusterVersion >= shardmap.VersionCallers {
+		f.scatter.Charge(uint32(xxh3.HashString(name))|1, light)
+	}
+}
+
+// Heavy is scatter.Scatter.Heavy.
+func (f *Fanout) Heavy() bool { return f.scatter.Heavy() }
 
 // NoRoom is scatter.Scatter.NoRoom.
 func (f *Fanout) NoRoom() bool { return f.scatter.NoRoom() }

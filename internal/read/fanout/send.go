@@ -16,6 +16,7 @@ func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
 	sh.uninformed = sh.uninformed || a.LastResort && f.cluster.mayShowDeleted(request)
 	ask.Deletions, ask.Datasets = len(f.cluster.Map().Deletions), f.datasets
 	ask.Expected, ask.Refusable = f.scatter.Expected(), a.Refusable
+	ask.Caller, ask.Light = f.scatter.Charged()
 	f.cluster.addEvidence(ask)
 	ask.Term = f.term(a.Shard)
 	p := f.choose(a, ask.Broad, now)

@@ -23,8 +23,8 @@ const maxBacklog = time.Second
 
 // backlog is what a node has reported lately.
 type backlog struct {
-	// gone is when each element of the last report will have been worked off.
-	gone [msg.Tiers]atomic.Int64
+	// gone is when each element of the last report will have been worked off. light is the same for msg.Load's Light.
+	gone, light [msg.Tiers]atomic.Int64
 	// sentGone is the same for the requests that have been sent since.
 	sentGone                           atomic.Int64
 	busyUntil, slowUntil, excusedUntil atomic.Int64
@@ -32,6 +32,17 @@ type backlog struct {
 	refusing atomic.Bool
 	pressure pressure
 	crowding crowding
+}
+
+func (b *backlog) observeLight(report msg.Backlog, now Time) {
+	for i, d := range report {
+		b.light[i].Store(int64(now + min(d, maxBacklog)))
+	}
+}
+
+// lightLeft is left, for the search of a light caller.
+func (b *backlog) lightLeft(tier msg.Tier, now Time) time.Duration {
+	return max(Time(b.light[tier].Load())-now, 0)
 }
 
 func (b *backlog) observe(report msg.Backlog, now Time) {
@@ -77,10 +88,22 @@ func (b *backlog) excused(now Time) bool { return now < Time(b.excusedUntil.Load
 // many times too slow: answers that lack those shards are of more use than refusals of nearly all.
 // Their nodes are marked as excused.
 func SlowestBacklog(shards [][]*Node, now Time) msg.Backlog {
+	return slowestBacklog(shards, (*backlog).left, now)
+}
+
+// SlowestLightBacklog is SlowestBacklog, for the search of a light caller.
+func SlowestLightBacklog(shards [][]*Node, now Time) msg.Backlog {
+	return slowestBacklog(shards, (*backlog).lightLeft, now)
+}
+
+// backlogPart is left or lightLeft.
+type backlogPart func(*backlog, msg.Tier, Time) time.Duration
+
+func slowestBacklog(shards [][]*Node, part backlogPart, now Time) msg.Backlog {
 	var ofAll, ofSound msg.Backlog
 	var faulty [][]*Node
 	for _, replicas := range shards {
-		least, slow := shardBacklog(replicas, now)
+		least, slow := shardBacklog(replicas, part, now)
 		for tier, d := range least {
 			ofAll[tier] = max(ofAll[tier], d)
 			if !slow {
@@ -104,14 +127,14 @@ func SlowestBacklog(shards [][]*Node, now Time) msg.Backlog {
 func maxFaulty(shards int) int { return shards / 20 }
 
 // shardBacklog also reports whether all the replicas that answer are slow.
-func shardBacklog(replicas []*Node, now Time) (least msg.Backlog, slow bool) {
+func shardBacklog(replicas []*Node, part backlogPart, now Time) (least msg.Backlog, slow bool) {
 	found := false
 	for _, n := range replicas {
 		if !n.answers(now) {
 			continue
 		}
 		for tier := range msg.Tiers {
-			if left := n.backlog.left(tier, now); !found || left < least[tier] {
+			if left := part(&n.backlog, tier, now); !found || left < least[tier] {
 				least[tier] = left
 			}
 		}
@@ -125,6 +148,20 @@ func (s *Scatter) Expect(cost time.Duration) { s.expected = cost }
 
 // Expected returns what Expect was given.
 func (s *Scatter) Expected() time.Duration { return s.expected }
+
+// Charge says who is charged for the search, and how it was admitted. Both are as in msg.Ask.
+func (s *Scatter) Charge(caller uint32, light bool) { s.caller, s.light = caller, light && caller != 0 }
+
+// Charged returns what Charge was given.
+func (s *Scatter) Charged() (caller uint32, light bool) { return s.caller, s.light }
+
+// Heavy reports whether half of the shards have said that the search's caller is heavy. A few may by chance.
+func (s *Scatter) Heavy() bool { return 2*s.heavyShards >= max(len(s.shards), 1) }
+
+// passesQueue reports whether the search's requests go ahead of all but a little of a node's backlog.
+func (s *Scatter) passesQueue(on *Node, now Time) bool {
+	return s.light && !s.Heavy() && on.backlog.lightLeft(0, now) < busyFrom
+}
 
 // extraWait adds to a node's Cost the requests on their way to it, and the work that only a costly search waits for.
 // A costly search counts a quarter of that, since it loses more by leaving the replica whose caches are warm.
@@ -174,7 +211,15 @@ func (s *Scatter) Load(id line.ShardID, serial uint32, load msg.Load, now Time) 
 	if a == nil {
 		return
 	}
+	if s.caller == 0 {
+		load.Light = load.Backlog
+	}
 	a.node.backlog.observe(load.Backlog, now)
+	a.node.backlog.observeLight(load.Light, now)
+	if load.Heavy && !sh.heavy {
+		sh.heavy = true
+		s.heavyShards++
+	}
 	if load.Crowd > 0 {
 		a.node.backlog.crowding.observe(min(load.Crowd, maxBacklog), now)
 	}

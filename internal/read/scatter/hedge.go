@@ -115,7 +115,7 @@ func (s *Scatter) debtAllows(sh *shard, node *Node, losses int64, silence time.D
 
 // promising reports whether a hedge to a node is likely to be quicker than waiting.
 func (s *Scatter) promising(sh *shard, node *Node, now Time) bool {
-	return node != nil && !sh.wouldQueueAgain(node, now) && !sh.mayBeQueued(node, now) && s.records[sh.id].allows(hedgeLosses, now)
+	return node != nil && !sh.wouldQueueAgain(node, now) && (s.passesQueue(node, now) || !sh.mayBeQueued(node, now)) && s.records[sh.id].allows(hedgeLosses, now)
 }
 
 // stuck tells a shard in trouble from a cluster in overload, where free

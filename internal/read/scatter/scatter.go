@@ -92,6 +92,10 @@ type Scatter struct {
 	earned      int           // requests not yet credited to the Fleet
 	expected    time.Duration
 	noRoom      bool
+	// caller and light are as in Charge. heavyShards counts those that have called the caller heavy.
+	caller      uint32
+	light       bool
+	heavyShards int
 	// typical is the Fleet's, when this search began or when it warned the Fleet that
 	// most of its shards are slow, whichever is less. Searches that wait for the
 	// same silent node raise it meanwhile, and that is no sign of overload.

@@ -20,8 +20,8 @@ type admission struct {
 	overdrawing int
 }
 
-func newAdmission(memoryBytes int, backlog func(admit.Time) msg.Backlog) *admission {
-	a := &admission{controller: admit.New[chan bool](memoryBytes, backlog)}
+func newAdmission(memoryBytes int, backlog, lightBacklog func(admit.Time) msg.Backlog) *admission {
+	a := &admission{controller: admit.New[chan bool](memoryBytes, backlog, lightBacklog)}
 	a.timer = time.AfterFunc(time.Hour, func() { a.apply(a.controller.Tick) })
 	a.timer.Stop()
 	return a
@@ -65,6 +65,7 @@ type permit struct {
 	// worked is the cost so far, and reported what the Controller was last told of it.
 	worked, reported time.Duration
 	released         bool // the search has left the window
+	heavy            bool // the Controller has been told that the payer is heavy
 }
 
 // enter waits for a permit, which the caller must leave.
@@ -100,7 +101,12 @@ func (t *permit) awaitStart(ctx context.Context) bool {
 }
 
 // work notes the search's cost so far. The Controller hears of it each time that it doubles, and at the end.
-func (t *permit) work(cost time.Duration) {
+func (t *permit) work(f *fanout.Fanout) {
+	if f.Heavy() && !t.heavy && !t.released {
+		t.heavy = true
+		t.admission.apply(func(now admit.Time) { t.admission.controller.Heavy(now, &t.search) })
+	}
+	cost := f.Worked()
 	t.worked = cost
 	if cost > 2*max(t.reported, t.search.Expected) && !t.released {
 		t.reported = cost

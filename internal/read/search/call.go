@@ -172,6 +172,7 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	c.path.Spent(critpath.Request, fanout.Now())
 	c.permit, err = c.service.admission.enter(ctx, admit.Request{
 		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Kind: c.kind(), Shards: c.Shards,
+		Payer: c.service.config.Payer(ctx), Assured: c.name == alertName,
 		LeastBytes: leastBytes + c.questionBytes(), IdleBytes: outputBytes,
 		Arrival: c.Budget.Arrival, Patience: c.Budget.Admit() - c.Budget.Arrival, Timeout: c.Budget.Timeout,
 	})
@@ -221,6 +222,9 @@ func (c *Call) Renew(budget scatter.Budget) {
 
 func (c *Call) start(budget scatter.Budget, trace bool) *fanout.Fanout {
 	f := c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, trace)
+	if c.permit != nil {
+		f.Charge(c.permit.search.Payer, c.permit.search.Light)
+	}
 	if c.unvouched {
 		f.Distrust(ReasonUnvouched)
 	}
@@ -255,7 +259,7 @@ func (c *Call) Wait(until scatter.Time) error {
 			return err
 		}
 	}
-	c.permit.work(c.Fanout.Worked())
+	c.permit.work(c.Fanout)
 	if c.Fanout.ReadsArchive() {
 		c.permit.detach()
 	}
@@ -369,7 +373,7 @@ func (c *Call) complete(summary *api.Summary) {
 
 // release notes that the shards' work for the call has ended.
 func (c *Call) release(summary *api.Summary) {
-	c.permit.work(c.Fanout.Worked())
+	c.permit.work(c.Fanout)
 	c.Fanout.Use(nil)
 	c.permit.finish(summary.Status == api.Complete)
 }

@@ -50,6 +50,8 @@ type Config struct {
 	MemoryBytes int
 	// Caller names a request's client, for fair sharing.
 	Caller func(context.Context) string
+	// Payer, which may be nil, names the token or the engineer behind a request, or returns "" if there is none.
+	Payer func(context.Context) string
 	// Access returns the datasets that a request's client may read. Nil allows all.
 	Access func(context.Context) settings.Access
 	// Delays, which may be nil, tells how long a request lay unread, and the round trip to its client.
@@ -99,6 +101,9 @@ func New(config Config) *Service {
 	if config.Caller == nil {
 		config.Caller = func(context.Context) string { return "" }
 	}
+	if config.Payer == nil {
+		config.Payer = config.Caller
+	}
 	if config.Access == nil {
 		config.Access = settings.FullAccess
 	}
@@ -119,7 +124,7 @@ func New(config Config) *Service {
 		keepingPages: make(chan struct{}, maxKeepingPages),
 		probers:      make(chan struct{}, maxProbers),
 	}
-	s.admission = newAdmission(config.MemoryBytes, s.cluster.Backlog)
+	s.admission = newAdmission(config.MemoryBytes, s.cluster.Backlog, s.cluster.LightBacklog)
 	s.cluster.SetInformed(config.Informed)
 	s.cluster.SetStanding(config.HasStanding)
 	s.cluster.ShowMarks(config.Saved)

@@ -18,9 +18,9 @@ type arrivals struct {
 	waiting []*request // These count against maxPending.
 }
 
-// batchWait returns how long new requests may wait without leaving a worker idle.
-func (q *queue) batchWait() time.Duration {
-	ahead := time.Duration(q.aheadNanos[0].Load())
+// batchWait returns how long new requests may wait without leaving a worker idle, or losing their place.
+func (q *queue) batchWait(light bool) time.Duration {
+	ahead := time.Duration(q.aheadOf(light).workNanos[0].Load())
 	if ahead < batchFrom {
 		return 0
 	}

@@ -7,17 +7,54 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
+// waiting is the work that a new search would find ahead of it. It may be read without the workers' mutex.
+type waiting struct {
+	workNanos [msg.Tiers]atomic.Int64
+	// waitedNanos is the longest wait for a first turn.
+	waitedNanos atomic.Int64
+}
+
 // backlog is the work that is waiting, or the longest wait for a first turn if that is more. The wait shows what else slows the node.
-func (q *queue) backlog() (backlog msg.Backlog) {
+func (w *waiting) backlog() (backlog msg.Backlog) {
 	for tier := range msg.Tiers {
-		backlog[tier] = time.Duration(max(q.aheadNanos[tier].Load(), q.waitedNanos.Load()))
+		backlog[tier] = time.Duration(max(w.workNanos[tier].Load(), w.waitedNanos.Load()))
 	}
 	return backlog
 }
 
-// load returns what a reply tells of the queue, for a search that has worked for so long.
-func (q *queue) load(worked time.Duration) msg.Load {
-	return msg.Load{Worked: worked, Slow: q.pace.slow.Load(), Backlog: q.backlog(), Crowd: time.Duration(q.crowdNanos.Load())}
+// waitingSum adds up a waiting.
+type waitingSum struct {
+	work, costliest msg.Backlog
+	waited          time.Duration
+}
+
+// add takes a task's work, and that of its search on all shards so far.
+func (s *waitingSum) add(tier msg.Tier, work, ofSearch time.Duration) {
+	s.work[tier], s.costliest[tier] = s.work[tier]+work, max(s.costliest[tier], ofSearch)
+}
+
+func (w *waiting) set(s *waitingSum, permits time.Duration) {
+	for tier := range msg.Tiers {
+		w.workNanos[tier].Store(int64((s.work[tier] - s.costliest[tier]) / permits))
+	}
+	w.waitedNanos.Store(int64(s.waited))
+}
+
+// aheadOf returns what a new search waits for, by how it was admitted.
+func (q *queue) aheadOf(light bool) *waiting {
+	if light {
+		return &q.light
+	}
+	return &q.all
+}
+
+// load returns what a reply tells of the queue, for a search that has worked for so long. Its caller may be nil.
+func (q *queue) load(ask *msg.Ask, of *caller, worked time.Duration) msg.Load {
+	load := msg.Load{Worked: worked, Slow: q.pace.slow.Load(), Backlog: q.all.backlog(), Crowd: time.Duration(q.crowdNanos.Load())}
+	if ask.Caller != 0 {
+		load.Light, load.Heavy = q.light.backlog(), of.isHeavy() && q.callers.busy.Load()
+	}
+	return load
 }
 
 // full reports whether a new search would wait for so much work that it might not end in time. Gateways keep
@@ -31,15 +68,15 @@ func (q *queue) full(ask *msg.Ask) bool {
 		limit = limit * 3 / 4
 	}
 	// A long wait with little work behind it was only a pause of the process.
-	ahead, waited := q.aheadNanos[tier].Load(), q.waitedNanos.Load()
+	waiting := q.aheadOf(ask.Light)
+	ahead, waited := waiting.workNanos[tier].Load(), waiting.waitedNanos.Load()
 	return ask.Refusable && time.Duration(max(ahead, min(waited, 3*ahead))) > limit
 }
 
-// estimateBacklog brings the backlog up to date, and returns it. Costs have a long tail, so what is left of a search is taken
+// estimateBacklog brings the backlog up to date. Costs have a long tail, so what is left of a search is taken
 // to be all that was expected, or as much again as it has had. The costliest is left out with all its shards, since one search is no queue.
-func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
-	var sum, most msg.Backlog
-	var waited time.Duration
+func (q *queue) estimateBacklog(now time.Time) {
+	var all, light waitingSum
 	if q.bySearch == nil {
 		q.bySearch = map[sessionID]msg.Backlog{}
 	}
@@ -54,8 +91,13 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 			s.bulk.Store(true)
 			s.opening = s.opening && s.worked() > 0
 		}
+		heavy := s.heavy()
 		if s.opening {
-			waited = max(waited, now.Sub(s.queued))
+			waited := now.Sub(s.queued)
+			all.waited = max(all.waited, waited)
+			if !heavy {
+				light.waited = max(light.waited, waited)
+			}
 		}
 		worked, admitted := s.worked(), s.tier()
 		own := q.bySearch[s.searchID()]
@@ -66,19 +108,19 @@ func (q *queue) estimateBacklog(now time.Time) msg.Backlog {
 			}
 			ahead := max(min(left, msg.TierCosts[tier]-worked), 0)
 			own[tier] += ahead
-			sum[tier], most[tier] = sum[tier]+ahead, max(most[tier], own[tier])
+			all.add(tier, ahead, own[tier])
+			if !heavy {
+				light.add(tier, ahead, own[tier])
+			}
 		}
 		if s.request != nil {
 			q.bySearch[s.searchID()] = own
 		}
 	}
 	permits := time.Duration(max(q.permits, 1))
-	for tier := range msg.Tiers {
-		q.aheadNanos[tier].Store(int64((sum[tier] - most[tier]) / permits))
-	}
-	q.waitedNanos.Store(int64(waited))
-	q.crowdNanos.Store(int64(q.crowd(sum[msg.Tiers-1], permits)))
-	return q.backlog()
+	q.all.set(&all, permits)
+	q.light.set(&light, permits)
+	q.crowdNanos.Store(int64(q.crowd(all.work[msg.Tiers-1], permits)))
 }
 
 // crowd is as in msg.Load, given all the work in bySearch. One or two searches are no crowd, however many shards they wait on.

@@ -16,8 +16,8 @@ func TestOneSearchOfManyShardsDoesNotFillANode(t *testing.T) {
 			r := &request{id: requestID{sessionID: sessionID{search: uint64(search), shard: shard}}}
 			q.push(task{session: &session{request: r, expected: ask.Expected, queued: now}, request: r})
 		}
-		if backlog := q.estimateBacklog(now); q.full(ask) != wantFull {
-			t.Errorf("%d searches make a backlog of %v", search+1, backlog)
+		if q.estimateBacklog(now); q.full(ask) != wantFull {
+			t.Errorf("%d searches make a backlog of %v", search+1, q.all.backlog())
 		}
 	}
 }
@@ -44,7 +44,7 @@ func TestLongSearchesOfManyShardsLeaveRoomForACheapOne(t *testing.T) {
 		cheap := ask(8, 0, 2*time.Second)
 		next, _ := q.pop(false, now)
 		if first, full := next.session == cheap, q.full(cheap.request.message.Asking()); first != wantRoom || full == wantRoom {
-			t.Errorf("beside searches with %v, first: %t, backlog: %v", budget, first, q.backlog())
+			t.Errorf("beside searches with %v, first: %t, backlog: %v", budget, first, q.all.backlog())
 		}
 	}
 }

@@ -38,7 +38,8 @@ func (s *Server) begin(arrived []*request) {
 		}
 		return false
 	})
-	s.workers.arrivals.add(arrived, s.workers.queue.batchWait(), s.barriers)
+	light := slices.ContainsFunc(arrived, func(r *request) bool { return r.message.Asking().Light })
+	s.workers.arrivals.add(arrived, s.workers.queue.batchWait(light), s.barriers)
 }
 
 // barriers runs one barrier for each shard that the requests name. Those that name different

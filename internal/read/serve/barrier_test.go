@@ -59,7 +59,7 @@ func TestRequestsShareABarrierWhileTheyWouldQueue(t *testing.T) {
 		ask := func(id uint64, shard line.ShardID) {
 			conn.Deliver(id, &msg.Scan{Ask: msg.Ask{Attempt: msg.Attempt{Shard: shard}, Expected: expected, Budget: time.Hour, Datasets: line.DefaultDataset}})
 		}
-		s.workers.queue.aheadNanos[0].Store(int64(20 * time.Millisecond))
+		s.workers.queue.all.workNanos[0].Store(int64(20 * time.Millisecond))
 		ask(1, 1)
 		ask(2, 2)
 		conn.Deliver(2, &msg.Cancel{Attempt: msg.Attempt{Shard: 2}})

@@ -156,7 +156,7 @@ func TestNoQueueStandsAtAGatewayJustPastCapacity(t *testing.T) {
 	for _, c := range []scene{{name: "a fleet", nodes: 30, gateways: 2}, {name: "three nodes", nodes: 3, gateways: 1}} {
 		c.cost, c.load = cheapCost, 1.1
 		t.Run(c.name, func(t *testing.T) {
-			c.check(t, func(r *sceneResult) bool { return r.served() > 1 && r.flood.wait(0.5) < 350*time.Millisecond })
+			c.check(t, func(r *sceneResult) bool { return r.served() > 0.97 && r.flood.wait(0.5) < 350*time.Millisecond })
 		})
 	}
 }

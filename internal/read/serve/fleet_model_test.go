@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardlight/shardlight/internal/base/fair"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/admit"
@@ -41,6 +43,7 @@ type modelNode struct {
 type modelRequest struct {
 	scatter.Action
 	session  session
+	ask      msg.Ask
 	search   *modelSearch
 	left     time.Duration // of its work
 	reportAt scatter.Time
@@ -55,16 +58,18 @@ type modelGateway struct {
 
 type modelSearch struct {
 	scatter.Scatter
-	serial     admit.Search[*modelSearch]
-	id         uint64
-	gateway    *modelGateway
-	budget     scatter.Budget
-	cost       time.Duration
-	requests   map[uint32]*modelRequest
-	tickAt     scatter.Time
-	answered   int
-	done, long bool
-	tally      *modelTally
+	serial            admit.Search[*modelSearch]
+	id                uint64
+	gateway           *modelGateway
+	budget            scatter.Budget
+	cost              time.Duration
+	requests          map[uint32]*modelRequest
+	tickAt            scatter.Time
+	answered          int
+	done, long, heavy bool
+	// ended, if set, is called when the search is answered or refused.
+	ended func()
+	tally *modelTally
 }
 
 // modelTally is what became of the searches that arrived in one stretch of time.
@@ -101,7 +106,9 @@ func newModel(nodes, gateways int, seed uint64) *model {
 	}
 	for range gateways {
 		g, known := new(modelGateway), make([]scatter.Node, nodes)
-		g.admission = admit.New[*modelSearch](160<<20, func(now admit.Time) msg.Backlog { return scatter.SlowestBacklog(g.replicas, now) })
+		g.admission = admit.New[*modelSearch](160<<20,
+			func(now admit.Time) msg.Backlog { return scatter.SlowestBacklog(g.replicas, now) },
+			func(now admit.Time) msg.Backlog { return scatter.SlowestLightBacklog(g.replicas, now) })
 		for i := range known {
 			known[i].Link = m.nodes[i]
 			known[i].SetUp(true)
@@ -138,19 +145,24 @@ func (m *model) vary(mean time.Duration, spread float64) time.Duration {
 
 // arrive offers a search to a gateway.
 func (m *model) arrive(g *modelGateway, cost time.Duration, long bool, tally *modelTally) {
+	m.arrivals++
+	m.arriveFrom(strconv.Itoa(m.arrivals%m.callers), g, cost, long, tally)
+}
+
+func (m *model) arriveFrom(caller string, g *modelGateway, cost time.Duration, long bool, tally *modelTally) *modelSearch {
 	m.lastID++
 	s := &modelSearch{id: m.lastID, gateway: g, cost: cost, long: long, tally: tally, budget: scatter.Budget{Arrival: m.now, Timeout: modelTimeout}}
 	s.serial.Owner = s
 	s.serial.Request = admit.Request{
-		Flow: fair.Flow{Caller: strconv.Itoa(m.arrivals % m.callers)}, Shards: len(m.nodes), LeastBytes: 1 << 20, Arrival: m.now, Patience: s.budget.Admit() - m.now, Timeout: modelTimeout,
+		Flow: fair.Flow{Caller: caller}, Shards: len(m.nodes), LeastBytes: 1 << 20, Arrival: m.now, Patience: s.budget.Admit() - m.now, Timeout: modelTimeout,
 	}
-	m.arrivals++
 	if long {
 		s.serial.Kind.Range = 1
 	}
 	g.admission.Arrive(m.now, &s.serial)
 	m.decide(g)
 	m.after(s.serial.Patience, func() { m.overdue(s) })
+	return s
 }
 
 func (m *model) overdue(s *modelSearch) {
@@ -163,10 +175,11 @@ func (m *model) overdue(s *modelSearch) {
 
 // decide carries out a gateway's decisions.
 func (m *model) decide(g *modelGateway) {
-	for _, d := range slices.Clone(g.admission.Decisions()) {
-		if d.Start {
+	for made := slices.Clone(g.admission.Decisions()); len(made) > 0; made = append(made[1:], g.admission.Decisions()...) {
+		if d := made[0]; d.Start {
 			m.start(d.Search.Owner)
 		} else {
+			g.admission.Leave(m.now, d.Search)
 			m.refuse(d.Search.Owner)
 		}
 	}
@@ -183,6 +196,15 @@ func (m *model) decide(g *modelGateway) {
 func (m *model) refuse(s *modelSearch) {
 	s.tally.refused++
 	s.tally.refusing += m.now - s.budget.Arrival
+	m.end(s)
+}
+
+func (m *model) end(s *modelSearch) {
+	m.after(0, func() {
+		if s.ended != nil {
+			s.ended()
+		}
+	})
 }
 
 func (m *model) start(s *modelSearch) {
@@ -193,6 +215,7 @@ func (m *model) start(s *modelSearch) {
 		Replicas: func(shard line.ShardID) []*scatter.Node { return g.replicas[shard] },
 	})
 	s.Expect(s.serial.Expected)
+	s.Charge(uint32(xxh3.HashString(s.serial.Payer))|1, s.serial.Light)
 	for shard := range m.nodes {
 		s.Begin(line.ShardID(shard), m.now)
 	}
@@ -229,6 +252,10 @@ func (m *model) tick(s *modelSearch) {
 	}
 	defer m.decide(s.gateway)
 	admission := s.gateway.admission
+	if s.Heavy() && !s.heavy {
+		s.heavy = true
+		admission.Heavy(m.now, &s.serial)
+	}
 	admission.Worked(&s.serial, s.Worked())
 	if s.Open() > 0 {
 		admission.Progress(m.now, &s.serial, s.Open())
@@ -245,6 +272,7 @@ func (m *model) tick(s *modelSearch) {
 	complete := s.answered == len(m.nodes)
 	admission.Finish(m.now, &s.serial, complete)
 	admission.Leave(m.now, &s.serial)
+	m.end(s)
 	s.tally.requests += s.Stats().Requests
 	s.tally.hedges += s.Stats().Hedges
 	if complete {
@@ -262,6 +290,8 @@ func (m *model) send(s *modelSearch, a scatter.Action) {
 		s.tally.moved++
 	}
 	delay, ask := m.hop(), msg.Ask{Budget: s.budget.Stop() - m.now, Expected: s.serial.Expected, Refusable: a.Refusable}
+	ask.Caller, ask.Light = s.Charged()
+	r.ask = ask
 	if m.rng.Float64() < modelStalls {
 		delay += modelStall
 	}
@@ -281,6 +311,7 @@ func (m *model) send(s *modelSearch, a scatter.Action) {
 		}
 		node.requests[&r.session] = r
 		r.session.serve(&request{id: requestID{sessionID: sessionID{search: s.id}}, message: &msg.Scan{Ask: ask}}, m.clock())
+		node.queue.enrol(&r.session, ask.Caller, m.clock())
 		r.session.bulk.Store(s.long)
 		node.queue.push(task{session: &r.session})
 		m.work(node)
@@ -302,7 +333,7 @@ func (m *model) work(node *modelNode) {
 		step := min(r.left, modelStep)
 		m.after(step+node.overhead, func() {
 			r.left -= step
-			t.session.workedNanos.Add(int64(step))
+			t.session.addWork(step)
 			if r.left == 0 {
 				m.finish(r, true)
 				node.queue.pace.observe(t.session)
@@ -342,7 +373,7 @@ func (m *model) reply(r *modelRequest, final bool, deliver func()) {
 		return
 	}
 	node.overhead += modelPacket
-	load := node.queue.load(r.session.worked())
+	load := node.queue.load(&r.ask, r.session.caller.Load(), r.session.worked())
 	m.after(m.hop(), func() {
 		r.Node.Heard(m.now, final)
 		r.search.Load(r.Shard, r.Serial, load, m.now)

@@ -208,6 +208,8 @@ func TestAFloodWithAZoneDownIsServedWholeOrRefusedAtOnce(t *testing.T) {
 	for _, c := range []scene{
 		{name: "one caller", nodes: 30, gateways: 9, cost: cheapCost},
 		{name: "200 engineers", nodes: 30, gateways: 9, callers: 200, cost: cheapCost},
+		{name: "20 engineers", nodes: 3, gateways: 1, callers: 20, cost: cheapCost},
+		{name: "2,000 engineers", nodes: 3, gateways: 9, callers: 2000, cost: cheapCost},
 		{name: "three nodes", nodes: 3, gateways: 1, cost: cheapCost},
 		{name: "cheaper searches", nodes: 3, gateways: 9, cost: cheapCost / 4},
 	} {

@@ -30,6 +30,7 @@ const (
 	// of a cheaper tier. It takes none from quick searches until they have a backlog of standingFrom.
 	// In one of those turns, a cheap search is late from its start. Otherwise one that has dropped a class would wait
 	// for a whole busy spell, and those are the slowest jobs. See journal/busy-groups.md.
+	// A heavy caller's late round takes only one turn in four from light ones, and a light caller's long search takes one from heavy ones.
 	lateAfter    = 6
 	standingFrom = 20 * time.Millisecond
 )
@@ -54,20 +55,58 @@ type task struct {
 	resume chan struct{}
 	// help is a long search's offer of work for a helper.
 	help func(segment.Worker)
+
+	place place
 }
 
-// rank orders the tasks, with the lowest first. Work that is no longer wanted has
-// only to free its memory, so it goes first. Within a class, offers go last.
-func (t *task) rank() int {
-	switch {
-	case t.session.unwanted.Load():
-		return -1
-	case t.help != nil:
-		return 2*t.session.class() + 1
-	case t.session.opening:
-		return 0
+// Tasks go by rank, with the lowest first. Work that is no longer wanted has only to free its memory, so it
+// leads. Then come light callers' quick classes, heavy callers' quick classes, and the long classes in the same order. Within a class, offers go last.
+const (
+	unwantedRank   = -1
+	heavyRank      = 2 * bulkClass
+	longRank       = 2 * heavyRank
+	heavyLongRanks = 64
+)
+
+// place is what choosing the next task needs to know of one. It lies in the queue itself, since a node with many processors
+// has hundreds of tasks, and chooses thousands of times a second under one mutex. It may be a few turns out of date.
+type place struct {
+	// These count from the queue's origin. cheapLateAt is for the turn in which cheap searches are late from their start.
+	queued, lateAt, cheapLateAt time.Duration
+	rank                        int16
+	tier                        uint8
+	heavy, promised             bool
+}
+
+func (q *queue) placeOf(t *task) place {
+	s := t.session
+	class, tier := s.class(), s.tier()
+	p := place{queued: s.queued.Sub(q.origin), lateAt: s.lateAt.Sub(q.origin), tier: uint8(tier), heavy: s.heavy(), promised: t.promised()}
+	p.cheapLateAt = p.lateAt
+	if tier == 0 && class < bulkClass {
+		p.cheapLateAt = p.queued
 	}
-	return 2 * t.session.class()
+	switch {
+	case s.unwanted.Load():
+		p.rank = unwantedRank
+		return p
+	case t.help != nil:
+		p.rank = 1
+	case s.opening:
+		class = 0
+	}
+	p.rank += int16(2 * class)
+	switch {
+	case class >= bulkClass && p.heavy:
+		p.rank += heavyRank + heavyLongRanks
+	case class >= bulkClass || p.heavy:
+		p.rank += heavyRank
+	}
+	return p
+}
+
+func (p *place) before(other *place) bool {
+	return p.rank < other.rank || p.rank == other.rank && p.queued < other.queued
 }
 
 // queue decides which task gets the next permit. It does no waiting of its own, and reads no clock.
@@ -75,20 +114,62 @@ type queue struct {
 	tasks   []task // in the order that they came
 	turns   int
 	permits int
+	// origin is a time near those of the tasks. changes counts those that have come or gone since the last review.
+	origin  time.Time
+	changes int
 	// bySearch is scratch space for estimateBacklog.
 	bySearch map[sessionID]msg.Backlog
 	pace     pace
-	// These are as of the last pop, and may be read without the workers' mutex.
-	aheadNanos  [msg.Tiers]atomic.Int64
-	waitedNanos atomic.Int64
-	crowdNanos  atomic.Int64
+	callers  callers
+	// These may be read without the workers' mutex. All but lightWaits are as of the last review.
+	all, light waiting
+	crowdNanos atomic.Int64
+	lightWaits atomic.Bool
+}
+
+// enrol charges a session's work to a caller from now on, and returns its account, which may be nil.
+func (q *queue) enrol(s *session, callerID uint32, now time.Time) *caller {
+	c := q.callers.get(callerID, now)
+	s.caller.Store(c)
+	return c
 }
 
 func (q *queue) push(t task) {
 	if s, r := t.session, t.request; r != nil && s.opening && s.expected > 0 && s.patient && s.searchNanos.Load() == nil {
 		s.searchNanos.Store(q.searchNanos(s.searchID()))
 	}
+	t.place = q.placeOf(&t)
 	q.tasks = append(q.tasks, t)
+	q.changes++
+	if t.place.rank < heavyRank {
+		q.lightWaits.Store(true)
+	}
+}
+
+// review brings the backlog and every place up to date. That visits each task's session,
+// so a long queue waits until one task in reviewAfter has changed, or the callers are to be judged.
+func (q *queue) review(now time.Time) {
+	const reviewAfter, shortQueue = 8, 32
+	if q.callers.due(now) {
+		q.judgeCallers(now)
+	} else if len(q.tasks) > shortQueue && q.changes*reviewAfter < len(q.tasks) && !q.origin.IsZero() {
+		return
+	}
+	q.origin, q.changes = now, 0
+	q.estimateBacklog(now)
+	for i := range q.tasks {
+		q.tasks[i].place = q.placeOf(&q.tasks[i])
+	}
+}
+
+func (q *queue) judgeCallers(now time.Time) {
+	for i := range q.tasks {
+		t := &q.tasks[i]
+		if c := t.session.caller.Load(); c != nil && t.promised() {
+			c.waiting += min(max(t.session.expected, t.session.worked()), msg.TierCosts[0])
+		}
+	}
+	q.callers.judge(q.permits, now)
 }
 
 // searchNanos returns the counter that a search's waiting sessions share, or a new one.
@@ -103,57 +184,82 @@ func (q *queue) searchNanos(search sessionID) *atomic.Int64 {
 
 // pop removes the task whose turn it is, if there is one. It passes over offers unless mayHelp is set.
 func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {
-	backlog := q.estimateBacklog(now)
+	q.review(now)
 	fair := q.turns%fairEvery == fairEvery-1
-	best, bestRank := -1, 0
+	best, oldest, lightTasks := -1, -1, 0
 	for i := range q.tasks {
 		t := &q.tasks[i]
 		if t.help != nil && !mayHelp {
 			continue
 		}
-		if fair && t.help == nil {
+		if oldest < 0 && t.help == nil {
+			oldest = i
+		}
+		if t.place.rank < heavyRank {
+			lightTasks++
+		}
+		if best < 0 || t.place.before(&q.tasks[best].place) {
 			best = i
-			break
-		}
-		rank := t.rank()
-		if best < 0 || rank < bestRank || rank == bestRank && t.session.queued.Before(q.tasks[best].session.queued) {
-			best, bestRank = i, rank
 		}
 	}
-	if best < 0 {
+	switch {
+	case best < 0:
 		return task{}, false
-	}
-	if !fair && bestRank >= 0 && (backlog[0] >= standingFrom || bestRank >= 2*bulkClass) {
-		best = q.promoteLate(now, best)
+	case fair && oldest >= 0:
+		best = oldest
+	case !fair && q.tasks[best].place.rank != unwantedRank:
+		best = q.promote(now.Sub(q.origin), best)
 	}
 	t := q.tasks[best]
+	if t.place.rank < heavyRank {
+		lightTasks--
+	}
+	q.lightWaits.Store(lightTasks > 0)
 	q.tasks = slices.Delete(q.tasks, best, best+1)
 	q.turns++
+	q.changes++
 	t.session.opening = false
 	return t, true
 }
 
-// promoteLate returns the index of the late task that takes this turn from the one at index first, or else first.
-func (q *queue) promoteLate(now time.Time, first int) int {
-	costliest, cheapAreLate := q.tasks[first].session.tier(), false
-	switch q.turns % 4 {
-	case 0:
+// promote returns the index of the task that takes this turn from the one at index first, or else first.
+func (q *queue) promote(now time.Duration, first int) int {
+	p := &q.tasks[first].place
+	if q.turns%4 == 0 {
+		if p.heavy {
+			return q.firstLight(first)
+		}
 		return first
-	case 1:
-		costliest = msg.Tiers
-	case 2:
-		cheapAreLate = true
 	}
+	if p.rank < longRank && q.aheadOf(!p.heavy).backlog()[0] < standingFrom {
+		return first
+	}
+	anyTier, cheapAreLate := q.turns%4 == 1, q.turns%4 == 2
 	best, since := first, now
 	for i := range q.tasks {
-		s := q.tasks[i].session
-		lateAt := s.lateAt
-		if cheapAreLate && s.tier() == 0 && s.class() < bulkClass {
-			lateAt = s.queued
+		other := &q.tasks[i].place
+		lateAt := other.lateAt
+		if cheapAreLate {
+			lateAt = other.cheapLateAt
 		}
-		if lateAt.Before(since) && q.tasks[i].promised() && s.tier() <= costliest {
+		if lateAt < since && other.promised && (anyTier || other.tier <= p.tier && (p.heavy || !other.heavy)) {
 			best, since = i, lateAt
 		}
+	}
+	return best
+}
+
+// firstLight returns the index of the first of the light callers' searches, which are long ones, or else that given.
+func (q *queue) firstLight(otherwise int) int {
+	best := -1
+	for i := range q.tasks {
+		t := &q.tasks[i]
+		if !t.place.heavy && t.help == nil && t.session.expected > 0 && (best < 0 || t.place.before(&q.tasks[best].place)) {
+			best = i
+		}
+	}
+	if best < 0 {
+		return otherwise
 	}
 	return best
 }

@@ -78,7 +78,8 @@ func TestTheBacklogLeavesOutLongSearchesAndALoneOne(t *testing.T) {
 		s := &session{expected: ms}
 		s.workedNanos.Store(int64(c.worked))
 		q.push(task{session: s})
-		if got := q.estimateBacklog(now)[0]; got != c.want {
+		q.estimateBacklog(now)
+		if got := q.all.backlog()[0]; got != c.want {
 			t.Errorf("with a search that has worked for %v, the backlog is %v", c.worked, got)
 		}
 	}
@@ -94,8 +95,8 @@ func TestStreamsThatBeginTogetherAreNoBacklog(t *testing.T) {
 	job := &session{expected: time.Millisecond}
 	job.workedNanos.Store(int64(10 * firstDrop))
 	q.push(task{session: job})
-	if next, _ := q.pop(true, time.Now()); next.session != job || q.backlog() != (msg.Backlog{}) {
-		t.Errorf("a stream went first, or the backlog is %v", q.backlog())
+	if next, _ := q.pop(true, time.Now()); next.session != job || q.all.backlog() != (msg.Backlog{}) {
+		t.Errorf("a stream went first, or the backlog is %v", q.all.backlog())
 	}
 }
 
@@ -108,7 +109,7 @@ func TestOneOrTwoSearchesOfManyShardsAreNoCrowd(t *testing.T) {
 			q.push(task{session: s})
 		}
 		q.estimateBacklog(now.Add(time.Second))
-		if load := q.load(0); load.Crowd != []time.Duration{0, 0, 1600 * time.Millisecond}[search] {
+		if load := q.load(new(msg.Ask), nil, 0); load.Crowd != []time.Duration{0, 0, 1600 * time.Millisecond}[search] {
 			t.Errorf("%d searches give %+v", search+1, load)
 		}
 	}

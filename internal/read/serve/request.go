@@ -42,6 +42,7 @@ type request struct {
 
 	// served is the session, for goroutines that do not run the request. It is nil again once the session is parked.
 	served atomic.Pointer[session]
+	caller atomic.Pointer[caller] // nil until the request has been queued
 	// workedNanos is the session's, as of the request's last turn.
 	workedNanos atomic.Int64
 
@@ -278,7 +279,7 @@ func (r *request) finish(how outcome, reply msg.Reply) {
 func (r *request) hold(reply msg.Reply) {
 	answer := reply.Answering()
 	answer.Attempt = r.message.Asking().Attempt
-	answer.Load = r.server.workers.queue.load(time.Duration(r.workedNanos.Load()))
+	answer.Load = r.server.workers.queue.load(r.message.Asking(), r.caller.Load(), time.Duration(r.workedNanos.Load()))
 	answer.Load.Warming = r.server.config.Warming != nil && r.server.config.Warming()
 	err := r.id.conn.Offer(r.id.search, reply)
 	if _, progress := reply.(*msg.Working); errors.Is(err, wire.ErrNoRoom) && !progress {

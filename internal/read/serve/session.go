@@ -55,6 +55,7 @@ type session struct {
 	cpuNanos    atomic.Int64 // the processor time that no answer has reported yet
 	bulk        atomic.Bool  // The search is known to be long.
 	unwanted    atomic.Bool  // The search will get no more replies.
+	caller      atomic.Pointer[caller]
 	// searchNanos is the work of the search on all of this node's shards. It is nil unless the session is patient.
 	searchNanos atomic.Pointer[atomic.Int64]
 }
@@ -77,10 +78,16 @@ func (s *session) worked() time.Duration { return time.Duration(s.workedNanos.Lo
 
 func (s *session) addWork(d time.Duration) {
 	s.workedNanos.Add(int64(d))
+	if c := s.caller.Load(); c != nil {
+		c.newNanos.Add(int64(d))
+	}
 	if sum := s.searchNanos.Load(); sum != nil {
 		sum.Add(int64(d))
 	}
 }
+
+// heavy reports whether the search's caller is heavy.
+func (s *session) heavy() bool { return s.caller.Load().isHeavy() }
 
 // longOnNode reports whether a search that can wait has had more work, on all of this node's shards, than a cheap one may.
 func (s *session) longOnNode() bool {

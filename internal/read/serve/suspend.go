@@ -11,7 +11,8 @@ import (
 // A step can be suspended in its middle: to give way, to wait for the disk, or to wait for a helper.
 
 // turnTime is how long a step of a quick search may run before it gives way. Few
-// get that far, so few hold their buffers while they wait. A long search gives way every yieldEvery.
+// get that far, so few hold their buffers while they wait. A long search gives way every yieldEvery,
+// and so does that of a heavy caller while a light one waits.
 const turnTime = 4 * time.Millisecond
 
 // Only maxSuspended of a node's steps may give way or wait for the disk, which bounds the memory that they
@@ -49,7 +50,7 @@ func (r *request) pause() error {
 }
 
 func (r *request) turnTime() time.Duration {
-	if r.session.class() >= bulkClass {
+	if r.session.class() >= bulkClass || r.session.heavy() && r.server.workers.queue.lightWaits.Load() {
 		return yieldEvery
 	}
 	return turnTime

@@ -64,6 +64,7 @@ func (w *workers) add(requests ...*request) {
 			continue
 		}
 		r.session.serve(r, w.yielded)
+		r.caller.Store(w.queue.enrol(r.session, r.message.Asking().Caller, w.yielded))
 		w.queue.push(task{session: r.session, request: r})
 	}
 	w.grant()
@@ -182,7 +183,7 @@ func (w *workers) work(t task) {
 		} else {
 			replied = t.request.id.conn
 			ended = t.request.step()
-			if !ended && t.session.class() == 0 && !t.request.mayBeCostly() && w.queue.batchWait() > 0 {
+			if !ended && t.session.class() == 0 && !t.request.mayBeCostly() && w.queue.batchWait(false) > 0 {
 				replied = nil // Its answer is likely to follow at once, so a report of progress gets no packet of its own.
 			}
 		}

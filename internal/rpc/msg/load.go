@@ -40,6 +40,10 @@ type Load struct {
 	Backlog Backlog
 	// Crowd is how long the node needs for all its waiting searches but the two costliest. It is 0 if that is short, and from earlier releases.
 	Crowd time.Duration
+	// Light is the part of the Backlog that the search of a light caller would wait for. Heavy says
+	// that the node is busy, and this search's caller is not light. Both are set only if the Ask named a Caller.
+	Light Backlog
+	Heavy bool
 }
 
 func (l *Load) Walk(c *pb.Codec) {
@@ -50,4 +54,8 @@ func (l *Load) Walk(c *pb.Codec) {
 		pb.Uint(c, pb.Number(4+i), &l.Backlog[i])
 	}
 	pb.Uint(c, 7, &l.Crowd)
+	for i := range l.Light {
+		pb.Uint(c, pb.Number(20+i), &l.Light[i])
+	}
+	pb.Bool(c, 23, &l.Heavy)
 }

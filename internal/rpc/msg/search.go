@@ -53,6 +53,10 @@ type Ask struct {
 	Expected time.Duration
 	// Refusable says that the search has only begun, and can still be refused as busy if the node has no time for it.
 	Refusable bool
+	// Caller is a hash of whoever is charged for the work, so that the node can share its time. With 0, nobody is.
+	Caller uint32
+	// Light says that the search was admitted by Load.Light, so that is also what the node may refuse it by.
+	Light bool
 	// Marks are as in ShowMarks.
 	Marks shardmap.Marks
 	// Seen are the marks in the gateway's map, unless Marks imply them, and then any as in ShowMarks's WithEnded.
@@ -78,6 +82,8 @@ func (a *Ask) WalkAsk(c *pb.Codec) {
 		pb.Uint(c, 10, &a.Expected)
 		pb.Bool(c, 11, &a.Refusable)
 		pb.Uint(c, 12, &a.Term)
+		pb.Uint(c, 20, &a.Caller)
+		pb.Bool(c, 21, &a.Light)
 	})
 }
 

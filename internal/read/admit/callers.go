@@ -1,0 +1,98 @@
+package admit
+
+import (
+	"maps"
+	"math"
+	"time"
+)
+
+// Nodes run the searches of light callers first, and report the backlog of those alone. So a light search may start
+// while that backlog is short, however much work heavy callers have waiting. Heavy ones are thus the first to be refused.
+//
+// Only the nodes see a caller's work through all gateways, so they say who is heavy. Their word comes with the replies,
+// so until then a caller may have only lightAllowance of searches running as light ones. journal/fair-callers.md has the measurements.
+
+const (
+	// lightAllowance is eight cheap searches. A caller's first search is light whatever it costs.
+	lightAllowance = 8 * leastCost
+	// A caller counts as heavy for heavyFor after a node has said so, or it was refused as such. A complete search of which no node says so ends that.
+	heavyFor = 2 * time.Second
+	// That search proves the caller light for lightFor. Without such proof, the nodes may yet run its searches last,
+	// and leave them out of the light backlog. So the whole backlog limits those too, at unprovenRoom times its usual limit.
+	lightFor, unprovenRoom = 10 * time.Minute, 1.5
+	// In the queue, an assured search counts for one part in assuredShares of its cost.
+	assuredShares = 8
+)
+
+// payer is what a gateway knows of one Request.Payer.
+type payer struct {
+	// searches counts those that have arrived and not left, by their Flow's Caller.
+	searches map[string]int
+	// asking is the cost of those that count at the gate.
+	asking time.Duration
+	// calledHeavy is when a node last said that the payer is heavy.
+	calledHeavy, heavyUntil, lightUntil Time
+	// refusedWork is the expected cost of its refused searches, which fades over heavyFor, as of refusedAt.
+	refusedWork time.Duration
+	refusedAt   Time
+}
+
+type payers struct {
+	byName  map[string]*payer
+	sweepAt int // the number of payers at which the idle ones are next dropped
+}
+
+// join counts a search that has arrived.
+func (ps *payers) join(now Time, r *Request) *payer {
+	p := ps.byName[r.Payer]
+	if p == nil {
+		if len(ps.byName) >= ps.sweepAt {
+			maps.DeleteFunc(ps.byName, func(_ string, p *payer) bool { return len(p.searches) == 0 && !p.heavy(now) && !p.provenLight(now) })
+			ps.sweepAt = 2*len(ps.byName) + 64
+		}
+		p = &payer{searches: map[string]int{}}
+		ps.byName[r.Payer] = p
+	}
+	p.searches[r.Flow.Caller]++
+	return p
+}
+
+func (p *payer) leave(r *Request) {
+	p.searches[r.Flow.Caller]--
+	if p.searches[r.Flow.Caller] == 0 {
+		delete(p.searches, r.Flow.Caller)
+	}
+}
+
+func (p *payer) heavy(now Time) bool { return now < p.heavyUntil }
+
+func (p *payer) provenLight(now Time) bool { return now < p.lightUntil }
+
+func (p *payer) markHeavy(now Time) {
+	lasts := heavyFor
+	if p.provenLight(now) { // It may have had just one costly search.
+		lasts /= 10
+	}
+	p.heavyUntil, p.lightUntil = now+lasts, 0
+}
+
+// refused notes a refusal for want of the nodes' time. Nodes never see such a search, so
+// a payer that keeps asking for a tenth of a processor, or is past its allowance, is taken to be heavy without their word.
+func (p *payer) refused(now Time, expected time.Duration) {
+	kept := math.Exp(-float64(now-p.refusedAt) / float64(heavyFor))
+	p.refusedWork, p.refusedAt = time.Duration(float64(p.refusedWork)*kept)+expected, now
+	if p.asking >= lightAllowance || p.refusedWork > heavyFor/10 {
+		p.markHeavy(now)
+	}
+}
+
+// ofHeavyPayer reports whether a search's payer is known to be heavy.
+func (s *Search[T]) ofHeavyPayer(now Time) bool { return s.payer.heavy(now) && !s.Assured }
+
+// mayBeLight reports whether a search would be light if it started now.
+func (s *Search[T]) mayBeLight(now Time) bool {
+	return !s.ofHeavyPayer(now) && s.payer.asking < lightAllowance
+}
+
+// cost is what a search counts for against its payer.
+func (s *Search[T]) cost() time.Duration { return max(s.Expected, leastCost) }

@@ -7,5 +7,5 @@
 // So work that can wait stays out of the scheduler's queues (Pacer), and searches allow for
 // the delay that remains (Lag). The collector's work goes before everyone's, so it runs
 // as seldom as memory allows (SetHeadroom, KeepWithin). docs/overload.md has what each gains.
-// Long work on a node yields now and then (Yield), and a node asks for the huge pages that the runtime does not (PreferHugePages, TouchAhead).
+// Long work on a node yields now and then (Yield), which also shows a rush (Rush), and a node asks for the huge pages that the runtime does not (PreferHugePages, TouchAhead).
 package gosched

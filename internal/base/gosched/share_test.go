@@ -35,8 +35,13 @@ func TestWorkThatHasRunFreelyWaitsOutOneRush(t *testing.T) {
 }
 
 func TestWorkGetsItsTurnThoughSearchesNeverEnd(t *testing.T) {
-	defer busyUntil.Store(0)
-	busyUntil.Store(int64(time.Since(epoch) + time.Hour))
+	setBusyUntil := func(until time.Duration) {
+		meter.mu.Lock()
+		defer meter.mu.Unlock()
+		meter.busyUntil = until
+	}
+	defer setBusyUntil(0)
+	setBusyUntil(time.Since(epoch) + time.Hour)
 	turn := make(chan struct{})
 	go func() {
 		new(Share).GiveWay(time.Hour, 0)

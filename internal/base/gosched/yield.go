@@ -3,7 +3,6 @@ package gosched
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,31 +16,29 @@ const (
 	UsualGiveWay = 4 * time.Millisecond
 )
 
-var (
-	epoch = time.Now()
-	// busyUntil counts from epoch. It belongs to the process, as the scheduler does.
-	busyUntil atomic.Int64
-)
+var epoch = time.Now()
 
 // Yield lets the runtime poll the network, and the goroutines that are ready run.
 // Long work that somebody waits for calls it about once a millisecond while every processor is busy.
 func Yield() {
-	busyUntil.Store(int64(time.Since(epoch) + busyFor))
+	meter.busy(time.Since(epoch))
 	awaitOthers()
 }
 
 // GiveWay is Yield for work that can wait. It lets those who call Yield have several turns to its one.
 func GiveWay() { GiveWayFor(UsualGiveWay) }
 
-// GiveWayFor is GiveWay, and lets them go on for up to so long.
+// GiveWayFor is GiveWay, and lets them go on for up to so long. It sleeps meanwhile, since each poll would cost them three system calls.
 func GiveWayFor(most time.Duration) {
-	const maxTurns = 1000 // A simulation's clock stands still.
 	start := time.Since(epoch)
-	for range maxTurns {
-		awaitOthers()
-		if time.Since(epoch) >= min(time.Duration(busyUntil.Load()), start+most) {
+	awaitOthers()
+	for {
+		now := time.Since(epoch)
+		wait := min(meter.busyLeft(now), start+most-now)
+		if wait <= 0 || now == start { // A simulation's clock stands still, and a caller may hold a lock that would keep it so.
 			return
 		}
+		time.Sleep(wait)
 	}
 }
 

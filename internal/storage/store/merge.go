@@ -92,7 +92,7 @@ func (s *Store) nextToMerge(files []*file) []*file {
 	if run := pickMerge(files, limits); run != nil {
 		return run
 	}
-	return pickEarlyMerge(files, limits, s.searches.Load())
+	return pickEarlyMerge(files, limits, s.searchesToSpare())
 }
 
 // startMerging starts the merge job if it has work. The caller holds mu.
@@ -118,9 +118,12 @@ func (s *Store) mergeStep() (worked bool, err error) {
 		return false, err
 	}
 	defer snap.Release()
-	run := s.nextToMerge(snap.view.files)
+	run, waits := s.nextToMerge(snap.view.files), s.waitsOutRush(0)
 	s.mu.Unlock()
 
+	if waits {
+		return false, nil
+	}
 	if run != nil {
 		return s.merge(run)
 	}
@@ -135,9 +138,12 @@ func (s *Store) mergeStep() (worked bool, err error) {
 // merge joins as many of a run's first segments as can make one.
 func (s *Store) merge(run []*file) (worked bool, err error) {
 	_, err = writeLeading(len(run), 2, func(n int) (err error) {
-		worked, err = s.replaceRun(run[:n], mergeOf(run[:n]))
+		worked, err = s.replaceRun(run[:n], s.untilRush(mergeOf(run[:n])))
 		return err
 	})
+	if errors.Is(err, errRush) {
+		return false, nil
+	}
 	if wouldRecur(err) {
 		run[0].unmergeable.Store(true)
 	}

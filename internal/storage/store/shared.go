@@ -69,7 +69,9 @@ type Shared struct {
 	unused                chan []*file // for closeUnused
 	goroutines            sync.WaitGroup
 	searched, behind      event
-	storeCount            atomic.Int32 // len(stores)
+	searchedOften         event
+	rush                  func() time.Duration // as gosched.Rush
+	storeCount            atomic.Int32         // len(stores)
 	shortOfMemory         atomic.Bool
 	sealed                atomic.Pointer[time.Time] // the last moment of work on a table
 	scrubbed              atomic.Pointer[time.Time] // the start of the last scrub that read every file
@@ -94,6 +96,10 @@ func NewShared(c SharedConfig) *Shared {
 	}
 	h.checkState, h.warmer.bytesLeft = c.CheckState, c.WarmBytes
 	h.sealPatience.lasts, h.mergePatience.lasts = sealPatience, mergePatience
+	h.rush = gosched.Rush
+	if c.Manual {
+		h.rush = func() time.Duration { return 0 }
+	}
 	if h.checkState == nil {
 		h.checkState = func([]byte) error { return nil }
 	}

@@ -103,6 +103,7 @@ type Store struct {
 	archive          *cold.Shard            // or nil
 	nextFile         uint64
 	closing          bool
+	awaitsCalm       bool // a timer will look for the merges that a rush has put off
 
 	durable        line.Pos
 	logBytes       int64

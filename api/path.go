@@ -10,6 +10,22 @@ type Path struct {
 	Rounds []PathRound `json:"rounds"`
 	// NodeCPUMS is the processor time of all the shards' answers, on the path or not.
 	NodeCPUMS float64 `json:"node_cpu_ms"`
+	// Spread is nil if no shard answered.
+	Spread *Spread `json:"spread,omitempty"`
+}
+
+// Spread says when the shards' first answers came, and how the last one differed from the rest.
+type Spread struct {
+	// HalfMS, MostMS and LastMS run from the request's arrival until half of the shards had answered,
+	// nine tenths, and the last one. Shards that never answered do not lengthen them.
+	HalfMS float64 `json:"half_ms"`
+	MostMS float64 `json:"most_ms"`
+	LastMS float64 `json:"last_ms"`
+	// Parts and CPUMS are the means of the first nine tenths of the rounds.
+	Parts []PathPart `json:"parts"`
+	CPUMS float64    `json:"cpu_ms"`
+	// Last is the round of the shard that answered last.
+	Last PathRound `json:"last"`
 }
 
 // PathPart is the time that a Path spent in one place.

@@ -680,6 +680,18 @@ components:
         parts: {type: array, items: {$ref: "#/components/schemas/PathPart"}, description: They add up to elapsed_ms. Those that took no time are left out.}
         rounds: {type: array, items: {$ref: "#/components/schemas/PathRound"}, description: The first 16 on the path. All but the first make up later_rounds.}
         node_cpu_ms: {type: number, description: "The processor time of all the shards' answers, on the path or not."}
+        spread: {$ref: "#/components/schemas/Spread"}
+    Spread:
+      type: object
+      description: When the shards' first answers came, counted from the request's arrival. Absent if no shard answered.
+      required: [half_ms, most_ms, last_ms, parts, cpu_ms, last]
+      properties:
+        half_ms: {type: number, description: Half of the shards had answered.}
+        most_ms: {type: number, description: Nine tenths of the shards had answered.}
+        last_ms: {type: number, description: The last answer came.}
+        parts: {type: array, items: {$ref: "#/components/schemas/PathPart"}, description: The mean of the first nine tenths of the rounds.}
+        cpu_ms: {type: number, description: The mean processor time of those rounds.}
+        last: {$ref: "#/components/schemas/PathRound"}
     PathPart:
       type: object
       required: [name, ms]

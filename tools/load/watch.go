@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardlight/shardlight/tools/internal/drive"
 	"github.com/shardlight/shardlight/tools/internal/procs"
@@ -12,6 +13,7 @@ import (
 
 func newWatchCommand() *cobra.Command {
 	var o options
+	var machine string
 	var pids [len(procs.Roles)][]int
 	cmd := &cobra.Command{
 		Use:   "watch",
@@ -27,7 +29,16 @@ func newWatchCommand() *cobra.Command {
 			}
 			o.plan.Logs.Seed = rand.Uint64N(1e9) // machines must not pause in step
 			var record drive.Record
+			var group errgroup.Group
+			if machine != "" {
+				group.Go(func() error {
+					m, err := o.live.Cluster.WatchMachine(cmd.Context(), machine, o.plan.Start, o.plan.Duration)
+					record.Machines = []procs.Machine{m}
+					return err
+				})
+			}
 			record.Usage, _, err = o.live.Cluster.Run(cmd.Context(), o.live.Faults, o.plan.Start, o.plan.Duration, o.plan.Logs.Seed)
+			err = errors.Join(err, group.Wait())
 			return errors.Join(err, o.save("watch", record))
 		},
 	}
@@ -36,6 +47,7 @@ func newWatchCommand() *cobra.Command {
 		flags.IntSliceVar(&pids[i], role+"s", nil, "the process IDs of this machine's "+role+" members")
 	}
 	flags.StringVar(&o.out, "out", "", "the directory for records")
+	flags.StringVar(&machine, "machine", "", "the `NAME` of the one member on this machine: also record where the whole machine's time goes")
 	o.startFlag(flags)
 	o.durationFlag(flags)
 	o.pausesFlag(flags)

@@ -56,6 +56,7 @@ type Recorder struct {
 	idle    time.Duration
 	woke    Time
 	nodeCPU time.Duration
+	spread  spread
 }
 
 // New starts a path at a request's arrival.
@@ -165,10 +166,8 @@ func (r *Recorder) Rounds() []*Round {
 func (r *Recorder) Report() *api.Path {
 	report := &api.Path{Parts: r.path.parts.list(), Rounds: make([]api.PathRound, 0, r.path.rounds), NodeCPUMS: Milliseconds(r.nodeCPU)}
 	for _, round := range r.Rounds() {
-		report.Rounds = append(report.Rounds, api.PathRound{
-			Shard: int(round.Shard), Node: round.Node, Relay: round.Relay, Reason: string(round.Reason),
-			MS: Milliseconds(round.Parts.Total()), Parts: round.Parts.list(), CPUMS: Milliseconds(round.CPU),
-		})
+		report.Rounds = append(report.Rounds, round.report())
 	}
+	report.Spread = r.spread.report(r.path.until - r.path.parts.Total())
 	return report
 }

@@ -3,6 +3,7 @@ package critpath
 import (
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
@@ -31,6 +32,13 @@ type Round struct {
 	CPU    time.Duration
 
 	previous *Round
+}
+
+func (r *Round) report() api.PathRound {
+	return api.PathRound{
+		Shard: int(r.Shard), Node: r.Node, Relay: r.Relay, Reason: string(r.Reason),
+		MS: Milliseconds(r.Parts.Total()), Parts: r.Parts.list(), CPUMS: Milliseconds(r.CPU),
+	}
 }
 
 // divide shares out the time from a round's start until its answer is taken. Each member's figures lie

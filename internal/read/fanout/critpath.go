@@ -51,20 +51,32 @@ func (a *answers) add(e *event, node *scatter.Node, asked scatter.Time) {
 
 // recordAnswers passes on the answers that the search began to take at that time.
 func (f *Fanout) recordAnswers(taken *answers, now scatter.Time) {
-	e := taken.last
-	if e == nil {
-		return
+	if taken.last != nil {
+		answer := f.answer(taken.last, taken.node, taken.asked)
+		f.recorder.Took(&answer, taken.nodeCPU, now)
 	}
+}
+
+// recordFirst passes on a shard's first answer, if the search is traced.
+func (f *Fanout) recordFirst(e *event, node *scatter.Node, asked scatter.Time) {
+	if f.trace {
+		answer := f.answer(e, node, asked)
+		f.recorder.First(&answer, len(f.shards))
+	}
+}
+
+// answer describes a reply, whose attempt went to node at the time asked.
+func (f *Fanout) answer(e *event, node *scatter.Node, asked scatter.Time) critpath.Answer {
 	reply := e.reply.Answering()
 	sh := &f.shards[reply.Shard]
 	answer := critpath.Answer{
-		Origin: sh.origin, Shard: reply.Shard, Reason: sh.reason, Node: taken.node.Name,
-		Asked: taken.asked, Arrived: e.at, NodeTimes: reply.Times, RelayTimes: e.relayTimes,
+		Origin: sh.origin, Shard: reply.Shard, Reason: sh.reason, Node: node.Name,
+		Asked: asked, Arrived: e.at, NodeTimes: reply.Times, RelayTimes: e.relayTimes,
 	}
 	if e.relay != nil {
 		answer.Relay = e.relay.Name
 	}
-	f.recorder.Took(&answer, taken.nodeCPU, now)
+	return answer
 }
 
 // recordWait notes a sleep. With no round open, the search is only yielding to others.

@@ -321,6 +321,7 @@ func (f *Fanout) handle(e *event, taken *answers) {
 		// Shards that are added after the first barrier hold nothing that the search owes.
 		if !f.shards[a.Shard].replied {
 			f.shards[a.Shard].replied = true
+			f.recordFirst(e, node, asked)
 			f.Learn(a.Shards)
 		}
 		if err := f.asker.Reply(a.Shard, reply); err != nil {

@@ -26,6 +26,8 @@ type Record struct {
 	Jobs    []*Job
 	Usage   []procs.Sample
 	Events  []procs.Event
+	// Machines has one for each process that watched a machine.
+	Machines []procs.Machine
 	// Clocks has one for each process that was Timed.
 	Clocks []*oracle.Clock
 }
@@ -36,6 +38,7 @@ func (r *Record) Add(other Record) {
 	r.Jobs = append(r.Jobs, other.Jobs...)
 	r.Usage = append(r.Usage, other.Usage...)
 	r.Events = append(r.Events, other.Events...)
+	r.Machines = append(r.Machines, other.Machines...)
 	r.Clocks = append(r.Clocks, other.Clocks...)
 }
 

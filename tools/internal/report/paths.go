@@ -35,6 +35,7 @@ type MeanPath struct {
 	WorkCPU float64 `json:"work_cpu_ms"`
 	// LaterRounds divides the later rounds that the paths list, by their reason.
 	LaterRounds map[string]float64 `json:"later_rounds"`
+	Spread      MeanSpread         `json:"spread"`
 }
 
 // jobPath is a job's real wait, even if it was not complete, and the path of the answer that came last.
@@ -68,7 +69,7 @@ func newPaths(jobs []jobPath) *Paths {
 }
 
 func meanPath(jobs []jobPath) MeanPath {
-	m := MeanPath{Jobs: len(jobs), Parts: map[string]float64{}, LaterRounds: map[string]float64{}}
+	m := MeanPath{Jobs: len(jobs), Parts: map[string]float64{}, LaterRounds: map[string]float64{}, Spread: meanSpread(jobs)}
 	weight := 1 / float64(len(jobs))
 	for _, job := range jobs {
 		m.Wait += weight * job.waitMS
@@ -88,39 +89,51 @@ func meanPath(jobs []jobPath) MeanPath {
 	return m
 }
 
-// printPaths writes a table with two columns for each period, and a row for each part that took any time.
-func printPaths(table io.Writer, periods []*Period) {
-	heading := "critical path, mean ms\t"
-	var columns []*MeanPath
-	reasons := map[string]float64{}
+// columns are those of a table with two for each period.
+type columns struct {
+	heading string
+	means   []*MeanPath
+}
+
+func pathColumns(periods []*Period) (c columns) {
 	for _, p := range periods {
 		if p.Paths != nil {
-			heading += p.Name + ": p50\tslowest 1%\t"
-			columns = append(columns, &p.Paths.Median, &p.Paths.Slowest)
-			maps.Copy(reasons, p.Paths.Median.LaterRounds)
-			maps.Copy(reasons, p.Paths.Slowest.LaterRounds)
+			c.heading += p.Name + ": p50\tslowest 1%\t"
+			c.means = append(c.means, &p.Paths.Median, &p.Paths.Slowest)
 		}
 	}
-	if len(columns) == 0 {
+	return c
+}
+
+// row writes nothing if every value is 0.
+func (c columns) row(table io.Writer, name string, value func(*MeanPath) float64) {
+	if !slices.ContainsFunc(c.means, func(m *MeanPath) bool { return value(m) != 0 }) {
 		return
 	}
-	fmt.Fprintln(table, heading)
-	row := func(name string, value func(*MeanPath) float64) {
-		if !slices.ContainsFunc(columns, func(m *MeanPath) bool { return value(m) != 0 }) {
-			return
-		}
-		for _, m := range columns {
-			name += fmt.Sprintf("\t%.2f", value(m))
-		}
-		fmt.Fprintln(table, name+"\t")
+	for _, m := range c.means {
+		name += fmt.Sprintf("\t%.2f", value(m))
 	}
+	fmt.Fprintln(table, name+"\t")
+}
+
+// printPaths writes a table with a row for each part that took any time.
+func printPaths(table io.Writer, periods []*Period) {
+	columns := pathColumns(periods)
+	if len(columns.means) == 0 {
+		return
+	}
+	fmt.Fprintln(table, "critical path, mean ms\t"+columns.heading)
 	for _, part := range append(api.PathParts[:], outside) {
-		row(part, func(m *MeanPath) float64 { return m.Parts[part] })
+		columns.row(table, part, func(m *MeanPath) float64 { return m.Parts[part] })
 	}
-	row("in all", func(m *MeanPath) float64 { return m.Wait })
-	row("work's CPU", func(m *MeanPath) float64 { return m.WorkCPU })
+	columns.row(table, "in all", func(m *MeanPath) float64 { return m.Wait })
+	columns.row(table, workCPU, func(m *MeanPath) float64 { return m.WorkCPU })
+	reasons := map[string]float64{}
+	for _, m := range columns.means {
+		maps.Copy(reasons, m.LaterRounds)
+	}
 	for _, reason := range slices.Sorted(maps.Keys(reasons)) {
-		row("later, for "+reason, func(m *MeanPath) float64 { return m.LaterRounds[reason] })
+		columns.row(table, "later, for "+reason, func(m *MeanPath) float64 { return m.LaterRounds[reason] })
 	}
 	fmt.Fprintln(table)
 }

@@ -62,8 +62,10 @@ func New(record drive.Record, phases []Phase) *Report {
 		}
 	}
 	r.Overall.finish()
+	r.Overall.addMachines(record.Machines)
 	for _, p := range r.Phases {
 		p.finish()
+		p.addMachines(record.Machines)
 	}
 	for i := range r.seconds {
 		r.seconds[i].finish()

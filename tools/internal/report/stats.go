@@ -114,8 +114,10 @@ type Period struct {
 	Roles   map[string]Role `json:"roles,omitempty"`
 	Events  []string        `json:"events,omitempty"`
 	Paths   *Paths          `json:"critical_paths,omitempty"`
-	paths   []jobPath
-	samples []procs.Sample
+	// Machines has the watched machines of each role.
+	Machines map[string]*Machines `json:"machines,omitempty"`
+	paths    []jobPath
+	samples  []procs.Sample
 }
 
 func (p *Period) holds(unix int64) bool { return unix >= p.Unix && unix < p.Unix+p.Seconds }

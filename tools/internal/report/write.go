@@ -54,6 +54,8 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintln(table)
 	}
 	printPaths(table, periods)
+	printSpreads(table, periods)
+	printMachines(table, periods)
 	if r.Overall.Ingest.Requests > 0 {
 		fmt.Fprint(table, "ingest\trequests\tunacknowledged\tdue lines/s\tsaved lines/s\tp50 ms\tp99 ms\tworst ms\t\n")
 		for _, p := range periods {

@@ -33,8 +33,8 @@ func TestTheMedianAndTheSlowestJobsAreDividedApart(t *testing.T) {
 
 	r := New(record, nil)
 	want := &Paths{
-		Median:  MeanPath{20, 10, map[string]float64{"work": 9, outside: 1}, 4, map[string]float64{}},
-		Slowest: MeanPath{2, 100, map[string]float64{"queue": 60, "later_rounds": 30, outside: 10}, 0, map[string]float64{"values": 30}},
+		Median:  MeanPath{20, 10, map[string]float64{"work": 9, outside: 1}, 4, map[string]float64{}, meanSpread(nil)},
+		Slowest: MeanPath{2, 100, map[string]float64{"queue": 60, "later_rounds": 30, outside: 10}, 0, map[string]float64{"values": 30}, meanSpread(nil)},
 		NodeCPU: 99,
 	}
 	if diff := cmp.Diff(want, r.Overall.Paths, cmpopts.EquateApprox(0, 1e-6)); diff != "" {

@@ -43,7 +43,8 @@ func (c costs) expected(kind Kind, payer string) time.Duration {
 }
 
 func (c costs) lookUp(kind Kind, payer string) (known cost, ok bool) {
-	if known, ok = c[kind.of(payer)]; ok {
+	known, ok = c[kind.of(payer)]
+	if ok {
 		return known, true
 	}
 	known, ok = c[kind]

@@ -28,6 +28,7 @@ func (c *modelCache) use(now scatter.Time, halfFullAfter float64) (missed float6
 type unevenScene struct {
 	name            string
 	nodes, gateways int
+	callers         int // 1 unless set
 	// load is a share of the sum of the slowest group's speeds, at its slowest.
 	load float64
 	// change alters a group at unevenStart, and returns the least that the sum of its speeds will be.
@@ -82,7 +83,7 @@ func (c unevenScene) run(seed uint64) *unevenResult {
 	if c.third > 0 {
 		m.overlap(c.third)
 	}
-	m.coldCost = 1
+	m.coldCost, m.callers = 1, max(c.callers, 1)
 	spread := searchSpread
 	if c.measured {
 		spread = 0.85

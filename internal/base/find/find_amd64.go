@@ -24,6 +24,20 @@ func BareASCII(text []byte) int {
 	return bareByVectors(&text[0], len(text))
 }
 
+// InsideString returns how many of the first bytes are surely ordinary characters of a JSON string, or escaped quotes.
+// JSON that is quoted in JSON has little else. It may stop short near the end of the text.
+func InsideString(text []byte) int {
+	if len(text) <= vectorBytes || !cpu.X86.HasAVX2 {
+		return insideStringByWords(text)
+	}
+	return insideStringByVectors(&text[0], len(text))
+}
+
+// insideStringByVectors is InsideString for more than vectorBytes.
+//
+//go:noescape
+func insideStringByVectors(text *byte, size int) int
+
 // nextByVectors returns the first of so many offsets at which the probe fits, or -1.
 // There must be at least vectorBytes of them.
 //

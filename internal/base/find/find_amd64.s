@@ -90,6 +90,59 @@ done:
 	MOVQ AX, ret+16(FP)
 	RET
 
+// These are a quote, a backslash and the last control character, four times each.
+DATA jsonBytes<>+0(SB)/4, $0x22222222
+DATA jsonBytes<>+4(SB)/4, $0x5c5c5c5c
+DATA jsonBytes<>+8(SB)/4, $0x1f1f1f1f
+GLOBL jsonBytes<>(SB), RODATA|NOPTR, $12
+
+// func insideStringByVectors(text *byte, size int) int
+//
+// DI is 1 if the vector starts with the quote of an escape.
+TEXT ·insideStringByVectors(SB), NOSPLIT, $0-24
+	MOVQ         text+0(FP), SI
+	MOVQ         size+8(FP), CX
+	SUBQ         $const_vectorBytes, CX
+	VPBROADCASTD jsonBytes<>+0(SB), Y0
+	VPBROADCASTD jsonBytes<>+4(SB), Y1
+	VPBROADCASTD jsonBytes<>+8(SB), Y2
+	XORL         AX, AX
+	XORL         DI, DI
+
+next:
+	VMOVDQU   (SI)(AX*1), Y3
+	VPCMPEQB  Y0, Y3, Y4
+	VPMOVMSKB Y4, DX
+	VPCMPEQB  1(SI)(AX*1), Y0, Y4
+	VPCMPEQB  Y1, Y3, Y5
+	VPMOVMSKB Y5, BX
+	VPANDN    Y5, Y4, Y5
+	VPMINUB   Y2, Y3, Y4
+	VPCMPEQB  Y4, Y3, Y4
+	VPOR      Y4, Y5, Y5
+	VPMOVMSKB Y5, R8
+	LEAL      (DI)(BX*2), DI
+	NOTL      DI
+	ANDL      DI, DX
+	ORL       R8, DX
+	JNZ       found
+	MOVL      BX, DI
+	SHRL      $31, DI
+	ADDQ      $const_vectorBytes, AX
+	CMPQ      AX, CX
+	JB        next
+	ADDQ      DI, AX
+	JMP       done
+
+found:
+	BSFL DX, DX
+	ADDQ DX, AX
+
+done:
+	VZEROUPPER
+	MOVQ AX, ret+16(FP)
+	RET
+
 // NEXT_CLASS keeps in DX the offsets whose byte has the next lower class, and whose next byte's offset was in DX.
 #define NEXT_CLASS \
 	VPADDB   Z16, Z16, Z16; \

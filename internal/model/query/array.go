@@ -1,11 +1,13 @@
 package query
 
 import (
-	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"github.com/shardlight/shardlight/internal/base/find"
 )
 
 // A value that is a JSON array stands for several values, its elements. These
@@ -34,20 +36,26 @@ func anyElement(array, path string, test func(element string) bool) bool {
 }
 
 type arrayReader struct {
+	// scratch, unless it is nil, is where an element is decoded, until the next one is.
+	scratch     *[]byte
 	rest        string
 	everyMember bool
 	found       bool
 }
 
 func (r *arrayReader) take(c byte) bool {
-	for r.rest != "" && isJSONSpace(r.rest[0]) {
-		r.rest = r.rest[1:]
+	rest := r.rest
+	for rest != "" && isJSONSpace(rest[0]) {
+		rest = rest[1:]
 	}
-	if r.rest == "" || r.rest[0] != c {
-		return false
+	taken := rest != "" && rest[0] == c
+	if taken {
+		rest = rest[1:]
 	}
-	r.rest = r.rest[1:]
-	return true
+	if len(rest) != len(r.rest) {
+		r.rest = rest
+	}
+	return taken
 }
 
 func isJSONSpace(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c == '\r' || c == '\n') }
@@ -63,7 +71,7 @@ func (r *arrayReader) value(depth int, path string, test func(string) bool) bool
 	}
 	text, ok := r.scalar()
 	if ok && test != nil && path == "" {
-		r.found = test(unescapeJSON(text))
+		r.found = test(unescapeJSON(r.scratch, text))
 	}
 	return ok && !r.found
 }
@@ -96,7 +104,7 @@ func (r *arrayReader) member(depth int, path string, test func(string) bool) boo
 		return r.value(depth, path, test)
 	}
 	path, dotted := strings.CutPrefix(path, ".")
-	path, named := strings.CutPrefix(path, unescapeJSON(name))
+	path, named := strings.CutPrefix(path, unescapeJSON(r.scratch, name))
 	if !dotted || !named {
 		test = nil
 	}
@@ -144,12 +152,8 @@ func isJSONNumber(s string) bool {
 func (r *arrayReader) quoted() (text string, ok bool) {
 	rest := r.rest
 	for i := 0; i < len(rest); i++ {
-		if i+8 <= len(rest) {
-			skipped := insideString(load64(rest[i:]))
-			if skipped > 0 {
-				i += skipped - 1
-				continue
-			}
+		if i += find.InsideString(asBytes(rest[i:])); i == len(rest) {
+			break
 		}
 		switch c := rest[i]; {
 		case c == '"':
@@ -166,14 +170,6 @@ func (r *arrayReader) quoted() (text string, ok bool) {
 		}
 	}
 	return "", false
-}
-
-// insideString returns how many of eight bytes, from the lowest, are ordinary characters or escaped quotes. JSON that is quoted in JSON has little else.
-func insideString(w uint64) int {
-	const sevenBits = highBits - lowBits
-	zeros := func(x uint64) uint64 { return ^(x&sevenBits + sevenBits | x) & highBits }
-	quotes, backslashes, controls := zeros(w^'"'*lowBits), zeros(w^'\\'*lowBits), zeros(w&(0xe0*lowBits))
-	return bits.TrailingZeros64(quotes&^(backslashes<<8)|backslashes&^(quotes>>8)|controls) / 8
 }
 
 // jsonEscape decodes the escape at the start of s. Its length is 0 if there is none.
@@ -194,13 +190,21 @@ func jsonEscape(s string) (r rune, length int) {
 	return rune(unit), 6
 }
 
-func unescapeJSON(s string) string {
+func unescapeJSON(scratch *[]byte, s string) string {
 	at := strings.IndexByte(s, '\\')
 	if at < 0 {
 		return s
 	}
-	out := make([]byte, 0, len(s))
+	if scratch == nil {
+		scratch = new([]byte)
+	}
+	*scratch = slices.Grow((*scratch)[:0], len(s))
+	out := *scratch
 	for ; at >= 0; at = strings.IndexByte(s, '\\') {
+		if s[at+1] == '"' {
+			out, s = append(append(out, s[:at]...), '"'), s[at+2:]
+			continue
+		}
 		r, length := jsonEscape(s[at:])
 		low, lowLength := jsonEscape(s[at+length:])
 		if pair := utf16.DecodeRune(r, low); pair != utf8.RuneError {

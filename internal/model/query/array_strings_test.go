@@ -12,8 +12,8 @@ func TestAnArraysStringsAreReadAsPackageJSONReadsThem(t *testing.T) {
 	pieces := []string{`\"`, `\"`, `\\`, `\n`, `\u0041`, `","`, "a", "sku", "quantity:", "é", "¢", " ", "!", "#", "\x7f", `\`, `"`, "\x1f"}
 	for range 50_000 {
 		v := `["`
-		for range r.IntN(16) {
-			v += pieces[r.IntN(len(pieces))]
+		for range r.IntN(4 << r.IntN(5)) {
+			v += pieces[r.IntN(len(pieces)-3*min(r.IntN(8), 1))]
 		}
 		v += `"]`
 		var got, want []string

@@ -46,6 +46,8 @@ type Automaton struct {
 	probe    find.Probe // of the prefix
 	anchored bool
 	limit    int // of states
+	// looksBack says that the program has a ^, $ or \b.
+	looksBack bool
 
 	// The states from Initial to lastIdle wait for a match to start.
 	lastIdle State
@@ -122,6 +124,7 @@ func newAutomaton(program *syntax.Prog) *Automaton {
 		a.probe = find.NewProbe(a.prefix)
 	}
 	a.anchored = program.StartCond()&syntax.EmptyBeginText != 0
+	a.looksBack = slices.ContainsFunc(program.Inst, func(inst syntax.Inst) bool { return inst.Op == syntax.InstEmptyWidth })
 	a.limit = min(maxStates, statesPerInstruction*len(program.Inst))
 	a.states, a.ascii = make([]threads, Initial+1, 16), make([][utf8.RuneSelf]State, Initial+1, 16)
 	a.states[Initial].previous = -1
@@ -277,9 +280,12 @@ func (a *Automaton) findReaders(context syntax.EmptyOp) (matches bool) {
 }
 
 func (a *Automaton) stateOf(instructions []uint32, previous rune) State {
-	if syntax.IsWordChar(previous) {
+	switch {
+	case len(instructions) > 0 && !a.looksBack: // Only the idle states are then told apart.
+		previous = ' '
+	case syntax.IsWordChar(previous):
 		previous = 'a'
-	} else if previous != '\n' {
+	case previous != '\n':
 		previous = ' '
 	}
 	slices.Sort(instructions)

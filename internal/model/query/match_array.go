@@ -16,8 +16,9 @@ func (n *Node) matchBracketed(v string, meter *Meter) bool {
 	case asText && n.readsArrayText():
 		return true
 	case asText:
-		return n.matchElements(v, "", meter) || !isArray(v)
-	case n.findsElementsInText() && strings.IndexByte(v, '\\') < 0:
+		found, valid := n.readElements(v, "", meter)
+		return found || !valid
+	case n.findsElementsInText() && !n.mayHideInEscapes(v):
 		return false
 	}
 	return n.mayMatchElement(v) && n.matchElements(v, "", meter) && isArray(v)
@@ -38,6 +39,24 @@ func (n *Node) findsElementsInText() bool {
 	return n.Kind == Untyped && n.Folded != "" && isCharacterEdge(`"`+n.Folded[:min(len(n.Folded), 4)], 1)
 }
 
+// mayHideInEscapes reports whether an element may match only once it is decoded. Text that has no escaped character
+// stands in the array as it is, and between the edges that it has in the element, unless \u, \b or \f is near.
+func (n *Node) mayHideInEscapes(v string) bool {
+	at := strings.IndexByte(v, '\\')
+	if at < 0 {
+		return false
+	}
+	has := func(escape string) bool { return find.Index(asBytes(v[at:]), escape) >= 0 }
+	if n.Op == Regexp || n.hasEscaped || has(`\u`) || has(`\b`) || has(`\f`) || strings.IndexByte(n.Folded, '/') >= 0 && has(`\/`) {
+		return true
+	}
+	// A mark would make a word of an escape's letter.
+	return !isBareASCII(v[at:]) && (has(`\n`) || has(`\r`) || has(`\t`))
+}
+
+// isEscaped reports whether JSON must escape a character.
+func isEscaped(r rune) bool { return r < ' ' || r == '"' || r == '\\' }
+
 // mayMatchElement is false if v, should it be an array, lacks a word that a matching element has.
 // Of JSON's escapes, only \u can stand for a part of a word.
 func (n *Node) mayMatchElement(v string) bool {
@@ -49,7 +68,7 @@ func (n *Node) mayMatchElement(v string) bool {
 			longest = t.Word
 		}
 	}
-	return longest == "" || find.Index(asBytes(v), longest[:min(len(longest), maxWordBytes)]) >= 0 || strings.Contains(v, `\u`) || !showsItsASCII(v)
+	return longest == "" || find.Index(asBytes(v), longest[:min(len(longest), maxWordBytes)]) >= 0 || find.Index(asBytes(v), `\u`) >= 0 || !showsItsASCII(v)
 }
 
 // mayHaveMember is false if v lacks the last part of the leaf's dotted name.
@@ -59,5 +78,14 @@ func (n *Node) mayHaveMember(v string) bool {
 
 // matchElements reads v as far as it is an array, and reports whether an element under the path matches.
 func (n *Node) matchElements(v, path string, meter *Meter) bool {
-	return anyElement(v, path, func(element string) bool { return n.matchOne(element, meter) })
+	found, _ := n.readElements(v, path, meter)
+	return found
+}
+
+// readElements is matchElements. If it finds none, it also reports whether v is an array.
+func (n *Node) readElements(v, path string, meter *Meter) (found, valid bool) {
+	r := arrayReader{rest: v, everyMember: path == "", scratch: foldBuffers.Get().(*[]byte)}
+	defer foldBuffers.Put(r.scratch)
+	valid = r.value(0, path, func(element string) bool { return n.matchOne(element, meter) }) && r.rest == ""
+	return r.found, valid
 }

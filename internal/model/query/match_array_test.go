@@ -12,7 +12,7 @@ func (n *Node) matchByParsing(v string) bool {
 
 func FuzzArraysMatchAsIfParsed(f *testing.F) {
 	values := []string{
-		`[{"b":"red fox","fox":1}]`, `[{"fox":1}]`, `[{"fox":1},]`, `[INFO] fox [1]`, `["f\u006fx"]`, `["f\u006fx",]`, `["a\nfox"]`, `["\"fox\""]`, `["fo\/x"]`,
+		`[{"b":"red fox","fox":1}]`, `[{"fox":1}]`, `[{"fox":1},]`, `[INFO] fox [1]`, `["f\u006fx"]`, `["f\u006fx",]`, `["a\nfox"]`, `["\"fox\""]`, `["fo\/x"]`, "[\"\\n\u0301fox\"]", `["a\bfox","a\ffox"]`, `["\\nfox\t"]`, `["\tfox","%2\"fox"]`,
 		"[\"\u0301fox\"]", "[\"fo\ufe0fx\"]", "[\"\u212a\"]", `[-1,10,1.0]`, `[{"b":"fox"},]`, `[{"b":[1,"FOX"]}]`, `["fo\u001b[mx"]`, `[""]`, "[\"\u0338\",\"\x80\"]",
 	}
 	for _, v := range values {

@@ -123,8 +123,12 @@ func FuzzArrays(f *testing.F) {
 	for _, seed := range []string{`[]`, `[1,]`, `[01]`, `[1.]`, `[-1.5e+3, "a\u00e9", {"k": [null]}]`, `["\x"]`, `[{"a"}]`, `[1] [2]`} {
 		f.Add(seed)
 	}
+	f.Add(`[1e1000]`)
+	f.Add(`["1e1000"]`)
+	jsonString, longExponent := regexp.MustCompile(`"(\\.|[^"\\])*"`), regexp.MustCompile(`[eE][+-]?\d{4}`)
 	f.Fuzz(func(t *testing.T, v string) {
 		want := strings.HasPrefix(v, "[") && strings.HasSuffix(v, "]") && json.Valid([]byte(v))
+		want = want && !longExponent.MatchString(jsonString.ReplaceAllString(v, ""))
 		if len(v) <= 2*query.MaxArrayDepth && query.IsArray(v) != want {
 			t.Fatalf("%q is an array: %v", v, want)
 		}

@@ -74,6 +74,7 @@ type Node struct {
 	members    string     // of an In leaf: the hashes of its values, in order
 	spelled    bool       // a value of the leaf's Kind must also be spelled as Value is, letter case aside
 	ascii      bool       // Folded, an Exact leaf's Value, or a Pattern's folded text is ASCII
+	hasEscaped bool       // Folded has a character that JSON escapes
 	probe      find.Probe // of Folded
 	operand    operand
 	relation   string // <, <=, > or >=

@@ -26,6 +26,8 @@ type expression struct {
 	seesLines bool
 	// parts are what every match passes through, unless seesEscapes is set.
 	parts []*syntax.Regexp
+	// plain is set if the expression is only text and gaps.
+	plain *gappedText
 	// composes says that the expression has a character beyond ASCII. The needles of /é/ have an e, which a matching value may lack.
 	composes bool
 	// needles stand in this order in every match, letter case aside.
@@ -78,6 +80,7 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 	n = &Node{Op: Regexp, Field: field, Value: expr, expression: e}
 	if !e.seesEscapes {
 		e.parts = sequenceOf(nil, tree)
+		e.plain = gappedTextOf(tree)
 		n.requireLiterals(e.parts)
 		n.requireChoice(e.parts)
 	}
@@ -121,6 +124,9 @@ func (e *expression) lacksNeedles(v string) bool {
 
 // matchBytes is match with any colour codes left in.
 func (e *expression) matchBytes(v string, meter *Meter) bool {
+	if e.plain != nil && (!e.plain.anyCase || showsItsASCII(v)) {
+		return e.plain.match(v, meter)
+	}
 	if e.lacksNeedles(v) {
 		return false
 	}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"testing"
@@ -42,5 +43,32 @@ func TestKeptAutomataShareOneBound(t *testing.T) {
 		} else {
 			runtime.GC()
 		}
+	}
+}
+
+func TestTextWithGapsMatchesAsPackageRegexpDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	join := func(parts []string, most int) (text string) {
+		for range 1 + random.IntN(most) {
+			text += parts[random.IntN(len(parts))]
+		}
+		return text
+	}
+	parts := strings.Fields(`a ab K s i \[ .* .* .* .*? .+ (?i) (?i) (?-i) (?s) \n é`)
+	pieces := []string{"a", "A", "ab", "k", "K", "\u212a", "s", "ſ", "i", "İ", "[", "{", "\n", "é", "e\u0301", "\u0301", "\xff", "\x1b[m", strings.Repeat("z", 40)}
+	gapped := 0
+	for range 3000 {
+		e := mustRegexp(t, join(parts, 5)).expression
+		if e.plain != nil {
+			gapped++
+		}
+		for range 30 {
+			if v := join(pieces, 10); e.matchBytes(v, nil) != e.re.MatchString(v) {
+				t.Fatalf("/%s/ on %+q: want %t", e.re, v, e.re.MatchString(v))
+			}
+		}
+	}
+	if gapped < 500 {
+		t.Errorf("only %d expressions were text with gaps", gapped)
 	}
 }

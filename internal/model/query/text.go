@@ -1,6 +1,7 @@
 package query
 
 import (
+	"strings"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/base/find"
@@ -22,7 +23,7 @@ func NewText(field, text string, starts, ends bool) *Node {
 	default:
 		n.Op = Substring
 	}
-	n.ascii = IsASCII(n.Folded)
+	n.ascii, n.hasEscaped = IsASCII(n.Folded), strings.ContainsFunc(n.Folded, isEscaped)
 	if n.Folded != "" {
 		n.probe = find.NewProbe(n.Folded)
 	}

@@ -41,8 +41,8 @@ func TestAZonesLossGivesEachPairAnArbiterWithItsShrink(t *testing.T) {
 		if pairsOf[a.Arbiter] == nil {
 			pairsOf[a.Arbiter] = map[[2]nodeID]bool{}
 		}
-		if pairsOf[a.Arbiter][pairOf(s.Members)] = true; len(pairsOf[a.Arbiter]) > 1 {
-			t.Errorf("node %d is the arbiter of several pairs, and there are twice as many nodes as pairs", a.Arbiter)
+		if pairsOf[a.Arbiter][pairOf(s.Members)] = true; len(pairsOf[a.Arbiter]) > 2 {
+			t.Errorf("node %d is the arbiter of over two pairs, and there are three pairs for every two nodes", a.Arbiter)
 		}
 	}
 	if w.changes != 2*len(w.Map.Shards) { // a shrink and its commit

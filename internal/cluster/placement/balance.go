@@ -52,7 +52,7 @@ func (l *layout) bestMove(movable func(shard int) bool, shunned func(nodeID) boo
 				if found && slices.Compare(r[:2], top[:2]) > 0 {
 					continue
 				}
-				r[2], r[3] = l.newPairs(to, stay), l.bonds(from, stay)
+				r[2], r[3], r[4] = l.badPairs(to, stay), l.bonds(from, stay), l.lot(shard, to)
 				if !found || r.less(top) {
 					chosen, top, found = move{shard, from, to}, r, true
 				}

@@ -185,7 +185,7 @@ func (c *copier) target(shard int, from nodeID, limit int) nodeID {
 func (c *copier) bestFor(shard int, set []nodeID, limit int, except ...nodeID) nodeID {
 	l := c.intended()
 	return l.best(set, func(n nodeID) ties {
-		return ties{count(c.busy(n, shard, limit)), l.newPairs(n, set), l.machineLoad(n), c.copies[n]}
+		return ties{count(c.busy(n, shard, limit)), l.badPairs(n, set), l.machineLoad(n), c.copies[n], l.lot(shard, n)}
 	}, append(c.tooSmallFor(shard), except...)...)
 }
 

@@ -24,7 +24,7 @@ func (l *layout) placeFrom(first int) []shardmap.Shard {
 	for shard := first; shard < len(l.sets); shard++ {
 		set := l.idleCopyset(copysets)
 		if set == nil {
-			set = l.newCopyset()
+			set = l.newCopyset(shard)
 			copysets = append(copysets, set)
 		}
 		for _, n := range set {
@@ -55,7 +55,7 @@ func Machines(nodes []shardmap.Node) int {
 	return len(machines)
 }
 
-// idleCopyset returns a copyset whose nodes are all among the least loaded, or
+// idleCopyset returns a copyset whose nodes are all among the least loaded, and need no further copyset, or
 // nil. Using those up first leaves the odd nodes out to mix with each other,
 // where they would otherwise break up one copyset after another.
 func (l *layout) idleCopyset(copysets [][]nodeID) []nodeID {
@@ -74,7 +74,7 @@ func (l *layout) idleCopyset(copysets [][]nodeID) []nodeID {
 		return l.load(n) > least
 	}
 	for _, set := range copysets {
-		if !slices.ContainsFunc(set, busy) {
+		if !slices.ContainsFunc(set, busy) && !slices.ContainsFunc(set, func(n nodeID) bool { return l.load(n) < l.width }) {
 			return set
 		}
 	}
@@ -83,7 +83,7 @@ func (l *layout) idleCopyset(copysets [][]nodeID) []nodeID {
 
 // newCopyset draws on the zones and machines with the most room, so that none
 // is left over at the end with nobody to pair with.
-func (l *layout) newCopyset() []nodeID {
+func (l *layout) newCopyset(shard int) []nodeID {
 	zoneRoom, machineRoom := make([]int, len(l.nodes)), make([]int, len(l.nodes))
 	least := l.load(slices.MinFunc(l.usable, func(a, b nodeID) int { return l.load(a) - l.load(b) }))
 	for _, n := range l.usable {
@@ -93,7 +93,7 @@ func (l *layout) newCopyset() []nodeID {
 	var set []nodeID
 	for range shardmap.Copies {
 		set = append(set, l.best(set, func(n nodeID) ties {
-			return ties{l.newPairs(n, set), -zoneRoom[l.nodes[n].zone], -machineRoom[l.nodes[n].machine], l.machineLoad(n)}
+			return ties{l.badPairs(n, set), -zoneRoom[l.nodes[n].zone], -machineRoom[l.nodes[n].machine], l.machineLoad(n), l.lot(shard, n)}
 		}))
 	}
 	return set

@@ -7,7 +7,7 @@
 //  2. gives no node more than twice the mean number of replicas;
 //  3. spreads each shard over as many zones as there are, unless that would fill one node's disk before the others;
 //  4. keeps the nodes' loads within one replica of each other;
-//  5. gives each node few peers, so that two failures seldom meet in one shard;
+//  5. gives each node few peers, so that two failures seldom meet in one shard, but in a large cluster enough to share its searches;
 //  6. spreads a lost machine's replicas over the others.
 //
 // Nine nodes in three zones hold nine shards as three separate copysets:
@@ -35,6 +35,7 @@ type layout struct {
 	zones    int        // among the usable nodes
 	allZones int        // among all nodes
 	maxLoad  int
+	width    int // the copysets that each node should be in
 	// machines holds each machine's totals, by its number.
 	machines []struct{ usable, load int }
 }
@@ -47,7 +48,7 @@ type site struct {
 }
 
 func newLayout(nodes []shardmap.Node, shards int, usable func(nodeID) bool) *layout {
-	l := &layout{nodes: make([]site, len(nodes)+1), sets: make([][]nodeID, shards)}
+	l := &layout{nodes: make([]site, len(nodes)+1), sets: make([][]nodeID, shards), width: widthFor(nodes)}
 	zones, machines, usableZones := map[string]int{}, map[string]int{}, map[int]bool{}
 	l.machines = make([]struct{ usable, load int }, len(nodes))
 	for _, n := range nodes {
@@ -103,20 +104,11 @@ func (l *layout) clashes(n nodeID, set []nodeID) (machine, zone int) {
 	return machine, zone
 }
 
-// newPairs counts the nodes of set with which n shares no shard yet.
-func (l *layout) newPairs(n nodeID, set []nodeID) int {
-	total := 0
-	for _, other := range set {
-		total += count(!slices.ContainsFunc(l.nodes[n].shards, func(s int) bool { return slices.Contains(l.sets[s], other) }))
-	}
-	return total
-}
-
 // rank orders the choices open to a placement. Lower is better.
-type rank [7]int
+type rank [8]int
 
 // ties is the end of a rank.
-type ties [4]int
+type ties [5]int
 
 func (r rank) less(other rank) bool { return slices.Compare(r[:], other[:]) < 0 }
 
@@ -166,7 +158,7 @@ func (l *layout) fill(shard int, set []nodeID, except ...nodeID) []nodeID {
 		l.add(shard, n)
 	}
 	for len(l.sets[shard]) < shardmap.Copies {
-		n := l.best(l.sets[shard], func(n nodeID) ties { return ties{l.newPairs(n, l.sets[shard]), l.machineLoad(n)} }, except...)
+		n := l.best(l.sets[shard], func(n nodeID) ties { return ties{l.badPairs(n, l.sets[shard]), l.machineLoad(n), l.lot(shard, n)} }, except...)
 		if n == 0 {
 			break
 		}

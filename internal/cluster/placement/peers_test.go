@@ -8,7 +8,17 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// scattered is the rival to copysets: the same zones and loads, dealt at random.
+// grouped is the rival with two peers a node. Nodes must be in three zones by turns.
+func grouped(nodes, shards int) []shardmap.Shard {
+	placed := make([]shardmap.Shard, shards)
+	for i := range placed {
+		first := nodeID(1 + i%(nodes/3)*3)
+		placed[i].Members = []nodeID{first, first + 1, first + 2}
+	}
+	return placed
+}
+
+// scattered is the rival with the most peers: the same zones and loads, dealt at random.
 func scattered(nodes, zones, shards int, rng *rand.Rand) []shardmap.Shard {
 	placed := make([]shardmap.Shard, shards)
 	for zone := range zones {
@@ -24,10 +34,10 @@ func scattered(nodes, zones, shards int, rng *rand.Rand) []shardmap.Shard {
 func BenchmarkFailuresThatMeet(b *testing.B) {
 	nodes, rng := fleet(600, 1, 3), rand.New(rand.NewPCG(1, 2))
 	for _, count := range []int{600, 2400} {
-		copysets, _ := Initial(nodes, count)
-		for i, shards := range [][]shardmap.Shard{copysets, scattered(600, 3, count, rng)} {
+		placed, _ := Initial(nodes, count)
+		for i, shards := range [][]shardmap.Shard{grouped(600, count), placed, scattered(600, 3, count, rng)} {
 			for _, failures := range []int{2, 6} {
-				b.Run(fmt.Sprintf("shards=%d/%s/failures=%d", count, []string{"copysets", "scattered"}[i], failures), func(b *testing.B) {
+				b.Run(fmt.Sprintf("shards=%d/%s/failures=%d", count, []string{"grouped", "placed", "scattered"}[i], failures), func(b *testing.B) {
 					met, hit := 0, 0
 					for b.Loop() {
 						n := shardsWithTwoOf(shards, rng.Perm(len(nodes))[:failures])

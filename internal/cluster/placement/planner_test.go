@@ -217,7 +217,7 @@ func TestGrowingMovesOnlyWhatItMust(t *testing.T) {
 	}
 	w.run(3 * time.Minute)
 	w.expect(t, "after growing by half", 0, 30)
-	if got := w.survey(); got.minLoad != 2 || got.maxLoad != 2 || got.minZones != 3 || got.meanPeers > 3.5 || w.mostAtOnce > 4 {
+	if got := w.survey(); got.minLoad != 2 || got.maxLoad != 2 || got.minZones != 3 || got.meanPeers > 4 || w.mostAtOnce > 4 {
 		t.Errorf("got %+v, with %d copies at once", got, w.mostAtOnce)
 	}
 }

@@ -1,6 +1,6 @@
 # Placement
 
-**Decision.** Shards are placed in copysets, with one shard a node by default.
+**Decision.** Shards are placed in copysets, with one shard a node by default. A large cluster now gives each node [three copysets](six-peers.md), and a small one still gives it one.
 
 ## The problem
 
@@ -103,7 +103,7 @@ Placement follows these rules, most important first:
 2. No node gets more than twice the mean number of replicas.
 3. A shard spreads over as many zones as there are, unless that would fill one disk before the others.
 4. Nodes hold about the same number of replicas, whatever the size of their disks.
-5. Each node has few peers, usually 2, so that two failures seldom meet in a shard.
+5. Each node has few peers, 2 in a small cluster and 6 in a large one, so that two failures seldom meet in a shard.
 6. A lost machine's replicas spread over the other machines.
 
 A node takes a copy only if that leaves a margin free: the mean size of a replica, at

@@ -52,6 +52,8 @@ type Stats struct {
 	Failovers       int   `json:"failovers"`
 	BytesFromShards int64 `json:"bytes_from_shards"`
 	LinesFromShards int64 `json:"lines_from_shards"`
+	// SharedWith is how many other requests got this same answer. The figures are then those of the first.
+	SharedWith int `json:"shared_with,omitempty"`
 	// Hedged lists the shards that were raced against another replica.
 	Hedged []int `json:"hedged,omitempty"`
 	// Slow lists the shards that took far longer than the others.

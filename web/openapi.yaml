@@ -668,6 +668,7 @@ components:
         failovers: {type: integer}
         bytes_from_shards: {type: integer, format: int64}
         lines_from_shards: {type: integer, format: int64}
+        shared_with: {type: integer, description: "How many other requests got this same answer. The figures are then those of the first."}
         hedged: {type: array, items: {type: integer}, description: The shards that were raced against another replica.}
         slow: {type: array, items: {type: integer}, description: The shards that took far longer than the others.}
         path: {$ref: "#/components/schemas/Path"}

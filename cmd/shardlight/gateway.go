@@ -9,7 +9,6 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/auth/signin"
 	"github.com/shardlight/shardlight/internal/cluster/member"
-	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/server/gateway"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake"
@@ -58,6 +57,7 @@ func newGatewayCommand() *cobra.Command {
 	set.BoolVar(&config.PartialWhenCutOff, "partial-when-cut-off", false, "answer partial whenever neither control nor every node is in reach, in case this gateway is removed while it runs")
 	set.BoolVar(&config.Distant, "distant", false, "this gateway is meant to be far from the nodes, so never take it out as slow")
 	set.Uint16Var(&ingestMiB, "ingest-memory-mib", ingest.DefaultMemoryBytes>>20, "memory for requests that are being saved")
-	set.Uint16Var(&searchMiB, "search-memory-mib", search.DefaultMemoryBytes>>20, "memory for lines that searches are merging")
+	set.BoolVar(&config.NoStandbys, "no-standbys", false, "never have a second replica work on a search in its idle time, which shortens the slowest searches")
+	set.Uint16Var(&searchMiB, "search-memory-mib", 0, "memory for lines that searches are merging (default: 320, and more in proportion past 600 shards)")
 	return cmd
 }

@@ -31,6 +31,10 @@ const (
 	VersionArbiters ClusterVersion = 7
 	// VersionCallers has a request name its caller, so that nodes can share their time.
 	VersionCallers ClusterVersion = 7
+	// VersionStandbys lets a gateway have a second replica work ahead on a search.
+	VersionStandbys ClusterVersion = 7
+	// VersionLargeDictionaries lets a gateway's dictionary of values grow with the shards.
+	VersionLargeDictionaries ClusterVersion = 7
 )
 
 // FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.

@@ -99,7 +99,7 @@ type Controller[T any] struct {
 // New returns a Controller whose searches share so much memory. backlog and lightBacklog return those of the slowest shard.
 func New[T any](memoryBytes int, backlog, lightBacklog func(Time) msg.Backlog) *Controller[T] {
 	c := &Controller[T]{window: window{searches: firstSearches}, lightWindow: window{searches: firstSearches}, running: map[string]*account{}}
-	c.pool.size = int64(memoryBytes)
+	c.SetMemory(memoryBytes)
 	c.gate.read, c.lightGate.read = backlog, lightBacklog
 	c.costs, c.payers.byName = costs{}, map[string]*payer{}
 	c.queue.Burst = int64(burstCost)
@@ -470,7 +470,7 @@ func (c *Controller[T]) hasLightWindow() bool {
 
 // hasMemory keeps the last eighth of the pool from heavy payers, however many they are.
 func (c *Controller[T]) hasMemory(now Time, s *Search[T], caller *account) bool {
-	if s.ofHeavyPayer(now) && !c.pool.hasRoom(nil, int64(s.LeastBytes)+c.pool.size/8) {
+	if s.ofHeavyPayer(now) && !c.pool.hasRoom(nil, int64(s.LeastBytes)+c.pool.size.Load()/8) {
 		return false
 	}
 	return c.pool.fits(s.LeastBytes, s.Flow.Bulk, caller)
@@ -494,6 +494,6 @@ type Stats struct {
 func (c *Controller[T]) Stats() Stats {
 	return Stats{
 		Waiting: c.queue.Len(), Bulk: int(c.pool.bulkLeases.Load()), OpenRequests: c.window.open,
-		WindowSearches: c.window.searches, MemoryBytes: c.pool.used.Load(), MemoryLimit: c.pool.size, Refused: c.refused,
+		WindowSearches: c.window.searches, MemoryBytes: c.pool.used.Load(), MemoryLimit: c.pool.size.Load(), Refused: c.refused,
 	}
 }

@@ -12,7 +12,7 @@ const (
 // interactive ones always find room. Those can be held up by their readers too, so a caller must leave
 // free a third of what its own hold: it gets three quarters of what there is. Running searches draw on it without a lock.
 type pool struct {
-	size       int64
+	size       atomic.Int64
 	used       atomic.Int64
 	bulkUsed   atomic.Int64
 	bulkLeases atomic.Int64
@@ -22,9 +22,16 @@ type pool struct {
 	bulkLeast int64
 }
 
-func (p *pool) bulkSize() int64 { return p.size / 5 * 3 }
+// SetMemory resizes the pool, and with it the most requests that the window can come to allow.
+func (c *Controller[T]) SetMemory(bytes int) {
+	c.pool.size.Store(int64(bytes))
+	c.window.maxRequests = max(bytes/requestBytes, leastMaxRequests)
+	c.lightWindow.maxRequests = c.window.maxRequests
+}
 
-func (p *pool) callerSize() int64 { return p.size / 4 * 3 }
+func (p *pool) bulkSize() int64 { return p.size.Load() / 5 * 3 }
+
+func (p *pool) callerSize() int64 { return p.size.Load() / 4 * 3 }
 
 // account is what one caller has running.
 type account struct {
@@ -38,7 +45,7 @@ func (p *pool) hasRoom(caller *account, bytes int64) bool {
 	if caller != nil {
 		bytes += caller.used.Load() / 3
 	}
-	return p.used.Load()-min(p.overdrawn.Load(), p.size)+bytes <= p.size
+	return p.used.Load()-min(p.overdrawn.Load(), p.size.Load())+bytes <= p.size.Load()
 }
 
 // fits reports whether a search may start. Running bulk searches shrink to make room, down
@@ -105,7 +112,7 @@ func (l *Lease) Give(n int) { l.Force(-n) }
 // of their equal parts unused, so a bulk search may go past its own while it leaves half as much free.
 func (l *Lease) Share() int {
 	p := l.pool
-	share := min(p.size/8, maxShareBytes)
+	share := min(p.size.Load()/8, maxShareBytes)
 	if l.bulk {
 		leftByOthers := p.bulkSize() - p.bulkUsed.Load() + l.charged()
 		share = max(p.bulkSize()/p.bulkLeases.Load(), leftByOthers/3*2)

@@ -172,7 +172,7 @@ func TestOverloadIsServedAtNearlyThePeak(t *testing.T) {
 			if o.engineer.refused > 0 {
 				t.Errorf("another caller got %+v", o.engineer)
 			}
-			if o.mostOpen > maxRequests+2*sc.shards {
+			if o.mostOpen > leastMaxRequests+2*sc.shards {
 				t.Errorf("%d requests were open", o.mostOpen)
 			}
 		})

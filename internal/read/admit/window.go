@@ -5,9 +5,8 @@ import "time"
 const (
 	// The window's size is in whole searches, each of which is one request a shard.
 	minSearches, firstSearches, maxSearches = 2, 32, 128
-	// maxRequests bounds the replies that can be on their way to one gateway, however
-	// quick the searches. It takes effect above 256 shards.
-	maxRequests = 32768
+	// However quick the searches, a gateway has one reply on its way for each requestBytes of its pool, or leastMaxRequests if that is more.
+	requestBytes, leastMaxRequests = 5 << 10, 32768
 	// targetTime is the running time from which a search counts as slow.
 	targetTime = 250 * time.Millisecond
 	// From dangerTime, searches are about to miss their deadlines, so even a window that is not full is too large.
@@ -21,15 +20,16 @@ const (
 // A queue anywhere on the way adds to their running time. A slow minority, such as searches
 // over days, is no sign of one. The window guards the gateway and the network, which report no backlog.
 type window struct {
-	searches  float64
-	shards    int
-	open      int     // the requests that count against the window
-	slowShare float64 // a moving average over the last searches
-	shrunk    Time
+	searches    float64
+	shards      int
+	maxRequests int
+	open        int     // the requests that count against the window
+	slowShare   float64 // a moving average over the last searches
+	shrunk      Time
 }
 
 func (w *window) most() float64 {
-	return max(min(maxRequests/float64(w.shards), maxSearches), minSearches)
+	return max(min(float64(w.maxRequests)/float64(w.shards), maxSearches), minSearches)
 }
 
 // size is in shard requests.
@@ -41,7 +41,7 @@ func (w *window) hasRoom(overdraft bool) bool {
 }
 
 // mostOverdrawn is the number of open requests from which no search starts.
-func (w *window) mostOverdrawn() int { return maxRequests + maxRequests/8 }
+func (w *window) mostOverdrawn() int { return w.maxRequests + w.maxRequests/8 }
 
 // limiting reports whether one more search would fill the window.
 func (w *window) limiting() bool { return w.open+w.shards >= w.size() }

@@ -46,12 +46,19 @@ type Fanout struct {
 	timer    *time.Timer
 	events   []event
 	actions  []scatter.Action
+	// ungrouped and sectorStarts are memory for groupBySector.
+	ungrouped    []scatter.Action
+	sectorStarts []int
 	// held lists the connections that have requests waiting to be flushed.
 	held         []*wire.Conn
 	shards       []shardState
 	trace        bool
 	news         bool // the Asker has heard something since Wait began
 	readsArchive bool
+
+	// tie is as in msg.Ask, or 0 if there are no standbys. standbysDue is set until they are sent.
+	tie                        uint64
+	wantsStandbys, standbysDue bool
 
 	// entrusted counts the shard requests that each relay has been given.
 	entrusted map[*scatter.Node]int
@@ -116,6 +123,7 @@ func (f *Fanout) Close() {
 	f.Use(nil)
 	c := f.cluster
 	c.inboxes.Delete(f.id)
+	f.endStandbys()
 	f.timer.Stop()
 	f.inbox.assign(0)
 	clear(f.events)
@@ -184,6 +192,7 @@ func (f *Fanout) Ask(shards ...line.ShardID) {
 	for _, shard := range shards {
 		f.begin(shard, origin, now)
 	}
+	f.standBy(now)
 	f.act()
 	f.recorder.Sent(origin, Now())
 }
@@ -339,13 +348,19 @@ func (f *Fanout) act() (failed bool) {
 			return failed
 		}
 		now := Now()
-		for _, a := range f.actions {
+		bySector := f.groupBySector()
+		for i, a := range f.actions {
+			if bySector && i > 0 && sectorOf(a) != sectorOf(f.actions[i-1]) {
+				f.flush(false)
+			}
 			switch a.Verb {
 			case scatter.Send:
 				if !f.send(a, now) {
 					f.scatter.Refused(a.Shard, a.Serial, scatter.ReasonDisconnected, now)
 					failed = true
 				}
+			case scatter.StandBy:
+				f.sendStandby(a, now)
 			case scatter.Cancel:
 				f.cancel(a)
 			case scatter.Exclude:
@@ -353,14 +368,6 @@ func (f *Fanout) act() (failed bool) {
 				f.asker.Excluded(a.Shard)
 			}
 		}
-		for _, conn := range f.held {
-			if len(f.held) == 1 { // One write costs less than waking a thread for it.
-				conn.FlushNow()
-			} else {
-				conn.Flush()
-			}
-		}
-		clear(f.held)
-		f.held = f.held[:0]
+		f.flush(len(f.held) == 1) // One write costs less than waking a thread for it.
 	}
 }

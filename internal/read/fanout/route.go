@@ -48,9 +48,10 @@ func (r *route) fit(now scatter.Time) bool {
 
 // sector is a set of nodes that relay for each other.
 type sector struct {
-	nodes []*scatter.Node
-	draws atomic.Uint64 // Gateways start it apart, so that they mostly use different relays.
-	term  atomic.Pointer[term]
+	number int // from 1
+	nodes  []*scatter.Node
+	draws  atomic.Uint64 // Gateways start it apart, so that they mostly use different relays.
+	term   atomic.Pointer[term]
 }
 
 // term is one node's spell as a sector's relay. The relay is nil if no node was fit.
@@ -61,8 +62,8 @@ type term struct {
 
 // assignSectors gives each node its sector.
 func (c *Cluster) assignSectors(m *shardmap.Map, byID map[shardmap.NodeID]*scatter.Node) {
-	for _, members := range relay.Sectors(m, c.tree.SectorSize) {
-		s := new(sector)
+	for i, members := range relay.Sectors(m, c.tree.SectorSize) {
+		s := &sector{number: i + 1}
 		s.draws.Store(c.tree.Seed + m.Version)
 		for _, member := range members {
 			if n := byID[member.ID]; n != nil {

@@ -6,10 +6,11 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
-// send asks a replica, directly if its relay cannot take the request.
-func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
+// request returns what an action asks, which is good until the next call.
+func (f *Fanout) request(a scatter.Action, now scatter.Time) msg.Request {
 	request, sh := f.asker.Request(a.Shard), &f.shards[a.Shard]
 	ask := request.Asking()
 	ask.Attempt, ask.Budget, ask.LastResort = msg.Attempt{Shard: a.Shard, Serial: a.Serial}, max(0, f.budget.Stop()-now), a.LastResort
@@ -17,9 +18,19 @@ func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
 	ask.Deletions, ask.Datasets = len(f.cluster.Map().Deletions), f.datasets
 	ask.Expected, ask.Refusable = f.scatter.Expected(), a.Refusable
 	ask.Caller, ask.Light = f.scatter.Charged()
+	ask.Standby, ask.Tie = false, 0
+	if a.Tied {
+		ask.Tie = f.tie
+	}
 	f.cluster.addEvidence(ask)
 	ask.Term = f.term(a.Shard)
-	p := f.choose(a, ask.Broad, now)
+	return request
+}
+
+// send asks a replica, directly if its relay cannot take the request.
+func (f *Fanout) send(a scatter.Action, now scatter.Time) bool {
+	request, sh := f.request(a, now), &f.shards[a.Shard]
+	p := f.choose(a, request.Asking().Broad, now)
 	if p.relay != nil {
 		routeTo(p.relay).quietSince.CompareAndSwap(0, int64(now))
 		if f.hold(p, request) {
@@ -70,10 +81,16 @@ func (f *Fanout) hold(p path, m msg.Message) bool {
 	if p.relay != nil {
 		m = &msg.Relayed{Node: routeTo(p.node).id, Message: m}
 	}
-	if p.conn == nil || p.conn.Hold(f.id, m) != nil {
+	return f.holdOn(p.conn, m)
+}
+
+func (f *Fanout) holdOn(conn *wire.Conn, m msg.Message) bool {
+	if conn == nil || conn.Hold(f.id, m) != nil {
 		return false
 	}
-	f.held = append(f.held, p.conn)
+	if n := len(f.held); n == 0 || f.held[n-1] != conn {
+		f.held = append(f.held, conn)
+	}
 	return true
 }
 

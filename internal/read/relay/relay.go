@@ -34,7 +34,7 @@ const (
 	maxGateways = 1 << (63 - searchBits)
 )
 
-// Every message from a gateway but a Cancel is a request, and every reply but Working is final.
+// Every message from a gateway but a Cancel or a standby is a request, and every reply but Working is final.
 var cancelKind, workingKind = new(msg.Cancel).Kind(), new(msg.Working).Kind()
 
 // Relay is the wire.Handler for a node's msg.Relayed.
@@ -93,7 +93,7 @@ func (r *Relay) Handle(c *wire.Conn, search uint64, m msg.Message) {
 		return
 	}
 	defer release(relayed.Message)
-	request := relayed.Message.Kind() != cancelKind
+	request := relayed.Message.Kind() != cancelKind && !relayed.Unanswered
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	g := r.gateway(c)
@@ -101,7 +101,7 @@ func (r *Relay) Handle(c *wire.Conn, search uint64, m msg.Message) {
 	if link := r.links[relayed.Node]; link != nil && search <= maxSearch {
 		to = link.Conn()
 	}
-	if !request && !g.awaits(to, search) {
+	if !request && !relayed.Unanswered && !g.awaits(to, search) {
 		return // The reply is on its way already.
 	}
 	if to == nil || to.Hold(g.number<<searchBits|search, relayed.Message) != nil {

@@ -30,6 +30,8 @@ type backlog struct {
 	busyUntil, slowUntil, excusedUntil atomic.Int64
 	// refusing is set from a refusal until the next answer. Such a node is idle, and of no use.
 	refusing atomic.Bool
+	// spare is as in the last msg.Load.
+	spare    atomic.Bool
 	pressure pressure
 	crowding crowding
 }
@@ -220,6 +222,7 @@ func (s *Scatter) Load(id line.ShardID, serial uint32, load msg.Load, now Time) 
 		sh.heavy = true
 		s.heavyShards++
 	}
+	a.node.backlog.spare.Store(load.Spare)
 	if load.Crowd > 0 {
 		a.node.backlog.crowding.observe(min(load.Crowd, maxBacklog), now)
 	}

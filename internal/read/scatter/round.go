@@ -31,6 +31,8 @@ type round struct {
 	working    bool // a replica has reported progress
 	lastChance bool // the free attempts have been made
 	lastResort bool
+	claimed    bool  // the standby's turn has come
+	standby    *Node // or nil
 	hedges     int
 	retries    int
 	since      Time // the start, or the last progress
@@ -138,13 +140,20 @@ func (s *Scatter) choose(sh *shard, repeat bool, now Time) (best *Node) {
 	return best
 }
 
+// launch makes an attempt, and charges it to the shard if it is a hedge.
 func (s *Scatter) launch(sh *shard, node *Node, now Time) {
+	if sh.inFlight() > 0 {
+		s.records[sh.id].hedged(now)
+	}
+	s.attempt(sh, node, now)
+}
+
+func (s *Scatter) attempt(sh *shard, node *Node, now Time) {
 	hedge, first := sh.inFlight() > 0, sh.launched == 0
 	s.stats.Requests++
 	if hedge {
 		s.stats.Hedges++
 		sh.hedged = true
-		s.records[sh.id].hedged(now)
 	} else if !first {
 		s.stats.Failovers++
 	}
@@ -158,6 +167,7 @@ func (s *Scatter) launch(sh *shard, node *Node, now Time) {
 	node.backlog.add(s.expected, now)
 	s.actions = append(s.actions, Action{
 		Verb: Send, Shard: sh.id, Serial: s.serial, Node: node, LastResort: sh.lastResort, First: first, Refusable: s.refusable(sh, node, now),
+		Tied: node == sh.standby,
 	})
 }
 

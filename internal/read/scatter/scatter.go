@@ -10,6 +10,7 @@
 //
 // A round that gets no answer goes through these steps:
 //
+//   - If it has a standby, and is among the last few, that answer is claimed.
 //   - A refusal or a broken connection moves it to another replica at once.
 //   - When it is slow beside the search's other shards, it is hedged, up to
 //     maxHedges times. Hedges draw on the Fleet's budget. Those that leave a
@@ -50,6 +51,8 @@ const (
 	Cancel
 	// Exclude ends a shard's part in the search. Missing gives the reason.
 	Exclude
+	// StandBy has Node work on the round's question, and send no reply.
+	StandBy
 )
 
 // Action is something for the driver to do.
@@ -60,9 +63,11 @@ type Action struct {
 	First bool
 	// Refusable is as in msg.Ask.
 	Refusable bool
-	Shard     line.ShardID
-	Serial    uint32
-	Node      *Node
+	// Tied marks a standby, and a Send that may claim its answer.
+	Tied   bool
+	Shard  line.ShardID
+	Serial uint32
+	Node   *Node
 }
 
 // Stats counts a search's attempts.
@@ -274,6 +279,7 @@ func (s *Scatter) Tick(now Time) (next Time) {
 	for i, left := 0, s.open; left > 0; i++ {
 		if sh := &s.shards[i]; sh.open {
 			left--
+			s.claim(sh, now)
 			next = min(next, s.nudge(sh, delay, now))
 		}
 	}

@@ -1,7 +1,9 @@
 package search
 
 import (
+	"cmp"
 	"context"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -18,13 +20,23 @@ type admission struct {
 	timerDue   admit.Time // 0 while the timer is stopped
 	// overdrawing counts the permits that may reserve more than the pool has.
 	overdrawing int
+	// followsShards says that the pool has the default size for the shards, which was last set for sizedFor of them.
+	followsShards bool
+	sizedFor      int
 }
 
 func newAdmission(memoryBytes int, backlog, lightBacklog func(admit.Time) msg.Backlog) *admission {
-	a := &admission{controller: admit.New[chan bool](memoryBytes, backlog, lightBacklog)}
+	a := &admission{controller: admit.New[chan bool](cmp.Or(memoryBytes, DefaultMemoryBytes), backlog, lightBacklog), followsShards: memoryBytes == 0}
 	a.timer = time.AfterFunc(time.Hour, func() { a.apply(a.controller.Tick) })
 	a.timer.Stop()
 	return a
+}
+
+// memoryFor returns the default size of the pool. A search's least memory grows with the shards, so past
+// usualShards the pool does too, up to a quarter of the process's limit.
+func memoryFor(shards int, limit int64) int {
+	const usualShards = 600
+	return int(max(min(DefaultMemoryBytes/usualShards*int64(shards), limit/4), DefaultMemoryBytes))
 }
 
 // apply gives the controller one event, and carries out its decisions.
@@ -73,7 +85,13 @@ func (a *admission) enter(ctx context.Context, request admit.Request) (*permit, 
 	t := &permit{admission: a, open: request.Shards}
 	t.search.Request, t.search.Owner = request, make(chan bool, 1)
 	t.Lease = &t.search.Memory
-	a.apply(func(now admit.Time) { a.controller.Arrive(now, &t.search) })
+	a.apply(func(now admit.Time) {
+		if a.followsShards && request.Shards > a.sizedFor {
+			a.sizedFor = request.Shards
+			a.controller.SetMemory(memoryFor(request.Shards, debug.SetMemoryLimit(-1)))
+		}
+		a.controller.Arrive(now, &t.search)
+	})
 	if !t.awaitStart(ctx) {
 		t.leave()
 		return nil, ErrBusy

@@ -43,6 +43,8 @@ type Request struct {
 	Form url.Values
 	// Budget has the request's Arrival and Lag. Its Timeout is a parameter.
 	Budget scatter.Budget
+	// Shareable says that another request with this Name and Form would be served in the same way.
+	Shareable bool
 }
 
 // Refusal is why a call gave no answer.
@@ -93,6 +95,17 @@ type Call struct {
 	// sumUntil, if set, is when a sum of cells must be given up, so that there is time to answer without the rest.
 	sumUntil scatter.Time
 
+	// layout is the map by which Shards and Datasets were chosen.
+	layout *shardmap.Map
+	// flight is the one that the call leads, or nil. It has so many followers once tookOff is set.
+	flight    *flight
+	tookOff   bool
+	followers int
+	// gathered is how long the call has waited for equal ones, which is no sign of overload.
+	gathered time.Duration
+	// answered is the summary that has been recorded.
+	answered *api.Summary
+
 	// given, unless it is nil, is a plan from another language, which takes the place of the q parameter.
 	given *query.Plan
 	// parsed is the call's query, unless it is an inner one. planBytes is the size of its plan.
@@ -118,13 +131,15 @@ func (s *Service) Run(ctx context.Context, request Request, sink Sink, serve fun
 	c.out.sink = sink
 	defer c.close()
 	err := c.open()
-	if err == nil {
+	if err == nil && request.Shareable && !c.unvouched {
+		err = c.serveOrShare(serve)
+	} else if err == nil {
 		err = serve(c)
 	}
 	if empty, ok := errors.AsType[*emptyAnswerError](err); ok {
 		err = c.sendEmpty(empty)
 	}
-	if err == nil {
+	if err = c.land(err); err == nil {
 		return nil
 	}
 	return c.fail(err)
@@ -154,7 +169,7 @@ func (c *Call) open() (err error) {
 	}
 	c.unvouched = !c.service.Vouch(c.ctx, c.Budget)
 	m := c.service.cluster.Map()
-	c.Shards = m.Searched()
+	c.layout, c.Shards = m, m.Searched()
 	if c.unvouched && c.service.config.Guarded {
 		return ErrBusy
 	}
@@ -174,7 +189,7 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Kind: c.kind(), Shards: c.Shards,
 		Payer: c.service.config.Payer(ctx), Assured: c.name == alertName,
 		LeastBytes: leastBytes + c.questionBytes(), IdleBytes: outputBytes,
-		Arrival: c.Budget.Arrival, Patience: c.Budget.Admit() - c.Budget.Arrival, Timeout: c.Budget.Timeout,
+		Arrival: c.Budget.Arrival + c.gathered, Patience: c.Budget.Admit() - c.Budget.Arrival, Timeout: c.Budget.Timeout,
 	})
 	if err != nil {
 		c.paceRefusal()
@@ -185,12 +200,20 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	}
 	c.Fanout = c.start(c.Budget, c.trace)
 	c.Fanout.Expect(c.permit.search.Expected)
+	if c.suitsStandbys() && !bulk {
+		c.Fanout.WantStandbys()
+	}
 	c.Fanout.Record(c.path, "")
 	c.path.Spent(critpath.Admission, fanout.Now())
 	if c.rangeUnconfirmed {
 		c.Fanout.Distrust(fanout.ReasonOneClock)
 	}
 	return nil
+}
+
+// suitsStandbys reports whether somebody waits for the call, and its first replies are small.
+func (c *Call) suitsStandbys() bool {
+	return !c.service.config.NoStandbys && (c.name == "overview" || c.name == "search" || c.name == "count" || c.name == "fields")
 }
 
 // awaitProcessor keeps a gateway that is short of processors from starting more than
@@ -221,6 +244,7 @@ func (c *Call) Renew(budget scatter.Budget) {
 }
 
 func (c *Call) start(budget scatter.Budget, trace bool) *fanout.Fanout {
+	c.takeOff()
 	f := c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, trace)
 	if c.permit != nil {
 		f.Charge(c.permit.search.Payer, c.permit.search.Light)
@@ -273,6 +297,7 @@ func (c *Call) Wait(until scatter.Time) error {
 }
 
 func (c *Call) close() {
+	c.endFlight(nil)          // after a panic
 	_ = c.stopWritingBehind() // Only a call that has failed already has anything left to send.
 	c.auditQuestion()
 	if c.Fanout != nil {
@@ -343,7 +368,7 @@ func (c *Call) elapsedMS() float64 {
 
 // describe says in a summary what was searched.
 func (c *Call) describe(s *api.Summary) {
-	s.Datasets = c.Datasets.Names()
+	s.Datasets, s.Stats.SharedWith = c.Datasets.Names(), c.followers
 	if c.From != 0 || c.To != 0 {
 		s.From, s.To = time.Unix(0, c.From).UTC(), time.Unix(0, c.To).UTC()
 	}
@@ -393,6 +418,7 @@ func (c *Call) send(record any, sent int, summary *api.Summary) error {
 
 // record feeds the audit, the metrics and the log of slow searches.
 func (c *Call) record(s *api.Summary) {
+	c.answered = s
 	c.auditAnswer(s)
 	took, service := fanout.Now()-c.Budget.Arrival+c.spent, c.service
 	service.metrics.observe(c.name, s, took)

@@ -28,7 +28,8 @@ func TestLargeSumsFinishInTurnOrAreBusy(t *testing.T) {
 		answers := make([]api.Statistics, 6)
 		for i := range answers {
 			asking.Go(func() {
-				_, body := r.get("stats", "q", "* | stats count() as n, rate() by v | stats sum(n)", "timeout", "28s")
+				q := fmt.Sprintf("* | stats count() as n, rate() as r%d by v | stats sum(n)", i) // Equal ones would share an answer.
+				_, body := r.get("stats", "q", q, "timeout", "28s")
 				if err := json.Unmarshal(body, &answers[i]); err != nil {
 					t.Error(err)
 				}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
@@ -93,6 +94,7 @@ func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
 		known: g.call.service.diversions.known(fanout.Now()),
 	}
 	if limits.Packed {
+		g.call.service.dictionaries.large.Store(m.ClusterVersion >= shardmap.VersionLargeDictionaries)
 		n.dictionary = g.call.service.dictionaries.open(request.By, len(n.shards), len(m.Deletions), fanout.Now())
 	}
 	n.part = g.add(n)

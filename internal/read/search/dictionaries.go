@@ -29,12 +29,16 @@ const (
 	maxDictionaryValueBytes = 1 << 10
 	// A dictionary that overflows is not used. It is replaced once it is relearnAfter old, which sheds the values that have gone.
 	relearnAfter = 10 * time.Minute
+	// A shard takes the lines of about 8 hosts, so a dictionary has room for valuesPerShard, of meanValueBytes each.
+	valuesPerShard, meanValueBytes = 32, 32
 )
 
 // dictionaries has one for each of the fields that were listed last, the latest first. It is safe for concurrent use.
 type dictionaries struct {
 	mu     sync.Mutex
 	latest []*dictionary
+	// large is set once the nodes take more than msg.SmallDictionaryValues.
+	large atomic.Bool
 }
 
 type dictionary struct {
@@ -43,6 +47,7 @@ type dictionary struct {
 	// deletions is how many there had been when it began. No deleted value should be passed around.
 	deletions int
 	began     scatter.Time
+	maxValues int
 	// taught has how many values each shard's last replica said that it has.
 	taught []atomic.Int32
 
@@ -70,7 +75,10 @@ func (ds *dictionaries) open(field string, shards, deletions int, now scatter.Ti
 		_, _ = rand.Read(id[:]) // It never fails.
 		d = &dictionary{
 			id: binary.LittleEndian.Uint64(id[:]) | 1<<63, field: field, deletions: deletions, began: now,
-			taught: make([]atomic.Int32, shards), has: map[string]bool{},
+			taught: make([]atomic.Int32, shards), has: map[string]bool{}, maxValues: msg.SmallDictionaryValues,
+		}
+		if ds.large.Load() {
+			d.maxValues = min(max(shards*valuesPerShard, msg.SmallDictionaryValues), msg.MaxDictionaryValues)
 		}
 	}
 	ds.latest = slices.Insert(ds.latest[:min(len(ds.latest), maxDictionaries-1)], 0, d)
@@ -130,7 +138,7 @@ func (u *dictionaryUse) note(shard line.ShardID, m *msg.Counts, scratch *[]msg.C
 		u.add(int(shard), m)
 		u.dictionary.taught[shard].Store(int32(min(max(m.DictionaryLength, 0), math.MaxInt32)))
 		_ = m.Table.Rows(scratch, func(value []byte, present bool, _ []msg.Cell) {
-			if present && len(value) <= maxDictionaryValueBytes && len(u.spelled) <= msg.MaxDictionaryValues && !u.spelled[string(value)] {
+			if present && len(value) <= maxDictionaryValueBytes && len(u.spelled) <= u.dictionary.maxValues && !u.spelled[string(value)] {
 				u.spelled[string(value)] = true
 			}
 		})
@@ -148,7 +156,7 @@ func (u *dictionaryUse) learn() {
 	for _, value := range values {
 		switch {
 		case d.overflow || d.has[value]:
-		case len(d.values) == msg.MaxDictionaryValues || d.bytes+len(value) > msg.MaxDictionaryBytes:
+		case len(d.values) == d.maxValues || d.bytes+len(value) > d.maxValues*meanValueBytes:
 			d.overflow, d.values, d.has = true, nil, nil
 		default:
 			d.values, d.has[value], d.bytes = append(d.values, value), true, d.bytes+len(value)

@@ -132,9 +132,28 @@ func TestADictionaryIsDroppedAfterADeleteOrAnOverflow(t *testing.T) {
 	if kept, after := ds.open("host", 3, 0, time.Hour), ds.open("host", 3, 1, time.Hour); len(kept.values) != 7 || len(after.values) != 0 {
 		t.Errorf("%d values, and %d after a delete", len(kept.values), len(after.values))
 	}
-	learn(msg.MaxDictionaryValues+1, 1, time.Hour)
+	learn(msg.SmallDictionaryValues+1, 1, time.Hour)
 	if ds.open("host", 3, 1, time.Hour+relearnAfter) != nil || ds.open("host", 3, 1, 2*time.Hour) == nil {
 		t.Error("a dictionary that overflows should be unused for a while")
+	}
+}
+
+func TestLimitsGrowWithTheShards(t *testing.T) {
+	const hosts, shards = 20_000, 2000
+	for _, large := range []bool{false, true} {
+		var ds dictionaries
+		ds.large.Store(large)
+		u := ds.open("host", shards, 0, time.Second)
+		for i := range hosts {
+			u.spelled[fmt.Sprint("payments-7d9f8b6c5-", i)] = true
+		}
+		u.learn()
+		if u = ds.open("host", shards, 0, time.Second); (u != nil && len(u.values) == hosts) != large {
+			t.Errorf("with large dictionaries %v, it has %v places", large, u.places())
+		}
+	}
+	if few, many, tight := memoryFor(3, 24<<30), memoryFor(shards, 24<<30), memoryFor(shards, 2<<30); few != DefaultMemoryBytes || many < 3*few || tight != 512<<20 {
+		t.Errorf("pools of %d, %d and %d bytes", few, many, tight)
 	}
 }
 

@@ -91,6 +91,7 @@ type rigConfig struct {
 	perMachine int    // nodes; 0 means 1
 	machine    string // if set, every node claims it
 	stall      serve.Stall
+	spare      func() bool
 	config     Config
 	wrap       func(wire.Handler) wire.Handler
 	jobs       func(msg.Request, *store.Snapshot, replica.LogMapping, query.Pause) serve.Job
@@ -135,7 +136,7 @@ func newRig(t fatal, c rigConfig) *rig {
 		m.Nodes = append(m.Nodes, shardmap.Node{
 			ID: shardmap.NodeID(i + 1), Name: fmt.Sprint("n", i), Machine: cmp.Or(c.machine, fmt.Sprint("m", i%3)), Address: address,
 		})
-		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall, Jobs: c.jobs, CellBytes: c.cellBytes}
+		config := serve.Config{Replicas: rigNode{r, i}, Stall: c.stall, Spare: c.spare, Jobs: c.jobs, CellBytes: c.cellBytes}
 		r.relays = append(r.relays, relay.New(security, nil))
 		r.relays[i].SectorSize = c.config.Tree.SectorSize
 		config.Relay = r.relays[i]

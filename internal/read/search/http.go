@@ -37,12 +37,12 @@ func (s *Service) Endpoint(name string, serve func(*Call) error) http.Handler {
 			refuse(w, name, &Refusal{Err: err})
 			return
 		}
-		serve := serve
+		serve, shareable := serve, mayShare[name]
 		if s.leftToOthers(name, r) {
 			s.metrics.leftToOthers.Inc()
-			serve = refuseAsBusy
+			serve, shareable = refuseAsBusy, false
 		}
-		if refusal := s.Run(r.Context(), Request{name, r.Form, budget}, httpSink{w}, serve); refusal != nil {
+		if refusal := s.Run(r.Context(), Request{name, r.Form, budget, shareable}, httpSink{w}, serve); refusal != nil {
 			refuse(w, name, refusal)
 		}
 	})

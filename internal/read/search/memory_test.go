@@ -207,7 +207,7 @@ func TestAComparisonKeepsNoRowThatItsStagesDrop(t *testing.T) {
 		ctx, before := &sampledContext{Context: t.Context()}, memoryStats().HeapAlloc
 		q := "* | stats count() as c by id | math " + strings.Join(formulas, ", ") + " | where c:>1"
 		form := url.Values{"q": {q}, "compare": {"1h"}, "from": {rfc(at(0))}, "to": {rfc(at(1e6))}}
-		refusal := r.service.Run(ctx, Request{"stats", form, scatter.Budget{Arrival: fanout.Now()}}, nil, func(c *Call) error {
+		refusal := r.service.Run(ctx, Request{Name: "stats", Form: form, Budget: scatter.Budget{Arrival: fanout.Now()}}, nil, func(c *Call) error {
 			_, _, err := c.statistics()
 			return err
 		})

@@ -53,6 +53,9 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 	for reason, name := range reasonNames {
 		with.NewCounterFunc(refusals(name), func() float64 { return float64(a.stats().Refused[reason]) })
 	}
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "shardlight_search_shared_total", Help: "Searches that were sent the answer of an equal one.",
+	}, func() float64 { return float64(s.Shared()) })
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 15)
 	m := &metrics{
 		laterRounds: with.NewHistogramVec(prometheus.HistogramOpts{

@@ -9,4 +9,7 @@ func (s *Service) Now() int64 {
 }
 
 // Now is Service.Now.
-func (c *Call) Now() int64 { return c.service.Now() }
+func (c *Call) Now() int64 {
+	c.takeOff()
+	return c.service.Now()
+}

@@ -58,7 +58,7 @@ func (s *Service) newSelection(ctx context.Context, begin func() scatter.Budget,
 func (s *Selection) run(pass func(c *Call) error) error {
 	form := url.Values{"q": {s.request.Query}, "from": {s.request.From}, "to": {s.request.To}, "timeout": {cmp.Or(s.request.Timeout, selectionTimeout)}}
 	form.Set("dataset", cmp.Or(string(s.Datasets), s.request.Dataset))
-	c := s.service.newCall(s.ctx, Request{"delete", form, s.begin()})
+	c := s.service.newCall(s.ctx, Request{Name: "delete", Form: form, Budget: s.begin()})
 	c.From, c.To = s.From, s.To
 	defer c.close()
 	defer form.Del("q")

@@ -46,7 +46,7 @@ type Config struct {
 	Tree     fanout.Tree
 	Metrics  prometheus.Registerer
 	Log      *slog.Logger
-	// MemoryBytes is the pool from which all searches draw their credit and buffers.
+	// MemoryBytes is the pool from which all searches draw their credit and buffers. If it is 0, the pool grows with the shards.
 	MemoryBytes int
 	// Caller names a request's client, for fair sharing.
 	Caller func(context.Context) string
@@ -62,6 +62,8 @@ type Config struct {
 	Pacer *gosched.Pacer
 	// PlainName, for hints, returns the name under which ingest stores a sender's field, or "" if it has no role.
 	PlainName func(string) string
+	// NoStandbys keeps second replicas from working ahead.
+	NoStandbys bool
 	// SlowAfter is the time from which a search is logged as slow.
 	SlowAfter time.Duration
 }
@@ -91,12 +93,12 @@ type Service struct {
 	diversions diversions
 
 	dictionaries dictionaries
+	flights      flights
 }
 
 // New connects to the nodes as the map names them. The caller must Close it.
 func New(config Config) *Service {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	config.SlowAfter = cmp.Or(config.SlowAfter, DefaultSlowAfter)
 	if config.Caller == nil {
 		config.Caller = func(context.Context) string { return "" }
@@ -125,6 +127,7 @@ func New(config Config) *Service {
 		probers:      make(chan struct{}, maxProbers),
 	}
 	s.admission = newAdmission(config.MemoryBytes, s.cluster.Backlog, s.cluster.LightBacklog)
+	s.config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	s.cluster.SetInformed(config.Informed)
 	s.cluster.SetStanding(config.HasStanding)
 	s.cluster.ShowMarks(config.Saved)

@@ -25,8 +25,9 @@ type innerCall struct {
 
 // inner returns a call for a range, and the function that ends it.
 func (c *Call) inner(from, to int64) (_ innerCall, end func()) {
+	c.takeOff()
 	ctx, cancel := context.WithCancel(audit.Unrecorded(c.ctx))
-	own := c.service.newCall(ctx, Request{c.name, url.Values{}, c.Budget})
+	own := c.service.newCall(ctx, Request{Name: c.name, Form: url.Values{}, Budget: c.Budget})
 	own.Datasets, own.Shards, own.unvouched = c.Datasets, c.Shards, c.unvouched
 	own.From, own.To, own.ranged, own.rangeUnconfirmed = from, to, true, c.rangeUnconfirmed
 	own.path = c.path.Fork()

@@ -35,7 +35,8 @@ type writeBehind struct {
 // flushFull is Flush, for a reply that goes on. A stream's buffer may be sent after it has returned.
 func (c *Call) flushFull() error {
 	o, start := &c.out, fanout.Now()
-	isStream := o.started && c.permit != nil && c.permit.search.Flow.Bulk
+	isRecorded := c.flight != nil && c.followers > 0
+	isStream := o.started && c.permit != nil && c.permit.search.Flow.Bulk && !isRecorded
 	if !isStream || len(o.buf) > outputBytes || !timeToWriteBehind(c.Budget, o.sentBehind.Load(), start) || o.behind == nil && !c.startWritingBehind() {
 		return c.Flush()
 	}

@@ -46,6 +46,9 @@ type request struct {
 	// workedNanos is the session's, as of the request's last turn.
 	workedNanos atomic.Int64
 
+	// standby is nil unless the request is one.
+	standby *standby
+
 	early earlyStart
 	// provisional is set while the session's snapshot may lack saved lines, as far as the request's worker has seen.
 	provisional bool
@@ -78,7 +81,7 @@ func (r *request) timeLeft(now time.Time) time.Duration {
 
 // wanted reports whether a reply is still of use, and refuses if time has run out.
 func (r *request) wanted(now time.Time) bool {
-	if r.timeLeft(now) <= 0 {
+	if r.timeLeft(now) <= 0 || r.isSpentStandby(now) {
 		r.refuse(expired, "the time ran out")
 	}
 	return !r.over.Load()
@@ -140,7 +143,7 @@ func (r *request) answer(reply msg.Reply, now time.Time) {
 	answer.Unproven, answer.Loss, answer.Shards = session.unproven, session.loss, session.shards
 	answer.Times = r.times(now)
 	session.keepCells()
-	if session.park { // before the reply, which the next round follows closely
+	if session.park && r.standby == nil { // before the reply, which the next round follows closely
 		r.session = nil
 		r.served.Store(nil)
 		r.server.parking.put(r.id.sessionID, session)
@@ -170,7 +173,11 @@ func (r *request) report(now time.Time) {
 	age := now.Sub(r.arrival)
 	if age >= max(r.reportAt, r.firstReport()) {
 		r.reportAt = age + progressEvery
-		r.hold(&msg.Working{Archive: r.awaitsArchive, Stalled: r.isStalled(now)})
+		if progress := (&msg.Working{Archive: r.awaitsArchive, Stalled: r.isStalled(now)}); r.standby != nil {
+			r.standby.reportToClaim(progress)
+		} else {
+			r.hold(progress)
+		}
 		if age > progressEvery {
 			r.server.plans.keep(r.id.search, now)
 		}
@@ -268,6 +275,10 @@ func (r *request) finish(how outcome, reply msg.Reply) {
 	if !first {
 		return
 	}
+	if r.standby != nil {
+		r.endStandby(how, reply)
+		return
+	}
 	s := r.server
 	s.mu.Lock()
 	delete(s.pending, r.id)
@@ -281,6 +292,7 @@ func (r *request) hold(reply msg.Reply) {
 	answer.Attempt = r.message.Asking().Attempt
 	answer.Load = r.server.workers.queue.load(r.message.Asking(), r.caller.Load(), time.Duration(r.workedNanos.Load()))
 	answer.Load.Warming = r.server.config.Warming != nil && r.server.config.Warming()
+	answer.Load.Spare = r.server.hasSpareTime()
 	err := r.id.conn.Offer(r.id.search, reply)
 	if _, progress := reply.(*msg.Working); errors.Is(err, wire.ErrNoRoom) && !progress {
 		_ = r.id.conn.Hold(r.id.search, answer.Refusal(err.Error())) // the gateway sees a closed connection

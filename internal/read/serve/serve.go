@@ -68,6 +68,8 @@ type Config struct {
 	RepeatBytes int64
 	// Warming, if set, reports whether the node is still reading its newest segments from the disk.
 	Warming func() bool
+	// Spare, if set, reports whether the processors have time for standbys. It must not block.
+	Spare func() bool
 }
 
 // RepeatBytes returns a Config.RepeatBytes that suits the process's memory limit. A node of 4 GB gets 96 MiB, which holds some thousands of dashboards' queries.
@@ -85,6 +87,7 @@ type Server struct {
 	datasets datasetCache
 	parking  parking
 	workers  workers
+	standbys standbys
 
 	mu      sync.Mutex
 	pending map[requestID]*request
@@ -170,6 +173,10 @@ func (s *Server) Closed(c *wire.Conn) {
 func (s *Server) accept(c *wire.Conn, id uint64, m msg.Request) {
 	ask := m.Asking()
 	r := &request{server: s, id: requestID{sessionID{c, id, ask.Shard}, ask.Serial}, message: m, arrival: time.Now()}
+	if ask.Standby {
+		s.standBy(r)
+		return
+	}
 	if ask.Expected > 0 {
 		s.searchedAt.Store(new(r.arrival))
 	}

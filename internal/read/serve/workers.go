@@ -207,7 +207,7 @@ func flush(conn *wire.Conn) {
 // mayShareAPacket reports whether a reply should wait for this task's step.
 // It should if the task is a new request from the same gateway, since most end in one step.
 func (t *task) mayShareAPacket(conn *wire.Conn) bool {
-	return t.request != nil && t.request.id.conn == conn && t.session.worked() == 0
+	return t.request != nil && t.request.standby == nil && t.request.id.conn == conn && t.session.worked() == 0
 }
 
 // next puts back the task that has just run, unless it has ended, and returns

@@ -40,6 +40,8 @@ type Load struct {
 	Backlog Backlog
 	// Crowd is how long the node needs for all its waiting searches but the two costliest. It is 0 if that is short, and from earlier releases.
 	Crowd time.Duration
+	// Spare says that the node has the time for standbys.
+	Spare bool
 	// Light is the part of the Backlog that the search of a light caller would wait for. Heavy says
 	// that the node is busy, and this search's caller is not light. Both are set only if the Ask named a Caller.
 	Light Backlog
@@ -54,6 +56,7 @@ func (l *Load) Walk(c *pb.Codec) {
 		pb.Uint(c, pb.Number(4+i), &l.Backlog[i])
 	}
 	pb.Uint(c, 7, &l.Crowd)
+	pb.Bool(c, 8, &l.Spare)
 	for i := range l.Light {
 		pb.Uint(c, pb.Number(20+i), &l.Light[i])
 	}

@@ -40,6 +40,8 @@ type Relayed struct {
 	Message Message
 	// Times comes with a Reply.
 	Times RelayTimes
+	// Unanswered marks a request that gets no reply.
+	Unanswered bool
 }
 
 func (*Relayed) Kind() Kind { return 48 }
@@ -57,6 +59,7 @@ func (m *Relayed) Walk(c *pb.Codec) {
 	pb.Uint(c, 4, &m.Times.In)
 	pb.Uint(c, 5, &m.Times.RoundTrip)
 	pb.Uint(c, 6, &m.Times.Held)
+	pb.Bool(c, 7, &m.Unanswered)
 }
 
 // GiveBuffer tells a received message what memory it lies in, if it can reuse that.

@@ -53,6 +53,10 @@ type Ask struct {
 	Expected time.Duration
 	// Refusable says that the search has only begun, and can still be refused as busy if the node has no time for it.
 	Refusable bool
+	// Standby asks the node to work on the request only in its spare time, and to send no reply of any kind.
+	// A later request for the shard with the same Tie, which is random, may then be given that answer.
+	Standby bool
+	Tie     uint64
 	// Caller is a hash of whoever is charged for the work, so that the node can share its time. With 0, nobody is.
 	Caller uint32
 	// Light says that the search was admitted by Load.Light, so that is also what the node may refuse it by.
@@ -82,6 +86,8 @@ func (a *Ask) WalkAsk(c *pb.Codec) {
 		pb.Uint(c, 10, &a.Expected)
 		pb.Bool(c, 11, &a.Refusable)
 		pb.Uint(c, 12, &a.Term)
+		pb.Bool(c, 14, &a.Standby)
+		pb.Uint(c, 15, &a.Tie)
 		pb.Uint(c, 20, &a.Caller)
 		pb.Bool(c, 21, &a.Light)
 	})

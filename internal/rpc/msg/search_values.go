@@ -7,8 +7,8 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
-// A dictionary has at most so many values, and bytes of them.
-const MaxDictionaryValues, MaxDictionaryBytes = 1 << 14, 512 << 10
+// MaxDictionaryValues bounds a dictionary. Before shardmap.VersionLargeDictionaries, SmallDictionaryValues does.
+const MaxDictionaryValues, SmallDictionaryValues = 1 << 16, 1 << 14
 
 // Dictionary names a gateway's list of a field's values, which only grows. A node that has the list
 // gives those values' counts by their places in it. So a count of 4,000 hosts is a few kilobytes at most.

@@ -133,6 +133,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	searches := serve.New(serve.Config{
 		Replicas: n, Jobs: explore.Job, Relay: neighbours, Metrics: env.Metrics, Log: env.Log, Stall: config.Stall, Warming: n.stores.Warming,
 		RepeatBytes: serve.RepeatBytes(),
+		Spare:       new(machine.Slack).Spare,
 	})
 	defer searches.Close()
 	n.backpressure.headroom = newHeadroom(runtime.GOMAXPROCS(0), searches.Searched, machine.ProcessCPU)

@@ -134,7 +134,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 				arrays.filter(c, sets, out)
 			})...)
 		}
-		if name != query.MessageField && c.Columns()[table.Rare].Entries > 0 {
+		if name != query.MessageField && table.MayBeRare(c.Columns(), name) {
 			n.rare = append(n.rare, setAside(func(live, out rowset.Set) { c.WithRare(name, live, out) })...)
 		}
 	}

@@ -24,7 +24,7 @@ func arraysBefore(c table.Cursor, name string) *node {
 	var leaves []*node
 	for end := strings.LastIndexByte(name, '.'); end > 0; end = strings.LastIndexByte(name[:end], '.') {
 		column, own := table.ColumnOf(c, name[:end])
-		if column == table.Message || !own && c.Columns()[table.Rare].Entries == 0 {
+		if column == table.Message || !own && !table.MayBeRare(c.Columns(), name[:end]) {
 			continue
 		}
 		if leaf := newLeafNode(arrayOfObjects().OfField(name[:end])); leaf.mayMatch(c) {

@@ -62,7 +62,7 @@ func (m *tableValues) addTo(t *ValueTally) bool {
 	if t.Lines[0] == before {
 		return true
 	}
-	return (m.cursor.Columns()[table.Rare].Entries == 0 || m.addRare(t, column)) && m.addElements(t)
+	return (!table.MayBeRare(m.cursor.Columns(), t.Field) || m.addRare(t, column)) && m.addElements(t)
 }
 
 func (m *tableValues) addColumn(t *ValueTally, column int) bool {

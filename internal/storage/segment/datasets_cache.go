@@ -36,7 +36,10 @@ func (k *datasetRowsCache) get(key datasetRowsKey, lines int) (_ rowset.Frozen, 
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	found, known := k.rows[key]
-	return found.Frozen, known && found.lines == lines
+	if !known || found.lines != lines {
+		return rowset.Frozen{}, false
+	}
+	return found.Frozen, true
 }
 
 // put makes room by dropping entries at random, so a search of more tables than fit still finds some.

@@ -14,12 +14,12 @@ import (
 const receiptRows line.DatasetList = "<receipts>"
 
 func removeReceipts(live rowset.Set, t table.Table, c table.Cursor, sets *rowset.Arena) {
-	if t.Info().ReceiptLines() == 0 || live.Empty() {
+	if t.Info().ReceiptLines() == 0 {
 		return
 	}
 	key, lines := datasetRowsKey{t.ID(), receiptRows}, int(t.Info().Lines)
 	rows, known := recentDatasetRows.get(key, lines)
-	if !known {
+	if !known && !live.Empty() {
 		rows = findReceipts(t.Info(), c, sets)
 		recentDatasetRows.put(key, datasetRows{rows, lines})
 	}

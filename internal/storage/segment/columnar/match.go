@@ -37,7 +37,7 @@ func (c *cursor) mayHaveField(leaf *table.Leaf) bool {
 	if slices.ContainsFunc(c.segment.about[table.FirstField:], reached) {
 		return true
 	}
-	return c.segment.columns[table.Rare].Entries > 0 && len(c.rareNamesOf(leaf.Field)) > 0
+	return table.MayBeRare(c.segment.about, leaf.Field) && len(c.rareNamesOf(leaf.Field)) > 0
 }
 
 // rareNamesOf returns the postings of each rare name that a field reaches: its own, and those before its dots.
@@ -141,7 +141,7 @@ func (m *leafMatch) matchFields(out rowset.Set) {
 // mayMatchIn is false if the patterns and the index rule out every entry of a column. They mostly do.
 func (m *leafMatch) mayMatchIn(column int) bool {
 	col := &m.segment.columns[column]
-	if col.Entries == 0 || !m.leaf.Tests(column, col.Name) {
+	if col.Entries == 0 || !m.leaf.Tests(column, col.Name) || column == table.Rare && !table.MayBeRare(m.segment.about, m.leaf.Field) {
 		return false
 	}
 	if m.leaf.Field != "" || m.leaf.Op == query.Present || m.patterns.MayMatch(col.groups) {

@@ -81,6 +81,7 @@ func Open(r io.ReaderAt, size int64, trailer Trailer) (_ *Segment, err error) {
 	for i := range s.columns {
 		s.about = append(s.about, s.columns[i].Column)
 	}
+	table.NoteReceipts(s.about, s.info.ReceiptLines())
 	return s, nil
 }
 

@@ -86,6 +86,7 @@ func (s *Snapshot) newCursor() *cursor {
 		c.columns[i] = column{values: w.values.List, oddWords: w.oddWords, codes: w.codes[:min(len(w.codes), c.lines)], odd: w.odd, rareBefore: w.rareBefore}
 	}
 	c.about[table.Message].Rows = c.lines
+	table.NoteReceipts(c.about, s.info.ReceiptLines()) // Later batches may have added to the Rows, which is safe.
 	c.times, c.batches = c.times[:c.lines], c.batches[:s.info.Batches()]
 	return c
 }

@@ -70,7 +70,7 @@ type columnSet [(maxColumns + 63) / 64]uint64
 func (c *cursor) columnsFor(leaf *table.Leaf) (columns columnSet) {
 	set := rowset.Set(columns[:])
 	for column := range c.about {
-		if leaf.Tests(column, c.about[column].Name) {
+		if leaf.Tests(column, c.about[column].Name) && (column != table.Rare || table.MayBeRare(c.about, leaf.Field)) {
 			set.Add(column)
 		}
 	}

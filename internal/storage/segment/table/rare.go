@@ -1,6 +1,9 @@
 package table
 
 import (
+	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -35,4 +38,16 @@ func (v RareFields) Get(name string) (value string, ok bool) {
 		}
 	}
 	return "", false
+}
+
+// NoteReceipts sets OnlyReceipts, given how many a table has. Each has one field, which is among the rare ones unless it has a column.
+func NoteReceipts(columns []Column, receipts int64) {
+	hasColumn := slices.ContainsFunc(columns[FirstField:], func(c Column) bool { return c.Name == deletion.TombstoneField })
+	columns[Rare].OnlyReceipts = int64(columns[Rare].Rows) == receipts && !hasColumn
+}
+
+// MayBeRare reports whether the column Rare may have a field. An empty name stands for any field but a receipt's, whose value is no text.
+// Many tables have that column for their receipts alone, and a search then passes over it.
+func MayBeRare(columns []Column, field string) bool {
+	return columns[Rare].Entries > 0 && (!columns[Rare].OnlyReceipts || field == deletion.TombstoneField)
 }

@@ -76,6 +76,8 @@ type Column struct {
 	// Rows counts the rows that have a value.
 	Rows    int
 	Entries int
+	// OnlyReceipts may be set for the column Rare if no row but a receipt has a value there.
+	OnlyReceipts bool
 }
 
 // Origin is a row's time and its place in a batch.

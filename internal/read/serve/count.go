@@ -92,6 +92,8 @@ func (j *countJob) begin() {
 	j.pruned = 0
 	if j.stats != nil {
 		j.counts.Cells = j.stats.NewTable()
+	} else if j.prefix == "" && j.only == nil {
+		j.counts.AllowRows(j.request.From, j.request.To)
 	}
 	j.holdings = newHoldings(j.request, j.known, j.session)
 	j.counts.Folded, j.counts.Omitted = foldedAndOmitted(j.request, j.known)
@@ -231,7 +233,7 @@ func (j *countJob) rows(buckets map[segment.Bucket]uint64) []row {
 	var cells []msg.Cell
 	if j.request.Step == 0 { // each value has one bucket
 		rows, cells = make([]row, 0, len(buckets)), make([]msg.Cell, len(buckets))
-	} else {
+	} else if len(buckets) > 0 {
 		index = map[segment.Bucket]int{}
 	}
 	for bucket, count := range buckets {
@@ -254,6 +256,29 @@ func (j *countJob) rows(buckets map[segment.Bucket]uint64) []row {
 		}
 		rows[i].total += count
 		rows[i].cells = append(rows[i].cells, cell)
+	}
+	return rows
+}
+
+// appendGridRows appends the rows that the count has kept out of its buckets.
+func (j *countJob) appendGridRows(rows []row) []row {
+	values, used := 0, 0
+	for _, steps := range j.counts.Rows() {
+		values++
+		for _, lines := range steps {
+			used += int(min(lines, 1))
+		}
+	}
+	rows, cells := slices.Grow(rows, values), make([]msg.Cell, 0, used)
+	for b, steps := range j.counts.Rows() {
+		r, first := row{value: b.Value, present: !b.Absent && j.request.By != ""}, j.counts.StepOf(b.Time)
+		for i, lines := range steps {
+			if lines > 0 {
+				r.total, cells = r.total+lines, append(cells, msg.Cell{Step: first + int64(i), Count: lines})
+			}
+		}
+		r.cells, cells = cells, cells[len(cells):]
+		rows = append(rows, r)
 	}
 	return rows
 }
@@ -307,6 +332,7 @@ func (j *countJob) prune() bool {
 
 func (j *countJob) finish() (msg.Reply, error) {
 	reply, rows := &j.reply, j.rows(j.counts.Buckets)
+	rows = j.appendGridRows(rows)
 	reply.Total += j.counts.Sifted
 	pruned, bytes := reply.MaxUndercount > 0, 0
 	var packed msg.PackedCounts

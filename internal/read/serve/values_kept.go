@@ -2,6 +2,7 @@ package serve
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,11 +21,24 @@ const maxSessionTallies = 32
 // tallyQuestion is a hash of all that decides which lines a request counts.
 type tallyQuestion xxh3.Uint128
 
+// wording is memory for questionOf.
+type wording struct {
+	count msg.Count
+	bytes []byte
+}
+
+var wordings = sync.Pool{New: func() any { return new(wording) }}
+
 func questionOf(m *msg.Count) tallyQuestion {
-	lines := *m
+	w := wordings.Get().(*wording)
+	defer wordings.Put(w)
+	lines := &w.count
+	*lines = *m
 	lines.Dictionary = msg.Dictionary{}
 	lines.Ask, lines.By, lines.Bytes, lines.Only, lines.Holds = msg.Ask{}, "", 0, nil, nil
-	return tallyQuestion(xxh3.Hash128(pb.Append(make([]byte, 0, 64+len(m.Plan)), &lines)))
+	w.bytes = pb.Append(w.bytes[:0], lines)
+	*lines = msg.Count{}
+	return tallyQuestion(xxh3.Hash128(w.bytes))
 }
 
 // keptTally is a finished tally of a session's snapshot.

@@ -2,11 +2,13 @@ package serve
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
@@ -25,27 +27,39 @@ type dictionaries struct {
 // dictionary is the first values of a gateway's msg.Dictionary.
 type dictionary struct {
 	values []string
-	// numbers has the values' numbers in the numbering with that ID, as of when it had so many. It is replaced and never changed.
-	numbers               []table.Number
+	// places has the place of each number of the numbering with that ID, as of when it had so many, for the first placed values.
+	// It is replaced and never changed.
+	places                []uint16
+	placed                int
 	numbering, numberedAt int
 	// used is the cache's clock at its last use.
 	bytes, used int
 }
 
-// numbersOf takes in the values that a request brings. It returns the number of each value that the node has, which is 0 if that has no lines.
-func (c *dictionaries) numbersOf(m *msg.Dictionary, numbering *table.Numbering) []table.Number {
+// noPlace is beyond every dictionary.
+const noPlace = math.MaxUint16
+
+// placesOf takes in the values that a request brings. It returns how many the node has, and the place among them of each number, or noPlace.
+func (c *dictionaries) placesOf(m *msg.Dictionary, numbering *table.Numbering) (length int, places []uint16) {
 	numbered := numbering.Values()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	d := c.learn(m)
-	if len(d.numbers) != len(d.values) || d.numbering != numbering.ID() || d.numberedAt < numbered.Len() {
-		d.numbers, d.numbering, d.numberedAt = make([]table.Number, len(d.values)), numbering.ID(), numbered.Len()
-		numbering.Find(d.values, d.numbers)
+	if d.placed != len(d.values) || d.numbering != numbering.ID() || d.numberedAt < numbered.Len() {
+		numbers := make([]table.Number, len(d.values))
+		numbering.Find(d.values, numbers)
+		d.placed, d.numbering, d.numberedAt = len(d.values), numbering.ID(), numbered.Len()
+		d.places = slices.Repeat([]uint16{noPlace}, 1+numbered.Len())
+		for place, number := range slices.Backward(numbers) {
+			if number != 0 && int(number) < len(d.places) {
+				d.places[number] = uint16(place)
+			}
+		}
 	}
-	return d.numbers
+	return len(d.values), d.places
 }
 
-// valuesOf is numbersOf, but returns the values themselves.
+// valuesOf is placesOf, but returns the values themselves.
 func (c *dictionaries) valuesOf(m *msg.Dictionary) []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -97,11 +111,11 @@ func (c *dictionaries) listValues(reply *msg.Counts, tally *segment.ValueTally, 
 		listValues(reply, tally, m)
 		return
 	}
-	numbers := c.numbersOf(&m.Dictionary, tally.Numbering)
-	reply.UsesDictionary, reply.DictionaryLength = true, len(numbers)
+	length, places := c.placesOf(&m.Dictionary, tally.Numbering)
+	reply.UsesDictionary, reply.DictionaryLength = true, length
 	p := packings.Get().(*packing)
 	defer packings.Put(p)
-	lines := p.split(tally, numbers[:min(len(numbers), max(m.Dictionary.Length, 0))])
+	lines := p.split(tally, places, min(length, max(m.Dictionary.Length, 0)))
 	p.packed = msg.PackCounts(p.packed[:0], p.counts)
 	if len(p.packed) > m.Dictionary.Bytes {
 		listValues(reply, tally, m)
@@ -140,21 +154,26 @@ func (c *dictionaries) packRows(reply *msg.Counts, rows []row, m *msg.Dictionary
 	return packed, rest
 }
 
-// split puts the lines of some numbers in counts, and the others in rest. It returns the sum of the former.
-func (p *packing) split(tally *segment.ValueTally, numbers []table.Number) (lines uint64) {
-	rest := append(p.rest.Lines[:0], tally.Lines...)
-	counts := append(p.counts[:0], make([]uint32, msg.PackedPlaces(len(numbers)))...)
-	rest[0] = 0
-	for place, number := range numbers {
-		if int(number) < len(rest) && rest[number] <= msg.MaxPackedCount {
-			lines += rest[number]
-			counts[place], rest[number] = uint32(rest[number]), 0
+// split puts the lines of the numbers with the first so many places in counts, and the others in rest. It returns the sum of the former.
+// places must reach as far as the tally. Most tallies have few of a field's values, or none.
+func (p *packing) split(tally *segment.ValueTally, places []uint16, length int) (sum uint64) {
+	all, rest := rowset.Set(tally.Lines), append(p.rest.Lines[:0], tally.Lines[0])
+	counts := p.counts[:0]
+	const group = 16
+	for from := all.NextWord(1); from < len(all); from = all.NextWord(from + group) {
+		if len(counts) == 0 {
+			counts = append(counts, make([]uint32, msg.PackedPlaces(length))...)
+		}
+		some := all[from:min(from+group, len(all))]
+		for i, place := range places[from:][:len(some)] {
+			switch lines := some[i]; {
+			case int(place) < length && lines <= msg.MaxPackedCount:
+				counts[place], sum = uint32(lines), sum+lines
+			case lines > 0:
+				rest = append(append(rest, make([]uint64, from+i-len(rest))...), lines)
+			}
 		}
 	}
-	for len(rest) > 1 && rest[len(rest)-1] == 0 {
-		rest = rest[:len(rest)-1]
-	}
-	rest[0] = tally.Lines[0]
 	p.counts, p.rest.Lines = counts, rest
-	return lines
+	return sum
 }

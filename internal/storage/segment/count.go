@@ -45,13 +45,23 @@ type counter struct {
 	met []rowset.Set
 	// listed has the place in counts.Diverted of each diverted batch.
 	listed map[uint32]int
+	// spelling is memory for addCells.
+	spelling struct {
+		codes  [16]uint32
+		values [16]string
+		text   []byte
+	}
 }
 
 func (s source) Count(p *Plan, from, to int64, c *Counts) Counter {
 	if c.Templates != nil {
 		return s.countTemplates(p, from, to, c)
 	}
-	n := &counter{table: s.table, plan: p, span: table.Span{First: from, Last: to - 1}, counts: c}
+	n := c.closed
+	if n == nil {
+		n = new(counter)
+	}
+	*n, c.closed = counter{table: s.table, plan: p, span: table.Span{First: from, Last: to - 1}, counts: c}, nil
 	n.tallied = from >= to || s.Info().Lines == 0 || !s.Info().Spans.Overlaps(from, to-1)
 	if !n.tallied && p.onlyGoesByDataset(c) {
 		return n.byDataset()
@@ -59,7 +69,7 @@ func (s source) Count(p *Plan, from, to int64, c *Counts) Counter {
 	return n
 }
 
-func (n *counter) Close() {}
+func (n *counter) Close() { n.counts.closed = n }
 
 func (n *counter) finished() bool {
 	return n.tallied && n.tallies == nil && n.ceilings == nil && len(n.cells)+len(n.coded)+len(n.read.rows)+len(n.rare)+len(n.diverted) == 0
@@ -170,17 +180,14 @@ func (n *counter) addCells(c table.Cursor) {
 	if n.addCellsByDictionary(c) {
 		return
 	}
-	if n.counts.Buckets == nil && n.counts.Step > 0 {
+	if n.counts.Buckets == nil && n.counts.Step > 0 && n.counts.grid.steps == 0 {
 		// The other tables will mostly have the same few values, at the range's other steps.
 		const usualSteps, usualValues = 64, 4
 		steps := min(uint64(n.span.Last-n.span.First)/uint64(n.counts.Step), usualSteps)
 		n.counts.expect(int(steps) * min(int(n.cells[len(n.cells)-1].code-n.cells[0].code)+1, usualValues, len(n.cells)/2))
 	}
-	const valuesAtOnce = 16
-	var codes [valuesAtOnce]uint32
-	var values [valuesAtOnce]string
-	var text []byte
-	atOnce := table.FewAtOnce(c, min(valuesAtOnce, n.mostRows()))
+	codes, values := &n.spelling.codes, &n.spelling.values
+	atOnce := table.FewAtOnce(c, min(len(codes), n.mostRows()))
 	for spelled, bytes := 0, 0; len(n.cells) > 0 && spelled < maxStepValues && bytes < maxMadeBytes; {
 		distinct := codes[:0]
 		for i := 0; i < len(n.cells) && len(distinct) < atOnce; i++ {
@@ -189,19 +196,20 @@ func (n *counter) addCells(c table.Cursor) {
 			}
 		}
 		if n.column != noColumn {
-			text = text[:0]
-			c.Values(n.column, distinct, values[:len(distinct)], &text)
+			n.spelling.text = n.spelling.text[:0]
+			c.Values(n.column, distinct, values[:len(distinct)], &n.spelling.text)
 		}
 		for i, code := range distinct {
 			b := Bucket{Value: n.dataset, Absent: code == 0 && n.counts.By != "" && n.dataset == ""}
 			if code != 0 {
-				b.Value = n.counts.own(agg.GroupOf(n.counts.By, values[i]))
+				b.Value = agg.GroupOf(n.counts.By, values[i])
 			}
-			for ; len(n.cells) > 0 && n.cells[0].code == code; n.cells = n.cells[1:] {
-				b.Time = n.cells[0].time
-				add(&n.counts.Buckets, b, uint64(n.cells[0].lines))
-				spelled++
+			count := 1
+			for count < len(n.cells) && n.cells[count].code == code {
+				count++
 			}
+			n.counts.addCells(b, n.cells[:count])
+			n.cells, spelled = n.cells[count:], spelled+count
 			bytes += len(b.Value)
 		}
 	}

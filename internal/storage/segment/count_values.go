@@ -65,6 +65,8 @@ func (n *valueCounter) Next() (done bool, err error) {
 	switch s := n.source.(type) {
 	case source:
 		t = s.table
+	case *source:
+		t = s.table
 	case segment:
 		t = s.table
 	case foreign:

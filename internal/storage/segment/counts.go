@@ -51,6 +51,10 @@ type Counts struct {
 	// sums are not yet in Buckets. They are by the end of each table, or of the whole count if settlesLater is set.
 	sums         valueSums
 	settlesLater bool
+	// grid is not in Buckets either. It is empty without AllowRows.
+	grid grid
+	// closed is memory for the next table's counter, or nil.
+	closed *counter
 }
 
 // fields lists the fields that the count reads.

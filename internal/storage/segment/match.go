@@ -50,11 +50,7 @@ func (p *Plan) matchStored(t table.Table, c table.Cursor, sets *rowset.Arena, sp
 // foundNothingIn reports whether the Plan has already searched all of a source in vain. That spares opening it again.
 func (p *Plan) foundNothingIn(s Source) bool {
 	file, ok := s.(segment)
-	if !ok {
-		return false
-	}
-	found, _ := p.memo.get(file.table.ID())
-	return found.covered == allTime && found.exact.Count()+found.others.Count()+len(found.trimmed) == 0
+	return ok && p.memo.hasNothingIn(file.table.ID())
 }
 
 // holdDuring reports whether the exact matches are surely also those of a span that has moved a little.

@@ -13,7 +13,7 @@ import (
 // one search so share the work, as do its later rounds and others who ask the same.
 type memo struct {
 	mu     sync.Mutex
-	tables map[table.ID]*memoEntry
+	tables map[table.ID]memoSlot
 	// clock counts the uses of entries.
 	clock uint64
 	// swept is what the clock read at the last ForgetUnused.
@@ -26,7 +26,7 @@ type memo struct {
 }
 
 // maxMemoBytes holds an hour or two of a busy shard if most lines match, and a day if few do.
-const maxMemoBytes, memoEntryBytes = 3 << 20, 320
+const maxMemoBytes, memoSlotBytes, memoEntryBytes = 3 << 20, 64, 320
 
 // A search goes through its tables once for each of its parts, so a memo that is too small for them all saves nothing.
 // While the memos of an account take under roomyAccountBytes together, one may therefore have a day of any query.
@@ -47,11 +47,24 @@ func (m *memo) grow(bytes int64) {
 	}
 }
 
+// memoSlot has no entry if none of a table's first lines match, at any time. That is the usual case in a search for an ID.
+type memoSlot struct {
+	entry *memoEntry
+	used  uint64
+	lines uint32
+	// idle counts the last calls of ForgetUnused that have found the slot unused.
+	idle uint32
+}
+
+func (s memoSlot) bytes() int64 {
+	if s.entry == nil {
+		return memoSlotBytes
+	}
+	return memoSlotBytes + s.entry.bytes()
+}
+
 type memoEntry struct {
 	findings
-	used uint64
-	// idle counts the last calls of ForgetUnused that have found the entry unused.
-	idle int
 	// counted is set once the table's values have been counted. values is nil until they have been again.
 	counted bool
 	values  *rememberedValues
@@ -103,29 +116,74 @@ func (f *findings) bytes() int64 {
 	return int64(bytes)
 }
 
+// isNothing reports whether the table's first lines have no match at any time.
+func (f *findings) isNothing() bool {
+	return f.covered == allTime && f.exact.Count()+f.others.Count()+len(f.trimmed) == 0
+}
+
+// use returns a table's slot, and notes the use. The caller holds mu.
+func (m *memo) use(id table.ID) (s memoSlot, known bool) {
+	s, known = m.tables[id]
+	if known {
+		m.clock++
+		s.used = m.clock
+		m.tables[id] = s
+	}
+	return s, known
+}
+
 func (m *memo) get(id table.ID) (findings, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	e := m.tables[id]
-	if e == nil {
+	s, known := m.use(id)
+	switch {
+	case !known:
 		return findings{}, false
+	case s.entry == nil:
+		return findings{lines: int(s.lines), covered: allTime}, true
 	}
-	m.clock++
-	e.used = m.clock
-	return e.findings, true
+	return s.entry.findings, true
+}
+
+// hasNothingIn reports whether get would return findings for which isNothing.
+func (m *memo) hasNothingIn(id table.ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s, known := m.use(id)
+	return known && s.entry == nil
 }
 
 func (m *memo) put(id table.ID, found findings) {
+	const usualTables = 14
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.change(id, func(e *memoEntry) { e.findings = found })
+	if m.tables == nil {
+		m.tables = make(map[table.ID]memoSlot, usualTables)
+	}
+	var before int64
+	s, known := m.tables[id]
+	if known {
+		before = s.bytes()
+	}
+	switch {
+	case found.isNothing():
+		s.entry = nil
+	case s.entry == nil:
+		s.entry = &memoEntry{findings: found}
+	default:
+		s.entry.findings = found
+	}
+	m.clock++
+	s.lines, s.used = uint32(found.lines), m.clock
+	m.tables[id] = s
+	m.growWithinBound(s.bytes() - before)
 }
 
 // takeUpValues begins a count of a table's values. It returns what is remembered of those, and whether this count is not the first.
 func (m *memo) takeUpValues(id table.ID) (earlier *rememberedValues, repeated bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	e := m.tables[id]
+	e := m.tables[id].entry
 	if e == nil {
 		return nil, false
 	}
@@ -136,8 +194,10 @@ func (m *memo) takeUpValues(id table.ID) (earlier *rememberedValues, repeated bo
 func (m *memo) putValues(id table.ID, values *rememberedValues) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.tables[id] != nil {
-		m.change(id, func(e *memoEntry) { e.values = values })
+	if e := m.tables[id].entry; e != nil {
+		more := values.bytes() - e.values.bytes()
+		e.values = values
+		m.growWithinBound(int64(more))
 	}
 }
 
@@ -145,7 +205,7 @@ func (m *memo) putValues(id table.ID, values *rememberedValues) {
 func (m *memo) takeUpLines(id table.ID) (earlier *rememberedLines, repeated bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	e := m.tables[id]
+	e := m.tables[id].entry
 	if e == nil {
 		return nil, false
 	}
@@ -157,49 +217,40 @@ func (m *memo) takeUpLines(id table.ID) (earlier *rememberedLines, repeated bool
 func (m *memo) putLines(id table.ID, lines *rememberedLines) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if e := m.tables[id]; e != nil && m.bytes.Load()+int64(lines.bytes()-e.firstLines.bytes()) <= maxMemoBytes*3/4 {
-		m.change(id, func(e *memoEntry) { e.firstLines = lines })
+	e := m.tables[id].entry
+	if e == nil {
+		return
+	}
+	if more := int64(lines.bytes() - e.firstLines.bytes()); m.bytes.Load()+more <= maxMemoBytes*3/4 {
+		e.firstLines = lines
+		m.grow(more)
 	}
 }
 
-// change edits a table's entry, which may be new, and keeps the memo within its bound. The caller holds mu.
-func (m *memo) change(id table.ID, edit func(*memoEntry)) {
-	var before int64
-	if m.tables == nil {
-		m.tables = map[table.ID]*memoEntry{}
-	}
-	e := m.tables[id]
-	if e == nil {
-		e = new(memoEntry)
-		m.tables[id] = e
-	} else {
-		before = e.bytes()
-	}
-	edit(e)
-	m.clock++
-	e.used = m.clock
-	m.grow(e.bytes() - before)
+// growWithinBound is grow, and then drops what does not fit.
+func (m *memo) growWithinBound(bytes int64) {
+	m.grow(bytes)
 	for m.isOverfull() && len(m.tables) > 1 {
 		m.dropOlderHalf()
 	}
 }
 
-// dropOlderHalf drops the entries whose last use was in the earlier half of the time since the oldest.
+// dropOlderHalf drops the slots whose last use was in the earlier half of the time since the oldest.
 func (m *memo) dropOlderHalf() {
 	oldest := m.clock
-	for _, e := range m.tables {
-		oldest = min(oldest, e.used)
+	for _, s := range m.tables {
+		oldest = min(oldest, s.used)
 	}
-	m.drop(func(e *memoEntry) bool { return e.used <= oldest+(m.clock-oldest)/2 })
-}
-
-func (m *memo) drop(unwanted func(*memoEntry) bool) {
-	for id, e := range m.tables {
-		if unwanted(e) {
-			m.grow(-e.bytes())
-			delete(m.tables, id)
+	for id, s := range m.tables {
+		if s.used <= oldest+(m.clock-oldest)/2 {
+			m.drop(id)
 		}
 	}
+}
+
+func (m *memo) drop(id table.ID) {
+	m.grow(-m.tables[id].bytes())
+	delete(m.tables, id)
 }
 
 // ForgetUnused drops what the Plan has found in the tables that it has not searched since the last call.
@@ -209,13 +260,16 @@ func (p *Plan) ForgetUnused() {
 	m := p.memo
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.drop(func(e *memoEntry) bool {
-		e.idle++
-		if e.used > m.swept {
-			e.idle = 0
+	for id, s := range m.tables {
+		s.idle++
+		if s.used > m.swept {
+			s.idle = 0
 		}
-		return e.idle > e.lines/linesPerCall
-	})
+		m.tables[id] = s
+		if s.idle > s.lines/linesPerCall {
+			m.drop(id)
+		}
+	}
 	m.swept = m.clock
 }
 

@@ -126,11 +126,11 @@ func TestAPlanForgetsUnusedTablesAndSmallOnesFirst(t *testing.T) {
 	p.memo.put(large, findings{lines: MaxLines})
 	for call := range 20 {
 		p.ForgetUnused()
-		if _, kept := p.memo.get(used); !kept || (p.memo.tables[small] != nil) != (call == 0) || call == 2 && p.memo.tables[large] == nil {
+		if _, kept := p.memo.get(used); !kept || (p.memo.tables[small].lines > 0) != (call == 0) || call == 2 && p.memo.tables[large].lines == 0 {
 			t.Fatalf("after call %d the plan has %v", call, p.memo.tables)
 		}
 	}
-	if p.memo.bytes.Load() != memoEntryBytes {
+	if p.memo.bytes.Load() != memoSlotBytes+memoEntryBytes {
 		t.Errorf("one empty entry should be left, but the memo has %d bytes", p.memo.bytes.Load())
 	}
 }

@@ -69,7 +69,7 @@ func (r *Remote) onWorker(w Worker) Source {
 // Waiting returns a source whose methods, all but Find, wait for each Download of a segment in the present format.
 func Waiting(s Segment, w Worker) Source {
 	file := s.(segment).file
-	return source{file.Through(waitingReader{file.Reader(), w}, false)}
+	return source{new(file.Through(waitingReader{file.Reader(), w}, false))}
 }
 
 type waitingReader struct {

@@ -1,6 +1,10 @@
 package segment
 
-import "io"
+import (
+	"io"
+
+	"github.com/shardlight/shardlight/internal/storage/segment/columnar"
+)
 
 // Worker is a goroutine's share of the processors. An error from either method
 // means that the work is no longer wanted.
@@ -44,7 +48,17 @@ func (u Union) onWorker(s Source, w Worker) Source {
 	if !ok {
 		return s
 	}
-	return source{seg.file.Through(&workerReader{file, w}, len(u.Sources) >= longSources)}
+	own := &workerSource{reader: workerReader{file, w}}
+	own.through = seg.file.Through(&own.reader, len(u.Sources) >= longSources)
+	own.table = &own.through
+	return &own.source
+}
+
+// workerSource has all that a source on a worker needs, in one allocation. A search takes dozens.
+type workerSource struct {
+	source
+	through columnar.Through
+	reader  workerReader
 }
 
 type workerReader struct {

@@ -118,6 +118,8 @@ func (s settlingCounter) Next() (done bool, err error) {
 	done, err = s.Counter.Next()
 	if done {
 		s.counts.settle()
+		s.counts.settleGrid()
+		s.counts.closed = nil
 		s.counts.settlesLater = false
 	}
 	return done, err

@@ -25,6 +25,9 @@ type tallier struct {
 	// keys has a code above a step, and lines has how many lines each stands for.
 	keys  []uint64
 	lines []uint32
+	// The rest is memory for reuse.
+	parts  []table.Part
+	values packed.Values
 }
 
 var talliers = sync.Pool{New: func() any { return new(tallier) }}
@@ -33,7 +36,7 @@ var talliers = sync.Pool{New: func() any { return new(tallier) }}
 func (t *tallier) release() {
 	const maxKeptCells = 4096
 	if cap(t.grid)+cap(t.keys) <= maxKeptCells {
-		*t = tallier{grid: t.grid[:0], keys: t.keys[:0], lines: t.lines[:0]}
+		t.grid, t.keys, t.lines = t.grid[:0], t.keys[:0], t.lines[:0]
 		talliers.Put(t)
 	}
 }
@@ -110,22 +113,29 @@ func tally(c table.Cursor, sets *rowset.Arena, rows rowset.Set, count int, steps
 }
 
 func (t *tallier) addLanes(c table.Cursor, rows rowset.Set, steps table.Steps, column int) {
-	var parts []table.Part
-	var codes packed.Values
+	parts, codes := t.parts, &t.values
+	direct, _ := c.(table.LaneTallier)
 	for lane, mask := range rows {
 		if mask == 0 {
 			continue
 		}
 		parts = steps.Split(parts[:0], lane, mask)
-		same := c.LaneCodes(column, lane, mask, &codes)
+		if direct != nil && len(parts) == 1 && column != table.Message {
+			if row := t.gridRow(parts[0].Step); row != nil {
+				direct.TallyLane(column, lane, mask, row)
+				continue
+			}
+		}
+		same := c.LaneCodes(column, lane, mask, codes)
 		for _, p := range parts {
 			if same {
 				t.add(p.Step, codes[0], uint32(bits.OnesCount64(p.Mask)))
 			} else {
-				t.addEach(p, &codes)
+				t.addEach(p, codes)
 			}
 		}
 	}
+	t.parts = parts
 }
 
 // gridRow returns a step's counters, or nil if it is not in the grid.
@@ -165,6 +175,9 @@ func (t *tallier) addEach(p table.Part, codes *packed.Values) {
 }
 
 func (t *tallier) cells(steps table.Steps) []cell {
+	if len(t.keys) == 0 {
+		return t.gridCells(steps)
+	}
 	for i, lines := range t.grid {
 		if lines > 0 {
 			t.list(i/t.codes, uint64(i%t.codes), lines)
@@ -181,6 +194,23 @@ func (t *tallier) cells(steps table.Steps) []cell {
 			cells = append(cells, cell{time: steps.Start(int(uint32(key))), code: uint32(key >> 32)})
 		}
 		cells[len(cells)-1].lines += t.lines[i]
+	}
+	return cells
+}
+
+// gridCells is cells for a tally that lies wholly in the grid, and so needs no sorting.
+func (t *tallier) gridCells(steps table.Steps) []cell {
+	used := 0
+	for _, lines := range t.grid {
+		used += int(min(lines, 1))
+	}
+	cells := make([]cell, 0, used)
+	for code := 0; len(cells) < used; code++ {
+		for step, at := 0, code; at < len(t.grid); step, at = step+1, at+t.codes {
+			if lines := t.grid[at]; lines > 0 {
+				cells = append(cells, cell{steps.Start(step), uint32(code), lines})
+			}
+		}
 	}
 	return cells
 }

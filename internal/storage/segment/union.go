@@ -36,12 +36,13 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 	if stats != nil {
 		blank = c.Cells.Blank()
 	}
+	blankGrid := grid{start: c.grid.start, step: c.grid.step, steps: c.grid.steps}
 	begin := func(s Source) Counter { return s.Count(p, from, to, c) }
 	return c.settleAfter(u.each(p, begin, func(s Source, w Worker) (func(), bool) {
 		if filling || stats != nil && stats.FindsCeilings { // The sieve is then for one goroutine, and ceilings are too large for a helper.
 			return nil, false
 		}
-		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Omitted: omitted, Sieve: sieve, settlesLater: true}
+		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Omitted: omitted, Sieve: sieve, settlesLater: true, grid: blankGrid}
 		if blank != nil {
 			own.Cells = blank.Blank()
 		}
@@ -63,6 +64,7 @@ func (c *Counts) merge(other *Counts) {
 		}
 		add(&c.Buckets, b, lines)
 	}
+	c.absorbGrid(&other.grid)
 	c.sums.absorb(&other.sums)
 	c.settleIfDue()
 	if c.Stats != nil {

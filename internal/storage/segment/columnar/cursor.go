@@ -196,7 +196,7 @@ func (c *cursor) LaneCodes(column, lane int, mask uint64, out *packed.Values) (s
 func (c *cursor) Tally(column int, rows rowset.Set, counts []uint32) {
 	col := &c.segment.columns[column]
 	if col.byStream {
-		byStream := c.tallyStreams(rows, make([]uint32, c.segment.streamCount))
+		byStream := c.tallyStreams(rows, rows.Count(), make([]uint32, c.segment.streamCount))
 		for stream, code := range c.allStreamCodes(column) {
 			counts[code] += byStream[stream]
 		}

@@ -15,12 +15,17 @@ type steps struct {
 	starts []int64
 	// ofInterval has each interval's step, or -1 if the edge of a step cuts it. It is nil until Fill needs it.
 	ofInterval []int
+	// room holds the steps of a half hour's histogram that one segment usually has.
+	room struct {
+		bounds [20]uint64
+		starts [19]int64
+	}
 }
 
 func (c *cursor) Steps(span table.Span, length, phase int64) table.Steps {
 	from, to := c.ranksDuring(span)
-	usual := len(c.segment.intervals) + 1
-	s := &steps{cursor: c, bounds: append(make([]uint64, 0, usual), uint64(from)), starts: make([]int64, 0, usual)}
+	s := &steps{cursor: c}
+	s.bounds, s.starts = append(s.room.bounds[:0], uint64(from)), s.room.starts[:0]
 	for rank := from; rank < to; {
 		interval := c.segment.intervalAt(rank)
 		time := c.segment.intervals[interval].First

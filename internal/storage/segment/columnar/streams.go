@@ -12,6 +12,9 @@ import (
 
 func (c *cursor) ByStream(column int) bool { return c.segment.columns[column].byStream }
 
+// streamGroup divides maxStreams.
+const streamGroup = 8
+
 // streamCounts has arrays of maxStreams counts, which are all 0.
 var streamCounts = sync.Pool{New: func() any { return new([maxStreams]uint32) }}
 
@@ -43,16 +46,16 @@ func (c *cursor) AppendStreams(dst []table.StreamCount, rows rowset.Frozen) []ta
 		})
 	}
 	defer c.sets.Release(c.sets.Mark())
-	return c.appendTallied(dst, rows.Thaw(c.sets, c.lines))
+	return c.appendTallied(dst, rows.Thaw(c.sets, c.lines), rows.Count())
 }
 
 func (c *cursor) TallyStreams(rows rowset.Set) []table.StreamCount {
-	return slices.Clone(c.appendTallied(nil, rows))
+	return slices.Clone(c.appendTallied(nil, rows, rows.Count()))
 }
 
-// appendTallied appends each stream that has some of the rows, in ascending order.
-func (c *cursor) appendTallied(dst []table.StreamCount, rows rowset.Set) []table.StreamCount {
-	return c.appendCounted(dst, func(counts []uint32) { c.tallyStreams(rows, counts) })
+// appendTallied appends each stream that has some of so many rows, in ascending order.
+func (c *cursor) appendTallied(dst []table.StreamCount, rows rowset.Set, count int) []table.StreamCount {
+	return c.appendCounted(dst, func(counts []uint32) { c.tallyStreams(rows, count, counts) })
 }
 
 // appendCounted is appendTallied for the rows that tally adds to their streams' counts.
@@ -60,20 +63,27 @@ func (c *cursor) appendCounted(dst []table.StreamCount, tally func(counts []uint
 	pooled := streamCounts.Get().(*[maxStreams]uint32)
 	counts, used := pooled[:c.segment.streamCount], len(dst)
 	tally(counts)
-	dst = slices.Grow(dst, len(counts))[:used+len(counts)]
-	for stream, n := range counts {
-		dst[used] = table.StreamCount{Stream: uint32(stream), Rows: n}
-		used += int(min(n, 1))
+	dst = slices.Grow(dst, len(counts)+streamGroup)[:used+len(counts)+streamGroup]
+	// Streams are sorted by service, so most matches have none of most groups.
+	for first := 0; first < len(counts); first += streamGroup {
+		g := (*[streamGroup]uint32)(pooled[first:])
+		if g[0]|g[1]|g[2]|g[3]|g[4]|g[5]|g[6]|g[7] == 0 {
+			continue
+		}
+		for i, n := range g {
+			dst[used] = table.StreamCount{Stream: uint32(first + i), Rows: n}
+			used += int(min(n, 1))
+		}
+		*g = [streamGroup]uint32{}
 	}
-	clear(counts)
 	streamCounts.Put(pooled) // It is not deferred, since a read that fails leaves some counts.
 	return dst[:used]
 }
 
 // tallyStreams fills in counts, which are 0, with how many of the rows each stream has. If they are most of
 // the segment, it counts the other rows, and takes those from the stored totals.
-func (c *cursor) tallyStreams(rows rowset.Set, counts []uint32) []uint32 {
-	if rows.Count() <= c.lines/2 {
+func (c *cursor) tallyStreams(rows rowset.Set, count int, counts []uint32) []uint32 {
+	if count <= c.lines/2 {
 		c.streams.Tally(rows, counts)
 		return counts
 	}

@@ -130,15 +130,21 @@ func (c *cursor) LaneCodes(column, lane int, mask uint64, out *packed.Values) (s
 }
 
 func (c *cursor) Tally(column int, rows rowset.Set, counts []uint32) {
-	codes := c.columns[column].codes
-	for lane, mask := range rows {
+	for lane := rows.NextWord(0); lane < len(rows); lane = rows.NextWord(lane + 1) {
+		c.TallyLane(column, lane, rows[lane], counts)
+	}
+}
+
+func (c *cursor) TallyLane(column, lane int, mask uint64, counts []uint32) {
+	codes, first := c.columns[column].codes, lane*packed.LaneValues
+	if first+packed.LaneValues > len(codes) {
 		for ; mask != 0; mask &= mask - 1 {
-			if row := lane*packed.LaneValues + bits.TrailingZeros64(mask); row < len(codes) {
-				counts[codes[row]]++
-			} else {
-				counts[0]++
-			}
+			counts[c.code(column, first+bits.TrailingZeros64(mask))]++
 		}
+		return
+	}
+	for own := (*[packed.LaneValues]uint32)(codes[first:]); mask != 0; mask &= mask - 1 {
+		counts[own[bits.TrailingZeros64(mask)&63]]++
 	}
 }
 

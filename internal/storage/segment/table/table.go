@@ -166,6 +166,12 @@ type Prober interface {
 	AnyHas(column int, rows rowset.Set) bool
 }
 
+// LaneTallier is a Cursor whose codes are quicker to count than to hand out.
+type LaneTallier interface {
+	// TallyLane is Tally for the rows 64*lane+i, for each bit i of the mask.
+	TallyLane(column, lane int, mask uint64, counts []uint32)
+}
+
 // Steps divides rows by time.
 type Steps interface {
 	// Split appends the steps of those rows of a lane that are in the mask.

@@ -18,9 +18,10 @@ import (
 // Others are asked again and again, as in an outage. Those have room of their own, which the rest cannot take.
 // See journal/node-roofline.md.
 const (
-	maxNewPlans, maxNewBytes = 32, 64 << 20
-	// maxIdleNewBytes leaves the rest to searches that are under way. One over a day may need half.
-	maxIdleNewBytes = maxNewBytes / 4
+	maxNewBytes = 64 << 20
+	// New plans stay after their searches, to be narrowed or asked again, within a share of the room and of maxNewBytes.
+	// The rest of the latter is for searches that are under way. One over a day may need half.
+	idleNewShare, maxIdleNewBytes = 4, maxNewBytes * 3 / 8
 	// Only a search that is broad or covers hours makes a plan of over largePlanBytes.
 	// The repeated ones among those displace only each other, since one takes the room of a hundred others.
 	largePlanBytes, maxLargeBytes = 1536 << 10, 48 << 20
@@ -90,7 +91,18 @@ func (c *planCache) get(encoded query.Encoded, datasets *segment.Datasets, searc
 		return nil, err
 	}
 	q.Bytes() // That is worked out once, and may be too slow for the lock.
-	return c.add(key, search, segment.NewPlan(q).Within(datasets)), nil
+	plan := segment.NewPlan(q).Within(datasets)
+	plan.StartFromBroader(func(filter string) *segment.Plan { return c.withFilter(filterKey{filter, key.datasets}) })
+	return c.add(key, search, plan), nil
+}
+
+func (c *planCache) withFilter(filter filterKey) *segment.Plan {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.byFilter[filter]; p != nil {
+		return p.Plan
+	}
+	return nil
 }
 
 func (c *planCache) find(key planKey, search uint64) *segment.Plan {
@@ -165,7 +177,7 @@ func (c *planCache) use(p *cachedPlan, search uint64, repeated bool) {
 	p.place = p.kind.PushBack(p)
 	p.ChargeTo(&p.kind.bytes)
 	c.trim(&c.fresh, maxNewBytes, p.used.Add(-repeatsWithin))
-	for c.fresh.Len() > maxNewPlans || c.fresh.bytes.Load() > maxIdleNewBytes {
+	for c.fresh.bytes.Load() > min(c.room/idleNewShare, maxIdleNewBytes) {
 		if !c.dropEarliest(&c.fresh, p.used.Add(-searchLasts)) {
 			break
 		}

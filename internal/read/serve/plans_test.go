@@ -12,10 +12,13 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
+// With smallRoom, a cache keeps under maxNewPlans of those that were asked once.
+const smallRoom, maxNewPlans = 128 << 10, 32
+
 func TestRepeatedPlansOutlastNewOnes(t *testing.T) { synctest.Test(t, testRepeatedPlansOutlastNewOnes) }
 
 func testRepeatedPlansOutlastNewOnes(t *testing.T) {
-	cache := planCache{room: 256 << 10}
+	cache := planCache{room: smallRoom}
 	var search uint64
 	ask := func(source string) *segment.Plan {
 		search++
@@ -59,7 +62,7 @@ func testRepeatedPlansOutlastNewOnes(t *testing.T) {
 
 func TestASearchKeepsItsPlanWhileManyOthersBegin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var cache planCache
+		cache := planCache{room: smallRoom}
 		get := func(search uint64) *segment.Plan {
 			plan, _ := cache.get(syntax.MustEncode(fmt.Sprint("a", search)), segment.Only(line.DefaultDataset), search)
 			return plan
@@ -77,7 +80,7 @@ func TestASearchKeepsItsPlanWhileManyOthersBegin(t *testing.T) {
 
 func TestALongSearchKeepsItsPlanOnlyWhileItWorks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var cache planCache
+		cache := planCache{room: smallRoom}
 		get := func(search uint64) *segment.Plan {
 			plan, _ := cache.get(syntax.MustEncode(fmt.Sprint("a", search)), segment.Only(line.DefaultDataset), search)
 			return plan

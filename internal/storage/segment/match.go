@@ -151,6 +151,11 @@ func (p *Plan) search(t table.Table, c table.Cursor, sets *rowset.Arena, span ta
 	if !p.root.mayMatch(c) {
 		return nil, allTime
 	}
+	if earlier.covered != allTime {
+		if rows, covered, ok := p.searchBroader(t, c, sets, span); ok {
+			return rows, covered
+		}
+	}
 	lines := int(t.Info().Lines)
 	rows := sets.New(lines)
 	switch {

@@ -23,6 +23,8 @@ type memo struct {
 	account *atomic.Int64
 	// twin, if it is set and still alive, is the memo of another Plan with the same matches.
 	twin weak.Pointer[memo]
+	// broader may be nil. It never changes once the memo is in use.
+	broader *broader
 }
 
 // maxMemoBytes holds an hour or two of a busy shard if most lines match, and a day if few do.
@@ -100,12 +102,16 @@ type matches struct {
 // all returns a new set of all the matches.
 func (f *findings) all(sets *rowset.Arena) rowset.Set {
 	rows := sets.New(f.lines)
+	f.addTo(rows)
+	return rows
+}
+
+func (f *findings) addTo(rows rowset.Set) {
 	f.exact.AddTo(rows)
 	f.others.AddTo(rows)
 	for _, row := range f.trimmed {
 		rows.Add(int(row))
 	}
-	return rows
 }
 
 func (f *findings) bytes() int64 {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -15,24 +16,75 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/race"
 )
 
+// growTable returns a memory table's snapshots after each batch, and its segment.
+func growTable(t *testing.T, w *world) (m *model, snapshots []Source, sealed Source) {
+	m, memory := new(model), NewMemtable(1)
+	for len(m.lines) < min(w.lines, 1500) {
+		records := w.batch()
+		b := newBatch(uint64(len(m.batches)), records)
+		m.add(b, records)
+		if err := memory.Add(line.Pos(len(m.batches)), b); err != nil {
+			t.Fatal(err)
+		}
+		snapshots = append(snapshots, memory.Snapshot())
+	}
+	m.sort()
+	return m, snapshots, segmentOf(t, memory.Snapshot())
+}
+
+// matchesIn returns the lines of a source that a plan's filter matches.
+func (m *model) matchesIn(s Source, p *Plan) []modelLine {
+	return slices.DeleteFunc(slices.Clone(m.lines), func(l modelLine) bool {
+		return !slices.Contains(m.batches[:s.Info().Batches()], l.batch) || !p.query.Match(&l.Record)
+	})
+}
+
+// A plan starts from a broader one that has searched earlier, later or no snapshots, over any range.
+func TestNarrowingChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	narrowed := 0
+	for seed := range uint64(race.Trials(8)) {
+		w := newWorld(seed)
+		m, sources, sealed := growTable(t, w)
+		pick := func() (Source, Range) {
+			return []Source{sealed, sources[w.IntN(len(sources))]}[w.IntN(2)], []Range{allKeys, w.keys(m)}[w.IntN(2)]
+		}
+		for range 10 {
+			plans, terms := map[string]*Plan{}, []string{"(/./ OR " + w.Query(w.drawn, 0).Source + ")"}
+			for range 4 {
+				terms = slices.Insert(terms, w.IntN(len(terms)+1), []string{"", "-"}[w.IntN(2)]+"("+w.Query(w.drawn, 0).Source+")")
+				text := strings.Join(terms, " ")
+				parsed, err := syntax.Parse(text)
+				if err != nil {
+					break // It is past a limit.
+				}
+				plan := NewPlan(parsed.Plan)
+				plan.StartFromBroader(func(key string) *Plan { return plans[key] })
+				plans[plan.FilterKey()] = plan
+				if plan.memo.broader != nil {
+					narrowed++
+				}
+				for range 3 {
+					s, keys := pick()
+					checkCount(t, text, s, plan, m.matchesIn(s, plan), keys, w)
+					s, keys = pick()
+					checkScan(t, text, s, plan, m.matchesIn(s, plan), keys, w)
+				}
+			}
+		}
+	}
+	if narrowed < 10 {
+		t.Errorf("only %d plans started from a broader one", narrowed)
+	}
+}
+
 // One Plan meets a memory table's snapshots in any order, and its segment, over a few ranges that come back.
 func TestRememberedFindingsChangeNoAnswer(t *testing.T) {
 	for seed := range uint64(race.Trials(8)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w, m, memory := newWorld(seed), new(model), NewMemtable(1)
-			var sources []Source
-			for len(m.lines) < min(w.lines, 1500) {
-				records := w.batch()
-				b := newBatch(uint64(len(m.batches)), records)
-				m.add(b, records)
-				if err := memory.Add(line.Pos(len(m.batches)), b); err != nil {
-					t.Fatal(err)
-				}
-				sources = append(sources, memory.Snapshot())
-			}
-			m.sort()
-			sealed := segmentOf(t, memory.Snapshot())
+			w := newWorld(seed)
+			m, sources, sealed := growTable(t, w)
 			ranges := []Range{allKeys, w.keys(m), w.keys(m)}
 			for range 6 {
 				q := w.Query(w.drawn, w.IntN(2))

@@ -274,7 +274,28 @@ func checkCount(t *testing.T, about string, s Source, p *Plan, matches []modelLi
 	if len(all) != 1+len(got.Diverted) || !maps.EqualFunc(all, want, maps.Equal) {
 		t.Fatalf("%s: count by %q in steps of %d:\n got %v\nwant %v", about, got.By, got.Step, all, want)
 	}
+	checkRows(t, about, s, p, from, to, &got)
 	checkValues(t, about, s, p, matches, from, to)
+}
+
+// checkRows requires a count that may give Rows to equal one by buckets.
+func checkRows(t *testing.T, about string, s Source, p *Plan, from, to int64, want *Counts) {
+	got := Counts{Step: want.Step, By: want.By}
+	got.AllowRows(from, to)
+	if err := finish(Union{Sources: []Source{s}}.Count(p, from, to, &got)); err != nil {
+		t.Fatalf("%s: %v", about, err)
+	}
+	buckets := maps.Clone(got.Buckets)
+	for first, steps := range got.Rows() {
+		for i, lines := range steps {
+			if lines > 0 {
+				add(&buckets, Bucket{first.Time + int64(i)*got.Step, first.Value, first.Absent}, lines)
+			}
+		}
+	}
+	if !maps.Equal(buckets, want.Buckets) || len(got.Buckets) > 0 && len(got.grid.values) > 0 {
+		t.Fatalf("%s: rows by %q in steps of %d:\n got %v\nwant %v", about, got.By, got.Step, buckets, want.Buckets)
+	}
 }
 
 // checkBatches checks everything that does not depend on a query.

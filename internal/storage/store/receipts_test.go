@@ -150,3 +150,24 @@ func TestNoQueryMatchesAReceipt(t *testing.T) {
 		n.Release()
 	}
 }
+
+func TestARareFieldIsFoundAmongReceipts(t *testing.T) {
+	t.Parallel()
+	s, _, _ := storeWithReceipts(t)
+	rare := newBatch(3, []line.Record{{Time: 1, Fields: []line.Field{{Name: "seldom", Value: "needle"}}}})
+	for i, b := range []*line.Batch{newReceipt(200, 1), rare, newReceipt(201, 1)} {
+		_, _, err := s.Append(b)
+		must(t, err)
+		n, err := s.Snapshot()
+		must(t, err)
+		n.Restrict(segment.Only(line.DefaultDataset))
+		for _, text := range []string{"*", "needle", "seldom:needle"} {
+			counts := segment.Counts{By: "seldom"}
+			finish(t, n.Count(segment.NewPlan(syntax.MustParse(text).Plan), 0, 1<<40, &counts))
+			if got := counts.Buckets[segment.Bucket{Value: "needle"}]; got != uint64(min(i, 1)) {
+				t.Errorf("after batch %d, %s counts %d lines", i, text, got)
+			}
+		}
+		n.Release()
+	}
+}

@@ -40,6 +40,7 @@ type arrayReader struct {
 	scratch     *[]byte
 	rest        string
 	everyMember bool
+	onlyEscaped bool
 	found       bool
 }
 
@@ -70,7 +71,7 @@ func (r *arrayReader) value(depth int, path string, test func(string) bool) bool
 		return r.list(depth+1, '}', path, test)
 	}
 	text, ok := r.scalar()
-	if ok && test != nil && path == "" {
+	if ok && test != nil && path == "" && (!r.onlyEscaped || strings.IndexByte(text, '\\') >= 0) {
 		r.found = test(unescapeJSON(r.scratch, text))
 	}
 	return ok && !r.found

@@ -23,7 +23,9 @@ const (
 	// TrailerBytes is the size of a trailer.
 	TrailerBytes = 16
 	// Version is that of the files that this package writes. It reads those from OldestVersion on.
-	Version, OldestVersion = 3, 2
+	Version, OldestVersion = 4, 2
+	// versionWithoutPlaces is written in its stead while some member could not read it.
+	versionWithoutPlaces = 3
 )
 
 // Trailer is the end of a segment file of any version.

@@ -90,6 +90,8 @@ type Options struct {
 	IDKeys *[]uint64
 	// Grams asks for the index of pieces of IDs.
 	Grams bool
+	// Version3 asks for a file that releases before 0.5.0 can read. Its words have no places.
+	Version3 bool
 }
 
 // Write writes tables, which are in log order, as one file. w should be buffered.
@@ -106,7 +108,7 @@ func Write(w io.Writer, pause query.Pause, options Options, tables ...table.Tabl
 	b.arena = &intern.Arena{Meter: b.meter}
 	defer b.arena.Close()
 	b.out.Meter, b.sorter.Meter, b.sorter.Arena = b.meter, b.meter, b.arena
-	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, &b.idWriter, b.arena, b.meter), text.NewWriter(b.out, &b.idWriter, b.meter)
+	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, &b.idWriter, b.arena, b.meter), text.NewWriter(b.out, &b.idWriter, !options.Version3, b.meter)
 	if options.Grams {
 		b.groupWriter.IndexGrams()
 	}
@@ -121,7 +123,6 @@ func Write(w io.Writer, pause query.Pause, options Options, tables ...table.Tabl
 	}
 	b.writeLines()
 	b.arena.FreeAll()
-	b.textWriter.Flush()
 	b.ids = b.idWriter.Write(b.out, b.meter)
 	if options.IDKeys != nil {
 		*options.IDKeys = b.idWriter.Keys()
@@ -149,7 +150,11 @@ func (d *directory) finish(out *page.Writer, w io.Writer) error {
 	if err := out.Close(stored); err != nil {
 		return err
 	}
-	_, err := w.Write(Trailer{Version, len(stored)}.bytes())
+	version := Version
+	if !d.texts.Vocabulary.Places {
+		version = versionWithoutPlaces
+	}
+	_, err := w.Write(Trailer{version, len(stored)}.bytes())
 	return err
 }
 

@@ -40,6 +40,15 @@ func (c *Columns) Append(w Word, tag uint64) {
 	c.Len++
 }
 
+// AppendFrom adds some words of other columns, without their tags.
+func (c *Columns) AppendFrom(other *Columns, from, to int) {
+	c.Reserve(to - from)
+	copy(c.Starts[c.Len:], other.Starts[from:to])
+	copy(c.Ends[c.Len:], other.Ends[from:to])
+	copy(c.DigitEnds[c.Len:], other.DigitEnds[from:to])
+	c.Len += copy(c.Classes[c.Len:], other.Classes[from:to])
+}
+
 // edges has a bit for each byte of a chunk. Each word has one in starts, in ends and in digitEnds, though maybe in different chunks.
 type edges struct {
 	starts, ends, digitEnds uint64

@@ -30,7 +30,7 @@ type groupFile struct {
 func newGroupFile(arena *intern.Arena) *groupFile {
 	f, ids := new(groupFile), new(idfilter.Builder)
 	out := page.NewWriter(&f.bytes)
-	f.Writer, f.texts = NewWriter(out, ids, arena, nil), text.NewWriter(out, ids, nil)
+	f.Writer, f.texts = NewWriter(out, ids, arena, nil), text.NewWriter(out, ids, true, nil)
 	return f
 }
 

@@ -51,9 +51,24 @@ func (c *Cursor) costOfTesting(found Candidates, wanted int, sets *rowset.Arena)
 	for i := unsure.NextWord(0); i < len(unsure); i = unsure.NextWord(i + 1) {
 		count, words = count+bits.OnesCount64(unsure[i]), words+1
 	}
-	count = (count*wanted + c.store.Len - 1) / c.store.Len
-	blocks := words * max(1, c.firsts.Len()/len(found.Set))
+	return c.costOfStrings(count, words, Wanted{Count: wanted})
+}
+
+// costOfStrings is costOfTesting for so many strings, which lie in so many words of a set.
+func (c *Cursor) costOfStrings(count, words int, wanted Wanted) cost {
+	if wanted.Among == nil {
+		count = (count*wanted.Count + c.store.Len - 1) / c.store.Len
+	}
+	blocks := words * max(1, c.firsts.Len()/rowset.Words(c.store.Len))
 	return cost(count)*costOfString + cost(min(count, blocks))*costOfBlock
+}
+
+// Wanted tells of the strings that a caller wants to know of.
+type Wanted struct {
+	// Count is about how many they are.
+	Count int
+	// Among, unless it is nil, has them all. Others may then be left out of the candidates.
+	Among rowset.Set
 }
 
 // source is a way to the strings that have one term, or a label, or some word pairs.
@@ -78,7 +93,7 @@ func (c *Cursor) sourceOf(t *wantedTerm) source {
 	case t.Whole():
 		s.postings, s.exact = c.Word(t.Word)
 		s.cost = cost(s.postings.size) * costOfPostingByte
-		if s.postings.divided && len(t.after) > 1 { // Few of its contexts will fit, and those may spare every test.
+		if s.postings.form == divided && len(t.after) > 1 { // Few of its contexts will fit, and those may spare every test.
 			s.cost /= 4
 		}
 	case t.Starts:
@@ -100,6 +115,13 @@ func (c *Cursor) chunksStarting(prefix string) cost {
 // Candidates returns the strings that may match. The caller wants to know of about so many strings, and tests
 // the candidates among them that are not sure. So a term is left out if it would cost more than those tests.
 func (c *Cursor) Candidates(search *Search, wanted int, sets *rowset.Arena) Candidates {
+	if search.phrase != nil && !search.oneTerm && c.store.Vocabulary.Places {
+		found := c.phraseCandidates(search.phrase, Wanted{Count: wanted}, sets)
+		if search.leaf.Kind != query.Untyped { // It may compare a value as a number, and not as text.
+			found.Sure = nil
+		}
+		return found
+	}
 	sources, possible := c.sourcesOf(search)
 	if !possible {
 		return Candidates{}
@@ -137,7 +159,7 @@ func (c *Cursor) Candidates(search *Search, wanted int, sets *rowset.Arena) Cand
 		testing = c.costOfTesting(found, wanted, sets)
 	}
 	const worthAChain = 64 * costOfRead
-	if search.chain != nil && testing > worthAChain && c.addChained(found.Sure, search.chain, testing/2, sets) {
+	if search.chain != nil && !c.store.Vocabulary.Places && testing > worthAChain && c.addChained(found.Sure, search.chain, testing/2, sets) {
 		testing = c.costOfTesting(found, wanted, sets)
 	}
 	// A further word of one phrase seldom spares more than half of the tests. Another piece of a wildcard may spare nearly all.
@@ -179,7 +201,7 @@ func (c *Cursor) appendWholeWords(sources []source, search *Search) []source {
 		}
 		whole := search.terms[i]
 		whole.Starts = true
-		if s := c.sourceOf(&whole); s.postings.divided {
+		if s := c.sourceOf(&whole); s.postings.form == divided {
 			s.partial = true
 			sources = append(sources, s)
 		}
@@ -206,15 +228,10 @@ type termReader struct {
 // read adds the strings of a source to both sets. Set also gets all of Sure.
 func (r *termReader) read(s source, found Candidates) {
 	r.term, r.found = s.term, found
-	switch {
-	case s.term == nil:
+	if s.term == nil {
 		s.addTo(found.Set)
-	case s.term.Whole():
-		r.addWord(foundWord{s.postings, len(s.term.Word), s.exact})
-	case s.term.Starts:
-		r.addPrefix(s.term.Term)
-	default:
-		r.eachWordOf(s, r.addWord)
+	} else {
+		r.eachWordOfTerm(s, r.addWord)
 	}
 	if s.term != nil && (s.term.NoMoreDigits || s.term.phrase.NoMoreDigits) {
 		r.AddTo(found.Set, r.lookup(selectorsKey))
@@ -225,16 +242,16 @@ func (r *termReader) read(s source, found Candidates) {
 // addWord adds the strings of a word.
 func (r *termReader) addWord(w foundWord) {
 	if r.search.oneTerm && w.exact {
-		r.AddTo(r.found.Sure, w.postings)
+		r.addWordTo(r.found.Sure, w)
 		return
 	}
-	r.eachList(w.postings, func(c context, list Postings) {
+	r.eachList(w, r.term.after, func(c context, list Postings) {
 		switch {
 		case c == nil:
 			r.eachRun(list, r.found.Set, nil)
-		case c.before()+w.size > len(c.text()):
+		case c.before()+len(w.word) > len(c.text()):
 			page.Fail(codec.Unreadable("a word's contexts"))
-		case !r.term.allows(c, w.size):
+		case !r.term.allows(c, len(w.word)):
 		case r.proves(c):
 			r.eachRun(list, r.found.Sure, nil)
 		default:
@@ -253,29 +270,46 @@ func (r *termReader) proves(c context) bool {
 // foundWord is a word of the vocabulary that may fit a term. exact says that it surely does.
 type foundWord struct {
 	postings Postings
-	size     int
-	exact    bool
+	// word is set if the postings are divided.
+	word  string
+	exact bool
 }
 
 // wordOf takes a key that has some piece. In a word beyond ASCII, the piece may end inside a character.
 func wordOf(key string, p Postings) foundWord {
-	return foundWord{p, len(strings.TrimPrefix(key, hexMark)), query.IsASCII(key) && !isShortenedKey(key)}
+	w := foundWord{postings: p, exact: query.IsASCII(key) && !isShortenedKey(key)}
+	if p.form == divided {
+		w.word = strings.Clone(strings.TrimPrefix(key, hexMark))
+	}
+	return w
 }
 
-// addPrefix adds the strings that may have a word that starts with the term.
-func (r *termReader) addPrefix(t query.Term) {
+// eachWordOfTerm calls visit with each word that may fit the term of a source.
+func (c *Cursor) eachWordOfTerm(s source, visit func(foundWord)) {
+	switch {
+	case s.term.Whole():
+		visit(foundWord{s.postings, s.term.Word, s.exact})
+	case s.term.Starts:
+		c.eachWordStarting(s.term.Term, visit)
+	default:
+		c.eachWordOf(s, visit)
+	}
+}
+
+// eachWordStarting calls visit with each word that may start with the term.
+func (c *Cursor) eachWordStarting(t query.Term, visit func(foundWord)) {
 	prefix := t.Word
 	add := func(start string) {
 		var skips func(string) bool
 		if t.Digits > 0 || t.NoMoreDigits {
 			skips = func(common string) bool { return lacksDigits(t, start, common) }
 		}
-		r.walk(start, skips, func(key string, p Postings) bool {
+		c.walk(start, skips, func(key string, p Postings) bool {
 			if !strings.HasPrefix(key, start) {
 				return false
 			}
 			if isShortenedKey(key) || t.AllowsAfter(key[len(start):]) {
-				r.addWord(wordOf(key, p))
+				visit(wordOf(key, p))
 			}
 			return true
 		})

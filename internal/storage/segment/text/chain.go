@@ -10,7 +10,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
-// This file proves a phrase that no one context holds, by a chain of contexts that overlap:
+// This file is for version 3. It proves a phrase that no one context holds, by a chain of contexts that overlap:
 //
 //	phrase               AppleWebKit/537.36 (KHTML, like Gecko) Chrome
 //	first word's context AppleWebKit/537.36 (KHTML, lik
@@ -98,11 +98,11 @@ type reachingList struct {
 // It also returns the farthest reach beyond that which a good share of their postings have, or else 0.
 func (c *Cursor) listsAt(lists []reachingList, ch *chain, word run, proved int) (_ []reachingList, far int) {
 	postings, exact := c.Word(ch.text[word.from:word.to])
-	if !exact || !postings.divided {
+	if !exact || postings.form != divided {
 		return lists, 0
 	}
 	var bytes [maxChainBytes + 2]int
-	c.eachList(postings, func(around context, list Postings) {
+	c.eachList(foundWord{postings: postings}, "", func(around context, list Postings) {
 		reach, differs := ch.reach(word, around)
 		if !differs || reach >= proved {
 			lists = append(lists, reachingList{list, reach})

@@ -15,10 +15,12 @@ type Cursor struct {
 	// blocks are the last few that were decoded, the latest first. One pattern's slots take words from several.
 	blocks [16]*block
 
-	starts, offsets          packed.Cursor
-	chunks, tables, postings page.Window
-	// key is memory for walkChunk, and context for eachList.
+	starts, offsets                   packed.Cursor
+	chunks, tables, headers, postings page.Window
+	// The rest is memory for reading the index.
 	key, context []byte
+	setting      setting
+	runs         []placedRun
 }
 
 // Open returns a Cursor on the store. The caller closes it.
@@ -26,7 +28,7 @@ func (s *Store) Open(f *page.File) Cursor {
 	return Cursor{
 		store: s, file: f,
 		firsts: s.Firsts.Open(f), places: f.Window(), compressed: f.Window(),
-		starts: s.Vocabulary.Starts.Open(f), offsets: s.Vocabulary.Offsets.Open(f), chunks: f.Window(), tables: f.Window(), postings: f.Window(),
+		starts: s.Vocabulary.Starts.Open(f), offsets: s.Vocabulary.Offsets.Open(f), chunks: f.Window(), tables: f.Window(), headers: f.Window(), postings: f.Window(),
 	}
 }
 
@@ -35,7 +37,7 @@ func (c *Cursor) Close() {
 	for _, array := range [...]*packed.Cursor{&c.firsts, &c.starts, &c.offsets} {
 		array.Close()
 	}
-	for _, window := range [...]*page.Window{&c.places, &c.compressed, &c.chunks, &c.tables, &c.postings} {
+	for _, window := range [...]*page.Window{&c.places, &c.compressed, &c.chunks, &c.tables, &c.headers, &c.postings} {
 		window.Close()
 	}
 	for i, b := range c.blocks {

@@ -1,6 +1,8 @@
 package text
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
@@ -15,12 +17,10 @@ import (
 //
 //	chunk     offset of its first postings, then its keys
 //	key       bytes shared with the key before, size of the rest, the rest, 2 * size of its postings + (1 if they are divided)
-//	divided   size of the table, the table, the postings of each context, and the postings with no context
-//	table     for each context: bytes shared with the one before, size of the rest, the rest, size of its postings
 //	postings  for each run of consecutive strings: 2 * gap + (1 if the run is longer than one),
 //	          and for a longer run its length - 2
 //
-// All the numbers are varints. A gap counts from the end of the run before, or from 0.
+// All the numbers are varints. A gap counts from the end of the run before, or from 0. Divided postings are described with a setting.
 type Vocabulary struct {
 	// Starts has the sortKey of each chunk's first key. Offsets has each chunk's offset, and then the end.
 	Starts, Offsets packed.Array
@@ -28,6 +28,8 @@ type Vocabulary struct {
 	// Contexts is false in version 2, which has no labels or divided postings. Its keys end with just the size of their postings.
 	Contexts bool
 	Colours  Colours
+	// Places says that divided postings have settings and places. In version 3 they have only contexts.
+	Places bool
 }
 
 const chunkKeys = 32
@@ -39,6 +41,7 @@ func (v *Vocabulary) Walk(c *pb.Codec) {
 	pb.Struct(c, 3, &v.Grams)
 	pb.Bool(c, 4, &v.Contexts)
 	pb.Uint(c, 9, &v.Colours)
+	pb.Bool(c, 10, &v.Places)
 }
 
 // indexWriter gathers each key's postings.
@@ -47,22 +50,36 @@ type indexWriter struct {
 	ids   idIndex
 	room  [keptBytes + 4]byte
 
-	// filter is told of the words of each batch.
-	filter      *idfilter.Builder
-	batch       batch
-	frequencies *frequencies
-	// keys wait to go to words, before the batch does. numbers has the string of each.
+	// filter is told of the words that start after escapes.
+	filter *idfilter.Builder
+	// places says that words get settings and places, which runs gathers.
+	places bool
+	runs   runWriter
+	// keys wait to go to words. numbers has the string of each.
 	keys    []wordKey
 	numbers []uint32
 }
 
-// maxWordBytes leaves room in a wordKey for a context.
+// A word of over maxWordBytes is taken for an ID.
 const maxWordBytes = 24
+
+// batchKeys keeps the keys that wait within the processor's nearest caches.
+const batchKeys = 512
+
+func resized[T any](list []T, n int) []T { return slices.Grow(list, max(0, n-len(list)))[:n] }
+
+// one compiles to no branch.
+func one(set bool) uint32 {
+	if set {
+		return 1
+	}
+	return 0
+}
 
 // A word that has a digit is an ID from minIDBytes on.
 const minIDBytes = 5
 
-// oneIfID tells whether a word or a name, when it has no context, belongs in the idIndex and not in the wordIndex.
+// oneIfID tells whether a word or a name, when it has no place, belongs in the idIndex and not in the wordIndex.
 func oneIfID(size uint32, hasDigit bool) uint32 {
 	return one(size > maxWordBytes) | one(hasDigit)&one(size >= minIDBytes)
 }
@@ -76,6 +93,18 @@ func (x *indexWriter) addWord(word []byte, number uint32) {
 		return
 	}
 	x.addID(word, number)
+}
+
+// addPlain is addWord for a word whose class is known, and that has lex.Padding.
+func (x *indexWriter) addPlain(word []byte, class lex.Class, number uint32) {
+	switch {
+	case oneIfID(uint32(len(word)), class&lex.Digit != 0) == 0:
+		x.addKey(number).load(word, 0, uint32(len(word)))
+	case class&lex.OtherLetter == 0 && len(word) <= maxKeyBytes:
+		x.ids.addHex(word, number)
+	default:
+		x.addID(word, number)
+	}
 }
 
 func (x *indexWriter) addID(word []byte, number uint32) {
@@ -93,64 +122,50 @@ func (x *indexWriter) addName(key []byte, number uint32) {
 }
 
 // addShort lists a string under a word or a marked key, of up to maxKeyText bytes.
-func (x *indexWriter) addShort(key []byte, number uint32) {
-	x.keys, x.numbers = append(x.keys, keyOfWord(key)), append(x.numbers, number)
-	if len(x.keys) == batchTokens {
+func (x *indexWriter) addShort(key []byte, number uint32) { *x.addKey(number) = keyOfWord(key) }
+
+// addKey lists a string under the key that the caller then sets.
+func (x *indexWriter) addKey(number uint32) *wordKey {
+	if len(x.keys) == batchKeys {
 		x.flush()
 	}
+	x.keys, x.numbers = append(x.keys, wordKey{}), append(x.numbers, number)
+	return &x.keys[len(x.keys)-1]
 }
 
 // flush lists all that waits.
 func (x *indexWriter) flush() {
 	x.words.addAll(x.keys, x.numbers)
-	x.keys, x.numbers = x.keys[:0], x.numbers[:0]
-	b := &x.batch
-	x.filter.AddPlain(b.folded, &b.tokens)
-	roomForIDs := x.words.contexts+b.tokens.Len <= maxContexts // So each is sure to keep its context.
-	b.choose(x.frequencies, maxWordBytes*one(roomForIDs), hasVectors)
-	x.frequencies.count(b.sightings)
-	t := &b.tokens
-	for _, token := range b.ids {
-		word, number := b.folded[t.Starts[token]:t.Ends[token]], valueTag(t.Tags[token]).number()
-		if lex.Class(t.Classes[token])&lex.OtherLetter == 0 && len(word) <= maxKeyBytes {
-			x.ids.addHex(word, number)
-		} else {
-			x.addID(word, number)
-		}
-	}
-	x.words.addAll(b.keys, b.numbers)
-	b.reset()
+	x.words.addRuns(x.runs.keys, x.runs.ended)
+	x.keys, x.numbers, x.runs.keys, x.runs.ended = x.keys[:0], x.numbers[:0], x.runs.keys[:0], x.runs.ended[:0]
 }
 
 // write merges the two kinds of key, and joins the two parts of a frequent ID.
 func (x *indexWriter) write(out *page.Writer, meter *query.Meter) Vocabulary {
+	x.runs.moveTo(x.runs.number + 2)
 	x.flush()
-	v := vocabularyWriter{out: out}
-	words := x.words.finish()
-	order := NewSorter(meter).Order(&words.keys)
+	v, words := vocabularyWriter{out: out}, x.words.finish()
 	addWord := func(asID []byte) {
-		const keysAtOnce = 64
-		if len(order)%keysAtOnce == 0 {
-			words.touch(order[:keysAtOnce])
-		}
-		postings, divided := words.postingsOf(int(order[0]), asID)
-		v.add(words.keys.At(int(order[0])), postings, divided, meter)
-		order = order[1:]
+		key := words.next()
+		postings, isDivided := words.take(asID)
+		v.add(key, postings, isDivided, meter)
 	}
 	x.ids.each(meter, func(key, postings []byte) {
-		for len(order) > 0 && words.keys.At(int(order[0])) < intern.String(key) {
+		for len(words.order) > 0 && words.next() < intern.String(key) {
 			addWord(nil)
 		}
-		if len(order) > 0 && words.keys.At(int(order[0])) == intern.String(key) {
+		if len(words.order) > 0 && words.next() == intern.String(key) {
 			addWord(postings)
 			return
 		}
 		v.add(intern.String(key), postings, false, meter)
 	})
-	for len(order) > 0 {
+	for len(words.order) > 0 {
 		addWord(nil)
 	}
-	return v.finish()
+	vocabulary := v.finish()
+	vocabulary.Places = x.places
+	return vocabulary
 }
 
 // vocabularyWriter takes keys in order.
@@ -163,14 +178,14 @@ type vocabularyWriter struct {
 	grams           bloomWriter
 }
 
-func (v *vocabularyWriter) add(key string, postings []byte, divided bool, meter *query.Meter) {
+func (v *vocabularyWriter) add(key string, postings []byte, isDivided bool, meter *query.Meter) {
 	if v.keys%chunkKeys == 0 {
 		v.grams.start(len(v.starts))
 		v.starts, v.offsets = append(v.starts, sortKey(key)), append(v.offsets, uint64(len(v.chunks)))
 		v.chunks, v.previous = codec.AppendInt(intern.Grow(v.chunks, chunkKeys*maxKeyBytes), v.out.Offset()), v.previous[:0]
 	}
 	size := 2 * len(postings)
-	if divided {
+	if isDivided {
 		size++
 	}
 	var shared int
@@ -192,7 +207,7 @@ func (v *vocabularyWriter) finish() Vocabulary {
 	return Vocabulary{Starts: packed.Write(v.out, v.starts), Offsets: packed.Write(v.out, v.offsets), Grams: grams, Contexts: true}
 }
 
-// appendKey appends a key of a chunk, or a context of a table, and the number that follows it.
+// appendKey appends a key of a chunk, and the number that follows it.
 func appendKey(dst []byte, previous, key string, number int) (_ []byte, shared int) {
 	shared = sharedBytes(previous, key)
 	dst = codec.AppendInt(codec.AppendInt(dst, shared), len(key)-shared)

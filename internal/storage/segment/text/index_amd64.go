@@ -2,22 +2,10 @@
 
 package text
 
-import (
-	"golang.org/x/sys/cpu"
-
-	"github.com/shardlight/shardlight/internal/storage/segment/lex"
-)
+import "golang.org/x/sys/cpu"
 
 var hasVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2 &&
 	cpu.X86.HasBMI1 && cpu.X86.HasBMI2
-
-// Assembly sees only its own package's constants.
-const digitClass, lettersClass = lex.Digit, lex.EndsInLetters //nolint:unused // index_batch_amd64.s uses them
-
-// chooseByVectors is batch.chooseFor for some tokens, none of which is a part. The batch must have made room.
-//
-//go:noescape
-func chooseByVectors(c *choices, f *frequencies, source *byte, starts, ends, digitEnds, classes *uint32, tags *uint64, from, to, maxIDBytes int)
 
 // listKnown takes the three steps of wordIndex.addInSteps in one loop, keysAhead apart. It stops at the first key whose entry it has not guessed.
 // It starts from -2 * keysAhead, or else from a key whose likely entry has been put right. It writes up to two postings for each key.

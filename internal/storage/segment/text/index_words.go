@@ -1,19 +1,15 @@
 package text
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 	"unsafe"
 
-	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
-	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 )
 
-// wordIndex gathers the postings of words that are likely to repeat, and of their contexts.
+// wordIndex gathers the postings of words that are likely to repeat, and of their settings.
 //
 // An entry holds both a key and the key's latest run. Strings of one pattern are
 // written together, so most words only extend that run.
@@ -23,12 +19,12 @@ type wordIndex struct {
 	seed  wordKey
 	// entries are numbered from 1. They lie in pages, so that none is ever moved.
 	entries         []*[pageEntries]wordEntry
-	count, contexts int
+	count, settings int
+	// long has the texts that fit no key.
+	long intern.Table
 	// closed has the postings of the runs that have ended.
 	closed postingSorter
 	meter  *query.Meter
-	// unlinked has the contexts whose words have yet to be found.
-	unlinked []uint32
 	// The rest is memory for addAll.
 	postings       []posting
 	hashes, likely []uint32
@@ -37,81 +33,13 @@ type wordIndex struct {
 const (
 	pageBits    = 9
 	pageEntries = 1 << pageBits
-	// Past maxContexts, a word in a new context is listed without it. That bounds the memory.
-	maxContexts = 1 << 19
 )
 
 type wordEntry struct {
 	key  wordKey
 	open run
-	// closedTo is the end of the run before the open one.
+	// closedTo is the end of the run before the open one. A setting has no open run.
 	closedTo uint32
-	// word is the entry of a context's word. For a word, it is how many contexts that has.
-	word uint32
-}
-
-// wordKey is a word, a marked key or a context.
-//
-//	0      30                                31           32
-//	| text | its size + 32 * a context's head | 1 + a context's tail, or else 0 |
-type wordKey [4]uint64
-
-const maxKeyText = 30
-
-// load sets the key to some of a text that has lex.Padding.
-func (k *wordKey) load(text []byte, from, size uint32) {
-	window, mask := (*[lex.Padding]byte)(text[from:][:lex.Padding]), &keyMasks[size%32]
-	k[0] = binary.LittleEndian.Uint64(window[:]) & mask[0]
-	k[1] = binary.LittleEndian.Uint64(window[8:]) & mask[1]
-	k[2] = binary.LittleEndian.Uint64(window[16:]) & mask[2]
-	k[3] = binary.LittleEndian.Uint64(window[24:])&mask[3] | uint64(size)<<48
-}
-
-// keyMasks[n] has the first n bytes.
-var keyMasks = func() (masks [32]wordKey) {
-	for size := range masks {
-		for i := range masks[size] {
-			masks[size][i] = 1<<(8*max(0, size-8*i)) - 1
-		}
-	}
-	return masks
-}()
-
-func keyOfWord(word []byte) (k wordKey) {
-	var padded [lex.Padding]byte
-	k.load(padded[:], 0, uint32(copy(padded[:], word)))
-	return k
-}
-
-func (k *wordKey) markContext(head uint32, t tail) { k[3] |= uint64(head)<<53 | uint64(1+t)<<56 }
-
-func (k *wordKey) isContext() bool { return k[3]>>56 != 0 }
-
-func (k *wordKey) equals(other *wordKey) bool {
-	return (k[0]^other[0])|(k[1]^other[1])|(k[2]^other[2])|(k[3]^other[3]) == 0
-}
-
-func (k *wordKey) appendText(dst []byte) []byte {
-	end := len(dst) + int(k[3]>>48%32)
-	for _, eight := range k {
-		dst = binary.LittleEndian.AppendUint64(dst, eight)
-	}
-	return dst[:end]
-}
-
-func (k *wordKey) appendContext(dst []byte) context {
-	return append(k.appendText(append(dst, byte(k[3]>>53%8))), byte(k[3]>>56)-1)
-}
-
-// word returns the key of a context's word.
-func (k *wordKey) word() wordKey {
-	var room, folded [2 * lex.Padding]byte
-	c := k.appendContext(room[:0])
-	word, size := find.AppendLower(folded[:0], c.text()[c.before():]), 0
-	for size < len(word) && isLetterOrDigit(word[size]) {
-		size++
-	}
-	return keyOfWord(word[:size])
 }
 
 func (x *wordIndex) hash(k *wordKey) uint32 {
@@ -134,7 +62,7 @@ func (r run) values(end uint32) (step, length uint32, long bool) {
 func newWordIndex(meter *query.Meter) wordIndex {
 	return wordIndex{
 		meter: meter, slots: make([]uint64, 1<<8), seed: wordKey{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()},
-		entries: []*[pageEntries]wordEntry{{}}, count: 1,
+		long: intern.Table{Meter: meter}, entries: []*[pageEntries]wordEntry{{}}, count: 1,
 	}
 }
 
@@ -150,7 +78,6 @@ func (x *wordIndex) addAll(keys []wordKey, numbers []uint32) {
 	} else {
 		x.addInSteps(keys, numbers)
 	}
-	x.linkContexts()
 	x.closed.sortIfFull(x.count, x.meter)
 }
 
@@ -169,13 +96,18 @@ func (x *wordIndex) addInOneLoop(keys []wordKey, numbers []uint32) {
 }
 
 func (x *wordIndex) addInSteps(keys []wordKey, numbers []uint32) {
+	x.inSteps(keys, func(from, to int) { x.listAll(keys[from:to], numbers[from:], x.likely[from:]) })
+}
+
+// inSteps calls list with every few keys, once it has guessed their entries.
+func (x *wordIndex) inSteps(keys []wordKey, list func(from, to int)) {
 	x.hashes, x.likely = resized(x.hashes, len(keys)), resized(x.likely, len(keys))
 	bound := func(at int) int { return min(max(at, 0), len(keys)) }
 	for at := 0; at < len(keys)+2*keysAtOnce; at += keysAtOnce {
 		hashed, probed, listed := bound(at), bound(at-keysAtOnce), bound(at-2*keysAtOnce)
 		x.hashAll(keys[hashed:bound(at+keysAtOnce)], x.hashes[hashed:])
 		x.probeAll(x.hashes[probed:hashed], x.likely[probed:])
-		x.listAll(keys[listed:probed], numbers[listed:], x.likely[listed:])
+		list(listed, probed)
 	}
 }
 
@@ -239,10 +171,6 @@ func (x *wordIndex) entryOf(k *wordKey) uint32 {
 			return uint32(slot)
 		}
 	}
-	if k.isContext() && x.contexts == maxContexts {
-		word := k.word()
-		return x.entryOf(&word)
-	}
 	number := uint32(x.count)
 	if x.count%pageEntries == 0 {
 		x.entries = append(x.entries, new([pageEntries]wordEntry))
@@ -252,30 +180,29 @@ func (x *wordIndex) entryOf(k *wordKey) uint32 {
 	if 2*x.count > len(x.slots) {
 		x.grow()
 	}
-	if k.isContext() {
-		x.unlinked = append(x.unlinked, number)
-		x.contexts++
-	}
+	x.settings += int(one(k.flags()&keyIsSetting != 0))
 	return number
 }
 
-// linkContexts gives each new context its word. It waits for the memory of several at once.
-func (x *wordIndex) linkContexts() {
-	for contexts := range slices.Chunk(x.unlinked, keysAtOnce) {
-		var words [keysAtOnce]wordKey
-		var hashes, likely [keysAtOnce]uint32
-		for i, number := range contexts {
-			words[i] = x.entry(number).key.word()
+// addRuns lists each of some runs under a setting. Those of one setting must come in the order of their ends.
+func (x *wordIndex) addRuns(keys []wordKey, runs []placedRun) {
+	x.inSteps(keys, func(from, to int) {
+		var room [3 * keysAtOnce]posting
+		count := 0
+		for i := from; i < to; i++ {
+			at, r := x.likely[i], &runs[i]
+			e := x.entry(at)
+			if !e.key.equals(&keys[i]) {
+				at = x.entryOf(&keys[i])
+				e = x.entry(at)
+			}
+			more, three := r.to-r.from-1, room[count:][:3]
+			three[0], three[1], three[2] = posting{at, (r.to-e.closedTo)<<lengthBits | min(more, longLength)}, posting{at, r.place}, posting{at, more - longLength}
+			count, e.closedTo = count+2+int(one(more >= longLength)), r.to
 		}
-		x.hashAll(words[:len(contexts)], hashes[:])
-		x.probeAll(hashes[:len(contexts)], likely[:])
-		for i, number := range contexts {
-			word := x.entryOf(&words[i])
-			x.entry(number).word = word
-			x.entry(word).word++
-		}
-	}
-	x.unlinked = x.unlinked[:0]
+		x.closed.add(room[:count])
+	})
+	x.closed.sortIfFull(x.count, x.meter)
 }
 
 // appendPostings appends those of an entry's run that has ended. dst must have room for two.
@@ -288,8 +215,8 @@ func (x *wordIndex) appendPostings(dst []posting, entry uint32, r run) []posting
 
 // bytes bounds the index's memory, and that of sorting its words at the end.
 func (x *wordIndex) bytes() int {
-	const slotBytes, entryBytes, postingBytes, sortBytes = 8, 52, 10, 48
-	return len(x.slots)*slotBytes + x.count*entryBytes + x.closed.count*postingBytes + (x.count-x.contexts)*sortBytes
+	const slotBytes, entryBytes, postingBytes, sortBytes = 8, 48, 3, 48
+	return len(x.slots)*slotBytes + x.count*(entryBytes+sortBytes) + x.closed.count*postingBytes + 2*x.long.Bytes()
 }
 
 // grow grows a small table by more, which spares most of the moving.

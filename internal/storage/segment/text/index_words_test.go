@@ -19,7 +19,7 @@ func checkPostings(t *testing.T, setsAside bool) {
 			var keys []wordKey
 			var numbers []uint32
 			for range r.IntN(1 << r.IntN(11)) {
-				word := fmt.Sprintf("w%0*d", 7*r.IntN(5), r.IntN(1<<r.IntN(14)))
+				word := fmt.Sprintf("w%0*d", 6*r.IntN(5), r.IntN(1<<r.IntN(14)))
 				keys, numbers = append(keys, keyOfWord([]byte(word))), append(numbers, number)
 				want[word] = append(want[word], run{number, number + 1})
 				number += one(r.IntN(20) == 0)
@@ -33,9 +33,9 @@ func checkPostings(t *testing.T, setsAside bool) {
 		if words.keys.Len() != len(want) {
 			t.Fatalf("%d words, want %d", words.keys.Len(), len(want))
 		}
-		for key := range words.keys.Len() {
-			word := words.keys.At(key)
-			if got, _ := words.postingsOf(key, nil); string(got) != string(appendRuns(nil, want[word])) {
+		for range want {
+			word := words.next()
+			if got, _ := words.take(nil); string(got) != string(appendRuns(nil, want[word])) {
 				t.Fatalf("%s has the postings %v, want those of %v", word, got, want[word])
 			}
 		}

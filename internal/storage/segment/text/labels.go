@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
@@ -23,16 +24,25 @@ const (
 	labelKeyBytes = 8
 )
 
-// setLabel sets the key of a label.
-func (b *batch) setLabel(k *wordKey, token uint32) {
-	end, next := b.tokens.Ends[token], b.tokens.Starts[token+1]
-	last := (*[4]byte)(b.folded[end-3:])
-	third := uint64(last[0]) * uint64(one(isLetter(last[0])))
-	digits := b.leadingDigits(int(token + 1))
-	digits += endsValue * one(next+digits == valueTag(b.tokens.Tags[token]).limit())
-	k[0] = uint64(labelMark[0]) | uint64(last[3])<<8 | uint64(byte(next-end))<<16 | uint64(last[2])<<24 |
-		uint64(last[1])<<32 | third<<40 | uint64(b.folded[next])<<48 | uint64(digits)<<56
-	k[1], k[2], k[3] = 0, 0, labelKeyBytes<<48
+// addLabels lists a string under the labels of one of its texts.
+func (x *indexWriter) addLabels(f *wordFinder, number uint32) {
+	runs, folded := &f.runs, f.folded()
+	for i := 1; i < runs.Len; i++ {
+		next, digitsEnd := runs.Starts[i], runs.DigitEnds[i]
+		if one(next < digitsEnd)&one(lex.Class(runs.Classes[i-1])&lex.EndsInLetters != 0) == 0 {
+			continue
+		}
+		end, third := runs.Ends[i-1], byte(0)
+		if end > 2 && isLetter(folded[end-3]) {
+			third = folded[end-3]
+		}
+		digits := min(digitsEnd-next, maxLabelDigits)
+		digits += endsValue * one(int(next+digits) == len(folded))
+		k := x.addKey(number)
+		k[0] = uint64(labelMark[0]) | uint64(folded[end])<<8 | uint64(byte(next-end))<<16 | uint64(folded[end-1])<<24 |
+			uint64(folded[end-2])<<32 | uint64(third)<<40 | uint64(folded[next])<<48 | uint64(digits)<<56
+		k[3] = labelKeyBytes << (keyFlagsShift + keySizeShift)
+	}
 }
 
 // oneIfLabel tells whether a word is a label, from its last two bytes and the first of the next word.

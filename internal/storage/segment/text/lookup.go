@@ -14,9 +14,18 @@ import (
 type Postings struct {
 	offset int64
 	size   int
-	// divided says that there is a list for each of the key's contexts.
-	divided bool
+	form   listForm
 }
+
+type listForm uint8
+
+const (
+	plainRuns listForm = iota
+	// divided postings have a list for each of the word's contexts or settings.
+	divided
+	loosePlaces
+	packedPlaces
+)
 
 // Empty reports whether no string is listed.
 func (p Postings) Empty() bool { return p.size == 0 }
@@ -52,7 +61,7 @@ func (c *Cursor) walkChunk(chunk []byte, from string, visit func(key string, p P
 		p.offset += int64(p.size)
 		key, p.size, at = nextKey(chunk, at, key)
 		if c.store.Vocabulary.Contexts {
-			p.size, p.divided = p.size>>1, p.size&1 != 0
+			p.size, p.form = p.size>>1, listForm(p.size&1)
 		}
 		if from != "" && intern.String(key) < from {
 			continue
@@ -76,10 +85,15 @@ func nextKey(b []byte, at int, previous []byte) (key []byte, number, next int) {
 	return append(previous[:shared], b[at:at+size]...), number, next
 }
 
-// eachList calls visit with each undivided list of a key, and its context or else nil.
-func (c *Cursor) eachList(p Postings, visit func(context, Postings)) {
-	if !p.divided {
-		visit(nil, p)
+// eachList calls visit with each undivided list of a word, and its context or else nil.
+// It may leave out those in which some folded text cannot follow the word.
+func (c *Cursor) eachList(w foundWord, after string, visit func(context, Postings)) {
+	p := w.postings
+	if p.form != divided || c.store.Vocabulary.Places {
+		visit(nil, c.eachSetting(w, func(g *gapAfter) bool { return g.agreesWith(after) }, func(s *setting, list Postings) {
+			c.context = s.appendContext(c.context[:0], w.word)
+			visit(c.context, list)
+		}))
 		return
 	}
 	size, at := varint(c.postings.At(p.offset, min(p.size, binary.MaxVarintLen32)), 0)
@@ -125,6 +139,10 @@ func (c *Cursor) Name(name string) Postings { return c.lookup(intern.String(appe
 
 // eachRun decodes undivided postings. It adds the strings to set, or else calls visit with their runs.
 func (c *Cursor) eachRun(p Postings, set rowset.Set, visit func(from, to int)) {
+	if p.form != plainRuns {
+		c.eachRunOfPlaces(p, set, visit)
+		return
+	}
 	c.file.Meter.Spend(p.size)
 	list := c.postings.At(p.offset, p.size)
 	for at, end := 0, 0; at < len(list); {
@@ -134,25 +152,52 @@ func (c *Cursor) eachRun(p Postings, set rowset.Set, visit func(from, to int)) {
 				return
 			}
 		}
-		var step, length int
-		step, at = varint(list, at)
-		from := end + step>>1
-		end = from + 1
-		if step&1 != 0 {
-			length, at = varint(list, at)
-			end += 1 + length
-		}
+		var from int
+		from, end, at = nextRun(list, at, end)
 		switch {
 		case end > c.store.Len:
 			page.Fail(codec.Unreadable("postings"))
 		case visit != nil:
 			visit(from, end)
-		case step&1 == 0:
+		case end == from+1:
 			set.Add(from)
 		default:
 			set.AddRange(from, end)
 		}
 	}
+}
+
+// nextRun decodes the run at an offset of plain postings, given the end of the one before.
+func nextRun(list []byte, at, before int) (from, to, next int) {
+	step, at := varint(list, at)
+	from = before + step>>1
+	if step&1 == 0 {
+		return from, from + 1, at
+	}
+	length, at := varint(list, at)
+	return from, from + 2 + length, at
+}
+
+// eachRunOfPlaces is eachRun for a list with places. Its runs may overlap.
+func (c *Cursor) eachRunOfPlaces(p Postings, set rowset.Set, visit func(from, to int)) {
+	add := func(runs []placedRun) {
+		for _, r := range runs {
+			switch length := r.to - r.from; {
+			case visit != nil:
+				visit(int(r.from), int(r.to))
+			case r.from%64+length < 64:
+				set[r.from/64] |= (1<<(length%64) - 1) << (r.from % 64)
+			default:
+				set.AddRange(int(r.from), int(r.to))
+			}
+		}
+	}
+	c.eachPlaced(p, func(span run, full bool) bool {
+		if full {
+			add([]placedRun{{run: span}})
+		}
+		return !full
+	}, add)
 }
 
 // addShortRuns adds runs to a set for as long as each lies within one word of that. It takes and returns an offset
@@ -179,7 +224,10 @@ func addShortRuns(set rowset.Set, list []byte, at, end int) (_, _ int) {
 // Runs calls visit with each run of strings, from <= number < to, that is listed with no context, in order.
 // That is all of a name's strings, and at least those that IndexWord listed.
 func (c *Cursor) Runs(p Postings, visit func(from, to int)) {
-	c.eachList(p, func(around context, list Postings) {
+	if p.form == divided && c.store.Vocabulary.Places {
+		_, p = c.partsOf(p)
+	}
+	c.eachList(foundWord{postings: p}, "", func(around context, list Postings) {
 		if around == nil {
 			c.eachRun(list, nil, visit)
 		}
@@ -203,7 +251,13 @@ func varint(b []byte, at int) (x, next int) {
 	return int(value), at + size
 }
 
-// AddTo adds the listed strings to a set.
-func (c *Cursor) AddTo(set rowset.Set, p Postings) {
-	c.eachList(p, func(_ context, list Postings) { c.eachRun(list, set, nil) })
+// AddTo adds the strings of a key that is no word to a set.
+func (c *Cursor) AddTo(set rowset.Set, p Postings) { c.addWordTo(set, foundWord{postings: p}) }
+
+func (c *Cursor) addWordTo(set rowset.Set, w foundWord) {
+	if c.store.Vocabulary.Places {
+		c.eachRun(c.eachSetting(w, anyGap, func(_ *setting, list Postings) { c.eachRun(list, set, nil) }), set, nil)
+		return
+	}
+	c.eachList(w, "", func(_ context, list Postings) { c.eachRun(list, set, nil) })
 }

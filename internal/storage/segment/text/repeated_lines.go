@@ -1,21 +1,15 @@
 package text
 
 import (
-	"strings"
-
-	"github.com/zeebo/xxh3"
-
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/query"
-	"github.com/shardlight/shardlight/internal/storage/segment/intern"
-	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 )
 
 // RepeatedLines says where the lines are that many strings of several lines repeat, such as the frames of stack traces.
 //
 // Each is a string of the text itself, and has postings of strings that have it. A phrase that is found
-// in a repeated line is in all of those, so they need not be read. The postings may leave any string out.
+// in a repeated line is in all of those, so they need not be read. The postings may leave any string out. Only versions 2 and 3 have them.
 type RepeatedLines struct {
 	// First is the number of the first repeated line in the text.
 	First int
@@ -27,92 +21,6 @@ type RepeatedLines struct {
 func (r *RepeatedLines) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &r.First)
 	pb.Struct(c, 2, &r.Offsets)
-}
-
-const (
-	// A line is listed from its minRepeats-th string on, and is stored if it is then listed as often again.
-	minRepeats                                 = 12
-	minRepeatedLineBytes, maxRepeatedLineBytes = 8, 512
-	maxRepeatedLines                           = 1 << 15
-)
-
-// repeatedLineWriter finds the repeated lines.
-type repeatedLineWriter struct {
-	// seen counts lines by their hashes. A line wears down another's count before it takes that one's place.
-	seen  []lineCount
-	lines intern.Table
-	// strings is by the line's number.
-	strings [][]uint32
-}
-
-type lineCount struct{ hash, count uint16 }
-
-// add takes a value of the numbered string.
-func (w *repeatedLineWriter) add(v string, number uint32) {
-	// Text matches such a value if it matches one of its plain lines. An array is taken apart, and an escape may hide a line.
-	if strings.IndexByte(v, '\n') < 0 || strings.IndexByte(v, '\x1b') >= 0 || lex.MayBeArray(v) {
-		return
-	}
-	if w.seen == nil {
-		w.seen = make([]lineCount, 1<<16)
-	}
-	for line := range strings.SplitSeq(v, "\n") {
-		if len(line) < minRepeatedLineBytes || len(line) > maxRepeatedLineBytes {
-			continue
-		}
-		hash := xxh3.HashString(line)
-		s := &w.seen[uint16(hash>>16)]
-		switch {
-		case s.hash != uint16(hash) && s.count > 1:
-			s.count--
-		case s.hash != uint16(hash):
-			*s = lineCount{uint16(hash), 1}
-		case s.count < minRepeats:
-			s.count++
-		case w.lines.Len() < maxRepeatedLines:
-			at, fresh := w.lines.Add(line)
-			if fresh {
-				w.strings = append(w.strings, nil)
-			}
-			w.strings[at] = append(w.strings[at], number)
-		}
-	}
-}
-
-// writeRepeatedLines adds the repeated lines to the text, and writes their postings.
-func (w *Writer) writeRepeatedLines() RepeatedLines {
-	w.EndBlock()
-	found := w.repeatedLines
-	w.repeatedLines = repeatedLineWriter{}
-	r := RepeatedLines{First: w.count}
-	var postings []byte
-	var runs []run
-	offsets := []uint64{0}
-	for at, numbers := range found.strings {
-		line := found.lines.At(at)
-		if len(numbers) < minRepeats || !query.Plain(line) {
-			continue
-		}
-		w.Add(line)
-		w.scanner.Scan(line)
-		w.indexScanned(line)
-		w.meter.Spend(len(numbers))
-		runs = runs[:0]
-		for _, number := range numbers {
-			runs = append(runs, run{number, number + 1})
-		}
-		postings = appendRuns(postings, runs)
-		offsets = append(offsets, uint64(len(postings)))
-	}
-	if len(postings) == 0 {
-		return RepeatedLines{}
-	}
-	base := uint64(w.out.Write(postings))
-	for i := range offsets {
-		offsets[i] += base
-	}
-	r.Offsets = packed.Write(w.out, offsets)
-	return r
 }
 
 // addByRepeatedLines makes sure of some candidates that have a line which the leaf matches, and reports whether it has.

@@ -19,6 +19,8 @@ type Search struct {
 	wordPairs func() wordPairs
 	// chain is nil unless the leaf is a phrase that a chain of contexts may prove.
 	chain *chain
+	// phrase is nil unless the leaf is only text.
+	phrase *phrase
 	// provers has idle ones.
 	provers sync.Pool
 }
@@ -38,7 +40,7 @@ func NewSearch(leaf *query.Node, terms []query.Term) *Search {
 	if leaf != nil {
 		phrases, s.oneTerm = leaf.Phrases, leaf.IsOneTerm() && leaf.Kind == query.Untyped
 	}
-	s.labels, s.chain = labelsOf(phrases), chainOf(leaf)
+	s.labels, s.chain, s.phrase = labelsOf(phrases), chainOf(leaf), phraseOf(leaf)
 	s.wordPairs = sync.OnceValue(func() wordPairs { return wordPairsOf(phrases) })
 	for i, t := range terms {
 		s.terms[i] = placeIn(phrases, t)
@@ -171,7 +173,8 @@ type stateAndTail struct {
 
 // mayProve reports whether a context can be long enough to prove a match.
 func (s *Search) mayProve() bool {
-	return s.leaf != nil && s.leaf.Kind == query.Untyped && len(s.leaf.Folded) <= maxKeyText
+	const maxContextBytes = 30
+	return s.leaf != nil && s.leaf.Kind == query.Untyped && len(s.leaf.Folded) <= maxContextBytes
 }
 
 // newProver returns a prover that is the caller's until release, or nil if no context can prove a match.

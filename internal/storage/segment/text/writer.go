@@ -4,19 +4,17 @@
 // Strings are numbered in the order written. They lie in small compressed
 // blocks, so that reading one decodes few others. The vocabulary is the sorted
 // list of their words, and each word's postings are the numbers of its strings.
-// A search for a word so reads only that word's postings, and a search for a
-// phrase mostly only those of its words in the contexts that fit.
+// A search for a word so reads only that word's postings. Those also tell the
+// word's place in each string and the gaps around it, which settles a phrase.
 package text
 
 import (
 	"github.com/minio/minlz"
 
-	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/idfilter"
-	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
@@ -69,18 +67,18 @@ type Writer struct {
 	closeAt int
 
 	block, compressed []byte
-	key, folded       []byte
+	key, element      []byte
 	firsts            []uint32
 	places            []byte
 	index             indexWriter
-	parts             []wordPart
-	repeatedLines     repeatedLineWriter
-	scanner           lex.Scanner
+	finder            wordFinder
 }
 
-// NewWriter returns a Writer of no strings. It will tell ids of the values that it indexes, by the next Flush.
-func NewWriter(out *page.Writer, ids *idfilter.Builder, meter *query.Meter) *Writer {
-	index := indexWriter{words: newWordIndex(meter), filter: ids, frequencies: new(frequencies)}
+// NewWriter returns a Writer of no strings. It will tell ids of the values that it indexes.
+// Without places, it writes an index that version 3 allows, in which a phrase is tested on the strings that have its words.
+func NewWriter(out *page.Writer, ids *idfilter.Builder, places bool, meter *query.Meter) *Writer {
+	index := indexWriter{words: newWordIndex(meter), filter: ids, places: places}
+	index.runs.sightings = new([1 << sightingBits]uint16)
 	return &Writer{closeAt: minBlockBytes, out: out, meter: meter, index: index}
 }
 
@@ -106,115 +104,26 @@ func (w *Writer) Add(s string) {
 // IndexValue makes the last string a candidate for every leaf that matches v.
 func (w *Writer) IndexValue(v string) {
 	w.meter.Spend(64 + len(v))
-	plain := w.scanner.Scan(v)
+	plain := w.finder.scan(v)
 	w.indexKind(v, plain)
-	w.repeatedLines.add(v, uint32(w.count-1))
-	if plain {
-		w.indexScanned(v)
-	} else {
-		w.indexOdd(v)
+	w.indexScanned(0, plain)
+	if !plain && lex.MayBeArray(v) {
+		query.EscapedElements(v, &w.element, func(element string) { w.indexScanned(keyFolded, w.finder.scan(element)) })
 	}
 }
 
-// Flush ends the work on the values that have been indexed.
-func (w *Writer) Flush() { w.index.flush() }
+// IndexWord lists the last string under a folded word, with no place.
+func (w *Writer) IndexWord(word []byte) { w.index.addWord(word, uint32(w.count-1)) }
 
-// IndexWord lists the last string under a folded word, with no context.
-func (w *Writer) IndexWord(word []byte) {
-	if w.index.batch.tokens.Len > 0 { // Those may have the same word, in earlier strings.
-		w.index.flush()
+// indexScanned lists the last string under the words and labels of the text that was just scanned.
+func (w *Writer) indexScanned(flags keyFlags, plain bool) {
+	f, filter, number := &w.finder, w.index.filter, uint32(w.count-1)
+	filter.AddPlain(f.folded(), &f.runs)
+	if !plain {
+		f.addOddKeys(filter)
 	}
-	w.index.addWord(word, uint32(w.count-1))
-}
-
-// indexScanned lists the last string under each word of v, which is plain and was just scanned.
-func (w *Writer) indexScanned(v string) {
-	w.index.batch.add(&w.scanner, v, nil, uint32(w.count-1))
-	w.flushIfFull()
-}
-
-func (w *Writer) flushIfFull() {
-	if b := &w.index.batch; b.tokens.Len >= batchTokens || len(b.folded) >= maxBlockBytes {
-		w.index.flush()
-	}
-}
-
-// indexOdd is indexScanned for a value that is not plain.
-func (w *Writer) indexOdd(v string) {
-	s, filter := &w.scanner, w.index.filter
-	if lex.SpellsItsWords(v) {
-		w.indexASCII(s, v)
-		filter.AddEscaped(s.Folded, s.Variables())
-		return
-	}
-	shown := query.Shown(v)
-	if find.BareASCII(intern.Bytes(shown)) < len(shown) {
-		shown = ""
-	}
-	query.IndexTexts(v, &w.folded, func(folded []byte) {
-		s.Scan(intern.String(folded))
-		if query.IsASCII(intern.String(folded)) {
-			w.indexASCII(s, shown)
-		} else {
-			w.indexUnicode(s)
-		}
-		filter.AddEscaped(s.Folded, s.Variables())
-		shown = "" // The other texts are an array's elements.
-	})
-}
-
-// indexASCII is indexScanned for a text in which words may also start after written-out escapes.
-func (w *Writer) indexASCII(s *lex.Scanner, shown string) {
-	runs := s.Words()
-	w.parts = w.parts[:0]
-	for i, word := range runs {
-		if word.Start == 0 || !lex.StartsEscape(s.Folded[word.Start-1]) {
-			continue
-		}
-		query.FoldedWords(s.Folded[word.Start-1:word.End], func(part []byte) {
-			if len(part) < int(word.End-word.Start) {
-				w.addPart(runs, i, part)
-				w.index.filter.AddWord(part)
-			}
-		})
-	}
-	w.index.batch.add(s, shown, w.parts, uint32(w.count-1))
-	w.flushIfFull()
-}
-
-// indexUnicode takes any folded text. Only its words in ASCII can have contexts.
-func (w *Writer) indexUnicode(s *lex.Scanner) {
-	runs, i := s.Words(), 0
-	w.parts = w.parts[:0]
-	query.FoldedWords(s.Folded, func(word []byte) {
-		w.index.filter.AddWord(word)
-		if isShortened(intern.String(word)) { // A word of the batch may have the same key.
-			w.IndexWord(word)
-			return
-		}
-		if !query.IsASCII(intern.String(word)) {
-			w.index.addWord(word, uint32(w.count-1))
-			return
-		}
-		for end := cap(s.Folded) - cap(word) + len(word); int(runs[i].End) < end; {
-			i++
-		}
-		w.addPart(runs, i, word)
-	})
-	classes := w.index.batch.add(s, "", w.parts, uint32(w.count-1))
-	for i := range classes {
-		classes[i] |= unlisted
-	}
-	w.flushIfFull()
-}
-
-// addPart notes a word that is the end, or all, of runs[i].
-func (w *Writer) addPart(runs []lex.Word, i int, word []byte) {
-	class := lex.OtherLetter
-	if hasDigit(intern.String(word)) {
-		class |= lex.Digit
-	}
-	w.parts = append(w.parts, wordPart{lex.Word{Start: runs[i].End - uint32(len(word)), End: runs[i].End, Class: class}, uint32(i)})
+	w.index.addLabels(f, number)
+	w.index.addWords(f, number, flags, plain)
 }
 
 // indexKind lists the last string as an array, as typed, or as having a variation selector or an ESC, if v may be so. plain must be query.Plain(v).
@@ -258,9 +167,8 @@ func (w *Writer) EndBlock() {
 
 // Finish writes the index.
 func (w *Writer) Finish() Store {
-	repeatedLines := w.writeRepeatedLines()
 	w.EndBlock()
-	s := Store{Len: w.count, Firsts: packed.Write(w.out, w.firsts), RepeatedLines: repeatedLines}
+	s := Store{Len: w.count, Firsts: packed.Write(w.out, w.firsts)}
 	s.Places = w.out.Write(w.places)
 	s.Vocabulary = w.index.write(w.out, w.meter)
 	s.Vocabulary.Colours = max(w.colours, coloursAbsent)

@@ -67,6 +67,7 @@ func (c *copied) size() catalog.BatchSize {
 type builder struct {
 	deleted deletion.Set
 	pause   query.Pause
+	format  segment.Format
 
 	// batches are those so far, which have the positions from 1.
 	batches []copied
@@ -198,7 +199,7 @@ func (b *builder) seal() error {
 	if err != nil {
 		return err
 	}
-	source, err := inMemory(func(w io.Writer) error { return segment.Write(w, b.pause, table) })
+	source, err := inMemory(func(w io.Writer) error { return b.format.Write(w, b.pause, table) })
 	if err != nil {
 		return err
 	}
@@ -247,7 +248,7 @@ func (b *builder) mergeWhole(tables []sealedTable) (built, error) {
 	}
 	var keys []uint64
 	merged, err := inMemory(func(w io.Writer) (err error) {
-		keys, err = segment.WriteWithIDs(w, b.pause, sources...)
+		keys, err = b.format.WriteWithIDs(w, b.pause, sources...)
 		return err
 	})
 	if err != nil {

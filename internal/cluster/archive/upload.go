@@ -116,7 +116,7 @@ func (a *archiver) build(ctx context.Context, partAt partFinder, entries []segme
 		}
 	}
 	err = a.host.InBackground(ctx, func(pause query.Pause) (err error) {
-		b := builder{deleted: deleted, pause: pause}
+		b := builder{deleted: deleted, pause: pause, format: a.store.Format()}
 		segments, taken, err = b.build(partAt, entries, maxBytes)
 		return err
 	})

@@ -27,6 +27,8 @@ const (
 	VersionListedGateways ClusterVersion = 5
 	// VersionReceipts has gateways save a receipt of what a request's first try decided.
 	VersionReceipts ClusterVersion = 6
+	// VersionPlaces has nodes write segments of version 4, whose index has the places of words.
+	VersionPlaces ClusterVersion = 7
 	// VersionArbiters lets one member of a pair answer while the other is away.
 	VersionArbiters ClusterVersion = 7
 	// VersionCallers has a request name its caller, so that nodes can share their time.

@@ -96,6 +96,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		}),
 	}
 	defer n.stores.Close()
+	n.followFormat(nil)
 	n.receipts.dir, n.receipts.log = config.RunDir, env.Log
 	defer n.receipts.close()
 	n.continuity = newContinuity(env.Log)
@@ -122,6 +123,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	if err != nil {
 		return err
 	}
+	n.agent.Subscribe(n.followFormat)
 	n.machine = msg.MachineNamed(n.agent.Machine())
 	n.agent.Subscribe(n.deletions.Follow)
 	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })

@@ -17,7 +17,7 @@ import (
 
 func fileWithGrams(t testing.TB, sources ...Source) []byte {
 	var file bytes.Buffer
-	if err := WriteWithGrams(&file, nil, sources...); err != nil {
+	if err := Newest.WriteWithGrams(&file, nil, sources...); err != nil {
 		t.Fatal(err)
 	}
 	return file.Bytes()

@@ -2,18 +2,10 @@ package segment
 
 import (
 	"cmp"
-	"io"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/query"
-	"github.com/shardlight/shardlight/internal/storage/segment/columnar"
 )
-
-// WriteWithIDs is Write, and returns the keys of the segment's IDs, in no order and with repeats.
-func WriteWithIDs(w io.Writer, pause query.Pause, sources ...Source) (keys []uint64, err error) {
-	err = write(w, pause, columnar.Options{IDKeys: &keys}, sources)
-	return keys, err
-}
 
 // maxAlternatives bounds the look-ups for an OR of IDs.
 const maxAlternatives = 16

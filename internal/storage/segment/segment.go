@@ -111,25 +111,6 @@ func Digest(pause query.Pause, sources ...Source) (sum uint64, err error) {
 	return sum, nil
 }
 
-// Write writes sources, which are in log order, as one segment. w should be buffered.
-// pause, which may be nil, is called about every millisecond, and stops the work by returning an error.
-func Write(w io.Writer, pause query.Pause, sources ...Source) error {
-	return write(w, pause, columnar.Options{}, sources)
-}
-
-// WriteWithGrams is Write, and adds an index of pieces of hexadecimal IDs, of about a quarter of their size. WriteDense drops that.
-func WriteWithGrams(w io.Writer, pause query.Pause, sources ...Source) error {
-	return write(w, pause, columnar.Options{Grams: true}, sources)
-}
-
-func write(w io.Writer, pause query.Pause, options columnar.Options, sources []Source) error {
-	tables, err := tablesOf(sources)
-	if err != nil {
-		return err
-	}
-	return columnar.Write(w, pause, options, tables...)
-}
-
 // BuildingBytes returns the most memory that the calls of Write and Digest now under way have outside the heap.
 func BuildingBytes() int { return intern.ArenaBytes() }
 

@@ -56,7 +56,7 @@ func BenchmarkWrite(b *testing.B) {
 				benchmarkStage(b, lines, func(pause func() error) error { return Write(io.Discard, pause, sealed...) })
 			})
 			b.Run("merge-with-grams", func(b *testing.B) {
-				benchmarkStage(b, lines, func(pause func() error) error { return WriteWithGrams(io.Discard, pause, sealed...) })
+				benchmarkStage(b, lines, func(pause func() error) error { return Newest.WriteWithGrams(io.Discard, pause, sealed...) })
 				b.ReportMetric(float64(len(fileWithGrams(b, sealed...))-len(fileOf(b, sealed...)))/float64(lines), "more-B/line")
 			})
 			b.Run("check-seal", func(b *testing.B) { benchmarkDigest(b, sealed[0].Info().Lines, tables[0], sealed[0]) })

@@ -60,7 +60,9 @@ func (s *Store) compress(snap *Snapshot) (worked bool, err error) {
 
 func denseFormOf(f *file) recipe {
 	return recipe{
-		write:  func(w io.Writer, pause query.Pause) error { return segment.WriteDense(w, pause, f.source) },
+		write: func(_ segment.Format, w io.Writer, pause query.Pause) error { // It keeps its source's.
+			return segment.WriteDense(w, pause, f.source)
+		},
 		digest: mergeOf([]*file{f}).digest,
 	}
 }

@@ -15,14 +15,16 @@ import (
 
 // recipe says how to write a segment, and what it must then hold. Both functions call pause as segment.Write does.
 type recipe struct {
-	write  func(w io.Writer, pause query.Pause) error
+	write  func(format segment.Format, w io.Writer, pause query.Pause) error
 	digest func(pause query.Pause) (uint64, error)
 }
 
 // recipeOf writes adjacent sources as one segment.
 func recipeOf(sources ...segment.Source) recipe {
 	return recipe{
-		write:  func(w io.Writer, pause query.Pause) error { return segment.Write(w, pause, sources...) },
+		write: func(format segment.Format, w io.Writer, pause query.Pause) error {
+			return format.Write(w, pause, sources...)
+		},
 		digest: func(pause query.Pause) (uint64, error) { return segment.Digest(pause, sources...) },
 	}
 }
@@ -34,7 +36,9 @@ func mergeOf(run []*file) recipe {
 	for _, f := range run {
 		sources = append(sources, f.source)
 	}
-	write := func(w io.Writer, pause query.Pause) error { return segment.WriteWithGrams(w, pause, sources...) }
+	write := func(format segment.Format, w io.Writer, pause query.Pause) error {
+		return format.WriteWithGrams(w, pause, sources...)
+	}
 	return recipe{write: write, digest: func(pause query.Pause) (sum uint64, err error) {
 		for _, f := range run {
 			if f.digest == 0 {

@@ -68,7 +68,7 @@ func TestASegmentOfOtherLinesIsRefused(t *testing.T) {
 		must(t, m.Add(1, newBatch(0, records)))
 		sources[i] = m.Snapshot()
 	}
-	for _, write := range []func(io.Writer, query.Pause) error{recipeOf(sources[1]).write, func(io.Writer, query.Pause) error { panic("a bug") }} {
+	for _, write := range []func(segment.Format, io.Writer, query.Pause) error{recipeOf(sources[1]).write, func(segment.Format, io.Writer, query.Pause) error { panic("a bug") }} {
 		_, err := s.writeSegment(func() {}, recipe{write: write, digest: recipeOf(sources[0]).digest})
 		if !errors.Is(err, segment.ErrUnreadable) || len(fs.Paths()) != 1 {
 			t.Errorf("writeSegment = %v, and left %v", err, fs.Paths())

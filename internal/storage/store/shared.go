@@ -72,6 +72,7 @@ type Shared struct {
 	searchedOften         event
 	rush                  func() time.Duration // as gosched.Rush
 	storeCount            atomic.Int32         // len(stores)
+	format                atomic.Uint32        // a segment.Format
 	shortOfMemory         atomic.Bool
 	sealed                atomic.Pointer[time.Time] // the last moment of work on a table
 	scrubbed              atomic.Pointer[time.Time] // the start of the last scrub that read every file

@@ -133,7 +133,7 @@ func (n *newSegment) fill(r recipe, pause query.Pause) (err error) {
 	defer catchBug(&err)
 	const bufferBytes = 256 << 10
 	buffered := bufio.NewWriterSize(n, bufferBytes)
-	if err := r.write(s.Format(), buffered, pause); err != nil {
+	if err := r.write(n.store.Format(), buffered, pause); err != nil {
 		return err
 	}
 	if err := buffered.Flush(); err != nil {

@@ -96,6 +96,9 @@ func (c *Cursor) sourceOf(t *wantedTerm) source {
 		if s.postings.form == divided && len(t.after) > 1 { // Few of its contexts will fit, and those may spare every test.
 			s.cost /= 4
 		}
+		if s.postings.form == divided && c.store.Vocabulary.Places { // Packed lists are quick to read.
+			s.cost /= 3
+		}
 	case t.Starts:
 		s.cost = c.chunksStarting(t.Word) * costOfPrefixChunk
 		if isHex(t.Word) {
@@ -158,8 +161,12 @@ func (c *Cursor) Candidates(search *Search, wanted int, sets *rowset.Arena) Cand
 	if search.leaf != nil && search.leaf.MatchesByLine() && c.addByRepeatedLines(found, search.leaf, testing) {
 		testing = c.costOfTesting(found, wanted, sets)
 	}
-	const worthAChain = 64 * costOfRead
+	const worthAChain, worthPlaces = 64 * costOfRead, 16 * costOfRead
 	if search.chain != nil && !c.store.Vocabulary.Places && testing > worthAChain && c.addChained(found.Sure, search.chain, testing/2, sets) {
+		testing = c.costOfTesting(found, wanted, sets)
+	}
+	if c.store.Vocabulary.Places && search.leaf != nil && testing > worthPlaces {
+		r.narrowByLiteral(found, wanted, sets)
 		testing = c.costOfTesting(found, wanted, sets)
 	}
 	// A further word of one phrase seldom spares more than half of the tests. Another piece of a wildcard may spare nearly all.
@@ -202,7 +209,7 @@ func (c *Cursor) appendWholeWords(sources []source, search *Search) []source {
 		whole := search.terms[i]
 		whole.Starts = true
 		if s := c.sourceOf(&whole); s.postings.form == divided {
-			s.partial = true
+			s.partial, s.cost = true, s.cost/4 // It mostly leaves nothing to test.
 			sources = append(sources, s)
 		}
 	}
@@ -252,7 +259,7 @@ func (r *termReader) addWord(w foundWord) {
 		case c.before()+len(w.word) > len(c.text()):
 			page.Fail(codec.Unreadable("a word's contexts"))
 		case !r.term.allows(c, len(w.word)):
-		case r.proves(c):
+		case r.ownProver().proves(c):
 			r.eachRun(list, r.found.Sure, nil)
 		default:
 			r.eachRun(list, r.found.Set, nil)
@@ -260,11 +267,11 @@ func (r *termReader) addWord(w foundWord) {
 	})
 }
 
-func (r *termReader) proves(c context) bool {
+func (r *termReader) ownProver() *prover {
 	if r.prover == nil {
 		r.prover = r.search.newProver(r.file.Meter)
 	}
-	return r.prover.proves(c)
+	return r.prover
 }
 
 // foundWord is a word of the vocabulary that may fit a term. exact says that it surely does.

@@ -83,6 +83,8 @@ func (w *phraseWord) fitAfter(g *gapAfter) fit {
 	return sureFit
 }
 
+func (w *phraseWord) mayFollow(g *gapAfter) bool { return w.fitAfter(g) != noFit }
+
 func (w *phraseWord) fit(s *setting) fit {
 	if w.next != 0 && s.next != 0 && s.next != w.next && (s.next != anyLetter || !isLetter(w.next)) {
 		return noFit

@@ -184,6 +184,8 @@ func (m *phraseMatch) endWord() (strings, zones int) {
 type phraseSource struct {
 	source
 	word *phraseWord
+	// proves, if it is set, picks the only settings that count. The candidates are then just some of the matches.
+	proves func(*setting) bool
 }
 
 // costAmong returns what it takes to read a source for so many candidates. Blocks that have none are passed over.
@@ -203,14 +205,14 @@ func (c *Cursor) phraseSourcesOf(p *phrase) (sources []phraseSource) {
 		w := &p.words[i]
 		s := c.sourceOf(&w.wantedTerm)
 		if !w.Whole() {
-			sources = append(sources, phraseSource{s, w})
+			sources = append(sources, phraseSource{source: s, word: w})
 			continue
 		}
 		if s.postings.Empty() {
 			return nil
 		}
 		s.cost = cost(s.postings.size)
-		sources = append(sources, phraseSource{s, w})
+		sources = append(sources, phraseSource{source: s, word: w})
 		if s.postings.size <= fewBytes {
 			break
 		}
@@ -225,13 +227,17 @@ func (c *Cursor) phraseCandidates(p *phrase, wanted Wanted, sets *rowset.Arena) 
 	if len(sources) == 0 {
 		return Candidates{}
 	}
+	return c.followPhrase(p, sources, wanted, sets)
+}
+
+func (c *Cursor) followPhrase(p *phrase, sources []phraseSource, wanted Wanted, sets *rowset.Arena) Candidates {
 	if sources[0].cost >= c.costOfTesting(Candidates{All: true}, wanted.Count, sets) {
 		return Candidates{All: true}
 	}
 	m := newPhraseMatch(c.store.Len, wanted.Among, len(p.words) == 1)
 	provable := p.whole && len(sources) == len(p.words)
 	for {
-		provable = c.readPlaces(m, &sources[0], sources[0].word.fit) && provable
+		provable = c.readPlaces(m, &sources[0]) && provable
 		candidates, zones := m.endWord()
 		sources = sources[1:]
 		if len(sources) == 0 || candidates == 0 {
@@ -251,9 +257,8 @@ func (c *Cursor) phraseCandidates(p *phrase, wanted Wanted, sets *rowset.Arena) 
 }
 
 // readPlaces gives a match the present word, and reports whether any of its strings has that at a known place.
-func (c *Cursor) readPlaces(m *phraseMatch, s *phraseSource, fitOf func(*setting) fit) (placed bool) {
+func (c *Cursor) readPlaces(m *phraseMatch, s *phraseSource) (placed bool) {
 	m.index = s.word.index
-	mayFollow := func(g *gapAfter) bool { return s.word.fitAfter(g) != noFit }
 	wants := func(span run, full bool) bool {
 		if full && m.single && m.index == 0 {
 			m.add([]placedRun{{run: span}})
@@ -263,16 +268,19 @@ func (c *Cursor) readPlaces(m *phraseMatch, s *phraseSource, fitOf func(*setting
 	}
 	doubt := func(from, to int) { m.addDoubtful(run{uint32(from), uint32(to)}) }
 	c.eachWordOfTerm(s.source, func(w foundWord) {
-		plain := c.eachSetting(w, mayFollow, func(around *setting, list Postings) {
-			switch fit := fitOf(around); {
+		plain := c.eachSetting(w, s.word.mayFollow, func(around *setting, list Postings) {
+			switch fit := s.word.fit(around); {
+			case fit == noFit || s.proves != nil && (fit != sureFit || !s.proves(around)):
 			case fit == sureFit && w.exact:
 				placed = true
 				c.eachPlaced(list, wants, m.add)
-			case fit != noFit:
+			default:
 				c.eachRun(list, nil, doubt)
 			}
 		})
-		c.eachRun(plain, nil, doubt)
+		if s.proves == nil {
+			c.eachRun(plain, nil, doubt)
+		}
 	})
 	return placed
 }

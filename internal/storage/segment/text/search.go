@@ -20,7 +20,8 @@ type Search struct {
 	// chain is nil unless the leaf is a phrase that a chain of contexts may prove.
 	chain *chain
 	// phrase is nil unless the leaf is only text.
-	phrase *phrase
+	phrase  *phrase
+	literal func() literal
 	// provers has idle ones.
 	provers sync.Pool
 }
@@ -42,6 +43,7 @@ func NewSearch(leaf *query.Node, terms []query.Term) *Search {
 	}
 	s.labels, s.chain, s.phrase = labelsOf(phrases), chainOf(leaf), phraseOf(leaf)
 	s.wordPairs = sync.OnceValue(func() wordPairs { return wordPairsOf(phrases) })
+	s.literal = sync.OnceValue(func() literal { return literalOf(phrases) })
 	for i, t := range terms {
 		s.terms[i] = placeIn(phrases, t)
 	}

@@ -52,7 +52,9 @@ func (r *termReader) narrowByLiteral(found Candidates, wanted int, sets *rowset.
 	l := r.search.literal()
 	if l.usual != nil && r.search.leaf.Op == query.Regexp {
 		if sources := r.phraseSourcesOf(l.usual); len(sources) == len(l.usual.words) && r.chooseSettings(sources) {
-			found.Sure.Or(r.followPhrase(l.usual, sources, Wanted{wanted, found.Set}, sets).Sure)
+			if sure := r.followPhrase(l.usual, sources, Wanted{wanted, found.Set}, sets).Sure; sure != nil {
+				found.Sure.Or(sure)
+			}
 		}
 	}
 	if l.inner == nil || r.costOfTesting(found, wanted, sets) < cost(4*len(l.inner.words))*costOfRead {

@@ -178,3 +178,6 @@ func writtenEscapeLen(s string) int {
 
 // IsSeparator reports whether a character that starts with r divides words.
 func IsSeparator(r rune) bool { return classOf(r) == separator }
+
+// IsMark reports whether r is part of the character before it.
+func IsMark(r rune) bool { return classOf(r) == mark }

@@ -71,11 +71,11 @@ func TestPhrasesOfFrequentWords(t *testing.T) {
 		sources := map[string]Source{"sealed": segmentOf(t, table)}
 		if seed == 1 {
 			if *writeSample {
-				if err := os.WriteFile("testdata/segment-v3-frequent", denseFileOf(t, table), 0o600); err != nil {
+				if err := os.WriteFile("testdata/segment-v4-frequent", denseFileOf(t, table), 0o600); err != nil {
 					t.Fatal(err)
 				}
 			}
-			for _, name := range []string{"segment-v2-frequent", "segment-v3-frequent"} {
+			for _, name := range []string{"segment-v2-frequent", "segment-v3-frequent", "segment-v4-frequent"} {
 				sources[name] = openBytes(t, readSample(t, name))
 			}
 		}
@@ -115,7 +115,7 @@ func TestMatchesInEveryBlockAreFoundWithoutReadingTheText(t *testing.T) {
 
 // endlessContexts gives one frequent word a new context nearly each time, until the index takes no more.
 func endlessContexts(r querytest.Random) []line.Record {
-	records := make([]line.Record, 3000)
+	records := make([]line.Record, 6000)
 	for i := range records {
 		var message strings.Builder
 		for range 200 {

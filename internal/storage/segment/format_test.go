@@ -12,7 +12,9 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/model/query/querytest"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/storage/segment/columnar"
 )
 
 var writeSample = flag.Bool("write-sample", false, "write the samples of the present format; never for one that has been released")
@@ -66,13 +68,13 @@ func TestSamplesOpen(t *testing.T) {
 	t.Parallel()
 	if *writeSample {
 		err := errors.Join(
-			os.WriteFile("testdata/segment-v3-dense", denseFileOf(t, sampleSource(t)), 0o600),
-			os.WriteFile("testdata/segment-v3", fileOf(t, sampleSource(t)), 0o600))
+			os.WriteFile("testdata/segment-v4-dense", denseFileOf(t, sampleSource(t)), 0o600),
+			os.WriteFile("testdata/segment-v4", fileOf(t, sampleSource(t)), 0o600))
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	for version, payload := range map[string]string{"v1": "v1", "v2": "v2", "v2-dense": "v2", "v3": "v2", "v3-dense": "v2"} {
+	for version, payload := range map[string]string{"v1": "v1", "v2": "v2", "v2-dense": "v2", "v3": "v2", "v3-dense": "v2", "v4": "v2", "v4-dense": "v2"} {
 		t.Run(version, func(t *testing.T) {
 			batches := sampleRecords()
 			records, err := DecodeBatch(readSample(t, "payload-"+payload))
@@ -110,6 +112,29 @@ func TestSamplesOpen(t *testing.T) {
 	}
 }
 
+// While some member runs an earlier release, a segment must have nothing that it cannot read, even if its sources do.
+func TestVersion3IsStillWritten(t *testing.T) {
+	t.Parallel()
+	records, r := frequentRecords(2), querytest.NewRandom(1)
+	newest := fileOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))
+	var older, dense bytes.Buffer
+	if err := Version3.Write(&older, nil, openBytes(t, newest)); err != nil {
+		t.Fatal(err)
+	}
+	if err := WriteDense(&dense, nil, openBytes(t, older.Bytes())); err != nil {
+		t.Fatal(err)
+	}
+	for i, file := range [][]byte{newest, older.Bytes(), dense.Bytes()} {
+		if trailer, err := columnar.ReadTrailer(bytes.NewReader(file), int64(len(file))); err != nil || trailer.Version != []int{4, 3, 3}[i] {
+			t.Errorf("file %d has version %d: %v", i, trailer.Version, err)
+		}
+	}
+	sources := map[string]Source{"older": openBytes(t, older.Bytes()), "dense": openBytes(t, dense.Bytes())}
+	for range 100 {
+		checkCountIn(t, sources, records, queryAbout(r, records[r.IntN(len(records))].Message))
+	}
+}
+
 // A changed byte must give an error or the right lines, and Verify must notice.
 func TestDamageIsNeverAnAnswer(t *testing.T) {
 	t.Parallel()
@@ -119,7 +144,7 @@ func TestDamageIsNeverAnAnswer(t *testing.T) {
 			if err != nil {
 				return nil, nil, err
 			}
-			lines, err := scanAll(t, s.Scan(NewPlan(syntax.MustParse("order OR Заказ").Plan), allKeys, false), false)
+			lines, err := scanAll(t, s.Scan(NewPlan(syntax.MustParse(`order OR "Заказ" OR "at frame; at"`).Plan), allKeys, false), false)
 			return s, lines, err
 		}
 		_, want, err := scan()

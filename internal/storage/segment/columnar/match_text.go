@@ -111,6 +111,28 @@ func (m *leafMatch) wantedTexts() (count int) {
 	return count
 }
 
+// textsInQuestion returns the messages of the live rows and the strings of the other columns that the leaf tests, or nil if that is most strings.
+func (m *leafMatch) textsInQuestion() rowset.Set {
+	if m.leaf.Field == "" && 2*m.liveRows() > m.lines {
+		return nil
+	}
+	texts := m.sets.New(m.texts.Len())
+	for column := range m.segment.columns {
+		col := &m.segment.columns[column]
+		if len(col.runs) == 0 || !m.leaf.Tests(column, col.Name) {
+			continue
+		}
+		for _, r := range col.runs {
+			if column == table.Message {
+				texts.OrMoved(r.text, m.live, r.entry, r.entry+r.count)
+			} else {
+				texts.AddRange(r.text, r.text+r.count)
+			}
+		}
+	}
+	return texts
+}
+
 func (m *leafMatch) textCandidates() text.Candidates {
 	if m.candidates != nil {
 		return *m.candidates
@@ -118,7 +140,7 @@ func (m *leafMatch) textCandidates() text.Candidates {
 	var found text.Candidates
 	wanted := m.wantedTexts()
 	if m.leaf.Op != query.Compare {
-		found = m.texts.Candidates(m.leaf.Search, wanted, m.sets)
+		found = m.texts.Candidates(m.leaf.Search, text.Wanted{Count: wanted, Among: m.textsInQuestion}, m.sets)
 	}
 	if len(m.leaf.Choices) > 0 && (found.All || found.Set != nil) {
 		found = m.narrowByChoices(found, wanted)
@@ -153,7 +175,7 @@ func (m *leafMatch) narrowByChoices(found text.Candidates, wanted int) text.Cand
 	defer m.sets.Release(mark)
 	for _, search := range m.leaf.ChoiceSearches {
 		m.sets.Release(mark)
-		some := m.texts.Candidates(search, wanted/len(m.leaf.Choices), m.sets)
+		some := m.texts.Candidates(search, text.Wanted{Count: wanted / len(m.leaf.Choices)}, m.sets)
 		if some.All {
 			return found
 		}

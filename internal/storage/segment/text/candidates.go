@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
@@ -51,14 +52,12 @@ func (c *Cursor) costOfTesting(found Candidates, wanted int, sets *rowset.Arena)
 	for i := unsure.NextWord(0); i < len(unsure); i = unsure.NextWord(i + 1) {
 		count, words = count+bits.OnesCount64(unsure[i]), words+1
 	}
-	return c.costOfStrings(count, words, Wanted{Count: wanted})
+	return c.costOfStrings(count, words, wanted, c.store.Len)
 }
 
-// costOfStrings is costOfTesting for so many strings, which lie in so many words of a set.
-func (c *Cursor) costOfStrings(count, words int, wanted Wanted) cost {
-	if wanted.Among == nil {
-		count = (count*wanted.Count + c.store.Len - 1) / c.store.Len
-	}
+// costOfStrings is costOfTesting for some strings that lie in so many words of a set, where so many of some number are wanted.
+func (c *Cursor) costOfStrings(count, words, wanted, of int) cost {
+	count = (count*wanted + of - 1) / max(of, 1)
 	blocks := words * max(1, c.firsts.Len()/rowset.Words(c.store.Len))
 	return cost(count)*costOfString + cost(min(count, blocks))*costOfBlock
 }
@@ -67,8 +66,8 @@ func (c *Cursor) costOfStrings(count, words int, wanted Wanted) cost {
 type Wanted struct {
 	// Count is about how many they are.
 	Count int
-	// Among, unless it is nil, has them all. Others may then be left out of the candidates.
-	Among rowset.Set
+	// Among, which may be nil, returns a set that has them all, or nil. Other strings may be left out of the candidates.
+	Among func() rowset.Set
 }
 
 // source is a way to the strings that have one term, or a label, or some word pairs.
@@ -84,7 +83,7 @@ type source struct {
 	// partial says that the source may leave out strings that match. It serves to make others sure.
 	partial bool
 	// addTo is for what is no term.
-	addTo func(rowset.Set)
+	addTo func(Candidates)
 }
 
 func (c *Cursor) sourceOf(t *wantedTerm) source {
@@ -115,16 +114,17 @@ func (c *Cursor) chunksStarting(prefix string) cost {
 	return cost(1 + c.starts.Search(sortKey(prefix+"\xff")) - c.starts.Search(sortKey(prefix)))
 }
 
-// Candidates returns the strings that may match. The caller wants to know of about so many strings, and tests
-// the candidates among them that are not sure. So a term is left out if it would cost more than those tests.
-func (c *Cursor) Candidates(search *Search, wanted int, sets *rowset.Arena) Candidates {
+// Candidates returns the strings that may match. The caller tests the wanted
+// candidates that are not sure. So a term is left out if it would cost more than those tests.
+func (c *Cursor) Candidates(search *Search, of Wanted, sets *rowset.Arena) Candidates {
 	if search.phrase != nil && !search.oneTerm && c.store.Vocabulary.Places {
-		found := c.phraseCandidates(search.phrase, Wanted{Count: wanted}, sets)
+		found := c.phraseCandidates(search.phrase, of, sets)
 		if search.leaf.Kind != query.Untyped { // It may compare a value as a number, and not as text.
 			found.Sure = nil
 		}
 		return found
 	}
+	wanted := of.Count
 	sources, possible := c.sourcesOf(search)
 	if !possible {
 		return Candidates{}
@@ -193,8 +193,11 @@ func (c *Cursor) sourcesOf(search *Search) (sources []source, possible bool) {
 	for i := 0; i < len(search.labels) && c.store.Vocabulary.Contexts; i++ {
 		sources = append(sources, c.labelSource(search.labels[i]))
 	}
+	for i := 0; i < len(search.symbols) && c.store.Vocabulary.Places; i++ {
+		sources = append(sources, c.symbolSource(search.symbols[i], search.leaf))
+	}
 	if c.store.WordPairs.exists() && len(search.wordPairs().rows) > 0 {
-		addTo := func(set rowset.Set) { c.addWithWordPairs(set, search.wordPairs()) }
+		addTo := func(found Candidates) { c.addWithWordPairs(found.Set, search.wordPairs()) }
 		sources = append(sources, source{cost: cost(len(search.wordPairs().rows)+4) * costOfRead, addTo: addTo})
 	}
 	return byCost(sources), true
@@ -236,7 +239,7 @@ type termReader struct {
 func (r *termReader) read(s source, found Candidates) {
 	r.term, r.found = s.term, found
 	if s.term == nil {
-		s.addTo(found.Set)
+		s.addTo(found)
 	} else {
 		r.eachWordOfTerm(s, r.addWord)
 	}
@@ -282,13 +285,20 @@ type foundWord struct {
 	exact bool
 }
 
-// wordOf takes a key that has some piece. In a word beyond ASCII, the piece may end inside a character.
-func wordOf(key string, p Postings) foundWord {
-	w := foundWord{postings: p, exact: query.IsASCII(key) && !isShortenedKey(key)}
+// wordOf takes a key that has a term's piece.
+func wordOf(key string, p Postings, t query.Term) foundWord {
+	w := foundWord{postings: p, exact: !isShortenedKey(key) && (query.IsASCII(key) || endsAtCharacter(key, t))}
 	if p.form == divided {
 		w.word = strings.Clone(strings.TrimPrefix(key, hexMark))
 	}
 	return w
+}
+
+// endsAtCharacter reports whether a word has a term's piece with no mark after it, where it first has that.
+func endsAtCharacter(word string, t query.Term) bool {
+	_, rest, _ := strings.Cut(word, t.Word)
+	next, _ := utf8.DecodeRuneInString(rest)
+	return t.Ends || !query.IsMark(next)
 }
 
 // eachWordOfTerm calls visit with each word that may fit the term of a source.
@@ -316,7 +326,7 @@ func (c *Cursor) eachWordStarting(t query.Term, visit func(foundWord)) {
 				return false
 			}
 			if isShortenedKey(key) || t.AllowsAfter(key[len(start):]) {
-				visit(wordOf(key, p))
+				visit(wordOf(key, p, t))
 			}
 			return true
 		})

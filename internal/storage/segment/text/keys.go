@@ -23,6 +23,8 @@ const (
 	selectorsKey = "\x03"
 	// colouredKey lists the strings with a value that has an ESC.
 	colouredKey = "\x03\x1b"
+	// symbolMark starts the key of a symbol. markedSymbolsKey lists the strings with one that a mark follows, in place of that.
+	symbolMark, markedSymbolsKey = "\x03", "\x03\x80"
 	// hashMark stands between the start of a shortened word and its hash.
 	hashMark = "\x03"
 	// hexMark starts the key of a word that has only digits and the letters a to f.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
-	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
 // A label is the end of a word that a number follows. An expression such as /took=5\d\d\D/ does not know where
@@ -117,9 +116,9 @@ func (c *Cursor) labelSource(l wantedLabel) source {
 	if l.noMoreDigits {
 		lists = append(lists, c.lookup(selectorsKey))
 	}
-	return source{cost: cost(bytes) * costOfPostingByte, addTo: func(set rowset.Set) {
+	return source{cost: cost(bytes) * costOfPostingByte, addTo: func(found Candidates) {
 		for _, p := range lists {
-			c.AddTo(set, p)
+			c.AddTo(found.Set, p)
 		}
 	}}
 }

@@ -49,10 +49,11 @@ func literalOf(phrases []query.Term) (l literal) {
 // narrowByLiteral makes sure of some candidates, and rules out others.
 func (r *termReader) narrowByLiteral(found Candidates, wanted int, sets *rowset.Arena) {
 	defer sets.Release(sets.Mark())
-	l := r.search.literal()
+	l, all := r.search.literal(), found.Set.Count()
+	among := Wanted{max(1, all*wanted/r.store.Len), func() rowset.Set { return found.Set }}
 	if l.usual != nil && r.search.leaf.Op == query.Regexp {
 		if sources := r.phraseSourcesOf(l.usual); len(sources) == len(l.usual.words) && r.chooseSettings(sources) {
-			if sure := r.followPhrase(l.usual, sources, Wanted{wanted, found.Set}, sets).Sure; sure != nil {
+			if sure := r.followPhrase(l.usual, sources, among, sets).Sure; sure != nil {
 				found.Sure.Or(sure)
 			}
 		}
@@ -60,7 +61,7 @@ func (r *termReader) narrowByLiteral(found Candidates, wanted int, sets *rowset.
 	if l.inner == nil || r.costOfTesting(found, wanted, sets) < cost(4*len(l.inner.words))*costOfRead {
 		return
 	}
-	switch having := r.phraseCandidates(l.inner, Wanted{wanted, found.Set}, sets); {
+	switch having := r.phraseCandidates(l.inner, among, sets); {
 	case having.Set != nil:
 		found.Set.And(having.Set)
 	case !having.All:
@@ -83,7 +84,8 @@ func (r *termReader) chooseSettings(sources []phraseSource) bool {
 	for _, s := range inOrder[:len(inOrder)-1] {
 		from, bytes := states, map[query.State]int{}
 		r.eachSetting(foundWord{s.postings, s.word.Word, s.exact}, s.word.mayFollow, func(around *setting, list Postings) {
-			if state := r.stateAfter(from, s.word, around); state != query.Untried {
+			// A state in which no match is under way is of no use.
+			if state := r.stateAfter(from, s.word, around); state == query.Accepted || state >= query.Initial && !slices.Contains(p.starts, state) {
 				bytes[state] += list.size
 			}
 		})

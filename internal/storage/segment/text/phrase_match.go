@@ -234,7 +234,16 @@ func (c *Cursor) followPhrase(p *phrase, sources []phraseSource, wanted Wanted, 
 	if sources[0].cost >= c.costOfTesting(Candidates{All: true}, wanted.Count, sets) {
 		return Candidates{All: true}
 	}
-	m := newPhraseMatch(c.store.Len, wanted.Among, len(p.words) == 1)
+	const worthNarrowing = 4 * costOfRead
+	var among rowset.Set
+	if wanted.Among != nil && sources[0].cost > worthNarrowing {
+		among = wanted.Among()
+	}
+	of := c.store.Len
+	if among != nil {
+		of = among.Count()
+	}
+	m := newPhraseMatch(c.store.Len, among, len(p.words) == 1)
 	provable := p.whole && len(sources) == len(p.words)
 	for {
 		provable = c.readPlaces(m, &sources[0]) && provable
@@ -248,7 +257,7 @@ func (c *Cursor) followPhrase(p *phrase, sources []phraseSource, wanted Wanted, 
 			rest += sources[i].costAmong(candidates)
 		}
 		// A further word that proves nothing seldom spares more than half of the tests.
-		testing := c.costOfStrings(candidates, zones, wanted)
+		testing := c.costOfStrings(candidates, zones, wanted.Count, of)
 		if (!provable || rest > testing) && 2*sources[0].costAmong(candidates) > testing {
 			break
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/idfilter"
+	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 	"github.com/shardlight/shardlight/internal/testing/race"
@@ -55,7 +56,7 @@ var (
 		"Ωμέγα заказ 横 浜 の 한글 ไทย عربي हिन्दी \u212a ſ")
 	testGaps = []string{
 		" ", " ", "", "=", ": ", `":"`, ".", "-", "%", "%20", `\n`, `\`, "#012", "\n", "，", "—", " → ", " \u0301", "\u0301", "≠", "\u037e", "\ufe0f", "\xff", "\xe2\x80",
-		"\x1b[31m", "\x1b", "😀", " ------", " -------", " -------------- ", " ------------- ", " ------------- \u0301", " ------------------ ",
+		"\x1b[31m", "\x1b", "😀", "1\ufe0f\u20e3", "→\u20d7", " ------", " -------", " -------------- ", " ------------- ", " ------------- \u0301", " ------------------ ",
 	}
 )
 
@@ -146,15 +147,15 @@ func TestPlacesSettlePhrases(t *testing.T) {
 	for i := range 3000 {
 		filler := strings.Repeat("x ", i%7)
 		values = append(values, []string{filler + []string{
-			`横浜 the Πειραιάς depot, [{"day":"2027-01-06"}] took 503 ms`, `浜横 depot the Πειραιάς {"day":"2027-06-01"} took, 503 ms`, "Took 503 ms",
+			`横浜 the Πειραιάς depot, → [{"day":"2027-01-06"}] took 503 ms`, `浜横 depot the Πάτρα {"day":"2027-06-01"} took, 503 ms`, "Took 503 ms",
 		}[i%3]})
 	}
 	c := storeOf(t, true, values)
 	leaves := []*query.Node{}
-	for _, text := range []string{"横浜", "THE ΠΕΙΡΑΙΆΣ DEPOT", "01-06", `[{"day`, "depot,", `2027-06-01"} took`} {
-		leaves = append(leaves, query.NewText("", text, true, true))
+	for _, text := range []string{"横浜", "THE ΠΕΙΡΑΙΆΣ DEPOT", "01-06", `[{"day`, "depot,", "→", "Πειρ", `2027-06-01"} took`} {
+		leaves = append(leaves, query.NewText("", text, true, text != "Πειρ"))
 	}
-	for _, expression := range []string{`took 503 ms`, `\bTook 503 m`, `06"}\] took 5\d\d\D`} {
+	for _, expression := range []string{`took 503 ms`, `\bTook 503 ms`, `06"}\] took 5\d\d\D`} {
 		leaf, err := query.NewRegexp("", expression, new(query.Budget))
 		if err != nil {
 			t.Fatal(err)
@@ -190,7 +191,7 @@ func TestWordsAreThoseOfTheFoldedValue(t *testing.T) {
 			query.FoldedWords(folded, func(word []byte) { want = append(want, string(word)) })
 			for i, start := range f.words.Starts[:f.words.Len] {
 				got = append(got, string(folded[start:f.words.Ends[i]]))
-				if start > 0 && f.startAfterEscape(start, f.words.Ends[i]) > 0 {
+				if start > 0 && lex.StartsEscape(folded[start-1]) && f.startAfterEscape(start, f.words.Ends[i]) > 0 {
 					got = append(got, string(folded[f.startAfterEscape(start, f.words.Ends[i]):f.words.Ends[i]]))
 				}
 			}

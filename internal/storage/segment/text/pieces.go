@@ -73,7 +73,7 @@ func (c *Cursor) eachWordOf(s source, visit func(foundWord)) {
 func (c *Cursor) eachWordWith(t query.Term, chunks []run, visit func(foundWord) bool) {
 	test := func(key string, p Postings) bool {
 		mayHave := isShortenedKey(key) || strings.HasSuffix(key, t.Word) || !t.Ends && strings.Contains(key, t.Word)
-		return !mayHave || visit(wordOf(key, p))
+		return !mayHave || visit(wordOf(key, p, t))
 	}
 	speller, needle := spellers.Get().(*chunkSpeller), needleOf(t)
 	defer spellers.Put(speller)

@@ -10,8 +10,9 @@ import (
 
 // Search is what one leaf asks of the index. It is safe for concurrent use.
 type Search struct {
-	terms  []wantedTerm
-	labels []wantedLabel
+	terms   []wantedTerm
+	labels  []wantedLabel
+	symbols []string
 	// leaf is nil if the terms are all that is known.
 	leaf *query.Node
 	// oneTerm says that a string matches exactly when one of its words fits the one term.
@@ -43,6 +44,7 @@ func NewSearch(leaf *query.Node, terms []query.Term) *Search {
 	}
 	s.labels, s.chain, s.phrase = labelsOf(phrases), chainOf(leaf), phraseOf(leaf)
 	s.wordPairs = sync.OnceValue(func() wordPairs { return wordPairsOf(phrases) })
+	s.symbols = symbolsOf(phrases)
 	s.literal = sync.OnceValue(func() literal { return literalOf(phrases) })
 	for i, t := range terms {
 		s.terms[i] = placeIn(phrases, t)

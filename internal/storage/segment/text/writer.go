@@ -122,6 +122,9 @@ func (w *Writer) indexScanned(flags keyFlags, plain bool) {
 	if !plain {
 		f.addOddKeys(filter)
 	}
+	if w.index.places {
+		w.index.addSymbols(f, number)
+	}
 	w.index.addLabels(f, number)
 	w.index.addWords(f, number, flags, plain)
 }

@@ -30,7 +30,9 @@ const (
 	thenGap
 
 	oneDigit
+	// notUnderscore, which version 3 lacks, is added to thenGap if that byte is no "_". So \b holds before it.
+	notUnderscore tail = 64
 )
 
-func (t tail) digits() int { return int(t / oneDigit) }
+func (t tail) digits() int { return int(t % notUnderscore / oneDigit) }
 func (t tail) then() tail  { return t % oneDigit }

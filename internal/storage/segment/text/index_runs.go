@@ -186,9 +186,14 @@ func tailOf(text []byte, from, to uint32) tail {
 	if to-from >= maxLabelDigits {
 		return (maxLabelDigits - 1) * oneDigit
 	}
-	then := thenEnd
-	if int(to) < len(text) {
-		then = thenGap - tail(one(isLetter(text[to])))
+	then := thenGap + notUnderscore
+	switch {
+	case int(to) == len(text):
+		then = thenEnd
+	case isLetter(text[to]):
+		then = thenLetter
+	case text[to] == '_':
+		then = thenGap
 	}
 	return tail(to-from-1)*oneDigit + then
 }

@@ -110,7 +110,9 @@ func (r *termReader) stateAfter(from []query.State, w *phraseWord, around *setti
 		return query.Untried
 	}
 	r.context = r.context[:0]
-	if w.index == 0 {
+	if w.index == 0 && len(around.before) == 0 && !around.afterEscape { // The value starts here.
+		from = []query.State{query.Initial}
+	} else if w.index == 0 {
 		r.context = append(r.context, around.before...)
 	}
 	r.context = append(around.appendWord(r.context, w.Word), around.after...)

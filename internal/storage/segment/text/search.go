@@ -239,7 +239,7 @@ func (p *prover) acceptsAll(s query.State, t tail) bool {
 	accepts = kinds&endOfText == 0 || p.End(s) == query.Accepted
 	for c := byte(0); c < utf8.RuneSelf && accepts; c++ {
 		switch {
-		case kinds&kindOf(c) == 0:
+		case kinds&kindOf(c) == 0 || c == '_' && t == thenGap+notUnderscore:
 		case t == thenAnything: // An automaton accepts one step after the match has ended.
 			accepts = p.Step(s, rune(c)) == query.Accepted
 		default:

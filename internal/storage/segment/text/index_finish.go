@@ -173,7 +173,8 @@ func (f *finishedWords) appendList(list []byte) listForm {
 	const leastBytesOfRun = 2
 	f.meter.Spend(2 * len(list))
 	if len(list) >= minPackedRuns*leastBytesOfRun {
-		if f.runs = appendLoose(f.runs[:0], list, math.MaxUint32); len(f.runs) >= minPackedRuns {
+		f.runs = appendLoose(f.runs[:0], list, math.MaxUint32)
+		if len(f.runs) >= minPackedRuns {
 			f.placed = f.packer.appendList(f.placed, f.runs)
 			return packedPlaces
 		}

@@ -161,7 +161,8 @@ func (x *indexWriter) placeWords(f *wordFinder, n int, flags keyFlags, plain boo
 			continue
 		}
 		if size > maxKeyText {
-			if key = x.words.longKey(text[start-before:to], about|keyFlags(before)); key.equals(&o.key) {
+			key = x.words.longKey(text[start-before:to], about|keyFlags(before))
+			if key.equals(&o.key) {
 				continue
 			}
 		}
@@ -212,7 +213,8 @@ func (x *indexWriter) placeAfterEscape(f *wordFinder, i int, to uint32, about ke
 		return
 	}
 	var key wordKey
-	if about |= keyAfterEscape; to-start > maxKeyText {
+	about |= keyAfterEscape
+	if to-start > maxKeyText {
 		key = x.words.longKey(f.text[start:to], about)
 	} else {
 		key.load(f.text, start, to-start)

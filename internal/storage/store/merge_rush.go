@@ -63,8 +63,8 @@ func (s *Store) waitsOutRush(least time.Duration) bool {
 // untilRush returns a recipe whose writing ends with errRush, if a rush comes that the store can wait out.
 func (s *Store) untilRush(r recipe) recipe {
 	write := r.write
-	r.write = func(w io.Writer, pause query.Pause) error {
-		return write(w, func() error {
+	r.write = func(format segment.Format, w io.Writer, pause query.Pause) error {
+		return write(format, w, func() error {
 			if err := pause(); err != nil || s.shared.rush() == 0 {
 				return err
 			}

@@ -37,6 +37,8 @@ const (
 	VersionStandbys ClusterVersion = 7
 	// VersionLargeDictionaries lets a gateway's dictionary of values grow with the shards.
 	VersionLargeDictionaries ClusterVersion = 7
+	// VersionDiversionPieces lets a count leave out the parts of its lists of diverted batches that a node has.
+	VersionDiversionPieces ClusterVersion = 7
 )
 
 // FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.

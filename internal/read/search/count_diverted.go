@@ -50,11 +50,14 @@ type conflict struct {
 
 // diversionsFor returns what a shard's request says of the known batches.
 func (n *counter) diversionsFor(shard line.ShardID) msg.Diversions {
-	lists := n.known.of(shard)
-	if lists.Listed() <= shortDiversions || n.shards[shard].asked.withLists {
+	switch lists, lacked := n.known.of(shard), n.shards[shard].asked.lackedLists; {
+	case lists.Listed() <= shortDiversions || lacked > 1:
 		return *lists
+	case lacked == 1:
+		return n.known.freshOf(shard)
+	default:
+		return lists.Named()
 	}
-	return lists.Named()
 }
 
 // listOnce leaves the lists of diverted batches in only the first of a request's counts.
@@ -87,7 +90,7 @@ func (n *counter) noteDiverted(standIn line.ShardID, batches []msg.DivertedCount
 		}
 		b := &divertedBatch{home: d.Home, index: alreadyAsked, reported: now}
 		n.diverted[d.Ref.ID] = b
-		if was, known := n.known.batches[d.Ref.ID]; (!known || was.home != d.Home) && int(d.Home) < len(n.shards) {
+		if was, known := n.known.get(d.Ref.ID); (!known || was.home != d.Home) && int(d.Home) < len(n.shards) {
 			home := &n.shards[d.Home]
 			b.index = len(home.holds)
 			home.holds = append(home.holds, d.Ref)
@@ -191,7 +194,7 @@ func (n *counter) noteHeld(home line.ShardID, reply *msg.Counts) {
 
 // noteCopy takes note that a shard holds a batch, and asks again another that was told to fold it.
 func (n *counter) noteCopy(id line.BatchID, holder line.ShardID) {
-	b, known := n.known.batches[id]
+	b, known := n.known.get(id)
 	if !known || b.copied || b.standIn == holder || int(b.standIn) >= len(n.shards) {
 		return
 	}

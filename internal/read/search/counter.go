@@ -60,8 +60,10 @@ type countShard struct {
 	diverted []msg.DivertedCounts
 	// holds lists the newly met diverted batches whose home it is. It owes a verdict on them.
 	holds []line.BatchRef
-	// mustUnfold is set by a conflict, and lacksLists once a replica has said that it does.
-	mustUnfold, lacksLists bool
+	// mustUnfold is set by a conflict.
+	mustUnfold bool
+	// lacksLists counts the replies in which a replica has said that it does.
+	lacksLists int
 	// asked is its latest question, and answered that of reply.
 	asked, answered countQuestion
 	// late says that some of its diverted batches had to be left out.
@@ -75,8 +77,8 @@ type countShard struct {
 
 // countQuestion is what differs between a count's requests.
 type countQuestion struct {
-	holds                       int
-	secondPass, fold, withLists bool
+	holds, lackedLists int
+	secondPass, fold   bool
 }
 
 // Count adds a count to the group. The function that it returns awaits the result.
@@ -87,7 +89,7 @@ func (g *Group) Count(request msg.Count, limits CountLimits) func() (*Counted, e
 func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
 	m := g.call.service.cluster.Map()
 	request.Strays = m.StraysToCount()
-	g.call.service.diversions.followHomes(m, &request.Strays)
+	g.call.service.diversions.follow(m, &request.Strays, request.From-request.Compare)
 	n := &counter{
 		call: g.call, group: g, request: request, limits: limits,
 		shards: make([]countShard, g.call.Shards), diverted: map[line.BatchID]*divertedBatch{},
@@ -120,7 +122,7 @@ func (n *counter) owes(s *countShard) bool {
 func (n *counter) askIfOwed(shard line.ShardID) {
 	s := &n.shards[shard]
 	if !n.settled && !s.overflowed && n.owes(s) && !n.group.isOpen(n.part, shard) {
-		s.asked = countQuestion{holds: len(s.holds), secondPass: n.planned, fold: !s.mustUnfold, withLists: s.lacksLists}
+		s.asked = countQuestion{holds: len(s.holds), secondPass: n.planned, fold: !s.mustUnfold, lackedLists: s.lacksLists}
 		n.group.want(n.part, shard)
 	}
 }
@@ -147,7 +149,7 @@ func (n *counter) Reason(shard line.ShardID) critpath.Reason {
 	switch s := &n.shards[shard]; {
 	case s.asked.secondPass && !s.answered.secondPass:
 		return critpath.Values
-	case s.reply != nil || s.lacksLists || len(s.omitted) > 0:
+	case s.reply != nil || s.lacksLists > 0 || len(s.omitted) > 0:
 		return critpath.Diverted
 	}
 	return ""
@@ -162,7 +164,7 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 	switch m.Outcome {
 	case msg.Counted, msg.TooManySteps, msg.TooLarge, msg.ManyCells: // refusalIn reports those, if this is still the shard's reply by then.
 	case msg.LacksLists:
-		s.lacksLists = true
+		s.lacksLists++
 		n.askIfOwed(shard)
 		return nil
 	case msg.ManyDiverted:

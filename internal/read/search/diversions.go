@@ -1,44 +1,53 @@
 package search
 
 import (
-	"bytes"
-	"cmp"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 const (
-	// maxDiversions bounds a gateway's memory of diverted batches, at about 200 bytes each.
+	// maxDiversions bounds a gateway's memory of diverted batches, at about 200 bytes each. It keeps the newest.
 	// A count that meets others takes a second round at their homes.
-	maxDiversions = 1 << 17
-	// A batch is forgotten after forgetDiversion, and learnt again if counts still meet it.
-	forgetDiversion = time.Hour
-	// What has been learnt is published at most once in publishTime for each known batch,
-	// which is about 50 times the work. Each new list must also be sent to the nodes.
-	publishTime = 50 * time.Microsecond
+	maxDiversions = 1 << 18
+	// A batch is forgotten once no count has reached back to it for forgetDiversion, or else after
+	// longestDiversion. It is learnt again if counts still meet it.
+	forgetDiversion, longestDiversion = time.Hour, 24 * time.Hour
+	// What has been learnt is published at most once in publishTime for each known batch, since a new
+	// list costs its nodes a round. With pieces, that wait is longestPublishTime at most.
+	publishTime, longestPublishTime = 50 * time.Microsecond, time.Second
 )
 
 // diversions is the diverted batches that a gateway's counts have met.
 // It only saves work: no answer depends on its being up to date, within a homeEra. It is safe for concurrent use.
 type diversions struct {
-	mu      sync.Mutex
-	batches map[line.BatchID]diversion
-	// changed says that batches differs from what was published, at that time.
-	changed     bool
+	mu          sync.Mutex
 	published   *knownDiversions
 	publishedAt scatter.Time
-	sweptAt     scatter.Time
-	era         homeEra
+	// changes has what differs from published, and added counts the batches that only it has.
+	changes map[line.BatchID]diversion
+	added   int
+	// While crowded, no batch is learnt that is dated before crowdedBefore.
+	crowded       bool
+	crowdedBefore int64
+	// reached has the earliest time that counts have covered, since each of the last sweeps.
+	reached  [sweepsToForget + 1]reach
+	sweptAt  scatter.Time
+	era      homeEra
+	inPieces bool
+}
+
+const sweepsToForget = 6
+
+type reach struct {
+	counted bool
+	from    int64
 }
 
 // homeEra changes whenever a batch may get another home: by a rule for strays, or if it has gone, and comes back after a growth or in a restore.
@@ -51,42 +60,40 @@ type homeEra struct {
 type diversion struct {
 	ref           line.BatchRef
 	home, standIn line.ShardID
-	// copied says that another shard than standIn has held the batch too.
-	copied bool
-	learnt scatter.Time
+	// copied says that another shard than standIn has held the batch too. forgotten is set only among the changes.
+	copied, forgotten bool
+	learnt            scatter.Time
 }
 
-// knownDiversions is a copy of diversions that never changes, for one count or many.
-type knownDiversions struct {
-	batches map[line.BatchID]diversion
-	shards  map[line.ShardID]*msg.Diversions
+func (d *diversions) get(id line.BatchID) (_ diversion, known bool) {
+	if b, changed := d.changes[id]; changed || d.published == nil {
+		return b, changed
+	}
+	return d.published.get(id)
 }
 
-// of returns a shard's lists, which may be empty.
-func (k *knownDiversions) of(shard line.ShardID) *msg.Diversions {
-	return cmp.Or(k.shards[shard], &noDiversions)
+func (d *diversions) change(b diversion) {
+	if d.changes == nil {
+		d.changes = map[line.BatchID]diversion{}
+	}
+	d.changes[b.ref.ID] = b
 }
-
-var noDiversions msg.Diversions
 
 // noteStoodIn records that a shard holds diverted batches.
 func (d *diversions) noteStoodIn(standIn line.ShardID, batches []msg.DivertedCounts, now scatter.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.batches == nil {
-		d.batches = map[line.BatchID]diversion{}
-	}
-	for _, b := range batches {
-		known, isKnown := d.batches[b.Ref.ID]
+	for i := range batches {
+		b := &batches[i]
+		known, isKnown := d.get(b.Ref.ID)
 		switch {
 		case isKnown && known.home != b.Home:
-			d.batches[b.Ref.ID] = diversion{ref: b.Ref, home: b.Home, standIn: standIn, copied: true, learnt: now}
-			d.changed = true
+			d.change(diversion{ref: b.Ref, home: b.Home, standIn: standIn, copied: true, learnt: now})
 		case isKnown && known.standIn != standIn:
 			d.markCopied(b.Ref.ID)
-		case !isKnown && len(d.batches) < maxDiversions:
-			d.batches[b.Ref.ID] = diversion{ref: b.Ref, home: b.Home, standIn: standIn, learnt: now}
-			d.changed = true
+		case !isKnown && d.added < maxDiversions && (!d.crowded || b.Ref.MinTime >= d.crowdedBefore):
+			d.change(diversion{ref: b.Ref, home: b.Home, standIn: standIn, learnt: now})
+			d.added++
 		}
 	}
 }
@@ -104,32 +111,37 @@ func (d *diversions) noteHeld(refs []line.BatchRef, indexes []int) {
 }
 
 func (d *diversions) markCopied(id line.BatchID) {
-	b, known := d.batches[id]
-	if known && !b.copied {
+	if b, known := d.get(id); known && !b.copied {
 		b.copied = true
-		d.batches[id] = b
-		d.changed = true
+		d.change(b)
 	}
 }
 
-// followHomes forgets every batch when homes may have changed. s is the map's StraysToCount.
-func (d *diversions) followHomes(m *shardmap.Map, s *shardmap.Strays) {
+// follow takes note of a count that reaches back to from. It forgets every batch when homes may have changed. s is the map's StraysToCount.
+func (d *diversions) follow(m *shardmap.Map, s *shardmap.Strays, from int64) {
 	era := homeEra{until: s.Until, unsurveyed: s.Unsurveyed, shards: m.Written(), restored: m.Settings.LastRestore()}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if era != d.era {
-		d.era, d.batches, d.published = era, nil, publish(nil)
+		d.era, d.published, d.changes, d.added, d.crowded = era, new(knownDiversions), nil, 0, false
+	}
+	d.inPieces = m.ClusterVersion >= shardmap.VersionDiversionPieces
+	if r := &d.reached[0]; !r.counted || from < r.from {
+		*r = reach{true, from}
 	}
 }
 
-// known returns what a count that begins now should use.
+// known returns what a count that begins now should use. It must come after follow.
 func (d *diversions) known(now scatter.Time) *knownDiversions {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sweep(now)
-	due := now-d.publishedAt >= time.Duration(len(d.batches))*publishTime
-	if d.published == nil || d.changed && due {
-		d.published, d.publishedAt, d.changed = publish(d.batches), now, false
+	wait := time.Duration(d.published.batches+d.added) * publishTime
+	if d.inPieces {
+		wait = min(wait, longestPublishTime)
+	}
+	if now-d.publishedAt >= wait {
+		d.publish(now)
 	}
 	return d.published
 }
@@ -138,45 +150,51 @@ func (d *diversions) known(now scatter.Time) *knownDiversions {
 func (d *diversions) latest(now scatter.Time) *knownDiversions {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.changed {
-		d.published, d.publishedAt, d.changed = publish(d.batches), now, false
-	}
+	d.publish(now)
 	return d.published
 }
 
-func (d *diversions) sweep(now scatter.Time) {
-	if now-d.sweptAt < forgetDiversion/6 {
+func (d *diversions) publish(now scatter.Time) {
+	if len(d.changes) == 0 {
 		return
 	}
-	before := len(d.batches)
-	maps.DeleteFunc(d.batches, func(_ line.BatchID, b diversion) bool { return now-b.learnt > forgetDiversion })
-	d.sweptAt, d.changed = now, d.changed || len(d.batches) < before
+	d.published, d.publishedAt, d.changes, d.added = d.published.with(d.changes, d.inPieces), now, nil, 0
+	if d.published.batches <= maxDiversions {
+		return
+	}
+	times := make([]int64, 0, d.published.batches)
+	d.published.each(func(b diversion) { times = append(times, b.ref.MinTime) })
+	slices.Sort(times)
+	d.crowded, d.crowdedBefore = true, times[len(times)-maxDiversions/8*7]+1
+	d.forget(now, func(b diversion) bool { return b.ref.MinTime < d.crowdedBefore })
 }
 
-// publish sorts the lists, so that gateways which know the same batches give them the same digest.
-func publish(batches map[line.BatchID]diversion) *knownDiversions {
-	k := &knownDiversions{batches: maps.Clone(batches), shards: map[line.ShardID]*msg.Diversions{}}
-	listsOf := func(shard line.ShardID) *msg.Diversions {
-		if k.shards[shard] == nil {
-			k.shards[shard] = new(msg.Diversions)
+// forget is for a time when all is published.
+func (d *diversions) forget(now scatter.Time, which func(diversion) bool) {
+	d.published.each(func(b diversion) {
+		if which(b) {
+			b.forgotten = true
+			d.change(b)
 		}
-		return k.shards[shard]
+	})
+	d.publish(now)
+}
+
+func (d *diversions) sweep(now scatter.Time) {
+	if now-d.sweptAt < forgetDiversion/sweepsToForget {
+		return
 	}
-	for _, b := range batches {
-		home := listsOf(b.home)
-		home.Away = append(home.Away, b.ref)
-		if !b.copied {
-			standIn := listsOf(b.standIn)
-			standIn.Sole = append(standIn.Sole, b.ref)
+	from := int64(math.MaxInt64)
+	for _, r := range d.reached {
+		if r.counted {
+			from = min(from, r.from)
 		}
 	}
-	byID := func(a, b line.BatchRef) int { return bytes.Compare(a.ID[:], b.ID[:]) }
-	var encoded []byte
-	for _, lists := range k.shards {
-		slices.SortFunc(lists.Away, byID)
-		slices.SortFunc(lists.Sole, byID)
-		encoded = pb.Append(encoded[:0], lists)
-		lists.Digest = xxh3.Hash128(encoded).Bytes()
-	}
-	return k
+	copy(d.reached[1:], d.reached[:])
+	d.reached[0], d.sweptAt = reach{}, now
+	d.publish(now)
+	d.forget(now, func(b diversion) bool {
+		return now-b.learnt > forgetDiversion && b.ref.MinTime < from || now-b.learnt > longestDiversion
+	})
+	d.crowded = d.crowded && d.published.batches > maxDiversions/2
 }

@@ -45,7 +45,7 @@ func BenchmarkCountDuringAnOutage(b *testing.B) {
 	const shards, homes, interval, lines = 60, 3, 50 * time.Millisecond, 5
 	for _, lasted := range []time.Duration{0, 15 * time.Minute, 3 * time.Hour} {
 		b.Run(lasted.String(), func(b *testing.B) {
-			r := newRig(b, rigConfig{shards: shards})
+			r := newRig(b, rigConfig{shards: shards, perMachine: shards / homes, sealLines: 20_000})
 			batches := 0
 			add := func(diverts bool) {
 				records := make([]line.Record, lines)
@@ -55,13 +55,12 @@ func BenchmarkCountDuringAnOutage(b *testing.B) {
 				home, standIn := batches%homes, homes+batches/homes%(shards-homes)
 				switch batches++; {
 				case !diverts:
-					r.save(records, standIn, standIn)
+					r.save(records, batches%shards, batches%shards)
 				case batches%100 == 0:
 					r.save(records, home, home, standIn)
 				default:
 					r.save(records, home, standIn)
 				}
-				r.save(records, home, home)
 			}
 			for range max(lasted, 15*time.Minute) / interval {
 				add(lasted > 0)
@@ -72,7 +71,7 @@ func BenchmarkCountDuringAnOutage(b *testing.B) {
 						add(lasted > 0)
 						first, began := max(0, batches-int(covers/interval)), time.Now()
 						c := r.count("by", "v", "step", covers/30, "from", rfc(at(first*int(interval.Milliseconds()))))
-						if want := int64(2 * lines * (batches - first)); c.Summary.Status != api.Complete || c.Total != want {
+						if want := int64(lines * (batches - first)); c.Summary.Status != api.Complete || c.Total != want {
 							b.Fatalf("counted %d of %d lines: %+v", c.Total, want, c.Summary)
 						}
 						return time.Since(began)

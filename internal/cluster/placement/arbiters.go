@@ -42,7 +42,7 @@ func (r *round) presentDuties() *duties {
 
 // arbiterFor returns the best arbiter for two of a shard's members, or 0.
 func (r *round) arbiterFor(s *shardmap.Shard, pair []nodeID) (best nodeID) {
-	if !r.policy.Arbiters || r.Map.ClusterVersion < shardmap.VersionArbiters || r.makesWayForFence() {
+	if r.Map.ClusterVersion < shardmap.VersionArbiters || r.makesWayForFence() {
 		return 0
 	}
 	d, failed := r.presentDuties(), r.shards[s.ID].failedArbiter

@@ -12,7 +12,6 @@ import (
 // zoneDown returns a world in three zones that has lost node 1's, and has begun the shrinks.
 func zoneDown(machines int, version shardmap.ClusterVersion) *world {
 	w := worldOf(machines, 3)
-	w.planner.policy.Arbiters = true
 	w.Map.ClusterVersion = version
 	w.setUp(false, inZoneOf(w, 1))
 	w.run(5 * time.Second)
@@ -57,7 +56,6 @@ func TestAZonesLossGivesEachPairAnArbiterWithItsShrink(t *testing.T) {
 
 func TestNoArbiterIsAppointedWhoseAbsenceCouldStopAllWrites(t *testing.T) {
 	w := worldOf(4, 4)
-	w.planner.policy.Arbiters = true
 	w.Map.ClusterVersion = shardmap.VersionArbiters
 	w.setUp(false, only(1))
 	if w.run(25 * time.Second); w.terms() > 0 {

@@ -20,8 +20,6 @@ type Policy struct {
 	OutageReplaceAfter time.Duration
 	// BalanceAfter is how long no node may have come or gone before balancing.
 	BalanceAfter time.Duration
-	// Arbiters gives each pair an arbiter.
-	Arbiters bool
 }
 
 // DefaultPolicy suits any cluster: a copy that turns out needless is dropped.
@@ -30,7 +28,6 @@ var DefaultPolicy = Policy{
 	ReplaceAfter:       30 * time.Second,
 	OutageReplaceAfter: 15 * time.Minute,
 	BalanceAfter:       10 * time.Second,
-	Arbiters:           true,
 }
 
 // Condition is what control hears of a node.

@@ -12,7 +12,6 @@ import (
 func pairOrdeal(t *testing.T, f func(o *ordeal)) {
 	script(t, func(w *world) {
 		w.plan.policy = placement.DefaultPolicy
-		w.plan.policy.Arbiters = false
 		w.control.planner = placement.NewPlanner(w.plan.policy)
 		w.awaitHealthy("the start")
 		o := &ordeal{world: w, a: w.nodes[0], b: w.nodes[1], ongoing: true}

@@ -49,7 +49,7 @@ func TestSeedsWithAZoneDown(t *testing.T) {
 // planPairs gives the cluster two groups of nodes or more, so that each pair can have an arbiter.
 func (w *world) planPairs() {
 	p := &w.plan
-	p.pairs, p.policy.Arbiters = true, true
+	p.pairs = true
 	p.nodes, p.shards, p.early = 6, 2+w.rand.IntN(3), false
 	p.policy.OutageReplaceAfter = pick(w, []time.Duration{5 * time.Second, time.Hour, time.Hour})
 	p.policy.ReplaceAfter = pick(w, []time.Duration{p.policy.ReplaceAfter, 20 * time.Second})

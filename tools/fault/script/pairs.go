@@ -25,7 +25,10 @@ const (
 
 func pairScenes() []Scene {
 	scene := func(name string, weight int, play func(*Director)) Scene {
-		return Scene{Name: name, weight: weight, suits: func(d *Director) bool { return len(d.nodes()) >= pairNodes }, play: play}
+		return Scene{Name: name, weight: weight, suits: func(d *Director) bool { return len(d.nodes()) >= pairNodes }, play: func(d *Director) {
+			d.within("each shard is in three zones again", func() { d.await(d.spread) })
+			play(d)
+		}}
 	}
 	onPairs := func(name string, weight int, then func(*Director)) Scene {
 		return scene(name, weight, func(d *Director) { d.withoutAZone(d.r.IntN(2) == 0, then) })
@@ -57,6 +60,17 @@ func pairScenes() []Scene {
 		scenes = append(scenes, s)
 	}
 	return scenes
+}
+
+// spread reports whether the cluster is whole, and no shard has two replicas in one zone, as an earlier scene's repairs may have left it.
+func (d *Director) spread() bool {
+	return d.whole() && !slices.ContainsFunc(d.status.Shards, func(s api.ShardStatus) bool {
+		zones := map[string]bool{}
+		for _, m := range d.named(s.Replicas...) {
+			zones[m.Zone] = true
+		}
+		return len(zones) < len(s.Replicas)
+	})
 }
 
 // absence draws a way for a member to be away.

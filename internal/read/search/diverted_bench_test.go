@@ -40,7 +40,7 @@ func BenchmarkCountAfterAnOutage(b *testing.B) {
 }
 
 // BenchmarkCountDuringAnOutage counts 20 times a second, while three of 60 shards go on diverting 20 batches a second.
-// They have done so for some time, and one batch in a hundred is at its home too. The count covers the last 15 minutes, or all.
+// They have done so for some time, and one batch in a hundred is at its home too. The counts cover the last 15 minutes, then all, and then 15 minutes again.
 func BenchmarkCountDuringAnOutage(b *testing.B) {
 	const shards, homes, interval, lines = 60, 3, 50 * time.Millisecond, 5
 	for _, lasted := range []time.Duration{0, 15 * time.Minute, 3 * time.Hour} {
@@ -65,7 +65,7 @@ func BenchmarkCountDuringAnOutage(b *testing.B) {
 			for range max(lasted, 15*time.Minute) / interval {
 				add(lasted > 0)
 			}
-			for _, covers := range []time.Duration{15 * time.Minute, 24 * time.Hour} {
+			for _, covers := range []time.Duration{15 * time.Minute, 24 * time.Hour, 15 * time.Minute} {
 				b.Run(covers.String(), func(b *testing.B) {
 					count := func() time.Duration {
 						add(lasted > 0)

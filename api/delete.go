@@ -6,14 +6,20 @@ import (
 	"time"
 )
 
+// The limits of one DeleteRequest: on its Values, on the bytes of each, and on those of its JSON.
+const MaxDeleteValues, MaxDeleteValueBytes, MaxDeleteBytes = 100_000, 1024, 32 << 20
+
 // DeleteRequest is the body of POST /api/v1/admin/delete.
 type DeleteRequest struct {
-	// Query, From, To and Timeout are as q, from, to and timeout are for a search. Query is required.
+	// Query, From, To and Timeout are as q, from, to and timeout are for a search. Query is required, unless there are Values.
 	// So is From, unless AllTime is set.
-	Query   string `json:"query"`
+	Query   string `json:"query,omitempty"`
 	From    string `json:"from,omitempty"`
 	To      string `json:"to,omitempty"`
 	Timeout string `json:"timeout,omitempty"`
+	// Field and Values, in place of Query, match the lines whose field is exactly one of the values, or is an array that has one.
+	Field  string   `json:"field,omitempty"`
+	Values []string `json:"values,omitempty"`
 	// AllTime, in place of From and To, makes the delete cover every timestamp. In JSON, a request with no from does.
 	AllTime bool `json:"-"`
 	// Dataset, as for a search, confines the delete to some datasets. The default is all.
@@ -52,11 +58,43 @@ type DeleteReply struct {
 	Datasets []string `json:"datasets,omitempty"`
 	// Deleted means that the request was confirmed, and that no answer has those lines any more.
 	Deleted bool `json:"deleted"`
+	// More means that the lines were too many for one request. So many Lines have been deleted, about Left remain,
+	// and Deleted is false. Send the request again.
+	More bool  `json:"more,omitempty"`
+	Left int64 `json:"left,omitempty"`
 	// Sample has the newest few of them, each a Line, unless they were deleted.
 	Sample []json.RawMessage `json:"sample,omitempty"`
 	// Obstacle says why these lines cannot be deleted now, if they cannot.
 	Obstacle string `json:"obstacle,omitempty"`
 	Hints    []Hint `json:"hints,omitempty"`
+}
+
+// PastDeletes is the reply of GET /api/v1/admin/deletes.
+type PastDeletes struct {
+	Deletes []PastDelete `json:"deletes"`
+}
+
+// The kinds of a PastDelete. That of a lost record is unknown.
+const DeleteByQuery, DeleteByValues, DeleteUnknown = "query", "values", "unknown"
+
+// PastDelete is the record of a delete, without anything of its query, its values or its lines' text.
+type PastDelete struct {
+	// ID is also in the delete's entry in the audit.
+	ID string    `json:"id"`
+	At time.Time `json:"at"`
+	// Who is as in the audit. It is empty without credentials, and for a delete from before release 0.5.0.
+	Who string `json:"who,omitempty"`
+	// Lines is how many the delete found.
+	Lines int64  `json:"lines"`
+	Kind  string `json:"kind"`
+	// Values is how many different ones it was given.
+	Values int `json:"values,omitempty"`
+	// Part means that these are only some of the lines of a large delete. If that has finished, a later entry ends it.
+	Part bool `json:"part,omitempty"`
+	// Erased means that every node has reported its disk, and the archive, to be free of the lines.
+	Erased bool `json:"erased"`
+	// Lost means that an operator has given up on the record.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // Deletions sums up the deletes that a cluster has had.

@@ -501,7 +501,7 @@ paths:
     post:
       operationId: delete
       summary: Count the lines that match a query, or delete them for good
-      description: Needs a token with the admin scope, and a complete answer from every shard. A delete of over a million lines gets 409.
+      description: Needs a token with the admin scope, and a complete answer from every shard. A large delete goes in parts, so repeat the request while the reply has more.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DeleteRequest"}}}
@@ -509,6 +509,17 @@ paths:
         "200":
           description: The lines were counted. With confirm, no later answer has them.
           content: {application/json: {schema: {$ref: "#/components/schemas/DeleteReply"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /api/v1/admin/deletes:
+    get:
+      operationId: deletes
+      summary: List the deletes, for an auditor
+      description: Needs a token with the admin scope. The reply has no query, value or text of a line.
+      responses:
+        "200":
+          description: Every delete, the oldest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PastDeletes"}}}
+        "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Refused"}
   /api/v1/admin/settings:
     get:
@@ -1015,11 +1026,31 @@ components:
         setting: {type: string, example: datasets.default}
         before: {type: string, description: One line of YAML; absent for a new setting.}
         after: {type: string, description: One line of YAML; absent for a setting that is removed.}
+    PastDeletes:
+      type: object
+      required: [deletes]
+      properties:
+        deletes: {type: array, items: {$ref: "#/components/schemas/PastDelete"}}
+    PastDelete:
+      type: object
+      required: [id, at, lines, kind, erased]
+      properties:
+        id: {type: string, description: It is also in the delete's entry in the audit.}
+        at: {type: string, format: date-time}
+        who: {type: string, description: "As in the audit. Absent without credentials, and for a delete from before release 0.5.0."}
+        lines: {type: integer, format: int64, description: How many lines it found.}
+        kind: {type: string, enum: [query, values, unknown], description: What it was given. That of a lost record is unknown.}
+        values: {type: integer, description: How many different values it was given.}
+        part: {type: boolean, description: "These are only some of the lines of a large delete. If that has finished, a later entry ends it."}
+        erased: {type: boolean, description: "Every node has reported its disk, and the archive, to be free of the lines."}
+        lost: {type: boolean, description: An operator has given up on the record.}
     DeleteRequest:
       type: object
-      required: [query]
+      description: It has a query, or else a field and its values. It may take 32 MiB.
       properties:
         query: {type: string, description: "As q is for a search, but it also matches field names. The cluster keeps it, encrypted, and the audit does not."}
+        field: {type: string, description: "The lines match whose field is exactly one of the values, or is an array that has one."}
+        values: {type: array, maxItems: 100000, items: {type: string}, description: "Each has up to 1,024 bytes. Blank ones are skipped. The cluster keeps their hashes, encrypted."}
         from: {type: string, minLength: 1, description: "As for a search. With neither from nor to, the delete covers every timestamp."}
         to: {type: string, minLength: 1, description: "As for a search. It needs from, and is then now by default."}
         timeout: {type: string, default: 30s, description: "The deadline for counting the lines, and again for listing them."}
@@ -1035,7 +1066,9 @@ components:
         to: {type: string, format: date-time}
         outside: {type: integer, format: int64, description: "How many more lines match at other times, and so stay. Absent if the request had no range, or if a hint says that they could not be counted."}
         datasets: {type: array, items: {type: string}, description: Those that were searched.}
-        deleted: {type: boolean, description: The request was confirmed.}
+        deleted: {type: boolean, description: "The request was confirmed, and the delete is finished."}
+        more: {type: boolean, description: "Only so many lines have been deleted. Send the request again for the rest."}
+        left: {type: integer, format: int64, description: "With more, about how many lines remain."}
         sample: {type: array, items: {$ref: "#/components/schemas/Line"}, description: "The newest few lines, unless they were deleted."}
         obstacle: {type: string, description: "Why these lines cannot be deleted now, if they cannot."}
         hints: {type: array, items: {$ref: "#/components/schemas/Hint"}}

@@ -111,7 +111,7 @@ func newAdminCommand() *cobra.Command {
 
 	recovery := add("end-recovery", "end-recovery", "Stop waiting for nodes that have not reported since control lost its state", cobra.NoArgs, nil)
 	recovery.Flags().BoolVar(&recovery.request.Confirm, "yes", false, "go ahead; without it, only say what would happen")
-	admin.AddCommand(newDeleteCommand(), newSettingsCommand(), newApplyCommand())
+	admin.AddCommand(newDeleteCommand(), newDeletesCommand(), newSettingsCommand(), newApplyCommand())
 	return admin
 }
 

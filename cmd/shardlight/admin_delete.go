@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -13,18 +13,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/display/term"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// commitTime is what a delete may take beyond its passes over the shards.
-const commitTime = 10 * time.Minute
-
 func newDeleteCommand() *cobra.Command {
 	var (
-		shared  askFlags
-		request api.DeleteRequest
-		timeout time.Duration
+		shared     askFlags
+		request    api.DeleteRequest
+		timeout    time.Duration
+		valuesFile string
 	)
 	cmd := &cobra.Command{
 		Use:   "delete QUERY",
@@ -32,15 +31,21 @@ func newDeleteCommand() *cobra.Command {
 		Long: "Without --yes, this counts the lines that match, and shows the newest few. With it, no answer and no new backup has\n" +
 			"them once the command returns. They leave the disks in the background, and `shardlight status` says when they have.\n" +
 			"Without --from, it covers every timestamp. With a range, it says how many matching lines lie outside it.\n" +
-			"Lines that arrive later are untouched. One delete takes up to a million lines.\n" +
+			"Lines that arrive later are untouched. A large delete goes in parts, and if it is interrupted, the same command finishes it.\n" +
+			"In place of a query, --field and --values-file delete the lines that have any of up to 100,000 values.\n" +
 			"The cluster keeps the query, encrypted, so that no backup or returning disk brings back a line that matches.",
 		Example: `  shardlight admin delete '"hunter2"'
-  shardlight admin delete customer:=4711 --from 2027-01-01 --to 2027-01-06 --yes`,
+  shardlight admin delete customer:=4711 --from 2027-01-01 --to 2027-01-06 --yes
+  shardlight admin delete --field customer --values-file erase.txt --yes`,
 	}
-	cmd.RunE = shared.run(func(ctx context.Context, a *asker) error {
+	cmd.RunE = shared.run(func(ctx context.Context, a *asker) (err error) {
 		given := cmd.Flags().Changed
 		switch {
-		case a.query == "":
+		case given("field") != given("values-file"), given("field") && (request.Field == "" || valuesFile == ""):
+			return errors.New("--field and --values-file go together, and may not be empty")
+		case a.query != "" && given("field"):
+			return errors.New("give a query, or --field and --values-file, and not both")
+		case a.query == "" && !given("field"):
 			return errors.New("give a query; a delete has no default one, and * is every line")
 		case given("from") && request.From == "", given("to") && request.To == "": // An unset variable must not widen a delete.
 			return errors.New("--from and --to may not be empty; leave both out to cover every timestamp")
@@ -51,13 +56,18 @@ func newDeleteCommand() *cobra.Command {
 		if timeout != 0 {
 			request.Timeout = timeout.String()
 		}
-		ctx, cancel := context.WithTimeout(ctx, 6*timeout+commitTime)
-		defer cancel()
-		var reply api.DeleteReply
-		if err := a.client.Call(ctx, http.MethodPost, "/api/v1/admin/delete", request, &reply); err != nil {
+		if valuesFile != "" {
+			if request.Values, err = readValues(valuesFile, cmd.InOrStdin()); err != nil {
+				return err
+			}
+		}
+		reply, err := a.client.Delete(ctx, request, func(deleted, left int64) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Deleted %d lines so far, and about %d are left.\n", deleted, left)
+		})
+		if err != nil {
 			return err
 		}
-		return a.showDelete(cmd.OutOrStdout(), &reply, request)
+		return a.showDelete(cmd.OutOrStdout(), reply, request)
 	})
 	shared.register(cmd)
 	registerRange(cmd, &request.From, &request.To)
@@ -65,6 +75,8 @@ func newDeleteCommand() *cobra.Command {
 	flags.Lookup("from").Usage = "start at this `TIME`, such as 07:40, '2027-01-06 07:40', or 2h before now (default: every timestamp)"
 	flags.Lookup("to").Usage = "with --from, stop before this `TIME` (default now)"
 	flags.Lookup("output").Usage = "write text, or json (the API's reply)"
+	flags.StringVar(&request.Field, "field", "", "with --values-file, the `NAME` of the field that has those values")
+	flags.StringVar(&valuesFile, "values-file", "", "delete the lines whose --field is exactly one of the lines of this `FILE`; - is standard input")
 	flags.BoolVar(&request.Confirm, "yes", false, "go ahead; without it, only count the lines and show a few")
 	flags.BoolVar(&request.ForgetQuery, "forget-query", false, "keep no copy of the query; the delete then misses lines that are only in a backup or on a disk that is away")
 	durationVar(flags, &timeout, "timeout", "the deadline for counting the lines, and again for listing them (default 30s)")
@@ -75,6 +87,29 @@ func newDeleteCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+func readValues(path string, stdin io.Reader) (values []string, err error) {
+	const maxBytes = 2 * api.MaxDeleteBytes // UTF-16 takes twice the room.
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		stdin = file
+	}
+	data, err := io.ReadAll(io.LimitReader(stdin, maxBytes+1))
+	if err == nil && len(data) > maxBytes {
+		err = fmt.Errorf("it has over %d MiB", maxBytes>>20)
+	}
+	if err == nil {
+		values, err = client.ReadValues(data)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("nothing was deleted: %s: %w", path, err)
+	}
+	return values, nil
 }
 
 func (a *asker) showDelete(out io.Writer, reply *api.DeleteReply, request api.DeleteRequest) error {

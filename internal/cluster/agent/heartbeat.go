@@ -131,7 +131,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	}
 	if m != nil {
 		beat.ClusterVersion, beat.CommonSum, beat.SavedSum = m.ClusterVersion, m.CommonSum(), a.savedSum.Load()
-		beat.Horizon, beat.Nodes, beat.Deletions, beat.Counted = m.LatestHorizon(), len(m.Nodes), len(m.Deletions), a.counted()
+		beat.Horizon, beat.Nodes, beat.Deletions, beat.Counted = m.LatestHorizon(), len(m.Nodes), m.DeleteCount(), a.counted()
 	}
 	if !beat.Gateway {
 		beat.Leased = a.grants.before(beat.CommonSum)

@@ -137,7 +137,7 @@ func recordOnce(ctx context.Context, store objstore.Store, m *shardmap.Map, dele
 		}
 		next = shardmap.Merge(m, stored) // Each may know of something that the other does not.
 	}
-	if len(deleted) < len(m.Deletions) {
+	if deleted.Count() < m.DeleteCount() {
 		return errors.New("this node is still fetching the records of deletes")
 	}
 	for _, r := range deleted {
@@ -155,7 +155,11 @@ func recordOnce(ctx context.Context, store objstore.Store, m *shardmap.Map, dele
 func deletionName(id deletion.ID) string { return deletionsFolder + "/" + id.String() }
 
 func storeDeletion(ctx context.Context, store objstore.Store, r *deletion.Record) error {
-	if err := store.Create(ctx, deletionName(r.ID()), r.Bytes()); !errors.Is(err, objstore.ErrExists) {
+	data, err := r.Load()
+	if err != nil {
+		return err
+	}
+	if err := store.Create(ctx, deletionName(r.ID()), data); !errors.Is(err, objstore.ErrExists) {
 		return err
 	}
 	return nil
@@ -166,5 +170,5 @@ func addsTo(m, earlier *shardmap.Map) bool {
 	return m.GrowthStep() > earlier.GrowthStep() || len(m.Shards) > len(earlier.Shards) ||
 		m.ClusterVersion > earlier.ClusterVersion || // An earlier release must refuse the archive, rather than misread its segments.
 		!settings.Merge(earlier.Settings, m.Settings).Equal(earlier.Settings) ||
-		slices.ContainsFunc(m.Deletions, func(d shardmap.Deletion) bool { return !earlier.HasDeletion(d.ID) })
+		slices.ContainsFunc(m.Deletions, func(d shardmap.Deletion) bool { return !earlier.Covers(d) })
 }

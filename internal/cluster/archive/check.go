@@ -51,7 +51,7 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 		return err
 	}
 	defer snap.Release()
-	if s.Deletes > len(snap.Deleted()) { // Its blanks would pass for differences.
+	if s.Deletes > snap.DeleteCount() { // Its blanks would pass for differences.
 		return nil
 	}
 	mayRebuild := !s.Rebuilt && !s.Cold

@@ -102,7 +102,7 @@ func (g Gateway) newPool() *wire.Pool {
 func askAny(ctx context.Context, pool *wire.Pool, m *shardmap.Map, nodes []shardmap.NodeID, request *msg.Flush) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request.Settings, request.Deletes = m.Settings.Latest(), len(m.Deletions)
+	request.Settings, request.Deletes = m.Settings.Latest(), m.DeleteCount()
 	outcomes := make(chan error, len(nodes))
 	for _, node := range nodes {
 		go func() {

@@ -75,7 +75,7 @@ func (n *Node) follow(ctx context.Context, m *host.Assignment) {
 		if revision != n.revision || !slices.ContainsFunc(replicas, func(held *host.Replica) bool { return held.Store == r.store }) {
 			r.stop()
 			delete(n.archivers, shard)
-		} else if len(m.Deleted) != len(n.followed.Deleted) || !m.Settings.Equal(n.followed.Settings) || m.Entry(shard).Doubted != n.followed.Entry(shard).Doubted {
+		} else if !m.Deleted.Equal(n.followed.Deleted) || !m.Settings.Equal(n.followed.Settings) || m.Entry(shard).Doubted != n.followed.Entry(shard).Doubted {
 			r.rouse()
 		}
 	}
@@ -202,7 +202,7 @@ func (n *Node) flush(ctx context.Context, request *msg.Flush) error {
 	objects, m, r, err := n.objects, n.followed, n.archivers[request.Shard], n.err
 	n.mu.Unlock()
 	switch {
-	case m == nil || m.Settings.Latest().Compare(request.Settings) < 0 || len(m.Deleted) < request.Deletes:
+	case m == nil || m.Settings.Latest().Compare(request.Settings) < 0 || m.Deleted.Count() < request.Deletes:
 		return errors.New("it has yet to get the latest map")
 	case objects == nil && err != nil:
 		return err

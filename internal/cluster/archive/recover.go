@@ -84,7 +84,7 @@ func (a *archiver) saveUncovered(ctx context.Context, s *catalog.Segment) error 
 	if s.IsCoveredBy(boundary) {
 		return nil
 	}
-	if s.Deletes > len(a.store.Deleted()) {
+	if s.Deletes > a.store.Deleted().Count() {
 		return errors.New("this node is still fetching the records of deletes")
 	}
 	source, entries, err := a.loadEntries(ctx, s)

@@ -54,7 +54,7 @@ func inspect(ctx context.Context, store objstore.Store) (*Inheritance, error) {
 		return nil, err
 	}
 	const atOnce = 32
-	records := make([]*deletion.Record, len(m.Deletions))
+	records := make([]*deletion.Record, m.DeleteCount())
 	var group errgroup.Group
 	group.SetLimit(atOnce)
 	for i, d := range m.Deletions {

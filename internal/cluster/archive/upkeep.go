@@ -45,16 +45,17 @@ type upkeep struct {
 	cleanOf deletion.Set
 	// awaitsIndexes is set while only indexes have anything of those lines.
 	awaitsIndexes bool
-	// swept is the catalog's Erased, as of the last sweep.
-	swept   []deletion.ID
-	sweptAt time.Time
+	// swept is the catalog's Erased, as of the last sweep, and sweptErasures its Erasures.
+	swept         []deletion.ID
+	sweptErasures int
+	sweptAt       time.Time
 	// sweepIn, unless 0, is the edition that decides on a segment which the last sweep had to leave.
 	sweepIn uint64
 	// resweepAfter, unless 0, is the wait for the next sweep. It doubles from each erasure and each failed upload on,
 	// since nothing bounds how late a store completes an upload, and its sender may have died.
 	resweepAfter time.Duration
-	// uploadFailedAt is when one last did, by how many deletes the catalog had erased. It has no text of those.
-	uploadFailedAt map[int]time.Time
+	// uploadFailedAt is when one last did, by the catalog's Erasures.
+	uploadFailedAt map[int]failedUpload
 	// refusals counts the commits of expire that have failed in a row.
 	refusals int
 	// These are for paced.
@@ -67,27 +68,33 @@ type upkeep struct {
 	flushesSeen          int
 }
 
+// failedUpload has no text of the deletes that the catalog had erased.
+type failedUpload struct {
+	at     time.Time
+	erased []deletion.ID
+}
+
 // uploadFailed returns its argument.
 func (a *archiver) uploadFailed(err error) error {
 	if _, isFinal := errors.AsType[*fs.PathError](err); !isFinal && !errors.Is(err, catalog.ErrOvertaken) {
 		if a.uploadFailedAt == nil {
-			a.uploadFailedAt = map[int]time.Time{}
+			a.uploadFailedAt = map[int]failedUpload{}
 		}
-		a.uploadFailedAt[len(a.log.Erased)], a.resweepAfter = time.Now(), retryPass
+		a.uploadFailedAt[a.log.Erasures()], a.resweepAfter = failedUpload{time.Now(), a.log.Erased}, retryPass
 	}
 	return err
 }
 
 func (a *archiver) erasedForSure() []deletion.ID {
-	sure := len(a.swept)
-	for erased, at := range a.uploadFailedAt {
-		if time.Since(at) < lateUpload {
-			sure = min(sure, erased)
-		} else {
-			delete(a.uploadFailedAt, erased)
+	sure, earliest := a.swept, a.sweptErasures
+	for erasures, failed := range a.uploadFailedAt {
+		if time.Since(failed.at) >= lateUpload {
+			delete(a.uploadFailedAt, erasures)
+		} else if erasures < earliest {
+			sure, earliest = failed.erased, erasures
 		}
 	}
-	return a.swept[:sure]
+	return sure
 }
 
 func unerased(deleted deletion.Set, erased []deletion.ID) deletion.Set {
@@ -96,7 +103,8 @@ func unerased(deleted deletion.Set, erased []deletion.ID) deletion.Set {
 
 // erase writes again each segment that has deleted lines, and then says so in the catalog.
 func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
-	deleted := unerased(a.store.Deleted(), a.log.Erased)
+	held := a.store.Deleted()
+	deleted := unerased(held, a.log.Erased)
 	a.awaitsIndexes = false
 	if len(deleted) == 0 {
 		delete(a.dueSince, "erase")
@@ -122,7 +130,9 @@ func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
 		if err != nil {
 			return false, a.suspect(s, err)
 		}
-		if found, err := segment.Hide(deleted, nil).HasText(source, ctx.Err); err != nil {
+		if found, err := segment.Hide(deleted, deletion.Finished(a.log.Erased)).HasText(source, ctx.Err); errors.Is(err, deletion.ErrUnavailable) {
+			return false, err
+		} else if err != nil {
 			return false, a.suspect(s, err)
 		} else if found {
 			return true, a.forErasure(func() error { return a.rewrite(ctx, s) })
@@ -141,7 +151,31 @@ func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
 	for _, r := range deleted {
 		change.Erased = append(change.Erased, r.ID())
 	}
+	if slices.ContainsFunc(deleted, (*deletion.Record).IsVolume) {
+		// A cluster that recovers must hold whatever the catalog says is erased.
+		m := a.host.Assignment()
+		if err := record(ctx, a.objects, m.Map, m.Deleted, a.credentials); err != nil {
+			return false, err
+		}
+		if change.Folded, err = folded(a.log.Erased, held); err != nil {
+			return false, err
+		}
+	}
 	return true, a.forErasure(func() error { return a.commit(ctx, change) })
+}
+
+// folded returns the IDs that a set has only within its volumes.
+func folded(ids []deletion.ID, set deletion.Set) (within []deletion.ID, err error) {
+	for _, id := range ids {
+		r, err := set.Find(id)
+		if err != nil {
+			return nil, err
+		}
+		if r != nil && !slices.Contains(set, r) {
+			within = append(within, id)
+		}
+	}
+	return within, nil
 }
 
 func mayTouch(deleted deletion.Set, s *catalog.Segment) bool {
@@ -234,7 +268,7 @@ func (a *archiver) outlives(s *catalog.Segment, share catalog.Share) bool {
 
 // sweep removes garbage, which may have deleted lines, and notes the segments that are missing.
 func (a *archiver) sweep(ctx context.Context) (worked bool, err error) {
-	if time.Since(a.sweptAt) < cmp.Or(a.resweepAfter, sweepEvery) && len(a.swept) == len(a.log.Erased) && (a.sweepIn == 0 || a.log.Edition < a.sweepIn) {
+	if time.Since(a.sweptAt) < cmp.Or(a.resweepAfter, sweepEvery) && a.sweptErasures == a.log.Erasures() && (a.sweepIn == 0 || a.log.Edition < a.sweepIn) {
 		return false, nil
 	}
 	missing, undecided, err := a.log.Sweep(ctx)
@@ -245,10 +279,10 @@ func (a *archiver) sweep(ctx context.Context) (worked bool, err error) {
 		return false, err
 	}
 	a.resweepAfter = min(2*a.resweepAfter, sweepEvery)
-	if len(a.swept) != len(a.log.Erased) {
+	if a.sweptErasures != a.log.Erasures() {
 		a.resweepAfter = calmPass / 2
 	}
-	a.swept, a.sweptAt, a.sweepIn = a.log.Erased, time.Now(), 0
+	a.swept, a.sweptErasures, a.sweptAt, a.sweepIn = a.log.Erased, a.log.Erasures(), time.Now(), 0
 	if undecided {
 		a.sweepIn = a.log.Edition + 1
 	}

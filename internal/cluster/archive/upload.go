@@ -3,10 +3,8 @@ package archive
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
@@ -111,7 +109,9 @@ func (a *archiver) firstSegment(list []pending) (chosen []pending, full bool) {
 func (a *archiver) build(ctx context.Context, partAt partFinder, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
 	deleted := a.store.Deleted()
 	for _, id := range a.log.Erased {
-		if !slices.ContainsFunc(deleted, func(r *deletion.Record) bool { return r.ID() == id }) {
+		if r, err := deleted.Find(id); err != nil {
+			return nil, 0, err
+		} else if r == nil {
 			return nil, 0, errors.New("this node lacks the record of a delete that the archive has had")
 		}
 	}
@@ -124,7 +124,7 @@ func (a *archiver) build(ctx context.Context, partAt partFinder, entries []segme
 		return nil, 0, err
 	}
 	for _, s := range segments {
-		s.Votes, s.Deletes = map[string]bool{a.self(): true}, len(deleted)
+		s.Votes, s.Deletes = map[string]bool{a.self(): true}, deleted.Count()
 	}
 	return segments, taken, nil
 }

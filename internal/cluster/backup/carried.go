@@ -34,6 +34,7 @@ func carriedDeletes(ctx context.Context, c *shardCaller, backups []*Manifest, ma
 			return nil, err
 		}
 	}
+	all = withoutFolded(all)
 	for i, each := range all {
 		reply, err := sendRecord(ctx, c, "unlock-deletion", each.record)
 		all[i].own = reply.Listed && !reply.Locked
@@ -49,6 +50,25 @@ func carriedDeletes(ctx context.Context, c *shardCaller, backups []*Manifest, ma
 		}
 	}
 	return all, nil
+}
+
+// withoutFolded leaves out the records that a later backup has in a volume. The volumes come first, as they did in the map.
+func withoutFolded(all []carried) []carried {
+	var volumes, singles []carried
+	for _, each := range all {
+		holdsIt := func(other carried) bool {
+			found, _ := deletion.Set{other.record}.Find(each.id) // The bytes are in memory, and have been checked.
+			return found != nil && other.id != each.id
+		}
+		switch {
+		case slices.ContainsFunc(all, holdsIt):
+		case each.record.IsVolume():
+			volumes = append(volumes, each)
+		default:
+			singles = append(singles, each)
+		}
+	}
+	return append(volumes, singles...)
 }
 
 func sendRecord(ctx context.Context, c *shardCaller, endpoint string, r *deletion.Record) (reply recordTransfer, err error) {
@@ -89,9 +109,34 @@ func (r *restore) commit(ctx context.Context, records deletion.Set) error {
 	return nil
 }
 
+// lendVolumes gives the nodes those that the cluster does not take over, so that a gateway can apply them to each page.
+func (r *restore) lendVolumes(ctx context.Context) error {
+	for _, d := range r.deletes {
+		if r.Into != "" && !d.own && d.record.IsVolume() {
+			if _, err := sendRecord(ctx, r.caller, "spread-deletion", d.record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// volumes returns a pageWrite's Volumes.
+func (r *restore) volumes() (ids []deletion.ID) {
+	for _, d := range r.deletes {
+		if d.record.IsVolume() {
+			ids = append(ids, d.record.ID())
+		}
+	}
+	return ids
+}
+
 // deletesOf returns a pageWrite's Deletes.
 func (r *restore) deletesOf(p *page) (records [][]byte) {
 	for _, d := range r.deletes {
+		if d.record.IsVolume() {
+			continue
+		}
 		if data := d.record.Concerning(p.batches); data != nil {
 			records = append(records, data)
 		}
@@ -104,7 +149,7 @@ func (r *restore) deletesOf(p *page) (records [][]byte) {
 func mayUndoADelete(backups []*Manifest, deletes []carried, cluster clusterInfo) bool {
 	ids, horizon := slices.Clone(cluster.WithoutQuery), cluster.DeletedBefore
 	for _, d := range deletes {
-		if !d.record.HasQuery() && !d.record.IsOfTombstones() {
+		if d.record.ForgotQuery() {
 			// The cluster lists it by the one ID, and the backups by the other.
 			ids = append(slices.DeleteFunc(ids, func(id deletion.ID) bool { return id == d.record.ID() }), d.id)
 		}

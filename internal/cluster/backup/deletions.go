@@ -19,7 +19,7 @@ import (
 // deletes' records. A gateway erases each batch that it restores, by the records of the cluster and of all the
 // restore's backups, before a new arrival or a new ID can take that batch out of their reach.
 
-// recordTransfer is the request and reply of "read-deletion", "unlock-deletion" and "commit-deletion".
+// recordTransfer is the request and reply of "read-deletion", "unlock-deletion", "spread-deletion" and "commit-deletion".
 type recordTransfer struct {
 	ID     deletion.ID `json:"id"`
 	Record []byte      `json:"record,omitempty"`
@@ -43,7 +43,7 @@ func blankDeleted(reply *msg.Exported, set deletion.Set) error {
 		reply.Batches[i], reply.Blanks = erased.Batch, reply.Blanks+int64(erased.Deleted)
 	}
 	for _, r := range set {
-		if len(r.Bytes()) > 0 {
+		if r.Size() > 0 {
 			reply.Deletions = append(reply.Deletions, r.ID())
 		}
 	}
@@ -57,6 +57,16 @@ func (g Gateway) deletesFor(ctx context.Context, m *shardmap.Map, in pageWrite) 
 		return nil, invalid{err}
 	} else if err != nil {
 		return nil, err
+	}
+	for _, id := range in.Volumes {
+		if m.InForce(id) || g.Records.Folded(ctx, m, id) {
+			continue
+		}
+		volume, err := g.Records.Get(ctx, m, id)
+		if err != nil {
+			return nil, err
+		}
+		set = append(set, volume)
 	}
 	for _, data := range in.Deletes {
 		r, err := deletes.Open(data, g.Records.Keys)
@@ -77,13 +87,28 @@ func (g Gateway) readDeletion(ctx context.Context, in recordTransfer) (any, erro
 	return recordTransfer{ID: r.ID(), Record: r.Bytes()}, nil
 }
 
-func (g Gateway) unlockDeletion(_ context.Context, in recordTransfer) (any, error) {
+func (g Gateway) unlockDeletion(ctx context.Context, in recordTransfer) (any, error) {
 	_, err := deletes.Open(in.Record, g.Records.Keys)
 	locked := errors.Is(err, deletion.ErrNoKey)
 	if err != nil && !locked {
 		return nil, invalid{err}
 	}
-	return recordTransfer{ID: in.ID, Locked: locked, Listed: g.Maps.Current().HasDeletion(in.ID)}, nil
+	m := g.Maps.Current()
+	return recordTransfer{ID: in.ID, Locked: locked, Listed: m.HasDeletion(in.ID) || g.Records.Folded(ctx, m, in.ID)}, nil
+}
+
+// spreadDeletion has the nodes hold a record that the map does not list, and that so has no effect on their lines.
+func (g Gateway) spreadDeletion(ctx context.Context, in recordTransfer) (any, error) {
+	r, err := deletion.Decode(in.Record)
+	if err != nil {
+		return nil, invalid{err}
+	}
+	audit.EntryOf(ctx).Request = "id=" + r.ID().String()
+	m := g.Maps.Current()
+	if len(m.Settings.UnfinishedRestores()) == 0 {
+		return nil, errNotRestoring
+	}
+	return recordTransfer{ID: r.ID()}, g.Deletes.Spread(ctx, m, r)
 }
 
 func (g Gateway) commitDeletion(ctx context.Context, in recordTransfer) (any, error) {
@@ -92,7 +117,11 @@ func (g Gateway) commitDeletion(ctx context.Context, in recordTransfer) (any, er
 		return nil, invalid{err}
 	}
 	audit.EntryOf(ctx).Request = "id=" + r.ID().String()
-	if m := g.Maps.Current(); !m.HasDeletion(r.ID()) && len(m.Settings.UnfinishedRestores()) == 0 {
+	switch m := g.Maps.Current(); {
+	case m.HasDeletion(r.ID()):
+	case g.Records.Folded(ctx, m, r.ID()):
+		return recordTransfer{ID: r.ID()}, nil
+	case len(m.Settings.UnfinishedRestores()) == 0:
 		return nil, errNotRestoring
 	}
 	err = g.Deletes.Adopt(ctx, r)

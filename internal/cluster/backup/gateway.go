@@ -119,6 +119,7 @@ func (g Gateway) Handler() http.Handler {
 	mux.Handle("POST "+Prefix+"write", endpoint(g, slots, g.write))
 	mux.Handle("POST "+Prefix+"read-deletion", endpoint(g, slots, g.readDeletion))
 	mux.Handle("POST "+Prefix+"unlock-deletion", endpoint(g, slots, g.unlockDeletion))
+	mux.Handle("POST "+Prefix+"spread-deletion", endpoint(g, slots, g.spreadDeletion))
 	mux.Handle("POST "+Prefix+"commit-deletion", endpoint(g, slots, g.commitDeletion))
 	mux.Handle("POST "+Prefix, endpoint(g, slots, func(context.Context, struct{}) (any, error) { return nil, invalid{ErrOtherRelease} }))
 	return http.MaxBytesHandler(mux, 2*maxPageBytes) // a page, in base64
@@ -195,7 +196,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 	if m.LastGrowth().Fenced() {
 		step--
 	}
-	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: settings.Revoked.Names(m.Settings), Deletes: len(m.Deletions), Now: time.Unix(0, now).UTC()}
+	info := clusterInfo{Cluster: m.Cluster, Shards: m.Written(), GrowthStep: step, Revoked: settings.Revoked.Names(m.Settings), Deletes: m.DeleteCount(), Now: time.Unix(0, now).UTC()}
 	info.Refilled, info.DeletedBefore = map[line.ShardID]int64{}, m.DeletedBefore()
 	info.Strays, info.Restoring = m.Strays(), len(m.Settings.UnfinishedRestores()) > 0
 	info.Removed, info.KeptSettings = m.Removals(), keptSettings(m.Settings, g.Records.Keys.DeleteKeys())
@@ -204,7 +205,7 @@ func (g Gateway) info(ctx context.Context, _ struct{}) (any, error) {
 		if d.NeedsRecord() {
 			info.Records = append(info.Records, d.ID)
 		}
-		if d.Before == 0 && d.HasRecord() || d.Lost {
+		if d.LacksQuery() {
 			info.WithoutQuery = append(info.WithoutQuery, d.ID)
 		}
 	}

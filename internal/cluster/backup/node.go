@@ -133,7 +133,7 @@ func (s *Source) snapshot(request *msg.Export) (snapshot *store.Snapshot, err er
 			err = errors.New("the cluster has been adding shards since the backup began")
 			return
 		}
-		if len(st.Deleted()) < verdict.Deletions {
+		if st.Deleted().Count() < verdict.Deletions {
 			err = errors.New("the node has yet to learn which lines were deleted")
 			return
 		}

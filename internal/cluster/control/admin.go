@@ -107,6 +107,9 @@ func (c *controller) administer(m *msg.Admin) *msg.AdminReply {
 	if m.Operation == msg.DeleteOperation || m.Operation == msg.AdoptDeleteOperation {
 		return c.administerDelete(t, m)
 	}
+	if m.Operation == msg.FoldDeletesOperation {
+		return c.foldDeletes(t, m.Request)
+	}
 	if m.Operation == msg.ChangeAlertOperation {
 		return c.changeAlert(t, m.Request)
 	}

@@ -28,6 +28,32 @@ func (c *controller) administerDelete(t ticket, m *msg.Admin) *msg.AdminReply {
 	return c.awaitDeletes()
 }
 
+// foldDeletes answers msg.FoldDeletesOperation.
+func (c *controller) foldDeletes(t ticket, data []byte) *msg.AdminReply {
+	volume, err := deletion.Decode(bytes.Clone(data))
+	if err == nil {
+		err = c.member.deletions.Store(volume)
+	}
+	fold := func(c *controller, d *draft, _ api.AdminRequest) (string, error) {
+		if c.isBehind() {
+			return "", errRecovering
+		}
+		folded := *d.read()
+		if err := folded.Fold(volume); err != nil {
+			return "", err
+		}
+		d.edit().Deletions = folded.Deletions
+		return "", nil
+	}
+	if err == nil {
+		err = c.perform(&adminCall{name: msg.FoldDeletesOperation, run: fold, ticket: &t})
+	}
+	if err != nil {
+		return jsonReply(http.StatusServiceUnavailable, api.Error{Error: err.Error()})
+	}
+	return jsonReply(http.StatusOK, api.AdminReply{})
+}
+
 // awaitDeletes answers msg.AwaitDeletesOperation.
 func (c *controller) awaitDeletes() *msg.AdminReply {
 	c.mu.Lock()
@@ -119,7 +145,7 @@ func (c *controller) awaitedByDeletions() error {
 	if c.current == nil || c.offered != nil || c.isBehind() {
 		return errRecovering
 	}
-	count := len(c.current.Deletions)
+	count := c.current.DeleteCount()
 	if !c.current.DeletionsInForce(count, c.roster.reports) {
 		return errors.New("some shard lacks two working replicas")
 	}
@@ -142,9 +168,10 @@ func (c *controller) advanceDeletions(d *draft) {
 	if !slices.ContainsFunc(m.Deletions, func(each shardmap.Deletion) bool { return !each.Erased }) {
 		return
 	}
+	count := m.DeleteCount()
 	for _, n := range m.Nodes {
 		s := c.roster.nodes[n.Name]
-		if n.State != shardmap.Removed && (s == nil || !s.up || s.beat.Erased < len(m.Deletions)) {
+		if n.State != shardmap.Removed && (s == nil || !s.up || s.beat.Erased < count) {
 			return
 		}
 	}
@@ -153,5 +180,5 @@ func (c *controller) advanceDeletions(d *draft) {
 		erased[i].Erased = true
 	}
 	d.edit().Deletions = erased
-	c.member.env.Log.Info("deleted lines have left every disk", "deletes", len(erased))
+	c.member.env.Log.Info("deleted lines have left every disk", "deletes", count)
 }

@@ -17,7 +17,7 @@ import (
 
 func hasNewEpochOrDelete(old, next *shardmap.Map) bool {
 	sameEpoch := func(a, b shardmap.Shard) bool { return a.Epoch == b.Epoch }
-	return old != nil && (len(old.Deletions) != len(next.Deletions) || !slices.EqualFunc(old.Shards, next.Shards, sameEpoch))
+	return old != nil && (old.DeleteCount() != next.DeleteCount() || !slices.EqualFunc(old.Shards, next.Shards, sameEpoch))
 }
 
 // spreadCommit returns once most members know that all which was stored is committed. Until then, a leader that old disks elected could overwrite it.

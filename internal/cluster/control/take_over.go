@@ -62,7 +62,7 @@ func (c *controller) takeOver(t ticket, request api.AdminRequest) (string, error
 	if err := inherit(false); err != nil {
 		return "", err
 	}
-	what := fmt.Sprintf("the archive of cluster %s, with its %d shards, its settings and its %d deletes", old.Cluster, len(old.Shards), len(old.Deletions))
+	what := fmt.Sprintf("the archive of cluster %s, with its %d shards, its settings and its %d deletes", old.Cluster, len(old.Shards), old.DeleteCount())
 	const doubt = "Lines that were not uploaded are missing, so every answer is partial until you run `shardlight admin acknowledge`"
 	if !request.Confirm {
 		return "", unconfirmed("this takes over %s. That cluster can then no longer use it. %s", what, doubt)

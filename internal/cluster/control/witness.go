@@ -29,7 +29,7 @@ func (m *Member) bearWitness(ctx context.Context, e *etcd, d decision) {
 	if stored == nil {
 		return
 	}
-	deletions := max(len(stored.Deletions), d.leader.Testimony.Deletions)
+	deletions := max(stored.DeleteCount(), d.leader.Testimony.Deletions)
 	if before != nil {
 		deletions = max(deletions, before.Deletions)
 	}
@@ -45,7 +45,7 @@ func (c *controller) hearWitnesses(members []msg.Standing) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.current != nil && !c.vouchedFor {
-		c.vouchedFor = vouch(members, voters, len(c.member.env.Control), msg.Testimony{Term: term, Deletions: len(c.current.Deletions)})
+		c.vouchedFor = vouch(members, voters, len(c.member.env.Control), msg.Testimony{Term: term, Deletions: c.current.DeleteCount()})
 	}
 	return !c.mayHaveForgotten()
 }

@@ -54,7 +54,7 @@ func (c Committer) commit(ctx context.Context, request *msg.Admin, r *deletion.R
 		return Refusal{err}
 	}
 	// A record that is listed is spread too, since every member may have lost it.
-	if err := c.spread(ctx, m, r); err != nil {
+	if err := c.Spread(ctx, m, r); err != nil {
 		return fmt.Errorf("nothing was deleted, since %w", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

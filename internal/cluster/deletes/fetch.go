@@ -96,9 +96,9 @@ func nodesOf(m *shardmap.Map) (targets []wire.Target) {
 	return targets
 }
 
-// spread gives a record to every node, and returns once two members of each shard have stored it.
+// Spread gives a record to every node, and returns once two members of each shard have stored it.
 // The others get a moment more, since a node that lacks the record refuses searches until it has fetched it.
-func (s Sources) spread(ctx context.Context, m *shardmap.Map, r *deletion.Record) error {
+func (s Sources) Spread(ctx context.Context, m *shardmap.Map, r *deletion.Record) error {
 	const atOnce, grace = 16, 500 * time.Millisecond
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -7,6 +7,8 @@
 //  2. Control lists it in the map, and gives every shard an epoch that demands it.
 //  3. Two members of each shard store that epoch. From then on no replica that lacks the record answers.
 //
+// A gateway then folds runs of older records into volumes, of which members keep only a summary in memory.
+//
 // A node that was away fetches the records that its map lists from any other node, or from control.
 package deletes
 
@@ -54,13 +56,15 @@ type Keeper struct {
 	stored  map[deletion.ID]bool
 	// refused are the records that could not be fetched, or unlocked.
 	refused map[deletion.ID]bool
+	// tidied are the volumes whose members have been dropped.
+	tidied map[deletion.ID]bool
 }
 
 // NewKeeper returns the keeper for a member's directory.
 func NewKeeper(dir string, sources Sources, keys KeySource, log *slog.Logger) *Keeper {
 	return &Keeper{
 		dir: dir, sources: sources, keys: keys, log: log, wake: make(chan struct{}, 1),
-		records: map[deletion.ID]*deletion.Record{}, stored: map[deletion.ID]bool{}, refused: map[deletion.ID]bool{},
+		records: map[deletion.ID]*deletion.Record{}, stored: map[deletion.ID]bool{}, refused: map[deletion.ID]bool{}, tidied: map[deletion.ID]bool{},
 	}
 }
 
@@ -69,7 +73,11 @@ func WriteFile(dir string, r *deletion.Record) error {
 	if err := vfs.OS.MkdirAll(filepath.Join(dir, Dir)); err != nil {
 		return err
 	}
-	return vfs.ReplaceFile(vfs.OS, filepath.Join(dir, Dir, r.ID().String()), r.Bytes())
+	data, err := r.Load()
+	if err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(vfs.OS, filepath.Join(dir, Dir, r.ID().String()), data)
 }
 
 // ReadFile is the inverse of WriteFile.
@@ -101,11 +109,15 @@ func decodeAs(id deletion.ID, data []byte) (*deletion.Record, error) {
 // Store makes a record durable. If that fails the record is still held in memory, so that a full disk stops no search.
 func (k *Keeper) Store(r *deletion.Record) error {
 	k.hold(r, false)
-	k.writing.Lock()
-	defer k.writing.Unlock()
-	err := WriteFile(k.dir, r)
+	err := k.write(r)
 	k.hold(r, err == nil)
 	return err
+}
+
+func (k *Keeper) write(r *deletion.Record) error {
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	return WriteFile(k.dir, r)
 }
 
 // hold keeps a record in memory, and returns the one copy that is used from then on.
@@ -116,6 +128,9 @@ func (k *Keeper) hold(r *deletion.Record, stored bool) *deletion.Record {
 		k.records[r.ID()] = r
 	}
 	k.stored[r.ID()] = k.stored[r.ID()] || stored
+	if held := k.records[r.ID()]; k.stored[r.ID()] && held.Bytes() != nil {
+		k.records[r.ID()] = k.shelve(held)
+	}
 	return k.records[r.ID()]
 }
 
@@ -167,8 +182,8 @@ func (k *Keeper) recordOf(d shardmap.Deletion) *deletion.Record {
 		r, _ = k.get(d.ID)
 		r, _ = k.unlock(r) // Run reports it.
 	}
-	if r == nil && d.Lost {
-		r = new(deletion.Record)
+	if d.Lost && (r == nil || r.IsVolume() && r.Locked()) {
+		r = deletion.StandIn(d.Count())
 	}
 	if r == nil || r.Locked() && !d.Lost {
 		return nil
@@ -230,6 +245,7 @@ func (k *Keeper) catchUp(ctx context.Context, fetched func()) (failures error) {
 			_ = k.obtain(ctx, m, d.ID, fetched) // The cluster goes on without it.
 		}
 	}
+	k.dropFolded(m)
 	return failures
 }
 
@@ -303,7 +319,7 @@ func (h handler) store(data []byte) (msg.Message, error) {
 }
 
 func (h handler) give(id deletion.ID) (msg.Message, error) {
-	r, _ := h.keeper.get(id)
+	r := h.keeper.onDisk(id)
 	if r == nil {
 		return nil, errAbsent
 	}

@@ -19,7 +19,7 @@ func (d *description) describeDeletions() {
 	if len(deletions) == 0 {
 		return
 	}
-	status := &api.Deletions{Count: len(deletions), Latest: timeOf(deletions[len(deletions)-1].At), Erasing: []string{}}
+	status := &api.Deletions{Count: d.Map.DeleteCount(), Latest: timeOf(deletions[len(deletions)-1].At), Erasing: []string{}}
 	unfinished := false
 	for _, each := range deletions {
 		if !each.Lost {
@@ -35,7 +35,7 @@ func (d *description) describeDeletions() {
 			status.Erasing, away = append(status.Erasing, n.Name), append(away, n.Name)
 		case beat != nil && len(beat.Lacking) > 0:
 			status.Erasing, lacking = append(status.Erasing, n.Name), append(lacking, n.Name)
-		case beat != nil && beat.Erased < len(deletions):
+		case beat != nil && beat.Erased < status.Count:
 			status.Erasing, working = append(status.Erasing, n.Name), append(working, n.Name)
 		}
 	}

@@ -24,20 +24,27 @@ func IsBlank(r *line.Record) bool { return r.Message == "" && len(r.Fields) == 0
 
 // MayErase reports whether Blank could change a batch.
 func (s Set) MayErase(b *line.Batch) bool {
-	return slices.ContainsFunc(s, func(r *Record) bool { return r.rule != nil && r.rule.Reaches(b) }) || len(s.Of(b)) > 0
+	return slices.ContainsFunc(s, func(r *Record) bool { return r.MayErase(b) })
 }
 
 // MayHaveErased reports whether a batch can have a deleted line, erased or not. It may have arrived anew since then.
 func (s Set) MayHaveErased(b *line.Batch) bool {
-	return slices.ContainsFunc(s, func(r *Record) bool { return r.scope.Overlaps(b.MinTime, b.MaxTime) }) || len(s.Of(b)) > 0
+	return slices.ContainsFunc(s, func(r *Record) bool { return r.scope.Overlaps(b.MinTime, b.MaxTime) || r.mayList(b) })
 }
 
-// sievedAtOnce is few enough lines for most rules to have no word in them. A cluster can have a thousand rules.
+// sievedAtOnce is few enough lines for most rules to have no word in them.
 const sievedAtOnce = 16
+
+// Past manyRules, as a restore may meet, it is cheaper first to list a whole batch's words, and look each rule up in those.
+const manyRules = 64
 
 // Blank makes tombstones of the deleted lines among a batch's records. It returns how
 // many are deleted, how many of those it has changed, and how many of those had text.
-func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed, hadText int) {
+func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed, hadText int, err error) {
+	s, err = s.Open(func(r *Record) bool { return r.MayErase(b) })
+	if err != nil {
+		return 0, 0, 0, err
+	}
 	var rules []*Rule
 	for _, r := range s {
 		if r.rule != nil && r.rule.Reaches(b) {
@@ -46,6 +53,10 @@ func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed, hadT
 	}
 	listed := s.Of(b)
 	var sieve query.Sieve
+	if len(rules) > manyRules {
+		sieve.ResetToWords(records)
+		rules = slices.DeleteFunc(rules, func(rule *Rule) bool { return !sieve.MayMatch(rule.Search.Filter) })
+	}
 	var likely []*Rule
 	for index := range records {
 		if index%sievedAtOnce == 0 && len(rules) > 0 {
@@ -64,5 +75,5 @@ func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed, hadT
 			deleted, changed = deleted+1, changed+1
 		}
 	}
-	return deleted, changed, hadText
+	return deleted, changed, hadText, nil
 }

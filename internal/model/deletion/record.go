@@ -20,7 +20,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// The limits of one record. They keep it under 6 MB, which every node is sent and holds in memory.
+// The limits of one record. They keep it under 7 MB, which every node is sent. A larger delete takes several.
 const (
 	MaxLines   = 1_000_000
 	MaxBatches = 100_000
@@ -32,7 +32,7 @@ const (
 //
 //	rule: | before (8) | from (8) | to (8) | length (uvarint) | encrypted query |
 //
-// docs/formats/deletion.md has the rest.
+// Version 3 has a Note after the rule, and version 4 is a volume of other records. docs/formats/deletion.md has the rest.
 const magic = "SLDL"
 
 // ErrDamaged reports bytes that are not a record of this release.
@@ -58,9 +58,15 @@ func (id *ID) UnmarshalText(text []byte) error {
 
 // Record is the lines of one delete. It is immutable.
 type Record struct {
-	id    ID
-	data  []byte
-	lines int
+	id ID
+	// data is nil in a volume that is Shelved, and size is its length all the same.
+	data        []byte
+	size, lines int
+	note        *Note
+	// volume is nil unless the record is one, of count deletes. applied says that it has nothing more to erase where the record is used.
+	volume  *volume
+	count   int
+	applied bool
 	// offsets has the place of each batch in data.
 	offsets []uint32
 	// times has the time of one deleted line of each batch, in ascending order.
@@ -78,6 +84,9 @@ func (r Record) WithHorizon(horizon int64) *Record {
 	r.horizon = horizon
 	return &r
 }
+
+// StandIn returns the record that takes the place of a lost one, of so many deletes. It deletes nothing.
+func StandIn(count int) *Record { return &Record{count: count} }
 
 const idBytes, timeBytes, indexBytes = len(line.BatchID{}), 8, 2
 
@@ -103,17 +112,31 @@ func appendLines(data []byte, keys []line.Key) []byte {
 }
 
 // Decode checks a record, and keeps data.
-func Decode(data []byte) (*Record, error) {
+func Decode(data []byte) (*Record, error) { return decode(data, 0) }
+
+func decode(data []byte, depth int) (*Record, error) {
 	sum := sha256.Sum256(data)
-	r := &Record{id: ID(sum[:]), data: data}
-	rest, ok := bytes.CutPrefix(data, []byte(magic+"\x02"))
-	if ok {
-		rest, ok = r.decodeRule(rest)
-	} else {
-		rest, ok = bytes.CutPrefix(data, []byte(magic+"\x01"))
-		ok = ok && len(rest) > 0
+	r := &Record{id: ID(sum[:]), data: data, size: len(data)}
+	rest, ok := bytes.CutPrefix(data, []byte(magic))
+	if !ok || len(rest) < 2 || len(data) > math.MaxInt32 {
+		return nil, ErrDamaged
 	}
-	if !ok || len(data) > math.MaxInt32 {
+	version, rest := rest[0], rest[1:]
+	switch version {
+	case 1:
+	case 2, 3:
+		if rest, ok = r.decodeRule(rest); ok && version == 3 {
+			rest, ok = r.decodeNote(rest)
+		}
+	case 4:
+		if err := r.summarize(depth); err != nil {
+			return nil, err
+		}
+		return r, nil
+	default:
+		ok = false
+	}
+	if !ok {
 		return nil, ErrDamaged
 	}
 	var previous []byte
@@ -138,29 +161,65 @@ func Decode(data []byte) (*Record, error) {
 // ID returns the record's name.
 func (r *Record) ID() ID { return r.id }
 
-// Bytes returns the record as it is stored and sent. The caller must not change it.
+// Bytes returns the record as it is stored and sent, unless it is Shelved. The caller must not change it.
 func (r *Record) Bytes() []byte { return r.data }
+
+// Size returns the length of the record's bytes.
+func (r *Record) Size() int { return r.size }
 
 // Lines returns how many lines the record has.
 func (r *Record) Lines() int { return r.lines }
 
 // TimesFrom returns those of the record's times that are not before first. It has that of one deleted line of each batch.
 func (r *Record) TimesFrom(first int64) []int64 {
+	r.mustBeSingle()
 	at, _ := slices.BinarySearch(r.times, first)
 	return r.times[at:]
 }
 
-// touches reports whether one of the record's times has first <= time <= last.
-func (r *Record) touches(first, last int64) bool {
+// ListsFrom reports whether the record may have a time that is not before first.
+func (r *Record) ListsFrom(first int64) bool { return r.Touches(first, math.MaxInt64) }
+
+// mustBeSingle guards what would pass over the lines of a volume, which Set.Open has to replace first.
+func (r *Record) mustBeSingle() {
+	if r.volume != nil {
+		panic("deletion: a volume has not been opened")
+	}
+}
+
+// Touches reports whether one of the record's times has first <= time <= last. For a volume it may be true in vain.
+func (r *Record) Touches(first, last int64) bool {
+	if v := r.volume; v != nil && v.first <= last && first <= v.last {
+		return true
+	}
 	at, _ := slices.BinarySearch(r.times, first)
 	return at < len(r.times) && r.times[at] <= last
 }
 
-// appendIndexes appends the index of each line that the record has in a batch.
-func (r *Record) appendIndexes(dst []uint32, batch line.BatchID) []uint32 {
-	at, found := slices.BinarySearchFunc(r.offsets, batch, func(offset uint32, batch line.BatchID) int {
+// find returns the place of a batch in offsets.
+func (r *Record) find(batch line.BatchID) (at int, found bool) {
+	return slices.BinarySearchFunc(r.offsets, batch, func(offset uint32, batch line.BatchID) int {
 		return bytes.Compare(r.data[offset:][:idBytes], batch[:])
 	})
+}
+
+func appendSized(dst, data []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(data))), data...)
+}
+
+// cutSized is the inverse of appendSized.
+func cutSized(data []byte) (sized, rest []byte, ok bool) {
+	length, size := binary.Uvarint(data)
+	if size <= 0 || length > uint64(len(data)-size) {
+		return nil, nil, false
+	}
+	return data[size:][:length], data[size+int(length):], true
+}
+
+// appendIndexes appends the index of each line that the record has in a batch.
+func (r *Record) appendIndexes(dst []uint32, batch line.BatchID) []uint32 {
+	r.mustBeSingle()
+	at, found := r.find(batch)
 	if !found {
 		return dst
 	}

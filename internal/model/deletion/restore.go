@@ -8,7 +8,7 @@ import (
 )
 
 // Concerning returns the bytes of a record that deletes the same lines of some batches as r, and lists no others.
-// It returns nil if r deletes none of them. It needs no key.
+// It returns nil if r deletes none of them. It needs no key, and r is no volume.
 func (r *Record) Concerning(batches []*line.Batch) []byte {
 	var keys []line.Key
 	inScope := false
@@ -37,4 +37,4 @@ func OfTombstones(latest int64) *Record {
 }
 
 // IsOfTombstones reports whether the record is from OfTombstones.
-func (r *Record) IsOfTombstones() bool { return r.lines == 0 && r.scope.Before == 0 }
+func (r *Record) IsOfTombstones() bool { return r.volume == nil && r.lines == 0 && r.scope.Before == 0 }

@@ -1,7 +1,6 @@
 package deletion
 
 import (
-	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -49,6 +48,8 @@ type Rule struct {
 	Search *query.Plan
 	// ReadsElements says that its stages surely read names that lead into arrays. Only rules of earlier releases lack it.
 	ReadsElements bool
+	// Note, which needs cluster version 7, is for New. It may be nil.
+	Note *Note
 }
 
 // Reaches reports whether the rule may take lines of a batch.
@@ -74,10 +75,14 @@ const (
 	elementsLanguage = 2
 	// sentLevelsLanguage has json and logfmt stages that make level_original. It needs cluster version 6.
 	sentLevelsLanguage = 3
+	// valuesLanguage has no query, but the hashes of a field's values. It needs cluster version 7.
+	valuesLanguage = 4
 )
 
 func (r *Rule) language() byte {
 	switch {
+	case r.Values() > 0:
+		return valuesLanguage
 	case r.Query.KeepsSentLevels():
 		return sentLevelsLanguage
 	case r.ReadsElements:
@@ -110,21 +115,41 @@ func cipherOf(key Key) cipher.AEAD {
 	return aead
 }
 
+func (r *Rule) text() string {
+	if r.Values() > 0 {
+		return r.valuesText()
+	}
+	text := r.Query.Lines().String()
+	if _, err := syntax.ParseRule(text); err != nil { // Spelled out, a long query may pass a limit.
+		return r.Query.Source
+	}
+	return text
+}
+
+// head returns what a record has before its batches.
+func head(scope Scope, encrypted []byte, note *Note) []byte {
+	data := note.appendTo(appendSized(scope.header(), encrypted))
+	if note != nil {
+		data[len(magic)] = 3
+	}
+	return data
+}
+
+// NewPart returns the record of some lines of a delete that has too many for one.
+func NewPart(before int64, note Note, lines []line.Key) (*Record, error) {
+	note.Part = true
+	return Decode(appendLines(head(Scope{Before: before}, nil, &note), lines))
+}
+
 // New returns the record of a delete that keeps its query. lines are those that it has found, as for Encode.
 func New(rule Rule, lines []line.Key, keys Keys) (*Record, error) {
-	text := rule.Query.Lines().String()
-	if _, err := syntax.ParseRule(text); err != nil { // Spelled out, a long query may pass a limit.
-		text = rule.Query.Source
-	}
+	text := rule.text()
 	plain := append(binary.LittleEndian.AppendUint32([]byte{rule.language()}, uint32(len(text))), text...)
 	for _, d := range rule.Datasets {
 		plain = binary.LittleEndian.AppendUint32(append(plain, datasetFollows), uint32(d))
 	}
 	plain = append(plain, make([]byte, -len(plain)&(paddedBytes-1))...)
-	header := rule.header()
-	encrypted := keys.Seal(plain, header)
-	data := append(binary.AppendUvarint(header, uint64(len(encrypted))), encrypted...)
-	r, err := Decode(appendLines(data, lines))
+	r, err := Decode(appendLines(head(rule.Scope, keys.Seal(plain, rule.header()), rule.Note), lines))
 	if err != nil {
 		return nil, err
 	}
@@ -139,33 +164,52 @@ func (r *Record) decodeRule(data []byte) (rest []byte, ok bool) {
 	for i, time := range []*int64{&r.scope.Before, &r.scope.From, &r.scope.To} {
 		*time = int64(binary.LittleEndian.Uint64(data[i*timeBytes:]))
 	}
-	rest = data[scopeBytes:]
-	length, size := binary.Uvarint(rest)
-	if size <= 0 || length > uint64(len(rest)-size) {
-		return nil, false
-	}
-	r.encrypted = rest[size:][:length]
-	return rest[size+int(length):], true
+	r.encrypted, rest, ok = cutSized(data[scopeBytes:])
+	return rest, ok
 }
 
-// HasQuery reports whether the record keeps its query.
-func (r *Record) HasQuery() bool { return len(r.encrypted) > 0 }
+// HasQuery reports whether the record keeps its query, or is a volume in which one does.
+func (r *Record) HasQuery() bool {
+	return len(r.encrypted) > 0 || r.volume != nil && r.volume.hasQueries
+}
 
-// Scope returns the scope of the record's rule, which needs no key. A record of version 1 has an empty one.
+// ForgotQuery reports whether the record's delete covers only the lines that it found, or it is a volume with such a one.
+func (r *Record) ForgotQuery() bool {
+	if r.volume != nil {
+		return r.volume.forgot
+	}
+	return r.size > 0 && !r.HasQuery() && !r.IsOfTombstones() && (r.note == nil || !r.note.Part)
+}
+
+// Scope returns the scope of the record's rule, which needs no key. A record of version 1 has an empty one, and a volume one that spans those within it.
 func (r *Record) Scope() Scope { return r.scope }
 
 // Rule returns nil unless the record has a query, and came from Unlock.
 func (r *Record) Rule() *Rule { return r.rule }
 
 // Locked reports whether the record has a query that has yet to be decrypted. Only its list of lines then applies.
-func (r *Record) Locked() bool { return r.HasQuery() && r.rule == nil }
+func (r *Record) Locked() bool {
+	return r.HasQuery() && r.rule == nil && (r.volume == nil || r.volume.keys == nil)
+}
 
 // Unlock returns the record with its Rule.
 func (r *Record) Unlock(keys Keys) (*Record, error) {
 	if !r.Locked() {
 		return r, nil
 	}
-	plain, err := keys.Open(r.encrypted, r.scope.header())
+	if r.volume != nil { // Its queries are parsed only when they are needed.
+		err := r.Each(0, func(m Member) (err error) {
+			if m.HasQuery() {
+				_, err = m.decrypt(keys)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		return r.withKeys(keys), nil
+	}
+	plain, err := r.decrypt(keys)
 	if err != nil {
 		return nil, err
 	}
@@ -174,8 +218,23 @@ func (r *Record) Unlock(keys Keys) (*Record, error) {
 		return nil, err
 	}
 	unlocked := *r
-	unlocked.rule = &Rule{r.scope, Filter{q}, storedDatasets(rest), Filter{q}.Plan(), plain[0] >= elementsLanguage}
+	unlocked.rule = &Rule{r.scope, Filter{q}, storedDatasets(rest), Filter{q}.Plan(), plain[0] >= elementsLanguage, r.note}
 	return &unlocked, nil
+}
+
+// queryStart is after a plaintext's language and length.
+const queryStart = 5
+
+// decrypt returns a plaintext whose language and length are in order.
+func (r *Record) decrypt(keys Keys) ([]byte, error) {
+	plain, err := keys.Open(r.encrypted, r.scope.header())
+	if err != nil {
+		return nil, err
+	}
+	if len(plain) < queryStart || plain[0] < firstLanguage || plain[0] > valuesLanguage || int64(binary.LittleEndian.Uint32(plain[1:])) > int64(len(plain)-queryStart) {
+		return nil, ErrDamaged
+	}
+	return plain, nil
 }
 
 // datasetFollows comes before each of a rule's datasets, which lie between its query and the padding.
@@ -189,12 +248,12 @@ func storedDatasets(rest []byte) (datasets []line.Dataset) {
 }
 
 func parseStored(plain []byte) (_ *syntax.Query, rest []byte, _ error) {
-	const start = 5 // after the language and the length
-	if len(plain) < start || plain[0] < firstLanguage || plain[0] > sentLevelsLanguage || int64(binary.LittleEndian.Uint32(plain[1:])) > int64(len(plain)-start) {
-		return nil, nil, ErrDamaged
+	end := queryStart + int(binary.LittleEndian.Uint32(plain[1:]))
+	if plain[0] == valuesLanguage {
+		q, err := parseValues(plain[queryStart:end])
+		return q, plain[end:], err
 	}
-	end := start + int(binary.LittleEndian.Uint32(plain[1:]))
-	q, err := syntax.ParseRule(string(plain[start:end]))
+	q, err := syntax.ParseRule(string(plain[queryStart:end]))
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: its query does not parse", ErrDamaged) // err may quote the secret.
 	}
@@ -209,9 +268,12 @@ func (r *Record) WithoutQuery() (*Record, error) {
 	if !r.HasQuery() {
 		return r, nil
 	}
+	if r.volume != nil {
+		return r.volumeWithoutQueries()
+	}
 	var batches []byte
 	if len(r.offsets) > 0 {
 		batches = r.data[r.offsets[0]:]
 	}
-	return Decode(bytes.Join([][]byte{r.scope.header(), {0}, batches}, nil))
+	return Decode(append(head(r.scope, nil, r.note), batches...))
 }

@@ -14,6 +14,14 @@ func (s Set) Equal(other Set) bool {
 	return slices.EqualFunc(s, other, func(a, b *Record) bool { return a.id == b.id && a.horizon == b.horizon && a.Locked() == b.Locked() })
 }
 
+// Count returns how many deletes the set stands for.
+func (s Set) Count() (count int) {
+	for _, r := range s {
+		count += r.Count()
+	}
+	return count
+}
+
 // Horizon returns the arrival before which the set removes whole batches of the default dataset, or 0 if it removes none.
 func (s Set) Horizon() (horizon int64) {
 	for _, r := range s {
@@ -31,20 +39,26 @@ func (s Set) Removes(b *line.Batch) bool {
 // During returns the records that may have lines in a batch, all of whose lines have first <= time <= last.
 func (s Set) During(first, last int64) (touching Set) {
 	for _, r := range s {
-		if r.touches(first, last) {
+		if r.Touches(first, last) {
 			touching = append(touching, r)
 		}
 	}
 	return touching
 }
 
-// Indexes returns the listed lines of a batch, in ascending order.
+// Indexes returns the listed lines of a batch, in ascending order. The set must be Open.
 func (s Set) Indexes(batch line.BatchID) (indexes []uint32) {
 	for _, r := range s {
 		indexes = r.appendIndexes(indexes, batch)
 	}
 	slices.Sort(indexes)
 	return slices.Compact(indexes)
+}
+
+// Listed is Indexes for a set that may have volumes.
+func (s Set) Listed(batch line.BatchID) ([]uint32, error) {
+	open, err := s.Open(func(r *Record) bool { return r.MayList(batch) })
+	return open.Indexes(batch), err
 }
 
 // Of returns the listed lines of a batch, as Indexes does. It spares most batches the look-up.

@@ -9,6 +9,8 @@ package params
 import (
 	"net/http"
 	"strings"
+
+	"github.com/shardlight/shardlight/api"
 )
 
 const (
@@ -34,13 +36,15 @@ type call struct {
 	names []string
 	// lists are the names that may have several values.
 	lists []string
+	// maxBytes, unless it is 0, bounds the body in the place of maxBodyBytes.
+	maxBytes int64
 }
 
 func takes(place place, names string) call { return call{place: place, names: strings.Fields(names)} }
 
 // read is a call that asks the shards.
 func read(names string, lists ...string) call {
-	return call{inForm, strings.Fields("q " + names + " timeout trace dataset"), append(lists, "dataset")}
+	return call{place: inForm, names: strings.Fields("q " + names + " timeout trace dataset"), lists: append(lists, "dataset")}
 }
 
 // calls has each path after the prefix. One with no method takes both GET and POST. A test holds it to web/openapi.yaml.
@@ -78,7 +82,8 @@ var calls = func() map[string]call {
 		"GET admin/tokens/revoked":   {place: nowhere},
 		"POST admin/flush":           {place: nowhere},
 		"POST admin/ticket":          {place: nowhere},
-		"POST admin/delete":          takes(inJSON, "query from to timeout dataset confirm forget_query"),
+		"POST admin/delete":          {place: inJSON, names: strings.Fields("query field values from to timeout dataset confirm forget_query"), maxBytes: api.MaxDeleteBytes},
+		"GET admin/deletes":          {place: nowhere},
 		"POST admin/apply":           takes(inJSON, "settings tokens confirm"),
 		"POST admin/create":          takes(inJSON, "shards"),
 		"POST admin/shards":          takes(inJSON, "shards confirm"),

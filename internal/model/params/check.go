@@ -84,7 +84,7 @@ func Check(r *http.Request) (*http.Request, error) {
 	if err := CheckURL(r); err != nil || r.ContentLength == 0 || c.place != inJSON && c.place != nowhere {
 		return r, err
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxBodyBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, max(c.maxBytes, maxBodyBytes)))
 	if err != nil {
 		return nil, fmt.Errorf("reading the request: %w", err)
 	}

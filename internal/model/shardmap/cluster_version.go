@@ -39,6 +39,8 @@ const (
 	VersionLargeDictionaries ClusterVersion = 7
 	// VersionDiversionPieces lets a count leave out the parts of its lists of diverted batches that a node has.
 	VersionDiversionPieces ClusterVersion = 7
+	// VersionDeleteVolumes folds the records of deletes into volumes, and gives them notes and lists of values.
+	VersionDeleteVolumes ClusterVersion = 7
 )
 
 // FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.

@@ -13,14 +13,14 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 )
 
-// Deletes are kept for good. Every change to the map carries their list, and every node holds their records in memory.
+// These limits hold only before VersionDeleteVolumes, while the map lists every delete, and every node has each record in memory.
 // Those that listed no line have a MaxDeletions of their own.
 const (
 	MaxDeletions     = 1000
 	MaxDeletionBytes = 64 << 20
 )
 
-// Deletion is one delete, whose record the nodes hold.
+// Deletion is one delete, or a volume of them, whose record the nodes hold.
 type Deletion struct {
 	ID deletion.ID
 	// At is when the delete was made, in Unix nanoseconds.
@@ -35,6 +35,16 @@ type Deletion struct {
 	Erased bool
 	// Lost means that an operator has given up on the record, which no member had. It ends if a restore supplies the record.
 	Lost bool
+	// Folded is how many deletes a volume has, and otherwise 0. They were listed from Since to At.
+	// Its Lines are their sum, and its Before and Horizon their latest.
+	Folded int
+	Since  int64
+	// NamesEarlier means that the ID stands for all earlier deletes too, in the name of a request that has no key.
+	NamesEarlier bool
+	// Forgot is the record's ForgotQuery, if it is a volume or NamesEarlier.
+	Forgot bool
+	// BeforeGap means that control lost its state after this entry, and so may lack deletes that came before the next.
+	BeforeGap bool
 }
 
 // Walk implements pb.Walker.
@@ -47,6 +57,19 @@ func (d *Deletion) Walk(c *pb.Codec) {
 	pb.Int(c, 6, &d.Horizon)
 	pb.Bool(c, 7, &d.Lost)
 	pb.Int(c, 8, &d.Before)
+	pb.Uint(c, 9, &d.Folded)
+	pb.Int(c, 10, &d.Since)
+	pb.Bool(c, 11, &d.NamesEarlier)
+	pb.Bool(c, 12, &d.Forgot)
+	pb.Bool(c, 13, &d.BeforeGap)
+}
+
+// LacksQuery reports whether the entry has a delete that covers only the lines that it found, or may have.
+func (d Deletion) LacksQuery() bool {
+	if d.Folded > 0 || d.NamesEarlier {
+		return d.Forgot || d.Lost
+	}
+	return d.Before == 0 && d.HasRecord() || d.Lost
 }
 
 // HasRecord reports whether the delete listed any line, or kept its query.
@@ -54,7 +77,7 @@ func (d Deletion) HasRecord() bool { return d.Bytes > 0 }
 
 // DeletesNothing reports whether the entry only tells nodes that a restore may bring tombstones.
 func (d Deletion) DeletesNothing() bool {
-	return d.HasRecord() && d.Lines == 0 && d.Before == 0 && d.Horizon == 0
+	return d.HasRecord() && d.Lines == 0 && d.Before == 0 && d.Horizon == 0 && !d.NamesEarlier
 }
 
 // NeedsRecord reports whether a replica may answer only if it has the delete's record.
@@ -82,7 +105,7 @@ func (m *Map) HasDeletion(id deletion.ID) bool {
 
 // ApplicableDeletions returns the deletes that a node may apply: those before the first for which recordOf gives nil.
 // Records reach a node in any order. But epochs, requests, the archive and reports of erasure name a set of deletes
-// only by its size, so a set of N must be the first N of the list.
+// only by its count, so a set of N must be the first N of the list.
 func (m *Map) ApplicableDeletions(recordOf func(Deletion) *deletion.Record) (set deletion.Set) {
 	for _, d := range m.Deletions {
 		r := recordOf(d)
@@ -113,6 +136,12 @@ func (m *Map) AfterDeletes() (arrival int64) {
 
 // RoomForDeletion returns an error unless the cluster can keep one more record.
 func (m *Map) RoomForDeletion(r *deletion.Record) error {
+	if m.ClusterVersion >= VersionDeleteVolumes {
+		return nil
+	}
+	if r.IsVolume() || r.Note() != nil {
+		return fmt.Errorf("the record of a later release's delete %w", ErrAwaitsUpgrade)
+	}
 	hasLines, bytes, alike := r.Lines() > 0, len(r.Bytes()), 0
 	for _, d := range m.Deletions {
 		bytes += d.Bytes
@@ -121,13 +150,13 @@ func (m *Map) RoomForDeletion(r *deletion.Record) error {
 		}
 	}
 	if alike >= MaxDeletions && !hasLines {
-		return fmt.Errorf("no line matches, and a cluster keeps at most %d deletes that found none", MaxDeletions)
+		return fmt.Errorf("no line matches, and until every member has been upgraded, a cluster keeps at most %d deletes that found none", MaxDeletions)
 	}
 	if alike >= MaxDeletions {
-		return fmt.Errorf("a cluster keeps the records of at most %d deletes, and has that many", MaxDeletions)
+		return fmt.Errorf("until every member has been upgraded, a cluster keeps the records of at most %d deletes, and has that many", MaxDeletions)
 	}
 	if bytes > MaxDeletionBytes {
-		return errors.New("the records of a cluster's deletes may take 64 MiB in all, and this one does not fit")
+		return errors.New("until every member has been upgraded, the records of a cluster's deletes may take 64 MiB in all, and this one does not fit")
 	}
 	return nil
 }
@@ -154,6 +183,11 @@ func (m *Map) addDeletion(r *deletion.Record, horizon, now int64) {
 	if m.InForce(r.ID()) {
 		return
 	}
+	for _, earlier := range m.Deletions {
+		if m.ClusterVersion >= VersionDeleteVolumes { // A volume knows its members by their times.
+			now = max(now, earlier.At+1)
+		}
+	}
 	d := Deletion{At: now, Horizon: horizon}
 	if m.HasDeletion(r.ID()) {
 		// Its record had been given up. Fences and erasures go by the number of deletes, so that has to rise.
@@ -165,13 +199,22 @@ func (m *Map) addDeletion(r *deletion.Record, horizon, now int64) {
 		if r.HasQuery() { // The rule finds the matches among expired lines too.
 			d.Before, d.Horizon = r.Scope().Before, 0
 		}
+		if note := r.Note(); note != nil {
+			d.NamesEarlier, d.Forgot = true, r.ForgotQuery()
+			if note.Part {
+				d.Horizon = 0
+			}
+		} else if r.IsVolume() {
+			d.Folded, d.Since, d.Forgot = r.Count(), now, r.ForgotQuery()
+		}
 	}
 	m.Deletions = append(slices.Clip(m.Deletions), d)
 }
 
 // DeletionsFenced reports whether every shard's epoch demands every delete.
 func (m *Map) DeletionsFenced() bool {
-	return !slices.ContainsFunc(m.Shards, func(s Shard) bool { return s.Deletions < len(m.Deletions) })
+	count := m.DeleteCount()
+	return !slices.ContainsFunc(m.Shards, func(s Shard) bool { return s.Deletions < count })
 }
 
 // FenceDeletions gives each shard that needs one a new epoch, which demands every delete. A barrier brings
@@ -194,19 +237,20 @@ func (m *Map) DeletionsInForce(count int, reports []Reports) bool {
 	})
 }
 
-// keepDeletions adds the deletes that only other lists. Two lists differ only after control has lost its state.
+// keepDeletions adds the deletes that only other lists. Neither list covers the other only after control has lost its state.
 func (m *Map) keepDeletions(other *Map) {
 	if slices.Equal(m.Deletions, other.Deletions) {
 		return
 	}
-	all := slices.Clone(m.Deletions)
-	for _, d := range other.Deletions {
-		if !m.HasDeletion(d.ID) {
-			all = append(all, d)
-		}
+	gained := slices.DeleteFunc(slices.Clone(other.Deletions), m.Covers)
+	if len(gained) == 0 {
+		return
 	}
-	if len(all) > len(m.Deletions) {
-		slices.SortFunc(all, func(a, b Deletion) int { return cmp.Or(cmp.Compare(a.At, b.At), bytes.Compare(a.ID[:], b.ID[:])) })
-		m.Deletions = all
+	isFolded := func(d Deletion) bool { return !other.HasDeletion(d.ID) && other.Covers(d) }
+	all := append(slices.DeleteFunc(slices.Clone(m.Deletions), isFolded), gained...)
+	slices.SortFunc(all, func(a, b Deletion) int { return cmp.Or(cmp.Compare(a.At, b.At), bytes.Compare(a.ID[:], b.ID[:])) })
+	m.Deletions = all
+	if m.MayLackNodes || len(m.Unheard()) > 0 {
+		m.noteGap()
 	}
 }

@@ -90,7 +90,7 @@ type Map struct {
 	Settings settings.Set
 	// ClaimedEra is the highest that a controller has asked for, for the revisions of its settings. It never falls.
 	ClaimedEra uint64
-	// Deletions are the deletes that operators have made, oldest first. The list only grows.
+	// Deletions are the deletes that operators have made, oldest first. An entry may stand for many, so see DeleteCount.
 	Deletions []Deletion
 	// Present is the time that the horizons trail, so nothing arrives before it.
 	// The horizon plus the retention can be in the future, just after the retention was raised.

@@ -15,7 +15,7 @@ type Progress struct {
 
 // Progress returns the map's.
 func (m *Map) Progress() Progress {
-	return Progress{m.Version, m.Settings.Latest(), len(m.Deletions), m.GrowthStep()}
+	return Progress{m.Version, m.Settings.Latest(), m.DeleteCount(), m.GrowthStep()}
 }
 
 // Covers reports whether p is behind other in nothing.

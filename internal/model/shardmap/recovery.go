@@ -49,6 +49,7 @@ func (p *commonParts) Walk(c *pb.Codec) {
 // any node may yet know more.
 func (m *Map) BeginRecovery() {
 	m.MayLackNodes = true
+	m.noteGap()
 	for i := range m.Nodes {
 		m.Nodes[i].Unheard = !m.Nodes[i].Reserved()
 	}

@@ -281,7 +281,7 @@ func (j *tailJob) matchSome(wanted []segment.Entry) (matched []msg.TailedBatch, 
 		return matched, true, nil
 	}
 	key := slowKey{
-		store: j.log.Store(), plan: j.request.Plan, deletions: len(j.log.Deleted()),
+		store: j.log.Store(), plan: j.request.Plan, deletions: j.log.Deleted().Count(),
 		batch: wanted[0].BatchRef, from: nextPart(j.request.Begun, wanted[0].ID),
 	}
 	if !j.reply.Jumped {

@@ -15,7 +15,7 @@ func (f *Fanout) request(a scatter.Action, now scatter.Time) msg.Request {
 	ask := request.Asking()
 	ask.Attempt, ask.Budget, ask.LastResort = msg.Attempt{Shard: a.Shard, Serial: a.Serial}, max(0, f.budget.Stop()-now), a.LastResort
 	sh.uninformed = sh.uninformed || a.LastResort && f.cluster.mayShowDeleted(request)
-	ask.Deletions, ask.Datasets = len(f.cluster.Map().Deletions), f.datasets
+	ask.Deletions, ask.Datasets = f.cluster.Map().DeleteCount(), f.datasets
 	ask.Expected, ask.Refusable = f.scatter.Expected(), a.Refusable
 	ask.Caller, ask.Light = f.scatter.Charged()
 	ask.Standby, ask.Tie = false, 0

@@ -97,7 +97,7 @@ func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
 	}
 	if limits.Packed {
 		g.call.service.dictionaries.large.Store(m.ClusterVersion >= shardmap.VersionLargeDictionaries)
-		n.dictionary = g.call.service.dictionaries.open(request.By, len(n.shards), len(m.Deletions), fanout.Now())
+		n.dictionary = g.call.service.dictionaries.open(request.By, len(n.shards), m.DeleteCount(), fanout.Now())
 	}
 	n.part = g.add(n)
 	g.counters = append(g.counters, n)

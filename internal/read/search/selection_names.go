@@ -17,9 +17,8 @@ import (
 const maxExampleNames = 3
 
 // widen has the selection's plan look in the names of fields too. It lists the names in the range only for its hints.
-func (s *Selection) widen(c *Call) (err error) {
-	s.searched, err = s.Filter.Plan().Encode()
-	if err != nil {
+func (s *Selection) widen(c *Call) error {
+	if err := s.searchBy(s.Filter.Plan()); err != nil {
 		return err
 	}
 	if err := c.Admit(4*nameset.MaxBytes, false); err != nil {

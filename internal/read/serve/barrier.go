@@ -118,7 +118,7 @@ func (r *request) open(st *store.Store, verdict replica.Verdict) *session {
 		r.refuse(failed, err.Error())
 		return nil
 	}
-	if len(s.snapshot.Deleted()) < r.deletionsToHide(verdict) {
+	if s.snapshot.DeleteCount() < r.deletionsToHide(verdict) {
 		s.close()
 		r.refuse(refused, "the node has yet to learn which lines were deleted")
 		return nil

@@ -42,7 +42,7 @@ func (r *request) startEarly(st *store.Store) bool {
 		return false
 	}
 	r.session, r.provisional = s, true
-	r.early.store, r.early.deletions = st, len(s.snapshot.Deleted())
+	r.early.store, r.early.deletions = st, s.snapshot.DeleteCount()
 	return true
 }
 

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -42,7 +43,7 @@ func lookFor(snapshot *store.Snapshot, m *msg.AskHeld, ref line.BatchRef, answer
 	trace, err := snapshot.TraceOf(ref, m.WantPayload || m.Intact > 0)
 	if m.Intact > 0 {
 		seemsIntact := trace.Batch != nil && segment.IsIntact(trace.Batch, snapshot.Deleted())
-		answer.Undecided = seemsIntact && len(snapshot.Deleted()) < m.Intact
+		answer.Undecided = seemsIntact && snapshot.DeleteCount() < m.Intact
 		trace.Taken = seemsIntact && !answer.Undecided
 	} else if trace.Taken {
 		b := cmp.Or(trace.Batch, new(line.Batch))
@@ -67,11 +68,15 @@ func listTimes(s *store.Store, snapshot *store.Snapshot, from int64, answer *msg
 	addAhead := func(at int64) {
 		answer.Ahead = shardmap.AddSpan(answer.Ahead, shardmap.Span{First: at, Last: at}, maxSpans)
 	}
-	for _, record := range snapshot.Deleted() { // Its batches may be lost or have expired, and are first tries all the same.
+	records, err := snapshot.Deleted().Open(func(r *deletion.Record) bool { return r.ListsFrom(from) })
+	if err != nil {
+		return err
+	}
+	for _, record := range records { // Its batches may be lost or have expired, and are first tries all the same.
 		for _, at := range record.TimesFrom(from) {
 			addAhead(at)
 		}
 	}
-	_, err := s.BatchTimes(0, from, addAhead)
+	_, err = s.BatchTimes(0, from, addAhead)
 	return err
 }

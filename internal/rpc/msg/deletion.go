@@ -40,5 +40,8 @@ type AskDeletion struct {
 func (*AskDeletion) Kind() Kind         { return 132 }
 func (m *AskDeletion) Walk(c *pb.Codec) { pb.Array(c, 1, m.ID[:]) }
 
+// FoldDeletesOperation puts the volume in its Request in the place of that one's members. It needs cluster version 7.
+const FoldDeletesOperation = "fold-deletes"
+
 // AdoptDeleteOperation is DeleteOperation for a backup's record, which leaves expired lines alone.
 const AdoptDeleteOperation = "adopt-delete"

@@ -1,23 +1,19 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"log/slog"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/audit"
 	"github.com/shardlight/shardlight/internal/base/sleep"
-	"github.com/shardlight/shardlight/internal/base/strictjson"
 	"github.com/shardlight/shardlight/internal/cluster/archive"
 	"github.com/shardlight/shardlight/internal/cluster/deletes"
 	"github.com/shardlight/shardlight/internal/cluster/diagnose"
@@ -28,11 +24,12 @@ import (
 	"github.com/shardlight/shardlight/internal/read/search"
 )
 
-const deletePath = "/api/v1/admin/delete"
+const deletePath, deletesPath = "/api/v1/admin/delete", "/api/v1/admin/deletes"
 
 var (
-	errTooManyLines   = fmt.Errorf("one delete takes at most %d lines; narrow the query, or delete one range of time after another", deletion.MaxLines)
-	errTooManyBatches = fmt.Errorf("one delete takes lines from at most %d batches; narrow the query, or delete one range of time after another", deletion.MaxBatches)
+	errTooMany = fmt.Errorf("until every member has been upgraded, one delete takes at most %d lines, from %d batches; "+
+		"narrow the query, or delete one range of time after another", deletion.MaxLines, deletion.MaxBatches)
+	errNotRunning = failure{http.StatusServiceUnavailable, errors.New("the cluster is not running yet")}
 )
 
 // deleter serves deletePath. It finds the lines with a search, and commits their IDs and the query.
@@ -41,6 +38,7 @@ type deleter struct {
 	searches  *search.Service
 	committer deletes.Committer
 	keys      deletes.KeySource
+	log       *slog.Logger
 	// running lets one confirmed delete run at a time, since each may hold 50 MB of keys.
 	running sync.Mutex
 }
@@ -53,6 +51,10 @@ type failure struct {
 
 func (d *deleter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply, err := d.serve(r)
+	answerDelete(w, reply, err)
+}
+
+func answerDelete(w http.ResponseWriter, reply any, err error) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	if err == nil {
@@ -86,11 +88,15 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	}
 	entry, outcome := audit.EntryOf(r.Context()), ""
 	defer func() {
-		entry.Query, entry.Request = fingerprint(request.Query), fmt.Sprintf("confirm=%t%s", request.Confirm, outcome)
+		entry.Query, entry.Request = fingerprint(request), fmt.Sprintf("confirm=%t%s", request.Confirm, outcome)
 	}()
 	m := d.committer.Control.Current()
 	if m == nil {
-		return nil, failure{http.StatusServiceUnavailable, errors.New("the cluster is not running yet")}
+		return nil, errNotRunning
+	}
+	upgraded := m.ClusterVersion >= shardmap.VersionDeleteVolumes
+	if request.Field != "" && !upgraded {
+		return nil, failure{http.StatusConflict, fmt.Errorf("a list of values %w", shardmap.ErrAwaitsUpgrade)}
 	}
 	var unseen error
 	if request.ForgetQuery {
@@ -121,8 +127,8 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 		countOutside(selection, reply)
 	}
 	if !request.Confirm {
-		if lines > deletion.MaxLines {
-			reply.Obstacle = errTooManyLines.Error()
+		if lines > deletion.MaxLines && !upgraded {
+			reply.Obstacle = errTooMany.Error()
 		} else if obstacle := cmp.Or(unseen, m.RoomForDeletion(new(deletion.Record))); obstacle != nil {
 			reply.Obstacle = obstacle.Error()
 		}
@@ -130,19 +136,22 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 		entry.Lines = int64(len(reply.Sample))
 		return reply, err
 	}
-	if lines > deletion.MaxLines {
-		return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %d lines match, and %w", lines, errTooManyLines)}
+	if lines > deletion.MaxLines && !upgraded {
+		return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %d lines match, and %w", lines, errTooMany)}
 	}
 
 	if !d.running.TryLock() {
 		return nil, failure{http.StatusTooManyRequests, errors.New("nothing was deleted, since this gateway is running another delete")}
 	}
 	defer d.running.Unlock()
-	record, err := d.resolve(m, selection, before, request)
+	record, err := d.resolve(m, selection, before, request, entry.Who)
 	if err != nil {
 		return nil, err
 	}
-	reply.Lines, reply.Deleted = int64(record.Lines()), true
+	reply.Lines, reply.More = int64(record.Lines()), record.Note() != nil && record.Note().Part
+	if reply.Deleted = !reply.More; reply.More {
+		reply.Left = max(lines-reply.Lines, 0)
+	}
 	outcome = fmt.Sprintf("&matched=%d&id=%s", record.Lines(), record.ID())
 	if record.HasQuery() && len(d.keys.DeleteKeys()) == 0 {
 		reply.Hints = append(reply.Hints, api.Hint{Message: "The cluster keeps the query. It has no credentials to encrypt it with, so whoever has a disk or a later backup can recover it."})
@@ -153,6 +162,9 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	}
 	if err != nil {
 		return nil, failure{http.StatusServiceUnavailable, err}
+	}
+	if err := d.committer.Fold(r.Context()); err != nil {
+		d.log.Info("the records of earlier deletes were not folded, which the next delete tries again", "error", err)
 	}
 	if err := d.tellArchive(r.Context(), record.ID()); err != nil {
 		return nil, failure{http.StatusServiceUnavailable, fmt.Errorf("the lines are deleted, but the archive has yet to be told, and keeps them until it has been (%w)", err)}
@@ -211,45 +223,29 @@ func unseenLines(m *shardmap.Map) error {
 	return nil
 }
 
-func readDeleteRequest(r *http.Request) (request api.DeleteRequest, err error) {
-	var body bytes.Buffer
-	if err := strictjson.Decode(io.TeeReader(r.Body, &body), &request); err != nil {
-		return request, fmt.Errorf("the request is not the expected JSON object: %w", err)
-	}
-	if strings.TrimSpace(request.Query) == "" {
-		return request, errors.New("a delete needs a query; * is every line")
-	}
-	var given struct{ From, To, Dataset json.RawMessage }
-	_ = json.Unmarshal(body.Bytes(), &given) // It has just been decoded.
-	switch {
-	case given.From != nil && request.From == "", given.To != nil && request.To == "": // An unset variable must not widen a delete.
-		return request, errors.New("from and to may not be empty; to cover every timestamp, leave both out (in Go, set AllTime)")
-	case given.Dataset != nil && strings.Trim(request.Dataset, ", ") == "":
-		return request, errors.New("dataset has no name in it; leave it out to delete from every dataset")
-	case request.From == "" && request.To != "":
-		return request, errors.New("to needs a from; leave both out to cover every timestamp")
-	}
-	return request, nil
-}
-
-// resolve returns the record of a selection's lines.
-func (d *deleter) resolve(m *shardmap.Map, selection *search.Selection, before int64, request api.DeleteRequest) (*deletion.Record, error) {
+// resolve returns the record of a selection's lines. If they are too many for one, or take too long to list, that is only a part.
+func (d *deleter) resolve(m *shardmap.Map, selection *search.Selection, before int64, request api.DeleteRequest, who string) (*deletion.Record, error) {
 	var keys []line.Key
 	batches := map[line.BatchID]bool{}
 	err := selection.Each(func(key line.Key) error {
-		keys, batches[key.ID.Batch] = append(keys, key), true
-		switch {
-		case len(keys) > deletion.MaxLines:
-			return failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %w", errTooManyLines)}
-		case len(batches) > deletion.MaxBatches:
-			return failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %w", errTooManyBatches)}
+		if len(keys) == deletion.MaxLines || len(batches) == deletion.MaxBatches && !batches[key.ID.Batch] {
+			return errTooMany
 		}
+		keys, batches[key.ID.Batch] = append(keys, key), true
 		return nil
 	})
-	if err != nil {
+	rule := deletion.Rule{Scope: deletion.Scope{Before: before, From: selection.From, To: selection.To}, Filter: selection.Filter}
+	if m.ClusterVersion >= shardmap.VersionDeleteVolumes {
+		rule.Note = &deletion.Note{Who: who, Values: selection.Filter.Values()}
+	}
+	switch {
+	case rule.Note != nil && len(keys) > 0 && (errors.Is(err, errTooMany) || errors.Is(err, search.ErrTookTooLong)):
+		return deletion.NewPart(before, *rule.Note, keys) // A rule would hide the other lines before they are listed.
+	case errors.Is(err, errTooMany):
+		return nil, failure{http.StatusConflict, fmt.Errorf("nothing was deleted: %w", err)}
+	case err != nil:
 		return nil, err
 	}
-	rule := deletion.Rule{Scope: deletion.Scope{Before: before, From: selection.From, To: selection.To}, Filter: selection.Filter}
 	rule.ReadsElements = true
 	if request.Dataset != "" { // Otherwise it also covers those that only a backup still has.
 		rule.Datasets = selection.Datasets.Numbers()
@@ -261,9 +257,18 @@ func (d *deleter) resolve(m *shardmap.Map, selection *search.Selection, before i
 	return record.WithoutQuery()
 }
 
-// fingerprint stands for a query in the audit. It ties a dry run to its delete,
-// and is too short for anybody to find a password by trying guesses against it.
-func fingerprint(query string) string {
-	sum := sha256.Sum256([]byte(query))
-	return fmt.Sprintf("sha256:%x", sum[:2])
+// listDeletes serves deletesPath.
+func listDeletes(c deletes.Committer) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		m := c.Control.Current()
+		if m == nil {
+			answerDelete(w, nil, errNotRunning)
+			return
+		}
+		history, err := c.History(r.Context(), m)
+		if err != nil {
+			err = failure{http.StatusServiceUnavailable, err}
+		}
+		answerDelete(w, api.PastDeletes{Deletes: history}, err)
+	})
 }

@@ -73,7 +73,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 
 	archives := archive.Gateway{Security: env.Security}
 	committer := deletes.Committer{Sources: deletes.Sources{Security: env.Security, Control: env.Control, Dir: env.Dir}, Control: maps}
-	deleting := member.LetInWhole(http.MaxBytesHandler(checked(maps.InTime(&deleter{archives: archives, searches: searches, committer: committer, keys: env.Credentials})), maxFormBytes))
+	deleting := member.LetInWhole(http.MaxBytesHandler(checked(maps.InTime(&deleter{archives: archives, searches: searches, committer: committer, keys: env.Credentials, log: env.Log})), maxDeleteBytes))
 	records := &deletes.Cache{Sources: committer.Sources, Keys: env.Credentials}
 	backups := backup.Gateway{Deletes: committer, Records: records, Maps: maps, Security: env.Security, Now: searches.ArrivalTime}
 
@@ -85,6 +85,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	scoped.Handle(backup.Prefix, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetIn(checked(backups.Handler()))))))
 	scoped.Handle("/api/v1/admin/", trail.Wrap(vouchedIfPossible(maps, env.Guard.Wrap(creds.Admin, agent.PatientWithBody(small)))))
 	scoped.Handle("POST "+deletePath, trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, deleting))))
+	scoped.Handle("GET "+deletesPath, trail.Wrap(vouchedIfPossible(maps, env.Guard.Wrap(creds.Admin, member.LetIn(checked(listDeletes(committer)))))))
 	scoped.Handle("POST /api/v1/admin/ticket", env.Guard.Wrap(creds.Admin, checked(http.HandlerFunc(maps.ServeTicket)))) // It reads and changes nothing, so it is not audited.
 	scoped.Handle("POST /api/v1/admin/flush", trail.Wrap(vouched(maps, env.Guard.Wrap(creds.Admin, member.LetInWhole(checked(serveFlush(archives, maps.Current)))))))
 	searching := env.Guard.Wrap(creds.Search, small)

@@ -32,11 +32,11 @@ func (n *Node) watchErasure(ctx context.Context) error {
 
 // countErased returns how many of the map's deletes have left the node's disk, and its shards' archive: all of them, or none.
 func (n *Node) countErased(a *host.Assignment) int {
-	erased, drivers := len(a.Deletions), n.replicas.All()
+	erased, drivers := a.DeleteCount(), n.replicas.All()
 	for _, d := range drivers {
 		// A damaged file may have the only copy of some line, until its replica has been repaired.
 		repaired := d.Store.Damage() == nil && !d.Report().Lost || !a.Entry(d.Shard).IsMember(a.Self)
-		if d.Store.Erased() < len(a.Deletions) || !d.Store.RemoveLeftovers(repaired) {
+		if d.Store.Erased() < a.DeleteCount() || !d.Store.RemoveLeftovers(repaired) {
 			erased = 0
 		}
 	}

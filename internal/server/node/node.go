@@ -224,7 +224,7 @@ func (n *Node) stored() (sizes []msg.ReplicaSize, unconvertedLines uint64) {
 
 func (n *Node) records() (fetching bool, lacking []deletion.ID) {
 	a := n.replicas.Assignment()
-	return a != nil && len(a.Deleted) < len(a.Deletions), n.deletions.Lacking()
+	return a != nil && a.Deleted.Count() < a.DeleteCount(), n.deletions.Lacking()
 }
 
 // ready says what keeps the node from counting in all of its shards.

@@ -168,6 +168,8 @@ type State struct {
 	groups atomic.Pointer[[]group]
 	// Erased lists the deletes whose lines are in no segment. Whoever adds a segment must have applied them all.
 	Erased []deletion.ID `json:"erased,omitempty"`
+	// Folded counts the IDs that have left Erased, since a volume there has taken them in.
+	Folded int `json:"folded,omitempty"`
 	// Losses counts the changes that had Lost. After each, the catalog may lack any batch that it had before.
 	Losses uint64 `json:"losses,omitempty"`
 	// SavedBefore, unless 0, is a time before which no line was saved that is still to be uploaded.
@@ -194,6 +196,7 @@ type Change struct {
 	// MaskSizes has, by segment, those of the batches in Mask.
 	MaskSizes map[string][]BatchSize `json:"mask_sizes,omitempty"`
 	Erased    []deletion.ID          `json:"erased,omitempty"`
+	Folded    []deletion.ID          `json:"folded,omitempty"`
 	Damaged   []string               `json:"damaged,omitempty"`
 	// Lost says that those segments, or the removed ones, were missing or damaged.
 	Lost       bool     `json:"lost,omitempty"`
@@ -219,9 +222,14 @@ type Vote struct {
 	Equal   bool   `json:"equal"`
 }
 
+// Erasures counts the IDs that have ever been added to Erased, so it tells two versions of that apart.
+func (s *State) Erasures() int { return s.Folded + len(s.Erased) }
+
 func (s *State) after(commit record) *State {
 	c := commit.Change
 	next := &State{Version: s.Version + 1, Nonce: commit.Nonce, Edition: s.Edition, Owner: commit.Owner, Erased: slices.Concat(s.Erased, c.Erased), Losses: s.Losses}
+	next.Erased = slices.DeleteFunc(next.Erased, func(id deletion.ID) bool { return slices.Contains(c.Folded, id) })
+	next.Folded = s.Erasures() + len(c.Erased) - len(next.Erased)
 	next.SavedBefore, next.Gap = max(s.SavedBefore, c.SavedBefore), s.Gap
 	next.Place, next.Unread = s.Place, s.Unread
 	if c.Place != "" {

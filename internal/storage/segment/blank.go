@@ -34,12 +34,12 @@ func Erase(b *line.Batch, set deletion.Set) (Erased, error) {
 		return erased, err
 	}
 	var changed int
-	erased.Deleted, changed, erased.Changed = set.Blank(b, records)
+	erased.Deleted, changed, erased.Changed, err = set.Blank(b, records)
 	if changed > 0 {
 		erased.Batch = new(*b)
 		erased.Batch.Payload = EncodeBatch(records)
 	}
-	return erased, nil
+	return erased, err
 }
 
 // IsIntact reports whether a batch that Blanked has given has all its lines.

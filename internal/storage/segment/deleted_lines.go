@@ -9,7 +9,7 @@ import (
 )
 
 // Touching returns how many of the deletes may list lines of a source. While that and the set's horizon stay the same, so does CountDeleted.
-func (h *Hidden) Touching(s Source) int { return len(h.during(s.Info())) }
+func (h *Hidden) Touching(s Source) int { return during(h.set, s.Info()).Count() }
 
 // CountDeleted returns how many of a source's rows, in each dataset, are lines that a delete lists or has erased. It runs no rule.
 func (h *Hidden) CountDeleted(s Source) (map[line.Dataset]int64, error) {
@@ -34,7 +34,7 @@ func (h *Hidden) CountDeleted(s Source) (map[line.Dataset]int64, error) {
 }
 
 func (h *Hidden) listedOrErased(c table.Cursor, sets *rowset.Arena, info *Info) []uint32 {
-	listed := h.deletedRows(c, sets, info, 0)
+	listed := h.deletedRows(h.concerning(c, info, 0), c, sets, info, 0)
 	if !tombstones.mayMatch(c) {
 		return listed
 	}

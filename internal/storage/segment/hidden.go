@@ -17,13 +17,15 @@ type Hidden struct {
 	set deletion.Set
 	// horizon is the set's. Every row of a batch that the set Removes is hidden.
 	horizon  int64
+	count    int
 	progress deletion.Progress
 
 	mu     sync.Mutex
 	tables map[table.ID]hiddenRows
 	bytes  int
-	// anywhere is nil until it is asked for.
-	anywhere *Hidden
+	// archived is nil until it is asked for, and is for an archive that has erased those deletes.
+	archived *Hidden
+	erased   []deletion.ID
 }
 
 // maxHiddenBytes holds the rows of a few million lines. Past it the tables are examined again.
@@ -44,7 +46,7 @@ func Hide(set deletion.Set, progress deletion.Progress) *Hidden {
 	if len(set) == 0 {
 		return nil
 	}
-	return &Hidden{set: set, horizon: set.Horizon(), progress: progress, tables: map[table.ID]hiddenRows{}}
+	return &Hidden{set: set, horizon: set.Horizon(), count: set.Count(), progress: progress, tables: map[table.ID]hiddenRows{}}
 }
 
 // Set returns the lines that are hidden.
@@ -55,17 +57,25 @@ func (h *Hidden) Set() deletion.Set {
 	return h.set
 }
 
-// Anywhere returns what hides the same lines in tables that are not the log's, to which no rule may have been applied.
-func (h *Hidden) Anywhere() *Hidden {
+// Count is that of the Set.
+func (h *Hidden) Count() int {
+	if h == nil {
+		return 0
+	}
+	return h.count
+}
+
+// InArchive returns what hides the same lines in the tables of an archive, which has erased only some of the deletes.
+func (h *Hidden) InArchive(erased []deletion.ID) *Hidden {
 	if h == nil {
 		return nil
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.anywhere == nil {
-		h.anywhere = Hide(h.set, nil)
+	if h.archived == nil || !slices.Equal(h.erased, erased) {
+		h.archived, h.erased = Hide(h.set, deletion.Finished(erased)), erased
 	}
-	return h.anywhere
+	return h.archived
 }
 
 // Remaining returns the set, without the rules that take no line up to a position.
@@ -86,16 +96,9 @@ func (p *Plan) Hiding(h *Hidden) *Plan {
 	return &own
 }
 
-// during returns the records that may have lines in a source.
-func (h *Hidden) during(info *Info) (touching deletion.Set) {
-	for _, span := range info.Spans.All() {
-		for _, r := range h.Set().During(span.First, span.Last) {
-			if !slices.Contains(touching, r) {
-				touching = append(touching, r)
-			}
-		}
-	}
-	return touching
+// during returns those of some records that may list lines of a source.
+func during(set deletion.Set, info *Info) deletion.Set {
+	return slices.DeleteFunc(slices.Clone(set), func(r *deletion.Record) bool { return !lists(r, info) })
 }
 
 // rows returns a table's hidden rows in ascending order. The caller must not change them.
@@ -113,7 +116,8 @@ func (h *Hidden) examine(t table.Table, c table.Cursor, sets *rowset.Arena) (kno
 	h.mu.Unlock()
 	if known.batches < info.Batches() {
 		// A memory table grows, and only its new batches are examined.
-		more, unerased := h.withRuledRows(h.deletedRows(c, sets, info, known.batches), c, sets, info, known.batches)
+		set := h.concerning(c, info, known.batches)
+		more, unerased := h.withRuledRows(set, h.deletedRows(set, c, sets, info, known.batches), c, sets, info, known.batches)
 		known.unerased = known.unerased || unerased
 		known.rows, known.batches = append(slices.Clip(known.rows), more...), info.Batches()
 		known.haveFields = known.haveFields || anyHasField(c, sets, info, more)
@@ -155,8 +159,8 @@ func (h *Hidden) remember(id table.ID, found hiddenRows) {
 }
 
 // deletedRows returns the rows to hide among a table's batches, from the one numbered first.
-func (h *Hidden) deletedRows(c table.Cursor, sets *rowset.Arena, info *Info, first int) (deleted []uint32) {
-	set := h.during(info)
+func (h *Hidden) deletedRows(set deletion.Set, c table.Cursor, sets *rowset.Arena, info *Info, first int) (deleted []uint32) {
+	set = during(set, info)
 	indexes, whole := map[uint32][]uint32{}, map[uint32]bool{} // by the batch's number
 	var positions []line.Pos
 	for number := uint32(first); (len(set) > 0 || h.horizon > 0) && int(number) < info.Batches(); number++ {
@@ -195,7 +199,7 @@ func (h *Hidden) removeFrom(live rowset.Set, t table.Table, c table.Cursor, sets
 
 // without returns those of a table's matches that are not hidden.
 func (h *Hidden) without(found rowset.Frozen, t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Frozen {
-	if found.Count() == 0 || len(h.rows(t, c, sets)) == 0 {
+	if h == nil || found.Count() == 0 || !found.HasAny(h.rows(t, c, sets)) { // Few queries match a tombstone.
 		return found
 	}
 	defer sets.Release(sets.Mark())
@@ -216,7 +220,7 @@ func (h *Hidden) HasText(s Source, pause query.Pause) (found bool, err error) {
 }
 
 func (h *Hidden) hasLineText(s Source, pause query.Pause) (found bool, err error) {
-	if len(h.during(s.Info()))+len(h.pendingRules(s.Info())) == 0 {
+	if !slices.ContainsFunc(h.Set(), func(r *deletion.Record) bool { return h.mayConcern(r, s.Info()) }) {
 		return false, nil
 	}
 	if old, ok := s.(*oldSegment); ok {
@@ -226,7 +230,7 @@ func (h *Hidden) hasLineText(s Source, pause query.Pause) (found bool, err error
 	for i := 0; i < len(tables) && err == nil && !found; i++ {
 		err = table.Use(tables[i], pause, func(c table.Cursor, sets *rowset.Arena) {
 			hidden := h.examine(tables[i], c, sets)
-			found = hidden.unerased || !allBlank(c, hidden.rows, rowsPerStep(tables[i].Info()))
+			found = hidden.unerased || !allTombstones(c, hidden.rows, rowsPerStep(tables[i].Info()))
 		})
 	}
 	return found, err
@@ -239,14 +243,15 @@ func (h *Hidden) anyHasText(sources []Source, pause query.Pause) (found bool, er
 	return found, err
 }
 
-func allBlank(c table.Cursor, rows []uint32, atOnce int) bool {
+// allTombstones is false for a listed line that is merely blank, since nothing would hide that once its list is in a volume.
+func allTombstones(c table.Cursor, rows []uint32, atOnce int) bool {
 	var lines table.Records
 	for chunk := range slices.Chunk(rows, atOnce) {
 		lines.Read(c, chunk)
 		for i := range chunk {
 			var record line.Record
 			lines.Get(i, &record)
-			if !deletion.IsBlank(&record) {
+			if !deletion.IsTombstone(&record) {
 				return false
 			}
 		}

@@ -31,7 +31,9 @@ func Reload(s Segment, positions []line.Pos, maxLines int64, deleted deletion.Se
 			tables = append(tables, active.Snapshot())
 			active = &Memtable{memtable.NewWithGaps(pos)}
 		}
-		deleted.Blank(header, records)
+		if _, _, _, err := deleted.Blank(header, records); err != nil {
+			return err
+		}
 		if err := active.table.AddRecords(pos, header, records); err != nil {
 			return codec.Unreadable(err.Error())
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 )
@@ -53,6 +54,8 @@ type Remote struct {
 	Summary Info
 	// Open returns a segment whose file may give a Download. Its positions are its own, so it comes with its own mask.
 	Open func(Worker) (Segment, *Mask, error)
+	// Erased lists the deletes of which the segment has no line.
+	Erased []deletion.ID
 }
 
 // Info implements Source.
@@ -63,7 +66,7 @@ func (r *Remote) onWorker(w Worker) Source {
 	if err != nil {
 		return unopened{r, err}
 	}
-	return foreign{Waiting(opened, w), mask}
+	return foreign{Waiting(opened, w), mask, r.Erased}
 }
 
 // Waiting returns a source whose methods, all but Find, wait for each Download of a segment in the present format.
@@ -88,10 +91,11 @@ func (r waitingReader) ReadAt(p []byte, offset int64) (n int, err error) {
 // foreign is a source that is no part of the log which a search's mask and deletes go by.
 type foreign struct {
 	Source
-	mask *Mask
+	mask   *Mask
+	erased []deletion.ID
 }
 
-func (f foreign) adapt(p *Plan) *Plan { return p.Hiding(p.hidden.Anywhere()).Masking(f.mask) }
+func (f foreign) adapt(p *Plan) *Plan { return p.Hiding(p.hidden.InArchive(f.erased)).Masking(f.mask) }
 
 func (f foreign) Scan(p *Plan, r Range, descending bool) Scanner {
 	return f.Source.Scan(f.adapt(p), r, descending)
@@ -102,7 +106,7 @@ func (f foreign) Count(p *Plan, from, to int64, c *Counts) Counter {
 }
 
 func (f foreign) Fields(from, to int64, visible Visible, pause query.Pause, names *nameset.Set) Counter {
-	visible.Hidden = visible.Hidden.Anywhere()
+	visible.Hidden = visible.Hidden.InArchive(f.erased)
 	return f.Source.Fields(from, to, visible, pause, names)
 }
 

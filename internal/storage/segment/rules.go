@@ -15,11 +15,11 @@ import (
 
 var tombstones = newNode(&query.Node{Op: query.Present, Field: deletion.TombstoneField})
 
-// pendingRules returns the records whose rules may take lines of a source.
-func (h *Hidden) pendingRules(info *Info) (pending deletion.Set) {
-	for _, r := range h.Set() {
+// pendingRules returns those of some records whose rules may take lines of a source.
+func (h *Hidden) pendingRules(set deletion.Set, info *Info) (pending deletion.Set) {
+	for _, r := range set {
 		rule := r.Rule()
-		if rule != nil && h.progress[r.ID()] < info.Last && rule.From < rule.To && info.Spans.Overlaps(rule.From, rule.To-1) {
+		if rule != nil && h.mayRule(r, info) {
 			pending = append(pending, r)
 		}
 	}
@@ -28,8 +28,8 @@ func (h *Hidden) pendingRules(info *Info) (pending deletion.Set) {
 
 // withRuledRows adds to the listed rows of a table's batches, from the one numbered first, the tombstones
 // and the rows that rules take. It reports whether any of those has yet to become a tombstone.
-func (h *Hidden) withRuledRows(listed []uint32, c table.Cursor, sets *rowset.Arena, info *Info, first int) (rows []uint32, unerased bool) {
-	pending, hasTombstones := h.pendingRules(info), tombstones.mayMatch(c)
+func (h *Hidden) withRuledRows(set deletion.Set, listed []uint32, c table.Cursor, sets *rowset.Arena, info *Info, first int) (rows []uint32, unerased bool) {
+	pending, hasTombstones := h.pendingRules(set, info), tombstones.mayMatch(c)
 	if len(pending) == 0 && !hasTombstones {
 		return listed, false
 	}

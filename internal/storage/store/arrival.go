@@ -44,7 +44,10 @@ func (n *Snapshot) heldBefore(dataset line.Dataset, arrival int64) (lines int64,
 		p := n.part(i)
 		info := p.Info()
 		set := n.Deleted().During(info.MinTime, info.MaxTime)
-		deleted := func(e *segment.Entry) int64 { return int64(len(set.Of(&e.Batch))) }
+		deleted := func(e *segment.Entry) int64 {
+			listed, _ := set.During(e.MinTime, e.MaxTime).Listed(e.ID) // Without their record they are counted.
+			return int64(len(listed))
+		}
 		own, found := shareOf(info, dataset)
 		switch {
 		case !found || info.Datasets != nil && own.MinArrival >= arrival:

@@ -318,7 +318,7 @@ func (n *Snapshot) addCold(u *segment.Union, first, last int64, use coldUse) {
 		for _, span := range s.Spans {
 			remote.Summary.Cover(span)
 		}
-		remote.Summary.Lines = s.Lines()
+		remote.Summary.Lines, remote.Erased = s.Lines(), v.catalog.Load().Erased
 		u.Sources = append(u.Sources, remote)
 	}
 	if err != nil { // A scan that ends before those times never meets it.

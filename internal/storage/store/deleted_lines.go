@@ -10,7 +10,7 @@ import (
 // deletedCount is a file's deleted lines, as of a set of deletes.
 type deletedCount struct {
 	lines map[line.Dataset]int64
-	// deletes is the size of that set, and touching how many of them may list the file's lines.
+	// deletes is the count of that set, and touching how many of them may list the file's lines.
 	deletes, touching int
 	horizon           int64
 }
@@ -46,12 +46,12 @@ func (s *Store) DeletedLines() map[line.Dataset]int64 {
 func (f *file) deletedLines(hidden *segment.Hidden, mayRead bool) map[line.Dataset]int64 {
 	last := f.deleted.Load()
 	switch {
-	case last != nil && (last.deletes == len(hidden.Set()) || !mayRead):
+	case last != nil && (last.deletes == hidden.Count() || !mayRead):
 		return last.lines
 	case !mayRead:
 		return nil
 	}
-	next := &deletedCount{deletes: len(hidden.Set()), touching: hidden.Touching(f.source), horizon: hidden.Set().Horizon()}
+	next := &deletedCount{deletes: hidden.Count(), touching: hidden.Touching(f.source), horizon: hidden.Set().Horizon()}
 	if last != nil && last.touching == next.touching && last.horizon == next.horizon {
 		next.lines = last.lines
 	} else {

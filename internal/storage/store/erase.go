@@ -26,12 +26,12 @@ type erasure struct {
 }
 
 // Delete hides a set's lines, and starts to erase them. The set replaces any earlier one, and
-// must include it. The store does not record it, so give it again after each Open.
+// must include it. One of fewer deletes, from a node that is fetching a volume, is ignored. The store does not record it, so give it again after each Open.
 func (s *Store) Delete(set deletion.Set) {
 	s.Expire(set.Horizon()) // so that a batch which is saved again can take the place of its hidden copy
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !set.Equal(s.hidden.Set()) {
+	if set.Count() >= s.hidden.Count() && !set.Equal(s.hidden.Set()) {
 		s.hidden = segment.Hide(set, s.progress)
 		s.eraseAgain()
 	}
@@ -55,6 +55,9 @@ func (s *Store) Deleted() deletion.Set {
 // Deleted returns the set that the snapshot hides.
 func (n *Snapshot) Deleted() deletion.Set { return n.hidden.Set() }
 
+// DeleteCount returns how many deletes the snapshot hides.
+func (n *Snapshot) DeleteCount() int { return n.hidden.Count() }
+
 // Unerased returns that set, without the rules that are known to take no line up to a position.
 func (n *Snapshot) Unerased(pos line.Pos) deletion.Set { return n.hidden.Remaining(pos) }
 
@@ -72,7 +75,7 @@ func (s *Store) Erased() int {
 	if s.erasure == nil || !s.erasure.done || s.imports > 0 {
 		return 0
 	}
-	return len(s.hidden.Set())
+	return s.hidden.Count()
 }
 
 // RemoveLeftovers removes the files that the store no longer uses, and in which it does not look for deleted

@@ -94,7 +94,7 @@ func filesWith(t fataler, fs *vfs.Mem, text string) []string {
 func checkErased(t *testing.T, s *Store, fs *vfs.Mem) {
 	t.Helper()
 	settle(t, s)
-	if s.Erased() != len(s.Deleted()) {
+	if s.Erased() != s.Deleted().Count() {
 		t.Fatal("the erasure has not ended")
 	}
 	for _, disk := range []*vfs.Mem{fs, fs.Crash(nil)} {

@@ -30,8 +30,9 @@ func (n *Snapshot) TraceOf(ref line.BatchRef, read bool) (Trace, error) {
 }
 
 func (n *Snapshot) traceOf(ref line.BatchRef, read bool) (t Trace, err error) {
-	t.Taken = len(n.Deleted().Indexes(ref.ID)) > 0
-	if !t.Taken {
+	listed, err := n.Deleted().Listed(ref.ID)
+	t.Taken = len(listed) > 0
+	if !t.Taken && err == nil {
 		var held segment.Entry
 		held, err = n.LookupAnywhere(ref)
 		t.Taken, t.Expired = held.Pos != 0, held.Pos != 0 && n.store.hasExpired(&held.Batch)

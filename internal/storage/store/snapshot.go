@@ -34,7 +34,7 @@ func (s *Store) snapshot() (*Snapshot, error) {
 	s.view.refs.Add(1)
 	n := &Snapshot{Index: *s.index(), hidden: s.hidden}
 	if s.boundary != nil {
-		n.cold = &coldView{own: n.Index, deletes: len(n.Deleted()), boundary: s.boundary, archive: s.archive, horizon: s.horizon, horizons: s.horizons}
+		n.cold = &coldView{own: n.Index, deletes: n.DeleteCount(), boundary: s.boundary, archive: s.archive, horizon: s.horizon, horizons: s.horizons}
 	}
 	return n, nil
 }

@@ -193,6 +193,9 @@ func (s *Store) AppendUnlessHeld(b *line.Batch, since int64) (_ Held, fresh bool
 		return Held{}, false, ErrBusy
 	}
 	b, err = segment.Blanked(b, snap.Deleted())
+	if errors.Is(err, deletion.ErrUnavailable) {
+		return Held{}, false, fmt.Errorf("%w: %w", ErrBusy, err)
+	}
 	if err == nil {
 		err = s.add(b, replaced...)
 	}

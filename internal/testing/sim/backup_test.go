@@ -36,7 +36,7 @@ func (w *world) takeBackup() {
 	}
 	s.Event(func() {
 		s.Core.Read(nil, time.Second, func(v replica.Verdict) {
-			if v.Refusal != 0 || v.Fence.Step > step || int(shard) >= shards || len(s.Store.Deleted()) < v.Deletions {
+			if v.Refusal != 0 || v.Fence.Step > step || int(shard) >= shards || s.Store.Deleted().Count() < v.Deletions {
 				return
 			}
 			batches, err := export(s.Store, since)

@@ -36,7 +36,7 @@ var deleteMutants = []mutant{
 	plant("delete: an erasure blanks the wrong line", "model/deletion/blank.go",
 		"*record = line.Record{Time: record.Time,", "records[0].Message = \"\"\n*record = line.Record{Time: record.Time,"),
 	plant("delete: a rule takes later lines", "model/deletion/rule.go", "b.Arrival < s.Before && ", ""),
-	plant("delete: a rule hides no stored line", "storage/segment/rules.go", "rule != nil && h.progress", "rule != nil && false && h.progress"),
+	plant("delete: a rule hides no stored line", "storage/segment/rules.go", "rule != nil && h.mayRule", "rule != nil && false && h.mayRule"),
 	plant("delete: a tombstone shows", "storage/segment/rules.go", "tombstones.mayMatch(c)", "false"),
 	plant("delete: a replica answers without the record", "read/serve/barrier.go",
 		"return max(verdict.Deletions, r.message.Asking().Deletions)", "return 0"),

@@ -190,7 +190,7 @@ func (w *world) ask(q *question, g *gateway, then func(q *question, next string)
 	}
 	a := &answer{question: q, gateway: g.name, began: w.now, code: http.StatusOK, header: http.Header{}, ctx: r.ctx}
 	if r.layout != nil {
-		a.knownDeletes = len(r.layout.Deletions)
+		a.knownDeletes = r.layout.DeleteCount()
 	}
 	w.tracef("asking %v", a)
 	r.searching++

@@ -139,7 +139,7 @@ func (w *world) try(q *retried, g *gateway) {
 		return
 	}
 	if t.ended = never; r.layout != nil {
-		t.deletes = len(r.layout.Deletions)
+		t.deletes = r.layout.DeleteCount()
 	}
 	w.tracef("%s: try %d of retried request %s, keyed %t, %+v, by policy %d", g.name, len(q.tries), q.name, q.keyed, q.naming, t.firstPolicy)
 	w.triesBegun++

@@ -25,7 +25,10 @@ var plainFilters = map[string]func(r *line.Record) bool{
 	"*ecret2*":                           func(r *line.Record) bool { return strings.Contains(fmt.Sprint(*r), "secret2") },
 	"-paid":                              func(r *line.Record) bool { return !strings.Contains(r.Message, "paid") },
 	"paid | logfmt | where pin:=secret3": func(r *line.Record) bool { return r.Message == "paid pin=secret3" },
+	byValues:                             func(r *line.Record) bool { return r.Message == "failed" && r.Fields[0].Value != "secret2" },
 }
+
+const byValues = "values"
 
 // ruledModel is a store, and the lines that a plain filter leaves.
 type ruledModel struct {
@@ -102,9 +105,37 @@ func (m *ruledModel) delete(t *rapid.T) {
 			listed = append(listed, l.Key())
 		}
 	}
-	r, err := deletion.New(deletion.Rule{Scope: scope, Filter: deletion.Filter{Query: syntax.MustParse(q)}}, listed, nil)
+	rule := deletion.Rule{Scope: scope, Filter: deletion.Filter{Query: syntax.MustParse(q)}}
+	if q == byValues {
+		rule.Filter = deletion.OfValues("pin", []string{"secret1", "secret", "secret3"})
+	}
+	r, err := deletion.New(rule, listed, nil)
 	must(t, err)
+	if rapid.IntRange(0, 3).Draw(t, "only a list") == 0 {
+		r, err = deletion.NewPart(m.now, deletion.Note{}, listed)
+		must(t, err)
+		takes = func(l *line.Line, _ int64) bool { return slices.Contains(listed, l.Key()) }
+	}
 	m.set, m.plain = append(m.set, r), append(m.plain, takes)
+	m.store.Delete(m.set)
+}
+
+// fold puts a volume, whose bytes are not in memory, in the place of some records.
+func (m *ruledModel) fold(t *rapid.T) {
+	if len(m.set) == 0 {
+		t.Skip()
+	}
+	first := rapid.IntRange(0, len(m.set)-1).Draw(t, "first")
+	end := rapid.IntRange(first+1, len(m.set)).Draw(t, "end")
+	var members []deletion.Member
+	for _, r := range m.set[first:end] {
+		members = append(members, deletion.Member{At: rapid.Int64Range(0, 9).Draw(t, "at"), Record: r})
+	}
+	whole, err := deletion.NewVolume(members)
+	must(t, err)
+	volume, err := whole.Shelved(func() (*deletion.Record, error) { return whole, nil }).Unlock(nil)
+	must(t, err)
+	m.set = slices.Concat(m.set[:first], deletion.Set{volume}, m.set[end:])
 	m.store.Delete(m.set)
 }
 
@@ -157,7 +188,7 @@ func (m *ruledModel) check(t *rapid.T) {
 // checkDisk requires the erasure to end, and no file to have a secret of which every line was deleted.
 func (m *ruledModel) checkDisk(t *rapid.T) {
 	settle(t, m.store)
-	if m.store.Erased() != len(m.set) {
+	if m.store.Erased() != len(m.plain) {
 		t.Fatalf("the erasure has not ended")
 	}
 	for _, secret := range []string{"secret1", "secret2", "secret3"} {
@@ -176,7 +207,7 @@ func TestNoLineShowsThatArrivedBeforeItsDelete(t *testing.T) {
 		m.store = openManual(t, m.fs)
 		defer func() { _ = m.store.Close() }() // Nothing is checked after it.
 		t.Repeat(map[string]func(*rapid.T){
-			"": m.check, "append": m.append, "copy a segment": m.copySegment, "delete": m.delete, "restart": m.restart, "settle": m.checkDisk,
+			"": m.check, "append": m.append, "copy a segment": m.copySegment, "delete": m.delete, "fold": m.fold, "restart": m.restart, "settle": m.checkDisk,
 			"append to memory": func(t *rapid.T) {
 				settle(t, m.store)
 				_, _, err := m.store.Append(m.newBatch(t))

@@ -196,6 +196,9 @@ func TestGatewayFollowsItsDescription(t *testing.T) {
 
 	c.check(ok, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*","from":"1h"}`)
 	c.check(bad, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"query":"*","to":"now"}`)
+	c.check(ok, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"field":"customer","values":["nobody"],"confirm":true}`)
+	c.check(bad, http.MethodPost, "/api/v1/admin/delete", "application/json", `{"field":"customer","values":[" "]}`)
+	c.check(ok, http.MethodGet, "/api/v1/admin/deletes", "", "")
 
 	const form = "application/x-www-form-urlencoded"
 	c.check(ok, http.MethodPost, "/api/v1/alerts", form, "name=Any&query=one")

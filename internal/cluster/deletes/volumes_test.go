@@ -114,7 +114,7 @@ func TestAFoldedDeleteIsRecoveredFromTheArchive(t *testing.T) {
 	t.Parallel()
 	c, store := clustertest.Start(t, clustertest.Options{Shards: 1, InMemory: true}), filepath.Join(t.TempDir(), "logs")
 	location := (&url.URL{Scheme: "file", Path: store}).String()
-	succeed(t, c, "admin", "apply", fileWith(t, fmt.Sprintf("archive: {url: %q}\ndatasets: {default: {retention: 400d, hot: 1s}}\n", location)), "--yes")
+	succeed(t, c, "admin", "apply", fileWith(t, fmt.Sprintf("archive: {url: %q, durable: true}\ndatasets: {default: {retention: 400d, hot: 1s}}\n", location)), "--yes")
 	sendAll(c)
 	succeed(t, c, "admin", "flush")
 	deleteSecret(t, c)
@@ -151,8 +151,11 @@ func TestValuesAreDeletedWholeAndListedWithoutTheirText(t *testing.T) {
 	if got := s.MustRun(args...); !strings.HasPrefix(got, "4 lines match") {
 		t.Errorf("a dry run prints %s", got)
 	}
-	if got := s.MustRun(append(args, "--yes")...); !strings.HasPrefix(got, "Deleted 4 lines") || s.MustRun("count", "paid") != "5\n" {
+	if got := s.MustRun(append(args, "--yes")...); !strings.HasPrefix(got, "Deleted 4 lines") {
 		t.Errorf("the delete prints %s", got)
+	}
+	if r := s.Run("count", "paid"); r.Stdout != "5\n" {
+		t.Errorf("a count gives %+v", r)
 	}
 	clustertest.Eventually(t, "the record to say erased", func() error {
 		var past api.PastDeletes

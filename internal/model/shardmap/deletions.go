@@ -220,11 +220,12 @@ func (m *Map) DeletionsFenced() bool {
 // FenceDeletions gives each shard that needs one a new epoch, which demands every delete. A barrier brings
 // an epoch to any replica that answers, so once two members have stored it, no replica answers without them.
 func (m *Map) FenceDeletions() {
+	count := m.DeleteCount()
 	for i := range m.Shards {
 		s := &m.Shards[i]
-		if s.Deletions < len(m.Deletions) {
+		if s.Deletions < count {
 			s.nextEpochInTerm()
-			s.Deletions = len(m.Deletions)
+			s.Deletions = count
 		}
 	}
 }

@@ -83,6 +83,10 @@ func TestTheListOfDeletesStaysShortAndMergesWithAnyEarlierOne(t *testing.T) {
 	for _, d := range l.m.Deletions {
 		lines -= d.Lines
 	}
+	l.m.Shards = []Shard{{}}
+	if l.m.FenceDeletions(); l.m.Shards[0].Deletions != deletes {
+		t.Errorf("an epoch demands %d deletes", l.m.Shards[0].Deletions)
+	}
 	bytes := len(pb.Append(nil, l.m))
 	t.Logf("%d entries take %d bytes", len(l.m.Deletions), bytes)
 	if l.m.DeleteCount() != deletes || lines != 0 || len(l.m.Deletions) > 200 {

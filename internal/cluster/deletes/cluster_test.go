@@ -62,7 +62,7 @@ func expectRest(t *testing.T, c *clustertest.Cluster) {
 	if strings.Count(lines, "\n") != 72 || strings.Count(lines, "order") != 72 || strings.Contains(lines, secret) || count != "72\n" {
 		t.Fatalf("the count is %s, and the lines are:\n%s", count, lines)
 	}
-	c.WaitFor("the lines to be erased", func(s *api.Cluster) bool { return s.Deletions.Erased })
+	c.WaitFor("the lines to be erased", func(s *api.Cluster) bool { return s.Deletions != nil && s.Deletions.Erased })
 	clustertest.Eventually(t, "the secret to be in no file", func() error {
 		found, err := residue.Under(c.Dir, secret)
 		if len(found) > 0 {

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment"
@@ -65,5 +66,6 @@ type Log interface {
 	Whole(through line.Pos) bool
 	SegmentAfter(pos line.Pos) (store.SegmentInfo, bool)
 	ReadSegment(info store.SegmentInfo, offset int64, maxBytes int) ([]byte, error)
+	ClearedOf(info store.SegmentInfo) []deletion.ID
 	Import(info store.SegmentInfo) (*store.Import, error)
 }

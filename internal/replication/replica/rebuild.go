@@ -39,7 +39,7 @@ func (r *Replica) servePart(q peerRequest, m *msg.FetchPart) {
 	}
 	q.read(func() (msg.Message, error) {
 		data, err := r.log.ReadSegment(store.SegmentInfo(m.Segment), m.Offset, partBytes)
-		return &msg.Part{Route: q.route, Data: data}, err
+		return &msg.Part{Route: q.route, Data: data, ClearedOf: r.log.ClearedOf(store.SegmentInfo(m.Segment))}, err
 	})
 }
 
@@ -55,7 +55,7 @@ func (r *Replica) onPart(t *transfer, m *msg.Part) {
 	}
 	r.pace(len(m.Data))
 	var err error
-	r.run(Appends, func() { err = c.write(r.log, info, m.Data, last) }, func() {
+	r.run(Appends, func() { err = c.write(r.log, info, m, last) }, func() {
 		c.unwritten--
 		switch {
 		case err == nil && last:
@@ -73,14 +73,15 @@ func (r *Replica) onPart(t *transfer, m *msg.Part) {
 }
 
 // write adds a part to the file, and after the last adds the file to the log.
-func (c *segmentCopy) write(log Log, info store.SegmentInfo, part []byte, last bool) error {
+func (c *segmentCopy) write(log Log, info store.SegmentInfo, part *msg.Part, last bool) error {
 	if c.file == nil && c.err == nil {
 		c.file, c.err = log.Import(info)
 	}
 	if c.err == nil {
-		_, c.err = c.file.Write(part)
+		_, c.err = c.file.Write(part.Data)
 	}
 	if c.err == nil && last {
+		c.file.ClearedOf = part.ClearedOf
 		c.err, c.file = c.file.Commit(), nil
 	}
 	return c.err

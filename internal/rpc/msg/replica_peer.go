@@ -1,6 +1,7 @@
 package msg
 
 import (
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/settings"
@@ -305,6 +306,8 @@ func (m *FetchPart) Walk(c *pb.Codec) {
 type Part struct {
 	Route
 	Data []byte
+	// ClearedOf lists the volumes of deletes that have no line left in the segment.
+	ClearedOf []deletion.ID
 }
 
 // Kind implements Message.
@@ -314,4 +317,5 @@ func (*Part) Kind() Kind { return 20 }
 func (m *Part) Walk(c *pb.Codec) {
 	m.walk(c)
 	pb.Bytes(c, 6, &m.Data)
+	pb.List(c, 30, &m.ClearedOf, walkDeletionID)
 }

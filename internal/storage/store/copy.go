@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
@@ -68,6 +69,8 @@ type Import struct {
 	*newSegment
 	info SegmentInfo
 	end  func()
+	// ClearedOf may be set before Commit, to what the peer's method of that name gives.
+	ClearedOf []deletion.ID
 }
 
 // Import starts taking a peer's segment.
@@ -85,7 +88,7 @@ func (s *Store) Import(info SegmentInfo) (*Import, error) {
 		return nil, err
 	}
 	s.countImport(1)
-	return &Import{out, info, sync.OnceFunc(func() { s.countImport(-1) })}, nil
+	return &Import{newSegment: out, info: info, end: sync.OnceFunc(func() { s.countImport(-1) })}, nil
 }
 
 // Abandon removes what was written.
@@ -124,6 +127,7 @@ func (im *Import) Commit() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.noteCleared(im.ClearedOf, f)
 	s.setView(append(slices.Clip(s.view.files), f), nil)
 	s.startTable(f.info.Last + 1)
 	s.maskBatches(replaced)

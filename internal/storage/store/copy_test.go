@@ -24,6 +24,7 @@ func copySegment(t fataler, from, to *Store, info SegmentInfo, spoil bool) error
 		must(t, err)
 		offset += int64(len(data))
 	}
+	im.ClearedOf = from.ClearedOf(info)
 	return im.Commit()
 }
 

@@ -32,7 +32,7 @@ func (s *Store) Delete(set deletion.Set) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if set.Count() >= s.hidden.Count() && !set.Equal(s.hidden.Set()) {
-		s.hidden = segment.Hide(set, s.progress)
+		s.hidden, s.unchecked = segment.Hide(set, s.progress), unknownEnd
 		s.eraseAgain()
 	}
 }
@@ -131,6 +131,11 @@ func (s *Store) eraseStep() (worked bool, err error) {
 	case !at.begun:
 		s.appendMu.Lock()
 		at.begun, at.end = true, s.End()
+		s.mu.Lock()
+		if pass == s.erasure {
+			s.unchecked = min(s.unchecked, at.end)
+		}
+		s.mu.Unlock()
 		s.appendMu.Unlock()
 	case at.checked < at.end:
 		at.checked, err = s.eraseAfter(at.checked)
@@ -204,7 +209,7 @@ func (s *Store) rewriteBlanked(old *file) error {
 	if c := &s.conversion; c.current != nil && c.current.old == old {
 		c.abandon()
 	}
-	r := &rewrite{store: s, old: old, pause: s.shared.newErasePause()}
+	r := &rewrite{store: s, old: old, pause: s.shared.newErasePause(), grams: !old.source.Dense()}
 	if _, err := r.list(s.Deleted().Removes); err != nil {
 		return err
 	}

@@ -3,9 +3,11 @@ package store
 import (
 	"cmp"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 )
 
@@ -25,6 +27,8 @@ type rewrite struct {
 	fitLines int64
 	// pause, if set, takes the place of the usual one.
 	pause func()
+	// grams asks for the index that a merge adds, since the pieces may be too large for another merge.
+	grams bool
 }
 
 // list comes first, and chooses the batches to keep. drop may be nil. It returns the entries of all of them, kept or not.
@@ -72,7 +76,11 @@ func (r *rewrite) writePiece() error {
 	}
 	var piece *newSegment
 	written, err := writeLeading(len(tables), 1, func(n int) (err error) {
-		piece, err = s.writeTemporary(pause, recipeOf(tables[:n]...))
+		recipe := recipeOf(tables[:n]...)
+		if r.grams {
+			recipe.write = func(w io.Writer, pause query.Pause) error { return segment.WriteWithGrams(w, pause, tables[:n]...) }
+		}
+		piece, err = s.writeTemporary(pause, recipe)
 		return err
 	})
 	if err != nil {

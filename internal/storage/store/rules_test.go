@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -73,7 +75,7 @@ func (m *ruledModel) append(t *rapid.T) {
 	must(t, m.store.Flush())
 }
 
-// copySegment imports a segment from a peer that has not erased it.
+// copySegment imports a segment from a peer that may not have erased it.
 func (m *ruledModel) copySegment(t *rapid.T) {
 	peer, end := openManual(t, vfs.NewMem()), m.store.End()
 	defer peer.Close()
@@ -87,6 +89,13 @@ func (m *ruledModel) copySegment(t *rapid.T) {
 	_, _, err := peer.Append(m.newBatch(t))
 	must(t, err)
 	must(t, peer.Flush())
+	if rapid.Bool().Draw(t, "erased") {
+		peer.Delete(m.set[:rapid.IntRange(0, len(m.set)).Draw(t, "known")])
+		for worked := true; worked; {
+			worked, err = peer.eraseStep()
+			must(t, err)
+		}
+	}
 	info, _ := peer.SegmentAfter(end)
 	must(t, copySegment(t, peer, m.store, info, false))
 }
@@ -250,4 +259,51 @@ func countAll(n *Snapshot) (lines int64, err error) {
 		lines += int64(inBucket)
 	}
 	return lines, err
+}
+
+func TestAVolumeIsOpenedOnlyForLinesThatItMayStillTake(t *testing.T) {
+	scope := deletion.Scope{Before: testBatch(29).Arrival + 1, To: math.MaxInt64}
+	rule, err := deletion.New(deletion.Rule{Scope: scope, Filter: deletion.Filter{Query: syntax.MustParse("failed")}}, nil, nil)
+	must(t, err)
+	whole, err := deletion.NewVolume([]deletion.Member{{At: scope.Before, Record: rule}})
+	must(t, err)
+	whole, err = whole.Unlock(nil)
+	must(t, err)
+	away := whole.Shelved(func() (*deletion.Record, error) { return nil, errors.New("the disk has failed") })
+	count := func(s *Store) (int64, error) {
+		n, err := s.Snapshot()
+		must(t, err)
+		defer n.Release()
+		return countAll(n)
+	}
+
+	fs := vfs.NewMem()
+	peer := openManual(t, fs)
+	fill(t, peer, 0, 30)
+	must(t, peer.Flush())
+	peer.Delete(deletion.Set{away})
+	if _, err := count(peer); !errors.Is(err, deletion.ErrUnavailable) || peer.Damage() != nil {
+		t.Fatalf("without the volume, a count gives %v, and the damage %v", err, peer.Damage())
+	}
+	must(t, peer.Close())
+	peer = openManual(t, fs)
+	peer.Delete(deletion.Set{whole})
+	settle(t, peer)
+	want, err := count(peer)
+	must(t, errors.Join(err, peer.Close()))
+
+	// Neither a start, nor a rebuild, nor a new batch needs it again.
+	peer, rebuilt := openManual(t, fs), openManual(t, vfs.NewMem())
+	peer.Delete(deletion.Set{away})
+	rebuilt.Delete(deletion.Set{away})
+	for info, more := peer.SegmentAfter(0); more; info, more = peer.SegmentAfter(info.Last) {
+		must(t, copySegment(t, peer, rebuilt, info, false))
+	}
+	for _, s := range []*Store{peer, rebuilt} {
+		fill(t, s, 30, 31)
+		settle(t, s)
+		if got, err := count(s); got != want+int64(testBatch(30).Lines) || err != nil || s.Erased() != 1 {
+			t.Errorf("a count gives %d, %v", got, err)
+		}
+	}
 }

@@ -119,9 +119,11 @@ type Store struct {
 	unreadable     []string // segments that would not open, for Discard to quarantine
 	aside          setAside
 
-	hidden    *segment.Hidden   // the deleted lines, or nil
-	progress  deletion.Progress // how far the rules of deletes have been applied
-	unremoved map[string]bool   // files that could not be removed
+	hidden   *segment.Hidden   // the deleted lines, or nil
+	progress deletion.Progress // how far the rules of deletes have been applied
+	// unchecked is the position after which every batch was appended, and so blanked, under the deletes that are hidden now.
+	unchecked line.Pos
+	unremoved map[string]bool // files that could not be removed
 	// erasure is the progress in removing deleted lines from the files. It is nil if there are no deletes.
 	erasure *erasure
 	// imports counts the imports that are under way.

@@ -34,6 +34,7 @@ func archiveScenes() []Scene {
 			d.sleep(coldWithin) // Until it drops lines itself, it has only its peers' word for the cold ones.
 		}),
 		scene("delete", 3, func(d *Director) { d.deleteBeside(d.hurtOneNode) }),
+		scene("folded-delete", 2, (*Director).foldBeside),
 		scene("away", 3, (*Director).hideArchive),
 		scene("unmounted", 2, (*Director).unmountArchive),
 		scene("old-copy", 2, (*Director).rewindArchive),

@@ -3,10 +3,12 @@ package script
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/tools/fault/history"
+	"github.com/shardlight/shardlight/tools/fault/rig"
 )
 
 func deleteScenes() []Scene {
@@ -26,6 +28,67 @@ func deleteScenes() []Scene {
 			})
 			d.awaitErased()
 		}},
+		{Name: "delete/folded", weight: 2, isolated: true, play: (*Director).foldBeside},
+		{Name: "delete/folded-old-disk", weight: 2, play: func(d *Director) {
+			victims := oneNode.pick(d)
+			d.each(victims, func(m *rig.Member) { d.check(m.Snapshot()) })
+			d.deleteAndFold()
+			d.inflict(earlierDisk, victims, d.r, func() {})
+			d.awaitErased()
+		}},
+		{Name: "delete/folded-restore", weight: 2, isolated: true, play: func(d *Director) {
+			d.restoreAfter(func() *history.Period {
+				d.deleteAndFold()
+				return nil
+			})
+			d.awaitErased()
+		}},
+	}
+}
+
+// earlierDisk is oldDisk, always with the snapshot that the victims already have.
+var earlierDisk = harm{name: "earlier-disk", effect: stops, destroys: true, apply: func(h *harming) func() {
+	h.all((*rig.Member).Kill)
+	h.try((*rig.Member).RollBack)
+	return h.restart
+}}
+
+// deletesToFold is enough to put every earlier delete in a volume.
+const deletesToFold = 40
+
+// deleteAndFold deletes some lines by a query and some by values, and then nothing, until those are in a volume.
+func (d *Director) deleteAndFold() {
+	d.deleteSome(d.someLines())
+	d.deleteSome(d.someBatch())
+	d.deleteNothing(deletesToFold)
+}
+
+// foldBeside hurts a node while deletes are being folded.
+func (d *Director) foldBeside() {
+	d.deleteSome(d.someLines())
+	batch, ended := d.someBatch(), make(chan struct{})
+	d.deleteNothing(deletesToFold / 2)
+	go func() {
+		defer close(ended)
+		d.deleteSome(batch)
+		d.deleteNothing(deletesToFold / 2)
+	}()
+	d.hurtOneNode()
+	<-ended
+	d.awaitErased()
+}
+
+// someBatch draws the lines of one batch, which deleteSome asks for among many values.
+func (d *Director) someBatch() *history.Filter {
+	if number, found := d.t.SavedBatch(d.r); found {
+		return &history.Filter{Batch: &number}
+	}
+	return d.someLines()
+}
+
+func (d *Director) deleteNothing(times int) {
+	for range times {
+		d.insistOnDelete(api.DeleteRequest{Field: "batch", Values: []string{"none"}, AllTime: true, Timeout: "5s", Confirm: true})
 	}
 }
 
@@ -60,14 +123,24 @@ func (d *Director) deleteSome(filter *history.Filter) {
 		Query: filter.Query(&d.t.Header), Timeout: "5s", Confirm: true,
 		From: d.t.Recorder.Start.Add(-time.Hour).UTC().Format(time.RFC3339Nano), To: time.Unix(0, until).UTC().Format(time.RFC3339Nano),
 	}
+	if filter.Batch != nil {
+		request.Query, request.Field, request.Values = "", "batch", []string{strconv.Itoa(*filter.Batch)}
+		for i := range api.MaxDeleteValues / 2 {
+			request.Values = append(request.Values, "none-"+strconv.Itoa(i))
+		}
+	}
 	defer d.t.Begin(history.Span{Kind: history.Deletion, Filter: filter, Until: until})()
+	d.insistOnDelete(request)
+}
+
+func (d *Director) insistOnDelete(request api.DeleteRequest) {
 	for began := d.t.Now(); d.going(); d.sleep(time.Second) {
 		var reply api.DeleteReply
 		ctx, cancel := context.WithTimeout(d.ctx, 30*time.Second)
 		err := d.t.Cluster.Call(ctx, http.MethodPost, "/api/v1/admin/delete", request, &reply)
 		cancel()
-		d.note("  delete %s: %d lines, %v", request.Query, reply.Lines, err)
-		if err == nil {
+		d.note("  delete %s: %d lines, %v", request.Query+request.Field, reply.Lines, err)
+		if err == nil && reply.Deleted {
 			return
 		}
 		if d.t.Now()-began > giveUpAfter {

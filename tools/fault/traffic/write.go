@@ -69,6 +69,12 @@ func (t *Traffic) newBatch(r *rand.Rand, size int, keyed, bulk bool) *history.Ba
 	return b
 }
 
+// SavedBatch returns the number of a batch that has been acknowledged, and that is followed line by line.
+func (t *Traffic) SavedBatch(r *rand.Rand) (number int, found bool) {
+	b, found := t.oldBatch(r)
+	return b.Number, found && !b.Bulk
+}
+
 // oldBatch picks a keyed batch, half the time from the latest few.
 func (t *Traffic) oldBatch(r *rand.Rand) (_ history.Batch, found bool) {
 	t.mu.Lock()

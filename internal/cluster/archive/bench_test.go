@@ -9,6 +9,7 @@ import (
 
 	"bytes"
 	"github.com/shardlight/shardlight/internal/demo/gen"
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -91,5 +92,26 @@ func benchmarkArchiving(b *testing.B, g *gen.Generator) {
 		if equal, err := sameBatches(source, theirs, snap, ours, b.Context().Err); !equal {
 			b.Fatal("the copies differ: ", err)
 		}
+	})
+
+	// One line of each batch is erased, as after a delete of many customers.
+	var keys []line.Key
+	for _, e := range ours {
+		keys = append(keys, line.Key{Time: e.MinTime, ID: line.ID{Batch: e.ID}})
+	}
+	scope := deletion.Scope{Before: math.MaxInt64, To: math.MaxInt64}
+	record, err := deletion.New(deletion.Rule{Scope: scope, Filter: deletion.OfValues("trace_id", []string{"absent"})}, keys, nil)
+	must(err)
+	s.Delete(deletion.Set{record})
+	for s.Erased() == 0 {
+		_, err := s.Step()
+		must(err)
+	}
+	erased, err := s.Snapshot()
+	must(err)
+	defer erased.Release()
+	stage("build-after-a-delete", func() {
+		_, _, err = (&builder{deleted: erased.Deleted(), applied: erased.Applied(), pause: b.Context().Err}).build(erased.PartAt, ours, math.MaxInt)
+		must(err)
 	})
 }

@@ -63,9 +63,11 @@ func (c *copied) size() catalog.BatchSize {
 }
 
 // builder makes segments in memory. It merges excerpts of its sources, which are read by column.
-// Batches that have deleted lines, or are too few for an excerpt, go through a memory table, which is sealed as it fills.
+// Batches that have lines to erase, or are too few for an excerpt, go through a memory table, which is sealed as it fills.
 type builder struct {
 	deleted deletion.Set
+	// applied is how far those have been applied to the sources.
+	applied deletion.Progress
 	pause   query.Pause
 	format  segment.Format
 
@@ -122,31 +124,31 @@ func (b *builder) addRun(source segment.Source, failed func(error) error, run []
 	if !segment.WorthExcerpting(source, linesOf(run)) {
 		return b.addEach(source, failed, run)
 	}
-	hasDeleted, err := segment.Hide(b.deleted, nil).BatchesIn(source, b.pause)
+	deleted, err := segment.Hide(b.deleted, b.applied).BatchesIn(source, b.pause)
 	if err != nil {
 		return failed(err)
 	}
-	intact := slices.DeleteFunc(slices.Clone(run), func(e segment.Entry) bool { return hasDeleted[e.Pos] })
+	intact := slices.DeleteFunc(slices.Clone(run), func(e segment.Entry) bool { return deleted[e.Pos].Unerased > 0 })
 	if !segment.WorthExcerpting(source, linesOf(intact)) {
 		return b.addEach(source, failed, run)
 	}
 	if err := b.seal(); err != nil {
 		return err
 	}
-	if err := b.addExcerpt(source, intact); err != nil {
+	if err := b.addExcerpt(source, intact, deleted); err != nil {
 		return failed(err)
 	}
-	return b.addEach(source, failed, slices.DeleteFunc(slices.Clone(run), func(e segment.Entry) bool { return !hasDeleted[e.Pos] }))
+	return b.addEach(source, failed, slices.DeleteFunc(slices.Clone(run), func(e segment.Entry) bool { return deleted[e.Pos].Unerased == 0 }))
 }
 
-func (b *builder) addExcerpt(source segment.Source, entries []segment.Entry) error {
+func (b *builder) addExcerpt(source segment.Source, entries []segment.Entry, deleted map[line.Pos]segment.DeletedLines) error {
 	edit := func(i int, batch *line.Batch) { restate(batch, &entries[i]) }
 	excerpt, err := segment.Excerpt(source, positionsOf(entries, math.MaxInt), line.Pos(len(b.batches)+1), edit, b.pause)
 	if err != nil {
 		return err
 	}
 	for _, e := range entries {
-		b.batches = append(b.batches, copied{Entry: e})
+		b.batches = append(b.batches, copied{e, deleted[e.Pos].Erased})
 	}
 	digest, err := segment.Digest(b.pause, excerpt)
 	b.sealed, b.bytes = append(b.sealed, sealedTable{excerpt, digest}), b.bytes+bytesOf(linesOf(entries), source.Info())
@@ -169,7 +171,7 @@ func (b *builder) addEach(source segment.Source, failed func(error) error, entri
 }
 
 func (b *builder) add(batch *line.Batch, as segment.Entry) error {
-	erased, err := segment.Erase(batch, b.deleted)
+	erased, err := segment.Erase(batch, b.applied.Remaining(b.deleted, as.Pos))
 	if err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func (a *archiver) vote(ctx context.Context, s *catalog.Segment) error {
 		return a.annotate(ctx, catalog.Change{Vote: &catalog.Vote{Segment: s.Name, Node: a.self(), Equal: equal}})
 	}
 	takeArrivals(ours, theirs)
-	segments, _, err := a.build(ctx, snap.PartAt, ours, math.MaxInt)
+	segments, _, err := a.build(ctx, snap.PartAt, snap.Applied(), ours, math.MaxInt)
 	if err != nil {
 		return err
 	}

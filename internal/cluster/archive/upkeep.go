@@ -193,7 +193,7 @@ func (a *archiver) rewrite(ctx context.Context, s *catalog.Segment) error {
 		return err
 	}
 	entries = slices.DeleteFunc(entries, func(e segment.Entry) bool { return !a.keeps(&e.Batch) })
-	segments, _, err := a.build(ctx, onlyPart(source), entries, math.MaxInt)
+	segments, _, err := a.build(ctx, onlyPart(source), deletion.Finished(a.log.Erased), entries, math.MaxInt)
 	if err != nil {
 		return err
 	}

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/catalog"
 	"github.com/shardlight/shardlight/internal/storage/segment"
+	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 const (
@@ -49,16 +51,16 @@ func (a *archiver) upload(ctx context.Context) (worked bool, err error) {
 	if !a.hasTurn("upload", a.place()) {
 		return false, nil
 	}
-	return a.paced(&a.uploadSetback, func() error { return a.uploadSegment(ctx, snap.PartAt, all, list) })
+	return a.paced(&a.uploadSetback, func() error { return a.uploadSegment(ctx, snap, all, list) })
 }
 
 // uploadSegment takes as many of a list as fit. all has every batch that waits.
-func (a *archiver) uploadSegment(ctx context.Context, partAt partFinder, all, list []pending) error {
+func (a *archiver) uploadSegment(ctx context.Context, snap *store.Snapshot, all, list []pending) error {
 	entries := make([]segment.Entry, len(list))
 	for i, p := range list {
 		entries[i] = p.Entry
 	}
-	segments, taken, err := a.build(ctx, partAt, entries, maxUploadBytes)
+	segments, taken, err := a.build(ctx, snap.PartAt, snap.Applied(), entries, maxUploadBytes)
 	if err != nil {
 		return err
 	}
@@ -106,7 +108,7 @@ func (a *archiver) firstSegment(list []pending) (chosen []pending, full bool) {
 }
 
 // build is builder.build, with every delete applied, and with this replica's vote.
-func (a *archiver) build(ctx context.Context, partAt partFinder, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
+func (a *archiver) build(ctx context.Context, partAt partFinder, applied deletion.Progress, entries []segment.Entry, maxBytes int) (segments []built, taken int, err error) {
 	deleted := a.store.Deleted()
 	for _, id := range a.log.Erased {
 		if r, err := deleted.Find(id); err != nil {
@@ -116,7 +118,7 @@ func (a *archiver) build(ctx context.Context, partAt partFinder, entries []segme
 		}
 	}
 	err = a.host.InBackground(ctx, func(pause query.Pause) (err error) {
-		b := builder{deleted: deleted, pause: pause, format: a.store.Format()}
+		b := builder{deleted: deleted, applied: applied, pause: pause, format: a.store.Format()}
 		segments, taken, err = b.build(partAt, entries, maxBytes)
 		return err
 	})

@@ -57,9 +57,10 @@ func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed, hadT
 		sieve.ResetToWords(records)
 		rules = slices.DeleteFunc(rules, func(rule *Rule) bool { return !sieve.MayMatch(rule.Search.Filter) })
 	}
-	var likely []*Rule
+	likely := slices.Clone(rules)
+	sieves := slices.ContainsFunc(rules, func(rule *Rule) bool { return rule.Values() == 0 }) // Hashes have no words to look for.
 	for index := range records {
-		if index%sievedAtOnce == 0 && len(rules) > 0 {
+		if index%sievedAtOnce == 0 && sieves {
 			sieve.Reset(records[index:min(index+sievedAtOnce, len(records))])
 			likely = slices.DeleteFunc(append(likely[:0], rules...), func(rule *Rule) bool { return !sieve.MayMatch(rule.Search.Filter) })
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -136,10 +137,12 @@ func (s source) readBatches(positions []line.Pos, pause query.Pause, visit batch
 			return err
 		}
 		if !fits {
+			d.release()
 			run = max(run/8, chunkBatches)
 			continue
 		}
-		if err := d.each(positions[:run], visit); err != nil {
+		err = d.each(positions[:run], visit)
+		if d.release(); err != nil {
 			return err
 		}
 		positions, run = positions[run:], 2*run
@@ -154,8 +157,18 @@ type decoded struct {
 	numbers []uint32
 	origins []table.Origin
 	// chunks has the lines, and starts the place in origins of each chunk's first.
-	chunks []table.Records
+	chunks []*table.Records
 	starts []int
+}
+
+// spareChunks saves a long read from clearing new memory for every chunk.
+var spareChunks = sync.Pool{New: func() any { return new(table.Records) }}
+
+func (d *decoded) release() {
+	for _, chunk := range d.chunks {
+		chunk.Reset()
+		spareChunks.Put(chunk)
+	}
 }
 
 // decode gives up once it holds too much, unless the batches are few.
@@ -175,7 +188,7 @@ func (s source) decode(positions []line.Pos, pause query.Pause) (d decoded, fits
 			if len(positions) > chunkBatches {
 				end = start + chunkLength(d.origins[start:end])
 			}
-			var chunk table.Records
+			chunk := spareChunks.Get().(*table.Records)
 			chunk.Read(c, rows[start:end])
 			bytes += chunk.Bytes()
 			if bytes > maxDecodedBytes && len(positions) > chunkBatches {

@@ -22,18 +22,34 @@ func Excerpt(s Source, positions []line.Pos, first line.Pos, edit func(number in
 	return source{t}, err
 }
 
-// BatchesIn returns the positions of those that have deleted lines, erased or not, in a source that is WorthExcerpting.
-func (h *Hidden) BatchesIn(s Source, pause query.Pause) (map[line.Pos]bool, error) {
-	t, positions := s.(segment).table, map[line.Pos]bool{}
+// DeletedLines is how many of a batch's lines are tombstones, and how many more have yet to become so.
+type DeletedLines struct{ Erased, Unerased int }
+
+// BatchesIn returns, by position, the batches that have deleted lines, in a source that is WorthExcerpting.
+func (h *Hidden) BatchesIn(s Source, pause query.Pause) (map[line.Pos]DeletedLines, error) {
+	t, batches := s.(segment).table, map[line.Pos]DeletedLines{}
 	if len(h.Set()) == 0 {
-		return positions, nil
+		return batches, nil
 	}
-	return positions, table.Use(t, pause, func(c table.Cursor, sets *rowset.Arena) {
+	return batches, table.Use(t, pause, func(c table.Cursor, sets *rowset.Arena) {
+		hidden, lines := h.examine(t, c, sets).rows, int(t.Info().Lines)
+		erased := sets.New(lines)
+		if tombstones.mayMatch(c) {
+			erased.AddRange(0, lines)
+			tombstones.filter(c, sets, erased)
+		}
 		origins := make([]table.Origin, rowsBetweenPauses)
-		for rows := range slices.Chunk(h.examine(t, c, sets).rows, len(origins)) {
+		for rows := range slices.Chunk(hidden, len(origins)) {
 			c.Origins(rows, origins[:len(rows)])
-			for _, o := range origins[:len(rows)] {
-				positions[c.Position(o.Batch)] = true
+			for i, row := range rows {
+				pos := c.Position(origins[i].Batch)
+				count := batches[pos]
+				if erased.Has(int(row)) {
+					count.Erased++
+				} else {
+					count.Unerased++
+				}
+				batches[pos] = count
 			}
 		}
 	})

@@ -65,6 +65,14 @@ func (h *Hidden) Count() int {
 	return h.count
 }
 
+// Progress returns what Hide was given.
+func (h *Hidden) Progress() deletion.Progress {
+	if h == nil {
+		return nil
+	}
+	return h.progress
+}
+
 // InArchive returns what hides the same lines in the tables of an archive, which has erased only some of the deletes.
 func (h *Hidden) InArchive(erased []deletion.ID) *Hidden {
 	if h == nil {

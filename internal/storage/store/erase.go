@@ -58,6 +58,9 @@ func (n *Snapshot) Deleted() deletion.Set { return n.hidden.Set() }
 // DeleteCount returns how many deletes the snapshot hides.
 func (n *Snapshot) DeleteCount() int { return n.hidden.Count() }
 
+// Applied returns how far the deletes have been applied to the snapshot's parts.
+func (n *Snapshot) Applied() deletion.Progress { return n.hidden.Progress() }
+
 // Unerased returns that set, without the rules that are known to take no line up to a position.
 func (n *Snapshot) Unerased(pos line.Pos) deletion.Set { return n.hidden.Remaining(pos) }
 

@@ -58,7 +58,15 @@ func Batches(path string, data []byte) ([]*line.Batch, error) {
 }
 
 func segmentBatches(s segment.Segment) (batches []*line.Batch, err error) {
-	for positions := s.Info().Positions(); len(batches) < len(positions); {
+	entries, err := s.Entries(nil, s.Info().First, s.Info().Batches()) // Its positions may have gaps.
+	if err != nil {
+		return nil, err
+	}
+	var positions []line.Pos
+	for _, e := range entries {
+		positions = append(positions, e.Pos)
+	}
+	for len(batches) < len(positions) {
 		more, err := s.Batches(positions[len(batches):])
 		if err != nil {
 			return nil, err

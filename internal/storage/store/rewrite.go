@@ -78,7 +78,9 @@ func (r *rewrite) writePiece() error {
 	written, err := writeLeading(len(tables), 1, func(n int) (err error) {
 		recipe := recipeOf(tables[:n]...)
 		if r.grams {
-			recipe.write = func(w io.Writer, pause query.Pause) error { return segment.WriteWithGrams(w, pause, tables[:n]...) }
+			recipe.write = func(format segment.Format, w io.Writer, pause query.Pause) error {
+				return format.WriteWithGrams(w, pause, tables[:n]...)
+			}
 		}
 		piece, err = s.writeTemporary(pause, recipe)
 		return err

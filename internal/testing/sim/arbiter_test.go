@@ -26,6 +26,8 @@ type terms struct {
 	standsFrom atomic.Uint64
 	// seconds are the earlier processes of nodes that have been started elsewhere.
 	seconds []*node
+	// staleSites still reach those at their nodes' addresses.
+	staleSites []int
 }
 
 type termID struct {

@@ -45,6 +45,9 @@ func (n *node) occupant() *occupant {
 // answerer returns the site that a link reaches now, or nil if the greeting shows it to be the wrong one.
 func (w *world) answerer(l *link) *site {
 	i := slices.IndexFunc(w.nodes, func(n *node) bool { return &n.site == l.to })
+	if first := w.firstProcessAt(l); first != nil {
+		return &first.site
+	}
 	if i < 0 || w.nodes[i].usurper == nil {
 		return l.to
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -57,14 +58,16 @@ func (w *world) noteTerm(before, after shardmap.Shard) {
 	if w.plan.pairs && !w.healing && before.Settled() && len(after.Members) > len(before.Members) {
 		w.excuse() // The new member's proof needs both of the pair.
 	}
-	if !w.plan.pairs || w.plan.weather == fair || w.healing || before.Arbitration == after.Arbitration || !w.oneIn(3) {
+	if !w.plan.pairs || w.plan.weather == fair || w.healing || before.Arbitration == after.Arbitration {
 		return
 	}
-	if before.Arbitration.Exists() {
-		w.maroon(w.castOf(before))
-	} else {
+	switch term := before.Arbitration; {
+	case !term.Exists() && w.oneIn(4):
 		c := w.castOf(after)
 		w.endAfter(w.upTo(4*time.Second), w.part(c.a.index, c.b.index))
+	case !term.Exists():
+	case w.oneIn(6), term.Dismissed && w.cuts[w.control.index][term.Arbiter] > 0:
+		w.maroon(w.castOf(before))
 	}
 }
 
@@ -79,21 +82,28 @@ func (w *world) soon(d time.Duration, f func()) {
 	})
 }
 
-// deafenArbiter keeps the maps from it, so that it vouches on after its dismissal.
+// deafenArbiter keeps the maps from it, so that it vouches on after its dismissal. The zone's return brings that about.
 func (w *world) deafenArbiter(c cast) {
-	heal := raise(&w.cuts[w.control.index][c.arbiter.index])
+	w.endAfter(w.between(time.Second, 12*time.Second), raise(&w.cuts[w.control.index][c.arbiter.index]))
 	if w.oneIn(2) {
-		heal = all([]func(){heal, raise(&w.cuts[c.arbiter.index][w.control.index])})
+		w.soon(time.Second, w.returnZone)
 	}
-	w.endAfter(w.between(time.Second, 12*time.Second), heal)
 }
 
-// tamperAlone restarts a member, perhaps on another disk, where it cannot reach the other.
+// deafenTo has a node hear only some sites. The marks that the others bring would make most of the arbiter's rules needless.
+func (w *world) deafenTo(n *node, heard ...int) (heal func()) {
+	return w.cutWhere(func(from, to int) bool { return to == n.index && !slices.Contains(heard, from) })
+}
+
+// tamperAlone restarts a member on another disk, where it cannot reach the other.
 func (w *world) tamperAlone(c cast) {
+	lasts := w.between(2*time.Second, 4*time.Second)
+	c.b.backups = nil
 	w.backUp(c.b)
+	w.endAfter(lasts, w.deafenTo(c.arbiter, c.b.index))
 	w.flood(6)
-	w.soon(time.Second, func() {
-		w.endAfter(w.between(time.Second, 4*time.Second), w.part(c.a.index, c.b.index))
+	w.soon(200*time.Millisecond, func() {
+		w.endAfter(lasts, w.part(c.a.index, c.b.index))
 		w.inject(tampering, c.b, w.upTo(time.Second))
 	})
 }
@@ -103,52 +113,77 @@ func (w *world) maroon(c cast) {
 	w.faults++
 	lasts, g := w.between(2*time.Second, 10*time.Second), pick(w, w.gateways)
 	side := []int{c.arbiter.index, g.index}
-	marooned, end := w.startElsewhere(c.b)
-	if marooned != nil {
+	marooned := c.b
+	var end func()
+	if !w.oneIn(3) {
+		marooned, end = w.startElsewhere(c.b)
+	}
+	if marooned != c.b {
 		w.endAfter(lasts, end)
-		w.redirect(marooned, side[w.rand.IntN(2):])
-		w.besideASecondProcess(c, marooned, lasts)
-		if c.third != nil {
+		w.redirect(marooned, pick(w, [][]int{side, side, side[:1], side[1:]}))
+		w.restartBeside(marooned, lasts)
+		if c.third != nil && w.oneIn(2) {
 			side = append(side, c.third.index)
 		}
-	} else {
-		marooned = c.b
 	}
 	w.tracef("FAULT %s is marooned for %v, with sites %v", marooned.name, lasts, side)
-	if quiet := marooned == c.b || !w.oneIn(5); quiet {
+	leave := func() {
 		w.endAfter(lasts, w.cutWhere(func(from, to int) bool {
 			return from == marooned.index && !slices.Contains(side, to) || to == marooned.index && !slices.Contains(side, from)
 		}))
-		w.soon(lasts, func() { w.emptyBesideAQuietProcess(c, marooned) })
 	}
+	quiet := marooned == c.b || !w.oneIn(4)
+	if quiet {
+		leave()
+	} else { // The two processes first take turns with a.
+		w.soon(time.Second, leave)
+	}
+	w.troubleArbiter(c, marooned, lasts, quiet)
 	if w.oneIn(2) {
 		w.endAfter(lasts, w.cutWhere(func(from, to int) bool { return to == g.index && from != marooned.index && from != c.arbiter.index }))
 	}
 	if w.oneIn(2) {
-		w.deafenArbiter(c)
-	}
-	if w.oneIn(2) {
-		w.endAfter(lasts, w.part(c.a.index, c.arbiter.index))
-	}
-	if w.oneIn(2) {
-		w.soon(lasts/2, w.returnZone)
-	}
-	if w.oneIn(3) {
-		w.soon(lasts/2, func() { w.inject(crashing, c.arbiter, w.upTo(100*time.Millisecond)) })
+		w.soon(lasts/4, w.returnZone)
 	}
 	if w.plan.weather == split && w.oneIn(2) {
 		w.after(quietAfter+heartbeatEvery+w.plan.policy.ShrinkAfter, w.acceptAcrossACut)
 	}
 	for range 3 {
-		w.soon(lasts, func() { w.flood(4) })
+		w.soon(lasts, func() { w.flood(3) })
 	}
 }
 
-func (w *world) besideASecondProcess(c cast, first *node, lasts time.Duration) {
-	if w.oneIn(3) {
-		w.endAfter(w.upTo(2*lasts), w.part(c.b.index, c.arbiter.index))
+// troubleArbiter leaves it ignorant in some way of what goes on without the marooned process.
+func (w *world) troubleArbiter(c cast, marooned *node, lasts time.Duration, quiet bool) {
+	restart := func() { w.inject(crashing, c.arbiter, w.upTo(100*time.Millisecond)) }
+	switch w.rand.IntN(6) {
+	case 0:
+		w.deafenArbiter(c)
+	case 1, 2:
+		w.endAfter(lasts, w.deafenTo(c.arbiter, marooned.index))
+	case 3, 4:
+		w.endAfter(lasts, w.deafenTo(c.arbiter, marooned.index, c.b.index))
+		if !w.oneIn(2) {
+			return
+		}
+		w.soon(lasts/2, restart)
+	default:
+		heal := sync.OnceFunc(w.deafenTo(c.arbiter, marooned.index, c.b.index))
+		w.endAfter(lasts, heal)
+		w.soon(lasts/2, func() {
+			if quiet && w.emptyBesideAQuietProcess(c) {
+				heal()
+				w.endAfter(time.Second, w.deafenTo(c.arbiter, marooned.index, c.a.index))
+				w.kill(c.arbiter)
+				w.startNode(c.arbiter)
+			}
+		})
 	}
-	for range w.rand.IntN(3) {
+}
+
+// restartBeside may restart a node's first process, which then has its receipt.
+func (w *world) restartBeside(first *node, lasts time.Duration) {
+	for range 2 * w.rand.IntN(2) {
 		w.soon(lasts/2, func() {
 			if first.running() {
 				w.kill(first)
@@ -158,14 +193,14 @@ func (w *world) besideASecondProcess(c cast, first *node, lasts time.Duration) {
 	}
 }
 
-// emptyBesideAQuietProcess takes the only other witness of a second process. That makes two bad disks,
-// which is safe while the first process serves no proof, and the second has been proven.
-func (w *world) emptyBesideAQuietProcess(c cast, first *node) {
+// emptyBesideAQuietProcess takes the only other witness of a second process, and reports whether it could. That makes
+// two bad disks, which is safe while the first process serves no proof, and the second has been proven.
+func (w *world) emptyBesideAQuietProcess(c cast) bool {
 	unproven := slices.ContainsFunc(w.control.layout.Shards, func(s shardmap.Shard) bool { return s.Holds(c.b.id) && !s.Proven(c.b.id, w.reports(s)) })
-	if first == c.b || !w.runsTwice(c.b) || unproven || c.third != nil || !w.oneIn(2) {
-		return
+	if !w.runsTwice(c.b) || unproven || c.third != nil {
+		return false
 	}
 	w.endAfter(time.Second, w.part(c.a.index, c.b.index))
 	w.replaceDisk(c.a)
-	w.inject(crashing, c.arbiter, 0)
+	return true
 }

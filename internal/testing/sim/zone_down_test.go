@@ -53,8 +53,8 @@ func (w *world) planPairs() {
 	p.nodes, p.shards, p.early = 6, 2+w.rand.IntN(3), false
 	p.policy.OutageReplaceAfter = pick(w, []time.Duration{5 * time.Second, time.Hour, time.Hour})
 	p.policy.ReplaceAfter = pick(w, []time.Duration{p.policy.ReplaceAfter, 20 * time.Second})
-	if p.weather != fair && w.oneIn(6) {
-		p.weather, p.early, p.stalls, p.strikeWrites, p.strikeMoves, p.jitter, p.searchBytes = fair, false, false, false, false, 0, 0
+	if p.weather != fair && w.oneIn(8) {
+		p.weather, p.stalls, p.strikeWrites, p.strikeMoves, p.jitter, p.searchBytes = fair, false, false, false, 0, 0
 		p.longLines = min(p.longLines, 6<<10)
 	}
 	if p.weather == fair {

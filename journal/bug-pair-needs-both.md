@@ -1,6 +1,8 @@
 # A shard that has shrunk to two is missing while either is away
 
-State: cannot be fixed
+State: fixed
+
+Searches are fixed by [an arbiter](zone-and-a-node.md). Writes still need both members, and go to other shards meanwhile. The rest of this entry is about a pair that has no arbiter.
 
 **Found by** the simulation.
 
@@ -23,7 +25,7 @@ which today takes two. The model finds [the same](swap.md#options). Forbidding t
 
 Nor can A answer alone, or with the dropped C: it cannot know that a second process has not taken its place beside B.
 
-That holds for the evidence that members have today. [An arbiter](zone-and-a-node.md) would add enough for one member to answer, though not to save. It is modelled, and not built.
+That holds for the evidence that the members have between them. [An arbiter](zone-and-a-node.md) adds enough for one member to answer, though not to save. A pair has none where no node qualifies, as on three machines.
 
 Planned moves do not pass through a pair. `accept-loss` continues from the remaining member with no loss, on an operator's word that B is gone.
 

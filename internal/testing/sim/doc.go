@@ -13,7 +13,7 @@
 //
 //	writes     ingest.Batches, ingest.Router, replica.Quorum
 //	retries    intake, ingest.Writer and survey, in a history with receipts
-//	replicas   host and replica, on store, segment and wal, on vfs.Mem
+//	replicas   host, replica and arbiter, on store, segment and wal, on vfs.Mem
 //	searches   search's HTTP handlers, fanout, scatter, relay, merge, serve, query
 //	repair     placement's Initial, Planner and AcceptLoss; shardmap's transitions
 //	messages   msg and pb, on every lane but control's
@@ -24,6 +24,7 @@
 //	node_test.go      package node's sockets and timers, with driver_test.go
 //	gateway_test.go   intake and ingest.Writer, for every other sender
 //	intake_test.go    a gateway's lease
+//	arbiter_test.go   a gateway's standing, and control's wait for it to lapse
 //	control_test.go   etcd, the controller's roster, and package agent
 //
 // Work takes no time unless a fault says so. A gateway runs one search at a

@@ -38,7 +38,9 @@ type arbitration struct {
 
 // followTerm is for a replica that is moving to a later epoch, once it knows whether it stays proven.
 func (r *Replica) followTerm(s shardmap.Shard, stays bool) {
-	if s.Arbitration.Term == r.config.Arbitration.Term && stays {
+	// A control that has lost its state may use a term's number again.
+	next, last := s.Arbitration, r.config.Arbitration
+	if next.Dismissed = last.Dismissed; next == last && stays {
 		return
 	}
 	// A proven run is known to the other member. So no earlier one can catch up in the new term.

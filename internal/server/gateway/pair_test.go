@@ -24,7 +24,7 @@ func TestEveryReadIsCompleteWithAZoneAndANodeDown(t *testing.T) {
 	saved := 0
 	save := func() {
 		for range requests {
-			c.Save(clustertest.Record{"message": fmt.Sprint("line ", saved), "service": "web", "n": saved})
+			c.Save(clustertest.Record{"message": fmt.Sprint("line ", saved), "service": "web", "n": saved, "time": time.Now()})
 			saved++
 		}
 	}
@@ -51,7 +51,7 @@ func TestEveryReadIsCompleteWithAZoneAndANodeDown(t *testing.T) {
 	around := url.Values{"id": {lines[0].ID}, "time": {lines[0].Time.Format(time.RFC3339Nano)}, "after": {"500"}}
 	for path, parts := range map[string][]string{
 		"/api/v1/search?timeout=1m&q=line&newest=5":                          {complete, fmt.Sprint("line ", saved-1)},
-		"/api/v1/overview?timeout=1m&q=line":                                 {complete, `"total":` + all},
+		"/api/v1/overview?timeout=1m&q=line&step=1m":                         {complete, `"total":` + all},
 		"/api/v1/count?timeout=1m&q=line&by=service":                         {complete, `"total":` + all},
 		"/api/v1/stats?timeout=1m&q=line | stats sum(n) as s":                {complete, fmt.Sprint(saved * (saved - 1) / 2)},
 		"/api/v1/patterns?timeout=1m&q=line":                                 {complete, `"count":` + all},

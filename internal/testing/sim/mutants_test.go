@@ -19,9 +19,18 @@ var mutantSeeds = flag.Uint64("mutants", 0, "give each planted bug this many see
 type mutant struct {
 	name, file string
 	edits      []string
+	// script, if set, names the test that must find it, since few seeds would.
+	script string
 }
 
-func plant(name, file string, edits ...string) mutant { return mutant{name, file, edits} }
+func plant(name, file string, edits ...string) mutant {
+	return mutant{name: name, file: file, edits: edits}
+}
+
+func (m mutant) foundBy(script string) mutant {
+	m.script = script
+	return m
+}
 
 // TestMutants shows that the simulation has teeth. It builds the simulation
 // with one bug at a time, and requires some seed to fail.
@@ -35,6 +44,13 @@ func TestMutants(t *testing.T) {
 	}
 	for _, m := range chosen {
 		t.Run(m.name, func(t *testing.T) {
+			if m.script != "" {
+				out, _ := exec.Command(m.build(t), "-test.run=^"+m.script+"$").CombinedOutput() // It should fail.
+				if !strings.Contains(string(out), "promise 1") {
+					t.Errorf("not found by %s: %s", m.script, out)
+				}
+				return
+			}
 			earliest := outcome{Seed: math.MaxUint64}
 			spread(m.build(t), *first, *mutantSeeds, func(o outcome) {
 				if o.Violation != "" && o.Seed < earliest.Seed && passes(o.Seed) {

@@ -136,7 +136,15 @@ func (w *world) canSpareOne(s shardmap.Shard) bool {
 }
 
 func (w *world) awaitCovered(after string) {
-	if !w.runUntil(healthyWithin, w.covered) {
+	// Control must have had the time to act on it, since a reboot needs the commit.
+	staysCovered := func() bool {
+		if !w.covered() {
+			return false
+		}
+		w.run(2 * planEvery)
+		return w.covered()
+	}
+	if !w.runUntil(healthyWithin, staysCovered) {
 		w.failf("recovery: with a zone down, some shard can spare no node %v after %s:%s", healthyWithin, after, w.status())
 	}
 }

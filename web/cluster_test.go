@@ -16,3 +16,15 @@ func TestClusterViewSaysWhatShardsCanLoseAndWhenCopiesStart(t *testing.T) {
 	b.expect(".cluster .next-copy", "The next copy starts in 12 min 34 s.")
 	b.expect(".cluster table", "once another machine has a node with room")
 }
+
+func TestClusterViewSaysThatOneReplicaAndItsArbiterAnswer(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.reply("cluster", `{"healthy":false,"controller":"c0","controls":[],"gateways":[],"nodes":[],"problems":[],"shards":[
+		{"shard":0,"replicas":["n0","n1"],"arbiter":"n2","healthy":false,"available":false,"diverted":true,"failures_tolerated":0},
+		{"shard":1,"replicas":["n2","n3"],"arbiter":"n1","healthy":false,"available":true,"failures_tolerated":1}]}`)
+	b := openBrowser(t, s.url+"/?view=cluster")
+	b.expect(".cluster", "but searches are complete")
+	b.expect(".cluster table", "n0, n1; arbiter n2")
+	b.expect(".cluster .shard.is-diverted", "0")
+}

@@ -82,3 +82,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestAZoneIsDownAndMoreGoesWrong(t *testing.T) {
+	t.Parallel()
+	r := shortRun(t, 9, 1, "pair/lost-disk", "pair/restart-alone", "pair/zone-returns", "pair/cut-off-with-arbiter")
+	isolate(t, r)
+	requireRight(t, r)
+}

@@ -38,7 +38,7 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		return "No shard is waiting for that. Nothing was changed. " +
 			"A shard waits once its lost nodes have been silent for about 10 s, and the others have opened their replicas.", nil
 	}
-	var whole, doubted, left []string
+	var whole, answering, doubted, left []string
 	for _, s := range changes {
 		if s.Forming {
 			doubted = append(doubted, fmt.Sprint(s.ID))
@@ -48,10 +48,16 @@ func acceptLoss(c *controller, d *draft, request api.AdminRequest) (string, erro
 		} else {
 			whole = append(whole, fmt.Sprint(s.ID))
 		}
+		if d.base.Shards[s.ID].Arbitration.Stands() {
+			answering = append(answering, fmt.Sprint(s.ID))
+		}
 	}
 	var effects []string
 	if len(whole) > 0 {
 		effects = append(effects, diagnose.Subject("shard", whole)+" will go on from a replica that holds every saved line")
+	}
+	if len(answering) > 0 {
+		effects = append(effects, diagnose.Subject("shard", answering)+" will no longer answer through an arbiter, so searches are partial until a second node has a whole copy")
 	}
 	if len(doubted) > 0 {
 		effects = append(effects, diagnose.Subject("shard", doubted)+" will start over from "+source+". "+

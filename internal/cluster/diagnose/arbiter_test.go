@@ -38,6 +38,9 @@ func pairFacts(down ...string) Facts {
 func TestWhatStatusSaysOfAPairAndItsArbiter(t *testing.T) {
 	restarted := pairFacts("n1")
 	restarted.Heard[1].Vouches = restarted.Heard[1].Vouches[:1] // It could poll only n2, and so vouches only for n1.
+	copying := pairFacts("n1")
+	copying.Map.Shards[0].Learner = 4
+	copying.Heard[0].Sizes, copying.Heard[2].Sizes = []msg.ReplicaSize{{Bytes: 400}}, []msg.ReplicaSize{{Shard: 1, Bytes: 400}, {Bytes: 100}}
 	for _, c := range []struct {
 		facts     Facts
 		working   bool
@@ -48,6 +51,7 @@ func TestWhatStatusSaysOfAPairAndItsArbiter(t *testing.T) {
 		{pairFacts("n3"), true, 0, "the arbiter n3 is down"},
 		{pairFacts("n1"), true, 0, "Shard 0 has one working replica, which answers searches in full with its arbiter. New lines go to other shards.\n  Bring back node n1."},
 		{pairFacts("n1", "n3"), false, 0, "every search is partial"},
+		{copying, true, 0, "n4 is copying, and has about 25%"},
 		{restarted, false, 0, "every search is partial"},
 	} {
 		got := Describe(c.facts)

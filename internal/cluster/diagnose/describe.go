@@ -230,8 +230,10 @@ func (d *description) detail(s shardmap.Shard, reports shardmap.Reports) string 
 	if a := s.Arbitration; a.Stands() && d.heard[a.Arbiter] == nil {
 		say("the arbiter %s is down", d.Map.Name(a.Arbiter))
 	}
+	var alone shardmap.NodeID
 	if i := slices.IndexFunc(s.Members, func(n shardmap.NodeID) bool { return s.AnswersAlone(n, reports) }); i >= 0 && !s.Available(reports) {
-		say("%s and its arbiter answer searches, and new lines go to other shards", d.Map.Name(s.Members[i]))
+		alone = s.Members[i]
+		say("%s and its arbiter answer searches, and new lines go to other shards", d.Map.Name(alone))
 	}
 	if d.Map.SharesMachine(s) {
 		say("two replicas share a machine")
@@ -239,8 +241,20 @@ func (d *description) detail(s shardmap.Shard, reports shardmap.Reports) string 
 	if len(s.Members) < shardmap.Copies {
 		say("%d of %d replicas", len(s.Members), shardmap.Copies)
 	}
-	if s.Learner != 0 {
+	if whole := d.bytesOf(s.ID, alone); s.Learner != 0 && whole > 0 { // It cannot join, so only its size tells an operator how far it has come.
+		say("%s is copying, and has about %d%%", d.Map.Name(s.Learner), min(100, 100*d.bytesOf(s.ID, s.Learner)/whole))
+	} else if s.Learner != 0 {
 		say("%s is copying", d.Map.Name(s.Learner))
 	}
 	return strings.Join(parts, "; ")
+}
+
+// bytesOf returns the size of a node's replica, or 0 if the node has not told it.
+func (d *description) bytesOf(shard line.ShardID, node shardmap.NodeID) uint64 {
+	if beat := d.heard[node]; beat != nil {
+		if i := slices.IndexFunc(beat.Sizes, func(size msg.ReplicaSize) bool { return size.Shard == shard }); i >= 0 {
+			return beat.Sizes[i].Bytes
+		}
+	}
+	return 0
 }

@@ -51,6 +51,9 @@ const (
 	// These are values of the gate's fullness. From nodesLimitFrom, a wait is put down to the nodes.
 	// A caller with nothing running may start a search up to overdrawnAt.
 	nodesLimitFrom, overdrawnAt = 0.125, 1.5
+	// The limits leave room for passing queues. In a severe overload the queue never passes, and
+	// severeRoom of it keeps the nodes just as busy, while the searches that are served wait half as long.
+	severeRoom = 0.5
 	// A search that awaits wholeFrom shards or more counts as if it awaited all. The
 	// slowest nodes are the limit, and they have yet to do its work.
 	wholeFrom = 12
@@ -409,6 +412,9 @@ func (c *Controller[T]) fullness(now Time, s *Search[T]) float64 {
 			light = max(light, fullness/unprovenRoom)
 		}
 		fullness = min(fullness, light)
+	}
+	if s.tier == 0 && s.strain.severe() && s.strain.lasting(now) {
+		fullness /= severeRoom
 	}
 	if c.running[s.Flow.Caller] == nil {
 		return fullness / overdrawnAt

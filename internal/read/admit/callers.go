@@ -20,6 +20,7 @@ const (
 	// That search proves the caller light for lightFor. Without such proof, the nodes may yet run its searches last,
 	// and leave them out of the light backlog. So the whole backlog limits those too, at unprovenRoom times its usual limit.
 	lightFor, unprovenRoom = 10 * time.Minute, 1.5
+	doubtedFor             = 500 * time.Millisecond
 	// In the queue, an assured search counts for one part in assuredShares of its cost.
 	assuredShares = 8
 )
@@ -68,12 +69,14 @@ func (p *payer) heavy(now Time) bool { return now < p.heavyUntil }
 
 func (p *payer) provenLight(now Time) bool { return now < p.lightUntil }
 
+// markHeavy gives a payer that was proven light the benefit of the doubt for a moment, since it may have had just one costly search.
+// It has doubtedFor to prove itself again.
 func (p *payer) markHeavy(now Time) {
-	lasts := heavyFor
-	if p.provenLight(now) { // It may have had just one costly search.
-		lasts /= 10
+	if !p.provenLight(now) {
+		p.heavyUntil = now + heavyFor
+	} else if p.lightUntil > now+doubtedFor {
+		p.heavyUntil, p.lightUntil = now+doubtedFor/8, now+doubtedFor
 	}
-	p.heavyUntil, p.lightUntil = now+lasts, 0
 }
 
 // refused notes a refusal for want of the nodes' time. Nodes never see such a search, so

@@ -15,8 +15,11 @@ import (
 // A node counts as busy for busyFor after it has reported a backlog of busyFrom. journal/fleet-overload.md has the measurements.
 const busyFrom, busyFor = 5 * time.Millisecond, 400 * time.Millisecond
 
-// A node counts as slow for slowPaceFor after it has said so. Once overloaded it ends only cheap searches, and so seems quicker.
-const slowPaceFor = 30 * time.Second
+// It matters that a caller is heavy only on a node with a backlog of heavyFrom.
+const heavyFrom = 20 * time.Millisecond
+
+// Scatter.choose leaves a replica once its backlog is mostSpread more than twice another's.
+const mostSpread = 3 * costCold
 
 // No report counts for more than maxBacklog. Its work may be cancelled, and no newer report comes while all are refused.
 const maxBacklog = time.Second
@@ -28,6 +31,8 @@ type backlog struct {
 	// sentGone is the same for the requests that have been sent since.
 	sentGone                           atomic.Int64
 	busyUntil, slowUntil, excusedUntil atomic.Int64
+	// votes are as in judgePace.
+	votes atomic.Int32
 	// refusing is set from a refusal until the next answer. Such a node is idle, and of no use.
 	refusing atomic.Bool
 	// spare is as in the last msg.Load.
@@ -79,12 +84,11 @@ func (b *backlog) at(now Time) time.Duration { return b.left(0, now) }
 
 func (b *backlog) busy(now Time) bool { return now < Time(b.busyUntil.Load()) }
 
-func (b *backlog) slow(now Time) bool { return now < Time(b.slowUntil.Load()) }
-
 func (b *backlog) excused(now Time) bool { return now < Time(b.excusedUntil.Load()) }
 
-// SlowestBacklog returns the longest of the shards' backlogs, given their replicas. A shard's is that of its
-// least busy replica that answers. So one slow node limits nothing, and a lost zone counts at once.
+// SlowestBacklog returns the longest of the shards' backlogs, given their replicas. A shard's is midway between
+// those of its least and most busy replicas that answer, since searches stay on a busy one until it is far behind.
+// One that is further behind gets none. So one slow node limits nothing, and a lost zone counts at once.
 //
 // A shard that nobody answers for does not limit the others. Nor do a few whose replicas are all
 // many times too slow: answers that lack those shards are of more use than refusals of nearly all.
@@ -129,20 +133,26 @@ func slowestBacklog(shards [][]*Node, part backlogPart, now Time) msg.Backlog {
 func maxFaulty(shards int) int { return shards / 20 }
 
 // shardBacklog also reports whether all the replicas that answer are slow.
-func shardBacklog(replicas []*Node, part backlogPart, now Time) (least msg.Backlog, slow bool) {
+func shardBacklog(replicas []*Node, part backlogPart, now Time) (midway msg.Backlog, slow bool) {
+	var least, most msg.Backlog
 	found := false
 	for _, n := range replicas {
 		if !n.answers(now) {
 			continue
 		}
 		for tier := range msg.Tiers {
-			if left := part(&n.backlog, tier, now); !found || left < least[tier] {
+			left := part(&n.backlog, tier, now)
+			if !found || left < least[tier] {
 				least[tier] = left
 			}
+			most[tier] = max(most[tier], left)
 		}
 		found, slow = true, (slow || !found) && n.backlog.slow(now)
 	}
-	return least, slow
+	for tier := range msg.Tiers {
+		midway[tier] = least[tier] + min(most[tier]-least[tier], least[tier]+mostSpread)/2
+	}
+	return midway, slow
 }
 
 // Expect says how long the search is likely to hold a worker, on each shard.
@@ -157,12 +167,13 @@ func (s *Scatter) Charge(caller uint32, light bool) { s.caller, s.light = caller
 // Charged returns what Charge was given.
 func (s *Scatter) Charged() (caller uint32, light bool) { return s.caller, s.light }
 
-// Heavy reports whether half of the shards have said that the search's caller is heavy. A few may by chance.
-func (s *Scatter) Heavy() bool { return 2*s.heavyShards >= max(len(s.shards), 1) }
+// Heavy reports whether a node with a queue has said that the search's caller is heavy. One is
+// enough, since the caller's work is in no Light backlog there, and the slowest group may be the only one with a queue.
+func (s *Scatter) Heavy() bool { return s.heavy }
 
 // passesQueue reports whether the search's requests go ahead of all but a little of a node's backlog.
 func (s *Scatter) passesQueue(on *Node, now Time) bool {
-	return s.light && !s.Heavy() && on.backlog.lightLeft(0, now) < busyFrom
+	return s.light && !s.heavy && on.backlog.lightLeft(0, now) < busyFrom
 }
 
 // extraWait adds to a node's Cost the requests on their way to it, and the work that only a costly search waits for.
@@ -218,11 +229,8 @@ func (s *Scatter) Load(id line.ShardID, serial uint32, load msg.Load, now Time) 
 	}
 	a.node.backlog.observe(load.Backlog, now)
 	a.node.backlog.observeLight(load.Light, now)
-	if load.Heavy && !sh.heavy {
-		sh.heavy = true
-		s.heavyShards++
-	}
 	a.node.backlog.spare.Store(load.Spare)
+	s.heavy = s.heavy || load.Heavy && load.Backlog[0] >= heavyFrom
 	if load.Crowd > 0 {
 		a.node.backlog.crowding.observe(min(load.Crowd, maxBacklog), now)
 	}

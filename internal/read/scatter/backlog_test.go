@@ -24,12 +24,12 @@ func TestTheSlowestBacklogCountsOnlyReplicasThatAnswer(t *testing.T) {
 		spoil func(*Node)
 		want  time.Duration
 	}{
-		"healthy":  {func(*Node) {}, 20 * ms},
-		"down":     {func(n *Node) { n.SetUp(false) }, 300 * ms},
-		"silent":   {func(n *Node) { n.asked(now - silentAfter) }, 300 * ms},
-		"refusing": {func(n *Node) { n.backlog.refusing.Store(true) }, 300 * ms},
+		"healthy":  {func(*Node) {}, 45 * ms},
+		"down":     {func(n *Node) { n.SetUp(false) }, 350 * ms},
+		"silent":   {func(n *Node) { n.asked(now - silentAfter) }, 350 * ms},
+		"refusing": {func(n *Node) { n.backlog.refusing.Store(true) }, 350 * ms},
 	} {
-		calm, busy := replicasWith(now, 20*ms, 30*ms, 40*ms), replicasWith(now, 0, 300*ms, 900*ms)
+		calm, busy := replicasWith(now, 20*ms, 30*ms, 40*ms), replicasWith(now, 0, 300*ms, 400*ms)
 		c.spoil(busy[0])
 		if got := SlowestBacklog([][]*Node{calm, busy, {new(Node)}}, now)[0]; got != c.want {
 			t.Errorf("with the idle replica %s, the backlog is %v", name, got)

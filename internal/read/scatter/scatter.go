@@ -97,10 +97,10 @@ type Scatter struct {
 	earned      int           // requests not yet credited to the Fleet
 	expected    time.Duration
 	noRoom      bool
-	// caller and light are as in Charge. heavyShards counts those that have called the caller heavy.
-	caller      uint32
-	light       bool
-	heavyShards int
+	// caller and light are as in Charge, and heavy as in Heavy.
+	caller       uint32
+	light, heavy bool
+	finished     finishedWork
 	// typical is the Fleet's, when this search began or when it warned the Fleet that
 	// most of its shards are slow, whichever is less. Searches that wait for the
 	// same silent node raise it meanwhile, and that is no sign of overload.
@@ -154,6 +154,7 @@ func (s *Scatter) Replied(id line.ShardID, serial uint32, unproven bool, now Tim
 		return false
 	}
 	s.learn(sh, a, now)
+	s.judgePace(sh, a.node, now)
 	s.finish(sh, a, Answered, "", now)
 	a.node.won()
 	a.node.backlog.refusing.Store(false)

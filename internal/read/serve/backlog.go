@@ -52,7 +52,7 @@ func (q *queue) aheadOf(light bool) *waiting {
 func (q *queue) load(ask *msg.Ask, of *caller, worked time.Duration) msg.Load {
 	load := msg.Load{Worked: worked, Slow: q.pace.slow.Load(), Backlog: q.all.backlog(), Crowd: time.Duration(q.crowdNanos.Load())}
 	if ask.Caller != 0 {
-		load.Light, load.Heavy = q.light.backlog(), of.isHeavy() && q.callers.busy.Load()
+		load.Light, load.Heavy = q.light.backlog(), of.isHeavy()
 	}
 	return load
 }

@@ -50,8 +50,6 @@ type callers struct {
 	byID   map[uint32]*caller
 	all    []*caller
 	judged time.Time
-	// busy is set while searches have lately taken over half of the node's time. It may be read without the workers' mutex.
-	busy atomic.Bool
 }
 
 // get returns an account, and keeps it for a while. It returns nil for 0.
@@ -79,10 +77,10 @@ func (cs *callers) due(now time.Time) bool {
 }
 
 // judge brings every caller's verdict up to date, and takes away their waiting work.
-func (cs *callers) judge(permits int, now time.Time) {
+func (cs *callers) judge(now time.Time) {
 	kept := math.Exp(-float64(now.Sub(cs.judged)) / float64(workRemembered))
 	cs.judged = now
-	var worked, sum, squares float64
+	var sum, squares float64
 	present := cs.all[:0]
 	for _, c := range cs.all {
 		work := c.newNanos.Swap(0)
@@ -94,7 +92,7 @@ func (cs *callers) judge(permits int, now time.Time) {
 		}
 		c.workNanos = c.workNanos*kept + float64(work)
 		demand := c.demand()
-		worked, sum, squares = worked+c.workNanos, sum+demand, squares+demand*demand
+		sum, squares = sum+demand, squares+demand*demand
 		present = append(present, c)
 	}
 	clear(cs.all[len(present):])
@@ -104,5 +102,4 @@ func (cs *callers) judge(permits int, now time.Time) {
 		c.heavy.Store(c.demand() > limit)
 		c.waiting = 0
 	}
-	cs.busy.Store(worked > float64(workRemembered)*float64(max(permits, 1))/2)
 }

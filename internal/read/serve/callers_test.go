@@ -23,14 +23,14 @@ func TestHeavyCallersAreThoseNearTheTypicalShare(t *testing.T) {
 		for i, work := range c.work {
 			cs.get(uint32(i+1), now).newNanos.Add(int64(work))
 		}
-		cs.judge(2, now)
+		cs.judge(now)
 		for i := range c.work {
 			if heavy := cs.get(uint32(i+1), now).isHeavy(); heavy != (i >= c.light) {
 				t.Errorf("%v: caller %d is heavy: %v", c.work, i, heavy)
 			}
 		}
-		cs.judge(2, now.Add(2*forgetAfter))
-		if len(cs.all)+len(cs.byID) > 0 || cs.busy.Load() {
+		cs.judge(now.Add(2 * forgetAfter))
+		if len(cs.all)+len(cs.byID) > 0 {
 			t.Errorf("%v: callers are remembered after they have left", c.work)
 		}
 	}

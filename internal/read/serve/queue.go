@@ -172,7 +172,7 @@ func (q *queue) judgeCallers(now time.Time) {
 			c.waiting += min(max(t.session.expected, t.session.worked()), msg.TierCosts[0])
 		}
 	}
-	q.callers.judge(q.permits, now)
+	q.callers.judge(now)
 }
 
 // searchNanos returns the counter that a search's waiting sessions share, or a new one.

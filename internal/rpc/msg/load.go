@@ -43,7 +43,7 @@ type Load struct {
 	// Spare says that the node has the time for standbys.
 	Spare bool
 	// Light is the part of the Backlog that the search of a light caller would wait for. Heavy says
-	// that the node is busy, and this search's caller is not light. Both are set only if the Ask named a Caller.
+	// that this search's caller is not light. Both are set only if the Ask named a Caller.
 	Light Backlog
 	Heavy bool
 }

@@ -385,8 +385,8 @@ func (c *Controller[T]) stopAsking(now Time, s *Search[T], complete bool) {
 	s.asking = false
 	c.advance(now)
 	c.countAsking(s, -1)
-	if complete && s.worked > 0 && !s.heavy && s.payer.calledHeavy <= s.started {
-		s.payer.heavyUntil, s.payer.lightUntil = 0, now+lightFor
+	if complete && s.worked > 0 && !s.heavy {
+		s.payer.completed(now, s.started)
 	}
 	if s.worked > 0 && (complete || s.stuck()) || s.worked > s.Expected {
 		c.costs.observe(s.Kind, s.Payer, s.worked)
@@ -408,7 +408,7 @@ func (c *Controller[T]) fullness(now Time, s *Search[T]) float64 {
 	if fullness >= nodesLimitFrom && s.mayBeLight(now) {
 		c.lightGate.refresh()
 		light := c.lightGate.fullness(s.tier, s.Expected, s.Timeout)
-		if !s.payer.provenLight(now) && !s.Assured {
+		if !s.trusted(now) {
 			light = max(light, fullness/unprovenRoom)
 		}
 		fullness = min(fullness, light)
@@ -465,7 +465,7 @@ func (c *Controller[T]) fits(now Time, s *Search[T]) bool {
 }
 
 func (c *Controller[T]) hasWindow(now Time, s *Search[T], caller *account) bool {
-	return c.window.hasRoom(caller == nil) || c.hasLightWindow() && s.mayBeLight(now) && (s.payer.provenLight(now) || s.payer.asking == 0)
+	return c.window.hasRoom(caller == nil) || c.hasLightWindow() && s.mayBeLight(now)
 }
 
 // hasLightWindow reports whether a light search has room beside others that are not. Slow searches

@@ -10,7 +10,8 @@ import (
 // while that backlog is short, however much work heavy callers have waiting. Heavy ones are thus the first to be refused.
 //
 // Only the nodes see a caller's work through all gateways, so they say who is heavy. Their word comes with the replies,
-// so until then a caller may have only lightAllowance of searches running as light ones. journal/fair-callers.md has the measurements.
+// so a caller may have only one search running as a light one, or lightAllowance of them once it has been proven light.
+// journal/fair-callers.md has the measurements.
 
 const (
 	// lightAllowance is eight cheap searches. A caller's first search is light whatever it costs.
@@ -29,6 +30,7 @@ const (
 type payer struct {
 	// searches counts those that have arrived and not left, by their Flow's Caller.
 	searches map[string]int
+	open     int // their sum
 	// asking is the cost of those that count at the gate.
 	asking time.Duration
 	// calledHeavy is when a node last said that the payer is heavy.
@@ -55,10 +57,12 @@ func (ps *payers) join(now Time, r *Request) *payer {
 		ps.byName[r.Payer] = p
 	}
 	p.searches[r.Flow.Caller]++
+	p.open++
 	return p
 }
 
 func (p *payer) leave(r *Request) {
+	p.open--
 	p.searches[r.Flow.Caller]--
 	if p.searches[r.Flow.Caller] == 0 {
 		delete(p.searches, r.Flow.Caller)
@@ -82,10 +86,23 @@ func (p *payer) markHeavy(now Time) {
 // refused notes a refusal for want of the nodes' time. Nodes never see such a search, so
 // a payer that keeps asking for a tenth of a processor, or is past its allowance, is taken to be heavy without their word.
 func (p *payer) refused(now Time, expected time.Duration) {
-	kept := math.Exp(-float64(now-p.refusedAt) / float64(heavyFor))
-	p.refusedWork, p.refusedAt = time.Duration(float64(p.refusedWork)*kept)+expected, now
-	if p.asking >= lightAllowance || p.refusedWork > heavyFor/10 {
+	p.refusedWork, p.refusedAt = p.recentlyRefused(now)+expected, now
+	if p.asking >= lightAllowance || p.insists(now) {
 		p.markHeavy(now)
+	}
+}
+
+func (p *payer) recentlyRefused(now Time) time.Duration {
+	return time.Duration(float64(p.refusedWork) * math.Exp(-float64(now-p.refusedAt)/float64(heavyFor)))
+}
+
+func (p *payer) insists(now Time) bool { return p.recentlyRefused(now) > heavyFor/10 }
+
+// completed notes a complete search, which began at that time, and in which no node called the payer heavy.
+// That proves nothing while many more wait, as at the start of a flood.
+func (p *payer) completed(now, started Time) {
+	if p.calledHeavy <= started && !p.insists(now) && time.Duration(p.open)*leastCost <= lightAllowance {
+		p.heavyUntil, p.lightUntil = 0, now+lightFor
 	}
 }
 
@@ -94,8 +111,11 @@ func (s *Search[T]) ofHeavyPayer(now Time) bool { return s.payer.heavy(now) && !
 
 // mayBeLight reports whether a search would be light if it started now.
 func (s *Search[T]) mayBeLight(now Time) bool {
-	return !s.ofHeavyPayer(now) && s.payer.asking < lightAllowance
+	return !s.ofHeavyPayer(now) && (s.payer.asking == 0 || s.trusted(now) && s.payer.asking < lightAllowance)
 }
+
+// trusted reports whether nodes are likely to find the search's payer light.
+func (s *Search[T]) trusted(now Time) bool { return s.payer.provenLight(now) || s.Assured }
 
 // cost is what a search counts for against its payer.
 func (s *Search[T]) cost() time.Duration { return max(s.Expected, leastCost) }

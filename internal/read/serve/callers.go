@@ -34,14 +34,19 @@ type caller struct {
 	heavy    atomic.Bool
 	// The workers' mutex guards these. workNanos fades with time.
 	workNanos float64
-	// waiting is the work that is likely left of its searches. The queue adds it up just before the caller is judged.
-	waiting time.Duration
-	seen    time.Time
-	id      uint32
+	// waiting is the work that is likely left of its searches, but for the costliest, since one
+	// search is no flood. The queue adds them up just before the caller is judged.
+	waiting, costliest time.Duration
+	seen               time.Time
+	id                 uint32
 }
 
 // isHeavy is false of nil, which is the caller of a request that names none.
 func (c *caller) isHeavy() bool { return c != nil && c.heavy.Load() }
+
+func (c *caller) addWaiting(work time.Duration) {
+	c.waiting, c.costliest = c.waiting+min(work, c.costliest), max(work, c.costliest)
+}
 
 func (c *caller) demand() float64 { return c.workNanos + waitingCounts*float64(c.waiting) }
 
@@ -84,7 +89,7 @@ func (cs *callers) judge(now time.Time) {
 	present := cs.all[:0]
 	for _, c := range cs.all {
 		work := c.newNanos.Swap(0)
-		if work > 0 || c.waiting > 0 {
+		if work > 0 || c.costliest > 0 {
 			c.seen = now
 		} else if now.Sub(c.seen) > forgetAfter {
 			delete(cs.byID, c.id)
@@ -100,6 +105,6 @@ func (cs *callers) judge(now time.Time) {
 	limit := max(squares/max(sum, 1)/2, float64(leastHeavyWork))
 	for _, c := range cs.all {
 		c.heavy.Store(c.demand() > limit)
-		c.waiting = 0
+		c.waiting, c.costliest = 0, 0
 	}
 }

@@ -169,7 +169,7 @@ func (q *queue) judgeCallers(now time.Time) {
 	for i := range q.tasks {
 		t := &q.tasks[i]
 		if c := t.session.caller.Load(); c != nil && t.promised() {
-			c.waiting += min(max(t.session.expected, t.session.worked()), msg.TierCosts[0])
+			c.addWaiting(min(max(t.session.expected, t.session.worked()), msg.TierCosts[0]))
 		}
 	}
 	q.callers.judge(now)

@@ -53,11 +53,12 @@ type session struct {
 	judged bool
 
 	// Helpers and the queue read these too.
-	workedNanos atomic.Int64
-	cpuNanos    atomic.Int64 // the processor time that no answer has reported yet
-	bulk        atomic.Bool  // The search is known to be long.
-	unwanted    atomic.Bool  // The search will get no more replies.
-	caller      atomic.Pointer[caller]
+	workedNanos   atomic.Int64
+	cpuNanos      atomic.Int64 // the processor time that no answer has reported yet
+	bulk          atomic.Bool  // The search is known to be long.
+	unwanted      atomic.Bool  // The search will get no more replies.
+	caller        atomic.Pointer[caller]
+	admittedHeavy atomic.Bool
 	// searchNanos is the work of the search on all of this node's shards. It is nil unless the session is patient.
 	searchNanos atomic.Pointer[atomic.Int64]
 }
@@ -70,6 +71,7 @@ func (s *session) serve(r *request, now time.Time) {
 	s.queued, s.opening, s.standby = now, !ask.Broad && r.job == nil && r.standby == nil, r.standby
 	s.expected, s.lateAt = ask.Expected, now.Add(ask.Budget/lateAfter)
 	s.patient = ask.Budget >= patientFrom
+	s.admittedHeavy.Store(ask.Caller != 0 && !ask.Light)
 	if ask.Broad {
 		s.bulk.Store(true)
 	}
@@ -88,8 +90,8 @@ func (s *session) addWork(d time.Duration) {
 	}
 }
 
-// heavy reports whether the search's caller is heavy.
-func (s *session) heavy() bool { return s.caller.Load().isHeavy() }
+// heavy reports whether the search's caller is heavy, by what it has cost here, or by what its gateway has had to refuse.
+func (s *session) heavy() bool { return s.admittedHeavy.Load() || s.caller.Load().isHeavy() }
 
 // longOnNode reports whether a search that can wait has had more work, on all of this node's shards, than a cheap one may.
 func (s *session) longOnNode() bool {

@@ -59,7 +59,7 @@ type Ask struct {
 	Tie     uint64
 	// Caller is a hash of whoever is charged for the work, so that the node can share its time. With 0, nobody is.
 	Caller uint32
-	// Light says that the search was admitted by Load.Light, so that is also what the node may refuse it by.
+	// Light says that the search was admitted by Load.Light, so that is also what the node may refuse it by. Any other goes after light ones.
 	Light bool
 	// Marks are as in ShowMarks.
 	Marks shardmap.Marks

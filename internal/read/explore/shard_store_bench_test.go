@@ -42,6 +42,7 @@ type benchShard struct {
 	dir     string
 	lines   *gen.Generator
 	store   *store.Store
+	server  *serve.Server
 	conn    wire.FakeConn
 	replies chan msg.Reply
 	// beside is the node's other replica, or nil.
@@ -70,7 +71,7 @@ func openShard(b *testing.B, shape gen.Shape) *benchShard {
 		s.fill(b)
 	}
 	server := serve.New(serve.Config{Replicas: s, Jobs: explore.Job, RepeatBytes: *shardRepeats << 20})
-	s.conn = wire.AcceptFake(server, s.receive)
+	s.server, s.conn = server, wire.AcceptFake(server, s.receive)
 	b.Cleanup(func() {
 		server.Close()
 		must(b, s.store.Close())

@@ -2,7 +2,9 @@ package serve
 
 import (
 	"fmt"
+	"math"
 	"testing"
+	"time"
 )
 
 // overlap gives each shard its first node, the next, and the one so many further on than the first.
@@ -12,6 +14,71 @@ func (m *model) overlap(third int) {
 		for shard, replicas := range g.replicas {
 			replicas[1], replicas[2] = g.replicas[(shard+1)%len(m.nodes)][0], g.replicas[(shard+third)%len(m.nodes)][0]
 		}
+	}
+}
+
+// drawPeers gives each shard its first node, and one at random from each other zone. A node has one shard from each zone.
+func (m *model) drawPeers() {
+	perZone := len(m.nodes) / 3
+	for zone := range 3 {
+		seconds, thirds := m.rng.Perm(perZone), m.rng.Perm(perZone)
+		for _, g := range m.gateways {
+			for i := range perZone {
+				replicas := g.replicas[3*i+zone]
+				replicas[1], replicas[2] = g.replicas[3*seconds[i]+(zone+1)%3][0], g.replicas[3*thirds[i]+(zone+2)%3][0]
+			}
+		}
+	}
+}
+
+// robbedScene offers a load to nodes with six peers, whose hosts take time from them as journal/where-the-time-goes.md
+// found. The load is a share of all the machines' speed, at the cost of a warm replica.
+type robbedScene struct {
+	nodes    int
+	load     float64
+	zoneDown bool
+}
+
+func (c robbedScene) run(seed uint64) *modelTally {
+	const cost, gateways, redrawEvery = 2 * time.Millisecond, 8, 4 * time.Second
+	m := newModel(c.nodes, gateways, seed)
+	m.drawPeers()
+	m.coldCost, m.halfWarmAfter, m.leastHop = 2, 200, time.Millisecond
+	var all float64
+	for i, node := range m.nodes {
+		node.caches = [3]modelCache{{uses: 300, used: m.now}, {uses: 300, used: m.now}, {uses: 300, used: m.now}}
+		node.caches[i%3].uses = 2000
+		usual := min(0.02*math.Exp(1.5*m.rng.NormFloat64()), 0.6)
+		for at := time.Duration(m.rng.Int64N(int64(redrawEvery))); at < unevenEnd; at += redrawEvery {
+			stolen := min(usual*(0.5+m.rng.Float64()), 0.7)
+			m.after(at, func() { node.slowness = 1 / (1 - stolen) })
+		}
+		node.slowness, node.cut = 1/(1-usual), c.zoneDown && i%3 == 0
+		for _, g := range m.gateways {
+			g.replicas[i][0].SetUp(!node.cut)
+		}
+		if !node.cut {
+			all += 1 - usual
+		}
+	}
+	counted, perSearch := new(modelTally), float64(cost+3*modelPacket)*float64(c.nodes)/all
+	for at := time.Duration(0); at < unevenEnd; at += time.Duration(m.rng.ExpFloat64() * perSearch / c.load) {
+		tally := counted
+		if at < unevenStart {
+			tally = new(modelTally)
+		}
+		gateway, cost := m.gateways[m.rng.IntN(gateways)], m.vary(cost, 0.85)
+		m.after(at, func() { m.arrive(gateway, cost, false, tally) })
+	}
+	m.run()
+	return counted
+}
+
+// BenchmarkRobbedMachines takes a seed for each iteration. journal/shedding-load.md has the results.
+func BenchmarkRobbedMachines(b *testing.B) {
+	for _, c := range []robbedScene{{load: 0.5}, {load: 0.65}, {load: 0.75}, {load: 0.5, zoneDown: true}, {load: 0.65, zoneDown: true}, {load: 0.75, zoneDown: true}} {
+		c.nodes = 150
+		b.Run(fmt.Sprintf("zoneDown=%v/load=%v", c.zoneDown, c.load), func(b *testing.B) { benchmarkSeeds(b, c.run) })
 	}
 }
 
@@ -33,13 +100,19 @@ func BenchmarkOverlappingPlacement(b *testing.B) {
 
 // benchmark takes a seed for each iteration.
 func (c unevenScene) benchmark(b *testing.B) {
+	benchmarkSeeds(b, func(seed uint64) *modelTally { return &c.run(seed).modelTally })
+}
+
+func benchmarkSeeds(b *testing.B, run func(seed uint64) *modelTally) {
 	var all modelTally
 	for seed := uint64(0); b.Loop(); seed++ {
-		r := c.run(seed)
+		r := run(seed)
+		all.moved, all.requests = all.moved+r.moved, all.requests+r.requests
 		all.waits = append(all.waits, r.waits...)
 		all.refused += r.refused + r.partial
 	}
 	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(100*float64(all.moved)/float64(all.requests), "%-moved")
 	b.ReportMetric(float64(all.wait(0.5).Milliseconds()), "p50-ms")
 	b.ReportMetric(float64(all.wait(0.99).Milliseconds()), "p99-ms")
 	b.ReportMetric(100*float64(all.refused)/float64(all.refused+len(all.waits)), "%-missed")

@@ -32,11 +32,16 @@ type Codec struct {
 	buf      []byte // written so far, or still to read
 	decoding bool
 	failed   bool
+	// No field with a number below next is left to read. Most fields are zero, and that lets them cost no call.
+	next Number
 }
+
+// noField is above every field's number.
+const noField = protowire.MaxValidNumber + 1
 
 // Append appends v's encoding to dst.
 func Append(dst []byte, v Walker) []byte {
-	c := Codec{buf: dst}
+	c := Codec{buf: dst, next: noField}
 	v.Walk(&c)
 	return c.buf
 }
@@ -68,21 +73,30 @@ func (c *Codec) Raw(fields *[]byte) {
 }
 
 func (c *Codec) tag(num protowire.Number, typ protowire.Type) {
-	c.buf = binary.AppendUvarint(c.buf, protowire.EncodeTag(num, typ))
+	c.buf = binary.AppendUvarint(c.buf, uint64(num)<<3|uint64(typ))
 }
 
 // seek skips to field num and consumes its tag, if that field comes next.
 func (c *Codec) seek(num protowire.Number, typ protowire.Type) bool {
-	return len(c.buf) > 0 && c.seekInRest(num, typ) // This much is inlined, and most fields are absent.
+	return c.next <= num && c.seekInRest(num, typ)
 }
 
 func (c *Codec) seekInRest(num protowire.Number, typ protowire.Type) bool {
-	if next := c.buf[0]; next < 0x80 { // a tag of one byte
-		if uint64(next) == protowire.EncodeTag(num, typ) {
-			c.buf = c.buf[1:]
+	if len(c.buf) == 0 {
+		c.next = noField
+		return false
+	}
+	tag, size := uint32(c.buf[0]), 1
+	if tag >= 0x80 && len(c.buf) > 1 && c.buf[1]-1 < 0x7f {
+		tag, size = tag&0x7f|uint32(c.buf[1])<<7, 2
+	}
+	if size == 2 || tag < 0x80 {
+		if uint64(tag) == protowire.EncodeTag(num, typ) {
+			c.buf = c.buf[size:]
 			return true
 		}
-		if protowire.Number(next>>3) > num {
+		if found := Number(tag >> 3); found > num {
+			c.next = found
 			return false
 		}
 	}
@@ -119,6 +133,11 @@ func (c *Codec) advance(n int) bool {
 }
 
 func (c *Codec) readVarint() uint64 {
+	if len(c.buf) > 0 && c.buf[0] < 0x80 {
+		v := c.buf[0]
+		c.buf = c.buf[1:]
+		return uint64(v)
+	}
 	v, n := protowire.ConsumeVarint(c.buf)
 	c.advance(n)
 	return v
@@ -155,12 +174,12 @@ func (c *Codec) readNested(num protowire.Number, body func()) bool {
 	if !ok {
 		return false
 	}
-	rest := c.buf
-	c.buf = inner
+	rest, next := c.buf, c.next
+	c.buf, c.next = inner, 0
 	body()
 	c.skipRest()
 	if !c.failed {
-		c.buf = rest
+		c.buf, c.next = rest, next
 	}
 	return !c.failed
 }

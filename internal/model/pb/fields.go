@@ -1,6 +1,10 @@
 package pb
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // Number is a protobuf field number.
 type Number = protowire.Number
@@ -12,10 +16,16 @@ type Integer interface {
 
 // Uint is an integer that is not normally negative.
 func Uint[T Integer](c *Codec, num Number, v *T) {
+	if *v != 0 || c.next <= num {
+		walkUint(c, num, v)
+	}
+}
+
+func walkUint[T Integer](c *Codec, num Number, v *T) {
 	if !c.decoding {
 		if *v != 0 {
 			c.tag(num, protowire.VarintType)
-			c.buf = protowire.AppendVarint(c.buf, uint64(*v))
+			c.buf = binary.AppendUvarint(c.buf, uint64(*v))
 		}
 	} else if c.seek(num, protowire.VarintType) {
 		*v = T(c.readVarint())
@@ -33,6 +43,12 @@ func Int[T Integer](c *Codec, num Number, v *T) {
 
 // Bool is a flag.
 func Bool(c *Codec, num Number, v *bool) {
+	if *v || c.next <= num {
+		walkBool(c, num, v)
+	}
+}
+
+func walkBool(c *Codec, num Number, v *bool) {
 	var bit uint8
 	if *v {
 		bit = 1
@@ -45,6 +61,12 @@ func Bool(c *Codec, num Number, v *bool) {
 
 // String is text, which need not be valid UTF-8.
 func String[T ~string](c *Codec, num Number, v *T) {
+	if *v != "" || c.next <= num {
+		walkString(c, num, v)
+	}
+}
+
+func walkString[T ~string](c *Codec, num Number, v *T) {
 	if !c.decoding {
 		if *v != "" {
 			c.tag(num, protowire.BytesType)
@@ -57,6 +79,12 @@ func String[T ~string](c *Codec, num Number, v *T) {
 
 // Bytes is a byte slice. Decoded, it aliases the input.
 func Bytes(c *Codec, num Number, v *[]byte) {
+	if len(*v) > 0 || c.next <= num {
+		walkBytes(c, num, v)
+	}
+}
+
+func walkBytes(c *Codec, num Number, v *[]byte) {
 	if !c.decoding {
 		if len(*v) > 0 {
 			c.tag(num, protowire.BytesType)
@@ -82,6 +110,12 @@ func Array(c *Codec, num Number, v []byte) {
 
 // Uints is a packed list of integers.
 func Uints[T Integer](c *Codec, num Number, v *[]T) {
+	if len(*v) > 0 || c.next <= num {
+		walkUints(c, num, v)
+	}
+}
+
+func walkUints[T Integer](c *Codec, num Number, v *[]T) {
 	if c.decoding {
 		c.readNested(num, func() {
 			for len(c.buf) > 0 {
@@ -99,6 +133,12 @@ func Uints[T Integer](c *Codec, num Number, v *[]T) {
 
 // Strings is a list of strings, empty ones included.
 func Strings[T ~string](c *Codec, num Number, v *[]T) {
+	if len(*v) > 0 || c.next <= num {
+		walkStrings(c, num, v)
+	}
+}
+
+func walkStrings[T ~string](c *Codec, num Number, v *[]T) {
 	if !c.decoding {
 		for _, s := range *v {
 			c.tag(num, protowire.BytesType)
@@ -127,6 +167,12 @@ func Struct(c *Codec, num Number, v Walker) {
 
 // List is a list of nested messages, whose fields walk lists.
 func List[T any](c *Codec, num Number, v *[]T, walk func(*Codec, *T)) {
+	if len(*v) > 0 || c.next <= num {
+		walkList(c, num, v, walk)
+	}
+}
+
+func walkList[T any](c *Codec, num Number, v *[]T, walk func(*Codec, *T)) {
 	if !c.decoding {
 		for i := range *v {
 			c.writeNested(num, func() { walk(c, &(*v)[i]) })

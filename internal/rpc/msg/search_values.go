@@ -91,6 +91,11 @@ func (p PackedCounts) Check(places int) (most uint64, err error) {
 
 // AddTo adds each count to the sum in its place. The counts must have passed Check for that many.
 func (p PackedCounts) AddTo(sums []uint64) {
+	p, sums = p.addByVectors(sums)
+	p.addPlainly(sums)
+}
+
+func (p PackedCounts) addPlainly(sums []uint64) {
 	var last [widthMask + 8]byte // Loads are of eight bytes, and may pass a group's end.
 	for len(p) > 0 {
 		sums = sums[int(p[0]>>widthBits)*PackedGroup:]

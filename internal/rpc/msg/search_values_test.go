@@ -20,7 +20,7 @@ func TestPackedCountsAddUpToWhatWasPacked(t *testing.T) {
 		packed, sums := PackCounts(nil, counts), make([]uint64, len(counts))
 		most, err := packed.Check(len(counts))
 		packed.AddTo(sums)
-		packed.AddTo(sums)
+		packed.addPlainly(sums)
 		if err != nil || !slices.Equal(sums, want) || most < uint64(slices.Max(append(counts, 0))) {
 			t.Fatalf("%v twice gave %v, at most %d, and %v", counts, sums, most, err)
 		}

@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// Work that would double the load may begin below spareBelow of the processors' time, and ends above busyAbove.
-// The gap keeps that work from switching itself off.
-const spareBelow, busyAbove = 0.3, 0.6
+// Further work may begin while under spareBelow of the processors' time is taken, and ends above busyAbove.
+// The gap keeps that work from switching itself off. A calm node of a fleet is a third busy, with its ingest and merges.
+const spareBelow, busyAbove = 0.55, 0.75
 
 // slackWindow is long enough for the system's ticks, of 10 ms, to tell.
 const slackWindow = 250 * time.Millisecond

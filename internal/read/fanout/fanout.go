@@ -303,6 +303,7 @@ func (f *Fanout) handle(e *event, taken *answers) {
 		}
 		if reply.Archive && !f.readsArchive {
 			f.readsArchive, f.news = true, true
+			f.scatter.LeaveSpareTime() // Racing would only download the same again.
 		}
 	case *msg.ReadRefused:
 		if reply.Full {

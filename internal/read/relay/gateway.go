@@ -167,11 +167,12 @@ func (g *gateway) sendLoss(node shardmap.NodeID) {
 
 // A search cannot end before its last reply, so early ones lose nothing by
 // waiting for company. The last few wait less: a reply that is still missing
-// then may have stalled, and the gateway must see which one that is.
+// then may have stalled, and the gateway must see which one that is. So do all, while
+// the gateway has at most fewSearches here: packets are then cheap, and it races the last shards the sooner.
 const (
-	longLinger  = 4 * time.Millisecond
-	shortLinger = time.Millisecond
-	lastFew     = 2
+	longLinger           = 4 * time.Millisecond
+	shortLinger          = time.Millisecond
+	lastFew, fewSearches = 2, 2
 )
 
 // bundle decides when the replies that are held for a gateway leave.
@@ -183,9 +184,9 @@ type bundle struct {
 	timer *time.Timer
 }
 
-// add notes a reply whose search awaits that many more. It reports whether the
+// add notes a reply whose search awaits that many more, among so many open searches. It reports whether the
 // caller should send the bundle now. If not, the timer will.
-func (b *bundle) add(awaited int) (sendNow bool) {
+func (b *bundle) add(awaited, searches int) (sendNow bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if awaited == 0 {
@@ -196,7 +197,7 @@ func (b *bundle) add(awaited int) (sendNow bool) {
 		return true
 	}
 	linger := longLinger
-	if awaited <= lastFew {
+	if awaited <= lastFew || searches <= fewSearches {
 		linger = shortLinger
 	}
 	due := time.Now().Add(linger)

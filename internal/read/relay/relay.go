@@ -180,7 +180,7 @@ func (r replies) hold(from *wire.Conn, id uint64, m msg.Message) *gateway {
 	if m.Kind() != workingKind {
 		g.answered(from, search, 1)
 	}
-	if g.bundle.add(g.open[search]) {
+	if g.bundle.add(g.open[search], len(g.open)) {
 		return g
 	}
 	return nil

@@ -31,7 +31,7 @@ type round struct {
 	working    bool // a replica has reported progress
 	lastChance bool // the free attempts have been made
 	lastResort bool
-	claimed    bool  // the standby's turn has come
+	noRace     bool  // no replica has had the spare time
 	standby    *Node // or nil
 	hedges     int
 	retries    int

@@ -10,7 +10,7 @@
 //
 // A round that gets no answer goes through these steps:
 //
-//   - If it has a standby, and is among the last few, that answer is claimed.
+//   - While nodes have time to spare, it is raced as soon as it is among the last few.
 //   - A refusal or a broken connection moves it to another replica at once.
 //   - When it is slow beside the search's other shards, it is hedged, up to
 //     maxHedges times. Hedges draw on the Fleet's budget. Those that leave a
@@ -90,6 +90,9 @@ type Scatter struct {
 	began Time
 	// replied counts the first rounds that have been answered.
 	replied int
+	// usesSpareTime is set by StandBy. nearlyAllReplied is then how long all but the last few took, or 0 until then.
+	usesSpareTime    bool
+	nearlyAllReplied time.Duration
 	// medianReply is how long it took for half of the first rounds to be answered, or 0 until then.
 	medianReply time.Duration
 	blind       int           // hedges sent before roundTimes knew what is slow
@@ -280,8 +283,7 @@ func (s *Scatter) Tick(now Time) (next Time) {
 	for i, left := 0, s.open; left > 0; i++ {
 		if sh := &s.shards[i]; sh.open {
 			left--
-			s.claim(sh, now)
-			next = min(next, s.nudge(sh, delay, now))
+			next = min(next, s.race(sh, now), s.nudge(sh, delay, now))
 		}
 	}
 	return next

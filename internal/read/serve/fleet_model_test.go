@@ -38,6 +38,7 @@ type modelNode struct {
 	overhead  time.Duration // for packets, to be added to the next step
 	busy, cut bool
 	caches    [3]modelCache // by shard
+	slack     modelSlack
 }
 
 type modelRequest struct {
@@ -47,6 +48,10 @@ type modelRequest struct {
 	search   *modelSearch
 	left     time.Duration // of its work
 	reportAt scatter.Time
+	// These are for a standby.
+	standby *standby
+	claim   *modelRequest
+	arrival scatter.Time
 }
 
 type modelGateway struct {
@@ -64,6 +69,7 @@ type modelSearch struct {
 	budget            scatter.Budget
 	cost              time.Duration
 	requests          map[uint32]*modelRequest
+	standbys          map[line.ShardID]*modelRequest
 	tickAt            scatter.Time
 	answered          int
 	done, long, heavy bool
@@ -96,6 +102,8 @@ type model struct {
 	// halfWarmAfter is how many recent searches fill half of a replica's cache.
 	halfWarmAfter float64
 	leastHop      time.Duration
+	standbys      bool
+	standbysSent  []scatter.Time
 }
 
 // newModel makes groups of three nodes, which hold three shards. The slowest nodes take twice as long as the quickest.
@@ -219,6 +227,9 @@ func (m *model) start(s *modelSearch) {
 	for shard := range m.nodes {
 		s.Begin(line.ShardID(shard), m.now)
 	}
+	if m.standbys {
+		s.StandBy(m.now)
+	}
 	m.tickAfter(s, 0)
 }
 
@@ -246,6 +257,8 @@ func (m *model) tick(s *modelSearch) {
 		switch a.Verb {
 		case scatter.Send:
 			m.send(s, a)
+		case scatter.StandBy:
+			m.standBy(s, a)
 		case scatter.Cancel:
 			m.after(m.hop(), func() { m.finish(s.requests[a.Serial], false) })
 		}
@@ -303,19 +316,26 @@ func (m *model) send(s *modelSearch, a scatter.Action) {
 			m.reply(r, true, func() { s.Full(r.Shard, r.Serial, "full", m.now) })
 			return
 		}
-		slowness := node.slowness * (1 + m.coldCost*node.caches[a.Shard%3].use(m.now, m.halfWarmAfter))
-		r.left, r.reportAt = m.vary(time.Duration(float64(s.cost)*slowness), shardSpread), m.now+firstProgress
-		node.overhead += modelPacket
-		if msg.TierOf(ask.Expected) > 0 {
-			r.reportAt = m.now + earlyProgress
+		if !m.claim(r) {
+			m.enqueue(node, r)
 		}
-		node.requests[&r.session] = r
-		r.session.serve(&request{id: requestID{sessionID: sessionID{search: s.id}}, message: &msg.Scan{Ask: ask}}, m.clock())
-		node.queue.enrol(&r.session, ask.Caller, m.clock())
-		r.session.bulk.Store(s.long)
-		node.queue.push(task{session: &r.session})
-		m.work(node)
 	})
+}
+
+func (m *model) enqueue(node *modelNode, r *modelRequest) {
+	s, ask := r.search, r.ask
+	slowness := node.slowness * (1 + m.coldCost*node.caches[r.Shard%3].use(m.now, m.halfWarmAfter))
+	r.left, r.reportAt = m.vary(time.Duration(float64(s.cost)*slowness), shardSpread), m.now+firstProgress
+	node.overhead += modelPacket
+	if msg.TierOf(ask.Expected) > 0 {
+		r.reportAt = m.now + earlyProgress
+	}
+	node.requests[&r.session] = r
+	r.session.serve(&request{id: requestID{sessionID: sessionID{search: s.id}}, message: &msg.Scan{Ask: ask}, standby: r.standby}, m.clock())
+	node.queue.enrol(&r.session, ask.Caller, m.clock())
+	r.session.bulk.Store(s.long)
+	node.queue.push(task{session: &r.session})
+	m.work(node)
 }
 
 // work starts a node's next step, if it is idle.
@@ -326,7 +346,8 @@ func (m *model) work(node *modelNode) {
 			return
 		}
 		r := node.requests[t.session]
-		if t.session.unwanted.Load() {
+		if t.session.unwanted.Load() || m.isSpentStandby(node, r) {
+			t.session.unwanted.Store(true)
 			delete(node.requests, t.session)
 			continue
 		}
@@ -344,12 +365,13 @@ func (m *model) work(node *modelNode) {
 			node.busy = false
 			m.work(node)
 		})
+		node.slack.busy += step + node.overhead
 		node.busy, node.overhead = true, 0
 	}
 }
 
 func (m *model) report(r *modelRequest) {
-	if m.now >= r.reportAt && !r.session.unwanted.Load() {
+	if m.now >= r.reportAt && r.standby == nil && !r.session.unwanted.Load() {
 		r.reportAt = m.now + progressEvery
 		m.reply(r, false, func() { r.search.Working(r.Shard, r.Serial, m.now) })
 	}
@@ -357,7 +379,10 @@ func (m *model) report(r *modelRequest) {
 
 func (m *model) finish(r *modelRequest, answer bool) {
 	wasOver := r.session.unwanted.Swap(true)
-	if wasOver {
+	if r.claim != nil {
+		m.finish(r.claim, answer)
+	}
+	if wasOver || r.standby != nil {
 		return
 	}
 	m.reply(r, true, func() {
@@ -374,6 +399,7 @@ func (m *model) reply(r *modelRequest, final bool, deliver func()) {
 	}
 	node.overhead += modelPacket
 	load := node.queue.load(&r.ask, r.session.caller.Load(), r.session.worked())
+	load.Spare = m.hasSpareTime(node)
 	m.after(m.hop(), func() {
 		r.Node.Heard(m.now, final)
 		r.search.Load(r.Shard, r.Serial, load, m.now)

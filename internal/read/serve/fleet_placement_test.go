@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"testing"
@@ -34,20 +35,29 @@ func (m *model) drawPeers() {
 // robbedScene offers a load to nodes with six peers, whose hosts take time from them as journal/where-the-time-goes.md
 // found. The load is a share of all the machines' speed, at the cost of a warm replica.
 type robbedScene struct {
-	nodes    int
-	load     float64
-	zoneDown bool
+	nodes int
+	// rush, unless it is 0, is the load while searches are counted.
+	load, rush         float64
+	zoneDown, standbys bool
 }
 
 func (c robbedScene) run(seed uint64) *modelTally {
+	_, counted := c.runModel(seed)
+	return counted
+}
+
+func (c robbedScene) runModel(seed uint64) (*model, *modelTally) {
 	const cost, gateways, redrawEvery = 2 * time.Millisecond, 8, 4 * time.Second
 	m := newModel(c.nodes, gateways, seed)
 	m.drawPeers()
+	m.standbys = c.standbys
 	m.coldCost, m.halfWarmAfter, m.leastHop = 2, 200, time.Millisecond
 	var all float64
 	for i, node := range m.nodes {
-		node.caches = [3]modelCache{{uses: 300, used: m.now}, {uses: 300, used: m.now}, {uses: 300, used: m.now}}
-		node.caches[i%3].uses = 2000
+		for layer := range node.caches {
+			node.caches[layer] = modelCache{uses: 600 * c.load, used: m.now}
+		}
+		node.caches[i%3].uses = 4000 * c.load
 		usual := min(0.02*math.Exp(1.5*m.rng.NormFloat64()), 0.6)
 		for at := time.Duration(m.rng.Int64N(int64(redrawEvery))); at < unevenEnd; at += redrawEvery {
 			stolen := min(usual*(0.5+m.rng.Float64()), 0.7)
@@ -62,16 +72,16 @@ func (c robbedScene) run(seed uint64) *modelTally {
 		}
 	}
 	counted, perSearch := new(modelTally), float64(cost+3*modelPacket)*float64(c.nodes)/all
-	for at := time.Duration(0); at < unevenEnd; at += time.Duration(m.rng.ExpFloat64() * perSearch / c.load) {
-		tally := counted
-		if at < unevenStart {
-			tally = new(modelTally)
+	for at, load := time.Duration(0), c.load; at < unevenEnd; at += time.Duration(m.rng.ExpFloat64() * perSearch / load) {
+		tally := new(modelTally)
+		if at >= unevenStart {
+			tally, load = counted, cmp.Or(c.rush, c.load)
 		}
 		gateway, cost := m.gateways[m.rng.IntN(gateways)], m.vary(cost, 0.85)
 		m.after(at, func() { m.arrive(gateway, cost, false, tally) })
 	}
 	m.run()
-	return counted
+	return m, counted
 }
 
 // BenchmarkRobbedMachines takes a seed for each iteration. journal/shedding-load.md has the results.

@@ -20,8 +20,10 @@ const (
 	standbyClass = 64
 	// A standby begins after standbyDelay. Until then its search's other requests and their barriers have every processor.
 	standbyDelay = 3 * time.Millisecond
-	// An unclaimed standby is dropped once it has waited for standbyPatience, or its node has a backlog of standbyBacklog.
-	standbyPatience, standbyBacklog = 250 * time.Millisecond, 2 * time.Millisecond
+	// A node has no spare time from a backlog of spareBacklog, and drops the standbys that it has from one of droppingBacklog.
+	spareBacklog, droppingBacklog = 4 * time.Millisecond, 32 * time.Millisecond
+	// An unclaimed standby is also dropped after standbyPatience, or standbyWork.
+	standbyPatience, standbyWork = 500 * time.Millisecond, 200 * time.Millisecond
 	// A node remembers its last maxStandbys, each with an answer of at most maxStandbyBytes.
 	maxStandbys, maxStandbyBytes = 64, 256 << 10
 )
@@ -47,7 +49,7 @@ type standby struct {
 
 // hasSpareTime is as in msg.Load.
 func (s *Server) hasSpareTime() bool {
-	return s.config.Spare != nil && s.config.Spare() && s.workers.queue.all.backlog()[0] < standbyBacklog
+	return s.config.Spare != nil && s.config.Spare() && s.workers.queue.all.backlog()[0] < spareBacklog
 }
 
 // standBy starts a standby, or drops it.
@@ -130,8 +132,8 @@ func (r *request) isSpentStandby(now time.Time) bool {
 		return claim.over.Load()
 	}
 	s := r.served.Load()
-	long := s != nil && (s.worked() > msg.TierCosts[0] || s.bulk.Load() || s.snapshot.UsesArchive())
-	return long || r.standby.passedOver.Load() || now.Sub(r.arrival) > standbyPatience || !r.server.hasSpareTime()
+	long := s != nil && (s.worked() > standbyWork || s.bulk.Load() || s.snapshot.UsesArchive())
+	return long || r.standby.passedOver.Load() || now.Sub(r.arrival) > standbyPatience || r.server.workers.queue.all.backlog()[0] >= droppingBacklog
 }
 
 // reportToClaim passes on a standby's progress.

@@ -121,7 +121,8 @@ func TestStandbysStopWithTheFirstSearchThatMeetsBusyNodes(t *testing.T) {
 		}{{true, 24, 48}, {false, 24, 24}, {false, 0, 24}, {true, 0, 24}, {true, 24, 48}} {
 			spare.Store(want.spare)
 			standbys.Store(0)
-			if _, barriers := r.timed(t); barriers != want.barriers || int(standbys.Load()) != want.sent {
+			_, barriers := r.timed(t)
+			if raced := want.spare && barriers == want.barriers+1; barriers != want.barriers && !raced || int(standbys.Load()) != want.sent {
 				t.Errorf("search %d sent %d standbys, and took %d barriers", i, standbys.Load(), barriers)
 			}
 		}

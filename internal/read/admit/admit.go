@@ -416,7 +416,8 @@ func (c *Controller[T]) fullness(now Time, s *Search[T]) float64 {
 	if s.tier == 0 && s.strain.severe() && s.strain.lasting(now) {
 		fullness /= severeRoom
 	}
-	if c.running[s.Flow.Caller] == nil {
+	// A heavy payer often has nothing running on one of many gateways. Only another address of a shared token may overdraw.
+	if c.running[s.Flow.Caller] == nil && (!s.ofHeavyPayer(now) || len(s.payer.searches) > 1) {
 		return fullness / overdrawnAt
 	}
 	return fullness

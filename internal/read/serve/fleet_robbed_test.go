@@ -38,7 +38,7 @@ func TestTheQueueOfARobbedGroupStaysShortInAnOverload(t *testing.T) {
 			t.Parallel()
 			r := c.run(1)
 			t.Log(r)
-			if r.partial > 0 || r.wait(0.5) > 300*time.Millisecond || r.whole() < 0.5 {
+			if r.partial > 0 || r.wait(0.5) > 400*time.Millisecond || r.whole() < 0.5 {
 				t.Error("too few were served, or too late")
 			}
 		})

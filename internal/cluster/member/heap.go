@@ -3,6 +3,7 @@ package member
 import (
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"sync"
 
@@ -59,6 +60,7 @@ func paceCollector(role Role) {
 			limit = memoryLimit(limit, machine.MemoryBytes())
 		}
 		debug.SetMemoryLimit(limit)
+		runtime.MemProfileRate = 4 << 20 // Each sample walks a cold stack. At the default rate, that was a hundredth of a search.
 		if bytes := role.hugeBytes(limit); bytes > 0 {
 			gosched.PreferHugePages(bytes)
 		}

@@ -78,14 +78,54 @@ func (k *maskRows) put(id table.ID, found maskedRows) {
 	k.bytes += found.bytes()
 }
 
-// without returns those of a table's matches that are not masked.
-func (m *Mask) without(found rowset.Frozen, t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Frozen {
-	if found.Count() == 0 || !m.touches(t.Info()) {
+// unmaskedRows is a table's exact matches without some masked rows. It is immutable.
+type unmaskedRows struct {
+	masked, rows rowset.Frozen
+	// bytes is 0 if rows is the very copy that has the matches.
+	bytes int
+}
+
+func (u *unmaskedRows) size() int {
+	if u == nil {
+		return 0
+	}
+	return maskedRowsBytes + u.bytes
+}
+
+// unmasked returns those of a table's matches that are not masked. In a fleet, retries leave masked batches in many
+// tables. So the parts of a search, and its repeats, all get one copy, and what is remembered of that copy holds.
+func (p *Plan) unmasked(found rowset.Frozen, t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Frozen {
+	if found.Count() == 0 || !p.mask.touches(t.Info()) {
 		return found
 	}
-	defer sets.Release(sets.Mark())
-	lines := int(t.Info().Lines)
-	live := sets.Clone(found.Thaw(sets, lines))
-	live.AndNot(m.rowsIn(t, c, sets).Thaw(sets, lines))
-	return rowset.Freeze(live)
+	masked := p.mask.rowsIn(t, c, sets)
+	if known := p.memo.unmaskedOf(t.ID(), found); known != nil && known.masked.SameCopy(masked) {
+		return known.rows
+	}
+	left := &unmaskedRows{masked: masked, rows: found.Without(masked, sets, int(t.Info().Lines))}
+	if !left.rows.SameCopy(found) {
+		left.bytes = left.rows.Bytes()
+	}
+	p.memo.putUnmasked(t.ID(), found, left)
+	return left.rows
+}
+
+// unmaskedOf returns nil unless the rows are a table's exact matches, and some have been taken from those.
+func (m *memo) unmaskedOf(id table.ID, rows rowset.Frozen) *unmaskedRows {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if e := m.tables[id].entry; e != nil && e.exact.SameCopy(rows) {
+		return e.unmasked
+	}
+	return nil
+}
+
+func (m *memo) putUnmasked(id table.ID, rows rowset.Frozen, left *unmaskedRows) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if e := m.tables[id].entry; e != nil && e.exact.SameCopy(rows) {
+		more := left.size() - e.unmasked.size()
+		e.unmasked = left
+		m.growWithinBound(int64(more))
+	}
 }

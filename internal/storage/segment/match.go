@@ -9,7 +9,7 @@ import (
 // Unless exact is set, it may return matches at other times too.
 func (p *Plan) match(t table.Table, c table.Cursor, sets *rowset.Arena, span table.Span, exact bool) rowset.Frozen {
 	found := p.matchStored(t, c, sets, span, exact)
-	return p.mask.without(p.hidden.without(found, t, c, sets), t, c, sets)
+	return p.unmasked(p.hidden.without(found, t, c, sets), t, c, sets)
 }
 
 // matchStored is match, with the hidden and masked rows left in.

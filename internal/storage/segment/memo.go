@@ -73,10 +73,12 @@ type memoEntry struct {
 	// scanned and firstLines are the same for a scan.
 	scanned    bool
 	firstLines *rememberedLines
+	// unmasked is nil, or of the findings' exact matches.
+	unmasked *unmaskedRows
 }
 
 func (e *memoEntry) bytes() int64 {
-	return e.findings.bytes() + int64(e.values.bytes()+e.firstLines.bytes())
+	return e.findings.bytes() + int64(e.values.bytes()+e.firstLines.bytes()+e.unmasked.size())
 }
 
 // findings are about a table's first lines. A copy may be changed, but not what it points to.
@@ -176,8 +178,10 @@ func (m *memo) put(id table.ID, found findings) {
 		s.entry = nil
 	case s.entry == nil:
 		s.entry = &memoEntry{findings: found}
-	default:
+	case s.entry.exact.SameCopy(found.exact.Frozen):
 		s.entry.findings = found
+	default:
+		s.entry.findings, s.entry.unmasked = found, nil
 	}
 	m.clock++
 	s.lines, s.used = uint32(found.lines), m.clock

@@ -157,6 +157,25 @@ func (f Frozen) RemoveFrom(s Set) {
 	})
 }
 
+// Without returns the numbers that another set lacks, and f itself if those are all. Both were frozen with room for the numbers below n.
+func (f Frozen) Without(other Frozen, a *Arena, n int) Frozen {
+	const fewLookups = 256
+	if f.sparse != nil && len(f.sparse) <= fewLookups {
+		if !other.HasAny(f.sparse) {
+			return f
+		}
+		return FreezeList(slices.DeleteFunc(slices.Clone(f.sparse), other.has))
+	}
+	defer a.Release(a.Mark())
+	left := a.New(n)
+	f.AddTo(left)
+	other.RemoveFrom(left)
+	if left.Count() == f.count {
+		return f
+	}
+	return Freeze(left)
+}
+
 // Narrow removes all other numbers from such a set.
 func (f Frozen) Narrow(s Set) {
 	done := 0

@@ -45,6 +45,11 @@ func TestSetsAgreeWithBooleans(t *testing.T) {
 		check("Narrow", func(s, other Set) { Freeze(other).Narrow(s) }, func(i int) bool { return inA[i] && inB[i] })
 		check("AddTo", func(s, other Set) { Freeze(other).AddTo(s) }, func(i int) bool { return inA[i] || inB[i] })
 		check("RemoveFrom", func(s, other Set) { Freeze(other).RemoveFrom(s) }, func(i int) bool { return inA[i] && !inB[i] })
+		check("Without", func(s, other Set) {
+			left := Freeze(s).Without(Freeze(other), new(Arena), n)
+			clear(s)
+			left.AddTo(s)
+		}, func(i int) bool { return inA[i] && !inB[i] })
 		start, from := random.IntN(n), random.IntN(n)
 		count := min(n-max(start, from), random.IntN(n))
 		check("OrMoved", func(s, other Set) { s.OrMoved(start, other, from, from+count) }, func(i int) bool {

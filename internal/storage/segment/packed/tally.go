@@ -2,7 +2,6 @@ package packed
 
 import (
 	"math/bits"
-	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
@@ -92,19 +91,11 @@ const fewCounts = 64
 // countFew is countEach for values that come in long runs, as the intervals of rows do. It counts into four tables in turn.
 func countFew(values []uint16, counts []uint32) {
 	var tables [4][fewCounts]uint32
-	for ; len(values) >= 16; values = values[16:] {
-		words := (*[4]uint64)(unsafe.Pointer(&values[0]))
-		if run := uint64(values[0]) * 0x0001000100010001; (words[0]^run)|(words[1]^run)|(words[2]^run)|(words[3]^run) == 0 {
-			tables[0][values[0]%fewCounts] += 16
-			continue
-		}
-		for i := 0; i < 16; i += 4 {
-			four := (*[4]uint16)(values[i:])
-			tables[0][four[0]%fewCounts]++
-			tables[1][four[1]%fewCounts]++
-			tables[2][four[2]%fewCounts]++
-			tables[3][four[3]%fewCounts]++
-		}
+	for ; len(values) >= 4; values = values[4:] {
+		tables[0][values[0]%fewCounts]++
+		tables[1][values[1]%fewCounts]++
+		tables[2][values[2]%fewCounts]++
+		tables[3][values[3]%fewCounts]++
 	}
 	for _, value := range values {
 		counts[value]++

@@ -103,16 +103,18 @@ func (m *tableValues) addRepeated(tallies []*ValueTally, rows rowset.Frozen, ear
 		earlier.addTo(tallies)
 		return nil
 	}
-	own := blankTallies(tallies)
-	if came, gone, ok := m.difference(own, rows, earlier); !ok {
-		m.add(own, rows)
-		next = rememberValues(m.lines, rows, own)
-	} else {
-		m.addDifference(own, earlier, came, gone)
-		if came.Count()+gone.Count() > maxDifference {
-			next = rememberValues(m.lines, rows, own)
-		}
+	came, gone, ok := m.difference(tallies, rows, earlier)
+	if ok && came.Count()+gone.Count() <= maxDifference {
+		m.addDifference(tallies, earlier, came, gone)
+		return nil
 	}
+	own := blankTallies(tallies)
+	if ok {
+		m.addDifference(own, earlier, came, gone)
+	} else {
+		m.add(own, rows)
+	}
+	next = rememberValues(m.lines, rows, own)
 	absorb(tallies, own)
 	return next
 }
@@ -134,14 +136,19 @@ func (m *tableValues) difference(tallies []*ValueTally, rows rowset.Frozen, earl
 	return rowset.Freeze(added), rowset.Freeze(left), true
 }
 
-// addDifference fills empty tallies with the earlier ones, plus the rows that have come, less those that have gone.
+// addDifference adds the earlier tallies, plus the rows that have come, less those that have gone.
 func (m *tableValues) addDifference(tallies []*ValueTally, earlier *rememberedValues, came, gone rowset.Frozen) {
-	m.add(tallies, gone)
-	for _, t := range tallies {
+	earlier.addTo(tallies)
+	m.add(tallies, came)
+	if gone.Count() == 0 {
+		return
+	}
+	lost := blankTallies(tallies)
+	m.add(lost, gone)
+	for _, t := range lost {
 		for number, lines := range t.Lines {
 			t.Lines[number] = -lines // The earlier tally has them all, so the sum is not negative.
 		}
 	}
-	earlier.addTo(tallies)
-	m.add(tallies, came)
+	absorb(tallies, lost)
 }

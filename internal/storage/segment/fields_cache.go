@@ -21,8 +21,8 @@ type NameCache struct {
 	runs  runNames
 }
 
-// maxNameLists, of up to twice nameset.MaxBytes each, serve so many different ranges at once.
-const maxNameLists = 4
+// So many lists serve different ranges and roles at once. Each has up to as many bytes again in its latest.
+const maxNameLists, maxNameListBytes = 32, 4 * nameset.MaxBytes
 
 // nameList is immutable, but for latest.
 type nameList struct {
@@ -72,6 +72,14 @@ func (c *NameCache) put(l *nameList) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lists = slices.Insert(c.lists[:min(len(c.lists), maxNameLists-1)], 0, l)
+	bytes := l.bytes()
+	for i, earlier := range c.lists[1:] {
+		bytes += earlier.bytes()
+		if bytes > maxNameListBytes {
+			c.lists = slices.Delete(c.lists, 1+i, len(c.lists))
+			break
+		}
+	}
 }
 
 // Fields is u.Fields, but takes the names of the segments from the cache if it can.

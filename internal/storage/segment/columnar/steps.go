@@ -2,6 +2,7 @@ package columnar
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -15,6 +16,9 @@ type steps struct {
 	starts []int64
 	// ofInterval has each interval's step, or -1 if the edge of a step cuts it. It is nil until Fill needs it.
 	ofInterval []int
+	// nearest has the step of each rank that is a multiple of 1<<shift. It is nil until splitByRow needs it.
+	nearest []int32
+	shift   uint
 	// room holds the steps of a half hour's histogram that one segment usually has.
 	room struct {
 		bounds [20]uint64
@@ -113,6 +117,46 @@ func (s *steps) Fill(lane int, mask uint64, out *[64]uint16) (left uint64) {
 	return left
 }
 
+// fewStepsInLane are quicker to find by comparing all of a lane's ranks with each bound than by looking each rank up.
+const fewStepsInLane = 3
+
+// splitByRow is Split for a lane whose rows may lie in many steps. Neighbouring rows often share one.
+func (s *steps) splitByRow(dst []table.Part, lane int, mask uint64) []table.Part {
+	if s.nearest == nil {
+		s.findNearest()
+	}
+	s.ranks.Values(lane, mask, &s.values)
+	used, previous := len(dst)-1, -1
+	dst = slices.Grow(dst, packed.LaneValues)
+	parts, later := dst[:cap(dst)], s.bounds[1:len(s.starts)]
+	for rows := uint64(0); mask != 0; mask &= mask - 1 {
+		rank := s.values[bits.TrailingZeros64(mask)&63]
+		step := int(s.nearest[rank>>s.shift])
+		for step < len(later) && later[step] <= rank {
+			step++
+		}
+		if step != previous {
+			used, previous, rows = used+1, step, 0
+		}
+		rows |= mask & -mask
+		parts[used] = table.Part{Step: step, Mask: rows}
+	}
+	return parts[:used+1]
+}
+
+func (s *steps) findNearest() {
+	const placeBits = 9
+	s.shift = uint(max(0, bits.Len(uint(s.lines))-placeBits))
+	s.nearest = make([]int32, s.lines>>s.shift+1)
+	step := 0
+	for place := range s.nearest {
+		for step+1 < len(s.starts) && s.bounds[step+1] <= uint64(place)<<s.shift {
+			step++
+		}
+		s.nearest[place] = int32(step)
+	}
+}
+
 func (s *steps) Split(dst []table.Part, lane int, mask uint64) []table.Part {
 	add := func(step int, mask uint64) {
 		if mask != 0 {
@@ -128,11 +172,8 @@ func (s *steps) Split(dst []table.Part, lane int, mask uint64) []table.Part {
 	switch {
 	case first == last:
 		add(first, mask)
-	case bits.OnesCount64(mask) <= last-first:
-		s.ranks.Values(lane, mask, &s.values)
-		for ; mask != 0; mask &= mask - 1 {
-			add(s.stepOf(s.values[bits.TrailingZeros64(mask)&63]), mask&-mask)
-		}
+	case last-first > fewStepsInLane || bits.OnesCount64(mask) <= last-first:
+		return s.splitByRow(dst, lane, mask)
 	default:
 		ranks, base := s.ranks.Lane(lane)
 		step := first

@@ -35,28 +35,19 @@ func (s Set) MayHaveErased(b *line.Batch) bool {
 // sievedAtOnce is few enough lines for most rules to have no word in them.
 const sievedAtOnce = 16
 
-// Past manyRules, as a restore may meet, it is cheaper first to list a whole batch's words, and look each rule up in those.
-const manyRules = 64
-
 // Blank makes tombstones of the deleted lines among a batch's records. It returns how
 // many are deleted, how many of those it has changed, and how many of those had text.
 func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed, hadText int, err error) {
-	s, err = s.Open(func(r *Record) bool { return r.MayErase(b) })
+	rules, err := s.rulesFor(b, records)
 	if err != nil {
 		return 0, 0, 0, err
 	}
-	var rules []*Rule
-	for _, r := range s {
-		if r.rule != nil && r.rule.Reaches(b) {
-			rules = append(rules, r.rule)
-		}
+	lists, err := s.Open(func(r *Record) bool { return r.mayList(b) && (r.volume == nil || !r.applied) })
+	if err != nil {
+		return 0, 0, 0, err
 	}
-	listed := s.Of(b)
+	listed := lists.Indexes(b.ID)
 	var sieve query.Sieve
-	if len(rules) > manyRules {
-		sieve.ResetToWords(records)
-		rules = slices.DeleteFunc(rules, func(rule *Rule) bool { return !sieve.MayMatch(rule.Search.Filter) })
-	}
 	likely := slices.Clone(rules)
 	sieves := slices.ContainsFunc(rules, func(rule *Rule) bool { return rule.Values() == 0 }) // Hashes have no words to look for.
 	for index := range records {

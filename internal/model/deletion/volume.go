@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -55,6 +56,7 @@ type openVolume struct {
 	mu      sync.Mutex
 	members []Member
 	closing *time.Timer
+	rules   atomic.Pointer[ruleIndex]
 }
 
 func markOf(id []byte) uint32 { return uint32(xxh3.Hash(id)) }
@@ -197,6 +199,7 @@ func (r *Record) Members() ([]Member, error) {
 		open.mu.Lock()
 		defer open.mu.Unlock()
 		open.members = nil
+		open.rules.Store(nil)
 	})
 	return members, nil
 }

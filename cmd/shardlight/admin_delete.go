@@ -57,7 +57,8 @@ func newDeleteCommand() *cobra.Command {
 			request.Timeout = timeout.String()
 		}
 		if valuesFile != "" {
-			if request.Values, err = readValues(valuesFile, cmd.InOrStdin()); err != nil {
+			request.Values, err = readValues(valuesFile, cmd.InOrStdin())
+			if err != nil {
 				return err
 			}
 		}

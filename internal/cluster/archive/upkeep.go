@@ -157,7 +157,8 @@ func (a *archiver) erase(ctx context.Context) (worked bool, err error) {
 		if err := record(ctx, a.objects, m.Map, m.Deleted, a.credentials); err != nil {
 			return false, err
 		}
-		if change.Folded, err = folded(a.log.Erased, held); err != nil {
+		change.Folded, err = folded(a.log.Erased, held)
+		if err != nil {
 			return false, err
 		}
 	}

@@ -131,8 +131,9 @@ func (c *controller) giveUpRecords(d *draft, confirm bool) (string, error) {
 	if len(lost) == 0 || slices.ContainsFunc(d.base.Shards, unavailable) {
 		return "", nil
 	}
+	entries := slices.DeleteFunc(slices.Clone(d.read().Deletions), func(each shardmap.Deletion) bool { return !slices.Contains(lost, each.ID) })
 	effect := fmt.Sprintf("The cluster will go on without the records of %d of its deletes. Their lines can come back from an older backup or a sender, "+
-		"until you delete them again or restore a backup that was taken after those deletes", len(lost))
+		"until you delete them again or restore a backup that was taken after those deletes", shardmap.CountDeletes(entries))
 	if !confirm {
 		return "", unconfirmed("%s", effect)
 	}

@@ -125,7 +125,8 @@ func decode(data []byte, depth int) (*Record, error) {
 	switch version {
 	case 1:
 	case 2, 3:
-		if rest, ok = r.decodeRule(rest); ok && version == 3 {
+		rest, ok = r.decodeRule(rest)
+		if ok && version == 3 {
 			rest, ok = r.decodeNote(rest)
 		}
 	case 4:

@@ -91,7 +91,8 @@ func decodeMembers(data []byte, depth int) (members []Member, err error) {
 			return nil, ErrDamaged
 		}
 		if len(record) > 0 {
-			if m.Record, err = decode(record, depth+1); err != nil {
+			m.Record, err = decode(record, depth+1)
+			if err != nil {
 				return nil, err
 			}
 		}

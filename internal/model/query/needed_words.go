@@ -54,7 +54,8 @@ func (n *Node) neededWords() (words []Word, rarity int) {
 			if own == nil {
 				return nil, 0
 			}
-			if words = append(words, own...); i == 0 || ownRarity < rarity {
+			words = append(words, own...)
+			if i == 0 || ownRarity < rarity {
 				rarity = ownRarity
 			}
 		}

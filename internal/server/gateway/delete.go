@@ -149,7 +149,8 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 		return nil, err
 	}
 	reply.Lines, reply.More = int64(record.Lines()), record.Note() != nil && record.Note().Part
-	if reply.Deleted = !reply.More; reply.More {
+	reply.Deleted = !reply.More
+	if reply.More {
 		reply.Left = max(lines-reply.Lines, 0)
 	}
 	outcome = fmt.Sprintf("&matched=%d&id=%s", record.Lines(), record.ID())

@@ -142,7 +142,8 @@ func (s source) readBatches(positions []line.Pos, pause query.Pause, visit batch
 			continue
 		}
 		err = d.each(positions[:run], visit)
-		if d.release(); err != nil {
+		d.release()
+		if err != nil {
 			return err
 		}
 		positions, run = positions[run:], 2*run

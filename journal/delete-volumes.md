@@ -1,0 +1,61 @@
+# Old deletes are folded into volumes, and never forgotten
+
+**Decision.** A run of the map's deletes becomes one *volume*: a record that holds their records whole. Members keep a summary of it in memory, and the rest on disk.
+A delete may also take 100,000 values of a field, and any number of lines. [The format](../docs/formats/deletion.md#volumes) has the bytes.
+
+**The invariant.** *The deletes in force only grow, and a fold changes how they are stored and nothing else.* A volume deletes exactly what its members did, counts as that many deletes, and leaves every request's name as it was.
+So a fold needs no epoch, can fail or be repeated at any point, and no promise rests on a judgement that some disk or backup is gone. One place may skip a volume: a position of a log, or a catalog, that is recorded as clear of it.
+
+## The problem
+
+A cluster took 1,000 deletes in its life. The limit was no accident, since six things grew with each delete:
+
+| what | how |
+| --- | --- |
+| the map | every change carried the whole list to every member |
+| a node's memory | every record, with its parsed query |
+| each table's first search | it tested every record, and each new memory table did so for every rule |
+| a cold search, an upload, and a rewrite in the archive | they ran every rule again, with no note of progress |
+| a request with no key | its name hashed the ID of every delete |
+| a restore | it committed the records one by one, at about a second each, and sent them all with every page |
+
+## Rivals
+
+Only the last was built. The others were reasoned about.
+
+| option | why not |
+| --- | --- |
+| raise the limit | 40,000 entries are 1.5 MB in every change of the map |
+| drop a record once every node has erased it, or after the longest retention | a backup, a shelved disk and a sender's retry have no expiry. Each would bring the text back |
+| drop it from the nodes, and keep it in control for restores | a late retry and an old disk meet a node, not control, and must be right while control is down |
+| refuse any disk or backup from before the last retirement | it turns a delete into a loss of lines |
+| merge old rules into one set for each field | it covers only rules of one shape, each has its own bound on arrival, and the auditor's record is gone |
+| a hash chain of pages, with only its head in the map | the smallest map. But backups, the archive, fetching, lost records and recovery each need a second way to carry it |
+| **volumes that are themselves records** | all of those carry a volume unchanged. The map keeps about 85 entries |
+
+## What was not obvious
+
+- **Counts.** Epochs, requests, heartbeats and segments in the archive name a set of deletes by its size. They now use `DeleteCount`, so no message changed. We missed one `len`, in the fence, and the first test on real processes stuck at the first fold.
+- **Merging maps.** A disk from last year has entries that are now within a volume, and IDs cannot show that. A volume therefore covers a span of listing times, which now rise strictly.
+  A delete that control forgot would fall within such a span, so a recovery marks a gap that no volume crosses.
+- **Names of requests.** A retry with no key must get the same name across a fold, and across a restore. A record of version 3 stands for all before it in that name, and the last five entries are never folded, since a retry looks back across four.
+  So an upgraded cluster folds its old deletes from its fifth new one on. It takes new ones at once.
+- **Blank lines.** Releases up to 0.3.0 left a deleted line blank, and only its list hid it. An erasure now makes a tombstone of each, so that a cleared segment needs no list.
+- **A rebuild.** A copied segment gets new positions, so every rule ran on it again. The peer now says which volumes the file is clear of.
+- **The archive.** Its catalog drops the IDs that a volume has taken in. The charter must list the volume first, or a cluster that recovers could never upload again.
+- **Parts.** The first rule of a large delete would hide the lines that are still to be listed. So every part but the last is only a list. Nothing records how far a delete has come: what is left is what still matches.
+- **An erasure dropped the index of grams** from each segment that it rewrote. With daily deletes that is every segment, so it now writes one.
+- **A file of values** becomes hashes, in the operator that subqueries use, which is tested once for each distinct value of a column. A plan holds 30,000, so 100,000 take four passes.
+
+## What it costs
+
+RESULTS
+
+## What stands in the way
+
+- **An erasure decodes every line of a segment, and builds the segment anew.** Reading the lines back was a third of its time, the memory table a tenth, and writing two fifths. An excerpt by column would skip the first two,
+  but it takes whole batches, and 10,000 customers have a line in nearly every batch. It needs an excerpt that blanks single rows.
+- **Each delete is still a pass over every segment,** and a rewrite of those that have a line. A hundred separate deletes a day cost a hundred passes, so the manual says to use one file.
+- **Rules that were never applied to a segment run one by one.** That meets a disk that returns after thousands of deletes. Its replica answers slowly or not at all until it has caught up.
+- **A restore of old lines opens every volume,** and holds them until a minute after its last batch.
+- **The disk grows for good,** on every node, by about 400 bytes a delete and 35 for each batch that it lists. The archive also keeps the records that volumes have taken in.

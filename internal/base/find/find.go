@@ -32,6 +32,16 @@ func NewProbe(needle string) Probe {
 // The needle must not be empty, and its ASCII letters must be in lower case.
 // At worst it compares the whole needle at each offset.
 func Index(text []byte, needle string) int {
+	if hasWideVectors && len(needle) <= QuickNeedleBytes && len(text) >= len(needle) {
+		return indexByVectors(&text[0], len(text), needle)
+	}
+	return indexByProbe(text, needle)
+}
+
+// QuickNeedleBytes is the longest needle that Index compares in a few steps, and so the longest whose work need not be counted.
+const QuickNeedleBytes = 64
+
+func indexByProbe(text []byte, needle string) int {
 	p := NewProbe(needle)
 	for at := 0; ; at++ {
 		skipped := p.Next(text[at:])

@@ -55,3 +55,8 @@ var hasWideVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.Has
 //
 //go:noescape
 func skipByVectors(text *byte, size int, c *Classes) int
+
+// indexByVectors is Index, if hasWideVectors, for a needle of up to QuickNeedleBytes that the text has room for.
+//
+//go:noescape
+func indexByVectors(text *byte, size int, needle string) int

@@ -201,3 +201,93 @@ found:
 	ADDQ   DX, AX
 	MOVQ   AX, ret+24(FP)
 	RET
+
+// PROBE broadcasts the needle's byte at an offset to want, and to loose the bit in which a byte of the text may differ from that.
+#define PROBE(offset, want, loose) \
+	VPBROADCASTB (DI)(offset*1), want; \
+	VPSUBB       Z27, want, loose;     \
+	VPCMPUB      $1, Z28, loose, K1;   \
+	VMOVDQU8.Z   Z29, K1, loose
+
+// FIT keeps in K1 the offsets at which the text from a register on has a probe's byte.
+#define FIT(text, want, loose) \
+	VMOVDQU8.Z (text)(AX*1), K3, Z24; \
+	VPORQ      loose, Z24, Z24;       \
+	VPCMPEQB   want, Z24, K1, K1
+
+// func indexByVectors(text *byte, size int, needle string) int
+//
+// It probes for the first, the middle and the last byte, and then compares the whole needle, in Z22. Masks keep every load inside the text.
+// CX is how many offsets are left, and K2 has the needle's bytes.
+TEXT ·indexByVectors(SB), NOSPLIT, $0-40
+	MOVQ         text+0(FP), SI
+	MOVQ         size+8(FP), CX
+	MOVQ         needle_base+16(FP), DI
+	MOVQ         needle_len+24(FP), R9
+	MOVQ         $-1, R10
+	BZHIQ        R9, R10, DX
+	KMOVQ        DX, K2
+	MOVQ         R9, R8
+	SHRQ         $1, R8
+	DECQ         R9
+	SUBQ         R9, CX
+	VPBROADCASTD letters<>+0(SB), Z27
+	VPBROADCASTD letters<>+4(SB), Z28
+	VPBROADCASTD letters<>+8(SB), Z29
+	XORL         AX, AX
+	PROBE(AX, Z16, Z17)
+	PROBE(R8, Z18, Z19)
+	PROBE(R9, Z20, Z21)
+	VMOVDQU8.Z   (DI), K2, Z22
+	VPSUBB       Z27, Z22, Z23
+	VPCMPUB      $1, Z28, Z23, K1
+	VMOVDQU8.Z   Z29, K1, Z23
+	ADDQ         SI, R8
+	ADDQ         SI, R9
+	KXNORQ       K3, K3, K3
+
+next:
+	CMPQ  CX, $64
+	JAE   whole
+	BZHIQ CX, R10, DX
+	KMOVQ DX, K3
+
+whole:
+	KMOVQ    K3, K1
+	FIT(SI, Z16, Z17)
+	FIT(R8, Z18, Z19)
+	FIT(R9, Z20, Z21)
+	KORTESTQ K1, K1
+	JNZ      fits
+
+advance:
+	ADDQ $64, AX
+	SUBQ $64, CX
+	JG   next
+	MOVQ $-1, ret+32(FP)
+	RET
+
+fits:
+	KMOVQ K1, DX
+
+compare:
+	TZCNTQ     DX, BX
+	ADDQ       AX, BX
+	VMOVDQU8.Z (SI)(BX*1), K2, Z24
+	VPORQ      Z23, Z24, Z24
+	VPCMPUB    $4, Z22, Z24, K1
+	KORTESTQ   K1, K1
+	JZ         found
+	BLSRQ      DX, DX
+	JNZ        compare
+	JMP        advance
+
+found:
+	MOVQ BX, ret+32(FP)
+	RET
+
+// These are the first letter, the number of letters and the case bit, four times each.
+DATA letters<>+0(SB)/4, $0x61616161
+DATA letters<>+4(SB)/4, $0x1a1a1a1a
+DATA letters<>+8(SB)/4, $0x20202020
+GLOBL letters<>(SB), RODATA|NOPTR, $12

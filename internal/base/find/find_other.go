@@ -15,3 +15,5 @@ func InsideString(text []byte) int { return insideStringByWords(text) }
 const hasWideVectors = false
 
 func skipByVectors(*byte, int, *Classes) int { return 0 }
+
+func indexByVectors(*byte, int, string) int { return 0 }

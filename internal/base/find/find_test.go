@@ -34,10 +34,10 @@ func TestVectorsAndWordsAgreeWithPlainLoops(t *testing.T) {
 		}
 
 		// The needle may run past the end of the text.
-		longer := append(slices.Clone(lowered), "abababababababababab"...)
-		needle := string(longer[r.IntN(len(text)+1):][:1+r.IntN(20)])
+		longer := append(slices.Clone(lowered), bytes.Repeat([]byte("ab"), 40)...)
+		needle := string(longer[r.IntN(len(text)+1):][:1+r.IntN(80)>>r.IntN(5)])
 		p := NewProbe(needle)
-		if got, want := Index(text, needle), bytes.Index(lowered, []byte(needle)); got != want || p.Next(text) != p.nextByWords(text) {
+		if got, want := Index(text, needle), bytes.Index(lowered, []byte(needle)); got != want || indexByProbe(text, needle) != want || p.Next(text) != p.nextByWords(text) {
 			t.Fatalf("%q is in %q at %d, not %d; the probe fits at %d or %d", needle, text, want, got, p.Next(text), p.nextByWords(text))
 		}
 	}

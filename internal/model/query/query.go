@@ -7,8 +7,6 @@
 // (Node.Terms, among its IndexWords) so that an index need not know the operators.
 package query
 
-import "github.com/shardlight/shardlight/internal/base/find"
-
 // MessageField is the name by which a query addresses a line's message.
 const MessageField = "message"
 
@@ -71,11 +69,10 @@ type Node struct {
 	// verbatim is set by Verbatim, and coloured by Coloured.
 	verbatim, coloured bool
 
-	members    string     // of an In leaf: the hashes of its values, in order
-	spelled    bool       // a value of the leaf's Kind must also be spelled as Value is, letter case aside
-	ascii      bool       // Folded, an Exact leaf's Value, or a Pattern's folded text is ASCII
-	hasEscaped bool       // Folded has a character that JSON escapes
-	probe      find.Probe // of Folded
+	members    string // of an In leaf: the hashes of its values, in order
+	spelled    bool   // a value of the leaf's Kind must also be spelled as Value is, letter case aside
+	ascii      bool   // Folded, an Exact leaf's Value, or a Pattern's folded text is ASCII
+	hasEscaped bool   // Folded has a character that JSON escapes
 	operand    operand
 	relation   string // <, <=, > or >=
 	pattern    *pattern

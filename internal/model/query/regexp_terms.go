@@ -12,7 +12,7 @@ import (
 // This file works out what every match of an expression contains, for an index to look up.
 
 // maxChoices bounds the look-ups that one expression asks of an index.
-const maxChoices = 16
+const maxChoices = 64
 
 // sequenceOf appends the parts of re that every match passes through, in order.
 // A nil part stands for unknown text.

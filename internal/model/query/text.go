@@ -24,9 +24,6 @@ func NewText(field, text string, starts, ends bool) *Node {
 		n.Op = Substring
 	}
 	n.ascii, n.hasEscaped = IsASCII(n.Folded), strings.ContainsFunc(n.Folded, isEscaped)
-	if n.Folded != "" {
-		n.probe = find.NewProbe(n.Folded)
-	}
 	n.require(n.Folded, starts, ends)
 	return n
 }
@@ -94,13 +91,15 @@ func (n *Node) mayEnd(s string, at int) bool {
 // find returns the offset of the first match in s[from:], or -1. s is folded, or the leaf is ASCII and s showsItsASCII.
 func (n *Node) find(s string, from int, meter *Meter) int {
 	for at := from; ; at++ {
-		skipped := n.probe.Next(asBytes(s[at:]))
+		// The rest of a long text is compared here, where the work is counted.
+		head := n.Folded[:min(len(n.Folded), find.QuickNeedleBytes)]
+		skipped := find.Index(asBytes(s[at:]), head)
 		if skipped < 0 {
 			return -1
 		}
 		meter.Spend(len(n.Folded))
 		at += skipped
-		if find.HasPrefix(asBytes(s[at:]), n.Folded) && n.accepts(s, at, at+len(n.Folded)) {
+		if find.HasPrefix(asBytes(s[at+len(head):]), n.Folded[len(head):]) && n.accepts(s, at, at+len(n.Folded)) {
 			return at
 		}
 	}

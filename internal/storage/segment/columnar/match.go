@@ -52,9 +52,14 @@ func (c *cursor) rareNamesOf(field string) (lists []text.Postings) {
 
 // leafMatch is one call of Match.
 type leafMatch struct {
-	*cursor
-	leaf     *table.Leaf
+	leafSearch
+	// patterns keeps its memory between calls.
 	patterns pattern.Matcher
+}
+
+type leafSearch struct {
+	*cursor
+	leaf *table.Leaf
 	// live is the rows that have not matched yet.
 	live rowset.Set
 	// counted is how many they are, or 0 if that has not been needed.
@@ -78,7 +83,7 @@ func (c *cursor) match(leaf *table.Leaf, live rowset.Set) {
 	m.matchFields(out)
 	live.And(out)
 	m.patterns.Close()
-	*m = leafMatch{}
+	m.leafSearch = leafSearch{}
 	leafMatches.Put(m)
 }
 

@@ -108,10 +108,11 @@ func Padded(set rowset.Set) rowset.Set {
 
 // KeepIn keeps the values that are in the set once base is added. The set must have room for all those in the masks.
 func (l Lanes) KeepIn(set rowset.Set, base uint64, masks []uint64) {
-	if l.suitVectors() && len(set)%pageWords == 0 {
+	if l.suitVectors() {
 		offset, rest := int(base%pageBits), set[base/pageBits*pageWords:]
-		pages := min((offset+1<<l.Width-1)/pageBits+1, len(rest)/pageWords)
-		if pages <= maxPages {
+		reached := (offset+1<<l.Width-1)/pageBits + 1
+		pages := min(reached, len(rest)/pageWords)
+		if pages <= maxPages && (pages == reached || len(set)%pageWords == 0) {
 			keepIn(l.first(len(masks)), l.Width, l.Stride, &masks[0], len(masks), offset, &rest[0], pages)
 			return
 		}

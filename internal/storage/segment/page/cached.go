@@ -43,6 +43,15 @@ func (f *File) cached(first, last int64, when When) (data []byte, start int64) {
 
 // Prefetch has the processor start to load a few bytes, if the file's index has them, and returns those or nil. It never reads the file.
 func (w *Window) Prefetch(offset int64, n int) []byte {
+	data := w.Peek(offset, n)
+	if data != nil {
+		Prefetch(data)
+	}
+	return data
+}
+
+// Peek is Prefetch, but loads nothing.
+func (w *Window) Peek(offset int64, n int) []byte {
 	const stride = chunkPages * Payload
 	chunk, at := uint64(offset)/stride, int(uint64(offset)%stride)
 	if n == 0 || at+n > chunkBytes || w.file.cache == nil || chunk > uint64(w.file.Pages)/chunkPages {
@@ -56,7 +65,6 @@ func (w *Window) Prefetch(offset int64, n int) []byte {
 	if data == nil {
 		return nil
 	}
-	Prefetch(data[at:][:n])
 	return data[at:][:n]
 }
 

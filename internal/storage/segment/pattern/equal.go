@@ -49,8 +49,9 @@ func (m *Matcher) addAlternative(first int, words []piece) (always bool) {
 	if len(added) == 0 {
 		return true
 	}
-	if len(added) > 1 {
-		slices.SortStableFunc(added, func(a, b comparison) int { return a.area - b.area })
+	// The first nearly always decides, so it is one in the near area if there is any.
+	if at := slices.IndexFunc(added, func(c comparison) bool { return c.area == near }); at > 0 {
+		added[0], added[at] = added[at], added[0]
 	}
 	added[len(added)-1].last = true
 	return false
@@ -72,7 +73,7 @@ func (m *Matcher) addComparisons(s *slot, w *piece) bool {
 		return false
 	}
 	s.limbs(func(l limb, from int) {
-		m.comparisons = append(m.comparisons, comparison{limb: l, value: hexValue(word[from : from+l.width/4])})
+		m.comparisons = append(m.comparisons, comparison{limb: l, value: w.hexLimb(from, l.width)})
 	})
 	return true
 }
@@ -138,7 +139,7 @@ func (m *Matcher) compareRun(comparisons []comparison, first int, masks []uint64
 	left, passed := m.left[:len(masks)], rowset.Set(m.part[:len(masks)])
 	clear(passed)
 	copy(left, masks)
-	for i := range comparisons {
+	for i := 0; i < len(comparisons); i++ {
 		c := &comparisons[i]
 		m.narrow(c.limb, first, left, func(lanes packed.Lanes, masks []uint64) {
 			if len(c.others) == 0 {
@@ -149,7 +150,12 @@ func (m *Matcher) compareRun(comparisons []comparison, first int, masks []uint64
 				masks[i] = c.passing(lanes.At(i), mask)
 			}
 		})
-		if c.last {
+		if !c.last && rowset.Set(left).Empty() {
+			for !comparisons[i].last {
+				i++
+			}
+		}
+		if comparisons[i].last {
 			passed.Or(left)
 			copy(left, masks)
 		}
@@ -177,9 +183,44 @@ func leadingAreas(comparisons []comparison) (read [areas]bool) {
 	return read
 }
 
-// compareAll adds to found the wanted entries of the current group that pass one of the alternatives.
-func (m *Matcher) compareAll(comparisons []comparison) {
-	m.eachRun(leadingAreas(comparisons), func(first int, masks []uint64) { m.compareRun(comparisons, first, masks) })
+// waitingGroup is a group whose comparisons end at an index of the Matcher's list. They start where those of the one before end.
+type waitingGroup struct {
+	group
+	end int
+}
+
+// compareSoon has the current group's wanted entries that pass the latest alternatives added to found, by the next compareWaiting.
+// Most groups take less time to compare than their lanes take to arrive, so the lanes of several are loaded at once.
+func (m *Matcher) compareSoon(from int) {
+	const mostWaiting, mostBlocks = 8, 8
+	g, leads := &m.group, true
+	blocks := min(g.blocks(), mostBlocks)
+	for i := from; i < len(m.comparisons); i++ {
+		if c := &m.comparisons[i]; leads {
+			stride := 8 * g.width[c.area]
+			if data := m.areas[c.area].Peek(g.blockOffset(c.area, 0)+8*int64(c.bit), (blocks-1)*stride+8*c.width); data != nil {
+				page.PrefetchEach(data, 8*c.width, stride, fullMasks[:blocks])
+			}
+		}
+		leads = m.comparisons[i].last
+	}
+	m.waiting = append(m.waiting, waitingGroup{*g, len(m.comparisons)})
+	if len(m.waiting) == mostWaiting {
+		m.compareWaiting()
+	}
+}
+
+var fullMasks = [...]uint64{1, 1, 1, 1, 1, 1, 1, 1}
+
+// compareWaiting leaves no group the current one.
+func (m *Matcher) compareWaiting() {
+	from := 0
+	for i := range m.waiting {
+		comparisons := m.comparisons[from:m.waiting[i].end]
+		m.group, from = m.waiting[i].group, m.waiting[i].end
+		m.eachRun(leadingAreas(comparisons), func(first int, masks []uint64) { m.compareRun(comparisons, first, masks) })
+	}
+	m.group, m.waiting, m.comparisons = group{}, m.waiting[:0], m.comparisons[:0]
 }
 
 // compare returns those of a block's entries in the mask that pass one of the alternatives.

@@ -38,11 +38,7 @@ type Matcher struct {
 	wanted func() rowset.Set
 	found  rowset.Set
 
-	// tests are those of the current group. Their lists lie in holders and comparisons.
-	tests       []termTest
-	holders     []holder
-	comparisons []comparison
-	value       []byte
+	matchMemory
 	// masks is memory for eachRun, and left and part for one test of a run.
 	masks, left, part runMasks
 
@@ -51,16 +47,33 @@ type Matcher struct {
 	// wordSteps has, for some states, the state after each of the segment's slot words.
 	wordSteps     [][]query.State
 	wordStepCount int
+}
+
+// matchMemory is the lists that a Matcher keeps from one leaf to the next.
+type matchMemory struct {
+	// tests are those of the current group. Their lists lie in holders and comparisons.
+	tests       []termTest
+	holders     []holder
+	comparisons []comparison
+	value       []byte
+	// waiting has the groups that are yet to be compared.
+	waiting []waitingGroup
 	// The rest is memory for one walk.
 	hops                []hop
 	hopLists, hopTables []query.State
 }
 
-// Close keeps what the Matcher has worked out for the next segment. An abandoned Matcher need not be closed.
+// Close keeps what the Matcher has worked out for the next segment, and leaves it blank. An abandoned Matcher need not be closed.
 func (m *Matcher) Close() {
 	if m.runner != nil && m.runner.Keep(m.runner.bytes()) {
 		m.runner.Meter = nil
 		m.leaf.runners.Put(m.runner)
+	}
+	memory := m.matchMemory
+	*m = Matcher{}
+	const maxKeptItems = 16 << 10
+	if max(cap(memory.comparisons), cap(memory.holders), cap(memory.value), cap(memory.hopLists), cap(memory.hopTables)) <= maxKeptItems {
+		m.matchMemory = memory
 	}
 }
 
@@ -105,6 +118,9 @@ func (m *Matcher) Match(groups Range, wanted func() rowset.Set, found rowset.Set
 		} else if groups.Count <= fewGroups || wanted().AnyIn(g.first, g.first+g.entries) {
 			m.matchGroup(g)
 		}
+	}
+	if len(m.waiting) > 0 {
+		m.compareWaiting()
 	}
 }
 
@@ -211,7 +227,11 @@ func (m *Matcher) matchWholeWords() {
 	if exact && len(m.pattern) != len(l.pattern) {
 		return
 	}
-	m.comparisons = m.comparisons[:0]
+	from := 0
+	if len(m.waiting) > 0 {
+		from = m.waiting[len(m.waiting)-1].end
+	}
+	m.comparisons = m.comparisons[:from]
 	slot, counted, always := 0, 0, false
 	if l.pattern == oneSlot { // It stands at every slot.
 		always = m.addEverySlot(l.variables)
@@ -228,10 +248,10 @@ func (m *Matcher) matchWholeWords() {
 		m.found.AddRange(m.group.first, m.group.first+m.group.entries)
 	case always:
 		m.eachBlock(m.check)
-	case len(m.comparisons) == 0:
+	case len(m.comparisons) == from:
 	case exact:
 		m.eachBlock(func(block int, mask uint64) uint64 { return m.check(block, m.compare(m.comparisons, block, mask)) })
 	default:
-		m.compareAll(m.comparisons)
+		m.compareSoon(from)
 	}
 }

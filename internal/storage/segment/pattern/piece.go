@@ -18,6 +18,8 @@ type piece struct {
 	// isHex says that a hexadecimal ID can have the piece. hexDigits is then set, unless the piece is a whole word.
 	isHex     bool
 	hexDigits []packed.Digit
+	// digits has the digits of a whole word that isHex, as a slot has them.
+	digits [maxHexDigits/16 + 1]uint64
 	// value is the piece as a number, if isNumber.
 	value    uint64
 	isNumber bool
@@ -32,6 +34,9 @@ func newPiece(t query.Term) piece {
 		p.value = decimalValue(t.Word)
 	}
 	p.isHex = class&otherLetter == 0 && len(t.Word) <= maxHexDigits
+	for from := 0; p.isHex && t.Whole() && from < len(t.Word); from += 16 {
+		p.digits[from/16] = hexValue(t.Word[from:min(from+16, len(t.Word))])
+	}
 	if p.isHex && !t.Whole() {
 		p.hexDigits = make([]packed.Digit, len(t.Word))
 		for i := range p.hexDigits {
@@ -39,6 +44,12 @@ func newPiece(t query.Term) piece {
 		}
 	}
 	return p
+}
+
+// hexLimb returns so many bits of a whole word's digits, from one of them on.
+func (p *piece) hexLimb(from, width int) uint64 {
+	shift := packed.DigitBits * (from % 16)
+	return (p.digits[from/16]>>shift | p.digits[from/16+1]<<(64-shift)) & rowset.Below(width)
 }
 
 // holder is a slot in which some words may have a piece.

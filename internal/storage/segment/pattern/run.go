@@ -13,7 +13,12 @@ import (
 // runner is an automaton, and what has been worked out about it. It serves one segment after another.
 type runner struct {
 	*query.Automaton
-	reached   map[reachKey][]query.State
+	reached map[reachKey][]query.State
+	// recent has some of reached, and is several times quicker.
+	recent [128]struct {
+		key     reachKey
+		reached []query.State
+	}
 	lists     map[listKey]*wordList
 	listBytes int
 	// numbers has, for each state, the state after each string of one, two or three digits.
@@ -23,7 +28,7 @@ type runner struct {
 // bytes is about the memory of what has been worked out.
 func (r *runner) bytes() int {
 	const reachBytes, numbersBytes = 96, 2304
-	bytes := r.listBytes
+	bytes := r.listBytes + 32*len(r.recent)
 	for _, reached := range r.reached {
 		bytes += reachBytes + 2*cap(reached)
 	}
@@ -64,15 +69,19 @@ func (m *Matcher) reach(from query.State, s *slot) []query.State {
 		return []query.State{m.runner.Run(from, m.word(int(s.base)))}
 	}
 	key := keyOf(from, s)
+	recent := &m.runner.recent[(uint(key.from)*29+uint(key.longest)*4+uint(key.kind)+uint(key.shortest)*37)%uint(len(m.runner.recent))]
+	if recent.key == key {
+		return recent.reached
+	}
 	reached, known := m.runner.reached[key]
-	if known {
-		return reached
+	if !known {
+		if len(m.runner.reached) >= maxReachKeys {
+			clear(m.runner.reached)
+		}
+		reached = m.runner.explore(key)
+		m.runner.reached[key] = reached
 	}
-	if len(m.runner.reached) >= maxReachKeys {
-		clear(m.runner.reached)
-	}
-	reached = m.runner.explore(key)
-	m.runner.reached[key] = reached
+	recent.key, recent.reached = key, reached
 	return reached
 }
 

@@ -24,7 +24,7 @@ func (m *Matcher) matchByTerms() {
 		return
 	}
 	w := walk{start: query.Overflowed}
-	if walks {
+	if walks && !m.isQuickerWithoutWalk() {
 		w = m.planWalk()
 	}
 	switch {
@@ -43,6 +43,19 @@ func (m *Matcher) matchByTerms() {
 			}
 		})
 	}
+}
+
+// isQuickerWithoutWalk reports whether the current group is so small, and some test so telling, that the test and a look at
+// what passes it take less than planning a walk.
+func (m *Matcher) isQuickerWithoutWalk() bool {
+	// Planning takes about as long as looking for a piece in so many lanes.
+	const lanesPerPlan = 64
+	lanes, telling := 0, false
+	for _, t := range m.tests {
+		lanes += len(t.holders) * m.group.blocks()
+		telling = telling || len(t.holders) > 0 && !slices.ContainsFunc(t.holders, func(h holder) bool { return !h.isHex() || len(h.piece.Word) < tellingBytes })
+	}
+	return telling && lanes <= lanesPerPlan
 }
 
 // setTests sets the tests of the current group, and reports whether some entry may pass them.

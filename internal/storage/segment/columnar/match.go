@@ -91,6 +91,9 @@ var leafMatches = sync.Pool{New: func() any { return new(leafMatch) }}
 
 // groupsTestedBy returns a range with the groups of all the columns whose whole values a leaf tests.
 func (c *cursor) groupsTestedBy(leaf *table.Leaf) pattern.Range {
+	if leaf.Field == "" {
+		return c.segment.allGroups
+	}
 	first, end := math.MaxInt, 0
 	for column := range c.segment.columns {
 		if col := &c.segment.columns[column]; col.groups.Count > 0 && testsWhole(leaf, column, col.Name) {
@@ -112,7 +115,7 @@ func testsWhole(leaf *table.Leaf, column int, name string) bool {
 // matchFields adds to out, which has the rows whose messages match, the other live rows with a field that does.
 func (m *leafMatch) matchFields(out rowset.Set) {
 	var pending, streams rowset.Set
-	for column := table.Rare; column < len(m.segment.columns); column++ {
+	for column, end := table.Rare, m.columnsInQuestion(); column < end; column++ {
 		if !m.mayMatchIn(column) {
 			continue
 		}
@@ -179,12 +182,11 @@ func (c *cursor) withEntries(column int, entries, live, out rowset.Set) {
 		}
 		return
 	}
-	codes := c.codesOf(col)
 	if col.ordered {
-		codes.withOrderedEntries(entries, live, out)
-		c.file.Meter.Spend(4 * len(live))
+		c.withOrderedEntries(column, entries, live, out)
 		return
 	}
+	codes := c.codesOf(col)
 	if !col.byStream && c.withInverted(column, entries, live, out) {
 		return
 	}
@@ -199,36 +201,6 @@ func (c *cursor) withEntries(column int, entries, live, out rowset.Set) {
 		return
 	}
 	codes.entries.In(entries, live, out)
-}
-
-// withOrderedEntries is withEntries for an ordered column. It counts the rows with a value, and reads a code only after it has skipped some.
-func (c *codesCursor) withOrderedEntries(entries, live, out rowset.Set) {
-	const unknown = -1
-	first := unknown // the entry of the lane's first row with a value
-	for lane, mask := range live {
-		if mask == 0 {
-			first = unknown
-			continue
-		}
-		present := c.presentIn(lane)
-		if present == 0 {
-			continue
-		}
-		if first == unknown {
-			first = int(c.entries.Get(lane*packed.LaneValues + bits.TrailingZeros64(present)))
-		}
-		count := bits.OnesCount64(present)
-		out[lane] |= mask & deposit(entries.WordAt(first)&rowset.Below(count), present)
-		first += count
-	}
-}
-
-// deposit moves bit i of x to the place of the i-th set bit of the mask.
-func deposit(x, mask uint64) (moved uint64) {
-	for ; x != 0; x, mask = x>>1, mask&(mask-1) {
-		moved |= mask & -mask & -(x & 1)
-	}
-	return moved
 }
 
 // wantedEntries returns a function that gives at least the entries of the live rows, and works them out once.

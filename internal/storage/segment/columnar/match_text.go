@@ -90,7 +90,11 @@ func (m *leafMatch) arrayCandidates() text.Candidates {
 
 // wantedTexts guesses how many strings of the text the live rows have, in the columns that the leaf tests.
 func (m *leafMatch) wantedTexts() (count int) {
-	for column := range m.segment.columns {
+	columns := len(m.segment.columns)
+	if fields := &m.segment.fields; m.leaf.Field == "" {
+		columns, count = table.FirstField, min(fields.strings, fields.runs*m.liveRows())
+	}
+	for column := range columns {
 		col := &m.segment.columns[column]
 		if len(col.runs) == 0 || !m.leaf.Tests(column, col.Name) {
 			continue

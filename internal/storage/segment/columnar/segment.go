@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/pattern"
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
@@ -61,7 +62,10 @@ type Segment struct {
 	id    table.ID
 	file  page.File
 	about []table.Column
-	cache *page.Cache // or nil
+	// fields is of the columns from table.FirstField on.
+	fields    extent
+	allGroups pattern.Range
+	cache     *page.Cache // or nil
 	// searched is set once a cursor has been opened.
 	searched atomic.Bool
 }
@@ -83,6 +87,7 @@ func Open(r io.ReaderAt, size int64, trailer Trailer) (_ *Segment, err error) {
 	for i := range s.columns {
 		s.about = append(s.about, s.columns[i].Column)
 	}
+	s.fields, s.allGroups = extentOf(s.columns[table.FirstField:]), extentOf(s.columns).groups
 	table.NoteReceipts(s.about, s.info.ReceiptLines())
 	return s, nil
 }

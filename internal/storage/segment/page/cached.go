@@ -142,6 +142,8 @@ const (
 	RowStreams
 	// PieceWords is the words of the vocabulary that may have a piece, by that piece.
 	PieceWords
+	// Present is the rows that have a value in a column, by its number.
+	Present
 )
 
 // Derived returns something that is worked out from the file, and that nobody may change. ok is

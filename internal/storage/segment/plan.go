@@ -106,9 +106,6 @@ func newNode(q *query.Node) *node {
 		n.children = append(n.children, newNode(child))
 		n.cost = max(n.cost, n.children[len(n.children)-1].cost)
 	}
-	if n.op == query.And {
-		n.addWordsOfPhrases()
-	}
 	slices.SortStableFunc(n.children, func(a, b *node) int {
 		return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(b.length(), a.length()))
 	})
@@ -118,29 +115,6 @@ func newNode(q *query.Node) *node {
 func newLeafNode(q *query.Node) *node {
 	leaf := table.NewLeaf(q)
 	return &node{op: q.Op, leaf: leaf, cost: costOf(leaf)}
-}
-
-// addWordsOfPhrases adds to an AND the longest plain word of each of its phrases, if it has several or also has
-// a field to compare. The words leave few rows for that field, and few strings in which to check each phrase.
-func (n *node) addWordsOfPhrases() {
-	phrases := slices.DeleteFunc(slices.Clone(n.children), func(child *node) bool {
-		return child.leaf == nil || child.cost < costPhrase || child.leaf.Field != "" && child.leaf.Field != query.MessageField
-	})
-	compares := slices.ContainsFunc(n.children, func(child *node) bool { return child.cost == costCompare })
-	if !compares && len(phrases) < 2 {
-		return
-	}
-	for _, child := range phrases {
-		for _, t := range child.leaf.Words {
-			if !t.Whole() || !query.IsASCII(t.Word) {
-				continue
-			}
-			if added := newNode(query.NewText("", t.Word, true, true)); added.cost == costWord {
-				n.children = append(n.children, added)
-				break
-			}
-		}
-	}
 }
 
 // length guesses how few lines a node matches: a longer text is rarer.
@@ -164,7 +138,7 @@ const (
 	costWord
 	// An ID or a named field is compared with one code or slot of each row.
 	costCompare
-	// A phrase is checked in every string of the text that has its words.
+	// A phrase is followed through the places of all its words.
 	costPhrase
 	// A short number may be in any slot of any row.
 	costNumber

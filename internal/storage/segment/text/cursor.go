@@ -20,7 +20,7 @@ type Cursor struct {
 	// The rest is memory for reading the index.
 	key, context []byte
 	setting      setting
-	runs         []placedRun
+	runs         *placedRuns
 }
 
 // Open returns a Cursor on the store. The caller closes it.
@@ -39,6 +39,10 @@ func (c *Cursor) Close() {
 	}
 	for _, window := range [...]*page.Window{&c.places, &c.compressed, &c.chunks, &c.tables, &c.headers, &c.postings} {
 		window.Close()
+	}
+	if c.runs != nil {
+		placedRunsPool.Put(c.runs)
+		c.runs = nil
 	}
 	for i, b := range c.blocks {
 		b.release()

@@ -180,24 +180,27 @@ func nextRun(list []byte, at, before int) (from, to, next int) {
 
 // eachRunOfPlaces is eachRun for a list with places. Its runs may overlap.
 func (c *Cursor) eachRunOfPlaces(p Postings, set rowset.Set, visit func(from, to int)) {
-	add := func(runs []placedRun) {
-		for _, r := range runs {
-			switch length := r.to - r.from; {
-			case visit != nil:
-				visit(int(r.from), int(r.to))
-			case r.from%64+length < 64:
-				set[r.from/64] |= (1<<(length%64) - 1) << (r.from % 64)
-			default:
-				set.AddRange(int(r.from), int(r.to))
-			}
-		}
+	if visit == nil {
+		visit = set.AddRange
 	}
 	c.eachPlaced(p, func(span run, full bool) bool {
 		if full {
-			add([]placedRun{{run: span}})
+			visit(int(span.from), int(span.to))
 		}
 		return !full
-	}, add)
+	}, func(runs *placedRuns) {
+		others := rowset.Below(runs.count)
+		if set != nil {
+			for i, last := range runs.lasts[:runs.count] {
+				set[last/64] |= runs.strings[i]
+			}
+			others = runs.long
+		}
+		for ; others != 0; others &= others - 1 {
+			i := bits.TrailingZeros64(others)
+			visit(int(runs.firsts[i]), int(runs.lasts[i]+1))
+		}
+	})
 }
 
 // addShortRuns adds runs to a set for as long as each lies within one word of that. It takes and returns an offset

@@ -40,7 +40,16 @@ func TestPackedListsKeepTheirRuns(t *testing.T) {
 		cursorOn(t, list, int(end)).eachPlaced(Postings{size: len(list), form: packedPlaces}, func(s run, f bool) bool {
 			span, full = s, f
 			return true
-		}, func(block []placedRun) {
+		}, func(decoded *placedRuns) {
+			var block []placedRun
+			var again placedRuns
+			for i := range decoded.count {
+				block = append(block, placedRun{run{decoded.firsts[i], decoded.lasts[i] + 1}, decoded.places[i]})
+				again.set(i, decoded.firsts[i], decoded.lasts[i], decoded.places[i])
+			}
+			if again.long != decoded.long || !slices.Equal(again.strings[:decoded.count], decoded.strings[:decoded.count]) {
+				t.Fatalf("%v has the wrong zones", block)
+			}
 			got = append(got, block...)
 			var plain []run
 			for _, r := range block {

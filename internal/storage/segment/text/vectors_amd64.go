@@ -5,10 +5,15 @@ package text
 import "golang.org/x/sys/cpu"
 
 var hasVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2 &&
-	cpu.X86.HasBMI1 && cpu.X86.HasBMI2
+	cpu.X86.HasAVX512VBMI && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
 
 // listKnown takes the three steps of wordIndex.addInSteps in one loop, keysAhead apart. It stops at the first key whose entry it has not guessed.
 // It starts from -2 * keysAhead, or else from a key whose likely entry has been put right. It writes up to two postings for each key.
 //
 //go:noescape
 func listKnown(x *wordIndex, keys []wordKey, numbers *uint32, from int, out *posting) (unknown, written int)
+
+// unpackByVectors is placeBlock.unpackByBits for runs of up to maxVectorRunBits.
+//
+//go:noescape
+func unpackByVectors(b *placeBlock, runs *placedRuns, block []byte) (last, starts int64)

@@ -7,3 +7,5 @@ const hasVectors = false
 func listKnown(*wordIndex, []wordKey, *uint32, int, *posting) (unknown, written int) {
 	panic("no vectors")
 }
+
+func unpackByVectors(*placeBlock, *placedRuns, []byte) (last, starts int64) { panic("no vectors") }

@@ -52,7 +52,31 @@ func (c *Cursor) costOfTesting(found Candidates, wanted int, sets *rowset.Arena)
 	for i := unsure.NextWord(0); i < len(unsure); i = unsure.NextWord(i + 1) {
 		count, words = count+bits.OnesCount64(unsure[i]), words+1
 	}
-	return c.costOfStrings(count, words, wanted, c.store.Len)
+	testing := c.costOfStrings(count, words, wanted, c.store.Len)
+	const worthSampling = 32 * costOfBlock
+	if testing < worthSampling {
+		return testing
+	}
+	return max(testing, cost((count*wanted+c.store.Len-1)/c.store.Len)*c.costOfLong(unsure, count))
+}
+
+// costOfLong returns about what the bytes of one of some strings take to test. It goes by the blocks of a few.
+func (c *Cursor) costOfLong(strings rowset.Set, count int) (mean cost) {
+	// A stored byte stands for several, which are decoded and searched.
+	const samples, costOfStoredByte = 4, 6
+	for i, passed, taken := strings.NextWord(0), 0, 0; i < len(strings); i = strings.NextWord(i + 1) {
+		passed += bits.OnesCount64(strings[i])
+		if 2*samples*passed < (2*taken+1)*count {
+			continue
+		}
+		block := c.firsts.Search(uint64(64*i+bits.TrailingZeros64(strings[i])+1)) - 1
+		if block >= 0 && block+1 < c.firsts.Len() {
+			place := c.place(block)
+			mean += cost(place.To-place.From) * costOfStoredByte / cost(max(1, c.firsts.Get(block+1)-c.firsts.Get(block))) / samples
+		}
+		taken++
+	}
+	return mean
 }
 
 // costOfStrings is costOfTesting for some strings that lie in so many words of a set, where so many of some number are wanted.
@@ -183,10 +207,14 @@ func (c *Cursor) Candidates(search *Search, of Wanted, sets *rowset.Arena) Candi
 
 // sourcesOf returns a search's sources, with the cheapest first, unless one shows that no match is possible.
 func (c *Cursor) sourcesOf(search *Search) (sources []source, possible bool) {
-	sources = make([]source, len(search.terms), len(search.terms)+len(search.labels)+1)
+	sources = make([]source, 0, len(search.terms)+len(search.labels)+1)
 	for i := range search.terms {
-		sources[i] = c.sourceOf(&search.terms[i])
-		if search.terms[i].Whole() && sources[i].postings.Empty() {
+		t := &search.terms[i]
+		if c.store.Vocabulary.Contexts && search.labelTells(t) {
+			continue
+		}
+		sources = append(sources, c.sourceOf(t))
+		if t.Whole() && sources[len(sources)-1].postings.Empty() {
 			return nil, false
 		}
 	}

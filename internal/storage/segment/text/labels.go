@@ -99,6 +99,11 @@ func newWantedLabel(p query.Term, text string, end, next int) (l wantedLabel) {
 	return l
 }
 
+// labelTells reports whether a term is just the first digit of the number of a search's only label, and so adds nothing to that.
+func (s *Search) labelTells(t *wantedTerm) bool {
+	return len(s.labels) == 1 && len(s.terms) == 2 && len(t.Word) == 1 && isDigit(t.Word[0]) && !t.Ends && len(t.before) > 2
+}
+
 // labelSource returns the way to the strings that may have a label.
 func (c *Cursor) labelSource(l wantedLabel) source {
 	var lists []Postings

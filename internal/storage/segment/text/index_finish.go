@@ -2,8 +2,8 @@ package text
 
 import (
 	"cmp"
-	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/base/find"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
@@ -26,49 +26,52 @@ type finishedWords struct {
 
 	// The rest is memory for take.
 	parts                           []part
-	runs                            []placedRun
 	plain                           []run
-	packer                          placePacker
 	settings, table, placed, joined []byte
 }
 
-// part is a word's loose list in one setting.
+// part is a word's list in one setting.
 type part struct {
 	gapAfter
-	key  *wordKey
-	list []byte
+	*wordEntry
 }
 
 func (x *wordIndex) finish() *finishedWords {
 	x.slots = nil
 	x.long.Free()
 	f := &finishedWords{wordIndex: x}
+	const usualKeyBytes = 10
+	f.keys = intern.List{Text: make([]byte, 0, usualKeyBytes*x.count), Ends: make([]uint32, 0, x.count)}
 	var s setting
 	for number := uint32(1); int(number) < x.count; number++ {
-		x.meter.Spend(16)
+		x.meter.Spend(32)
 		e := x.entry(number)
-		if e.open.to != 0 {
-			x.closed.add(x.appendPostings(make([]posting, 0, 2), number, e.open))
-		}
-		word := x.textOf(&e.key)
 		if e.key.flags()&keyIsSetting != 0 {
-			word = x.settingOf(&e.key, &s)
-		}
-		f.keys.Text = append(intern.Grow(f.keys.Text, 1+len(word)), hexMark...)
-		start := len(f.keys.Text)
-		if e.key.flags()&keyIsSetting != 0 {
-			f.keys.Text = find.AppendLower(f.keys.Text, word)
+			f.addKey(x.settingOf(&e.key, &s), true)
 		} else {
-			f.keys.Text = append(f.keys.Text, word...)
+			x.closed.add(x.appendPostings(make([]posting, 0, 2), number, e.open))
+			f.addKey(x.textOf(&e.key), false)
 		}
-		if !isHex(intern.String(f.keys.Text[start:])) {
-			f.keys.Text = slices.Delete(f.keys.Text, start-len(hexMark), start)
-		}
-		f.keys.End()
 	}
 	f.lists = x.closed.finish(x.count, x.meter)
 	f.order = NewSorter(x.meter).Order(&f.keys)
 	return f
+}
+
+func (f *finishedWords) addKey(word []byte, isSpelled bool) {
+	text, isHex := intern.Grow(f.keys.Text, 1+len(word)), true
+	for i := 0; i < len(word) && isHex; i++ {
+		isHex = isDigit(word[i]) || word[i]|0x20-'a' <= 'f'-'a'
+	}
+	if isHex {
+		text = append(text, hexMark...)
+	}
+	if isSpelled {
+		f.keys.Text = find.AppendLower(text, word)
+	} else {
+		f.keys.Text = append(text, word...)
+	}
+	f.keys.End()
 }
 
 // next returns the least key that is left. There must be one.
@@ -81,61 +84,68 @@ func (f *finishedWords) touch() {
 	f.touched = min(entriesAtOnce, len(f.order))
 	for _, i := range f.order[:f.touched] {
 		e := f.entry(i + 1)
-		sum += e.key[0] + e.key[3] + uint64(f.keys.Text[f.keys.Ends[i]-1]) + uint64(f.lists.Text[f.lists.Ends[i+1]-1])
+		sum += e.key[0] + uint64(e.closedTo) + uint64(f.keys.Ends[i]) + uint64(f.lists.Ends[i+1])
 	}
+	var wanted [2 * entriesAtOnce]uintptr
+	for k, i := range f.order[:f.touched] {
+		wanted[2*k] = uintptr(unsafe.Pointer(&f.keys.Text[f.keys.Ends[i]-1]))
+		if e := f.entry(i + 1); e.key.flags()&keyIsSetting != 0 {
+			wanted[2*k+1] = uintptr(unsafe.Pointer(&f.places.at(e.list().buffer)[0]))
+		} else {
+			wanted[2*k+1] = uintptr(unsafe.Pointer(&f.lists.Text[f.lists.Ends[i+1]-1]))
+		}
+	}
+	intern.PrefetchAll(wanted[:2*f.touched])
 	intern.Keep(sum)
 }
 
 // take returns the postings of the next key, which are valid until the next call. If the key is an ID, plain has those with no place.
 func (f *finishedWords) take(plain []byte) (postings []byte, isDivided bool) {
 	f.parts = f.parts[:0]
-	listBytes := 0
 	for key := f.next(); len(f.order) > 0 && f.next() == key; f.order, f.touched = f.order[1:], f.touched-1 {
 		if f.touched == 0 {
 			f.touch()
 		}
 		f.meter.Spend(64)
-		number := f.order[0] + 1
-		k, list := &f.entry(number).key, intern.Bytes(f.lists.At(int(number)))
-		if k.flags()&keyIsSetting == 0 {
-			plain = list
-			continue
+		if e := f.entry(f.order[0] + 1); e.key.flags()&keyIsSetting != 0 {
+			f.parts = append(f.parts, part{wordEntry: e})
+		} else {
+			plain = intern.Bytes(f.lists.At(int(f.order[0] + 1)))
 		}
-		f.parts, listBytes = append(f.parts, part{key: k, list: list}), listBytes+len(list)
 	}
-	const mostBytesOfRun = 8
 	switch {
 	case len(f.parts) == 0:
 		return plain, false
-	case listBytes < minPlacedStrings*mostBytesOfRun && f.gatherFew():
+	case f.gatherFew():
 		return f.joinPlainly(plain), false
 	}
 	return f.divide(plain), true
 }
 
-// gatherFew sets the runs to those of all the parts, and reports whether they list too few strings to keep their places.
+// gatherFew reports whether the parts list too few strings to keep their places. If so, it has gathered their runs.
 func (f *finishedWords) gatherFew() bool {
-	f.runs = f.runs[:0]
-	for _, p := range f.parts {
-		f.runs = appendLoose(f.runs, p.list, math.MaxUint32)
-	}
 	var strings uint32
-	for _, r := range f.runs {
-		strings += r.to - r.from
+	f.plain = f.plain[:0]
+	for _, p := range f.parts {
+		if p.list().runs >= minPlacedStrings {
+			return false
+		}
+		for _, r := range f.places.waiting(p.list()) {
+			f.plain, strings = append(f.plain, run{r.from(), r.to()}), strings+1+r.more()
+		}
+		if strings >= minPlacedStrings {
+			return false
+		}
 	}
-	return strings < minPlacedStrings
+	return true
 }
 
-// joinPlainly returns the strings of the runs and of some plain postings, as plain postings.
+// joinPlainly returns the strings of the gathered runs and of some plain postings, as plain postings.
 func (f *finishedWords) joinPlainly(plain []byte) []byte {
-	f.plain = f.plain[:0]
 	for at, end := 0, 0; at < len(plain); {
 		var from int
 		from, end, at = nextRun(plain, at, end)
 		f.plain = append(f.plain, run{uint32(from), uint32(end)})
-	}
-	for _, r := range f.runs {
-		f.plain = append(f.plain, r.run)
 	}
 	slices.SortFunc(f.plain, func(a, b run) int { return cmp.Compare(a.from, b.from) })
 	f.joined = appendRuns(f.joined[:0], f.plain)
@@ -146,7 +156,7 @@ func (f *finishedWords) joinPlainly(plain []byte) []byte {
 func (f *finishedWords) divide(plain []byte) []byte {
 	var s setting
 	for i := range f.parts {
-		f.settingOf(f.parts[i].key, &s)
+		f.settingOf(&f.parts[i].key, &s)
 		f.parts[i].gapAfter = s.gapAfter
 	}
 	slices.SortStableFunc(f.parts, func(a, b part) int { return a.compare(&b.gapAfter) })
@@ -154,8 +164,10 @@ func (f *finishedWords) divide(plain []byte) []byte {
 	groupStart := 0
 	for i := range f.parts {
 		p, start := &f.parts[i], len(f.placed)
-		form := f.appendList(p.list)
-		s.spelled = f.settingOf(p.key, &s)
+		var form listForm
+		f.placed, form = f.places.appendList(f.placed, p.list())
+		f.meter.Spend(64 + len(f.placed) - start)
+		s.spelled = f.settingOf(&p.key, &s)
 		s.letters = caseOf(s.spelled)
 		f.settings = s.appendTo(f.settings, len(f.placed)-start, form)
 		if i+1 == len(f.parts) || p.compare(&f.parts[i+1].gapAfter) != 0 {
@@ -166,19 +178,4 @@ func (f *finishedWords) divide(plain []byte) []byte {
 	f.joined = codec.AppendInt(codec.AppendInt(f.joined[:0], len(f.table)), len(plain))
 	f.joined = append(append(append(f.joined, f.table...), f.placed...), plain...)
 	return f.joined
-}
-
-// appendList adds a loose list to those of the word, and packs it if it is long.
-func (f *finishedWords) appendList(list []byte) listForm {
-	const leastBytesOfRun = 2
-	f.meter.Spend(2 * len(list))
-	if len(list) >= minPackedRuns*leastBytesOfRun {
-		f.runs = appendLoose(f.runs[:0], list, math.MaxUint32)
-		if len(f.runs) >= minPackedRuns {
-			f.placed = f.packer.appendList(f.placed, f.runs)
-			return packedPlaces
-		}
-	}
-	f.placed = append(f.placed, list...)
-	return loosePlaces
 }

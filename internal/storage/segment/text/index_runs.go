@@ -1,6 +1,8 @@
 package text
 
 import (
+	"encoding/binary"
+
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 )
@@ -17,6 +19,10 @@ type runWriter struct {
 	ended []placedRun
 	// sightings tells the words that may be IDs, and yet keep coming.
 	sightings *[1 << sightingBits]uint16
+
+	// The rest is memory for placeWords.
+	settings []spelling
+	changed  []uint32
 }
 
 type openRun struct {
@@ -27,7 +33,7 @@ type openRun struct {
 const (
 	// A word with a digit may be an ID from minVariableBytes on. It gets places once it has been seen oftenSeen times.
 	minVariableBytes, oftenSeen = 4, 3
-	sightingBits                = 17
+	sightingBits                = 15
 	// Past maxSettings, words are listed with no place. That bounds the memory.
 	maxSettings = 1 << 20
 )
@@ -54,7 +60,7 @@ func (r *runWriter) isOften(word *wordKey) bool {
 // end ends the run at a place, before some string.
 func (r *runWriter) end(place, to uint32) {
 	if o := &r.open[place]; o.key[3] != 0 {
-		r.keys, r.ended = append(r.keys, o.key), append(r.ended, placedRun{run{o.from, to}, place})
+		r.keys, r.ended = append(r.keys, o.key), append(r.ended, newPlacedRun(o.from, to, place))
 		o.key[3] = 0
 	}
 }
@@ -74,14 +80,14 @@ func (r *runWriter) moveTo(number uint32) {
 		return
 	}
 	r.endFrom(r.place, r.number)
-	if number > r.number+1 {
+	if number > r.number+1 || number%(1<<runLengthBits) == 0 {
 		r.endFrom(0, r.number+1)
 	}
 	r.number, r.place = number, 0
 }
 
 // addWords lists a string under the words of one of its texts. flags is keyFolded or 0.
-func (x *indexWriter) addWords(f *wordFinder, number uint32, flags keyFlags, plain bool) {
+func (x *indexWriter) addWords(f *wordFinder, number uint32, flags keyFlags) {
 	r, n := &x.runs, f.words.Len
 	r.moveTo(number)
 	placed := 0
@@ -91,12 +97,12 @@ func (x *indexWriter) addWords(f *wordFinder, number uint32, flags keyFlags, pla
 			r.open = append(r.open, openRun{})
 		}
 	}
-	x.placeWords(f, placed, flags, plain)
+	x.placeWords(f, placed, flags)
 	r.place += uint32(placed)
 	for i := placed; i < n; i++ {
 		start, end := f.words.Starts[i], f.words.Ends[i]
 		x.addPlain(f.folded()[start:end], lex.Class(f.words.Classes[i]), number)
-		if !plain && start > 0 && lex.StartsEscape(f.text[start-1]) {
+		if f.hasEscapes && start > 0 && lex.StartsEscape(f.text[start-1]) {
 			if inner := f.startAfterEscape(start, end); inner > 0 {
 				x.filter.AddWord(f.folded()[inner:end])
 				x.addWord(f.folded()[inner:end], number)
@@ -108,67 +114,47 @@ func (x *indexWriter) addWords(f *wordFinder, number uint32, flags keyFlags, pla
 	}
 }
 
-// placeWords is addWords for the first n.
-func (x *indexWriter) placeWords(f *wordFinder, n int, flags keyFlags, plain bool) {
-	r, text, words, changed := &x.runs, f.text, f.words, f.changed
-	open, starts, ends, limit := r.open[r.place:][:n], words.Starts[:words.Len], words.Ends[:n], uint32(len(text))
-	var gapStart uint32
-	for i, end := range ends {
-		start, next := starts[i], limit
-		if i+1 < len(starts) {
-			next = starts[i+1]
-		}
-		before := min(start-gapStart, maxGapBefore)
-		gapStart = end
-		// The key has the text up to to, and tells of that up to told.
-		to, told, about := next, next, flags|keyIsSetting|keyFlags(next-end)<<keyAfterShift
-		switch {
-		case next-end > maxGapAfter:
-			to, about = end+maxGapAfter, flags|keyIsSetting|maxGapAfter<<keyAfterShift|keyFlags(isCut)<<keyEndingShift
-		case next == limit:
-			about |= keyFlags(endsAtEnd) << keyEndingShift
-		case !isLetter(text[end-1]):
-		case isDigit(text[next]):
-			to, told = next+1, words.DigitEnds[i+1]
-			about |= keyHasDigit | keyFlags(tailOf(text, next, told))<<keyTailShift
-		case isLetter(text[next]):
-			about |= keyFlags(thenLetter) << keyTailShift
-		}
-		if len(changed) > 0 {
-			for len(changed) > 0 && changed[0].to < start-before {
-				changed = changed[1:]
-			}
-			if len(changed) > 0 && changed[0].from <= told {
-				about |= keyFolded
-			}
-		}
-		if !plain && before > 0 && lex.StartsEscape(text[start-1]) {
-			x.placeAfterEscape(f, i, to, about)
-		}
-		var key wordKey
-		size, o := to-(start-before), &open[i]
-		if size <= maxKeyText {
-			key.load(text, start-before, size)
-			key[3] |= uint64(about|keyFlags(before)) << keyFlagsShift
-			if key.equals(&o.key) {
-				continue
-			}
-		}
-		class := lex.Class(words.Classes[i])
+// placeWords is addWords for the first n. It first finds those that differ from the string before, with next to no branch.
+func (x *indexWriter) placeWords(f *wordFinder, n int, flags keyFlags) {
+	r, text, words := &x.runs, f.text, f.words
+	r.settings, r.changed = resized(r.settings, n), resized(r.changed, n+1)
+	settings, open := r.settings, r.open[r.place:][:n]
+	f.describe(settings, flags)
+	changed := r.changed[:findChanged(r.changed, settings, open, text)]
+	for _, i := range changed {
+		s, o, place, start, end, class := settings[i], &open[i], r.place+i, words.Starts[i], words.Ends[i], lex.Class(words.Classes[i])
 		if x.isRare(f, start, end, class) {
-			r.end(r.place+uint32(i), r.number)
+			r.end(place, r.number)
 			x.addPlain(f.folded()[start:end], class, r.number)
 			continue
 		}
-		if size > maxKeyText {
-			key = x.words.longKey(text[start-before:to], about|keyFlags(before))
-			if key.equals(&o.key) {
-				continue
-			}
+		var key wordKey
+		x.words.setKey(&key, text, s)
+		if s.size() > maxKeyText && key.equals(&o.key) {
+			continue
 		}
-		r.end(r.place+uint32(i), r.number)
+		r.end(place, r.number)
 		o.key, o.from = key, r.number
 	}
+	for i := 0; i < n && f.hasEscapes; i++ {
+		if start := words.Starts[i]; start > 0 && lex.StartsEscape(text[start-1]) {
+			x.placeAfterEscape(f, i, settings[i])
+		}
+	}
+}
+
+// findChanged lists the settings whose keys are not those of the open runs, or are long. It returns how many they are.
+func findChanged(changed []uint32, settings []spelling, open []openRun, text []byte) (count uint32) {
+	open = open[:len(settings)]
+	for i, s := range settings {
+		size, old := s.size(), &open[i].key
+		window, mask := (*[lex.Padding]byte)(text[s.from:s.from+lex.Padding]), &keyMasks[size%32]
+		differ := binary.LittleEndian.Uint64(window[:])&mask[0] ^ old[0] | (binary.LittleEndian.Uint64(window[8:])&mask[1] ^ old[1]) |
+			(binary.LittleEndian.Uint64(window[16:])&mask[2] ^ old[2]) | ((binary.LittleEndian.Uint64(window[24:])&mask[3] | uint64(s.flags)<<keyFlagsShift) ^ old[3])
+		changed[count] = uint32(i)
+		count += one(differ != 0) | one(size > maxKeyText)
+	}
+	return count
 }
 
 // isRare reports whether a word is to be listed with no place.
@@ -182,25 +168,8 @@ func (x *indexWriter) isRare(f *wordFinder, start, end uint32, class lex.Class) 
 	return !x.runs.isOften(&word) || size > maxKeyBytes
 }
 
-// tailOf returns the tail that follows the first of some digits.
-func tailOf(text []byte, from, to uint32) tail {
-	if to-from >= maxLabelDigits {
-		return (maxLabelDigits - 1) * oneDigit
-	}
-	then := thenGap + notUnderscore
-	switch {
-	case int(to) == len(text):
-		then = thenEnd
-	case isLetter(text[to]):
-		then = thenLetter
-	case text[to] == '_':
-		then = thenGap
-	}
-	return tail(to-from-1)*oneDigit + then
-}
-
 // placeAfterEscape lists the word that may start within word i. It has that one's place, and makes no run with other strings.
-func (x *indexWriter) placeAfterEscape(f *wordFinder, i int, to uint32, about keyFlags) {
+func (x *indexWriter) placeAfterEscape(f *wordFinder, i int, whole spelling) {
 	r, end := &x.runs, f.words.Ends[i]
 	start := f.startAfterEscape(f.words.Starts[i], end)
 	if start == 0 {
@@ -213,12 +182,6 @@ func (x *indexWriter) placeAfterEscape(f *wordFinder, i int, to uint32, about ke
 		return
 	}
 	var key wordKey
-	about |= keyAfterEscape
-	if to-start > maxKeyText {
-		key = x.words.longKey(f.text[start:to], about)
-	} else {
-		key.load(f.text, start, to-start)
-		key[3] |= uint64(about) << keyFlagsShift
-	}
-	r.keys, r.ended = append(r.keys, key), append(r.ended, placedRun{run{r.number, r.number + 1}, r.place + uint32(i)})
+	x.words.setKey(&key, f.text, newSpelling(start, whole.to, whole.flags%(1<<keySizeShift)&^maxGapBefore|keyAfterEscape))
+	r.keys, r.ended = append(r.keys, key), append(r.ended, newPlacedRun(r.number, r.number+1, r.place+uint32(i)))
 }

@@ -24,6 +24,7 @@ type wordIndex struct {
 	long intern.Table
 	// closed has the postings of the runs that have ended.
 	closed postingSorter
+	places placeLists
 	meter  *query.Meter
 	// The rest is memory for addAll.
 	postings       []posting
@@ -38,9 +39,12 @@ const (
 type wordEntry struct {
 	key  wordKey
 	open run
-	// closedTo is the end of the run before the open one. A setting has no open run.
+	// closedTo is the end of the run before the open one.
 	closedTo uint32
 }
+
+// list returns a setting's, which lies where another key has its runs.
+func (e *wordEntry) list() *placeList { return (*placeList)(unsafe.Pointer(&e.open)) }
 
 func (x *wordIndex) hash(k *wordKey) uint32 {
 	a, b := bits.Mul64(k[0]^x.seed[0], k[1]^x.seed[1])
@@ -187,22 +191,14 @@ func (x *wordIndex) entryOf(k *wordKey) uint32 {
 // addRuns lists each of some runs under a setting. Those of one setting must come in the order of their ends.
 func (x *wordIndex) addRuns(keys []wordKey, runs []placedRun) {
 	x.inSteps(keys, func(from, to int) {
-		var room [3 * keysAtOnce]posting
-		count := 0
 		for i := from; i < to; i++ {
-			at, r := x.likely[i], &runs[i]
-			e := x.entry(at)
+			e := x.entry(x.likely[i])
 			if !e.key.equals(&keys[i]) {
-				at = x.entryOf(&keys[i])
-				e = x.entry(at)
+				e = x.entry(x.entryOf(&keys[i]))
 			}
-			more, three := r.to-r.from-1, room[count:][:3]
-			three[0], three[1], three[2] = posting{at, (r.to-e.closedTo)<<lengthBits | min(more, longLength)}, posting{at, r.place}, posting{at, more - longLength}
-			count, e.closedTo = count+2+int(one(more >= longLength)), r.to
+			x.places.add(e.list(), runs[i])
 		}
-		x.closed.add(room[:count])
 	})
-	x.closed.sortIfFull(x.count, x.meter)
 }
 
 // appendPostings appends those of an entry's run that has ended. dst must have room for two.
@@ -215,8 +211,8 @@ func (x *wordIndex) appendPostings(dst []posting, entry uint32, r run) []posting
 
 // bytes bounds the index's memory, and that of sorting its words at the end.
 func (x *wordIndex) bytes() int {
-	const slotBytes, entryBytes, postingBytes, sortBytes = 8, 48, 3, 48
-	return len(x.slots)*slotBytes + x.count*(entryBytes+sortBytes) + x.closed.count*postingBytes + 2*x.long.Bytes()
+	const slotBytes, entryBytes, postingBytes, sortBytes = 8, 48, 10, 48
+	return len(x.slots)*slotBytes + x.count*(entryBytes+sortBytes) + x.closed.count*postingBytes + 2*x.long.Bytes() + x.places.bytes()
 }
 
 // grow grows a small table by more, which spares most of the moving.

@@ -19,8 +19,6 @@ type placedRuns struct {
 	// firsts and lasts are each run's first and last string. strings has those in the last one's zone.
 	firsts, lasts, places [blockRuns]uint32
 	strings               [blockRuns]uint64
-	// loose is memory for a list that is not packed.
-	loose []placedRun
 }
 
 var placedRunsPool = sync.Pool{New: func() any { return new(placedRuns) }}
@@ -82,14 +80,18 @@ func (c *Cursor) eachPlaced(p Postings, wanted func(span run, full bool) bool, v
 
 func (c *Cursor) eachLoose(p Postings, visit func(*placedRuns)) {
 	c.file.Meter.Spend(p.size)
-	runs := c.runs
-	runs.loose = appendLoose(runs.loose[:0], c.postings.At(p.offset, p.size), c.store.Len)
-	for left := runs.loose; len(left) > 0; left = left[runs.count:] {
-		runs.count, runs.long = min(len(left), blockRuns), 0
-		for i, r := range left[:runs.count] {
-			runs.set(i, r.from, r.to-1, r.place)
+	list, runs := tableReader{table: c.postings.At(p.offset, p.size)}, c.runs
+	for end := 0; list.at < p.size; visit(runs) {
+		for runs.count, runs.long = 0, 0; list.at < p.size && runs.count < blockRuns; runs.count++ {
+			step, place := list.number(), list.number()
+			more := step & longLength
+			if more == longLength {
+				more += list.number()
+			}
+			end += step >> lengthBits
+			mustHavePlaces(more < end && end <= c.store.Len && place < maxPlaces)
+			runs.set(runs.count, uint32(end-1-more), uint32(end-1), uint32(place))
 		}
-		visit(runs)
 	}
 }
 

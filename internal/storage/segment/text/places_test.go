@@ -23,28 +23,30 @@ func cursorOn(t testing.TB, postings []byte, strings int) *Cursor {
 	return new(store.Open(&page.File{Reader: bytes.NewReader(file.Bytes()), Pages: int64(file.Len() / page.Size)}))
 }
 
-func TestPackedListsKeepTheirRuns(t *testing.T) {
+func TestListsKeepTheirRuns(t *testing.T) {
 	t.Parallel()
 	r := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
-		var runs []placedRun
-		end, steps, lengths, places := 1+r.Uint32N(1<<r.IntN(28)), uint32(1)<<r.IntN(20), uint32(1)<<r.IntN(28), uint32(1)<<r.IntN(17)
+		var runs, got []placedRun
+		var lists placeLists
+		var l placeList
+		end, steps, lengths, places := 1+r.Uint32N(1<<r.IntN(28)), uint32(1)<<r.IntN(20), uint32(1)<<r.IntN(runLengthBits+1), uint32(1)<<r.IntN(17)
 		for range 1 + r.IntN(200) {
 			end += r.Uint32N(steps)
-			runs = append(runs, placedRun{run{end - 1 - r.Uint32N(min(end, lengths)), end}, r.Uint32N(places)})
+			runs = append(runs, newPlacedRun(end-1-r.Uint32N(min(end, lengths)), end, r.Uint32N(places)))
+			lists.add(&l, runs[len(runs)-1])
 		}
-		list := new(placePacker).appendList(nil, runs)
-		var got []placedRun
+		list, form := lists.appendList(nil, &l)
 		var span run
 		var full bool
-		cursorOn(t, list, int(end)).eachPlaced(Postings{size: len(list), form: packedPlaces}, func(s run, f bool) bool {
+		cursorOn(t, list, int(end)).eachPlaced(Postings{size: len(list), form: form}, func(s run, f bool) bool {
 			span, full = s, f
 			return true
 		}, func(decoded *placedRuns) {
 			var block []placedRun
 			var again placedRuns
 			for i := range decoded.count {
-				block = append(block, placedRun{run{decoded.firsts[i], decoded.lasts[i] + 1}, decoded.places[i]})
+				block = append(block, newPlacedRun(decoded.firsts[i], decoded.lasts[i]+1, decoded.places[i]))
 				again.set(i, decoded.firsts[i], decoded.lasts[i], decoded.places[i])
 			}
 			if again.long != decoded.long || !slices.Equal(again.strings[:decoded.count], decoded.strings[:decoded.count]) {
@@ -53,10 +55,10 @@ func TestPackedListsKeepTheirRuns(t *testing.T) {
 			got = append(got, block...)
 			var plain []run
 			for _, r := range block {
-				plain = append(plain, r.run)
+				plain = append(plain, run{r.from(), r.to()})
 			}
 			slices.SortFunc(plain, func(a, b run) int { return int(a.from) - int(b.from) })
-			if plain[0].from != span.from || full != bytes.Equal(appendRuns(nil, plain), appendRuns(nil, []run{span})) {
+			if form == packedPlaces && (plain[0].from != span.from || full != bytes.Equal(appendRuns(nil, plain), appendRuns(nil, []run{span}))) {
 				t.Fatalf("%v is said to span %v, and full is %t", block, span, full)
 			}
 		})

@@ -63,10 +63,15 @@ func (k *wordKey) equals(other *wordKey) bool {
 	return (k[0]^other[0])|(k[1]^other[1])|(k[2]^other[2])|(k[3]^other[3]) == 0
 }
 
-// longKey returns the key of a setting whose text is over maxKeyText.
-func (x *wordIndex) longKey(text []byte, flags keyFlags) wordKey {
-	number, _ := x.long.Add(intern.String(text))
-	return wordKey{uint64(number), 0, 0, uint64(flags|keyIsLong) << keyFlagsShift}
+// setKey sets a key to that of a setting in a text.
+func (x *wordIndex) setKey(k *wordKey, text []byte, s spelling) {
+	if s.size() <= maxKeyText {
+		k.load(text, s.from, s.size())
+		k[3] |= uint64(s.flags) << keyFlagsShift
+		return
+	}
+	number, _ := x.long.Add(intern.String(text[s.from:s.to]))
+	*k = wordKey{uint64(number), 0, 0, uint64(s.flags%(1<<keySizeShift)|keyIsLong) << keyFlagsShift}
 }
 
 // textOf returns the text of an entry's key, which may lie in the key.

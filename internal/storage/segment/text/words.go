@@ -19,8 +19,10 @@ type wordFinder struct {
 	// changed has the stretches of the text that were not ASCII.
 	changed []run
 	// others has the words in and around those.
-	others  []run
-	scanner lex.Scanner
+	others []run
+	// hasEscapes is false if no word starts after a written-out escape.
+	hasEscapes bool
+	scanner    lex.Scanner
 	// runs has the runs of ASCII letters and digits. words is runs, or else mended.
 	runs, mended lex.Columns
 	words        *lex.Columns
@@ -40,6 +42,7 @@ func (f *wordFinder) scan(v string) (plain bool) {
 		f.scanner.Scan(intern.String(f.text))
 	}
 	f.text = intern.Grow(f.text, lex.Padding)
+	f.hasEscapes = !plain && (bytes.IndexByte(f.text, '%') >= 0 || bytes.IndexByte(f.text, '#') >= 0 || bytes.IndexByte(f.text, '\\') >= 0)
 	f.runs.Len, f.words = 0, &f.runs
 	f.scanner.AppendWords(&f.runs, 0, 0)
 	if len(f.changed) > 0 {
@@ -134,7 +137,7 @@ func (f *wordFinder) addOddKeys(filter *idfilter.Builder) {
 	for _, word := range f.others {
 		filter.AddWord(folded[word.from:word.to])
 	}
-	if bytes.IndexByte(folded, '%') >= 0 || bytes.IndexByte(folded, '#') >= 0 || bytes.IndexByte(folded, '\\') >= 0 {
+	if f.hasEscapes {
 		filter.AddEscaped(folded, f.scanner.Variables())
 	}
 }

@@ -106,9 +106,12 @@ func (w *Writer) IndexValue(v string) {
 	w.meter.Spend(64 + len(v))
 	plain := w.finder.scan(v)
 	w.indexKind(v, plain)
-	w.indexScanned(0, plain)
+	w.indexScanned(0)
 	if !plain && lex.MayBeArray(v) {
-		query.EscapedElements(v, &w.element, func(element string) { w.indexScanned(keyFolded, w.finder.scan(element)) })
+		query.EscapedElements(v, &w.element, func(element string) {
+			w.finder.scan(element)
+			w.indexScanned(keyFolded)
+		})
 	}
 }
 
@@ -116,17 +119,15 @@ func (w *Writer) IndexValue(v string) {
 func (w *Writer) IndexWord(word []byte) { w.index.addWord(word, uint32(w.count-1)) }
 
 // indexScanned lists the last string under the words and labels of the text that was just scanned.
-func (w *Writer) indexScanned(flags keyFlags, plain bool) {
+func (w *Writer) indexScanned(flags keyFlags) {
 	f, filter, number := &w.finder, w.index.filter, uint32(w.count-1)
 	filter.AddPlain(f.folded(), &f.runs)
-	if !plain {
-		f.addOddKeys(filter)
-	}
+	f.addOddKeys(filter)
 	if w.index.places {
 		w.index.addSymbols(f, number)
 	}
 	w.index.addLabels(f, number)
-	w.index.addWords(f, number, flags, plain)
+	w.index.addWords(f, number, flags)
 }
 
 // indexKind lists the last string as an array, as typed, or as having a variation selector or an ESC, if v may be so. plain must be query.Plain(v).

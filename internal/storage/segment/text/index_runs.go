@@ -1,8 +1,6 @@
 package text
 
 import (
-	"encoding/binary"
-
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/lex"
 )
@@ -21,8 +19,8 @@ type runWriter struct {
 	sightings *[1 << sightingBits]uint16
 
 	// The rest is memory for placeWords.
-	settings []spelling
-	changed  []uint32
+	spellings spellings
+	changed   []uint32
 }
 
 type openRun struct {
@@ -117,44 +115,29 @@ func (x *indexWriter) addWords(f *wordFinder, number uint32, flags keyFlags) {
 // placeWords is addWords for the first n. It first finds those that differ from the string before, with next to no branch.
 func (x *indexWriter) placeWords(f *wordFinder, n int, flags keyFlags) {
 	r, text, words := &x.runs, f.text, f.words
-	r.settings, r.changed = resized(r.settings, n), resized(r.changed, n+1)
-	settings, open := r.settings, r.open[r.place:][:n]
-	f.describe(settings, flags)
-	changed := r.changed[:findChanged(r.changed, settings, open, text)]
-	for _, i := range changed {
-		s, o, place, start, end, class := settings[i], &open[i], r.place+i, words.Starts[i], words.Ends[i], lex.Class(words.Classes[i])
+	s, open := &r.spellings, r.open[r.place:][:n]
+	f.describe(s, n, flags, hasVectors)
+	r.changed = resized(r.changed, n+1)
+	for _, i := range r.changed[:s.findChanged(r.changed, open, text, hasVectors)] {
+		o, place, start, end, class := &open[i], r.place+i, words.Starts[i], words.Ends[i], lex.Class(words.Classes[i])
 		if x.isRare(f, start, end, class) {
 			r.end(place, r.number)
 			x.addPlain(f.folded()[start:end], class, r.number)
 			continue
 		}
-		var key wordKey
-		x.words.setKey(&key, text, s)
-		if s.size() > maxKeyText && key.equals(&o.key) {
+		spelled := text[s.from[i]:s.to[i]]
+		if len(spelled) > maxKeyText && x.words.hasLong(&o.key, spelled, s.flags[i]) {
 			continue
 		}
 		r.end(place, r.number)
-		o.key, o.from = key, r.number
+		x.words.setKey(&o.key, spelled, s.flags[i])
+		o.from = r.number
 	}
 	for i := 0; i < n && f.hasEscapes; i++ {
 		if start := words.Starts[i]; start > 0 && lex.StartsEscape(text[start-1]) {
-			x.placeAfterEscape(f, i, settings[i])
+			x.placeAfterEscape(f, i)
 		}
 	}
-}
-
-// findChanged lists the settings whose keys are not those of the open runs, or are long. It returns how many they are.
-func findChanged(changed []uint32, settings []spelling, open []openRun, text []byte) (count uint32) {
-	open = open[:len(settings)]
-	for i, s := range settings {
-		size, old := s.size(), &open[i].key
-		window, mask := (*[lex.Padding]byte)(text[s.from:s.from+lex.Padding]), &keyMasks[size%32]
-		differ := binary.LittleEndian.Uint64(window[:])&mask[0] ^ old[0] | (binary.LittleEndian.Uint64(window[8:])&mask[1] ^ old[1]) |
-			(binary.LittleEndian.Uint64(window[16:])&mask[2] ^ old[2]) | ((binary.LittleEndian.Uint64(window[24:])&mask[3] | uint64(s.flags)<<keyFlagsShift) ^ old[3])
-		changed[count] = uint32(i)
-		count += one(differ != 0) | one(size > maxKeyText)
-	}
-	return count
 }
 
 // isRare reports whether a word is to be listed with no place.
@@ -169,7 +152,7 @@ func (x *indexWriter) isRare(f *wordFinder, start, end uint32, class lex.Class) 
 }
 
 // placeAfterEscape lists the word that may start within word i. It has that one's place, and makes no run with other strings.
-func (x *indexWriter) placeAfterEscape(f *wordFinder, i int, whole spelling) {
+func (x *indexWriter) placeAfterEscape(f *wordFinder, i int) {
 	r, end := &x.runs, f.words.Ends[i]
 	start := f.startAfterEscape(f.words.Starts[i], end)
 	if start == 0 {
@@ -182,6 +165,7 @@ func (x *indexWriter) placeAfterEscape(f *wordFinder, i int, whole spelling) {
 		return
 	}
 	var key wordKey
-	x.words.setKey(&key, f.text, newSpelling(start, whole.to, whole.flags%(1<<keySizeShift)&^maxGapBefore|keyAfterEscape))
+	spelled := f.text[start:r.spellings.to[i]]
+	x.words.setKey(&key, spelled, sized(r.spellings.flags[i]&^maxGapBefore|keyAfterEscape, uint32(len(spelled))))
 	r.keys, r.ended = append(r.keys, key), append(r.ended, newPlacedRun(r.number, r.number+1, r.place+uint32(i)))
 }

@@ -67,6 +67,7 @@ func newWordIndex(meter *query.Meter) wordIndex {
 	return wordIndex{
 		meter: meter, slots: make([]uint64, 1<<8), seed: wordKey{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()},
 		long: intern.Table{Meter: meter}, entries: []*[pageEntries]wordEntry{{}}, count: 1,
+		places: placeLists{pages: []*[pageRuns]placedRun{{}}},
 	}
 }
 
@@ -191,12 +192,18 @@ func (x *wordIndex) entryOf(k *wordKey) uint32 {
 // addRuns lists each of some runs under a setting. Those of one setting must come in the order of their ends.
 func (x *wordIndex) addRuns(keys []wordKey, runs []placedRun) {
 	x.inSteps(keys, func(from, to int) {
+		var lists [keysAtOnce]*placeList
+		var wanted [keysAtOnce]uintptr
 		for i := from; i < to; i++ {
 			e := x.entry(x.likely[i])
 			if !e.key.equals(&keys[i]) {
 				e = x.entry(x.entryOf(&keys[i]))
 			}
-			x.places.add(e.list(), runs[i])
+			lists[i-from], wanted[i-from] = e.list(), uintptr(unsafe.Pointer(x.places.next(e.list())))
+		}
+		intern.PrefetchAll(wanted[:to-from])
+		for i, r := range runs[from:to] {
+			x.places.add(lists[i], r)
 		}
 	})
 }

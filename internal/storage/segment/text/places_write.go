@@ -67,13 +67,19 @@ func (p *placeLists) waiting(l *placeList) []placedRun {
 	return p.at(l.buffer)[:(l.runs-1)%blockRuns+1]
 }
 
+// next returns where a list's next run goes, unless it needs room.
+func (p *placeLists) next(l *placeList) *placedRun {
+	at := l.buffer + l.runs%blockRuns
+	return &p.pages[l.buffer/pageRuns][at%pageRuns]
+}
+
 // add appends a run to a list.
 func (p *placeLists) add(l *placeList, r placedRun) {
-	if held := l.runs % blockRuns; held == 0 || l.runs < blockRuns && held&(held-1) == 0 && held > 1 {
+	const full uint64 = 1<<0 | 1<<2 | 1<<4 | 1<<8 | 1<<16 | 1<<32
+	if full>>(l.runs%blockRuns)&uint64(one(l.runs < blockRuns)|one(l.runs%blockRuns == 0)) != 0 {
 		p.makeRoom(l)
 	}
-	at := l.buffer + l.runs%blockRuns
-	p.pages[at/pageRuns][at%pageRuns] = r
+	*p.next(l) = r
 	l.runs++
 }
 

@@ -63,15 +63,22 @@ func (k *wordKey) equals(other *wordKey) bool {
 	return (k[0]^other[0])|(k[1]^other[1])|(k[2]^other[2])|(k[3]^other[3]) == 0
 }
 
-// setKey sets a key to that of a setting in a text.
-func (x *wordIndex) setKey(k *wordKey, text []byte, s spelling) {
-	if s.size() <= maxKeyText {
-		k.load(text, s.from, s.size())
-		k[3] |= uint64(s.flags) << keyFlagsShift
+// setKey sets a key to that of a setting. Its text has lex.Padding.
+func (x *wordIndex) setKey(k *wordKey, text []byte, flags keyFlags) {
+	if len(text) <= maxKeyText {
+		k.load(text, 0, uint32(len(text)))
+		k[3] |= uint64(flags) << keyFlagsShift
 		return
 	}
-	number, _ := x.long.Add(intern.String(text[s.from:s.to]))
-	*k = wordKey{uint64(number), 0, 0, uint64(s.flags%(1<<keySizeShift)|keyIsLong) << keyFlagsShift}
+	number, _ := x.long.Add(intern.String(text))
+	*k = wordKey{uint64(number), 0, 0, longFlags(flags)}
+}
+
+func longFlags(flags keyFlags) uint64 { return uint64(sized(flags|keyIsLong, 0)) << keyFlagsShift }
+
+// hasLong reports whether a key is that of a setting whose text is over maxKeyText.
+func (x *wordIndex) hasLong(k *wordKey, text []byte, flags keyFlags) bool {
+	return k[3] == longFlags(flags) && x.long.At(int(k[0])) == intern.String(text)
 }
 
 // textOf returns the text of an entry's key, which may lie in the key.

@@ -114,10 +114,7 @@ func (f *wordFinder) addWordsOf(from, to uint32) {
 			return
 		}
 		last, f.others = end, append(f.others, run{start, end})
-		f.mended.Append(lex.Word{Start: start, End: end, Class: lex.OtherLetter | lex.Digit*lex.Class(one(hasDigit(intern.String(word))))}, 0)
-		for digits := &f.mended.DigitEnds[f.mended.Len-1]; *digits < end && isDigit(folded[*digits]); {
-			*digits++
-		}
+		f.mended.Append(lex.Word{Start: start, End: end, Class: beyondASCII | lex.OtherLetter | lex.Digit*lex.Class(one(hasDigit(intern.String(word))))}, 0)
 	})
 }
 

@@ -20,8 +20,8 @@ const (
 	knownBuckets = 1024
 	// pieceBatches is the mean length of a piece.
 	pieceBatches = 256
-	// A node that lacks a shard's lists is first sent the pieces from their last freshChanges changes.
-	freshChanges = 16
+	// A node that lacks a shard's lists is first sent the pieces from their last freshChanges changes, or from as many as fit in freshBatches.
+	freshChanges, freshBatches = 16, 16 * pieceBatches
 )
 
 // knownDiversions is a copy of diversions that never changes, for one count or many.
@@ -54,10 +54,10 @@ func (k *knownDiversions) freshOf(shard line.ShardID) msg.Diversions {
 	if len(s.Pieces) == 0 {
 		return s.Diversions
 	}
-	fresh := s.Named()
+	fresh, changes := s.Named(), s.freshChanges()
 	s.EachPiece(func(p msg.DiversionsPiece, refs []line.BatchRef) {
 		switch {
-		case s.changes-s.born[p.Digest] >= freshChanges:
+		case s.changes-s.born[p.Digest] >= changes:
 			p.Listed = 0
 		case p.IsSole:
 			fresh.Sole = append(fresh.Sole, refs...)
@@ -67,6 +67,20 @@ func (k *knownDiversions) freshOf(shard line.ShardID) msg.Diversions {
 		fresh.Pieces = append(fresh.Pieces, p)
 	})
 	return fresh
+}
+
+// freshChanges returns how many of the last changes have pieces that are fresh. One that brought many must not be sent with each of the next.
+func (s *shardDiversions) freshChanges() (changes int) {
+	var batches [freshChanges]int
+	for _, p := range s.Pieces {
+		if age := s.changes - s.born[p.Digest]; age < freshChanges {
+			batches[age] += p.Listed
+		}
+	}
+	for total := 0; changes < freshChanges && total+batches[changes] <= freshBatches; changes++ {
+		total += batches[changes]
+	}
+	return changes
 }
 
 func (k *knownDiversions) get(id line.BatchID) (_ diversion, known bool) {

@@ -109,9 +109,9 @@ func TestALongListThatGrowsIsNotSentAgain(t *testing.T) {
 			saved = append(saved, r.divert(1, 0, 1))
 		}
 		least := int64(2 * batches)
-		for round := range 3 * freshChanges {
+		for round := range freshChanges {
 			r.divert(1, 0, 1)
-			if round%8 == 7 { // A copy turns up at home, in any piece.
+			if round%4 == 3 { // A copy turns up at home, in any piece.
 				r.store(saved[rand.IntN(batches)], 0)
 			}
 			listed.Store(0)

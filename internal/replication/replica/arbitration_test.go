@@ -11,7 +11,7 @@ import (
 )
 
 // newPair returns a shard that has dropped c, with d as the arbiter. The shrink has not committed.
-func newPair(t *testing.T) *world {
+func newPair(t testing.TB) *world {
 	w := newWorld(t, 1)
 	w.save(a, c) // b must catch up on it
 	w.nodes[c].cut, w.arbiter = true, new(arbiter.Arbiter)

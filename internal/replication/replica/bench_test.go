@@ -16,3 +16,14 @@ func BenchmarkBarrier(bench *testing.B) {
 		w.expectRead(a, 0)
 	}
 }
+
+// BenchmarkAppeal times both ends of an appeal, while the other member is cut off.
+func BenchmarkAppeal(bench *testing.B) {
+	w := newPair(bench)
+	w.nodes[a].cut, w.saved = true, nil
+	w.run(5 * time.Second)
+	bench.ReportAllocs()
+	for bench.Loop() {
+		w.expectAlone(b, true)
+	}
+}

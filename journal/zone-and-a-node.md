@@ -3,11 +3,11 @@
 **Decision.** A shard that shrinks to two members gets an *arbiter*: a third node that keeps the pair's incarnations and marks in memory, and no lines.
 A member that cannot reach the other asks the arbiter whether it has been replaced, and if not, answers in full. Writes go to other shards meanwhile.
 
-**This is modelled, and not built.** [The plan](#the-plan) is at the end. Times are estimates from the code's constants, unless they say otherwise.
+The design came first, and its times are estimates from the code's constants. [As built](#as-built) says what changed, and what was measured.
 
 ## The problem
 
-With a zone down, every shard is a pair, and answers only while both members do. Every search asks every shard. On 18 nodes, a pause of 5 s made about 4 s of jobs partial,
+With a zone down, every shard is a pair, and used to answer only while both members did. Every search asks every shard. On 18 nodes, a pause of 5 s made about 4 s of jobs partial,
 and a node that was dead for 60 s made 59 s of them partial. With nodes paused for 1% of the time, the p99 went from as little as 35 ms to 455 ms.
 The goal is 99.9% complete, a p99 of 400 ms, and acknowledgements within 300 ms, at 600 nodes.
 
@@ -18,6 +18,8 @@ Call the pair A and B, and the dropped member C. Each of A and B holds every sav
 - B itself has not gone back, with its disk or its memory.
 
 ## The rivals
+
+In these tables, *today* is the protocol without arbiters.
 
 | design | how B knows | what a successor of B must do before it confirms |
 | --- | --- | --- |
@@ -52,7 +54,7 @@ go test ./internal/replication/replica/model -v -run 'PairDesigns|Arbiter' -long
 - A gateway may have any earlier map, until control has outwaited it. No clock is read. The one assumption is today's: a lease has run out by the time that a longer wait has.
 - A proof is one step, and takes an incarnation above all earlier ones. The main model checks that part.
 
-It leaves out full disks, log positions, expiry, and a control that has lost its state or gone back. The simulation must cover those.
+It leaves out full disks, log positions, expiry, and a control that has lost its state or gone back. [The simulation](#the-simulation) covers all but the last.
 
 A *term* is the time in which a pair's members may answer alone. It ends in two steps. The *dismissal* tells them to stop, and comes with any change of members. The *release* follows once neither can still do so.
 
@@ -177,9 +179,9 @@ It may still be the right way to get back to three copies, and an arbiter does n
 | nodes spend 1% of the time in pauses of 500 ms | A shard waits only while two of A, B and W are paused, as a calm shard of three does. With 200 pairs, 6% of jobs meet that, and the p99 wait is 300 ms |
 | acknowledgements | 100 ms for the first batches after a pause begins, and as usual after that. A keyed request can meet that twice, with its receipt |
 
-Two risks are not the protocol's. **Measure both first**, since either could undo the gain:
+Two risks are not the protocol's, and either could undo the gain:
 
-- **B's load.** With groups of three, B alone serves three shards: twice its load with a zone down, and three times the calm one. That caps the whole fleet. With six peers to a node, three nodes would each take half a shard more.
+- **B's load.** With groups of three, B alone serves three shards: twice its load with a zone down, and three times the calm one. That caps the whole fleet. With [six peers](six-peers.md) to a node, three nodes would each take half a shard more.
 - **Diverted batches.** At one batch a second from each of 4,000 senders, a dead node's three shards divert 18,000 in 15 minutes. [Counts](diverted-counts.md) must ask the homes about each, and a gateway remembers 131,072.
   Until now those counts were partial anyway.
 
@@ -193,112 +195,81 @@ Two risks are not the protocol's. **Measure both first**, since either could und
 - **Three rules of the early third seemed needless.** The model let a hollow member fetch history in a barrier, which the design does not, and it had no unsaved copies.
 - **One planted rule failed for the wrong reason, twice.** Its size allowed two bad disks, which fail with any rules. So the test now also requires each size to be safe with the rule.
 
-## The plan
+## As built
 
-Part 1's types and part 2's messages land first. After that the three parts are independent.
+[The specification](../internal/replication/PROTOCOL.md#a-pair-and-its-arbiter) has the rules. None of the model's had to change.
 
-### Part 1: the map and control
+| part | where, under `internal/` |
+| --- | --- |
+| the term and its transitions | `model/shardmap/shard_arbiter.go` |
+| choosing, dismissing and outwaiting | `cluster/placement/arbiters.go`, `cluster/control/dismissals.go` |
+| the arbiter, 200 lines with no I/O | `replication/arbiter`, driven by `server/node/arbiter.go` |
+| catching up and registering; appeals | `replication/replica/arbitration.go`; `appeal.go` |
+| the term in a search | `read/fanout/cut_off.go`, and `HasStanding` in `cluster/agent/standing.go` |
+| diverting at once, and marks for the arbiter | `write/ingest/stall.go`, `arbiters.go` |
 
-Add `model/shardmap/shard_arbiter.go`, with this as a field of `Shard`, and `Cleared bool` in `Report`. Both go in `shard_codec.go` and `docs/formats/map.md`, and are left out when zero.
+Every read that a gateway makes goes through one `send`, which names the term. So searches, counts, statistics, patterns, fields, context, tails, exports, alerts and Loki's queries all gain together.
+The scatter needed no change: it hedges the three shards of a paused node at its usual delay, and starts at the other member once the node has been silent for 100 ms.
 
-```go
-// Arbitration lets each member of a pair answer while the other is away.
-type Arbitration struct {
-	Arbiter   NodeID
-	Term      Epoch // the epoch that appointed the arbiter
-	Pair      [2]NodeID
-	Dismissed bool
-}
+Backups and the archiver ask a node directly, and have no standing that control could outwait. They still need both members, and wait or fail as before. A first try's inquiry does too.
+
+### Cost
+
+Both ends in one process, with encoding, on a 2.8 GHz Xeon that other work shared. These are CPU times of 300,000 reads, old and new in turn, four times each.
+
+| | a read | allocations |
+| --- | --- | --- |
+| a barrier, before | 12.9 to 16.4 µs | 50 |
+| a barrier, after | 12.5 to 16.8 µs | 50 |
+| an appeal, with the other member cut off (one run) | 8.4 µs | 28 |
+
+A shard of three sends no new message and no new byte. A pair whose members both answer sends no appeal, and gets two polls a second.
+
+### What building found
+
+- **The term must be read after the standing.** The plan put it beside the other evidence, and left the standing to the summary, which accepts one that was regained during the search. That is right for a loss, since
+  the summary then reads the new map too. For a term it is wrong: a paused gateway wakes, names an ended term to a member beyond a cut, gets the new map and its standing, and calls the answer complete.
+  The model missed it, because its search is one step.
+- **The wait for settings does not outwait a term.** The plan used `roster.awaitedBy`. But a node reports its outstanding leases only across a change of the common parts, which a dismissal is not.
+  Control now waits a further lease after most nodes have saved the dismissal, or else for the gateways' standing, as a loss does.
+- **Nobody checks the other member's marks in an appeal.** In a barrier, each end checks its own, and a batch is looked for only once its mark's run has ended. If A went back with its memory just before B caught up,
+  and then went away, B would pass with a gateway's evidence in hand. So after an appeal a member looks for every batch that a mark names. That costs a map lookup for a recent batch.
+- **One stale gateway could spoil another's search.** Searches that arrive together share a read, which may appeal only if all name the term. They are now grouped by term too.
+- **`synced` does not mean "caught up with the other".** After `accept-loss` drops A, B is synced with nobody. Catching up asks for the pull from the other of the pair by name.
+- **A poll carries the arbiter's marks too.** Otherwise a member that had gone back could answer with a higher position, and displace the evidence.
+- **Writes have no twins.** The plan sent a second flight beside the first. A pair's batch simply diverts after 100 ms of silence, which leaves fewer copies at home for counts to ask about.
+- **Registration and appeal are one message,** with a flag. Both name the run that caught up.
+
+## The simulation
+
+With `-pairs`, and in one ordinary seed of 17, a zone is killed or cut off, perhaps with the controller. There are 6, 7 or 9 nodes.
+
+- **In fair weather** single survivors then crash, pause for up to 30 s, are cut off, or return on old, empty or damaged disks, with control up or stopped. Every write must succeed, and every answer be complete.
+  Four scenes add a second fault: B restarts while A is dead, C returns while A is paused, B reboots while the arbiter is dead, and B is put back with its memory.
+- **In any other** all the usual faults run too, with deletes, growth and retention. *Plots* maroon a member with its arbiter, start its node elsewhere while it runs on, and leave the arbiter ignorant.
+- **Probes** ask every process that takes itself for one of a pair, three times a second, as the stalest gateway that could still have its standing. One that passes must hold every saved batch.
+
+Results are being gathered.
+
+The removal of each rule is planted in `pair_bugs_test.go`. Eleven were found by seeds, within 600 of them. The other seven were not found in 200 seeds, so each has a script of its counterexample, which finds it at once.
+
+```sh
+go test ./internal/testing/sim -v -timeout 4h -run LongRun -pairs -long 20000 -processes 8    # about 4 core-hours
+go test ./internal/testing/sim -v -timeout 2h -run Mutants -pairs -mutants 2000
 ```
 
-`Shard.Release` is taken, so call the release `EndTerm`. Replace each `Epoch++` in the package with one method that sets `Dismissed`, so that a new kind of epoch is safe by default.
+**Marks hide most planted bugs.** Within a tick of a successor's first write, a gateway has shown the arbiter its mark, and the first process then knows itself to be lost, whether or not the successor registered.
+Polls and control's map do the same within a second. So the rules matter only while the arbiter hears nobody else, and the plots must arrange that. One script even had to drop the polls that a dead arbiter had left in flight.
 
-| transition | with a term |
+The simulation's control never loses an epoch, and its leases are stand-ins. A control that has lost its state was only reasoned about: every step that could drop a term needs both members' reports in control's epoch, or outwaits the gateways.
+
+## What is left
+
+| case | why |
 | --- | --- |
-| `Shrink` | takes an arbiter, or 0, and begins the term in its own epoch |
-| `Appoint`, new | begins one in a new epoch, for a settled pair that has none |
-| `Commit` of that shrink, and `FenceDeletions` | keep it. These two alone do not dismiss |
-| `Restore`, `Add`, `Abandon`, and a new `Dismiss` | dismiss it |
-| a fence, a restore's doubt, and every other epoch | dismiss it. Control opens no growth, and confirms no restore, until the term has ended |
-| `form`, as for an accepted loss | clears it. That already outwaits the gateways |
-| `EndTerm(reports, outwaited)`, new | clears a dismissed term in a new epoch, if both of `Pair` report this epoch as `Proven`, `Synced` and `Cleared`, or if `outwaited` |
-| `Shrink`, `Swap`, `Add`, `Commit` and `Appoint`, once it is dismissed | refuse |
-
-- **Choosing**, in a new `placement/arbiters.go`. The arbiter is up, on a third machine, and a member of some shard that has neither of the pair. So its absence never stops the last shard that could take the writes.
-  Prefer the one that this pair has for another shard, then a zone that has neither member, then the fewest duties. With no such node there is no term, and all is as today.
-- **`round.step`** tries `EndTerm` first. It dismisses an arbiter that has been down for `ShrinkAfter`, or is draining, but only while both members are heard: otherwise a new arbiter could not poll.
-  It appoints one for any pair that has none, while both are heard. It does neither before the shrink has committed, since a new epoch would void the deferred reports, which a reboot may need.
-  `observe` must carry `graceFrom` through these epochs, or they restart the wait for a copy.
-- **`outwaited`** is `roster.awaitedBy`, for the map version that had the dismissal. A new controller uses its first version. Pass it in `placement.View`, as `LossUntold` is, and only after the reports have had 1 s, since they need no clock.
-- **A dead half of a pair** still needs `accept-loss` before the shard saves again. Let a learner copy from the survivor first: a shard of one answers nothing.
-- **Status.** `Map.Health` and `diagnose` count a shard as readable with one caught-up member and its arbiter, and say that its writes are diverted. A node's heartbeat lists the members for which it can vouch.
-
-**Rolling out.** Add a cluster version after `VersionReceipts`. Control appoints no arbiter below it, and nothing else needs a switch: every new field and message follows from a term in the map.
-When the version rises, existing pairs get their arbiters by `Appoint`. The record's two new fields need no new version of it.
-
-### Part 2: the replica and the arbiter
-
-These go in a new `rpc/msg/replica_arbiter.go`. Each is a `msg.Peer`, names the term, and uses the urgent lane. A refusal is a `PeerRefusal`.
-
-| request | from | reply |
-| --- | --- | --- |
-| `Poll` | the arbiter to each member: every second, and every 50 ms until the first reply | the member's `incarnations()` and `marks()`. It refuses whenever it would refuse a barrier, or has another term |
-| `Register`, with an incarnation | a member that is not cleared, every 50 ms | an empty one |
-| `Appeal`, with the incarnation that caught up | a member with searches waiting | the arbiter's marks of that member, and the gateways' latest lists |
-
-**The arbiter** is a new package, `replication/arbiter`: a state machine with no disk. For each shard and term in the node's map it keeps each member's highest incarnation, their latest marks, and whom it has polled.
-A reply counts only if this record sent the request. It takes a registration at any time in the term. It grants an appeal if it has polled the other member, knows no higher incarnation of this one, and has not heard of a dismissal.
-`host.Set.Serve`, `Receive` and `ShowMarks` route to it when the node is the shard's arbiter. The node dials the pair as soon as it has the map, and the members dial it.
-
-**The replica** gets a new `arbitration.go`, with these:
-
-| state | set | cleared |
-| --- | --- | --- |
-| `caughtUp`: a term and an incarnation, in `state` | in `advanceProof`, with the save that already precedes `synced`, if the replica is one of `Pair` | in `reincarnate`, unless `start` finds it intact; in `lose`; and in `adopt`, when the term changes |
-| `cleared`, in memory | by a proof that ends with no term; by the reply to `Register`, which it sends once this very run has caught up; in `adopt`, when a proven replica's term changes | whenever it becomes unproven |
-
-- **Writes.** `confirmDurable` holds confirmations while the replica is not cleared, or a term stands and the replica is not one of `Pair`. After 50 ms it refuses them as unproven. Proofs, pulls and barriers between members do not change.
-- **Reads.** A read may appeal if `caughtUp` has the present term, that is not dismissed, and each of its searches names that term. An intact replica may do so before it is proven, which needs an exception to `refusal` in `advanceReads`.
-  `sendBarriers` treats the arbiter as the last peer: it is asked after the usual patience, or at once while the other member is missed. It is never promoted, since the member can tell more.
-  Count it in `hopeless`. An appeal covers only the reads that began before it was sent.
-- **Marks.** Take the reply's marks as a listing's. Then the checks in `advanceReads` apply unchanged: `checking`, `inDebt`, `lacksSavedBatch` and `unwitnessed`. An appeal must start the look for saved batches, as a barrier does.
-  `HadAll` holds if the log has not grown, since an appeal lists nothing.
-
-### Part 3: the gateway, and the scenes
-
-**Searches.** Add `Term` to `msg.Ask`, and set it in `fanout.addEvidence` while the gateway's map has a term that is not dismissed. That is stricter than the model's rule, and costs a calm search no byte.
-A heartbeat reports the map that was *received*. So `Agent.HasStanding` must also be false while the published map has a term that the received one has dismissed, as it is for `Doubted`.
-
-The scatter already hedges to the other member, which today waits for the paused one. Three things need a test:
-
-- If B is asked first, it appeals within 12 ms, and the gateway sees nothing.
-- If A is asked first, the usual hedge wins. A pair has no third replica for `pairHedge`, and `spendOnSilent` must cover all three of A's shards.
-- `choose` must then start at B for as long as A is silent, and A must not be elected as a relay.
-
-**Writes,** in `ingest/router.go`. Today a batch waits 1.5 s for `Alive` to turn false, and then `divertAfter`.
-
-1. A node is *stalled* once it has owed a reply for 100 ms and has sent nothing, by `window.heard`. A node that says that it is busy, or is holding its replies, is not. Nor is any while over a twentieth of the nodes, and over two, would be: that is overload, or the gateway's own pause.
-2. A flight whose shard has no two machines that are alive and not stalled gets a *twin*: a second flight, marked as diverted, to `nextUp(firstStandIn(...))`. The first goes on, and the first quorum ends both. `nextUp` passes over stalled nodes too.
-3. While the node stays stalled, new batches for its pairs get their twins at once, and do not wait at its window.
-4. Each line is still counted once, since this is the state that a diversion leaves today: a copy at home that may be unsaved, and a saved one that is marked. The two flights must share `sent`, which `Unsent` and the rules' fence rest on.
-5. `noteSaved` also sends the shard's marks to its arbiter as a `ShowMarks`, at most once a tick, and a new connection's greetings include them.
-
-A question about a first try (`ingest/inquiry.go`) still needs two members. So keyed requests [across a change of the rules](bug-change-beside-missing-shard-stops-diverting.md) still get 503 while A is away. Leave that.
-
-**Scenes.** Each starts with a zone that is killed, or cut off, with and without the controller. Add them to `testing/sim/pair_test.go` on six nodes or more, and to a new `tools/fault/script/pairs.go`, with twelve.
-
-| then, once the terms have begun | must hold |
-| --- | --- |
-| single survivors in turn pause for 0.1 to 30 s, are cut off, die, or restart, with or without a receipt | `available`, and for the fault tool `swift` |
-| one returns on an old or empty disk, and later the other goes | `available` |
-| the same, with control stopped | `available` |
-| A dies, and B's process restarts | `available`, after 5 s |
-| A goes, and C returns during the deferred commit | complete at once, and the shard saves again within 5 s |
-| the arbiter dies, and B reboots | `recovers`, with no operator |
-| A goes, and there is a delete, a growth or `accept-loss` | `deleted`, `present` |
-| B, its arbiter and a gateway are cut off, and B is started elsewhere, or C returns | `present` |
-| B is put back with its memory while A is away | partial, if the arbiter or the gateway had its marks |
-| A goes in the first 4 s, or with the arbiter | partial, and never wrong |
-
-The simulation's judge and the fault tool's `ridesOut` must expect complete answers from one member and its arbiter. Add the random faults of the other scenes to these, with full disks and a control that loses its state.
-Plant each rule of the first two tables in `mutants_test.go`. Then rewrite "Reading", "Moving" and "Limits" in `PROTOCOL.md`, `available` and "A shard is missing" in `docs/guarantees.md`, and the glossary.
+| the node goes within about 4 s of the zone | No term has begun, or the member has yet to catch up. Closing that takes an arbiter in every write |
+| it goes just as a third member is added | The addition dismisses the term, and the third's proof needs both. The simulation met this once in its first 600 histories |
+| the arbiter restarts, or B reboots, while A is away | The arbiter cannot poll A, and B cannot show that its disk is the one that caught up |
+| B restarts while the arbiter is away | Its shard's writes are diverted until control has replaced the arbiter |
+| control is down too, on six nodes | Three nodes are no majority, so gateways get no lease |
+| three machines, or no shard apart from the pair | There is no arbiter |

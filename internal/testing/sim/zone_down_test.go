@@ -17,11 +17,12 @@ import (
 
 var alwaysPairs = flag.Bool("pairs", false, "take a zone down in every history, and not in one of seventeen")
 
-// firstPairSeed leaves the seeds that tests name as they are.
-const firstPairSeed = 20_000_000_000
+// Each of pairSeeds from firstPairSeed on has a zone down. None does that another test names.
+const firstPairSeed, pairSeeds, firstUnnamedSeed = 20_000_000_000, 10_000_000_000, 100_000
 
 func hasPairs(seed uint64) bool {
-	return *alwaysPairs || seed >= 20_000 && seed < 1_000_000 && seed%17 == 11 || seed >= firstPairSeed && seed < 2*firstPairSeed
+	named := seed < firstUnnamedSeed || seed >= firstDatasetSeed && seed < firstDatasetSeed+datasetSeeds
+	return *alwaysPairs || !named && seed%17 == 11 || seed >= firstPairSeed && seed < firstPairSeed+pairSeeds
 }
 
 const (

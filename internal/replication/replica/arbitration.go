@@ -40,7 +40,8 @@ type arbitration struct {
 func (r *Replica) followTerm(s shardmap.Shard, stays bool) {
 	// A control that has lost its state may use a term's number again.
 	next, last := s.Arbitration, r.config.Arbitration
-	if next.Dismissed = last.Dismissed; next == last && stays {
+	next.Dismissed = last.Dismissed
+	if next == last && stays {
 		return
 	}
 	// A proven run is known to the other member. So no earlier one can catch up in the new term.

@@ -24,8 +24,10 @@ type counter struct {
 	likelyRows int
 
 	tallied bool
-	column  int
-	cells   []cell
+	// found has all the matches.
+	found  rowset.Frozen
+	column int
+	cells  []cell
 	// Of the matches whose codes say all that the count's Stats need, tallies has the sums.
 	// If they make too many groups for that, coded lists them, read has those whose codes have been read, and columns spells the codes.
 	tallies *codedStats
@@ -106,8 +108,9 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 	if found.Count() == 0 {
 		return
 	}
+	n.found = found
 	asked := tallyKey{step: n.counts.Step, by: n.counts.By}
-	if n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table, c) && arraysBefore(c, asked.by) == nil && n.tallyFrozen(c, found, asked) {
+	if n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table, c) && arraysBefore(c, asked.by) == nil && n.tallyFrozen(c, asked) {
 		return
 	}
 	lines := int(n.table.Info().Lines)
@@ -162,17 +165,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		n.cells = n.siftedCells(c, sets, rows)
 		return
 	}
-	n.cells = n.plan.tally(n.table, c, sets, rows, n.span, asked, n.column)
-}
-
-// tallyFrozen is tally for matches of which none is set aside, if those need not be thawed for it. It reports whether that is so.
-func (n *counter) tallyFrozen(c table.Cursor, found rowset.Frozen, key tallyKey) bool {
-	if stored, ok := n.plan.storedTally(n.table, n.span, found.Count(), key); ok {
-		n.column, n.cells = stored.column, stored.cells
-	} else if key.by != "" && !n.plan.query.MayMake(key.by) {
-		n.column, n.cells = n.plan.tallyListed(n.table, c, found.Listed(), n.span, key)
-	}
-	return n.cells != nil
+	n.cells = n.cellsOf(c, sets, rows, asked, n.column)
 }
 
 // addCells spells the codes of some cells, and adds those cells to the count.

@@ -129,7 +129,7 @@ func (n *counter) tallyAsHistogram(c table.Cursor, sets *rowset.Arena, rows rows
 	if len(stats.Inputs) > 0 || n.counts.Step == 0 || k < 0 || s.by[k] == table.Message || slices.ContainsFunc(s.by[k+1:], isColumn) {
 		return false
 	}
-	cells := n.plan.tally(n.table, c, sets, rows, n.span, tallyKey{n.counts.Step, stats.By[k].Field, n.counts.phase()}, s.by[k])
+	cells := n.cellsOf(c, sets, rows, tallyKey{n.counts.Step, stats.By[k].Field, n.counts.phase()}, s.by[k])
 	s.groups = make([]rowGroup, len(cells))
 	allCodes := make([]uint32, len(cells)*len(s.by))
 	for i, cell := range cells {

@@ -124,8 +124,11 @@ func (m *memo) putUnmasked(id table.ID, rows rowset.Frozen, left *unmaskedRows) 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if e := m.tables[id].entry; e != nil && e.exact.SameCopy(rows) {
-		more := left.size() - e.unmasked.size()
+		before := e.bytes()
 		e.unmasked = left
-		m.growWithinBound(int64(more))
+		if !e.holds(e.tallied.rows) {
+			e.tallied = storedTallies{}
+		}
+		m.growWithinBound(e.bytes() - before)
 	}
 }

@@ -28,7 +28,7 @@ type memo struct {
 }
 
 // maxMemoBytes holds an hour or two of a busy shard if most lines match, and a day if few do.
-const maxMemoBytes, memoSlotBytes, memoEntryBytes = 3 << 20, 64, 320
+const maxMemoBytes, memoSlotBytes, memoEntryBytes = 3 << 20, 64, 416
 
 // A search goes through its tables once for each of its parts, so a memo that is too small for them all saves nothing.
 // While the memos of an account take under roomyAccountBytes together, one may therefore have a day of any query.
@@ -75,10 +75,17 @@ type memoEntry struct {
 	firstLines *rememberedLines
 	// unmasked is nil, or of the findings' exact matches.
 	unmasked *unmaskedRows
+	// tallied is empty, or of rows that the entry holds.
+	tallied storedTallies
+}
+
+// holds reports whether some rows are the very copy that the entry has of its exact matches, masked or not.
+func (e *memoEntry) holds(rows rowset.Frozen) bool {
+	return e.exact.SameCopy(rows) || e.unmasked != nil && e.unmasked.rows.SameCopy(rows)
 }
 
 func (e *memoEntry) bytes() int64 {
-	return e.findings.bytes() + int64(e.values.bytes()+e.firstLines.bytes()+e.unmasked.size())
+	return e.findings.bytes() + int64(e.values.bytes()+e.firstLines.bytes()+e.unmasked.size()+e.tallied.bytes())
 }
 
 // findings are about a table's first lines. A copy may be changed, but not what it points to.
@@ -91,9 +98,6 @@ type findings struct {
 	covered table.Span
 	// hasExact says that exact has just the matches in its own span. Otherwise it has them all.
 	hasExact bool
-	// tallies and streams are of all the rows in exact.
-	tallies []storedTally
-	streams []table.StreamCount
 }
 
 type matches struct {
@@ -117,11 +121,7 @@ func (f *findings) addTo(rows rowset.Set) {
 }
 
 func (f *findings) bytes() int64 {
-	bytes := memoEntryBytes + f.exact.Bytes() + f.others.Bytes() + 4*len(f.trimmed) + 8*len(f.streams)
-	for _, t := range f.tallies {
-		bytes += cellBytes * (4 + len(t.cells))
-	}
-	return int64(bytes)
+	return int64(memoEntryBytes + f.exact.Bytes() + f.others.Bytes() + 4*len(f.trimmed))
 }
 
 // isNothing reports whether the table's first lines have no match at any time.
@@ -181,7 +181,7 @@ func (m *memo) put(id table.ID, found findings) {
 	case s.entry.exact.SameCopy(found.exact.Frozen):
 		s.entry.findings = found
 	default:
-		s.entry.findings, s.entry.unmasked = found, nil
+		s.entry.findings, s.entry.unmasked, s.entry.tallied = found, nil, storedTallies{}
 	}
 	m.clock++
 	s.lines, s.used = uint32(found.lines), m.clock

@@ -78,6 +78,38 @@ func TestNarrowingChangesNoAnswer(t *testing.T) {
 	}
 }
 
+// One Plan serves snapshots whose masks differ, and what it remembers for one must not show in another.
+func TestRememberedMasksChangeNoAnswer(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(race.Trials(6)) {
+		w := newWorld(seed)
+		m, sources, sealed := growTable(t, w)
+		masks := []*Mask{nil}
+		for range 3 { // Each may hide as many lines as another.
+			masks = append(masks, masks[w.IntN(len(masks))].With(MaskedBatch{Pos: line.Pos(1 + w.IntN(len(m.batches)))}))
+		}
+		ranges := []Range{allKeys, w.keys(m)}
+		for _, text := range []string{"*", "-level:error", w.Query(w.drawn, 0).Source} {
+			parsed, err := syntax.Parse(text)
+			if err != nil {
+				continue // It is past a limit.
+			}
+			plan := NewPlan(parsed.Plan)
+			for range 12 {
+				s, mask := []Source{sealed, sources[len(sources)-1]}[w.IntN(2)], masks[w.IntN(len(masks))]
+				matches := slices.DeleteFunc(m.matchesIn(s, plan), func(l modelLine) bool {
+					return mask.Has(line.Pos(1 + slices.Index(m.batches, l.batch)))
+				})
+				keys := ranges[w.IntN(len(ranges))]
+				for way := range uint64(4) {
+					checkCount(t, text, s, plan.Masking(mask), matches, keys, &world{Random: querytest.NewRandom(seed + way%2)})
+				}
+				checkScan(t, text, s, plan.Masking(mask), matches, keys, w)
+			}
+		}
+	}
+}
+
 // One Plan meets a memory table's snapshots in any order, and its segment, over a few ranges that come back.
 func TestRememberedFindingsChangeNoAnswer(t *testing.T) {
 	for seed := range uint64(race.Trials(8)) {

@@ -42,7 +42,6 @@ func (m *memo) getOrBorrow(id table.ID) (findings, bool) {
 		found, known = twin.get(id)
 	}
 	if known {
-		found.tallies, found.streams = nil, nil
 		m.put(id, found)
 	}
 	return found, known

@@ -90,7 +90,7 @@ func (n *counter) siftedCells(c table.Cursor, sets *rowset.Arena, rows rowset.Se
 			lines[row+1] = 1
 		}
 	case hasStreams && streams.ByStream(n.column): // A second pass finds the first one's tally remembered.
-		for _, cell := range n.plan.tally(n.table, c, sets, rows, n.span, tallyKey{by: counts.By}, n.column) {
+		for _, cell := range n.cellsOf(c, sets, rows, tallyKey{by: counts.By}, n.column) {
 			lines[cell.code] = cell.lines
 		}
 	default:

@@ -25,24 +25,23 @@ type storedTally struct {
 // A Plan remembers the last maxStoredTallies ways to count a table, unless one has over maxStoredCells.
 const maxStoredTallies, maxStoredCells, cellBytes = 8, 16 << 10, 16
 
-// findingsOf returns the findings in a table, if their exact matches are these: so many of the rows that match has
-// returned for the span. Those rows are among the exact matches. So if they are as many, none has been hidden or set aside.
-func (p *Plan) findingsOf(t table.Table, span table.Span, count int) (findings, bool) {
-	found, _ := p.memo.get(t.ID())
-	if found.hasExact && found.lines == int(t.Info().Lines) && found.exact.span == t.Info().Spans.Tighten(span) && found.exact.Count() == count {
-		return found, true
+// storedTallies are of all the rows in one copy of a table's matches. A copy of them may be changed, but not what it points to.
+type storedTallies struct {
+	rows    rowset.Frozen
+	tallies []storedTally
+	streams []table.StreamCount
+}
+
+func (s *storedTallies) bytes() int {
+	bytes := 8 * len(s.streams)
+	for _, t := range s.tallies {
+		bytes += cellBytes * (4 + len(t.cells))
 	}
-	return findings{}, false
+	return bytes
 }
 
-// storedTally returns the tally of so many of the rows that match has returned for the span, if it is remembered.
-func (p *Plan) storedTally(t table.Table, span table.Span, count int, key tallyKey) (storedTally, bool) {
-	found, _ := p.findingsOf(t, span, count)
-	return found.tally(key)
-}
-
-func (f *findings) tally(key tallyKey) (storedTally, bool) {
-	for _, stored := range f.tallies {
+func (s *storedTallies) find(key tallyKey) (storedTally, bool) {
+	for _, stored := range s.tallies {
 		if stored.tallyKey == key {
 			return stored, true
 		}
@@ -50,54 +49,82 @@ func (f *findings) tally(key tallyKey) (storedTally, bool) {
 	return storedTally{}, false
 }
 
-// tally returns the cells of some of the rows that match has returned for the span. The caller must not change them.
-func (p *Plan) tally(t table.Table, c table.Cursor, sets *rowset.Arena, rows rowset.Set, span table.Span, key tallyKey, column int) []cell {
+// talliesOf returns what is remembered of the very copy that match has returned.
+func (m *memo) talliesOf(id table.ID, rows rowset.Frozen) storedTallies {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if e := m.tables[id].entry; e != nil && e.tallied.rows.SameCopy(rows) {
+		return e.tallied
+	}
+	return storedTallies{rows: rows}
+}
+
+// putTally adds a tally to others. It remembers them if the memo has their rows, so that match may return those again.
+func (m *memo) putTally(id table.ID, known storedTallies, key tallyKey, column int, cells []cell) {
+	if len(cells) > maxStoredCells {
+		return
+	}
+	key.by = strings.Clone(key.by)
+	kept := known.tallies[max(0, len(known.tallies)+1-maxStoredTallies):]
+	known.tallies = append(slices.Clip(kept), storedTally{key, column, cells})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if e := m.tables[id].entry; e != nil && e.holds(known.rows) {
+		more := known.bytes() - e.tallied.bytes()
+		e.tallied = known
+		m.growWithinBound(int64(more))
+	}
+}
+
+// cellsOf returns the cells of some of the counter's matches. The caller must not change them.
+func (n *counter) cellsOf(c table.Cursor, sets *rowset.Arena, rows rowset.Set, key tallyKey, column int) []cell {
 	count := rows.Count()
 	if count == 0 {
 		return nil
 	}
-	found, whole := p.findingsOf(t, span, count)
-	if stored, ok := found.tally(key); ok && stored.column == column {
+	var known storedTallies
+	whole := count == n.found.Count()
+	if whole {
+		known = n.plan.memo.talliesOf(n.table.ID(), n.found)
+	}
+	if stored, ok := known.find(key); ok && stored.column == column {
 		return stored.cells
 	}
 	var cells []cell
 	if streams, ok := c.(table.Streams); ok && key.step == 0 && column != noColumn && streams.ByStream(column) {
-		if found.streams == nil {
-			found.streams = streams.TallyStreams(rows)
+		if known.streams == nil {
+			known.streams = streams.TallyStreams(rows)
 		}
-		cells = cellsOfStreams(streams, column, c.Columns()[column].Entries, found.streams)
+		cells = cellsOfStreams(streams, column, c.Columns()[column].Entries, known.streams)
 	} else {
-		cells = tally(c, sets, rows, count, c.Steps(span, key.step, key.phase), column)
+		cells = tally(c, sets, rows, count, c.Steps(n.span, key.step, key.phase), column)
 	}
 	if whole {
-		p.storeTally(t, found, key, column, cells)
+		n.plan.memo.putTally(n.table.ID(), known, key, column, cells)
 	}
 	return cells
 }
 
-// tallyListed is tally for the rows that match has returned, if those are a short list, and all have a value in the key's column. Otherwise cells is nil.
-func (p *Plan) tallyListed(t table.Table, c table.Cursor, rows []uint32, span table.Span, key tallyKey) (column int, cells []cell) {
-	lister := listerOf(c, len(rows), int(t.Info().Lines))
-	if lister == nil || key.step == 0 {
-		return noColumn, nil
+// tallyFrozen tallies all the counter's matches, if those need not be thawed for it. It reports whether that is so.
+// It is if the tally is remembered, or if they are a short list, and all have a value in the key's column.
+func (n *counter) tallyFrozen(c table.Cursor, key tallyKey) bool {
+	known := n.plan.memo.talliesOf(n.table.ID(), n.found)
+	if stored, ok := known.find(key); ok {
+		n.column, n.cells = stored.column, stored.cells
+		return true
+	}
+	rows := n.found.Listed()
+	lister := listerOf(c, len(rows), int(n.table.Info().Lines))
+	if lister == nil || key.step == 0 || key.by == "" || n.plan.query.MayMake(key.by) {
+		return false
 	}
 	column, ok := table.ColumnOf(c, key.by)
 	if !ok || !isInSections(c, column, rows) {
-		return noColumn, nil
+		return false
 	}
-	cells = tallySections(c, lister, rows, c.Steps(span, key.step, key.phase), column)
-	if found, whole := p.findingsOf(t, span, len(rows)); whole {
-		p.storeTally(t, found, key, column, cells)
-	}
-	return column, cells
-}
-
-func (p *Plan) storeTally(t table.Table, found findings, key tallyKey, column int, cells []cell) {
-	if len(cells) <= maxStoredCells {
-		kept := found.tallies[max(0, len(found.tallies)+1-maxStoredTallies):]
-		found.tallies = append(slices.Clip(kept), storedTally{tallyKey{key.step, strings.Clone(key.by), key.phase}, column, cells})
-		p.memo.put(t.ID(), found)
-	}
+	n.column, n.cells = column, tallySections(c, lister, rows, c.Steps(n.span, key.step, key.phase), column)
+	n.plan.memo.putTally(n.table.ID(), known, key, column, n.cells)
+	return true
 }
 
 // cellsOfStreams sums the streams' rows by their codes in a column.

@@ -21,6 +21,7 @@ type Table struct {
 	current atomic.Pointer[Snapshot]
 	names   nameIndex
 	words   wordFilters
+	digits  digitColumns
 	leaves  leafCache
 
 	// mu guards the lengths of what follows. The contents up to those lengths never change.

@@ -53,6 +53,7 @@ type cursor struct {
 	names     *nameIndex
 	leaves    *leafCache
 	words     *wordFilters
+	digits    *digitColumns
 	sets      *rowset.Arena
 	meter     *query.Meter
 }
@@ -79,7 +80,7 @@ func (s *Snapshot) newCursor() *cursor {
 	t := s.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := &cursor{rows: t.rows, lines: int(s.info.Lines), names: &t.names, words: &t.words, leaves: &t.leaves, textBytes: int(s.info.TextBytes)}
+	c := &cursor{rows: t.rows, lines: int(s.info.Lines), names: &t.names, words: &t.words, digits: &t.digits, leaves: &t.leaves, textBytes: int(s.info.TextBytes)}
 	c.about, c.columns = make([]table.Column, len(t.columns)), make([]column, len(t.columns))
 	for i, w := range t.columns {
 		c.about[i] = table.Column{Name: w.name, Rows: w.rows, Entries: w.values.Len()}

@@ -69,8 +69,13 @@ type columnSet [(maxColumns + 63) / 64]uint64
 // columnsFor returns the columns in which a leaf may match. It first extends their filters.
 func (c *cursor) columnsFor(leaf *table.Leaf) (columns columnSet) {
 	set := rowset.Set(columns[:])
+	letters := needsLetters(leaf)
 	for column := range c.about {
-		if leaf.Tests(column, c.about[column].Name) && (column != table.Rare || table.MayBeRare(c.about, leaf.Field)) {
+		switch {
+		case !leaf.Tests(column, c.about[column].Name):
+		case column == table.Rare && !table.MayBeRare(c.about, leaf.Field):
+		case letters && len(c.columns[column].values.Text) >= minCheckedBytes && c.digits.has(column, &c.columns[column]):
+		default:
 			set.Add(column)
 		}
 	}

@@ -47,6 +47,8 @@ type planCache struct {
 	byFilter               map[filterKey]*cachedPlan
 	fresh, repeated, large planKind
 	hashes                 []uint32
+	// bySearch has the latest new plan of each search.
+	bySearch map[uint64]*cachedPlan
 }
 
 // planKind lists the plans of one kind, the least recently used first.
@@ -113,7 +115,7 @@ func (c *planCache) find(key planKey, search uint64) *segment.Plan {
 		return nil
 	}
 	if p.search != search {
-		p.kind.Remove(p.place)
+		c.unlist(p)
 		c.use(p, search, true)
 	}
 	return p.Plan
@@ -123,12 +125,9 @@ func (c *planCache) find(key planKey, search uint64) *segment.Plan {
 func (c *planCache) keep(search uint64, now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for place := c.fresh.Back(); place != nil; place = place.Prev() {
-		if p := place.Value.(*cachedPlan); p.search == search {
-			p.used = now
-			c.fresh.MoveToBack(place)
-			return
-		}
+	if p := c.bySearch[search]; p != nil {
+		p.used = now
+		c.fresh.MoveToBack(p.place)
 	}
 }
 
@@ -142,6 +141,7 @@ func (c *planCache) add(key planKey, search uint64, plan *segment.Plan) *segment
 	}
 	if c.plans == nil {
 		c.plans, c.byFilter = map[planKey]*cachedPlan{}, map[filterKey]*cachedPlan{}
+		c.bySearch = map[uint64]*cachedPlan{}
 		c.room = cmp.Or(c.room, defaultPlanBytes)
 		c.hashes = make([]uint32, c.room/bytesPerHash)
 	}
@@ -168,7 +168,7 @@ func (c *planCache) use(p *cachedPlan, search uint64, repeated bool) {
 	}
 	switch {
 	case !repeated:
-		p.kind = &c.fresh
+		p.kind, c.bySearch[search] = &c.fresh, p
 	case p.Bytes() > largePlanBytes:
 		p.kind = &c.large
 	default:
@@ -204,8 +204,15 @@ func (c *planCache) dropEarliest(kind *planKind, since time.Time) bool {
 	return true
 }
 
-func (c *planCache) drop(p *cachedPlan) {
+func (c *planCache) unlist(p *cachedPlan) {
 	p.kind.Remove(p.place)
+	if c.bySearch[p.search] == p {
+		delete(c.bySearch, p.search)
+	}
+}
+
+func (c *planCache) drop(p *cachedPlan) {
+	c.unlist(p)
 	p.ChargeTo(nil)
 	delete(c.plans, p.key)
 	if c.byFilter[p.filter] == p {

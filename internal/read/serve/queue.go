@@ -60,6 +60,8 @@ type task struct {
 	help func(segment.Worker)
 
 	place place
+	// serial counts the tasks that came before it.
+	serial uint64
 }
 
 // Tasks go by rank, with the lowest first. Work that is no longer wanted has only to free its memory, so it
@@ -79,12 +81,15 @@ type place struct {
 	rank                        int16
 	tier                        uint8
 	heavy, promised             bool
+	// deserves is set for a light caller's search that somebody waits for.
+	deserves bool
 }
 
 func (q *queue) placeOf(t *task) place {
 	s := t.session
 	class, tier := s.class(), s.tier()
 	p := place{queued: s.queued.Sub(q.origin), lateAt: s.lateAt.Sub(q.origin), tier: uint8(tier), heavy: s.heavy(), promised: t.promised()}
+	p.deserves = !p.heavy && t.help == nil && s.expected > 0 && class != standbyClass
 	p.cheapLateAt = p.lateAt
 	if tier == 0 && class < bulkClass {
 		p.cheapLateAt = p.queued
@@ -108,13 +113,21 @@ func (q *queue) placeOf(t *task) place {
 	return p
 }
 
-func (p *place) before(other *place) bool {
-	return p.rank < other.rank || p.rank == other.rank && p.queued < other.queued
+func (t *task) before(other *task) bool {
+	switch p, o := &t.place, &other.place; {
+	case p.rank != o.rank:
+		return p.rank < o.rank
+	case p.queued != o.queued:
+		return p.queued < o.queued
+	}
+	return t.serial < other.serial
 }
 
 // queue decides which task gets the next permit. It does no waiting of its own, and reads no clock.
 type queue struct {
-	tasks   []task // in the order that they came
+	// tasks are in no order. Closing a gap would write to all of them, and every other processor would have to fetch them again.
+	tasks   []task
+	pushed  uint64
 	turns   int
 	permits int
 	// origin is a time near those of the tasks. changes counts those that have come or gone since the last review.
@@ -141,8 +154,9 @@ func (q *queue) push(t task) {
 	if s, r := t.session, t.request; r != nil && s.opening && s.expected > 0 && s.patient && s.searchNanos.Load() == nil {
 		s.searchNanos.Store(q.searchNanos(s.searchID()))
 	}
-	t.place = q.placeOf(&t)
+	t.place, t.serial = q.placeOf(&t), q.pushed
 	q.tasks = append(q.tasks, t)
+	q.pushed++
 	q.changes++
 	if t.place.rank < heavyRank {
 		q.lightWaits.Store(true)
@@ -195,20 +209,20 @@ func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {
 		if t.help != nil && !mayHelp {
 			continue
 		}
-		if oldest < 0 && t.help == nil {
+		if fair && t.help == nil && (oldest < 0 || t.serial < q.tasks[oldest].serial) {
 			oldest = i
 		}
 		if t.place.rank < heavyRank {
 			lightTasks++
 		}
-		if best < 0 || t.place.before(&q.tasks[best].place) {
+		if best < 0 || t.before(&q.tasks[best]) {
 			best = i
 		}
 	}
 	switch {
 	case best < 0:
 		return task{}, false
-	case fair && oldest >= 0:
+	case oldest >= 0:
 		best = oldest
 	case !fair && q.tasks[best].place.rank != unwantedRank:
 		best = q.promote(now.Sub(q.origin), best)
@@ -218,7 +232,10 @@ func (q *queue) pop(mayHelp bool, now time.Time) (task, bool) {
 		lightTasks--
 	}
 	q.lightWaits.Store(lightTasks > 0)
-	q.tasks = slices.Delete(q.tasks, best, best+1)
+	last := len(q.tasks) - 1
+	q.tasks[best] = q.tasks[last]
+	q.tasks[last] = task{}
+	q.tasks = q.tasks[:last]
 	q.turns++
 	q.changes++
 	t.session.opening = false
@@ -257,7 +274,7 @@ func (q *queue) firstLight(otherwise int) int {
 	best := -1
 	for i := range q.tasks {
 		t := &q.tasks[i]
-		if !t.place.heavy && t.help == nil && t.session.expected > 0 && (best < 0 || t.place.before(&q.tasks[best].place)) {
+		if t.place.deserves && (best < 0 || t.before(&q.tasks[best])) {
 			best = i
 		}
 	}

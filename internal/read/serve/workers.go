@@ -3,6 +3,7 @@ package serve
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/gosched"
@@ -38,8 +39,10 @@ type workers struct {
 	// helpers counts the helpers that have started and not ended.
 	helpers int
 	closed  bool
-	// yielded is the last time that the sockets are known to have had a turn.
-	yielded time.Time
+	// yieldedNanos is the last time that the sockets are known to have had a turn.
+	// It counts from started, and may be read without mu.
+	yieldedNanos atomic.Int64
+	started      time.Time
 	// idle hands a task to a goroutine that has finished its own, and whose stack has already grown.
 	idle       chan task
 	goroutines sync.WaitGroup
@@ -49,7 +52,7 @@ type workers struct {
 
 func (w *workers) start() {
 	w.free = runtime.GOMAXPROCS(0)
-	w.queue.permits = w.free
+	w.queue.permits, w.started = w.free, time.Now()
 	w.idle = make(chan task)
 }
 
@@ -57,14 +60,15 @@ func (w *workers) start() {
 func (w *workers) add(requests ...*request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.yielded = time.Now()
+	now := time.Now()
+	w.yieldedNanos.Store(int64(now.Sub(w.started)))
 	for _, r := range requests {
 		if w.closed {
 			r.release()
 			continue
 		}
-		r.session.serve(r, w.yielded)
-		r.caller.Store(w.queue.enrol(r.session, r.message.Asking().Caller, w.yielded))
+		r.session.serve(r, now)
+		r.caller.Store(w.queue.enrol(r.session, r.message.Asking().Caller, now))
 		w.queue.push(task{session: r.session, request: r})
 	}
 	w.grant()
@@ -153,11 +157,16 @@ const yieldEvery = time.Millisecond
 // yield puts another permit to use, or else lets the runtime look at the sockets.
 // While every processor has work, Go does that only every 10 ms, and a quick
 // search would wait so long twice: to arrive, and for its barrier.
+//
+// The sockets need no more turns where there are many permits, so a yield that closely follows another does nothing.
 func (w *workers) yield() {
+	if w.sinceYield() < yieldEvery/4 {
+		return
+	}
+	w.yieldedNanos.Store(int64(time.Since(w.started)))
 	w.mu.Lock()
 	w.grant()
 	busy := w.free == 0
-	w.yielded = time.Now()
 	w.mu.Unlock()
 	if busy {
 		gosched.Yield()
@@ -166,10 +175,10 @@ func (w *workers) yield() {
 
 // yieldIsDue goes by all permits together. Short tasks pass a permit from
 // goroutine to goroutine, so none of those may hold it for as long as yieldEvery.
-func (w *workers) yieldIsDue() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return time.Since(w.yielded) >= yieldEvery
+func (w *workers) yieldIsDue() bool { return w.sinceYield() >= yieldEvery }
+
+func (w *workers) sinceYield() time.Duration {
+	return time.Since(w.started) - time.Duration(w.yieldedNanos.Load())
 }
 
 // work runs a task, and then others, until it has given up its permit.

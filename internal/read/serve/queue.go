@@ -89,7 +89,7 @@ func (q *queue) placeOf(t *task) place {
 	s := t.session
 	class, tier := s.class(), s.tier()
 	p := place{queued: s.queued.Sub(q.origin), lateAt: s.lateAt.Sub(q.origin), tier: uint8(tier), heavy: s.heavy(), promised: t.promised()}
-	p.deserves = !p.heavy && t.help == nil && s.expected > 0 && class != standbyClass
+	p.deserves = !p.heavy && t.help == nil && s.expected > 0
 	p.cheapLateAt = p.lateAt
 	if tier == 0 && class < bulkClass {
 		p.cheapLateAt = p.queued

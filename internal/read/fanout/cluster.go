@@ -40,6 +40,7 @@ type Cluster struct {
 	wg       sync.WaitGroup
 	spare    sync.Pool // of *Fanout
 	tree     Tree
+	train    train
 
 	hasStanding func() bool
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -54,6 +55,7 @@ type Fanout struct {
 	shards       []shardState
 	trace        bool
 	news         bool // the Asker has heard something since Wait began
+	sent         bool // a round has begun
 	readsArchive bool
 
 	// tie is as in msg.Ask, or 0 if there are no standbys. standbysDue is set until they are sent.
@@ -106,7 +108,7 @@ func newFanout(c *Cluster) *Fanout {
 // Start begins a search of some datasets in that many shards, which the Map has. The caller must Close it.
 func (c *Cluster) Start(ctx context.Context, datasets line.DatasetList, shards int, budget scatter.Budget, trace bool) *Fanout {
 	f := c.spare.Get().(*Fanout)
-	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
+	f.ctx, f.budget, f.trace, f.bytes, f.sent = ctx, budget, trace, 0, false
 	f.stood = c.hasStanding == nil || c.hasStanding()
 	f.datasets, f.restores = datasets, c.Map().Settings.UnfinishedRestores()
 	f.heard, f.told, f.detourAt, f.distrust = 0, 0, 0, ""
@@ -349,7 +351,8 @@ func (f *Fanout) act() (failed bool) {
 			return failed
 		}
 		now := Now()
-		bySector := f.groupBySector()
+		wait := f.trainWait(now)
+		bySector := f.groupBySector() && wait == 0
 		for i, a := range f.actions {
 			if bySector && i > 0 && sectorOf(a) != sectorOf(f.actions[i-1]) {
 				f.flush(false)
@@ -368,6 +371,10 @@ func (f *Fanout) act() (failed bool) {
 				f.news = true
 				f.asker.Excluded(a.Shard)
 			}
+		}
+		if wait > 0 {
+			f.cluster.train.board(f.held, wait)
+			f.held = slices.Delete(f.held, 0, len(f.held))
 		}
 		f.flush(len(f.held) == 1) // One write costs less than waking a thread for it.
 	}

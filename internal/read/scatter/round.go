@@ -16,7 +16,7 @@ type shard struct {
 	rounds   int
 	home     *Node // the last to answer
 
-	excluded, unproven, hedged, slow bool
+	excluded, unproven, hedged, slow, lagged bool
 	// worked is the most work that a replica has reported.
 	worked time.Duration
 

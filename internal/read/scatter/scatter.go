@@ -157,6 +157,7 @@ func (s *Scatter) Replied(id line.ShardID, serial uint32, unproven bool, now Tim
 		return false
 	}
 	s.learn(sh, a, now)
+	s.noteLag(sh, a, now)
 	s.judgePace(sh, a.node, now)
 	s.finish(sh, a, Answered, "", now)
 	a.node.won()

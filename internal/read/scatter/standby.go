@@ -50,6 +50,11 @@ func (s *Scatter) spareReplica(sh *shard, now Time) *Node {
 	return nil
 }
 
+// noteLag follows the answer to a first round. A replica that was raced, and took far longer than the others, is likely to be slow again.
+func (s *Scatter) noteLag(sh *shard, winner *attempt, now Time) {
+	sh.lagged = sh.rounds == 1 && !winner.hedge && s.nearlyAllReplied != 0 && now-s.began > 2*s.nearlyAllReplied
+}
+
 // race gives one of the last few rounds a further attempt if that is due, and returns when to consider it again.
 func (s *Scatter) race(sh *shard, now Time) (next Time) {
 	never, few := s.config.Budget.Deadline(), s.roundTimes.begun/racedShare
@@ -60,7 +65,7 @@ func (s *Scatter) race(sh *shard, now Time) (next Time) {
 		s.nearlyAllReplied = max(now-s.began, 1)
 	}
 	switch due := sh.launched + s.nearlyAllReplied; {
-	case sh.rounds == 1 && len(sh.attempts) == 1:
+	case len(sh.attempts) == 1 && (sh.rounds == 1 || sh.lagged):
 	case now < due:
 		return due
 	case s.open > 2*few:

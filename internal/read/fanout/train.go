@@ -9,7 +9,7 @@ import (
 )
 
 // Packets are a third of a busy node's work. So while searches queue on the nodes, a gateway's first rounds wait a
-// little for each other, and leave together. They then share their packets and barriers. journal/trains.md has the measurements.
+// little for each other, and leave together. They then share their packets and barriers. journal/gateway-costs.md has the measurements.
 const (
 	// A train waits for one part in trainShare of the slowest shard's backlog, and for maxTrainWait at the most. Under minTrainWait there is none.
 	trainShare, minTrainWait, maxTrainWait = 2, 4 * time.Millisecond, 16 * time.Millisecond

@@ -84,7 +84,7 @@ func (c robbedScene) runModel(seed uint64) (*model, *modelTally) {
 	return m, counted
 }
 
-// BenchmarkRobbedMachines takes a seed for each iteration. journal/shedding-load.md has the results.
+// BenchmarkRobbedMachines takes a seed for each iteration. journal/standbys.md has the results.
 func BenchmarkRobbedMachines(b *testing.B) {
 	for _, c := range []robbedScene{{load: 0.5}, {load: 0.65}, {load: 0.75}, {load: 0.5, zoneDown: true}, {load: 0.65, zoneDown: true}, {load: 0.75, zoneDown: true}} {
 		c.nodes = 150

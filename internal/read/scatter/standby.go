@@ -31,7 +31,8 @@ func (s *Scatter) StandBy(now Time) {
 		if !sh.open || sh.rounds > 1 || sh.standby != nil || sh.inFlight() != 1 {
 			continue
 		}
-		if sh.standby = s.spareReplica(sh, now); sh.standby != nil {
+		sh.standby = s.spareReplica(sh, now)
+		if sh.standby != nil {
 			s.actions = append(s.actions, Action{Verb: StandBy, Shard: sh.id, Node: sh.standby, Tied: true})
 		}
 	}

@@ -1,7 +1,7 @@
 # Standbys: idle time spent on the tail
 
 **Decision.** From 24 shards up, a second replica works on each quick search in its spare time, and sends nothing. Once 95% of the shards have answered, the gateway asks the second replicas of the rest, which have their answers ready.
-The last few are raced again even if they are at work, and so are their later rounds. **The gain on a fleet is from two models. It has not run on separate machines.**
+The last few are raced again even if they are at work, and so are their later rounds. **The gain on a fleet is from two models. It has not run on separate machines, and on one machine it lost.**
 
 ## The problem
 
@@ -45,9 +45,16 @@ Three nodes of two cores, 3.6 million container lines a shard, 1% of stalls, 50 
 **We expected a gain, and both lost.** Only 3% of such jobs meet a stall, and the p99 is costly queries. Our guess, untraced, is that the second search takes the core that would have answered a barrier or helped the first.
 So a standby now begins 3 ms late, and small clusters have none. In the first model, yielding for 4 or 8 ms cost nothing. The goal of 12 ms on three nodes is missed, and no hedge can meet it.
 
-ABTABLE
+**They lost again where nodes share processors.** 24 nodes on ten cores, with 15,000 lines a shard, took 19 jobs a second from two gateways in turn. One node's standby then competes with another's first request, which no node's queue can see.
 
-With 36 nodes, relays and live ingest, nodes finished 2,803 standbys and 73 were claimed. None of 1,005 answers was wrong.
+| three turns of 15 s | p50 ms | p99 ms | the nodes' CPU-s |
+| --- | --- | --- | --- |
+| without | 17.0, 13.8, 10.3 | 52, 31, 25 | 13.7, 12.6, 12.2 |
+| with | 18.0, 14.1, 13.7 | 62, 49, 38 | 20.1, 18.7, 18.6 |
+
+So there are none unless the cluster has a machine for every two shards. One machine cannot give 24 nodes their own cores, and has neither the fleet's 29 ms of spread nor its cold replicas. **The next run of the fleet must compare `--no-standbys` with the default,** and the default must follow that.
+
+Before that rule, with 36 nodes, relays and live ingest, nodes finished 2,803 standbys and 73 were claimed. None of 1,005 answers was wrong.
 
 ## With the real scatter and queue
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,8 +62,9 @@ type topology struct {
 	replicas [][]*scatter.Node
 	nodes    []*scatter.Node
 	// machines names the machine of each of nodes.
-	machines []string
-	byID     map[shardmap.NodeID]*scatter.Node
+	machines     []string
+	machineCount int
+	byID         map[shardmap.NodeID]*scatter.Node
 }
 
 // Tree shapes the relays. The zero value suits any cluster, and a simulation sets both fields.
@@ -147,6 +149,7 @@ func (c *Cluster) adopt(m *shardmap.Map) {
 		v.replicas[i] = replicas
 	}
 	c.nodes = nodes
+	v.machineCount = len(slices.Compact(slices.Sorted(slices.Values(v.machines))))
 	c.assignSectors(m, v.byID)
 	c.topology.Store(v)
 	c.pool.Retain(func(t wire.Target) bool { return nodes[t] != nil })

@@ -11,7 +11,7 @@ import (
 const (
 	// A gateway that runs more than maxStandingBy quick searches at once has no time to spare for their standbys.
 	maxStandingBy = 12
-	// A node with more than maxStandbyShards to search has a queue from one search alone.
+	// A machine with more than maxStandbyShards to search has a queue from one search alone, which standbys would lengthen.
 	maxStandbyShards = 2
 )
 
@@ -20,7 +20,7 @@ func (f *Fanout) WantStandbys() {
 	v := f.cluster.topology.Load()
 	f.wantsStandbys = true
 	running := f.cluster.standingBy.Add(1)
-	if running <= maxStandingBy && len(f.shards) <= maxStandbyShards*len(v.nodes) && !v.OneMachine && v.ClusterVersion >= shardmap.VersionStandbys {
+	if running <= maxStandingBy && len(f.shards) <= maxStandbyShards*v.machineCount && !v.OneMachine && v.ClusterVersion >= shardmap.VersionStandbys {
 		f.tie, f.standbysDue = rand.Uint64()|1<<63, true
 	}
 }

@@ -26,10 +26,19 @@ type standbyRig struct {
 
 const barrierTime = 10 * time.Millisecond
 
+func giveOwnMachines(m *shardmap.Map) {
+	for i := range m.Nodes {
+		m.Nodes[i].Machine = m.Nodes[i].Name
+	}
+}
+
 func withStandbys(t *testing.T, c rigConfig, spare *atomic.Bool, test func(t *testing.T, r *standbyRig)) {
 	t.Helper()
 	spare.Store(true)
 	c.spare = spare.Load
+	if c.editMap == nil {
+		c.editMap = giveOwnMachines
+	}
 	onFakeClock(t, c, func(t *testing.T, plain *rig) {
 		r := &standbyRig{rig: plain}
 		r.fill(2, "a line")
@@ -132,10 +141,14 @@ func TestStandbysStopWithTheFirstSearchThatMeetsBusyNodes(t *testing.T) {
 func TestSomeClustersHaveNoStandbys(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]rigConfig{
-		"upgrading":    {shards: 24, perMachine: 8, editMap: func(m *shardmap.Map) { m.ClusterVersion = shardmap.VersionStandbys - 1 }},
-		"switched off": {shards: 24, perMachine: 8, config: Config{NoStandbys: true}},
-		"many shards":  {shards: 24},
-		"few shards":   {shards: 3},
+		"upgrading": {shards: 24, perMachine: 8, editMap: func(m *shardmap.Map) {
+			giveOwnMachines(m)
+			m.ClusterVersion = shardmap.VersionStandbys - 1
+		}},
+		"shared machines": {shards: 24, perMachine: 8, editMap: func(*shardmap.Map) {}},
+		"switched off":    {shards: 24, perMachine: 8, config: Config{NoStandbys: true}},
+		"many shards":     {shards: 24},
+		"few shards":      {shards: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withStandbys(t, c, new(atomic.Bool), func(t *testing.T, r *standbyRig) {

@@ -58,12 +58,12 @@ Before that rule, with 36 nodes, relays and live ingest, nodes finished 2,803 st
 
 ## With the real scatter and queue
 
-`BenchmarkStandbys` has 300 nodes of one processor, with six peers, robbed as the fleet's were. Load is a share of all their speed. Each cell pools two seeds, and chance moves a p99 by about a tenth.
+`BenchmarkStandbys` has 300 nodes of one processor, with six peers, robbed as the fleet's were. Load is a share of all their speed. The first two rows pool six seeds, and the others two, in which chance moves a p99 by about a tenth.
 
 | load | without: p50, p99 ms | with standbys and racing |
 | --- | --- | --- |
-| 12% | 23, 106 | 17, 81 |
-| 12%, a zone down | 28, 134 | 22, 112 |
+| 12% | 23, 115 | 17, 86 |
+| 12%, a zone down | 29, 154 | 24, 127 |
 | 30% | 25, 122 | 24, 130 |
 | 50% | 31, 166 | 33, 177 |
 

@@ -66,9 +66,15 @@ func (m *model) isSpentStandby(node *modelNode, r *modelRequest) bool {
 func TestStandbysShortenTheTailOfACalmFleet(t *testing.T) {
 	race.Skip(t, race.LongModel)
 	t.Parallel()
-	without, with := robbedScene{nodes: 90, load: 0.1}.run(1), robbedScene{nodes: 90, load: 0.1, standbys: true}.run(1)
-	if with.wait(0.9) > without.wait(0.9)*9/10 || with.partial+with.refused > 0 {
-		t.Errorf("with: %v; without: %v", with, without)
+	var with, without modelTally
+	for seed := range uint64(4) { // One fleet's tail is that of its one or two most robbed machines.
+		without.waits = append(without.waits, robbedScene{nodes: 90, load: 0.1}.run(seed).waits...)
+		r := robbedScene{nodes: 90, load: 0.1, standbys: true}.run(seed)
+		with.waits, with.refused = append(with.waits, r.waits...), with.refused+r.refused+r.partial
+	}
+	t.Logf("the p90 is %v with, and %v without", with.wait(0.9), without.wait(0.9))
+	if with.wait(0.9) > without.wait(0.9)*9/10 || with.refused > 0 {
+		t.Errorf("with: %v; without: %v", &with, &without)
 	}
 }
 

@@ -34,6 +34,7 @@ const maxHiddenBytes, hiddenEntryBytes = 16 << 20, 64
 // hiddenRows are the deleted rows among a table's first batches, in ascending order.
 type hiddenRows struct {
 	rows    []uint32
+	frozen  rowset.Frozen
 	batches int
 	// haveFields is set until the rows have been blanked, unless they never had a field.
 	haveFields bool
@@ -128,6 +129,7 @@ func (h *Hidden) examine(t table.Table, c table.Cursor, sets *rowset.Arena) (kno
 		more, unerased := h.withRuledRows(set, h.deletedRows(set, c, sets, info, known.batches), c, sets, info, known.batches)
 		known.unerased = known.unerased || unerased
 		known.rows, known.batches = append(slices.Clip(known.rows), more...), info.Batches()
+		known.frozen = freezeRows(known.rows, sets, int(info.Lines))
 		known.haveFields = known.haveFields || anyHasField(c, sets, info, more)
 		h.remember(t.ID(), known)
 	}
@@ -162,7 +164,7 @@ func (h *Hidden) remember(id table.ID, found hiddenRows) {
 	}
 	if found.batches > old.batches {
 		h.tables[id] = found
-		h.bytes += 4 * (len(found.rows) - len(old.rows))
+		h.bytes += 4*(len(found.rows)-len(old.rows)) + found.frozen.Bytes() - old.frozen.Bytes()
 	}
 }
 
@@ -207,13 +209,32 @@ func (h *Hidden) removeFrom(live rowset.Set, t table.Table, c table.Cursor, sets
 
 // without returns those of a table's matches that are not hidden.
 func (h *Hidden) without(found rowset.Frozen, t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Frozen {
-	if h == nil || found.Count() == 0 || !found.HasAny(h.rows(t, c, sets)) { // Few queries match a tombstone.
+	if h == nil || found.Count() == 0 {
 		return found
 	}
+	known, lines := h.examine(t, c, sets), int(t.Info().Lines)
+	switch {
+	case len(known.rows) <= fewHidden && !found.HasAny(known.rows): // Few queries match a tombstone.
+		return found
+	case known.batches == t.Info().Batches():
+		return found.Without(known.frozen, sets, lines)
+	}
+	return found.Without(freezeRows(known.rows, sets, lines), sets, lines) // This is an earlier snapshot of a memory table.
+}
+
+// fewHidden rows are cheaper to look up than to take from a copy of the matches.
+const fewHidden = 256
+
+func freezeRows(rows []uint32, sets *rowset.Arena, lines int) rowset.Frozen {
+	if len(rows) <= fewHidden {
+		return rowset.FreezeList(rows)
+	}
 	defer sets.Release(sets.Mark())
-	live := sets.Clone(found.Thaw(sets, int(t.Info().Lines)))
-	h.removeFrom(live, t, c, sets)
-	return rowset.Freeze(live)
+	set := sets.New(lines)
+	for _, row := range rows {
+		set.Add(int(row))
+	}
+	return rowset.Freeze(set)
 }
 
 // HasText reports whether a source still holds the text of a hidden line, or a batch that is hidden whole. pause may be nil.

@@ -49,13 +49,30 @@ Only the last was built. The others were reasoned about.
 
 ## What it costs
 
-RESULTS
+These are CPU times on a Xeon at 2.8 GHz that other work kept busy, so differences of a few percent are noise. The first four rows are from `BenchmarkManyDeletes` and `BenchmarkEraseValues` in `storage/store`, on one store of about 500,000 `mixed` lines.
+No cluster was given 40,000 deletes.
+
+| what | result | goal |
+| --- | --- | --- |
+| the main job with 40,992 deletes, 400 of which took a line of this store, in turn with none | 1.2% and 4.4% more, in two runs of 30 and 100 rounds. The second run's profile has about 1% in hiding rows | 3%: **met by the profile and by one run, and missed by the other** |
+| a new batch, against all those | about 1 µs | |
+| a batch of 6 lines from before all those, as in a restore | 27 ms with a sieve for each rule; 0.7 to 1.5 ms with an index of the words that rules need | |
+| erasing 10,000 values, with every segment rewritten | 2.47 merges at first. Then 1.98, in one run on 4 minutes of lines in place of 6: 1.7 µs a line to match and 26 to rewrite, against 14 to merge | 2: **at the line, with no margin** |
+| archiving `container` lines, once each batch has a tombstone (`BenchmarkArchiving`, one run) | 5.4 µs a line, against 6.8 before the delete | no dearer: met |
+| the map after 40,000 deletes, in a test of the list alone | 85 entries, 3.2 KB | |
+| a node's memory, by calculation | 4 bytes for each delete and each listed batch: 3.4 MB at 20 batches a delete. Up to about 40 recent records are held whole | |
+| 1,100 deletes through the command, on three nodes | all were taken, in 335 s | |
+
+The step from 2.47 to 1.98 has three changes, which were not timed alone. The first profile gave 8% to a sieve that cannot rule out hashes, and about 10% to clearing new memory for each chunk of rows. Both went, and the index of grams was added.
+Archiving had been dear because any batch with a tombstone went through a memory table, and past every rule. Such a batch is now copied by column.
+
+We first put a set of the batch's words before the sieve, and expected that to be enough for a restore. But merely visiting 41,000 rules took 650 ns for each, in misses of the cache. Only the index, which visits none in vain, helped.
 
 ## What stands in the way
 
 - **An erasure decodes every line of a segment, and builds the segment anew.** Reading the lines back was a third of its time, the memory table a tenth, and writing two fifths. An excerpt by column would skip the first two,
   but it takes whole batches, and 10,000 customers have a line in nearly every batch. It needs an excerpt that blanks single rows.
 - **Each delete is still a pass over every segment,** and a rewrite of those that have a line. A hundred separate deletes a day cost a hundred passes, so the manual says to use one file.
-- **Rules that were never applied to a segment run one by one.** That meets a disk that returns after thousands of deletes. Its replica answers slowly or not at all until it has caught up.
+- **Rules that were never applied to a segment run one by one.** That meets a disk that returns after thousands of deletes. Applying 41,000 to this store took 92 s, and 175 s before the index of words. Its replica answers slowly or not at all until it has caught up.
 - **A restore of old lines opens every volume,** and holds them until a minute after its last batch.
 - **The disk grows for good,** on every node, by about 400 bytes a delete and 35 for each batch that it lists. The archive also keeps the records that volumes have taken in.

@@ -23,7 +23,7 @@ Only the last option was built. The others were reasoned about.
 | line IDs in the map | a record may take 2 MB, and the map goes to every member on each change |
 | **records beside the map, which lists their hashes** | every node has every record, so it does not matter which shard a line comes back to |
 
-The price is that records never expire and are kept everywhere, hence the limit of 1,000 deletes and 64 MiB.
+The price is that records never expire and are kept everywhere, hence the limit of 1,000 deletes and 64 MiB, until [volumes](delete-volumes.md) ended it.
 
 The epoch is what makes "on any replica" true without a new protocol. A barrier already proves that a replica knows the newest epoch.
 The epoch now carries a number of deletes, and a replica that has fewer refuses to answer. A gateway sends its own number too,

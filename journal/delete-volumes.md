@@ -49,7 +49,7 @@ Only the last was built. The others were reasoned about.
 
 ## What it costs
 
-These are CPU times on a Xeon at 2.8 GHz that other work kept busy, so differences of a few percent are noise. The first four rows are from `BenchmarkManyDeletes` and `BenchmarkEraseValues` in `storage/store`, on one store of about 500,000 `mixed` lines.
+These are CPU times on a Xeon at 2.8 GHz that other work kept busy, so differences of a few percent are noise. The first four rows are from `BenchmarkManyDeletes` and `BenchmarkEraseValues` in `storage/store`, on one store of 430,000 to 650,000 `mixed` lines.
 No cluster was given 40,000 deletes.
 
 | what | result | goal |

@@ -48,7 +48,9 @@ func TestACopyHasATombstoneForJustTheLinesThatAWholeRecordDeletes(t *testing.T) 
 		}
 		for _, b := range page {
 			copied := slices.Clone(lines[b])
-			set.Blank(b, copied)
+			if _, _, _, err := set.Blank(b, copied); err != nil {
+				t.Fatal(err)
+			}
 			for i, l := range lines[b] {
 				deleted := slices.Contains(listed, line.Key{Time: l.Time, ID: line.ID{Batch: b.ID, Index: uint32(i)}}) ||
 					l.Message == "secret" && b.Arrival < scope.Before && scope.From <= l.Time && l.Time < scope.To

@@ -63,7 +63,10 @@ func TestTheWaitForAZoneOutlastsControllersAndPauses(t *testing.T) {
 	if after := longWait(failed); after > before-away {
 		t.Errorf("%v was left of the wait, and %v is after control was away for %v", before, after, away)
 	}
-	if out := mustRun(t, c, 0, "status"); !strings.Contains(out, "can take no more failures") || !strings.Contains(out, "Next copy: ") {
+	c.WaitFor("each pair's arbiter to vouch for it", func(s *api.Cluster) bool {
+		return !slices.ContainsFunc(s.Shards, func(s api.ShardStatus) bool { return s.Arbiter == "" || *s.FailuresTolerated != 1 })
+	})
+	if out := mustRun(t, c, 0, "status"); !strings.Contains(out, "9 shards can take 1 more failure") || !strings.Contains(out, "Next copy: ") {
 		t.Errorf("with a zone down, status says:\n%s", out)
 	}
 

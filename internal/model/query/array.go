@@ -23,14 +23,14 @@ func isArray(v string) bool { return looksLikeArray(v) && isValidArray(v) }
 func looksLikeArray(v string) bool { return len(v) >= 2 && v[0] == '[' && v[len(v)-1] == ']' }
 
 func isValidArray(v string) bool {
-	r := arrayReader{rest: v}
-	return r.value(0, "", nil) && r.rest == ""
+	r := arrayReader{text: v}
+	return r.value(0, "", nil) && r.at == len(v)
 }
 
 // anyElement reports whether test accepts an element of array. If path is set,
 // such as ".error.code", only the elements under those members are tested.
 func anyElement(array, path string, test func(element string) bool) bool {
-	r := arrayReader{rest: array, everyMember: path == ""}
+	r := arrayReader{text: array, everyMember: path == ""}
 	r.value(0, path, test)
 	return r.found
 }
@@ -38,25 +38,29 @@ func anyElement(array, path string, test func(element string) bool) bool {
 type arrayReader struct {
 	// scratch, unless it is nil, is where an element is decoded, until the next one is.
 	scratch     *[]byte
-	rest        string
+	text        string
+	at          int
 	everyMember bool
 	onlyEscaped bool
 	found       bool
 }
 
+// peek passes over spaces, and returns the next byte, or 0 at the end.
+func (r *arrayReader) peek() byte {
+	for ; r.at < len(r.text); r.at++ {
+		if c := r.text[r.at]; !isJSONSpace(c) {
+			return c
+		}
+	}
+	return 0
+}
+
 func (r *arrayReader) take(c byte) bool {
-	rest := r.rest
-	for rest != "" && isJSONSpace(rest[0]) {
-		rest = rest[1:]
+	if r.peek() != c {
+		return false
 	}
-	taken := rest != "" && rest[0] == c
-	if taken {
-		rest = rest[1:]
-	}
-	if len(rest) != len(r.rest) {
-		r.rest = rest
-	}
-	return taken
+	r.at++
+	return true
 }
 
 func isJSONSpace(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c == '\r' || c == '\n') }
@@ -64,13 +68,18 @@ func isJSONSpace(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c =
 // value reads one JSON value, and gives its elements under path to test, unless
 // test is nil. It returns false at a mistake, or once test has accepted one.
 func (r *arrayReader) value(depth int, path string, test func(string) bool) bool {
-	switch {
-	case r.take('['):
-		return r.list(depth+1, ']', path, test)
-	case r.take('{'):
-		return r.list(depth+1, '}', path, test)
+	var text string
+	var ok bool
+	switch c := r.peek(); c {
+	case '[', '{':
+		r.at++
+		return r.list(depth+1, c+']'-'[', path, test)
+	case '"':
+		r.at++
+		text, ok = r.quoted()
+	default:
+		text, ok = r.bare()
 	}
-	text, ok := r.scalar()
 	if ok && test != nil && path == "" && (!r.onlyEscaped || strings.IndexByte(text, '\\') >= 0) {
 		r.found = test(unescapeJSON(r.scratch, text))
 	}
@@ -82,15 +91,16 @@ func (r *arrayReader) list(depth int, closer byte, path string, test func(string
 	if depth > maxArrayDepth {
 		return false
 	}
-	for first := true; !r.take(closer); first = false {
-		if !first && !r.take(',') {
-			return false
-		}
-		if closer == ']' && !r.value(depth, path, test) || closer == '}' && !r.member(depth, path, test) {
-			return false
+	if r.take(closer) {
+		return true
+	}
+	for closer == ']' && r.value(depth, path, test) || closer == '}' && r.member(depth, path, test) {
+		c := r.peek()
+		if r.at++; c != ',' {
+			return c == closer
 		}
 	}
-	return true
+	return false
 }
 
 func (r *arrayReader) member(depth int, path string, test func(string) bool) bool {
@@ -104,6 +114,9 @@ func (r *arrayReader) member(depth int, path string, test func(string) bool) boo
 	if test == nil || r.everyMember {
 		return r.value(depth, path, test)
 	}
+	if len(path) > 1 && name != "" && name[0] != path[1] && name[0] != '\\' { // Most names differ at once.
+		return r.value(depth, path, nil)
+	}
 	path, dotted := strings.CutPrefix(path, ".")
 	path, named := strings.CutPrefix(path, unescapeJSON(r.scratch, name))
 	if !dotted || !named {
@@ -112,20 +125,17 @@ func (r *arrayReader) member(depth int, path string, test func(string) bool) boo
 	return r.value(depth, path, test)
 }
 
-// scalar reads a string, whose text it returns still escaped, a number or a literal.
-func (r *arrayReader) scalar() (text string, ok bool) {
-	if r.take('"') {
-		return r.quoted()
-	}
-	digits := 0
-	for digits < len(r.rest) && r.rest[digits]-'0' <= 9 {
+// bare reads a number or a literal.
+func (r *arrayReader) bare() (text string, ok bool) {
+	rest, digits := r.text[r.at:], 0
+	for digits < len(rest) && rest[digits]-'0' <= 9 {
 		digits++
 	}
 	end := digits
-	for end < len(r.rest) && !endsScalar[r.rest[end]] {
+	for end < len(rest) && !endsScalar[rest[end]] {
 		end++
 	}
-	text, r.rest = r.rest[:end], r.rest[end:]
+	text, r.at = rest[:end], r.at+end
 	if 0 < digits && digits == end {
 		return text, digits == 1 || text[0] != '0'
 	}
@@ -149,16 +159,16 @@ func isJSONNumber(s string) bool {
 	return ok
 }
 
-// quoted reads the rest of a string.
+// quoted reads the rest of a string, whose text it returns still escaped.
 func (r *arrayReader) quoted() (text string, ok bool) {
-	rest := r.rest
+	rest := r.text[r.at:]
 	for i := 0; i < len(rest); i++ {
 		if i += find.InsideString(asBytes(rest[i:])); i == len(rest) {
 			break
 		}
 		switch c := rest[i]; {
 		case c == '"':
-			r.rest = rest[i+1:]
+			r.at += i + 1
 			return rest[:i], true
 		case c == '\\':
 			_, length := jsonEscape(rest[i:])

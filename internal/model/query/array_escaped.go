@@ -8,7 +8,7 @@ func EscapedElements(v string, scratch *[]byte, yield func(element string)) {
 	if strings.IndexByte(v, '\\') < 0 || !isArray(v) {
 		return
 	}
-	r := arrayReader{scratch: scratch, rest: v, everyMember: true, onlyEscaped: true}
+	r := arrayReader{scratch: scratch, text: v, everyMember: true, onlyEscaped: true}
 	r.value(0, "", func(element string) bool {
 		yield(element)
 		return false

@@ -84,8 +84,8 @@ func (n *Node) matchElements(v, path string, meter *Meter) bool {
 
 // readElements is matchElements. If it finds none, it also reports whether v is an array.
 func (n *Node) readElements(v, path string, meter *Meter) (found, valid bool) {
-	r := arrayReader{rest: v, everyMember: path == "", scratch: foldBuffers.Get().(*[]byte)}
+	r := arrayReader{text: v, everyMember: path == "", scratch: foldBuffers.Get().(*[]byte)}
 	defer foldBuffers.Put(r.scratch)
-	valid = r.value(0, path, func(element string) bool { return n.matchOne(element, meter) }) && r.rest == ""
+	valid = r.value(0, path, func(element string) bool { return n.matchOne(element, meter) }) && r.at == len(v)
 	return r.found, valid
 }

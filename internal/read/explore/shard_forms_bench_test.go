@@ -84,6 +84,10 @@ var queryForms = []queryForm{
 	expressionOf("re-wide-choice", func(q *querySource) string {
 		return q.several(24, "|", func() string { return q.other().text(aNumber) })
 	}),
+	expressionOf("re-many-ids", func(q *querySource) string { return q.several(24, "|", func() string { return q.other().text(anID) }) }),
+	expressionOf("re-many-words", func(q *querySource) string {
+		return q.several(24, "|", func() string { return strings.ReplaceAll(q.other().text(twoWords), " ", " not ") })
+	}),
 	expressionOf("re-optional", func(q *querySource) string { return strings.Replace(q.text(twoWords), " ", `s?\s+`, 1) }),
 	expressionOf("re-edges", func(q *querySource) string { return `\b` + q.text(aWord) + `\b` }),
 	expressionOf("re-start", func(q *querySource) string { return "^" + regexp.QuoteMeta(head(q.line.Message, 6)) }),

@@ -168,3 +168,29 @@ func TestExpressionsOverManyIDs(t *testing.T) {
 		}
 	}
 }
+
+// No index serves text that has no word, so every string is read.
+func TestTextOfSignsIsFound(t *testing.T) {
+	t.Parallel()
+	r := querytest.NewRandom(4)
+	odd := []string{"://", ":\x1b[0m//", ":\ufe0f//", "=>", "\u037e)", ";)", `"]`, ":", "//", "=", ">", "é", ":/\u0338/"}
+	arrays := []string{`[":\/\/"]`, `["=\u003e"]`, `["\"]x"]`, `["a\"","]"]`}
+	records := make([]line.Record, 8000)
+	for i := range records {
+		text := func() string { return r.Letters("ghijklmnop ", r.IntN(4<<r.IntN(7))) }
+		switch records[i].Message = text(); r.IntN(40) {
+		case 0:
+			records[i].Message = arrays[r.IntN(len(arrays))]
+		case 1:
+			records[i].Message += odd[r.IntN(len(odd))]
+		case 2:
+			records[i].Message = odd[r.IntN(len(odd))] + text()
+		case 3:
+			records[i].Fields = []line.Field{{Name: fmt.Sprint("f://", r.IntN(200)), Value: text() + odd[r.IntN(len(odd))]}}
+		}
+	}
+	sources := map[string]Source{"sealed": segmentOf(t, tableOf(t, len(records), func(i int) line.Record { return records[i] }))}
+	for _, source := range []string{`"://"`, `"=>"`, `";)"`, `'"]'`, `":"`, `/:\/+\w*$/`, `/\w=>/`, `":"*"/"`, `message:="://"`} {
+		checkCountIn(t, sources, records, source)
+	}
+}

@@ -241,7 +241,8 @@ func (l *lister) decidingDigits(from query.State, s *slot) int {
 			l.Meter.Spend(maxSpread)
 			for _, c := range l.alphabet {
 				next := l.Step(state, c)
-				if f := l.fatesOf(next, s.digits-digits); f.wanted && f.unwanted && !slices.Contains(open, next) {
+				f := l.fatesOf(next, s.digits-digits)
+				if f.wanted && f.unwanted && !slices.Contains(open, next) {
 					open = append(open, next)
 				}
 			}

@@ -247,9 +247,10 @@ func (l *lister) decidingDigits(from query.State, s *slot) int {
 				}
 			}
 		}
-		if states = open; len(states) == 0 {
+		if len(open) == 0 {
 			return digits
 		}
+		states = open
 	}
 	return s.digits
 }

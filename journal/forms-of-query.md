@@ -1,6 +1,6 @@
 # Rank forms of query by cost, and fix the worst
 
-**Decision.** `BenchmarkCliffs` makes about 70 forms of query from random lines, and ranks them. The worst that needed no new format are fixed. What remains is mostly at the cost of reading all the text, or of entering small groups.
+**Decision.** `BenchmarkCliffs` makes 75 forms of query from random lines, and ranks them. The worst that needed no new format are fixed. What remains is mostly at the cost of reading all the text, or of entering small groups.
 
 ## The problem
 
@@ -20,7 +20,7 @@ Both builds matched the same numbers of lines in every comparison.
 | `ip:10.1.2.0/24` | `mixed`; `container` | 45; 24 | 4; 5 | Four slots are compared with ranges, where each address was spelled and parsed |
 | `items.count:>5` | `mixed` | 206 | 129, and then a third less | A value without the member's name is not parsed. The reader goes by an offset, and by vectors inside strings |
 
-[The index of places](README.md) took care of symbols, CJK phrases, `/(?i)word/` and pieces of words in other scripts.
+The index of places, in segments of version 4, took care of symbols, CJK phrases, `/(?i)word/` and pieces of words in other scripts.
 
 ## The main job
 
@@ -47,15 +47,15 @@ Decoding was a quarter of a job on `mixed`. MinLZ's decoder branches on each tok
 | `container` | 1.5 to 1.9 | 2.1 | 2.2 | 2.0 | 1.9 |
 | real | 4.2 to 5.6 | 5.0 | 5.8 | 5.7 | 5.1 |
 
-I had expected three times. It gains 1.2 to 1.6 times against the library in the same run. A token takes about 33 instructions, and these cores probably share their units with other threads, which would make that the limit. The variants were within the noise, so the AVX2 one stayed.
+I had expected three times. It gains 1.2 to 1.6 times against the library in the same run. A token takes about 35 instructions, and these cores probably share their units with other threads, which would make that the limit. The variants were within the noise, so the AVX2 one stayed.
 
 ## What did not help
 
 | idea | result |
 | --- | --- |
 | Search a whole decoded block at once, in place of each value | `"://"` and its like gained 10% on `mixed` and 19% on `container`, and lost 10% on real logs. Reading and decoding are half of the time, and an accent or an escape stops the search. It is [kept as a patch](rivals/search-whole-blocks.patch) |
-| Test the rows themselves once an AND has left few | not built. Leaves that see up to 64 rows are under 1% of matching |
-| Match IDs first, or phrases with words, or by length alone | within 4%. Even the best of six orders for each query would gain only 5 to 10 points more than picking the best of equal runs does |
+| Test the rows themselves once an AND has left few | not built. Leaves that see up to 64 rows are about 1% of matching |
+| Match IDs first, or phrases with words, or by length alone | within 5%. Even the best of six orders for each query would gain at most about 10 points more than picking the best of equal runs does |
 | Compare the first digits of numbers as ranges, in place of fractions | nothing that could be measured, since `908*` waits for reads. It stays, as it needs no second look at each number |
 
 ## What stands in the way

@@ -77,7 +77,8 @@ func (p *gappedPiece) cut(s string, meter *Meter) (after string, found bool) {
 			return "", false
 		}
 		meter.Spend(len(p.text))
-		if s = s[at:]; strings.HasPrefix(s, p.text) || p.anyCase && find.HasPrefix(asBytes(s), p.text) {
+		s = s[at:]
+		if strings.HasPrefix(s, p.text) || p.anyCase && find.HasPrefix(asBytes(s), p.text) {
 			return s[len(p.text):], true
 		}
 	}

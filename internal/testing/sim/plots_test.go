@@ -197,7 +197,7 @@ func (w *world) restartBeside(first *node, lasts time.Duration) {
 // two bad disks, which is safe while the first process serves no proof, and the second has been proven.
 func (w *world) emptyBesideAQuietProcess(c cast) bool {
 	unproven := slices.ContainsFunc(w.control.layout.Shards, func(s shardmap.Shard) bool { return s.Holds(c.b.id) && !s.Proven(c.b.id, w.reports(s)) })
-	if !w.runsTwice(c.b) || unproven || c.third != nil {
+	if !w.runsTwice(c.b) || unproven || c.third != nil || w.sharesAShard(c.b, c.arbiter) {
 		return false
 	}
 	w.endAfter(time.Second, w.part(c.a.index, c.b.index))

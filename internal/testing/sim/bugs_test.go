@@ -101,7 +101,7 @@ var mutants = []mutant{
 	plant("a count ignores the home shard's verdict", "read/search/count_diverted.go",
 		"b != nil && !apart[refs[i].ID] {", "b != nil && !apart[refs[i].ID] && false {"),
 	plant("a packed value is spelled too", "read/serve/values_packed.go",
-		"counts[place], rest[number] = uint32(rest[number]), 0", "counts[place] = uint32(rest[number])"),
+		"uint32(lines), sum+lines\n", "uint32(lines), sum+lines\nfallthrough\n"),
 	plant("a node takes a dictionary's values twice", "read/serve/values_packed.go",
 		"range m.More[known:]", "range m.More"),
 	plant("a reply that was replaced stays in the packed sum", "read/search/dictionaries.go",

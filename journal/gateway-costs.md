@@ -69,3 +69,4 @@ The slowest 1% did wait 263 ms for them, since they went back to the machine tha
 | values in a dictionary | 16,384 | 19,200 | 64,000 |
 
 The window still starts at 32 searches, and grows only while they are quick. These sizes are by arithmetic, and have not been run under load at 2,000 shards.
+A light run there found that the pool had not grown: we had read the runtime's limit, which a gateway lowers to its own budget. It is now read at the start.

@@ -23,10 +23,13 @@ type admission struct {
 	// followsShards says that the pool has the default size for the shards, which was last set for sizedFor of them.
 	followsShards bool
 	sizedFor      int
+	// processLimit is the memory limit at the start. A running gateway lowers the runtime's to its own budget.
+	processLimit int64
 }
 
 func newAdmission(memoryBytes int, backlog, lightBacklog func(admit.Time) msg.Backlog) *admission {
 	a := &admission{controller: admit.New[chan bool](cmp.Or(memoryBytes, DefaultMemoryBytes), backlog, lightBacklog), followsShards: memoryBytes == 0}
+	a.processLimit = debug.SetMemoryLimit(-1)
 	a.timer = time.AfterFunc(time.Hour, func() { a.apply(a.controller.Tick) })
 	a.timer.Stop()
 	return a
@@ -88,7 +91,7 @@ func (a *admission) enter(ctx context.Context, request admit.Request) (*permit, 
 	a.apply(func(now admit.Time) {
 		if a.followsShards && request.Shards > a.sizedFor {
 			a.sizedFor = request.Shards
-			a.controller.SetMemory(memoryFor(request.Shards, debug.SetMemoryLimit(-1)))
+			a.controller.SetMemory(memoryFor(request.Shards, a.processLimit))
 		}
 		a.controller.Arrive(now, &t.search)
 	})

@@ -3,12 +3,16 @@ package search
 import (
 	"io"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/read/admit"
+	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 // A reader who takes nothing holds bounded memory, and none of the window. Others are
@@ -77,4 +81,21 @@ func TestLongQueriesTakeTurnsToBeParsed(t *testing.T) {
 			expect("count", "("+long, http.StatusBadRequest)
 		}
 	})
+}
+
+func TestThePoolGrowsWithTheShardsAfterTheGatewayHasLoweredItsLimit(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(24 << 30))
+	idle := func(admit.Time) msg.Backlog { return msg.Backlog{} }
+	byDefault, given := newAdmission(0, idle, idle), newAdmission(DefaultMemoryBytes, idle, idle)
+	debug.SetMemoryLimit(1 << 30)
+	for a, grows := range map[*admission]bool{byDefault: true, given: false} {
+		permit, err := a.enter(t.Context(), admit.Request{Shards: 2000, Arrival: fanout.Now(), Patience: time.Minute})
+		if err != nil {
+			t.Fatal(err)
+		}
+		permit.leave()
+		if limit := a.stats().MemoryLimit; (limit > 3*DefaultMemoryBytes) != grows {
+			t.Errorf("the pool has %d bytes", limit)
+		}
+	}
 }

@@ -96,7 +96,8 @@ func (r *arrayReader) list(depth int, closer byte, path string, test func(string
 	}
 	for closer == ']' && r.value(depth, path, test) || closer == '}' && r.member(depth, path, test) {
 		c := r.peek()
-		if r.at++; c != ',' {
+		r.at++
+		if c != ',' {
 			return c == closer
 		}
 	}
@@ -163,7 +164,8 @@ func isJSONNumber(s string) bool {
 func (r *arrayReader) quoted() (text string, ok bool) {
 	rest := r.text[r.at:]
 	for i := 0; i < len(rest); i++ {
-		if i += find.InsideString(asBytes(rest[i:])); i == len(rest) {
+		i += find.InsideString(asBytes(rest[i:]))
+		if i == len(rest) {
 			break
 		}
 		switch c := rest[i]; {

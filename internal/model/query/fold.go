@@ -89,11 +89,13 @@ func appendFold(dst []byte, s string, meter *Meter) []byte {
 func appendFoldUnicode(dst []byte, origin int, s string, meter *Meter) []byte {
 	for s != "" {
 		var length int
-		if dst, length = appendFoldedRun(dst, origin, s, meter); length > 0 {
+		dst, length = appendFoldedRun(dst, origin, s, meter)
+		switch {
+		case length > 0:
 			s = s[length:]
-		} else if len(s) > 1 && s[0] == ' ' && s[1] >= utf8.RuneSelf {
+		case len(s) > 1 && s[0] == ' ' && s[1] >= utf8.RuneSelf:
 			dst, s = append(dst, ' '), s[1:]
-		} else {
+		default:
 			length = 1 + find.BareASCII(asBytes(s[1:]))
 			dst, s = find.AppendLower(dst, asBytes(s[:length])), s[length:]
 		}

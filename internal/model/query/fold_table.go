@@ -76,9 +76,10 @@ func appendFoldedRun(dst []byte, origin int, s string, meter *Meter) (_ []byte, 
 		if r < tabledRunes {
 			f = factsOf(r)
 		}
+		marks++
 		if f.place == standsAlone {
 			marks = 0
-		} else if marks++; f.place == needsNorm || marks > mostMarks || f.lead != 0 && f.lead < trail {
+		} else if f.place == needsNorm || marks > mostMarks || f.lead != 0 && f.lead < trail {
 			length += nonASCIILen(s[length:])
 			return appendFoldByNorm(dst[:start], origin, s[:length], meter), length
 		}

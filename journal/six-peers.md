@@ -48,3 +48,7 @@ In a small one they would make nearly any two failures meet, and the slowest of 
 The last tie goes to a hash of the shard and the node.
 
 The first try counted a node's peers, and stopped at six. A repair then preferred a node that already shared a shard with the survivors. That tied two nodes by two shards, and put a dead machine's replicas on fewer machines.
+
+## On 60 machines
+
+Can gateways, which know only the backlogs that replies report, really move searches along chains of shards? That needs nodes with their own cores at full load, so one machine cannot say.

@@ -52,3 +52,18 @@ The first try counted a node's peers, and stopped at six. A repair then preferre
 ## On 60 machines
 
 Can gateways, which know only the backlogs that replies report, really move searches along chains of shards? That needs nodes with their own cores at full load, so one machine cannot say.
+
+Both layouts ran once, in turn, on the same 60 machines of two cores, with the same lines and queries, at `07d85ae8`. A shard had 1.8 million container lines, and two gateways searched.
+Three machines also ran a busy loop, and hosts stole 7% of the mean machine's time in the first run and 9% in the second.
+
+| | six peers | groups of three |
+| --- | --- | --- |
+| calm, 50 jobs a second: p50, p99 ms | 30, 78 | 39, 91 |
+| all zones up: jobs served a second, of 500 and of 1,000 | 465, 554 | 503, 595 |
+| a zone down, 300 a second: complete; p50, p99 ms | 100%; 71, 308 | 99.5%; 151, 861 |
+| a zone down: served, of 500 and of 1,000 | **416, 412** | 289, 283 |
+| and one more node away: served, of 300, 500 and 1,000 | 195, 206, 198 | 207, 151, 137 |
+
+**With a zone down, six peers served 1.45 times as many,** and the mean machine was 25% idle in place of 33%. So the existing shares by backlog do move searches along chains.
+With all zones up the test shows nothing: in the run with six peers one gateway's host was robbed, the clients left it, and the other gateway was full.
+With one more node away, the gain was far below the limit's. Half of the jobs then needed a second round about diverted batches, and one lone member's machine was half stolen. No layout can move a lone member's own shard.

@@ -31,7 +31,7 @@ The two shapes ran at once, on separate cores of one machine. None of 9,613 samp
 
 On container lines the new build was worse for every seed: it served 5 to 9% fewer jobs. On mixed lines the ranges overlap.
 
-At 50 jobs a second the three nodes use about 0.15 cores more. The receipts' writes explain only about 0.06 of that, by the next table. **The rest has not been traced.** The suspects are what receipts add to a search, which [was first five times slower](keeping-receipts.md), and to merges after a bulk load.
+At 50 jobs a second the three nodes use about 0.15 cores more. The receipts' writes explain only about 0.06 of that, by the next table. **The rest has not been traced.** The suspects are what receipts add to a search, which [was first five times slower](keeping-receipts.md), and to merges after a bulk load. [A later trace](node-roofline.md#what-receipts-cost) mostly cleared the searches.
 
 ## Ingest alone
 

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,9 +143,11 @@ const (
 	sweepEvery = time.Second
 	// A snapshot only delays the freeing of what it holds, while an open scan
 	// has matches and lines of its own.
-	maxParked      = 4096
 	maxParkedScans = 64
 )
+
+// maxParked holds the sessions of all the searches that the node's processors can serve in two sweeps.
+var maxParked = 2048 * max(runtime.GOMAXPROCS(0), 2)
 
 // parking holds sessions between rounds. Its timer runs only while it has some.
 type parking struct {

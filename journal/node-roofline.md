@@ -4,7 +4,7 @@
 Searches pass over the rare fields where those are only receipts, and over a memory table's columns of IDs. Masked rows are taken out once. No format changed.
 
 **The goal of 0.7 ms a job on container lines is missed.** With the new text index too, a job takes 1.3 ms where 0.4.0 took 2.25 beside it. The parts in this entry went from 1.16 ms to 0.92, against a floor of 0.13.
-No part has more than a sixth of what is left, and no function more than 7%.
+No part has more than about a sixth of what is left, and no function more than 7%.
 
 ## Method
 
@@ -34,11 +34,12 @@ These are µs a job on the plain mix. "Now" has all of this release's changes to
 | **all** | **2,231** | **1,320** | **165** | **18,248** | **4,186** | |
 | allocations; KB of garbage | 1,752; 338 | 366; 126 | | 10,638; 1,959 | 683; 322 | Folding made most of the former |
 
-**The floors count bytes, but the time goes to waiting for them.** Asked alone, a rare ID costs 0.30 ms, a repeated `level:error service:x` 0.26, and a broad query 0.55. Within the mix the same jobs cost 1.6 to 2.3 times as much.
-A pasted phrase between two of them empties the core's cache of their code and of each segment's small structures. The dearest functions are the allocator with 87 µs, reads of the file with 65, and prefetches with 43.
-To halve the rest, a job would have to visit each segment once, in place of three times, with sets that know where their rows are. That changes every cursor, and was not tried.
+**The floors count bytes, but much of the time seems to go to waiting for them.** A repeated `level:error service:x` costs 0.37 ms when nothing else is asked, and 0.64 within the mix. A rare ID costs 0.46 and 0.52.
+A pasted phrase between two such jobs probably empties the core's cache of their code and of each segment's small structures. There were no hardware counters to show it.
+The dearest functions are the allocator with 87 µs, reads of the file with 65, and prefetches with 43.
+The next thing to try is for a job to visit each segment once, in place of three times, with sets that know where their rows are. That changes every cursor.
 
-A real node adds about 0.25 ms at 600 jobs a second: 0.12 for its server, and 0.04 each for the wire, the barrier and Go's scheduler. At 50 a second those four come to 1.5 ms, of which the runtime's monitor takes 0.3 to 0.45.
+At 600 jobs a second a real node spends about 0.25 ms beside the search: 0.12 for its server, and 0.04 each for the wire, the barrier and Go's scheduler. At 50 a second those four came to 1.5 ms in 0.4.0, with what ingest adds to them, of which the runtime's monitor takes 0.3 to 0.45.
 
 ## What each change gained
 

@@ -159,6 +159,11 @@ func (c *Cursor) Candidates(search *Search, of Wanted, sets *rowset.Arena) Candi
 	}
 	found = Candidates{Set: sets.New(c.store.Len), Sure: sets.New(c.store.Len)}
 	r := termReader{Cursor: c, search: search}
+	const worthNarrowing = 16 * costOfRead
+	if of.Among != nil && c.store.Vocabulary.Places && sources[0].cost > worthNarrowing {
+		c.among = of.Among()
+	}
+	defer func() { c.among = nil }()
 	r.read(sources[0], found)
 	if search.oneTerm {
 		return found
@@ -167,6 +172,7 @@ func (c *Cursor) Candidates(search *Search, of Wanted, sets *rowset.Arena) Candi
 	narrow := func(s source) {
 		defer sets.Release(sets.Mark())
 		more := sets.New(c.store.Len)
+		c.among = found.Set
 		r.read(s, Candidates{Set: more, Sure: found.Sure})
 		if !s.partial {
 			found.Set.And(more)

@@ -12,9 +12,11 @@ const (
 	// foldedFlag says that the text is cut from the folded value. Without it, the value as it is shown
 	// has exactly this text, and that is ASCII, as are the tail and the byte after it.
 	foldedFlag = 4
+	// startsValueFlag, which is never stored, says that the text starts its value.
+	startsValueFlag = 8
 )
 
-func (c context) before() int    { return int(c[0] &^ foldedFlag) }
+func (c context) before() int    { return int(c[0] % foldedFlag) }
 func (c context) isFolded() bool { return c[0]&foldedFlag != 0 }
 func (c context) text() []byte   { return c[1 : len(c)-1] }
 func (c context) tail() tail     { return tail(c[len(c)-1]) }

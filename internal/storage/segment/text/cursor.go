@@ -3,6 +3,7 @@ package text
 import (
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
 // Cursor reads a Store. It is for one goroutine at a time.
@@ -17,6 +18,8 @@ type Cursor struct {
 
 	starts, offsets                   packed.Cursor
 	chunks, tables, headers, postings page.Window
+	// among, unless it is nil, lets eachRun leave out other strings.
+	among rowset.Set
 	// The rest is memory for reading the index.
 	key, context []byte
 	setting      setting

@@ -144,7 +144,7 @@ func (c *Cursor) eachRun(p Postings, set rowset.Set, visit func(from, to int)) {
 		return
 	}
 	c.file.Meter.Spend(p.size)
-	list := c.postings.At(p.offset, p.size)
+	list := c.listAt(&c.postings, p.offset, p.size)
 	for at, end := 0, 0; at < len(list); {
 		if visit == nil {
 			at, end = addShortRuns(set, list, at, end)
@@ -187,13 +187,11 @@ func (c *Cursor) eachRunOfPlaces(p Postings, set rowset.Set, visit func(from, to
 		if full {
 			visit(int(span.from), int(span.to))
 		}
-		return !full
+		return !full && (c.among == nil || c.among.AnyIn(int(span.from), int(span.to)))
 	}, func(runs *placedRuns) {
 		others := rowset.Below(runs.count)
 		if set != nil {
-			for i, last := range runs.lasts[:runs.count] {
-				set[last/64] |= runs.strings[i]
-			}
+			runs.addTo(set)
 			others = runs.long
 		}
 		for ; others != 0; others &= others - 1 {

@@ -16,7 +16,7 @@ import (
 type literal struct {
 	// inner has only the words that every match has whole. It is nil if they are fewer than two.
 	inner *phrase
-	// usual takes every word for a whole one, as it mostly is. It lacks a last number, of which the setting before tells.
+	// usual takes the first word for a whole one, as it mostly is. It lacks a last number, of which the setting before tells.
 	usual *phrase
 }
 
@@ -38,7 +38,7 @@ func literalOf(phrases []query.Term) (l literal) {
 		all.words = slices.DeleteFunc(all.words, func(w phraseWord) bool { return int(w.index) == len(text.TextTerms)-1 })
 	}
 	for i := range all.words {
-		all.words[i].Starts, all.words[i].Ends = true, true
+		all.words[i].Starts = true
 	}
 	if all.whole && len(all.words) > 1 && query.IsASCII(longest.Word) {
 		l.usual = all
@@ -93,11 +93,11 @@ func (r *termReader) chooseSettings(sources []phraseSource) bool {
 			return false
 		}
 		chosen := slices.MaxFunc(slices.Sorted(maps.Keys(bytes)), func(a, b query.State) int { return cmp.Compare(bytes[a], bytes[b]) })
-		s.proves, states = func(around *setting) bool { return r.stateAfter(from, s.word, around) == chosen }, []query.State{chosen}
+		s.proves, states = func(around *setting, _ string) bool { return r.stateAfter(from, s.word, around) == chosen }, []query.State{chosen}
 	}
 	last := inOrder[len(inOrder)-1]
-	last.proves = func(around *setting) bool {
-		rest := around.appendRest(r.context[:0], last.word.Word)
+	last.proves = func(around *setting, word string) bool {
+		rest := around.appendRest(r.context[:0], word)
 		r.context = rest
 		return !around.folded && !around.afterEscape && p.acceptsAll(p.Run(states[0], intern.String(rest[:len(rest)-1])), rest.tail())
 	}
@@ -110,7 +110,7 @@ func (r *termReader) stateAfter(from []query.State, w *phraseWord, around *setti
 		return query.Untried
 	}
 	r.context = r.context[:0]
-	if w.index == 0 && len(around.before) == 0 && !around.afterEscape { // The value starts here.
+	if w.index == 0 && around.startsValue() {
 		from = []query.State{query.Initial}
 	} else if w.index == 0 {
 		r.context = append(r.context, around.before...)

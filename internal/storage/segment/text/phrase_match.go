@@ -12,7 +12,7 @@ type phraseSource struct {
 	source
 	word *phraseWord
 	// proves, if it is set, picks the only settings that count. The candidates are then just some of the matches.
-	proves func(*setting) bool
+	proves func(around *setting, word string) bool
 }
 
 // costAmong returns what it takes to read a source for so many candidates. Blocks that have none are passed over.
@@ -107,7 +107,7 @@ func (c *Cursor) readPlaces(m *phraseMatch, s *phraseSource) (placed bool) {
 	c.eachWordOfTerm(s.source, func(w foundWord) {
 		plain := c.eachSetting(w, s.word.mayFollow, func(around *setting, list Postings) {
 			switch fit := s.word.fit(around); {
-			case fit == noFit || s.proves != nil && (fit != sureFit || !s.proves(around)):
+			case fit == noFit || s.proves != nil && (fit != sureFit || !s.proves(around, w.word)):
 			case fit == sureFit && w.exact:
 				placed = true
 				c.eachPlaced(list, wants, m.add)

@@ -155,7 +155,7 @@ func TestPlacesSettlePhrases(t *testing.T) {
 	for _, text := range []string{"横浜", "THE ΠΕΙΡΑΙΆΣ DEPOT", "01-06", `[{"day`, "depot,", "→", "Πειρ", `2027-06-01"} took`} {
 		leaves = append(leaves, query.NewText("", text, true, text != "Πειρ"))
 	}
-	for _, expression := range []string{`took 503 ms`, `\bTook 503 ms`, `06"}\] took 5\d\d\D`} {
+	for _, expression := range []string{`took 503 ms`, `\bTook 503 m`, `06"}\] took 5\d\d\D`} {
 		leaf, err := query.NewRegexp("", expression, new(query.Budget))
 		if err != nil {
 			t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
+	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
 
 // A zone is 64 consecutive strings, which have one word of a set.
@@ -34,6 +35,21 @@ func (r *placedRuns) set(i int, first, last, place uint32) {
 	r.long |= uint64(one(first/64 != last/64)) << i
 }
 
+// addTo adds the strings of each run's last zone to a set.
+func (r *placedRuns) addTo(set rowset.Set) {
+	if zone := r.lasts[0] / 64; zone == r.lasts[r.count-1]/64 { // as where strings are long
+		var strings uint64
+		for _, some := range r.strings[:r.count] {
+			strings |= some
+		}
+		set[zone] |= strings
+		return
+	}
+	for i, last := range r.lasts[:r.count] {
+		set[last/64] |= r.strings[i]
+	}
+}
+
 // eachEarlier calls visit with the strings of each zone of each run, but for the run's last zone.
 func (r *placedRuns) eachEarlier(visit func(zone, place uint32, strings uint64)) {
 	for long := r.long; long != 0; long &= long - 1 {
@@ -55,11 +71,11 @@ func (c *Cursor) eachPlaced(p Postings, wanted func(span run, full bool) bool, v
 		c.eachLoose(p, visit)
 		return
 	}
-	head := tableReader{table: c.headers.At(p.offset, min(p.size, 2*binary.MaxVarintLen32))}
+	head := tableReader{table: c.listAt(&c.headers, p.offset, firstRead(p))}
 	left, size := head.number(), head.number()
 	c.file.Meter.Spend(size)
 	offset, end := p.offset+int64(head.at+size), 0
-	for headers := (tableReader{table: c.headers.At(p.offset+int64(head.at), size)}); left > 0; left -= blockRuns {
+	for headers := (tableReader{table: c.listAt(&c.headers, p.offset+int64(head.at), size)}); left > 0; left -= blockRuns {
 		before := end
 		end += headers.number()
 		span, leastPlace, widths := headers.number(), headers.number(), uint(binary.LittleEndian.Uint16(headers.take(2)))
@@ -70,7 +86,7 @@ func (c *Cursor) eachPlaced(p Postings, wanted func(span run, full bool) bool, v
 		if wanted(run{uint32(end - span/2), uint32(end)}, span&1 != 0) {
 			c.file.Meter.Spend(2 * count)
 			c.runs.count = count
-			last, starts := b.unpack(c.runs, c.postings.At(offset, size+8)) // The vocabulary follows all postings, so those eight bytes exist.
+			last, starts := b.unpack(c.runs, c.listAt(&c.postings, offset, size+8)) // The vocabulary follows all postings, so those eight bytes exist.
 			mustHavePlaces(last == int64(end-1) && starts >= 0)
 			visit(c.runs)
 		}
@@ -80,7 +96,7 @@ func (c *Cursor) eachPlaced(p Postings, wanted func(span run, full bool) bool, v
 
 func (c *Cursor) eachLoose(p Postings, visit func(*placedRuns)) {
 	c.file.Meter.Spend(p.size)
-	list, runs := tableReader{table: c.postings.At(p.offset, p.size)}, c.runs
+	list, runs := tableReader{table: c.listAt(&c.postings, p.offset, p.size)}, c.runs
 	for end := 0; list.at < p.size; visit(runs) {
 		for runs.count, runs.long = 0, 0; list.at < p.size && runs.count < blockRuns; runs.count++ {
 			step, place := list.number(), list.number()

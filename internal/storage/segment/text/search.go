@@ -215,7 +215,11 @@ func (p *prover) proves(c context) bool {
 	if p == nil || c.isFolded() {
 		return false
 	}
-	for _, start := range p.starts {
+	starts := p.starts
+	if c[0]&startsValueFlag != 0 {
+		starts = []query.State{query.Initial}
+	}
+	for _, start := range starts {
 		if !p.acceptsAll(p.Run(start, intern.String(c.text())), c.tail()) {
 			return false
 		}

@@ -2,7 +2,6 @@ package text
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -113,10 +112,14 @@ func (s *setting) appendRest(dst []byte, word string) context {
 	return append(dst, byte(thenAnything))
 }
 
+// startsValue reports whether the word is known to start its value.
+func (s *setting) startsValue() bool { return len(s.before) == 0 && !s.afterEscape && !s.folded }
+
 // appendContext appends the context that a folded word has in the setting.
 func (s *setting) appendContext(dst []byte, word string) context {
 	before := s.before[max(0, len(s.before)-(foldedFlag-1)):]
-	return s.appendRest(append(append(dst, byte(len(before))|byte(foldedFlag*one(s.folded))), before...), word)
+	head := byte(len(before)) | byte(foldedFlag*one(s.folded)|startsValueFlag*one(s.startsValue()))
+	return s.appendRest(append(append(dst, head), before...), word)
 }
 
 func (g *gapAfter) compare(other *gapAfter) int {
@@ -185,9 +188,28 @@ func (r *tableReader) read(s *setting, wordBytes int) Postings {
 	return Postings{size: size >> 1, form: loosePlaces + listForm(size&1)}
 }
 
+// firstRead returns how much of some postings to read at once: all, if that costs less than the reads of their parts.
+func firstRead(p Postings) int {
+	const fewBytes, headBytes = 8 << 10, 256
+	if p.size <= fewBytes {
+		return p.size
+	}
+	return headBytes
+}
+
+// listAt is w.At for a list, which may have come with its table or its headers.
+func (c *Cursor) listAt(w *page.Window, offset int64, n int) []byte {
+	for _, other := range [...]*page.Window{&c.tables, &c.headers} {
+		if start, data := other.Held(); start <= offset && offset+int64(n) <= start+int64(len(data)) {
+			return data[offset-start:][:n]
+		}
+	}
+	return w.At(offset, n)
+}
+
 // partsOf returns where the table and the plain postings of a word with settings are.
 func (c *Cursor) partsOf(p Postings) (table, plain Postings) {
-	head := tableReader{table: c.postings.At(p.offset, min(p.size, 2*binary.MaxVarintLen32))}
+	head := tableReader{table: c.tables.At(p.offset, firstRead(p))}
 	table.size, plain.size = head.number(), head.number()
 	if head.at+table.size+plain.size > p.size {
 		page.Fail(codec.Unreadable("a word's settings"))

@@ -94,6 +94,13 @@ type Wanted struct {
 	Among func() rowset.Set
 }
 
+func (w Wanted) among() rowset.Set {
+	if w.Among == nil {
+		return nil
+	}
+	return w.Among()
+}
+
 // source is a way to the strings that have one term, or a label, or some word pairs.
 type source struct {
 	term *wantedTerm
@@ -142,7 +149,7 @@ func (c *Cursor) chunksStarting(prefix string) cost {
 // candidates that are not sure. So a term is left out if it would cost more than those tests.
 func (c *Cursor) Candidates(search *Search, of Wanted, sets *rowset.Arena) Candidates {
 	if search.phrase != nil && !search.oneTerm && c.store.Vocabulary.Places {
-		found := c.phraseCandidates(search.phrase, of, sets)
+		found := c.textCandidates(search, of, sets)
 		if search.leaf.Kind != query.Untyped { // It may compare a value as a number, and not as text.
 			found.Sure = nil
 		}
@@ -160,8 +167,11 @@ func (c *Cursor) Candidates(search *Search, of Wanted, sets *rowset.Arena) Candi
 	found = Candidates{Set: sets.New(c.store.Len), Sure: sets.New(c.store.Len)}
 	r := termReader{Cursor: c, search: search}
 	const worthNarrowing = 16 * costOfRead
-	if of.Among != nil && c.store.Vocabulary.Places && sources[0].cost > worthNarrowing {
-		c.among = of.Among()
+	if c.store.Vocabulary.Places && sources[0].cost > worthNarrowing {
+		c.among = of.among()
+	}
+	if c.among != nil {
+		c.among.AddRange(c.store.RepeatedLines.First, c.endOfRepeatedLines())
 	}
 	defer func() { c.among = nil }()
 	r.read(sources[0], found)

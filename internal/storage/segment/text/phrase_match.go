@@ -48,7 +48,34 @@ func (c *Cursor) phraseSourcesOf(p *phrase) (sources []phraseSource) {
 	return sources
 }
 
-// phraseCandidates is Candidates for a phrase, in an index with places.
+// textCandidates is Candidates for a leaf that is only text, in an index with places.
+func (c *Cursor) textCandidates(search *Search, wanted Wanted, sets *rowset.Arena) Candidates {
+	sources := c.phraseSourcesOf(search.phrase)
+	if len(sources) == 0 {
+		return Candidates{}
+	}
+	sure := c.sureByRepeatedLines(search, sources, sets)
+	if sure == nil {
+		return c.followPhrase(search.phrase, sources, wanted, sets)
+	}
+	others := wanted.among()
+	if others == nil {
+		others = sets.Full(c.store.Len)
+	}
+	others.AndNot(sure)
+	found := c.followPhrase(search.phrase, sources, Wanted{min(wanted.Count, others.Count()), func() rowset.Set { return others }}, sets)
+	switch {
+	case found.All:
+		return Candidates{Set: sets.Full(c.store.Len), Sure: sure}
+	case found.Set == nil:
+		return Candidates{Set: sets.Clone(sure), Sure: sure}
+	}
+	found.Set.Or(sure)
+	found.Sure.Or(sure)
+	return found
+}
+
+// phraseCandidates returns the strings that may have a phrase, and those that surely do.
 func (c *Cursor) phraseCandidates(p *phrase, wanted Wanted, sets *rowset.Arena) Candidates {
 	sources := c.phraseSourcesOf(p)
 	if len(sources) == 0 {
@@ -63,8 +90,8 @@ func (c *Cursor) followPhrase(p *phrase, sources []phraseSource, wanted Wanted, 
 	}
 	const worthNarrowing = 4 * costOfRead
 	var among rowset.Set
-	if wanted.Among != nil && sources[0].cost > worthNarrowing {
-		among = wanted.Among()
+	if sources[len(sources)-1].cost > worthNarrowing {
+		among = wanted.among()
 	}
 	of := c.store.Len
 	if among != nil {
@@ -96,7 +123,7 @@ func (c *Cursor) followPhrase(p *phrase, sources []phraseSource, wanted Wanted, 
 func (c *Cursor) readPlaces(m *phraseMatch, s *phraseSource) (placed bool) {
 	m.index = s.word.index
 	wants := func(span run, full bool) bool {
-		if full && m.single {
+		if full && m.single && m.index == 0 {
 			for i := span.from / 64; i <= (span.to-1)/64; i++ {
 				m.addFirst(i, 0, inZone(i, span.from, span.to-1))
 			}

@@ -201,3 +201,27 @@ func TestWordsAreThoseOfTheFoldedValue(t *testing.T) {
 		}
 	}
 }
+
+func TestAFrameOfManyTracesSparesThePlacesOfItsCommonWords(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(1, 2))
+	var values [][]string
+	for range 20_000 {
+		var trace strings.Builder
+		for range 12 {
+			fmt.Fprintf(&trace, "\tat com.example.%s%s\n", strings.Repeat("inner.", r.IntN(3)), []string{"Pool.take(Pool", "Router.handle(Router", "Pool.give(Pool"}[r.IntN(1+r.IntN(3))])
+		}
+		values = append(values, []string{trace.String()})
+	}
+	c := storeOf(t, true, values)
+	for _, text := range []string{"at com.example.Pool.give(Pool", "example.inner.Router", "give(Pool\n\tat com.example.Router", "Router.give"} {
+		leaf := query.NewText("", text, true, true)
+		if _, unsure := checkCandidates(t, c, values, leaf); unsure > 3*minRepeats {
+			t.Errorf("%q leaves %d strings to test", text, unsure)
+		}
+	}
+	search := NewSearch(query.NewText("", "at com.example.Pool.give(Pool", true, true), nil)
+	if sure := c.sureByRepeatedLines(search, c.phraseSourcesOf(search.phrase), new(rowset.Arena)); sure.Count() < len(values)/4 {
+		t.Errorf("the repeated lines prove only %d strings", sure.Count())
+	}
+}

@@ -71,6 +71,7 @@ type Writer struct {
 	firsts            []uint32
 	places            []byte
 	index             indexWriter
+	repeatedLines     repeatedLineWriter
 	finder            wordFinder
 }
 
@@ -106,6 +107,7 @@ func (w *Writer) IndexValue(v string) {
 	w.meter.Spend(64 + len(v))
 	plain := w.finder.scan(v)
 	w.indexKind(v, plain)
+	w.repeatedLines.add(v, uint32(w.count-1))
 	w.indexScanned(0)
 	if !plain && lex.MayBeArray(v) {
 		query.EscapedElements(v, &w.element, func(element string) {
@@ -171,8 +173,9 @@ func (w *Writer) EndBlock() {
 
 // Finish writes the index.
 func (w *Writer) Finish() Store {
+	repeatedLines := w.writeRepeatedLines()
 	w.EndBlock()
-	s := Store{Len: w.count, Firsts: packed.Write(w.out, w.firsts)}
+	s := Store{Len: w.count, Firsts: packed.Write(w.out, w.firsts), RepeatedLines: repeatedLines}
 	s.Places = w.out.Write(w.places)
 	s.Vocabulary = w.index.write(w.out, w.meter)
 	s.Vocabulary.Colours = max(w.colours, coloursAbsent)

@@ -84,10 +84,33 @@ func (c *Cursor) phraseCandidates(p *phrase, wanted Wanted, sets *rowset.Arena) 
 	return c.followPhrase(p, sources, wanted, sets)
 }
 
+// followPhrase reads the sources. An array may have the words in each of its elements, and one match is enough.
+// So if the lists are long it first tries two places of each string, and comes back only for the strings that those leave open.
 func (c *Cursor) followPhrase(p *phrase, sources []phraseSource, wanted Wanted, sets *rowset.Arena) Candidates {
+	// A longer phrase fails those tries too often.
+	const worthSparing, mostWordsToSpare = 32 * costOfRead, 3
 	if sources[0].cost >= c.costOfTesting(Candidates{All: true}, wanted.Count, sets) {
 		return Candidates{All: true}
 	}
+	found, spared := c.followOnce(p, sources, wanted, 1 < len(sources) && len(sources) <= mostWordsToSpare && sources[0].cost > worthSparing, sets)
+	if !spared || found.Set == nil {
+		return found
+	}
+	defer sets.Release(sets.Mark())
+	open := sets.Clone(found.Set)
+	open.AndNot(found.Sure)
+	if count := open.Count(); count > 2*len(sources) {
+		more, _ := c.followOnce(p, sources, Wanted{min(count, wanted.Count), func() rowset.Set { return open }}, false, sets)
+		copy(found.Set, found.Sure)
+		if more.Set != nil {
+			found.Set.Or(more.Set)
+			found.Sure.Or(more.Sure)
+		}
+	}
+	return found
+}
+
+func (c *Cursor) followOnce(p *phrase, sources []phraseSource, wanted Wanted, sparing bool, sets *rowset.Arena) (_ Candidates, spared bool) {
 	const worthNarrowing = 4 * costOfRead
 	var among rowset.Set
 	if sources[len(sources)-1].cost > worthNarrowing {
@@ -98,6 +121,7 @@ func (c *Cursor) followPhrase(p *phrase, sources []phraseSource, wanted Wanted, 
 		of = among.Count()
 	}
 	m := newPhraseMatch(c.store.Len, among, len(p.words) == 1)
+	m.sparing = sparing
 	provable := p.whole && len(sources) == len(p.words)
 	for {
 		provable = c.readPlaces(m, &sources[0]) && provable
@@ -116,7 +140,8 @@ func (c *Cursor) followPhrase(p *phrase, sources []phraseSource, wanted Wanted, 
 			break
 		}
 	}
-	return m.finish(c.store.Len, provable && len(sources) == 0, sets)
+	spared = m.spared && provable && len(sources) == 0
+	return m.finish(c.store.Len, provable && len(sources) == 0, sets), spared
 }
 
 // readPlaces gives a match the present word, and reports whether any of its strings has that at a known place.

@@ -23,6 +23,8 @@ type phraseMatch struct {
 	// words is how many have been read. single says that the phrase has only one.
 	words  int
 	single bool
+	// sparing says that a string gets only two starts, and is in doubt if it has more. spared says that one has.
+	sparing, spared bool
 	// index is that of the present word in its phrase.
 	index uint32
 }
@@ -30,8 +32,8 @@ type phraseMatch struct {
 type zone struct {
 	// doubt has the candidates with some word whose place or setting is not known, and seen those with the present word.
 	doubt, seen uint64
-	// placed have all the words so far as the phrase does.
-	placed uint64
+	// placed have all the words so far as the phrase does, and twice have the first word at two places.
+	placed, twice uint64
 	// The zone's starts lie in the span places from least on, whose cells start at cell. The cell after those is 0.
 	least, span, cell uint32
 }
@@ -52,6 +54,7 @@ var phraseMatches = sync.Pool{New: func() any { return new(phraseMatch) }}
 func newPhraseMatch(strings int, among rowset.Set, single bool) *phraseMatch {
 	m, zones := phraseMatches.Get().(*phraseMatch), rowset.Words(strings)
 	m.among, m.single, m.words, m.starts = among, single, 0, append(m.starts[:0], phraseStart{})
+	m.sparing, m.spared = false, false
 	m.zones, m.active = resized(m.zones, zones), resized(m.active, rowset.Words(zones))
 	return m
 }
@@ -114,7 +117,11 @@ func (m *phraseMatch) addDoubtful(from, to int) {
 func (m *phraseMatch) add(runs *placedRuns) {
 	if m.words == 0 {
 		for i, last := range runs.lasts[:runs.count] {
-			m.addFirst(last/64, runs.places[i], runs.strings[i])
+			if z, strings := &m.zones[last/64], runs.strings[i]; m.sparing && strings&^z.twice == 0 {
+				z.doubt, z.seen, m.spared = z.doubt|strings, z.seen|strings, true
+			} else {
+				m.addFirst(last/64, runs.places[i], strings)
+			}
 		}
 		runs.eachEarlier(m.addFirst)
 		return
@@ -147,6 +154,7 @@ func (m *phraseMatch) addFirst(zone, place uint32, strings uint64) {
 	default:
 		// Until layOut, least is inverted, so that zero stands for none. span is the greatest place + 1.
 		z.least, z.span = max(z.least, ^place), max(z.span, place+1)
+		z.twice, z.placed = z.twice|z.placed&strings, z.placed|strings
 		m.starts = append(m.starts, phraseStart{zone, place, strings, 0})
 	}
 }
@@ -156,23 +164,25 @@ func (m *phraseMatch) layOut() {
 	cells := uint32(1)
 	for i := range m.active.All {
 		z := &m.zones[i]
-		if span := z.span - ^z.least; z.span > 0 && cells+span < maxCells {
+		if z.span == 0 {
+			continue
+		}
+		if span := z.span - ^z.least; cells+span < maxCells {
 			z.least, z.span, z.cell = ^z.least, span, cells
 			cells += span + 1
 		} else {
-			z.least, z.span = 0, 0
+			z.doubt, z.seen, z.placed, z.least, z.span = z.doubt|z.placed, z.seen|z.placed, 0, 0, 0
 		}
 	}
 	m.cells = resized(m.cells, int(cells))
 	kept := m.starts[:1]
 	for _, s := range m.starts[1:] {
-		switch z, cell := &m.zones[s.zone], m.cellOf(s.zone, s.place); {
-		case z.cell == 0:
-			z.doubt, z.seen = z.doubt|s.strings, z.seen|s.strings
+		switch cell := m.cellOf(s.zone, s.place); {
+		case m.zones[s.zone].cell == 0:
 		case *cell != 0:
-			kept[*cell].strings, z.placed = kept[*cell].strings|s.strings, z.placed|s.strings
+			kept[*cell].strings |= s.strings
 		default:
-			*cell, kept, z.placed = uint32(len(kept)), append(kept, s), z.placed|s.strings
+			*cell, kept = uint32(len(kept)), append(kept, s)
 		}
 	}
 	m.starts = kept

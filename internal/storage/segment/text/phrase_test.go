@@ -225,3 +225,22 @@ func TestAFrameOfManyTracesSparesThePlacesOfItsCommonWords(t *testing.T) {
 		t.Errorf("the repeated lines prove only %d strings", sure.Count())
 	}
 }
+
+func TestAMatchAmongManyPlacesOfItsWordsIsFound(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(1, 2))
+	values := make([][]string, 6000)
+	for i := range values {
+		var v strings.Builder
+		for range r.IntN(120) {
+			v.WriteString([]string{"red ", "fox ", "and ", "hen "}[r.IntN(4)])
+		}
+		values[i] = []string{v.String()}
+	}
+	c := storeOf(t, true, values)
+	for _, text := range []string{"red fox", "red red red", "hen and red fox and hen"} {
+		if matches, unsure := checkCandidates(t, c, values, query.NewText("", text, true, true)); matches == 0 || unsure > 100 {
+			t.Errorf("%q has %d matches, and leaves %d strings to test", text, matches, unsure)
+		}
+	}
+}

@@ -52,7 +52,7 @@ func checkCandidates(t testing.TB, c *Cursor, values [][]string, leaf *query.Nod
 }
 
 var (
-	testWords = strings.Fields("a to To TO tO took 5 50 503 5é 2027 20to nto ab12 x1 0123456789abcdef0123 aVeryLongWordOfManyMoreBytesThanAKeyHas Zoë ZOE\u0308 İd i\u0307d " +
+	testWords = strings.Fields("a to To TO tO took 5 50 503 5é 2027 20to ntook ab12 x1 0123456789abcdef0123 aVeryLongWordOfManyMoreBytesThanAKeyHas Zoë ZOE\u0308 İd i\u0307d " +
 		"Ωμέγα заказ 横 浜 の 한글 ไทย عربي हिन्दी \u212a ſ")
 	testGaps = []string{
 		" ", " ", "", "=", "_", ": ", `":"`, ".", "-", "%", "%20", `\n`, `\`, "#012", "\n", "，", "—", " → ", " \u0301", "\u0301", "≠", "\u037e", "\ufe0f", "\xff", "\xe2\x80",

@@ -249,9 +249,18 @@ With `-pairs`, and in one ordinary seed of 17, a zone is killed or cut off, perh
 - **In any other** all the usual faults run too, with deletes, growth and retention. *Plots* maroon a member with its arbiter, start its node elsewhere while it runs on, and leave the arbiter ignorant.
 - **Probes** ask every process that takes itself for one of a pair, three times a second, as the stalest gateway that could still have its standing. One that passes must hold every saved batch.
 
-Results are being gathered.
+5,473 seeds were run, with no wrong answer and no lost line. The goal was 20,000, and a seed takes about 0.6 s of a core. Among them were 250 each with deletes and growth, with receipts, and with retention in every history.
+Ten failed, because the new histories had a slip or asked for more than is promised. The 1,750 that ran after those were mended all passed.
 
-The removal of each rule is planted in `pair_bugs_test.go`. Eleven were found by seeds, within 600 of them. The other seven were not found in 200 seeds, so each has a script of its counterexample, which finds it at once.
+| seeds | what the history did |
+| --- | --- |
+| 4 | stopped control or rebooted a member before the commit, or emptied a disk with control stopped, or panicked on a shard with no term |
+| 2 | expected the third member to be restored, though control had committed |
+| 1 | lost a member 0.6 ms after a third was added, which is [left](#what-is-left) |
+| 2 | wanted five rounds of 350 ms within 2 s, with credits that the simulation had shrunk |
+| 1 | emptied a second disk while a first process still reached a fellow. The shard was stranded, as after any two bad disks |
+
+The removal of each rule is planted in `pair_bugs_test.go`. Eleven were found by seeds, within 106 of them. The other seven were not found in 200 seeds, so each has a script of its counterexample, which finds it at once.
 
 ```sh
 go test ./internal/testing/sim -v -timeout 4h -run LongRun -pairs -long 20000 -processes 8    # about 4 core-hours

@@ -39,7 +39,7 @@ The pairs could take another failure 4 s after the zone's loss, or 6 to 8 s if t
 
 No difference stands out from the noise, which is about 20%. With the zone up there are no terms, so nothing is sent.
 
-**Checks.** The `pair/*` scenes ran about 40 times on 12 nodes, and 20 other scenes on 7, where pairs get arbiters too. None had a wrong answer or a lost line. Two scenes were themselves wrong at first:
+**Checks.** The `pair/*` scenes ran about 50 times on 12 nodes, and 20 other scenes on 7, where pairs get arbiters too. None had a wrong answer or a lost line. With two such clusters on two cores, one reply was late, and 11 were busy just after a zone's return. Two scenes were themselves wrong at first:
 
 - One put back an old disk while control was down and the shrink's commit was deferred. That replica cannot prove itself, as the protocol's limits say. Its fellow answered alone until the scene took that too.
 - Others began while an earlier scene's repairs had left two replicas in one zone.
@@ -104,7 +104,8 @@ The first version sent every piece from the last 16 changes. After one long coun
 ## What is left
 
 - **A batch with two copies is still counted apart.** Stand-ins could omit those, if homes confirmed a whole list at once and not each batch. Until then the ration bounds their number.
-- **A count that meets a batch for the first time asks its home again.** During an outage that is about every other count, and the second round falls on the member that answers alone.
+- **A count that meets a batch for the first time asks its home again.** That round falls on the member that answers alone. On 60 machines with a node away, 55% of jobs took it, and every count did so until the gateway next published its lists, up to a second later.
+  Counts now ask in their first round about up to 128 batches that are learnt and not yet published. A test shows that only the first count then takes a second round, but the gain is not measured. Each publication still costs the home a round in which it does no work.
 - **Past 262,144 diverted batches,** which is 3.6 hours at 20 a second, a gateway keeps the newest. Counts that reach further back count the rest apart each time, and can be partial.
 - **A zone's return does not help a committed pair whose member is still away.** The third node can copy, but joins only once both have caught up. The shard stays diverted until the member returns or is given up.
 - **A member that goes during a deferred commit** holds that commit up for 15 minutes, and no copy starts before it.

@@ -75,6 +75,16 @@ func listOnce(parts []msg.Request) {
 	}
 }
 
+// askAboutUnpublished has the first round ask the homes about the batches that other counts have just met. So
+// while a shard is diverting, only the first counts to meet a batch take a second round, and not all until it is published.
+func (n *counter) askAboutUnpublished() {
+	for _, b := range n.call.service.diversions.unpublished() {
+		if int(b.home) < len(n.shards) {
+			n.shards[b.home].holds = append(n.shards[b.home].holds, b.ref)
+		}
+	}
+}
+
 // noteDiverted takes a stand-in's batches, and at once asks each home that has yet to be asked about one.
 func (n *counter) noteDiverted(standIn line.ShardID, batches []msg.DivertedCounts) {
 	if len(batches) == 0 {
@@ -92,8 +102,11 @@ func (n *counter) noteDiverted(standIn line.ShardID, batches []msg.DivertedCount
 		n.diverted[d.Ref.ID] = b
 		if was, known := n.known.get(d.Ref.ID); (!known || was.home != d.Home) && int(d.Home) < len(n.shards) {
 			home := &n.shards[d.Home]
-			b.index = len(home.holds)
-			home.holds = append(home.holds, d.Ref)
+			b.index = slices.Index(home.holds[:min(len(home.holds), maxUnpublished)], d.Ref)
+			if b.index < 0 {
+				b.index = len(home.holds)
+				home.holds = append(home.holds, d.Ref)
+			}
 		}
 	}
 	for i := range batches {

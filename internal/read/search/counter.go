@@ -101,6 +101,7 @@ func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
 	}
 	n.part = g.add(n)
 	g.counters = append(g.counters, n)
+	n.askAboutUnpublished()
 	for i := range n.shards {
 		n.askIfOwed(line.ShardID(i))
 	}

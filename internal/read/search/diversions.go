@@ -146,6 +146,25 @@ func (d *diversions) known(now scatter.Time) *knownDiversions {
 	return d.published
 }
 
+// maxUnpublished bounds the batches that a count asks about before it has met them.
+const maxUnpublished = 128
+
+// unpublished returns the batches that have been learnt since the last publication, in order, or none if they are many.
+func (d *diversions) unpublished() (batches []diversion) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.changes) > maxUnpublished {
+		return nil
+	}
+	for id, b := range d.changes {
+		if _, published := d.published.get(id); !published {
+			batches = append(batches, b)
+		}
+	}
+	slices.SortFunc(batches, func(a, b diversion) int { return compareRefs(a.ref, b.ref) })
+	return batches
+}
+
 // latest is known, with all that has been learnt so far.
 func (d *diversions) latest(now scatter.Time) *knownDiversions {
 	d.mu.Lock()

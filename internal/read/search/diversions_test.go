@@ -125,3 +125,25 @@ func TestALongListThatGrowsIsNotSentAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheFirstCountToMeetABatchTakesASecondRound(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, rigConfig{shards: 3})
+	r.learn()
+	r.service.diversions.mu.Lock()
+	r.service.diversions.publishedAt += 24 * time.Hour // Nothing more is published.
+	r.service.diversions.mu.Unlock()
+	for i := range 6 {
+		b := r.divert(4, 0, 1+i%2)
+		for _, want := range []int{4, 3, 3} {
+			c := r.count("by", "v")
+			r.checkByValue(c)
+			if s := c.Summary.Stats; int(s.ShardRequests-s.Hedges-s.Failovers) > want {
+				t.Errorf("batch %d: want %d requests, got %+v", i, want, s)
+			}
+			if want == 3 && i%3 == 0 {
+				r.store(b, 0) // A copy turns up at home.
+			}
+		}
+	}
+}

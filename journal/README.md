@@ -3,7 +3,7 @@
 One entry for each key decision: what was decided, the problem, the options with their numbers, and what went wrong.
 Figures here are of their time. [The docs](../README.md#documentation) have the current ones.
 
-Each bug has an entry too. [Bugs](bugs.md) lists them by state.
+[rivals](rivals) has the code of designs that lost, as patches. Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 
 ## Storage
 
@@ -24,6 +24,9 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Pieces of words are found in the vocabulary, and expressions by an automaton over patterns](matching.md)
 - [Phrases are found by a filter of joints, and stack frames by their own postings](joints.md)
 - [A frequent word's postings are divided by the text around it](contexts.md)
+- [Match text as it is stored, and search an array before parsing it](matching-without-folding.md)
+- [Rank forms of query by cost, and fix the worst](forms-of-query.md)
+- [What a job costs a node beside matching its text](node-roofline.md)
 - [Field names are merged as sorted lists, cached by the half minute, and sent only when they change](field-names.md)
 - [Day-old segments are compressed, not rebuilt](dense.md)
 - [Old segments are converted a full piece at a time, and searched in small parts until then](converting.md)
@@ -59,6 +62,9 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Why 480 machines moved twice the bytes that we predicted](stragglers-and-lulls.md)
 - [Replies are compressed as zstd or gzip](compressed-replies.md)
 - [When to hedge](hedging.md)
+- [Standbys: idle time spent on the tail](standbys.md)
+- [Asking once for equal searches](equal-calls.md)
+- [What a shard costs a gateway](gateway-costs.md)
 - [Hedges that cannot win, and slow machines](slow-groups.md)
 - [Sick machines: slow gateways, quarantined nodes, and which replica is asked first](sick-machines.md)
 - [Relays between machines](tree.md)
@@ -143,10 +149,12 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A planned move with no pair in it](swap.md)
 - [Letting the second fault choose how a shrink ends](deferred-commit.md)
 - [Placement](placement.md)
+- [Six peers for each node](six-peers.md)
 - [What a recovered control may do](recovered-settings.md)
 - [The transport between members](transport.md)
 - [Credentials](credentials.md)
 - [A delete is a list of line IDs that every node keeps](deleting.md)
+- [Old deletes are folded into volumes, and never forgotten](delete-volumes.md)
 - [Adding shards without moving a line](adding-shards.md)
 - [Growing from 3 nodes to 30, its model, and a line's size](growing-to-thirty.md)
 - [Growths that stood still, and answers that were needlessly partial](stalls-and-partial-answers.md)
@@ -168,6 +176,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [A floor for cluster versions](version-floor.md)
 - [The wait for a third copy runs from the failure](wait-from-the-failure.md)
 - [Answering with a zone down and one more node away](zone-and-a-node.md)
+- [Arbiters as built: control, writes and counts](arbiters-in-control.md)
 
 ## The page and the audit
 
@@ -200,6 +209,7 @@ Each bug has an entry too. [Bugs](bugs.md) lists them by state.
 - [Where a job waits](critical-path.md)
 - [Thirty machines, traced](thirty-machines.md)
 - [480 machines of two cores](large-fleet.md)
+- [Where the time goes on the full fleet](where-the-time-goes.md)
 - [The figures of release 0.2.0](figures-0.2.0.md)
 - [What the archive costs the main job](archive-beside-searches.md)
 - [600 nodes with container-platform lines](container-fleet.md)

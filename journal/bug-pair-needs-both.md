@@ -1,6 +1,6 @@
-# A shard that has shrunk to two is missing while either is away
+# A pair that has no arbiter is missing while either member is away
 
-State: fixed
+State: cannot be fixed
 
 Searches are fixed by [an arbiter](zone-and-a-node.md). Writes still need both members, and go to other shards meanwhile. The rest of this entry is about a pair that has no arbiter.
 

@@ -22,7 +22,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [Members that are cut off from control go on honouring a revoked token](bug-cut-off-member-honours-revoked-token.md)
 - [After a zone dies, shards stay on two copies for 15 minutes](bug-dead-zone-waits.md)
-- [A shard that has shrunk to two is missing while either is away](bug-pair-needs-both.md)
+- [A pair that has no arbiter is missing while either member is away](bug-pair-needs-both.md)
 - [With uneven zones, losing one can take two replicas of a shard](bug-small-zone-is-left-out.md)
 - [With one node dead and another's clock wrong, a new gateway refuses relative ranges](bug-two-clocks-that-differ.md)
 - [After an upgrade, lines outlive a retention that was raised under 0.1.0](bug-upgrade-after-a-raised-retention.md)

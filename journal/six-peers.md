@@ -67,3 +67,4 @@ Three machines also ran a busy loop, and hosts stole 7% of the mean machine's ti
 **With a zone down, six peers served 1.45 times as many,** and the mean machine was 25% idle in place of 33%. So the existing shares by backlog do move searches along chains.
 With all zones up the test shows nothing: in the run with six peers one gateway's host was robbed, the clients left it, and the other gateway was full.
 With one more node away, the gain was far below the limit's. Half of the jobs then needed a second round about diverted batches, and one lone member's machine was half stolen. No layout can move a lone member's own shard.
+Both clusters counted the 128,593,645 lines that were sent. With six peers, 5,195 sampled answers were compared with the lines, and none was wrong.

@@ -1,4 +1,4 @@
-# Where the time goes on 600 machines
+# Where the time goes on the full fleet
 
 ## The questions
 

@@ -2,7 +2,7 @@
 
 State: cannot be fixed
 
-Searches are fixed by [an arbiter](zone-and-a-node.md). Writes still need both members, and go to other shards meanwhile. The rest of this entry is about a pair that has no arbiter.
+Searches are fixed for a pair that has [an arbiter](zone-and-a-node.md). Writes still need both members, and go to other shards meanwhile. The rest of this entry is about a pair that has no arbiter.
 
 **Found by** the simulation.
 

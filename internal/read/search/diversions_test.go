@@ -138,7 +138,7 @@ func TestOnlyTheFirstCountToMeetABatchTakesASecondRound(t *testing.T) {
 		for _, want := range []int{4, 3, 3} {
 			c := r.count("by", "v")
 			r.checkByValue(c)
-			if s := c.Summary.Stats; int(s.ShardRequests-s.Hedges-s.Failovers) > want {
+			if s := c.Summary.Stats; s.ShardRequests-s.Hedges-s.Failovers > want {
 				t.Errorf("batch %d: want %d requests, got %+v", i, want, s)
 			}
 			if want == 3 && i%3 == 0 {

@@ -55,7 +55,7 @@ func surveyOf(nodes []shardmap.Node, shards []shardmap.Shard) survey {
 func TestInitial(t *testing.T) {
 	for _, c := range []struct {
 		machines, nodesEach, zones, shards int
-		want                               survey // meanPeers is a ceiling
+		want                               survey // meanPeers may be a little lower
 	}{
 		{3, 1, 1, 3, survey{3, 3, 1, 3, 2}},
 		{3, 1, 3, 64, survey{64, 64, 3, 3, 2}},
@@ -77,7 +77,9 @@ func TestInitial(t *testing.T) {
 			t.Fatal(err)
 		}
 		got := surveyOf(nodes, shards)
-		got.meanPeers = max(got.meanPeers, c.want.meanPeers)
+		if got.meanPeers > c.want.meanPeers-0.2 {
+			got.meanPeers = max(got.meanPeers, c.want.meanPeers)
+		}
 		if got != c.want {
 			t.Errorf("%+v: got %+v", c, got)
 		}

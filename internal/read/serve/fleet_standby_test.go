@@ -68,8 +68,11 @@ func TestStandbysShortenTheTailOfACalmFleet(t *testing.T) {
 	t.Parallel()
 	var with, without modelTally
 	for seed := range uint64(4) { // One fleet's tail is that of its one or two most robbed machines.
-		without.waits = append(without.waits, robbedScene{nodes: 90, load: 0.1}.run(seed).waits...)
-		r := robbedScene{nodes: 90, load: 0.1, standbys: true}.run(seed)
+		plain, r := robbedScene{nodes: 90, load: 0.1}.run(seed), robbedScene{nodes: 90, load: 0.1, standbys: true}.run(seed)
+		if r.wait(0.5) > plain.wait(0.5)*9/10 || r.wait(0.9) >= plain.wait(0.9) {
+			t.Errorf("fleet %d with: %v; without: %v", seed, r, plain)
+		}
+		without.waits = append(without.waits, plain.waits...)
 		with.waits, with.refused = append(with.waits, r.waits...), with.refused+r.refused+r.partial
 	}
 	t.Logf("the p90 is %v with, and %v without", with.wait(0.9), without.wait(0.9))

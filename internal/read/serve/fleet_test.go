@@ -225,7 +225,7 @@ func TestAFloodWithAZoneDownIsServedWholeOrRefusedAtOnce(t *testing.T) {
 
 func TestJustPastCapacityOnlyTheExcessIsRefused(t *testing.T) {
 	scene{nodes: 3, gateways: 1, cost: cheapCost, load: 1.1}.check(t, func(r *sceneResult) bool {
-		return r.served() > 0.97 && r.flood.partial == 0
+		return r.served() > 1 && r.flood.partial == 0
 	})
 }
 

@@ -399,7 +399,7 @@ func (c *Controller[T]) countAsking(s *Search[T], sign int) {
 	if s.Light {
 		c.lightGate.count(s.tier, float64(sign))
 	}
-	s.payer.asking += time.Duration(sign) * s.cost()
+	s.payer.asking += time.Duration(sign) * min(s.cost(), lightAllowance/2)
 }
 
 // fullness is the gate's, by the limit of the search's caller. The search may start below 1.

@@ -14,7 +14,7 @@ import (
 // journal/fair-callers.md has the measurements.
 
 const (
-	// lightAllowance is eight cheap searches. A caller's first search is light whatever it costs.
+	// lightAllowance is eight cheap searches. None counts for over half of it, so one costly search does not hold up its caller's cheap ones.
 	lightAllowance = 8 * leastCost
 	// A caller counts as heavy for heavyFor after a node has said so, or it was refused as such. A complete search of which no node says so ends that.
 	heavyFor = 2 * time.Second

@@ -137,3 +137,15 @@ func TestIdlePayersAreForgotten(t *testing.T) {
 		t.Errorf("%d payers are remembered", known)
 	}
 }
+
+func TestOneCostlySearchDoesNotHoldUpItsPayersCheapOnes(t *testing.T) {
+	s := newScript(t, 3, 1<<20)
+	s.complete(0, s.ask(0, "engineer", 0), ms)
+	costly := Kind{Range: 9}
+	s.costs.observe(costly, "engineer", time.Second)
+	s.Arrive(0, &Search[string]{Owner: "costly", Request: Request{Flow: fair.Flow{Caller: "engineer@0"}, Payer: "engineer", Kind: costly, Shards: 3}})
+	s.expect("engineer", "costly")
+	s.reportHeavyWork(time.Second)
+	s.ask(time.Second, "engineer", 0)
+	s.expect("engineer")
+}

@@ -142,8 +142,10 @@ func (s *Store) merge(run []*file) (worked bool, err error) {
 		return err
 	})
 	if errors.Is(err, errRush) {
+		s.droppedMerges++
 		return false, nil
 	}
+	s.droppedMerges = 0
 	if wouldRecur(err) {
 		run[0].unmergeable.Store(true)
 	}

@@ -22,6 +22,8 @@ const (
 	hotAfter, longestHold         = 30 * time.Second, 15 * time.Minute
 	// A merge is dropped once a rush has lasted dropAfter, and looked for again every rushCheckEvery.
 	dropAfter, rushCheckEvery = 500 * time.Millisecond, time.Second
+	// After maxDrops in a row, the next merge that begins goes on. It may itself be what tips a busy node into a rush.
+	maxDrops = 2
 )
 
 var errRush = errors.New("the merge was put off for a rush of searches")
@@ -60,8 +62,11 @@ func (s *Store) waitsOutRush(least time.Duration) bool {
 	return true
 }
 
-// untilRush returns a recipe whose writing ends with errRush, if a rush comes that the store can wait out.
+// untilRush returns a recipe whose writing ends with errRush, if a rush comes that the store can wait out. The caller holds mergeMu.
 func (s *Store) untilRush(r recipe) recipe {
+	if s.droppedMerges >= maxDrops {
+		return r
+	}
 	write := r.write
 	r.write = func(format segment.Format, w io.Writer, pause query.Pause) error {
 		return write(format, w, func() error {

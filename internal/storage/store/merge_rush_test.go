@@ -74,7 +74,7 @@ func TestAMergeThatARushPutsOffBeginsAfterIt(t *testing.T) {
 	})
 }
 
-func TestARushDropsAMergeThatHasBegun(t *testing.T) {
+func TestRushesDropAMergeThatHasBegunButNotForEver(t *testing.T) {
 	fs := vfs.NewMem()
 	s := openManual(t, fs)
 	defer s.Close()
@@ -86,18 +86,20 @@ func TestARushDropsAMergeThatHasBegun(t *testing.T) {
 		}
 		return nil
 	})
-	settle(t, s)
-	names, err := fs.List(testDir)
-	must(t, err)
 	isTemporary := func(name string) bool { return strings.HasSuffix(name, vfs.TempSuffix) }
-	if s.shared.rush() == 0 || s.fileCount() != files || slices.ContainsFunc(names, isTemporary) {
-		t.Fatalf("no merge was begun and dropped: %v", names)
+	calm := s.shared.rush
+	for range maxDrops {
+		settle(t, s)
+		names, err := fs.List(testDir)
+		must(t, err)
+		if s.shared.rush() == 0 || s.fileCount() != files || slices.ContainsFunc(names, isTemporary) {
+			t.Fatalf("no merge was begun and dropped: %v", names)
+		}
+		s.shared.rush = calm
 	}
-	fs.SetHook(nil)
-	s.shared.rush = func() time.Duration { return 0 }
 	settle(t, s)
 	if s.fileCount() != 1 || s.view.files[0].info.Lines != files*linesInEqualFile {
-		t.Errorf("after the rush there are %d files, and the first is %+v", s.fileCount(), s.view.files[0].info)
+		t.Errorf("after the last try there are %d files, and the first is %+v", s.fileCount(), s.view.files[0].info)
 	}
 }
 

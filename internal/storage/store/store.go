@@ -86,6 +86,8 @@ type Store struct {
 	freezeAt float64           // the fullness at which to freeze it; under appendMu
 	appends  appendRun         // under appendMu
 	wal      *wal.Writer       // nil if the log must be rewritten; under syncMu
+	// droppedMerges counts those that rushes have ended in a row; under mergeMu
+	droppedMerges int
 	// headroomBytes is the room to keep allocated beyond the log's end.
 	headroomBytes int64
 

@@ -1,0 +1,63 @@
+# Nodes measure callers, and light ones go first
+
+**Decision.** Each request names its caller by a hash. A node measures every caller's work, runs light callers first, and reports their backlog apart. A gateway admits a light caller's search by that backlog, and everybody else's by the whole one.
+Beside a flood, another caller's jobs are now complete. **Their p99 is within three times the calm one in the model, but was not shown to be on real processes.**
+
+## The problem
+
+One token with 200 heavy queries in flight got 4 to 40% of another's jobs refused. The gateway's queue was already fair by cost, so that was not the fault. Four other things were.
+
+- The gate was the same for everybody, and a flood keeps it shut. A caller got half as much room again only while it had nothing running.
+- Admitted jobs then waited behind the flood on the nodes, which did not know whose a request was.
+- A flood's slow searches shrank the window to two searches, for everybody. A third of the refusals were for the window.
+- Costs were learned by kind of query. So a flood made another caller's cheap searches of that kind seem costly.
+
+## The options
+
+| option | why not, or why |
+| --- | --- |
+| Keep the nodes' queue at 10 ms while one caller dominates | Only reasoned about. A fleet's round trips and uneven machines need more to stay busy, and one token is often the only caller |
+| Each gateway judges by its own counts | Only reasoned about. A flood through 32 gateways looks light at each, and a caller who is alone on a gateway looks heavy |
+| A higher limit on the one backlog, for light callers | Only reasoned about. A costly flood overshoots any limit as it starts, and jobs would still queue on the nodes |
+| **Nodes judge, and report two backlogs** | Every node sees every search of its shards, whatever the gateway. It adds about 10 bytes to a request |
+
+A caller is heavy while its demand is over half of the typical one, where each caller counts by its own demand. Demand is its work in the last half second, plus twice what it has waiting.
+That needs no figure for capacity, and holds for one flooding token or fifty.
+
+## The model
+
+`TestALightCallerHardlyNoticesAFlood` has the real gateways' admission, scatter and nodes' queues, on a fake clock. The light caller asks 40 jobs a second. The flood keeps 200 searches in flight for 20 s, and retries at once.
+Cells have the light caller's p99 in ms, and its refusals among about 765 jobs. Its calm p99 is 42 ms on three nodes, and 67 on thirty.
+
+| the flood | with the gateway's part alone | with all |
+| --- | --- | --- |
+| one token; searches of 4 ms | 249 to 519; up to 74, over these four scenes | about 52; 0, in each of the four |
+| one token; searches of 100 ms | | |
+| one token, on another gateway | | |
+| ten tokens | | |
+| one token, nine gateways and 30 nodes | 677; 412 | 78; 0 |
+| ten tokens, nine gateways and 30 nodes | 1,030; 687 | 179; 0 |
+
+The last scene is the hard one. Over eight seeds its p99 was 74 to 246 ms, and three seeds had 2 to 4 refusals. In the seed that was traced, nearly all the slow jobs came in the flood's first third of a second, when ninety pairs of token and gateway are all still unknown.
+
+## What went wrong
+
+| step | what the model showed |
+| --- | --- |
+| Work that a gateway had admitted as light counted in the light backlog, even if the node found it heavy | It drains last, so it shut the light gate for 1.5 s at a flood's start. Now it does not count, and a caller that has not proved light is also limited by the whole backlog |
+| Any refusal renewed a heavy mark | One false mark shut the light caller out for good: 410 refusals. Now only a caller whose refused work is a tenth of a processor is marked so |
+| A caller was heavy only if half of the shards said so, on nodes that were half busy | With one slow group, the only caller passed for light, and that group's queue stood at 800 ms. Now one node with a queue is enough |
+| A caller could be heavy from 4 ms of work | In a rush of 2,000 engineers, one search made its owner heavy, and the p99 was 1.6 s against 0.84. From 64 ms it was 0.97. From 32 ms, the hard scene had 4 to 14 refusals in every seed |
+| With that floor, ten tokens were all light on the nodes | The p99 was 174 ms. A gateway knows whom it has been refusing, so nodes now also run last whatever was not admitted as light |
+| One cheap answer proved a caller light | Flooding tokens proved themselves in their first milliseconds, and the light caller waited 300 ms. Proof now needs eight or fewer searches open |
+
+## Real processes
+
+REAL
+
+## Limits
+
+- The gateway divides the heavy callers' time by the expected cost, which is each caller's own mean for that kind of query. A caller that mixes very cheap and very dear queries of one kind pays the right total, but late.
+- A gateway's own time counts as 4 ms for every search at the least, and is not measured.
+- Among heavy callers, shares are even on each gateway. One that uses more gateways gets more.
+- Callers who share a token share its verdict.

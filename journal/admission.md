@@ -91,6 +91,8 @@ on a machine with many cores. With one at a time the test passes, and a node pea
 
 ## The rules in detail
 
+[Callers](fair-callers.md) and [rushes](rushes.md) have since changed the rules on overdrafts, field lists, a shard's backlog and merges.
+
 ### One queue
 
 Wherever work waits at a gateway, it waits in the same kind of queue, which shares by cost and not by request.

@@ -53,11 +53,25 @@ The last scene is the hard one. Over eight seeds its p99 was 74 to 246 ms, and t
 
 ## Real processes
 
-REAL
+Three nodes of two cores had 3.6M container lines a shard, live ingest and 1% of stalls. `tools/load` asked 25 jobs a second for 12 s, about 290 in all, so a p99 is its third slowest job.
+The flood came from other loopback addresses, with no credentials. It kept 200 searches in flight and retried at once. Its heavy ones were expressions, substrings, and statistics of 80,000 groups, of about 250 ms a shard.
+The Xeon's host took 10 to 45% of the time, and each cell is one run. Cells have the share of jobs that were complete, and the p50 and p99 in ms.
+
+| build, and the gateway's cores | calm | one heavy flood | one cheap flood | ten heavy floods |
+| --- | --- | --- | --- | --- |
+| 0.4.0; two gateways share four with the tools | 100%, 8, 47 | 74%, 192 | 78%, 136 | 77%, 225 |
+| the first form, likewise | 100%, 8, 44 | 100%, 46, 528 | 100%, 21, 119 | 100%, 108, 595 |
+| later, one gateway on two cores | 100%, 6, 21 | 90%, 372; 82%, 469 | 100%, 11, 83 | 74%, 422 |
+| and long sums take turns | 100%, 11, 60 | 100%, 52, 345 | not run | **86%,** 127 |
+
+- **With the nodes shared, the gateway was next.** In the third row a job spent 4 ms in a node's queue, and 300 waiting for the gateway's processors, of which the flood's statistics had two thirds.
+  So a search that is not light now waits at the gateway's pacer every few milliseconds of a long sum or list, and is charged the time that it took.
+- **Ten heavy floods still got jobs refused.** In that run a job's work took about 10 ms, so the light caller needed an eighth of each node, which is more than an eleventh. That may be the cause, but it was not traced.
+- **Up to half of the flood's own admitted searches were partial,** against up to 38% in 0.4.0. The likely cause is that admission does not know what a sum will cost the gateway.
 
 ## Limits
 
 - The gateway divides the heavy callers' time by the expected cost, which is each caller's own mean for that kind of query. A caller that mixes very cheap and very dear queries of one kind pays the right total, but late.
-- A gateway's own time counts as 4 ms for every search at the least, and is not measured.
+- A gateway measures its own time only in long sums and lists, and a sort of their rows takes no turns. Admission counts every search as 4 ms at the least.
 - Among heavy callers, shares are even on each gateway. One that uses more gateways gets more.
 - Callers who share a token share its verdict.

@@ -29,7 +29,19 @@ Leaving them out saved 5 to 8% of the work, and made up to a fifth of jobs misse
 
 ## What the fixes after 30189e7e cost
 
-FIXES
+**Nothing that we could find.** At 1,000 jobs a second 7ca0bd1d had completed 63 to 85%, and 30189e7e 90 to 100%. Between them, admission, the nodes' queue and the choice of merges differ only by one more figure in a reply.
+Three nodes with 1M container lines a shard were restarted on saved data, and at once given 600 jobs a second for 13 s. The builds ran in turn.
+
+| | complete | CPU-ms for a job and shard | one node's searches, CPU-s in 10 s |
+| --- | --- | --- | --- |
+| 30189e7e, on the data that it had loaded | 98%, 100% | 2.57, 2.66 | 7.5, 7.5 |
+| 7ca0bd1d, on the same lines as it had loaded them | 92%, 94% | 3.04, 3.06 | 8.8, 9.2 |
+| 30189e7e, on its data again | 100%, 100% | 2.63, 2.69 | 6.6, 6.9 |
+| **7ca0bd1d, on that same data** | 100%, 100% | 2.61, 2.65 | 7.6, 6.2 |
+
+So the gap follows the files, and not the program that searches them. The barrier took 1.2% and 1.1% of a node, and the gateways' searches 12.4 and 12.5 CPU-s.
+A store's first table is sealed at a random size, so each load leaves other numbers of small segments, and other merges due. Merges took 19 to 28% of a node in the first two rows, and nearly all of their misses were jobs without field lists.
+Each build loaded once, so this does not rule out that 7ca0bd1d tends to leave worse files. We saw no change to its merging that would.
 
 ## The slowest group
 

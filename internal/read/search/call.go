@@ -86,6 +86,8 @@ type Call struct {
 	// work is how much has been done since overdue last looked at the clock.
 	work   int
 	gaveUp bool
+	// turnBegan is when takeTurns last let the call go on.
+	turnBegan scatter.Time
 	// rangeUnconfirmed says that From or To rests on one machine's clock.
 	rangeUnconfirmed bool
 	// ranged says that From and To are settled.

@@ -26,6 +26,7 @@ const (
 func (c *Call) overdue(work int) bool {
 	c.work += work
 	if c.work >= lookAfterWork {
+		c.takeTurns()
 		c.work, c.gaveUp = 0, c.ctx.Err() != nil || fanout.Now() > cmp.Or(c.sumUntil, (c.Budget.Stop()+c.Budget.Deadline())/2)
 	}
 	return c.gaveUp

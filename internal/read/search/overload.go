@@ -1,12 +1,15 @@
 package search
 
 import (
+	"cmp"
+	"context"
 	"math/bits"
 	"runtime"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/shardlight/shardlight/internal/base/fair"
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/admit"
@@ -44,4 +47,19 @@ func (c *Call) paceRefusal() {
 	if !c.service.refusals.Allow() {
 		sleep.Until(c.ctx, time.Now().Add(c.Budget.Arrival+min(c.Budget.Timeout, DefaultTimeout)/2-fanout.Now()))
 	}
+}
+
+// takeTurns comes every few milliseconds of a long sum or list. Unless the call is light, it waits there until
+// the gateway has read its sockets and run what is ready. Payers share those turns by the time that they took.
+func (c *Call) takeTurns() {
+	const longestTurn = 10 * time.Millisecond // Any more was a wait for the shards or the client.
+	if c.permit == nil || c.permit.search.Light {
+		return
+	}
+	now, search := fanout.Now(), &c.permit.search
+	waiting, cancel := context.WithTimeout(c.ctx, cmp.Or(c.sumUntil, c.Budget.Stop())-now)
+	defer cancel()
+	flow, arrival := fair.Flow{Caller: search.Payer, Bulk: true}, time.Now().Add(search.Arrival-now)
+	_ = c.service.config.Pacer.Wait(waiting, flow, arrival, min(now-c.turnBegan, longestTurn)) // The caller looks at the time.
+	c.turnBegan = fanout.Now()
 }

@@ -70,6 +70,21 @@ As many were served, or more. **The p99 misses 300 ms.** It is the costliest job
 | Counting the last reports of replicas that have all gone silent | no clear gain |
 | Needing three searches as proof that a node is slow | a group that was 15 times slower was excused on only some gateways. So the node is believed until searches clear it |
 
+## On real nodes
+
+Three nodes of two cores had 3.6M container lines a shard, live ingest and 1% of stalls. Each run began with 14 or 15 s at 50 jobs a second. Each cell is one run, of 4 to 10 s, and the builds also differ by that hour's work on searches.
+
+| jobs a second | 0.4.0 | with these changes |
+| --- | --- | --- |
+| 1,000 | 52% complete, at 3.5 CPU-ms a job | **95%,** at 1.9 |
+| 1,400 | 530 a second | 1,083 |
+| with a node dead, in a later run: 500 | | all |
+| 800 | | 718 a second |
+| 2,400 | | 773 a second, and none partial |
+| 400, from about 2 s after that | | all, with a p99 of 42 ms |
+
+In the later run, none of 15,737 admitted jobs was partial, and none of 795 checked answers was wrong.
+
 ## Eight cores
 
 `BenchmarkProcessors` keeps 64 first rounds waiting for each processor, on one shard of 3.6M container lines in range. It has no sockets, barriers or ingest. The builds ran in turn.

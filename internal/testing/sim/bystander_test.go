@@ -29,9 +29,12 @@ const bystanderDelay = 350 * time.Millisecond
 // askBesideAStuckShard checks that a healthy cluster, with whatever batches its history has
 // diverted, loses no other shard from an answer while one is stuck and the rest are slow.
 func (w *world) askBesideAStuckShard(g *gateway, idle func() bool) {
-	manyPages := w.plan.pairs && w.plan.smallCredits // Such a long history takes more slow rounds than fit in the deadline.
-	if w.plan.shards < 2 || w.plan.searchBytes != 0 || w.plan.longLines != 0 || manyPages {
+	if w.plan.shards < 2 || w.plan.searchBytes != 0 || w.plan.longLines != 0 {
 		return
+	}
+	if w.plan.pairs && w.plan.smallCredits { // So long a history has more small pages than slow rounds fit in the deadline.
+		w.plan.smallCredits = false
+		defer func() { w.plan.smallCredits = true }()
 	}
 	q := w.everything("count")
 	q.form.Set("by", "request")

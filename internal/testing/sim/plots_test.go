@@ -55,8 +55,8 @@ func (w *world) keepPlotting() {
 // noteTerm hears of each step that control takes with a shard. A member that is marooned now misses that step.
 func (w *world) noteTerm(before, after shardmap.Shard) {
 	w.tookIf(before.Arbitration.Exists() && !after.Arbitration.Exists(), termEnded)
-	if w.plan.pairs && !w.healing && before.Settled() && len(after.Members) > len(before.Members) {
-		w.excuse() // The new member's proof needs both of the pair.
+	if w.plan.pairs && w.plan.weather == fair && !w.healing && before.Settled() && len(after.Members) > len(before.Members) {
+		w.excuseAddition(after.ID)
 	}
 	if !w.plan.pairs || w.plan.weather == fair || w.healing || before.Arbitration == after.Arbitration {
 		return

@@ -150,7 +150,9 @@ func (w *world) tracef(format string, args ...any) {
 func (w *world) wall(s *site) int64 { return epoch.Add(w.now + s.skew).UnixNano() }
 
 // mustServe reports whether a request that began then has no excuse to fail.
-func (w *world) mustServe(began time.Duration) bool { return began >= w.servingSince }
+func (w *world) mustServe(began time.Duration) bool {
+	return began >= w.servingSince && began >= w.outage.addedAt && w.outage.adding == 0
+}
 
 // doubted lists the shards that have an accepted loss.
 func (w *world) doubted() (shards []line.ShardID) {

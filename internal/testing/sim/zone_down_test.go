@@ -76,6 +76,9 @@ type zoneOutage struct {
 	down []*node
 	// bringBack ends it, if it has not ended.
 	bringBack func()
+	// adding counts the pairs that are getting a third member, and addedAt is when the last one had it.
+	adding  int
+	addedAt time.Duration
 }
 
 // loseZone takes a zone away until the healing, perhaps with the controller.
@@ -236,12 +239,26 @@ func (w *world) failSurvivorsInTurn() {
 			w.startControl() // An empty disk has no map.
 		}
 		w.awaitCovered("a fault")
-		w.servingSince = min(w.servingSince, w.now)
 	}
 }
 
 // excuse lets the requests that are under way fail, and those that begin until servingSince is set again.
 func (w *world) excuse() { w.servingSince = never }
+
+// excuseAddition lets requests fail until a pair's new member counts. Its proof needs both of the pair.
+func (w *world) excuseAddition(id line.ShardID) {
+	w.outage.adding++
+	var review func()
+	review = func() {
+		if !w.healing && !w.canSpareOne(w.control.layout.Shards[id]) {
+			w.after(10*time.Millisecond, review)
+			return
+		}
+		w.outage.adding--
+		w.outage.addedAt = w.now
+	}
+	w.after(10*time.Millisecond, review)
+}
 
 func (w *world) restartAlone(c cast) {
 	w.took(aloneRestarted)

@@ -9,6 +9,9 @@ import (
 // The limits of one DeleteRequest: on its Values, on the bytes of each, and on those of its JSON.
 const MaxDeleteValues, MaxDeleteValueBytes, MaxDeleteBytes = 100_000, 1024, 32 << 20
 
+// PartsHeader, with any value, asks for a reply after each part of a large delete. Without it, the one reply comes after the last part.
+const PartsHeader = "Shardlight-Parts"
+
 // DeleteRequest is the body of POST /api/v1/admin/delete.
 type DeleteRequest struct {
 	// Query, From, To and Timeout are as q, from, to and timeout are for a search. Query is required, unless there are Values.
@@ -58,8 +61,8 @@ type DeleteReply struct {
 	Datasets []string `json:"datasets,omitempty"`
 	// Deleted means that the request was confirmed, and that no answer has those lines any more.
 	Deleted bool `json:"deleted"`
-	// More means that the lines were too many for one request. So many Lines have been deleted, about Left remain,
-	// and Deleted is false. Send the request again.
+	// More is only for a request with PartsHeader. It means that so many Lines have been deleted, that about Left remain,
+	// and that Deleted is false. Send the request that Rest returns.
 	More bool  `json:"more,omitempty"`
 	Left int64 `json:"left,omitempty"`
 	// Sample has the newest few of them, each a Line, unless they were deleted.
@@ -67,6 +70,14 @@ type DeleteReply struct {
 	// Obstacle says why these lines cannot be deleted now, if they cannot.
 	Obstacle string `json:"obstacle,omitempty"`
 	Hints    []Hint `json:"hints,omitempty"`
+}
+
+// Rest returns the request that goes on after a reply with More. A range that ends now must not move, so it has the reply's.
+func (r DeleteRequest) Rest(reply *DeleteReply) DeleteRequest {
+	if r.From != "" {
+		r.From, r.To = reply.From.Format(time.RFC3339Nano), reply.To.Format(time.RFC3339Nano)
+	}
+	return r
 }
 
 // PastDeletes is the reply of GET /api/v1/admin/deletes.

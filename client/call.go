@@ -21,13 +21,18 @@ var errBrokeOff = errors.New("the reply broke off")
 // with "/api/" and may carry a query. In, unless nil, is sent as the body, and
 // the reply is decoded into out, unless nil. Only a GET, or a delete that only counts, is repeated.
 func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
-	req := request{method: method, path: path, header: http.Header{}, repeatable: method == http.MethodGet || isDryDelete(in), patience: patienceOf(ctx)}
+	return c.callWith(ctx, http.Header{}, method, path, in, out)
+}
+
+func (c *Client) callWith(ctx context.Context, header http.Header, method, path string, in, out any) error {
+	req := request{method: method, path: path, header: header, repeatable: method == http.MethodGet || isDryDelete(in), patience: patienceOf(ctx)}
 	if in != nil {
 		body, err := json.Marshal(in)
 		if err != nil {
 			return err
 		}
-		req.body, req.header = body, http.Header{"Content-Type": {"application/json"}}
+		req.body = body
+		req.header.Set("Content-Type", "application/json")
 	}
 	if takesTicket(method, path, in) {
 		ticket, err := c.ticket(ctx)

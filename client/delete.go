@@ -32,9 +32,7 @@ func (c *Client) Delete(ctx context.Context, request api.DeleteRequest, progress
 		if progress != nil {
 			progress(deleted, reply.Left)
 		}
-		if !request.AllTime { // A range that ends now must not move.
-			request.From, request.To = reply.From.Format(time.RFC3339Nano), reply.To.Format(time.RFC3339Nano)
-		}
+		request = request.Rest(reply)
 	}
 }
 
@@ -45,7 +43,7 @@ func (c *Client) deletePart(ctx context.Context, request api.DeleteRequest) (*ap
 	ctx, cancel := context.WithTimeout(ctx, passes*max(timeout, 0)+commitTime)
 	defer cancel()
 	var reply api.DeleteReply
-	err := c.Call(ctx, http.MethodPost, "/api/v1/admin/delete", request, &reply)
+	err := c.callWith(ctx, http.Header{api.PartsHeader: {"1"}}, http.MethodPost, "/api/v1/admin/delete", request, &reply)
 	return &reply, err
 }
 

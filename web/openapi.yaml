@@ -501,7 +501,9 @@ paths:
     post:
       operationId: delete
       summary: Count the lines that match a query, or delete them for good
-      description: Needs a token with the admin scope, and a complete answer from every shard. A large delete goes in parts, so repeat the request while the reply has more.
+      description: Needs a token with the admin scope, and a complete answer from every shard. The reply to a large delete can take minutes. If it fails or is cut off, the same request finishes it.
+      parameters:
+        - {name: Shardlight-Parts, in: header, schema: {type: string}, description: "With any value, the gateway replies after each part of a large delete. Repeat the request while the reply has more."}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DeleteRequest"}}}
@@ -1067,7 +1069,7 @@ components:
         outside: {type: integer, format: int64, description: "How many more lines match at other times, and so stay. Absent if the request had no range, or if a hint says that they could not be counted."}
         datasets: {type: array, items: {type: string}, description: Those that were searched.}
         deleted: {type: boolean, description: "The request was confirmed, and the delete is finished."}
-        more: {type: boolean, description: "Only so many lines have been deleted. Send the request again for the rest."}
+        more: {type: boolean, description: "Only with Shardlight-Parts. So many lines have been deleted. Send the request again for the rest."}
         left: {type: integer, format: int64, description: "With more, about how many lines remain."}
         sample: {type: array, items: {$ref: "#/components/schemas/Line"}, description: "The newest few lines, unless they were deleted."}
         obstacle: {type: string, description: "Why these lines cannot be deleted now, if they cannot."}

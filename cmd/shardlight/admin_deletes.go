@@ -49,7 +49,9 @@ func printDeletes(w io.Writer, deletes []api.PastDelete, output term.Format) err
 	rows := [][]string{{"WHEN", "WHO", "LINES", "GIVEN", "STATE", "ID"}}
 	for _, d := range deletes {
 		given := d.Kind
-		if d.Values > 0 {
+		if d.Values == 1 {
+			given = "1 value"
+		} else if d.Values > 1 {
 			given = fmt.Sprintf("%d %s", d.Values, d.Kind)
 		}
 		if d.Part {

@@ -2,7 +2,9 @@ package deletes_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -180,7 +182,14 @@ func TestADeleteOfOverAMillionLinesGoesOnWhereItStopped(t *testing.T) {
 		c.Ingest(client.IngestRequest{Body: append(bytes.Repeat([]byte("doomed\n"), each), "kept\n"...)})
 	}
 	request, first := api.DeleteRequest{Query: "doomed", AllTime: true, Confirm: true, Timeout: "5m"}, api.DeleteReply{}
-	must(t, c.Client().Call(t.Context(), http.MethodPost, "/api/v1/admin/delete", request, &first))
+	body, err := json.Marshal(request)
+	must(t, err)
+	post, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.URL()+"/api/v1/admin/delete", bytes.NewReader(body))
+	must(t, err)
+	post.Header = http.Header{"Content-Type": {"application/json"}, api.PartsHeader: {"1"}}
+	response, err := http.DefaultClient.Do(post)
+	must(t, err)
+	must(t, errors.Join(json.NewDecoder(response.Body).Decode(&first), response.Body.Close()))
 	if !first.More || first.Deleted || first.Lines != deletion.MaxLines || first.Lines+first.Left != requests*each {
 		t.Fatalf("the first part gives %+v", first)
 	}
@@ -191,4 +200,34 @@ func TestADeleteOfOverAMillionLinesGoesOnWhereItStopped(t *testing.T) {
 	if count := succeed(t, c, "count", "*"); count != fmt.Sprintln(requests) {
 		t.Errorf("%s lines are left", count)
 	}
+}
+
+// A program that knows nothing of parts takes 200 to mean that every line is gone.
+func TestACallerThatAsksForNoPartsHearsOnlyOfTheWholeDelete(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Shards: 2, InMemory: true})
+	const requests, each = 11, deletion.MaxLines / 10
+	for range requests {
+		c.Ingest(client.IngestRequest{Body: append(bytes.Repeat([]byte("doomed\n"), each), "kept\n"...)})
+	}
+	request, reply := api.DeleteRequest{Query: "doomed", From: "1d", Confirm: true, Timeout: "5m"}, api.DeleteReply{}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour) // Call is impatient without a deadline.
+	defer cancel()
+	must(t, c.Client().Call(ctx, http.MethodPost, "/api/v1/admin/delete", request, &reply))
+	if reply.More || !reply.Deleted || reply.Lines != requests*each {
+		t.Errorf("the reply is %+v", reply)
+	}
+	if count := succeed(t, c, "count", "*"); count != fmt.Sprintln(requests) {
+		t.Errorf("%s lines are left", count)
+	}
+	past, err := c.Client().Deletes(t.Context())
+	if err != nil || len(past) != 2 {
+		t.Fatalf("the deletes are %+v: %v", past, err)
+	}
+	clustertest.Eventually(t, "the audit to name both parts", func() error {
+		if want := fmt.Sprintf("matched=%d&id=%s&id=%s", requests*each, past[0].ID, past[1].ID); !strings.Contains(c.Gateways[0].Output(), want) {
+			return errors.New("it lacks " + want)
+		}
+		return nil
+	})
 }

@@ -49,6 +49,14 @@ type failure struct {
 	error
 }
 
+// unfinished is the failure of a delete's later part.
+type unfinished struct {
+	deleted int64
+	error
+}
+
+func (u unfinished) Unwrap() error { return u.error }
+
 func (d *deleter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply, err := d.serve(r)
 	answerDelete(w, reply, err)
@@ -74,6 +82,9 @@ func answerDelete(w http.ResponseWriter, reply any, err error) {
 	case errors.Is(err, search.ErrIncomplete):
 		status, body.Error = http.StatusServiceUnavailable, "nothing was deleted, since "+err.Error()
 	}
+	if earlier, ok := errors.AsType[unfinished](err); ok {
+		body.Error = fmt.Sprintf("%d lines are deleted, and the same delete goes on from there. Of the rest, %s", earlier.deleted, body.Error)
+	}
 	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
@@ -81,16 +92,49 @@ func answerDelete(w http.ResponseWriter, reply any, err error) {
 	_ = json.NewEncoder(w).Encode(body) // The client has gone.
 }
 
+// tally is what a request has come to, for the audit.
+type tally struct {
+	counted bool
+	// deleted counts the lines of the finished parts, and matched those of the present one.
+	deleted, matched int64
+	ids              string
+}
+
+func (t *tally) String() string {
+	if !t.counted {
+		return ""
+	}
+	return fmt.Sprintf("&matched=%d%s", t.deleted+t.matched, t.ids)
+}
+
+// serve goes on to the last part unless the caller asks to hear of each, since a program may well take 200 to mean that all is gone.
 func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	request, err := readDeleteRequest(r)
 	if err != nil {
 		return nil, err
 	}
-	entry, outcome := audit.EntryOf(r.Context()), ""
+	entry, outcome := audit.EntryOf(r.Context()), new(tally)
 	defer func() {
 		entry.Query, entry.Request = fingerprint(request), fmt.Sprintf("confirm=%t%s", request.Confirm, outcome)
 	}()
-	m := d.committer.Control.Current()
+	for {
+		reply, err := d.servePart(r, request, outcome)
+		switch {
+		case err != nil && outcome.deleted > 0:
+			entry.Verdict = "unknown" // Whatever the status, it has changed something.
+			return nil, unfinished{outcome.deleted, err}
+		case err != nil:
+			return nil, err
+		case !reply.More || r.Header.Get(api.PartsHeader) != "":
+			reply.Lines += outcome.deleted
+			return reply, nil
+		}
+		request, outcome.deleted, outcome.matched = request.Rest(reply), outcome.deleted+reply.Lines, 0
+	}
+}
+
+func (d *deleter) servePart(r *http.Request, request api.DeleteRequest, outcome *tally) (*api.DeleteReply, error) {
+	entry, m := audit.EntryOf(r.Context()), d.committer.Control.Current()
 	if m == nil {
 		return nil, errNotRunning
 	}
@@ -116,7 +160,7 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	}
 	reply := &api.DeleteReply{Lines: lines, From: time.Unix(0, selection.From).UTC(), To: time.Unix(0, selection.To).UTC(), Hints: selection.Hints}
 	reply.Datasets = selection.Datasets.Names()
-	outcome = fmt.Sprintf("&matched=%d", lines)
+	outcome.counted, outcome.matched = true, lines
 	for name := range selection.Datasets.All {
 		// Only the default dataset's expired lines go with such a delete. Others' could stay on a replica, with no query to find them.
 		if request.ForgetQuery && m.Horizons.Of(line.DatasetNamed(name)) != 0 {
@@ -153,7 +197,7 @@ func (d *deleter) serve(r *http.Request) (*api.DeleteReply, error) {
 	if reply.More {
 		reply.Left = max(lines-reply.Lines, 0)
 	}
-	outcome = fmt.Sprintf("&matched=%d&id=%s", record.Lines(), record.ID())
+	outcome.matched, outcome.ids = reply.Lines, outcome.ids+"&id="+record.ID().String()
 	if record.HasQuery() && len(d.keys.DeleteKeys()) == 0 {
 		reply.Hints = append(reply.Hints, api.Hint{Message: "The cluster keeps the query. It has no credentials to encrypt it with, so whoever has a disk or a later backup can recover it."})
 	}

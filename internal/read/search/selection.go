@@ -129,8 +129,8 @@ func (s *Selection) Count() (lines int64, err error) {
 		return 0, err
 	}
 	lines, err = s.count(s.From, s.To, s.request.Field == "")
-	if err == nil && lines == 0 && s.request.Field != "" {
-		s.hint("No line has one of those values in the field %s. A value must match whole, and in its letter case. Quotes and commas are a part of it.", query.Quote(s.request.Field))
+	if err == nil && s.request.Field != "" {
+		s.hintAtValues(lines)
 	}
 	return lines, err
 }

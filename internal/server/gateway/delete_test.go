@@ -187,3 +187,41 @@ func TestALeakedSecretIsDeletedForGood(t *testing.T) {
 		t.Errorf("the gateway's log:\n%s", audit)
 	}
 }
+
+func TestOnlyAnAdministratorListsTheDeletes(t *testing.T) {
+	t.Parallel()
+	const route = "GET /api/v1/admin/deletes"
+	s := startSecured(t)
+	flag, token := s.tokenFile("dpo", "--scope", "admin")
+	s.patiently("admin", "delete", leaked, "--yes", flag)
+	if got := s.patiently("admin", "deletes"); !strings.Contains(got, "dpo") || strings.Contains(got, leaked) {
+		t.Errorf("the list is:\n%s", got)
+	}
+	for _, scope := range []string{"search", "ingest", "metrics", "proxy"} {
+		if status := s.status(httpPort, route, s.token(scope)); status != http.StatusForbidden {
+			t.Errorf("a token for %s got %d", scope, status)
+		}
+	}
+	s.patiently("token", "revoke", s.dir, "dpo")
+	for _, token := range []string{"", token} {
+		if status := s.status(httpPort, route, token); status != http.StatusUnauthorized {
+			t.Errorf("a missing or revoked token got %d", status)
+		}
+	}
+}
+
+func TestAListOfValuesSaysWhichMayHaveMissedTheirLines(t *testing.T) {
+	t.Parallel()
+	s, file := startSecured(t), filepath.Join(t.TempDir(), "values")
+	s.save(leakyRequest("key", time.Now().Add(-time.Hour)))
+	if err := os.WriteFile(file, []byte("web-0\n\"web-1\"\n\""+leaked+", too\"\nweb-2\u200b\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	clustertest.Eventually(t, "a dry run with hints", func() error {
+		r := s.run("admin", "delete", "--field", "host", "--values-file", file)
+		if !strings.HasPrefix(r.Stdout, "34 lines") || !strings.Contains(r.Stderr, "in quotes: 2.") || !strings.Contains(r.Stderr, "character: 1.") || strings.Contains(r.Stderr, leaked) {
+			return fmt.Errorf("it gives %+v", r)
+		}
+		return nil
+	})
+}

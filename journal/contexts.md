@@ -4,6 +4,8 @@
 A phrase or an expression takes or leaves whole lists, and reads no text for them. A word's end before a number, a *label*, gets a key of its own.
 The [filter of joints](joints.md) is no longer written. On untidy lines the costliest 0.1% of jobs fell from over 220 CPU-ms a shard to about 25, for 3% more disk and builds that take up to a quarter longer.
 
+[Places](places.md) have since replaced contexts, which are now only read.
+
 ## The problem
 
 Of 3,000 jobs on one shard of 3.6M untidy lines, the 80 or so that took over 12 ms were nearly half of the CPU. Most were of three kinds.

@@ -44,6 +44,9 @@ type AlertRule struct {
 	For   string `json:"for"`
 	// Role owns the rule, which reads that role's datasets.
 	Role string `json:"role"`
+	// Labels and Annotations are added to each of the rule's notices.
+	Labels      map[string]string `json:"labels,omitempty"`
+	Annotations map[string]string `json:"annotations,omitempty"`
 	// Version changes with the rule. A request to replace or remove it that gives an older one is refused.
 	Version string `json:"version"`
 	// InFile says that the rule is in the settings file, and can be changed only there.

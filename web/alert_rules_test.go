@@ -25,6 +25,8 @@ func TestARuleIsPreviewedSavedChangedAndRemovedInThePage(t *testing.T) {
 	b.click("dialog button", "Save rule")
 	b.expect("dialog [role=alert]", "is not a duration")
 	b.typeOver("dialog input[name=every]", "1s")
+	b.typeOver("dialog textarea[name=labels]", "team: pay")
+	b.typeOver("dialog textarea[name=annotations]", `note: "a: b\nc"`)
 	b.click("dialog button", "Save rule")
 	b.expect(".alerts table", `service="<b>pay</b>"`)
 	link := evaluate[string](b, `document.querySelector('.alerts table a').href`)
@@ -34,6 +36,14 @@ func TestARuleIsPreviewedSavedChangedAndRemovedInThePage(t *testing.T) {
 	b.click("dialog button", "Save rule")
 	b.expect(".alerts", "inactive")
 	b.expect(".alerts", `The nearest name is "level"`)
+	b.expect(".alerts", "Labels: team=pay")
+	b.click(".alerts button", "Edit")
+	if kept := evaluate[string](b, `document.querySelector('dialog textarea[name=annotations]').value`); kept != `note: "a: b\nc"` {
+		t.Errorf("after an edit, the annotations are %q", kept)
+	}
+	b.typeOver("dialog textarea[name=labels]", "team: web")
+	b.click("dialog button", "Save rule")
+	b.expect(".alerts", "Labels: team=web")
 	b.click(".alerts button", "Remove")
 	b.click("dialog button", "Remove")
 	b.expect(".alerts", "no rules yet")

@@ -381,6 +381,8 @@ paths:
                 every: {type: string, description: "By default 1m, or half of over if that is less."}
                 for: {type: string, default: 0s}
                 role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
+                labels: {type: string, description: A JSON object of strings.}
+                annotations: {type: string, description: A JSON object of strings.}
                 replace: {type: boolean, default: false, description: "Without it, a different rule of that name gets 409."}
                 version: {type: string, description: "With replace: the rule's, as it was listed. If the rule has changed since, the request gets 409."}
       responses:
@@ -426,6 +428,8 @@ paths:
                 every: {type: string, description: "By default 1m, or half of over if that is less."}
                 for: {type: string, default: 0s}
                 role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
+                labels: {type: string, description: A JSON object of strings.}
+                annotations: {type: string, description: A JSON object of strings.}
                 from: {type: string, default: 1d, description: How far back to go.}
                 timeout: {type: string, default: 30s, description: At most 1m. The preview goes as far back as it can in this time.}
       responses:
@@ -991,6 +995,8 @@ components:
         every: {type: string}
         for: {type: string}
         role: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+        annotations: {type: object, additionalProperties: {type: string}}
         version: {type: string, description: It changes with the rule.}
         in_file: {type: boolean, description: "The rule is in the settings file, and can be changed only there."}
         state: {type: string, enum: [new, inactive, pending, firing, failing]}

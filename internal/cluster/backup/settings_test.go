@@ -59,7 +59,8 @@ func TestARestoreBringsBackWhatTheSettingsFileLacks(t *testing.T) {
 	old := clustertest.Start(t, clustertest.Options{Shards: 1})
 	post(t, old, "admin/apply", file)
 	post(t, old, "admin/sign-out", api.AdminRequest{Names: []string{"leaver@example.com"}})
-	reply, err := http.PostForm(old.URL()+"/api/v1/alerts", url.Values{"name": {"Declines"}, "role": {"search"}, "query": {"declined | stats count() as n | where n>0"}})
+	reply, err := http.PostForm(old.URL()+"/api/v1/alerts", url.Values{"name": {"Declines"}, "role": {"search"}, "query": {"declined | stats count() as n | where n>0"},
+		"labels": {`{"team":"pay"}`}, "annotations": {`{"note":"a"}`}})
 	if err != nil || reply.StatusCode != http.StatusOK {
 		t.Fatal(reply, err)
 	}
@@ -82,7 +83,8 @@ func TestARestoreBringsBackWhatTheSettingsFileLacks(t *testing.T) {
 	if m, err := backup.Open(dir + "/again"); err != nil || pb.Decode(m.Settings, &kept) != nil {
 		t.Fatal(err)
 	}
-	if len(kept.Alerts()) != 1 || settings.LastSignOut(kept, []string{"leaver@example.com"}).IsZero() {
+	if len(kept.Alerts()) != 1 || kept.Alerts()[0].Labels != `{"team":"pay"}` || kept.Alerts()[0].Annotations != `{"note":"a"}` ||
+		settings.LastSignOut(kept, []string{"leaver@example.com"}).IsZero() {
 		t.Errorf("the cluster has the alerts %v and the sign-outs %v", kept.Alerts(), settings.SignOuts.Names(kept))
 	}
 }

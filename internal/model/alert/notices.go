@@ -13,17 +13,24 @@ import (
 // Receiver is a place that notices go to.
 type Receiver int
 
-// The receivers, and their number.
+// The receivers, and their number. Those after Webhook are the other members of the Alertmanager cluster.
 const (
 	Alertmanager Receiver = iota
 	Webhook
-	Receivers
+	Receivers Receiver = 1 + settings.MaxAlertmanagers
 )
 
-func (r Receiver) String() string { return [...]string{"alertmanager", "webhook"}[r] }
+func (r Receiver) String() string {
+	return [Receivers]string{"alertmanager", "webhook", "alertmanager2", "alertmanager3"}[r]
+}
 
 // URL is empty if the settings have no such receiver.
-func (r Receiver) URL(n settings.Notify) string { return [...]string{n.Alertmanager, n.Webhook}[r] }
+func (r Receiver) URL(n settings.Notify) string {
+	if r == Webhook {
+		return n.Webhook
+	}
+	return n.Alertmanager.At(max(int(r)-1, 0))
+}
 
 // Owed returns what a receiver is to be told next. With repeat, that includes the firing alerts which it knows of.
 // A receiver that has been away hears each group's history in order: that it fired, then that it was resolved, and so on.
@@ -105,7 +112,9 @@ func (s *State) Acknowledge(by Receiver, sent []Alert) {
 	for _, a := range sent {
 		if a.State == api.AlertFiring && !kept[a.Fingerprint] {
 			a.end(s.Evaluated)
-			a.Told = [Receivers]api.AlertState{api.AlertResolved, api.AlertResolved}
+			for to := range Receivers {
+				a.Told[to] = api.AlertResolved
+			}
 			a.doubt(by)
 			ended = append(ended, a)
 		}

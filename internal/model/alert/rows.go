@@ -4,9 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
-	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,31 +19,8 @@ import (
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
-const (
-	nameLabel, roleLabel = "alertname", "role"
-	// SummaryAnnotation and LinesAnnotation are in each notice, beside the row's values.
-	SummaryAnnotation, LinesAnnotation = "summary", "lines"
-	// maxTextBytes bounds a label or a value. A longer one is cut.
-	maxTextBytes = 512
-)
-
-var notInLabelName = regexp.MustCompile(`[^a-zA-Z0-9_]`)
-
-// LabelNames returns a different valid label name for each field, and none that is taken.
-func LabelNames(fields []string, taken ...string) []string {
-	names := slices.Clone(taken)
-	for _, field := range fields {
-		name := notInLabelName.ReplaceAllString(field, "_")
-		if name == "" || name[0] <= '9' || name == "_" || strings.HasPrefix(name, "__") {
-			name = "field_" + name
-		}
-		for slices.Contains(names, name) {
-			name += "_"
-		}
-		names = append(names, name)
-	}
-	return names[len(taken):]
-}
+// maxTextBytes bounds a label or a value. A longer one is cut.
+const maxTextBytes = 512
 
 // AnswerOf turns the reply to a rule's run into alerts' rows. A reply that is not complete is an error, since
 // a missing shard can take a row away, and can as well make one: of a count that is too low.
@@ -61,7 +37,11 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 	for _, function := range reply.Functions {
 		columns = append(columns, strings.TrimRight(function, "()"))
 	}
-	labelNames, valueNames := LabelNames(reply.By, nameLabel, roleLabel, "quoted"), LabelNames(columns, SummaryAnnotation, LinesAnnotation)
+	labelNames, err := rule.GroupLabels(reply.By)
+	if err != nil {
+		return answer, err
+	}
+	valueNames, stated := settings.LabelNames(columns, settings.SummaryAnnotation, settings.LinesAnnotation), rule.Labels.Map()
 	seen := map[string]bool{}
 	for _, row := range reply.Rows {
 		labels, values := labelsOf(row, reply.By, labelNames), valuesOf(row, reply.Functions, valueNames)
@@ -73,7 +53,8 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 			return answer, errors.New("two rows are of one group: keep every field that the rows go by")
 		}
 		seen[group] = true
-		labels[nameLabel], labels[roleLabel] = rule.Name, rule.Role
+		maps.Copy(labels, stated)
+		labels[settings.NameLabel], labels[settings.RoleLabel] = rule.Name, rule.Role
 		lines, suffix := linesOf(q, row)
 		link := url.Values{
 			"q": {lines}, "dataset": {strings.Join(answer.Datasets, ",")},
@@ -110,7 +91,7 @@ func labelsOf(row api.Row, fields, names []string) map[string]string {
 		}
 		value, quoted := LabelValue(value)
 		if quoted {
-			labels["quoted"] = strings.TrimPrefix(labels["quoted"]+","+names[i], ",")
+			labels[settings.QuotedLabel] = strings.TrimPrefix(labels[settings.QuotedLabel]+","+names[i], ",")
 		}
 		labels[names[i]] = clip(value)
 		if len(value) > maxTextBytes { // Two long values that start alike are still two groups.

@@ -52,7 +52,7 @@ func fingerprint(labels map[string]string) string {
 }
 
 // IsFailure reports whether the alert is the rule's own, and no row.
-func (a Alert) IsFailure() bool { return a.Labels[nameLabel] == settings.FailingAlert }
+func (a Alert) IsFailure() bool { return a.Labels[settings.NameLabel] == settings.FailingAlert }
 
 func (a Alert) sizeBytes() int {
 	link, _, _ := strings.Cut(a.Link, groupParameter) // The rest repeats a part of it, and must keep no alert from firing.
@@ -128,6 +128,7 @@ func (s *State) Follow(rule *settings.Alert, revision settings.Revision, now tim
 	case *rule == s.Rule:
 		return false
 	default:
+		s.relabel(*rule, now)
 		s.reschedule(*rule, now)
 	}
 	s.Removed, s.Revision = rule == nil, revision
@@ -217,10 +218,9 @@ func (s *State) Fail(now time.Time) bool {
 	if s.Error == "" {
 		s.Error = "the gateway has had no time to run the rule: the cluster is busy, or rules are slow"
 	}
-	a := newAlert(api.Alert{
-		Labels: map[string]string{nameLabel: settings.FailingAlert, roleLabel: s.Rule.Role, "rule": s.Rule.Name},
-		Values: map[string]string{"error": s.Error}, Link: "?view=alerts",
-	}, now)
+	labels := s.Rule.Labels.Map() // So it reaches whoever the rule's alerts would.
+	labels[settings.NameLabel], labels[settings.RoleLabel], labels[settings.RuleLabel] = settings.FailingAlert, s.Rule.Role, s.Rule.Name
+	a := newAlert(api.Alert{Labels: labels, Values: map[string]string{"error": s.Error}, Link: "?view=alerts"}, now)
 	a.State, a.Fired = api.AlertFiring, now
 	s.Alerts = append(s.Alerts, a)
 	return true

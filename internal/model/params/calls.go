@@ -74,9 +74,9 @@ var calls = func() map[string]call {
 		"POST searches":        takes(inJSON, savedSearch),
 		"POST searches/delete": takes(inJSON, savedSearch),
 		"GET alerts":           {place: nowhere},
-		"POST alerts":          takes(inForm, rule+"replace version"),
+		"POST alerts":          takes(inForm, rule+"labels annotations replace version"),
 		"POST alerts/remove":   takes(inForm, "name version role"),
-		"POST alerts/preview":  takes(inForm, rule+"from timeout"),
+		"POST alerts/preview":  takes(inForm, rule+"labels annotations from timeout"),
 
 		"GET admin/settings":         {place: nowhere},
 		"GET admin/tokens/revoked":   {place: nowhere},

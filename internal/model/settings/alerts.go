@@ -37,6 +37,9 @@ type Alert struct {
 	Every Span   `json:"every,omitempty" yaml:"every,omitempty"`
 	For   Span   `json:"for,omitempty" yaml:"for,omitempty"`
 	Role  string `json:"role,omitempty" yaml:"role,omitempty"`
+
+	Labels      Texts `json:"labels,omitempty" yaml:"labels,omitempty"`
+	Annotations Texts `json:"annotations,omitempty" yaml:"annotations,omitempty"`
 }
 
 // Span is one of a rule's durations.
@@ -101,7 +104,14 @@ func (s Set) CheckAlert(a Alert) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(q.RefuseOrder(), q.RefuseSlip("an alert"))
+	var by []string
+	if q.Aggregate != nil {
+		for _, group := range q.Aggregate.By {
+			by = append(by, group.Name)
+		}
+	}
+	_, err = a.GroupLabels(by)
+	return cmp.Or(q.RefuseOrder(), q.RefuseSlip("an alert"), err, a.Annotations.check("annotation", maxAnnotationBytes, LinesAnnotation))
 }
 
 // Alerts returns every rule, the file's and the teams', with its defaults, in order of Key.

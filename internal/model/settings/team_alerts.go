@@ -45,7 +45,8 @@ type AlertChange struct {
 // Version tells a rule's content from any other.
 func (a Alert) Version() string {
 	a = a.WithDefaults()
-	return fmt.Sprintf("%016x", xxh3.Hash(fmt.Appendf(nil, "%q %q %d %d %d", a.Key(), a.Query, a.Over, a.Every, a.For)))
+	content := fmt.Sprintf("%q %q %d %d %d %s %s", a.Key(), a.Query, a.Over, a.Every, a.For, a.Labels, a.Annotations)
+	return fmt.Sprintf("%016x", xxh3.HashString(strings.TrimSpace(content)))
 }
 
 // ChangeAlert is Set.Change for a role's own rule. whole says that s is known to lack no entry, so that tombstones can be dropped.

@@ -33,6 +33,8 @@ const (
 	VersionArbiters ClusterVersion = 7
 	// VersionCallers has a request name its caller, so that nodes can share their time.
 	VersionCallers ClusterVersion = 7
+	// VersionAlertRouting lets an alert rule have labels and annotations, and notices go to several Alertmanagers.
+	VersionAlertRouting ClusterVersion = 7
 	// VersionStandbys lets a gateway have a second replica work ahead on a search.
 	VersionStandbys ClusterVersion = 7
 	// VersionLargeDictionaries lets a gateway's dictionary of values grow with the shards.

@@ -59,6 +59,13 @@ func (s *Service) readRule(r *http.Request) (rule settings.Alert, _ *guard.Refus
 			return rule, refusal(http.StatusBadRequest, "%s: %v", name, err)
 		}
 	}
+	for name, texts := range map[string]*settings.Texts{"labels": &rule.Labels, "annotations": &rule.Annotations} {
+		var err error
+		*texts, err = settings.ParseTexts(r.Form.Get(name))
+		if err != nil {
+			return rule, refusal(http.StatusBadRequest, "%s: %v", name, err)
+		}
+	}
 	who := guard.PrincipalOf(r.Context())
 	switch {
 	case rule.Role == "" && len(who.Roles) == 1:

@@ -46,7 +46,7 @@ func (s *Service) list(who guard.Principal) api.Alerts {
 			reply.Rules = append(reply.Rules, s.statusOf(*rule, who.Access))
 		}
 	}
-	if notify := s.settings.Notify(); notify.Alertmanager == "" && notify.Webhook == "" {
+	if notify := s.settings.Notify(); len(notify.Alertmanager) == 0 && notify.Webhook == "" {
 		reply.Warnings = append(reply.Warnings, "Nobody is told of alerts, since the settings have no receiver under notify.")
 	}
 	if s.cutOff() {
@@ -59,6 +59,7 @@ func (s *Service) statusOf(rule settings.Alert, access settings.Access) api.Aler
 	state := &s.entries[rule.Key()].state
 	status := api.AlertRule{
 		Name: rule.Name, Query: rule.Query, Over: rule.Over.String(), Every: rule.Every.String(), For: rule.For.String(), Role: rule.Role,
+		Labels: rule.Labels.Map(), Annotations: rule.Annotations.Map(),
 		Version: rule.Version(), InFile: s.settings.AlertInFile(rule), Alerts: []api.Alert{},
 		Evaluated: state.Evaluated, Error: state.Error, NotifyError: cmp.Or(state.NotifyErrors[:]...),
 	}

@@ -48,7 +48,7 @@ func (s *Service) startDeliveries(ctx context.Context, e *entry, notify settings
 			continue
 		}
 		owed := s.ready(e, q)
-		if to == alert.Alertmanager && (len(owed) > 0 || q.failures > 0 || s.ticked.Sub(q.began) >= repeatInterval) {
+		if to != alert.Webhook && (len(owed) > 0 || q.failures > 0 || s.ticked.Sub(q.began) >= repeatInterval) {
 			isQueued := func(a alert.Alert) bool { return q.notices[idOf(a)] != nil }
 			owed = append(owed, slices.DeleteFunc(e.state.Owed(to, true), isQueued)...)
 		}
@@ -86,7 +86,7 @@ func (s *Service) deliver(ctx context.Context, to alert.Receiver, address, page 
 		return err
 	}
 	notices, began := noticesOf(rule, owed, page), time.Now()
-	if to == alert.Alertmanager {
+	if to != alert.Webhook {
 		const path = "/api/v2/alerts"
 		if err := post(strings.TrimSuffix(strings.TrimSuffix(address, "/"), path)+path, forAlertmanager(notices, s.now())); err != nil {
 			return delivery{failed: owed, err: err, outage: err}
@@ -195,7 +195,11 @@ type notice struct {
 
 func noticesOf(rule settings.Alert, alerts []alert.Alert, page string) (notices []notice) {
 	for _, a := range alerts {
-		annotations := map[string]string{alert.SummaryAnnotation: summaryOf(rule, a), alert.LinesAnnotation: page + a.Link}
+		annotations := rule.Annotations.Map()
+		if annotations[settings.SummaryAnnotation] == "" || a.IsFailure() {
+			annotations[settings.SummaryAnnotation] = summaryOf(rule, a)
+		}
+		annotations[settings.LinesAnnotation] = page + a.Link
 		maps.Copy(annotations, a.Values)
 		notices = append(notices, notice{a.State, a.Labels, annotations, a.Fired, a.Resolved, page + a.Link, a.Fingerprint})
 	}
@@ -219,7 +223,8 @@ func summaryOf(rule settings.Alert, a alert.Alert) string {
 		return pairs
 	}
 	summary := fmt.Sprintf("%s:%s over %v", rule.Name, spell(a.Values), rule.Over)
-	if group := spell(a.Labels, "alertname", "role"); group != "" {
+	notOfGroup := slices.AppendSeq([]string{settings.NameLabel, settings.RoleLabel}, maps.Keys(rule.Labels.Map()))
+	if group := spell(a.Labels, notOfGroup...); group != "" {
 		summary += " for" + group
 	}
 	return summary

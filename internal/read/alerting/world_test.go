@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,7 +26,7 @@ import (
 )
 
 const (
-	receivers = "notify: {alertmanager: 'http://localhost/am', webhook: 'http://localhost/hook'}\n"
+	receivers = "notify: {alertmanager: ['http://localhost/am', 'http://localhost/am2', 'http://localhost/am3'], webhook: 'http://localhost/hook'}\n"
 	storm     = "alerts: [{name: Storm, query: 'level:error | stats count() as n by service | where n:>100', over: 1m, every: 10s, for: 1m}]"
 )
 
@@ -83,7 +82,7 @@ func newWorld(t *testing.T, gateways int, file string) *world {
 	w := &world{
 		t: t, gateways: make([]*Service, gateways), kills: make([]func(), gateways), status: api.Complete,
 		cut: map[int]bool{}, frozen: map[int]time.Time{}, answered: map[time.Time]bool{},
-		storms: map[string][]time.Time{}, runs: map[string]int{}, leases: map[string]time.Time{}, heard: [alert.Receivers]map[string][]api.AlertState{{}, {}},
+		storms: map[string][]time.Time{}, runs: map[string]int{}, leases: map[string]time.Time{}, heard: [alert.Receivers]map[string][]api.AlertState{{}, {}, {}, {}},
 	}
 	w.startControl()
 	for i := range gateways {
@@ -239,8 +238,10 @@ func (w *world) post(ctx context.Context, address string, body []byte) error {
 	}
 	var message webhookMessage
 	to, into := alert.Webhook, any(&message)
-	if strings.HasSuffix(address, "/am/api/v2/alerts") {
-		to, into = alert.Alertmanager, &message.Alerts
+	for member := range alert.Receivers {
+		if address == member.URL(w.settings.Notify())+"/api/v2/alerts" {
+			to, into = member, &message.Alerts
+		}
 	}
 	if err := json.Unmarshal(body, into); err != nil {
 		return err
@@ -254,12 +255,12 @@ func (w *world) post(ctx context.Context, address string, body []byte) error {
 			return refusedError(status)
 		}
 		w.skipped = cmp.Or(n.Annotations[alert.SkippedAnnotation], w.skipped)
-		if to == alert.Alertmanager {
+		if to != alert.Webhook {
 			w.expire(name)
 			n.Status = api.AlertResolved
-			delete(w.leases, name)
+			delete(w.leases, to.String()+name)
 			if n.EndsAt.After(time.Now()) {
-				n.Status, w.leases[name] = api.AlertFiring, n.EndsAt
+				n.Status, w.leases[to.String()+name] = api.AlertFiring, n.EndsAt
 			}
 		}
 		w.heard[to][name] = append(w.heard[to][name], n.Status)
@@ -268,8 +269,10 @@ func (w *world) post(ctx context.Context, address string, body []byte) error {
 }
 
 func (w *world) expire(name string) {
-	if until, ok := w.leases[name]; ok && until.Before(time.Now()) {
-		w.t.Errorf("Alertmanager has had to resolve %s by itself", name)
+	for to := range alert.Receivers {
+		if until, ok := w.leases[to.String()+name]; ok && until.Before(time.Now()) {
+			w.t.Errorf("the %v has had to resolve %s by itself", to, name)
+		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
 const (
@@ -176,5 +177,5 @@ func appendLabel(dst []byte, name, value string) []byte {
 
 // LabelNames returns the label of each field in a probe's series.
 func LabelNames(fields []string) []string {
-	return alert.LabelNames(fields, "function", "quoted", "time")
+	return settings.LabelNames(fields, "function", "quoted", "time")
 }

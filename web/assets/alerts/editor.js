@@ -6,6 +6,7 @@ import { counted } from '../lib/format.js';
 import { parseDuration } from '../lib/time.js';
 import { button, segments } from '../lib/widgets.js';
 import { alertTable, cautions, toSecond } from './table.js';
+import { readTexts, writeTexts } from './texts.js';
 
 /** @import {Alert, Rule} from './table.js' */
 /** @import {Hint} from '../lib/types.js' */
@@ -25,8 +26,10 @@ export function ruleEditor(rule, roles, onSaved, reads) {
     past = chosen;
     preview();
   });
-  const field = (/** @type {keyof Rule} */ name, /** @type {string} */ label) => h('label', {}, label,
+  const field = (/** @type {'name' | 'over' | 'every' | 'for'} */ name, /** @type {string} */ label) => h('label', {}, label,
     h('input', { name, value: rule[name], required: name === 'name' || name === 'over', placeholder: name === 'every' && 'automatic', readonly: name === 'name' && exists, autocomplete: 'off' }));
+  const texts = (/** @type {'labels' | 'annotations'} */ name, /** @type {string} */ label, /** @type {string} */ placeholder) => h('label', {}, label,
+    h('textarea', { name, rows: 2, placeholder, spellcheck: 'false' }, writeTexts(rule[name])));
   /** @type {HTMLFormElement} */
   const form = h('form', { class: 'stack alert-editor', 'data-keeps-work': true, onsubmit: save, oninput: forgetPreview },
     h('label', {}, 'Query', h('textarea', { name: 'query', rows: 3, required: true, spellcheck: 'false' }, rule.query)),
@@ -36,9 +39,11 @@ export function ruleEditor(rule, roles, onSaved, reads) {
       h('label', {}, 'Role', h('select', { name: 'role', required: true }, reads && h('option', { value: '' }, 'Choose…'),
         (exists ? [rule.role] : roles).map((role) => h('option', { value: role }, role, reads && `, which reads only ${reads[role].join(', ')}`)))),
       field('over', 'Over the last'), field('every', 'Run every'), field('for', 'Fire after')),
+    h('div', 'alert-fields', texts('labels', 'Labels, one a line', 'severity: page'), texts('annotations', 'Annotations, one a line', 'runbook: https://…')),
     h('div', 'inline', h('span', 'inline', button('Preview', preview), range.element), h('button', 'button primary', 'Save rule')),
     failure, outcome);
-  const typed = () => /** @type {Rule} */ (Object.fromEntries(new FormData(form)));
+  const typed = () => /** @type {Record<string, string>} */ (Object.fromEntries(new FormData(form)));
+  const stated = () => ({ ...typed(), labels: readTexts(typed().labels), annotations: readTexts(typed().annotations) });
   range.mark(past);
 
   function forgetPreview() {
@@ -53,7 +58,7 @@ export function ruleEditor(rule, roles, onSaved, reads) {
     fill(outcome, h('p', 'muted', 'Running the rule over the past…'));
     try {
       /** @type {{alerts: Alert[], from: string, warnings?: string[], hints?: Hint[]}} */
-      const { alerts, from, warnings, hints } = await ask('alerts/preview', { ...typed(), from: past, timeout: '30s' }, signal);
+      const { alerts, from, warnings, hints } = await ask('alerts/preview', { ...stated(), from: past, timeout: '30s' }, signal);
       const fired = alerts.filter((alert) => alert.fired).length;
       fill(outcome, h('strong', {}, `It would ${fired ? `have fired ${counted(fired, 'time')}` : 'not have fired'} since ${toSecond(from)}.`),
         cautions(warnings, hints), alertTable(alerts));
@@ -63,18 +68,21 @@ export function ruleEditor(rule, roles, onSaved, reads) {
   }
 
   /** @param {SubmitEvent} event */
-  function save(event) {
+  async function save(event) {
     event.preventDefault();
     const { name, over, every } = typed();
     if (parseDuration(every) > parseDuration(over)) {
       fill(failure, cautions([`A rule over the last ${over} that runs every ${every} would miss the lines between its runs. Shorten “Run every”, or leave it empty.`]));
       return;
     }
-    ask('alerts', { ...typed(), name: exists ? name : name.trim(), replace: exists, version: rule.version }).then(() => {
+    try {
+      await ask('alerts', { ...stated(), name: exists ? name : name.trim(), replace: exists, version: rule.version });
       previews.cancel();
       form.closest('dialog')?.close();
       onSaved();
-    }, (error) => fill(failure, cautions([messageOf(error)])));
+    } catch (error) {
+      fill(failure, cautions([messageOf(error)]));
+    }
   }
   return form;
 }

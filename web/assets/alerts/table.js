@@ -6,7 +6,7 @@ import { safeJSON } from '../lib/text.js';
 import { stamp } from '../lib/time.js';
 
 /** @import {Hint} from '../lib/types.js' */
-/** @typedef {{name: string, query: string, over: string, every: string, for: string, role: string, version?: string}} Rule */
+/** @typedef {{name: string, query: string, over: string, every: string, for: string, role: string, version?: string, labels?: Record<string, string>, annotations?: Record<string, string>}} Rule */
 /** @typedef {{state: string, labels: Record<string, string>, values?: Record<string, string>, since: string, fired?: string, resolved?: string, link: string}} Alert */
 
 const maxRows = 100;
@@ -18,7 +18,7 @@ export const toSecond = (time) => (time ? stamp(Date.parse(time)).slice(0, 19) :
 export const stateMark = (state) => h('span', `inline alert-${state}`, h('span', 'dot'), state);
 
 /** @param {[string, string][]} entries */
-const pairs = (entries) => h('code', {}, entries.map(([name, value]) => `${name}=${/^[\w./:-]+$/.test(value) ? value : safeJSON(value)}`).join(' '));
+export const pairs = (entries) => h('code', {}, entries.map(([name, value]) => `${name}=${/^[\w./:-]+$/.test(value) ? value : safeJSON(value)}`).join(' '));
 
 /** @param {Alert[]} alerts */
 export function alertTable(alerts) {

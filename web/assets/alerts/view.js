@@ -4,7 +4,7 @@ import { ask, Latest, messageOf, pause } from '../lib/api.js';
 import { fill, h, refill } from '../lib/dom.js';
 import { button, deliberate, dialog } from '../lib/widgets.js';
 import { ruleEditor } from './editor.js';
-import { alertTable, cautions, stateMark } from './table.js';
+import { alertTable, cautions, pairs, stateMark } from './table.js';
 
 /** @import {Alert, Rule} from './table.js' */
 /** @import {Hint} from '../lib/types.js' */
@@ -53,6 +53,7 @@ export class AlertsView {
           : [button('Edit', () => this.#edit(rule), { class: 'small' }), button('Remove', () => this.#remove(rule), { class: 'small' })]),
       h('code', {}, rule.query),
       h('p', 'muted', `Over the last ${rule.over}, every ${rule.every}. Fires ${rule.for === '0s' ? 'at once' : `after ${rule.for}`}. Role: ${rule.role}.`),
+      rule.labels && h('p', 'muted', 'Labels: ', pairs(Object.entries(rule.labels))),
       cautions([rule.error && `The last run failed: ${rule.error}.`, rule.notify_error && `A notice is waiting: ${rule.notify_error}.`], rule.hints),
       alertTable(rule.alerts.filter(({ labels }) => labels.alertname === rule.name)));
   }

@@ -125,6 +125,12 @@ groups:
         annotations:
           summary: "Run: shardlight credentials renew"
           runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightcertificateexpiring
+      - alert: ShardlightTokenExpiring
+        expr: max(shardlight_expiring_tokens) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A token that is in use expires within a week, or has. Run: shardlight status"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlighttokenexpiring
       - alert: ShardlightSenderCertificateExpiring
         expr: max(shardlight_expiring_sender_certificates) > 0
         labels: {severity: ticket}

@@ -31,6 +31,7 @@ type Guard struct {
 	credentials *creds.Member          // nil on loopback
 	policy      atomic.Pointer[policy] // nil until the settings are known
 	senders     sync.Map               // name → nil
+	expiring    sync.Map               // token ID → *tokenUse
 	running     sync.Map               // *running → nil: what Watch has been given
 }
 
@@ -114,6 +115,7 @@ func (g *Guard) authorizeToken(token string, scope creds.Scope) (Principal, erro
 	if err != nil {
 		return Principal{}, &Refusal{http.StatusUnauthorized, err.Error()}
 	}
+	g.noteExpiring(grant)
 	return g.authorize(grant, scope)
 }
 

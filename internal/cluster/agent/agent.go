@@ -48,6 +48,8 @@ type Config struct {
 	OnSettings func(settings.Set)
 	// Senders, if set, returns that part of msg.Heartbeat.
 	Senders func() []string
+	// ExpiringTokens, if set, is as in msg.Heartbeat.
+	ExpiringTokens func() []msg.ExpiringToken
 	// Readers, if set, lists the tokens that have read through this gateway.
 	Readers func() []api.Token
 	// Intake, which a gateway may set, returns those parts of msg.Heartbeat. OnAllowances is then given the reply's.

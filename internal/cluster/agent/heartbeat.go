@@ -174,6 +174,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	if c.Intake != nil {
 		beat.Intake, beat.Misdirected = c.Intake()
 	}
+	if c.ExpiringTokens != nil && beat.ClusterVersion >= shardmap.VersionExpiringTokens {
+		beat.ExpiringTokens = c.ExpiringTokens()
+	}
 	if c.Senders != nil {
 		beat.Senders = c.Senders()
 	}

@@ -227,6 +227,12 @@ func (c *controller) facts() diagnose.Facts {
 		if s.up {
 			facts.SlowShards = append(facts.SlowShards, s.beat.SlowShards...)
 			facts.Intake, facts.Misdirected = append(facts.Intake, s.beat.Intake...), append(facts.Misdirected, s.beat.Misdirected...)
+			facts.ExpiringTokens = append(facts.ExpiringTokens, s.beat.ExpiringTokens...)
+		}
+	}
+	for _, s := range c.roster.nodes {
+		if s.up {
+			facts.ExpiringTokens = append(facts.ExpiringTokens, s.beat.ExpiringTokens...)
 		}
 	}
 	slices.SortFunc(facts.Gateways, func(a, b api.GatewayStatus) int { return strings.Compare(a.Name, b.Name) })

@@ -37,6 +37,8 @@ type Facts struct {
 	// Intake and Misdirected are those of all the gateways that are up.
 	Intake      []msg.Intake
 	Misdirected []msg.Misdirected
+	// ExpiringTokens are those of all the gateways and nodes that are up. One may be listed often.
+	ExpiringTokens []msg.ExpiringToken
 	// Outage means that replacing the nodes that are down is held back.
 	Outage bool
 	// NextCopies says when each shard's next copy starts. It may lack the shards that were just added.

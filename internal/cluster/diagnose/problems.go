@@ -47,6 +47,7 @@ func (d *description) findProblems() {
 		d.slowGatewayProblems()
 		d.sickNodeProblems()
 		d.datasetProblems()
+		d.tokenProblems()
 		d.clusterVersionProblems()
 	} else if d.Controller != "" {
 		d.out.Problems = append(d.out.Problems, d.Uncreated)

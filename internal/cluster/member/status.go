@@ -15,6 +15,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/auth/guard"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
 const maxStatusConnections = 64
@@ -28,6 +29,10 @@ func (e *Env) newRegistry(role Role) *prometheus.Registry {
 		Help:        "Always 1. The labels say what this member is.",
 		ConstLabels: prometheus.Labels{"role": string(role), "member": e.Name, "version": Version()},
 	}).Set(1)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardlight_expiring_tokens",
+		Help: "Tokens that were used here in the last day, and expire within a week or have expired.",
+	}, func() float64 { return float64(len(e.Guard.ExpiringTokens())) })
 	if e.Credentials != nil {
 		with.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "shardlight_certificate_expiry_timestamp_seconds",
@@ -35,6 +40,14 @@ func (e *Env) newRegistry(role Role) *prometheus.Registry {
 		}, func() float64 { return float64(e.Credentials.Expiry().Unix()) })
 	}
 	return registry
+}
+
+// ExpiringTokens is as in msg.Heartbeat.
+func (e *Env) ExpiringTokens() (tokens []msg.ExpiringToken) {
+	for _, grant := range e.Guard.ExpiringTokens() {
+		tokens = append(tokens, msg.ExpiringToken{ID: grant.ID, Name: grant.Name, Expires: grant.Expires.Unix()})
+	}
+	return tokens[:min(len(tokens), msg.MaxExpiringTokens)]
 }
 
 // StatusRoutes adds /metrics, /healthz and /ready, already guarded.

@@ -62,7 +62,7 @@ func answerAt(second int64, groups ...string) Answer {
 
 func spell(alerts []Alert) (text string) {
 	for _, a := range alerts {
-		text += fmt.Sprintf("%s%s %s; ", a.Labels[nameLabel], a.Labels["group"], a.State)
+		text += fmt.Sprintf("%s%s %s; ", a.Labels[settings.NameLabel], a.Labels["group"], a.State)
 	}
 	return text
 }

@@ -27,7 +27,8 @@ func (s *State) relabel(rule settings.Alert, now time.Time) {
 		if hidden := len(labels) < own+len(next); hidden || rule.Query != s.Rule.Query && !a.IsFailure() {
 			continue
 		}
-		if a.Labels = labels; a.State == api.AlertFiring {
+		a.Labels = labels
+		if a.State == api.AlertFiring {
 			a.Fired = now
 		}
 		s.Alerts = append(s.Alerts, Alert{Alert: a.Alert, Fingerprint: fingerprint(labels)})

@@ -46,7 +46,8 @@ func (u URLs) written() any {
 
 func (u *URLs) read(decode func(any) error) error {
 	var one string
-	if *u = nil; decode(&one) != nil {
+	*u = nil
+	if decode(&one) != nil {
 		if decode((*[]string)(u)) != nil {
 			return errors.New("a URL belongs here, or a list of them")
 		}

@@ -35,6 +35,8 @@ const (
 	VersionCallers ClusterVersion = 7
 	// VersionAlertRouting lets an alert rule have labels and annotations, and notices go to several Alertmanagers.
 	VersionAlertRouting ClusterVersion = 7
+	// VersionExpiringTokens lets a heartbeat name the tokens that are in use near their end.
+	VersionExpiringTokens ClusterVersion = 7
 	// VersionStandbys lets a gateway have a second replica work ahead on a search.
 	VersionStandbys ClusterVersion = 7
 	// VersionLargeDictionaries lets a gateway's dictionary of values grow with the shards.

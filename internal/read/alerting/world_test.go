@@ -45,6 +45,8 @@ type world struct {
 	pause atomic.Int64
 	// latency is how long a notice takes each way.
 	latency atomic.Int64
+	// hung is the address at which every notice times out.
+	hung atomic.Value
 
 	mu       sync.Mutex
 	settings settings.Set
@@ -71,7 +73,7 @@ type world struct {
 	runs     map[string]int
 	running  int
 	mostRuns int
-	// heard has each receiver's notices, by service, or else by the alert's name.
+	// heard has each receiver's notices, by service, or else by the alert's name, after any team and a slash.
 	heard  [alert.Receivers]map[string][]api.AlertState
 	leases map[string]time.Time
 	// skipped is the last that a notice has said of skipped runs.
@@ -155,6 +157,10 @@ func (w *world) start(i int) {
 			return w.control(ctx, m)
 		},
 		Post: func(ctx context.Context, address string, body []byte) error {
+			if w.hung.Load() == address {
+				delay(ctx, noticeTimeout)
+				return errDown
+			}
 			delay(ctx, time.Duration(w.latency.Load()))
 			thaw()
 			err := w.post(ctx, address, body)
@@ -250,6 +256,9 @@ func (w *world) post(ctx context.Context, address string, body []byte) error {
 		name, ok := n.Labels["service"]
 		if !ok {
 			name = n.Labels["alertname"]
+		}
+		if team := n.Labels["team"]; team != "" {
+			name = team + "/" + name
 		}
 		if status := w.refusals[name]; status != 0 && to == alert.Webhook {
 			return refusedError(status)

@@ -110,6 +110,8 @@ type Heartbeat struct {
 	Misdirected []Misdirected
 	// Senders names the tokens and certificates that have sent lines since the gateway started.
 	Senders []string
+	// ExpiringTokens are those that a gateway or a node has been shown, soonest first.
+	ExpiringTokens []ExpiringToken
 }
 
 func (*Heartbeat) Kind() Kind { return 70 }
@@ -165,6 +167,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Bool(c, 132, &m.Stopping)
 	pb.Bool(c, 133, &m.FailingDisk)
 	pb.Structs(c, 140, &m.Vouches)
+	pb.Structs(c, 160, &m.ExpiringTokens)
 }
 
 // MarksOf returns one shard's part of Marks.

@@ -115,7 +115,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.agent, err = agent.Start(ctx, agent.Config{
 		Name: env.Name, Dir: env.Dir, Address: env.Advertise, Control: env.Control, Release: member.Version(),
-		Security: env.Security, Log: env.Log, Metrics: env.Metrics,
+		Security: env.Security, Log: env.Log, Metrics: env.Metrics, ExpiringTokens: env.ExpiringTokens,
 		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Holdings: n.holdings, Unreachable: n.unreachable, Reaches: n.reaches, Vouches: n.vouches,
 		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load, Records: n.records,
 		ScrubbedAt: n.stores.ScrubbedAt, Archiving: n.archive.Report, Marks: n.replicas.OwnMarks, FailingDisk: disk.failing,

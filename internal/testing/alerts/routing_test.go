@@ -38,7 +38,7 @@ notify: {alertmanager: [%q, "http://%s", "http://%s"], webhook: %q}
 	holds := func(address string, want ...string) {
 		t.Helper()
 		clustertest.Eventually(t, fmt.Sprint(address, want), func() error {
-			var active []heardAlert
+			var active []struct{ Labels, Annotations map[string]string }
 			var got []string
 			err := getJSON("http://"+address+"/api/v2/alerts?filter=alertname%3DThree", &active)
 			for _, a := range active {

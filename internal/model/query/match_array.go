@@ -68,7 +68,15 @@ func (n *Node) mayMatchElement(v string) bool {
 			longest = t.Word
 		}
 	}
-	return longest == "" || find.Index(asBytes(v), longest[:min(len(longest), maxWordBytes)]) >= 0 || find.Index(asBytes(v), `\u`) >= 0 || !showsItsASCII(v)
+	return longest == "" || find.Index(asBytes(v), longest[:min(len(longest), maxWordBytes)]) >= 0 || find.Index(asBytes(v), `\u`) >= 0 || !n.showsTerms(v)
+}
+
+// showsTerms reports whether v, if it has a match, has the leaf's ASCII terms as it is stored.
+func (n *Node) showsTerms(v string) bool {
+	if n.Op == Regexp {
+		return n.expression.showsNeedles(v)
+	}
+	return showsItsASCII(v)
 }
 
 // mayHaveMember is false if v lacks the last part of the leaf's dotted name.

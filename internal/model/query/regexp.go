@@ -80,13 +80,13 @@ func newRegexp(field, expr string, budget int) (n *Node, cost int, err error) {
 	n = &Node{Op: Regexp, Field: field, Value: expr, expression: e}
 	if !e.seesEscapes {
 		e.parts = sequenceOf(nil, tree)
-		e.plain = gappedTextOf(tree)
+		e.plain, e.composes = gappedTextOf(tree), slices.ContainsFunc(e.parts, spellsBeyondASCII)
 		n.requireLiterals(e.parts)
 		n.requireChoice(e.parts)
 	}
 	// The automaton itself skips to the expression's prefix.
 	if prefix, _ := re.LiteralPrefix(); len(n.Needles) > 1 || len(n.Needles) == 1 && len(n.Needles[0]) > len(prefix) {
-		e.needles, e.composes = needlesToSeek(n.Needles), slices.ContainsFunc(e.parts, spellsBeyondASCII)
+		e.needles = needlesToSeek(n.Needles)
 	}
 	return n, cost, nil
 }
@@ -115,11 +115,16 @@ func (e *expression) lacksNeedles(v string) bool {
 	for _, needle := range e.needles {
 		at := find.Index(rest, needle)
 		if at < 0 {
-			return showsItsASCII(v) && (!e.composes || IsASCII(v))
+			return e.showsNeedles(v)
 		}
 		rest = rest[at+len(needle):]
 	}
 	return false
+}
+
+// showsNeedles reports whether v, if it has a match, has the ASCII of the leaf's needles and terms as it is stored.
+func (e *expression) showsNeedles(v string) bool {
+	return showsItsASCII(v) && (!e.composes || IsASCII(v))
 }
 
 // matchBytes is match with any colour codes left in.

@@ -57,6 +57,12 @@ func (c *Call) auditAnswer(summary *api.Summary) {
 	entry.Verdict, entry.Lines = string(summary.Status), summary.Lines+c.samples
 }
 
+// auditUnsent takes back what has been noted of a reply that was held back, and is now dropped.
+func (c *Call) auditUnsent() {
+	entry := audit.EntryOf(c.ctx)
+	entry.Verdict, entry.Lines = "", 0
+}
+
 // auditAbandoned notes that the reply broke off, unless the call had reached its summary.
 func (c *Call) auditAbandoned() {
 	if entry := audit.EntryOf(c.ctx); entry.Verdict == "" {

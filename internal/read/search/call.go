@@ -99,10 +99,10 @@ type Call struct {
 
 	// layout is the map by which Shards and Datasets were chosen.
 	layout *shardmap.Map
-	// flight is the one that the call leads, or nil. It has so many followers once tookOff is set.
-	flight    *flight
-	tookOff   bool
-	followers int
+	// flight is the one that the call leads, or nil. It has so many followers once doorClosed is set.
+	flight     *flight
+	doorClosed bool
+	followers  int
 	// gathered is how long the call has waited for equal ones, which is no sign of overload.
 	gathered time.Duration
 	// answered is the summary that has been recorded.

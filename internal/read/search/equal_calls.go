@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -18,10 +19,11 @@ import (
 // its leader, asks the shards, and the others are sent its answer.
 //
 // A call joins a flight only while the leader has asked no shard and read no clock. All that the answer rests on then
-// comes after the call's arrival, as if it had asked for itself. Call.takeOff ends that time. See journal/equal-calls.md.
+// comes after the call's arrival, as if it had asked for itself. Call.closeDoor ends that time. See journal/equal-calls.md.
 //
 // So calls meet while a leader waits for admission. On busy nodes, a leader also waits a little for an equal call that is
 // running. No other call waits for anything, and one whose flight gives no answer goes on by itself.
+// A flight goes on while any of its calls wants the answer, even if the leader's client has hung up.
 const (
 	// maxFollowers bounds the answers that one admission can lead to.
 	maxFollowers = 64
@@ -59,12 +61,17 @@ type flights struct {
 type flight struct {
 	question question
 	caller   string
-	// left and followers are guarded by the flights' mutex. No call can join once the flight has left.
-	left      bool
-	followers int
-	// ended is closed once answer is set, or never will be.
-	ended  chan struct{}
-	answer *sharedAnswer
+	// The flights' mutex guards these. No call can join once the flight is closed. followers counts those that still wait.
+	closed, leaderGone bool
+	followers          int
+	// cancel, which is set if the flight closes with followers, ends its work.
+	cancel context.CancelFunc
+	// asking is set once the leader has begun to ask the shards.
+	asking atomic.Bool
+	// ended is closed once answer is set, or never will be. unshareable then says that another flight's would not be shared either.
+	ended       chan struct{}
+	answer      *sharedAnswer
+	unshareable bool
 }
 
 // board adds a call to the question's flight, or else opens one, and returns the one before it, if that is running.
@@ -72,7 +79,7 @@ func (all *flights) board(q question, caller string) (f *flight, leads bool, run
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	last := all.latest[q]
-	if last != nil && !last.left && last.followers < maxFollowers {
+	if last != nil && !last.closed && last.followers < maxFollowers {
 		last.followers++
 		return last, false, nil
 	}
@@ -84,22 +91,32 @@ func (all *flights) board(q question, caller string) (f *flight, leads bool, run
 	return f, true, last
 }
 
-// close lets no more calls join, and returns how many have.
-func (all *flights) close(f *flight) (followers int) {
+// close lets no more calls join, and returns how many have. If any have, it also returns
+// the context for the flight's work, which is the leader's, but ends only when they have all gone too.
+func (all *flights) close(leader context.Context, f *flight) (work context.Context, followers int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	f.left = true
-	return f.followers
+	f.closed = true
+	if f.followers == 0 {
+		return leader, 0
+	}
+	work, f.cancel = context.WithCancel(context.WithoutCancel(leader))
+	context.AfterFunc(leader, func() { all.leave(f, true) })
+	return work, f.followers
 }
 
-// leaveIfWaiting takes a follower off a flight that has yet to leave.
-func (all *flights) leaveIfWaiting(f *flight) bool {
+// leave takes a call off a flight.
+func (all *flights) leave(f *flight, isLeader bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if !f.left {
+	if isLeader {
+		f.leaderGone = true
+	} else {
 		f.followers--
 	}
-	return !f.left
+	if f.leaderGone && f.followers == 0 {
+		f.cancel()
+	}
 }
 
 // end gives the followers an answer, or nil.
@@ -109,7 +126,7 @@ func (all *flights) end(f *flight, answer *sharedAnswer) {
 	if all.latest[f.question] == f {
 		delete(all.latest, f.question)
 	}
-	f.left, f.answer = true, answer
+	f.closed, f.answer = true, answer
 	close(f.ended)
 }
 
@@ -136,14 +153,17 @@ func (c *Call) serveOrShare(serve func(*Call) error) error {
 			}
 			return serve(c)
 		}
-		if f.caller != caller && !c.awaitFlight(f, c.Budget.Arrival+c.Budget.Timeout/strangerShare) && all.leaveIfWaiting(f) {
+		began, patience := fanout.Now(), c.Budget.Timeout/strangerShare
+		impatient := f.caller != caller && !c.awaitFlight(f, c.Budget.Arrival+patience) && !f.asking.Load()
+		ended := !impatient && c.awaitFlight(f, (c.Budget.Stop()+c.Budget.Deadline())/2)
+		all.leave(f, false)
+		switch {
+		case impatient || ended && f.unshareable:
+			c.gathered = min(fanout.Now()-began, patience)
 			return serve(c)
-		}
-		if !c.awaitFlight(f, (c.Budget.Stop()+c.Budget.Deadline())/2) {
-			all.leaveIfWaiting(f)
+		case !ended:
 			return ErrBusy
-		}
-		if f.answer != nil {
+		case f.answer != nil:
 			return c.sendShared(f.answer)
 		}
 	}
@@ -176,15 +196,36 @@ func (c *Call) gatherBehind(running *flight) {
 	}
 }
 
-// takeOff must come before the call asks a shard or reads a clock.
-func (c *Call) takeOff() {
-	if c.flight == nil || c.tookOff {
+// closeDoor must come before the call reads a clock.
+func (c *Call) closeDoor() {
+	if c.flight == nil || c.doorClosed {
 		return
 	}
-	c.tookOff = true
-	c.followers = c.service.flights.close(c.flight)
+	own := c.ctx
+	c.doorClosed = true
+	c.ctx, c.followers = c.service.flights.close(own, c.flight)
 	if c.followers > 0 {
-		c.out.sink = &recordingSink{call: c, own: c.out.sink, answer: new(sharedAnswer)}
+		c.out.sink = &recordingSink{call: c, own: c.out.sink, ownCtx: own, answer: new(sharedAnswer)}
+	}
+}
+
+// takeOff must come before the call asks a shard.
+func (c *Call) takeOff() {
+	if c.flight != nil {
+		c.closeDoor()
+		c.flight.asking.Store(true)
+	}
+}
+
+// flyAlone has the followers each ask for themselves, since the answer will be too large to share.
+func (c *Call) flyAlone() {
+	if c.flight == nil {
+		return
+	}
+	c.flight.unshareable, c.followers = true, 0
+	c.endFlight(nil)
+	if sink, recorded := c.out.sink.(*recordingSink); recorded && !sink.begun {
+		c.out.sink = sink.own
 	}
 }
 

@@ -28,6 +28,8 @@ type equalCall struct {
 	done    chan struct{}
 	// stuck, unless it is nil, holds up the reply until it is closed.
 	stuck chan struct{}
+	// afterClock, if set, is a further wait once the call has read the clock.
+	afterClock time.Duration
 }
 
 func (e *equalCall) Begin(Head) {}
@@ -52,6 +54,10 @@ func (e *equalCall) start(ctx context.Context, r *rig, wait time.Duration, param
 		e.refusal = r.service.Run(ctx, Request{Name: "search", Form: form, Budget: scatter.Budget{Arrival: arrival}, Shareable: true}, e, func(c *Call) error {
 			e.served = true
 			time.Sleep(wait)
+			if e.afterClock > 0 {
+				c.Now()
+				time.Sleep(e.afterClock)
+			}
 			return search(c)
 		})
 		e.took = fanout.Now() - arrival
@@ -177,5 +183,62 @@ func TestAnAnswerTooLargeToShareIsStillWhole(t *testing.T) {
 			wg.Go(func() { e.expect(t, r, true, 306) })
 		}
 		wg.Wait()
+	})
+}
+
+// slowBarriers makes every search take so long.
+func slowBarriers(r *rig, d time.Duration) {
+	r.setBarrier(func(_ int, _ line.ShardID, pass func(replica.Verdict)) {
+		time.AfterFunc(d, func() { pass(replica.Verdict{}) })
+	})
+}
+
+func TestAFlightGoesOnWhileAnybodyWantsItsAnswer(t *testing.T) {
+	withEqualCalls(t, func(t *testing.T, r *rig) {
+		slowBarriers(r, DefaultTimeout*6/10)
+		ctx, cancel := context.WithCancel(t.Context())
+		leader, follower := new(equalCall).start(ctx, r, moment), new(equalCall).start(as(t.Context(), "other"), r, 0)
+		time.Sleep(DefaultTimeout / 2)
+		cancel()
+		follower.expect(t, r, false, 6)
+		if <-leader.done; len(leader.body) > 0 || leader.refusal == nil || !errors.Is(leader.refusal.Err, errEnded) {
+			t.Errorf("a cancelled leader sent %q, and was refused with %v", leader.body, leader.refusal)
+		}
+
+		ctx, cancel = context.WithCancel(t.Context())
+		leader, follower = new(equalCall).start(ctx, r, moment), new(equalCall).start(ctx, r, 0)
+		time.Sleep(2 * moment)
+		cancel()
+		<-follower.done
+		if <-leader.done; leader.took > 2*moment {
+			t.Errorf("a flight that nobody wanted took %v", leader.took)
+		}
+		time.Sleep(DefaultTimeout)
+	})
+}
+
+func TestAStrangerLeavesALeaderThatHasReadTheClockAndIsNotAdmitted(t *testing.T) {
+	withEqualCalls(t, func(t *testing.T, r *rig) {
+		leader := (&equalCall{afterClock: DefaultTimeout / 2}).start(t.Context(), r, moment)
+		stranger := new(equalCall).start(as(t.Context(), "other"), r, 0)
+		stranger.expect(t, r, true, 6)
+		if <-leader.done; stranger.took > DefaultTimeout/strangerShare {
+			t.Errorf("the stranger took %v", stranger.took)
+		}
+	})
+}
+
+func TestEqualExportsDoNotWaitForEachOther(t *testing.T) {
+	withEqualCalls(t, func(t *testing.T, r *rig) {
+		slowBarriers(r, DefaultTimeout*6/10)
+		var exports []*equalCall
+		for range 4 {
+			exports = append(exports, new(equalCall).start(t.Context(), r, moment, "newest", ""))
+		}
+		for _, e := range exports {
+			if s := e.expect(t, r, true, 6); s.Stats.SharedWith != 0 {
+				t.Errorf("%+v", s.Stats)
+			}
+		}
 	})
 }

@@ -10,6 +10,6 @@ func (s *Service) Now() int64 {
 
 // Now is Service.Now.
 func (c *Call) Now() int64 {
-	c.takeOff()
+	c.closeDoor()
 	return c.service.Now()
 }

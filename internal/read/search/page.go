@@ -85,6 +85,9 @@ func (c *Call) AdmitPages(pages ...Page) error {
 		bulk = bulk || !config.Narrow()
 	}
 	c.out.head.Bulk = bulk
+	if bulk {
+		c.flyAlone()
+	}
 	return c.Admit(least, bulk)
 }
 

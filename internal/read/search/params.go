@@ -126,7 +126,7 @@ func (c *Call) Range() (err error) {
 	now, trust := int64(0), fanout.Agreed
 	clock := func() int64 {
 		if now == 0 {
-			c.takeOff()
+			c.closeDoor()
 			now, trust = c.service.cluster.WallClock(c.Budget.Admit())
 		}
 		return now

@@ -38,7 +38,9 @@ func (all *flights) use(a *sharedAnswer) (done func()) {
 // recordingSink holds a leader's reply back until it is whole, so that its client cannot hold up the followers.
 type recordingSink struct {
 	call *Call
-	own  Sink
+	// own and ownCtx are the leader's. Nothing is sent once that context has ended, since the leader may have lost its rights.
+	own    Sink
+	ownCtx context.Context
 	// answer is nil once the reply goes to the leader's own sink.
 	answer *sharedAnswer
 	begun  bool
@@ -48,12 +50,15 @@ func (s *recordingSink) Begin(h Head) { s.answer.head, s.begun = h, true }
 
 func (s *recordingSink) Send(part []byte, last bool) error {
 	if a := s.answer; a != nil {
-		if !a.head.Bulk && len(a.body)+len(part) <= maxSharedBytes && s.call.service.flights.bytes.Load() < maxAllSharedBytes {
+		if len(a.body)+len(part) <= maxSharedBytes && s.call.service.flights.bytes.Load() < maxAllSharedBytes {
 			a.body = append(a.body, part...)
 			s.call.service.flights.bytes.Add(int64(len(part)))
 			return nil
 		}
-		s.call.endFlight(nil)
+		s.call.flyAlone()
+		if err := s.ownCtx.Err(); err != nil {
+			return err
+		}
 		if err := s.stopRecording(false); err != nil {
 			return err
 		}
@@ -77,6 +82,9 @@ func (s *recordingSink) stopRecording(last bool) error {
 // land ends the call's flight, if it leads one. Only an answer that has reached its end is shared.
 func (c *Call) land(served error) error {
 	sink, recorded := c.out.sink.(*recordingSink)
+	if recorded {
+		defer func() { c.ctx = sink.ownCtx }()
+	}
 	if !recorded || sink.answer == nil || !sink.begun {
 		c.endFlight(nil)
 		return served
@@ -87,6 +95,12 @@ func (c *Call) land(served error) error {
 		c.endFlight(a)
 	}
 	c.endFlight(nil)
+	if err := sink.ownCtx.Err(); err != nil {
+		c.service.flights.bytes.Add(-int64(len(a.body)))
+		c.out.started = false
+		c.auditUnsent()
+		return err
+	}
 	if err := sink.stopRecording(served == nil); served == nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 
 // lateJoin lets a search join an equal one that has already asked the shards.
 var lateJoin = plant("a search joins a flight that has left", "read/search/equal_calls.go",
-	"last != nil && !last.left && last.followers < maxFollowers", "last != nil && last.followers < maxFollowers",
+	"last != nil && !last.closed && last.followers < maxFollowers", "last != nil && last.followers < maxFollowers",
 	"if c.followers > 0 {", "if true {")
 
 // keepAskingAlike fills a gateway's window, and then asks it one question again and again, while lines are being saved.

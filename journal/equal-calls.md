@@ -21,10 +21,20 @@ A range such as "the last 30 minutes" closes the door when the clock is read, si
 
 ## What each search keeps
 
-- **Its deadline and cancellation.** If the leader is cancelled, refused or too large to share, its followers go on by themselves.
+- **Its deadline and cancellation.** If the leader is refused, its followers go on by themselves. A partial answer is shared too, and its leader's deadline can be earlier by the time that it waited for them.
 - **Its turn.** A leader waits in its own caller's queue. Another caller leaves after an eighth of its time, so a flood cannot hold it.
 - **Its client's pace.** The leader's reply is recorded whole before anybody is sent it. The price is that a shared overview's lines do not come ahead of its histogram.
 - **Its audit entry,** and a turn for the processor to send its copy. One admission leads to at most 65 answers.
+
+## What a second reader changed
+
+Each was found by reading, and shown on a fake clock.
+
+| at first | what went wrong | now |
+| --- | --- | --- |
+| a leader's hang-up cancelled its fan-out | The followers began again with what was left. A search of 1.2 s in a `timeout` of 2 s came back partial and empty | The work ends when the last call has gone. The leader is sent nothing, since a loss of rights ends its context too |
+| another caller could leave only before the door closed | A relative range closes it before admission, so that caller sat out the leader's whole wait in a flooder's queue | It can leave until a shard has been asked |
+| followers learned that an export is not shared at its first write, and then boarded again | An export of a rare word writes late, so the followers lost that time, one after another | They are let go before the export's admission, and each asks for itself |
 
 ## Measured
 

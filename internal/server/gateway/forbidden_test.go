@@ -91,6 +91,7 @@ var otherRoutes = map[string]int{
 	"POST /api/v1/admin/delete":         403,
 	"POST /api/v1/admin/flush":          403,
 	"POST /api/v1/admin/ticket":         403,
+	"GET /api/v1/admin/deletes":         403,
 	"GET /api/v1/admin/settings":        403,
 	"GET /api/v1/admin/tokens/revoked":  403,
 	"GET /loki/api/v1/tail":             0,

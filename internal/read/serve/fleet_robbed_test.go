@@ -38,7 +38,11 @@ func TestTheQueueOfARobbedGroupStaysShortInAnOverload(t *testing.T) {
 			t.Parallel()
 			r := c.run(1)
 			t.Log(r)
-			if r.partial > 0 || r.wait(0.5) > 400*time.Millisecond || r.whole() < 0.5 {
+			median := 250 * time.Millisecond
+			if c.name == "both of a pair" { // It misses that. See journal/rushes.md.
+				median = 320 * time.Millisecond
+			}
+			if r.partial > 0 || r.wait(0.5) > median || r.whole() < 0.5 {
 				t.Error("too few were served, or too late")
 			}
 		})

@@ -17,6 +17,13 @@ type carried struct {
 	own bool
 }
 
+// goesByID reports whether the record is too large to send with each page. The nodes then hold it, and a gateway fetches it once.
+func (c carried) goesByID() bool {
+	const fewValues = 100
+	note := c.record.Note()
+	return c.record.IsVolume() || c.record.HasQuery() && note != nil && note.Values > fewValues
+}
+
 var errNoKey = errors.New("these backups carry a delete whose query is encrypted with other credentials, and without it deleted lines could come back. " +
 	"Add the lines of the old credentials' member/delete.key to the end of that file on every member. " +
 	"If it is lost, add --forget-query, and repeat those deletes afterwards")
@@ -109,10 +116,10 @@ func (r *restore) commit(ctx context.Context, records deletion.Set) error {
 	return nil
 }
 
-// lendVolumes gives the nodes those that the cluster does not take over, so that a gateway can apply them to each page.
-func (r *restore) lendVolumes(ctx context.Context) error {
+// lendRecords gives the nodes those that go by ID, and that the cluster does not take over, so that a gateway can apply them to each page.
+func (r *restore) lendRecords(ctx context.Context) error {
 	for _, d := range r.deletes {
-		if r.Into != "" && !d.own && d.record.IsVolume() {
+		if r.Into != "" && !d.own && d.goesByID() {
 			if _, err := sendRecord(ctx, r.caller, "spread-deletion", d.record); err != nil {
 				return err
 			}
@@ -121,10 +128,10 @@ func (r *restore) lendVolumes(ctx context.Context) error {
 	return nil
 }
 
-// volumes returns a pageWrite's Volumes.
-func (r *restore) volumes() (ids []deletion.ID) {
+// heldDeletes returns a pageWrite's Held.
+func (r *restore) heldDeletes() (ids []deletion.ID) {
 	for _, d := range r.deletes {
-		if d.record.IsVolume() {
+		if d.goesByID() {
 			ids = append(ids, d.record.ID())
 		}
 	}
@@ -134,7 +141,7 @@ func (r *restore) volumes() (ids []deletion.ID) {
 // deletesOf returns a pageWrite's Deletes.
 func (r *restore) deletesOf(p *page) (records [][]byte) {
 	for _, d := range r.deletes {
-		if d.record.IsVolume() {
+		if d.goesByID() {
 			continue
 		}
 		if data := d.record.Concerning(p.batches); data != nil {

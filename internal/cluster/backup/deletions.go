@@ -58,15 +58,15 @@ func (g Gateway) deletesFor(ctx context.Context, m *shardmap.Map, in pageWrite) 
 	} else if err != nil {
 		return nil, err
 	}
-	for _, id := range in.Volumes {
+	for _, id := range in.Held {
 		if m.InForce(id) || g.Records.Folded(ctx, m, id) {
 			continue
 		}
-		volume, err := g.Records.Get(ctx, m, id)
+		r, err := g.Records.Get(ctx, m, id)
 		if err != nil {
 			return nil, err
 		}
-		set = append(set, volume)
+		set = append(set, r)
 	}
 	for _, data := range in.Deletes {
 		r, err := deletes.Open(data, g.Records.Keys)

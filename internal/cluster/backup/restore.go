@@ -196,7 +196,7 @@ func (r *restore) write(ctx context.Context) (counts []Restored, err error) {
 	if err := r.commit(ctx, r.newDeletes()); err != nil {
 		return nil, err
 	}
-	if err := r.lendVolumes(ctx); err != nil {
+	if err := r.lendRecords(ctx); err != nil {
 		return nil, err
 	}
 	counts = make([]Restored, len(r.backups))
@@ -234,7 +234,7 @@ func (r *restore) writeBackup(ctx context.Context, m *Manifest) (Restored, error
 					data = p.encode()
 				}
 				var reply written
-				request := pageWrite{Page: data, Backup: id, Into: r.Into, Deletes: r.deletesOf(p), Volumes: r.volumes()}
+				request := pageWrite{Page: data, Backup: id, Into: r.Into, Deletes: r.deletesOf(p), Held: r.heldDeletes()}
 				err := shard.retry(writing, func() error { return shard.call(writing, "write", request, &reply) })
 				t.add(p, reply)
 				return err

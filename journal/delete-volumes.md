@@ -47,6 +47,14 @@ Only the last was built. The others were reasoned about.
 - **An erasure dropped the index of grams** from each segment that it rewrote. With daily deletes that is every segment, so it now writes one.
 - **A file of values** becomes hashes, in the operator that subqueries use, which is tested once for each distinct value of a column. A plan holds 30,000, so 100,000 take four passes.
 
+## What an independent test changed
+
+- **A part answered 200.** A program that knew nothing of parts took that for the end, and the 0.4.0 command printed "Nothing was deleted". The gateway now goes on to the last part, unless the request has `Shardlight-Parts`.
+  That is a header, since an earlier gateway refuses a member of the body that it does not know. Answering a part with an error would be safe too, but no plain request could then finish a large delete.
+- **A restore sent each list of values with every page.** A week of full lists was 11 MB beside each page of 2 MB. Such a record now goes by its ID, as a volume does.
+- **A restore tried each list on every line,** since hashes have no words for the index. A volume now looks a line up once, in the union of a field's lists, which takes 16 bytes a value while it is open.
+  In `BenchmarkOldLinesPastLists`, a line past 25 lists of 10,000 went from 26 to 62 µs to about 1, and past 1,000 lists of 10 from 320 µs to 0.5. Those are wall times of two runs each, on overloaded cores. A line that is in the union still tries each list.
+
 ## What it costs
 
 These are CPU times on a Xeon at 2.8 GHz that other work kept busy, so differences of a few percent are noise. The first four rows are from `BenchmarkManyDeletes` and `BenchmarkEraseValues` in `storage/store`, on one store of 430,000 to 650,000 `mixed` lines.
@@ -75,4 +83,5 @@ We first put a set of the batch's words before the sieve, and expected that to b
 - **Each delete is still a pass over every segment,** and a rewrite of those that have a line. A hundred separate deletes a day cost a hundred passes, so the manual says to use one file.
 - **Rules that were never applied to a segment run one by one.** That meets a disk that returns after thousands of deletes. Applying 41,000 to this store took 92 s, and 175 s before the index of words. Its replica answers slowly or not at all until it has caught up.
 - **A restore of old lines opens every volume,** and holds them until a minute after its last batch.
+- **A volume's file is checked only at a start, or when it is needed.** If every copy rots while the members run, `status` is silent until a node restarts. Backups and `admin deletes` fail, and name the record.
 - **The disk grows for good,** on every node, by about 400 bytes a delete and 35 for each batch that it lists. The archive also keeps the records that volumes have taken in.

@@ -38,7 +38,7 @@ const sievedAtOnce = 16
 // Blank makes tombstones of the deleted lines among a batch's records. It returns how
 // many are deleted, how many of those it has changed, and how many of those had text.
 func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed, hadText int, err error) {
-	rules, err := s.rulesFor(b, records)
+	rules, ofValues, err := s.rulesFor(b, records)
 	if err != nil {
 		return 0, 0, 0, err
 	}
@@ -59,7 +59,8 @@ func (s Set) Blank(b *line.Batch, records []line.Record) (deleted, changed, hadT
 		_, isListed := slices.BinarySearch(listed, uint32(index))
 		if IsTombstone(record) {
 			deleted++
-		} else if isListed || slices.ContainsFunc(likely, func(rule *Rule) bool { return rule.Takes(record) }) {
+		} else if isListed || slices.ContainsFunc(likely, func(rule *Rule) bool { return rule.Takes(record) }) ||
+			slices.ContainsFunc(ofValues, func(l fieldLists) bool { return l.takes(b, record) }) {
 			if !isListed || !IsBlank(record) {
 				hadText++
 			}

@@ -13,9 +13,23 @@ func NewIn(field string, values []string) *Node {
 		hash := n.hashOf(value)
 		hashes[i] = string(hash[:])
 	}
+	return inOfUnsorted(field, hashes)
+}
+
+// UnionOfIn returns the leaf that matches what any of some In leaves does. They must all be of one field.
+func UnionOfIn(leaves []*Node) *Node {
+	var hashes []string
+	for _, leaf := range leaves {
+		for rest := leaf.members; rest != ""; rest = rest[memberBytes:] {
+			hashes = append(hashes, rest[:memberBytes])
+		}
+	}
+	return inOfUnsorted(leaves[0].Field, hashes)
+}
+
+func inOfUnsorted(field string, hashes []string) *Node {
 	slices.Sort(hashes)
-	n.members = strings.Join(slices.Compact(hashes), "")
-	return n
+	return &Node{Op: In, Field: field, members: strings.Join(slices.Compact(hashes), "")}
 }
 
 // MemberCount returns how many values an In leaf has, and 0 for any other node.

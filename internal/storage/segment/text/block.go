@@ -88,6 +88,7 @@ func (c *Cursor) start(b *block, number int) {
 		b.place = c.place(index)
 		mustDecode(b.decoder.Reset(c.compressedAt(b.place)) == nil)
 		b.text, b.size = b.decoder.Text(), b.decoder.Size()
+		c.file.Meter.Spend(len(b.text) / decodedBytesPerWork) // Without the quick loop, that is all of it.
 	}
 	b.count = end - b.first
 	mustDecode(b.holds(number))

@@ -94,8 +94,8 @@ func (r *round) waitLeft(s *shardmap.Shard, lacks []nodeID, grace time.Duration)
 	if away := r.awayFromPair(s); away != 0 {
 		return r.graceLeft(away, r.policy.ReplaceAfter)
 	}
-	// A shard that takes no writes waits for nobody.
-	if !s.Writable(r.Reports[s.ID]) {
+	// A shard that takes no writes waits for nobody. Nor does one with a member to drain, which can leave only a shard of three.
+	if !s.Writable(r.Reports[s.ID]) || slices.ContainsFunc(s.Members, r.draining) {
 		return 0
 	}
 	for _, n := range lacks {

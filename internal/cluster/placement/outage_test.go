@@ -42,3 +42,23 @@ func TestEarlyCopiesNeverCostAShardItsNextZone(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainDoesNotWaitForADeadZone(t *testing.T) {
+	w := worldOf(30, 3)
+	w.Map.ClusterVersion = shardmap.VersionArbiters
+	w.setUp(false, func(n shardmap.Node) bool { return n.Zone == "z0" })
+	w.run(time.Minute)
+	drained := w.Map.Shards[0].Members[0]
+	w.Map.Node(drained).State = shardmap.Draining
+	w.run(time.Minute)
+	pairs := 0
+	for _, s := range w.Map.Shards {
+		pairs += count(len(s.Members) == 2)
+		if s.Involves(drained) {
+			t.Errorf("still on the node: %+v", s)
+		}
+	}
+	if want := len(w.Map.Shards) - shardmap.Copies; pairs != want {
+		t.Errorf("%d shards still wait for the zone, want %d", pairs, want)
+	}
+}

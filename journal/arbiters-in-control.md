@@ -108,7 +108,6 @@ The first version sent every piece from the last 16 changes. After one long coun
   Counts now ask in their first round about up to 128 batches that are learnt and not yet published. A test shows that only the first count then takes a second round, but the gain is not measured. Each publication still costs the home a round in which it does no work.
 - **Past 262,144 diverted batches,** which is 3.6 hours at 20 a second, a gateway keeps the newest. Counts that reach further back count the rest apart each time, and can be partial.
 - **A zone's return does not help a committed pair whose member is still away.** The third node can copy, but joins only once both have caught up. The shard stays diverted until the member returns or is given up.
-- **A member that goes during a deferred commit** holds that commit up for 15 minutes, and no copy starts before it.
 - **A zone's loss still costs control bytes that grow as the square of the nodes,** and terms add about 15 bytes a shard. Every node needs the whole map, so only handing it on between nodes would change that. It would need new connections in the very seconds before the terms begin.
 - **A rebuild of a third of all replicas at full depth is not measured,** and does not copy the newest lines first.
 - **The fault tool cannot start a second process for a node,** or put one back with its memory. Only the simulation has those scenes.

@@ -132,3 +132,9 @@ func (r *round) awayFromPair(s *shardmap.Shard) nodeID {
 	}
 	return 0
 }
+
+// aloneInShrink reports whether one member is all that is in reach of a shrink. That stays open for the return
+// of either other node, which may take long. So the member is copied meanwhile, as it would be after the commit.
+func (r *round) aloneInShrink(s *shardmap.Shard) bool {
+	return s.Leaving != 0 && !r.Nodes[s.Leaving].Up && r.awayFromPair(s) != 0
+}

@@ -120,6 +120,41 @@ func TestAMemberThatAnswersAloneIsCopiedOnceItsFellowHasHadTimeToRestart(t *test
 	}
 }
 
+func TestAMemberThatAnswersAloneIsCopiedBeforeItsShrinkHasCommitted(t *testing.T) {
+	for name, returns := range map[string]func(s shardmap.Shard) []nodeID{
+		"the dropped node": func(s shardmap.Shard) []nodeID { return []nodeID{s.Leaving} },
+		"the other member": func(s shardmap.Shard) []nodeID { return s.Members[:1] },
+		"both":             func(s shardmap.Shard) []nodeID { return []nodeID{s.Leaving, s.Members[0]} },
+	} {
+		w := worldOf(30, 3)
+		w.Map.ClusterVersion, w.ControlWhole = shardmap.VersionArbiters, true
+		w.setUp(false, inZoneOf(w, 1))
+		w.run(5 * time.Second)
+		s := &w.Map.Shards[0]
+		w.setUp(false, only(s.Members[0]))
+		w.run(DefaultPolicy.ReplaceAfter + 5*time.Second)
+		if s.Leaving == 0 || s.Learner == 0 || !s.Arbitration.Stands() {
+			t.Fatalf("35 s after a member went, it is %+v", s)
+		}
+		first := s.Learner
+		w.setUp(false, only(first))
+		if w.run(10 * time.Second); s.Learner == 0 || s.Learner == first {
+			t.Fatalf("after the learner %d died, it is %+v", first, s)
+		}
+		w.setUp(true, only(returns(*s)...))
+		w.Outwaited = map[line.ShardID]shardmap.Epoch{0: s.Arbitration.Term}
+		if w.report(); w.Nodes[s.Leaving].Up { // The world proves only members.
+			w.Reports[0][s.Leaving] = shardmap.Report{Epoch: s.Epoch, Proven: true}
+			for _, next := range w.planner.Plan(w.View, w.now) {
+				w.Map.Shards[next.ID] = next
+			}
+		}
+		if w.run(time.Minute); !s.Available(w.Reports[0]) || s.Arbitration.Dismissed {
+			t.Errorf("after the return of %s, it is %+v", name, s)
+		}
+	}
+}
+
 func TestTermsMakeWayForAFenceOnlyWhenItCanBeSet(t *testing.T) {
 	w := zoneDown(12, shardmap.VersionArbiters)
 	w.run(time.Minute)

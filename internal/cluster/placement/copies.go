@@ -139,7 +139,7 @@ func (c *copier) note(s *shardmap.Shard) {
 // free reports whether the shard may start a copy.
 func (c *copier) free(shard, limit int) bool {
 	s := &c.Map.Shards[shard]
-	if s.Learner != 0 || !s.Settled() || slices.ContainsFunc(s.Members, func(n nodeID) bool { return c.copies[n] >= limit }) {
+	if s.Learner != 0 || !s.Settled() && !c.aloneInShrink(s) || slices.ContainsFunc(s.Members, func(n nodeID) bool { return c.copies[n] >= limit }) {
 		return false
 	}
 	_, changed := c.changed[shard]

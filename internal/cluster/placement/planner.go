@@ -276,8 +276,10 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 	if next, ok := s.EndTerm(reports, r.Outwaited[s.ID] == s.Arbitration.Term); ok {
 		return next, true
 	}
-	drop := r.toDrop(s)
+	drop, learnerFailed := r.toDrop(s), s.Learner != 0 && r.now-w.learnerOK >= r.policy.ShrinkAfter
 	switch {
+	case learnerFailed && r.aloneInShrink(&s):
+		return s.Learn(0)
 	case w.deferred != nil:
 		return r.settleDeferred(s)
 	case !s.Settled():
@@ -288,7 +290,7 @@ func (r *round) step(s shardmap.Shard) (shardmap.Shard, bool) {
 			r.noteFailure(drop)
 		}
 		return next, ok
-	case s.Learner != 0 && r.now-w.learnerOK >= r.policy.ShrinkAfter:
+	case learnerFailed:
 		return s.Learn(0)
 	case len(s.Members) < shardmap.Copies:
 		if next, ok := r.grow(s); ok {

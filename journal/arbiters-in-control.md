@@ -101,6 +101,24 @@ The last row is slower now: a gateway that knows more has the homes look up more
 
 The first version sent every piece from the last 16 changes. After one long count had taught the gateway 200,000 batches, it sent them all again each second, and the p99 was 230 to 380 ms. Fresh pieces are now limited to 4,096 batches.
 
+## An independent check
+
+Somebody who wrote none of this ran the `pair/*` scenes on 21 and 30 nodes, with four and six peers, at 1,000 lines and 15 reads a second. New scenes start a second process beside a first that runs on,
+replace an arbiter, wipe or roll back all of control, drain a node, take a backup, and give a member up as the manual says. One run rolled from 0.4.0 with a zone down. No answer was wrong, and no line was lost or counted twice.
+
+| found | why | now |
+| --- | --- | --- |
+| A member that went within 20 s of its zone left one copy in reach for 15 minutes | Copies began only in a settled shard, and the commit stays deferred while a member is away | The survivor is copied during the shrink |
+| A drain waited 15 minutes | Only a shard of three can move a member, and the pair waited for its zone | A shard with a draining member waits for nobody |
+| A shard stayed missing after a lone member's process restarted | With six peers, that node can also be the arbiter of another of the absent node's shards. Groups of three ruled that out | It is the known limit of an arbiter's restart. The scene avoids that choice |
+| Keyed requests got 503 beside an absent member | An upgrade counts as a change, and an inquiry needs two members. It took only lines dated before the change, and old retries | Left, and the manual says so |
+| Three answers were partial when an arbiter paused 1 s after a member's cut had ended | That member's connections took 2.6 s to carry data again, as TCP's backoff after a cut of 3.7 s would have it. `status` already said that the shard could take a failure | Left |
+
+Committing early would also have started the copy. But it would give up the undoing of the shrink, which alone mends the shard without an operator if the zone returns first.
+Keeping arbiters apart from a pair's peers would only move the third case to another node's restart.
+
+With three clusters on six cores, each zone's return made some answers busy or late, in the other clusters too. One cluster alone had none in five returns.
+
 ## What is left
 
 - **A batch with two copies is still counted apart.** Stand-ins could omit those, if homes confirmed a whole list at once and not each batch. Until then the ration bounds their number.
@@ -110,4 +128,5 @@ The first version sent every piece from the last 16 changes. After one long coun
 - **A zone's return does not help a committed pair whose member is still away.** The third node can copy, but joins only once both have caught up. The shard stays diverted until the member returns or is given up.
 - **A zone's loss still costs control bytes that grow as the square of the nodes,** and terms add about 15 bytes a shard. Every node needs the whole map, so only handing it on between nodes would change that. It would need new connections in the very seconds before the terms begin.
 - **A rebuild of a third of all replicas at full depth is not measured,** and does not copy the newest lines first.
-- **The fault tool cannot start a second process for a node,** or put one back with its memory. Only the simulation has those scenes.
+- **The fault tool cannot put a node back with its memory.** Only the simulation has that scene.
+- **A lone member cannot answer an inquiry about a first try.** So after an upgrade or a change of the rules, keyed requests with lines from before the change get 503 while a pair's member is away. [The check](#an-independent-check) met that twice.

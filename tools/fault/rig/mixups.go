@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -23,6 +24,27 @@ func (c *Cluster) StartNeighbour() (*Cluster, error) {
 	n := &Cluster{Config: c.Config, network: c.network, owner: c}
 	n.Dir, n.Nodes, n.Machines = filepath.Join(c.Dir, "disks", "neighbour"), neighbourNodes, 0
 	return n, n.populate()
+}
+
+// Succeed puts another machine in the place of an isolated node, with the same name and labels. Its disk is empty, or the first's
+// last Snapshot. It is yet to be started. The first is no longer among the Members, and goes on until it is removed.
+func (c *Cluster) Succeed(first *Member, withSnapshot bool) (*Member, error) {
+	m := &Member{
+		Name: first.Name, Role: first.Role, Zone: first.Zone, Machine: first.Machine, Address: c.address(c.made),
+		cluster: c, host: c.hostOf(c.made), dir: first.dir + "-" + strconv.Itoa(c.made), args: slices.Clone(first.args),
+	}
+	m.args[slices.Index(m.args, "--listen")+1], m.args[slices.Index(m.args, "--dir")+1] = m.Address, m.dir
+	if err := m.prepare(); err != nil {
+		return nil, err
+	}
+	c.made++
+	c.Members = slices.Clone(c.Members)
+	c.Members[slices.Index(c.Members, first)] = m
+	first.ExpectExit()
+	if !withSnapshot {
+		return m, nil
+	}
+	return m, os.CopyFS(m.dir, os.DirFS(first.dir+".old"))
 }
 
 // SwapAddresses gives each of two isolated nodes the other's address. Neither is running.

@@ -122,6 +122,11 @@ func (d *Director) commandBeside(args ...string) (took history.Period) {
 		d.sleep(wait)
 		d.inflict(h, victims, r, func() { d.sleep(hold(r)) })
 	})
+	return d.mustRun(ctx, args...)
+}
+
+// mustRun runs a command that must succeed.
+func (d *Director) mustRun(ctx context.Context, args ...string) (took history.Period) {
 	took.From = d.t.Now()
 	output, err := d.Command(ctx, nil, args...)
 	took.To = d.t.Now()
@@ -136,6 +141,11 @@ func (d *Director) commandBeside(args ...string) (took history.Period) {
 // restoreAfter takes a backup, lets something befall its lines, and restores it into a dataset of its own. That is read
 // through, and removed. The restore excuses no answer about the other datasets. befall returns when disks were lost, if any were.
 func (d *Director) restoreAfter(befall func() (lost *history.Period)) {
+	d.restoreTaken(func(dir string) history.Period { return d.commandBeside("backup", dir) }, befall)
+}
+
+// restoreTaken is restoreAfter, with a backup that take makes.
+func (d *Director) restoreTaken(take func(dir string) history.Period, befall func() (lost *history.Period)) {
 	d.await(d.readStatus)
 	var others []string
 	for _, dataset := range d.status.Datasets {
@@ -155,7 +165,7 @@ func (d *Director) restoreAfter(befall func() (lost *history.Period)) {
 	dir, into := filepath.Join(d.Dir, "disks", "backup"), fmt.Sprint(history.RestoredPrefix, d.t.Now().Milliseconds())
 	setDatasets(into + ": {retention: 1s}") // Its horizon stays there, so the earlier lines must arrive anew.
 	setDatasets(into + ": {}")
-	taken := d.commandBeside("backup", dir)
+	taken := take(dir)
 	d.recover("healthy after the last fault")
 	lost := befall()
 	restored := d.commandBeside("restore", "--yes", "--into", into, dir)

@@ -35,6 +35,11 @@ func pairScenes() []Scene {
 	}
 	cutOff := scene("pair/cut-off-with-arbiter", 4, (*Director).cutOffWithArbiter)
 	cutOff.isolated = true
+	second := scene("pair/second-process", 6, func(d *Director) { d.withoutAZone(false, (*Director).startSecondProcess) })
+	second.isolated, second.suits = true, func(d *Director) bool { return len(d.nodes()) >= pairNodes && d.HasRoom() }
+	// It changes the datasets, after which a pair with a member away refuses earlier lines. So "*/*" leaves it out.
+	backup := scene("pairs-backup", 1, (*Director).backUpPairs)
+	backup.isolated = true
 	scenes := []Scene{
 		onPairs("pair/away", 8, func(d *Director) { d.hurtSurvivors(d.awaitArbiters) }),
 		onPairs("pair/lost-disk", 6, (*Director).loseDiskOfPair),
@@ -50,7 +55,12 @@ func pairScenes() []Scene {
 		scene("pair/delete", 3, (*Director).deleteOnPairs),
 		scene("pair/growth", 2, (*Director).growOnPairs),
 		scene("pair/accept-loss", 4, func(d *Director) { d.withoutAZone(false, (*Director).giveUpHalfOfPair); d.acknowledge(nil) }),
-		cutOff,
+		onPairs("pair/new-arbiter", 3, (*Director).loseArbiterThenMember),
+		onPairs("pair/drain", 3, (*Director).drainOnPairs),
+		scene("pair/lost-control", 3, func(d *Director) { d.withoutAZone(false, (*Director).loseControlOfPairs) }),
+		scene("pair/zone-returns-late", 2, (*Director).returnZoneBesideCopies),
+		scene("pair/gone-for-good", 2, (*Director).loseMemberForGood),
+		cutOff, second, backup,
 		// These judge speed, which needs a quiet machine, so "*/*" leaves them out.
 		scene("sick-pair-pauses", 1, (*Director).pauseAllNowAndThen),
 	}
@@ -185,9 +195,14 @@ func (d *Director) briefOutage(what string, faults func()) {
 	d.await(d.t.Serving)
 }
 
-// restartAlone restarts the process of a member that answers alone.
+// restartAlone restarts the process of a member that answers alone. It is not also the arbiter
+// of another of the absent node's shards, which would then be missing until that node returned.
 func (d *Director) restartAlone() {
-	a, b, _ := d.somePair()
+	var a, b *rig.Member
+	d.await(func() bool {
+		a, b, _ = d.somePair()
+		return !slices.ContainsFunc(d.status.Shards, func(s api.ShardStatus) bool { return s.Arbiter == b.Name && slices.Contains(s.Replicas, a.Name) })
+	})
 	d.inflict(kill, members{a}, d.r, func() {
 		d.sleep(hold(d.r))
 		d.briefOutage("a restarted member answers alone", func() {

@@ -103,8 +103,8 @@ The first version sent every piece from the last 16 changes. After one long coun
 
 ## An independent check
 
-Somebody who wrote none of this ran the `pair/*` scenes on 21 and 30 nodes, with four and six peers, at 1,000 lines and 15 reads a second. New scenes start a second process beside a first that runs on,
-replace an arbiter, wipe or roll back all of control, drain a node, take a backup, and give a member up as the manual says. One run rolled from 0.4.0 with a zone down. No answer was wrong, and no line was lost or counted twice.
+Somebody who wrote none of this ran the `pair/*` scenes on 12, 21 and 30 nodes, at 1,000 lines and 15 reads a second. New scenes start a second process beside a first that runs on,
+replace an arbiter, wipe or roll back all of control, drain a node, take a backup, and give a member up as the manual says. One run rolled from 0.4.0 with a zone down. Of 72,811 answers in 15 rounds none was wrong, and no line was lost or counted twice.
 
 | found | why | now |
 | --- | --- | --- |

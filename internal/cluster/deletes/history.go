@@ -2,6 +2,7 @@ package deletes
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -33,6 +34,8 @@ func (s Sources) History(ctx context.Context, m *shardmap.Map) ([]api.PastDelete
 			return nil, err
 		}
 	}
+	// A restore lists the volumes first, and a single record may be older.
+	slices.SortStableFunc(history, func(a, b api.PastDelete) int { return a.At.Compare(b.At) })
 	return history, nil
 }
 

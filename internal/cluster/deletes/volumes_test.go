@@ -178,8 +178,8 @@ func TestADeleteOfOverAMillionLinesGoesOnWhereItStopped(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 2, InMemory: true})
 	const requests, each = 21, deletion.MaxLines / 10
-	for i := range requests {
-		c.Ingest(client.IngestRequest{Key: fmt.Sprint(i), Body: append(bytes.Repeat([]byte("doomed\n"), each), "kept\n"...)})
+	for range requests {
+		c.Ingest(client.IngestRequest{Body: append(bytes.Repeat([]byte("doomed\n"), each), "kept\n"...)})
 	}
 	request, first := api.DeleteRequest{Query: "doomed", AllTime: true, Confirm: true, Timeout: "5m"}, api.DeleteReply{}
 	body, err := json.Marshal(request)
@@ -207,8 +207,8 @@ func TestACallerThatAsksForNoPartsHearsOnlyOfTheWholeDelete(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 2, InMemory: true})
 	const requests, each = 11, deletion.MaxLines / 10
-	for i := range requests {
-		c.Ingest(client.IngestRequest{Key: fmt.Sprint(i), Body: append(bytes.Repeat([]byte("doomed\n"), each), "kept\n"...)})
+	for range requests {
+		c.Ingest(client.IngestRequest{Body: append(bytes.Repeat([]byte("doomed\n"), each), "kept\n"...)})
 	}
 	request, reply := api.DeleteRequest{Query: "doomed", From: "1d", Confirm: true, Timeout: "5m"}, api.DeleteReply{}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour) // Call is impatient without a deadline.

@@ -55,7 +55,7 @@ func (s *subject) Field(name string) (string, bool) {
 	}
 }
 
-// lastPairs returns each name's distinct values, in order, if two or more pairs end the text. It knows no escapes.
+// lastPairs returns each name's distinct values, in order, if two or more pairs end the text. It knows no escapes. A URL is no pair.
 func lastPairs(text string) map[string][]string {
 	var pairs []line.Field
 	for rest, pair, ok := cutLastPair(text); ok; rest, pair, ok = cutLastPair(rest) {
@@ -80,7 +80,7 @@ func cutLastPair(text string) (rest string, pair line.Field, ok bool) {
 	}
 	rest, word := cutLast(text, ' ')
 	name, bare, ok := strings.Cut(word, "=")
-	return rest, line.Field{Name: name, Value: bare + quoted}, ok && name != ""
+	return rest, line.Field{Name: name, Value: bare + quoted}, ok && name != "" && !strings.Contains(name, "://")
 }
 
 // cutLast cuts around the last separator. With none, all of the text is after it.

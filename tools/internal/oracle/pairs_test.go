@@ -1,6 +1,8 @@
 package oracle
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,5 +63,28 @@ func TestAGatewayAddsOnlyTheFieldsThatAreExpected(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The oracle would otherwise expect a line to match by a field that it rightly lacks.
+func TestAGatewayAddsEveryFieldThatIsExpectedOfUntidyLines(t *testing.T) {
+	check := func(body []byte) {
+		stored, err := intaketest.Decode(t, func(b *normal.Builder, body string) error { b.JSONLines(body); return nil }, string(body))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, r := range stored {
+			firstLine, _, _ := strings.Cut(r.Message, "\n")
+			for name := range lastPairs(firstLine) {
+				if !slices.ContainsFunc(r.Fields, func(f line.Field) bool { return f.Name == name || f.Name == name+"_original" }) {
+					t.Fatalf("%q is stored without %q: %v", r.Message, name, r.Fields)
+				}
+			}
+		}
+	}
+	check([]byte(`{"message":"done by=[auth] status=511788 https://example.com/file?ids=195028&as=retry"}`))
+	start := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+	for batch := range gen.New(gen.Workload(gen.Untidy, 5000)).Batches(start, start.Add(20*time.Second)) {
+		check(batch.AppendJSON(nil))
 	}
 }

@@ -80,3 +80,7 @@ The [earlier run](large-fleet.md) served 415, on lines without accents and phras
 6. **The slowest calm jobs pay the tail twice,** since they need a second round.
 7. **Seals and merges are 31% of a calm node's CPU,** and folding accents 10%. The machines also give idle pages back to their hosts, so a node read 5 to 10 MB a second from its disk.
 8. **The searching gateways are not the limit.** They were half idle. Six gateways were too few for 960,000 lines a second: the busiest was 70% busy, and the median acknowledgement took 25 to 180 ms.
+
+## The questions for release 0.5.0
+
+The same fleet, lines and queries answer them again. One more needs the full size too: do [standbys](standbys.md) shorten the tail? They gained in two models, and lost on one machine.

@@ -24,6 +24,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Pieces of words are found in the vocabulary, and expressions by an automaton over patterns](matching.md)
 - [Phrases are found by a filter of joints, and stack frames by their own postings](joints.md)
 - [A frequent word's postings are divided by the text around it](contexts.md)
+- [The index has each word's place, in runs of strings](places.md)
 - [Match text as it is stored, and search an array before parsing it](matching-without-folding.md)
 - [Rank forms of query by cost, and fix the worst](forms-of-query.md)
 - [What a job costs a node beside matching its text](node-roofline.md)
@@ -79,6 +80,8 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [One design for admission](admission.md)
 - [Charge bytes before taking them, and meter all work](charge-first.md)
 - [Admit by cost](admit-by-cost.md)
+- [Nodes measure callers, and light ones go first](fair-callers.md)
+- [A rush meets no merge, and the slowest group's queue stays short](rushes.md)
 - [Dividing a shard's searches among uneven machines](balance.md)
 - [Why jobs were refused beside idle machines](busy-groups.md)
 - [What a lost zone and a hedge cost](cold-replicas.md)
@@ -186,6 +189,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Roles, and a sign-in that needs nobody once it is made](sign-in.md)
 - [Alert rules that outlive their gateway](alert-rules.md)
 - [Observe every run in order, and record a notice before sending it](alert-order-and-notices.md)
+- [A rule's labels are part of its alerts, and each Alertmanager is a receiver of its own](alert-routing.md)
 - [A click takes its number along](page-clicks.md)
 - [Live begins at the press, by rewinding the tail](live-rewinds.md)
 

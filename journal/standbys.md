@@ -1,7 +1,7 @@
 # Standbys: idle time spent on the tail
 
 **Decision.** From 24 shards up, a second replica works on each quick search in its spare time, and sends nothing. Once 95% of the shards have answered, the gateway asks the second replicas of the rest, which have their answers ready.
-The last few are raced again even if they are at work, and so are their later rounds. **The gain on a fleet is from two models. It has not run on separate machines, and on one machine it lost.**
+The last few are raced again even if they are at work, and so are their later rounds. **The gain is from two models. [On 477 machines](where-the-time-goes.md#standbys) the median did not move, and the p99 was lower in two pairs of three. On one machine standbys lost.**
 
 ## The problem
 
@@ -52,7 +52,7 @@ So a standby now begins 3 ms late, and small clusters have none. In the first mo
 | without | 17.0, 13.8, 10.3 | 52, 31, 25 | 13.7, 12.6, 12.2 |
 | with | 18.0, 14.1, 13.7 | 62, 49, 38 | 20.1, 18.7, 18.6 |
 
-So there are none unless the cluster has a machine for every two shards. One machine cannot give 24 nodes their own cores, and has neither the fleet's 29 ms of spread nor its cold replicas. **The next run of the fleet must compare `--no-standbys` with the default,** and the default must follow that.
+So there are none unless the cluster has a machine for every two shards. One machine cannot give 24 nodes their own cores, and has neither the fleet's 29 ms of spread nor its cold replicas.
 
 Before that rule, with 36 nodes, relays and live ingest, nodes finished 2,803 standbys and 73 were claimed. None of 1,005 answers was wrong.
 

@@ -12,7 +12,7 @@ One machine cannot give 30 nodes two cores and 3.6 million lines each, so [the t
 6. With merges that wait for idle time, and cheaper substrings, are all of 350 jobs a second complete through a zone's cut? One machine has too few cores to show the slowest of ten pairs.
 7. Pieces of IDs now have an index, the kernels have AVX2 forms, and fewer lines are built. Do all the goals for thirty machines hold, so that 600 are worth running? Processors without AVX-512 can only be imitated here.
 
-[Scale](../docs/scale.md#thirty-machines) has the method, and the latest run. Each run had fresh machines.
+[Scale](thirty-machines.md#the-figures-of-the-last-run) has the method, and the latest run. Each run had fresh machines.
 
 ## The first run
 
@@ -87,7 +87,7 @@ The trial's changes were kept.
 
 ## The sixth run
 
-[Scale](../docs/scale.md#thirty-machines) has it. It added [the index of pieces](pieces-of-ids.md) and [huge pages](huge-pages.md), and all its processors had AVX-512.
+[Scale](thirty-machines.md#the-figures-of-the-last-run) has it. It added [the index of pieces](pieces-of-ids.md) and [huge pages](huge-pages.md), and all its processors had AVX-512.
 For the first time all of 350 jobs a second were complete through a cut, with the busiest machine at 1.6 cores. The calm figures were the fourth run's, although three hosts took 0.2 to 0.5 of a core.
 The hosts were new again, so it cannot say what each change gained, and older processors remain an open question. It was enough to go on to [480 machines](large-fleet.md).
 
@@ -107,3 +107,19 @@ Their answers were not compared with the lines.
 | | from 5 s after that | 50 | 31 | 81 | 100% | 14 |
 | container | the first searches after loading | 50 | 100 | 2,000 | 97.5% | 79 |
 | | calm, later | 50 | 90 | 450 | 100% | |
+
+## The figures of the last run
+
+There are two gateways.
+
+| phase | jobs/s | s | p50 ms | p99 ms | complete | goal |
+| --- | --- | --- | --- | --- | --- | --- |
+| just after a bulk load | 50 | 20 | 27 | 86 | 100% | 3x the calm p99: met |
+| calm | 50 | 40 | 25 | 62 | 100% | 75 ms: met |
+| | 350 | 12 | 42 | 146 | 100% | |
+| | 500 | 20, 15 | 60, 46 | 250.3, 181 | 100% | all, in 250 ms: met once, and **missed** once by a hair |
+| a zone has just been cut off | 350 | 24 | 61 | 297 | 100% | all: met. 250 ms: **missed** |
+| | 50 | 12 | 41 | 231 | 100% | |
+
+The cluster's count equalled the 118,497,431 lines acknowledged. A sample of 1,055 answers was compared with the lines, and none was wrong.
+Capacity is that of the slowest three machines. On [older processors](thirty-machines.md#the-fifth-run), an earlier build completed only 76% of 500 a second, and this one has not been tried.

@@ -81,6 +81,77 @@ The [earlier run](large-fleet.md) served 415, on lines without accents and phras
 7. **Seals and merges are 31% of a calm node's CPU,** and folding accents 10%. The machines also give idle pages back to their hosts, so a node read 5 to 10 MB a second from its disk.
 8. **The searching gateways are not the limit.** They were half idle. Six gateways were too few for 960,000 lines a second: the busiest was 70% busy, and the median acknowledgement took 25 to 180 ms.
 
-## The questions for release 0.5.0
+The cluster counted the 1,940,779,295 lines that were sent. A sample of 1,878 answers, without substrings and expressions, was compared with the lines, and none was wrong.
 
-The same fleet, lines and queries answer them again. One more needs the full size too: do [standbys](standbys.md) shorten the tail? They gained in two models, and lost on one machine.
+## Release 0.5.0
+
+The same lines and queries ran at `ebd10664`, on another 500 machines of the same kind, for 350 core-hours. That build has [six peers](six-peers.md), [arbiters](zone-and-a-node.md), [places](places.md), [standbys](standbys.md) and [shorter queues](rushes.md).
+**These hosts stole 9% of the mean machine's time, and the first run's 5%.** That works against the new build. The run cannot say what each change gained, and their own entries do.
+
+| | calm, 50/s: typical | slowest 1% | 300/s: typical | slowest 1% | a zone down, 50/s: typical | a zone down, 500/s: typical |
+| --- | --- | --- | --- | --- | --- | --- |
+| **the job took** (0.4.0) | **69** (90) | **264** (891) | **137** (494) | **877** (1,895) | **91** (98) | **317** (1,295) |
+| **the limit** | **11** | **11** | **11** | **11** | **11** | **11** |
+| jobs complete | 100% | | 99.98% (57) | | 100% | 39% (25) |
+| *asking the shards:* half had answered | 19 | 27 | 29 | 49 | 20 | 63 |
+| 90% had | 30 | 51 | 47 | 104 | 31 | 108 |
+| the last had | 55 | 230 | 117 | 712 | 77 | 293 |
+| **the long tail** | **25** (48) | **179** (470) | **70** (392) | **608** (1,153) | **46** (53) | **185** (1,168) |
+| *asking again,* or waiting out the deadline | 1 | 30 | 2 | 84 | 2 | 5 |
+| *merging, writing, and reaching the client* | 13 | 13 | 20 | 92 | 13 | 22 |
+| the first 90%: computing | 1.2 | 6.4 | 1.1 | 7.6 | 1.6 | 1.6 |
+| on disk, or off the processor in mid-turn | 0.5 | 2.4 | 0.6 | 6.5 | 0.6 | 0.7 |
+| sending: the gateway's encoding, the network and the relay | 12.5 | 13 | 18.5 | 23 | 12 | 32 |
+| waiting: for the relay's bundle | 1.1 | 1.3 | 2.2 | 2.3 | 1.3 | 3.1 |
+| for the peer's barrier | 2.5 | 1.3 | 3.5 | 1.9 | 2.7 | 2.7 |
+| for other jobs | 0.4 | 1.7 | 2.2 | 7.7 | 1.0 | 14 |
+| the last shard: a fault, and the wait to hedge | 31 | 38 | 43 | 48 | 30 | 58 |
+| more work: its CPU | 2.6 | 46 | 3.9 | 46 | 3.5 | 4.3 |
+| a slower machine: work beyond its CPU | 1.9 | 102 | 7 | 327 | 5 | 6 |
+| waiting for other jobs | 1.7 | 27 | 40 | 267 | 10 | 187 |
+| waiting for its peer | 5.6 | 0 | 4.8 | 0 | 12 | 0 |
+| node machines, % of the time: computing | 17 | | 38 | | 19 | 39 |
+| in the node's system calls | 7 | | 12 | | 5 | 8 |
+| sending: the tunnels and the rest of the kernel | 8 | | 15 | | 7 | 13 |
+| on disk | 2 | | 2 | | 1 | 1 |
+| stolen by the host | 10 | | 9 | | 7 | 8 |
+| idle | 57 | | 25 | | 61 | 31 |
+| the 5% of machines most often last: their share of last answers | 36% | | 30% (84) | | 58% | 60% (99.7) |
+| their time stolen; idle | 22; 40 | | 25; 13 | | 34; 26 | 30; 11 |
+
+The calm column is the later of two stretches. The earlier one took 75 ms, and 506 for its slowest 1%.
+
+| jobs completed a second | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| all zones up, offered 300, 500 and 1,200 | 168, 233, 211 | **302, 499, 546** |
+| a zone down, offered 300 and 500 | 140, 121 | 208, 196 |
+| a zone down, offered 1,000 of the outage mix | 193 | 218 |
+| a zone down and one more node away, offered 300 | not run: all would be partial | 192 |
+| partial answers in the whole run | 4,807 | 46 |
+
+With a zone down and single nodes paused, 99.93% of jobs were complete, where 78% were. The bulk load's senders finished after 270, 309 and 370 s: half, 90% and the last.
+
+### Standbys
+
+Each searching machine also ran a gateway with `--no-standbys`, and the jobs went to each set in turn.
+
+| 50 jobs a second: p50, p99 ms | with | without |
+| --- | --- | --- |
+| the first 20 s of each | 75, 328 | 71, 323 |
+| the second 20 s of each | 69, 194 | 76, 428 |
+| a zone down | 91, 402 | 94, 540 |
+
+The median does not move, and the p99 was lower in two pairs of three. Each p99 rests on about ten jobs, so that is weak evidence. Standbys cost 7 points of a calm machine's time, which was idle. They stay on.
+
+### What stands in the way
+
+A calm job is 6 times its limit. With all zones up the fleet is now full on the whole, as the mean machine is only 19% idle at 500 a second. In order of size:
+
+1. **The hedge leaves too late.** It is 31 of the calm job's 69 ms. A standby has its answer ready, but is claimed only once 95% of the shards have answered, and the claim then needs its own barrier and round trips: 19 ms more.
+   Sending the standby's answer unasked when the first replica is silent, as a tied request would, could remove most of both.
+2. **With a zone down, robbed machines still set the limit.** The mean machine is 31% idle while 5% of them, with 30% stolen, give 60% of the last answers. The [best division](six-peers.md#the-limit-of-each-layout) would use them all, but a first replica gives up at most half of a shard's searches to each fellow.
+   Capacity fell to 0.37 of the calm one, where two thirds of the machines should keep 0.67. Control also quarantined 17 slow nodes during the run, and their copies were part of the load.
+3. **A job costs a machine twice its search.** From 50 jobs a second without standbys to 500, machines went from 25 to 70% busy. So each further job took 2.0 ms, of which the search was 1.0. The rest is messages, barriers, relays and tunnels. Sending is also two thirds of a typical shard's round.
+4. **Diverted batches make second rounds.** With a zone down, 43% of jobs had one, against 22% when calm, and 79% with one more node away. Robbed nodes seem to count as stalled, so that their writes move.
+5. **The slowest jobs are costly queries on a cold or robbed machine:** 46 ms of CPU where the typical shard needed 6, and three to eight times as long by the clock.
+6. **Acknowledgements were slow for 25 s after the bulk load,** with a median of 4.7 s in the first 15, where the first run had 0.2 s. This has not been traced. The suspects are diversions from nodes that are busy merging, and the six gateways, one of which lost 39% of its time.

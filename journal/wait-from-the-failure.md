@@ -21,6 +21,7 @@ These options were reasoned about. Only the last was built.
 | **A date for each node, on a counted clock** | |
 
 The controller writes the clock's reading in each map that it issues. A node counts on from the last map that it received, and reports the sum. A new controller takes the lower median of the machines' counts, if that is ahead of its map.
+It takes each count from the node's first heartbeat. It first took the latest, and lost the whole absence in about one start of twenty: it had issued a map before most nodes were heard, and those that received it counted from there.
 It does so only before it has dated any failure, since a later jump would shorten that failure's wait. A node starts its count again at each map, so that it is never ahead of the controller which issued the map.
 
 Each error makes the wait longer, and is bounded:

@@ -27,10 +27,19 @@ func (r *repairClock) advance(now time.Time, known time.Duration) time.Duration 
 func (c *controller) readRepairClock() time.Duration {
 	known := c.current.RepairClock
 	if c.roster.calm < c.member.config.Policy.ShrinkAfter && !c.roster.mostlySilent {
-		counted, _ := c.roster.median(func(s *session) int64 { return s.beat.RepairMillis })
+		counted, _ := c.roster.median(c.roster.repairMillisOf)
 		known = max(known, time.Duration(counted)*time.Millisecond)
 	}
 	return c.repairClock.advance(time.Now(), known)
+}
+
+// repairMillisOf goes by a node's first heartbeat. The node counts anew from any map that it is sent,
+// and this controller may have issued one before it had heard enough nodes to heed them.
+func (r *roster) repairMillisOf(s *session) int64 {
+	if s.counted == 0 {
+		return 0
+	}
+	return s.counted + (r.now - s.joined).Milliseconds()
 }
 
 // storeFailures puts in the map what the next controller needs to go on with the planner's waits.

@@ -8,6 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 func TestTheRepairClockHeedsMostNodesCountsAndNoWallClock(t *testing.T) {
@@ -26,8 +27,10 @@ func TestTheRepairClockHeedsMostNodesCountsAndNoWallClock(t *testing.T) {
 		leader := &controller{member: &Member{config: Config{Policy: placement.DefaultPolicy}}, current: &shardmap.Map{RepairClock: day}, roster: newRoster()}
 		leader.roster.calm, leader.roster.mostlySilent = c.calm, false
 		for i, count := range c.counts {
-			beat := &msg.Heartbeat{RepairMillis: count.Milliseconds(), Clock: time.Now().Add(365 * day).UnixNano()}
-			leader.roster.nodes[fmt.Sprint("n", i)] = &session{up: true, beat: beat}
+			conn := new(wire.Conn)
+			for _, count := range []time.Duration{count, min(count, day)} { // After its first heartbeat, it counts from this controller's map.
+				leader.roster.record(conn, &msg.Heartbeat{Name: fmt.Sprint("n", i), RepairMillis: count.Milliseconds(), Clock: time.Now().Add(365 * day).UnixNano()})
+			}
 		}
 		if got := leader.readRepairClock(); got != c.want {
 			t.Errorf("%s: the clock reads %v, want %v", name, got, c.want)

@@ -38,6 +38,9 @@ type session struct {
 	up    bool
 	// incumbent says that the member had been accepted before it made this connection.
 	incumbent bool
+	// counted is the RepairMillis of its first heartbeat, which came at joined.
+	counted int64
+	joined  time.Duration
 
 	// The member's map.
 	version   uint64 // the last one sent, or 0 if it needs a whole map
@@ -118,7 +121,7 @@ func (r *roster) record(conn *wire.Conn, beat *msg.Heartbeat) (s *session, fresh
 			old.conn.Close()
 			r.disconnect(old.conn)
 		}
-		s, fresh = &session{conn: conn, beat: beat, incumbent: beat.Accepted}, true
+		s, fresh = &session{conn: conn, beat: beat, incumbent: beat.Accepted, counted: beat.RepairMillis, joined: r.now}, true
 		if !beat.Gateway {
 			s.node = r.ids[beat.Name]
 		}

@@ -124,8 +124,10 @@ func LabelNames(fields []string, taken ...string) []string {
 	return names[len(taken):]
 }
 
+// HasTexts reports whether the rule has labels or annotations.
+func (a Alert) HasTexts() bool { return a.Labels != "" || a.Annotations != "" }
+
 // RoutesAlerts reports whether a rule has labels or annotations, or there are several Alertmanagers.
 func (s Set) RoutesAlerts() bool {
-	hasTexts := func(a Alert) bool { return a.Labels != "" || a.Annotations != "" }
-	return len(s.Notify().Alertmanager) > 1 || slices.ContainsFunc(s.Alerts(), hasTexts)
+	return len(s.Notify().Alertmanager) > 1 || slices.ContainsFunc(s.Alerts(), Alert.HasTexts)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/auth/guard"
 	"github.com/shardlight/shardlight/internal/model/params"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -109,6 +110,9 @@ func (s *Service) change(r *http.Request, change settings.AlertChange) (any, *gu
 		if err := s.config.Settings().CheckAlert(change.Rule); err != nil {
 			return nil, refusal(http.StatusBadRequest, "the rule cannot run: %v", err)
 		}
+	}
+	if change.Rule.HasTexts() && s.config.ClusterVersion() < shardmap.VersionAlertRouting { // An earlier controller would save the rule without them.
+		return nil, refusal(http.StatusConflict, "nothing was changed: an alert's labels and annotations %v", shardmap.ErrAwaitsUpgrade)
 	}
 	reply, err := s.config.Control(r.Context(), &msg.Admin{Operation: msg.ChangeAlertOperation, Request: encode(change)})
 	if err != nil {

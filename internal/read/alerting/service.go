@@ -22,6 +22,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/alert"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
@@ -33,6 +34,8 @@ type Config struct {
 	// Name and URL are the gateway's.
 	Name, URL string
 	Settings  func() settings.Set
+	// ClusterVersion is 0 until the gateway has a map.
+	ClusterVersion func() shardmap.ClusterVersion
 	// Now returns the cluster's time, in Unix nanoseconds.
 	Now func() int64
 	// Query answers a query with a role's access.

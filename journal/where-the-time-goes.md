@@ -130,6 +130,8 @@ The calm column is the later of two stretches. The earlier one took 75 ms, and 5
 | partial answers in the whole run | 4,807 | 46 |
 
 With a zone down and single nodes paused, 99.93% of jobs were complete, where 78% were. The bulk load's senders finished after 270, 309 and 370 s: half, 90% and the last.
+The cluster counted all 2,017,726,675 lines that were sent. A sample of 2,447 answers, without substrings and expressions, was compared with the lines, and none was wrong.
+That check costs about 10 core-hours. Its parts are uneven, since the largest sender has an eighth of the lines.
 
 ### Standbys
 

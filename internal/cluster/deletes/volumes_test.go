@@ -40,6 +40,9 @@ func fileWith(t *testing.T, text string) string {
 func foldSecret(t *testing.T, c *clustertest.Cluster) {
 	t.Helper()
 	for i := 0; ; i++ {
+		if i == 32 { // A volume does not mix erased deletes with others, and erasure may never catch up with a stream of them.
+			c.WaitFor("the deletes to be erased", func(s *api.Cluster) bool { return s.Deletions.Erased })
+		}
 		succeed(t, c, "admin", "delete", fmt.Sprint("absent", i), "--yes")
 		files, err := os.ReadDir(filepath.Join(c.Nodes[0].Dir, deletes.Dir))
 		must(t, err)

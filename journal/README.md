@@ -222,6 +222,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Run every package under the race detector, real processes included](race-detector.md)
 - [Suspected bugs that were left as they are](ruled-out.md)
 - [What receipts and the new readings cost a search and a write](costs-of-0.4.0.md)
+- [What a node gained in 0.5.0, and what it cost](costs-of-0.5.0.md)
 - [Checking receipts with two models and the simulation](checking-receipts.md)
 - [Statistics in the simulation and the fault tool](simulated-sums.md)
 - [Generate accents, many programs, and pastes from anywhere](honest-generator.md)

@@ -82,6 +82,7 @@ We first put a set of the batch's words before the sieve, and expected that to b
   but it takes whole batches, and 10,000 customers have a line in nearly every batch. It needs an excerpt that blanks single rows.
 - **Each delete is still a pass over every segment,** and a rewrite of those that have a line. A hundred separate deletes a day cost a hundred passes, so the manual says to use one file.
 - **Rules that were never applied to a segment run one by one.** That meets a disk that returns after thousands of deletes. Applying 41,000 to this store took 92 s, and 175 s before the index of words. Its replica answers slowly or not at all until it has caught up.
+- **Control calls deletes erased only when every node has caught up with all of them at once.** At five deletes a second, its count stood still through 82 of them, and moved once they paused. Whether the disks lag too was not measured.
 - **A restore of old lines opens every volume,** and holds them until a minute after its last batch.
 - **A volume's file is checked only at a start, or when it is needed.** If every copy rots while the members run, `status` is silent until a node restarts. Backups and `admin deletes` fail, and name the record.
 - **The disk grows for good,** on every node, by about 400 bytes a delete and 35 for each batch that it lists. The archive also keeps the records that volumes have taken in.

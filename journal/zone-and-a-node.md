@@ -249,7 +249,7 @@ With `-pairs`, and in one ordinary seed of 17, a zone is killed or cut off, perh
 - **In any other** all the usual faults run too, with deletes, growth and retention. *Plots* maroon a member with its arbiter, start its node elsewhere while it runs on, and leave the arbiter ignorant.
 - **Probes** ask every process that takes itself for one of a pair, three times a second, as the stalest gateway that could still have its standing. One that passes must hold every saved batch.
 
-5,473 seeds were run, with no wrong answer and no lost line. The goal was 20,000, and a seed takes about 0.6 s of a core. Among them were 250 each with deletes and growth, with receipts, and with retention in every history.
+5,473 seeds were run, with no wrong answer and no lost line. A seed takes about 0.6 s of a core. Among them were 250 each with deletes and growth, with receipts, and with retention in every history.
 Ten failed, because the new histories had a slip or asked for more than is promised. The 1,750 that ran after those were mended all passed.
 
 | seeds | what the history did |
@@ -259,6 +259,16 @@ Ten failed, because the new histories had a slip or asked for more than is promi
 | 1 | lost a member 0.6 ms after a third was added, which is [left](#what-is-left) |
 | 2 | wanted five rounds of 350 ms within 2 s, with credits that the simulation had shrunk |
 | 1 | emptied a second disk while a first process still reached a fellow. The shard was stranded, as after any two bad disks |
+
+15,000 more seeds with a zone down then ran at `7913e913`, with 882,919 answers checked. None gave a wrong answer or lost a line, but **six failed, and have not been traced.**
+Replay one with `go test ./internal/testing/sim -run TestSeeds -pairs -seeds 1 -first SEED`.
+
+| seeds | what failed |
+| --- | --- |
+| 25000004343, 25000011109, 25000011114 | Three of the six machines were destroyed, and some shards still had two members a minute after the last fault |
+| 25000010647 | A shard of three members was not healthy a minute after the last fault. One member stayed unproven |
+| 25000002339 | A request was refused as busy, where an answer was promised |
+| 25000010986 | An overview with a timeout of 12 ms was refused as busy, which the simulation did not accept |
 
 The removal of each rule is planted in `pair_bugs_test.go`. Eleven were found by seeds, within 106 of them. The other seven were not found in 200 seeds, so each has a script of its counterexample, which finds it at once.
 

@@ -45,6 +45,8 @@ const (
 	VersionDiversionPieces ClusterVersion = 7
 	// VersionDeleteVolumes folds the records of deletes into volumes, and gives them notes and lists of values.
 	VersionDeleteVolumes ClusterVersion = 7
+	// VersionSamplingRules lets a rule keep a share of its lines, or remove fields.
+	VersionSamplingRules ClusterVersion = 8
 )
 
 // FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.
@@ -63,7 +65,7 @@ func StillRuns(other string) error {
 func (m *Map) IsBelowFloor() bool { return m != nil && m.ClusterVersion < FloorClusterVersion }
 
 // SupportedClusterVersion is the highest that this program supports.
-var SupportedClusterVersion = max(VersionArbiters, linkedClusterVersion())
+var SupportedClusterVersion = max(VersionSamplingRules, linkedClusterVersion())
 
 // laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.
 var laterClusterVersion string

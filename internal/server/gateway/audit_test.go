@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/auth/creds"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
@@ -203,39 +202,17 @@ func checkProxyNamesUsers(s *secured) {
 
 // startNginx runs the location block of docs/security.md, with a password file as its sign-in.
 func (s *secured) startNginx(token string) (url string) {
-	program, err := exec.LookPath("/usr/sbin/nginx")
-	if err != nil {
+	if _, err := exec.LookPath(clustertest.Nginx); err != nil {
 		s.t.Skip("nginx is not installed")
 	}
 	doc, err := os.ReadFile("../../../docs/security.md")
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	dir, address := s.t.TempDir(), clustertest.Address(clustertest.Ports(s.t, 1))
+	address := clustertest.Address(clustertest.Ports(s.t, 1))
 	location := strings.NewReplacer("a:7480", s.addr(httpPort), "ca.pem", filepath.Join(s.dir, creds.PublicCAFile), "TOKEN", token).
 		Replace(string(regexp.MustCompile("(?s)```nginx\n(.*?)```").FindSubmatch(doc)[1]))
-	config := "daemon off; master_process off; pid pid; events {} http { access_log off;"
-	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-		config += kind + "_temp_path temp;"
-	}
-	config += fmt.Sprintf("server { listen %s; auth_basic logs; auth_basic_user_file users;\n%s}}", address, location)
-	for name, text := range map[string]string{"nginx.conf": config, "users": "cy@example.com:{PLAIN}secret\n"} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
-			s.t.Fatal(err)
-		}
-	}
-	nginx := exec.CommandContext(s.t.Context(), program, "-p", dir, "-c", "nginx.conf", "-e", "stderr")
-	nginx.Stderr, nginx.WaitDelay = s.t.Output(), time.Second
-	if err := nginx.Start(); err != nil {
-		s.t.Fatal(err)
-	}
-	s.t.Cleanup(func() { _ = nginx.Wait() }) // The test's context has killed it.
-	clustertest.Eventually(s.t, "nginx to listen", func() error {
-		reply, err := s.http.Get("http://" + address)
-		if err != nil {
-			return err
-		}
-		return reply.Body.Close()
-	})
+	clustertest.StartNginx(s.t, address, fmt.Sprintf("listen %s; auth_basic logs; auth_basic_user_file users;\n%s", address, location),
+		map[string]string{"users": "cy@example.com:{PLAIN}secret\n"})
 	return "http://" + address
 }

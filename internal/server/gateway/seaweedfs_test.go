@@ -7,13 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os/exec"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/shardlight/shardlight/internal/storage/objstore"
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
@@ -21,29 +19,15 @@ import (
 
 // startSeaweedFS runs a store on loopback, puts its address and keys in the environment, and returns a place in it.
 func startSeaweedFS(t *testing.T) (*url.URL, objstore.Store, *minio.Client) {
-	flags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	port, dir := clustertest.Ports(t, len(flags)), t.TempDir()
-	t.Setenv("AWS_ENDPOINT_URL", "http://"+clustertest.Address(port))
-	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "a key for tests")
-	weed := exec.CommandContext(t.Context(), "weed", "-logtostderr", "server", "-dir", dir, "-ip", "127.0.0.1", "-ip.bind", "127.0.0.1", "-s3", "-s3.port.iceberg=0",
-		"-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=100")
-	for i, flag := range flags {
-		weed.Args = append(weed.Args, fmt.Sprintf("-%s=%d", flag, port+i))
-	}
-	weed.Dir = dir
-	if err := weed.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = weed.Wait() }) // It is killed.
-
+	admin := clustertest.StartSeaweedFS(t)
+	t.Setenv("AWS_ENDPOINT_URL", admin.EndpointURL().String())
+	t.Setenv("AWS_ACCESS_KEY_ID", clustertest.StoreKeyID)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", clustertest.StoreSecret)
 	location := &url.URL{Scheme: "s3", Host: "logs", Path: "/prod"}
 	store, err := objstore.Open(location)
-	admin, failure := minio.New(clustertest.Address(port), &minio.Options{Creds: credentials.NewEnvAWS(), MaxRetries: 1})
-	if err := errors.Join(err, failure); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
-	clustertest.Eventually(t, "a bucket", func() error { return admin.MakeBucket(t.Context(), "logs", minio.MakeBucketOptions{}) })
 	clustertest.Eventually(t, "a first object", func() error { return store.Create(t.Context(), "first", []byte("0123456789")) })
 	return location, store, admin
 }

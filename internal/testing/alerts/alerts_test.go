@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -24,22 +22,6 @@ func must(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-}
-
-// start runs a program until the test ends, with its files in a folder that DIR in its arguments stands for.
-func start(t *testing.T, program string, files map[string]string, args ...string) {
-	path, err := exec.LookPath(program)
-	must(t, err)
-	m := clustertest.NewMember(t, program)
-	must(t, os.MkdirAll(m.Dir, 0o700))
-	for name, text := range files {
-		must(t, os.WriteFile(filepath.Join(m.Dir, name), []byte(text), 0o600))
-	}
-	m.Argv = []string{path}
-	for _, arg := range args {
-		m.Argv = append(m.Argv, strings.ReplaceAll(arg, "DIR", m.Dir))
-	}
-	m.Start()
 }
 
 // pager is Alertmanager's webhook. It notes the name, job and service of each alert that fires.
@@ -93,11 +75,11 @@ func TestAnErrorStormASlipAndAMissingShardAllPage(t *testing.T) {
 	}
 	port := clustertest.Ports(t, 2)
 	alertmanager, prometheus := clustertest.Address(port), clustertest.Address(port+1)
-	start(t, "prometheus-alertmanager", map[string]string{"config.yml": fmt.Sprintf(`
+	clustertest.StartProgram(t, "prometheus-alertmanager", map[string]string{"config.yml": fmt.Sprintf(`
 route: {receiver: pager, group_by: ["..."], group_wait: 0s}
 receivers: [{name: pager, webhook_configs: [{url: %q}]}]
 `, hook.URL)}, "--config.file=DIR/config.yml", "--storage.path=DIR/data", "--cluster.listen-address=", "--web.listen-address="+alertmanager)
-	start(t, "prometheus", map[string]string{"ca.pem": string(ca), "search.token": c.token("search"), "rules.yml": rules, "config.yml": jobs + fmt.Sprintf(`
+	clustertest.StartProgram(t, "prometheus", map[string]string{"ca.pem": string(ca), "search.token": c.token("search"), "rules.yml": rules, "config.yml": jobs + fmt.Sprintf(`
 global: {evaluation_interval: 1s}
 rule_files: [rules.yml]
 alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}

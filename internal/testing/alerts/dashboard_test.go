@@ -68,7 +68,7 @@ func TestEveryQueryOfTheDashboardGivesANumber(t *testing.T) {
 		targets = append(targets, `"`+address+`"`)
 	}
 	prometheus := clustertest.Address(clustertest.Ports(t, 1))
-	start(t, "prometheus", map[string]string{"config.yml": fmt.Sprintf(`
+	clustertest.StartProgram(t, "prometheus", map[string]string{"config.yml": fmt.Sprintf(`
 scrape_configs:
   - job_name: logs
     scrape_interval: 2s

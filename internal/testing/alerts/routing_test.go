@@ -24,10 +24,6 @@ func TestLabelledAlertsReachEachAlertmanagerThatIsUp(t *testing.T) {
 	}))
 	t.Cleanup(hung.Close)
 	first, second := clustertest.Address(port), clustertest.Address(port+1)
-	startAt := func(address string) {
-		start(t, "prometheus-alertmanager", map[string]string{"config.yml": "route: {receiver: nobody}\nreceivers: [{name: nobody}]"},
-			"--config.file=DIR/config.yml", "--storage.path=DIR/data", "--cluster.listen-address=", "--web.listen-address="+address)
-	}
 	apply := func(team, wait string) {
 		c.Apply(fmt.Sprintf(`
 alerts: [{name: Three, query: "level:error | stats count() as n by service | where n:=3", over: 1h, every: 1s, for: %s,
@@ -52,14 +48,14 @@ notify: {alertmanager: [%q, "http://%s", "http://%s"], webhook: %q}
 	}
 	saveErrors := errorSender(t, c, "--scope=ingest")
 
-	startAt(second)
+	clustertest.StartAlertmanager(t, second)
 	apply("web", "0s")
 	saveErrors("pay", 3)
 	holds(second, "web Declines 3")
 	if a, _ := direct.await(t, "pay", "firing"); a.Labels["team"] != "web" || a.Annotations["summary"] != "Declines" {
 		t.Errorf("the webhook heard %+v", a)
 	}
-	startAt(first)
+	clustertest.StartAlertmanager(t, first)
 	holds(first, "web Declines 3")
 
 	apply("payments", "1h") // An alert that is firing does not wait again.

@@ -99,7 +99,7 @@ func TestAlertsReachAlertmanagerWhileTheirGatewayIsKilled(t *testing.T) {
 	c := clustertest.StartSecured(t)
 	paged, direct := listen(t), listen(t)
 	alertmanager := clustertest.Address(clustertest.Ports(t, 1))
-	start(t, "prometheus-alertmanager", map[string]string{"config.yml": fmt.Sprintf(`
+	clustertest.StartProgram(t, "prometheus-alertmanager", map[string]string{"config.yml": fmt.Sprintf(`
 route: {receiver: pager, group_by: ["..."], group_wait: 0s, group_interval: 1s}
 receivers: [{name: pager, webhook_configs: [{url: %q}]}]
 `, paged.url)}, "--config.file=DIR/config.yml", "--storage.path=DIR/data", "--cluster.listen-address=", "--web.listen-address="+alertmanager)

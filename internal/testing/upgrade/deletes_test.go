@@ -20,7 +20,7 @@ import (
 func TestAnEarlierReleasesDeletesAreFoldedAndStillHold(t *testing.T) {
 	t.Parallel()
 	const lines = 80
-	old, current := clustertest.Release(t, releases[len(releases)-1].commit), clustertest.Binary(t)
+	old, current := clustertest.Release(t, beforeVolumes.commit), clustertest.Binary(t)
 	c := clustertest.Start(t, clustertest.Options{Shards: 1, Program: old, InMemory: true})
 	request, deleted := client.IngestRequest{Key: "a"}, 0
 	for i := range lines {

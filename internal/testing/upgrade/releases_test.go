@@ -12,13 +12,20 @@ import (
 
 type release struct{ name, commit string }
 
-// releases has one entry for each stored format, oldest first. The upgrade from the last must roll.
+// releases has one entry for each stored format, oldest first.
 var releases = []release{
 	{"0.1.0", "b2e364680df73618058ca2b3012426c6f5df9fb6"},
 	{"0.2.0", "76fe31c5df4abf1a44cee79b3db93ff22fd5d6dc"},
 	{"0.3.0", "30189e7e442c6571c5fb11ba0407883bf9c69080"},
 	{"0.3.3", "7ca0bd1d596514a612c801c27f73b7df81fe9cd9"},
+	{"0.5.0", "3df7d93cc80c58ae73154eefe15e73e841629aa8"},
 }
+
+// rolling are the releases from which an upgrade must roll.
+var rolling = releases[3:]
+
+// beforeVolumes is a release that does not fold its deletes.
+var beforeVolumes = releases[3]
 
 // belowFloor are the releases from which an upgrade takes a full stop.
 var belowFloor = releases[:3]

@@ -107,9 +107,10 @@ func (tr *traffic) during(t *testing.T, do func()) {
 	do()
 }
 
-func TestTheUpgradeRollsUnderLoad(t *testing.T) {
-	t.Parallel()
-	old, current := clustertest.Release(t, releases[len(releases)-1].commit), clustertest.Binary(t)
+func TestTheUpgradeRollsUnderLoad(t *testing.T) { forEach(t, rolling, rollInEachOrder) }
+
+func rollInEachOrder(t *testing.T, old string) {
+	current := clustertest.Binary(t)
 	for name, orderOf := range map[string]func(c *clustertest.Cluster) []*clustertest.Member{
 		"gateways last": func(c *clustertest.Cluster) []*clustertest.Member {
 			return slices.Concat(c.Controls, c.Nodes, c.Gateways)
@@ -145,8 +146,10 @@ func roll(t *testing.T, c *clustertest.Cluster, order []*clustertest.Member, old
 
 	tr.during(t, func() {
 		restartWith(current, order[:last]...)
-		if said := c.Run("admin", "apply", fileWith(t, settingsAfter), "--yes"); said.Code == 0 || !strings.Contains(said.Stderr, "upgrade") {
-			t.Errorf("a change of rules beside an old member gave %+v", said)
+		if first < int(shardmap.VersionReceipts) {
+			if said := c.Run("admin", "apply", fileWith(t, settingsAfter), "--yes"); said.Code == 0 || !strings.Contains(said.Stderr, "upgrade") {
+				t.Errorf("a change of rules beside a member that keeps no receipts gave %+v", said)
+			}
 		}
 		if got := c.Status().ClusterVersion; got != first {
 			t.Errorf("beside an old member, the cluster version went from %d to %d", first, got)

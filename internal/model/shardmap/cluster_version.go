@@ -45,6 +45,8 @@ const (
 	VersionDiversionPieces ClusterVersion = 7
 	// VersionDeleteVolumes folds the records of deletes into volumes, and gives them notes and lists of values.
 	VersionDeleteVolumes ClusterVersion = 7
+	// VersionLeeway lets a busy cluster's nodes and relays hold searches back a little, to share packets.
+	VersionLeeway ClusterVersion = 8
 	// VersionSamplingRules lets a rule keep a share of its lines, or remove fields.
 	VersionSamplingRules ClusterVersion = 8
 )

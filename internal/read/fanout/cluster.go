@@ -41,7 +41,7 @@ type Cluster struct {
 	wg       sync.WaitGroup
 	spare    sync.Pool // of *Fanout
 	tree     Tree
-	train    train
+	station  station
 
 	hasStanding func() bool
 

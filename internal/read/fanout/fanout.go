@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -57,6 +56,10 @@ type Fanout struct {
 	news         bool // the Asker has heard something since Wait began
 	sent         bool // a round has begun
 	readsArchive bool
+
+	// train is set while the first rounds are being encoded to leave with it. leeway, as in msg.Ask, is then theirs.
+	train  *train
+	leeway time.Duration
 
 	// tie is as in msg.Ask, or 0 if there are no standbys. standbysDue is set until they are sent.
 	tie                        uint64
@@ -189,6 +192,8 @@ func (f *Fanout) Ask(shards ...line.ShardID) {
 	if len(shards) == 0 {
 		return
 	}
+	f.awaitTrain(len(shards))
+	defer f.leaveWithTrain()
 	now := Now()
 	origin := f.recorder.Begin(now)
 	for _, shard := range shards {
@@ -201,6 +206,8 @@ func (f *Fanout) Ask(shards ...line.ShardID) {
 
 // AskAll is Ask for every shard.
 func (f *Fanout) AskAll() {
+	f.awaitTrain(len(f.shards))
+	defer f.leaveWithTrain()
 	now := Now()
 	origin := f.recorder.Begin(now)
 	for i := range f.shards {
@@ -351,8 +358,7 @@ func (f *Fanout) act() (failed bool) {
 			return failed
 		}
 		now := Now()
-		wait := f.trainWait(now)
-		bySector := f.groupBySector() && wait == 0
+		bySector := f.groupBySector() && f.train == nil
 		for i, a := range f.actions {
 			if bySector && i > 0 && sectorOf(a) != sectorOf(f.actions[i-1]) {
 				f.flush(false)
@@ -372,10 +378,8 @@ func (f *Fanout) act() (failed bool) {
 				f.asker.Excluded(a.Shard)
 			}
 		}
-		if wait > 0 {
-			f.cluster.train.board(f.held, wait)
-			f.held = slices.Delete(f.held, 0, len(f.held))
+		if f.train == nil {
+			f.flush(len(f.held) == 1) // One write costs less than waking a thread for it.
 		}
-		f.flush(len(f.held) == 1) // One write costs less than waking a thread for it.
 	}
 }

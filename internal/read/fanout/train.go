@@ -4,34 +4,54 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/critpath"
 	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
-// Packets are a third of a busy node's work. So while searches queue on the nodes, a gateway's first rounds wait a
-// little for each other, and leave together. They then share their packets and barriers. journal/gateway-costs.md has the measurements.
+// Packets are a third of a busy node's work. So while searches queue on the nodes, a gateway's first rounds wait a little for
+// each other, and leave together as a train. They then share their packets and barriers. journal/packets-under-load.md has the measurements.
+//
+// The searches wait before their rounds begin. So the wait is not taken for a slow shard, and no other message's write takes part of a train along.
 const (
 	// A train waits for one part in trainShare of the slowest shard's backlog, and for maxTrainWait at the most. Under minTrainWait there is none.
-	trainShare, minTrainWait, maxTrainWait = 2, 4 * time.Millisecond, 16 * time.Millisecond
+	trainShare, minTrainWait, maxTrainWait = 2, 4 * time.Millisecond, msg.MaxLeeway
+	// A train with maxRiders leaves at once, since more would save little.
+	maxRiders = 6
+	// A search with less time left than leastRiderTime waits for no train.
+	leastRiderTime = 16 * maxTrainWait
+	// trainFrom is the fewest rounds that a rider has.
+	trainFrom = 32
 )
 
-// train is the connections on which first rounds are being held. It is safe for concurrent use.
-type train struct {
+// station is where searches wait for a train. It is safe for concurrent use.
+type station struct {
 	mu sync.Mutex
-	// held is nil unless a train is waiting.
-	held map[*wire.Conn]struct{}
+	// waiting is nil unless a train is.
+	waiting *train
 	// last is when the last search came, and gap a moving average of the times between them.
 	last scatter.Time
 	gap  time.Duration
 }
 
+// train is some searches that begin together.
+type train struct {
+	due   chan struct{}
+	timer *time.Timer
+	// The station's mutex guards these. riders counts the searches that have yet to load their requests on held.
+	riders int
+	held   map[*wire.Conn]struct{}
+}
+
 // wait notes a search, and returns how long it may wait for others. That is 0 unless one is likely to come.
-func (t *train) wait(now scatter.Time, backlog func() time.Duration) time.Duration {
-	t.mu.Lock()
-	t.gap += (min(max(now-t.last, 0), 4*maxTrainWait) - t.gap) / 8
-	t.last = now
-	gap := t.gap
-	t.mu.Unlock()
+func (s *station) wait(now scatter.Time, backlog func() time.Duration) time.Duration {
+	s.mu.Lock()
+	s.gap += (min(max(now-s.last, 0), 4*maxTrainWait) - s.gap) / 8
+	s.last = now
+	gap := s.gap
+	s.mu.Unlock()
 	if gap > 2*maxTrainWait {
 		return 0
 	}
@@ -41,35 +61,74 @@ func (t *train) wait(now scatter.Time, backlog func() time.Duration) time.Durati
 	return 0
 }
 
-// board has the connections flushed with the train that is waiting, or else with a new one.
-func (t *train) board(conns []*wire.Conn, wait time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.held == nil {
-		t.held = map[*wire.Conn]struct{}{}
-		time.AfterFunc(wait, t.leave)
+// board joins the train that is waiting, or else a new one, and returns once that is due. The caller must then call load.
+func (s *station) board(wait time.Duration) *train {
+	s.mu.Lock()
+	t := s.waiting
+	if t == nil {
+		t = &train{due: make(chan struct{}), held: map[*wire.Conn]struct{}{}}
+		s.waiting, t.timer = t, time.AfterFunc(wait, func() { s.call(t) })
 	}
+	t.riders++
+	full := t.riders >= maxRiders
+	s.mu.Unlock()
+	if full {
+		t.timer.Stop()
+		s.call(t)
+	}
+	<-t.due
+	return t
+}
+
+// call lets a train's searches begin, unless they have.
+func (s *station) call(t *train) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waiting == t {
+		s.waiting = nil
+		close(t.due)
+	}
+}
+
+// load takes the connections on which a rider holds requests. The last rider sends them all.
+func (s *station) load(t *train, conns []*wire.Conn) {
+	s.mu.Lock()
 	for _, conn := range conns {
 		t.held[conn] = struct{}{}
 	}
-}
-
-func (t *train) leave() {
-	t.mu.Lock()
-	held := t.held
-	t.held = nil
-	t.mu.Unlock()
-	for conn := range held {
-		conn.Flush()
+	t.riders--
+	last := t.riders == 0
+	s.mu.Unlock()
+	if last {
+		for conn := range t.held {
+			conn.Flush()
+		}
 	}
 }
 
-// trainWait returns how long the actions may wait. Only the first rounds of a quick search on many shards do.
-func (f *Fanout) trainWait(now scatter.Time) time.Duration {
-	c, first := f.cluster, !f.sent
+// awaitTrain comes before so many rounds begin, and leaveWithTrain after. Only the first rounds of a quick search on many shards wait.
+func (f *Fanout) awaitTrain(rounds int) {
+	c, first, now := f.cluster, !f.sent, Now()
 	f.sent = true
-	if !first || len(f.actions) < groupFrom || f.scatter.Expected() == 0 {
-		return 0
+	if !first || rounds < trainFrom || f.scatter.Expected() == 0 || f.budget.Stop()-now < leastRiderTime {
+		return
 	}
-	return c.train.wait(now, func() time.Duration { return c.Backlog(now)[0] })
+	wait := c.station.wait(now, func() time.Duration { return c.Backlog(now)[0] })
+	if wait == 0 {
+		return
+	}
+	f.recorder.Spent(critpath.Merging, now)
+	f.train = c.station.board(wait)
+	f.recorder.Spent(critpath.Admission, Now())
+	if c.Map().ClusterVersion >= shardmap.VersionLeeway {
+		f.leeway = wait
+	}
+}
+
+func (f *Fanout) leaveWithTrain() {
+	if f.train != nil {
+		f.cluster.station.load(f.train, f.held)
+		clear(f.held)
+		f.train, f.leeway, f.held = nil, 0, f.held[:0]
+	}
 }

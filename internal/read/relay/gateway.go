@@ -30,6 +30,8 @@ type gateway struct {
 type handover struct {
 	to      *wire.Conn
 	arrived time.Time
+	// leeway is the most that any of them has. The Relay's mutex guards it.
+	leeway time.Duration
 	// in is how long they stayed, in nanoseconds.
 	in atomic.Int64
 }
@@ -114,8 +116,8 @@ func (g *gateway) sendRequests() {
 	g.unsent = nil
 }
 
-// hold takes over a reply that a node owes.
-func (g *gateway) hold(from *wire.Conn, search uint64, m msg.Message) {
+// hold takes over a reply that a node owes, and returns its request's leeway.
+func (g *gateway) hold(from *wire.Conn, search uint64, m msg.Message) time.Duration {
 	debt, now := g.debts[from], time.Now()
 	h := debt.handovers[search]
 	in := time.Duration(h.in.Load())
@@ -123,6 +125,7 @@ func (g *gateway) hold(from *wire.Conn, search uint64, m msg.Message) {
 	g.heldMu.Lock()
 	defer g.heldMu.Unlock()
 	g.held = append(g.held, heldReply{search, now, msg.Relayed{Node: debt.node, Message: m, Times: times}})
+	return h.leeway
 }
 
 // sendReplies sends those that are held, in the order that they came.
@@ -169,6 +172,7 @@ func (g *gateway) sendLoss(node shardmap.NodeID) {
 // waiting for company. The last few wait less: a reply that is still missing
 // then may have stalled, and the gateway must see which one that is. So do all, while
 // the gateway has at most fewSearches here: packets are then cheap, and it races the last shards the sooner.
+// A reply with leeway waits for half of that, or for an eighth among the last few.
 const (
 	longLinger           = 4 * time.Millisecond
 	shortLinger          = time.Millisecond
@@ -186,7 +190,7 @@ type bundle struct {
 
 // add notes a reply whose search awaits that many more, among so many open searches. It reports whether the
 // caller should send the bundle now. If not, the timer will.
-func (b *bundle) add(awaited, searches int) (sendNow bool) {
+func (b *bundle) add(awaited, searches int, leeway time.Duration) (sendNow bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if awaited == 0 {
@@ -196,9 +200,9 @@ func (b *bundle) add(awaited, searches int) (sendNow bool) {
 		}
 		return true
 	}
-	linger := longLinger
-	if awaited <= lastFew || searches <= fewSearches {
-		linger = shortLinger
+	linger := max(longLinger, leeway/2)
+	if awaited <= lastFew || searches <= fewSearches && leeway == 0 {
+		linger = max(shortLinger, leeway/8)
 	}
 	due := time.Now().Add(linger)
 	if !b.due.IsZero() && b.due.Before(due) {

@@ -113,6 +113,7 @@ func (r *Relay) Handle(c *wire.Conn, search uint64, m msg.Message) {
 	h := g.handoverTo(to)
 	if request {
 		r.relayed.Inc()
+		h.leeway = max(h.leeway, min(relayed.Leeway, msg.MaxLeeway))
 		g.asked(h, relayed.Node, search)
 	}
 }
@@ -176,11 +177,11 @@ func (r replies) hold(from *wire.Conn, id uint64, m msg.Message) *gateway {
 		release(m)
 		return nil
 	}
-	g.hold(from, search, m)
+	leeway := g.hold(from, search, m)
 	if m.Kind() != workingKind {
 		g.answered(from, search, 1)
 	}
-	if g.bundle.add(g.open[search], len(g.open)) {
+	if g.bundle.add(g.open[search], len(g.open), leeway) {
 		return g
 	}
 	return nil

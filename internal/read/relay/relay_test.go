@@ -64,7 +64,7 @@ func TestRepliesWaitForCompanyButNotForALateOne(t *testing.T) {
 		sent := make(chan time.Duration, 8)
 		b := bundle{send: func() { sent <- time.Since(start) }}
 		for awaited := 29; awaited > 0; awaited-- { // One reply never comes.
-			if b.add(awaited, fewSearches+1) {
+			if b.add(awaited, fewSearches+1, 0) {
 				t.Fatalf("the bundle left with %d replies awaited", awaited)
 			}
 			time.Sleep(190 * time.Microsecond)
@@ -74,8 +74,8 @@ func TestRepliesWaitForCompanyButNotForALateOne(t *testing.T) {
 		if len(sent) != 2 || <-sent != longLinger || <-sent != last {
 			t.Errorf("want two bundles, at %v and %v", longLinger, last)
 		}
-		b.add(1, 1)
-		if !b.add(0, 1) {
+		b.add(1, 1, 0)
+		if !b.add(0, 1, 0) {
 			t.Error("a search's last reply waited")
 		}
 		time.Sleep(time.Second)

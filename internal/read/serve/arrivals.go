@@ -16,6 +16,8 @@ const batchFrom, maxBatchWait = 8 * time.Millisecond, 12 * time.Millisecond
 type arrivals struct {
 	mu      sync.Mutex
 	waiting []*request // These count against maxPending.
+	// began is when requests last did, of those that could wait.
+	began time.Time
 }
 
 // batchWait returns how long new requests may wait without leaving a worker idle, or losing their place.
@@ -28,17 +30,38 @@ func (q *queue) batchWait(light bool) time.Duration {
 }
 
 // add passes the requests to begin after the wait, or sooner with those that are waiting already.
+// Those with leeway also wait until half of it has passed since the last ones began, which bounds the rate of barriers however many gateways ask.
 func (a *arrivals) add(requests []*request, wait time.Duration, begin func([]*request)) {
-	if wait == 0 || len(requests) == 0 || slices.ContainsFunc(requests, (*request).mayBeCostly) {
+	if !a.keep(requests, wait, begin) {
 		begin(requests)
-		return
+	}
+}
+
+// keep reports whether the requests will begin later.
+func (a *arrivals) keep(requests []*request, wait time.Duration, begin func([]*request)) bool {
+	if len(requests) == 0 || slices.ContainsFunc(requests, (*request).mayBeCostly) {
+		return false
+	}
+	pace := msg.MaxLeeway
+	for _, r := range requests {
+		pace = min(pace, r.halfLeeway())
+	}
+	if wait == 0 && pace == 0 {
+		return false
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.waiting) == 0 {
+		now := time.Now()
+		wait = max(wait, a.began.Add(pace).Sub(now))
+		if wait == 0 {
+			a.began = now
+			return false
+		}
 		time.AfterFunc(wait, func() { begin(a.take()) })
 	}
 	a.waiting = append(a.waiting, requests...)
+	return true
 }
 
 // mayBeCostly is true of a request that is dear to race, and so must be heard from soon. Its packets are little of its cost.
@@ -51,6 +74,6 @@ func (a *arrivals) take() []*request {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	taken := a.waiting
-	a.waiting = nil
+	a.waiting, a.began = nil, time.Now()
 	return taken
 }

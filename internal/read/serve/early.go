@@ -71,7 +71,7 @@ func (r *request) hearVerdict(st *store.Store, verdict replica.Verdict) (again b
 	}
 	send := func() {
 		r.answer(reply, now)
-		r.id.conn.FlushNow()
+		r.flush()
 		r.release()
 	}
 	// This is an event of the replica, which a large reply would hold up. Such a one takes longer than a turn to make.

@@ -49,6 +49,9 @@ type request struct {
 	// standby is nil unless the request is one.
 	standby *standby
 
+	// party is nil unless the request has leeway.
+	party *party
+
 	early earlyStart
 	// provisional is set while the session's snapshot may lack saved lines, as far as the request's worker has seen.
 	provisional bool
@@ -259,7 +262,7 @@ func (r *request) release() {
 func (r *request) refuse(how outcome, reason string) {
 	if !r.over.Load() {
 		r.finish(how, &msg.ReadRefused{Reason: reason})
-		r.id.conn.FlushNow()
+		r.flush()
 	}
 }
 
@@ -284,6 +287,7 @@ func (r *request) finish(how outcome, reply msg.Reply) {
 	delete(s.pending, r.id)
 	s.mu.Unlock()
 	r.hold(reply)
+	r.party.leave()
 	s.metrics.observe(how, time.Since(r.arrival))
 }
 

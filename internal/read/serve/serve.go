@@ -201,6 +201,7 @@ func (s *Server) accept(c *wire.Conn, id uint64, m msg.Request) {
 			c.Defer(func() {
 				arrived := c.Value.([]*request)
 				c.Value = nil
+				formParty(arrived)
 				s.begin(arrived)
 			})
 		}

@@ -102,7 +102,7 @@ func (r *request) await(done <-chan struct{}) error {
 // suspend ends a turn, calls wait, and begins another. wait reports false if the workers have been closed.
 func (r *request) suspend(wait func() bool) error {
 	r.report(r.endTurn())
-	r.id.conn.FlushNow()
+	r.flush()
 	open := wait()
 	wanted := r.beginTurn()
 	if !open || !wanted {

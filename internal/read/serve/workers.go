@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/gosched"
-	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 // maxHelpers bounds the memory of a node's helpers, at a megabyte or two each.
@@ -184,15 +183,15 @@ func (w *workers) sinceYield() time.Duration {
 // work runs a task, and then others, until it has given up its permit.
 func (w *workers) work(t task) {
 	for more := true; more; {
-		// replied is the connection that may hold a reply.
-		var replied *wire.Conn
+		// replied is the request whose connection may hold a reply.
+		var replied *request
 		ended := true
 		if t.help != nil {
 			t.session.runHelper(t.help)
 		} else {
-			replied = t.request.id.conn
+			replied = t.request
 			ended = t.request.step()
-			if !ended && t.session.class() == 0 && !t.request.mayBeCostly() && w.queue.batchWait(false) > 0 {
+			if !ended && t.request.party == nil && t.session.class() == 0 && !t.request.mayBeCostly() && w.queue.batchWait(false) > 0 {
 				replied = nil // Its answer is likely to follow at once, so a report of progress gets no packet of its own.
 			}
 		}
@@ -207,16 +206,16 @@ func (w *workers) work(t task) {
 	}
 }
 
-func flush(conn *wire.Conn) {
-	if conn != nil {
-		conn.FlushNow()
+func flush(replied *request) {
+	if replied != nil {
+		replied.flush()
 	}
 }
 
 // mayShareAPacket reports whether a reply should wait for this task's step.
 // It should if the task is a new request from the same gateway, since most end in one step.
-func (t *task) mayShareAPacket(conn *wire.Conn) bool {
-	return t.request != nil && t.request.standby == nil && t.request.id.conn == conn && t.session.worked() == 0
+func (t *task) mayShareAPacket(replied *request) bool {
+	return replied != nil && replied.party == nil && t.request != nil && t.request.standby == nil && t.request.id.conn == replied.id.conn && t.session.worked() == 0
 }
 
 // next puts back the task that has just run, unless it has ended, and returns

@@ -1,6 +1,8 @@
 package msg
 
 import (
+	"time"
+
 	"github.com/shardlight/shardlight/internal/model/pb"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
@@ -42,6 +44,8 @@ type Relayed struct {
 	Times RelayTimes
 	// Unanswered marks a request that gets no reply.
 	Unanswered bool
+	// Leeway is that of the request's Ask. The relay may hold its replies back for half as long.
+	Leeway time.Duration
 }
 
 func (*Relayed) Kind() Kind { return 48 }
@@ -60,6 +64,7 @@ func (m *Relayed) Walk(c *pb.Codec) {
 	pb.Uint(c, 5, &m.Times.RoundTrip)
 	pb.Uint(c, 6, &m.Times.Held)
 	pb.Bool(c, 7, &m.Unanswered)
+	pb.Uint(c, 10, &m.Leeway)
 }
 
 // GiveBuffer tells a received message what memory it lies in, if it can reuse that.

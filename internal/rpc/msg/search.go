@@ -61,6 +61,8 @@ type Ask struct {
 	Caller uint32
 	// Light says that the search was admitted by Load.Light, so that is also what the node may refuse it by. Any other goes after light ones.
 	Light bool
+	// Leeway is how long in all the node may hold the request and its replies back, so that they share a barrier and packets with others.
+	Leeway time.Duration
 	// Marks are as in ShowMarks.
 	Marks shardmap.Marks
 	// Seen are the marks in the gateway's map, unless Marks imply them, and then any as in ShowMarks's WithEnded.
@@ -68,6 +70,9 @@ type Ask struct {
 	// Term, unless 0, lets a member of a pair answer on its arbiter's word. It stands in the map of a gateway that has its standing.
 	Term shardmap.Epoch
 }
+
+// MaxLeeway is the most Leeway that counts.
+const MaxLeeway = 32 * time.Millisecond
 
 // Asking returns a itself.
 func (a *Ask) Asking() *Ask { return a }
@@ -90,6 +95,7 @@ func (a *Ask) WalkAsk(c *pb.Codec) {
 		pb.Uint(c, 15, &a.Tie)
 		pb.Uint(c, 20, &a.Caller)
 		pb.Bool(c, 21, &a.Light)
+		pb.Uint(c, 24, &a.Leeway)
 	})
 }
 

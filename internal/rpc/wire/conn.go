@@ -67,8 +67,9 @@ type Conn struct {
 	done     chan struct{}
 	fake     func(id uint64, m msg.Message) // in place of sock: see Fake
 
-	// deferred holds the functions given to Defer. Only the reader's goroutine uses it.
-	deferred []func()
+	// Only the reader's goroutine uses these. deferred holds the functions given to Defer, which have waited for deferredBytes.
+	deferred      []func()
+	deferredBytes int
 
 	mu      sync.Mutex
 	pending []byte // frames that no write has taken yet
@@ -76,6 +77,9 @@ type Conn struct {
 	// writing is set while some goroutine is emptying pending.
 	writing bool
 	closed  bool
+	// flushAt is when flushTimer sends what is pending, by monotonic, or 0.
+	flushAt    int64
+	flushTimer *time.Timer
 }
 
 var processStart = time.Now()
@@ -175,6 +179,22 @@ func (c *Conn) FlushNow() {
 	}
 }
 
+// FlushWithin sends what is held after d, unless a write has taken it by then.
+func (c *Conn) FlushWithin(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	at := monotonic() + int64(d)
+	if len(c.pending) == 0 || c.flushAt != 0 && c.flushAt <= at {
+		return
+	}
+	c.flushAt = at
+	if c.flushTimer == nil {
+		c.flushTimer = time.AfterFunc(d, c.FlushNow)
+	} else {
+		c.flushTimer.Reset(d)
+	}
+}
+
 // startWriting reports whether the duty of writing has fallen to the caller.
 func (c *Conn) startWriting() bool {
 	c.mu.Lock()
@@ -186,22 +206,14 @@ func (c *Conn) startWriting() bool {
 	return true
 }
 
-// Defer runs f once the messages that arrived together with the present one
-// have been handled. It is for Handle alone.
-func (c *Conn) Defer(f func()) { c.deferred = append(c.deferred, f) }
-
-func (c *Conn) runDeferred() {
-	for _, f := range c.deferred {
-		f()
-	}
-	clear(c.deferred)
-	c.deferred = c.deferred[:0]
-}
-
 func (c *Conn) writePending() {
 	c.mu.Lock()
 	out := c.pending
 	c.pending, c.spare = c.spare[:0], nil
+	if c.flushAt != 0 {
+		c.flushAt = 0
+		c.flushTimer.Stop()
+	}
 	c.mu.Unlock()
 	if len(out) > 0 {
 		if err := c.sock.send(c.stream, out); err != nil {
@@ -262,7 +274,6 @@ func (c *Conn) closeLocked() {
 type hearing struct{ *Conn }
 
 func (h hearing) Read(p []byte) (int, error) {
-	h.runDeferred()
 	n, err := h.stream.Read(p)
 	if n > 0 {
 		h.heard.Store(monotonic())
@@ -280,7 +291,8 @@ func (c *Conn) run(h Handler) error {
 	if opener, ok := h.(Opener); ok {
 		opener.Opened(c)
 	}
-	frames := frameReader{r: bufio.NewReaderSize(hearing{c}, readBufferBytes), opaque: c.link != nil && c.link.pool.config.Opaque}
+	buffer := bufio.NewReaderSize(hearing{c}, readBufferBytes)
+	frames := frameReader{r: buffer, opaque: c.link != nil && c.link.pool.config.Opaque}
 	for {
 		id, m, err := frames.next()
 		if err != nil {
@@ -292,6 +304,9 @@ func (c *Conn) run(h Handler) error {
 		case *msg.Pong:
 		default:
 			h.Handle(c, id, m)
+		}
+		if len(c.deferred) > 0 && !c.moreCameTogether(buffer) {
+			c.runDeferred()
 		}
 	}
 }

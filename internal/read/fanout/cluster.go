@@ -67,12 +67,14 @@ type topology struct {
 	byID         map[shardmap.NodeID]*scatter.Node
 }
 
-// Tree shapes the relays. The zero value suits any cluster, and a simulation sets both fields.
+// Tree shapes the relays. The zero value suits any cluster, and a simulation sets its fields.
 type Tree struct {
 	// SectorSize is as in relay.Sectors.
 	SectorSize int
 	// Seed decides which nodes become relays. 0 draws one.
 	Seed uint64
+	// TrainWait, if set, is that of every train, however calm or small the cluster.
+	TrainWait time.Duration
 }
 
 // NewCluster connects to the nodes as the map names them. The caller must Close it.

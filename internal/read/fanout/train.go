@@ -110,10 +110,13 @@ func (s *station) load(t *train, conns []*wire.Conn) {
 func (f *Fanout) awaitTrain(rounds int) {
 	c, first, now := f.cluster, !f.sent, Now()
 	f.sent = true
-	if !first || rounds < trainFrom || f.scatter.Expected() == 0 || f.budget.Stop()-now < leastRiderTime {
+	if !first || f.scatter.Expected() == 0 || f.budget.Stop()-now < leastRiderTime {
 		return
 	}
-	wait := c.station.wait(now, func() time.Duration { return c.Backlog(now)[0] })
+	wait := c.tree.TrainWait
+	if wait == 0 && rounds >= trainFrom {
+		wait = c.station.wait(now, func() time.Duration { return c.Backlog(now)[0] })
+	}
 	if wait == 0 {
 		return
 	}

@@ -1,7 +1,10 @@
 package fanout
 
 import (
+	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -19,4 +22,25 @@ func TestATrainWaitsOnlyOnBusyNodesAndForLikelyCompany(t *testing.T) {
 			t.Errorf("%+v: it waits for %v", c, got)
 		}
 	}
+}
+
+func TestATrainLeavesWhenDueOrFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms, riders = time.Millisecond, maxRiders + 2
+		var s station
+		var all sync.WaitGroup
+		start, left := time.Now(), make([]time.Duration, riders)
+		for i := range left {
+			all.Go(func() {
+				s.load(s.board(20*ms), nil)
+				left[i] = time.Since(start)
+			})
+			time.Sleep(ms)
+		}
+		all.Wait()
+		want := append(slices.Repeat([]time.Duration{(maxRiders - 1) * ms}, maxRiders), (maxRiders+20)*ms, (maxRiders+20)*ms)
+		if !slices.Equal(left, want) {
+			t.Errorf("they left at %v, want %v", left, want)
+		}
+	})
 }

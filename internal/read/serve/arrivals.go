@@ -14,6 +14,8 @@ const batchFrom, maxBatchWait = 8 * time.Millisecond, 12 * time.Millisecond
 // arrivals lets the requests that come to a busy node share their barriers, which are about half of its packets.
 // They would have spent the wait in the queue anyway. A barrier that is sent later proves no less. See journal/busy-groups.md.
 type arrivals struct {
+	after func(time.Duration, func()) // as in Config
+
 	mu      sync.Mutex
 	waiting []*request // These count against maxPending.
 	// began is when requests last did, of those that could wait.
@@ -58,7 +60,11 @@ func (a *arrivals) keep(requests []*request, wait time.Duration, begin func([]*r
 			a.began = now
 			return false
 		}
-		time.AfterFunc(wait, func() { begin(a.take()) })
+		if due := func() { begin(a.take()) }; a.after != nil {
+			a.after(wait, due)
+		} else {
+			time.AfterFunc(wait, due)
+		}
 	}
 	a.waiting = append(a.waiting, requests...)
 	return true

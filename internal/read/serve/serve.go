@@ -70,6 +70,8 @@ type Config struct {
 	Warming func() bool
 	// Spare, if set, reports whether the processors have time for standbys. It must not block.
 	Spare func() bool
+	// After, if set, takes the place of time.AfterFunc for barriers that are put off. Only the simulation sets it.
+	After func(time.Duration, func())
 }
 
 // RepeatBytes returns a Config.RepeatBytes that suits the process's memory limit. A node of 4 GB gets 96 MiB, which holds some thousands of dashboards' queries.
@@ -116,6 +118,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, metrics: newMetrics(config.Metrics), pending: map[requestID]*request{}}
 	s.cells.bytes = cmp.Or(config.CellBytes, defaultCellBytes)
 	s.plans.room, s.dictionaries.room = config.RepeatBytes, int(config.RepeatBytes/2)
+	s.workers.arrivals.after = config.After
 	s.workers.start()
 	return s
 }

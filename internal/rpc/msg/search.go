@@ -61,7 +61,7 @@ type Ask struct {
 	Caller uint32
 	// Light says that the search was admitted by Load.Light, so that is also what the node may refuse it by. Any other goes after light ones.
 	Light bool
-	// Leeway is how long in all the node may hold the request and its replies back, so that they share a barrier and packets with others.
+	// Leeway is how long in all the node may hold the request and a reply back, so that they share a barrier and packets with others.
 	Leeway time.Duration
 	// Marks are as in ShowMarks.
 	Marks shardmap.Marks

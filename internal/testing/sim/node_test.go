@@ -77,7 +77,7 @@ func (w *world) startNode(n *node) {
 	})
 	r.startRelay()
 	r.awaitWitnesses()
-	r.server = serve.New(serve.Config{Relay: r.relay, Replicas: r, Log: w.logger(n.name)})
+	r.server = serve.New(serve.Config{Relay: r.relay, Replicas: r, Log: w.logger(n.name), After: r.barriersAfter})
 	w.cleanups = append(w.cleanups, r.server.Close)
 	r.agent.start(r.process, n.id, r.reports, r.follow)
 	if n.savedMap != nil {
@@ -245,6 +245,15 @@ func (r *nodeRun) Read(shard line.ShardID, searches []*msg.Ask, budget time.Dura
 		if d != nil {
 			r.work()
 		}
+	})
+}
+
+// barriersAfter is a serve.Config's After.
+func (r *nodeRun) barriersAfter(d time.Duration, begin func()) {
+	r.after(d, func() {
+		r.w.took("a barrier waits for company")
+		begin()
+		r.work()
 	})
 }
 

@@ -33,7 +33,7 @@ var rarePaths = []string{
 	"a barrier fetches", "a segment is copied whole", "a listed batch has expired",
 
 	"a round is hedged", "a round is hedged in mid-stream", "a line is too large for its credit",
-	"a reply is relayed", "a relayed request is cancelled", "a relay loses a node",
+	"a reply is relayed", "a relayed request is cancelled", "a relay loses a node", "a search has leeway", "a barrier waits for company",
 	"a replica reports progress", "a replica answers as a last resort", "a replica answers with a doubt",
 	"a count asks a home shard about diverted batches", "a stand-in folds a batch", "a stand-in is asked again without folding", "a gateway searches by a stale map",
 	"an answer is complete", "an answer is partial", "the deadline cuts an answer short", "a later page is read",

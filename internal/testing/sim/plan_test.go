@@ -55,6 +55,7 @@ type plan struct {
 
 	// The longest that each usually takes.
 	hop, fsync, pace time.Duration
+	trainWait        time.Duration // if set, searches leave in trains, with that leeway
 	jitter           time.Duration // the longest that one message in 8 takes
 
 	length              time.Duration

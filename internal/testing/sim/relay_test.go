@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"slices"
 	"testing/synctest"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
+
+var alwaysTrains = flag.Bool("trains", false, "every seed's searches leave in trains, as on a busy cluster")
 
 // These take away the rules of relays.
 func init() {
@@ -62,5 +65,6 @@ func (w *world) noteRelayed(m *msg.Relayed) {
 	_, reply := carried.(msg.Reply)
 	_, cancel := carried.(*msg.Cancel)
 	w.tookIf(reply, "a reply is relayed")
+	w.tookIf(m.Leeway > 0, "a search has leeway")
 	w.tookIf(cancel, "a relayed request is cancelled")
 }

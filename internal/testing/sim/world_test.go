@@ -8,6 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -73,6 +74,9 @@ func newWorldWith(seed uint64, adjust func(*plan), sums bool) *world {
 	w.plan.deletes = adjust == nil && (*alwaysDelete || seed >= firstDeletingSeed && seed%7 == 3)
 	w.plan.ships = adjust == nil && !w.plan.deletes && (*alwaysShip || seed%3 == 2)
 	w.plan.noHeadroom = seed%4 >= 2
+	if adjust == nil && (*alwaysTrains || seed%11 >= 9) {
+		w.plan.trainWait = msg.MaxLeeway >> (seed % 3)
+	}
 	w.plan.controlShort = seed%11 >= 7
 	w.plan.datasets = adjust == nil && (*alwaysDatasets || seed >= firstDatasetSeed && seed < firstDatasetSeed+datasetSeeds)
 	if w.plan.datasets && w.plan.retention == 0 {

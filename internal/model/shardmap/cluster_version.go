@@ -47,6 +47,8 @@ const (
 	VersionDeleteVolumes ClusterVersion = 7
 	// VersionLeeway lets a busy cluster's nodes and relays hold searches back a little, to share packets.
 	VersionLeeway ClusterVersion = 8
+	// VersionDatedBatches lets a count ask a shard to name its newest batches.
+	VersionDatedBatches ClusterVersion = 8
 	// VersionSamplingRules lets a rule keep a share of its lines, or remove fields.
 	VersionSamplingRules ClusterVersion = 8
 )

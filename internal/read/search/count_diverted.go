@@ -11,8 +11,8 @@ import (
 
 // A diverted batch may lie on its home shard too, which cannot know that. A count has each once, in these steps:
 //
-//  1. A stand-in counts each diverted batch apart. The gateway at once asks the home again,
-//     which says from the snapshot of its new count whether it holds the batch.
+//  1. A stand-in counts each diverted batch apart. Unless the home's reply tells (see diversions_dated.go), the gateway
+//     at once asks the home again, which says from the snapshot of its new count whether it holds the batch.
 //  2. The gateway remembers the batch. Later counts ask the home about it in their first round.
 //  3. While no second copy has been seen, they also have the stand-in fold the batch in with its ordinary ones.
 //     If a copy then turns up, that is a conflict, and the stand-in is asked again without folding.
@@ -50,7 +50,11 @@ type conflict struct {
 
 // diversionsFor returns what a shard's request says of the known batches.
 func (n *counter) diversionsFor(shard line.ShardID) msg.Diversions {
-	switch lists, lacked := n.known.of(shard), n.shards[shard].asked.lackedLists; {
+	lacked := n.shards[shard].asked.lackedLists
+	if n.shards[shard].youngLists {
+		lacked++
+	}
+	switch lists := n.known.of(shard); {
 	case lists.Listed() <= shortDiversions || lacked > 1:
 		return *lists
 	case lacked == 1:
@@ -111,6 +115,7 @@ func (n *counter) noteDiverted(standIn line.ShardID, batches []msg.DivertedCount
 	}
 	for i := range batches {
 		if int(batches[i].Home) < len(n.shards) {
+			n.settleByDated(batches[i].Home)
 			n.askIfOwed(batches[i].Home)
 		}
 	}

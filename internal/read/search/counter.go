@@ -39,6 +39,8 @@ type counter struct {
 	known     *knownDiversions
 	diverted  map[line.BatchID]*divertedBatch
 	conflicts []conflict
+	// dated is the question for the shards that are diverting.
+	dated msg.DatedBatches
 
 	// undercount is how short the first replies may have been for any one value.
 	undercount uint64
@@ -64,6 +66,8 @@ type countShard struct {
 	mustUnfold bool
 	// lacksLists counts the replies in which a replica has said that it does.
 	lacksLists int
+	// diverting and youngLists are set by askForDated and sendYoungLists.
+	diverting, youngLists bool
 	// asked is its latest question, and answered that of reply.
 	asked, answered countQuestion
 	// late says that some of its diverted batches had to be left out.
@@ -102,6 +106,8 @@ func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
 	n.part = g.add(n)
 	g.counters = append(g.counters, n)
 	n.askAboutUnpublished()
+	n.askForDated(m, fanout.Now())
+	n.sendYoungLists(fanout.Now())
 	for i := range n.shards {
 		n.askIfOwed(line.ShardID(i))
 	}
@@ -132,7 +138,10 @@ func (n *counter) Request(shard line.ShardID) msg.Request {
 	s, r := &n.shards[shard], &n.request
 	r.Holds, r.Only, r.Bytes = s.holds[:s.asked.holds], nil, math.MaxInt32
 	r.Known, r.Fold, r.Omit = n.diversionsFor(shard), s.asked.fold, s.omitted
-	r.Strays.Shard = shard
+	r.Strays.Shard, r.Dated = shard, msg.DatedBatches{}
+	if s.diverting {
+		r.Dated = n.dated
+	}
 	switch {
 	case s.asked.secondPass:
 		r.Only = n.only
@@ -205,6 +214,7 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		// Values can grow between the passes. The counts would then be short.
 		return errors.New("the shard's values outgrew their credit")
 	}
+	n.settleByDated(shard)
 	n.askIfOwed(shard)
 	return nil
 }

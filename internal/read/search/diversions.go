@@ -41,6 +41,8 @@ type diversions struct {
 	sweptAt  scatter.Time
 	era      homeEra
 	inPieces bool
+	// diverting has the homes that have lately diverted.
+	diverting map[line.ShardID]lastDiverted
 }
 
 const sweepsToForget = 6
@@ -94,6 +96,7 @@ func (d *diversions) noteStoodIn(standIn line.ShardID, batches []msg.DivertedCou
 		case !isKnown && d.added < maxDiversions && (!d.crowded || b.Ref.MinTime >= d.crowdedBefore):
 			d.change(diversion{ref: b.Ref, home: b.Home, standIn: standIn, learnt: now})
 			d.added++
+			d.noteDiverting(b, now)
 		}
 	}
 }
@@ -177,7 +180,7 @@ func (d *diversions) publish(now scatter.Time) {
 	if len(d.changes) == 0 {
 		return
 	}
-	d.published, d.publishedAt, d.changes, d.added = d.published.with(d.changes, d.inPieces), now, nil, 0
+	d.published, d.publishedAt, d.changes, d.added = d.published.with(d.changes, d.inPieces, now), now, nil, 0
 	if d.published.batches <= maxDiversions {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -27,9 +28,10 @@ const (
 // knownDiversions is a copy of diversions that never changes, for one count or many.
 type knownDiversions struct {
 	// buckets divides the batches by a hash of their ID. It is nil until there are any.
-	buckets []map[line.BatchID]diversion
-	batches int
-	shards  map[line.ShardID]*shardDiversions
+	buckets     []map[line.BatchID]diversion
+	batches     int
+	shards      map[line.ShardID]*shardDiversions
+	publishedAt scatter.Time
 }
 
 type shardDiversions struct {
@@ -37,6 +39,9 @@ type shardDiversions struct {
 	// changes counts the publications that have changed the lists, and born has the one that made each piece.
 	changes int
 	born    map[[16]byte]int
+	// changedAt is the time of the last of those, and freshListed the number of batches that freshOf gives.
+	changedAt   scatter.Time
+	freshListed int
 }
 
 var noDiversions shardDiversions
@@ -103,8 +108,8 @@ func (k *knownDiversions) each(visit func(diversion)) {
 type listEdit struct{ added, removed []line.BatchRef }
 
 // with returns the next publication. Its lists have pieces only if inPieces is set.
-func (k *knownDiversions) with(changes map[line.BatchID]diversion, inPieces bool) *knownDiversions {
-	next := &knownDiversions{buckets: make([]map[line.BatchID]diversion, knownBuckets), batches: k.batches, shards: map[line.ShardID]*shardDiversions{}}
+func (k *knownDiversions) with(changes map[line.BatchID]diversion, inPieces bool, now scatter.Time) *knownDiversions {
+	next := &knownDiversions{buckets: make([]map[line.BatchID]diversion, knownBuckets), batches: k.batches, shards: map[line.ShardID]*shardDiversions{}, publishedAt: now}
 	copy(next.buckets, k.buckets)
 	maps.Copy(next.shards, k.shards)
 	type shardEdit struct{ away, sole listEdit }
@@ -143,6 +148,10 @@ func (k *knownDiversions) with(changes map[line.BatchID]diversion, inPieces bool
 	for shard, edit := range edits {
 		was := cmp.Or(k.shards[shard], &noDiversions)
 		next.shards[shard] = was.then(edit.away.applyTo(was.Away), edit.sole.applyTo(was.Sole), inPieces)
+		if lists := next.shards[shard]; lists != nil {
+			fresh := next.freshOf(shard)
+			lists.changedAt, lists.freshListed = now, fresh.Listed()
+		}
 	}
 	return next
 }

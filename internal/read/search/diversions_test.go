@@ -33,7 +33,7 @@ func TestListsAreTheSameHoweverTheirBatchesWereLearnt(t *testing.T) {
 			changes[b.ref.ID], all[b.ref.ID] = b, b
 		}
 		earlier, earlierAway := known, slices.Clone(known.of(0).Away)
-		known = known.with(changes, true)
+		known = known.with(changes, true, 0)
 		if !slices.Equal(earlier.of(0).Away, earlierAway) {
 			t.Fatalf("seed %d: an earlier publication has changed", seed)
 		}
@@ -49,7 +49,7 @@ func TestListsAreTheSameHoweverTheirBatchesWereLearnt(t *testing.T) {
 				sole[b.standIn] = append(sole[b.standIn], b.ref)
 			}
 		}
-		atOnce := new(knownDiversions).with(all, true)
+		atOnce := new(knownDiversions).with(all, true, 0)
 		for shard := range line.ShardID(shards) {
 			got := known.of(shard)
 			slices.SortFunc(away[shard], compareRefs)

@@ -71,29 +71,32 @@ func TestCountsStayExactAsCopiesOfKnownBatchesTurnUp(t *testing.T) {
 func TestAPastOutageCostsLaterCountsNothing(t *testing.T) {
 	t.Parallel()
 	var listed atomic.Int64
-	r := newRig(t, rigConfig{shards: 3, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
+	onFakeClock(t, rigConfig{shards: 3, wrap: filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
 		if count, ok := m.(*msg.Count); ok {
 			listed.Add(int64(len(count.Holds) + count.Known.Listed()))
 		}
 		return true
-	})})
-	for i := range 3000 {
-		r.divert(5, 0, 1+i%2)
-	}
-	r.learn()
-	// Each of the nine replicas is sent its lists once, when it is first asked.
-	for count := 1; ; count++ {
-		listed.Store(0)
-		c := r.count("by", "v")
-		r.checkByValue(c)
-		stats := c.Summary.Stats
-		if listed.Load() == 0 && stats.ShardRequests-stats.Hedges-stats.Failovers == 3 && stats.BytesFromShards < 200 {
-			return
+	})}, func(t *testing.T, r *rig) {
+		for i := range 3000 {
+			r.divert(5, 0, 1+i%2)
 		}
-		if count == 10 {
-			t.Fatalf("a count still lists %d batches, and takes %+v", listed.Load(), stats)
+		r.learn()
+		r.learn()
+		time.Sleep(divertingFor + time.Second)
+		// Each of the nine replicas is sent its lists once, when it is first asked.
+		for count := 1; ; count++ {
+			listed.Store(0)
+			c := r.count("by", "v")
+			r.checkByValue(c)
+			stats := c.Summary.Stats
+			if listed.Load() == 0 && stats.ShardRequests-stats.Hedges-stats.Failovers == 3 && stats.BytesFromShards < 200 {
+				return
+			}
+			if count == 10 {
+				t.Fatalf("a count still lists %d batches, and takes %+v", listed.Load(), stats)
+			}
 		}
-	}
+	})
 }
 
 func TestAStandInThatCannotUnfoldIsMissing(t *testing.T) {

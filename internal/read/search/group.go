@@ -215,6 +215,7 @@ func (g *Group) Request(shard line.ShardID) msg.Request {
 		*part.Asking() = msg.Ask{}
 	}
 	listOnce(parts)
+	askForDatedOnce(parts)
 	return &g.several
 }
 
@@ -243,6 +244,7 @@ func (g *Group) Reply(shard line.ShardID, reply msg.Reply) error {
 	if len(replies) != asked {
 		return fmt.Errorf("%d questions got %d answers", asked, len(replies))
 	}
+	var dated msg.DatedBatches
 	for _, reply := range replies {
 		part := s.open.first()
 		s.open &^= 1 << part
@@ -253,6 +255,7 @@ func (g *Group) Reply(shard line.ShardID, reply msg.Reply) error {
 			continue
 		}
 		s.putOff &^= 1 << part
+		shareDated(g.parts[part], reply, &dated)
 		if err := g.parts[part].Reply(shard, reply); err != nil {
 			return err
 		}

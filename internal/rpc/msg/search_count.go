@@ -70,6 +70,8 @@ type Count struct {
 	Page CellPage
 	// Dictionary, if it has an ID, lets a count by one field with no Step or Only be given as Packed.
 	Dictionary Dictionary
+	// Dated asks which batches of some times the count includes.
+	Dated DatedBatches
 }
 
 func (*Count) Kind() Kind { return 46 }
@@ -100,6 +102,9 @@ func (m *Count) Walk(c *pb.Codec) {
 	}
 	if c.Decoding() || m.Dictionary.ID != 0 {
 		pb.Struct(c, 50, &m.Dictionary)
+	}
+	if c.Decoding() || m.Dated.Most > 0 {
+		pb.Struct(c, 60, &m.Dated)
 	}
 }
 
@@ -154,6 +159,8 @@ type Counts struct {
 	DictionaryLength int
 	// Packed has whole counts of values that Table leaves out. Total includes them.
 	Packed PackedCounts
+	// Dated answers the request's, unless the shard cannot tell.
+	Dated DatedBatches
 }
 
 func (*Counts) Kind() Kind { return 47 }
@@ -180,6 +187,9 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Bool(c, 50, &m.UsesDictionary)
 	pb.Uint(c, 51, &m.DictionaryLength)
 	pb.Bytes(c, 52, (*[]byte)(&m.Packed))
+	if c.Decoding() || m.Dated.Most > 0 {
+		pb.Struct(c, 60, &m.Dated)
+	}
 }
 
 // Size is about how many bytes the reply's counts take.

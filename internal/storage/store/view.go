@@ -46,6 +46,8 @@ type file struct {
 	firstArrival atomic.Int64
 	// latest is nil until latestRanges has been called.
 	latest atomic.Pointer[map[line.Dataset]latestRange]
+	// dated is nil until datedFrom has been called.
+	dated atomic.Pointer[datedEntries]
 	// deleted is nil until deletedLines has read the file.
 	deleted atomic.Pointer[deletedCount]
 	// unmergeable is set once the file has proved unfit to be merged, and unwritable if it cannot be rewritten at all. Both last until it is closed.

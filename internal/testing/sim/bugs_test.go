@@ -100,6 +100,7 @@ var mutants = []mutant{
 		"scan.order.Previous(key)", "key"),
 	plant("a count ignores the home shard's verdict", "read/search/count_diverted.go",
 		"b != nil && !apart[refs[i].ID] {", "b != nil && !apart[refs[i].ID] && false {"),
+	plant("a home leaves a batch out of its newest", "read/serve/diversions.go", "named.Add(ref.ID)", "_ = ref"),
 	plant("a packed value is spelled too", "read/serve/values_packed.go",
 		"uint32(lines), sum+lines\n", "uint32(lines), sum+lines\nfallthrough\n"),
 	plant("a node takes a dictionary's values twice", "read/serve/values_packed.go",

@@ -13,7 +13,7 @@ import (
 //
 // A batch that is stored at home and on a stand-in costs every count that covers it, and one that is only on the stand-in does not.
 // So a shard that is known to be out is sent nothing, but for a probe now and then if its member only refuses.
-// And while stalls are frequent, the batches that were already sent to a stalled node wait for it.
+// And the batches that were already sent to a stalled node wait for it, if its stalls tend to be short, or while stalls are frequent.
 
 const (
 	// A node has stalled once it has owed a reply for stallAfter, and for stallFactor times as long as its replies usually take.
@@ -25,6 +25,8 @@ const (
 	minProbeDelay, maxProbeDelay = 250 * time.Millisecond, 10 * time.Second
 	// Stalls may cause copiesAtOnce second copies, and then one in each copyEvery.
 	copiesAtOnce, copyEvery = 256, 4 * time.Second
+	// A node that has come back from a stall within divertAfter is expected to do so again, for hiccupsFor.
+	hiccupsFor = 5 * time.Minute
 )
 
 // silence times how long a node has owed a reply, and has said nothing.
@@ -34,6 +36,8 @@ type silence struct {
 	// usual is a moving mean of the time that a reply takes. Of the copies that were under way together, only one counts.
 	usual     time.Duration
 	sampledAt time.Duration
+	// hiccupsUntil is when its last short stall is forgotten.
+	hiccupsUntil time.Duration
 }
 
 func (s *silence) patience() time.Duration { return max(stallAfter, stallFactor*s.usual) }
@@ -41,11 +45,19 @@ func (s *silence) patience() time.Duration { return max(stallAfter, stallFactor*
 // replied takes the reply to a copy that was sent at some time.
 func (s *silence) replied(now, sent time.Duration) {
 	const weight = 8
+	if s.lasted >= s.patience() && s.lasted < divertAfter {
+		s.hiccupsUntil = now + hiccupsFor
+	}
 	if sent >= s.sampledAt {
 		s.usual += (min(now-sent, s.patience()) - s.usual) / weight
 		s.sampledAt = now
 	}
 	s.lasted = 0
+}
+
+// mayBeHiccup reports whether the silence is likely to end before a second copy could gain much.
+func (s *silence) mayBeHiccup(now time.Duration) bool {
+	return now < s.hiccupsUntil && s.lasted < divertAfter
 }
 
 // reviewSilence accounts for the time since the last Tick.
@@ -87,7 +99,8 @@ func (r *Router) shouldLeave(now time.Duration, f *flight) bool {
 	mayReply := func(node shardmap.NodeID) bool { return f.attempt(node).confirmed || r.responds(node) }
 	if !r.layout.TwoMachines(members, mayReply) {
 		r.noteOutage(now, shard)
-		return f.down || !f.isUnderWay() || r.copiesPaidAt-now < copiesAtOnce*copyEvery
+		mayReplySoon := func(node shardmap.NodeID) bool { return mayReply(node) || r.window(node).silence.mayBeHiccup(now) }
+		return f.down || !f.isUnderWay() || r.copiesPaidAt-now < copiesAtOnce*copyEvery && !r.layout.TwoMachines(members, mayReplySoon)
 	}
 	if !f.down && now >= r.outages[shard].probeAt {
 		return false

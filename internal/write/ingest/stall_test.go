@@ -188,6 +188,31 @@ func TestFrequentStallsCauseFewSecondCopies(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseStallsAreShortCausesSecondCopiesOnlyInALongOne(t *testing.T) {
+	p := newPairs()
+	stall := func(lasts time.Duration) (away, both int) {
+		p.paused[1] = true
+		p.run(lasts, 1)
+		p.paused[1] = false
+		p.run(3*time.Second, 1)
+		_, away, both = p.tally()
+		return away, both
+	}
+	stall(3 * stallAfter)
+	for range 20 {
+		if away, both := stall(3 * stallAfter); away == 0 || both > 0 {
+			t.Fatalf("in a short stall, %d batches went to a stand-in alone, and %d home as well", away, both)
+		}
+	}
+	if _, both := stall(5 * time.Second); both == 0 || slices.Max(p.took) > divertAfter+3*TickEvery {
+		t.Errorf("in a long stall, %d batches were sent again, and one took %v", both, slices.Max(p.took))
+	}
+	p.run(hiccupsFor, 0)
+	if _, both := stall(3 * stallAfter); both == 0 {
+		t.Error("batches waited for a node that had long been well")
+	}
+}
+
 func TestNoNodeStallsForTheGatewaysOwnTrouble(t *testing.T) {
 	p := newPairs()
 	p.start(1)

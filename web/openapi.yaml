@@ -19,7 +19,8 @@ info:
     overview's counts come after it. A stream that ends without one has failed.
 
     Gateways also take logs at /v1/logs (OTLP), /_bulk (Elasticsearch) and
-    /loki/api/v1/, which those projects specify.
+    /loki/api/v1/, which those projects specify. At /mcp they serve the reads
+    as tools of the Model Context Protocol, whose tools/list describes them.
 servers:
   - url: /
 security:

@@ -38,6 +38,8 @@ type Entry struct {
 	Verdict string
 	// MayHaveActed means that a change was sent to control, and not refused. A failure of the request then does not show that nothing changed.
 	MayHaveActed bool
+	// OnlyIfDenied marks a request whose reads have entries of their own.
+	OnlyIfDenied bool
 	// Lines is the number of log lines in the reply.
 	Lines int64
 }

@@ -65,6 +65,9 @@ func (l *Log) Wrap(next http.Handler) http.Handler {
 
 func (l *Log) write(r *http.Request, entry *Entry, status int, started time.Time) {
 	entry.Verdict = cmp.Or(entry.Verdict, entry.verdictOf(status))
+	if entry.OnlyIfDenied && entry.Verdict != "denied" {
+		return
+	}
 	if entry.Who == "" && entry.Verdict == "denied" && !l.unnamed.Allow() {
 		return
 	}

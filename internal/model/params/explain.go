@@ -28,6 +28,11 @@ var synonyms = [][]string{
 	{"names", "name", "node", "nodes"},
 }
 
+// Unknown returns the error for a member of a JSON object that is not among names.
+func Unknown(name string, names []string) error {
+	return call{place: inJSON, names: names}.explainUnknown(name)
+}
+
 // explainUnknown returns the error for a name that the call does not take.
 func (c call) explainUnknown(name string) error {
 	if len(c.names) == 0 {

@@ -17,6 +17,7 @@ import (
 	"github.com/shardlight/shardlight/internal/read/alerting"
 	"github.com/shardlight/shardlight/internal/read/explore"
 	"github.com/shardlight/shardlight/internal/read/loki"
+	"github.com/shardlight/shardlight/internal/read/mcp"
 	"github.com/shardlight/shardlight/internal/read/search"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/web"
@@ -91,6 +92,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	searching := env.Guard.Wrap(creds.Search, small)
 	scoped.Handle("/api/", trail.Wrap(searching))
 	scoped.Handle(loki.Prefix, trail.Wrap(searching))
+	scoped.Handle(mcp.Path, trail.Wrap(env.Guard.Wrap(creds.Search, serveAgents(env, trail.Wrap(searching)))))
 	for _, route := range []string{
 		"GET /api/v1/searches", "POST /api/v1/searches", "POST /api/v1/searches/delete",
 		"GET /api/v1/alerts", "POST /api/v1/alerts", "POST /api/v1/alerts/remove", "POST /api/v1/alerts/preview",

@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/auth/audit"
+	"github.com/shardlight/shardlight/internal/cluster/member"
+	"github.com/shardlight/shardlight/internal/read/mcp"
+)
+
+// serveAgents serves the Model Context Protocol, to a client that has been admitted. reads guards and audits each read that a tool makes.
+func serveAgents(env *member.Env, reads http.Handler) http.Handler {
+	tools := member.LetInWhole(mcp.Handler(reads, member.Version(), env.Log))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		audit.EntryOf(r.Context()).OnlyIfDenied = true
+		tools.ServeHTTP(w, r)
+	})
+}
+
+// delays is member.Delays, but gives a tool's repeated read its whole timeout.
+func delays(r *http.Request) (sinceReceived, roundTrip time.Duration) {
+	sinceReceived, roundTrip = member.Delays(r)
+	if mcp.IsRepeat(r) {
+		return 0, roundTrip
+	}
+	return sinceReceived, roundTrip
+}

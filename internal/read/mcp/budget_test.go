@@ -109,7 +109,8 @@ func TestEveryResultFitsAndAdmitsItsCuts(t *testing.T) {
 		got := a.call(tool, arguments)
 		shown := len(got.Lines) + len(got.Buckets) + len(got.Rows) + len(got.Patterns) + len(got.Names)
 		_, data, _ := strings.Cut(got.text, "\n")
-		switch cut := shown < len(lines) || strings.Contains(data, "…[+"); {
+		headCut := arguments["max_bytes"].(int) < 2048 && strings.Contains(got.Verdict, "nothing fits")
+		switch cut := headCut || shown < len(lines) || strings.Contains(data, "…[+"); {
 		case refusal != nil:
 			if got.Status != "error" && got.Status != "busy" {
 				r.Fatalf("a refusal gave %.2000s", got.text)

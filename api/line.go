@@ -51,4 +51,19 @@ type Error struct {
 	// Position is set for a mistake in the query: its offset in bytes from
 	// the start of q, encoded as UTF-8.
 	Position *int `json:"position,omitempty"`
+	// OverQuota is set if a quota keeps lines from being saved.
+	OverQuota *OverQuota `json:"over_quota,omitempty"`
 }
+
+// OverQuota says which of a request's lines wait for a quota. The others may have been saved, and a retry stores them once.
+type OverQuota struct {
+	Dataset string `json:"dataset"`
+	// Files has the share of the request that waits, from 0 to 1, by the lines' FileField. It is absent if the request was not read.
+	Files map[string]float64 `json:"files,omitempty"`
+}
+
+// FileField names the file that a line came from. Loggers use "file" for their source code.
+const FileField = "log_file"
+
+// QuotaWaitHeader, with the value "no", has a gateway refuse a request at once where it would hold it for a quota.
+const QuotaWaitHeader = "Shardlight-Quota-Wait"

@@ -25,6 +25,8 @@ type Error struct {
 	Position int
 	// RetryAfter is how long the gateway asked the caller to wait, if it did.
 	RetryAfter time.Duration
+	// OverQuota is set if lines were refused for a dataset's quota.
+	OverQuota *api.OverQuota
 
 	busy *api.Summary // the summary that came with a 429
 	slow bool         // a 429 came from a gateway that leaves reads to the others
@@ -65,6 +67,7 @@ func readRefusal(gateway string, resp *http.Response) *Error {
 	if body.Error.Error != "" {
 		e.Message = body.Error.Error
 	}
+	e.OverQuota = body.OverQuota
 	if body.Position != nil {
 		e.Position = *body.Position
 	}

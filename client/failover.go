@@ -113,7 +113,7 @@ func (c *Client) tryInTurn(ctx context.Context, req request, accept func(body io
 			left = append(left, i)
 			continue
 		}
-		if refused && refusal.StatusCode < 500 {
+		if refused && (refusal.StatusCode < 500 || refusal.OverQuota != nil) {
 			return err // every gateway would say the same, or the cluster needs less load
 		}
 		if !refused {

@@ -24,6 +24,8 @@ type IngestRequest struct {
 	// across one sender's requests. No two senders may share a Stream. Sequence rises with each request.
 	Stream   string
 	Sequence uint64
+	// NoQuotaWait has the request refused at once if some of its lines are for a dataset that is over its quota.
+	NoQuotaWait bool
 	// Params holds any other parameters, such as sent_at.
 	Params url.Values
 }
@@ -55,6 +57,9 @@ func (c *Client) Ingest(ctx context.Context, r IngestRequest) (accepted int, err
 	}
 	if r.Key != "" {
 		req.header.Set("Idempotency-Key", r.Key)
+	}
+	if r.NoQuotaWait {
+		req.header.Set(api.QuotaWaitHeader, "no")
 	}
 	reply := api.Accepted{Accepted: -1}
 	if err := c.do(ctx, req, decodeInto(&reply)); err != nil {

@@ -40,7 +40,9 @@ func tryRules(ctx context.Context, c *client.Client, text string) string {
 	}
 	run, examples := program.NewRun(normal.Origins), make([]string, len(list))
 	records, parts := normal.Rejoin(recordsOf(lines))
+	lots := rules.Lots(records)
 	for n, record := range records {
+		run.Lot = func() uint64 { return lots[n] }
 		hits := slices.Clone(run.Hits)
 		if run.ApplyToPart(&record, parts[n]).Dropped {
 			record = records[n]
@@ -60,8 +62,10 @@ func tryRules(ctx context.Context, c *client.Client, text string) string {
 	fmt.Fprintf(&report, "Of the newest %d lines%s:\n", len(records), caveat)
 	for i, rule := range list {
 		action := fmt.Sprintf("masked %d", run.Hits[i])
-		if rule.Drop {
+		if rule.Drops() {
 			action = fmt.Sprintf("dropped %d", run.Hits[i])
+		} else if rule.Remove != nil {
+			action = fmt.Sprintf("removed fields from %d", run.Hits[i])
 		} else if rule.Dataset != "" {
 			action = fmt.Sprintf("sent %d to %s", run.Hits[i], rule.Dataset)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/contain"
 	"github.com/shardlight/shardlight/internal/cluster/archive"
-	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -44,7 +43,7 @@ func (c *controller) applyFile(t ticket, request api.AdminRequest) *msg.AdminRep
 		if err != nil {
 			return "", badRequest{err}
 		}
-		if err := rules.CheckNew(before.Rules(), after.Rules()); err != nil {
+		if err := file.CheckNewRules(before); err != nil {
 			return "", badRequest{err}
 		}
 		// The file, and the checks above, went by the settings as a whole.

@@ -69,14 +69,14 @@ func reroutes(before, after settings.Set) map[string][]string {
 	}
 	// A new rule may take lines from any dataset. Those that an old one took go back to their senders', most likely the default one.
 	for _, rule := range after.Rules() {
-		if rule.Dataset != "" && !slices.Contains(before.Rules(), rule) {
+		if rule.Dataset != "" && !slices.ContainsFunc(before.Rules(), rule.Equal) {
 			for _, from := range settings.Datasets.Names(before) {
 				add(from, rule.Dataset)
 			}
 		}
 	}
 	for _, rule := range before.Rules() {
-		if rule.Dataset != "" && !slices.Contains(after.Rules(), rule) {
+		if rule.Dataset != "" && !slices.ContainsFunc(after.Rules(), rule.Equal) {
 			add(rule.Dataset, settings.DefaultDataset)
 		}
 	}

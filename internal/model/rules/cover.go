@@ -31,6 +31,8 @@ type cover struct {
 	unplaced []bool
 	// values are those that the message may have too.
 	values []value
+	// mentions has those values with their names, for a removal.
+	mentions map[mention]bool
 	// selectors are the fields by which the rules select lines.
 	selectors query.Fields
 	// steps is what is left for the search for copies.

@@ -37,3 +37,21 @@ func FuzzRules(f *testing.F) {
 		}
 	})
 }
+
+// FuzzRemoval removes any field from any line, between two masks.
+func FuzzRemoval(f *testing.F) {
+	f.Add("a.b", `x {"a":{"b":[1,{"c":"\""}],"b":}} a.b="q a.b=\"`, "a", `[{"b":"d"},{"b":`)
+	f.Add("pin", `{"log":"pin=\"7\" {\"pin\":7"} "pin":`, "extra_fields", "pin=7\nx=[{}]\n")
+	f.Add("b", `"b":"hunter2", "b"`, "line_piece", "2")
+	f.Fuzz(func(t *testing.T, removed, message, name, value string) {
+		program, err := Compile([]Rule{{Mask: "q=."}, {Remove: []string{removed}}, {Mask: "z=."}})
+		if err != nil {
+			return
+		}
+		r := record(message, name, value, removed, "hunter2")
+		program.NewRun(noOrigins).Apply(&r)
+		if _, has := r.Field(removed); has && !strings.Contains(removed, "masked") {
+			t.Fatalf("the field is left in %+v", r)
+		}
+	})
+}

@@ -38,6 +38,7 @@ func (run *Run) ApplyToPart(r *line.Record, part line.Part) Fate {
 			r.Fields[i] = line.Field{Name: l.masked.Fields[at].Name, Value: l.piece(l.masked.Fields[at].Value, at, part)}
 		}
 	}
+	r.Fields = slices.DeleteFunc(r.Fields, isRemoved)
 	return l.fate
 }
 

@@ -18,8 +18,12 @@ type masking struct {
 	run *Run
 	// cuts is nil unless the line is long.
 	cuts cuts
-	// examined says that suspect and room are set.
-	examined, suspect bool
+	// examined says that suspect is set, and owned that room is.
+	examined, suspect, owned bool
+	// removed says that a field may have the removedName.
+	removed bool
+	// probed is the bytes that findOrigin has had read.
+	probed int
 	// room is how many more bytes the line may grow by.
 	room int
 	// origins follow the message as it changes. They are read once a mask has found something there.
@@ -31,16 +35,11 @@ type masking struct {
 func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 	if !k.examined {
 		k.examined, k.suspect = true, k.run.suspects(r)
-		if k.suspect {
-			r.Fields = slices.Clone(r.Fields)
-		}
-		if k.suspect && k.cuts == nil {
-			k.room = max(0, min(r.Size()+growthBytes, line.MaxLineBytes-r.Size()-len(r.Fields)*len("_1000")))
-		}
 	}
 	if !k.suspect {
 		return false
 	}
+	k.own(r)
 	before := *r
 	if pushed.HasCopies(r.Fields) {
 		before.Fields = slices.Clone(r.Fields)
@@ -54,16 +53,7 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 	for _, i := range covered.copies {
 		k.run.keepAsRival(r.Fields[i])
 	}
-	spans := beyond(covered.message, head)
-	var replaced []span
-	if len(k.origins) > 0 {
-		replaced = slices.Clone(spans)
-	}
-	found = k.replace(m, &r.Message, spans, k.cuts[theMessage])
-	moveOrigins(k.origins, replaced, spans)
-	for i := range r.Fields {
-		found = k.replace(m, &r.Fields[i].Value, covered.fields[i], k.cuts[i]) || found
-	}
+	found = k.replaceAll(m, r, covered, head)
 	inKey = k.rename(m, r.Fields, covered.names) || inKey
 	switch {
 	case k.cuts != nil: // A long line has no hidden fields.
@@ -73,6 +63,32 @@ func (k *masking) apply(m *mask, r *line.Record) (found bool) {
 		pushed.Rewrite(r, &before)
 	}
 	return found || inKey
+}
+
+// own gives r fields that may be changed.
+func (k *masking) own(r *line.Record) {
+	if k.owned {
+		return
+	}
+	k.owned, r.Fields = true, slices.Clone(r.Fields)
+	if k.cuts == nil {
+		k.room = max(0, min(r.Size()+growthBytes, line.MaxLineBytes-r.Size()-len(r.Fields)*len("_1000")))
+	}
+}
+
+// replaceAll replaces what is covered of the message and the fields' values, and reports whether there was any.
+func (k *masking) replaceAll(m *mask, r *line.Record, covered *cover, headBytes int) (found bool) {
+	spans := beyond(covered.message, headBytes)
+	var replaced []span
+	if len(k.origins) > 0 {
+		replaced = slices.Clone(spans)
+	}
+	found = k.replace(m, &r.Message, spans, k.cuts[theMessage])
+	moveOrigins(k.origins, replaced, spans)
+	for i := range r.Fields {
+		found = k.replace(m, &r.Fields[i].Value, covered.fields[i], k.cuts[i]) || found
+	}
+	return found
 }
 
 // beyond cuts spans to what lies after an offset.

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
@@ -18,7 +17,7 @@ func CheckNew(stored, next []Rule) error {
 			err = q.RefuseForNewRule()
 		}
 		if err != nil {
-			return fmt.Errorf("rule %d: %w", i+1, err)
+			return &Error{i, err}
 		}
 	}
 	return nil

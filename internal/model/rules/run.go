@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
@@ -15,6 +17,8 @@ type Fate struct {
 type Run struct {
 	// Hits counts the lines that each rule has dropped, routed or changed.
 	Hits []int
+	// Lot returns the present line's, as Lots gives it. It must be set if a rule samples.
+	Lot func() uint64
 
 	program              *Program
 	read                 Reader
@@ -40,11 +44,12 @@ func (run *Run) apply(r *line.Record, part line.Part, cuts cuts) (fate Fate) {
 	run.look(r, part)
 	for i := range run.program.steps {
 		s := &run.program.steps[i]
-		if !run.takes(s, r) || s.mask != nil && !masking.apply(s.mask, r) {
+		if !run.takes(s, r) || s.Sample != nil && run.keeps(s) ||
+			s.mask != nil && !masking.apply(s.mask, r) || s.Remove != nil && !masking.remove(s.Remove, r) {
 			continue
 		}
 		run.Hits[i]++
-		if s.Drop {
+		if s.Drops() {
 			return Fate{Dropped: true}
 		}
 		if s.Dataset != "" {
@@ -52,6 +57,9 @@ func (run *Run) apply(r *line.Record, part line.Part, cuts cuts) (fate Fate) {
 		} else {
 			run.narrow(r, nil)
 		}
+	}
+	if masking.removed && cuts == nil { // A long line's parts lose theirs one by one.
+		r.Fields = slices.DeleteFunc(r.Fields, isRemoved)
 	}
 	return fate
 }

@@ -16,6 +16,8 @@ import (
 //	a drop   takes a line only if it surely matches, with each of the rival values
 //	a mask   takes a line unless it surely does not match, with each of them
 //	a route  has no safe side: it takes a line if what is in sight matches, with any of them that no earlier route has overruled
+//
+// A sample counts as a drop, and a removal as a mask.
 
 // maxReadings bounds the combinations of rival values that one rule tries. Past it, the rule cannot tell.
 const maxReadings = 64
@@ -199,11 +201,11 @@ func (run *Run) takes(s *step, r *line.Record) bool {
 	}
 	readings, all := run.readings(s, r)
 	switch {
-	case s.Drop:
+	case s.Drops():
 		return all && !slices.ContainsFunc(readings, func(r *line.Record) bool {
 			return s.match.Judge(r, run.sight) != query.Yes || s.searchMatch != nil && s.searchMatch.Judge(r, run.sight) != query.Yes
 		})
-	case s.mask != nil:
+	case s.hides():
 		return !all || slices.ContainsFunc(readings, func(r *line.Record) bool { return s.match.Judge(r, run.sight) != query.No })
 	}
 	if s.match.Match(readings[0]) {

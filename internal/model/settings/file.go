@@ -19,6 +19,8 @@ type File struct {
 	sections []*kind
 	entries  []Entry
 	lines    []int // of each entry
+	// ruleLines has the line of each rule, since they are one entry.
+	ruleLines []int
 }
 
 // ParseFile reads a settings file. An error names its line.
@@ -78,6 +80,11 @@ func readDocument(text string) (*yaml.Node, error) {
 
 func (f *File) addSection(k *kind, section pair) error {
 	f.sections = append(f.sections, k)
+	if k.name == rulesKind {
+		for _, rule := range section.value.Content {
+			f.ruleLines = append(f.ruleLines, rule.Line)
+		}
+	}
 	if k.shape == Whole {
 		return f.addEntry(k, section)
 	}
@@ -125,7 +132,7 @@ func (f *File) Apply(s Set, now int64) (Set, error) {
 	next := s.With(now, change...)
 	for i, e := range f.entries {
 		if err := kindNamed(e.Kind).check(next, e); err != nil {
-			return s, errorAt(f.lines[i], "%v", err)
+			return s, errorAt(f.lineOfRule(err, f.lines[i]), "%v", err)
 		}
 	}
 	return next, cmp.Or(checkRemaining(s, next), checkLimits(s, next))

@@ -2,7 +2,6 @@ package settings
 
 import (
 	"crypto/rand"
-	"reflect"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/rules"
@@ -79,7 +78,7 @@ func (s Set) recordingOfChange(next Set, history RuleHistory, now int64) []Entry
 
 // HasSameRules reports whether two sets have equal rules, in the same order.
 func (s Set) HasSameRules(other Set) bool {
-	return slices.EqualFunc(s.Rules(), other.Rules(), func(a, b rules.Rule) bool { return reflect.DeepEqual(a, b) })
+	return slices.EqualFunc(s.Rules(), other.Rules(), rules.Rule.Equal)
 }
 
 // movesSenders reports whether a name, an alias or a role that now leads to a dataset may lead elsewhere in next.

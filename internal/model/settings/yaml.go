@@ -3,6 +3,7 @@ package settings
 import (
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -118,6 +119,11 @@ func checkShape(node *yaml.Node, typ reflect.Type, what string) error {
 			if err := checkShape(item, typ.Elem(), "an item of "+what); err != nil {
 				return err
 			}
+		}
+	case typ.Kind() == reflect.Float64:
+		var number float64
+		if node.Decode(&number) != nil || math.IsNaN(number) || math.IsInf(number, 0) {
+			return errorAt(node.Line, "%s must be a number, such as 0.01", what)
 		}
 	case typ.Kind() == reflect.Struct:
 		return checkFields(node, typ, what)

@@ -153,6 +153,24 @@ func TestApplyTriesRulesOnRecentLines(t *testing.T) {
 	}
 }
 
+func TestApplyTriesSamplesAndRemovalsAndNoRemovedValueIsStored(t *testing.T) {
+	c, json := startRuled(t), intaketest.Protocols[0]
+	body := func(card string) []byte {
+		return []byte(strings.Repeat(`{"msg":"paid n=1 card=`+card+`","service":"shop"}`+"\n"+`{"msg":"seen","service":"crawler"}`+"\n", 4))
+	}
+	c.send(0, json, "", body("5500"))
+	said := c.apply(`{match: "service:=crawler", sample: 0.000000001}`, `{remove: [card]}`)
+	for _, want := range []string{`rule 1 would have dropped 4, such as "seen"`, `rule 2 would have removed fields from 4, such as "paid n=1 card=[masked]"`} {
+		if !strings.Contains(said, want) {
+			t.Errorf("want %q in:\n%s", want, said)
+		}
+	}
+	if reply := c.send(1, json, "", body(cardNumber)); reply != `{"accepted":4,"dropped":4}`+"\n" {
+		t.Errorf("the reply is %s", reply)
+	}
+	c.expectNoCardOnDisk()
+}
+
 func TestRetriesAcrossChangesOfRulesAreStoredOnce(t *testing.T) {
 	c := startRuled(t)
 	var requests []func()

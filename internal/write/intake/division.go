@@ -28,16 +28,18 @@ type leftLines struct {
 	indexes []int
 }
 
-// divide applies the present rules to a chunk.
-func (b *rulebook) divide(chunk ingest.Request) division {
+// divide applies the present rules to a chunk, whose lines have some lots.
+func (b *rulebook) divide(chunk ingest.Request, lots lots) division {
 	d := division{request: chunk, chunk: chunk, plan: plan{change: b.change, lines: len(chunk.Records), dataset: chunk.Dataset}}
 	if b.present != nil {
 		d.request = b.concealed(chunk)
 		d.request = d.request.Only(nil)
 		run, each := b.present.NewRun(normal.Origins), make([]fate, len(chunk.Records))
 		var r line.Record // It escapes, so all lines share it.
+		var present int
+		run.Lot = func() uint64 { return lots()[present] }
 		for i := range chunk.Records {
-			r = chunk.Records[i]
+			r, present = chunk.Records[i], i
 			outcome, dataset := run.ApplyToPart(&r, chunk.PartOf(i)), chunk.Dataset
 			if outcome.Dropped {
 				d.dropped.add(tallyOfRecord(&chunk, i))

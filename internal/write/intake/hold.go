@@ -34,15 +34,24 @@ var (
 		{"", longHold}, // rsyslog, which never retries
 	}
 	otlpSenders = []knownSender{{"collector", longHold}}
+	// linesShippers are other products that can post plain lines. Their holds are the usual ones.
+	linesShippers = []knownSender{{name: "vector"}, {name: "fluent"}, {name: "ruby"}, {name: "logstash"}, {name: "manticore"}, {name: "syslog-ng"}}
 )
 
 // holdFor returns the hold of the first of the senders that made r, or else shortHold.
 func holdFor(r *http.Request, senders []knownSender) time.Duration {
+	if s, known := findSender(r, senders); known {
+		return s.hold
+	}
+	return shortHold
+}
+
+func findSender(r *http.Request, senders []knownSender) (_ knownSender, known bool) {
 	agent := strings.ToLower(r.UserAgent())
 	for _, s := range senders {
 		if agent == s.name || s.name != "" && strings.Contains(agent, s.name) {
-			return s.hold
+			return s, true
 		}
 	}
-	return shortHold
+	return knownSender{}, false
 }

@@ -59,6 +59,7 @@ func (s *Service) take(w http.ResponseWriter, r *http.Request, u upload, j *job)
 		err = s.direct(r.Context(), j)
 	}
 	if err == nil {
+		s.setQuotaTerms(r, j)
 		body := s.unread.hold(r, u, j.scoped(s.config.Token(u.sender)))
 		defer body.close()
 		lines, err = s.receive(r.Context(), u, body, j, arrival)
@@ -100,7 +101,7 @@ func (s *Service) receive(ctx context.Context, u upload, held *heldBody, j *job,
 	err := held.await(waiting, func(ctx context.Context) (err error) {
 		j.charged, err = s.awaitRate(ctx, u.sender, max(u.length, 0))
 		if err == nil {
-			j.quotaCharged, err = s.awaitQuota(ctx, j.dataset, max(u.length, 0))
+			err = s.queueForQuota(ctx, j, max(u.length, 0))
 		}
 		if err == nil {
 			memory, err = s.admit(ctx, u.flow(), expectedBytes(u.length, u.encoding, u.limit))

@@ -18,9 +18,11 @@ import (
 // serveLines is the store's own protocol: one JSON object a line.
 func (s *Service) serveLines(w http.ResponseWriter, r *http.Request) {
 	j := &job{protocol: "json", hold: shortHold, decode: decodeLines}
+	_, isShipper := findSender(r, linesShippers)
+	j.canSetAside, j.impatient = !isShipper, r.Header.Get(api.QuotaWaitHeader) == "no"
 	lines, refused := s.take(w, r, s.uploadOf(w, r, MaxRequestBytes), j)
 	if refused != nil {
-		writeRefusal(w, refused)
+		writeJSON(w, refused.status, api.Error{Error: refused.text, OverQuota: j.overQuota})
 		return
 	}
 	writeJSON(w, http.StatusOK, api.Accepted{Accepted: lines, Dropped: j.dropped.lines})

@@ -24,6 +24,8 @@ const (
 	slowedFor = 3 * time.Second
 	// allowanceLasts is how long a gateway may spend a dataset's savings without hearing from control.
 	allowanceLasts = 3 * time.Second
+	// maxOverdraft bounds the debt of senders that are let past a quota, which holds the dataset's other senders after a flood has ended.
+	maxOverdraft = time.Minute
 	// A refused sender is reported for misdirectedFor, which is longer than most wait between retries. Up to maxMisdirected are.
 	misdirectedFor, maxMisdirected = time.Minute, 16
 )
@@ -109,6 +111,14 @@ func (m *Meter) charge(dataset string, quota settings.Quota, bytes int) (owing t
 	return time.Duration(min(max(0, -d.balance)/d.bytesPerSecond(now), math.MaxInt32) * float64(time.Second))
 }
 
+// overdraftLeft returns the bytes that would make a dataset owe for maxOverdraft.
+func (m *Meter) overdraftLeft(dataset string) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d := m.of(dataset)
+	return int(max(0, d.balance+d.bytesPerSecond(time.Now())*maxOverdraft.Seconds()))
+}
+
 // await holds a sender back until its dataset owes nothing, and charges it that many bytes. Senders go in the order that they came.
 func (m *Meter) await(ctx context.Context, dataset string, quota func() settings.Quota, bytes int) error {
 	m.mu.Lock()
@@ -129,7 +139,11 @@ func (m *Meter) await(ctx context.Context, dataset string, quota func() settings
 		}
 		sleep.For(ctx, min(owing, rateRecheck))
 	}
-	return fmt.Errorf("the dataset %s is over its quota of %v", dataset, quota())
+	return errOverQuota(dataset, quota())
+}
+
+func errOverQuota(dataset string, quota settings.Quota) error {
+	return fmt.Errorf("the dataset %s is over its quota of %v", dataset, quota)
 }
 
 func (m *Meter) saved(dataset string, lines, bytes int) {

@@ -16,7 +16,8 @@ import (
 type piece struct {
 	name pieceName
 	// as returns the piece on its way to a destination.
-	as func(destination) ingest.Request
+	as   func(destination) ingest.Request
+	lots lots
 	// job chooses the destination. If it is nil, the piece goes to fixed.
 	job   *job
 	fixed destination
@@ -25,6 +26,8 @@ type piece struct {
 	// keyed says that its sender has given it a key, or IDs.
 	keyed   bool
 	attempt *ingest.Attempt
+	// remembered says that a refusal keeps attempt and plans for the retry.
+	remembered bool
 	// deletions are the cluster's. If the piece is its own key, that leaves out the last crossed of them.
 	deletions []shardmap.Deletion
 	crossed   int
@@ -62,6 +65,7 @@ func (p piece) remainder(d division, left leftLines) piece {
 	if p.attempt.ID != (line.BatchID{}) {
 		subtle.XORBytes(p.attempt.ID[:], p.attempt.ID[:], p.name[:])
 	}
+	p.lots = p.lots.only(left.indexes)
 	return p.then(func(chunk ingest.Request) ingest.Request {
 		return renamed(chunk.Only(left.indexes), func(digest [32]byte) *[32]byte { return chunkDigest(digest, 0, name[:]) })
 	})

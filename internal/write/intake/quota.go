@@ -2,10 +2,45 @@ package intake
 
 import (
 	"context"
-	"fmt"
+	"net/http"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/settings"
 )
+
+// quotaTerms say how quotas hold a job back. mixing.go explains them.
+type quotaTerms struct {
+	// canSetAside says that its sender can go on with other requests, and impatient that it wants no wait for a quota.
+	canSetAside, impatient bool
+	// habits is nil if no rule names a dataset.
+	habits *habits
+	// queued says that it has had its turn at its own dataset's quota, before it was read.
+	queued bool
+	// overdraws says that it was let past a quota.
+	overdraws bool
+	// overQuota is set if a quota got it refused.
+	overQuota *api.OverQuota
+}
+
+func (s *Service) setQuotaTerms(r *http.Request, j *job) {
+	if book, err := s.rulebook(); err == nil && book.routes {
+		j.habits = s.habits.of(r, j)
+	}
+}
+
+// queueForQuota is awaitQuota for a job that has not been read, unless it may have lines for other datasets.
+func (s *Service) queueForQuota(ctx context.Context, j *job, bytes int) (err error) {
+	if s.isOverQuota(j.dataset) && (j.impatient || j.habits != nil && j.habits.mayUseOthers(j.dataset)) {
+		return nil
+	}
+	j.queued = true
+	if j.impatient { // It cannot wait behind one that has just come.
+		s.settleQuota(j, bytes)
+	} else if j.quotaCharged, err = s.awaitQuota(ctx, j.dataset, bytes); err != nil {
+		j.overQuota = &api.OverQuota{Dataset: j.dataset}
+	}
+	return err
+}
 
 // quotaOf returns the quota of a dataset, whose name may be empty.
 func (s *Service) quotaOf(dataset string) settings.Quota {
@@ -44,42 +79,24 @@ func (s *Service) settleQuota(j *job, bytes int) {
 	}
 }
 
-// maxOverQuotaBytes bounds the chunks that wait in awaitOtherQuotas, since they hold memory that every sender needs. One dataset gets half.
-const maxOverQuotaBytes = 16 << 20
-
-// awaitOtherQuotas holds a chunk back while a dataset to which the rules send some of it is over its quota.
-func (s *Service) awaitOtherQuotas(ctx context.Context, d division) error {
-	for dataset := range d.routed {
-		if !s.isOverQuota(dataset) {
-			continue
-		}
-		bytes := 0
-		for _, part := range d.request.Parts {
-			for _, size := range part.Sizes {
-				bytes = min(bytes+size, maxOverQuotaBytes/2)
-			}
-		}
-		if !s.overQuota.take(dataset, bytes, maxOverQuotaBytes/2, maxOverQuotaBytes) {
-			return fmt.Errorf("the dataset %s is over its quota of %v", dataset, s.quotaOf(dataset))
-		}
-		_, err := s.awaitQuota(ctx, dataset, 0)
-		s.overQuota.give(dataset, bytes)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // chargeDatasets divides a saved job's bytes among the datasets, by the sizes of their lines. Those that were dropped cost nothing.
 func (s *Service) chargeDatasets(j *job, bytes int) {
 	share := func(t tally) int { return bytes * t.weight / max(j.all.weight, 1) }
+	charged := func(dataset string, bytes int) int {
+		if j.overdraws {
+			return min(bytes, s.config.Meter.overdraftLeft(dataset))
+		}
+		return bytes
+	}
+	if j.overdraws {
+		s.settleQuota(j, 0)
+	}
 	own, ownBytes := j.all.lines-j.dropped.lines, bytes-share(j.dropped)
 	for dataset, routed := range j.routed {
 		own, ownBytes = own-routed.lines, ownBytes-share(routed)
-		s.config.Meter.charge(dataset, s.quotaOf(dataset), share(routed))
+		s.config.Meter.charge(dataset, s.quotaOf(dataset), charged(dataset, share(routed)))
 		s.config.Meter.saved(dataset, routed.lines, share(routed))
 	}
-	s.settleQuota(j, ownBytes)
+	s.settleQuota(j, charged(j.dataset, ownBytes))
 	s.config.Meter.saved(j.dataset, own, ownBytes)
 }

@@ -53,8 +53,9 @@ type session struct {
 	peer     Peer
 	host     string
 	sender   string // the name under which it shares memory and turns
-	// dataset is where the next round will probably go, or "".
+	// dataset is where the next round will probably go, or "" if its quota is not to hold the round back.
 	dataset string
+	habits  *habits
 	// stream and round keep the connection's lines in order. They also key
 	// each round, so that saving it again cannot repeat a line.
 	stream string
@@ -83,7 +84,7 @@ func (s *Service) serveSessions(ctx context.Context, port Port, protocol string,
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })()
 	return port.serveConnections(ctx, s.config.Log, func(conn net.Conn, peer Peer) {
-		c := &session{service: s, port: port, protocol: protocol, linger: linger, conn: conn, peer: peer, stream: rand.Text(), stopping: ctx, saving: saving}
+		c := &session{service: s, port: port, protocol: protocol, linger: linger, conn: conn, peer: peer, stream: rand.Text(), habits: &habits{inOrder: true}, stopping: ctx, saving: saving}
 		c.host, _, _ = net.SplitHostPort(peer.Addr.String())
 		if err := c.run(newHandler()); err != nil && !errors.Is(err, errClosed) {
 			s.config.Log.Warn("closed a sender's connection", "protocol", protocol, "sender", peer.Addr.String(), "error", err)
@@ -136,6 +137,9 @@ func (c *session) runRound(held []byte, size int, handle frameHandler) (_ []byte
 	if layout := c.service.config.Map(); layout != nil {
 		to, _ := chooseDataset(layout.Settings, c.service.config.Access(c.saving), naming{}) // Saving reports any refusal.
 		c.dataset = to.dataset
+		if c.service.isOverQuota(c.dataset) && c.service.hasRoomElsewhere(c.habits, "") {
+			c.dataset = ""
+		}
 	}
 	if err := c.makeRoom(); err != nil {
 		return nil, 0, true, err
@@ -306,6 +310,7 @@ func (c *session) save(ctx context.Context, data string, decode func(*normal.Bui
 	}
 	clock := stamp.Context{Zone: c.service.config.SyslogZone, Near: now}
 	j := &job{protocol: c.protocol, sender: c.sender, params: params{key: c.stream, clock: clock, stream: c.stream, sequence: c.round}, local: true, hold: longHold, decode: decode}
+	j.habits, j.queued = c.habits, c.dataset != ""
 	if c.forced {
 		j.charged, j.quotaCharged = len(data), len(data)
 	}

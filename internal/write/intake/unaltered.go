@@ -16,10 +16,10 @@ func (s *Service) changeToCross(book *rulebook, p piece, chunk *ingest.Request) 
 	if p.job == nil || len(book.earlier) == 0 || s.config.Receipts.IsSurveyed(change) {
 		return change
 	}
-	present := book.divide(*chunk).request
+	present := book.divide(*chunk, p.lots).request
 	for _, earlier := range book.earlier {
 		to, known := p.job.destinationBy(earlier.settings)
-		if !known || !hasSameBatches(earlier.divide(p.as(to)).request, present) {
+		if !known || !hasSameBatches(earlier.divide(p.as(to), p.lots).request, present) {
 			break
 		}
 		change = earlier.change

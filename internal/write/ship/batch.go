@@ -37,7 +37,8 @@ type batch struct {
 
 	text, compressed []byte
 	lines            int
-	dirty            bool // the state has changed, even if no line came of it
+	stretches        []stretch // of text
+	dirty            bool      // the state has changed, even if no line came of it
 	committed        time.Time
 }
 
@@ -100,6 +101,7 @@ func (b *batch) add(t text, advance func(used int)) error {
 			b.unzoned.add(t.name, b.parser.Unzoned)
 		}
 		b.lines, b.dirty = b.lines+lines, true
+		b.stretches = append(b.stretches, stretch{sourceOf(t.fields), len(b.text), lines})
 		advance(unread.skip(used))
 		if len(b.text) >= requestBytes {
 			if err := b.commit(); err != nil {
@@ -152,6 +154,6 @@ func (b *batch) commit() error {
 	if cap(b.text) > 8*len(b.text)+256<<10 {
 		b.text, b.compressed = nil, nil
 	}
-	b.text, b.lines, b.dirty, b.committed = b.text[:0], 0, false, time.Now()
+	b.text, b.stretches, b.lines, b.dirty, b.committed = b.text[:0], b.stretches[:0], 0, false, time.Now()
 	return nil
 }

@@ -8,24 +8,17 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 )
 
-// portion is the lines of a batch that have one destination.
-type portion struct {
-	to    destination
-	text  []byte
-	lines int
-}
-
-// portions divides the batch. Unless the command names a dataset, a line of an export goes to the one that it came from, which may have fewer readers.
-func (b *batch) portions() (all []*portion) {
-	if b.lines > 0 && (b.to.Dataset != "" || !mayBeExported(b.text)) {
-		return []*portion{{b.to, b.text, b.lines}}
+// byExportedDataset divides a portion. Unless the command names a dataset, a line of an export goes to the one that it came from, which may have fewer readers.
+func (whole *portion) byExportedDataset() (all []*portion) {
+	if whole.lines > 0 && (whole.to.Dataset != "" || !mayBeExported(whole.text)) {
+		return []*portion{whole}
 	}
 	byDataset := map[string]*portion{}
-	for text := range bytes.Lines(b.text) {
+	for text := range bytes.Lines(whole.text) {
 		dataset := exportedFrom(text)
 		p := byDataset[dataset]
 		if p == nil {
-			p = &portion{to: b.to}
+			p = &portion{to: whole.to}
 			if dataset != "" {
 				p.to = destination{Dataset: dataset}
 			}

@@ -170,9 +170,7 @@ func (l leftover) empty(ctx context.Context, link *link, o *outbox) error {
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	group, sending := errgroup.WithContext(sending)
-	for range senders {
-		group.Go(func() error { return link.send(sending, o, l.stream) })
-	}
+	group.Go(func() error { return link.sendAll(sending, o, l.stream) })
 	for o.bytes.Load() > 0 && sending.Err() == nil {
 		select {
 		case <-o.changed:

@@ -23,9 +23,10 @@ import (
 // The nonce is random, and part of the request's key. So two machines with copies
 // of one state share the keys of the requests that were copied, and no others.
 type outbox struct {
-	dir     string
-	bytes   atomic.Int64 // of the requests not yet acknowledged
-	changed chan struct{}
+	dir      string
+	bytes    atomic.Int64 // of the requests not yet acknowledged
+	changed  chan struct{}
+	withheld withheld
 
 	mu     sync.Mutex
 	queue  []waiting     // requests that no sender has taken, oldest first

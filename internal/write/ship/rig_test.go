@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/testing/short"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/internal/write/intake/intaketest"
@@ -290,7 +291,7 @@ func (p *stepper) scan() { p.must(p.s.tracker.scan()) }
 func (p *stepper) readAll() {
 	for more := true; more; {
 		var err error
-		more, err = p.s.tracker.readRound(func() bool { return true })
+		more, err = p.s.tracker.readRound(func([]line.Field) bool { return true })
 		p.must(err)
 	}
 }

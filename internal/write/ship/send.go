@@ -20,6 +20,7 @@ var retryDelays = backoff.Policy{Min: 100 * time.Millisecond, Max: 5 * time.Seco
 
 var (
 	errMisdirected = errors.New("this run cannot send them there")
+	errSetAside    = errors.New("the request waits for a quota")
 	errWithheld    = errors.New("lines for another dataset still wait, as reported above")
 )
 
@@ -47,7 +48,7 @@ type link struct {
 	stuck        atomic.Bool // a request is left for a later run
 	notice       func(format string, args ...any)
 	complained   atomic.Int64 // when an outage was last reported, or 0
-	told         sync.Map     // the notices that are given only once
+	told         sync.Map     // the notices that are given only once, and when each quota was last told of
 	// saved counts the lines that have been acknowledged.
 	saved atomic.Int64
 }
@@ -70,7 +71,7 @@ func (l *link) persist(ctx context.Context, attempt func(context.Context, *clien
 			return context.Cause(ctx)
 		}
 		// Once lines have been saved, the cluster may be in the midst of being replaced, so that is waited out.
-		if errors.Is(err, errMisdirected) || errors.Is(err, client.ErrSeveralClusters) && !l.answered.Load() {
+		if errors.Is(err, errMisdirected) || errors.Is(err, errSetAside) || errors.Is(err, client.ErrSeveralClusters) && !l.answered.Load() {
 			return err
 		}
 		delay := retryDelays.Doubled(failures)
@@ -91,7 +92,7 @@ func (l *link) persist(ctx context.Context, attempt func(context.Context, *clien
 			delay = max(delay, min(refusal.RetryAfter, retryDelays.Max))
 		}
 		now, last := time.Now().UnixNano(), l.complained.Load()
-		if time.Duration(now-last) > complainEvery && l.complained.CompareAndSwap(last, now) {
+		if overQuota(err) == nil && time.Duration(now-last) > complainEvery && l.complained.CompareAndSwap(last, now) {
 			l.notice("waiting for the cluster, and dropping nothing: %v", err)
 		}
 		// The jitter spreads out a fleet that lost the same gateway.
@@ -104,6 +105,16 @@ func (l *link) persist(ctx context.Context, attempt func(context.Context, *clien
 func (l *link) noticeOnce(format string, args ...any) {
 	if _, told := l.told.LoadOrStore(fmt.Sprintf(format, args...), true); !told {
 		l.notice(format, args...)
+	}
+}
+
+// noticeQuota tells of a dataset that is over its quota, again if that goes on.
+func (l *link) noticeQuota(dataset string, refusal error) {
+	l.answered.Store(true)
+	type key struct{ dataset string }
+	if last, told := l.told.Load(key{dataset}); !told || time.Since(last.(time.Time)) > complainEvery {
+		l.told.Store(key{dataset}, time.Now())
+		l.notice("some lines wait, and other datasets' go on. Nothing is dropped: %v", refusal)
 	}
 }
 
@@ -139,38 +150,33 @@ func (l *link) route(ctx context.Context, d *delivery, to destination, body []by
 	return d.send(ctx, body)
 }
 
-// send empties the outbox until ctx ends.
-func (l *link) send(ctx context.Context, o *outbox, stream string) error {
-	for {
-		next, ok := o.take(ctx)
-		if !ok {
-			return nil
-		}
-		number := next.number
-		r, err := o.read(number)
-		if err != nil {
-			return err
-		}
-		d := &delivery{link: l, outbox: o, stream: stream, number: number, key: fmt.Sprintf("%s-%d", stream, number)}
-		if len(r.nonce) > 0 {
-			d.key += fmt.Sprintf("-%x", r.nonce)
-		}
-		switch err = l.route(ctx, d, next.to, r.body); {
-		case errors.Is(err, errMisdirected):
-			l.withheld.Store(true)
-			l.noticeOnce("lines for %q wait in %s, since %v. Add that dataset or use their token, or send them to this command's dataset with --redirect %s",
-				next.to.name(), o.dir, err, next.to.name())
-		case errors.Is(err, errLineTooLarge):
-			l.stuck.Store(true)
-			l.notice("%v (413). It waits in %s: raise the limit, such as nginx's client_max_body_size, and start ship again", err, o.path(number))
-		case err != nil:
-			return err
-		default:
-			l.saved.Add(int64(r.lines))
-			if err := o.remove(number, len(d.splits.Halved) > 0); err != nil {
-				return err
-			}
-		}
-		o.done(r)
+// send delivers one request. Unless it is to await quotas, it fails with the refusal if one holds back any of its lines.
+func (l *link) send(ctx context.Context, o *outbox, stream string, next waiting, awaitsQuotas bool) error {
+	number := next.number
+	r, err := o.read(number)
+	if err != nil {
+		return err
 	}
+	d := &delivery{link: l, outbox: o, stream: stream, number: number, key: fmt.Sprintf("%s-%d", stream, number), awaitsQuotas: awaitsQuotas}
+	if len(r.nonce) > 0 {
+		d.key += fmt.Sprintf("-%x", r.nonce)
+	}
+	switch err = l.route(ctx, d, next.to, r.body); {
+	case errors.Is(err, errMisdirected):
+		l.withheld.Store(true)
+		l.noticeOnce("lines for %q wait in %s, since %v. Add that dataset or use their token, or send them to this command's dataset with --redirect %s",
+			next.to.name(), o.dir, err, next.to.name())
+	case errors.Is(err, errLineTooLarge):
+		l.stuck.Store(true)
+		l.notice("%v (413). It waits in %s: raise the limit, such as nginx's client_max_body_size, and start ship again", err, o.path(number))
+	case err != nil:
+		return err
+	default:
+		l.saved.Add(int64(r.lines))
+		if err := o.remove(number, len(d.splits.Halved) > 0); err != nil {
+			return err
+		}
+	}
+	o.done(r)
+	return nil
 }

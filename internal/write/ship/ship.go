@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/write/intake/stamp"
@@ -33,8 +34,8 @@ import (
 // DefaultOutboxBytes holds about three hours of a host that logs 300 lines a second.
 const DefaultOutboxBytes = 256 << 20
 
-// FileField names the file that a line came from. Loggers use "file" for their source code.
-const FileField = "log_file"
+// FileField names the file that a line came from.
+const FileField = api.FileField
 
 const (
 	pollEvery = 250 * time.Millisecond
@@ -286,9 +287,7 @@ func (s *shipper) run(ctx context.Context) error {
 	sending, stopSending := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopSending()
 	group, sending := errgroup.WithContext(sending)
-	for range senders {
-		group.Go(func() error { return s.link.send(sending, s.batch.outbox, s.batch.state.Stream) })
-	}
+	group.Go(func() error { return s.link.sendAll(sending, s.batch.outbox, s.batch.state.Stream) })
 	for _, l := range s.leftovers {
 		group.Go(func() error { return l.send(sending, s.link) })
 	}
@@ -341,7 +340,12 @@ func (s *shipper) pipeFailed() bool {
 
 // read fills the outbox until the inputs or ctx end.
 func (s *shipper) read(ctx context.Context) error {
-	room := func() bool { return s.batch.outbox.bytes.Load() < s.OutboxBytes && ctx.Err() == nil }
+	var refused bool // a source has had no room in this round
+	room := func(fields []line.Field) bool {
+		has := s.batch.outbox.hasRoomFor(sourceOf(fields), s.OutboxBytes) && ctx.Err() == nil
+		refused = refused || !has
+		return has
+	}
 	var nextScan time.Time
 	for ctx.Err() == nil {
 		if now := time.Now(); !now.Before(nextScan) {
@@ -362,13 +366,14 @@ func (s *shipper) read(ctx context.Context) error {
 				nextScan = now.Add(24 * time.Hour)
 			}
 		}
+		refused = false
 		more, err := s.tracker.readRound(room)
 		open := false
 		for _, p := range s.pipes {
-			for turn, arrived := 0, true; err == nil && arrived && room() && turn < turnBytes/pipeChunkBytes; turn++ {
+			for turn, arrived := 0, true; err == nil && arrived && room(p.config.Fields) && turn < turnBytes/pipeChunkBytes; turn++ {
 				arrived, err = p.readOnce(s.batch, s.report)
 			}
-			open, more = open || !p.ended, more || len(p.chunks) > 0
+			open, more = open || !p.ended, more || len(p.chunks) > 0 && room(p.config.Fields)
 		}
 		if err == nil && time.Since(s.batch.committed) >= commitEvery {
 			err = s.batch.commit()
@@ -379,10 +384,10 @@ func (s *shipper) read(ctx context.Context) error {
 		switch {
 		case s.Follow && s.pipeFailed(): // its writer would wait for ever, unless a supervisor starts ship again
 			return nil
-		case !room():
-			s.wait(ctx, pollEvery, s.batch.outbox.changed)
 		case more:
 			s.show()
+		case refused:
+			s.wait(ctx, pollEvery, s.batch.outbox.changed)
 		case open, s.Follow && len(s.tracker.patterns) > 0:
 			for _, doubts := range s.batch.doubts() {
 				doubts.tellNew(s.report)

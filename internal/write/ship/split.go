@@ -59,6 +59,8 @@ type delivery struct {
 	key    string
 	text   []byte
 	splits splits
+	// awaitsQuotas is as in link.send.
+	awaitsQuotas bool
 }
 
 func (d *delivery) send(ctx context.Context, body []byte) (err error) {
@@ -113,7 +115,7 @@ func (d *delivery) sendPart(ctx context.Context, p part) error {
 		}
 	}
 	first := d.sendPart(ctx, part{p.From, middle})
-	if first != nil && !errors.Is(first, errLineTooLarge) {
+	if first != nil && !errors.Is(first, errLineTooLarge) && !errors.Is(first, errSetAside) {
 		return first
 	}
 	if err := d.sendPart(ctx, part{middle, p.To}); err != nil {
@@ -152,7 +154,7 @@ var datasetRefusal = regexp.MustCompile(`(there is no|its credentials may not wr
 func (d *delivery) post(ctx context.Context, body []byte, encoding, keySuffix string, step uint64) error {
 	request := client.IngestRequest{
 		Body: body, Encoding: encoding, Stream: d.stream, Sequence: d.number + step,
-		Key: d.key + keySuffix, Params: url.Values{},
+		Key: d.key + keySuffix, Params: url.Values{}, NoQuotaWait: !d.awaitsQuotas,
 	}
 	if d.to.Dataset != "" {
 		request.Params.Set("dataset", d.to.Dataset)
@@ -173,6 +175,12 @@ func (d *delivery) post(ctx context.Context, body []byte, encoding, keySuffix st
 func (d *delivery) persist(ctx context.Context, request client.IngestRequest) error {
 	return d.link.persist(ctx, func(ctx context.Context, c *client.Client) error {
 		_, err := c.Ingest(ctx, request)
+		if over := overQuota(err); over != nil {
+			d.link.noticeQuota(over.Dataset, err)
+			if !d.awaitsQuotas {
+				return fmt.Errorf("%w: %w", errSetAside, err)
+			}
+		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && d.to != d.link.to {
 			if reason := datasetRefusal.FindString(refusal.Message); reason != "" {
 				return fmt.Errorf("%w: %s", errMisdirected, reason)

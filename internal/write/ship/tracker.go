@@ -138,27 +138,30 @@ func (t *tracker) close() {
 }
 
 // readRound gives each file a turn while room allows, and reports whether any
-// has more. A file waits for the older ones of its family, which keeps order.
-func (t *tracker) readRound(room func() bool) (more bool, err error) {
+// that has room has more. A file waits for the older ones of its family, which keeps order.
+func (t *tracker) readRound(room func([]line.Field) bool) (more bool, err error) {
 	var behind []filename
 	for _, f := range slices.Clone(t.files) {
 		if t.moving[f.Family] || slices.Contains(behind, f.Family) {
 			continue
 		}
-		unread := true
+		unread, fits := true, true
 		for turn := 0; unread && turn < turnBytes/readBytes; turn++ {
-			if !room() {
-				return true, nil
+			if fits = room(f.fields); !fits {
+				if owed, _ := t.batch.outbox.withheld.debtOf(sourceOf(f.fields)); owed.bytes == 0 {
+					return more, nil // No other file has room either.
+				}
+				break
 			}
 			unread, err = t.readOnce(f)
 			if err != nil {
 				return false, err
 			}
 		}
-		if unread && !t.follow {
+		if unread && fits && !t.follow {
 			return true, nil
 		} else if unread {
-			more, behind = true, append(behind, f.Family)
+			more, behind = more || fits, append(behind, f.Family)
 		}
 	}
 	return more, nil

@@ -14,7 +14,7 @@ import (
 	"github.com/shardlight/shardlight/tools/fault/history"
 )
 
-// These scenes change a mask, an alias and a role while some members cannot hear of it, and then remove a dataset. The steady load
+// These scenes change a mask, a sample, a removal, an alias and a role while some members cannot hear of it, and then remove a dataset. The steady load
 // goes on, with its retries. Lines of the scene's own show which settings each gateway goes by.
 func settingsScenes() (scenes []Scene) {
 	// Commands go through the first gateway.
@@ -23,6 +23,9 @@ func settingsScenes() (scenes []Scene) {
 		return slices.Concat(lastGateway.pick(d), oneNode.pick(d), oneControl.pick(d))
 	}}
 	for _, h := range []harm{pause, cut} {
+		scenes = append(scenes, Scene{Name: "settings/quota-" + h.name, weight: 2, isolated: h.isolated, play: func(d *Director) {
+			d.exhaustQuotaBeside(h, withOthers.pick(d))
+		}})
 		for _, t := range []target{lastGateway, oneNode, withOthers} {
 			scenes = append(scenes, Scene{Name: "settings/" + h.name + "-" + t.name, weight: 2, isolated: h.isolated, play: func(d *Director) {
 				d.changeSettingsBeside(h, t.pick(d))
@@ -43,7 +46,7 @@ type settingsChange struct {
 	admins, readers []*client.Client
 }
 
-func (d *Director) changeSettingsBeside(what harm, victims members) {
+func (d *Director) newSettingsChange() *settingsChange {
 	name := fmt.Sprint("change", d.t.Now().Milliseconds())
 	c := &settingsChange{Director: d, name: name, from: name + "-from", to: name + "-to"}
 	for _, dataset := range d.status.Datasets {
@@ -51,7 +54,13 @@ func (d *Director) changeSettingsBeside(what harm, victims members) {
 			c.others = append(c.others, dataset.Name+": {}")
 		}
 	}
-	c.apply(c.from, "", fmt.Sprintf("%s: {aliases: [%s]}", c.from, name))
+	return c
+}
+
+func (d *Director) changeSettingsBeside(what harm, victims members) {
+	c := d.newSettingsChange()
+	name := c.name
+	c.apply(c.from, c.sampling(earlyShare), fmt.Sprintf("%s: {aliases: [%s]}", c.from, name))
 	defer c.connect()()
 	if !d.going() {
 		return
@@ -60,15 +69,18 @@ func (d *Director) changeSettingsBeside(what harm, victims members) {
 		c.saveEarly(gateway)
 		c.checkRole(gateway, c.from, "early")
 	}
+	c.saveTraces(0, "early")
 
 	var probes sync.WaitGroup
 	d.inflict(what, victims, d.r, func() {
 		d.sleep(d.upTo(time.Second))
-		c.apply(c.to, "{mask: secret-"+name+"}", c.from+": {}", fmt.Sprintf("%s: {aliases: [%s]}", c.to, name))
+		c.apply(c.to, "{mask: secret-"+name+"}, "+c.sampling(laterShare), c.from+": {}", fmt.Sprintf("%s: {aliases: [%s]}", c.to, name))
 		c.save(0, "first")
 		for gateway := range c.admins {
 			probes.Go(func() { c.saveEarly(gateway) })
 			probes.Go(func() { c.save(gateway, fmt.Sprint("through", gateway)) })
+			probes.Go(func() { c.saveTraces(gateway, "early") })
+			probes.Go(func() { c.saveTraces(gateway, "later") })
 			probes.Go(func() { c.checkRole(gateway, c.to, "first") })
 		}
 		d.sleep(200*time.Millisecond + d.upTo(time.Second)) // A paused gateway wakes to those requests.
@@ -76,6 +88,7 @@ func (d *Director) changeSettingsBeside(what harm, victims members) {
 	probes.Wait()
 	d.recover("healthy after the last fault")
 	c.checkStored("early "+c.from+" secret-"+name, "role "+c.from+" secret-"+name)
+	c.checkTraces()
 
 	// The alias and the role lead to the other dataset, and a retry must not bring its lines back there.
 	c.apply(c.to, "", fmt.Sprintf("%s: {aliases: [%s]}", c.to, name))
@@ -83,7 +96,11 @@ func (d *Director) changeSettingsBeside(what harm, victims members) {
 		c.saveEarly(gateway)
 	}
 	c.checkStored()
-	d.insist("apply", api.AdminRequest{Settings: "roles: {}\nrules: []\ndatasets: {" + strings.Join(c.others, ", ") + "}", Confirm: true})
+	c.undo()
+}
+
+func (c *settingsChange) undo() {
+	c.insist("apply", api.AdminRequest{Settings: "roles: {}\nrules: []\ndatasets: {" + strings.Join(c.others, ", ") + "}", Confirm: true})
 }
 
 func (c *settingsChange) apply(allowed, rule string, datasets ...string) {
@@ -129,19 +146,25 @@ func (c *settingsChange) save(gateway int, label string) {
 // send sends one keyed line, until a gateway takes it. The same label gives the same request.
 func (c *settingsChange) send(through *client.Client, label string, params url.Values) {
 	body := fmt.Appendf(nil, `{"time":%q,"scene":%q,"label":%q,"message":"secret-%[2]s"}`, c.t.Recorder.Start.Format(time.RFC3339), c.name, label)
+	c.sendUntil(through, client.IngestRequest{Body: body, Key: c.name + label, Params: params}, isSaved)
+}
+
+func isSaved(err error) bool { return err == nil }
+
+func (c *settingsChange) sendUntil(through *client.Client, request client.IngestRequest, isDone func(error) bool) {
 	c.await(func() bool {
 		ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 		defer cancel()
-		_, err := through.Ingest(ctx, client.IngestRequest{Body: body, Key: c.name + label, Params: params})
-		return err == nil
+		_, err := through.Ingest(ctx, request)
+		return isDone(err)
 	})
 }
 
-// read asks for the scene's lines until an answer is complete, and shows check every answer.
-func (c *settingsChange) read(through *client.Client, check func(lines []api.Line, complete bool)) {
+// read asks for the lines of a scene until an answer is complete, and shows check every answer.
+func (c *settingsChange) read(through *client.Client, scene string, check func(lines []api.Line, complete bool)) {
 	c.await(func() bool {
 		lines, summary, err := through.SearchAll(c.ctx, client.SearchRequest{
-			Query: "scene:=" + c.name, From: client.Time(c.t.Recorder.Start.Add(-time.Minute)), To: client.Time(c.t.Recorder.Start.Add(time.Minute)), Timeout: 5 * time.Second,
+			Query: "scene:=" + scene, From: client.Time(c.t.Recorder.Start.Add(-time.Minute)), To: client.Time(c.t.Recorder.Start.Add(time.Minute)), Timeout: 5 * time.Second,
 		})
 		complete := err == nil && summary.Status == api.Complete
 		check(lines, complete)
@@ -151,7 +174,7 @@ func (c *settingsChange) read(through *client.Client, check func(lines []api.Lin
 
 // checkRole requires the role to read just one dataset, which has a line with the label.
 func (c *settingsChange) checkRole(gateway int, dataset, label string) {
-	c.read(c.readers[gateway], func(lines []api.Line, complete bool) {
+	c.read(c.readers[gateway], c.name, func(lines []api.Line, complete bool) {
 		if slices.ContainsFunc(lines, func(l api.Line) bool { return l.Dataset != dataset }) {
 			c.stale("gateway %d showed a role a dataset that it may not read", gateway)
 		}
@@ -168,7 +191,7 @@ func (c *settingsChange) checkStored(early ...string) {
 		want = append(want, fmt.Sprint("through", gateway, " ", c.to, " [masked]"))
 	}
 	slices.Sort(want)
-	c.read(c.admins[0], func(lines []api.Line, complete bool) {
+	c.read(c.admins[0], c.name, func(lines []api.Line, complete bool) {
 		var got []string
 		for _, l := range lines {
 			got = append(got, l.Fields["label"]+" "+l.Dataset+" "+l.Message)

@@ -1,0 +1,101 @@
+package intake
+
+import (
+	"cmp"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Rules can send one request's lines to several datasets, of which some are over their quotas. No line may be dropped, so
+// either a quota or the other datasets must give way, and the sender decides which:
+//
+//	our own protocol   the other lines are saved at once, and the request waits for the rest. Its sender can set it aside, as ship does
+//	other shippers     they send in order, and discard a request after some refusals. So one that mixes datasets is not held
+//	                   while any of those has room, and the others run into debt
+//
+// journal/quotas-of-mixed-requests.md has the other options.
+
+const (
+	// habitsLast is how long a sender is known to use a dataset, or to mix them.
+	habitsLast = time.Hour
+	// habitsGeneration bounds the senders that are known.
+	habitsGeneration = 1 << 14
+	// peekEvery is how often a sender of an exhausted dataset has a request read at once, to see whether it has lines for others.
+	peekEvery = 30 * time.Second
+)
+
+// habits is where the rules have lately sent one sender's lines. It is safe for concurrent use.
+type habits struct {
+	// inOrder says that it is one connection, whose lines mix even if they come one by one.
+	inOrder bool
+
+	mu                sync.Mutex
+	used              map[string]time.Time // by dataset
+	mixedAt, peekedAt time.Time
+}
+
+// note records the datasets of one request.
+func (h *habits) note(datasets []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.used == nil {
+		h.used = map[string]time.Time{}
+	}
+	now := time.Now()
+	for _, dataset := range datasets {
+		h.used[dataset] = now
+	}
+	if len(datasets) > 1 {
+		h.mixedAt = now
+	}
+}
+
+// recent returns the datasets in use, and whether the sender's lines for one wait behind those for another.
+func (h *habits) recent() (datasets []string, mixes bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for dataset, at := range h.used {
+		if time.Since(at) < habitsLast {
+			datasets = append(datasets, dataset)
+		} else {
+			delete(h.used, dataset)
+		}
+	}
+	return datasets, len(datasets) > 1 && (h.inOrder || time.Since(h.mixedAt) < habitsLast)
+}
+
+// mayUseOthers reports whether a request should be read although the sender's own dataset is over its quota.
+func (h *habits) mayUseOthers(own string) bool {
+	if datasets, _ := h.recent(); len(datasets) > 1 || len(datasets) == 1 && datasets[0] != own {
+		return true
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	due := time.Since(h.peekedAt) >= peekEvery
+	if due {
+		h.peekedAt = time.Now()
+	}
+	return due
+}
+
+// senderHabits has those of the senders over HTTP.
+type senderHabits struct {
+	mu    sync.Mutex
+	known generations[uint64, *habits]
+}
+
+func (all *senderHabits) of(r *http.Request, j *job) *habits {
+	key := xxh3.Hash(appendTexts(nil, j.sender, j.origin, j.protocol, j.named.parameter, j.named.header, r.UserAgent()))
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.known.age(habitsGeneration, habitsLast)
+	h := all.known.maps[0][key]
+	if h == nil {
+		h = cmp.Or(all.known.maps[1][key], new(habits))
+		all.known.newer()[key] = h
+	}
+	return h
+}

@@ -39,6 +39,7 @@ paths:
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, deflate, snappy, identity]}}
         - {name: dataset, in: query, schema: {type: string}, description: "The dataset that takes the lines. One that is unknown, or that the token may not write, gets 503."}
         - {name: X-Scope-OrgID, in: header, schema: {type: string}, description: "Names the dataset, if the parameter does not. While there is only the default one, it becomes the field tenant."}
+        - {name: Shardlight-Quota-Wait, in: header, schema: {type: string, enum: ["no"]}, description: "Lines for a dataset that is over its quota get 503 at once, with over_quota."}
         - {name: sent_at, in: query, schema: {type: string}, description: The time of lines that have none and no neighbour with one.}
         - {name: zone, in: query, schema: {type: string}, description: The zone of times that name none. The default is UTC.}
         - {name: stream, in: query, schema: {type: string}, description: "With sequence, keeps equal timestamps in the order sent across one sender's requests."}
@@ -858,7 +859,7 @@ components:
       required: [accepted]
       properties:
         accepted: {type: integer}
-        dropped: {type: integer, description: "The other lines, which a rule dropped."}
+        dropped: {type: integer, description: "The other lines, which a rule dropped or left out of its sample."}
     IngestInfo:
       type: object
       required: [cluster, max_request_bytes]
@@ -871,6 +872,14 @@ components:
       properties:
         error: {type: string}
         position: {type: integer, description: "For a mistake in the query, its offset in UTF-8 bytes."}
+        over_quota: {$ref: "#/components/schemas/OverQuota"}
+    OverQuota:
+      type: object
+      description: A quota holds back some of a request's lines. The others may have been saved, and a retry stores them once.
+      required: [dataset]
+      properties:
+        dataset: {type: string}
+        files: {type: object, additionalProperties: {type: number}, description: "The share of the request that waits, by the lines' field log_file. Absent if the request was not read."}
     Restore:
       type: object
       description: What `shardlight restore` tells restore and restore/finish.

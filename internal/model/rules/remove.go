@@ -152,7 +152,8 @@ func (k *masking) findOrigin(c *cover, message string, f line.Field) []span {
 		return copies
 	}
 	for _, s := range copies[:min(len(copies), maxTries)] {
-		if k.probed += len(message); k.probed > line.MaxLineBytes {
+		k.probed += len(message)
+		if k.probed > line.MaxLineBytes {
 			break
 		}
 		changed := (&view{text: message[:s.End] + mark + message[s.End:]}).decoded(colourAt)

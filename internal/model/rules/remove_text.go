@@ -89,9 +89,11 @@ func (names removal) eachMemberIn(text, field string, visit func(name string, va
 				continue
 			}
 			name = memberName(open[len(open)-1], text[start:at+1])
-			if rest = strings.TrimLeft(rest, blanks); names.has(name) && rest != "" {
+			rest = strings.TrimLeft(rest, blanks)
+			if names.has(name) && rest != "" {
 				value := valueAt(text, len(text)-len(rest))
-				if at = value.End - 1; rest[0] == '"' {
+				at = value.End - 1
+				if rest[0] == '"' {
 					at++
 				}
 				if !strings.HasPrefix(rest, "null") {
@@ -130,7 +132,8 @@ func valueAt(text string, start int) span {
 		case '{', '[':
 			depth++
 		case '}', ']':
-			if depth--; depth == 0 {
+			depth--
+			if depth == 0 {
 				return span{Start: start, End: at + 1}
 			}
 		}

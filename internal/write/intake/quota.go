@@ -36,7 +36,10 @@ func (s *Service) queueForQuota(ctx context.Context, j *job, bytes int) (err err
 	j.queued = true
 	if j.impatient { // It cannot wait behind one that has just come.
 		s.settleQuota(j, bytes)
-	} else if j.quotaCharged, err = s.awaitQuota(ctx, j.dataset, bytes); err != nil {
+		return nil
+	}
+	j.quotaCharged, err = s.awaitQuota(ctx, j.dataset, bytes)
+	if err != nil {
 		j.overQuota = &api.OverQuota{Dataset: j.dataset}
 	}
 	return err

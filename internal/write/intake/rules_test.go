@@ -89,7 +89,7 @@ rules: [{match: noise, dataset: noisy}]`, func(ingest.Request) {}))
 	}
 }
 
-// BenchmarkRules is BenchmarkRequest, with none and with 20: 12 that route, 4 that drop and 4 masks.
+// BenchmarkRules is BenchmarkRequest with no rule, with 20 (12 that route, 4 that drop and 4 masks), and with one sample or removal.
 func BenchmarkRules(b *testing.B) {
 	twenty := `
 datasets: {other: {}}
@@ -108,8 +108,12 @@ rules:
 		twenty += fmt.Sprintf("  - {match: \"service:=team%d\", dataset: other}\n", team)
 	}
 	for _, shape := range []gen.Shape{gen.Fleet, gen.Container} {
-		for i, text := range []string{"rules: []", twenty} {
-			b.Run(fmt.Sprint(shape, "/", 20*i), func(b *testing.B) {
+		for _, c := range [][2]string{
+			{"0", "rules: []"}, {"20", twenty}, {"sample", `rules: [{match: "*", sample: 1}]`},
+			{"remove", "rules: [{remove: [trace_id]}]"}, {"remove-absent", "rules: [{remove: [cookie]}]"},
+		} {
+			text := c[1]
+			b.Run(fmt.Sprint(shape, "/", c[0]), func(b *testing.B) {
 				post, lines := requestsTo(b, intake.New(withSettings(b, text, func(ingest.Request) {})), intaketest.Protocols[0], 300, shape, "k")
 				for b.Loop() {
 					post()

@@ -100,7 +100,8 @@ func (d *division) sharesOfFiles(book *rulebook, datasets []string) map[string]f
 		}
 	}
 	for file, weight := range weights {
-		if nameBytes += len(file) + framingBytes; nameBytes <= maxReportedBytes {
+		nameBytes += len(file) + framingBytes
+		if nameBytes <= maxReportedBytes {
 			shares[strings.Clone(file)] = float64(weight) / whole // The chunk's memory is freed before the reply.
 		}
 	}

@@ -147,7 +147,8 @@ func (t *tracker) readRound(room func([]line.Field) bool) (more bool, err error)
 		}
 		unread, fits := true, true
 		for turn := 0; unread && turn < turnBytes/readBytes; turn++ {
-			if fits = room(f.fields); !fits {
+			fits = room(f.fields)
+			if !fits {
 				if owed, _ := t.batch.outbox.withheld.debtOf(sourceOf(f.fields)); owed.bytes == 0 {
 					return more, nil // No other file has room either.
 				}

@@ -27,6 +27,9 @@ type shipFlags struct {
 	fields    []string
 	spelling  ship.Spelling
 	outboxMiB int64
+
+	kubernetes bool
+	machine    string
 }
 
 func newShipCommand() *cobra.Command {
@@ -55,6 +58,8 @@ func newShipCommand() *cobra.Command {
 	flags.StringVar(&f.spelling.Encoding, "encoding", "", "the `NAME` of the text's encoding, such as windows-1252, utf-16le or gbk (default: UTF-8)")
 	flags.BoolVar(&f.config.Join, "join", true, "keep each event, such as a stack trace, as one line")
 	flags.Int64Var(&f.outboxMiB, "outbox-mib", ship.DefaultOutboxBytes>>20, "in an outage, read ahead until this many `MiB` wait on disk")
+	flags.BoolVar(&f.kubernetes, "kubernetes", false, "add each pod's labels, workload and node; with no FILE, send the logs of all pods on this machine")
+	flags.StringVar(&f.machine, "kubernetes-node", "", "with --kubernetes, this machine's `NAME` in Kubernetes")
 	return cmd
 }
 
@@ -62,6 +67,9 @@ func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
 	// One goroutine does the work. Each further thread costs every host memory and wake-ups.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
 	releaseUnusedCode()
+	if f.kubernetes && len(args) == 0 {
+		args = ship.PodLogs
+	}
 	config := f.config
 	config.Inputs, config.Stdin = args, cmd.InOrStdin()
 	if len(args) == 0 {
@@ -107,6 +115,13 @@ func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
 	}
 	if len(args) == 0 && xterm.IsTerminal(int(os.Stdin.Fd())) {
 		screen.say("reading lines from the keyboard; Ctrl-D ends them")
+	}
+	if f.kubernetes {
+		stop, err := addPods(&config, f.machine)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	result, err := ship.Run(cmd.Context(), config)
 	switch {

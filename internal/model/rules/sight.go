@@ -39,6 +39,7 @@ const (
 	isSecond
 	hidesFields
 	hidesText
+	hidesPod
 )
 
 func (p *Program) traitsOf(name string) (traits uint8) {
@@ -51,6 +52,8 @@ func (p *Program) traitsOf(name string) (traits uint8) {
 	switch name {
 	case unpack.ExtraFields:
 		traits |= hidesFields
+	case line.PodUnknownField:
+		traits |= hidesFields | hidesPod
 	case line.PartField, line.PieceField, line.CutField:
 		traits |= hidesText
 	}
@@ -88,6 +91,18 @@ func (run *Run) look(r *line.Record, part line.Part) {
 	}
 	if part.Unlisted != nil {
 		run.addUnlisted(part.Unlisted)
+	}
+	if traits&hidesPod != 0 {
+		run.doubtPodFields()
+	}
+}
+
+// doubtPodFields is for a line whose pod is unknown. A workload or a label that it has may be its own text's, which the pod's would have overruled.
+func (run *Run) doubtPodFields() {
+	for _, f := range slices.Concat(run.narrowed.Fields, run.unlisted) {
+		if line.IsPodField(f.Name) {
+			run.rivals = append(run.rivals, rival{name: f.Name, absent: true})
+		}
 	}
 }
 

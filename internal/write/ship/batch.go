@@ -31,6 +31,7 @@ type batch struct {
 	unread, guessed  untimed
 	split, lists     untimed
 	zoneNamed        bool
+	pods             PodFields
 	// describe brings the state's cursors and watches up to date.
 	describe func(*state)
 	spools   []*spool // those that the state counts
@@ -47,7 +48,7 @@ func newBatch(dir string, config *Config, to destination, report *reporter) (*ba
 	if err != nil {
 		return nil, err
 	}
-	b := &batch{dir: dir, state: loaded, to: to, report: report, parser: config.parser(), zoneNamed: config.ZoneNamed, describe: func(*state) {}}
+	b := &batch{dir: dir, state: loaded, to: to, report: report, parser: config.parser(), zoneNamed: config.ZoneNamed, pods: config.Pods, describe: func(*state) {}}
 	b.untimed.notice, b.unzoned.notice, b.unread.notice = untimedNotice, unzonedNotice, unreadNotice
 	b.guessed.notice, b.split.notice, b.lists.notice = guessedNotice, splitNotice, listsNotice
 	b.outbox, b.others, err = openOutboxes(dir, loaded, to, existed)
@@ -80,6 +81,7 @@ func (b *batch) add(t text, advance func(used int)) error {
 	if err != nil {
 		return fmt.Errorf("decoding %s: %w", t.name, err)
 	}
+	t.fields = b.pods.addTo(t.fields, t.name)
 	for len(unread.text) > 0 {
 		var used, lines int
 		before := len(b.text)

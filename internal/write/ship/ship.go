@@ -70,6 +70,8 @@ type Config struct {
 	Fields []line.Field
 	// HostNamed says that the user chose the host among them. Otherwise it serves only lines that name none.
 	HostNamed bool
+	// Pods, if set, adds to the fields of each line from a pod's log.
+	Pods PodFields
 	// Zone is the zone of times that name none. Nil means UTC.
 	Zone *time.Location
 	// ZoneNamed says that the user chose it.

@@ -2,6 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +20,7 @@ func newNodeCommand() *cobra.Command {
 		flags     member.Flags
 		config    node.Config
 		repairMiB int
+		zoneFile  string
 	)
 	cmd := &cobra.Command{
 		Use:   "node",
@@ -30,6 +34,13 @@ func newNodeCommand() *cobra.Command {
 				return errors.New("--repair-mib must be at least 1")
 			}
 			config.RepairBytes = repairMiB << 20
+			if zoneFile != "" && config.Zone == "" {
+				zone, err := os.ReadFile(zoneFile)
+				if err != nil {
+					return fmt.Errorf("--zone-file: %w", err)
+				}
+				config.Zone = strings.TrimSpace(string(zone))
+			}
 			env, err := member.Start(flags)
 			if err != nil {
 				return err
@@ -41,6 +52,7 @@ func newNodeCommand() *cobra.Command {
 	set := cmd.Flags()
 	flags.Register(set, member.Node)
 	set.StringVar(&config.Zone, "zone", "", "this node's zone; a shard's replicas go in different ones")
+	set.StringVar(&zoneFile, "zone-file", "", "without --zone, read the zone from `FILE`")
 	set.StringVar(&config.Machine, "machine", "", "this node's machine; no two replicas of a shard share one (default: the system's machine ID)")
 	set.StringVar(&config.RunDir, "run-dir", machine.RunDir(), "a private directory on a tmpfs, by which the node knows after a restart that its disk has lost nothing")
 	set.IntVar(&repairMiB, "repair-mib", 128, "most MiB a second to copy from peers when catching up")

@@ -68,7 +68,7 @@ func (f *shipFlags) run(cmd *cobra.Command, args []string) (err error) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2))
 	releaseUnusedCode()
 	if f.kubernetes && len(args) == 0 {
-		args = ship.PodLogs
+		args = []string{ship.PodLogs}
 	}
 	config := f.config
 	config.Inputs, config.Stdin = args, cmd.InOrStdin()

@@ -8,8 +8,8 @@ import (
 	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
 
-// PodLogs are the kubelet's logs, with their rotations. A ".tmp" that it is still compressing is left out.
-var PodLogs = []string{"/var/log/pods/*/*/*.log", "/var/log/pods/*/*/*.log.*[0-9]", "/var/log/pods/*/*/*.log.*[0-9].gz"}
+// PodLogs matches the kubelet's logs and their rotations, but not a ".tmp" that it is still compressing.
+const PodLogs = "/var/log/pods/*/*/*[^p]"
 
 // PodFields gives a pod's workload and labels by its UID, if they are known. It must not wait.
 type PodFields func(uid string) (fields []line.Field, known bool)

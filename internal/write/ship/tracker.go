@@ -337,6 +337,7 @@ func (t *tracker) reportLost(c *cursor) {
 	}
 	switch {
 	case c.isArchived(): // The archive has been reported.
+	case c.Deleted && !c.Pending && t.batch.pods != nil: // It was read to its end, and the kubelet deletes no log that is still written.
 	// An empty file leaves no text to know its copy by, so that is read as a new generation.
 	case len(c.Head) == 0 && (c.Rotated || c.Deleted || c.Replaced || slices.ContainsFunc(t.files, isLaterGeneration)):
 	case c.Replaced:

@@ -1,0 +1,79 @@
+{{/* These take the root, or a dict of "root", "role" and that role's "values". */}}
+
+{{- define "shardlight.selector" -}}
+app.kubernetes.io/name: shardlight
+app.kubernetes.io/instance: {{ .root.Release.Name | quote }}
+app.kubernetes.io/component: {{ .role }}
+{{- end }}
+
+{{- define "shardlight.metadata" -}}
+name: {{ .root.Release.Name }}-{{ .role }}
+namespace: {{ .root.Release.Namespace | quote }}
+labels: {{- include "shardlight.selector" . | nindent 2 }}
+{{- end }}
+
+{{- define "shardlight.domain" -}}
+{{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}
+{{- end }}
+
+{{- define "shardlight.url" -}}
+https://{{ .Release.Name }}-gateway.{{ include "shardlight.domain" . }}:7480
+{{- end }}
+
+{{/* The part of a container that all have. */}}
+{{- define "shardlight.container" -}}
+image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion | replace "+" "_" }}"
+imagePullPolicy: {{ .Values.image.pullPolicy }}
+terminationMessagePolicy: FallbackToLogsOnError
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end }}
+
+{{/* The part of a pod's spec that all have. Links to services would set variables that start with SHARDLIGHT_. */}}
+{{- define "shardlight.pod" -}}
+enableServiceLinks: false
+{{- with .root.Values.image.pullSecrets }}
+imagePullSecrets:
+{{- range . }}
+  - name: {{ . | quote }}
+{{- end }}
+{{- end }}
+{{- with .values.priorityClassName }}
+priorityClassName: {{ . | quote }}
+{{- end }}
+nodeSelector: {{ merge (dict "kubernetes.io/os" "linux") (.values.nodeSelector | default dict) | toJson }}
+{{- with .values.tolerations }}
+tolerations: {{ toJson . }}
+{{- end }}
+{{- end }}
+
+{{- define "shardlight.unprivileged" -}}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  runAsGroup: 65532
+  fsGroup: 65532
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{/* A service account that may read one kind of object in the whole cluster. The dict also has the "rule". */}}
+{{- define "shardlight.reader" -}}
+{{- $name := printf "shardlight:%s:%s-%s" .root.Release.Namespace .root.Release.Name .role -}}
+apiVersion: v1
+kind: ServiceAccount
+metadata: {{- include "shardlight.metadata" . | nindent 2 }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: {{ quote $name }}}
+rules: [{{ .rule }}]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: {{ quote $name }}}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: {{ quote $name }}}
+subjects: [{kind: ServiceAccount, name: {{ .root.Release.Name }}-{{ .role }}, namespace: {{ quote .root.Release.Namespace }}}]
+{{- end }}

@@ -1,0 +1,88 @@
+# docs/kubernetes.md is the manual, and docs/capacity.md helps with the sizes.
+
+image:
+  # Where you have pushed the image that packaging/build makes.
+  repository: localhost/shardlight
+  # The default is the chart's appVersion.
+  tag: ""
+  pullPolicy: IfNotPresent
+  # The names of Secrets for the registry.
+  pullSecrets: []
+
+# Lets members of one kind share a machine. It is for trials, since all copies of a line can then be lost together.
+oneMachine: false
+
+zones:
+  # The label of the machines that names their zone or rack. A shard's replicas go in different zones.
+  label: topology.kubernetes.io/zone
+  # Leave a pod pending if it would make the zones uneven. Every machine must then have the label.
+  required: false
+
+clusterDomain: cluster.local
+
+# How long a new pod must be ready before a rollout stops the next. Keep it as long as the cluster's DNS
+# caches a name, which is usually 30 s, so that every member has found the new pod by then.
+minReadySeconds: 30
+
+nodes:
+  # Each takes a machine of its own. Change it with "helm upgrade", which moves the lines first.
+  count: 3
+  # A tmpfs of the machine, where a node notes what its disk holds. With it, a new pod can serve again at once
+  # beside a peer that has just died. Set it to "" where hostPath volumes are forbidden.
+  hostTmpfs: /dev/shm
+  # Kubernetes cannot change a StatefulSet's storage later. The default class is the cluster's.
+  storage: {size: 300Gi, class: ""}
+  resources:
+    requests: {cpu: 2, memory: 4Gi}
+    limits: {memory: 4Gi}
+  # Every kind of pod takes these. "args" are further flags, and "env" is as in a container.
+  args: []
+  env: []
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+
+gateways:
+  count: 2
+  # Further names by which clients reach the gateways, for their certificate.
+  hosts: []
+  service: {type: ClusterIP, annotations: {}}
+  storage: {size: 4Gi, class: ""}
+  resources:
+    requests: {cpu: 1, memory: 2Gi}
+    limits: {memory: 2Gi}
+  args: []
+  env: []
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+
+# Control has three members.
+control:
+  storage: {size: 8Gi, class: ""}
+  resources:
+    requests: {cpu: 250m, memory: 1Gi}
+    limits: {memory: 1Gi}
+  args: []
+  env: []
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+
+# Sends the log of every pod, on every machine.
+ship:
+  enabled: true
+  # Where each machine keeps its progress. If that is deleted, the logs that the machine still has are sent again.
+  stateDir: /var/lib/shardlight-ship
+  resources:
+    requests: {cpu: 50m, memory: 64Mi}
+    limits: {memory: 512Mi}
+  args: []
+  env: []
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: [{operator: Exists}]
+  priorityClassName: ""

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/gosched"
 	"github.com/shardlight/shardlight/internal/demo/gen"
@@ -64,6 +66,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	}
 	s.checkPlainly(b)
 	jobs := s.timedJobs()
+	s.standIn.every = *shardDiverted
 	runBeside := s.warmBeside(b, len(jobs))
 	runtime.GC()
 	defer profile(b, shape)()
@@ -73,7 +76,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	byKind := map[string]time.Duration{}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	s.sentBytes = 0
+	s.sentBytes, s.digest = 0, 0
 	for b.Loop() {
 		job := jobs[len(spent)%len(jobs)]
 		for _, batch := range job.arrivals {
@@ -118,6 +121,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(float64(after.HeapAlloc>>20), "live-MiB")
 	b.ReportMetric(float64(s.sentBytes)/1000/n, "sent-KB")
+	b.ReportMetric(float64(s.digest%1e9), "digest") // Two builds that count alike have the same.
 	b.ReportMetric(100*float64(secondRounds)/n, "%-second-round")
 }
 
@@ -181,6 +185,7 @@ func (s *benchShard) firstRound(job shardJob) []msg.Request {
 		}
 		parts = append(parts, count)
 	}
+	s.foldDiverted(parts)
 	return append(parts, &msg.Scan{
 		Plan: job.plan, Start: line.FirstKey(job.to), End: line.FirstKey(job.from), Descending: true,
 		Lines: firstLines, Bytes: reachBytes / *fleetShards, Limit: jobLines + 1, Shards: *fleetShards, Compress: !job.spelled,
@@ -241,7 +246,8 @@ func (s *benchShard) runAndShow(b *testing.B, job shardJob, show func(msg.Reques
 			show(parts[i], reply)
 			switch reply := reply.(type) {
 			case *msg.Counts:
-				totals = append(totals, reply.Total)
+				totals = append(totals, reply.Total+divertedLines(b, reply))
+				s.digest = 31*s.digest + digestOf(b, reply)
 				if reply.MaxUndercount > 0 {
 					next, secondRound = append(next, askAgain(b, parts[i].(*msg.Count), reply)), true
 				}
@@ -260,6 +266,19 @@ func (s *benchShard) runAndShow(b *testing.B, job shardJob, show func(msg.Reques
 	}
 	return secondRound
 }
+
+// digestOf sums up a reply's counts, in whatever order it has them.
+func digestOf(b *testing.B, reply *msg.Counts) uint64 {
+	digest := reply.Total + xxh3.Hash(reply.Packed)
+	must(b, reply.Table.Rows(&digestCells, func(value []byte, _ bool, cells []msg.Cell) {
+		for _, c := range cells {
+			digest += (xxh3.Hash(value) ^ uint64(c.Step)*uint64(c.Step)) * c.Count
+		}
+	}))
+	return digest
+}
+
+var digestCells []msg.Cell
 
 // profile starts a CPU profile, if one is wanted.
 func profile(b *testing.B, shape gen.Shape) (stop func()) {

@@ -51,6 +51,9 @@ type benchShard struct {
 	encoded   []byte
 	sentBytes int
 	lastID    uint64
+	// digest sums up the counts that have been answered.
+	digest  uint64
+	standIn standIn
 	// knownNames has the digests of the lists of names that the gateway has.
 	knownNames []uint64
 	// dictionaries has, by field, those that the node has been taught.
@@ -118,6 +121,7 @@ func receiptOf(b *line.Batch) line.Batch {
 // append appends a batch, and seals and merges if a node then would.
 func (s *benchShard) append(b *testing.B, batch line.Batch) {
 	binary.BigEndian.PutUint64(batch.ID[:], uint64(s.store.End()+1)*0x9e3779b97f4a7c15)
+	s.standIn.divert(&batch, s.store.End())
 	_, _, err := s.store.Append(&batch)
 	for worked := true; worked && err == nil; {
 		worked, err = s.store.Step()

@@ -16,8 +16,8 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/segment/table"
 )
 
-// bytesPerCheck is how much text can be scanned in the time that it takes to test one value by itself.
-const bytesPerCheck = 512
+// Testing one value by itself takes as long as scanning bytesPerCheck of text, or the value checkToScan times if that is more.
+const bytesPerCheck, checkToScan = 512, 3
 
 // fewChecks is how many values are quicker to test than to narrow down first.
 const fewChecks = 16
@@ -151,7 +151,7 @@ func (c *cursor) keepCandidates(leaf *table.Leaf, column int, wanted, sure rowse
 		}
 		stretch := wanted[first:lane]
 		from, to := first*packed.LaneValues+bits.TrailingZeros64(stretch[0]), first*packed.LaneValues+stretch.Last()+1
-		if stretch.Count()*bytesPerCheck > col.values.Start(to)-col.values.Start(from) {
+		if count := stretch.Count(); checkToScan*count > to-from || count*bytesPerCheck > col.values.Start(to)-col.values.Start(from) {
 			scan(from, to)
 		} else {
 			copy(candidates[first:], stretch)

@@ -12,6 +12,9 @@ const chunkPages, overlapPages = 16, 2
 
 const chunkBytes = (chunkPages + overlapPages) * Payload
 
+// ShortBytes is the longest read that surely lies within one chunk.
+const ShortBytes = overlapPages * Payload
+
 // cachedBytesPerWork converts the bytes of a chunk, which is seldom used whole, to a Meter's units.
 const cachedBytesPerWork = 128
 
@@ -144,6 +147,8 @@ const (
 	PieceWords
 	// Present is the rows that have a value in a column, by its number.
 	Present
+	// GroupSlots is what the slots of each of some groups can hold, by those groups.
+	GroupSlots
 )
 
 // Derived returns something that is worked out from the file, and that nobody may change. ok is

@@ -101,6 +101,13 @@ func (w *Window) From(offset int64, n int) []byte {
 	return w.data[offset-w.start:]
 }
 
+// Expect reads some bytes at once, unless the cache has their chunks. The caller is about to go through them.
+func (w *Window) Expect(offset int64, n int) {
+	if n > 0 && (w.Peek(offset, 1) == nil || w.Peek(offset+int64(n)-1, 1) == nil) {
+		w.At(offset, n)
+	}
+}
+
 // Held returns the bytes that the Window happens to hold, and their offset. They are valid as those of At are.
 func (w *Window) Held() (offset int64, data []byte) { return w.start, w.data }
 

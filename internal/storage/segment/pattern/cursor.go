@@ -82,10 +82,15 @@ func (c *Cursor) groups(r Range) groupTable {
 
 // enter makes a group the current one.
 func (c *Cursor) enter(g group) {
+	pattern := append(c.pattern[:0], c.textWindow.At(c.store.Text+int64(g.text), g.textSize)...)
+	c.enterSlots(g, bytes.Count(pattern, []byte{slotMark}))
+	c.pattern = pattern
+}
+
+// enterSlots is enter for a group with so many slots, whose pattern is not needed.
+func (c *Cursor) enterSlots(g group, count int) {
 	c.group, c.dictionary = g, Range{}
-	c.block, c.limbs = -1, c.limbs[:0]
-	c.pattern = append(c.pattern[:0], c.textWindow.At(c.store.Text+int64(g.text), g.textSize)...)
-	count := bytes.Count(c.pattern, []byte{slotMark})
+	c.block, c.limbs, c.pattern = -1, c.limbs[:0], c.pattern[:0]
 	rows := c.slotWindow.At(c.store.Slots+int64(g.firstSlot)*slotBytes, count*slotBytes)
 	c.slots = slices.Grow(c.slots[:0], count)[:count]
 	for i := range c.slots {

@@ -45,6 +45,9 @@ func (m *Matcher) addAlternative(first int, words []piece) (always bool) {
 			return false
 		}
 	}
+	for i := range words {
+		m.idElsewhere = m.idElsewhere || &words[i] == m.leaf.id && !m.slots[first+i].isHex()
+	}
 	added := m.comparisons[start:]
 	if len(added) == 0 {
 		return true
@@ -187,6 +190,8 @@ func leadingAreas(comparisons []comparison) (read [areas]bool) {
 type waitingGroup struct {
 	group
 	end int
+	// id is set if the index of grams tells which blocks to compare.
+	id *piece
 }
 
 // compareSoon has the current group's wanted entries that pass the latest alternatives added to found, by the next compareWaiting.
@@ -204,7 +209,7 @@ func (m *Matcher) compareSoon(from int) {
 		}
 		leads = m.comparisons[i].last
 	}
-	m.waiting = append(m.waiting, waitingGroup{*g, len(m.comparisons)})
+	m.waiting = append(m.waiting, waitingGroup{*g, len(m.comparisons), m.indexedID()})
 	if len(m.waiting) == mostWaiting {
 		m.compareWaiting()
 	}
@@ -218,9 +223,45 @@ func (m *Matcher) compareWaiting() {
 	for i := range m.waiting {
 		comparisons := m.comparisons[from:m.waiting[i].end]
 		m.group, from = m.waiting[i].group, m.waiting[i].end
-		m.eachRun(leadingAreas(comparisons), func(first int, masks []uint64) { m.compareRun(comparisons, first, masks) })
+		if !m.compareFew(comparisons) {
+			m.eachRunWith(m.waiting[i].id, leadingAreas(comparisons), func(first int, masks []uint64) { m.compareRun(comparisons, first, masks) })
+		}
 	}
 	m.group, m.waiting, m.comparisons = group{}, m.waiting[:0], m.comparisons[:0]
+}
+
+// compareFew compares the current group a block at a time, if it is so small that the vectors would not make up for their start. It reports whether it has.
+func (m *Matcher) compareFew(comparisons []comparison) bool {
+	const fewBlocks = 6
+	g, blocks := &m.group, m.group.blocks()
+	stride := 8 * g.width[near]
+	if blocks > fewBlocks || blocks*stride > page.ShortBytes && blocks > 1 {
+		return false
+	}
+	data, wanted := m.areas[near].At(g.offset, blocks*stride), m.wanted()
+	for block := range blocks {
+		first, lanes := g.first+block*packed.LaneValues, data[block*stride:]
+		mask := wanted.WordAt(first) & rowset.Below(min(packed.LaneValues, g.first+g.entries-first))
+		left, passed := mask, uint64(0)
+		for i := 0; i < len(comparisons) && mask != 0; i++ {
+			c := &comparisons[i]
+			switch {
+			case left == 0:
+			case c.area == near:
+				left = c.passing(lanes[8*c.bit:][:8*c.width], left)
+			default:
+				left = c.passing(m.lane(c.limb, block), left)
+			}
+			if c.last {
+				passed, left = passed|left, mask
+			}
+		}
+		if passed != 0 {
+			m.found.AddWordAt(first, passed)
+		}
+	}
+	m.file.Meter.Spend(blocks * len(comparisons))
+	return true
 }
 
 // compare returns those of a block's entries in the mask that pass one of the alternatives.

@@ -1,10 +1,12 @@
 package pattern
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/page"
@@ -58,9 +60,7 @@ func readAll(file *page.File, a packed.Array) []uint64 {
 }
 
 // zonesWith returns the zones that may have some digits.
-func (g *Grams) zonesWith(file *page.File, digits string) (zones rowset.Set) {
-	// More grams would take longer to look up than the zones that they rule out do to read.
-	const maxGrams = 8
+func (g *Grams) zonesWith(file *page.File, digits string, maxGrams int) (zones rowset.Set) {
 	window := file.Window()
 	defer window.Close()
 	for i, tile := range g.Ranges(file) {
@@ -92,7 +92,12 @@ func (m *Matcher) stretchesWithout(p *piece) (stretches []page.Range) {
 			return known.stretches
 		}
 	}
-	zones := m.store.Grams.zonesWith(m.file, p.Word)
+	// More grams would take longer to look up than the zones that they rule out do to read. A whole word reads far less of each.
+	maxGrams := 8
+	if p.Whole() {
+		maxGrams = wholeWordGrams
+	}
+	zones := m.store.Grams.zonesWith(m.file, p.Word, maxGrams)
 	bounds := readAll(m.file, m.store.Grams.Zones)
 	end := len(bounds) - 1
 	for from := zones.NextAbsent(0, end); from < end; {
@@ -104,28 +109,85 @@ func (m *Matcher) stretchesWithout(p *piece) (stretches []page.Range) {
 	return stretches
 }
 
+// A whole word is looked up by wholeWordGrams. In each tile, that takes about as long as comparing blocksPerTile.
+const wholeWordGrams, blocksPerTile = 4, 128
+
+// indexedID returns the leaf's ID, if the current group's alternatives all seek it among IDs, and enough blocks have been compared to pay for the index.
+func (m *Matcher) indexedID() *piece {
+	id := m.leaf.id
+	if id == nil || m.idElsewhere || !m.isIndexed(id) {
+		return nil
+	}
+	price, before := blocksPerTile*m.store.Grams.Tiles.Len, m.idBlocks
+	m.idBlocks += m.group.blocks()
+	if m.idBlocks < price {
+		return nil
+	}
+	if before < price {
+		m.onlyInIDs = !id.isNumber && id.hasDigit && len(m.wordNumbers(id)) == 0
+	}
+	return id
+}
+
+// lacksID reports whether a group is known not to have the leaf's ID.
+func (m *Matcher) lacksID(g *group) bool {
+	return m.onlyInIDs && m.leaf.Kind == query.Untyped && !m.idsMayHave(g, m.leaf.id)
+}
+
+// idsMayHave is false if no ID of a group has an indexed piece.
+func (m *Matcher) idsMayHave(g *group, p *piece) (may bool) {
+	m.eachStretchWith(g, p, 0, g.blocks(), func(_, _ int) { may = true })
+	return may
+}
+
+// eachStretchWith calls visit with those stretches of a group's blocks, from <= number < to, in which IDs may have an indexed piece.
+func (m *Matcher) eachStretchWith(g *group, p *piece, from, to int, visit func(from, to int)) {
+	start, size := g.blockOffset(far, 0), int64(8*g.width[far])
+	if size == 0 {
+		return
+	}
+	blockAt := func(offset int64) int { return int(min(max(offset-start, 0)/size, int64(to))) }
+	stretches := m.stretchesWithout(p)
+	next, _ := slices.BinarySearchFunc(stretches, start+int64(from)*size+1, func(r page.Range, offset int64) int { return cmp.Compare(r.To, offset) })
+	for ; from < to; next++ {
+		end, resume := to, to
+		if next < len(stretches) {
+			end, resume = blockAt(stretches[next].From), blockAt(stretches[next].To)
+		}
+		if from < end {
+			visit(from, end)
+		}
+		from = max(from, resume)
+	}
+}
+
+// eachRunWith is eachRun for the blocks in which IDs may have an indexed piece. If that is nil, it takes them all.
+func (m *Matcher) eachRunWith(p *piece, read [areas]bool, test func(first int, masks []uint64)) {
+	if p == nil {
+		m.eachRun(read, test)
+		return
+	}
+	m.eachStretchWith(&m.group, p, 0, m.group.blocks(), func(from, to int) { m.eachRunBetween(from, to, read, test) })
+}
+
 // eachPartWith calls visit with each part of a run of blocks in which IDs may have an indexed piece, and clears the other masks.
 func (m *Matcher) eachPartWith(p *piece, first int, masks rowset.Set, visit func(first int, masks rowset.Set)) {
 	// A part is read at once, since a window would take several reads to guess its size.
 	const bytesAtOnce = 60 << 10
-	start, size := m.group.blockOffset(far, first), 8*m.group.width[far]
-	blockAt := func(offset int64) int { return min(int(max(offset-start, 0))/size, len(masks)) }
-	stretches := m.stretchesWithout(p)
-	next, _ := slices.BinarySearchFunc(stretches, start+1, func(r page.Range, offset int64) int { return int(r.To - offset) })
-	for from := 0; from < len(masks); next++ {
-		to, resume := len(masks), len(masks)
-		if next < len(stretches) {
-			to, resume = blockAt(stretches[next].From), blockAt(stretches[next].To)
+	done := 0
+	m.eachStretchWith(&m.group, p, first, first+len(masks), func(from, to int) {
+		clear(masks[done : from-first])
+		done = to - first
+		part := masks[from-first : done]
+		if part.Empty() {
+			return
 		}
-		if part := masks[from:max(from, to)]; !part.Empty() {
-			if !slices.Contains(part, 0) {
-				for area, width := range m.group.width {
-					m.areas[area].At(m.group.blockOffset(area, first+from), min(8*width*len(part), bytesAtOnce))
-				}
+		if !slices.Contains(part, 0) {
+			for area, width := range m.group.width {
+				m.areas[area].Expect(m.group.blockOffset(area, from), min(8*width*len(part), bytesAtOnce))
 			}
-			visit(first+from, part)
 		}
-		clear(masks[to:max(to, resume)])
-		from = resume
-	}
+		visit(from, part)
+	})
+	clear(masks[done:])
 }

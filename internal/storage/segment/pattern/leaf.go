@@ -32,6 +32,8 @@ type Leaf struct {
 	// set for a leaf whose text is made of whole words.
 	pattern   string
 	variables []piece
+	// id is the longest of the variables that the index of grams can look up, or nil.
+	id *piece
 	// literal is the longest text that the pattern of every matching value has, if there is one.
 	literal string
 	// outlines has those of each phrase that has any.
@@ -75,6 +77,11 @@ func NewLeaf(node *query.Node) *Leaf {
 		for start, end, class := NextWord(whole, 0); start < end; start, end, class = NextWord(whole, end) {
 			if isVariable(end-start, class) {
 				l.variables = append(l.variables, newPiece(query.Term{Word: whole[start:end], Starts: true, Ends: true}))
+			}
+		}
+		for i := range l.variables {
+			if v := &l.variables[i]; v.isHex && len(v.Word) >= minIndexedDigits && (l.id == nil || len(v.Word) > len(l.id.Word)) {
+				l.id = v
 			}
 		}
 		return l
@@ -140,6 +147,11 @@ func couldBeVariable(t query.Term) bool {
 func (l *Leaf) MatchesAt(v []byte, at int) bool {
 	end := at + len(l.Folded)
 	return end <= len(v) && (!l.Starts || isEdge(v, at)) && (!l.Ends || isEdge(v, end))
+}
+
+// isOneVariable reports whether a value matches exactly if one of its slots has the leaf's only word.
+func (l *Leaf) isOneVariable() bool {
+	return l.pattern == oneSlot && l.Op == query.Text && l.Kind == query.Untyped
 }
 
 // Variables returns how many variable words the leaf's text has.

@@ -27,6 +27,11 @@ type Matcher struct {
 	pieces []fittingWords
 	// ruledOut remembers what the index of grams says of each piece.
 	ruledOut []ruledOut
+	// idBlocks counts the blocks that have been compared with the leaf's ID. onlyInIDs is set once ruledOut has that, if no other kind of slot can.
+	idBlocks  int
+	onlyInIDs bool
+	// idElsewhere says that an alternative of the current group has the leaf's ID in another kind of slot.
+	idElsewhere bool
 	// lastNumbers is what words has for lastWord.
 	lastWord    *piece
 	lastNumbers []uint64
@@ -90,6 +95,7 @@ func (m *Matcher) Start(c *Cursor, leaf *Leaf, groups Range, sets *rowset.Arena)
 	m.Cursor, m.leaf, m.sets = c, leaf, sets
 	m.locate(groups)
 	m.narrowBySlots(groups)
+	m.narrowByPiece(groups)
 }
 
 // MayMatch is false if the patterns of these groups show that no entry matches.
@@ -112,10 +118,16 @@ func (m *Matcher) Match(groups Range, wanted func() rowset.Set, found rowset.Set
 		if i >= prefetched && groups.Count > fewGroups {
 			prefetched = m.prefetchLocated(i, end)
 		}
-		g := m.groups(Range{i, 1}).at(0)
-		if m.settled {
+		rows := m.groups(Range{i, min(2, end-i)})
+		switch g := rows.at(0); {
+		case m.settled:
 			found.AddRange(g.first, g.first+g.entries)
-		} else if groups.Count <= fewGroups || wanted().AnyIn(g.first, g.first+g.entries) {
+		case m.lacksID(&g):
+		case groups.Count > fewGroups && !wanted().AnyIn(g.first, g.first+g.entries):
+		case m.leaf.isOneVariable() && rows.len() > 1:
+			m.enterSlots(g, rows.firstSlot(1)-g.firstSlot)
+			m.matchWholeWords()
+		default:
 			m.matchGroup(g)
 		}
 	}
@@ -231,7 +243,7 @@ func (m *Matcher) matchWholeWords() {
 	if len(m.waiting) > 0 {
 		from = m.waiting[len(m.waiting)-1].end
 	}
-	m.comparisons = m.comparisons[:from]
+	m.comparisons, m.idElsewhere = m.comparisons[:from], false
 	slot, counted, always := 0, 0, false
 	if l.pattern == oneSlot { // It stands at every slot.
 		always = m.addEverySlot(l.variables)

@@ -55,6 +55,9 @@ func (m *Matcher) prefetchLocated(from, to int) (next int) {
 	}
 	for i := 0; i < len(rows) && !m.settled; i++ {
 		g := groupTable(rows[i][:]).at(0)
+		if m.leaf.isOneVariable() {
+			g.textSize = 0
+		}
 		m.prefetchDescription(&g)
 	}
 	return next

@@ -2,6 +2,7 @@ package pattern
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -23,12 +24,15 @@ type runner struct {
 	listBytes int
 	// numbers has, for each state, the state after each string of one, two or three digits.
 	numbers []*[10 + 100 + 1000]query.State
+	// hexPairs has the same for each two digits of an ID, in either case.
+	hexPairs     [2][]*[256]query.State
+	hexPairBytes int
 }
 
 // bytes is about the memory of what has been worked out.
 func (r *runner) bytes() int {
 	const reachBytes, numbersBytes = 96, 2304
-	bytes := r.listBytes + 32*len(r.recent)
+	bytes := r.listBytes + r.hexPairBytes + 32*len(r.recent)
 	for _, reached := range r.reached {
 		bytes += reachBytes + 2*cap(reached)
 	}
@@ -147,6 +151,29 @@ func (r *runner) learnNumber(s query.State, x uint64, digits int, at uint64) que
 	return r.numbers[s][at]
 }
 
+// overHex returns the state after so many digits of x, from the lowest.
+func (r *runner) overHex(s query.State, x uint64, digits int, k kind) query.State {
+	pairs := &r.hexPairs[k-kindLowerHex]
+	for ; digits >= 2 && s >= query.Initial; digits, x = digits-2, x>>8 {
+		if int(s) < len(*pairs) && (*pairs)[s] != nil && (*pairs)[s][byte(x)] != query.Untried {
+			s = (*pairs)[s][byte(x)]
+			continue
+		}
+		*pairs = append(*pairs, make([]*[256]query.State, r.Len()-len(*pairs))...)
+		if (*pairs)[s] == nil {
+			(*pairs)[s] = new([256]query.State)
+			r.hexPairBytes += int(unsafe.Sizeof(*(*pairs)[s]))
+		}
+		var room [8]byte
+		next := r.Run(s, intern.String(appendHex(room[:0], x, 2, k)))
+		(*pairs)[s][byte(x)], s = next, next
+	}
+	if digits == 1 && s >= query.Initial {
+		return r.Step(s, rune(alphabets[k][x&15]))
+	}
+	return s
+}
+
 // overWord returns the state after one of the segment's slot words.
 func (m *Matcher) overWord(s query.State, word int) query.State {
 	if int(s) < len(m.wordSteps) && m.wordSteps[s] != nil && m.wordSteps[s][word] != query.Untried {
@@ -199,9 +226,8 @@ func (m *Matcher) overSlot(s *slot, block int, mask uint64, at *states) {
 		m.file.Meter.Spend(packed.LaneValues * s.digits)
 		s.limbs(func(l limb, _ int) {
 			m.lane(l, block).Some(mask, 0, &values)
-			var room [16]byte
 			for i := range bitsOf(mask) {
-				at[i] = m.runner.Run(at[i], intern.String(appendHex(room[:0], values[i], l.width/4, s.kind)))
+				at[i] = m.runner.overHex(at[i], values[i], l.width/packed.DigitBits, s.kind)
 			}
 		})
 	}

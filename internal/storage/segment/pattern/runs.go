@@ -12,13 +12,18 @@ type runMasks [64]uint64
 // eachRun is eachBlock for a test that narrows the masks of a run of blocks, from first on.
 // In the areas that the test reads throughout, a run lies within one read.
 func (m *Matcher) eachRun(read [areas]bool, test func(first int, masks []uint64)) {
+	m.eachRunBetween(0, m.group.blocks(), read, test)
+}
+
+// eachRunBetween is eachRun for the blocks with from <= number < to.
+func (m *Matcher) eachRunBetween(from, to int, read [areas]bool, test func(first int, masks []uint64)) {
 	g, wanted := &m.group, m.wanted()
-	end := g.first + g.entries
+	end := g.first + min(g.entries, to*packed.LaneValues)
 	m.areas[near].Scanning, m.areas[far].Scanning = true, read[far]
 	defer func() { m.areas[near].Scanning, m.areas[far].Scanning = false, false }()
-	for next := wanted.Next(g.first, end); next < end; {
+	for next := wanted.Next(g.first+from*packed.LaneValues, end); next < end; {
 		first := (next - g.first) / packed.LaneValues
-		blocks := min(len(m.masks), g.blocks()-first)
+		blocks := min(len(m.masks), to-first)
 		for area, isRead := range read {
 			if isRead && blocks > 1 {
 				blocks = min(blocks, len(m.blocksFrom(area, first))/(8*g.width[area]))

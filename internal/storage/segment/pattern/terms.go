@@ -93,10 +93,15 @@ func (m *Matcher) addTest(pieces []piece) (possible bool) {
 // eachPassingRun is eachRun for the entries that pass the tests for whole words, and the indexed ones.
 func (m *Matcher) eachPassingRun(readsIDs bool, then func(first int, masks []uint64)) {
 	read := [areas]bool{near: m.group.width[near] > 0, far: readsIDs}
+	var onlyInIDs *piece
 	if i := slices.IndexFunc(m.tests, func(t termTest) bool { return t.indexed }); i >= 0 {
-		read = [areas]bool{near: slices.ContainsFunc(m.tests[i].holders, func(h holder) bool { return !h.isHex() })}
+		holders := m.tests[i].holders
+		read = [areas]bool{near: slices.ContainsFunc(holders, func(h holder) bool { return !h.isHex() })}
+		if !slices.ContainsFunc(holders, func(h holder) bool { return !h.isHex() || h.piece != holders[0].piece }) {
+			onlyInIDs = holders[0].piece
+		}
 	}
-	m.eachRun(read, func(first int, masks []uint64) {
+	m.eachRunWith(onlyInIDs, read, func(first int, masks []uint64) {
 		for _, t := range m.tests {
 			if len(t.comparisons) > 0 {
 				m.compareRun(t.comparisons, first, masks)

@@ -25,8 +25,8 @@ type fork struct {
 const (
 	// A fork has up to maxBranches ways on.
 	maxBranches = 4
-	// A group of under minForkedEntries is not worth working out forks for.
-	minForkedEntries = 2 * packed.LaneValues
+	// A group of under minForkedEntries is not worth working out forks for, unless the slot has minForkedDigits of IDs in all.
+	minForkedEntries, minForkedDigits = 2 * packed.LaneValues, 256
 )
 
 // followRun keeps in the masks of a run of blocks the entries that match.
@@ -75,7 +75,7 @@ var forkRooms = sync.Pool{New: func() any { return new([2]runMasks) }}
 
 // forkOf works out a fork once for each group.
 func (m *Matcher) forkOf(h *hop, from query.State) *fork {
-	if m.group.entries < minForkedEntries {
+	if m.group.entries < minForkedEntries && (!h.slot.isHex() || m.group.entries*h.slot.digits < minForkedDigits) {
 		return &entryByEntry
 	}
 	f := h.forks[from]

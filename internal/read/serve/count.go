@@ -64,7 +64,9 @@ type countJob struct {
 	floor uint64
 	// mayPack lets a count that stands in for a valuesJob use the request's dictionary.
 	mayPack bool
-	reply   msg.Counts
+	// onlyDiverted says that a valuesJob gives all of the reply but its Diverted.
+	onlyDiverted bool
+	reply        msg.Counts
 }
 
 func newCountJob(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *diversions, s *session, largeCounts *semaphore) Job {
@@ -89,15 +91,23 @@ func newBucketCount(m *msg.Count, plan *segment.Plan, stats *agg.Plan, known *di
 func (j *countJob) begin() {
 	j.closeCounter()
 	j.counts, j.reply, j.sifted = segment.Counts{Step: j.request.Step, By: j.request.By, Stats: j.stats, Sieve: j.sieve}, msg.Counts{}, 0
-	j.pruned = 0
+	j.pruned, j.counts.OnlyDiverted = 0, j.onlyDiverted
 	if j.stats != nil {
 		j.counts.Cells = j.stats.NewTable()
 	} else if j.prefix == "" && j.only == nil {
 		j.counts.AllowRows(j.request.From, j.request.To)
 	}
-	j.holdings = newHoldings(j.request, j.known, j.session)
+	if !j.onlyDiverted {
+		j.holdings = newHoldings(j.request, j.known, j.session)
+	}
 	j.counts.Folded, j.counts.Omitted = foldedAndOmitted(j.request, j.known)
 	j.counter = j.session.snapshot.Count(j.plan, j.request.From, j.request.To, &j.counts)
+}
+
+// countOnlyDiverted begins again, for the diverted batches alone.
+func (j *countJob) countOnlyDiverted() {
+	j.onlyDiverted, j.holdings = true, holdings{}
+	j.begin()
 }
 
 // foldedAndOmitted returns the diverted batches that a request counts as ordinary ones, and those that it leaves out. Either may be nil.

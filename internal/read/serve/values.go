@@ -25,6 +25,9 @@ type valuesJob struct {
 	// fallback is nil until the tally has failed.
 	fallback    *countJob
 	newFallback func() *countJob
+	// diverted counts the lines that the tally has left out. It is nil unless that is under way.
+	diverted    *countJob
+	hasDiverted bool
 }
 
 // countsValues reports whether a ValueTally can answer a request.
@@ -85,12 +88,16 @@ func (j *valuesJob) Step() (msg.Reply, error) {
 			j.keepTally() // A second round then does not try again.
 			j.fallback = j.newFallback()
 			j.fallback.mayPack = j.request.Dictionary.ID != 0 && len(j.request.Only) == 0
+		case j.count.Tallies[0].LeftOut && !j.hasDiverted:
+			if err := j.stepDiverted(); err != nil {
+				return nil, err
+			}
 		case !j.holdings.done():
 			if err := j.holdings.step(&j.reply); err != nil {
 				return nil, err
 			}
 		default:
-			return j.finish(), nil
+			return j.finish()
 		}
 	}
 	return nil, nil
@@ -105,13 +112,31 @@ func (j *valuesJob) endCount() {
 	j.counter, j.count.Tallies = nil, j.count.Tallies[:1]
 }
 
-func (j *valuesJob) finish() msg.Reply {
+// stepDiverted does some of the count of diverted batches.
+func (j *valuesJob) stepDiverted() error {
+	if j.diverted == nil {
+		j.diverted = j.newFallback()
+		j.diverted.countOnlyDiverted()
+	}
+	reply, err := j.diverted.Step()
+	if reply != nil {
+		j.reply.Diverted, j.hasDiverted = reply.(*msg.Counts).Diverted, true
+		j.diverted.Close()
+		j.diverted = nil
+	}
+	return err
+}
+
+func (j *valuesJob) finish() (msg.Reply, error) {
 	j.session.server.dictionaries.listValues(&j.reply, j.count.Tallies[0], j.request)
+	if j.hasDiverted && j.reply.Size() > maxCountBytes {
+		return nil, tooLarge(&j.reply)
+	}
 	if j.reply.MaxUndercount > 0 {
 		j.session.park = true
 		j.keepTally()
 	}
-	return &j.reply
+	return &j.reply, nil
 }
 
 func (j *valuesJob) keepTally() {
@@ -123,6 +148,9 @@ func (j *valuesJob) shrink() {
 	if j.fallback != nil {
 		j.fallback.shrink()
 	}
+	if j.diverted != nil {
+		j.diverted.shrink()
+	}
 }
 
 func (j *valuesJob) Close() {
@@ -131,6 +159,9 @@ func (j *valuesJob) Close() {
 	}
 	if j.fallback != nil {
 		j.fallback.Close()
+	}
+	if j.diverted != nil {
+		j.diverted.Close()
 	}
 	for _, tally := range j.count.Tallies {
 		tally.Release()

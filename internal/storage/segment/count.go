@@ -64,7 +64,7 @@ func (s source) Count(p *Plan, from, to int64, c *Counts) Counter {
 		n = new(counter)
 	}
 	*n, c.closed = counter{table: s.table, plan: p, span: table.Span{First: from, Last: to - 1}, counts: c}, nil
-	n.tallied = from >= to || s.Info().Lines == 0 || !s.Info().Spans.Overlaps(from, to-1)
+	n.tallied = from >= to || s.Info().Lines == 0 || !s.Info().Spans.Overlaps(from, to-1) || c.OnlyDiverted && s.Info().Diverted == 0 && p.rehoming == nil
 	if !n.tallied && p.onlyGoesByDataset(c) {
 		return n.byDataset()
 	}
@@ -105,12 +105,17 @@ const noColumn = -1
 
 func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 	found := n.plan.match(n.table, c, sets, n.span, true)
-	if found.Count() == 0 {
+	if n.counts.Stats == nil {
+		var apart rowset.Frozen
+		found, apart = n.plan.ownRows(n.table, c, sets, found, n.counts.Folded, n.counts.Omitted)
+		n.diverted = apart.List()
+	}
+	if found.Count() == 0 || n.counts.OnlyDiverted {
 		return
 	}
 	n.found = found
 	asked := tallyKey{step: n.counts.Step, by: n.counts.By}
-	if n.counts.Stats == nil && n.counts.Sieve == nil && !n.plan.mayDivert(n.table, c) && arraysBefore(c, asked.by) == nil && n.tallyFrozen(c, asked) {
+	if n.counts.Stats == nil && n.counts.Sieve == nil && arraysBefore(c, asked.by) == nil && n.tallyFrozen(c, asked) {
 		return
 	}
 	lines := int(n.table.Info().Lines)
@@ -129,7 +134,7 @@ func (n *counter) tally(c table.Cursor, sets *rowset.Arena) {
 		rows.AndNot(aside)
 		return aside.AppendTo(nil)
 	}
-	if n.plan.mayDivert(n.table, c) {
+	if n.counts.Stats != nil && n.plan.mayDivert(n.table, c) {
 		kept, apart := n.plan.divide(n.table, c, sets, rows, n.counts.Folded, n.counts.Omitted)
 		rows = kept
 		n.diverted = setAside(apart)

@@ -89,15 +89,9 @@ func (v *ValueCount) fail() {
 
 func (n *valueCounter) countTable(t table.Table, c table.Cursor, sets *rowset.Arena) {
 	found, lines := n.plan.match(t, c, sets, n.span, true), int(t.Info().Lines)
-	if found.Count() > 0 && n.plan.mayDivert(t, c) {
-		rows, findApart := n.plan.divide(t, c, sets, found.Thaw(sets, lines), n.count.Folded, n.count.Omitted)
-		apart := sets.New(lines)
-		findApart(rows, apart)
-		if !apart.Empty() {
-			n.count.fail()
-			return
-		}
-		found = rowset.Freeze(rows)
+	found, apart := n.plan.ownRows(t, c, sets, found, n.count.Folded, n.count.Omitted)
+	for _, tally := range n.count.Tallies {
+		tally.LeftOut = tally.LeftOut || apart.Count() > 0
 	}
 	if found.Count() == 0 {
 		return

@@ -124,16 +124,7 @@ func (m *tableValues) difference(tallies []*ValueTally, rows rowset.Frozen, earl
 	if !earlier.serves(tallies, m.lines) || rows.Count() <= m.lines/rememberOneIn {
 		return came, gone, false
 	}
-	defer m.sets.Release(m.sets.Mark())
-	now, left := rows.Thaw(m.sets, m.lines), m.sets.New(m.lines)
-	earlier.rows.AddTo(left)
-	added := m.sets.Clone(now)
-	added.AndNot(left)
-	left.AndNot(now)
-	if added.Count()+left.Count() > rows.Count()/2 {
-		return came, gone, false
-	}
-	return rowset.Freeze(added), rowset.Freeze(left), true
+	return rows.Since(earlier.rows, rows.Count()/2, m.sets, m.lines)
 }
 
 // addDifference adds the earlier tallies, plus the rows that have come, less those that have gone.

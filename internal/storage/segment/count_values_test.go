@@ -28,14 +28,15 @@ func checkValues(t *testing.T, about string, s Source, p *Plan, matches []modelL
 		if err := finish(u.CountValues(p, from, to, &count)); err != nil {
 			t.Fatalf("%s: %v", about, err)
 		}
-		apart := slices.ContainsFunc(matches, func(l modelLine) bool { return l.batch.Diverted })
+		own := slices.DeleteFunc(slices.Clone(matches), func(l modelLine) bool { return l.batch.Diverted })
+		apart := len(own) < len(matches)
 		for _, tally := range count.Tallies {
 			switch {
-			case tally.Failed && (apart || isOld || tally.Numbering.Full()):
-			case tally.Failed || apart:
-				t.Fatalf("%s: the tally of %s has Failed %v, with diverted matches %v", about, tally.Field, tally.Failed, apart)
+			case tally.Failed && (isOld || tally.Numbering.Full()):
+			case tally.Failed || tally.LeftOut != apart:
+				t.Fatalf("%s: the tally of %s has Failed %v and LeftOut %v, with diverted matches %v", about, tally.Field, tally.Failed, tally.LeftOut, apart)
 			default:
-				checkTally(t, about, tally, matches)
+				checkTally(t, about, tally, own)
 			}
 			tally.Release()
 		}

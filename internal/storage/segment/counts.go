@@ -37,6 +37,8 @@ type Counts struct {
 	Folded *Folded
 	// Omitted has other diverted batches, which are not counted at all.
 	Omitted *Folded
+	// OnlyDiverted has a count with no Stats fill in nothing but Diverted, if it can. It completes a ValueTally that has LeftOut some lines.
+	OnlyDiverted bool
 	// Buckets leaves out the batches in Diverted. It is nil until there is a match.
 	Buckets map[Bucket]uint64
 	// Census has an element for each of the Fields of Stats, once a state has had a value.

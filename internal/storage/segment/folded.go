@@ -38,7 +38,7 @@ func NewFolded(refs []line.BatchRef) *Folded {
 
 // apart returns a function that adds to out the rows of live that are in diverted batches outside the set.
 func (f *Folded) apart(t table.Table, c table.Cursor, sets *rowset.Arena) func(live, out rowset.Set) {
-	if f == nil || len(f.ids) == 0 {
+	if f.isEmpty() {
 		return c.Diverted
 	}
 	return func(live, out rowset.Set) {
@@ -46,7 +46,7 @@ func (f *Folded) apart(t table.Table, c table.Cursor, sets *rowset.Arena) func(l
 		if others.Count() == 0 {
 			return
 		}
-		for lane, mask := range others.Thaw(sets, others.lines) {
+		for lane, mask := range others.Thaw(sets, int(t.Info().Lines)) {
 			out[lane] |= mask & live[lane]
 		}
 	}
@@ -54,7 +54,7 @@ func (f *Folded) apart(t table.Table, c table.Cursor, sets *rowset.Arena) func(l
 
 // without returns those of a table's rows that are in no diverted batch of the set. It leaves rows as it is.
 func (f *Folded) without(rows rowset.Set, t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Set {
-	if f == nil || len(f.ids) == 0 {
+	if f.isEmpty() {
 		return rows
 	}
 	left, diverted := sets.Clone(rows), sets.New(int(t.Info().Lines))
@@ -64,30 +64,46 @@ func (f *Folded) without(rows rowset.Set, t table.Table, c table.Cursor, sets *r
 	return left
 }
 
-func (f *Folded) otherRows(t table.Table, c table.Cursor, sets *rowset.Arena) otherRows {
-	info := t.Info()
+func (f *Folded) isEmpty() bool { return f == nil || len(f.ids) == 0 }
+
+// otherRows returns the rows of a table's diverted batches that are outside the set.
+func (f *Folded) otherRows(t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Frozen {
+	if f == nil {
+		return f.findOtherRows(t, c, sets)
+	}
+	lines := int(t.Info().Lines)
 	f.mu.Lock()
 	others, known := f.others[t.ID()]
 	f.mu.Unlock()
-	if known && others.lines == int(info.Lines) {
-		return others
+	if !known || others.lines != lines {
+		others = otherRows{f.findOtherRows(t, c, sets), lines}
+		f.remember(t.ID(), others)
 	}
+	return others.Frozen
+}
 
+func (f *Folded) findOtherRows(t table.Table, c table.Cursor, sets *rowset.Arena) rowset.Frozen {
+	if diverter, ok := c.(table.Diverter); ok {
+		var numbers []uint32
+		for _, b := range diverter.DivertedBatches() {
+			if !f.has(b.ID) {
+				numbers = append(numbers, b.Number)
+			}
+		}
+		return diverter.RowsOfDiverted(numbers)
+	}
 	defer sets.Release(sets.Mark())
-	others = otherRows{lines: int(info.Lines)}
-	batches := sets.New(info.Batches())
+	info := t.Info()
+	batches, rows := sets.New(info.Batches()), sets.New(int(info.Lines))
 	for number := range info.Batches() {
-		if b := c.Batch(uint32(number)); b.Diverted && !f.ids[b.ID] {
+		if b := c.Batch(uint32(number)); b.Diverted && !f.has(b.ID) {
 			batches.Add(number)
 		}
 	}
 	if !batches.Empty() {
-		rows := sets.New(others.lines)
 		c.InBatches(batches, rows)
-		others.Frozen = rowset.Freeze(rows)
 	}
-	f.remember(t.ID(), others)
-	return others
+	return rowset.Freeze(rows)
 }
 
 func (f *Folded) remember(id table.ID, others otherRows) {

@@ -125,10 +125,7 @@ func (m *memo) putUnmasked(id table.ID, rows rowset.Frozen, left *unmaskedRows) 
 	defer m.mu.Unlock()
 	if e := m.tables[id].entry; e != nil && e.exact.SameCopy(rows) {
 		before := e.bytes()
-		e.unmasked = left
-		if !e.holds(e.tallied.rows) {
-			e.tallied = storedTallies{}
-		}
+		e.unmasked, e.divided = left, nil
 		m.growWithinBound(e.bytes() - before)
 	}
 }

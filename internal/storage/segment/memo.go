@@ -75,17 +75,23 @@ type memoEntry struct {
 	firstLines *rememberedLines
 	// unmasked is nil, or of the findings' exact matches.
 	unmasked *unmaskedRows
-	// tallied is empty, or of rows that the entry holds.
+	// divided is nil, or of matches that lie partly in diverted batches.
+	divided *dividedRows
+	// tallied may be of earlier matches.
 	tallied storedTallies
 }
 
-// holds reports whether some rows are the very copy that the entry has of its exact matches, masked or not.
+// holds reports whether some rows are the very copy that the entry has of its exact matches, or of those that are counted.
 func (e *memoEntry) holds(rows rowset.Frozen) bool {
-	return e.exact.SameCopy(rows) || e.unmasked != nil && e.unmasked.rows.SameCopy(rows)
+	return e.exact.SameCopy(rows) || e.unmasked != nil && e.unmasked.rows.SameCopy(rows) || e.divided != nil && e.divided.own.SameCopy(rows)
 }
 
 func (e *memoEntry) bytes() int64 {
-	return e.findings.bytes() + int64(e.values.bytes()+e.firstLines.bytes()+e.unmasked.size()+e.tallied.bytes())
+	bytes := e.values.bytes() + e.firstLines.bytes() + e.unmasked.size() + e.divided.size() + e.tallied.bytes()
+	if !e.holds(e.tallied.rows) {
+		bytes += e.tallied.rows.Bytes()
+	}
+	return e.findings.bytes() + int64(bytes)
 }
 
 // findings are about a table's first lines. A copy may be changed, but not what it points to.
@@ -181,7 +187,7 @@ func (m *memo) put(id table.ID, found findings) {
 	case s.entry.exact.SameCopy(found.exact.Frozen):
 		s.entry.findings = found
 	default:
-		s.entry.findings, s.entry.unmasked, s.entry.tallied = found, nil, storedTallies{}
+		s.entry.findings, s.entry.unmasked, s.entry.divided = found, nil, nil
 	}
 	m.clock++
 	s.lines, s.used = uint32(found.lines), m.clock

@@ -27,7 +27,10 @@ const maxStoredTallies, maxStoredCells, cellBytes = 8, 16 << 10, 16
 
 // storedTallies are of all the rows in one copy of a table's matches. A copy of them may be changed, but not what it points to.
 type storedTallies struct {
+	// The rows are among the table's first lines, and lie in the span.
 	rows    rowset.Frozen
+	lines   int
+	span    table.Span
 	tallies []storedTally
 	streams []table.StreamCount
 }
@@ -49,17 +52,21 @@ func (s *storedTallies) find(key tallyKey) (storedTally, bool) {
 	return storedTally{}, false
 }
 
-// talliesOf returns what is remembered of the very copy that match has returned.
-func (m *memo) talliesOf(id table.ID, rows rowset.Frozen) storedTallies {
+// storedTallies returns what is remembered of the very copy that the counter has of its matches, and what of an earlier copy.
+func (n *counter) storedTallies() (known, earlier storedTallies) {
+	m := n.plan.memo
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if e := m.tables[id].entry; e != nil && e.tallied.rows.SameCopy(rows) {
-		return e.tallied
+	if e := m.tables[n.table.ID()].entry; e != nil {
+		earlier = e.tallied
 	}
-	return storedTallies{rows: rows}
+	if earlier.rows.SameCopy(n.found) {
+		return earlier, storedTallies{}
+	}
+	return storedTallies{rows: n.found, lines: int(n.table.Info().Lines), span: n.span}, earlier
 }
 
-// putTally adds a tally to others. It remembers them if the memo has their rows, so that match may return those again.
+// putTally adds a tally to others, and remembers them.
 func (m *memo) putTally(id table.ID, known storedTallies, key tallyKey, column int, cells []cell) {
 	if len(cells) > maxStoredCells {
 		return
@@ -69,10 +76,10 @@ func (m *memo) putTally(id table.ID, known storedTallies, key tallyKey, column i
 	known.tallies = append(slices.Clip(kept), storedTally{key, column, cells})
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if e := m.tables[id].entry; e != nil && e.holds(known.rows) {
-		more := known.bytes() - e.tallied.bytes()
+	if e := m.tables[id].entry; e != nil {
+		before := e.bytes()
 		e.tallied = known
-		m.growWithinBound(int64(more))
+		m.growWithinBound(e.bytes() - before)
 	}
 }
 
@@ -82,21 +89,23 @@ func (n *counter) cellsOf(c table.Cursor, sets *rowset.Arena, rows rowset.Set, k
 	if count == 0 {
 		return nil
 	}
-	var known storedTallies
+	var known, earlier storedTallies
 	whole := count == n.found.Count()
 	if whole {
-		known = n.plan.memo.talliesOf(n.table.ID(), n.found)
+		known, earlier = n.storedTallies()
 	}
 	if stored, ok := known.find(key); ok && stored.column == column {
 		return stored.cells
 	}
-	var cells []cell
-	if streams, ok := c.(table.Streams); ok && key.step == 0 && column != noColumn && streams.ByStream(column) {
+	cells, moved := n.cellsByDifference(c, sets, &earlier, key, column)
+	switch streams, ok := c.(table.Streams); {
+	case moved:
+	case ok && key.step == 0 && column != noColumn && streams.ByStream(column):
 		if known.streams == nil {
 			known.streams = streams.TallyStreams(rows)
 		}
 		cells = cellsOfStreams(streams, column, c.Columns()[column].Entries, known.streams)
-	} else {
+	default:
 		cells = tally(c, sets, rows, count, c.Steps(n.span, key.step, key.phase), column)
 	}
 	if whole {
@@ -108,10 +117,13 @@ func (n *counter) cellsOf(c table.Cursor, sets *rowset.Arena, rows rowset.Set, k
 // tallyFrozen tallies all the counter's matches, if those need not be thawed for it. It reports whether that is so.
 // It is if the tally is remembered, or if they are a short list, and all have a value in the key's column.
 func (n *counter) tallyFrozen(c table.Cursor, key tallyKey) bool {
-	known := n.plan.memo.talliesOf(n.table.ID(), n.found)
+	known, earlier := n.storedTallies()
 	if stored, ok := known.find(key); ok {
 		n.column, n.cells = stored.column, stored.cells
 		return true
+	}
+	if _, ok := earlier.find(key); ok && n.found.Count() >= fewForDifference {
+		return false
 	}
 	rows := n.found.Listed()
 	lister := listerOf(c, len(rows), int(n.table.Info().Lines))

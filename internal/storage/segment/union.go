@@ -30,7 +30,7 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 	if c.Templates != nil {
 		return u.countTemplates(p, from, to, c)
 	}
-	step, by, stats, folded, omitted, sieve := c.Step, c.By, c.Stats, c.Folded, c.Omitted, c.Sieve
+	step, by, stats, folded, omitted, sieve, onlyDiverted := c.Step, c.By, c.Stats, c.Folded, c.Omitted, c.Sieve, c.OnlyDiverted
 	filling := sieve.Filling()
 	var blank *agg.Table // Helpers may not read c.Cells, which changes.
 	if stats != nil {
@@ -42,7 +42,7 @@ func (u Union) Count(p *Plan, from, to int64, c *Counts) Counter {
 		if filling || stats != nil && stats.FindsCeilings { // The sieve is then for one goroutine, and ceilings are too large for a helper.
 			return nil, false
 		}
-		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Omitted: omitted, Sieve: sieve, settlesLater: true, grid: blankGrid}
+		own := &Counts{Step: step, By: by, Stats: stats, Folded: folded, Omitted: omitted, Sieve: sieve, OnlyDiverted: onlyDiverted, settlesLater: true, grid: blankGrid}
 		if blank != nil {
 			own.Cells = blank.Blank()
 		}

@@ -13,8 +13,10 @@ type ValueTally struct {
 	Numbering *table.Numbering
 	// Lines has the lines of each number. It may end before numbers that have none.
 	Lines []uint64
-	// Failed says that the field has too many values, or that some matches must be counted apart. Only Counts will do then.
+	// Failed says that the field has too many values, or that some source is of an early format. Only Counts will do then.
 	Failed bool
+	// LeftOut says that some matches lie in diverted batches, and must be counted apart.
+	LeftOut bool
 }
 
 // valueTallies has released ones, whose Lines are 0 up to their capacity.
@@ -65,7 +67,7 @@ func blankTallies(like []*ValueTally) []*ValueTally {
 func absorb(tallies, others []*ValueTally) {
 	for i, other := range others {
 		t := tallies[i]
-		t.Failed = t.Failed || other.Failed
+		t.Failed, t.LeftOut = t.Failed || other.Failed, t.LeftOut || other.LeftOut
 		t.reach(len(other.Lines) - 1)
 		sums := t.Lines[:len(other.Lines)]
 		for number, lines := range other.Lines {

@@ -149,6 +149,10 @@ const (
 	Present
 	// GroupSlots is what the slots of each of some groups can hold, by those groups.
 	GroupSlots
+	// DivertedBatches is the numbers and IDs of the diverted batches.
+	DivertedBatches
+	// BatchRows is the rows of some batches, by their numbers.
+	BatchRows
 )
 
 // Derived returns something that is worked out from the file, and that nobody may change. ok is

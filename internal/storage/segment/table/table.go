@@ -166,6 +166,20 @@ type Prober interface {
 	AnyHas(column int, rows rowset.Set) bool
 }
 
+// Diverter is a Cursor that keeps what it has found out about diverted batches, of which each count asks again.
+type Diverter interface {
+	// DivertedBatches returns them in order. The caller must not change the list.
+	DivertedBatches() []DivertedBatch
+	// RowsOfDiverted returns the rows of some of those, whose numbers are in ascending order.
+	RowsOfDiverted(numbers []uint32) rowset.Frozen
+}
+
+// DivertedBatch is one of a table's diverted batches.
+type DivertedBatch struct {
+	ID     line.BatchID
+	Number uint32
+}
+
 // LaneTallier is a Cursor whose codes are quicker to count than to hand out.
 type LaneTallier interface {
 	// TallyLane is Tally for the rows 64*lane+i, for each bit i of the mask.

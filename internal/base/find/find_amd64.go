@@ -60,3 +60,6 @@ func skipByVectors(text *byte, size int, c *Classes) int
 //
 //go:noescape
 func indexByVectors(text *byte, size int, needle string) int
+
+// prefetchBytes is how far a search loads ahead. The processor's own guesses stop at the end of each page of memory.
+const prefetchBytes = 2048 //nolint:unused // The assembly uses it.

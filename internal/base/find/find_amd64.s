@@ -261,9 +261,16 @@ whole:
 	JNZ      fits
 
 advance:
-	ADDQ $64, AX
-	SUBQ $64, CX
-	JG   next
+	ADDQ       $64, AX
+	SUBQ       $64, CX
+	CMPQ       CX, $const_prefetchBytes
+	JLE        near
+	PREFETCHT1 const_prefetchBytes(SI)(AX*1)
+	JMP        whole
+
+near:
+	TESTQ CX, CX
+	JG    next
 	MOVQ $-1, ret+32(FP)
 	RET
 

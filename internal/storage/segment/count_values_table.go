@@ -85,16 +85,29 @@ func (m *tableValues) addColumn(t *ValueTally, column int) bool {
 		m.streams = streams.AppendStreams(m.streams, m.found)
 	}
 	if numbers != nil {
-		lines := t.Lines
-		for _, s := range m.streams {
-			lines[numbers[s.Stream]] += uint64(s.Rows)
-		}
+		addStreams(t.Lines, numbers, m.streams)
 		return true
 	}
 	for i, code := range streams.StreamCodes(column, m.streams) {
 		m.byCode[code] += m.streams[i].Rows
 	}
 	return m.addCodes(t, column, nil)
+}
+
+// addStreams adds each stream's rows to the lines of its number. Neighbours often
+// have the same, and then each addition would wait for the last. Distant ones seldom do.
+func addStreams(lines []uint64, numbers []table.Number, streams []table.StreamCount) {
+	quarter := len(streams) / 4
+	a, b, c, d := streams[:quarter], streams[quarter:][:quarter], streams[2*quarter:][:quarter], streams[3*quarter:][:quarter]
+	for i := range a {
+		lines[numbers[a[i].Stream]] += uint64(a[i].Rows)
+		lines[numbers[b[i].Stream]] += uint64(b[i].Rows)
+		lines[numbers[c[i].Stream]] += uint64(c[i].Rows)
+		lines[numbers[d[i].Stream]] += uint64(d[i].Rows)
+	}
+	for _, s := range streams[4*quarter:] {
+		lines[numbers[s.Stream]] += uint64(s.Rows)
+	}
 }
 
 // addCodes moves byCode to the tally. known has the number of each code, or is nil.

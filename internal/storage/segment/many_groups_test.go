@@ -33,7 +33,9 @@ func TestGroupsArePassedOverOnlyIfTheyCannotMatch(t *testing.T) {
 	slots := []func() string{
 		func() string { return noted(r.Letters(hex, 32)) },
 		func() string { return noted(r.Letters(hex, 32)) + " " + noted(strings.ToUpper(r.Letters(hex, 64))) },
-		func() string { return noted(r.Letters(hex, 8)) + "-" + r.Letters(hex, 4) + "-" + noted(r.Letters(hex, 12)) },
+		func() string {
+			return noted(r.Letters(hex, 8)) + "-" + r.Letters(hex, 4) + "-" + noted(r.Letters(hex, 12))
+		},
 		func() string { return noted("1" + r.Letters("0123456789", 7)) },
 		func() string { return fmt.Sprint(r.IntN(30), " ", r.IntN(3000)) },
 		func() string { return []string{again(8), again(32), noted("k8s" + r.Letters("ghij", 4))}[r.IntN(3)] },

@@ -120,12 +120,10 @@ func (m *leafMatch) matchFields(out rowset.Set) {
 			continue
 		}
 		if pending == nil {
-			pending = m.sets.Clone(m.live)
-			pending.AndNot(out)
-			m.live, m.counted = pending, 0
-			if pending.Empty() {
-				return
-			}
+			pending = m.leaveOut(out)
+		}
+		if pending == nil {
+			return
 		}
 		col := &m.segment.columns[column]
 		found := m.sets.New(col.Entries)
@@ -144,6 +142,18 @@ func (m *leafMatch) matchFields(out rowset.Set) {
 	if streams != nil && !m.withInverted(streamsColumn, streams, pending, out) {
 		m.streams.In(streams, pending, out)
 	}
+}
+
+// leaveOut takes the rows that have matched from the live ones, if that spares much. It returns the live rows, or nil if there are none.
+func (m *leafMatch) leaveOut(matched rowset.Set) rowset.Set {
+	if count := matched.Count(); count > 0 && 2*count >= m.liveRows() {
+		m.live, m.counted = m.sets.Clone(m.live), 0
+		m.live.AndNot(matched)
+		if m.liveRows() == 0 {
+			return nil
+		}
+	}
+	return m.live
 }
 
 // mayMatchIn is false if the patterns and the index rule out every entry of a column. They mostly do.

@@ -101,6 +101,8 @@ func (m *leafMatch) wantedTexts() (count int) {
 		}
 		for _, r := range col.runs {
 			switch {
+			case column == table.Message && m.counted == m.lines:
+				count += r.count
 			case column == table.Message:
 				count += m.live[r.entry/64 : rowset.Words(r.entry+r.count)].Count()
 			case column == table.Rare && m.leaf.Field != "":

@@ -76,7 +76,9 @@ func (m *Matcher) addComparisons(s *slot, w *piece) bool {
 		return false
 	}
 	s.limbs(func(l limb, from int) {
-		m.comparisons = append(m.comparisons, comparison{limb: l, value: w.hexLimb(from, l.width)})
+		m.comparisons = slices.Grow(m.comparisons, 1)[:len(m.comparisons)+1]
+		c := &m.comparisons[len(m.comparisons)-1]
+		c.limb, c.value, c.others, c.last = l, w.hexLimb(from, l.width), nil, false
 	})
 	return true
 }

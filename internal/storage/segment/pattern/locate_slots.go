@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/query"
@@ -60,13 +59,21 @@ func (m *Matcher) narrowBySlots(groups Range) {
 	if m.leaf.Kind != query.Untyped || len(m.leaf.variables) == 0 || m.located.Count() <= 4*fewGroups {
 		return
 	}
-	word := slices.MaxFunc(m.leaf.variables, func(a, b piece) int { return len(a.Word) - len(b.Word) })
+	word := &m.leaf.variables[0]
+	for i := range m.leaf.variables {
+		if v := &m.leaf.variables[i]; len(v.Word) > len(word.Word) {
+			word = v
+		}
+	}
 	if len(word.Word) <= tellingBytes {
 		return
 	}
-	shape := m.shapeOf(&word)
+	shape := m.shapeOf(word)
 	if like, ok := m.groupsForLike(shape, groups); ok {
 		m.located.And(like)
+		if !shape.isNumber { // Then only its length and kind count.
+			return
+		}
 	}
 	m.keepFitting(&shape, groups, m.located)
 }

@@ -66,6 +66,9 @@ type matchMemory struct {
 	// The rest is memory for one walk.
 	hops                []hop
 	hopLists, hopTables []query.State
+	forks               []knownFork
+	predicates          []predicate
+	flags               []byte
 }
 
 // Close keeps what the Matcher has worked out for the next segment, and leaves it blank. An abandoned Matcher need not be closed.
@@ -77,7 +80,9 @@ func (m *Matcher) Close() {
 	memory := m.matchMemory
 	*m = Matcher{}
 	const maxKeptItems = 16 << 10
-	if max(cap(memory.comparisons), cap(memory.holders), cap(memory.value), cap(memory.hopLists), cap(memory.hopTables)) <= maxKeptItems {
+	if max(cap(memory.comparisons), cap(memory.holders), cap(memory.value), cap(memory.hopLists), cap(memory.hopTables), cap(memory.predicates)) <= maxKeptItems {
+		clear(memory.forks[:cap(memory.forks)]) // They point into the automaton's lists.
+		clear(memory.predicates[:cap(memory.predicates)])
 		m.matchMemory = memory
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment/intern"
 	"github.com/shardlight/shardlight/internal/storage/segment/packed"
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
 )
@@ -91,18 +92,20 @@ const (
 // listOf returns the words of a hop that lead from one state to one of those that are wanted. It calls fill unless it knows them.
 func (m *Matcher) listOf(h *hop, from query.State, form listForm, wanted func(query.State) bool, fill func(*lister, reachKey)) *wordList {
 	reached := m.reach(from, h.slot)
-	flags := make([]byte, len(reached))
-	for i, state := range reached {
-		flags[i] = byte(bit(wanted(h.after[state])))
+	flags := m.flags[:0]
+	for _, state := range reached {
+		flags = append(flags, byte(bit(wanted(h.after[state]))))
 	}
+	m.flags = flags
 	var farDigits uint8
 	if h.slot.isHex() {
 		farDigits = uint8(h.slot.farDigits())
 	}
-	key := listKey{keyOf(from, h.slot), h.slot.digits != 0, farDigits, form, string(flags)}
+	key := listKey{keyOf(from, h.slot), h.slot.digits != 0, farDigits, form, intern.String(flags)}
 	if known := m.runner.lists[key]; known != nil {
 		return known
 	}
+	key.wanted = string(flags)
 	l := lister{runner: m.runner, alphabet: alphabets[h.slot.kind], wanted: map[query.State]bool{}}
 	for i, state := range reached {
 		l.wanted[state] = flags[i] != 0

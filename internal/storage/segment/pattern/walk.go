@@ -28,8 +28,6 @@ type hop struct {
 	after, fixed []query.State
 	// blind says that nothing depends on the word.
 	blind bool
-	// forks has those that have been worked out, by state.
-	forks map[query.State]*fork
 }
 
 // walk is the hops that are left, and the state before them. If that is final, it holds for every entry.
@@ -41,6 +39,7 @@ type walk struct {
 // planWalk returns the walk of the current group.
 func (m *Matcher) planWalk() walk {
 	w := m.followPattern()
+	m.forks, m.predicates = m.forks[:0], m.predicates[:0]
 	if w.start < query.Initial {
 		return w
 	}
@@ -89,9 +88,21 @@ func (m *Matcher) followPattern() walk {
 	w := walk{overText(query.Initial), m.hops[:0]}
 	// The lists of all the hops lie end to end.
 	lists := append(m.hopLists[:0], w.start)
-	for before := lists; len(before) > 0 && before[0] >= query.Initial; {
-		h := hop{slot: &m.slots[len(w.hops)], before: before}
+	for before, slot := lists, 0; len(before) > 0 && before[0] >= query.Initial; slot++ {
+		h := hop{slot: &m.slots[slot], before: before}
 		text, rest, more = bytes.Cut(rest, []byte{slotMark})
+		if len(before) == 1 {
+			// Far from any match, the words of a slot all come to the same once the text goes on.
+			if s, ok := m.converge(m.reach(before[0], h.slot), &text); ok {
+				s = overText(s)
+				if s == query.Overflowed {
+					return walk{start: s}
+				}
+				w.leadTo(before[0], s)
+				before[0] = s
+				continue
+			}
+		}
 		first := len(lists)
 		for _, s := range before {
 			lists = append(lists, m.reach(s, h.slot)...)
@@ -115,6 +126,40 @@ func (m *Matcher) followPattern() walk {
 	}
 	m.hops, m.hopLists = w.hops, lists
 	return w
+}
+
+// converge takes some states over the first byte of a text if need be, and returns the one that they all come to, if they do.
+func (m *Matcher) converge(states []query.State, text *[]byte) (_ query.State, ok bool) {
+	if len(states) == 1 {
+		return states[0], true
+	}
+	if len(*text) == 0 {
+		return 0, false
+	}
+	m.file.Meter.Spend(len(states))
+	c := rune((*text)[0])
+	next := m.runner.Step(states[0], c)
+	for _, s := range states[1:] {
+		if m.runner.Step(s, c) != next {
+			return 0, false
+		}
+	}
+	*text = (*text)[1:]
+	return next, true
+}
+
+// leadTo makes the walk so far end in another state in place of one.
+func (w *walk) leadTo(old, s query.State) {
+	if len(w.hops) == 0 {
+		w.start = s
+		return
+	}
+	to := w.hops[len(w.hops)-1].to
+	for i := range to {
+		if to[i] == old {
+			to[i] = s
+		}
+	}
 }
 
 // endSet sorts the states from first on, and removes their repeats.

@@ -74,48 +74,58 @@ func (m *Matcher) followRun(w walk, first int, masks rowset.Set) {
 var forkRooms = sync.Pool{New: func() any { return new([2]runMasks) }}
 
 // forkOf works out a fork once for each group.
-func (m *Matcher) forkOf(h *hop, from query.State) *fork {
+func (m *Matcher) forkOf(h *hop, from query.State) fork {
 	if m.group.entries < minForkedEntries && (!h.slot.isHex() || m.group.entries*h.slot.digits < minForkedDigits) {
-		return &entryByEntry
+		return entryByEntry
 	}
-	f := h.forks[from]
-	if f == nil {
-		f = m.newFork(h, from)
-		if h.forks == nil {
-			h.forks = map[query.State]*fork{}
+	for i := range m.forks {
+		if known := &m.forks[i]; known.hop == h && known.from == from {
+			return known.fork
 		}
-		h.forks[from] = f
 	}
-	return f
+	m.forks = append(m.forks, knownFork{h, from, m.newFork(h, from)})
+	return m.forks[len(m.forks)-1].fork
+}
+
+// knownFork is one of the current walk's.
+type knownFork struct {
+	hop  *hop
+	from query.State
+	fork
 }
 
 var entryByEntry = fork{byEntry: true}
 
-func (m *Matcher) newFork(h *hop, from query.State) *fork {
+func (m *Matcher) newFork(h *hop, from query.State) fork {
 	switch {
 	case h.slot.kind == kindWord:
 		return m.wordFork(h, from)
 	case h.slot.kind == kindNumber && h.slot.width == 0:
 		digits := max(h.slot.digits, decimalDigits(h.slot.base))
-		return &fork{rest: h.after[m.runner.overNumber(from, h.slot.base, digits)]}
+		return fork{rest: h.after[m.runner.overNumber(from, h.slot.base, digits)]}
 	}
-	var branches []query.State
+	branches := make([]query.State, 0, maxBranches+1)
 	for _, s := range m.reach(from, h.slot) {
-		branches = append(branches, h.after[s])
+		if len(branches) <= maxBranches && !slices.Contains(branches, h.after[s]) {
+			branches = append(branches, h.after[s])
+		}
 	}
 	branches = rejectedFirst(branches)
-	f, predicateOf := &fork{rest: branches[0]}, m.numberPredicate
-	if h.slot.isHex() {
-		f.filter, predicateOf = m.prefixPredicate(h, from), m.idPredicate
-	}
-	f.byEntry = len(branches) > maxBranches
+	f, first := fork{rest: branches[0], byEntry: len(branches) > maxBranches}, len(m.predicates)
 	for i := 1; i < len(branches) && !f.byEntry; i++ {
-		s, ok := predicateOf(h, from, branches[i])
-		f.byEntry = !ok
-		f.predicates = append(f.predicates, s)
+		var s predicate
+		var ok bool
+		if h.slot.isHex() {
+			s, ok = m.idPredicate(h, from, branches[i])
+		} else {
+			s, ok = m.numberPredicate(h, from, branches[i])
+		}
+		f.byEntry, m.predicates = !ok, append(m.predicates, s)
 	}
-	if !f.byEntry && len(f.predicates) == 1 && f.predicates[0].digits <= 2*prefixDigits { // The filter would read about as much.
-		f.filter = nil
+	f.predicates = m.predicates[first:]
+	// The filter would read about as much as one short predicate does.
+	if h.slot.isHex() && (f.byEntry || len(f.predicates) != 1 || f.predicates[0].digits > 2*prefixDigits) {
+		f.filter = m.prefixPredicate(h, from)
 	}
 	return f
 }
@@ -130,12 +140,12 @@ func rejectedFirst(states []query.State) []query.State {
 }
 
 // wordFork tries every word that the slot could have, unless those are many more than the group's entries.
-func (m *Matcher) wordFork(h *hop, from query.State) *fork {
+func (m *Matcher) wordFork(h *hop, from query.State) fork {
 	const wordsPerEntry = 2
 	s := h.slot
 	words := int(min(s.greatest()+1, uint64(m.store.Words)) - s.base)
 	if words > wordsPerEntry*m.group.entries {
-		return &entryByEntry
+		return entryByEntry
 	}
 	m.file.Meter.Spend(words)
 	var predicates []predicate
@@ -144,12 +154,12 @@ func (m *Matcher) wordFork(h *hop, from query.State) *fork {
 		at := slices.IndexFunc(predicates, func(s predicate) bool { return s.to == to })
 		if at < 0 {
 			if len(predicates) == maxBranches {
-				return &entryByEntry
+				return entryByEntry
 			}
 			at = len(predicates)
 			predicates = append(predicates, predicate{limb: limb{near, s.bit[near], s.width}, set: packed.Padded(rowset.New(words)), to: to})
 		}
 		predicates[at].set.Add(i)
 	}
-	return &fork{rest: predicates[0].to, predicates: predicates[1:]}
+	return fork{rest: predicates[0].to, predicates: predicates[1:]}
 }

@@ -81,8 +81,8 @@ func (s Set) OrMoved(start int, other Set, from, to int) {
 	from += head
 	// The last whole word is left for later, since no word of other need follow it.
 	words := s[start>>6+1:][:max(0, (to-from)/64-1)]
-	source, shift := other[from>>6:], uint(from&63)
-	for i := range words {
+	source, shift := other[min(from, to-1)>>6:][:len(words)+1], uint(from&63)
+	for i := orShiftedByVectors(words, source, shift); i < len(words); i++ {
 		words[i] |= source[i]>>shift | source[i+1]<<1<<(63-shift)
 	}
 	for at := 64 * len(words); from+at < to; at += 64 {

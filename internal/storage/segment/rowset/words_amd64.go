@@ -22,6 +22,11 @@ func orByVectors(s, other Set) int
 //go:noescape
 func andNotByVectors(s, other Set) int
 
+// orShiftedByVectors reads one more word of other than s has.
+//
+//go:noescape
+func orShiftedByVectors(s, other Set, shift uint) int
+
 //go:noescape
 func fillByVectors(s Set) int
 

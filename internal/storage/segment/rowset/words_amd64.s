@@ -25,6 +25,16 @@
 	VMOVDQU Y0, (DI)(AX*8);       \
 	VMOVDQU Y1, 32(DI)(AX*8)
 
+// OR_SHIFTED adds to four words at DI those at SI, moved down by the bits in X4. X5 has 64 less that.
+#define OR_SHIFTED(offset) \
+	VMOVDQU offset(SI)(AX*8), Y0;         \
+	VMOVDQU (offset+8)(SI)(AX*8), Y1;     \
+	VPSRLQ  X4, Y0, Y0;                   \
+	VPSLLQ  X5, Y1, Y1;                   \
+	VPOR    Y0, Y1, Y0;                   \
+	VPOR    offset(DI)(AX*8), Y0, Y0;     \
+	VMOVDQU Y0, offset(DI)(AX*8)
+
 // func andByVectors(s, other Set) int
 TEXT ·andByVectors(SB), NOSPLIT, $0-56
 	MOVQ s_base+0(FP), DI
@@ -71,6 +81,28 @@ next:
 
 done:
 	MOVQ AX, ret+48(FP)
+	RET
+
+// func orShiftedByVectors(s, other Set, shift uint) int
+TEXT ·orShiftedByVectors(SB), NOSPLIT, $0-64
+	MOVQ s_base+0(FP), DI
+	MOVQ s_len+8(FP), CX
+	MOVQ other_base+24(FP), SI
+	BEGIN(·hasVectors)
+	MOVQ  shift+48(FP), BX
+	VMOVQ BX, X4
+	NEGQ  BX
+	ADDQ  $64, BX
+	VMOVQ BX, X5
+
+next:
+	OR_SHIFTED(0)
+	OR_SHIFTED(32)
+	REPEAT
+	VZEROUPPER
+
+done:
+	MOVQ AX, ret+56(FP)
 	RET
 
 // func fillByVectors(s Set) int

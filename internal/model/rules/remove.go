@@ -127,7 +127,7 @@ func (k *masking) coverRemoved(names removal, r *line.Record, headBytes int) *co
 			c.message = append(c.message, span{Start: stretch.Start + s.Start, End: stretch.Start + s.End})
 		}
 	}
-	c.message = joined(c.message)
+	c.message = continuedPastHead(r.Message, joined(c.message), headBytes)
 	if len(c.message) > 0 && !k.knowsOrigins {
 		k.knowsOrigins = true
 		k.readOrigins(r)

@@ -23,6 +23,20 @@ func (names removal) spansIn(text string, known []span, isPiece bool) []span {
 	return spans
 }
 
+// continuedPastHead adds to some joined spans the rest of a value that is still open where a long line's head ends.
+// It may have closed out of sight, and then some other text is masked for it.
+func continuedPastHead(message string, spans []span, headBytes int) []span {
+	last := startingBefore(spans, headBytes) - 1
+	if last < 0 || spans[last].End != headBytes {
+		return spans
+	}
+	rest := span{Start: headBytes, End: len(message)}
+	if strings.HasSuffix(message[:spans[last].Start], `"`) {
+		rest.End = nextQuote(message, headBytes)
+	}
+	return joined(append(spans, rest))
+}
+
 // valuesIn also looks inside strings that quote a line, as a container runtime's record does, to some depth.
 func (names removal) valuesIn(text string, known []span, depth int) []span {
 	spans := names.pairsIn(text, known)

@@ -19,23 +19,29 @@ import (
 	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
-// limitNoise sends lines with the word noise to a dataset whose quota ends with the first request.
-func (r *rig) limitNoise() (lift func()) {
+// withSettings gives the rig a gateway whose settings can be changed.
+func (r *rig) withSettings() (apply func(text string)) {
 	var layout atomic.Pointer[shardmap.Map]
 	layout.Store(new(shardmap.Map))
-	apply := func(text string) {
+	apply = func(text string) {
 		file, err := clustersettings.ParseFile(text)
 		r.must(err)
 		next, err := file.Apply(layout.Load().Settings, time.Now().UnixNano())
 		r.must(err)
 		layout.Store(&shardmap.Map{Settings: next})
 	}
-	apply("datasets: {noisy: {quota: 1kB/d}}\nrules: [{match: noise, dataset: noisy}]")
 	gateway := intake.New(intake.Config{Writer: r.store, Map: layout.Load, ClusterID: func() string { return "c" }})
 	r.proxy.Store(new(func(w http.ResponseWriter, request *http.Request) bool {
 		gateway.ServeHTTP(w, request)
 		return true
 	}))
+	return apply
+}
+
+// limitNoise sends lines with the word noise to a dataset whose quota ends with the first request.
+func (r *rig) limitNoise() (lift func()) {
+	apply := r.withSettings()
+	apply("datasets: {noisy: {quota: 1kB/d}}\nrules: [{match: noise, dataset: noisy}]")
 	return func() { apply("datasets: {noisy: {}}") }
 }
 

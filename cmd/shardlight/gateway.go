@@ -57,7 +57,9 @@ func newGatewayCommand() *cobra.Command {
 	set.BoolVar(&config.PartialWhenCutOff, "partial-when-cut-off", false, "answer partial whenever neither control nor every node is in reach, in case this gateway is removed while it runs")
 	set.BoolVar(&config.Distant, "distant", false, "this gateway is meant to be far from the nodes, so never take it out as slow")
 	set.Uint16Var(&ingestMiB, "ingest-memory-mib", ingest.DefaultMemoryBytes>>20, "memory for requests that are being saved")
-	set.BoolVar(&config.NoStandbys, "no-standbys", false, "never have a second replica work on a search in its idle time, which shortens the slowest searches")
+	set.BoolVar(&config.NoRaces, "no-races", false, "never use idle nodes to race the last shards of a search, which shortens the slowest searches")
+	set.BoolVar(&config.NoRaces, "no-standbys", false, "")
+	_ = set.MarkDeprecated("no-standbys", "use --no-races") // The flag exists.
 	set.Uint16Var(&searchMiB, "search-memory-mib", 0, "memory for lines that searches are merging (default: 320, and more in proportion past 600 shards)")
 	return cmd
 }

@@ -37,8 +37,6 @@ const (
 	VersionAlertRouting ClusterVersion = 7
 	// VersionExpiringTokens lets a heartbeat name the tokens that are in use near their end.
 	VersionExpiringTokens ClusterVersion = 7
-	// VersionStandbys lets a gateway have a second replica work ahead on a search.
-	VersionStandbys ClusterVersion = 7
 	// VersionLargeDictionaries lets a gateway's dictionary of values grow with the shards.
 	VersionLargeDictionaries ClusterVersion = 7
 	// VersionDiversionPieces lets a count leave out the parts of its lists of diverted batches that a node has.

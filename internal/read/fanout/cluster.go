@@ -52,8 +52,8 @@ type Cluster struct {
 	// processor while holding it would stop every search.
 	lastID  atomic.Uint64
 	inboxes sync.Map // of *inbox, by search
-	// standingBy counts the running searches that want standbys.
-	standingBy atomic.Int32
+	// quick counts the running searches that have called UseSpareTime.
+	quick atomic.Int32
 }
 
 // topology is one version of the map, with each shard's replicas ready to ask.

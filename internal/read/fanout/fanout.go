@@ -61,9 +61,8 @@ type Fanout struct {
 	train  *train
 	leeway time.Duration
 
-	// tie is as in msg.Ask, or 0 if there are no standbys. standbysDue is set until they are sent.
-	tie                        uint64
-	wantsStandbys, standbysDue bool
+	// quick is set by UseSpareTime.
+	quick bool
 
 	// entrusted counts the shard requests that each relay has been given.
 	entrusted map[*scatter.Node]int
@@ -128,7 +127,7 @@ func (f *Fanout) Close() {
 	f.Use(nil)
 	c := f.cluster
 	c.inboxes.Delete(f.id)
-	f.endStandbys()
+	f.endQuick()
 	f.timer.Stop()
 	f.inbox.assign(0)
 	clear(f.events)
@@ -199,7 +198,6 @@ func (f *Fanout) Ask(shards ...line.ShardID) {
 	for _, shard := range shards {
 		f.begin(shard, origin, now)
 	}
-	f.standBy(now)
 	f.act()
 	f.recorder.Sent(origin, Now())
 }
@@ -369,8 +367,6 @@ func (f *Fanout) act() (failed bool) {
 					f.scatter.Refused(a.Shard, a.Serial, scatter.ReasonDisconnected, now)
 					failed = true
 				}
-			case scatter.StandBy:
-				f.sendStandby(a, now)
 			case scatter.Cancel:
 				f.cancel(a)
 			case scatter.Exclude:

@@ -19,10 +19,6 @@ func (f *Fanout) request(a scatter.Action, now scatter.Time) msg.Request {
 	ask.Expected, ask.Refusable = f.scatter.Expected(), a.Refusable
 	ask.Caller, ask.Light = f.scatter.Charged()
 	ask.Leeway = f.leeway
-	ask.Standby, ask.Tie = false, 0
-	if a.Tied {
-		ask.Tie = f.tie
-	}
 	f.cluster.addEvidence(ask)
 	ask.Term = f.term(a.Shard)
 	return request

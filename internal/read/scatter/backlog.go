@@ -230,6 +230,7 @@ func (s *Scatter) Load(id line.ShardID, serial uint32, load msg.Load, now Time) 
 	a.node.backlog.observe(load.Backlog, now)
 	a.node.backlog.observeLight(load.Light, now)
 	a.node.backlog.spare.Store(load.Spare)
+	s.spareTime.observe(&load)
 	s.heavy = s.heavy || load.Heavy && load.Backlog[0] >= heavyFrom
 	if load.Crowd > 0 {
 		a.node.backlog.crowding.observe(min(load.Crowd, maxBacklog), now)

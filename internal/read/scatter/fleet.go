@@ -7,7 +7,7 @@ import (
 
 // There are two budgets: one for hedges of slow rounds, and one for hedges away from a
 // node that has gone silent. Each ordinary request earns a 25th of the first kind and a 125th
-// of the second, so over time the two stay under 5% of requests, whatever goes wrong.
+// of the second, so over time the two stay under 5% of requests, whatever goes wrong. Races are apart: see race.go.
 const (
 	hedgeCost       = 25
 	silentHedgeCost = 125

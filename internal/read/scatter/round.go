@@ -31,8 +31,7 @@ type round struct {
 	working    bool // a replica has reported progress
 	lastChance bool // the free attempts have been made
 	lastResort bool
-	noRace     bool  // no replica has had the spare time
-	standby    *Node // or nil
+	noRace     bool // no replica is left to race
 	hedges     int
 	retries    int
 	since      Time // the start, or the last progress
@@ -167,7 +166,6 @@ func (s *Scatter) attempt(sh *shard, node *Node, now Time) {
 	node.backlog.add(s.expected, now)
 	s.actions = append(s.actions, Action{
 		Verb: Send, Shard: sh.id, Serial: s.serial, Node: node, LastResort: sh.lastResort, First: first, Refusable: s.refusable(sh, node, now),
-		Tied: node == sh.standby,
 	})
 }
 

@@ -10,7 +10,7 @@
 //
 // A round that gets no answer goes through these steps:
 //
-//   - While nodes have time to spare, it is raced as soon as it is among the last few.
+//   - While nodes have time to spare, it is raced as soon as most shards have answered.
 //   - A refusal or a broken connection moves it to another replica at once.
 //   - When it is slow beside the search's other shards, it is hedged, up to
 //     maxHedges times. Hedges draw on the Fleet's budget. Those that leave a
@@ -51,8 +51,6 @@ const (
 	Cancel
 	// Exclude ends a shard's part in the search. Missing gives the reason.
 	Exclude
-	// StandBy has Node work on the round's question, and send no reply.
-	StandBy
 )
 
 // Action is something for the driver to do.
@@ -63,11 +61,9 @@ type Action struct {
 	First bool
 	// Refusable is as in msg.Ask.
 	Refusable bool
-	// Tied marks a standby, and a Send that may claim its answer.
-	Tied   bool
-	Shard  line.ShardID
-	Serial uint32
-	Node   *Node
+	Shard     line.ShardID
+	Serial    uint32
+	Node      *Node
 }
 
 // Stats counts a search's attempts.
@@ -89,10 +85,8 @@ type Scatter struct {
 	// began is when the search's first round started.
 	began Time
 	// replied counts the first rounds that have been answered.
-	replied int
-	// usesSpareTime is set by StandBy. nearlyAllReplied is then how long all but the last few took, or 0 until then.
-	usesSpareTime    bool
-	nearlyAllReplied time.Duration
+	replied   int
+	spareTime spareTime
 	// medianReply is how long it took for half of the first rounds to be answered, or 0 until then.
 	medianReply time.Duration
 	blind       int           // hedges sent before roundTimes knew what is slow
@@ -280,11 +274,11 @@ func (s *Scatter) Tick(now Time) (next Time) {
 	s.config.Fleet.earn(s.earned)
 	s.earned = 0
 	next = s.config.Budget.Deadline()
-	delay := s.hedgeDelay()
+	delay, few := s.hedgeDelay(), s.spareTime.raced(s.roundTimes.begun)
 	for i, left := 0, s.open; left > 0; i++ {
 		if sh := &s.shards[i]; sh.open {
 			left--
-			next = min(next, s.race(sh, now), s.nudge(sh, delay, now))
+			next = min(next, s.race(sh, few, now), s.nudge(sh, delay, now))
 		}
 	}
 	return next

@@ -202,8 +202,8 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	}
 	c.Fanout = c.start(c.Budget, c.trace)
 	c.Fanout.Expect(c.permit.search.Expected)
-	if c.suitsStandbys() && !bulk {
-		c.Fanout.WantStandbys()
+	if c.suitsRaces() && !bulk {
+		c.Fanout.UseSpareTime()
 	}
 	c.Fanout.Record(c.path, "")
 	c.path.Spent(critpath.Admission, fanout.Now())
@@ -213,9 +213,9 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	return nil
 }
 
-// suitsStandbys reports whether somebody waits for the call, and its first replies are small.
-func (c *Call) suitsStandbys() bool {
-	return !c.service.config.NoStandbys && (c.name == "overview" || c.name == "search" || c.name == "count" || c.name == "fields")
+// suitsRaces reports whether somebody waits for the call, and its first replies are small.
+func (c *Call) suitsRaces() bool {
+	return !c.service.config.NoRaces && (c.name == "overview" || c.name == "search" || c.name == "count" || c.name == "fields")
 }
 
 // awaitProcessor keeps a gateway that is short of processors from starting more than

@@ -121,7 +121,7 @@ func TestNoShardNamesItsBatchesBeforeTheUpgradeOrLongAfterAnOutage(t *testing.T)
 			}
 			return true
 		})
-		config.config.NoStandbys = true
+		config.config.NoRaces = true
 		onFakeClock(t, config, func(t *testing.T, r *rig) {
 			r.saveDated(time.Second, 0, 1)
 			r.countNow()

@@ -62,8 +62,8 @@ type Config struct {
 	Pacer *gosched.Pacer
 	// PlainName, for hints, returns the name under which ingest stores a sender's field, or "" if it has no role.
 	PlainName func(string) string
-	// NoStandbys keeps second replicas from working ahead.
-	NoStandbys bool
+	// NoRaces leaves the nodes' idle time unused.
+	NoRaces bool
 	// SlowAfter is the time from which a search is logged as slow.
 	SlowAfter time.Duration
 }

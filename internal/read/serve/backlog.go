@@ -57,6 +57,14 @@ func (q *queue) load(ask *msg.Ask, of *caller, worked time.Duration) msg.Load {
 	return load
 }
 
+// A node has no time to spare from a backlog of spareBacklog.
+const spareBacklog = 4 * time.Millisecond
+
+// hasSpareTime is as in msg.Load.
+func (s *Server) hasSpareTime() bool {
+	return s.config.Spare != nil && s.config.Spare() && s.workers.queue.all.backlog()[0] < spareBacklog
+}
+
 // full reports whether a new search would wait for so much work that it might not end in time. Gateways keep
 // the backlog well below that. But each goes by reports that are a little old, so several may take the same room.
 func (q *queue) full(ask *msg.Ask) bool {

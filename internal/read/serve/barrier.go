@@ -20,7 +20,7 @@ const lastResortBarrier = 50 * time.Millisecond
 func (s *Server) begin(arrived []*request) {
 	now := time.Now()
 	arrived = slices.DeleteFunc(arrived, func(r *request) bool {
-		if !r.wanted(now) || r.claimStandby() {
+		if !r.wanted(now) {
 			return true
 		}
 		r.session = s.parking.take(r.id.sessionID)

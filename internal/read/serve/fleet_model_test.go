@@ -18,7 +18,7 @@ import (
 )
 
 // The model is a fleet in virtual time. It joins the three parts that decide what happens near the limit: each
-// gateway's admit.Controller, each search's scatter.Scatter, and each node's queue. Nodes have one processor.
+// gateway's admit.Controller, each search's scatter.Scatter, and each node's queue. A modelWorld says how long things take.
 
 const (
 	modelHop     = 5 * time.Millisecond // at least, and about 8 on average
@@ -32,13 +32,15 @@ const (
 )
 
 type modelNode struct {
-	queue     queue
-	requests  map[*session]*modelRequest
-	slowness  float64
-	overhead  time.Duration // for packets, to be added to the next step
-	busy, cut bool
-	caches    [3]modelCache // by shard
-	slack     modelSlack
+	queue    queue
+	requests map[*session]*modelRequest
+	slowness float64
+	overhead time.Duration // for packets, to be added to the next step
+	running  int           // steps
+	cut      bool
+	caches   [3]modelCache // by shard
+	slack    modelSlack
+	spent    time.Duration // on all steps so far
 }
 
 type modelRequest struct {
@@ -48,10 +50,8 @@ type modelRequest struct {
 	search   *modelSearch
 	left     time.Duration // of its work
 	reportAt scatter.Time
-	// These are for a standby.
-	standby *standby
-	claim   *modelRequest
-	arrival scatter.Time
+	// provedAt is when its barrier passes.
+	provedAt scatter.Time
 }
 
 type modelGateway struct {
@@ -63,13 +63,14 @@ type modelGateway struct {
 
 type modelSearch struct {
 	scatter.Scatter
-	serial            admit.Search[*modelSearch]
-	id                uint64
-	gateway           *modelGateway
-	budget            scatter.Budget
-	cost              time.Duration
+	serial  admit.Search[*modelSearch]
+	id      uint64
+	gateway *modelGateway
+	budget  scatter.Budget
+	cost    time.Duration
+	// query numbers a popular query, and is 0 for a new one.
+	query             int
 	requests          map[uint32]*modelRequest
-	standbys          map[line.ShardID]*modelRequest
 	tickAt            scatter.Time
 	answered          int
 	done, long, heavy bool
@@ -88,7 +89,37 @@ type modelTally struct {
 	moved            int // requests that were not hedges, and went past a first replica that was up
 }
 
+// modelWorld is the machines and the network.
+type modelWorld interface {
+	// out returns how long an action takes to reach its node. It is one of so many that leave together.
+	out(s *modelSearch, a scatter.Action, together int) time.Duration
+	back(r *modelRequest) time.Duration
+	// begin returns the work of a request that has arrived, and how long its barrier takes.
+	begin(node *modelNode, r *modelRequest) (work, barrier time.Duration)
+	// stretch returns how long a step takes by the clock.
+	stretch(node *modelNode, step time.Duration) time.Duration
+	// busy returns the share of a machine's time that is taken, if searches take that share.
+	busy(node *modelNode, searching float64) float64
+}
+
+// plainWorld has no relays and no barriers, and its nodes have one processor.
+type plainWorld struct{ *model }
+
+func (m plainWorld) out(*modelSearch, scatter.Action, int) time.Duration  { return m.hop() }
+func (m plainWorld) back(*modelRequest) time.Duration                     { return m.hop() }
+func (plainWorld) stretch(_ *modelNode, step time.Duration) time.Duration { return step }
+
+func (m plainWorld) begin(node *modelNode, r *modelRequest) (work, barrier time.Duration) {
+	slowness := node.slowness * (1 + m.coldCost*node.caches[r.Shard%3].use(m.now, m.halfWarmAfter))
+	return m.vary(time.Duration(float64(r.search.cost)*slowness), shardSpread), 0
+}
+
+func (plainWorld) busy(node *modelNode, searching float64) float64 {
+	return 1 - (1-searching)/max(node.slowness, 1)*0.9 // Its host takes a share, and so does ingest.
+}
+
 type model struct {
+	world    modelWorld
 	rng      *rand.Rand
 	now      scatter.Time
 	agenda   agenda.Agenda
@@ -97,18 +128,22 @@ type model struct {
 	// The callers take turns.
 	callers, arrivals int
 	lastID            uint64
+	// query is that of the searches that arrive now.
+	query int
 	// coldCost is the extra work on a replica whose cache is empty, as a share of the usual.
 	coldCost float64
 	// halfWarmAfter is how many recent searches fill half of a replica's cache.
 	halfWarmAfter float64
 	leastHop      time.Duration
-	standbys      bool
-	standbysSent  []scatter.Time
+	races         bool
+	// hedged has the time of each hedge and race.
+	hedged []scatter.Time
 }
 
 // newModel makes groups of three nodes, which hold three shards. The slowest nodes take twice as long as the quickest.
 func newModel(nodes, gateways int, seed uint64) *model {
 	m := &model{rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second, callers: 1, halfWarmAfter: 100, leastHop: modelHop}
+	m.world = plainWorld{m}
 	for range nodes {
 		m.nodes = append(m.nodes, &modelNode{slowness: 1 + math.Pow(m.rng.Float64(), 2), requests: map[*session]*modelRequest{}})
 	}
@@ -159,7 +194,7 @@ func (m *model) arrive(g *modelGateway, cost time.Duration, long bool, tally *mo
 
 func (m *model) arriveFrom(caller string, g *modelGateway, cost time.Duration, long bool, tally *modelTally) *modelSearch {
 	m.lastID++
-	s := &modelSearch{id: m.lastID, gateway: g, cost: cost, long: long, tally: tally, budget: scatter.Budget{Arrival: m.now, Timeout: modelTimeout}}
+	s := &modelSearch{id: m.lastID, gateway: g, cost: cost, query: m.query, long: long, tally: tally, budget: scatter.Budget{Arrival: m.now, Timeout: modelTimeout}}
 	s.serial.Owner = s
 	s.serial.Request = admit.Request{
 		Flow: fair.Flow{Caller: caller}, Shards: len(m.nodes), LeastBytes: 1 << 20, Arrival: m.now, Patience: s.budget.Admit() - m.now, Timeout: modelTimeout,
@@ -227,8 +262,8 @@ func (m *model) start(s *modelSearch) {
 	for shard := range m.nodes {
 		s.Begin(line.ShardID(shard), m.now)
 	}
-	if m.standbys {
-		s.StandBy(m.now)
+	if m.races {
+		s.UseSpareTime()
 	}
 	m.tickAfter(s, 0)
 }
@@ -253,14 +288,13 @@ func (m *model) tick(s *modelSearch) {
 		s.Expire(m.now)
 	}
 	next := min(s.Tick(m.now), s.budget.Stop())
-	for _, a := range s.Actions() {
+	actions := s.Actions()
+	for _, a := range actions {
 		switch a.Verb {
 		case scatter.Send:
-			m.send(s, a)
-		case scatter.StandBy:
-			m.standBy(s, a)
+			m.send(s, a, len(actions))
 		case scatter.Cancel:
-			m.after(m.hop(), func() { m.finish(s.requests[a.Serial], false) })
+			m.after(m.world.out(s, a, len(actions)), func() { m.finish(s.requests[a.Serial], false) })
 		}
 	}
 	defer m.decide(s.gateway)
@@ -296,13 +330,16 @@ func (m *model) tick(s *modelSearch) {
 	}
 }
 
-func (m *model) send(s *modelSearch, a scatter.Action) {
+func (m *model) send(s *modelSearch, a scatter.Action, together int) {
 	r, node := &modelRequest{search: s, Action: a}, a.Node.Link.(*modelNode)
 	s.requests[a.Serial] = r
+	if !a.First {
+		m.hedged = append(m.hedged, m.now)
+	}
 	if first := m.nodes[a.Shard]; a.First && node != first && !first.cut {
 		s.tally.moved++
 	}
-	delay, ask := m.hop(), msg.Ask{Budget: s.budget.Stop() - m.now, Expected: s.serial.Expected, Refusable: a.Refusable}
+	delay, ask := m.world.out(s, a, together), msg.Ask{Budget: s.budget.Stop() - m.now, Expected: s.serial.Expected, Refusable: a.Refusable}
 	ask.Caller, ask.Light = s.Charged()
 	r.ask = ask
 	if m.rng.Float64() < modelStalls {
@@ -316,22 +353,20 @@ func (m *model) send(s *modelSearch, a scatter.Action) {
 			m.reply(r, true, func() { s.Full(r.Shard, r.Serial, "full", m.now) })
 			return
 		}
-		if !m.claim(r) {
-			m.enqueue(node, r)
-		}
+		m.enqueue(node, r)
 	})
 }
 
 func (m *model) enqueue(node *modelNode, r *modelRequest) {
 	s, ask := r.search, r.ask
-	slowness := node.slowness * (1 + m.coldCost*node.caches[r.Shard%3].use(m.now, m.halfWarmAfter))
-	r.left, r.reportAt = m.vary(time.Duration(float64(s.cost)*slowness), shardSpread), m.now+firstProgress
+	work, barrier := m.world.begin(node, r)
+	r.left, r.reportAt, r.provedAt = work, m.now+firstProgress, m.now+barrier
 	node.overhead += modelPacket
 	if msg.TierOf(ask.Expected) > 0 {
 		r.reportAt = m.now + earlyProgress
 	}
 	node.requests[&r.session] = r
-	r.session.serve(&request{id: requestID{sessionID: sessionID{search: s.id}}, message: &msg.Scan{Ask: ask}, standby: r.standby}, m.clock())
+	r.session.serve(&request{id: requestID{sessionID: sessionID{search: s.id}}, message: &msg.Scan{Ask: ask}}, m.clock())
 	node.queue.enrol(&r.session, ask.Caller, m.clock())
 	r.session.bulk.Store(s.long)
 	node.queue.push(task{session: &r.session})
@@ -340,49 +375,53 @@ func (m *model) enqueue(node *modelNode, r *modelRequest) {
 
 // work starts a node's next step, if it is idle.
 func (m *model) work(node *modelNode) {
-	for !node.busy {
+	for node.running < max(node.queue.permits, 1) {
 		t, ok := node.queue.pop(true, m.clock())
 		if !ok {
 			return
 		}
 		r := node.requests[t.session]
-		if t.session.unwanted.Load() || m.isSpentStandby(node, r) {
-			t.session.unwanted.Store(true)
+		if t.session.unwanted.Load() {
 			delete(node.requests, t.session)
 			continue
 		}
 		step := min(r.left, modelStep)
-		m.after(step+node.overhead, func() {
+		node.running++
+		worked := m.world.stretch(node, step)
+		m.after(worked+m.world.stretch(node, node.overhead), func() {
 			r.left -= step
-			t.session.addWork(step)
-			if r.left == 0 {
+			t.session.addWork(worked)
+			switch {
+			case r.left > 0:
+				m.report(r)
+				node.queue.push(t)
+			case m.now < r.provedAt:
+				node.queue.pace.observe(t.session)
+				delete(node.requests, t.session)
+				m.after(r.provedAt-m.now, func() { m.finish(r, true) })
+			default:
 				m.finish(r, true)
 				node.queue.pace.observe(t.session)
-			} else {
-				m.report(r)
+				node.queue.push(t)
 			}
-			node.queue.push(t)
-			node.busy = false
+			node.running--
 			m.work(node)
 		})
 		node.slack.busy += step + node.overhead
-		node.busy, node.overhead = true, 0
+		node.spent += step + node.overhead
+		node.overhead = 0
 	}
 }
 
 func (m *model) report(r *modelRequest) {
-	if m.now >= r.reportAt && r.standby == nil && !r.session.unwanted.Load() {
+	if m.now >= max(r.reportAt, r.provedAt) && !r.session.unwanted.Load() {
 		r.reportAt = m.now + progressEvery
 		m.reply(r, false, func() { r.search.Working(r.Shard, r.Serial, m.now) })
 	}
 }
 
 func (m *model) finish(r *modelRequest, answer bool) {
-	wasOver := r.session.unwanted.Swap(true)
-	if r.claim != nil {
-		m.finish(r.claim, answer)
-	}
-	if wasOver || r.standby != nil {
+	if r.session.unwanted.Swap(true) {
 		return
 	}
 	m.reply(r, true, func() {
@@ -400,7 +439,7 @@ func (m *model) reply(r *modelRequest, final bool, deliver func()) {
 	node.overhead += modelPacket
 	load := node.queue.load(&r.ask, r.session.caller.Load(), r.session.worked())
 	load.Spare = m.hasSpareTime(node)
-	m.after(m.hop(), func() {
+	m.after(m.world.back(r), func() {
 		r.Node.Heard(m.now, final)
 		r.search.Load(r.Shard, r.Serial, load, m.now)
 		deliver()

@@ -6,6 +6,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/read/scatter"
 )
 
 // overlap gives each shard its first node, the next, and the one so many further on than the first.
@@ -32,13 +34,35 @@ func (m *model) drawPeers() {
 	}
 }
 
+// partPeers swaps replicas until no two nodes share two shards, as placement does.
+func (m *model) partPeers() {
+	shards := m.gateways[0].replicas
+	for swapped := true; swapped; {
+		swapped = false
+		shared := map[[2]*scatter.Node]bool{}
+		for shard, replicas := range shards {
+			for i, n := range replicas {
+				pair := [2]*scatter.Node{n, replicas[(i+1)%3]} // Each is in the zone after the last one's.
+				if shared[pair] {
+					other, rank := 3*m.rng.IntN(len(shards)/3)+shard%3, max(i, 1)
+					for _, g := range m.gateways {
+						g.replicas[shard][rank], g.replicas[other][rank] = g.replicas[other][rank], g.replicas[shard][rank]
+					}
+					swapped = true
+				}
+				shared[pair] = true
+			}
+		}
+	}
+}
+
 // robbedScene offers a load to nodes with six peers, whose hosts take time from them as journal/where-the-time-goes.md
 // found. The load is a share of all the machines' speed, at the cost of a warm replica.
 type robbedScene struct {
 	nodes int
 	// rush, unless it is 0, is the load while searches are counted.
-	load, rush         float64
-	zoneDown, standbys bool
+	load, rush      float64
+	zoneDown, races bool
 }
 
 func (c robbedScene) run(seed uint64) *modelTally {
@@ -50,7 +74,7 @@ func (c robbedScene) runModel(seed uint64) (*model, *modelTally) {
 	const cost, gateways, redrawEvery = 2 * time.Millisecond, 8, 4 * time.Second
 	m := newModel(c.nodes, gateways, seed)
 	m.drawPeers()
-	m.standbys = c.standbys
+	m.races = c.races
 	m.coldCost, m.halfWarmAfter, m.leastHop = 2, 200, time.Millisecond
 	var all float64
 	for i, node := range m.nodes {
@@ -117,13 +141,15 @@ func benchmarkSeeds(b *testing.B, run func(seed uint64) *modelTally) {
 	var all modelTally
 	for seed := uint64(0); b.Loop(); seed++ {
 		r := run(seed)
-		all.moved, all.requests = all.moved+r.moved, all.requests+r.requests
+		all.moved, all.requests, all.hedges = all.moved+r.moved, all.requests+r.requests, all.hedges+r.hedges
 		all.waits = append(all.waits, r.waits...)
 		all.refused += r.refused + r.partial
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(100*float64(all.moved)/float64(all.requests), "%-moved")
 	b.ReportMetric(float64(all.wait(0.5).Milliseconds()), "p50-ms")
+	b.ReportMetric(100*float64(all.hedges)/float64(all.requests), "%-hedges")
+	b.ReportMetric(float64(all.wait(0.9).Milliseconds()), "p90-ms")
 	b.ReportMetric(float64(all.wait(0.99).Milliseconds()), "p99-ms")
 	b.ReportMetric(100*float64(all.refused)/float64(all.refused+len(all.waits)), "%-missed")
 }

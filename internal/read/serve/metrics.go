@@ -30,8 +30,6 @@ type metrics struct {
 	restarts, worked prometheus.Counter
 	queued           prometheus.Summary
 	cpu              *prometheus.SummaryVec
-
-	standbysDone, standbysDropped, standbysClaimed prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -56,11 +54,6 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		Name: "shardlight_shard_request_cpu_seconds",
 		Help: "Processor time of answered shard requests.",
 	}, []string{"shard"})
-	standbys := promauto.With(r).NewCounterVec(prometheus.CounterOpts{
-		Name: "shardlight_standbys_total",
-		Help: "Copies of other replicas' requests that this node has done in its spare time, or dropped, and the answers that were claimed.",
-	}, []string{"outcome"})
-	m.standbysDone, m.standbysDropped, m.standbysClaimed = standbys.WithLabelValues("done"), standbys.WithLabelValues("dropped"), standbys.WithLabelValues("claimed")
 	requests := promauto.With(r).NewCounterVec(prometheus.CounterOpts{
 		Name: "shardlight_shard_requests_total",
 		Help: "Shard requests that this node has ended, by outcome.",

@@ -36,9 +36,6 @@ const (
 )
 
 func (s *session) class() int {
-	if s.standby.unclaimed() {
-		return standbyClass
-	}
 	class := 0
 	for limit := firstDrop; s.worked() > limit; limit *= dropFactor {
 		class++

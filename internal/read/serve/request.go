@@ -46,9 +46,6 @@ type request struct {
 	// workedNanos is the session's, as of the request's last turn.
 	workedNanos atomic.Int64
 
-	// standby is nil unless the request is one.
-	standby *standby
-
 	// party is nil unless the request has leeway.
 	party *party
 
@@ -84,7 +81,7 @@ func (r *request) timeLeft(now time.Time) time.Duration {
 
 // wanted reports whether a reply is still of use, and refuses if time has run out.
 func (r *request) wanted(now time.Time) bool {
-	if r.timeLeft(now) <= 0 || r.isSpentStandby(now) {
+	if r.timeLeft(now) <= 0 {
 		r.refuse(expired, "the time ran out")
 	}
 	return !r.over.Load()
@@ -146,7 +143,7 @@ func (r *request) answer(reply msg.Reply, now time.Time) {
 	answer.Unproven, answer.Loss, answer.Shards = session.unproven, session.loss, session.shards
 	answer.Times = r.times(now)
 	session.keepCells()
-	if session.park && r.standby == nil { // before the reply, which the next round follows closely
+	if session.park { // before the reply, which the next round follows closely
 		r.session = nil
 		r.served.Store(nil)
 		r.server.parking.put(r.id.sessionID, session)
@@ -176,11 +173,7 @@ func (r *request) report(now time.Time) {
 	age := now.Sub(r.arrival)
 	if age >= max(r.reportAt, r.firstReport()) {
 		r.reportAt = age + progressEvery
-		if progress := (&msg.Working{Archive: r.awaitsArchive, Stalled: r.isStalled(now)}); r.standby != nil {
-			r.standby.reportToClaim(progress)
-		} else {
-			r.hold(progress)
-		}
+		r.hold(&msg.Working{Archive: r.awaitsArchive, Stalled: r.isStalled(now)})
 		if age > progressEvery {
 			r.server.plans.keep(r.id.search, now)
 		}
@@ -276,10 +269,6 @@ func (r *request) stop() bool {
 func (r *request) finish(how outcome, reply msg.Reply) {
 	first := r.stop()
 	if !first {
-		return
-	}
-	if r.standby != nil {
-		r.endStandby(how, reply)
 		return
 	}
 	s := r.server

@@ -68,7 +68,7 @@ type Config struct {
 	RepeatBytes int64
 	// Warming, if set, reports whether the node is still reading its newest segments from the disk.
 	Warming func() bool
-	// Spare, if set, reports whether the processors have time for standbys. It must not block.
+	// Spare, if set, reports whether the processors have time for other replicas' searches. It must not block.
 	Spare func() bool
 	// After, if set, takes the place of time.AfterFunc for barriers that are put off. Only the simulation sets it.
 	After func(time.Duration, func())
@@ -89,7 +89,6 @@ type Server struct {
 	datasets datasetCache
 	parking  parking
 	workers  workers
-	standbys standbys
 
 	mu      sync.Mutex
 	pending map[requestID]*request
@@ -177,7 +176,6 @@ func (s *Server) accept(c *wire.Conn, id uint64, m msg.Request) {
 	ask := m.Asking()
 	r := &request{server: s, id: requestID{sessionID{c, id, ask.Shard}, ask.Serial}, message: m, arrival: time.Now()}
 	if ask.Standby {
-		s.standBy(r)
 		return
 	}
 	if ask.Expected > 0 {

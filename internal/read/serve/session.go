@@ -48,8 +48,6 @@ type session struct {
 	lateAt   time.Time
 	// patient is set if the round has patientFrom of time.
 	patient bool
-	// standby is that of the round's request.
-	standby *standby
 	// judged is set once the queue's pace has counted the search.
 	judged bool
 
@@ -69,7 +67,7 @@ func (s *session) serve(r *request, now time.Time) {
 	s.request = r
 	r.served.Store(s)
 	ask := r.message.Asking()
-	s.queued, s.opening, s.standby = now, !ask.Broad && r.job == nil && r.standby == nil, r.standby
+	s.queued, s.opening = now, !ask.Broad && r.job == nil
 	s.expected, s.lateAt = ask.Expected, now.Add(ask.Budget/lateAfter)
 	s.patient = ask.Budget >= patientFrom
 	s.admittedHeavy.Store(ask.Caller != 0 && !ask.Light)

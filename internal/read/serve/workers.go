@@ -215,7 +215,7 @@ func flush(replied *request) {
 // mayShareAPacket reports whether a reply should wait for this task's step.
 // It should if the task is a new request from the same gateway, since most end in one step.
 func (t *task) mayShareAPacket(replied *request) bool {
-	return replied != nil && replied.party == nil && t.request != nil && t.request.standby == nil && t.request.id.conn == replied.id.conn && t.session.worked() == 0
+	return replied != nil && replied.party == nil && t.request != nil && t.request.id.conn == replied.id.conn && t.session.worked() == 0
 }
 
 // next puts back the task that has just run, unless it has ended, and returns

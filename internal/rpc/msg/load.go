@@ -40,7 +40,7 @@ type Load struct {
 	Backlog Backlog
 	// Crowd is how long the node needs for all its waiting searches but the two costliest. It is 0 if that is short, and from earlier releases.
 	Crowd time.Duration
-	// Spare says that the node has the time for standbys.
+	// Spare says that the node has the time to race other replicas.
 	Spare bool
 	// Light is the part of the Backlog that the search of a light caller would wait for. Heavy says
 	// that this search's caller is not light. Both are set only if the Ask named a Caller.

@@ -53,10 +53,8 @@ type Ask struct {
 	Expected time.Duration
 	// Refusable says that the search has only begun, and can still be refused as busy if the node has no time for it.
 	Refusable bool
-	// Standby asks the node to work on the request only in its spare time, and to send no reply of any kind.
-	// A later request for the shard with the same Tie, which is random, may then be given that answer.
+	// Standby marks a request of release 0.5.0 that wants no reply of any kind. A node ignores it.
 	Standby bool
-	Tie     uint64
 	// Caller is a hash of whoever is charged for the work, so that the node can share its time. With 0, nobody is.
 	Caller uint32
 	// Light says that the search was admitted by Load.Light, so that is also what the node may refuse it by. Any other goes after light ones.
@@ -92,7 +90,6 @@ func (a *Ask) WalkAsk(c *pb.Codec) {
 		pb.Bool(c, 11, &a.Refusable)
 		pb.Uint(c, 12, &a.Term)
 		pb.Bool(c, 14, &a.Standby)
-		pb.Uint(c, 15, &a.Tie)
 		pb.Uint(c, 20, &a.Caller)
 		pb.Bool(c, 21, &a.Light)
 		pb.Uint(c, 24, &a.Leeway)

@@ -50,7 +50,8 @@ func spread(binary string, from, count uint64, f func(outcome), more func(seed u
 			cmd := exec.CommandContext(ctx, binary, "-test.run=^TestShare$",
 				fmt.Sprint("-first=", next), fmt.Sprint("-seeds=", count-i), fmt.Sprint("-stride=", *processes), fmt.Sprint("-retention=", *alwaysExpire), fmt.Sprint("-datasets=", *alwaysDatasets),
 				fmt.Sprint("-rollbacks=", *alwaysRollBack), fmt.Sprint("-grow=", *alwaysGrow), fmt.Sprint("-delete=", *alwaysDelete),
-				fmt.Sprint("-unkeyed=", *alwaysShip), fmt.Sprint("-receipts=", *alwaysReceipts), fmt.Sprint("-sums=", *alwaysSums), fmt.Sprint("-pairs=", *alwaysPairs))
+				fmt.Sprint("-unkeyed=", *alwaysShip), fmt.Sprint("-receipts=", *alwaysReceipts), fmt.Sprint("-sums=", *alwaysSums), fmt.Sprint("-pairs=", *alwaysPairs),
+				fmt.Sprint("-trains=", *alwaysTrains))
 			out, err := cmd.StdoutPipe()
 			if err = errors.Join(err, cmd.Start()); err != nil {
 				panic(err)

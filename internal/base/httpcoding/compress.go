@@ -44,12 +44,22 @@ func newZstd(cores int) *zstd.Encoder {
 // ExpectBulk says, before a reply's first write, that it may be long enough to be worth compressing on several cores.
 // Several MiB of it can then be held back until the next flush.
 func ExpectBulk(w http.ResponseWriter) {
+	if compressing := find(w); compressing != nil {
+		compressing.bulk = true
+	}
+}
+
+// Accepted reports whether the client of a reply has asked for it to be compressed.
+func Accepted(w http.ResponseWriter) bool { return find(w) != nil }
+
+func find(w http.ResponseWriter) *responseWriter {
 	switch w := w.(type) {
 	case *responseWriter:
-		w.bulk = true
+		return w
 	case interface{ Unwrap() http.ResponseWriter }:
-		ExpectBulk(w.Unwrap())
+		return find(w.Unwrap())
 	}
+	return nil
 }
 
 // Compress compresses next's successful replies for the clients that accept that.

@@ -118,6 +118,8 @@ func (s httpSink) Begin(h Head) {
 	}
 }
 
+func (s httpSink) compresses() bool { return httpcoding.Accepted(s.w) }
+
 func (s httpSink) queue(part []byte) error {
 	_, err := s.w.Write(part)
 	return err

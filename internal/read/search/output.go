@@ -54,6 +54,8 @@ type output struct {
 	// late is set once a write has ended inside the summary's reserve.
 	late bool
 	text bytes.Buffer
+	// sumsFollow says that the lines are followed by work, beside which they can be compressed.
+	sumsFollow bool
 	// behind, while it is set, has the use of the sink.
 	behind *writeBehind
 	// sentBehind counts the bytes that have gone that way.
@@ -86,7 +88,7 @@ func (c *Call) Write(p []byte) (int, error) {
 		o.buf = o.pooled[:0]
 	}
 	if len(o.buf)+len(p) > outputBytes && len(o.buf) > 0 && !o.last {
-		if err := c.flushFull(); err != nil {
+		if err := c.flushAndGoOn(); err != nil {
 			return 0, err
 		}
 	}
@@ -103,6 +105,21 @@ func (c *Call) Flush() error {
 	if err := c.stopWritingBehind(); err != nil {
 		return err
 	}
+	c.beforeSending(start)
+	if !o.last {
+		c.auditSent(o.buf)
+	}
+	err := o.sink.Send(o.buf, o.last)
+	if o.pooled != nil {
+		o.buf = o.pooled[:0]
+	}
+	c.noteWrite(start)
+	return err
+}
+
+// beforeSending begins the reply, unless it has begun.
+func (c *Call) beforeSending(start scatter.Time) {
+	o := &c.out
 	if !o.started {
 		o.started = true
 		o.head.MediaType, o.head.Bytes = cmp.Or(o.head.MediaType, api.ContentTypeLines), -1
@@ -115,15 +132,6 @@ func (c *Call) Flush() error {
 	if c.permit != nil { // An empty answer was never admitted.
 		c.permit.mayBlock(len(o.buf) > outputBytes/2)
 	}
-	if !o.last {
-		c.auditSent(o.buf)
-	}
-	err := o.sink.Send(o.buf, o.last)
-	if o.pooled != nil {
-		o.buf = o.pooled[:0]
-	}
-	c.noteWrite(start)
-	return err
 }
 
 // noteWrite accounts for the time since a write started.

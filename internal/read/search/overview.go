@@ -61,6 +61,7 @@ func (o *Overview) Run(rest func() error) error {
 	c := o.call
 	s := o.newScanner(o.Plan, o.page.merge(c.Shards))
 	defer o.Close()
+	c.out.sumsFollow = true
 	s.reachLimit = int(o.page.Limit) + 1
 	outcome, err := s.write(o.page)
 	if err != nil {
@@ -71,8 +72,11 @@ func (o *Overview) Run(rest func() error) error {
 	if err := o.Write(api.Trailer{Summary: &o.summary}); err != nil {
 		return err
 	}
-	defer c.record(&o.summary)
-	if err := c.Flush(); err != nil { // The lines wait neither for later rounds nor for sums.
+	defer func() {
+		_ = c.stopWritingBehind() // Only a call that has failed already has anything left to send.
+		c.record(&o.summary)
+	}()
+	if err := c.flushAndGoOn(); err != nil { // The lines wait neither for later rounds nor for sums.
 		return err
 	}
 	if err := rest(); err != nil {

@@ -18,6 +18,8 @@ const (
 	behindMargin, spareBytes = 20 * time.Second, 128 << 20
 	// A sink's queue is still more for a slow reader to take, so it is used only once the reader has taken queueAfterBytes.
 	queueAfterBytes = 16 << 20
+	// Compressing under leastOverlapBytes takes no longer than waking a thread for it.
+	leastOverlapBytes = 32 << 10
 )
 
 // queueingSink is a Sink that can hold parts until the next Send, and so compress several at once.
@@ -25,26 +27,41 @@ type queueingSink interface {
 	queue(part []byte) error
 }
 
-// writeBehind sends a stream's full buffers from a goroutine of its own, since that costs as much as the merge.
+// compressingSink is a Sink that can say whether its Send takes much processor time.
+type compressingSink interface {
+	compresses() bool
+}
+
+// writeBehind sends buffers from a goroutine of its own. For a stream that costs as much as the merge,
+// and for an overview's compressed lines as much as the sums that follow them. See journal/last-milliseconds.md.
 type writeBehind struct {
 	full, empty chan []byte
 	failure     atomic.Pointer[error]
 	sending     sync.WaitGroup
 }
 
-// flushFull is Flush, for a reply that goes on. A stream's buffer may be sent after it has returned.
-func (c *Call) flushFull() error {
+// flushAndGoOn is Flush, for a reply that goes on. The buffer may be sent after it has returned.
+func (c *Call) flushAndGoOn() error {
 	o, start := &c.out, fanout.Now()
 	isRecorded := c.flight != nil && c.followers > 0
 	isStream := o.started && c.permit != nil && c.permit.search.Flow.Bulk && !isRecorded
-	if !isStream || len(o.buf) > outputBytes || !timeToWriteBehind(c.Budget, o.sentBehind.Load(), start) || o.behind == nil && !c.startWritingBehind() {
+	overlaps := o.overlapsSums()
+	if !isStream && !overlaps || len(o.buf) > outputBytes || !timeToWriteBehind(c.Budget, o.sentBehind.Load(), start) || o.behind == nil && !c.startWritingBehind() {
 		return c.Flush()
+	}
+	if overlaps {
+		c.beforeSending(start)
 	}
 	o.behind.full <- o.buf
 	o.buf = <-o.behind.empty
 	o.pooled = (*[outputBytes]byte)(o.buf[:outputBytes])
 	c.noteWrite(start)
 	return o.behind.err()
+}
+
+func (o *output) overlapsSums() bool {
+	sink, ok := o.sink.(compressingSink)
+	return ok && o.sumsFollow && sink.compresses() && (o.behind != nil || len(o.buf) >= leastOverlapBytes)
 }
 
 // timeToWriteBehind reports whether a reader that has taken so many bytes can catch up by the deadline.
@@ -76,12 +93,12 @@ func (c *Call) startWritingBehind() bool {
 	return true
 }
 
-// sendBehind passes on a full buffer. Another has been begun, whose Flush will empty the sink's queue.
+// sendBehind passes on a buffer. In a stream another has been begun, whose Flush will empty the sink's queue.
 func (c *Call) sendBehind(part []byte) error {
 	o := &c.out
 	c.auditSent(part)
 	sent := o.sentBehind.Add(int64(len(part)))
-	if sink, ok := o.sink.(queueingSink); ok && sent > queueAfterBytes {
+	if sink, ok := o.sink.(queueingSink); ok && sent > queueAfterBytes && !o.sumsFollow {
 		return sink.queue(part)
 	}
 	return o.sink.Send(part, false)

@@ -54,12 +54,9 @@ type Fanout struct {
 	shards       []shardState
 	trace        bool
 	news         bool // the Asker has heard something since Wait began
-	sent         bool // a round has begun
 	readsArchive bool
 
-	// train is set while the first rounds are being encoded to leave with it. leeway, as in msg.Ask, is then theirs.
-	train  *train
-	leeway time.Duration
+	ride ride
 
 	// quick is set by UseSpareTime.
 	quick bool
@@ -110,7 +107,7 @@ func newFanout(c *Cluster) *Fanout {
 // Start begins a search of some datasets in that many shards, which the Map has. The caller must Close it.
 func (c *Cluster) Start(ctx context.Context, datasets line.DatasetList, shards int, budget scatter.Budget, trace bool) *Fanout {
 	f := c.spare.Get().(*Fanout)
-	f.ctx, f.budget, f.trace, f.bytes, f.sent = ctx, budget, trace, 0, false
+	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
 	f.stood = c.hasStanding == nil || c.hasStanding()
 	f.datasets, f.restores = datasets, c.Map().Settings.UnfinishedRestores()
 	f.heard, f.told, f.detourAt, f.distrust = 0, 0, 0, ""
@@ -129,6 +126,7 @@ func (f *Fanout) Close() {
 	c.inboxes.Delete(f.id)
 	f.endQuick()
 	f.timer.Stop()
+	c.station.end(&f.ride)
 	f.inbox.assign(0)
 	clear(f.events)
 	clear(f.shards)
@@ -301,6 +299,7 @@ func (f *Fanout) handle(e *event, taken *answers) {
 	}
 	a := e.reply.Answering()
 	f.scatter.Load(a.Shard, a.Serial, a.Load, e.at)
+	f.ride.observe(&a.Load)
 	switch reply := e.reply.(type) {
 	case *msg.Working:
 		f.heard = e.at
@@ -356,7 +355,7 @@ func (f *Fanout) act() (failed bool) {
 			return failed
 		}
 		now := Now()
-		bySector := f.groupBySector() && f.train == nil
+		bySector := f.groupBySector() && f.ride.train == nil
 		for i, a := range f.actions {
 			if bySector && i > 0 && sectorOf(a) != sectorOf(f.actions[i-1]) {
 				f.flush(false)
@@ -374,7 +373,7 @@ func (f *Fanout) act() (failed bool) {
 				f.asker.Excluded(a.Shard)
 			}
 		}
-		if f.train == nil {
+		if f.ride.train == nil {
 			f.flush(len(f.held) == 1) // One write costs less than waking a thread for it.
 		}
 	}

@@ -18,7 +18,7 @@ func (f *Fanout) request(a scatter.Action, now scatter.Time) msg.Request {
 	ask.Deletions, ask.Datasets = f.cluster.Map().DeleteCount(), f.datasets
 	ask.Expected, ask.Refusable = f.scatter.Expected(), a.Refusable
 	ask.Caller, ask.Light = f.scatter.Charged()
-	ask.Leeway = f.leeway
+	ask.Leeway = f.ride.leeway
 	f.cluster.addEvidence(ask)
 	ask.Term = f.term(a.Shard)
 	return request
@@ -76,7 +76,7 @@ func (f *Fanout) cancel(a scatter.Action) {
 // hold queues a message, and reports whether there was a connection for it.
 func (f *Fanout) hold(p path, m msg.Message) bool {
 	if p.relay != nil {
-		m = &msg.Relayed{Node: routeTo(p.node).id, Message: m, Leeway: f.leeway}
+		m = &msg.Relayed{Node: routeTo(p.node).id, Message: m, Leeway: f.ride.leeway}
 	}
 	return f.holdOn(p.conn, m)
 }

@@ -24,6 +24,25 @@ func TestATrainWaitsOnlyOnBusyNodesAndForLikelyCompany(t *testing.T) {
 	}
 }
 
+func TestNodesWithNoSpareTimeMakeTrainsForSearchesThatOverlap(t *testing.T) {
+	for _, c := range []struct {
+		busyOfTen, running int
+		want               time.Duration
+	}{{10, busySearches, busyTrainWait}, {10, busySearches - 1, 0}, {5, 10, 0}} {
+		var s station
+		var got time.Duration
+		for i := range 100 {
+			got = s.wait(time.Second+time.Duration(i)*10*time.Millisecond, func() time.Duration { return 0 })
+			if i+1 >= c.running {
+				s.end(&ride{counted: true, replies: 10, busy: c.busyOfTen})
+			}
+		}
+		if got != c.want {
+			t.Errorf("%+v: it waits for %v", c, got)
+		}
+	}
+}
+
 func TestATrainLeavesWhenDueOrFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const ms, riders = time.Millisecond, maxRiders + 2

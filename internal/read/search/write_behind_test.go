@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -68,4 +69,52 @@ func TestOnlyAFastReaderIsWrittenBehindNearTheDeadline(t *testing.T) {
 			t.Errorf("%+v", c)
 		}
 	}
+}
+
+// gatedReply takes no write until it is opened.
+type gatedReply struct {
+	*httptest.ResponseRecorder
+	opened chan struct{}
+}
+
+func (w gatedReply) Write(p []byte) (int, error) {
+	<-w.opened
+	return w.ResponseRecorder.Write(p)
+}
+
+func TestAnOverviewsSumsDoNotWaitForItsLinesToBeCompressed(t *testing.T) {
+	t.Parallel()
+	onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
+		r.fill(200, strings.Repeat("a long line ", 120))
+		form := url.Values{"from": {rfc(at(0))}, "to": {rfc(at(1e9))}, "oldest": {"1000"}}
+		request := httptest.NewRequest(http.MethodGet, "/api/v1/overview?"+form.Encode(), nil)
+		request.Header.Set("Accept-Encoding", httpcoding.Zstd)
+		reply := gatedReply{httptest.NewRecorder(), make(chan struct{})}
+		httpcoding.Compress(r.service.Endpoint("overview", func(c *Call) error {
+			o, err := c.ParseOverview()
+			if err != nil {
+				return err
+			}
+			if err := o.Admit(c, 0); err != nil {
+				return err
+			}
+			return o.Run(func() error {
+				close(reply.opened) // The bubble deadlocks unless this comes first.
+				_, err := c.Write([]byte("sums\n"))
+				return err
+			})
+		}), 1).ServeHTTP(reply, request)
+
+		response := reply.Result()
+		defer response.Body.Close()
+		httpcoding.Decompress(response)
+		body, err := io.ReadAll(response.Body)
+		page, ended := bytes.CutSuffix(body, []byte("sums\n"))
+		if err != nil || !ended || len(page) < 2*outputBytes {
+			t.Fatalf("%d bytes, ended %t, and %v", len(page), ended, err)
+		}
+		if lines, s := r.parse(page); s.Status != api.Complete || !slices.Equal(gotIDs(lines), r.allIDs()) {
+			t.Errorf("%d lines, %+v", len(lines), s)
+		}
+	})
 }

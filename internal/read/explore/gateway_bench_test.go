@@ -16,8 +16,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/base/httpcoding"
 	"github.com/shardlight/shardlight/internal/demo/gen"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -29,7 +32,7 @@ import (
 
 // BenchmarkGateway measures a real gateway's part in the main job, on 600 shards that all reply as BenchmarkShard's one does.
 // They are behind 21 connections, as relays are. Their lines get IDs of their own, and say that there are no more, so only
-// values can take a second round. Each job runs twice, and is timed when its replies are at hand. The CPU time includes
+// values can take a second round. Each job is traced and compressed, as the page asks. It runs twice, and is timed when its replies are at hand. The CPU time includes
 // reading the requests and writing those replies, which is about a third of it. It takes BenchmarkShard's flags: give it -shard-spread 600.
 func BenchmarkGateway(b *testing.B) {
 	fleet := &replayingFleet{b: b, shard: openShard(b, gen.Container)}
@@ -37,29 +40,37 @@ func BenchmarkGateway(b *testing.B) {
 	defer service.Close()
 	explore.Routes(mux, service)
 	var body bytes.Buffer
+	compressed := httpcoding.Compress(mux, 1)
 	ask := func(job shardJob) {
 		form := url.Values{
-			"q": {job.text}, "from": {client.Time(time.Unix(0, job.from))}, "to": {client.Time(time.Unix(0, job.to))}, "timeout": {"1m"},
+			"q": {job.text}, "from": {client.Time(time.Unix(0, job.from))}, "to": {client.Time(time.Unix(0, job.to))}, "timeout": {"1m"}, "trace": {"true"},
 			"step": {fmt.Sprint(jobRange / jobSteps)}, "by": {"level"}, "names": {"100"}, "field": {"service", "host"}, "values": {fmt.Sprint(jobValues)},
 		}
 		body.Reset()
-		mux.ServeHTTP(&httptest.ResponseRecorder{Body: &body}, httptest.NewRequest(http.MethodGet, "/api/v1/overview?"+form.Encode(), nil))
+		request := httptest.NewRequest(http.MethodGet, "/api/v1/overview?"+form.Encode(), nil)
+		request.Header.Set("Accept-Encoding", httpcoding.Zstd)
+		compressed.ServeHTTP(&httptest.ResponseRecorder{Body: &body}, request)
 	}
+	decoder, err := zstd.NewReader(nil)
+	must(b, err)
+	defer decoder.Close()
 	for _, job := range fleet.drawJobs(^*shardSeed, *shardWarm/4) {
 		fleet.replies.Clear()
 		ask(job)
 	}
 	defer profile(b, gen.Container)()
-	var spent time.Duration
+	var spent, took time.Duration
 	var n, moved, secondRounds float64
 	for jobs := fleet.drawJobs(*shardSeed, maxJobs); b.Loop(); n++ {
 		fleet.replies.Clear()
 		ask(jobs[int(n)%maxJobs])
-		before := cpuTime()
+		before, start := cpuTime(), time.Now()
 		ask(jobs[int(n)%maxJobs])
-		spent += cpuTime() - before
+		spent, took = spent+cpuTime()-before, took+time.Since(start)
 		var last api.Trailer
-		text := bytes.TrimSpace(body.Bytes())
+		text, err := decoder.DecodeAll(body.Bytes(), nil)
+		must(b, err)
+		text = bytes.TrimSpace(text)
 		if err := json.Unmarshal(text[bytes.LastIndexByte(text, '\n')+1:], &last); err != nil || last.Fields == nil || last.Fields.Summary.Status != api.Complete {
 			b.Fatalf("%s: %v", text[max(0, len(text)-2000):], err)
 		}
@@ -71,6 +82,7 @@ func BenchmarkGateway(b *testing.B) {
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(spent.Seconds()*1000/n, "CPU-ms")
+	b.ReportMetric(took.Seconds()*1000/n, "ms")
 	b.ReportMetric(moved/1e6/n, "MB-in")
 	b.ReportMetric(100*secondRounds/n, "%-second-round")
 }

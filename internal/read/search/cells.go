@@ -22,95 +22,50 @@ import (
 // The first pages are the replies of a counter, which settles who counts each diverted batch. A merged page cannot
 // be taken back. So the sum starts over if the counter replaces one, or if a later page comes from a replica with other such batches.
 
-// cellQuestion asks for the cells of a stats stage.
-type cellQuestion struct {
-	plan *agg.Plan
-	// request has all but the Page's ticket, range and credit.
-	request msg.Count
-	// stepOf, if set, maps the nodes' steps to those of the answer.
-	stepOf func(int64) int64
-	// optional says that the call has another answer, and must leave the time to send that.
-	optional bool
-	// begin is called for each try. It returns the function that takes each range's table.
-	begin func() func(*agg.Table) error
-}
-
-// cellSum is what is known of the cells that were handed on.
-type cellSum struct {
-	// lines is about how many matched.
-	lines  uint64
-	census []agg.Census
-	// missing names the shards that did not give all their cells in the ranges that were handed on.
-	missing func(line.ShardID) string
-	// lacksGroups says that some ranges were not.
-	lacksGroups bool
-}
-
-var (
-	errStartOver = errors.New("the shard's replicas keep differing in which diverted batches they hold: ask again")
-	// errManyCells means that a shard has more than the Page's MaxCells, or that its Leading has dropped groups which may now lead.
-	errManyCells = errors.New("there are more cells than the question takes")
-)
-
-// sumCells hands on the sums of all shards' cells, one range of groups at a time.
-func (c *Call) sumCells(q cellQuestion) (sum cellSum, err error) {
-	turn := &sumTurn{call: c}
-	defer turn.release()
-	for try := 1; try == 1 || errors.Is(err, errStartOver); try++ {
-		// The first try takes it that no diverted batch will turn up. The second waits for that, but not for a dead shard.
-		mergeFrom := c.Budget.Deadline()
-		switch now := fanout.Now(); try {
-		case 1:
-			mergeFrom = now
-		case 2:
-			mergeFrom = now + (c.Budget.Stop()-now)/4
-		}
-		p := c.newPager(q, mergeFrom)
-		p.turn, p.lastTry = turn, try == maxCountTries
-		sum, err = p.run(q.begin())
-		p.close()
+// newPager asks for the first pages. The pass's request has all but the Page's ticket, range and credit.
+func (g *Group) newPager(of *pass, try int, turn *sumTurn) *pager {
+	c, request := g.call, of.request
+	p := &pager{pass: of, call: c, group: g, turn: turn, shards: make([]pagedShard, c.Shards), lastTry: try == maxCountTries}
+	// The first try takes it that no diverted batch will turn up. The second waits for that, but not for a dead shard.
+	switch now := fanout.Now(); try {
+	case 1:
+		p.mergeFrom = now
+	case 2:
+		p.mergeFrom = now + (c.Budget.Stop()-now)/4
+	default:
+		p.mergeFrom = c.Budget.Deadline()
 	}
-	return sum, err
-}
-
-func (c *Call) newPager(q cellQuestion, mergeFrom scatter.Time) *pager {
-	q.request.Aggregate = msg.CountStates
-	page := &q.request.Page
+	request.Aggregate = msg.CountStates
+	page := &request.Page
 	page.Ticket, page.To, page.Bytes = rand.Uint64(), agg.LastPlace, min(firstCountBytes/c.Shards, maxPageBytes)
-	p := &pager{cellQuestion: q, call: c, group: c.NewGroup(), shards: make([]pagedShard, c.Shards), mergeFrom: mergeFrom, memory: reservation{call: c}}
-	p.largeMemory.call, p.leaders.Leading = c, page.Leading
-	p.firsts = p.group.newCounter(q.request, CountLimits{OnePass: true})
-	p.part = p.group.add(p)
+	p.memory.call, p.largeMemory.call, p.leaders.Leading = c, c, page.Leading
+	p.firsts = g.newCounter(request, CountLimits{onePass: true})
+	p.part = g.add(p)
+	p.table, p.rangeBegan = p.plan.NewTable(), fanout.Now()
+	p.table.Only, p.table.Partitions = agg.SetOf(page.Only), agg.NewPartitionSet(page.Partitions)
+	if p.orElse != nil { // The call must have the time to send its other answer.
+		p.stopEarly()
+	}
 	return p
 }
 
-// run sums one range after another.
-func (p *pager) run(take func(*agg.Table) error) (cellSum, error) {
-	p.table = p.plan.NewTable()
-	p.table.Only, p.table.Partitions = agg.SetOf(p.request.Page.Only), agg.NewPartitionSet(p.request.Page.Partitions)
-	if p.optional {
-		p.stopEarly()
-	}
+// step hands on each range that is whole, and begins the next.
+func (p *pager) step() (until scatter.Time, done bool, err error) {
 	for {
-		began := fanout.Now()
-		err := p.sumRange()
-		if err == nil {
+		until, done, err = p.sumRange()
+		if err == nil && done {
 			p.leaders.Add(p.table)
-			err = take(p.table)
+			err = p.cells.add(p.table)
 		}
 		switch {
-		case err != nil && !errors.Is(err, errOverdue):
-			return cellSum{}, err
-		case err == nil && p.table.To == agg.LastPlace:
-			sum := p.sum()
-			if !p.leaders.ReachCutoff() && p.call.isWhole(sum) {
-				return cellSum{}, errManyCells
-			}
-			return sum, nil
-		case err != nil || p.isHopeless(fanout.Now()-began):
-			sum := p.sum()
-			sum.lacksGroups = true
-			return sum, nil
+		case errors.Is(err, errOverdue):
+			p.lacksGroups = true
+			return 0, true, nil
+		case err != nil || !done || p.table.To == agg.LastPlace:
+			return until, done, err
+		case p.isHopeless(fanout.Now() - p.rangeBegan):
+			p.lacksGroups = true
+			return 0, true, nil
 		}
 		p.nextRange()
 	}
@@ -134,7 +89,7 @@ const evenCells = 256
 func (p *pager) nextRange() {
 	const fill = 0.85
 	last := p.table
-	p.table = last.Blank()
+	p.table, p.rangeBegan = last.Blank(), fanout.Now()
 	p.table.From, p.table.To = last.To, agg.LastPlace
 	if last.Len() >= evenCells {
 		width := float64(last.To.Hash-last.From.Hash) * fill * float64(p.tableBytes()) / float64(last.Bytes())
@@ -145,26 +100,28 @@ func (p *pager) nextRange() {
 	}
 }
 
-func (p *pager) sum() cellSum {
+func (p *pager) finish() (o outcome, err error) {
 	p.firsts.settleShort(func(shard line.ShardID) bool { return p.shards[shard].short })
-	sum := cellSum{}
-	reasons := make([]string, len(p.shards))
-	for i := range p.shards {
-		reasons[i] = p.firsts.missing(line.ShardID(i))
-		if reasons[i] == "" && p.shards[i].short {
-			reasons[i] = p.call.Fanout.Unfinished(line.ShardID(i))
+	o.gaps = gapsOf(len(p.shards), func(shard line.ShardID) string {
+		if reason := p.firsts.missing(shard); reason != "" || !p.shards[shard].short {
+			return reason
 		}
+		return p.call.Fanout.Unfinished(shard)
+	})
+	for i := range p.shards {
 		if first := p.firsts.shards[i].reply; first != nil {
-			sum.lines, sum.census = sum.lines+first.Total, agg.MergeCensuses(sum.census, first.Census)
+			o.lines, o.census = o.lines+first.Total, agg.MergeCensuses(o.census, first.Census)
 		}
 	}
-	sum.census, sum.missing = agg.MergeCensuses(sum.census, p.census), func(shard line.ShardID) string { return reasons[shard] }
-	return sum
+	o.census, o.lacksGroups = agg.MergeCensuses(o.census, p.census), p.lacksGroups
+	if o.isWhole() && !p.leaders.ReachCutoff() { // The shards have dropped groups that may now lead.
+		return outcome{}, errManyCells
+	}
+	return o, nil
 }
 
 func (p *pager) close() {
 	c := p.call
-	p.group.Close()
 	p.memory.release()
 	p.largeMemory.release()
 	c.permit.Give(p.firsts.forced)
@@ -174,19 +131,4 @@ func (p *pager) close() {
 	if c.sumUntil != 0 {
 		c.sumUntil, c.gaveUp = 0, false // There is time left to send an answer.
 	}
-}
-
-// isWhole reports whether a sum lacks no shard and no group.
-func (c *Call) isWhole(sum cellSum) bool {
-	return c.isAsWholeAs(sum, func(line.ShardID) string { return "" })
-}
-
-// isAsWholeAs reports whether a sum has every group, and every shard that another answer has.
-func (c *Call) isAsWholeAs(sum cellSum, missing func(line.ShardID) string) bool {
-	for i := 0; i < c.Shards && !sum.lacksGroups; i++ {
-		if sum.missing(line.ShardID(i)) != "" && missing(line.ShardID(i)) == "" {
-			return false
-		}
-	}
-	return !sum.lacksGroups
 }

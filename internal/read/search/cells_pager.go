@@ -32,9 +32,9 @@ type pagers struct {
 	maxBytes int
 }
 
-// pager is one try at a cellQuestion. It is the fanout.Asker for later pages.
+// pager is the gathering of a pass whose cells come in pages. It is the fanout.Asker for later pages.
 type pager struct {
-	cellQuestion
+	*pass
 	call  *Call
 	group *Group
 	part  int
@@ -59,6 +59,9 @@ type pager struct {
 	// ranges counts those that are done, and bestSpeed is that of the quickest, in hashes a nanosecond.
 	ranges    int
 	bestSpeed float64
+	// rangeBegan is when the range at hand did. lacksGroups is set if the later ranges are given up.
+	rangeBegan  scatter.Time
+	lacksGroups bool
 }
 
 // pagedShard is one shard's part in a pager.
@@ -101,52 +104,41 @@ func (p *pager) beginSharing() {
 	}
 }
 
-// sumRange fills the table with the cells of every shard that answers.
-func (p *pager) sumRange() error {
-	c, g := p.call, p.group
-	for {
-		waitUntil := p.spareLaterRanges()
-		if !p.firsts.settled && g.owed[p.firsts.part] == 0 {
-			if err := p.firsts.await(); err != nil {
-				return err
-			}
-		}
-		if err := p.joinFirstPages(); err != nil {
-			return err
-		}
-		queued := p.turn.isAwaited()
-		if !queued {
-			if err := p.ask(); err != nil {
-				return err
-			}
-		}
-		now, until := fanout.Now(), c.Budget.Deadline()
-		switch {
-		case c.sumUntil != 0 && now >= c.sumUntil:
-			return errOverdue
-		case len(p.arrived) > 0:
-			until = now
-		case p.firsts.settled && g.owed[p.part] == 0 && queued:
-			if err := p.turn.await(); err != nil {
-				return err
-			}
-			continue
-		case p.firsts.settled && g.owed[p.part] == 0:
-			return p.endRange()
-		case !p.firsts.settled && now < p.mergeFrom:
-			until = p.mergeFrom
-		}
-		until = min(until, waitUntil)
-		if c.sumUntil != 0 {
-			until = min(until, c.sumUntil)
-		}
-		if err := g.wait(until); err != nil && !errors.Is(err, fanout.ErrDeadline) {
-			return err
-		}
-		if err := p.mergeSome(); err != nil {
-			return err
+// sumRange is the step that fills the table with the cells of every shard that answers.
+func (p *pager) sumRange() (until scatter.Time, done bool, err error) {
+	c := p.call
+	if err := p.mergeSome(); err != nil {
+		return 0, false, err
+	}
+	until = p.spareLaterRanges()
+	if !p.firsts.settle() && p.firsts.restarts > 0 { // What the new first pages say will serve the next try too.
+		return c.Budget.Deadline(), false, nil
+	}
+	if err := p.joinFirstPages(); err != nil {
+		return 0, false, err
+	}
+	queued := p.turn.isAwaited()
+	if !queued {
+		if err := p.ask(); err != nil {
+			return 0, false, err
 		}
 	}
+	switch now, idle := fanout.Now(), p.firsts.settled && p.group.owed[p.part] == 0; {
+	case c.sumUntil != 0 && now >= c.sumUntil:
+		return 0, false, errOverdue
+	case len(p.arrived) > 0:
+		until = min(until, now)
+	case idle && queued:
+		if err := p.turn.await(); err != nil {
+			return 0, false, err
+		}
+		return p.sumRange()
+	case idle:
+		return 0, true, p.endRange()
+	case !p.firsts.settled && now < p.mergeFrom:
+		until = min(until, p.mergeFrom)
+	}
+	return min(until, cmp.Or(c.sumUntil, until)), false, nil
 }
 
 // spareLaterRanges gives up on dead shards after a quarter of the timeout, if other ranges wait for this one. It returns when to look again.

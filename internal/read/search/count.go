@@ -80,17 +80,14 @@ func count(c *Call) error {
 	if err := c.admitCount(request); err != nil {
 		return err
 	}
-	n := c.NewGroup().newCounter(request, FullLimits(MaxValues))
-	result, err := n.result()
+	s := &surelyLargest{counting: counting{call: c, request: request, limits: FullLimits(MaxValues)}}
+	lacks, err := c.run(s)
 	if err != nil {
 		return err
 	}
-	if !result.keepSurelyLargest() {
-		if all := n.countAll(); all != nil && all.keepSurelyLargest() {
-			result = all
-		} else {
-			result.Missing = unranked(result.Missing)
-		}
+	result := s.answer(lacks)
+	if !s.proved {
+		result.Missing = unranked(result.Missing)
 	}
 	c.wantsAdvice, c.matched = true, result.Total
 	reply := result.Head()
@@ -102,8 +99,51 @@ func (c *Call) Count(request msg.Count, maxValues int) (*Counted, error) {
 	if err := c.admitCount(request); err != nil {
 		return nil, err
 	}
-	await := c.NewGroup().Count(request, FullLimits(maxValues))
-	return await()
+	s := &counting{call: c, request: request, limits: FullLimits(maxValues)}
+	lacks, err := c.run(s)
+	return s.answer(lacks), err
+}
+
+// Count adds a count to the group. The function that it returns awaits the result.
+func (g *Group) Count(request msg.Count, limits CountLimits) func() (*Counted, error) {
+	s := &counting{call: g.call, request: request, limits: limits}
+	k := g.newKeeper(s.pass())
+	return func() (*Counted, error) {
+		o, err := drive(g, k)
+		return s.answer(o.gaps), err
+	}
+}
+
+// counting is the strategy that lists the leading values of a count, and says how large any other may be.
+type counting struct {
+	call    *Call
+	request msg.Count
+	limits  CountLimits
+	result  Counted
+}
+
+func (s *counting) first() (*pass, error) { return s.pass(), nil }
+
+func (s *counting) pass() *pass {
+	return &pass{request: s.request, limits: s.limits, take: func(n *counter) error {
+		sum, err := n.tally(s.limits.Values + 1)
+		if err != nil {
+			return err
+		}
+		return s.list(&s.result, sum, n.unlisted)
+	}}
+}
+
+func (s *counting) list(result *Counted, sum *tally, unlisted uint64) error {
+	err := result.list(sum, s.limits.Values, unlisted)
+	s.call.permit.Force(len(result.buckets) * bucketBytes)
+	return err
+}
+
+func (s *counting) answer(lacks gaps) *Counted {
+	result := s.result
+	result.step, result.Missing = s.request.Step, lacks.missing
+	return &result
 }
 
 func (c *Call) admitCount(request msg.Count) error {
@@ -127,12 +167,15 @@ type CountLimits struct {
 	FirstBytes, SecondBytes int
 	// Candidates is how many leading values are counted again if SecondBytes is too little.
 	Candidates int
-	// Leaders, if set, chooses what a second pass counts, and the shards are never asked for all their values.
-	Leaders func() ([]string, error)
-	// OnePass means that a shard whose values outgrow its credit is not asked again.
-	OnePass bool
 	// Packed uses the gateway's dictionary of the field's values.
 	Packed bool
+
+	// leaders, if set, chooses what a second pass counts, and the shards are never asked for all their values.
+	leaders func(*counter) ([]string, error)
+	// onePass means that the count fails with errManyCells if a shard's values outgrow its credit.
+	onePass bool
+	// prepaid is the memory that has been taken for the replies.
+	prepaid int
 }
 
 // FullLimits are for a count that was asked for by itself.

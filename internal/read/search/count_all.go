@@ -8,42 +8,62 @@ import (
 // maxKeptBytes bounds the text of the values that a count keeps while it reads them all.
 const maxKeptBytes = 24 << 20
 
+// surelyLargest is the strategy that lists only values which no other can exceed. If the leaders prove none, it tries to read every value.
+type surelyLargest struct {
+	counting
+	proved bool
+}
+
+func (s *surelyLargest) first() (*pass, error) {
+	p := s.pass()
+	p.then = func(outcome) (*pass, error) {
+		if s.proved = s.result.keepSurelyLargest(); s.proved || s.call.gaveUp {
+			return nil, nil
+		}
+		return s.everyValue(), nil
+	}
+	return p, nil
+}
+
+// everyValue returns nil if the plan cannot take an aggregate.
+func (s *surelyLargest) everyValue() *pass {
+	lines, err := s.request.Plan.Decode()
+	if err != nil {
+		return nil
+	}
+	lines.Aggregate = agg.CountBy(s.request.By)
+	kept := &largestValues{request: &s.request, most: s.limits.Values + 1, memory: reservation{call: s.call}}
+	kept.reset()
+	p := &pass{request: msg.Count{From: s.request.From, To: s.request.To, Step: s.request.Step}, cells: kept}
+	p.plan, _ = agg.NewPlan(lines) // A count takes any lines.
+	if p.request.Plan, err = s.call.Encode(lines); err != nil {
+		return nil
+	}
+	p.then = func(outcome) (*pass, error) {
+		var all Counted
+		if s.list(&all, kept.tally, kept.unlisted) != nil || !all.keepSurelyLargest() {
+			return nil, errNoBetter
+		}
+		s.result, s.proved = all, true
+		return nil, nil
+	}
+	p.orElse = func(error) error { return nil }
+	return p
+}
+
 // largestValues keeps the largest values of a count whose cells come one range at a time.
 type largestValues struct {
 	*tally
-	plan *agg.Plan
-	most int
+	request *msg.Count
+	most    int
 	// unlisted is the most lines of a value that there was no room for. No value with fewer than floor can be listed.
 	unlisted, floor uint64
 	memory          reservation
 }
 
-// countAll reads every value of a settled count whose leaders do not prove which are the largest. It returns nil if it cannot.
-func (n *counter) countAll() *Counted {
-	c, q := n.call, cellQuestion{request: msg.Count{From: n.request.From, To: n.request.To, Step: n.request.Step}, optional: true}
-	lines, err := n.request.Plan.Decode()
-	if err != nil || c.gaveUp {
-		return nil
-	}
-	lines.Aggregate = agg.CountBy(n.request.By)
-	q.plan, _ = agg.NewPlan(lines) // A count takes any lines.
-	q.request.Plan, err = c.Encode(lines)
-	if err != nil {
-		return nil
-	}
-	kept := &largestValues{plan: q.plan, most: n.limits.Values + 1, memory: reservation{call: c}}
-	q.begin = func() func(*agg.Table) error {
-		kept.tally, kept.unlisted, kept.floor = newTally(nil, nil, c.overdue), 0, 0
-		kept.expectSteps(n.request.From, n.request.To, n.request.Step)
-		return kept.add
-	}
-	sum, err := c.sumCells(q)
-	result := &Counted{step: n.request.Step, Missing: sum.missing}
-	if err != nil || !c.isAsWholeAs(sum, n.missing) || result.list(kept.tally, n.limits.Values, kept.unlisted) != nil {
-		return nil
-	}
-	c.permit.Force(len(result.buckets) * bucketBytes)
-	return result
+func (v *largestValues) reset() {
+	v.tally, v.unlisted, v.floor = newTally(nil, nil, v.memory.call.overdue), 0, 0
+	v.expectSteps(v.request.From, v.request.To, v.request.Step)
 }
 
 func (v *largestValues) add(table *agg.Table) error {

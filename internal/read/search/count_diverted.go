@@ -155,7 +155,7 @@ func (n *counter) startOver() bool {
 		n.shards[i] = countShard{omitted: omitted[i]}
 	}
 	*n = counter{
-		call: n.call, group: n.group, part: n.part, request: n.request, limits: n.limits, held: n.held, forced: n.forced,
+		call: n.call, group: n.group, part: n.part, request: n.request, limits: n.limits, held: n.held, forced: n.forced, restarts: n.restarts + 1,
 		shards: n.shards, dictionary: n.dictionary, diverted: map[line.BatchID]*divertedBatch{}, known: known,
 	}
 	for i := range n.shards {

@@ -46,6 +46,8 @@ type counter struct {
 	undercount uint64
 	// planned is set once the second pass has begun, and settled once no more is asked.
 	planned, settled bool
+	// restarts counts the times that it has started over.
+	restarts int
 	// only, if set, is the values of the second pass. No other has over unlisted lines.
 	only     []string
 	unlisted uint64
@@ -85,17 +87,12 @@ type countQuestion struct {
 	secondPass, fold   bool
 }
 
-// Count adds a count to the group. The function that it returns awaits the result.
-func (g *Group) Count(request msg.Count, limits CountLimits) func() (*Counted, error) {
-	return g.newCounter(request, limits).result
-}
-
 func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
 	m := g.call.service.cluster.Map()
 	request.Strays = m.StraysToCount()
 	g.call.service.diversions.follow(m, &request.Strays, request.From-request.Compare)
 	n := &counter{
-		call: g.call, group: g, request: request, limits: limits,
+		call: g.call, group: g, request: request, limits: limits, held: limits.prepaid,
 		shards: make([]countShard, g.call.Shards), diverted: map[line.BatchID]*divertedBatch{},
 		known: g.call.service.diversions.known(fanout.Now()),
 	}
@@ -267,7 +264,7 @@ func (n *counter) Excluded(line.ShardID) {}
 // waits for every first reply, but once a quarter of the time has gone, for only half of them.
 func (n *counter) advance() (next scatter.Time) {
 	budget := n.call.Budget
-	if n.planned || n.settled || n.undercount == 0 || n.limits.OnePass {
+	if n.planned || n.settled || n.undercount == 0 || n.limits.onePass {
 		return budget.Deadline()
 	}
 	if owed := n.group.owed[n.part]; owed > 0 {
@@ -290,8 +287,8 @@ func (n *counter) advance() (next scatter.Time) {
 // planSecondPass takes memory for all values, or else chooses those to count.
 func (n *counter) planSecondPass() (err error) {
 	defer n.shrink()
-	if n.limits.Leaders != nil {
-		n.only, err = n.limits.Leaders()
+	if n.limits.leaders != nil {
+		n.only, err = n.limits.leaders(n)
 		return err
 	}
 	need, possible := 0, true
@@ -342,22 +339,20 @@ func (n *counter) leastUndercount() uint64 {
 	return least
 }
 
-// await runs the rounds, and settles which replies count.
-func (n *counter) await() error {
-	for tries := 1; ; tries++ {
-		for n.advance(); n.group.owed[n.part] > 0; n.advance() {
-			if err := n.group.Await(n.part); err != nil {
-				return err
-			}
-		}
-		if tries == maxCountTries || !n.startOver() {
+// settle does what the replies so far allow, and reports whether it is now settled which of them count.
+func (n *counter) settle() bool {
+	for !n.settled && n.group.owed[n.part] == 0 {
+		if n.advance(); n.group.owed[n.part] > 0 {
 			break
 		}
+		if n.restarts+1 < maxCountTries && n.startOver() {
+			continue
+		}
+		n.settled = true
+		n.settleDiverted()
+		n.dictionary.learn()
 	}
-	n.settled = true
-	n.settleDiverted()
-	n.dictionary.learn()
-	return nil
+	return n.settled
 }
 
 // missing says why a shard did not answer, or is "" if it did.
@@ -369,30 +364,6 @@ func (n *counter) missing(shard line.ShardID) string {
 		return n.call.Fanout.Unfinished(shard)
 	}
 	return ""
-}
-
-func (n *counter) result() (*Counted, error) {
-	if err := n.await(); err != nil {
-		return nil, err
-	}
-	result := &Counted{step: n.request.Step, Missing: n.missing}
-	if err := n.list(result); err != nil && !errors.Is(err, errOverdue) {
-		return nil, err
-	}
-	n.call.permit.Force(len(result.buckets) * bucketBytes)
-	return result, nil
-}
-
-func (n *counter) list(result *Counted) error {
-	if n.err != nil {
-		return n.err
-	}
-	defer n.shrink()
-	sum, err := n.tally(n.limits.Values + 1)
-	if err != nil {
-		return err
-	}
-	return result.list(sum, n.limits.Values, n.unlisted)
 }
 
 // grow waits for a permit for one of the large tallies, for as long as the deadline allows.

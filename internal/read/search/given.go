@@ -36,43 +36,47 @@ func Timelines(step time.Duration, most int, tooMany error, all *[]agg.Timeline)
 		if err := c.admitCount(job.request); err != nil {
 			return err
 		}
-		t := &timelines{plan: job.plan, tooMany: tooMany, memory: reservation{call: c}}
+		t := &timelines{job: job, most: most, tooMany: tooMany, memory: reservation{call: c}}
 		defer t.memory.release()
-		begin := func() func(*agg.Table) error {
-			t.all, t.room, t.bytes = nil, most, 0
-			return t.add
-		}
-		sum, err := c.sumCells(cellQuestion{plan: job.plan, request: job.request, begin: begin})
+		lacks, err := c.run(t)
 		if err != nil {
 			return err
 		}
-		if c.gaveUp || sum.lacksGroups {
-			sum.missing = allMissing(sum.missing, reasonOverdue)
+		missing := lacks.missing
+		if c.gaveUp || lacks.lacksGroups {
+			missing = allMissing(missing, reasonOverdue)
 		}
 		*all = t.all
-		return c.Finish(new(c.Fanout.Summary(c.From, sum.missing)))
+		return c.Finish(new(c.Fanout.Summary(c.From, missing)))
 	}
 }
 
-// timelines is one try at the answer of Timelines.
+// timelines is the strategy of Timelines.
 type timelines struct {
-	plan    *agg.Plan
-	all     []agg.Timeline
-	room    int
-	tooMany error
-	bytes   int
-	memory  reservation
+	job *statsJob
+	all []agg.Timeline
+	// steps counts those in all, of which there may be most.
+	steps, most int
+	tooMany     error
+	bytes       int
+	memory      reservation
 }
+
+func (t *timelines) first() (*pass, error) {
+	return &pass{request: t.job.request, plan: t.job.plan, cells: t}, nil
+}
+
+func (t *timelines) reset() { t.all, t.steps, t.bytes = nil, 0, 0 }
 
 func (t *timelines) add(table *agg.Table) error {
 	const groupBytes, stepBytes = 400, 128
 	for cells := range table.Groups {
-		t.room -= len(cells)
-		if t.room < 0 {
+		t.steps += len(cells)
+		if t.steps > t.most {
 			return t.tooMany
 		}
 		key := table.Key(int(cells[0]))
-		by, err := t.plan.SplitKey(key)
+		by, err := t.job.plan.SplitKey(key)
 		if err != nil {
 			return err
 		}

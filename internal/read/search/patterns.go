@@ -38,16 +38,11 @@ func patterns(c *Call) error {
 	if credit > firstCountBytes && !c.permit.Take(credit-firstCountBytes) {
 		credit = firstCountBytes
 	}
-	t := &patternTable{limit: limit}
-	t.counter = c.NewGroup().newCounter(request, CountLimits{FirstBytes: credit, Leaders: t.leaders})
-	if err := t.await(); err != nil {
+	t := &patternTable{call: c, request: request, credit: credit, limit: limit}
+	lacks, err := c.run(t)
+	if err != nil {
 		return err
 	}
-	defer t.shrink()
-	if err := t.fill(); err != nil && !errors.Is(err, errOverdue) {
-		return err
-	}
-	t.shrink()
 	reply := t.reply()
 	t.addSamples(t.listed)
 	c.wantsAdvice, c.matched = true, reply.Total
@@ -63,7 +58,7 @@ func patterns(c *Call) error {
 			return fmt.Errorf("the query is too long to be narrowed to a pattern: both may have %d bytes", syntax.MaxLength)
 		}
 	}
-	return finishListSince(c, since, reply, &reply.Summary, c.auditSamples(items), t.missing)
+	return finishListSince(c, since, reply, &reply.Summary, c.auditSamples(items), lacks.missing)
 }
 
 // spellBeforeFilter returns what stands before a pattern's terms in a query for those lines of q.

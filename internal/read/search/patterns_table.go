@@ -12,19 +12,27 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-// patternTable turns a counter's replies into patterns.
+// patternTable is the strategy that turns a count's replies into patterns.
 type patternTable struct {
-	*counter
-	limit int
-	// set has the folded patterns. If the counter has only, those are all that are counted.
+	call    *Call
+	request msg.Count
+	// credit is shared by the shards' first replies, and limit is the most patterns to list.
+	credit, limit int
+	// set has the folded patterns. If a second pass has only some, those are all that are counted.
 	set  *template.Set
+	only []string
 	rows map[string]*patternRow
-	// byPlace has the rows of the counter's only that a second reply has named.
+	// byPlace has the rows of the patterns in only that a second reply has named.
 	byPlace []*patternRow
 	// listed are the rows of the reply.
 	listed []*patternRow
 	// total counts the lines of the range, in rows or not.
 	total uint64
+	cells []msg.Cell // scratch space
+}
+
+func (t *patternTable) first() (*pass, error) {
+	return &pass{request: t.request, limits: CountLimits{FirstBytes: t.credit, leaders: t.leaders}, take: t.fill, keepsReplies: true}, nil
 }
 
 // patternRow is one pattern's counts.
@@ -39,9 +47,9 @@ type patternRow struct {
 	sampleCut     bool
 }
 
-// sources returns the latest replies' parts. Their rows are templates, or places in only if they are narrowed.
-func (t *patternTable) sources() (parts []countPart, err error) {
-	err = t.eachPart(func(part countPart) error {
+// parts returns the latest replies' parts. Their rows are templates, or places in only if they are narrowed.
+func (n *counter) parts() (parts []countPart, err error) {
+	err = n.eachPart(func(part countPart) error {
 		parts = append(parts, part)
 		return nil
 	})
@@ -66,14 +74,14 @@ func (t *patternTable) eachRow(tables []countPart, visit func(from *countPart, k
 }
 
 // fold chooses the patterns from tables of templates.
-func (t *patternTable) fold(tables []countPart) error {
+func (t *patternTable) fold(n *counter, tables []countPart) error {
 	sums := agg.NewCounts()
 	err := t.eachRow(tables, func(_ *countPart, key string, present bool, cells []msg.Cell) error {
 		if present {
 			sums.AddLines(key, 0, linesOf(cells))
 		}
-		if sums.Len() > largeTally && !t.large {
-			return t.grow()
+		if sums.Len() > largeTally && !n.large {
+			return n.grow()
 		}
 		return nil
 	})
@@ -146,16 +154,14 @@ func (t *patternTable) row(text string, folded bool) *patternRow {
 }
 
 // fill makes the rows from a settled counter.
-func (t *patternTable) fill() error {
-	if t.err != nil {
-		return t.err
-	}
-	tables, err := t.sources()
+func (t *patternTable) fill(n *counter) error {
+	t.only = n.only
+	tables, err := n.parts()
 	if err != nil {
 		return err
 	}
 	if t.only == nil {
-		if err := t.fold(tables); err != nil {
+		if err := t.fold(n, tables); err != nil {
 			return err
 		}
 	}
@@ -184,19 +190,19 @@ func (t *patternTable) fill() error {
 
 // leaders chooses the patterns for a second pass, from first replies of which some were cut. Those understate
 // the counts, so a pattern may only seem to be new. It therefore takes more than will be listed.
-func (t *patternTable) leaders() (only []string, err error) {
-	tables, err := t.sources()
+func (t *patternTable) leaders(n *counter) (only []string, err error) {
+	tables, err := n.parts()
 	if err != nil {
 		return nil, err
 	}
-	if err := t.fold(tables); err != nil {
+	if err := t.fold(n, tables); err != nil {
 		return nil, err
 	}
 	if _, err := t.sum(tables); err != nil {
 		return nil, err
 	}
 	candidates := alternate(t.ranked(), 2*t.limit)
-	chosen, room := map[string]bool{}, min(secondCountBytes/len(t.shards), maxLeaderBytes)
+	chosen, room := map[string]bool{}, min(secondCountBytes/len(n.shards), maxLeaderBytes)
 	var choose func(pattern string)
 	choose = func(pattern string) {
 		if chosen[pattern] {

@@ -59,41 +59,92 @@ func searchSorted(c *Call, plan *query.Plan) error {
 
 // sorted admits the call, and gives emit the first lines of a plan, in its order. It reports whether more follow.
 func (c *Call) sorted(plan *query.Plan, emit func(*agg.RankedLine, *line.Line) error) (more bool, _ func(line.ShardID) string, err error) {
-	left := cmp.Or(plan.Limit, query.DefaultLimit)
-	ask := query.Ranking{Lines: shareFactor*left/c.Shards + spareLines}
-	reasons := make([]string, c.Shards)
-	missing := func(shard line.ShardID) string { return reasons[shard] }
-	memory := &reservation{call: c}
-	for ; ; ask.Lines *= shareFactor {
-		ask.Lines = min(ask.Lines, left)
-		first, err := c.sortedRound(plan, ask, left, reasons, memory)
-		if err != nil {
-			return false, nil, err
-		}
-		lines, more := first.Lines()
-		for i := range lines {
-			l, err := lines[i].Decode()
-			if err == nil {
-				memory.force(max(memory.bytes, first.Bytes()+sentCopies*l.Size()))
-				err = emit(&lines[i], &l)
-			}
-			if err != nil {
-				return false, nil, err
-			}
-			ask.After = lines[i].Place
-		}
-		left -= len(lines)
-		switch {
-		case left == 0 || !more:
-			return more, missing, nil
-		case fanout.Now() >= c.Budget.Stop() || len(lines) == 0:
-			return more, allMissing(missing, fanout.ReasonDeadline), nil
-		}
+	s := &sorting{call: c, plan: plan.Lines(), emit: emit, left: cmp.Or(plan.Limit, query.DefaultLimit), memory: reservation{call: c}}
+	s.ask.Lines, s.plan.Ranking = min(shareFactor*s.left/c.Shards+spareLines, s.left), &s.ask
+	if _, err := c.Encode(s.plan); err != nil { // Admission goes by its size.
+		return false, nil, err
 	}
+	if err := c.Admit(firstCountBytes, false); err != nil {
+		return false, nil, err
+	}
+	lacks, err := c.run(s)
+	if s.more && s.left > 0 {
+		return true, allMissing(lacks.missing, fanout.ReasonDeadline), err
+	}
+	return s.more, lacks.missing, err
+}
+
+// sorting is the strategy for sorted lines.
+type sorting struct {
+	call *Call
+	// plan has ask as its Ranking.
+	plan *query.Plan
+	ask  query.Ranking
+	emit func(*agg.RankedLine, *line.Line) error
+	// left is how many lines are still wanted, and more says that there are any after those emitted.
+	left   int
+	more   bool
+	memory reservation
+}
+
+func (s *sorting) first() (*pass, error) { return s.round() }
+
+// round names the pass that merges the shards' next lines.
+func (s *sorting) round() (*pass, error) {
+	c := s.call
+	s.takeForRound()
+	s.ask.Bytes = min(s.memory.bytes/c.Shards, maxShardSortedBytes)
+	encoded, err := c.Encode(s.plan)
+	if err != nil {
+		return nil, err
+	}
+	stats, err := agg.NewPlan(s.plan)
+	if err != nil {
+		return nil, err
+	}
+	merged := agg.NewRanked(query.Ranking{Lines: s.left, Bytes: s.memory.bytes})
+	merge := func(n *counter) error {
+		err := n.eachPart(func(part countPart) error {
+			merged.From = part.shard
+			return stats.EachCell(part.states, func(cell agg.EncodedCell) error { return agg.States{merged}.Merge(cell.States) })
+		})
+		merged.Lines() // That drops those for which there is no room.
+		s.memory.force(max(merged.Bytes(), firstCountBytes))
+		return err
+	}
+	return &pass{
+		request: msg.Count{Plan: encoded, From: c.From, To: c.To, Aggregate: msg.CountStates, Page: msg.CellPage{To: agg.LastPlace, Bytes: math.MaxInt32}},
+		limits:  CountLimits{onePass: true, prepaid: s.memory.bytes},
+		take:    merge,
+		then:    func(outcome) (*pass, error) { return s.emitRound(merged) },
+	}, nil
+}
+
+// emitRound emits a round's lines, and names the next round if one is needed and there is time for it.
+func (s *sorting) emitRound(merged *agg.Ranked) (*pass, error) {
+	lines, more := merged.Lines()
+	for i := range lines {
+		l, err := lines[i].Decode()
+		if err == nil {
+			s.memory.force(max(s.memory.bytes, merged.Bytes()+sentCopies*l.Size()))
+			err = s.emit(&lines[i], &l)
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.ask.After = lines[i].Place
+	}
+	s.left, s.more = s.left-len(lines), more
+	if s.left == 0 || !more || len(lines) == 0 || fanout.Now() >= s.call.Budget.Stop() {
+		return nil, nil
+	}
+	s.ask.Lines = min(s.ask.Lines*shareFactor, s.left)
+	return s.round()
 }
 
 // takeForRound sets the memory to what the pool can spare for a round's replies, but to no less than the call was admitted with.
-func (c *Call) takeForRound(ask query.Ranking, memory *reservation) {
+func (s *sorting) takeForRound() {
+	c, ask, memory := s.call, &s.ask, &s.memory
 	each := maxShardSortedBytes
 	if load := c.service.Load(); ask.After == "" && load.MemoryBytes > load.MemoryLimit/4 {
 		each = min(each, ask.Lines*usualLineBytes)
@@ -102,48 +153,4 @@ func (c *Call) takeForRound(ask query.Ranking, memory *reservation) {
 	for bytes := min(each*c.Shards, sortedBytes); bytes > memory.bytes && !memory.take(bytes); {
 		bytes /= 2
 	}
-}
-
-// sortedRound merges what the shards give into at most so many lines, and notes why any shard is missing.
-func (c *Call) sortedRound(plan *query.Plan, ask query.Ranking, lines int, reasons []string, memory *reservation) (*agg.Ranked, error) {
-	own := plan.Lines()
-	own.Ranking = &ask
-	if c.permit == nil {
-		if _, err := c.Encode(own); err != nil { // Admission goes by its size.
-			return nil, err
-		}
-		if err := c.Admit(firstCountBytes, false); err != nil {
-			return nil, err
-		}
-	}
-	c.takeForRound(ask, memory)
-	ask.Bytes = min(memory.bytes/c.Shards, maxShardSortedBytes)
-	encoded, err := c.Encode(own)
-	if err != nil {
-		return nil, err
-	}
-	stats, err := agg.NewPlan(own)
-	if err != nil {
-		return nil, err
-	}
-	g := c.NewGroup()
-	defer g.Close()
-	page := msg.CellPage{To: agg.LastPlace, Bytes: math.MaxInt32}
-	n := g.newCounter(msg.Count{Plan: encoded, From: c.From, To: c.To, Aggregate: msg.CountStates, Page: page}, CountLimits{OnePass: true})
-	n.held = memory.bytes
-	defer func() { c.permit.Give(n.forced) }()
-	if err := n.await(); err != nil {
-		return nil, err
-	}
-	for i := range reasons {
-		reasons[i] = cmp.Or(reasons[i], n.missing(line.ShardID(i)))
-	}
-	first := agg.NewRanked(query.Ranking{Lines: lines, Bytes: memory.bytes})
-	err = n.eachPart(func(part countPart) error {
-		first.From = part.shard
-		return stats.EachCell(part.states, func(cell agg.EncodedCell) error { return agg.States{first}.Merge(cell.States) })
-	})
-	first.Lines() // That drops those for which there is no room.
-	memory.force(max(first.Bytes(), firstCountBytes))
-	return first, err
 }

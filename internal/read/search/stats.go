@@ -2,16 +2,12 @@ package search
 
 import (
 	"cmp"
-	"errors"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
-
-// Any stats stage can be answered from all its cells, as in cells.go. A plain count has a quicker way while its values
-// are few, and some rankings can find their groups without moving the others: see stats_leaders.go and stats_sums.go.
 
 // table admits the call, sums its groups, and runs the plan's table stages on them.
 func (c *Call) table(q tableQuestion) (*tableAnswer, error) {
@@ -22,17 +18,19 @@ func (c *Call) table(q tableQuestion) (*tableAnswer, error) {
 	if err := c.admitCount(job.request); err != nil {
 		return nil, err
 	}
-	t, err := job.table()
+	lacks, err := c.run(job.strategies()...)
 	if err != nil {
 		return nil, err
 	}
+	t := job.table
+	t.gaps = lacks
 	answer, err := t.answer()
 	c.matched, c.durations = int64(t.lines), t.plan.DurationFields(t.census)
 	c.valueHints = append(append(c.valueHints, t.plan.Hints(t.census)...), t.run.hints()...)
 	return answer, cmp.Or(err, t.plan.CheckUnits(t.census))
 }
 
-// statsJob is what all the tries at one question share.
+// statsJob is what all the strategies for one question share.
 type statsJob struct {
 	call     *Call
 	question tableQuestion
@@ -43,8 +41,8 @@ type statsJob struct {
 	request msg.Count
 	// streams says that the table stages take every group as it is summed. Otherwise they take the highest, at the end.
 	streams bool
-	// bar is set while only the groups of a ranking are summed.
-	bar *bar
+	// table is that of the last pass that has ended.
+	table *statsTable
 }
 
 func (c *Call) newStatsJob(q tableQuestion) (*statsJob, error) {
@@ -66,68 +64,46 @@ func (c *Call) newStatsJob(q tableQuestion) (*statsJob, error) {
 	return job, err
 }
 
-// table finds the rows in the cheapest way that is sure to be right.
-func (j *statsJob) table() (*statsTable, error) {
+// strategies lists the ways to the rows, the cheapest first. The last suits any lines.
+func (j *statsJob) strategies() (list []strategy) {
 	if j.plan.IsPlainCount() {
-		if t, err := j.countedTable(j.plan.Top > 0); !errors.Is(err, errManyCells) {
-			return j.orAllGroups(t, err)
-		}
+		list = append(list, byCounts{j, j.plan.Top > 0})
 	}
-	var page msg.CellPage
-	extreme, leading := j.leadingExtreme()
-	switch {
+	// A ranking can find its groups without moving the others, which pays once the shards have many cells.
+	few := byCells{j, msg.CellPage{MaxCells: j.fewCells()}}
+	switch extreme, leading := j.leadingExtreme(); {
 	case leading.Groups > 0 && len(j.plan.Functions) == 1 && j.request.Step == 0:
-		page.Leading = leading
-	case leading.Groups > 0 || j.mayRankByLines():
-		page.MaxCells = j.fewCells()
-	case j.mayRankBySums():
-		page.MaxCells = manySums
-	}
-	t, err := j.summedTable(page, false)
-	switch {
-	case !errors.Is(err, errManyCells):
-		return t, err
+		list = append(list, byCells{j, msg.CellPage{Leading: leading}}, byExtreme{j, extreme, leading})
 	case leading.Groups > 0:
-		t, err = j.tableOfExtremes(extreme, leading)
+		list = append(list, few, byExtreme{j, extreme, leading})
+	case j.mayRankByLines() && len(j.plan.Inputs) == 0:
+		list = append(list, few, byCounts{j, true})
 	case j.mayRankByLines():
-		t, err = j.tableOfCommonest()
-	default:
-		t, err = j.tableOfHighestSums()
+		list = append(list, few, byCommonest{j})
+	case j.mayRankBySums():
+		list = append(list, byCells{j, msg.CellPage{MaxCells: manySums}}, byCeilings{j})
 	}
-	if errors.Is(err, errManyCells) {
-		return j.summedTable(msg.CellPage{}, false)
-	}
-	return t, err
+	return append(list, byCells{job: j})
 }
 
-// summedTable makes the rows from the cells that a page describes. optional is as in a cellQuestion.
-func (j *statsJob) summedTable(page msg.CellPage, optional bool) (*statsTable, error) {
-	var t *statsTable
-	q := cellQuestion{plan: j.plan, request: j.request, stepOf: j.stepper.stepOf, optional: optional}
-	q.request.Page = page
-	q.begin = func() func(*agg.Table) error {
-		t.discard()
-		t = j.newTable()
-		return t.add
-	}
-	sum, err := j.call.sumCells(q)
-	t.cellSum = sum
-	if errors.Is(err, errManyCells) {
-		t.discard()
-	}
-	return t, err
+// byCells is the strategy that makes the rows from all the cells that a page describes.
+type byCells struct {
+	job  *statsJob
+	page msg.CellPage
 }
 
-// orAllGroups reads every group, if a counted table may lack higher rows. That table stands unless this succeeds or is refused.
-func (j *statsJob) orAllGroups(counted *statsTable, err error) (*statsTable, error) {
-	if err != nil || !counted.mayLackHigherRows() || j.call.gaveUp {
-		return counted, err
+func (s byCells) first() (*pass, error) { return s.job.newTable().ofCells(s.page, nil), nil }
+
+// ofCells returns the pass that fills the table from the cells that a page describes. then, which may be nil, names the next pass.
+func (t *statsTable) ofCells(page msg.CellPage, then func() (*pass, error)) *pass {
+	p := &pass{request: t.request, cells: t, plan: t.plan, stepOf: t.stepper.stepOf}
+	p.request.Page = page
+	p.then = func(o outcome) (*pass, error) {
+		t.outcome, t.table = o, t
+		if then == nil {
+			return nil, nil
+		}
+		return then()
 	}
-	switch all, err := j.summedTable(msg.CellPage{}, true); {
-	case errors.Is(err, ErrBusy):
-		return nil, err
-	case err == nil && j.call.isAsWholeAs(all.cellSum, counted.missing):
-		return all, nil
-	}
-	return counted, j.call.ctx.Err()
+	return p
 }

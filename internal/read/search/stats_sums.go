@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -36,6 +35,8 @@ type partition struct {
 	ceiling float32
 }
 
+func (h *highestPartitions) reset() { h.kept, h.rest = nil, 0 }
+
 func (h *highestPartitions) add(cells *agg.Table) error {
 	for number, ceiling := range cells.Ceilings {
 		if ceiling > h.rest {
@@ -56,39 +57,34 @@ func (h *highestPartitions) trim() {
 	}
 }
 
-// tableOfHighestSums fails with errManyCells unless its rows lie above the ceilings of all the partitions that it left out.
-func (j *statsJob) tableOfHighestSums() (*statsTable, error) {
-	var highest highestPartitions
-	q := cellQuestion{plan: j.plan.ForCeilings(), request: j.request}
-	q.request.Step, q.request.Page.Ceilings = 0, true
-	q.begin = func() func(*agg.Table) error {
-		highest = highestPartitions{most: sparePartitions + partitionsEach*j.plan.Top}
-		return highest.add
-	}
-	ranked, err := j.call.sumCells(q)
-	if err != nil {
-		return nil, err
+// byCeilings is the strategy that sums only the highest partitions. It does not suit unless its rows lie above the ceilings of all the others.
+type byCeilings struct{ job *statsJob }
+
+func (s byCeilings) first() (*pass, error) {
+	highest := &highestPartitions{most: sparePartitions + partitionsEach*s.job.plan.Top}
+	p := &pass{request: s.job.request, plan: s.job.plan.ForCeilings(), cells: highest}
+	p.request.Step, p.request.Page.Ceilings = 0, true
+	p.then = func(ranked outcome) (*pass, error) { return s.choose(highest, ranked) }
+	return p, nil
+}
+
+func (s byCeilings) choose(highest *highestPartitions, ranked outcome) (*pass, error) {
+	top := s.job.plan.Top
+	if len(highest.kept) < top {
+		return nil, errManyCells
 	}
 	var list []byte
 	for _, p := range highest.kept {
 		list = binary.LittleEndian.AppendUint32(list, p.number)
 	}
-	requests := reservation{call: j.call}
-	defer requests.release()
-	if len(highest.kept) < j.plan.Top || len(list)*j.call.Shards > secondCountBytes || requests.grow(len(list)*j.call.Shards) != nil {
-		return nil, errManyCells
-	}
-	t, err := j.summedTable(msg.CellPage{Partitions: string(list)}, false)
-	if err != nil {
-		return nil, err
-	}
-	t.trim()
-	if len(t.rows) < j.plan.Top || t.rows[j.plan.Top-1].results[0].Number <= float64(highest.rest) {
-		t.discard()
-		return nil, errManyCells
-	}
-	summed := t.missing
-	t.missing = func(shard line.ShardID) string { return cmp.Or(ranked.missing(shard), summed(shard)) }
-	t.census, t.lacksGroups = agg.MergeCensuses(ranked.census, t.census), t.lacksGroups || ranked.lacksGroups
-	return t, nil
+	t := s.job.newTable()
+	return t.ofCells(msg.CellPage{Partitions: string(list)}, func() (*pass, error) {
+		t.trim()
+		if len(t.rows) < top || t.rows[top-1].results[0].Number <= float64(highest.rest) {
+			t.reset()
+			return nil, errManyCells
+		}
+		t.census = agg.MergeCensuses(ranked.census, t.census)
+		return nil, nil
+	}), nil
 }

@@ -12,7 +12,7 @@ import (
 // statsTable turns the summed cells of one try into rows. It keeps the highest, or else passes each to the table stages.
 type statsTable struct {
 	*statsJob
-	cellSum
+	outcome
 	// run takes the finished rows.
 	run  *tableRun
 	rows []statsRow
@@ -20,7 +20,8 @@ type statsTable struct {
 	dropped bool
 	// unlisted is the most lines of a group that the shards left out, or 0 if they left out none.
 	unlisted uint64
-	// atBar counts the groups that reach the job's bar.
+	// bar is set if only the groups of a ranking are summed, and atBar counts those that reach it.
+	bar   *bar
 	atBar int
 	// memory is that of the rows.
 	memory reservation
@@ -49,12 +50,12 @@ func (j *statsJob) newTable() *statsTable {
 	return &statsTable{statsJob: j, run: j.call.newTableRun(j.stages, j.question), memory: reservation{call: j.call}}
 }
 
-// discard gives back the memory of a try, if there was one.
-func (t *statsTable) discard() {
-	if t != nil {
-		t.memory.release()
-		t.run.memory.release()
-	}
+func (t *statsTable) reset() {
+	t.memory.release()
+	t.run.memory.release()
+	bar := t.bar
+	*t = *t.newTable()
+	t.bar = bar
 }
 
 // add takes whole groups that it has not had before.

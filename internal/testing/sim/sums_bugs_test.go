@@ -14,8 +14,8 @@ func init() {
 		plant("sums: patterns count a diverted batch twice", diverted, "if b.counted {", "if b.counted && n.request.Aggregate != msg.CountTemplates {"),
 		plant("sums: a shard that stops between pages counts as answered", pager, "s.short = s.short || s.next.Before(p.table.To)", "_ = s"),
 		plant("sums: a stand-in answers for a home that stops short", diverted, "s.late = s.late || left[d.Ref.ID]", "_ = d"),
-		plant("sums: a leader that has lost its lines keeps its place", leaders, "if err == nil && t.atBar < len(keys)", "if false && t.atBar < len(keys)"),
+		plant("sums: a leader that has lost its lines keeps its place", leaders, "if t.atBar < len(keys)", "if false && t.atBar < len(keys)"),
 		plant("sums: a partial subquery passes for complete", "read/search/subquery.go", "if summary.Status != api.Complete {", "if false {"),
-		plant("sums: sorted lines stop after one round", "read/search/sorted.go", "case left == 0 || !more:", "case true:"),
+		plant("sums: sorted lines stop after one round", "read/search/sorted.go", "s.left-len(lines), more", "s.left-len(lines), false", "if s.left == 0 || !more ||", "if true ||"),
 	)
 }

@@ -78,6 +78,8 @@ type Config struct {
 	Vouches func() []shardmap.Vouch
 	// SlowDisk reports whether the node's fsyncs are slow. It is called as Reports is.
 	SlowDisk func() bool
+	// Busy is as in msg.Heartbeat.
+	Busy func() bool
 	// FailingDisk is as in msg.Heartbeat. It is called as Reports is.
 	FailingDisk func() bool
 	// Erased is as in msg.Heartbeat. It is called as Reports is.

@@ -152,6 +152,7 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 			beat.Vouches = c.Vouches()
 		}
 		beat.SlowDisk = c.SlowDisk != nil && c.SlowDisk()
+		beat.Busy = c.Busy != nil && beat.ClusterVersion >= shardmap.VersionGentleCopies && c.Busy()
 		beat.FailingDisk = c.FailingDisk != nil && c.FailingDisk()
 	}
 	if c.Marks != nil {

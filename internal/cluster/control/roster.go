@@ -27,6 +27,8 @@ const (
 	// marginPercent is the most of a disk that a copy must leave free. It is
 	// where status starts to warn, which leaves the replicas room to grow.
 	marginPercent = 20
+	// grownMarginPercent must be left once they have grown.
+	grownMarginPercent = 10
 )
 
 // session is the controller's record of one node or gateway.
@@ -226,6 +228,7 @@ func (r *roster) regrouped() bool {
 func (r *roster) view() placement.View {
 	v := placement.View{Map: r.current, Nodes: make([]placement.Condition, len(r.current.Nodes)+1), Reports: r.reports}
 	v.ShardBytes, v.LeftBytes = make([]uint64, len(r.current.Shards)), make([]map[int]uint64, len(v.Nodes))
+	v.ShardGrowth = make([]uint64, len(r.current.Shards))
 	var stored, replicas uint64
 	for _, s := range r.nodes {
 		if !s.up {
@@ -237,6 +240,7 @@ func (r *roster) view() placement.View {
 			case int(size.Shard) >= len(v.ShardBytes):
 			case r.current.Shards[size.Shard].IsMember(s.node):
 				v.ShardBytes[size.Shard] = max(v.ShardBytes[size.Shard], size.Bytes)
+				v.ShardGrowth[size.Shard] = max(v.ShardGrowth[size.Shard], size.Growth)
 			case v.LeftBytes[s.node] == nil:
 				v.LeftBytes[s.node] = map[int]uint64{int(size.Shard): size.Bytes}
 			default:
@@ -255,7 +259,7 @@ func (r *roster) view() placement.View {
 			crowded := store.RefusesWrites(s.beat.DiskUsed+margin/4, s.beat.DiskTotal)
 			v.Nodes[s.node] = placement.Condition{
 				Up: true, Unfit: failing || full, Slow: s.beat.SlowDisk, Fetching: s.beat.Fetching,
-				Crowded: crowded, SpareBytes: free - min(free, margin),
+				Crowded: crowded, SpareBytes: free - min(free, margin), ReplicaRoomBytes: s.beat.Stored + free - min(free, s.beat.DiskTotal*grownMarginPercent/100), Busy: s.beat.Busy,
 				Reaches: s.beat.Reaches, Unreachable: s.beat.Unreachable, Run: s.beat.Run,
 			}
 		}

@@ -14,7 +14,7 @@ import (
 
 var obstacleNames = map[placement.Obstacle]string{
 	placement.Grace: api.WaitsForReturn, placement.Turn: api.WaitsForTurn,
-	placement.NoTarget: api.WaitsForNode, placement.NoSource: api.WaitsForReplicas,
+	placement.NoTarget: api.WaitsForNode, placement.NoLastingTarget: api.WaitsForNode, placement.NoSource: api.WaitsForReplicas,
 }
 
 // waits has the words for each api.NextCopy.WaitsFor that has no time.
@@ -38,6 +38,15 @@ func (d *description) nextCopy(s shardmap.Shard) *api.NextCopy {
 	}
 	next := d.NextCopies[s.ID]
 	return &api.NextCopy{WaitsFor: obstacleNames[next.Obstacle], InSeconds: int((next.In + time.Second - 1) / time.Second)}
+}
+
+// lastingProblems names the shards whose copies would fill a disk later.
+func (d *description) lastingProblems() {
+	refused := d.shards(func(s api.ShardStatus) bool {
+		return s.Shard < len(d.NextCopies) && d.NextCopies[s.Shard].Obstacle == placement.NoLastingTarget
+	})
+	const why = "at two replicas, since a third would fill a disk before the retention is reached."
+	d.report(Warning, "shard", refused, "stays "+why, "stay "+why, "Bring the missing nodes back. "+makeRoom)
 }
 
 // spellNextCopy completes "The copy starts".

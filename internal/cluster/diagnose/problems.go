@@ -289,6 +289,7 @@ func (d *description) diskProblems() {
 	full := d.nodes(func(n api.NodeStatus) bool { return n.DiskUsedBytes*100 > n.DiskTotalBytes*diskWarningPercent })
 	d.report(Warning, "node", full, fmt.Sprintf("has a disk over %d%% full.", diskWarningPercent), fmt.Sprintf("have disks over %d%% full.", diskWarningPercent),
 		makeRoom)
+	d.lastingProblems()
 	if d.WantsRoom {
 		d.out.Problems = append(d.out.Problems, api.Problem{Severity: Warning, Message: "A repair or a drain is waiting, since no node has room for another replica.", Action: makeRoom})
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/cluster/placement"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -71,6 +72,7 @@ func TestStatusSaysWhatIsWrong(t *testing.T) {
 		{func(f *Facts) { f.Map.SetRetention(36*time.Hour, 1) }, true, "Retention: 36h\n"},
 		{func(f *Facts) { f.Map.SetRetention(90*time.Minute, 1) }, true, "Retention: 1h30m\n"},
 		{func(f *Facts) { f.Heard[0].Release, f.Heard[1].Release, f.Heard[2].Release = "v2", "v1", "v1" }, true, "Version:   v1 on 2 members (n2, n3); v2 on member n1\n"},
+		{func(f *Facts) { f.NextCopies = []placement.NextCopy{{Obstacle: placement.NoLastingTarget}} }, true, "Shard 0 stays at two replicas, since a third would fill a disk"},
 		{func(f *Facts) { f.WantsRoom = true }, true, "no node has room"},
 		{func(f *Facts) { f.Heard[0].Clock = 2 * 60e9 }, true, "Node n1 has a clock"},
 		{func(f *Facts) { beginGrowth(f); f.Heard[1].Reports[0].Failing = true }, true, "from 1 to 2 shards. Node n2 must first be up, caught up and able to write"},

@@ -191,7 +191,7 @@ func (c *copier) bestFor(shard int, set []nodeID, limit int, except ...nodeID) n
 
 // tooSmallFor lists the nodes that have room for some copy, and not for one of the shard.
 func (r *round) tooSmallFor(shard int) []nodeID {
-	return slices.DeleteFunc(slices.Clone(r.intended().usable), func(n nodeID) bool { return r.fits(n, r.need(n, shard)) })
+	return slices.DeleteFunc(slices.Clone(r.intended().usable), func(n nodeID) bool { return r.fits(n, r.need(n, shard)) && r.lasts(n, shard) })
 }
 
 // busy reports whether the node must wait for other copies before it takes one of the shard.
@@ -234,12 +234,17 @@ func (c *copier) repair() {
 // evacuate moves replicas off draining nodes, off slow disks, and off a machine that
 // has come to hold two of one shard.
 func (c *copier) evacuate() {
+	// Searches go around a node that is only late, so its replicas can wait for a quiet time. Those on a slow disk wait only for an outage to end.
+	strained := c.strained()
+	leaves := func(n nodeID) bool {
+		return c.slowForLong(n) && !c.Outage() && (!strained || c.Map.Node(n).Quarantine == shardmap.NoQuarantine)
+	}
 	for i := range c.Map.Shards {
 		members := c.Map.Shards[i].Members
 		at := slices.IndexFunc(members, func(n nodeID) bool { return c.draining(n) || c.sharesMachine(n, members) })
 		forced := at >= 0
 		if !forced {
-			at = slices.IndexFunc(members, c.slowForLong)
+			at = slices.IndexFunc(members, leaves)
 		}
 		if at < 0 || !c.movable(i) {
 			continue

@@ -21,6 +21,8 @@ const (
 	NoTarget
 	// NoSource means that the shard has too few working replicas to be repaired.
 	NoSource
+	// NoLastingTarget means that some node has room now, and none could hold the copy through the retention.
+	NoLastingTarget
 )
 
 // NextCopy says when a shard's next copy starts, if nothing else fails or returns.
@@ -66,6 +68,9 @@ func (r *round) nextCopy(s *shardmap.Shard) NextCopy {
 	}
 	if !slices.ContainsFunc(r.intended().usable, canTake) {
 		return NextCopy{Obstacle: NoTarget}
+	}
+	if !slices.ContainsFunc(r.intended().usable, func(n nodeID) bool { return canTake(n) && r.lasts(n, int(s.ID)) }) {
+		return NextCopy{Obstacle: NoLastingTarget}
 	}
 	left := r.waitLeft(s, lacks, r.policy.ReplaceAfter)
 	inSpareZone := func(n nodeID) bool {

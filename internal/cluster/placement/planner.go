@@ -51,6 +51,10 @@ type Condition struct {
 	Crowded bool
 	// SpareBytes is how much of its disk copies may take.
 	SpareBytes uint64
+	// ReplicaRoomBytes is how much of its disk all its replicas may come to take.
+	ReplicaRoomBytes uint64
+	// Busy nodes have lately had little processor time to spare.
+	Busy bool
 }
 
 // View is the cluster as control sees it.
@@ -63,6 +67,8 @@ type View struct {
 	ReplicaBytes uint64
 	// ShardBytes is the size of each shard's largest member, or 0 if none has told it.
 	ShardBytes []uint64
+	// ShardGrowth is how much larger each will be once it holds a whole retention, or 0 if that is not known.
+	ShardGrowth []uint64
 	// LeftBytes is what each node, by ID, has of shards of which it is no member, as after an interrupted copy.
 	LeftBytes []map[int]uint64
 	// ControlWhole means that every control member answers.

@@ -75,12 +75,13 @@ type evidence struct {
 	// isolated nodes are missed by the other members of a shard, which hear each other, and are heard by no fellow in any shard.
 	isolated           []nodeID
 	late, nodes, limit int
+	strained           bool
 	quarantined        map[shardmap.Quarantine]int
 }
 
 func examine(v View) evidence {
 	e := evidence{View: v, nodes: v.Map.NodesInUse(), quarantined: map[shardmap.Quarantine]int{}}
-	e.limit = max(1, e.nodes/nodesPerQuarantine)
+	e.limit, e.strained = max(1, e.nodes/nodesPerQuarantine), v.strained()
 	missed, heard := make([]bool, len(v.Nodes)), make([]bool, len(v.Nodes))
 	for i := range v.Map.Shards {
 		s := &v.Map.Shards[i]
@@ -111,6 +112,12 @@ func examine(v View) evidence {
 	return e
 }
 
+// strained reports whether many nodes are down, or many are busy. Lateness then says little of a machine,
+// and the cluster can spare neither the work that a slow node still does, nor the copies that would empty it.
+func (v View) strained() bool {
+	return many(v.holdersDown()) || many(v.holders(func(n nodeID) bool { return v.Nodes[n].Busy }))
+}
+
 // cutFrom reports whether a node cannot connect to any of some others, or they to it.
 func (v View) cutFrom(n nodeID, others []nodeID) bool {
 	return !slices.ContainsFunc(others, func(other nodeID) bool {
@@ -132,7 +139,7 @@ func (e *evidence) calledFor(n shardmap.Node) shardmap.Quarantine {
 		return n.Quarantine
 	case slices.Contains(e.isolated, n.ID) && !many(len(e.isolated), e.nodes):
 		return shardmap.Isolated
-	case n.Quarantine == shardmap.NoQuarantine && e.Nodes[n.ID].Late && e.late <= e.limit && e.toBlame(n.ID) && e.zoneCanSpare(n):
+	case n.Quarantine == shardmap.NoQuarantine && e.Nodes[n.ID].Late && !e.strained && e.late <= e.limit && e.toBlame(n.ID) && e.zoneCanSpare(n):
 		return shardmap.SlowSearches
 	}
 	return shardmap.NoQuarantine

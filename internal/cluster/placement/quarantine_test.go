@@ -164,3 +164,36 @@ func TestACopyToAnIsolatedSpareGoesElsewhere(t *testing.T) {
 	w.run(2 * time.Minute)
 	w.expect(t, "after two minutes", spare.ID, 0)
 }
+
+func TestALateNodeKeepsItsReplicasWhileTheClusterIsStrained(t *testing.T) {
+	const late = 4
+	for name, strain := range map[string]func(w *sickWorld, on bool){
+		"a rush": func(w *sickWorld, on bool) {
+			for n := range 10 {
+				w.Nodes[10+n].Busy = on
+			}
+		},
+		"an outage in other shards": func(w *sickWorld, on bool) {
+			w.setUp(!on, func(n shardmap.Node) bool {
+				shares := func(s shardmap.Shard) bool { return s.IsMember(late) && s.IsMember(n.ID) }
+				return n.Zone == "z1" && !slices.ContainsFunc(w.Map.Shards, shares)
+			})
+		},
+	} {
+		for _, quarantined := range []bool{false, true} {
+			w := sickWorldOf(45, 3)
+			w.Nodes[late].Late = true
+			strain(w, true)
+			if quarantined { // just before the strain
+				w.Map.Node(late).SetQuarantine(shardmap.SlowSearches, 0)
+			}
+			w.run(5 * time.Minute)
+			if w.copies > 0 || !quarantined && w.Map.Node(late).Quarantine != shardmap.NoQuarantine {
+				t.Errorf("%s: the node is quarantined, or there were copies: %d", name, w.copies)
+			}
+			strain(w, false)
+			w.run(2 * time.Minute)
+			w.expect(t, "after "+name, late, 0)
+		}
+	}
+}

@@ -49,6 +49,8 @@ const (
 	VersionDatedBatches ClusterVersion = 8
 	// VersionSamplingRules lets a rule keep a share of its lines, or remove fields.
 	VersionSamplingRules ClusterVersion = 8
+	// VersionGentleCopies lets a heartbeat say that the node is busy, and how much its replicas will grow.
+	VersionGentleCopies ClusterVersion = 8
 )
 
 // FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.

@@ -74,6 +74,8 @@ type Heartbeat struct {
 	Reaches []shardmap.NodeID
 	// SlowDisk means that the node's fsyncs have been taking long.
 	SlowDisk bool
+	// Busy means that the node has lately had little processor time to spare.
+	Busy bool
 	// FailingDisk means that the node cannot write a file. One with replicas may say so only in their Reports.
 	FailingDisk bool
 	// SlowShards are those that keep holding up a gateway's searches.
@@ -157,6 +159,7 @@ func (m *Heartbeat) Walk(c *pb.Codec) {
 	pb.Int(c, 74, &m.RepairMillis)
 	pb.Structs(c, 80, &m.Sizes)
 	pb.Int(c, 81, &m.ScrubbedAt)
+	pb.Bool(c, 82, &m.Busy)
 	pb.Structs(c, 90, &m.Holdings)
 	pb.Structs(c, 91, &m.Intake)
 	pb.Structs(c, 92, &m.Misdirected)
@@ -184,12 +187,15 @@ func (m *Heartbeat) MarksOf(shard line.ShardID) shardmap.Marks {
 type ReplicaSize struct {
 	Shard line.ShardID
 	Bytes uint64
+	// Growth is how many more it will have once it holds a whole retention, at the last day's rate.
+	Growth uint64
 }
 
 // Walk implements pb.Walker.
 func (s *ReplicaSize) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &s.Shard)
 	pb.Uint(c, 2, &s.Bytes)
+	pb.Uint(c, 3, &s.Growth)
 }
 
 // HeartbeatReply answers a Heartbeat.

@@ -177,5 +177,9 @@ func (d *driver) drain(q *queue) {
 
 // Pace implements replica.Host. All of a node's replicas share one rate.
 func (d *driver) Pace(bytes int) time.Duration {
-	return d.node.repair.Reserve(bytes)
+	wait := d.node.repair.Reserve(bytes)
+	if learner, self := d.node.learnerOf(d.Shard); learner == self {
+		wait = max(wait, d.node.copies.take(bytes, time.Now()))
+	}
+	return wait
 }

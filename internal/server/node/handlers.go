@@ -89,13 +89,23 @@ func (h requestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		h.checkArbitersContinuity()
 	}
 	route := request.Header()
-	reply := func(m msg.Message) {
+	send := func(m msg.Message) {
 		if c.Queued() > maxReplyBacklog {
 			m = &msg.PeerRefusal{Route: *route, Reason: msg.ReasonBusy}
 		}
 		_ = c.SendNow(id, m) // the peer sees the connection close
 	}
-	h.replicas.Serve(request, h.urgent, reply)
+	if h.urgent {
+		h.replicas.Serve(request, true, send)
+		return
+	}
+	h.replicas.Serve(request, false, func(m msg.Message) {
+		if delay := h.replyDelay(*route, m); delay > 0 {
+			time.AfterFunc(delay, func() { send(m) })
+		} else {
+			send(m)
+		}
+	})
 }
 
 func (h requestHandler) Opened(c *wire.Conn) {

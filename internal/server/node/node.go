@@ -8,6 +8,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,7 @@ type Node struct {
 	urgent, bulk *wire.Pool
 	reach        reach
 	repair       *throttle.Limiter
+	copies       *copyPace
 	writeBytes   atomic.Int64
 	backpressure backpressure
 	continuity   *continuity
@@ -89,7 +91,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n := &Node{
 		disk: disk, contacts: backup.LoadContacts(env.Dir), surveys: survey.Open(env.Dir),
 		env: env, mapChanged: make(chan struct{}, 1), arbitration: arbitration{wake: make(chan struct{}, 1)},
-		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes),
+		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes), copies: newCopyPace(config.RepairBytes),
 		stores: store.NewShared(store.SharedConfig{
 			FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes(), WarmBytes: store.WarmBytes(), CheckState: replica.CheckRecord,
 			FullTables: store.FullTables(),
@@ -119,6 +121,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		Zone: config.Zone, Machine: config.Machine, Reports: n.fullReports, Stored: n.stored, Holdings: n.holdings, Unreachable: n.unreachable, Reaches: n.reaches, Vouches: n.vouches,
 		SlowDisk: disk.pace.Slow, Erased: func() int { return int(n.erased.Load()) }, Followed: n.followed.Load, Records: n.records,
 		ScrubbedAt: n.stores.ScrubbedAt, Archiving: n.archive.Report, Marks: n.replicas.OwnMarks, FailingDisk: disk.failing,
+		Busy: func() bool { return n.copies.busy(time.Now()) },
 	})
 	if err != nil {
 		return err
@@ -165,6 +168,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	group.Go(func() error { return n.awaitLatestMap(ctx) })
 	group.Go(func() error { return n.pollPairs(ctx) })
 	group.Go(func() error { return n.tendDisk(ctx) })
+	group.Go(func() error { return n.copies.follow(ctx, runtime.GOMAXPROCS(0), searches.Searched) })
 	group.Go(func() error { return n.keepReplicas(ctx) })
 	group.Go(func() error {
 		server := wire.Server{Security: env.Security, Self: n.agent.Identity, Log: env.Log, Lanes: map[wire.Lane]wire.Handler{
@@ -216,10 +220,20 @@ func (n *Node) holdings() (all []msg.Holding) {
 func (n *Node) stored() (sizes []msg.ReplicaSize, unconvertedLines uint64) {
 	for _, s := range n.replicas.All() {
 		stats := s.Store.Stats()
-		sizes = append(sizes, msg.ReplicaSize{Shard: s.Shard, Bytes: uint64(stats.DiskBytes)})
+		sizes = append(sizes, msg.ReplicaSize{Shard: s.Shard, Bytes: uint64(stats.DiskBytes), Growth: n.growthOf(s.Store)})
 		unconvertedLines += uint64(stats.OldLines)
 	}
 	return sizes, unconvertedLines
+}
+
+// growthOf is as in msg.ReplicaSize.
+func (n *Node) growthOf(s *store.Store) uint64 {
+	a := n.replicas.Assignment()
+	if a == nil || a.ClusterVersion < shardmap.VersionGentleCopies {
+		return 0
+	}
+	hot := a.Settings.HotPeriods()
+	return uint64(s.Growth(time.Now(), func(d line.Dataset) time.Duration { return cmp.Or(hot[d], a.RetentionOf(d)) }))
 }
 
 func (n *Node) records() (fetching bool, lacking []deletion.ID) {

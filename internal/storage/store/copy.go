@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -125,6 +126,7 @@ func (im *Import) Commit() error {
 	if err != nil {
 		return err
 	}
+	uncacheIfOld(f)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noteCleared(im.ClearedOf, f)
@@ -136,6 +138,14 @@ func (im *Import) Commit() error {
 	s.eraseAgain()
 	s.shared.metrics.appendedLines.Add(float64(f.info.Lines - f.info.ReceiptLines()))
 	return nil
+}
+
+// uncacheIfOld keeps a copy of two weeks from pushing the last half hour of the node's other replicas out of the page cache.
+// The system takes a file that has been written and then read for one that is in use.
+func uncacheIfOld(f *file) {
+	if real, ok := f.handle.(interface{ AdviseUnneeded() }); ok && time.Since(time.Unix(0, f.info.MaxArrival)) > warmSpan {
+		real.AdviseUnneeded()
+	}
 }
 
 // replacedBy returns the copies to mask if f is added, which may be in f too.

@@ -27,11 +27,16 @@ func (f osFile) TryReadAt(p []byte, offset int64) bool {
 }
 
 // AdviseRandom stops the system from reading more of the file than it is asked for.
-func (f osFile) AdviseRandom() {
+func (f osFile) AdviseRandom() { f.advise(unix.FADV_RANDOM) }
+
+// AdviseUnneeded takes the file's synced pages out of the page cache.
+func (f osFile) AdviseUnneeded() { f.advise(unix.FADV_DONTNEED) }
+
+func (f osFile) advise(advice int) {
 	conn, err := f.SyscallConn()
 	if err != nil {
 		return
 	}
 	// This is only advice, so a refusal changes nothing.
-	_ = conn.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, unix.FADV_RANDOM) })
+	_ = conn.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, advice) })
 }

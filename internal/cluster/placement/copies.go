@@ -37,7 +37,7 @@ func (r *round) intended() *layout {
 	l := newLayout(r.Map.Nodes, len(r.Map.Shards), func(n nodeID) bool { return r.View.usable(n) && r.hasRoom(n) })
 	r.layout = l
 	for _, n := range l.usable {
-		l.nodes[n].avoided = r.avoided(n)
+		l.nodes[n].avoided = r.avoided(n) || r.Nodes[n].Late
 	}
 	for i := range r.Map.Shards {
 		for _, n := range r.Map.Shards[i].Members {
@@ -220,7 +220,7 @@ func (c *copier) repair() {
 			}
 			if c.waitLeft(s, s.Retired, c.grace()) > 0 {
 				if c.waitLeft(s, s.Retired, c.policy.ReplaceAfter) == 0 {
-					c.repairInSpareZone(i)
+					c.repairInOutage(i)
 				}
 				continue
 			}

@@ -53,15 +53,17 @@ func (p *Planner) LastingOutage() bool { return p.outage.lasting }
 // Outage reports whether copies are held back, since many nodes went down together.
 func (p *Planner) Outage() bool { return p.outage.on }
 
-// repairInSpareZone starts a copy during an outage, if it can go to a zone in which the shard has had no member.
-// Such a copy need not be undone when the others return. They go at the pace of planned moves, since the survivors are already busy.
-func (c *copier) repairInSpareZone(shard int) {
+// repairInOutage starts a copy before the long wait is over, in two cases. One that goes to a zone in which the shard has had no member need not
+// be undone when the others return. And a shard with only late members holds up every search, which has nowhere else to go.
+// These go at the pace of planned moves, since the survivors are already busy.
+func (c *copier) repairInOutage(shard int) {
 	s, l := &c.Map.Shards[shard], c.intended()
-	if l.allZones <= shardmap.Copies || c.total >= c.maxMoves() || !c.free(shard, movesPerNode) {
+	onlyLate := all(s.Members, func(n nodeID) bool { return c.Nodes[n].Late })
+	if l.allZones <= shardmap.Copies && !onlyLate || c.total >= c.maxMoves() || !c.free(shard, movesPerNode) {
 		return
 	}
 	to := c.target(shard, 0, movesPerNode)
-	if _, clashes := l.clashes(to, slices.Concat(s.Members, s.Retired)); to != 0 && clashes == 0 {
+	if _, clashes := l.clashes(to, slices.Concat(s.Members, s.Retired)); to != 0 && (clashes == 0 || onlyLate && !l.nodes[to].avoided) {
 		c.start(shard, 0, to)
 	}
 }

@@ -197,3 +197,20 @@ func TestALateNodeKeepsItsReplicasWhileTheClusterIsStrained(t *testing.T) {
 		}
 	}
 }
+
+func TestAPairOfLateNodesGetsAQuickThirdDuringAnOutage(t *testing.T) {
+	w := sickWorldOf(45, 3)
+	w.setUp(false, inZone("z2"))
+	w.run(10 * time.Second)
+	pair := w.Map.Shards[0].Members
+	for _, n := range w.Map.Nodes {
+		// One member of many other pairs is late too.
+		w.Nodes[n.ID].Late = slices.Contains(pair, n.ID) || n.Zone == "z0" && w.replicasOn(n.ID) > 0 && !slices.ContainsFunc(w.Map.Shards, func(s shardmap.Shard) bool {
+			return s.IsMember(n.ID) && (s.IsMember(pair[0]) || s.IsMember(pair[1]))
+		})
+	}
+	w.run(2 * time.Minute)
+	if members := w.Map.Shards[0].Members; w.copies != 1 || len(members) != shardmap.Copies || w.Nodes[members[2]].Late {
+		t.Errorf("there were %d copies, and the shard has %v", w.copies, members)
+	}
+}

@@ -129,6 +129,9 @@ func (w *world) healthy() bool {
 	if (w.plan.weather == disaster || w.plan.weather == rollback || w.split) && w.healing && (w.hasty || w.now > w.healedAt+operatorAfter) && w.settled() {
 		c.acceptLoss()
 	}
+	if w.healing && w.settled() {
+		w.skipOutageWait()
+	}
 	if w.healing && w.growing() && w.settled() {
 		w.unblockGrowth()
 	}

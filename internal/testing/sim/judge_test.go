@@ -33,6 +33,8 @@ func (w *world) judge(a *answer) (next string) {
 		w.took("a gateway does not know the time")
 	case a.code == http.StatusTooManyRequests && w.plan.burst > 0 && !w.mustServe(a.began):
 		w.took(burstRefused)
+	case a.code == http.StatusTooManyRequests && a.began < w.backloggedUntil && !w.mustServe(a.began):
+		w.took(backlogRefused)
 	case a.code != http.StatusOK:
 		w.failf("%v got %d: %s", a, a.code, &a.body)
 	case a.judge != nil:

@@ -124,7 +124,14 @@ func (e *end) sendFromAnyGoroutine(id uint64, m msg.Message) {
 	if _, ok := m.(*msg.Clock); ok {
 		tie = 1
 	}
-	e.owner.w.postTied(e.id, tie, func() { e.sendBytes(id, kind, data) })
+	var backlog time.Duration
+	if reply, ok := m.(interface{ Answering() *msg.Answer }); ok {
+		backlog = reply.Answering().Load.Backlog[0]
+	}
+	e.owner.w.postTied(e.id, tie, func() {
+		e.owner.w.noteBacklog(backlog)
+		e.sendBytes(id, kind, data)
+	})
 }
 
 func (e *end) sendBytes(id uint64, kind msg.Kind, data []byte) {

@@ -49,6 +49,9 @@ func (w *world) requestAt(lines int, keyed bool, at int64) *request {
 	}
 	binary.BigEndian.PutUint64(fresh[:], w.rand.Uint64())
 	q.batch = *slices.Collect(ingest.Batches(in, fresh))[0]
+	if !keyed && w.plan.weather == fair {
+		w.passFence(&q.batch)
+	}
 	w.enter(q)
 	return q
 }
@@ -102,6 +105,8 @@ func (w *world) send(q *request, g *gateway) {
 		case err == nil:
 			w.tookIf(q.keyed && int(shard) >= w.plan.shards, "a keyed request is saved on a new shard")
 			w.acknowledged(q, shard, latestEpoch(r.router.Saved.Of(shard)), r.floorOf[r.heard])
+		case errors.Is(err, ingest.ErrBusy) && w.awaitsStoppedControl(q):
+			w.took(fenceOutlastsControl)
 		case w.mustServe(began):
 			w.failf("availability: request %s failed on %s: %v", q.name, g.name, err)
 		case errors.Is(err, ingest.ErrBusy):

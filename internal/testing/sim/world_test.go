@@ -46,6 +46,8 @@ type world struct {
 	hasty     bool // the operator accepts a loss as soon as control offers that
 	// From servingSince on, writes must succeed and searches be complete.
 	servingSince time.Duration
+	// Until backloggedUntil, a gateway may act on some node's report of a long queue.
+	backloggedUntil time.Duration
 
 	faults, answers, audits, probed int
 	violation                       string

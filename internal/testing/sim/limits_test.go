@@ -44,10 +44,13 @@ func (w *world) skipOutageWait() {
 	}
 }
 
-// awaitsStoppedControl reports whether a request's home depends on a fence that no controller can lift.
-func (w *world) awaitsStoppedControl(q *request) bool {
-	_, decided := w.control.layout.HomeOf(q.batch.BatchRef)
-	return q.keyed && !decided && !w.control.running()
+// awaitsStoppedControl reports whether a request's home depends on a fence that no controller has had the time to lift.
+func (w *world) awaitsStoppedControl(q *request, g *gatewayRun) bool {
+	if g.layout == nil {
+		return false
+	}
+	_, decided := g.layout.HomeOf(q.batch.BatchRef)
+	return q.keyed && !decided && (!w.control.running() || w.control.listened < heartbeatEvery)
 }
 
 // passFence stands in for ingest.Attempt, which picks a random ID whose home no fence can change.

@@ -105,7 +105,7 @@ func (w *world) send(q *request, g *gateway) {
 		case err == nil:
 			w.tookIf(q.keyed && int(shard) >= w.plan.shards, "a keyed request is saved on a new shard")
 			w.acknowledged(q, shard, latestEpoch(r.router.Saved.Of(shard)), r.floorOf[r.heard])
-		case errors.Is(err, ingest.ErrBusy) && w.awaitsStoppedControl(q):
+		case errors.Is(err, ingest.ErrBusy) && w.awaitsStoppedControl(q, r):
 			w.took(fenceOutlastsControl)
 		case w.mustServe(began):
 			w.failf("availability: request %s failed on %s: %v", q.name, g.name, err)

@@ -19,3 +19,12 @@ func TestEvidenceOlderThanEveryProofStrandsNothingBesideARebuild(t *testing.T) {
 		w.expectExcused(marks)
 	})
 }
+
+// The simulation's seed 25000010647, in which b ran twice. a's disk was made good before b's went back.
+func TestARollbackSoonAfterAnotherNodesRepairStrandsNothing(t *testing.T) {
+	known.Bug(t, "bug-charge-mixes-old-and-new-marks.md", func(t *testing.T) {
+		w := rollBackSoonAfterARepair(t)
+		w.awaitHealthy()
+		w.expectRead(c, 0)
+	})
+}

@@ -385,3 +385,25 @@ func TestLateEvidenceOfARollbackThatWasMadeGoodStrandsNothing(t *testing.T) {
 		w.expectExcused(marks)
 	}
 }
+
+// rollBackSoonAfterARepair has c show b, in one barrier, a mark that b lacks and one of the disk that a had before.
+func rollBackSoonAfterARepair(t *testing.T) *world {
+	w := newWorld(t, 1)
+	w.save(a, b, c)
+	w.run(time.Second)
+	w.restart(a, vfs.NewMem())
+	w.awaitHealthy()
+	revert := w.checkpoint(b)
+	w.save(a, b, c)
+	w.nodes[a].cut = true
+	w.expectRead(c, 0)
+	revert()
+	w.read(c)
+	w.nodes[a].cut = false
+	w.run(time.Second)
+	return w
+}
+
+func TestAChargeThatMixesOldAndNewMarksFailsSafe(t *testing.T) {
+	rollBackSoonAfterARepair(t).expectStranded()
+}

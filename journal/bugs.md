@@ -8,11 +8,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A client with a token can pass a port's memory with half-sent HTTP/2 headers](bug-admitted-http2-headers-are-undercounted.md)
 - [A busy tail leaves out late lines around an outage or a loss, with a gap](bug-busy-tail-skips-late-lines.md)
 - [A change of rules beside a missing shard refuses keyed writes](bug-change-beside-missing-shard-stops-diverting.md)
+- [A running node that goes back can void another node's earlier repair](bug-charge-mixes-old-and-new-marks.md)
 - [Cold lines cannot be given up with a store that never answers](bug-dead-store-with-cold-lines-cannot-be-left.md)
 - [A stolen `gateway.pem` stays valid after `credentials revoke`, if an earlier release made it or the client is Java](bug-earlier-gateway-certificate-outlives-revoke.md)
 - [A page of over 16 MiB lists every shard as missing if lines leave it](bug-large-page-misses-every-shard.md)
 - [Late evidence of old disks strands a shard that has every line](bug-late-evidence-strands.md)
-- [A running node that goes back can void another node's earlier repair](bug-charge-mixes-old-and-new-marks.md)
 - [Costly searches over many hours do not finish in 2 s](bug-long-searches-run-out-of-time.md)
 - [A node that dies just at a change of rules holds keyed writes, if control stops too](bug-node-dies-at-a-change.md)
 - [Two recoveries of control from one old map can give two nodes one ID](bug-second-recovery-reuses-an-id.md)

@@ -55,7 +55,7 @@ func newNodeCommand() *cobra.Command {
 	set.StringVar(&zoneFile, "zone-file", "", "without --zone, read the zone from `FILE`")
 	set.StringVar(&config.Machine, "machine", "", "this node's machine; no two replicas of a shard share one (default: the system's machine ID)")
 	set.StringVar(&config.RunDir, "run-dir", machine.RunDir(), "a private directory on a tmpfs, by which the node knows after a restart that its disk has lost nothing")
-	set.IntVar(&repairMiB, "repair-mib", 128, "most MiB a second to copy from peers when catching up")
+	set.IntVar(&repairMiB, "repair-mib", 128, "most MiB a second to copy from peers, or to a new replica")
 	set.Int("cache-mib", 0, "")
 	_ = set.MarkDeprecated("cache-mib", "a node now searches through the system's page cache") // The flag exists.
 	set.Var(&config.Stall, "stall", "for tests: hold each search request for D with probability P, as in 0.01:500ms")

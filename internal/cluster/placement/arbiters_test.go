@@ -63,6 +63,21 @@ func TestNoArbiterIsAppointedWhoseAbsenceCouldStopAllWrites(t *testing.T) {
 	}
 }
 
+func TestFromSixNodesEveryPairHasAnArbiterAndASpare(t *testing.T) {
+	for _, machines := range []int{6, 7, 8, 10, 11, 21, 31} {
+		w := zoneDown(machines, shardmap.VersionArbiters)
+		for _, when := range []string{"with a zone down", "once an arbiter has died too"} {
+			w.run(20 * time.Second)
+			for _, s := range w.Map.Shards {
+				if a := s.Arbitration; len(s.Members) == 2 && (!a.Stands() || !w.Nodes[a.Arbiter].Up) {
+					t.Errorf("%d nodes, %s: shard %d of %v has %+v", machines, when, s.ID, s.Members, a)
+				}
+			}
+			w.setUp(false, only(w.Map.Shards[0].Arbitration.Arbiter))
+		}
+	}
+}
+
 func TestPairsGetArbitersWhenTheClusterVersionRises(t *testing.T) {
 	w := zoneDown(12, shardmap.VersionReceipts)
 	if w.run(time.Minute); w.terms() > 0 {

@@ -186,12 +186,12 @@ func (c *copier) bestFor(shard int, set []nodeID, limit int, except ...nodeID) n
 	l := c.intended()
 	return l.best(set, func(n nodeID) ties {
 		return ties{count(c.busy(n, shard, limit)), l.badPairs(n, set), l.machineLoad(n), c.copies[n], l.lot(shard, n)}
-	}, append(c.tooSmallFor(shard), except...)...)
+	}, slices.Concat(c.tooSmallFor(shard), c.outgrownBy(shard), except)...)
 }
 
 // tooSmallFor lists the nodes that have room for some copy, and not for one of the shard.
 func (r *round) tooSmallFor(shard int) []nodeID {
-	return slices.DeleteFunc(slices.Clone(r.intended().usable), func(n nodeID) bool { return r.fits(n, r.need(n, shard)) && r.lasts(n, shard) })
+	return slices.DeleteFunc(slices.Clone(r.intended().usable), func(n nodeID) bool { return r.fits(n, r.need(n, shard)) })
 }
 
 // busy reports whether the node must wait for other copies before it takes one of the shard.

@@ -35,4 +35,9 @@ func (r *round) lasts(n nodeID, shard int) bool {
 	return growth == 0 && !slices.ContainsFunc(l.nodes[n].shards, r.grows) || total <= r.Nodes[n].ReplicaRoomBytes
 }
 
+// outgrownBy lists the nodes on which a copy of the shard would not last.
+func (c *copier) outgrownBy(shard int) []nodeID {
+	return slices.DeleteFunc(slices.Clone(c.intended().usable), func(n nodeID) bool { return c.lasts(n, shard) })
+}
+
 func (v View) grows(shard int) bool { return v.grownSize(shard) > v.sizeOf(shard) }

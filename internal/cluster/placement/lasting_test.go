@@ -60,3 +60,14 @@ func TestTheForecastHoldsUpNoOtherRepair(t *testing.T) {
 		t.Errorf("three shards have one replica in reach, and there were %d copies", w.copies)
 	}
 }
+
+func TestTheForecastHoldsUpNoAcceptedLoss(t *testing.T) {
+	w := youngWorld(3500)
+	w.setUp(false, inZone("z2"))
+	w.run(time.Minute)
+	w.setUp(false, only(w.Map.Shards[0].Members...))
+	w.run(time.Minute)
+	if changes := w.planner.AcceptLoss(w.View, shardmap.Doubt{Until: 1}); len(changes) != 3 || len(changes[0].Members) != shardmap.Copies {
+		t.Errorf("three shards are stranded, and the changes are %+v", changes)
+	}
+}

@@ -70,6 +70,7 @@ func (w *world) startControl() {
 
 func (c *control) view() placement.View {
 	v := placement.View{Map: c.layout, Nodes: make([]placement.Condition, len(c.sessions)), ControlWhole: !c.w.plan.controlShort}
+	v.ShardGrowth = make([]uint64, len(c.layout.Shards))
 	for range c.layout.Shards {
 		v.Reports = append(v.Reports, shardmap.Reports{})
 	}

@@ -260,15 +260,17 @@ Ten failed, because the new histories had a slip or asked for more than is promi
 | 2 | wanted five rounds of 350 ms within 2 s, with credits that the simulation had shrunk |
 | 1 | emptied a second disk while a first process still reached a fellow. The shard was stranded, as after any two bad disks |
 
-15,000 more seeds with a zone down then ran at `7913e913`, with 882,919 answers checked. None gave a wrong answer or lost a line, but **six failed, and have not been traced.**
-Replay one with `go test ./internal/testing/sim -run TestSeeds -pairs -seeds 1 -first SEED`.
+15,000 more seeds with a zone down then ran at `7913e913`, with 882,919 answers checked. None gave a wrong answer or lost a line, but six failed.
+They replay at `3df7d93c`, with `go test ./internal/testing/sim -run 'TestSeeds$' -pairs -seeds 1 -first SEED`.
 
-| seeds | what failed |
-| --- | --- |
-| 25000004343, 25000011109, 25000011114 | Three of the six machines were destroyed, and some shards still had two members a minute after the last fault |
-| 25000010647 | A shard of three members was not healthy a minute after the last fault. One member stayed unproven |
-| 25000002339 | A request was refused as busy, where an answer was promised |
-| 25000010986 | An overview with a timeout of 12 ms was refused as busy, which the simulation did not accept |
+| seeds | what failed | why | now |
+| --- | --- | --- | --- |
+| 25000004343, 25000011109, 25000011114 | Three of six machines were destroyed, and shards were still pairs a minute later | That is an outage, and these histories set its wait to an hour | The simulation skips to the time that control forecasts, and still allows only a minute |
+| 25000002339 | A request was refused as busy | The history stopped control 83 ms into a fence, which is [a stated limit](../internal/replication/PROTOCOL.md#limits). Its sender also lacked the gateway's choice of a random ID that passes a fence | Only a keyed request whose home is undecided may fail then |
+| 25000010986 | An overview with a timeout of 12 ms was refused as busy | The one replica in reach had a slow disk, and had just reported a true backlog of 271 ms. The check took only bursts to cause one | It is allowed in a storm, just after such a report |
+| 25000010647 | Two members stayed lost | [A flaw of the protocol](bug-charge-mixes-old-and-new-marks.md), which fails safe, and has nothing to do with arbiters | Open |
+
+`limits_test.go` has a script for each of the first three.
 
 The removal of each rule is planted in `pair_bugs_test.go`. Eleven were found by seeds, within 106 of them. The other seven were not found in 200 seeds, so each has a script of its counterexample, which finds it at once.
 
@@ -291,4 +293,4 @@ The simulation's control never loses an epoch, and its leases are stand-ins. A c
 | the arbiter restarts, or B reboots, while A is away | The arbiter cannot poll A, and B cannot show that its disk is the one that caught up |
 | B restarts while the arbiter is away | Its shard's writes are diverted until control has replaced the arbiter |
 | control is down too, on six nodes | Three nodes are no majority, so gateways get no lease |
-| three machines, or no shard apart from the pair | There is no arbiter |
+| three machines, or no shard apart from the pair | There is no arbiter. From six nodes in three zones, every pair has one, and another if that dies. It need not be a peer of the pair, and seldom is |

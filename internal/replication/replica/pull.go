@@ -47,6 +47,9 @@ func (r *Replica) pullFinished(t *transfer) {
 		r.fillHole(m.Cursors)
 	}
 	if m.Left > 0 {
+		if r.proven && !t.fetched { // A long log with nothing new must not keep the other peer's batches waiting.
+			r.yield(p)
+		}
 		p.failures = 0
 		return
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	partTime = 30 * time.Millisecond
 	// maxReplyDelay is well within the time that a peer gives a request.
 	maxReplyDelay = 400 * time.Millisecond
+	// Looking up a listed batch costs about as much as copying listedBatchBytes.
+	listedBatchBytes = 256
 
 	// A node is busy while it has used busyFrom of its processors over about busyMemory, or had a rush within that time.
 	busyFrom, busyMemory = 0.5, 10 * time.Second
@@ -38,7 +41,7 @@ type copyPace struct {
 
 	mu   sync.Mutex
 	rate float64
-	// in and out are when the bytes that have been taken and given so far are paid for.
+	// in and out are when the bytes that have been taken and held so far are paid for.
 	in, out time.Time
 	// ownShare is the moving average of load.own, and rushedAt the last review that found a rush.
 	ownShare float64
@@ -63,8 +66,8 @@ func (p *copyPace) take(bytes int, now time.Time) time.Duration {
 	return p.charge(&p.in, bytes, now)
 }
 
-// give charges for a reply to a learner, and returns how long to hold it back.
-func (p *copyPace) give(bytes int, now time.Time) time.Duration {
+// hold charges for a reply that a peer's request or this node's awaits, and returns how long to hold it back.
+func (p *copyPace) hold(bytes int, now time.Time) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if latest := now.Add(maxReplyDelay); p.out.After(latest) {
@@ -152,6 +155,18 @@ func (n *Node) learnerOf(shard line.ShardID) (learner, self shardmap.NodeID) {
 	return a.Entry(shard).Learner, a.Self
 }
 
+// mayListSlowly reports whether a replica can take its time over a peer's long log. Both members look up every batch
+// of a new third, which for two weeks takes ten seconds of a processor. Meanwhile they have each other for their barriers.
+func (n *Node) mayListSlowly(id line.ShardID) bool {
+	a, r := n.replicas.Assignment(), n.replicas.Get(id)
+	if a == nil || r == nil {
+		return false
+	}
+	shard := a.Entry(id)
+	return r.Report().Proven && len(shard.Members) == shardmap.Copies && len(shard.GivenUp) == 0 &&
+		!slices.ContainsFunc(shard.Members, func(member shardmap.NodeID) bool { return a.Node(member).Down })
+}
+
 // replyDelay returns how long to hold back a reply on the bulk lane.
 func (n *Node) replyDelay(to msg.Route, reply msg.Message) time.Duration {
 	bytes := 0
@@ -166,7 +181,7 @@ func (n *Node) replyDelay(to msg.Route, reply msg.Message) time.Duration {
 	if learner, _ := n.learnerOf(to.Shard); bytes == 0 || learner != to.Asker {
 		return 0
 	}
-	return n.copies.give(bytes, time.Now())
+	return n.copies.hold(bytes, time.Now())
 }
 
 // ReadSegment implements replica.Log.

@@ -51,9 +51,9 @@ func TestASourceNeverHoldsAReplyUntilItTimesOut(t *testing.T) {
 	p, now := newCopyPace(128<<20), time.Unix(1e9, 0)
 	var last time.Duration
 	for range 100 {
-		last = p.give(1<<20, now)
+		last = p.hold(1<<20, now)
 	}
-	if last != maxReplyDelay || p.give(1<<20, now.Add(time.Second)) != 0 {
+	if last != maxReplyDelay || p.hold(1<<20, now.Add(time.Second)) != 0 {
 		t.Errorf("the last of 100 replies waits %v, or the next second still pays for them", last)
 	}
 }

@@ -124,7 +124,9 @@ type replyHandler struct {
 }
 
 func (h replyHandler) Handle(_ *wire.Conn, _ uint64, m msg.Message) {
-	if reply, ok := m.(msg.Peer); ok {
+	if listing, ok := m.(*msg.Listing); ok && !h.urgent && listing.Left > 0 && h.mayListSlowly(listing.Shard) {
+		time.AfterFunc(h.copies.hold(len(listing.Refs)*listedBatchBytes, time.Now()), func() { h.replicas.Receive(listing) })
+	} else if reply, ok := m.(msg.Peer); ok {
 		h.replicas.Receive(reply)
 	}
 }

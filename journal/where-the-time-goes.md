@@ -157,3 +157,11 @@ A calm job is 6 times its limit. With all zones up the fleet is now full on the 
 4. **Diverted batches make second rounds.** With a zone down, 43% of jobs had one, against 22% when calm, and 79% with one more node away. Robbed nodes seem to count as stalled, so that their writes move.
 5. **The slowest jobs are costly queries on a cold or robbed machine:** 46 ms of CPU where the typical shard needed 6, and three to eight times as long by the clock.
 6. **Acknowledgements were slow for 25 s after the bulk load,** with a median of 4.7 s in the first 15, where the first run had 0.2 s. This has not been traced. The suspects are diversions from nodes that are busy merging, and the six gateways, one of which lost 39% of its time.
+
+## Release 0.6.0
+
+### The questions
+
+1. Races, trains and the new balance were tuned in a model and on one crowded machine. Do they gain on machines that are really robbed, with a real network? Sixty nodes can show that, with both releases on the same hosts. The same run measures a zone's rebuild.
+2. Once that run's finds are fixed, what does the full fleet serve with a zone down, and what stands in the way then?
+3. Do 2,000 nodes form in a minute, and stay complete through a zone's loss? They do not fit one machine's memory and cores.

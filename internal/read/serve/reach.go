@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"time"
@@ -38,6 +39,8 @@ type reach struct {
 	// Lines from before oldest are held back, whatever the credit, unless the first is from before stale.
 	// Those since oldest get more credit, unless the first is later than fresh, and so from a quicker sender than most.
 	oldest, stale, fresh int64
+	// credits, unless it is 0, takes the place of creditsWithinLimit.
+	credits int
 	// Whatever their times, no lines are given beyond both the credit and the share.
 	share share
 	// total is how many lines the shard has in the range.
@@ -74,7 +77,7 @@ func (r *reach) isTooFar(time int64, given, credit int) bool {
 	if time > r.fresh {
 		r.fresh = math.MinInt64
 	} else {
-		credit *= creditsWithinLimit
+		credit *= cmp.Or(r.credits, creditsWithinLimit)
 	}
 	return time < r.oldest || given >= credit && !r.covers(time) && !r.hasFewClumps()
 }
@@ -88,6 +91,16 @@ func (r *reach) hasFewClumps() bool {
 }
 
 func (r *reach) covers(time int64) bool { return r.first <= time && time <= r.last }
+
+// clumpOf estimates how many matches come together, from how far single steps stand above both their neighbours. It passes over those at the edges.
+func clumpOf(steps []float64) float64 {
+	var sum, squares float64
+	for i := 2; i < len(steps)-2; i++ {
+		above := max(0, steps[i]-max(steps[i-1], steps[i+1]))
+		sum, squares = sum+above, squares+above*above
+	}
+	return squares / max(sum, 1)
+}
 
 // estimateReach returns the reach of a scan, given this shard's histogram of the same range, and its last batches.
 func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock int64, recent []store.RecentBatch) *reach {
@@ -117,7 +130,9 @@ func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock i
 	})
 	span := float64(count.To) - float64(count.From)
 	// Some of many shards are busy there by chance, and those have the most of the page. So only what chance cannot explain counts.
-	surelyNear := float64(nearEdge) - sureDeviations*math.Sqrt(float64(nearEdge))
+	// It deals whole batches, so one clump there is no burst, however large.
+	const clumpsByChance = 1.5
+	surelyNear := float64(nearEdge) - max(sureDeviations*math.Sqrt(float64(nearEdge)), clumpsByChance*clumpOf(whole))
 	rate := max(float64(counts.Total+1)/span, surelyNear/min(span, 2*float64(count.Step)))
 
 	// The fewer lines are a shard's share, the less its own rate says, and the wider the margin.

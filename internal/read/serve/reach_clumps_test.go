@@ -21,6 +21,13 @@ func TestShardsThatAreBusyByChanceStillTakeOneRound(t *testing.T) {
 	}
 }
 
+func TestOneLargeBatchNearTheEdgeIsNotTakenForABurst(t *testing.T) {
+	t.Parallel()
+	if got, _ := (reachScene{hosts: 1, rate: 300}).run(20); got.enough < 0.8 {
+		t.Errorf("%+v", got)
+	}
+}
+
 // BenchmarkClumps is BenchmarkReach for matches that come many to a batch.
 func BenchmarkClumps(b *testing.B) {
 	for _, c := range []reachScene{

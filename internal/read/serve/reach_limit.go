@@ -26,8 +26,10 @@ const (
 	clockError, lullShare = 50 * time.Millisecond, 0.25
 	// Batches that take over maxUsualLag are a backlog, and say nothing of the newest lines.
 	maxUsualLag = 10 * time.Second
-	// Within its limit a shard gives up to creditsWithinLimit times its credit.
-	creditsWithinLimit = 8
+	// A range that ends under lateBy before a shard's newest lines may have ended at the others' snapshots.
+	lateBy = time.Second
+	// Within its limit a shard gives up to creditsWithinLimit times its credit, or creditsOfFew if few shards can have a clump there.
+	creditsWithinLimit, creditsOfFew = 8, 16
 )
 
 // steadyRate describes a shard's matches as clumps, such as batches, that come at random.
@@ -60,28 +62,31 @@ func steadyRateOf(steps []float64, step int64) steadyRate {
 	return steadyRate{lines: min(sure*mean, lately) / float64(step), clumps: clumps / (n * float64(step))}
 }
 
-// delivery is how lines usually reach a shard: in batches that cover span, and arrive lag after their last line.
+// delivery is how lines usually reach a shard: the newest lag after they were written, and the rest over span more.
 type delivery struct{ lag, span float64 }
 
+// deliveryOf goes by the quicker batches' last lines and the slower ones' first. A large request is cut into
+// batches whose lags are long and whose spans are short, so the usual lag and the usual span would not add up.
 func deliveryOf(recent []store.RecentBatch) delivery {
-	return delivery{
-		lag:  usual(recent, func(b store.RecentBatch) float64 { return float64(b.Arrival) - float64(b.MaxTime) }) + float64(storing),
-		span: usual(recent, func(b store.RecentBatch) float64 { return b.Span }),
-	}
+	const quick, slow = 1.0 / 3, 0.8
+	lagOf := func(b store.RecentBatch) float64 { return max(float64(b.Arrival)-float64(b.MaxTime), 0) }
+	lag := quantile(recent, quick, lagOf)
+	longest := quantile(recent, slow, func(b store.RecentBatch) float64 { return lagOf(b) + b.Span })
+	return delivery{lag: lag + float64(storing), span: longest - lag}
 }
 
-// usual returns the least value that two thirds of the batches' lines do not exceed.
-func usual(batches []store.RecentBatch, value func(store.RecentBatch) float64) float64 {
-	sorted := append(make([]store.RecentBatch, 0, store.MaxRecentBatches), batches...)
-	slices.SortFunc(sorted, func(a, b store.RecentBatch) int { return cmp.Compare(value(a), value(b)) })
-	left := 0
-	for _, b := range sorted {
-		left += 2 * int(b.Lines)
+// quantile returns the least value that a share of the batches' lines do not exceed.
+func quantile(batches []store.RecentBatch, share float64, value func(store.RecentBatch) float64) float64 {
+	type weighted struct{ value, lines float64 }
+	sorted, left := make([]weighted, 0, store.MaxRecentBatches), 0.0
+	for _, b := range batches {
+		sorted, left = append(sorted, weighted{value(b), float64(b.Lines)}), left+share*float64(b.Lines)
 	}
-	for _, b := range sorted {
-		left -= 3 * int(b.Lines)
+	slices.SortFunc(sorted, func(a, b weighted) int { return cmp.Compare(a.value, b.value) })
+	for _, w := range sorted {
+		left -= w.lines
 		if left <= 0 {
-			return value(b)
+			return w.value
 		}
 	}
 	return 0
@@ -95,14 +100,20 @@ func (r *reach) limit(scan *msg.Scan, rate steadyRate, to, clock int64, recent [
 	// Ages count back from the newest lines that are stored. The share that is stored grows evenly, to all at an age of span.
 	d := deliveryOf(recent)
 	newest := float64(clock) - d.lag
+	if newest-float64(to) < float64(lateBy) {
+		newest = min(newest, float64(to))
+	}
 	surely := newest - float64(clockError) - lullShare*d.span // See journal/stragglers-and-lulls.md.
 	firstAge := max(0, surely-float64(to))
 	// worth is for how long lines would have to be stored in full, for enough of them.
 	worth := limitMargin * float64(scan.Limit) / float64(scan.Shards) / rate.lines
 	timeOf := func(worth float64) int64 { return int64(max(surely-d.ageAfter(firstAge, worth), math.MinInt64)) }
 	r.oldest, r.stale = timeOf(worth), timeOf(max(worth, staleClumps/rate.clumps))
+	if rate.clumps*d.span < 1 {
+		r.credits = creditsOfFew
+	}
 	if float64(to)-newest < float64(maxUsualLag) {
-		r.fresh = int64(min(newest+float64(2*storing), float64(clock)))
+		r.fresh = int64(min(float64(clock)-d.lag+float64(2*storing), float64(clock)))
 	}
 }
 

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/shardlight/shardlight/internal/model/line"
+
 // MaxRecentBatches is how many a store remembers.
 const MaxRecentBatches = 32
 
@@ -10,6 +12,13 @@ type RecentBatch struct {
 	Lines            uint32
 	// Span is about how many nanoseconds before MaxTime its lines begin, but for stragglers.
 	Span float64
+}
+
+// noteRecent passes over a receipt, which says nothing of how lines come.
+func (t *table) noteRecent(b *line.Batch, span float64) {
+	if b.Dataset != line.Receipts {
+		t.recent = append(t.recent[max(len(t.recent)+1-MaxRecentBatches, 0):], RecentBatch{Arrival: b.Arrival, MaxTime: b.MaxTime, Lines: b.Lines, Span: span})
+	}
 }
 
 // RecentBatches describes the last batches that were appended or replayed, oldest first. The caller must not change them.

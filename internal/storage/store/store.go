@@ -229,8 +229,7 @@ func (s *Store) add(batch *line.Batch, replaced ...segment.MaskedBatch) error {
 	s.maskBatches(replaced)
 	active := &s.active
 	active.source, active.batches = source, append(active.batches, &b)
-	active.recent = active.recent[max(len(active.recent)+1-MaxRecentBatches, 0):]
-	active.recent = append(active.recent, RecentBatch{Arrival: b.Arrival, MaxTime: b.MaxTime, Lines: b.Lines, Span: span})
+	active.noteRecent(&b, span)
 	active.payloadBytes += int64(len(b.Payload))
 	active.minArrival = min(active.minArrival, b.Arrival)
 	active.fullness = max(s.memtable.Fullness(), float64(active.payloadBytes)/fullPayloadBytes) / s.shared.tableShare()

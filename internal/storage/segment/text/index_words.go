@@ -72,7 +72,12 @@ func newWordIndex(meter *query.Meter) wordIndex {
 }
 
 func (x *wordIndex) entry(number uint32) *wordEntry {
-	return &x.entries[number/pageEntries][number%pageEntries]
+	return itemAt[wordEntry](unsafe.Pointer(x.entries[number/pageEntries]), number%pageEntries)
+}
+
+// itemAt is &page[i]. That would read the page's first byte, to check for nil, and so miss the processor's cache once more.
+func itemAt[T any](page unsafe.Pointer, i uint32) *T {
+	return (*T)(unsafe.Add(page, uintptr(i)*unsafe.Sizeof(*new(T))))
 }
 
 // addAll lists each of some strings under a key. A third of the keys find neither their slot nor their entry in the processor's

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"unsafe"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/codec"
 	"github.com/shardlight/shardlight/internal/storage/segment/intern"
@@ -60,7 +61,9 @@ func (p *placeLists) bytes() int {
 	return int(p.used)*runBytes + len(p.blocks)*blockBytes + p.packedBytes
 }
 
-func (p *placeLists) at(buffer uint32) []placedRun { return p.pages[buffer/pageRuns][buffer%pageRuns:] }
+func (p *placeLists) at(buffer uint32) []placedRun {
+	return unsafe.Slice(itemAt[placedRun](unsafe.Pointer(p.pages[buffer/pageRuns]), buffer%pageRuns), pageRuns-buffer%pageRuns)
+}
 
 // waiting returns the runs of a list that are in no block yet. There is always one.
 func (p *placeLists) waiting(l *placeList) []placedRun {
@@ -69,8 +72,7 @@ func (p *placeLists) waiting(l *placeList) []placedRun {
 
 // next returns where a list's next run goes, unless it needs room.
 func (p *placeLists) next(l *placeList) *placedRun {
-	at := l.buffer + l.runs%blockRuns
-	return &p.pages[l.buffer/pageRuns][at%pageRuns]
+	return itemAt[placedRun](unsafe.Pointer(p.pages[l.buffer/pageRuns]), (l.buffer+l.runs%blockRuns)%pageRuns)
 }
 
 // add appends a run to a list.

@@ -16,7 +16,7 @@ member "$others" gateway g "$port"
 member "$others" gateway h $((port + 100)) --no-standbys
 "$bin" status --url "http://127.0.0.1:$port" --wait 1m >/dev/null
 tool() { taskset -c "$others" "$load" "$@"; }
-common=(--out "$dir/records" --seed "${SEED:-$RANDOM}" --epoch "$(date +%s)" --rate "${RATE:-3000}" --shape container)
+common=(--out "$dir/records" --seed "${SEED:-$RANDOM}" --epoch "$(date +%s)" --rate "${RATE:-2000}" --shape container)
 tool backfill "${common[@]}" --url "http://127.0.0.1:$port" >/dev/null
 for i in 1 5 12 20; do
 	taskset -c $((i % cores)) sh -c 'while :; do :; done' &
@@ -40,4 +40,4 @@ for i in $(seq 0 3 23); do kill -9 "${nodes[i]}"; done
 step warming "$port" 50 2 >/dev/null
 step zone-down "$port" 50 8
 step zone-down "$port" "${RUSH:-1000}" 5
-"$load" report "$dir/records" --brief --sample 0.02 --out "$dir" | tail -1
+"$load" report "$dir/records" --brief --slack 50ms --sample 0.02 --out "$dir" | tail -1

@@ -75,6 +75,8 @@ type Tree struct {
 	Seed uint64
 	// TrainWait, if set, is that of every train, however calm or small the cluster.
 	TrainWait time.Duration
+	// AlwaysRaces has the later half of every quick search's shards raced, however few they are.
+	AlwaysRaces bool
 }
 
 // NewCluster connects to the nodes as the map names them. The caller must Close it.

@@ -14,6 +14,9 @@ func (f *Fanout) UseSpareTime() {
 	if f.cluster.quick.Add(1) <= maxRacing && len(f.shards) <= maxRacedShards*v.machineCount && !v.OneMachine {
 		f.scatter.UseSpareTime()
 	}
+	if f.cluster.tree.AlwaysRaces {
+		f.scatter.RaceHalf()
+	}
 }
 
 func (f *Fanout) endQuick() {

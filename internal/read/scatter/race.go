@@ -31,8 +31,8 @@ const (
 
 // spareTime is what a search knows of the nodes' idle time.
 type spareTime struct {
-	// used is set by UseSpareTime.
-	used bool
+	// used is set by UseSpareTime, and half by RaceHalf.
+	used, half bool
 	// Of so many reports of Load, so many were from nodes with time to spare.
 	reports, spare int
 	// mostReplied is how long it took until the rest were raced, or 0 until then.
@@ -48,7 +48,10 @@ func (t *spareTime) observe(load *msg.Load) {
 
 // raced returns how many of the last shards are raced.
 func (t *spareTime) raced(shards int) int {
-	if !t.used || t.reports == 0 {
+	switch {
+	case t.used && t.half:
+		return (shards + 1) / 2
+	case !t.used || t.reports == 0:
 		return 0
 	}
 	share := float64(t.spare) / float64(t.reports)
@@ -77,6 +80,9 @@ func (sh *shard) stalled(now Time) bool {
 func (s *Scatter) UseSpareTime() {
 	s.spareTime.used = len(s.shards) >= raceFromShards && s.expected > 0 && msg.TierOf(s.expected) <= raceTier
 }
+
+// RaceHalf is UseSpareTime for a simulation, whose few shards would have no races.
+func (s *Scatter) RaceHalf() { s.spareTime.used, s.spareTime.half = true, true }
 
 // LeaveSpareTime ends what UseSpareTime began.
 func (s *Scatter) LeaveSpareTime() { s.spareTime.used = false }

@@ -84,7 +84,7 @@ func (w *world) startGateway(g *gateway) {
 	}
 
 	service := search.New(search.Config{
-		Maps: r, Tree: fanout.Tree{SectorSize: w.plan.sectorSize, Seed: uint64(g.index), TrainWait: w.plan.trainWait},
+		Maps: r, Tree: fanout.Tree{SectorSize: w.plan.sectorSize, Seed: uint64(g.index), TrainWait: w.plan.trainWait, AlwaysRaces: w.plan.races},
 		Saved: r.router.Saved, Security: wire.Security{Fake: searchLane{r.process}}, MemoryBytes: w.plan.searchBytes, HasStanding: r.hasStanding,
 	})
 	r.service = service

@@ -51,7 +51,7 @@ func spread(binary string, from, count uint64, f func(outcome), more func(seed u
 				fmt.Sprint("-first=", next), fmt.Sprint("-seeds=", count-i), fmt.Sprint("-stride=", *processes), fmt.Sprint("-retention=", *alwaysExpire), fmt.Sprint("-datasets=", *alwaysDatasets),
 				fmt.Sprint("-rollbacks=", *alwaysRollBack), fmt.Sprint("-grow=", *alwaysGrow), fmt.Sprint("-delete=", *alwaysDelete),
 				fmt.Sprint("-unkeyed=", *alwaysShip), fmt.Sprint("-receipts=", *alwaysReceipts), fmt.Sprint("-sums=", *alwaysSums), fmt.Sprint("-pairs=", *alwaysPairs),
-				fmt.Sprint("-trains=", *alwaysTrains))
+				fmt.Sprint("-trains=", *alwaysTrains), fmt.Sprint("-races=", *alwaysRaces))
 			out, err := cmd.StdoutPipe()
 			if err = errors.Join(err, cmd.Start()); err != nil {
 				panic(err)

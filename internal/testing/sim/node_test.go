@@ -77,7 +77,7 @@ func (w *world) startNode(n *node) {
 	})
 	r.startRelay()
 	r.awaitWitnesses()
-	r.server = serve.New(serve.Config{Relay: r.relay, Replicas: r, Log: w.logger(n.name), After: r.barriersAfter})
+	r.server = serve.New(serve.Config{Relay: r.relay, Replicas: r, Log: w.logger(n.name), After: r.barriersAfter, Spare: func() bool { return w.plan.races }})
 	w.cleanups = append(w.cleanups, r.server.Close)
 	r.agent.start(r.process, n.id, r.reports, r.follow)
 	if n.savedMap != nil {

@@ -32,7 +32,7 @@ var rarePaths = []string{
 	"a search is refused: " + msg.ReasonNotMember.String(),
 	"a barrier fetches", "a segment is copied whole", "a listed batch has expired",
 
-	"a round is hedged", "a round is hedged in mid-stream", "a line is too large for its credit",
+	"a round is hedged", "a round is raced", "a round is hedged in mid-stream", "a line is too large for its credit",
 	"a reply is relayed", "a relayed request is cancelled", "a relay loses a node", "a search has leeway", "a barrier waits for company",
 	"a replica reports progress", "a replica answers as a last resort", "a replica answers with a doubt",
 	"a count asks a home shard about diverted batches", "a stand-in folds a batch", "a stand-in is asked again without folding", "a gateway searches by a stale map",
@@ -160,6 +160,7 @@ func (w *world) noteScan(from *process, id uint64, m *msg.Scan) {
 	s.attempts++
 	w.tookIf(m.KeysOnly, "a page is found by its keys alone")
 	w.tookIf(s.attempts > 1, "a round is hedged")
+	w.tookIf(s.attempts > 1 && w.plan.races && !s.later, "a round is raced")
 	w.tookIf(s.attempts > 1 && s.later, "a round is hedged in mid-stream")
 	for _, g := range w.gateways {
 		if g.process == from {

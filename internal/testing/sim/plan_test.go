@@ -36,6 +36,7 @@ type plan struct {
 	nodes, shards, gateways int
 	grows                   bool // the operator adds shards
 	deletes                 bool // the operator deletes lines
+	races                   bool // the nodes have time to spare, so searches race their last shards
 	pairs                   bool // a zone is down
 	ships                   bool // a sender with no keys retries
 	receipts                bool // senders retry through the real intake, across changes of the settings

@@ -12,6 +12,8 @@ import (
 
 var alwaysTrains = flag.Bool("trains", false, "every seed's searches leave in trains, as on a busy cluster")
 
+var alwaysRaces = flag.Bool("races", false, "every seed's searches race their last shards, as on a large and idle cluster")
+
 // These take away the rules of relays.
 func init() {
 	mutants = append(mutants,

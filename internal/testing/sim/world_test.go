@@ -79,6 +79,7 @@ func newWorldWith(seed uint64, adjust func(*plan), sums bool) *world {
 	if adjust == nil && (*alwaysTrains || seed%11 >= 9) {
 		w.plan.trainWait = msg.MaxLeeway >> (seed % 3)
 	}
+	w.plan.races = adjust == nil && (*alwaysRaces || seed%13 >= 11)
 	w.plan.controlShort = seed%11 >= 7
 	w.plan.datasets = adjust == nil && (*alwaysDatasets || seed >= firstDatasetSeed && seed < firstDatasetSeed+datasetSeeds)
 	if w.plan.datasets && w.plan.retention == 0 {

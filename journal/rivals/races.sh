@@ -34,10 +34,12 @@ step() { # NAME PORT RATE SECONDS
 	echo "$1 $3/s, $(($(ticks) - before)) ticks: $(tool report "$dir/records" --brief --check=false --since "$start" --out "$dir" | head -1)"
 }
 step warming "$port" 100 2 >/dev/null
-step with "$port" 50 10
-step without $((port + 100)) 50 10
+if [ -z "${RUSH_ONLY:-}" ]; then
+	step with "$port" 50 10
+	step without $((port + 100)) 50 10
+fi
 for i in $(seq 0 3 23); do kill -9 "${nodes[i]}"; done
 step warming "$port" 50 2 >/dev/null
-step zone-down "$port" 50 8
-step zone-down "$port" "${RUSH:-1000}" 5
+[ -n "${RUSH_ONLY:-}" ] || step zone-down "$port" 50 8
+for rate in ${RUSH:-1000}; do step zone-down "$port" "$rate" 5; done
 "$load" report "$dir/records" --brief --slack 50ms --sample 0.02 --out "$dir" | tail -1

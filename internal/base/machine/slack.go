@@ -8,7 +8,7 @@ import (
 
 // Further work may begin while under spareBelow of the processors' time is taken, and ends above busyAbove.
 // The gap keeps that work from switching itself off. A calm node of a fleet is a third busy, with its ingest and merges.
-const spareBelow, busyAbove = 0.55, 0.75
+const spareBelow, busyAbove = 0.55, 0.65
 
 // slackWindow is long enough for the system's ticks, of 10 ms, to tell.
 const slackWindow = 250 * time.Millisecond

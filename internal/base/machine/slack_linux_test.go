@@ -19,7 +19,7 @@ func TestSlackLastsWhileSpareWorkUsesIt(t *testing.T) {
 	for i, step := range []struct {
 		own, machine int64 // percent
 		spare        bool
-	}{{60, 60, false}, {20, 35, true}, {60, 70, true}, {10, 80, false}, {60, 60, false}, {10, 10, true}, {80, 5, false}} {
+	}{{60, 60, false}, {20, 35, true}, {60, 63, true}, {10, 68, false}, {60, 60, false}, {10, 10, true}, {80, 5, false}} {
 		now.at, now.process = now.at.Add(time.Second), now.process+2*time.Second*time.Duration(step.own)/100
 		now.idle, now.all = now.idle+100-step.machine, now.all+100
 		if s.observe(new(now), 2); s.spare.Load() != step.spare {

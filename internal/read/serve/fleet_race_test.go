@@ -19,7 +19,7 @@ func (m *model) hasSpareTime(node *modelNode) bool {
 	s := &node.slack
 	if window := m.now - s.since; window >= 250*time.Millisecond {
 		busy := m.world.busy(node, float64(s.busy)/float64(window))
-		*s = modelSlack{since: m.now, spare: busy < 0.55 || busy <= 0.75 && s.spare}
+		*s = modelSlack{since: m.now, spare: busy < 0.55 || busy <= 0.65 && s.spare}
 	}
 	return m.races && s.spare && node.queue.all.backlog()[0] < spareBacklog
 }

@@ -56,6 +56,7 @@ func newNodeCommand() *cobra.Command {
 	set.StringVar(&config.Machine, "machine", "", "this node's machine; no two replicas of a shard share one (default: the system's machine ID)")
 	set.StringVar(&config.RunDir, "run-dir", machine.RunDir(), "a private directory on a tmpfs, by which the node knows after a restart that its disk has lost nothing")
 	set.IntVar(&repairMiB, "repair-mib", 128, "most MiB a second to copy from peers, or to a new replica")
+	set.BoolVar(&config.ReadyOnceWhole, "ready-once-whole", false, "after a start, fail /ready until every shard has three replicas, so that it says when the next node may be stopped")
 	set.Int("cache-mib", 0, "")
 	_ = set.MarkDeprecated("cache-mib", "a node now searches through the system's page cache") // The flag exists.
 	set.Var(&config.Stall, "stall", "for tests: hold each search request for D with probability P, as in 0.01:500ms")

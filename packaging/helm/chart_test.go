@@ -118,10 +118,14 @@ func TestChangingTheCountRestartsNothing(t *testing.T) {
 
 func TestValuesReachTheirObjects(t *testing.T) {
 	t.Parallel()
-	render(t, "--set image.tag=1.0+2,oneMachine=true,zones.required=true,nodes.storage.class=ssd,nodes.args={--repair-mib=9},gateways.hosts={*.example.com}"+
-		" --set gateways.env[0].name=A,gateways.env[0].value=b,control.nodeSelector.pool=logs,image.pullSecrets={registry}").expect(t, map[string]string{
+	render(t, "--set image.tag=1.0+2,oneMachine=true,zones.required=true,nodes.storage.class=ssd,control.args={--log-level=warn},gateways.hosts={*.example.com}"+
+		" --set gateways.env[0].name=A,gateways.env[0].value=b,control.nodeSelector.pool=logs,image.pullSecrets={registry}"+
+		" --set gateways.volumes[0].name=remotes,ship.volumeMounts[0].name=more").expect(t, map[string]string{
+		"StatefulSet/logs-gateway POD volumes":                                  "map[name:remotes]",
+		"DaemonSet/logs-ship POD containers volumeMounts":                       "map[name:more]",
 		"StatefulSet/logs-node POD containers image":                            ":1.0_2",
-		"StatefulSet/logs-node POD containers args":                             "--machine=$(POD) --zone-file=/tmp/zone --run-dir=/run/shardlight/receipts --repair-mib=9",
+		"StatefulSet/logs-node POD containers args":                             "--machine=$(POD)",
+		"StatefulSet/logs-control POD containers args":                          "[control --log-level=warn]",
 		"StatefulSet/logs-node POD affinity":                                    "<nil>",
 		"StatefulSet/logs-node POD topologySpreadConstraints":                   "DoNotSchedule",
 		"StatefulSet/logs-node spec volumeClaimTemplates spec storageClassName": "ssd",

@@ -47,12 +47,12 @@ func TestChart(t *testing.T) {
 	r.replaceBesideDeadPeer()
 
 	stopAsking = r.keepAsking()
+	r.step("drain a machine, and then a second node")
+	r.drainInTurn()
+
 	r.step("grow")
 	r.helm(rolled + ",nodes.count=5")
 	r.checkSize(5, 5)
-
-	r.step("drain a machine")
-	r.drainMachineOf("logs-node-0")
 
 	r.step("shrink")
 	r.helm(rolled + ",nodes.count=4")
@@ -131,15 +131,30 @@ func (r *rig) replaceBesideDeadPeer() {
 	r.awaitWhole()
 }
 
-// drainMachineOf also checks that no second node can be evicted meanwhile.
-func (r *rig) drainMachineOf(pod string) {
-	machine := r.machineOf(pod)
+// drainInTurn drains a node's machine, and evicts a second node at the first moment that the disruption budget allows.
+func (r *rig) drainInTurn() {
+	evictSecond := func() error {
+		const eviction = `{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "logs-node-1"}}`
+		_, err := try(eviction, "kubectl", "create", "--raw", "/api/v1/namespaces/logging/pods/logs-node-1/eviction", "-f", "-")
+		return err
+	}
+	machine := r.machineOf("logs-node-0")
 	r.kubectl("drain --ignore-daemonsets --delete-emptydir-data --timeout 5m --pod-selector app.kubernetes.io/name=shardlight " + machine)
-	const eviction = `{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "logs-node-1"}}`
-	_, err := try(eviction, "kubectl", "create", "--raw", "/api/v1/namespaces/logging/pods/logs-node-1/eviction", "-f", "-")
-	if err == nil || !strings.Contains(err.Error(), "disruption budget") {
+	r.awaitStatus("the node to be dropped", func(c *api.Cluster) bool {
+		return !slices.ContainsFunc(c.Shards, func(s api.ShardStatus) bool { return slices.Contains(s.Replicas, "logs-node-0") })
+	})
+	if err := evictSecond(); err == nil || !strings.Contains(err.Error(), "disruption budget") {
 		r.Fatalf("evicting a second node gave %v", err)
 	}
 	r.kubectl("uncordon " + machine)
+	second := r.kubectl("get pod logs-node-1 -o jsonpath={.metadata.uid}")
+	r.eventually("the second eviction", evictSecond)
+	r.eventually("the second node's new pod", func() error {
+		uid, err := try("", "kubectl", "-n", "logging", "get", "pod", "logs-node-1", "-o", "jsonpath={.metadata.uid}")
+		if uid == second {
+			return errors.New("the old one is still there")
+		}
+		return err
+	})
 	r.awaitWhole()
 }

@@ -107,7 +107,7 @@ func (r *rig) kubectl(command string) string {
 
 // tryHelm installs or upgrades. The test's DNS caches nothing, so a rollout need not wait for it.
 func tryHelm(flags string) error {
-	_, err := try("", strings.Fields("helm upgrade --install logs "+chartDir+" -n logging --create-namespace --set image.tag=test,minReadySeconds=0 "+flags)...)
+	_, err := try("", strings.Fields("helm upgrade --install logs "+chartDir+" -n logging --create-namespace --set image.tag=test,dnsCacheSeconds=0 "+flags)...)
 	return err
 }
 

@@ -49,6 +49,9 @@ type Config struct {
 	Stall       serve.Stall
 	// RunDir is a directory in memory, for the replicas' receipts. If it is empty, none are kept.
 	RunDir string
+	// ReadyOnceWhole makes /ready a sign that another node may be stopped. It is off because a node that starts beside a dead
+	// one then stays unready while it serves. Turn it on where readiness paces restarts. See journal/kubernetes.md.
+	ReadyOnceWhole bool
 }
 
 // Node is a running storage node.
@@ -130,7 +133,11 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n.machine = msg.MachineNamed(n.agent.Machine())
 	n.agent.Subscribe(n.deletions.Follow)
 	n.agent.Subscribe(func(*shardmap.Map) { n.wake() })
-	env.SetReady(n.ready)
+	if config.ReadyOnceWhole {
+		env.SetReady(n.readyOnceWhole())
+	} else {
+		env.SetReady(n.ready)
+	}
 
 	neighbours := relay.New(env.Security, env.Metrics)
 	defer neighbours.Close()

@@ -20,9 +20,9 @@ zones:
 
 clusterDomain: cluster.local
 
-# How long a new pod must be ready before a rollout stops the next. Keep it as long as the cluster's DNS
-# caches a name, which is usually 30 s, so that every member has found the new pod by then.
-minReadySeconds: 30
+# How long the cluster's DNS caches a name. Until then some members may not find a new pod,
+# so it does not count as ready, and no rollout or drain stops the next.
+dnsCacheSeconds: 30
 
 nodes:
   # Each takes a machine of its own. Change it with "helm upgrade", which moves the lines first.
@@ -35,9 +35,11 @@ nodes:
   resources:
     requests: {cpu: 2, memory: 4Gi}
     limits: {memory: 4Gi}
-  # Every kind of pod takes these. "args" are further flags, and "env" is as in a container.
+  # Every kind of pod takes these. "args" are further flags, and the others are as in a pod's spec.
   args: []
   env: []
+  volumes: []
+  volumeMounts: []
   podAnnotations: {}
   nodeSelector: {}
   tolerations: []
@@ -54,6 +56,8 @@ gateways:
     limits: {memory: 2Gi}
   args: []
   env: []
+  volumes: []
+  volumeMounts: []
   podAnnotations: {}
   nodeSelector: {}
   tolerations: []
@@ -67,6 +71,8 @@ control:
     limits: {memory: 1Gi}
   args: []
   env: []
+  volumes: []
+  volumeMounts: []
   podAnnotations: {}
   nodeSelector: {}
   tolerations: []
@@ -82,6 +88,8 @@ ship:
     limits: {memory: 512Mi}
   args: []
   env: []
+  volumes: []
+  volumeMounts: []
   podAnnotations: {}
   nodeSelector: {}
   tolerations: [{operator: Exists}]

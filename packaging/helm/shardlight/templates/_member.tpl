@@ -14,7 +14,6 @@ spec:
   serviceName: {{ $name }}-members
   # No member is ready until its peers run. A rollout still replaces one pod at a time.
   podManagementPolicy: Parallel
-  minReadySeconds: {{ $root.Values.minReadySeconds }}
   persistentVolumeClaimRetentionPolicy: {whenDeleted: Retain, whenScaled: Retain}
   selector:
     matchLabels: {{- include "shardlight.selector" . | nindent 6 }}
@@ -61,6 +60,9 @@ spec:
           resources: {{ toJson .values.resources }}
           readinessProbe:
             httpGet: {scheme: HTTPS, port: {{ .statusPort }}, path: /ready}
+            {{- if ne .role "gateway" }}
+            initialDelaySeconds: {{ $root.Values.dnsCacheSeconds }}
+            {{- end }}
             periodSeconds: 1
             timeoutSeconds: 3
             failureThreshold: 5
@@ -75,13 +77,13 @@ spec:
             - {name: data, mountPath: /data}
             - {name: credentials, mountPath: /credentials, readOnly: true}
             - {name: tmp, mountPath: /tmp}
-            {{- range .own.mounts }}
+            {{- range concat (.own.mounts | default list) (.values.volumeMounts | default list) }}
             - {{ toJson . }}
             {{- end }}
       volumes:
         - {name: credentials, secret: {secretName: {{ $name }}-member, defaultMode: 288}} # 0440
         - {name: tmp, emptyDir: {}}
-        {{- range .own.volumes }}
+        {{- range concat (.own.volumes | default list) (.values.volumes | default list) }}
         - {{ toJson . }}
         {{- end }}
   volumeClaimTemplates:

@@ -1,6 +1,7 @@
 {{- define "shardlight.node" -}}
 args:
   - --machine={{ ternary "$(POD)" "$(MACHINE)" .Values.oneMachine }}
+  - --ready-once-whole
   - --zone-file=/tmp/zone
   - --run-dir=/run/shardlight/receipts
 container:

@@ -40,10 +40,16 @@ spec:
             - {name: logs, mountPath: /var/log/pods, readOnly: true}
             - {name: state, mountPath: /state}
             - {name: credentials, mountPath: /credentials, readOnly: true}
+            {{- range .Values.ship.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       volumes:
         - {name: logs, hostPath: {path: /var/log/pods}}
         - {name: state, hostPath: {path: "{{ .Values.ship.stateDir }}/{{ .Release.Namespace }}_{{ .Release.Name }}", type: DirectoryOrCreate}}
         - {name: credentials, secret: {secretName: {{ .Release.Name }}-ship, defaultMode: 256}} # 0400
+        {{- range .Values.ship.volumes }}
+        - {{ toJson . }}
+        {{- end }}
 ---
 {{ include "shardlight.reader" $ship }}
 {{- end }}

@@ -7,7 +7,7 @@ import (
 )
 
 // otherEvent matches the name of a time that is not that of logging. The names of that one are too many to list.
-var otherEvent = regexp.MustCompile(`(?i)expir|until|since|deadline|valid|birth|before|after|sched|retry|renew|issued|modified|updated|deleted|cursor|cutoff|deliver|` +
+var otherEvent = newLabelPattern(`(?i)expir|until|since|deadline|valid|birth|before|after|sched|retry|renew|issued|modified|updated|deleted|cursor|cutoff|deliver|` +
 	`(?:^|[^a-z])(?:next|last|prev|first|oldest|newest)|(?:^|[^a-z])(?:due|eta|exp|dob|from|to)(?:$|[^a-z]|date|time|at)`)
 
 // isMentioned reports whether a time after this text is a value that the line is about: one in
@@ -41,7 +41,7 @@ func IsInSentence(before, level string) bool {
 func unescapedQuotes(text string) int { return strings.Count(text, `"`) - strings.Count(text, `\"`) }
 
 // ownTime matches the names that may be that of the time of logging. "date" is as often an order's.
-var ownTime = regexp.MustCompile(`(?i)time|stamp|log|utc|event|emit|occur|receiv|record|writ|generat|start|(?:^|[^a-z])(?:t|ts|dt|rt|when|now)$|(?-i:Ts)$|^at$`)
+var ownTime = newLabelPattern(`(?i)time|stamp|log|utc|event|emit|occur|receiv|record|writ|generat|start|(?:^|[^a-z])(?:t|ts|dt|rt|when|now)$|(?-i:Ts)$|^at$`)
 
 // isNested reports whether a time between two texts is a part of some larger value:
 // a pair's quoted sentence or list, a printed object, or JSON that follows a level.

@@ -11,7 +11,7 @@ import (
 )
 
 // A word keeps its settings and places if those list minPlacedStrings. Fewer strings cost little to read.
-const minPlacedStrings = 24
+const minPlacedStrings = 32
 
 // finishedWords is what a wordIndex has gathered.
 type finishedWords struct {

@@ -272,6 +272,9 @@ They replay at `3df7d93c`, with `go test ./internal/testing/sim -run 'TestSeeds$
 
 `limits_test.go` has a script for each of the first three.
 
+Seed 328 with `-sums -delete` failed at `a4965331`, and no longer has that history. Beside a stuck shard each round is made to take 350 ms, so four fit. Its count needed four with its diverted batches,
+and a fifth because the simulation had shrunk its credit. That one round is no longer delayed.
+
 The removal of each rule is planted in `pair_bugs_test.go`. Eleven were found by seeds, within 106 of them. The other seven were not found in 200 seeds, so each has a script of its counterexample, which finds it at once.
 
 ```sh

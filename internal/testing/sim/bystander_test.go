@@ -3,6 +3,8 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
+	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -48,7 +50,7 @@ func (w *world) askBesideAStuckShard(g *gateway, idle func() bool) {
 	w.stuck = new(line.ShardID(w.rand.IntN(w.plan.shards)))
 	w.ask(q, g, func(*question, string) {})
 	w.runUntil(healthyWithin, idle)
-	w.stuck = nil
+	w.stuck, w.askedWithNoLimit = nil, nil
 	w.run(2 * patientSearch) // The gateway forgets the delays.
 }
 
@@ -60,12 +62,25 @@ func (w *world) stall(m msg.Message) time.Duration {
 		return 0
 	case w.isStuck(int(request.Asking().Shard)):
 		return patientSearch
+	case w.stuck != nil && w.makesUpForSmallCredit(m):
+		return 0
 	case w.stuck != nil:
 		return bystanderDelay
 	case w.plan.stalls && !w.healing && w.oneIn(5):
 		return w.upTo(time.Second)
 	}
 	return 0
+}
+
+// makesUpForSmallCredit reports whether a request is a shard's first with no limit, which only the shrunken credit made
+// necessary. A count with diverted batches can need four rounds without it, and a fifth slow one cannot fit in the deadline.
+func (w *world) makesUpForSmallCredit(m msg.Message) bool {
+	count, ok := m.(*msg.Count)
+	if !ok || !w.plan.smallCredits || count.Bytes < math.MaxInt32 || slices.Contains(w.askedWithNoLimit, count.Shard) {
+		return false
+	}
+	w.askedWithNoLimit = append(w.askedWithNoLimit, count.Shard)
+	return true
 }
 
 func (w *world) isStuck(shard int) bool { return w.stuck != nil && int(*w.stuck) == shard }

@@ -44,6 +44,8 @@ type world struct {
 	cutOff    []int         // the sites in a zone that every shard must serve without
 	healedAt  time.Duration
 	hasty     bool // the operator accepts a loss as soon as control offers that
+	// askedWithNoLimit lists shards, while one is stuck.
+	askedWithNoLimit []line.ShardID
 	// From servingSince on, writes must succeed and searches be complete.
 	servingSince time.Duration
 	// Until backloggedUntil, a gateway may act on some node's report of a long queue.

@@ -22,10 +22,13 @@ import (
 // The first pages are the replies of a counter, which settles who counts each diverted batch. A merged page cannot
 // be taken back. So the sum starts over if the counter replaces one, or if a later page comes from a replica with other such batches.
 
+// maxPagerTries allows for a sum to meet new diverted batches, then their copies, and a few that come meanwhile.
+const maxPagerTries = 4
+
 // newPager asks for the first pages. The pass's request has all but the Page's ticket, range and credit.
 func (g *Group) newPager(of *pass, try int, turn *sumTurn) *pager {
 	c, request := g.call, of.request
-	p := &pager{pass: of, call: c, group: g, turn: turn, shards: make([]pagedShard, c.Shards), lastTry: try == maxCountTries}
+	p := &pager{pass: of, call: c, group: g, turn: turn, shards: make([]pagedShard, c.Shards), lastTry: try == maxPagerTries}
 	// The first try takes it that no diverted batch will turn up. The second waits for that, but not for a dead shard.
 	switch now := fanout.Now(); try {
 	case 1:
@@ -101,7 +104,7 @@ func (p *pager) nextRange() {
 }
 
 func (p *pager) finish() (o outcome, err error) {
-	p.firsts.settleShort(func(shard line.ShardID) bool { return p.shards[shard].short })
+	p.firsts.ledger.SettleShort(func(shard line.ShardID) bool { return p.shards[shard].short })
 	o.gaps = gapsOf(len(p.shards), func(shard line.ShardID) string {
 		if reason := p.firsts.missing(shard); reason != "" || !p.shards[shard].short {
 			return reason
@@ -109,7 +112,7 @@ func (p *pager) finish() (o outcome, err error) {
 		return p.call.Fanout.Unfinished(shard)
 	})
 	for i := range p.shards {
-		if first := p.firsts.shards[i].reply; first != nil {
+		if first := p.firsts.ledger.Reply(line.ShardID(i)); first != nil {
 			o.lines, o.census = o.lines+first.Total, agg.MergeCensuses(o.census, first.Census)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/critpath"
+	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -111,7 +112,7 @@ func (p *pager) sumRange() (until scatter.Time, done bool, err error) {
 		return 0, false, err
 	}
 	until = p.spareLaterRanges()
-	if !p.firsts.settle() && p.firsts.restarts > 0 { // What the new first pages say will serve the next try too.
+	if !p.firsts.settle() && p.firsts.ledger.StartedOver() { // What the new first pages say will serve the next try too.
 		return c.Budget.Deadline(), false, nil
 	}
 	if err := p.joinFirstPages(); err != nil {
@@ -123,7 +124,7 @@ func (p *pager) sumRange() (until scatter.Time, done bool, err error) {
 			return 0, false, err
 		}
 	}
-	switch now, idle := fanout.Now(), p.firsts.settled && p.group.owed[p.part] == 0; {
+	switch now, idle := fanout.Now(), p.firsts.ledger.Settled() && p.group.owed[p.part] == 0; {
 	case c.sumUntil != 0 && now >= c.sumUntil:
 		return 0, false, errOverdue
 	case len(p.arrived) > 0:
@@ -135,7 +136,7 @@ func (p *pager) sumRange() (until scatter.Time, done bool, err error) {
 		return p.sumRange()
 	case idle:
 		return 0, true, p.endRange()
-	case !p.firsts.settled && now < p.mergeFrom:
+	case !p.firsts.ledger.Settled() && now < p.mergeFrom:
 		until = min(until, p.mergeFrom)
 	}
 	return min(until, cmp.Or(c.sumUntil, until)), false, nil
@@ -155,10 +156,10 @@ func (p *pager) spareLaterRanges() (next scatter.Time) {
 
 // joinFirstPages takes the first pages that are due into the range at hand.
 func (p *pager) joinFirstPages() error {
-	n, eager := p.firsts, fanout.Now() >= p.mergeFrom
+	n, settled, eager := p.firsts, p.firsts.ledger.Settled(), fanout.Now() >= p.mergeFrom
 	for i := range p.shards {
-		s, reply := &p.shards[i], n.shards[i].reply
-		unresolved := !n.settled && n.owes(&n.shards[i])
+		s, reply := &p.shards[i], n.ledger.Reply(line.ShardID(i))
+		unresolved := !settled && n.owes(line.ShardID(i))
 		switch {
 		case p.mustStartOver || s.first != nil && (s.first != reply || unresolved):
 			return errStartOver
@@ -166,7 +167,7 @@ func (p *pager) joinFirstPages() error {
 			continue
 		case reply.Outcome != msg.Counted:
 			return refusalIn(reply)
-		case !n.settled && (!eager || reply.Next == agg.LastPlace):
+		case !settled && (!eager || reply.Next == agg.LastPlace):
 			continue
 		}
 		s.first, s.joined, s.next = reply, true, p.table.From
@@ -225,10 +226,10 @@ func (p *pager) Reply(shard line.ShardID, reply msg.Reply) error {
 	case !ok:
 		return fmt.Errorf("a count was answered with a %T", reply)
 	case m.Outcome == msg.LacksLists:
-		s.request.Known = *p.firsts.known.of(shard)
+		s.request.Known = p.firsts.ledger.WholeLists(shard)
 	case m.Outcome == msg.TooLarge:
 		return errTooLarge
-	case m.Outcome != msg.Counted || !sameSet(m.Held, s.first.Held) || !sameSet(m.HeldAway, s.first.HeldAway):
+	case m.Outcome != msg.Counted || !diverted.Agree(m, s.first):
 		if p.lastTry {
 			return errStartOver
 		}
@@ -243,10 +244,6 @@ func (p *pager) Reply(shard line.ShardID, reply msg.Reply) error {
 		p.census = agg.MergeCensuses(p.census, m.Census)
 	}
 	return nil
-}
-
-func sameSet(a, b []int) bool {
-	return slices.Equal(a, b) || slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
 }
 
 // mergeSome merges up to a third of the credit, so that the shards go on working, and the rounds never wait long.
@@ -323,7 +320,10 @@ func (p *pager) endRange() error {
 		s := &p.shards[i]
 		s.short = s.short || s.next.Before(p.table.To)
 	}
-	return p.firsts.eachDiverted(func(holder line.ShardID, d *msg.DivertedCounts) error {
-		return p.merge(shardCells{shard: holder, cells: d.States})
-	})
+	for holder, d := range p.firsts.ledger.Apart {
+		if err := p.merge(shardCells{shard: holder, cells: d.States}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -154,7 +155,7 @@ func TestACopyThatReachesItsHomeBetweenPagesCountsOnce(t *testing.T) {
 	})})
 	saveGroups(r, 500, 2)
 	batch := r.save(groupRecords(500, 2), 0, 1)
-	for range shortDiversions { // That replica must then ask for the list of diverted batches.
+	for range diverted.ShortList { // That replica must then ask for the list of diverted batches.
 		r.save(groupRecords(5, 1), 0, 1)
 	}
 	expectEveryRow(t, r.stats("q", "* | stats sum(n) by id"), 500, "sum(n)", 3)

@@ -20,20 +20,22 @@ type countPart struct {
 
 // eachPart visits the parts of the latest replies, until one is a refusal or visit fails.
 func (n *counter) eachPart(visit func(countPart) error) error {
-	for i := range n.shards {
-		s := &n.shards[i]
-		if s.reply == nil {
+	for shard := range line.ShardID(len(n.shards)) {
+		reply := n.ledger.Reply(shard)
+		if reply == nil {
 			continue
 		}
-		if err := refusalIn(s.reply); err != nil {
+		if err := refusalIn(reply); err != nil {
 			return err
 		}
-		part := countPart{shard: line.ShardID(i), table: s.reply.Table, states: s.reply.States, reply: s.reply, narrowed: s.answered.secondPass && n.only != nil}
-		if err := visit(part); err != nil {
+		if err := visit(countPart{shard: shard, table: reply.Table, states: reply.States, reply: reply, narrowed: n.isNarrowed(shard)}); err != nil {
 			return err
 		}
 	}
-	return n.eachDiverted(func(shard line.ShardID, d *msg.DivertedCounts) error {
-		return visit(countPart{shard: shard, table: d.Table, states: d.States})
-	})
+	for shard, d := range n.ledger.Apart {
+		if err := visit(countPart{shard: shard, table: d.Table, states: d.States}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/critpath"
+	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -17,8 +17,8 @@ import (
 
 // counter gathers one count. Every number that it returns is exact.
 //
-// It asks a shard again for two reasons, and replaces that shard's reply. A
-// diverted batch may lie on two shards: see count_diverted.go. A shard whose
+// It asks a shard again for two reasons, and replaces that shard's reply. Its
+// ledger may need to know who holds a diverted batch. A shard whose
 // values outgrew its credit takes part in a second pass: it gives them all if
 // there is room, and otherwise its counts of the values that lead so far.
 // Neither waits for a slow shard.
@@ -28,26 +28,20 @@ type counter struct {
 	part    int
 	request msg.Count
 	limits  CountLimits
-	shards  []countShard
+	// ledger keeps the replies.
+	ledger *diverted.Ledger
+	shards []countShard
 	// dictionary is nil unless counts may be packed.
 	dictionary *dictionaryUse
 	// heard counts the shards that have replied.
 	heard int
 	// held is the bytes taken from the pool for replies to come, and forced those by which replies passed that.
 	held, forced int
-	// known has the diverted batches that earlier counts met, and diverted those that stand-ins counted apart.
-	known     *knownDiversions
-	diverted  map[line.BatchID]*divertedBatch
-	conflicts []conflict
-	// dated is the question for the shards that are diverting.
-	dated msg.DatedBatches
 
 	// undercount is how short the first replies may have been for any one value.
 	undercount uint64
-	// planned is set once the second pass has begun, and settled once no more is asked.
-	planned, settled bool
-	// restarts counts the times that it has started over.
-	restarts int
+	// planned is set once the second pass has begun.
+	planned bool
 	// only, if set, is the values of the second pass. No other has over unlisted lines.
 	only     []string
 	unlisted uint64
@@ -57,90 +51,63 @@ type counter struct {
 	large bool       // it has a permit for one of the large tallies
 }
 
-// countShard is one shard's part in a count.
-type countShard struct {
-	reply *msg.Counts // the latest
-	// diverted is from its first reply, or the first without folding. A batch that turns up only later was not saved when the count began.
-	diverted []msg.DivertedCounts
-	// holds lists the newly met diverted batches whose home it is. It owes a verdict on them.
-	holds []line.BatchRef
-	// mustUnfold is set by a conflict.
-	mustUnfold bool
-	// lacksLists counts the replies in which a replica has said that it does.
-	lacksLists int
-	// diverting and youngLists are set by askForDated and sendYoungLists.
-	diverting, youngLists bool
-	// asked is its latest question, and answered that of reply.
-	asked, answered countQuestion
-	// late says that some of its diverted batches had to be left out.
-	late bool
-	// overflowed says that it had too many to count apart, and gave no counts.
-	overflowed bool
-	// named is the batches that it then gave. omitted are those that it is told to leave out, after an earlier try.
-	named   []msg.DivertedCounts
-	omitted []line.BatchRef
-}
+// countShard says whether a shard's latest question, and that of its reply, are of the second pass.
+type countShard struct{ askedSecond, answeredSecond bool }
 
-// countQuestion is what differs between a count's requests.
-type countQuestion struct {
-	holds, lackedLists int
-	secondPass, fold   bool
-}
+const reasonManyDiverted = "the shard has too many values in diverted batches to count them in time: ask again, or narrow the time range"
 
 func (g *Group) newCounter(request msg.Count, limits CountLimits) *counter {
-	m := g.call.service.cluster.Map()
-	request.Strays = m.StraysToCount()
-	g.call.service.diversions.follow(m, &request.Strays, request.From-request.Compare)
-	n := &counter{
-		call: g.call, group: g, request: request, limits: limits, held: limits.prepaid,
-		shards: make([]countShard, g.call.Shards), diverted: map[line.BatchID]*divertedBatch{},
-		known: g.call.service.diversions.known(fanout.Now()),
-	}
+	c, m := g.call, g.call.service.cluster.Map()
+	n := &counter{call: c, group: g, request: request, limits: limits, held: limits.prepaid, shards: make([]countShard, c.Shards)}
+	config := diverted.Config{Map: m, Shards: c.Shards, Request: &n.request, WallClock: c.service.Now(), Halfway: c.Budget.Arrival + c.Budget.Timeout/2}
+	n.ledger = c.service.diversions.Open(config, fanout.Now())
 	if limits.Packed {
-		g.call.service.dictionaries.large.Store(m.ClusterVersion >= shardmap.VersionLargeDictionaries)
-		n.dictionary = g.call.service.dictionaries.open(request.By, len(n.shards), m.DeleteCount(), fanout.Now())
+		c.service.dictionaries.large.Store(m.ClusterVersion >= shardmap.VersionLargeDictionaries)
+		n.dictionary = c.service.dictionaries.open(request.By, len(n.shards), m.DeleteCount(), fanout.Now())
 	}
 	n.part = g.add(n)
 	g.counters = append(g.counters, n)
-	n.askAboutUnpublished()
-	n.askForDated(m, fanout.Now())
-	n.sendYoungLists(fanout.Now())
-	for i := range n.shards {
-		n.askIfOwed(line.ShardID(i))
-	}
+	n.askAll()
 	return n
 }
 
+// isNarrowed reports whether a shard's reply has only the values of the second pass.
+func (n *counter) isNarrowed(shard line.ShardID) bool {
+	return n.shards[shard].answeredSecond && n.only != nil
+}
+
 // isCutShort reports whether a shard's reply lacks values that the count needs.
-func (n *counter) isCutShort(s *countShard) bool {
-	return s.reply != nil && s.reply.MaxUndercount > 0 && (!s.answered.secondPass || n.only == nil)
+func (n *counter) isCutShort(shard line.ShardID) bool {
+	reply := n.ledger.Reply(shard)
+	return reply != nil && reply.MaxUndercount > 0 && !n.isNarrowed(shard)
 }
 
 // owes reports whether a shard's reply is absent, or will not do.
-func (n *counter) owes(s *countShard) bool {
-	unresolved := s.answered.holds < len(s.holds) || s.answered.fold && s.mustUnfold
-	return s.reply == nil || s.late || unresolved && !n.settled || n.isCutShort(s) && (n.planned || n.settled)
+func (n *counter) owes(shard line.ShardID) bool {
+	return n.ledger.Owes(shard) || n.isCutShort(shard) && (n.planned || n.ledger.Settled())
+}
+
+func (n *counter) askAll() {
+	for i := range n.shards {
+		n.askIfOwed(line.ShardID(i))
+	}
 }
 
 // askIfOwed also brings up to date a question that is still waiting for its round.
 func (n *counter) askIfOwed(shard line.ShardID) {
-	s := &n.shards[shard]
-	if !n.settled && !s.overflowed && n.owes(s) && !n.group.isOpen(n.part, shard) {
-		s.asked = countQuestion{holds: len(s.holds), secondPass: n.planned, fold: !s.mustUnfold, lackedLists: s.lacksLists}
+	if !n.ledger.Settled() && !n.ledger.Overflowed(shard) && n.owes(shard) && !n.group.isOpen(n.part, shard) {
+		n.ledger.Ask(shard)
+		n.shards[shard].askedSecond = n.planned
 		n.group.want(n.part, shard)
 	}
 }
 
 func (n *counter) Request(shard line.ShardID) msg.Request {
-	s, r := &n.shards[shard], &n.request
-	r.Holds, r.Only, r.Bytes = s.holds[:s.asked.holds], nil, math.MaxInt32
-	r.Known, r.Fold, r.Omit = n.diversionsFor(shard), s.asked.fold, s.omitted
-	r.Strays.Shard, r.Dated = shard, msg.DatedBatches{}
-	if s.diverting {
-		r.Dated = n.dated
-	}
+	r := &n.request
+	n.ledger.Fill(shard, r)
+	r.Only, r.Bytes = nil, math.MaxInt32
 	switch {
-	case s.asked.secondPass:
+	case n.shards[shard].askedSecond:
 		r.Only = n.only
 	case r.By != "":
 		r.Bytes = n.limits.firstBytes(len(n.shards))
@@ -154,9 +121,9 @@ func (n *counter) Request(shard line.ShardID) msg.Request {
 
 func (n *counter) Reason(shard line.ShardID) critpath.Reason {
 	switch s := &n.shards[shard]; {
-	case s.asked.secondPass && !s.answered.secondPass:
+	case s.askedSecond && !s.answeredSecond:
 		return critpath.Values
-	case s.reply != nil || s.lacksLists > 0 || len(s.omitted) > 0:
+	case n.ledger.AsksAgain(shard):
 		return critpath.Diverted
 	}
 	return ""
@@ -167,19 +134,23 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 	if !ok {
 		return fmt.Errorf("a count was answered with a %T", reply)
 	}
-	s := &n.shards[shard]
 	switch m.Outcome {
 	case msg.Counted, msg.TooManySteps, msg.TooLarge, msg.ManyCells: // refusalIn reports those, if this is still the shard's reply by then.
-	case msg.LacksLists:
-		s.lacksLists++
-		n.askIfOwed(shard)
-		return nil
-	case msg.ManyDiverted:
-		n.noteOverflow(shard, m.Diverted)
-		return nil
+		if err := n.accept(shard, m); err != nil {
+			return err
+		}
+	case msg.LacksLists, msg.ManyDiverted:
 	default:
 		return fmt.Errorf("a count had the unknown outcome %d", m.Outcome)
 	}
+	for _, concerned := range n.ledger.Add(shard, m, fanout.Now()) {
+		n.askIfOwed(concerned)
+	}
+	return nil
+}
+
+// accept checks a reply's counts, has the pool count them, and notes how short they may be.
+func (n *counter) accept(shard line.ShardID, m *msg.Counts) error {
 	size, largest, err := n.check(shard, m)
 	if err != nil {
 		return fmt.Errorf("the replica's counts cannot be read: %w", err)
@@ -189,20 +160,15 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		n.group.refusal = err
 		return err
 	}
-	first, unfolded := s.reply == nil, s.answered.fold && !s.asked.fold
-	s.reply, s.answered = m, s.asked
-	if first {
+	s := &n.shards[shard]
+	s.answeredSecond = s.askedSecond
+	if n.ledger.Reply(shard) == nil {
 		n.heard++
 	}
-	if first || unfolded {
-		s.diverted = m.Diverted
-		n.noteDiverted(shard, m.Diverted)
-	}
-	n.noteHeld(shard, m)
-	if !s.answered.secondPass || n.only == nil {
+	if !n.isNarrowed(shard) {
 		n.dictionary.note(shard, m, &n.cells)
 	}
-	if !s.answered.secondPass {
+	if !s.answeredSecond {
 		n.undercount += m.MaxUndercount
 		if n.only != nil { // The leaders were chosen without this reply.
 			n.unlisted += largest + m.MaxUndercount
@@ -211,8 +177,6 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 		// Values can grow between the passes. The counts would then be short.
 		return errors.New("the shard's values outgrew their credit")
 	}
-	n.settleByDated(shard)
-	n.askIfOwed(shard)
 	return nil
 }
 
@@ -239,8 +203,8 @@ func (n *counter) charge(size int) error {
 // check refuses a reply that could not be summed, so that its shard alone goes missing.
 // It returns the size of the reply's tables, and the most lines that they can give one value.
 func (n *counter) check(shard line.ShardID, m *msg.Counts) (size int, largest uint64, err error) {
-	if !allBelow(m.Held, n.shards[shard].asked.holds) || !allBelow(m.HeldAway, len(n.known.of(shard).Away)) {
-		return 0, 0, errors.New("they name a batch that was not asked about")
+	if err := n.ledger.Check(shard, m); err != nil {
+		return 0, 0, err
 	}
 	largest, err = m.Table.Largest(&n.cells)
 	size = len(m.Table) + len(m.States)
@@ -254,17 +218,13 @@ func (n *counter) check(shard line.ShardID, m *msg.Counts) (size int, largest ui
 	return size + len(m.Packed), largest + packed, errors.Join(err, packedErr)
 }
 
-func allBelow(indexes []int, length int) bool {
-	return !slices.ContainsFunc(indexes, func(i int) bool { return i < 0 || i >= length })
-}
-
-func (n *counter) Excluded(line.ShardID) {}
+func (n *counter) Excluded(shard line.ShardID) { n.ledger.Exclude(shard) }
 
 // advance begins the second pass if that is due, and returns when to look again. The pass
 // waits for every first reply, but once a quarter of the time has gone, for only half of them.
 func (n *counter) advance() (next scatter.Time) {
 	budget := n.call.Budget
-	if n.planned || n.settled || n.undercount == 0 || n.limits.onePass {
+	if n.planned || n.ledger.Settled() || n.undercount == 0 || n.limits.onePass {
 		return budget.Deadline()
 	}
 	if owed := n.group.owed[n.part]; owed > 0 {
@@ -277,9 +237,8 @@ func (n *counter) advance() (next scatter.Time) {
 		}
 	}
 	n.planned = true
-	n.err = n.planSecondPass()
-	for i := 0; i < len(n.shards) && n.err == nil; i++ {
-		n.askIfOwed(line.ShardID(i))
+	if n.err = n.planSecondPass(); n.err == nil {
+		n.askAll()
 	}
 	return budget.Deadline()
 }
@@ -293,7 +252,7 @@ func (n *counter) planSecondPass() (err error) {
 	}
 	need, possible := 0, true
 	for i := range n.shards {
-		if reply := n.shards[i].reply; reply != nil && reply.MaxUndercount > 0 {
+		if reply := n.ledger.Reply(line.ShardID(i)); reply != nil && reply.MaxUndercount > 0 {
 			need += max(reply.NeedBytes, len(reply.Table))
 			possible = possible && reply.NeedBytes > 0
 		}
@@ -329,11 +288,11 @@ func (n *counter) takeForLeaders() int {
 func (n *counter) leastUndercount() uint64 {
 	least := n.undercount
 	for i := range n.shards {
-		switch s := &n.shards[i]; {
-		case len(s.diverted) > 0 || s.reply != nil && !s.reply.WholeRows:
+		switch reply := n.ledger.Reply(line.ShardID(i)); {
+		case n.ledger.HasApart(line.ShardID(i)) || reply != nil && !reply.WholeRows:
 			return 0
-		case s.reply != nil:
-			least = min(least, s.reply.MaxUndercount)
+		case reply != nil:
+			least = min(least, reply.MaxUndercount)
 		}
 	}
 	return least
@@ -341,26 +300,28 @@ func (n *counter) leastUndercount() uint64 {
 
 // settle does what the replies so far allow, and reports whether it is now settled which of them count.
 func (n *counter) settle() bool {
-	for !n.settled && n.group.owed[n.part] == 0 {
-		if n.advance(); n.group.owed[n.part] > 0 {
-			break
+	for !n.ledger.Settled() && n.group.owed[n.part] == 0 {
+		switch n.advance(); {
+		case n.group.owed[n.part] > 0:
+		case n.ledger.StartOver(fanout.Now()):
+			clear(n.shards)
+			n.heard, n.undercount, n.planned, n.only, n.unlisted, n.err = 0, 0, false, nil, 0, nil
+			n.askAll()
+		default:
+			n.ledger.Settle()
+			n.ledger.SettleShort(n.isCutShort)
+			n.dictionary.learn()
 		}
-		if n.restarts+1 < maxCountTries && n.startOver() {
-			continue
-		}
-		n.settled = true
-		n.settleDiverted()
-		n.dictionary.learn()
 	}
-	return n.settled
+	return n.ledger.Settled()
 }
 
 // missing says why a shard did not answer, or is "" if it did.
 func (n *counter) missing(shard line.ShardID) string {
-	if n.shards[shard].overflowed {
+	if n.ledger.Overflowed(shard) {
 		return reasonManyDiverted
 	}
-	if n.owes(&n.shards[shard]) {
+	if n.owes(shard) {
 		return n.call.Fanout.Unfinished(shard)
 	}
 	return ""
@@ -408,7 +369,7 @@ func (n *counter) tally(largest int) (*tally, error) {
 		return err
 	})
 	if err == nil {
-		_, err = t.add(n.dictionary.sum(n.shards, t.has, largest))
+		_, err = t.add(n.dictionary.sum(n.ledger.Reply, t.has, largest))
 	}
 	if err != nil {
 		return nil, err

@@ -64,7 +64,7 @@ func (ds *dictionaries) open(field string, shards, deletions int, now scatter.Ti
 	defer ds.mu.Unlock()
 	var d *dictionary
 	ds.latest = slices.DeleteFunc(ds.latest, func(old *dictionary) bool {
-		outdated := old.deletions < deletions || len(old.taught) < shards || now-old.began > relearnAfter && old.use() == nil
+		outdated := old.deletions < deletions || len(old.taught) < shards || now-old.began > relearnAfter && old.use(shards) == nil
 		if old.field == field && !outdated {
 			d = old
 		}
@@ -82,21 +82,23 @@ func (ds *dictionaries) open(field string, shards, deletions int, now scatter.Ti
 		}
 	}
 	ds.latest = slices.Insert(ds.latest[:min(len(ds.latest), maxDictionaries-1)], 0, d)
-	return d.use()
+	return d.use(shards)
 }
 
-func (d *dictionary) use() *dictionaryUse {
+func (d *dictionary) use(shards int) *dictionaryUse {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.overflow {
 		return nil
 	}
-	return &dictionaryUse{dictionary: d, values: d.values, spelled: map[string]bool{}}
+	return &dictionaryUse{dictionary: d, shards: shards, values: d.values, spelled: map[string]bool{}}
 }
 
 // dictionaryUse is one count's use of a dictionary. Nil stands for none.
 type dictionaryUse struct {
 	dictionary *dictionary
+	// shards is how many the count asks, which may be fewer than the dictionary knows.
+	shards int
 	// values is as of the count's start, and spelled has those that shards have sent since.
 	values  []string
 	spelled map[string]bool
@@ -169,7 +171,7 @@ func (u *dictionaryUse) add(shard int, m *msg.Counts) {
 		return
 	}
 	if u.sums == nil {
-		u.sums, u.summed = make([]uint64, u.places()), make([]*msg.Counts, len(u.dictionary.taught))
+		u.sums, u.summed = make([]uint64, u.places()), make([]*msg.Counts, u.shards)
 	}
 	m.Packed.AddTo(u.sums)
 	u.summed[shard], u.replaced = m, u.replaced || u.summed[shard] != nil
@@ -177,19 +179,19 @@ func (u *dictionaryUse) add(shard int, m *msg.Counts) {
 
 // sum returns a table of the packed counts in the shards' latest replies. It has the values that
 // other tables have spelled, and only so many of the largest of the rest, whose counts are complete.
-func (u *dictionaryUse) sum(shards []countShard, isSpelled func(string) bool, largest int) (table msg.Table) {
+func (u *dictionaryUse) sum(latest func(line.ShardID) *msg.Counts, isSpelled func(string) bool, largest int) (table msg.Table) {
 	if u == nil || u.sums == nil {
 		return nil
 	}
-	for i := range shards {
-		u.replaced = u.replaced || u.summed[i] != nil && u.summed[i] != shards[i].reply
+	for i, summed := range u.summed {
+		u.replaced = u.replaced || summed != nil && summed != latest(line.ShardID(i))
 	}
 	if u.replaced {
 		clear(u.sums)
 		clear(u.summed)
 		u.replaced = false
-		for i := range shards {
-			u.add(i, shards[i].reply)
+		for i := range u.summed {
+			u.add(i, latest(line.ShardID(i)))
 		}
 	}
 	add := func(i int32) { table = table.AppendRow(u.values[i], true, []msg.Cell{{Count: u.sums[i]}}) }

@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -65,8 +66,8 @@ func TestACountTakesOneRoundWhileAShardIsDiverting(t *testing.T) {
 		if r.countNow() != 1 {
 			t.Error("the first batch that a home diverts was not asked about")
 		}
-		for i := range 20 * shortDiversions {
-			age := rand.N(datedWithin - 2*datedAhead)
+		for i := range 20 * diverted.ShortList {
+			age := rand.N(diverted.DatedWithin - 2*diverted.DatedAhead)
 			r.saveDated(age, 0, 0)
 			if i%3 == 0 {
 				r.saveDated(age, 0, 0, 1+i%2)
@@ -86,13 +87,13 @@ func TestAHomeIsAskedAgainAboutBatchesThatItCouldNotName(t *testing.T) {
 	onFakeClock(t, rigConfig{shards: 2, sealLines: 500}, func(t *testing.T, r *rig) {
 		r.saveDated(time.Second, 0, 1)
 		r.countNow()
-		for _, age := range []time.Duration{-2 * datedWithin, 2 * datedWithin} {
+		for _, age := range []time.Duration{-2 * diverted.DatedWithin, 2 * diverted.DatedWithin} {
 			r.saveDated(age, 0, 0, 1)
 			if r.countNow() != 1 {
 				t.Errorf("a batch that is %v old was not asked about", age)
 			}
 		}
-		for range mostDated {
+		for range diverted.MostDated {
 			r.saveDated(time.Second, 0, 0)
 		}
 		r.saveDated(2*time.Second, 0, 0, 1)
@@ -126,7 +127,7 @@ func TestNoShardNamesItsBatchesBeforeTheUpgradeOrLongAfterAnOutage(t *testing.T)
 			r.saveDated(time.Second, 0, 1)
 			r.countNow()
 			r.countNow()
-			time.Sleep(divertingFor + time.Second)
+			time.Sleep(diverted.DivertingFor + time.Second)
 			r.countNow()
 			if asked.Load() != want {
 				t.Errorf("at version %d, %d counts asked for a shard's batches", version, asked.Load())

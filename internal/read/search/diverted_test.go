@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/replication/replica"
@@ -35,10 +36,13 @@ func (r *rig) divert(lines, home, standIn int) line.Batch {
 // learn counts, and has the gateway publish what it met without the usual delay.
 func (r *rig) learn() {
 	r.checkByValue(r.count("by", "v"))
-	d := &r.service.diversions
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.publishedAt -= time.Minute
+	r.service.diversions.Publish(fanout.Now())
+}
+
+// meet has the gateway learn of a batch from a count under some map.
+func (r *rig) meet(m *shardmap.Map, b line.Batch, home, standIn line.ShardID) {
+	earlier := r.service.diversions.Open(diverted.Config{Map: m, Shards: len(m.Shards), Request: new(msg.Count)}, fanout.Now())
+	earlier.Add(standIn, &msg.Counts{Diverted: []msg.DivertedCounts{{Ref: b.BatchRef, Home: home}}}, fanout.Now())
 }
 
 // Copies of diverted batches turn up between counts, at their homes and on other stand-ins.
@@ -50,7 +54,7 @@ func TestCountsStayExactAsCopiesOfKnownBatchesTurnUp(t *testing.T) {
 		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		var batches []line.Batch
 		for range 4 {
-			for range rng.IntN(3 * shortDiversions) {
+			for range rng.IntN(3 * diverted.ShortList) {
 				batches = append(batches, r.divert(1+rng.IntN(1<<rng.IntN(10)), rng.IntN(shards), rng.IntN(shards)))
 			}
 			r.learn()
@@ -82,7 +86,7 @@ func TestAPastOutageCostsLaterCountsNothing(t *testing.T) {
 		}
 		r.learn()
 		r.learn()
-		time.Sleep(divertingFor + time.Second)
+		time.Sleep(diverted.DivertingFor + time.Second)
 		// Each of the nine replicas is sent its lists once, when it is first asked.
 		for count := 1; ; count++ {
 			listed.Store(0)
@@ -153,8 +157,8 @@ func TestACountIsExactWhenABatchHasChangedItsHome(t *testing.T) {
 			if c.atHome {
 				r.store(b, home)
 			}
-			r.service.diversions.noteStoodIn(home, []msg.DivertedCounts{{Ref: b.BatchRef, Home: c.formerHome}}, fanout.Now())
-			r.service.diversions.latest(fanout.Now())
+			r.meet(r.service.cluster.Map(), b, c.formerHome, home)
+			r.service.diversions.Publish(fanout.Now())
 			for range 3 {
 				r.learn()
 			}
@@ -178,8 +182,7 @@ func TestACountIsExactWhenABatchReturnsToItsStandInWithAnotherHome(t *testing.T)
 			r.store(b, home)
 			earlier := r.service.cluster.Map().Clone()
 			undo(earlier)
-			r.service.diversions.follow(earlier, new(shardmap.Strays), 0)
-			r.service.diversions.noteStoodIn(standIn, []msg.DivertedCounts{{Ref: b.BatchRef, Home: formerHome}}, fanout.Now())
+			r.meet(earlier, b, formerHome, standIn)
 			r.learn()
 		})
 	}

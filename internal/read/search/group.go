@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/critpath"
+	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -214,8 +215,7 @@ func (g *Group) Request(shard line.ShardID) msg.Request {
 	for _, part := range parts {
 		*part.Asking() = msg.Ask{}
 	}
-	listOnce(parts)
-	askForDatedOnce(parts)
+	diverted.AskOnce(parts)
 	return &g.several
 }
 
@@ -244,7 +244,7 @@ func (g *Group) Reply(shard line.ShardID, reply msg.Reply) error {
 	if len(replies) != asked {
 		return fmt.Errorf("%d questions got %d answers", asked, len(replies))
 	}
-	var dated msg.DatedBatches
+	diverted.ShareAnswers(replies)
 	for _, reply := range replies {
 		part := s.open.first()
 		s.open &^= 1 << part
@@ -255,7 +255,6 @@ func (g *Group) Reply(shard line.ShardID, reply msg.Reply) error {
 			continue
 		}
 		s.putOff &^= 1 << part
-		shareDated(g.parts[part], reply, &dated)
 		if err := g.parts[part].Reply(shard, reply); err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/throttle"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -90,7 +91,7 @@ type Service struct {
 	// probers is a semaphore, with an element for each answer that is probing the shards for hints.
 	probers    chan struct{}
 	sightings  sightingsByList
-	diversions diversions
+	diversions diverted.Memory
 
 	dictionaries dictionaries
 	flights      flights

@@ -18,9 +18,9 @@ func init() {
 	mutants = append(mutants,
 		plant("a later round waits for the slowest shard", "read/search/group.go",
 			"if s.open == 0 {", "if s.open == 0 && (!s.asked || g.call.Fanout.Open() == 0) {"),
-		plant("a home is not asked about a diverted batch", "read/search/count_diverted.go",
+		plant("a home is not asked about a diverted batch", "read/diverted/ledger.go",
 			"home.holds = append(home.holds, d.Ref)", "b.index = alreadyAsked"),
-		plant("a folded batch's second copy goes unnoticed", "read/search/count_diverted.go",
+		plant("a folded batch's second copy goes unnoticed", "read/diverted/ledger.go",
 			"if !known || b.copied ||", "if true || !known || b.copied ||"),
 	)
 }

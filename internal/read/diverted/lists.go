@@ -1,4 +1,4 @@
-package search
+package diverted
 
 import (
 	"bytes"
@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -21,41 +20,41 @@ const (
 	knownBuckets = 1024
 	// pieceBatches is the mean length of a piece.
 	pieceBatches = 256
-	// A node that lacks a shard's lists is first sent the pieces from their last freshChanges changes, or from as many as fit in freshBatches.
-	freshChanges, freshBatches = 16, 16 * pieceBatches
+	// A node that lacks a shard's lists is first sent the pieces from their last FreshChanges changes, or from as many as fit in freshBatches.
+	FreshChanges, freshBatches = 16, 16 * pieceBatches
 )
 
-// knownDiversions is a copy of diversions that never changes, for one count or many.
-type knownDiversions struct {
+// publication is a copy of a Memory that never changes, for one count or many.
+type publication struct {
 	// buckets divides the batches by a hash of their ID. It is nil until there are any.
 	buckets     []map[line.BatchID]diversion
 	batches     int
-	shards      map[line.ShardID]*shardDiversions
-	publishedAt scatter.Time
+	shards      map[line.ShardID]*shardLists
+	publishedAt Time
 }
 
-type shardDiversions struct {
+type shardLists struct {
 	msg.Diversions
 	// changes counts the publications that have changed the lists, and born has the one that made each piece.
 	changes int
 	born    map[[16]byte]int
 	// changedAt is the time of the last of those, and freshListed the number of batches that freshOf gives.
-	changedAt   scatter.Time
+	changedAt   Time
 	freshListed int
 }
 
-var noDiversions shardDiversions
+var noLists shardLists
 
 func hashOfID(id *line.BatchID) uint64 { return xxh3.Hash(id[:]) }
 
 // of returns a shard's lists, which may be empty.
-func (k *knownDiversions) of(shard line.ShardID) *msg.Diversions {
-	return &cmp.Or(k.shards[shard], &noDiversions).Diversions
+func (k *publication) of(shard line.ShardID) *msg.Diversions {
+	return &cmp.Or(k.shards[shard], &noLists).Diversions
 }
 
 // freshOf returns a shard's lists, less the pieces that a node which is asked often already has.
-func (k *knownDiversions) freshOf(shard line.ShardID) msg.Diversions {
-	s := cmp.Or(k.shards[shard], &noDiversions)
+func (k *publication) freshOf(shard line.ShardID) msg.Diversions {
+	s := cmp.Or(k.shards[shard], &noLists)
 	if len(s.Pieces) == 0 {
 		return s.Diversions
 	}
@@ -75,20 +74,20 @@ func (k *knownDiversions) freshOf(shard line.ShardID) msg.Diversions {
 }
 
 // freshChanges returns how many of the last changes have pieces that are fresh. One that brought many must not be sent with each of the next.
-func (s *shardDiversions) freshChanges() (changes int) {
-	var batches [freshChanges]int
+func (s *shardLists) freshChanges() (changes int) {
+	var batches [FreshChanges]int
 	for _, p := range s.Pieces {
-		if age := s.changes - s.born[p.Digest]; age < freshChanges {
+		if age := s.changes - s.born[p.Digest]; age < FreshChanges {
 			batches[age] += p.Listed
 		}
 	}
-	for total := 0; changes < freshChanges && total+batches[changes] <= freshBatches; changes++ {
+	for total := 0; changes < FreshChanges && total+batches[changes] <= freshBatches; changes++ {
 		total += batches[changes]
 	}
 	return changes
 }
 
-func (k *knownDiversions) get(id line.BatchID) (_ diversion, known bool) {
+func (k *publication) get(id line.BatchID) (_ diversion, known bool) {
 	if k.buckets == nil {
 		return diversion{}, false
 	}
@@ -96,7 +95,7 @@ func (k *knownDiversions) get(id line.BatchID) (_ diversion, known bool) {
 	return b, known
 }
 
-func (k *knownDiversions) each(visit func(diversion)) {
+func (k *publication) each(visit func(diversion)) {
 	for _, bucket := range k.buckets {
 		for _, b := range bucket {
 			visit(b)
@@ -108,8 +107,8 @@ func (k *knownDiversions) each(visit func(diversion)) {
 type listEdit struct{ added, removed []line.BatchRef }
 
 // with returns the next publication. Its lists have pieces only if inPieces is set.
-func (k *knownDiversions) with(changes map[line.BatchID]diversion, inPieces bool, now scatter.Time) *knownDiversions {
-	next := &knownDiversions{buckets: make([]map[line.BatchID]diversion, knownBuckets), batches: k.batches, shards: map[line.ShardID]*shardDiversions{}, publishedAt: now}
+func (k *publication) with(changes map[line.BatchID]diversion, inPieces bool, now Time) *publication {
+	next := &publication{buckets: make([]map[line.BatchID]diversion, knownBuckets), batches: k.batches, shards: map[line.ShardID]*shardLists{}, publishedAt: now}
 	copy(next.buckets, k.buckets)
 	maps.Copy(next.shards, k.shards)
 	type shardEdit struct{ away, sole listEdit }
@@ -146,7 +145,7 @@ func (k *knownDiversions) with(changes map[line.BatchID]diversion, inPieces bool
 		}
 	}
 	for shard, edit := range edits {
-		was := cmp.Or(k.shards[shard], &noDiversions)
+		was := cmp.Or(k.shards[shard], &noLists)
 		next.shards[shard] = was.then(edit.away.applyTo(was.Away), edit.sole.applyTo(was.Sole), inPieces)
 		if lists := next.shards[shard]; lists != nil {
 			fresh := next.freshOf(shard)
@@ -189,11 +188,11 @@ func (e *listEdit) applyTo(list []line.BatchRef) []line.BatchRef {
 }
 
 // then returns a shard's next lists.
-func (s *shardDiversions) then(away, sole []line.BatchRef, inPieces bool) *shardDiversions {
+func (s *shardLists) then(away, sole []line.BatchRef, inPieces bool) *shardLists {
 	if len(away)+len(sole) == 0 {
 		return nil
 	}
-	next := &shardDiversions{Diversions: msg.Diversions{Away: away, Sole: sole}, changes: s.changes + 1}
+	next := &shardLists{Diversions: msg.Diversions{Away: away, Sole: sole}, changes: s.changes + 1}
 	pieces := append(cutIntoPieces(away, false), cutIntoPieces(sole, true)...)
 	var digests []byte
 	for _, p := range pieces {

@@ -1,4 +1,4 @@
-package search
+package diverted
 
 import (
 	"math"
@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
-	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -24,12 +23,12 @@ const (
 	publishTime, longestPublishTime = 50 * time.Microsecond, time.Second
 )
 
-// diversions is the diverted batches that a gateway's counts have met.
-// It only saves work: no answer depends on its being up to date, within a homeEra. It is safe for concurrent use.
-type diversions struct {
+// Memory has the diverted batches that a gateway's counts have met.
+// It only saves work: no answer depends on its being up to date, within a homeEra. It is safe for concurrent use. The zero value is empty.
+type Memory struct {
 	mu          sync.Mutex
-	published   *knownDiversions
-	publishedAt scatter.Time
+	published   *publication
+	publishedAt Time
 	// changes has what differs from published, and added counts the batches that only it has.
 	changes map[line.BatchID]diversion
 	added   int
@@ -38,7 +37,7 @@ type diversions struct {
 	crowdedBefore int64
 	// reached has the earliest time that counts have covered, since each of the last sweeps.
 	reached  [sweepsToForget + 1]reach
-	sweptAt  scatter.Time
+	sweptAt  Time
 	era      homeEra
 	inPieces bool
 	// diverting has the homes that have lately diverted.
@@ -64,17 +63,17 @@ type diversion struct {
 	home, standIn line.ShardID
 	// copied says that another shard than standIn has held the batch too. forgotten is set only among the changes.
 	copied, forgotten bool
-	learnt            scatter.Time
+	learnt            Time
 }
 
-func (d *diversions) get(id line.BatchID) (_ diversion, known bool) {
+func (d *Memory) get(id line.BatchID) (_ diversion, known bool) {
 	if b, changed := d.changes[id]; changed || d.published == nil {
 		return b, changed
 	}
 	return d.published.get(id)
 }
 
-func (d *diversions) change(b diversion) {
+func (d *Memory) change(b diversion) {
 	if d.changes == nil {
 		d.changes = map[line.BatchID]diversion{}
 	}
@@ -82,7 +81,7 @@ func (d *diversions) change(b diversion) {
 }
 
 // noteStoodIn records that a shard holds diverted batches.
-func (d *diversions) noteStoodIn(standIn line.ShardID, batches []msg.DivertedCounts, now scatter.Time) {
+func (d *Memory) noteStoodIn(standIn line.ShardID, batches []msg.DivertedCounts, now Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i := range batches {
@@ -102,7 +101,7 @@ func (d *diversions) noteStoodIn(standIn line.ShardID, batches []msg.DivertedCou
 }
 
 // noteHeld records that a home holds some of the batches in a list.
-func (d *diversions) noteHeld(refs []line.BatchRef, indexes []int) {
+func (d *Memory) noteHeld(refs []line.BatchRef, indexes []int) {
 	if len(indexes) == 0 {
 		return
 	}
@@ -113,7 +112,7 @@ func (d *diversions) noteHeld(refs []line.BatchRef, indexes []int) {
 	}
 }
 
-func (d *diversions) markCopied(id line.BatchID) {
+func (d *Memory) markCopied(id line.BatchID) {
 	if b, known := d.get(id); known && !b.copied {
 		b.copied = true
 		d.change(b)
@@ -121,12 +120,12 @@ func (d *diversions) markCopied(id line.BatchID) {
 }
 
 // follow takes note of a count that reaches back to from. It forgets every batch when homes may have changed. s is the map's StraysToCount.
-func (d *diversions) follow(m *shardmap.Map, s *shardmap.Strays, from int64) {
+func (d *Memory) follow(m *shardmap.Map, s *shardmap.Strays, from int64) {
 	era := homeEra{until: s.Until, unsurveyed: s.Unsurveyed, shards: m.Written(), restored: m.Settings.LastRestore()}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if era != d.era {
-		d.era, d.published, d.changes, d.added, d.crowded = era, new(knownDiversions), nil, 0, false
+		d.era, d.published, d.changes, d.added, d.crowded = era, new(publication), nil, 0, false
 	}
 	d.inPieces = m.ClusterVersion >= shardmap.VersionDiversionPieces
 	if r := &d.reached[0]; !r.counted || from < r.from {
@@ -135,7 +134,7 @@ func (d *diversions) follow(m *shardmap.Map, s *shardmap.Strays, from int64) {
 }
 
 // known returns what a count that begins now should use. It must come after follow.
-func (d *diversions) known(now scatter.Time) *knownDiversions {
+func (d *Memory) known(now Time) *publication {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.sweep(now)
@@ -153,7 +152,7 @@ func (d *diversions) known(now scatter.Time) *knownDiversions {
 const maxUnpublished = 128
 
 // unpublished returns the batches that have been learnt since the last publication, in order, or none if they are many.
-func (d *diversions) unpublished() (batches []diversion) {
+func (d *Memory) unpublished() (batches []diversion) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.changes) > maxUnpublished {
@@ -168,15 +167,18 @@ func (d *diversions) unpublished() (batches []diversion) {
 	return batches
 }
 
+// Publish lets the next counts use all that has been learnt, without the usual wait.
+func (d *Memory) Publish(now Time) { d.latest(now) }
+
 // latest is known, with all that has been learnt so far.
-func (d *diversions) latest(now scatter.Time) *knownDiversions {
+func (d *Memory) latest(now Time) *publication {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.publish(now)
 	return d.published
 }
 
-func (d *diversions) publish(now scatter.Time) {
+func (d *Memory) publish(now Time) {
 	if len(d.changes) == 0 {
 		return
 	}
@@ -192,7 +194,7 @@ func (d *diversions) publish(now scatter.Time) {
 }
 
 // forget is for a time when all is published.
-func (d *diversions) forget(now scatter.Time, which func(diversion) bool) {
+func (d *Memory) forget(now Time, which func(diversion) bool) {
 	d.published.each(func(b diversion) {
 		if which(b) {
 			b.forgotten = true
@@ -202,7 +204,7 @@ func (d *diversions) forget(now scatter.Time, which func(diversion) bool) {
 	d.publish(now)
 }
 
-func (d *diversions) sweep(now scatter.Time) {
+func (d *Memory) sweep(now Time) {
 	if now-d.sweptAt < forgetDiversion/sweepsToForget {
 		return
 	}

@@ -1,5 +1,7 @@
 # Standbys: idle time spent on the tail
 
+**[Races](races.md) have replaced standbys.** This entry describes release 0.5.0.
+
 **Decision.** From 24 shards up, a second replica works on each quick search in its spare time, and sends nothing. Once 95% of the shards have answered, the gateway asks the second replicas of the rest, which have their answers ready.
 The last few are raced again even if they are at work, and so are their later rounds. **The gain is from two models. [On 477 machines](where-the-time-goes.md#standbys) the median did not move, and the p99 was lower in two pairs of three. On one machine standbys lost.**
 

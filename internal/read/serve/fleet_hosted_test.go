@@ -335,6 +335,7 @@ func BenchmarkHostedFleet(b *testing.B) {
 		{"zone-500", hostedScene{perSecond: 500, races: true, zoneDown: true}},
 		{"pair-calm", hostedScene{perSecond: 50, races: true, zoneDown: true, robbedPair: true}},
 		{"pair-500", hostedScene{perSecond: 500, races: true, zoneDown: true, robbedPair: true}},
+		{"diverted-500", hostedScene{perSecond: 500, races: true, zoneDown: true, diverted: true}},
 		{"measured-500", hostedScene{perSecond: 500, races: true, zoneDown: true, robbedPair: true, diverted: true}},
 	} {
 		scene.nodes = 477

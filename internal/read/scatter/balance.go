@@ -12,16 +12,15 @@ import (
 //
 //	usual backlogs    the second replica's share    the third's
 //	  1,   0,   0 ms     0                             0
-//	 20,  10,  20       33%                            0
-//	100,  10,  40      100%                            0
+//	 20,  10,  20       17%                            0
 //	200, 180, 220        0                             0
 //
 // Searches move only towards the shorter backlog, so busy nodes never swap shards, and a group that is evenly
 // overloaded moves nothing. All gateways hear the same backlogs, so they agree on the shares without talking.
-// journal/balance.md and journal/following-the-mean.md have the measurements.
+// journal/balance.md has the measurements.
 const (
 	// evenWithin is the difference in pressure that moves nothing. Each unit beyond it moves sharePerUnit of the searches.
-	evenWithin, sharePerUnit = 0.25, 1
+	evenWithin, sharePerUnit = 0.25, 0.5
 	// A backlog of shortBacklog is one unit of pressure, and each doubling adds about one more.
 	shortBacklog = 10 * time.Millisecond
 	// Pressure is an average over pressureWindow. By itself that would overshoot, so the last report has latestWeight.
@@ -70,33 +69,23 @@ func (f *Fleet) nextPosition() float64 {
 // ranks returns the index of the replica that this search prefers, and of the one to ask if that is down or passed over.
 // The second replica's share is the lowest positions, and the third's the highest.
 func (s *Scatter) ranks(sh *shard, replicas []*Node, now Time) (first, second int) {
-	toSecond := len(replicas) > 1 && movesTo(replicas[0], replicas[1], s.position, now)
-	toThird := len(replicas) > 2 && movesTo(replicas[0], replicas[2], 1-s.position, now)
 	switch {
-	case toSecond && toThird:
-		first = s.fellow(replicas, now)
-		return first, 3 - first
-	case toSecond:
+	case len(replicas) > 1 && movesTo(replicas[0], replicas[1], s.position, now):
 		return 1, 0
-	case toThird:
+	case len(replicas) > 2 && movesTo(replicas[0], replicas[2], 1-s.position, now):
 		return 2, 0
 	case len(replicas) < 3 || sh.inFlight() > 0: // Hedges keep to one replica.
 		return 0, 1
+	case s.position < 0.5+2*sharePerUnit*pressureAbove(replicas[2], replicas[1], now): // Neither is warmer, so any difference counts.
+		return 0, 1
 	}
-	return 0, s.fellow(replicas, now)
-}
-
-// fellow chooses between the second replica and the third. Neither is warmer, so any difference counts.
-func (s *Scatter) fellow(replicas []*Node, now Time) int {
-	if s.position < 0.5+sharePerUnit*pressureAbove(replicas[2], replicas[1], now) {
-		return 1
-	}
-	return 2
+	return 0, 2
 }
 
 // movesTo reports whether a position is in the share that a fellow takes from a shard's first replica.
 func movesTo(first, fellow *Node, position float64, now Time) bool {
-	return position < sharePerUnit*(pressureAbove(first, fellow, now)-evenWithin) && fellow.answers(now) && !fellow.avoided(now)
+	share := sharePerUnit * (pressureAbove(first, fellow, now) - evenWithin)
+	return position < min(share, 0.5) && fellow.answers(now) && !fellow.avoided(now)
 }
 
 func pressureAbove(n, other *Node, now Time) float64 {

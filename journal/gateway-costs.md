@@ -33,6 +33,8 @@ Expanding only the frames with a winning line was not built either. It would mov
 
 ## Trains
 
+These shared little on the fleet, and have [been rebuilt](packets-under-load.md).
+
 At 300 jobs a second, a third of a fleet machine's busy time was system calls and tunnels. While the slowest shard has a backlog, a gateway now holds first rounds for half of that, up to 16 ms, if another search is likely to come meanwhile.
 They then share the packets to a relay and from it, and their barriers.
 

@@ -50,20 +50,27 @@ func (m *leafMatch) columnsInQuestion() int {
 // withOrderedEntries is withEntries for an ordered column.
 func (c *cursor) withOrderedEntries(column int, entries, live, out rowset.Set) {
 	codes := c.codesOf(&c.segment.columns[column])
-	present, ok := page.Derived(&c.file, page.Present, column, 8*len(live), func() (rowset.Set, int) {
-		present := rowset.New(c.lines)
-		for lane := range present {
-			present[lane] = codes.presentIn(lane) & rowset.Below(min(packed.LaneValues, c.lines-lane*packed.LaneValues))
+	rows, ok := page.Derived(&c.file, page.Present, column, 8*len(live), func() (presentRows, int) {
+		rows, count := presentRows{Set: rowset.New(c.lines)}, 0
+		for lane := range rows.Set {
+			if lane%lanesPerCount == 0 {
+				rows.before = append(rows.before, uint32(count))
+			}
+			rows.Set[lane] = codes.presentIn(lane) & rowset.Below(min(packed.LaneValues, c.lines-lane*packed.LaneValues))
+			count += bits.OnesCount64(rows.Set[lane])
 		}
-		return present, 8 * len(present)
+		return rows, 8*len(rows.Set) + 4*cap(rows.before)
 	})
 	if !ok {
 		codes.withOrderedEntries(entries, live, out)
 		c.file.Meter.Spend(4 * len(live))
 		return
 	}
-	first, end := 0, 64*len(entries) // first is the entry of the lane's first row with a value.
+	first, end, present := 0, 64*len(entries), rows.Set // first is the entry of the lane's first row with a value.
 	for lane, next := 0, entries.Next(0, end); next < end && lane < len(present); lane++ {
+		for at := lane/lanesPerCount + 1; at < len(rows.before) && int(rows.before[at]) <= next; at++ {
+			lane, first = at*lanesPerCount, int(rows.before[at])
+		}
 		count := bits.OnesCount64(present[lane])
 		if next < first+count {
 			out[lane] |= live[lane] & deposit(entries.WordAt(first)&rowset.Below(count), present[lane])
@@ -73,6 +80,14 @@ func (c *cursor) withOrderedEntries(column int, entries, live, out rowset.Set) {
 	}
 	c.file.Meter.Spend(len(live))
 }
+
+// presentRows is the rows that have a value in a column. before has how many of them lie before each lanesPerCount lanes.
+type presentRows struct {
+	rowset.Set
+	before []uint32
+}
+
+const lanesPerCount = 16
 
 // withOrderedEntries needs no cache. It counts the rows with a value, and reads a code only after it has skipped some.
 func (c *codesCursor) withOrderedEntries(entries, live, out rowset.Set) {

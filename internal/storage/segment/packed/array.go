@@ -190,12 +190,15 @@ func (c *Cursor) SearchBetween(x uint64, from, to int) int {
 	if low == 0 {
 		return 0
 	}
-	end := min(low*blockValues, c.array.Len)
-	for i := (low - 1) * blockValues; i < end; i += LaneValues {
-		lane, base := c.Lane(i / LaneValues)
-		if atLeast := ^lane.Less(x - base); atLeast != 0 {
-			return min(i+bits.TrailingZeros64(atLeast), end)
-		}
+	if c.block != low-1 {
+		c.load(low - 1)
 	}
-	return end
+	first, end := (low-1)*blockValues, min(low*blockValues, c.array.Len)
+	if x > c.greatest() {
+		return end
+	}
+	// The highest few bits mostly settle it, so little of the block is read. Its padding counts as less.
+	all := ^uint64(0)
+	less := c.current().less(x-c.base, Masks{all, all, all, all})
+	return first + less.Count() - (first + blockValues - end)
 }

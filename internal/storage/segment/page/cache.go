@@ -1,6 +1,7 @@
 package page
 
 import (
+	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -21,7 +22,7 @@ type Cache struct {
 	// keepsFrames is set by NewDenseCache.
 	keepsFrames bool
 	// shortcuts has derived items that were found lately, so that the next use needs no lock and no map.
-	shortcuts [1 << 13]atomic.Pointer[item]
+	shortcuts [1 << 15]atomic.Pointer[item]
 }
 
 const (
@@ -140,6 +141,8 @@ type cacheShard struct {
 	// hand is where in items the search for a victim goes on.
 	hand   int
 	misses []miss
+	// held counts the items by their hashes.
+	held []uint16
 	// credit is the bytes that the shard could admit when the clock stood at credited.
 	credit   int
 	credited uint64
@@ -242,7 +245,9 @@ func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found 
 	s := &c.shards[hash%cacheShards]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	found = s.byKey[k]
+	if *s.heldLike(hash) > 0 { // Most misses are spared the map, which waits for memory several times.
+		found = s.byKey[k]
+	}
 	if found != nil {
 		found.used.Store(max(now, found.used.Load()))
 		found.link(slot)
@@ -253,6 +258,14 @@ func (c *Cache) get(k key, bytes int, when When, now uint64, slot *slot) (found 
 		return found, false
 	}
 	return nil, when != Never && bytes <= s.room/4 && (when == AtOnce || s.noteMiss(hash, bytes, when, now))
+}
+
+// heldLike returns the count of the items whose hashes are like this one.
+func (s *cacheShard) heldLike(hash uint64) *uint16 {
+	if s.held == nil {
+		s.held = make([]uint16, 1<<bits.Len(uint(s.size/bytesPerMiss)))
+	}
+	return &s.held[hash/cacheShards&uint64(len(s.held)-1)]
 }
 
 // missOf returns the place for an item's misses. Those that must be remembered for long have places of their own.
@@ -317,6 +330,7 @@ func (c *Cache) put(added *item, now uint64) {
 		s.remove(s.victim(now))
 	}
 	s.byKey[added.key] = added
+	*s.heldLike(added.key.hash())++
 	s.items, s.files = append(s.items, added), append(s.files, added.key.file)
 	s.bytes += added.bytes
 }
@@ -341,6 +355,7 @@ func (s *cacheShard) remove(at int) {
 	}
 	s.bytes -= s.items[at].bytes
 	delete(s.byKey, s.items[at].key)
+	*s.heldLike(s.items[at].key.hash())--
 	s.items[at], s.items[last] = s.items[last], nil
 	s.files[at] = s.files[last]
 	s.items, s.files = s.items[:last], s.files[:last]

@@ -25,6 +25,11 @@ func (m *Matcher) locate(groups Range) {
 	}
 	// If the needle is all of the leaf's text, and has no slot, the pattern settles the group.
 	m.settled = needle.Word == m.leaf.Folded
+	m.locateNeedle(groups, needle)
+}
+
+// locateNeedle fills located, which is empty, with the groups whose patterns have a needle.
+func (m *Matcher) locateNeedle(groups Range, needle query.Term) {
 	if listed, ok := m.cachedGroups(groups, needle); ok {
 		copy(m.located, listed)
 	} else {
@@ -35,11 +40,11 @@ func (m *Matcher) locate(groups Range) {
 // cachedGroups returns the result of search if it is cached. Texts that differ only in their numbers, such as two orders' IDs, have one needle.
 func (m *Matcher) cachedGroups(groups Range, needle query.Term) (_ rowset.Set, ok bool) {
 	const maxNeedleBytes = 256
-	if groups.Count <= fewGroups || !needle.Whole() || len(needle.Word) > maxNeedleBytes {
+	if groups.Count <= fewGroups || len(needle.Word) > maxNeedleBytes {
 		return nil, false
 	}
-	var room [8 + maxNeedleBytes]byte
-	name := append(rangeName(room[:0], groups), needle.Word...)
+	var room [9 + maxNeedleBytes]byte
+	name := append(append(rangeName(room[:0], groups), byte(bit(needle.Starts)+2*bit(needle.Ends))), needle.Word...)
 	return page.DerivedByName(m.file, page.NeedleGroups, intern.String(name), 8*len(m.located), page.Soon, func() (rowset.Set, int) {
 		m.search(groups, needle)
 		return slices.Clone(m.located), 8 * len(m.located)

@@ -69,7 +69,7 @@ func (m *Matcher) narrowByPiece(groups Range) {
 	}
 	clear(m.located)
 	if !p.hasDigit {
-		m.search(groups, p.Term)
+		m.locateNeedle(groups, p.Term)
 	}
 	table := m.groups(groups)
 	for i := range all {

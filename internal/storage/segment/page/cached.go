@@ -153,6 +153,8 @@ const (
 	DivertedBatches
 	// BatchRows is the rows of some batches, by their numbers.
 	BatchRows
+	// IDSlots is where the slots of IDs lie, by their groups and their length.
+	IDSlots
 )
 
 // Derived returns something that is worked out from the file, and that nobody may change. ok is

@@ -217,7 +217,7 @@ func (m *Matcher) compareSoon(from int) {
 	}
 }
 
-var fullMasks = [...]uint64{1, 1, 1, 1, 1, 1, 1, 1}
+var fullMasks = [...]uint64{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
 
 // compareWaiting leaves no group the current one.
 func (m *Matcher) compareWaiting() {

@@ -112,6 +112,7 @@ func (m *Matcher) MayMatch(groups Range) bool {
 // may add other entries that match. wanted is called only once some pattern fits.
 func (m *Matcher) Match(groups Range, wanted func() rowset.Set, found rowset.Set) {
 	m.wanted, m.found = wanted, found
+	m.narrowByID(groups)
 	end := groups.First + groups.Count
 	prefetched := groups.First
 	if groups.Count > 8*fewGroups && m.located.Count() > groups.Count/2 {

@@ -57,6 +57,13 @@ func TestGroupsArePassedOverOnlyIfTheyCannotMatch(t *testing.T) {
 	for _, s := range sources {
 		UseCache(s.(Segment), NewCache(64<<20))
 	}
+	// The cache lists the slots of IDs once some searches have come back to those.
+	for asked := 0; asked < 120; {
+		if word := words[r.IntN(len(words))]; len(word) == 32 || len(word) == 8 {
+			checkCountIn(t, sources, records, []string{word, `"for ` + word + `"`, "part:2 " + word}[asked%3])
+			asked++
+		}
+	}
 	sources["memory"] = table
 	for range race.Trials(150) {
 		word := words[r.IntN(len(words))]

@@ -34,6 +34,8 @@ type prefetcher[T any] struct {
 	scheduler Scheduler
 	sources   int
 	began     time.Time
+	// eager says that the search is expected to be costly, so helpers need not wait for costlyTime.
+	eager bool
 	closed    atomic.Bool
 
 	mu sync.Mutex
@@ -61,7 +63,7 @@ func newPrefetcher[T any](u Union, search func(source int, w Worker) (T, bool)) 
 
 // take returns what a helper found in a source, if one did. It lets the helpers go on to the next window sources.
 func (p *prefetcher[T]) take(source, window int) (result T, ok bool, err error) {
-	if p == nil || p.sources < longSources && time.Since(p.began) < costlyTime {
+	if p == nil || p.sources < longSources && !p.eager && time.Since(p.began) < costlyTime {
 		return result, false, nil
 	}
 	p.mu.Lock()

@@ -109,7 +109,16 @@ func (u Union) each(p *Plan, begin func(Source) Counter, prefetch func(Source, W
 	e.prefetcher = newPrefetcher(u, func(taken int, w Worker) (func(), bool) {
 		return prefetch(u.onWorker(u.Sources[len(u.Sources)-1-taken], w), w)
 	})
+	if e.prefetcher != nil && p != nil && len(u.Sources) < longSources && p.isLikelyCostly() {
+		e.prefetcher.eager, e.window = true, maxPrefetch
+	}
 	return e
+}
+
+// isLikelyCostly reports whether a plan has yet to search, and must look at many slots or words. Its first
+// source, the memory table, may alone take milliseconds.
+func (p *Plan) isLikelyCostly() bool {
+	return p.root.cost >= costNumber && p.memo.bytes.Load() == 0 && p.memo.broader == nil
 }
 
 // eachSource runs a Counter on each of its Sources, from the last.

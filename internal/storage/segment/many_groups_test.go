@@ -17,7 +17,7 @@ func TestGroupsArePassedOverOnlyIfTheyCannotMatch(t *testing.T) {
 	const hex = "0123456789abcdef"
 	r := querytest.NewRandom(8)
 	var records []line.Record
-	var words []string
+	var words, reused []string
 	noted := func(word string) string {
 		words = append(words, word)
 		return word
@@ -25,6 +25,7 @@ func TestGroupsArePassedOverOnlyIfTheyCannotMatch(t *testing.T) {
 	again := func(size int) string { // an earlier word, whatever its kind
 		for range 50 {
 			if word := words[r.IntN(len(words))]; len(word) == size {
+				reused = append(reused, word)
 				return word
 			}
 		}
@@ -44,7 +45,7 @@ func TestGroupsArePassedOverOnlyIfTheyCannotMatch(t *testing.T) {
 	for group := range 260 {
 		name, first, second := noted(r.Letters("ghij", 9)), slots[group%len(slots)], slots[r.IntN(len(slots))]
 		odd := []string{" é", " 配送", " \x1b[1m"}[r.IntN(3)]
-		for range 24 + r.IntN(1<<r.IntN(11)) {
+		for range 24 + r.IntN(1<<r.IntN(12)) {
 			message := name + " id: " + first() + " for " + second()
 			if r.IntN(100) == 0 {
 				message = []string{message + odd, `["` + message + `"]`}[r.IntN(2)]
@@ -57,9 +58,10 @@ func TestGroupsArePassedOverOnlyIfTheyCannotMatch(t *testing.T) {
 	for _, s := range sources {
 		UseCache(s.(Segment), NewCache(64<<20))
 	}
+	sources["indexed, with no cache"] = openBytes(t, fileWithGrams(t, table))
 	// The cache lists the slots of IDs once some searches have come back to those.
 	for asked := 0; asked < 120; {
-		if word := words[r.IntN(len(words))]; len(word) == 32 || len(word) == 8 {
+		if word := []string{words[r.IntN(len(words))], reused[r.IntN(len(reused))]}[r.IntN(2)]; len(word) == 32 || len(word) == 8 {
 			checkCountIn(t, sources, records, []string{word, `"for ` + word + `"`, "part:2 " + word}[asked%3])
 			asked++
 		}

@@ -47,7 +47,7 @@ func TestRepeatedCountsFollowTheirRangesAndFoldedBatches(t *testing.T) {
 		q := syntax.MustParse(source)
 		plan, from, to, grown := NewPlan(q.Plan), int64(2000), int64(end-2000), batches/2
 		var folded *Folded
-		for range race.Trials(120) {
+		for range race.Trials(80) {
 			reach := []int{1, 30, 30, 3000}[w.IntN(4)]
 			from, to = min(from+int64(w.IntN(2*reach)-reach), end/3), max(to+int64(w.IntN(2*reach)-reach), end/2)
 			grown = min(grown+w.IntN(4)-1, batches)
@@ -57,6 +57,10 @@ func TestRepeatedCountsFollowTheirRangesAndFoldedBatches(t *testing.T) {
 			way := []Counts{{Step: 500, By: "level"}, {Step: 500, By: "level"}, {By: "host"}, {Step: 700}}[w.IntN(16)/5]
 			way.Folded = folded
 			checkSlidingCount(t, source, sealed, plan, from, to, way, m.lines)
+			if w.IntN(2) == 0 {
+				way.Folded = foldSome(w, m.batches) // as another gateway has them
+				checkSlidingCount(t, source, sealed, plan, from, to, way, m.lines)
+			}
 			checkSlidingCount(t, source, snapshots[grown-1], plan, from, to, way, m.lines[:grown*batchLines])
 		}
 	}

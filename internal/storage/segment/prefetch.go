@@ -35,8 +35,8 @@ type prefetcher[T any] struct {
 	sources   int
 	began     time.Time
 	// eager says that the search is expected to be costly, so helpers need not wait for costlyTime.
-	eager bool
-	closed    atomic.Bool
+	eager  bool
+	closed atomic.Bool
 
 	mu sync.Mutex
 	// search is nil once the prefetcher is closed, or an offer that still waits would keep all the search's memory.

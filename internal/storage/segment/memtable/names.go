@@ -29,6 +29,8 @@ type nameIndex struct {
 type nameUse struct {
 	firstRow int
 	times    table.Span
+	// witness is a row with the name: the last that lay in the span when namesDuring was needed. It mostly lies in the next spans too.
+	witness int
 }
 
 // rowsAtOnce is how many rows are indexed between two pauses.
@@ -90,10 +92,10 @@ func (x *nameIndex) extend(c *cursor) (rows int) {
 			number, fresh = x.names.Add(name)
 		}
 		if fresh {
-			x.uses = append(x.uses, nameUse{row, times})
+			x.uses = append(x.uses, nameUse{row, times, row})
 		}
 		use := &x.uses[number]
-		*use = nameUse{min(use.firstRow, row), table.Span{First: min(use.times.First, times.First), Last: max(use.times.Last, times.Last)}}
+		use.firstRow, use.times = min(use.firstRow, row), table.Span{First: min(use.times.First, times.First), Last: max(use.times.Last, times.Last)}
 	})
 	x.rows += rows
 	x.sortFresh()
@@ -129,7 +131,7 @@ func (c *cursor) Names(span table.Span, visit func(name string) bool) {
 	for _, number := range x.sorted {
 		use := &x.uses[number]
 		_, used := span.Clip(use.times)
-		if use.times.First < span.First && span.Last < use.times.Last {
+		if use.times.First < span.First && span.Last < use.times.Last && !c.isDuring(use.witness, span) {
 			if during == nil {
 				during = x.namesDuring(c, span)
 			}
@@ -141,15 +143,21 @@ func (c *cursor) Names(span table.Span, visit func(name string) bool) {
 	}
 }
 
+// isDuring reports whether the cursor has a row, and that lies in a span.
+func (c *cursor) isDuring(row int, span table.Span) bool {
+	return row < c.lines && span.First <= c.times[row] && c.times[row] <= span.Last
+}
+
 // namesDuring returns the numbers of the names of the rows in a span. The index must cover the cursor's rows.
 func (x *nameIndex) namesDuring(c *cursor, span table.Span) rowset.Set {
 	names, rows := c.sets.New(x.names.Len()), c.sets.New(c.lines)
 	c.During(span, c.sets.Full(c.lines), rows)
 	for from := rows.Next(0, c.lines); from < c.lines; {
 		to := rows.NextAbsent(from, c.lines)
-		c.eachName(from, to, func(name string, _, _ int) {
+		c.eachName(from, to, func(name string, _, end int) {
 			number, _ := x.names.Add(name)
 			names.Add(number)
+			x.uses[number].witness = end - 1
 		})
 		from = rows.Next(to, c.lines)
 	}

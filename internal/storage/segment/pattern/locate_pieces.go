@@ -93,7 +93,7 @@ func (m *Matcher) wordsMayHave(slots *groupSlots, p *piece) bool {
 	}
 	among := m.store.earlyWords()
 	if int(slots.endWord) > among {
-		if m.leaf.Field != "" || len(m.leaf.outlines) > 0 {
+		if p.isHex || m.leaf.Field != "" || len(m.leaf.outlines) > 0 {
 			return true
 		}
 		among = m.store.Words

@@ -25,7 +25,7 @@ var bugs = map[string][]rig.Patch{
 	// A retry does not look for its first try's receipt, and goes by the present settings.
 	"no-receipt": {{File: "internal/write/intake/receipt.go", Old: "change := s.changeToCross(book, p, chunk)", New: "var change settings.Revision"}},
 	// Statistics take one shard's cells twice.
-	"summed-twice": {{File: "internal/read/search/cells_pager.go", Old: "\terr := p.merge(p.arrived[:pages]...)\n", New: "\t_ = p.merge(p.arrived[:min(pages, 1)]...)\n$0"}},
+	"summed-twice": {{File: "internal/read/sum/cells_pager.go", Old: "\terr := p.merge(p.arrived[:pages]...)\n", New: "\t_ = p.merge(p.arrived[:min(pages, 1)]...)\n$0"}},
 	// Now and then the gateway sends a line after the one that follows it.
 	"reorder": {{File: "internal/read/search/page.go", Old: "\to := Outcome{", New: `
 	var held []byte

@@ -124,7 +124,7 @@ func (d *Memory) follow(m *shardmap.Map, s *shardmap.Strays, from int64) {
 	era := homeEra{until: s.Until, unsurveyed: s.Unsurveyed, shards: m.Written(), restored: m.Settings.LastRestore()}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if era != d.era {
+	if era != d.era || d.published == nil {
 		d.era, d.published, d.changes, d.added, d.crowded = era, new(publication), nil, 0, false
 	}
 	d.inPieces = m.ClusterVersion >= shardmap.VersionDiversionPieces

@@ -11,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/segment/nameset"
 )
@@ -42,11 +43,11 @@ func listValues(c *search.Call, request msg.Count, limit int) error {
 }
 
 // valuesHead returns the reply that lists a count's values, but for those and its summary.
-func valuesHead(count *search.Counted) *api.Fields {
+func valuesHead(count *sum.Counted) *api.Fields {
 	return &api.Fields{Values: []api.Value{}, Total: count.Total - count.Absent, Truncated: count.UnlistedAtMost > 0, UnlistedAtMost: count.UnlistedAtMost}
 }
 
-func valuesOf(count *search.Counted) iter.Seq[api.Value] {
+func valuesOf(count *sum.Counted) iter.Seq[api.Value] {
 	return func(yield func(api.Value) bool) {
 		for b := range count.Buckets() {
 			if b.Value != nil && !yield(api.Value{Value: *b.Value, Quoted: b.Quoted, Count: b.Count}) {

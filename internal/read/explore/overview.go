@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -32,7 +33,7 @@ func serveOverview(c *search.Call, known *knownNames) error {
 	if err != nil {
 		return err
 	}
-	limits := search.BriefLimits(o.values)
+	limits := sum.BriefLimits(o.values)
 	if err := o.Admit(c, (1+len(o.fields))*limits.FirstBytes); err != nil {
 		return err
 	}
@@ -88,7 +89,7 @@ func parseOverview(c *search.Call) (*overview, error) {
 func (o *overview) askHistogram() record {
 	c := o.call
 	request := msg.Count{Plan: o.Plan, From: c.From, To: c.To, Step: int64(o.step), By: c.Form.Get("by")}
-	await := o.Count(request, search.FullLimits(api.MaxOverviewSeries))
+	await := o.Count(request, sum.FullLimits(api.MaxOverviewSeries))
 	return func() (api.Trailer, error) {
 		count, err := await()
 		if err != nil {
@@ -114,7 +115,7 @@ func (o *overview) askNames(known *knownNames) record {
 	}
 }
 
-func (o *overview) askValues(field string, limits search.CountLimits) record {
+func (o *overview) askValues(field string, limits sum.Limits) record {
 	c := o.call
 	await := o.Count(msg.Count{Plan: o.Plan, From: c.From, To: c.To, By: field}, limits)
 	return func() (api.Trailer, error) {

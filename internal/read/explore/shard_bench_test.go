@@ -21,7 +21,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/explore"
-	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -175,11 +175,11 @@ func (s *benchShard) firstRound(job shardJob) []msg.Request {
 	mean := float64(jobLines) / float64(*fleetShards)
 	firstLines := int(math.Ceil(mean+3*math.Sqrt(mean))) + 1
 	parts := []msg.Request{
-		&msg.Count{Plan: job.plan, From: job.from, To: job.to, Step: int64(jobRange / jobSteps), By: "level", Bytes: search.FullLimits(0).FirstBytes / *fleetShards},
+		&msg.Count{Plan: job.plan, From: job.from, To: job.to, Step: int64(jobRange / jobSteps), By: "level", Bytes: sum.FullLimits(0).FirstBytes / *fleetShards},
 		&msg.ListFields{From: job.from, To: job.to, Limit: api.DefaultFieldsLimit, Known: s.knownNames},
 	}
 	for _, field := range strings.Fields(*shardFields) {
-		count := &msg.Count{Plan: job.plan, From: job.from, To: job.to, By: field, Bytes: search.BriefLimits(jobValues).FirstBytes / *fleetShards}
+		count := &msg.Count{Plan: job.plan, From: job.from, To: job.to, By: field, Bytes: sum.BriefLimits(jobValues).FirstBytes / *fleetShards}
 		if !job.spelled {
 			count.Dictionary = s.dictionaries[field]
 		}
@@ -216,7 +216,7 @@ func (s *benchShard) teachValues(b *testing.B) {
 
 // askAgain returns the second request for a count that was cut short, as if every shard had replied alike.
 func askAgain(b *testing.B, first *msg.Count, reply *msg.Counts) *msg.Count {
-	again, limits := *first, search.BriefLimits(jobValues)
+	again, limits := *first, sum.BriefLimits(jobValues)
 	again.Bytes = math.MaxInt32
 	if reply.NeedBytes > 0 && reply.NeedBytes**fleetShards <= limits.SecondBytes {
 		return &again

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/demo/gen"
-	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -67,7 +67,7 @@ func (o *outageJobs) panel(rank int, now time.Time) shardJob {
 	window := int64(jobRange) / []int64{1, 2, 6}[form.IntN(3)]
 	job.count = &msg.Count{
 		Plan: job.plan, From: job.to - window, To: job.to,
-		By: []string{"", "level", "service"}[form.IntN(3)], Bytes: search.FullLimits(0).FirstBytes / *fleetShards,
+		By: []string{"", "level", "service"}[form.IntN(3)], Bytes: sum.FullLimits(0).FirstBytes / *fleetShards,
 	}
 	if rank%3 == 2 {
 		job.count.Step = window / jobSteps

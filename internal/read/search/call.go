@@ -30,7 +30,7 @@ const (
 
 var (
 	// ErrBusy refuses a call that there is no room or time for.
-	ErrBusy  = errors.New("busy")
+	ErrBusy  = admit.ErrBusy
 	errEnded = errors.New("the request was cancelled, or what its credentials may read has changed: ask again")
 	errNoMap = errors.New("the gateway has no shard map yet: the cluster is starting, or has not been created")
 )

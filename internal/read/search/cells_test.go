@@ -306,7 +306,7 @@ func TestManyQuestionsByAnIDShareTheMemory(t *testing.T) {
 				t.Errorf("%+v", s.Summary)
 			}
 		}
-		eventually(t, "the memory is free", func() bool { return r.service.Load().MemoryBytes == 0 && r.service.pagers.sharing.Load() == 0 })
+		eventually(t, "the memory is free", func() bool { return r.service.Load().MemoryBytes == 0 && r.service.sums.Pagers() == 0 })
 	})
 }
 

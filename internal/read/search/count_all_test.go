@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/testing/short"
 )
@@ -58,7 +59,7 @@ func TestMoreValuesThanFitInMemoryAreRanked(t *testing.T) {
 				got[strings.TrimRight(*b.Value, "x")] += b.Count
 			}
 			for i := range 10 {
-				if value := fmt.Sprint("spread-", i); got[value] != 3 || got[""] != 40 || len(got) != MaxValues+1 {
+				if value := fmt.Sprint("spread-", i); got[value] != 3 || got[""] != 40 || len(got) != sum.MaxValues+1 {
 					t.Fatalf("of %d values, %s has %d lines, and %d lines have none", len(got), value, got[value], got[""])
 				}
 			}
@@ -79,7 +80,7 @@ func TestACountWhosePagesFailIsPartial(t *testing.T) {
 	onFakeClock(t, config, func(t *testing.T, r *rig) {
 		saveSpreadValues(r)
 		c := r.count("by", "id", "timeout", "30m")
-		if missing := c.Summary.Missing; len(missing) != 2 || missing[0].Reason != reasonUnranked || len(c.Buckets) == 0 || c.Total != 480_030 {
+		if missing := c.Summary.Missing; len(missing) != 2 || missing[0].Reason != sum.ReasonUnranked || len(c.Buckets) == 0 || c.Total != 480_030 {
 			t.Errorf("with no value that is surely the largest, %d of %d lines are listed and %+v are missing", len(c.Buckets), c.Total, missing)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
@@ -132,7 +133,7 @@ func TestACompleteCountListsOnlyTheLargestValues(t *testing.T) {
 	r := newRig(t, rigConfig{shards: 2})
 	saveSpreadValues(r)
 	c := r.count("by", "id", "timeout", "30m")
-	if c.Summary.Status != api.Complete || c.Total != 480_030 || len(c.Buckets) != MaxValues || c.UnlistedAtMost != 2 {
+	if c.Summary.Status != api.Complete || c.Total != 480_030 || len(c.Buckets) != sum.MaxValues || c.UnlistedAtMost != 2 {
 		t.Fatalf("%d values of %d lines are listed, with at most %d unlisted: %+v", len(c.Buckets), c.Total, c.UnlistedAtMost, c.Summary)
 	}
 	for i, b := range c.Buckets {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/testing/short"
@@ -63,7 +64,7 @@ func TestCountByManyValues(t *testing.T) {
 		if *c.Buckets[0].Value != "common" || *c.Buckets[1].Value != "spread" || listed[cell{}] != 1 {
 			t.Errorf("memory %d: the largest are %+v", memory, c.Buckets[:2])
 		}
-		if exact := len(listed) == MaxValues+1 && c.UnlistedAtMost == 1; exact != (memory == DefaultMemoryBytes) {
+		if exact := len(listed) == sum.MaxValues+1 && c.UnlistedAtMost == 1; exact != (memory == DefaultMemoryBytes) {
 			t.Errorf("memory %d: %d values, and unlisted ones have at most %d", memory, len(listed), c.UnlistedAtMost)
 		}
 	}

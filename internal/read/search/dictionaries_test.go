@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -36,7 +37,7 @@ func (r *rig) listHosts(t *testing.T, q string) (exact bool) {
 		if err := c.Admit(0, false); err != nil {
 			return err
 		}
-		limits := BriefLimits(listed)
+		limits := sum.BriefLimits(listed)
 		limits.FirstBytes, limits.SecondBytes = 0, 6000
 		counted, err := c.NewGroup().Count(msg.Count{Plan: syntax.MustEncode(q), From: at(0), To: at(1e9), By: "host"}, limits)()
 		if err != nil {
@@ -93,12 +94,12 @@ func TestListsAreRightWhileValuesAreLearnt(t *testing.T) {
 			case 4:
 				r.kill[0]()
 			case 6:
-				r.service.dictionaries = dictionaries{}
+				r.service.sums = r.service.newSums(0)
 			case 8:
 				r.saveHosts(rng, 5000, 0, 1)
 			case 10:
 				r.saveHosts(rng, 100, 2, 2, 3)
-				long := line.Record{Time: at(1), Message: "often", Fields: []line.Field{{Name: "host", Value: strings.Repeat("long", maxDictionaryValueBytes)}}}
+				long := line.Record{Time: at(1), Message: "often", Fields: []line.Field{{Name: "host", Value: strings.Repeat("long", 1<<10)}}}
 				r.save(slices.Repeat([]line.Record{long}, 100), 4, 4)
 			}
 			if r.listHosts(t, []string{"*", "seldom", "often"}[round%3]) && round == 0 {
@@ -116,72 +117,6 @@ func TestListsAreRightWhileValuesAreLearnt(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestADictionaryIsDroppedAfterADeleteOrAnOverflow(t *testing.T) {
-	var ds dictionaries
-	learn := func(values, deletions int, now scatter.Time) {
-		u := ds.open("host", 3, deletions, now)
-		for i := range values {
-			u.spelled[fmt.Sprint(i)] = true
-		}
-		u.learn()
-	}
-	learn(5, 0, time.Second)
-	learn(7, 0, time.Second)
-	if kept, after := ds.open("host", 3, 0, time.Hour), ds.open("host", 3, 1, time.Hour); len(kept.values) != 7 || len(after.values) != 0 {
-		t.Errorf("%d values, and %d after a delete", len(kept.values), len(after.values))
-	}
-	learn(msg.SmallDictionaryValues+1, 1, time.Hour)
-	if ds.open("host", 3, 1, time.Hour+relearnAfter) != nil || ds.open("host", 3, 1, 2*time.Hour) == nil {
-		t.Error("a dictionary that overflows should be unused for a while")
-	}
-}
-
-func TestLimitsGrowWithTheShards(t *testing.T) {
-	const hosts, shards = 20_000, 2000
-	for _, large := range []bool{false, true} {
-		var ds dictionaries
-		ds.large.Store(large)
-		u := ds.open("host", shards, 0, time.Second)
-		for i := range hosts {
-			u.spelled[fmt.Sprint("payments-7d9f8b6c5-", i)] = true
-		}
-		u.learn()
-		if u = ds.open("host", shards, 0, time.Second); (u != nil && len(u.values) == hosts) != large {
-			t.Errorf("with large dictionaries %v, it has %v places", large, u.places())
-		}
-	}
-	if few, many, tight := memoryFor(3, 24<<30), memoryFor(shards, 24<<30), memoryFor(shards, 2<<30); few != DefaultMemoryBytes || many < 3*few || tight != 512<<20 {
-		t.Errorf("pools of %d, %d and %d bytes", few, many, tight)
-	}
-}
-
-func TestLeavingOutPackedValuesKeepsTheLargest(t *testing.T) {
-	rng := rand.New(rand.NewPCG(3, 4))
-	for range 500 {
-		u, n := new(dictionaryUse), 1+rng.IntN(12)
-		var spelled msg.Table
-		for _, i := range rng.Perm(40) {
-			u.values, u.sums = append(u.values, fmt.Sprint(i)), append(u.sums, rng.Uint64N(4))
-			if rng.IntN(4) == 0 {
-				spelled = spelled.AppendRow(fmt.Sprint(i+5), true, []msg.Cell{{Count: 1 + rng.Uint64N(3)}})
-			}
-		}
-		largestOf := func(packed int) []series {
-			sum := newTally(nil, nil, func(int) bool { return false })
-			_, err1 := sum.add(spelled)
-			_, err2 := sum.add(u.sum(nil, sum.has, packed))
-			largest, err3 := sum.largest(n)
-			if err := cmp.Or(err1, err2, err3); err != nil {
-				t.Fatal(err)
-			}
-			return largest
-		}
-		if slices.CompareFunc(largestOf(n), largestOf(len(u.values)), compareSeries) != 0 {
-			t.Fatalf("the largest %d differ, of %v with the counts %v", n, u.values, u.sums)
-		}
-	}
 }
 
 // A retry can leave a batch on its home and on a stand-in. The stand-in then counts it apart for as long as it is in range.
@@ -206,4 +141,11 @@ func TestListsTakeOneRoundBesideBatchesOnTwoShards(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestThePoolGrowsWithTheShards(t *testing.T) {
+	const shards = 2000
+	if few, many, tight := memoryFor(3, 24<<30), memoryFor(shards, 24<<30), memoryFor(shards, 2<<30); few != DefaultMemoryBytes || many < 3*few || tight != 512<<20 {
+		t.Errorf("pools of %d, %d and %d bytes", few, many, tight)
+	}
 }

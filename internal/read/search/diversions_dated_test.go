@@ -16,6 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -40,7 +41,7 @@ func (r *rig) countNow() (askedAgain int) {
 		byValue := all
 		byValue.By = "v"
 		var summary api.Summary
-		for _, await := range []func() (*Counted, error){g.Count(all, BriefLimits(10)), g.Count(byValue, BriefLimits(10))} {
+		for _, await := range []func() (*sum.Counted, error){g.Count(all, sum.BriefLimits(10)), g.Count(byValue, sum.BriefLimits(10))} {
 			counted, err := await()
 			if err != nil {
 				return err

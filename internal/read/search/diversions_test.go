@@ -53,7 +53,7 @@ func TestOnlyTheFirstCountToMeetABatchTakesASecondRound(t *testing.T) {
 	r := newRig(t, rigConfig{shards: 3})
 	r.divert(4, 0, 1)
 	r.count("by", "v")
-	r.service.diversions.Publish(fanout.Now() + 24*time.Hour) // Nothing more is published.
+	r.service.sums.Diversions.Publish(fanout.Now() + 24*time.Hour) // Nothing more is published.
 	for i := range 6 {
 		b := r.divert(4, 0, 1+i%2)
 		for _, want := range []int{4, 3, 3} {

@@ -36,12 +36,12 @@ func (r *rig) divert(lines, home, standIn int) line.Batch {
 // learn counts, and has the gateway publish what it met without the usual delay.
 func (r *rig) learn() {
 	r.checkByValue(r.count("by", "v"))
-	r.service.diversions.Publish(fanout.Now())
+	r.service.sums.Diversions.Publish(fanout.Now())
 }
 
 // meet has the gateway learn of a batch from a count under some map.
 func (r *rig) meet(m *shardmap.Map, b line.Batch, home, standIn line.ShardID) {
-	earlier := r.service.diversions.Open(diverted.Config{Map: m, Shards: len(m.Shards), Request: new(msg.Count)}, fanout.Now())
+	earlier := r.service.sums.Diversions.Open(diverted.Config{Map: m, Shards: len(m.Shards), Request: new(msg.Count)}, fanout.Now())
 	earlier.Add(standIn, &msg.Counts{Diverted: []msg.DivertedCounts{{Ref: b.BatchRef, Home: home}}}, fanout.Now())
 }
 
@@ -158,7 +158,7 @@ func TestACountIsExactWhenABatchHasChangedItsHome(t *testing.T) {
 				r.store(b, home)
 			}
 			r.meet(r.service.cluster.Map(), b, c.formerHome, home)
-			r.service.diversions.Publish(fanout.Now())
+			r.service.sums.Diversions.Publish(fanout.Now())
 			for range 3 {
 				r.learn()
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 )
 
@@ -29,62 +30,11 @@ func Timelines(step time.Duration, most int, tooMany error, all *[]agg.Timeline)
 		if err := cmp.Or(err, c.Range()); err != nil {
 			return err
 		}
-		job, err := c.newStatsJob(tableQuestion{plan: plan, steps: steps{length: step}})
+		var missing func(line.ShardID) string
+		*all, missing, err = c.sums().Timelines(plan, step, most, tooMany)
 		if err != nil {
 			return err
 		}
-		if err := c.admitCount(job.request); err != nil {
-			return err
-		}
-		t := &timelines{job: job, most: most, tooMany: tooMany, memory: reservation{call: c}}
-		defer t.memory.release()
-		lacks, err := c.run(t)
-		if err != nil {
-			return err
-		}
-		missing := lacks.missing
-		if c.gaveUp || lacks.lacksGroups {
-			missing = allMissing(missing, reasonOverdue)
-		}
-		*all = t.all
 		return c.Finish(new(c.Fanout.Summary(c.From, missing)))
 	}
-}
-
-// timelines is the strategy of Timelines.
-type timelines struct {
-	job *statsJob
-	all []agg.Timeline
-	// steps counts those in all, of which there may be most.
-	steps, most int
-	tooMany     error
-	bytes       int
-	memory      reservation
-}
-
-func (t *timelines) first() (*pass, error) {
-	return &pass{request: t.job.request, plan: t.job.plan, cells: t}, nil
-}
-
-func (t *timelines) reset() { t.all, t.steps, t.bytes = nil, 0, 0 }
-
-func (t *timelines) add(table *agg.Table) error {
-	const groupBytes, stepBytes = 400, 128
-	for cells := range table.Groups {
-		t.steps += len(cells)
-		if t.steps > t.most {
-			return t.tooMany
-		}
-		key := table.Key(int(cells[0]))
-		by, err := t.job.plan.SplitKey(key)
-		if err != nil {
-			return err
-		}
-		own := agg.Timeline{By: by, Steps: table.Steps(cells)}
-		t.all, t.bytes = append(t.all, own), t.bytes+groupBytes+len(key)+len(cells)*stepBytes
-	}
-	if t.bytes > query.MaxHeldBytes {
-		return t.tooMany
-	}
-	return t.memory.grow(t.bytes)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -18,9 +19,10 @@ import (
 // first round carries all of them. After that its lines come first: its other
 // questions wait until it owes no more lines, and then go together.
 type Group struct {
-	call     *Call
-	parts    []fanout.Asker
-	counters []*counter
+	call  *Call
+	parts []fanout.Asker
+	// planners are the parts that ask by the clock, and not only after a reply.
+	planners []sum.Planner
 	// scanners are the last parts, and scans has their bits. A scanner leaves both once its page has ended.
 	scanners []*scanner
 	scans    partSet
@@ -63,6 +65,9 @@ func (c *Call) NewGroup() *Group {
 // add takes in a part, and returns its number.
 func (g *Group) add(part fanout.Asker) int {
 	g.parts = append(g.parts, part)
+	if planner, plans := part.(sum.Planner); plans {
+		g.planners = append(g.planners, planner)
+	}
 	for i := range g.shards {
 		if g.shards[i].ended {
 			part.Excluded(line.ShardID(i))
@@ -159,7 +164,7 @@ func (g *Group) Close() {
 	for _, s := range slices.Concat(g.scanners, g.ended) {
 		s.free()
 	}
-	g.parts, g.scanners, g.ended = nil, nil, nil
+	g.parts, g.planners, g.scanners, g.ended = nil, nil, nil, nil
 }
 
 // wait is Call.Wait, after doing what the parts have due.
@@ -169,8 +174,8 @@ func (g *Group) wait(until scatter.Time) error {
 		g.scanners[i].ask()
 	}
 	g.dispatch()
-	for _, n := range g.counters {
-		until = min(until, n.advance())
+	for _, part := range g.planners {
+		until = min(until, part.Advance())
 	}
 	g.dispatch()
 	err := g.call.Wait(until)

@@ -168,7 +168,7 @@ func newRig(t fatal, c rigConfig) *rig {
 	c.config.Maps = shardmap.Fixed{Map: m}
 	c.config.Security = security
 	r.service = New(c.config)
-	r.service.pagers.maxBytes = c.pagerBytes
+	r.service.sums = r.service.newSums(c.pagerBytes)
 	t.Cleanup(r.service.Close)
 	mux := http.NewServeMux()
 	r.service.Routes(mux)
@@ -365,3 +365,6 @@ func eventually(t *testing.T, what string, holds func() bool) {
 		}
 	}
 }
+
+// A pool of firstCountBytes has room for only the first replies to a count. A page of cells takes pageBytes at most.
+const firstCountBytes, pageBytes = 4 << 20, 1 << 20

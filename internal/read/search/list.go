@@ -7,40 +7,19 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/fanout"
-)
-
-const reasonOverdue = "the deadline came before the counts had been summed and sent"
-
-// Work that follows the shards' replies is measured in cells, of about 30 ns each.
-const (
-	// lookAfterWork is more than any usual reply takes, so those are never given up.
-	lookAfterWork = 128 << 10
-	// A value costs valueWork to sum, rank or send, and one more for each bytesPerWork.
-	valueWork, bytesPerWork = 16, 16
+	"github.com/shardlight/shardlight/internal/read/sum"
 )
 
 // overdue notes some work, and reports whether the rest must be given up, for the deadline or because the
 // client has left. It leaves half of the summary's reserve. Once true, it stays so.
 func (c *Call) overdue(work int) bool {
 	c.work += work
-	if c.work >= lookAfterWork {
+	if c.work >= sum.LookAfterWork {
 		c.takeTurns()
 		c.work, c.gaveUp = 0, c.ctx.Err() != nil || fanout.Now() > cmp.Or(c.sumUntil, (c.Budget.Stop()+c.Budget.Deadline())/2)
 	}
 	return c.gaveUp
-}
-
-// meter returns a Meter that abandons its work with errOverdue.
-func (c *Call) meter() *query.Meter {
-	const workBetweenPauses = lookAfterWork / 16
-	return &query.Meter{Pause: func() error {
-		if c.overdue(workBetweenPauses) {
-			return errOverdue
-		}
-		return nil
-	}}
 }
 
 // FinishList sends a reply that is one JSON object, and fills in the summary inside it. The
@@ -67,7 +46,7 @@ func finishListSince[T any](c *Call, since int64, object any, summary *api.Summa
 		if err != nil {
 			return err
 		}
-		if c.overdue(valueWork + len(text)/bytesPerWork) {
+		if c.overdue(sum.ValueWork + len(text)/sum.BytesPerWork) {
 			break
 		}
 		if _, err := c.Write(comma); err != nil {
@@ -79,7 +58,7 @@ func finishListSince[T any](c *Call, since int64, object any, summary *api.Summa
 		comma = listComma
 	}
 	if c.gaveUp {
-		missing = func(line.ShardID) string { return reasonOverdue }
+		missing = func(line.ShardID) string { return sum.ReasonOverdue }
 	}
 	*summary = c.Fanout.Summary(since, missing)
 	return c.finish(object, head, summary)

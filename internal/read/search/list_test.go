@@ -1,9 +1,8 @@
 package search
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -26,7 +26,7 @@ func (r *rig) givenUp(timeout string, serve func(c *Call, reply *api.Count) erro
 		r.t.Fatalf("%.200q: %v", w.Body, err)
 	}
 	r.checkSummary(&got.Summary)
-	if len(got.Summary.Answered) > 0 || got.Summary.Missing[0].Reason != reasonOverdue {
+	if len(got.Summary.Answered) > 0 || got.Summary.Missing[0].Reason != sum.ReasonOverdue {
 		r.t.Fatalf("%+v", got.Summary)
 	}
 	return got
@@ -57,24 +57,15 @@ func TestAnEndlessListIsCutByTheDeadline(t *testing.T) {
 	})
 }
 
-func TestALargeTallyIsGivenUpAtTheDeadline(t *testing.T) {
-	var table msg.Table
-	for i := range lookAfterWork {
-		table = table.AppendRow(fmt.Sprint(i), true, []msg.Cell{{Count: 1}})
-	}
-	inTime, late := &Call{ctx: t.Context()}, &Call{ctx: t.Context()}
-	inTime.Budget.Timeout, late.Budget.Arrival = 100*MaxTimeout, -MaxTimeout
-	tally := newTally(nil, nil, late.overdue)
-	if _, err := tally.add(table); !errors.Is(err, errOverdue) || tally.values.Len() > lookAfterWork/valueWork {
-		t.Errorf("summed %d values: %v", tally.values.Len(), err)
-	}
-	tally = newTally(nil, nil, inTime.overdue)
-	if _, err := tally.add(table); err != nil {
-		t.Fatal(err)
-	}
-	tally.overdue = late.overdue
-	if _, err := tally.largest(10); !errors.Is(err, errOverdue) {
-		t.Errorf("ranking: %v", err)
+func TestWorkIsOverdueAtTheDeadlineOrOnceTheClientLeaves(t *testing.T) {
+	gone, leave := context.WithCancel(t.Context())
+	leave()
+	inTime, late, left := &Call{ctx: t.Context()}, &Call{ctx: t.Context()}, &Call{ctx: gone}
+	inTime.Budget.Timeout, late.Budget.Arrival, left.Budget.Timeout = 100*MaxTimeout, -MaxTimeout, 100*MaxTimeout
+	for c, want := range map[*Call]bool{inTime: false, late: true, left: true} {
+		if host := (sumHost{c}); host.Overdue(sum.LookAfterWork-1) || host.Overdue(1) != want || host.Overdue(0) != want {
+			t.Errorf("with the budget %+v and the context %v, want %v", c.Budget, c.ctx.Err(), want)
+		}
 	}
 }
 
@@ -84,7 +75,7 @@ func TestACountThatIsGivenUpIsEmpty(t *testing.T) {
 	r.saveValues(0, []string{"a", "b"})
 	got := r.givenUp("1m", func(c *Call, reply *api.Count) error {
 		c.gaveUp = true
-		counted, err := c.Count(msg.Count{Plan: syntax.MustEncode("*"), From: at(0), To: at(1e9), By: "v"}, MaxValues)
+		counted, err := c.Count(msg.Count{Plan: syntax.MustEncode("*"), From: at(0), To: at(1e9), By: "v"}, sum.MaxValues)
 		if err != nil {
 			return err
 		}

@@ -14,9 +14,7 @@ import (
 	"testing/synctest"
 
 	"github.com/shardlight/shardlight/api"
-	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
@@ -109,7 +107,7 @@ func TestALargeCellHasItsMemoryBeforeItIsAskedFor(t *testing.T) {
 			return
 		}
 		pages++
-		if counted := service.Load().MemoryBytes; counted < traces*traceBytes-maxPageBytes {
+		if counted := service.Load().MemoryBytes; counted < traces*traceBytes-pageBytes {
 			t.Errorf("the pool counts %d MiB", counted>>20)
 		}
 	})
@@ -130,55 +128,6 @@ func TestRepliesBeyondTheirCreditNeedRoom(t *testing.T) {
 			if status, body := r.get("search", "q", "* | sort by n | limit 1"); status != c.want {
 				t.Errorf("while %d calls overdraw: %d %.200s", c.overdrawing, status, body)
 			}
-		}
-	})
-}
-
-// tableOfGroups returns the empty table of a call, and cells for it. Each group has one long value of g, and the same few of v.
-func tableOfGroups(ctx context.Context, t *testing.T, r *rig, stages string, groups, valueBytes int) (*statsTable, *agg.Table) {
-	c := r.service.newCall(ctx, Request{Name: "stats", Budget: scatter.Budget{Arrival: fanout.Now(), Timeout: MaxTimeout}})
-	c.Shards, c.Datasets = 1, line.DefaultDataset
-	t.Cleanup(c.close)
-	job, err := c.newStatsJob(tableQuestion{plan: syntax.MustParse("* | " + stages).Plan, rows: MaxValues})
-	if err != nil || c.Admit(0, false) != nil {
-		t.Fatal("the call did not start", err)
-	}
-	cells := job.plan.NewTable()
-	for i := range groups {
-		value := &agg.Value{Text: fmt.Sprint(i*7919%groups, strings.Repeat("x", valueBytes))}
-		cells.Add(cells.AddLines(string(agg.AppendKey(nil, value)), 0, 1), 0, value, 1)
-	}
-	return job.newTable(), cells
-}
-
-func TestTableStagesStopWhenTheClientLeaves(t *testing.T) {
-	formulas := strings.Repeat("c+c+c+c+c+c+c+c as m, ", 60) + "c as m"
-	terms := strings.Repeat("g:*no*such* OR ", 500) + "c:1"
-	onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
-		for _, stages := range []string{
-			"where " + terms, "rename v as w | where " + terms, "stats count() if (" + terms + ")", "top 500 | where " + terms,
-			"limit 500" + strings.Repeat(" | math "+formulas, 10), "sort by g | limit 500 | where " + terms,
-		} {
-			ctx, leave := context.WithCancel(t.Context())
-			table, cells := tableOfGroups(ctx, t, r, "stats distinct(v) as v, count() as c by g | "+stages, 300, 100)
-			leave()
-			_ = table.add(cells) // The answer tells whether it gave up.
-			if answer, err := table.answer(); err != nil || len(answer.rows) > 0 || !table.call.gaveUp {
-				t.Errorf("%.40s ran to its end (%v)", stages, err)
-			}
-		}
-	})
-}
-
-func TestRankingByAListSpellsEachListOnce(t *testing.T) {
-	race.Skip(t, race.MeasuresMemory)
-	const groups, valueBytes = 2000, 4000
-	onFakeClock(t, rigConfig{shards: 1}, func(t *testing.T, r *rig) {
-		table, cells := tableOfGroups(t.Context(), t, r, "stats values(v) by g", groups, valueBytes)
-		before := memoryStats().TotalAlloc
-		err := table.add(cells)
-		if made := memoryStats().TotalAlloc - before; err != nil || made > 8*groups*valueBytes {
-			t.Errorf("it made %d MiB (%v)", made>>20, err)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/sum"
 )
 
 // Overview is a page of lines whose rounds also carry other questions about its range.
@@ -102,7 +103,7 @@ func (o *Overview) Write(record api.Trailer) error {
 func (o *Overview) Summary(missing func(line.ShardID) string) api.Summary {
 	c := o.call
 	if c.gaveUp {
-		missing = func(line.ShardID) string { return reasonOverdue }
+		missing = func(line.ShardID) string { return sum.ReasonOverdue }
 	}
 	summary := c.Fanout.Verdict(c.From, missing)
 	summary.Hints = nil

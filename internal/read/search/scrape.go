@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 	"github.com/shardlight/shardlight/internal/model/settings"
+	"github.com/shardlight/shardlight/internal/read/sum"
 )
 
 const (
@@ -58,7 +59,7 @@ func (c *Call) unwatchedStatistics() (*api.Statistics, error) {
 		return nil, err
 	}
 	if c.gaveUp {
-		missing = func(line.ShardID) string { return reasonOverdue }
+		missing = func(line.ShardID) string { return sum.ReasonOverdue }
 	}
 	reply.Summary = c.Fanout.Summary(c.From, missing)
 	c.release(&reply.Summary)

@@ -1,6 +1,8 @@
-// Package search is a gateway's side of /api/v1/search, count, stats, patterns and probe. It
-// admits each request whole, against one pool of memory, and then drives a
-// fan-out and a merge until the answer is done or its deadline comes.
+// Package search is a gateway's side of /api/v1/search, count, stats, patterns and probe. A Call reads one request's
+// parameters, is admitted whole against one pool of memory, keeps the deadline, and writes the answer.
+//
+// Its questions reach the shards through a Group, which lets them share rounds. Package merge orders the lines
+// that come back, and package sum adds up everything else. sums.go has all that package sum may ask of a Call.
 package search
 
 import (
@@ -18,8 +20,8 @@ import (
 	"github.com/shardlight/shardlight/internal/base/throttle"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
-	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -81,20 +83,13 @@ type Service struct {
 	slowLog *throttle.Limiter
 	// parsers has a unit for each long query that is being parsed.
 	parsers *semaphore.Weighted
-	// largeTallies is a semaphore, with an element for each large count under way.
-	largeTallies chan struct{}
-	// largeSums is a semaphore, with an element for each sumTurn that is held.
-	largeSums chan struct{}
 	// keepingPages is a semaphore, with an element for each page that keeps lines during its second scan.
 	keepingPages chan struct{}
-	pagers       pagers
 	// probers is a semaphore, with an element for each answer that is probing the shards for hints.
-	probers    chan struct{}
-	sightings  sightingsByList
-	diversions diverted.Memory
-
-	dictionaries dictionaries
-	flights      flights
+	probers   chan struct{}
+	sightings sightingsByList
+	sums      *sum.Gateway
+	flights   flights
 }
 
 // New connects to the nodes as the map names them. The caller must Close it.
@@ -122,13 +117,12 @@ func New(config Config) *Service {
 		refusals:     newRefusalLimiter(),
 		slowLog:      throttle.New(2, 20),
 		parsers:      semaphore.NewWeighted(int64(maxParsers())),
-		largeTallies: make(chan struct{}, maxLargeTallies),
-		largeSums:    make(chan struct{}, maxLargeSums),
 		keepingPages: make(chan struct{}, maxKeepingPages),
 		probers:      make(chan struct{}, maxProbers),
 	}
 	s.admission = newAdmission(config.MemoryBytes, s.cluster.Backlog, s.cluster.LightBacklog)
 	s.config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
+	s.sums = s.newSums(0)
 	s.cluster.SetInformed(config.Informed)
 	s.cluster.SetStanding(config.HasStanding)
 	s.cluster.ShowMarks(config.Saved)

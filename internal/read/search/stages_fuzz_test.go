@@ -13,6 +13,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/serve"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/store"
@@ -42,7 +43,7 @@ func FuzzStages(f *testing.F) {
 			{Time: at(i), Message: "paid took=" + v, Fields: []line.Field{{Name: "n", Value: fmt.Sprint(i)}, {Name: "took", Value: v}}},
 		}, i%2, i%2)
 	}
-	failed := func(m api.Missing) bool { return m.Reason != reasonOutOfRange }
+	failed := func(m api.Missing) bool { return m.Reason != sum.ReasonOutOfRange }
 	f.Fuzz(func(t *testing.T, q string) {
 		r.t = t
 		for _, endpoint := range []string{"search", "stats"} {

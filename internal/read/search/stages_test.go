@@ -11,6 +11,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/testing/short"
 )
 
@@ -48,7 +49,7 @@ func TestStagesAfterStatsSeeEveryRow(t *testing.T) {
 					t.Errorf("memory %d: %s: %.600s", memory, q, fmt.Sprintf("%+v", s))
 				}
 			}
-			if s := r.stats("q", "* | stats count() as n by v | sort by n"); !s.Truncated || len(s.Rows) != MaxValues || *s.Rows[alone-1].Values["n"] != 1 {
+			if s := r.stats("q", "* | stats count() as n by v | sort by n"); !s.Truncated || len(s.Rows) != sum.MaxValues || *s.Rows[alone-1].Values["n"] != 1 {
 				t.Errorf("memory %d: %d rows, truncated %v", memory, len(s.Rows), s.Truncated)
 			}
 			r.refuses("count", "may give 10000 values", "q", "v:in(* | fields v)")
@@ -159,7 +160,7 @@ func TestStepsFollowAPlacesDays(t *testing.T) {
 		}
 	}
 	always := r.stats("from", "1000-01-01T00:00:00Z", "to", "3000-01-01T00:00:00Z", "step", "1d", "zone", "Europe/Amsterdam")
-	if want := int(last.Sub(first)/day) + 1; len(always.Rows) != want {
+	if want := int(last.Sub(first)/(24*time.Hour)) + 1; len(always.Rows) != want {
 		t.Errorf("over all time there are %d days, want %d", len(always.Rows), want)
 	}
 	r.refuses("stats", "zone must be", "zone", "Mars/Olympus")

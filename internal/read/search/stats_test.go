@@ -17,6 +17,7 @@ import (
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 )
 
@@ -197,7 +198,7 @@ func TestStatsByManyValues(t *testing.T) {
 			if highest.Summary.Status != api.Complete || highest.Truncated || *highest.Rows[0].Values["max(v)"] != 24_999 {
 				t.Errorf("memory %d: %+v", memory, highest)
 			}
-			if all := r.stats("q", "* | stats max(v) by v"); !all.Truncated || len(all.Rows) != MaxValues || all.Summary.Status != api.Complete {
+			if all := r.stats("q", "* | stats max(v) by v"); !all.Truncated || len(all.Rows) != sum.MaxValues || all.Summary.Status != api.Complete {
 				t.Errorf("memory %d: %d rows, truncated %v", memory, len(all.Rows), all.Truncated)
 			}
 			if status, body := r.get("probe", "q", "* | stats count() by v"); status != http.StatusServiceUnavailable || string(body) != tooMany {
@@ -292,7 +293,7 @@ func TestAResultBeyondAFloatMakesTheAnswerPartial(t *testing.T) {
 	}
 	for _, function := range []string{"max(v)", "sum(v)", "avg(v)", "p70(v)"} {
 		s := r.stats("q", "* | stats "+function+", count()")
-		if s.Summary.Status != api.Partial || s.Summary.Missing[0].Reason != reasonOutOfRange || s.Rows[0].Values[function] != nil || *s.Rows[0].Values["count()"] != 5 {
+		if s.Summary.Status != api.Partial || s.Summary.Missing[0].Reason != sum.ReasonOutOfRange || s.Rows[0].Values[function] != nil || *s.Rows[0].Values["count()"] != 5 {
 			t.Errorf("%s: %+v", function, s)
 		}
 	}

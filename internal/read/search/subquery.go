@@ -15,6 +15,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/sum"
 )
 
 // innerCall asks one question on behalf of another call, by the same deadline. It is admitted by itself, and writes no reply.
@@ -37,7 +38,7 @@ func (c *Call) inner(from, to int64) (_ innerCall, end func()) {
 // conclude gives the verdict.
 func (c innerCall) conclude(missing func(line.ShardID) string) api.Summary {
 	if c.gaveUp {
-		missing = func(line.ShardID) string { return reasonOverdue }
+		missing = func(line.ShardID) string { return sum.ReasonOverdue }
 	}
 	summary := c.Fanout.Summary(c.From, missing)
 	summary.Hints = nil // They are about the cluster, so the outer call has them too.
@@ -142,7 +143,7 @@ func (c *Call) gather(values *query.Members, sub *query.Plan) error {
 		gather = inner.gatherFromLines
 	}
 	missing, err := gather(sub, func(value string) error {
-		if !inner.overdue(len(value)/bytesPerWork) && !values.Add(value) { // conclude heeds the first.
+		if !inner.overdue(len(value)/sum.BytesPerWork) && !values.Add(value) { // conclude heeds the first.
 			return errTooManyMembers
 		}
 		return nil
@@ -152,7 +153,7 @@ func (c *Call) gather(values *query.Members, sub *query.Plan) error {
 	}
 	now := fanout.Now()
 	if c.Budget.Stop()-now < c.Budget.Timeout/20 {
-		missing = allMissing(missing, fanout.ReasonDeadline)
+		missing = sum.AllMissing(missing, fanout.ReasonDeadline)
 	}
 	summary := inner.conclude(missing)
 	c.path.Join(inner.path)
@@ -166,7 +167,7 @@ func (c *Call) gather(values *query.Members, sub *query.Plan) error {
 }
 
 func (c innerCall) gatherFromLines(sub *query.Plan, add func(value string) error) (missing func(line.ShardID) string, err error) {
-	_, missing, err = c.sorted(sub, func(_ *agg.RankedLine, l *line.Line) error {
+	_, missing, err = c.sums().Sorted(sub, func(_ *agg.RankedLine, l *line.Line) error {
 		if value, ok := query.ValueOf(&l.Record, sub.OnlyField()); ok {
 			return add(value)
 		}
@@ -185,17 +186,17 @@ func (c innerCall) gatherFromRows(sub *query.Plan, add func(value string) error)
 		plan.Aggregate, plan.Table = sub.Aggregate, append(sub.Table[:len(sub.Table):len(sub.Table)], byField)
 	}
 	// One row may be of those that lack the field.
-	span := steps{from: time.Unix(0, c.From), to: time.Unix(0, c.To)}
-	answer, err := c.table(tableQuestion{plan: plan, steps: span, rows: query.MaxMembers + 1, whole: true})
-	if errors.Is(err, errManyRows) {
+	span := sum.Steps{From: time.Unix(0, c.From), To: time.Unix(0, c.To)}
+	answer, err := c.table(sum.Question{Plan: plan, Steps: span, Rows: query.MaxMembers + 1, Whole: true})
+	if errors.Is(err, sum.ErrManyRows) {
 		return nil, errTooManyMembers
 	} else if err != nil {
 		return nil, err
 	}
-	for i := 0; i < len(answer.rows) && err == nil; i++ {
-		if value, ok := answer.rows[i].By[field]; ok {
+	for i := 0; i < len(answer.Rows) && err == nil; i++ {
+		if value, ok := answer.Rows[i].By[field]; ok {
 			err = add(value)
 		}
 	}
-	return answer.missing, err
+	return answer.Missing, err
 }

@@ -8,26 +8,8 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/agg"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/sum"
 )
-
-// tableQuestion is what a call asks of one range.
-type tableQuestion struct {
-	// plan has no subqueries left. Without an Aggregate it means count().
-	plan  *query.Plan
-	steps steps
-	// rows is the most to give. whole says that none may be left out, so that any more are errManyRows.
-	rows  int
-	whole bool
-}
-
-// tableAnswer is the rows that a question's table stages gave.
-type tableAnswer struct {
-	rows []*query.Row
-	// truncated says that rows are left out.
-	truncated bool
-	missing   func(line.ShardID) string
-}
 
 // stats serves /api/v1/stats.
 func stats(c *Call) error {
@@ -47,7 +29,7 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	var answer *tableAnswer
+	var answer *sum.Table
 	if compare > 0 {
 		answer, err = c.compared(q, compare)
 	} else {
@@ -56,40 +38,40 @@ func (c *Call) statistics() (*api.Statistics, func(line.ShardID) string, error) 
 	if err != nil {
 		return nil, nil, err
 	}
-	columns := q.plan.Columns()
-	if err := c.reserveForReply(answer.rows, len(columns.Values)); err != nil {
+	columns := q.Plan.Columns()
+	if err := c.reserveForReply(answer.Rows, len(columns.Values)); err != nil {
 		return nil, nil, err
 	}
-	reply := replyOf(columns, answer.rows)
-	reply.Truncated = answer.truncated
+	reply := replyOf(columns, answer.Rows)
+	reply.Truncated = answer.Truncated
 	if len(c.durations) > 0 {
 		reply.Seconds = c.parsed.InSeconds(c.durations)
 	}
-	if c.Form.Get("zone") != "" && q.steps.length > 0 {
-		for i, row := range answer.rows {
-			reply.Rows[i].End = slices.MaxFunc([]time.Time{row.Time, q.steps.from}, time.Time.Compare).Add(row.Span).UTC()
+	if c.Form.Get("zone") != "" && q.Steps.Length > 0 {
+		for i, row := range answer.Rows {
+			reply.Rows[i].End = slices.MaxFunc([]time.Time{row.Time, q.Steps.From}, time.Time.Compare).Add(row.Span).UTC()
 		}
 	}
-	return reply, answer.missing, nil
+	return reply, answer.Missing, nil
 }
 
 // tableQuestion reads the call's parameters. The plan may still have subqueries.
-func (c *Call) tableQuestion() (q tableQuestion, compare time.Duration, err error) {
-	q.plan, err = c.parse()
+func (c *Call) tableQuestion() (q sum.Question, compare time.Duration, err error) {
+	q.Plan, err = c.parse()
 	if err != nil {
 		return q, 0, err
 	}
 	if err := c.parsed.RefuseOrder(); err != nil {
 		return q, 0, err
 	}
-	if q.plan.Aggregate == nil {
-		q.plan.Aggregate = agg.CountBy()
+	if q.Plan.Aggregate == nil {
+		q.Plan.Aggregate = agg.CountBy()
 	}
-	q.steps, err = c.readSteps()
+	q.Steps, err = c.readSteps()
 	if err != nil {
 		return q, 0, err
 	}
-	if err := c.parsed.RefuseSteps(); err != nil && q.steps.length > 0 {
+	if err := c.parsed.RefuseSteps(); err != nil && q.Steps.Length > 0 {
 		return q, 0, err
 	}
 	compare, err = c.Duration("compare", 0, math.MaxInt64)
@@ -97,16 +79,25 @@ func (c *Call) tableQuestion() (q tableQuestion, compare time.Duration, err erro
 		return q, 0, err
 	}
 	err = c.Range()
-	q.steps.from, q.steps.to = time.Unix(0, c.From), time.Unix(0, c.To)
-	q.rows = q.steps.maxRows(len(q.plan.Columns().Values))
+	q.Steps.From, q.Steps.To = time.Unix(0, c.From), time.Unix(0, c.To)
+	q.Rows = q.Steps.MaxRows(len(q.Plan.Columns().Values))
 	return q, compare, err
 }
 
 // resolvedTable runs a question's subqueries, and then the question.
-func (c *Call) resolvedTable(q tableQuestion) (answer *tableAnswer, err error) {
-	q.plan, err = c.resolve(q.plan)
+func (c *Call) resolvedTable(q sum.Question) (answer *sum.Table, err error) {
+	q.Plan, err = c.resolve(q.Plan)
 	if err != nil {
 		return nil, err
 	}
 	return c.table(q)
+}
+
+// table is sum.Call.Table, and keeps what the call's hints need.
+func (c *Call) table(q sum.Question) (*sum.Table, error) {
+	t, err := c.sums().Table(q)
+	if err == nil {
+		c.matched, c.durations, c.valueHints = t.Lines, t.Durations, append(c.valueHints, t.Hints...)
+	}
+	return t, err
 }

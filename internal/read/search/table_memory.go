@@ -4,13 +4,12 @@ import (
 	"unicode/utf8"
 
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/read/sum"
 )
 
 const (
 	// A row takes replyRowBytes in a reply, and replyResultBytes for each result. It shares its text.
 	replyRowBytes, replyResultBytes = 400, 64
-	// A row or a line is encoded whole, which takes sentCopies times its size until the client has read it.
-	sentCopies = 4
 	// maxSentRowBytes bounds one row as JSON.
 	maxSentRowBytes = 64 << 20
 )
@@ -24,7 +23,7 @@ func (c *Call) reserveForReply(rows []*query.Row, columns int) error {
 	if largest > maxSentRowBytes {
 		return query.ErrRowsTooLarge
 	}
-	return (&reservation{call: c}).grow(len(rows)*(replyRowBytes+columns*replyResultBytes) + sentCopies*largest)
+	return c.sums().Reserve(len(rows)*(replyRowBytes+columns*replyResultBytes) + sum.SentCopies*largest)
 }
 
 // sentBytes is about a row's size as JSON. It looks for escapes only in a large one.

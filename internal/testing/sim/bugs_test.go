@@ -105,7 +105,7 @@ var mutants = []mutant{
 		"uint32(lines), sum+lines\n", "uint32(lines), sum+lines\nfallthrough\n"),
 	plant("a node takes a dictionary's values twice", "read/serve/values_packed.go",
 		"range m.More[known:]", "range m.More"),
-	plant("a reply that was replaced stays in the packed sum", "read/search/dictionaries.go",
+	plant("a reply that was replaced stays in the packed sum", "read/sum/dictionaries.go",
 		"\tif u.replaced {", "\tif false {"),
 	plant("a later page forgets a gap", "read/search/search.go",
 		"&& at.hasGap(shard) {", "&& false {"),

@@ -56,6 +56,7 @@ A wrong guess: I expected a stale receipt to vouch for an old disk when a pod mo
 - **Fewer nodes.** A `preStop` drain cannot tell a restart from a removal, and has a deadline. A job before the upgrade has neither trouble: if it fails, Helm has changed nothing.
   An operator would also cover `kubectl scale`, at the price of a process that always holds the admin token.
 - **The volume of a removed node is deleted,** or else a later node of that name would exit. One function, `checkDrained`, guards both that and the stop.
+- **Each job ends the last one.** Helm leaves a job running when it times out, and that job would go on steering towards its own count.
 - **Gateways have volumes,** since their marks are the witness against two old disks.
 - **A reinstall must use the old count.** The first version allowed more. In the test's first run, a new node then took the machine that had an old node's local volume, and anti-affinity left the old one pending for good.
 

@@ -24,6 +24,8 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
+const pollEvery = 500 * time.Millisecond
+
 // Release is one installation of the chart.
 type Release struct {
 	API             *kube.Client
@@ -41,6 +43,9 @@ type Release struct {
 
 // Before runs before Helm changes anything. It calls no gateway unless nodes are to go, so an upgrade can mend a broken cluster.
 func (r *Release) Before(ctx context.Context) error {
+	if err := r.endEarlierAfter(ctx); err != nil {
+		return err
+	}
 	disks, err := r.nodeDisks(ctx)
 	if err != nil {
 		return err
@@ -63,6 +68,21 @@ func (r *Release) Before(ctx context.Context) error {
 		return err
 	}
 	return r.repeat(ctx, r.drain)
+}
+
+// endEarlierAfter waits until the last After has gone. If Helm gave up on it, it would still steer towards its own count.
+func (r *Release) endEarlierAfter(ctx context.Context) error {
+	for {
+		err := r.API.Call(ctx, http.MethodDelete, "/apis/batch/v1/namespaces/"+r.Namespace+"/jobs/"+r.Name+"-after?propagationPolicy=Foreground", nil, nil)
+		if errors.Is(err, kube.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if !sleep.For(ctx, pollEvery) {
+			return ctx.Err()
+		}
+	}
 }
 
 // After runs once Helm has made its changes.
@@ -98,7 +118,7 @@ func (r *Release) repeat(ctx context.Context, step func(context.Context, *client
 			said = err.Error()
 			r.Say("waiting: " + said)
 		}
-		if !sleep.For(ctx, 500*time.Millisecond) {
+		if !sleep.For(ctx, pollEvery) {
 			return err
 		}
 	}

@@ -24,6 +24,8 @@ type namespace struct {
 	claims  []string
 	// writesLeft is how many Secrets can be written before the server fails.
 	writesLeft int
+	// afterLasts is how many deletes an earlier job survives. Meanwhile nothing else is served.
+	afterLasts int
 }
 
 func (n *namespace) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -32,6 +34,13 @@ func (n *namespace) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	path := strings.TrimPrefix(r.URL.Path, "/api/v1/namespaces/ns/")
 	s, found := n.secrets[strings.TrimPrefix(path, "secrets/")]
 	switch {
+	case r.Method == http.MethodDelete && strings.HasSuffix(path, "/jobs/logs-after"):
+		if n.afterLasts == 0 {
+			http.NotFound(w, r)
+		}
+		n.afterLasts = max(0, n.afterLasts-1)
+	case n.afterLasts > 0:
+		http.Error(w, "the earlier job still runs", http.StatusConflict)
 	case path == "persistentvolumeclaims":
 		var items []any
 		for _, name := range n.claims {
@@ -108,6 +117,14 @@ func TestAnInstallMustFitTheDisksThatAreLeft(t *testing.T) {
 	delete(n.secrets, "logs-authority")
 	if err := n.before(t, 4, "a"); !strings.Contains(fmt.Sprint(err), "logs-authority is gone") {
 		t.Errorf("disks without their credentials gave %v", err)
+	}
+}
+
+func TestAnAbandonedJobEndsFirst(t *testing.T) {
+	t.Parallel()
+	n := &namespace{secrets: map[string]secret{}, writesLeft: 1000, afterLasts: 2}
+	if err := n.before(t, 3, "a"); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -26,6 +26,7 @@ rules:
     resourceNames: [{{ range list "authority" "member" "admin" "ship" "search" }}{{ $name }}-{{ . }}, {{ end }}{{ $name }}-metrics]
     verbs: [get, update]
   - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [list, delete]}
+  - {apiGroups: [batch], resources: [jobs], resourceNames: [{{ $name }}-after], verbs: [delete]}
   - {apiGroups: [apps], resources: [statefulsets], resourceNames: [{{ $name }}-node], verbs: [get]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1

@@ -6,9 +6,9 @@ A loaded node's packets for a job fell from about 4.7 to 3.0, and to 2.0 when it
 ## The problem
 
 On [the fleet](where-the-time-goes.md), each further job cost a machine 2.0 ms, and half of that was not the search. The mean node sent 2,223 packets a second at 500 jobs a second, and received as many. That is 4.4 a job each way.
-The tunnels and the node's system calls then took about a quarter of the machine. Loopback charges a few microseconds for a packet, and those tunnels about 45.
+The tunnels and the node's system calls then took about a quarter of the machine. The tunnels alone cost about 45 µs for each packet sent or received.
 
-Release 0.5.0 already had [trains](gateway-costs.md#trains), which should have paired the jobs. On the fleet they shared next to nothing, for four reasons:
+Release 0.5.0 already had [trains](gateway-costs.md#trains), which should have paired the jobs. The count says that they shared next to nothing. We found four reasons in the code:
 
 1. **A relay passed requests on whenever its read buffer of 8 KiB ran out.** One job's requests for a sector of 27 are 23 kB. So two jobs' requests for a node never met, nor did a request and its standby. The trains had been measured on sectors of six.
 2. **Any other write took the train along.** The requests waited in the connection's own buffer, and each job cancels about 14 hedged requests.

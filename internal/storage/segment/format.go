@@ -23,6 +23,11 @@ func (f Format) Write(w io.Writer, pause query.Pause, sources ...Source) error {
 	return f.write(w, pause, columnar.Options{}, sources)
 }
 
+// WriteHastily is Write for a segment that will be merged before it is searched much. With free text it is quicker to write, and slower to search for phrases.
+func (f Format) WriteHastily(w io.Writer, pause query.Pause, sources ...Source) error {
+	return f.write(w, pause, columnar.Options{Hasty: true}, sources)
+}
+
 // WriteWithGrams is Write, and adds an index of pieces of hexadecimal IDs, of about a quarter of their size. WriteDense drops that.
 func (f Format) WriteWithGrams(w io.Writer, pause query.Pause, sources ...Source) error {
 	return f.write(w, pause, columnar.Options{Grams: true}, sources)

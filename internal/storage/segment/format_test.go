@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -130,6 +131,34 @@ func TestVersion3IsStillWritten(t *testing.T) {
 		}
 	}
 	sources := map[string]Source{"older": openBytes(t, older.Bytes()), "dense": openBytes(t, dense.Bytes())}
+	for range 100 {
+		checkCountIn(t, sources, records, queryAbout(r, records[r.IntN(len(records))].Message))
+	}
+}
+
+func TestAHastySegmentOfVariedTextGivesTheSameAnswers(t *testing.T) {
+	t.Parallel()
+	const words, gaps = 3000, " ,;:=-/("
+	rng, r := rand.New(rand.NewPCG(1, 2)), querytest.NewRandom(1)
+	records := make([]line.Record, 12_000)
+	for i := range records {
+		var message []byte
+		for range 12 {
+			word := rng.IntN(1 + rng.IntN(words))
+			message = append(message, 'a'+byte(word%26), 'a'+byte(word/26%26), 'g'+byte(word/676), gaps[rng.IntN(len(gaps))])
+		}
+		records[i] = line.Record{Message: string(message)}
+	}
+	table := tableOf(t, len(records), func(i int) line.Record { return records[i] })
+	var hasty bytes.Buffer
+	if err := Newest.WriteHastily(&hasty, nil, table); err != nil {
+		t.Fatal(err)
+	}
+	if full := fileOf(t, table); hasty.Len() >= len(full) {
+		t.Errorf("it takes %d bytes, and %d with every place", hasty.Len(), len(full))
+	}
+	sources := map[string]Source{"hasty": openBytes(t, hasty.Bytes())}
+	sources["merged"] = segmentOf(t, sources["hasty"])
 	for range 100 {
 		checkCountIn(t, sources, records, queryAbout(r, records[r.IntN(len(records))].Message))
 	}

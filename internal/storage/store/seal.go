@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/query"
+	"github.com/shardlight/shardlight/internal/storage/segment"
 	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
@@ -85,9 +86,20 @@ func (s *Store) seal() (worked bool, err error) {
 	return true, err
 }
 
+// sealOf returns the recipe of a table's segment. That is soon merged, so only frequent searches are worth its full index.
+func (s *Store) sealOf(source segment.Source) recipe {
+	r := recipeOf(source)
+	if !s.shared.searchedOften.recent() {
+		r.write = func(format segment.Format, w io.Writer, pause query.Pause) error {
+			return format.WriteHastily(w, pause, source)
+		}
+	}
+	return r
+}
+
 // sealTable replaces the first frozen table with a segment. The next commit lists it.
 func (s *Store) sealTable(first table, urgent bool) error {
-	f, err := s.writeSegment(s.shared.newSealPause(urgent), recipeOf(first.source))
+	f, err := s.writeSegment(s.shared.newSealPause(urgent), s.sealOf(first.source))
 	if err != nil {
 		return err
 	}

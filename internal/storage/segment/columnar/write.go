@@ -92,6 +92,8 @@ type Options struct {
 	Grams bool
 	// Version3 asks for a file that releases before 0.5.0 can read. Its words have no places.
 	Version3 bool
+	// Hasty is as text.Writer.SaveTime.
+	Hasty bool
 }
 
 // Write writes tables, which are in log order, as one file. w should be buffered.
@@ -109,6 +111,9 @@ func Write(w io.Writer, pause query.Pause, options Options, tables ...table.Tabl
 	defer b.arena.Close()
 	b.out.Meter, b.sorter.Meter, b.sorter.Arena = b.meter, b.meter, b.arena
 	b.groupWriter, b.textWriter = pattern.NewWriter(b.out, &b.idWriter, b.arena, b.meter), text.NewWriter(b.out, &b.idWriter, !options.Version3, b.meter)
+	if options.Hasty {
+		b.textWriter.SaveTime()
+	}
 	if options.Grams {
 		b.groupWriter.IndexGrams()
 	}

@@ -54,7 +54,9 @@ type indexWriter struct {
 	filter *idfilter.Builder
 	// places says that words get settings and places, which runs gathers.
 	places bool
-	runs   runWriter
+	// mostSettings is how many there may be before words get none.
+	mostSettings int
+	runs         runWriter
 	// keys wait to go to words. numbers has the string of each.
 	keys    []wordKey
 	numbers []uint32

@@ -32,8 +32,8 @@ const (
 	// A word with a digit may be an ID from minVariableBytes on. It gets places once it has been seen oftenSeen times.
 	minVariableBytes, oftenSeen = 4, 3
 	sightingBits                = 15
-	// Past maxSettings, words are listed with no place. That bounds the memory.
-	maxSettings = 1 << 20
+	// Past maxSettings, words are listed with no place. That bounds the memory. The lists of fewSettings fit the processor's cache.
+	maxSettings, fewSettings = 1 << 20, 1 << 15
 )
 
 // isOften notes a word, and reports whether it has been seen often before. A word wears down another's count
@@ -89,7 +89,7 @@ func (x *indexWriter) addWords(f *wordFinder, number uint32, flags keyFlags) {
 	r, n := &x.runs, f.words.Len
 	r.moveTo(number)
 	placed := 0
-	if x.places && x.words.settings < maxSettings {
+	if x.places && x.words.settings < x.mostSettings {
 		placed = min(n, maxPlaces-int(r.place))
 		for len(r.open) < int(r.place)+placed {
 			r.open = append(r.open, openRun{})

@@ -78,10 +78,13 @@ type Writer struct {
 // NewWriter returns a Writer of no strings. It will tell ids of the values that it indexes.
 // Without places, it writes an index that version 3 allows, in which a phrase is tested on the strings that have its words.
 func NewWriter(out *page.Writer, ids *idfilter.Builder, places bool, meter *query.Meter) *Writer {
-	index := indexWriter{words: newWordIndex(meter), filter: ids, places: places}
+	index := indexWriter{words: newWordIndex(meter), filter: ids, places: places, mostSettings: maxSettings}
 	index.runs.sightings = new([1 << sightingBits]uint16)
 	return &Writer{closeAt: minBlockBytes, out: out, meter: meter, index: index}
 }
+
+// SaveTime stops giving words places once the text has proved so varied that they cost much to write. Phrases in the later strings are then slower to find.
+func (w *Writer) SaveTime() { w.index.mostSettings = fewSettings }
 
 // Len returns the number that the next string will get.
 func (w *Writer) Len() int { return w.count }

@@ -63,7 +63,7 @@ That is too noisy to show much. A steadier measure is a build's whole time over 
 Merges cost 10% less, 25% less, the same and 15% less. **So free text is dearer to write than before, by about an eighth in all, which misses the goal.** It has few runs and ten settings for each word, and those miss the cache.
 The held-out store grew by 12%.
 
-All of that was measured with places kept for words of 12 strings. They are now kept from 24 on. That changed no search of `mixed` lines beyond the noise, and took its dense files to 117 B a line, which is 33.4% more than before and so just past the third that was allowed.
+All of that was measured with places kept for words of 12 strings. They are now kept from 24 on. That changed no search of `mixed` lines beyond the noise, and took its dense files to 117 B a line, which is 33.4% more than before and so just past the third that was allowed. From [32 on](a-lines-path.md#what-was-changed), it is 32.9%.
 
 ## The rivals
 

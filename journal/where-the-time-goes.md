@@ -154,9 +154,9 @@ A calm job is 6 times its limit. With all zones up the fleet is now full on the 
 2. **With a zone down, robbed machines still set the limit.** The mean machine is 31% idle while 5% of them, with 30% stolen, give 60% of the last answers. The [best division](six-peers.md#the-limit-of-each-layout) would use them all, but a first replica gives up at most half of a shard's searches to each fellow.
    Capacity fell to 0.37 of the calm one, where two thirds of the machines should keep 0.67. Control also quarantined 17 slow nodes during the run, and their copies were part of the load.
 3. **A job costs a machine twice its search.** From 50 jobs a second without standbys to 500, machines went from 25 to 70% busy. So each further job took 2.0 ms, of which the search was 1.0. The rest is messages, barriers, relays and tunnels. Sending is also two thirds of a typical shard's round.
-4. **Diverted batches make second rounds.** With a zone down, 43% of jobs had one, against 22% when calm, and 79% with one more node away. Robbed nodes seem to count as stalled, so that their writes move.
+4. **Diverted batches make second rounds.** With a zone down, 43% of jobs had one, against 22% when calm, and 79% with one more node away. Robbed nodes seem to count as stalled, so that their writes move. [The calm ones had another cause](first-round-diversions.md).
 5. **The slowest jobs are costly queries on a cold or robbed machine:** 46 ms of CPU where the typical shard needed 6, and three to eight times as long by the clock.
-6. **Acknowledgements were slow for 25 s after the bulk load,** with a median of 4.7 s in the first 15, where the first run had 0.2 s. This has not been traced. The suspects are diversions from nodes that are busy merging, and the six gateways, one of which lost 39% of its time.
+6. **Acknowledgements were slow for 25 s after the bulk load,** with a median of 4.7 s in the first 15, where the first run had 0.2 s. This has not been traced. The suspects are diversions from nodes that are busy merging, and the six gateways, one of which lost 39% of its time. [A later look](first-round-diversions.md) points to the senders' machines.
 
 ## Release 0.6.0
 

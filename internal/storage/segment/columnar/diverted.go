@@ -24,7 +24,7 @@ func keptAtOnce[T any](c *cursor, kind page.Kind, name string, bytes int, build 
 
 func (c *cursor) DivertedBatches() []table.DivertedBatch {
 	info := &c.segment.info
-	bytes := int(info.Diverted) * int(unsafe.Sizeof(table.DivertedBatch{}))
+	bytes := info.Diverted * int(unsafe.Sizeof(table.DivertedBatch{}))
 	return keptAtOnce(c, page.DivertedBatches, "", bytes, func() ([]table.DivertedBatch, int) {
 		batches, homes := make([]table.DivertedBatch, 0, info.Diverted), &c.batchCursor().home
 		for number := range info.Batches() {
@@ -50,7 +50,7 @@ func (c *cursor) RowsOfDiverted(numbers []uint32) rowset.Frozen {
 		defer c.sets.Release(c.sets.Mark())
 		all, rows := c.sets.Full(c.lines), c.sets.New(c.lines)
 		c.Diverted(all, rows)
-		if len(numbers) < int(c.segment.info.Diverted) {
+		if len(numbers) < c.segment.info.Diverted {
 			batches, ranks, diverted := c.sets.New(c.segment.info.Batches()), c.sets.New(c.lines), rows
 			for _, number := range numbers {
 				batches.Add(int(number))

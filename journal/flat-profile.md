@@ -80,11 +80,11 @@ A repeated query with nothing to match takes about a third of a mean job on `con
 | searching all slot words first, for a short piece of a number | 6% worse on such queries, since the text's own search then could not serve it. It was taken out |
 
 **Wrong guesses.** I expected the grams to make busy customers' IDs cheap. They are in most zones, and two fifths of their slowest jobs go to reading the strings that have no places.
-I also expected a few cliffs to hold most of the time, as they did before. The slowest 3% of jobs have about the same profile as all the others.
+I also expected a few cliffs to hold most of the time, as they did before. But the slowest 3% of jobs are spread over nearly as many functions as the others.
 
 ## What is left
 
 - **The slow forms are as they were:** signs alone (0.1 to 1.6 s), expressions with no literal (0.5 to 2 s), alternations of many short numbers (1 to 3.6 s), and `/^word/` on `mixed` (0.2 s). An OR of 50 IDs gained two fifths, in two queries.
-  The first two cannot use the index, since rare words have no settings. An expression cannot be proved in a value beyond ASCII, whose settings are of folded text, so `/\bstart\b/` takes 0.7 s on real logs.
+  The first two cannot use the index, since rare words have no settings. An expression cannot be proved in a value beyond ASCII, whose settings are of folded text. That is probably why `/\bstart\b/` takes 0.7 s on real logs.
 - **Fewer segments** would shrink the first two rows of the roofline, since each segment repeats the same patterns and words. I estimate 12% on `mixed` for segments of twice the size, which would take more memory to merge. It was not tried.
 - The rest needs a format: slots that lie together across groups, and places that start anew in each element of an array.

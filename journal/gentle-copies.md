@@ -36,7 +36,16 @@ A member that catches up is not slowed, since its shard waits for it.
 
 At 50 jobs a second a p99 rests on two to five jobs. With one core a node, on a crowded Xeon, the old build left 26% of the jobs incomplete during its rebuild.
 
-**The cost** is a rebuild that takes two to three times as long, and up to 16 times on nodes that stay full. Two weeks of these lines are 230 GB a replica, and a survivor takes one and a half.
+The finished code then ran three times at 200 jobs a second, on another seed with 1.8M lines a shard, against the commit before it. Again every job was complete, and none of 655 checked answers was wrong.
+
+| build | calm p99, ms | the rebuild's p99 | against calm | it took, s |
+| --- | --- | --- | --- | --- |
+| before | 22, 18, 19 | 102, 54, 52 | 4.6x, 2.9x, 2.7x | 3.1, 2.9, 3.0 |
+| **paced** | 25, 19, 18 | 42, 30, 40 | **1.6x, 1.6x, 2.2x** | 7.5, 4.6, 6.6 |
+
+**So one paced run in six missed the goal.** What is left was not traced. The suspects are work that the pace counts by its bytes and does not cut up: the check of a whole segment, and the last batches, which are decoded and indexed again a MiB at a time.
+
+**The cost** is a rebuild that takes 1.6 to 3.2 times as long, and up to 16 times on nodes that stay full. Two weeks of these lines are 230 GB a replica, and a survivor takes one and a half.
 That is 2 hours at the 48 MB/s of the first rows, and 11 hours at the least rate.
 
 ### What only two weeks would show

@@ -48,6 +48,11 @@ The finished code then ran three times at 200 jobs a second, on another seed wit
 **The cost** is a rebuild that takes 1.6 to 3.2 times as long, and up to 16 times on nodes that stay full. Two weeks of these lines are 230 GB a replica, and a survivor takes one and a half.
 That is 2 hours at the 48 MB/s of the first rows, and 11 hours at the least rate.
 
+### On 60 machines
+
+One run at `f466bffb` had 3.6M container lines a shard, and hosts that stole 12 to 15% of the time. At 50 jobs a second all 2,447 jobs of the rebuild were complete, with a p50 of 60 ms and a p99 of 197, against 41 and 115 when calm: **1.7x**.
+The run ended 46 s after the main wave of copies began, with about a third of them still under way. The finished ones took 7 to 64 s. At the least rate one takes 42 s, and twice that where two share a node.
+
 ### What only two weeks would show
 
 No test here is that deep. These two were reckoned, and their gain was not measured.
@@ -101,4 +106,4 @@ One of those was itself robbed, and was half of the pair that held the whole fle
 - **A node that gateways find late gets no copy,** if another can take it.
 - **A pair of two late nodes gets its third after 30 s,** and not 15 minutes, since its searches have nowhere else to go. Such copies are limited as planned moves are.
 
-A quiet cluster still empties a slow node, since it makes the tail. One that is always busy never does: `status` names the node, and an operator can drain it. None of this has run on many machines.
+A quiet cluster still empties a slow node, since it makes the tail. One that is always busy never does: `status` names the node, and an operator can drain it. The run on 60 machines quarantined nobody, and began seven copies before the wait was over. What they gained was not measured.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/pb"
@@ -22,10 +23,9 @@ const (
 // feed makes the deltas that bring members' maps up to date.
 type feed struct {
 	current *shardmap.Map
-	// The version at which each node and shard last changed.
-	nodeChanged, shardChanged []uint64
-	recent                    map[uint64]issued // by version
-	encoded                   map[uint64][]byte // deltas to current, by base
+	history shardmap.History
+	recent  map[uint64]issued // by version
+	encoded map[uint64][]byte // deltas to current, by base
 }
 
 // issued is what a feed remembers of a map.
@@ -48,26 +48,21 @@ func (f *feed) advance(m *shardmap.Map) (concerned func(shardmap.NodeID) bool) {
 	f.current, f.encoded = m, map[uint64][]byte{}
 	f.recent[m.Version] = issued{m.Sum(), m.CommonSum(), m.Settings.Latest()}
 	delete(f.recent, m.Version-sumsKept)
-	f.nodeChanged = append(f.nodeChanged, make([]uint64, len(m.Nodes)-len(f.nodeChanged))...)
-	f.shardChanged = append(f.shardChanged, make([]uint64, len(m.Shards)-len(f.shardChanged))...)
+	f.history.Advance(m)
 
-	touched := make([]bool, len(m.Nodes)+1)
+	nodeChanged := make([]bool, len(m.Nodes)+1)
 	for i, n := range m.Nodes {
-		if i >= len(old.Nodes) || n != old.Nodes[i] {
-			f.nodeChanged[i], touched[n.ID] = m.Version, true
-		}
+		nodeChanged[n.ID] = i >= len(old.Nodes) || n != old.Nodes[i]
 	}
+	touched := slices.Clone(nodeChanged)
 	for i := range m.Shards {
 		keepers := m.Shards[i].Involved()
 		changed := i >= len(old.Shards) || !m.Shards[i].Same(&old.Shards[i])
-		if changed {
-			f.shardChanged[i] = m.Version
-			if i < len(old.Shards) {
-				keepers = append(keepers, old.Shards[i].Involved()...)
-			}
+		if changed && i < len(old.Shards) {
+			keepers = append(keepers, old.Shards[i].Involved()...)
 		}
 		for _, n := range keepers {
-			changed = changed || f.nodeChanged[n-1] == m.Version
+			changed = changed || nodeChanged[n]
 		}
 		for _, n := range keepers {
 			touched[n] = touched[n] || changed
@@ -79,25 +74,13 @@ func (f *feed) advance(m *shardmap.Map) (concerned func(shardmap.NodeID) bool) {
 // delta returns the encoded change from version base, or the whole map for 0.
 func (f *feed) delta(base uint64) []byte {
 	if f.encoded[base] == nil {
-		d := shardmap.Delta{Base: base, Changed: *f.current}
-		d.Changed.Nodes = changedSince(f.current.Nodes, f.nodeChanged, base)
-		d.Changed.Shards = changedSince(f.current.Shards, f.shardChanged, base)
+		d := f.history.Since(base)
 		if old, ok := f.recent[base]; ok && base != 0 {
 			d.Changed.Settings = f.current.Settings.Since(old.latestSettings)
 		}
 		f.encoded[base] = pb.Append(nil, &d)
 	}
 	return f.encoded[base]
-}
-
-func changedSince[T any](items []T, changed []uint64, base uint64) []T {
-	var newer []T
-	for i, item := range items {
-		if changed[i] > base {
-			newer = append(newer, item)
-		}
-	}
-	return newer
 }
 
 // update sends the member the current map, if it is due one.

@@ -47,6 +47,8 @@ const (
 	VersionLeeway ClusterVersion = 8
 	// VersionDatedBatches lets a count ask a shard to name its newest batches.
 	VersionDatedBatches ClusterVersion = 8
+	// VersionPackedDeltas lets control send a map's changes as edits of the entries that a member has.
+	VersionPackedDeltas ClusterVersion = 8
 	// VersionSamplingRules lets a rule keep a share of its lines, or remove fields.
 	VersionSamplingRules ClusterVersion = 8
 	// VersionGentleCopies lets a heartbeat say that the node is busy, and how much its replicas will grow.

@@ -13,6 +13,9 @@ type Delta struct {
 	Base uint64
 	// Changed is the newer map, less the nodes, shards and settings that are as they were.
 	Changed Map
+	// Packed, if set, takes the place of Changed's nodes, shards and gateways. PackedSum is a hash of those.
+	Packed    []byte
+	PackedSum uint64
 }
 
 // ErrWrongBase means that a delta was made for another map.
@@ -22,17 +25,24 @@ var ErrWrongBase = errors.New("the change does not fit this shard map")
 func (d *Delta) Walk(c *pb.Codec) {
 	pb.Uint(c, 1, &d.Base)
 	pb.Struct(c, 2, &d.Changed)
+	pb.Bytes(c, 3, &d.Packed)
+	pb.Uint(c, 4, &d.PackedSum)
 }
 
 // Apply returns the newer map. old may be nil if the delta is a whole map.
 func (d *Delta) Apply(old *Map) (*Map, error) {
 	m := d.Changed
+	if d.Base == 0 {
+		old = new(Map)
+	} else if old == nil || old.Version != d.Base || old.Cluster != m.Cluster {
+		return nil, ErrWrongBase
+	}
+	if len(d.Packed) > 0 && !d.unpack(&m, old) {
+		return nil, ErrWrongBase
+	}
 	if d.Base != 0 {
-		if old == nil || old.Version != d.Base || old.Cluster != m.Cluster {
-			return nil, ErrWrongBase
-		}
-		m.Nodes = patch(old.Nodes, d.Changed.Nodes, func(n *Node) int { return int(n.ID) - 1 })
-		m.Shards = patch(old.Shards, d.Changed.Shards, func(s *Shard) int { return int(s.ID) })
+		m.Nodes = patch(old.Nodes, m.Nodes, func(n *Node) int { return int(n.ID) - 1 })
+		m.Shards = patch(old.Shards, m.Shards, func(s *Shard) int { return int(s.ID) })
 		m.mergeCommon(old)
 	}
 	if !m.wellFormed() {

@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	askTimeout  = time.Second
 	// nodesAsked is how many nodes a member that is cut off asks at a time.
 	nodesAsked = 3
+	// witnessesAsked is how many nodes AwaitLatestMap asks in each askInterval. After a loss of power, every node may be asking.
+	witnessesAsked = 128
 )
 
 // Handler serves a node's Control lane, on which it stands in for control:
@@ -97,6 +100,8 @@ func (a *Agent) AwaitLatestMap(ctx context.Context, needed func() bool) uint64 {
 			return slices.DeleteFunc(everyNode(a.received.Load()), func(t wire.Target) bool { return heard[t] || t.Node == a.identity.Load().Node })
 		}
 		targets := unheard()
+		rand.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
+		targets = targets[:min(len(targets), witnessesAsked)]
 		for i, beat := range a.askNodes(ctx, targets) {
 			heard[targets[i]] = beat != nil
 		}
@@ -156,14 +161,33 @@ func (a *Agent) nodesToAsk() (targets []wire.Target) {
 func (a *Agent) askNodes(ctx context.Context, targets []wire.Target) []*msg.Heartbeat {
 	pool := wire.NewPool(wire.PoolConfig{Security: a.config.Security, Lane: wire.Control})
 	defer pool.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*askTimeout)
+	defer cancel()
 	beats := make([]*msg.Heartbeat, len(targets))
 	var wg sync.WaitGroup
-	for i, target := range targets {
+	ask := func(i int, version uint64) {
+		reply, _ := call(ctx, pool.Link(targets[i]), &msg.AskNode{Version: version}, askTimeout)
+		beats[i] = nil
+		if answer, ok := reply.(*msg.NodeAnswer); ok {
+			beats[i] = &answer.Heartbeat
+			_ = a.receive(answer.Delta, false) // another node may have a better one
+		}
+	}
+	// Many nodes would all send the same whole map. So they are first asked for none, and then a few at a time while theirs are newer.
+	fetching := make(chan struct{}, nodesAsked)
+	for i := range targets {
 		wg.Go(func() {
-			reply, _ := call(ctx, pool.Link(target), &msg.AskNode{Version: versionOf(a.received.Load())}, askTimeout)
-			if answer, ok := reply.(*msg.NodeAnswer); ok {
-				beats[i] = &answer.Heartbeat
-				_ = a.receive(answer.Delta, false) // another node may have a better one
+			if len(targets) <= nodesAsked {
+				ask(i, versionOf(a.received.Load()))
+				return
+			}
+			if ask(i, math.MaxUint64); beats[i] == nil {
+				return
+			}
+			fetching <- struct{}{}
+			defer func() { <-fetching }()
+			if own := versionOf(a.received.Load()); beats[i].Version > own {
+				ask(i, own)
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/cluster/identity"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
@@ -90,5 +91,50 @@ func TestANodesMapUndoesNoAcceptedLoss(t *testing.T) {
 		if taken := gateway.received.Load() != own; err != nil || taken != test.taken {
 			t.Errorf("%s: taken is %t: %v", name, taken, err)
 		}
+	}
+}
+
+// mapCounter counts the whole maps that nodes are asked for.
+type mapCounter struct {
+	standIn
+	sent *atomic.Int64
+}
+
+func (h mapCounter) Handle(c *wire.Conn, id uint64, m msg.Message) {
+	if ask, ok := m.(*msg.AskNode); ok && ask.Version < h.Current().Version {
+		h.sent.Add(1)
+	}
+	h.standIn.Handle(c, id, m)
+}
+
+func TestFewOfManyNodesSendTheirMaps(t *testing.T) {
+	old := &shardmap.Map{Cluster: "test", ClusterVersion: shardmap.FloorClusterVersion, Version: 1, Shards: []shardmap.Shard{{Epoch: 1, Members: []shardmap.NodeID{1, 2, 3}}}}
+	var listeners []net.Listener
+	for id := range shardmap.NodeID(40) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listeners = append(listeners, listener)
+		old.Nodes = append(old.Nodes, shardmap.Node{ID: id + 1, Name: fmt.Sprint("n", id), Address: listener.Addr().String()})
+	}
+	newer := old.Clone()
+	newer.Version++
+	var sent atomic.Int64
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	for i, n := range newer.Nodes {
+		node := idleAgent(t.Context(), newer, n.ID, Config{Reports: func() []shardmap.Report { return nil }, Unreachable: func() []shardmap.NodeID { return nil }})
+		server := &wire.Server{Self: node.Identity, Lanes: map[wire.Lane]wire.Handler{wire.Control: mapCounter{standIn{node}, &sent}}}
+		serving.Go(func() { _ = server.Serve(t.Context(), listeners[i]) })
+	}
+	gateway := idleAgent(t.Context(), old, 0, Config{})
+	rounds := int64(0)
+	for ; gateway.received.Load() == old && rounds < 60; rounds++ { // On a busy machine, nodes may answer too late.
+		gateway.askNodes(t.Context(), everyNode(old))
+	}
+	// A round lasts for two askTimeouts, so each turn to fetch can pass on twice.
+	if got := gateway.received.Load().Version; got != newer.Version || sent.Load() > 3*nodesAsked*rounds {
+		t.Errorf("the gateway has map %d, and asked for %d in %d rounds", got, sent.Load(), rounds)
 	}
 }

@@ -22,6 +22,8 @@ const (
 	renewAfter = heartbeatInterval + heartbeatInterval/4
 	renewRetry = 100 * time.Millisecond
 	vouchPoll  = 2 * time.Millisecond
+	// answersAtOnce is how many nodes' answers may wait to be judged together.
+	answersAtOnce = 512
 	// standingPatience is how long a lease waits for the further nodes that would renew the standing too, lest the first answers be partial.
 	standingPatience = 100 * time.Millisecond
 )
@@ -95,7 +97,7 @@ func (a *Agent) renewFromNodes(call NodeCaller) bool {
 		node shardmap.NodeID
 		shardmap.Progress
 	}
-	began, answers := time.Now(), make(chan answer)
+	began, answers := time.Now(), make(chan answer, answersAtOnce)
 	asked, heard := map[shardmap.NodeID]bool{}, map[shardmap.NodeID]shardmap.Progress{}
 	ask := func(node shardmap.NodeID, shard line.ShardID) {
 		if progress, ok := askProgress(ctx, call, node, shard); ok {
@@ -111,6 +113,12 @@ func (a *Agent) renewFromNodes(call NodeCaller) bool {
 	agrees := func(node shardmap.NodeID) bool {
 		theirs, ok := heard[node]
 		return ok && own.Covers(theirs)
+	}
+	hear := func(answer answer) {
+		heard[answer.node] = answer.Progress
+		if answer.Version > versionOf(a.received.Load()) {
+			a.fetchMapFrom(ctx, m, answer.node)
+		}
 	}
 	for latest := a.received.Load(); latest != nil; latest = a.received.Load() {
 		if latest != m {
@@ -134,9 +142,9 @@ func (a *Agent) renewFromNodes(call NodeCaller) bool {
 		case <-leaseDue:
 			a.otherLease.asked.Store(&began)
 		case answer := <-answers:
-			heard[answer.node] = answer.Progress
-			if answer.Version > versionOf(a.received.Load()) {
-				a.fetchMapFrom(ctx, m, answer.node)
+			hear(answer)
+			for range len(answers) { // Judging a quorum reads the whole map, so it cannot be done for each node.
+				hear(<-answers)
 			}
 		}
 	}

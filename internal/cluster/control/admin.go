@@ -258,6 +258,9 @@ func (c *controller) uncreated(joined int) api.Problem {
 		problem.Action = "Start more nodes: " + err.Error() + "."
 	} else if wanted := c.member.config.Nodes; wanted != 0 {
 		problem.Action = fmt.Sprintf("It is created when %d have joined. To create it now, run: shardlight admin create", wanted)
+		if fewest := fewestToCreate(wanted); fewest < wanted {
+			problem.Action = fmt.Sprintf("It is created when %d have joined, or %d and no other for %v. To create it now, run: shardlight admin create", wanted, fewest, lastNodesPatience)
+		}
 	} else {
 		problem.Action = "When all of them have joined, run: shardlight admin create"
 	}

@@ -22,6 +22,8 @@ const (
 	// maxTickCredit is the most time that one tick counts for. A controller that
 	// was paused or starved has not been listening, and nobody was silent for it.
 	maxTickCredit = 3 * tickInterval
+	// observeGapPerShard spaces the gauges' updates, which at every tick would be a third of a large cluster's planning.
+	observeGapPerShard = 500 * time.Microsecond
 	// unheardPatience is how long a controller keeps the job while no member reaches it, or
 	// while many that work do not. The fault may be in its own network, and another may do better.
 	unheardPatience = 2 * regroupTime
@@ -57,6 +59,11 @@ type controller struct {
 	heardAt     time.Duration // the last heartbeat while the controller was not cut off
 	requests    []*adminCall  // waiting for the next tick
 	tickets     map[uint64]ticket
+	// namesHeard counts the nodes that have joined before creation, the latest at newNameAt.
+	namesHeard int
+	newNameAt  time.Duration
+	// observeAt is when the gauges are next set.
+	observeAt time.Duration
 	// storedSettings are the last that this controller wrote. Those that it loaded may have been in a map of an earlier format.
 	storedSettings settings.Set
 	// offered is what members know beyond current, since control lost state.
@@ -259,7 +266,10 @@ func (c *controller) plan(calls []*adminCall) *shardmap.Map {
 		c.raiseClusterVersion(draft)
 		c.horizon.advance(draft, c.roster.now, c.timeForDeleting)
 		c.receipts.advance(draft, c.roster.now, c.timeForDeleting)
-		c.member.metrics.observe(view, c.roster.heard(nil), c.planner)
+		if c.roster.now >= c.observeAt {
+			c.observeAt = c.roster.now + time.Duration(len(view.Map.Shards))*observeGapPerShard
+			c.member.metrics.observe(view, c.roster.heard(nil), c.planner)
+		}
 	}
 	for _, call := range calls {
 		call.apply(c, draft)

@@ -70,3 +70,13 @@ func TestChangeConcernsOnlyItsShard(t *testing.T) {
 		}
 	}
 }
+
+func TestAZonesLossCostsEachMemberFewBytesAShard(t *testing.T) {
+	const nodes, most = 300, 40 // Whole entries take about 450.
+	f := newFleet(t, nodes, shardmap.SupportedClusterVersion)
+	f.form()
+	if each := f.loseZone().mapBytes / (len(f.members) * 2 / 3) / nodes; each > most {
+		t.Errorf("it cost %d bytes", each)
+	}
+	f.regainZone()
+}

@@ -42,7 +42,7 @@ const etcdPortOffset = 2
 // Config holds a control member's own settings.
 type Config struct {
 	// Nodes, if not 0, creates the cluster as soon as that many nodes have
-	// joined, with Shards shards, or one for each node.
+	// joined, or nearly so many, with Shards shards, or one for each node.
 	Nodes, Shards int
 	// OneMachine is recorded in the map at creation.
 	OneMachine bool

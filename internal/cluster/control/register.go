@@ -24,6 +24,8 @@ const (
 	// gatherTime is how long a controller that is behind collects the members'
 	// maps before it issues one. The first to be offered need not be the newest.
 	gatherTime = 3 * time.Second
+	// lastNodesPatience is how long creation waits for the last few nodes, after the latest has joined.
+	lastNodesPatience = 15 * time.Second
 	// wantInterval spaces the requests for one member's map.
 	wantInterval = 2 * time.Second
 	// maxKnownSums is far more than there are members, each of which has one sum.
@@ -223,12 +225,23 @@ func (c *controller) recoverFromMembers() *shardmap.Map {
 	return m
 }
 
+// fewestToCreate is how many of the wanted nodes will do, once no more are joining. Of very many,
+// some are always dead or silent. Any that come later get their share of the replicas then.
+func fewestToCreate(wanted int) int { return wanted - wanted/100 }
+
 func (c *controller) createIfDue(d *draft) {
 	// A member of an earlier cluster may have outlived every other disk. It asks for the controller about once a second.
 	const formerMembersWait = 1500 * time.Millisecond
 	config := c.member.config
-	if config.Nodes != 0 && c.roster.now >= formerMembersWait && len(c.roster.heard(nil)) >= config.Nodes {
-		_ = c.create(d, config.Shards) // status says what is in the way
+	if len(c.roster.nodes) > c.namesHeard {
+		c.namesHeard, c.newNameAt = len(c.roster.nodes), c.roster.now
+	}
+	needed := config.Nodes
+	if c.roster.now-c.newNameAt >= lastNodesPatience {
+		needed = fewestToCreate(config.Nodes)
+	}
+	if up := len(c.roster.heard(nil)); config.Nodes != 0 && c.roster.now >= formerMembersWait && up >= needed {
+		_ = c.create(d, cmp.Or(config.Shards, min(max(up, config.Nodes), MaxShards))) // status says what is in the way
 	}
 }
 

@@ -23,6 +23,7 @@ const (
 type control struct {
 	site
 	layout   *shardmap.Map
+	feed     feed
 	planner  *placement.Planner
 	grower   placement.Grower
 	listened time.Duration
@@ -48,6 +49,7 @@ func (w *world) startControl() {
 		return
 	}
 	c.launch(w)
+	c.feed = newFeed(c.layout)
 	last := c.planner
 	c.planner, c.listened = placement.NewPlanner(w.plan.policy), 0
 	if last != nil && !w.plan.controlShort { // Most members have then run throughout.
@@ -112,6 +114,7 @@ func (c *control) edit(f func(*shardmap.Map)) {
 	f(m)
 	m.Version++
 	c.layout = m
+	c.feed.advance(m)
 	c.w.reviewLeases()
 	c.members = slices.DeleteFunc(c.members, func(e *end) bool { return e.closed })
 	for _, e := range c.members {
@@ -120,8 +123,9 @@ func (c *control) edit(f func(*shardmap.Map)) {
 }
 
 func (c *control) push(e *end) {
-	m, a := c.layout, c.w.agents[e.peer.owner]
-	e.carry(func() { a.onMap(m) })
+	a := c.w.agents[e.peer.owner]
+	arrive := c.feed.send(c.w, e, a)
+	e.carry(func() { a.onMap(arrive()) })
 }
 
 // acceptLoss is the operator's command for shards that cannot be proven.
@@ -137,6 +141,7 @@ type agent struct {
 	node    shardmap.NodeID // 0 for a gateway
 	reports func() []shardmap.Report
 	onMap   func(*shardmap.Map)
+	has     *shardmap.Map // the last that control sent
 	due     bool
 }
 

@@ -15,7 +15,7 @@
 //	retries    intake, ingest.Writer and survey, in a history with receipts
 //	replicas   host, replica and arbiter, on store, segment and wal, on vfs.Mem
 //	searches   search's HTTP handlers, fanout, scatter, relay, merge, serve, query
-//	repair     placement's Initial, Planner and AcceptLoss; shardmap's transitions
+//	repair     placement's Initial, Planner and AcceptLoss; shardmap's transitions and deltas
 //	messages   msg and pb, on every lane but control's
 //
 // These are stand-ins, written to behave as the real ones do:

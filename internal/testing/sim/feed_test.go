@@ -26,6 +26,10 @@ func newFeed(m *shardmap.Map) feed {
 }
 
 func (f *feed) advance(m *shardmap.Map) {
+	if f.current != nil && len(f.current.Unheard()) == 0 && len(m.Unheard()) > 0 {
+		*f = newFeed(m) // A recovered map descends from none, so every member is sent all of it.
+		return
+	}
 	f.current = m
 	f.history.Advance(m)
 }
@@ -49,7 +53,7 @@ func (f *feed) send(w *world, e *end, a *agent) (arrive func() *shardmap.Map) {
 			got, err = delta.Apply(s.arrived)
 		}
 		if err != nil || got.Sum() != want.Sum() {
-			w.failf("the delta from map %d to %d gave %+v: %v", delta.Base, want.Version, got, err)
+			w.failf("the delta from map %d to %d gave another map: %v", delta.Base, want.Version, err)
 			return want
 		}
 		s.arrived, a.has = got, got

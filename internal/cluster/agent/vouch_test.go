@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -131,4 +133,32 @@ func TestNoChangeIsSentAheadOfAMapThatShutsItsCallerOut(t *testing.T) {
 			t.Errorf("control got %d requests: %v", len(asked), err)
 		}
 	})
+}
+
+// BenchmarkRenewFromNodes is what a gateway spends, about once a second while control is down, with a zone of its nodes silent.
+func BenchmarkRenewFromNodes(b *testing.B) {
+	for _, nodes := range []int{600, 2001} {
+		m := &shardmap.Map{Cluster: "test", Version: 1, Gateways: []shardmap.Gateway{{}}}
+		for i := range nodes {
+			m.Nodes = append(m.Nodes, shardmap.Node{ID: shardmap.NodeID(i + 1)})
+			first := shardmap.NodeID(i/3*3 + 1)
+			m.Shards = append(m.Shards, shardmap.NewShard(line.ShardID(i), []shardmap.NodeID{first, first + 1, first + 2}))
+		}
+		held := &msg.Held{Progress: m.Progress()}
+		call := func(ctx context.Context, node shardmap.NodeID, _ msg.Message) (msg.Message, error) {
+			if node%3 == 0 {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return held, nil
+		}
+		b.Run(strconv.Itoa(nodes), func(b *testing.B) {
+			gateway := idleAgent(b.Context(), m, 0, Config{})
+			for b.Loop() {
+				if gateway.awake.asked.Store(new(time.Now())); !gateway.renewFromNodes(call) {
+					b.Error("the lease was not renewed")
+				}
+			}
+		})
+	}
 }

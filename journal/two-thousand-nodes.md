@@ -1,0 +1,62 @@
+# Forming 2,000 nodes, and losing a zone of them
+
+**Decisions.** A delta carries edits of the entries that the member has, and a hash of the result. A cluster is created once 99% of its nodes have joined and no more are coming.
+**The maps' bytes still grow as the square of the nodes,** with a factor that is 22 times smaller.
+
+## The bytes of a zone's loss
+
+The plan was to replace whole maps with differences. That was a wrong guess: control already sent only the changed shards and nodes.
+But a zone's loss changes *every* shard five times: the shrink, its members' marks, the commit, their marks again, and their positions if a gateway died too. Each time the whole entry went, at about 100 bytes.
+
+`BenchmarkFleet` runs the real controller on a fake clock, without etcd or sockets. Its members report what working ones would. There are 32 gateways, and a third of those die with the zone. Each figure is one run, on a busy 2.8 GHz Xeon.
+
+| MB of maps from the controller; nodes | 252 | 501 | 1,002 | 2,001 |
+| --- | --- | --- | --- | --- |
+| a zone's loss: whole entries | 23 | 87 | 336 | 1,331 |
+| **edits** | **1.6** | **4.9** | **17** | **60** |
+| for comparison, heartbeats in those 30 s | 1.6 | 3.1 | 6.1 | 12 |
+| its return: whole entries, edits | 39, 3.5 | 141, 10 | 538, 33 | 2,097, 114 |
+| forming: whole entries, edits | 29, 6.0 | 108, 20 | 423, 70 | 1,644, 265 |
+
+A loss makes 10 to 12 versions at every size, since a tick gathers all that has happened. So gathering more was not tried: the bytes follow the changes to each shard, and not the versions.
+The controller's CPU is the same within the noise, at 4 to 6 s in those 30, and is mostly its ordinary planning. It keeps up to 12 forms of each entry.
+A node pays for the edits, since it encodes the entries that it has: 60 to 140 CPU-ms for the whole loss at 2,001 nodes, against 25 to 40. It still saves the whole map for each version that concerns it.
+
+**The design.** Shards change alike, but hold different numbers of different lengths. So a script counts in varints and not in bytes, and the numbers that it cannot copy go in a stream of their own. The 2,001 commits then have 69 distinct scripts, and deflate to 1.5 bytes each.
+The edits know nothing of a shard's fields, so a new field needs no work. A packed delta gives exactly the entries that a plain one would, or fails its hash. So leases, standing and recovery see nothing new.
+The hash covers the changed entries and not the whole map. A member may rightly know more than control about the others, and the first heartbeat of a connection already compares whole maps.
+
+**The floor.** While each node gets every shard from control, a loss must send each survivor an arbiter (1.4 bytes a shard), and two positions with their random tags (at least 10). That is 31 MB, so 60 is within twice the floor.
+The positions are 34 of the 60 MB, and are recorded only if a gateway has died. Forming is mostly random machine IDs and incarnations.
+
+**What would remove the square, and was not built.**
+
+| design | why not |
+| --- | --- |
+| Nodes hand maps on, over the relays' mesh | It puts a node that may be paused between control and a shrink. 60 MB is half a second of a 1 Gbit/s link, spread over 25 s |
+| A node hears only of its own shards | A version would no longer name one map. Gateways take leases and whole maps from any node, and control recovers from them |
+
+At the limit of 4,096 nodes a loss would take about 240 MB.
+
+## Other costs that grew too fast
+
+| cost | before | now |
+| --- | --- | --- |
+| A gateway that renews its lease from the nodes judged the quorum, over the whole map, at each answer. That is every 1.25 s while control is down | 314 to 385 ms at 2,001 nodes, and 36 to 49 at 600 (`BenchmarkRenewFromNodes`) | 14 to 22, and 4 to 5. It judges all the answers that have come |
+| A cut-off gateway that asked every node was sent a whole map by each | 2,000 maps, or about 500 MB | It asks for versions, and then three nodes at a time for their maps |
+| After a loss of power, with control still down, every node dialled every other each second | 4 million handshakes a round | 128 nodes a round. Hearing all 2,000 without control now takes at least 16 s. This was found by reading, and not run at size |
+| The controller rebuilt every shard's reports for its gauges at each tick | 31% of its planning | once a second at 2,000 shards |
+
+These were left. Placing 2,001 shards holds the controller for 0.5 s, once. A loss's longest tick is about 0.12 s. Each gateway's heartbeat walks all sessions, which is a tenth of the controller's CPU with 32 gateways.
+Every delta still carries the whole list of deletes. A new controller knows only the present version, so it sends a whole map, of 82 kB, to each member that had missed the last change.
+
+## The start that stayed at 1,199
+
+**The cause of that one node's silence was not found.** Its logs are gone. The same release joined all of 290 nodes on two cores in 16 starts of 16, which is 4,640 nodes against the study's 3,600. Reading the agent and the transport showed no wait without a limit.
+The study's machine was at the end of its memory, and nobody checked that the process was alive, so the kernel may have killed it.
+
+What made one node stop the cluster is certain: `--nodes N` needed all N to be heard within the same 2.5 s. Among 2,000 machines, one that is dead or paused is the normal case.
+Now 99% will do, once no new name has been heard for 15 s. The cluster still gets N shards, and late nodes get replicas by balancing. Under 100 nodes nothing changes.
+Counting every name that had ever joined was rejected, since a node that was started once under a wrong name would then be placed.
+
+Those starts showed one more thing. With control on the same two cores as 126 starting nodes and TLS, its first election took 20 s, and one start took 69 s in all. Control needs cores of its own.

@@ -18,9 +18,9 @@ But a zone's loss changes *every* shard five times: the shrink, its members' mar
 | its return: whole entries, edits | 39, 3.5 | 141, 10 | 538, 33 | 2,097, 114 |
 | forming: whole entries, edits | 29, 6.0 | 108, 20 | 423, 70 | 1,644, 265 |
 
-A loss makes 10 to 12 versions at every size, since a tick gathers all that has happened. So gathering more was not tried: the bytes follow the changes to each shard, and not the versions.
+A loss makes 10 to 13 versions at every size, since a tick gathers all that has happened. So gathering more was not tried: the bytes follow the changes to each shard, and not the versions.
 The controller's CPU is the same within the noise, at 4 to 6 s in those 30, and is mostly its ordinary planning. It keeps up to 12 forms of each entry.
-A node pays for the edits, since it encodes the entries that it has: 60 to 140 CPU-ms for the whole loss at 2,001 nodes, against 25 to 40. It still saves the whole map for each version that concerns it.
+A node pays for the edits, since it encodes the entries that it has: 90 to 140 CPU-ms for the whole loss at 2,001 nodes, against 25 to 40. It still saves the whole map for each version that concerns it.
 
 **The design.** Shards change alike, but hold different numbers of different lengths. So a script counts in varints and not in bytes, and the numbers that it cannot copy go in a stream of their own. The 2,001 commits then have 69 distinct scripts, and deflate to 1.5 bytes each.
 The edits know nothing of a shard's fields, so a new field needs no work. A packed delta gives exactly the entries that a plain one would, or fails its hash. So leases, standing and recovery see nothing new.
@@ -45,9 +45,9 @@ At the limit of 4,096 nodes a loss would take about 240 MB.
 | A gateway that renews its lease from the nodes judged the quorum, over the whole map, at each answer. That is every 1.25 s while control is down | 314 to 385 ms at 2,001 nodes, and 36 to 49 at 600 (`BenchmarkRenewFromNodes`) | 14 to 22, and 4 to 5. It judges all the answers that have come |
 | A cut-off gateway that asked every node was sent a whole map by each | 2,000 maps, or about 500 MB | It asks for versions, and then three nodes at a time for their maps |
 | After a loss of power, with control still down, every node dialled every other each second | 4 million handshakes a round | 128 nodes a round. Hearing all 2,000 without control now takes at least 16 s. This was found by reading, and not run at size |
-| The controller rebuilt every shard's reports for its gauges at each tick | 31% of its planning | once a second at 2,000 shards |
+| The controller rebuilt every shard's reports for its gauges at each tick | 31% of its planning, in a profile | once a second at 2,000 shards. The totals are too noisy to show the gain |
 
-These were left. Placing 2,001 shards holds the controller for 0.5 s, once. A loss's longest tick is about 0.12 s. Each gateway's heartbeat walks all sessions, which is a tenth of the controller's CPU with 32 gateways.
+These were left. Placing 2,001 shards holds the controller for 0.5 s, once. A loss's longest tick is about 0.15 s. Each gateway's heartbeat walks all sessions, which is a tenth of the controller's CPU with 32 gateways.
 Every delta still carries the whole list of deletes. A new controller knows only the present version, so it sends a whole map, of 82 kB, to each member that had missed the last change.
 
 ## The start that stayed at 1,199

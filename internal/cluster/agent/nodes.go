@@ -181,7 +181,8 @@ func (a *Agent) askNodes(ctx context.Context, targets []wire.Target) []*msg.Hear
 				ask(i, versionOf(a.received.Load()))
 				return
 			}
-			if ask(i, math.MaxUint64); beats[i] == nil {
+			ask(i, math.MaxUint64)
+			if beats[i] == nil {
 				return
 			}
 			fetching <- struct{}{}

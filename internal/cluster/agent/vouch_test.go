@@ -155,7 +155,8 @@ func BenchmarkRenewFromNodes(b *testing.B) {
 		b.Run(strconv.Itoa(nodes), func(b *testing.B) {
 			gateway := idleAgent(b.Context(), m, 0, Config{})
 			for b.Loop() {
-				if gateway.awake.asked.Store(new(time.Now())); !gateway.renewFromNodes(call) {
+				gateway.awake.asked.Store(new(time.Now()))
+				if !gateway.renewFromNodes(call) {
 					b.Error("the lease was not renewed")
 				}
 			}

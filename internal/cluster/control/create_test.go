@@ -32,14 +32,17 @@ func TestALargeClusterFormsWithoutItsLastNodes(t *testing.T) {
 	for _, n := range f.members[3:] {
 		f.start(n)
 	}
-	if f.run(2 * lastNodesPatience); f.c.current != nil {
+	f.run(2 * lastNodesPatience)
+	if f.c.current != nil {
 		t.Fatal("it was created with more than one node in 100 missing")
 	}
 	f.start(f.members[2])
-	if f.run(lastNodesPatience - time.Second); f.c.current != nil {
+	f.run(lastNodesPatience - time.Second)
+	if f.c.current != nil {
 		t.Fatal("it was created while nodes were still joining")
 	}
-	if f.run(10 * time.Second); f.c.current == nil || len(f.c.current.Shards) != wanted {
+	f.run(10 * time.Second)
+	if f.c.current == nil || len(f.c.current.Shards) != wanted {
 		t.Fatal("it was not created, with a shard for each node that was wanted")
 	}
 	f.expectMembers(shardmap.Copies)

@@ -52,7 +52,8 @@ func newFleet(tb testing.TB, nodes int, version shardmap.ClusterVersion) *fleet 
 	for i := range nodes + fleetGateways {
 		name := fmt.Sprint("node", i)
 		beat := msg.Heartbeat{Name: name, Address: name + ":7481", Machine: fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64()), Zone: fmt.Sprint("z", i%fleetZones), Supports: version}
-		if beat.DiskTotal = 1 << 40; i >= nodes {
+		beat.DiskTotal = 1 << 40
+		if i >= nodes {
 			beat.Gateway, beat.GatewayID = true, rand.Uint64N(1<<62)
 		}
 		f.members = append(f.members, &fleetMember{beat: beat, unpacks: i == 1 || i == nodes+1})

@@ -107,7 +107,8 @@ func unpackChanged[T any, P interface {
 			break
 		}
 		var before pb.Walker
-		if i += 1 + int(gap); i < len(old) {
+		i += 1 + int(gap)
+		if i < len(old) {
 			before = P(&old[i])
 		}
 		changed = append(changed, *new(T))
@@ -118,7 +119,8 @@ func unpackChanged[T any, P interface {
 
 // next makes one entry. old is nil if the member has no earlier form of it.
 func (u *unpacker) next(into, old pb.Walker) {
-	if u.old = u.old[:0]; old != nil {
+	u.old = u.old[:0]
+	if old != nil {
 		u.old = pb.Append(u.old, old)
 	}
 	data, ok := u.script.Next(u.old, maxUnpackedBytes-u.made)

@@ -35,7 +35,8 @@ type form struct {
 func (h *History) Advance(m *Map) {
 	var data []byte
 	note := func(e *entry, part pb.Walker) {
-		if data = pb.Append(data[:0], part); len(e.forms) == 0 || !bytes.Equal(data, e.latest().data) {
+		data = pb.Append(data[:0], part)
+		if len(e.forms) == 0 || !bytes.Equal(data, e.latest().data) {
 			dropped := max(0, len(e.forms)+1-formsKept)
 			*e = entry{forms: append(slices.Delete(e.forms, 0, dropped), form{m.Version, bytes.Clone(data)})}
 		}

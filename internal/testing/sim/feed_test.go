@@ -39,7 +39,8 @@ func (f *feed) send(w *world, e *end, a *agent) (arrive func() *shardmap.Map) {
 	s := f.streams[e]
 	if s == nil {
 		s = new(mapStream)
-		if f.streams[e] = s; a.has != nil && a.has.Version >= f.first {
+		f.streams[e] = s
+		if a.has != nil && a.has.Version >= f.first {
 			s.sent, s.arrived = a.has.Version, a.has
 		}
 	}

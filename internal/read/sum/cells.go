@@ -19,7 +19,7 @@ import (
 // If the groups outgrow the table, that gives up those with the last places. Once every shard has passed the end of its range,
 // the table's groups are whole. They are handed on, and the next range begins. Nodes keep their cells meanwhile.
 //
-// The first pages are the replies of a counter, which settles who counts each diverted batch. A merged page cannot
+// The first pages are the replies of a counter, whose ledger settles who counts each diverted batch. A merged page cannot
 // be taken back. So the sum starts over if the counter replaces one, or if a later page comes from a replica with other such batches.
 
 // maxPagerTries allows for a sum to meet new diverted batches, then their copies, and a few that come meanwhile.

@@ -14,13 +14,11 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-// counter gathers one count. Every number that it returns is exact.
+// counter gathers one reply from each shard, and keeps them whole. Every number in them is exact.
 //
-// It asks a shard again for two reasons, and replaces that shard's reply. Its
-// ledger may need to know who holds a diverted batch. A shard whose
-// values outgrew its credit is recounted: it gives them all if
-// there is room, and otherwise its counts of the values that lead so far.
-// Neither waits for a slow shard.
+// It asks a shard again for two reasons, and then replaces that shard's reply. The ledger may need to know who
+// holds a diverted batch. Or the shard's values outgrew its credit, and it is recounted: it gives them all if
+// there is room, and otherwise its counts of the values that lead so far. Neither reason waits for a slow shard.
 type counter struct {
 	call    *Call
 	rounds  Rounds

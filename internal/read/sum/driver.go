@@ -10,7 +10,7 @@ import (
 )
 
 // A strategy is one way to an answer. It names its first pass, and each pass names the next.
-// A strategy sends nothing and waits for nothing. It fails with errManyCells if it does not suit the lines.
+// A strategy neither asks the sources nor waits for them. It fails with errManyCells if it does not suit the lines.
 type strategy interface {
 	first() (*pass, error)
 }
@@ -137,7 +137,7 @@ func (c *Call) try(p *pass, try int, large *sumTurn) (outcome, error) {
 	return drive(rounds, g)
 }
 
-// drive runs the rounds until a gathering is done. It is the only place where a sum waits for the sources.
+// drive runs the rounds until a gathering is done. Every pass waits for its sources here.
 func drive(rounds Rounds, g gathering) (outcome, error) {
 	for {
 		until, done, err := g.step()
@@ -180,7 +180,7 @@ func (k keeper) step() (until scatter.Time, done bool, err error) {
 	return k.call.Budget.Deadline(), done, err
 }
 
-// finish gives no error if the time has run out. The call knows that it has given up, and makes every shard missing.
+// finish gives no error if the time has run out. The Host knows that it has given up, and makes every source missing.
 func (k keeper) finish() (outcome, error) {
 	defer k.large.release()
 	err := k.err

@@ -5,7 +5,7 @@
 // Three things work together:
 //
 //   - A strategy decides what to ask. It is a small value that names a pass, which is one request to every
-//     source, and names the next pass once it has the sums. It sends nothing and waits for nothing.
+//     source, and names the next pass once it has the sums. It never asks a source itself.
 //   - The driver (driver.go) makes the passes. It tries a question's strategies in turn, until one suits
 //     the lines, and keeps the rule that an answer lacks whatever any of its passes lacked.
 //   - A gathering collects one pass's replies. A counter keeps them whole, which is the quickest way for histograms

@@ -17,6 +17,6 @@ func init() {
 		plant("sums: a stand-in answers for a home that stops short", diverted, "s.late = s.late || left[d.Ref.ID]", "_ = d"),
 		plant("sums: a leader that has lost its lines keeps its place", leaders, "if t.atBar < len(keys)", "if false && t.atBar < len(keys)"),
 		plant("sums: a partial subquery passes for complete", "read/search/subquery.go", "if summary.Status != api.Complete {", "if false {"),
-		plant("sums: sorted lines stop after one round", "read/sum/sorted.go", "s.left-len(lines), more", "s.left-len(lines), false", "if s.left == 0 || !more ||", "if true ||"),
+		plant("sums: sorted lines stop after one round", "read/sum/sorted.go", "s.left-len(lines), more", "0, more"),
 	)
 }

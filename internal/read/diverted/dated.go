@@ -16,9 +16,10 @@ const (
 	// A home names its batches for DivertingFor after one of them was last found on a stand-in.
 	DivertingFor = 2 * time.Minute
 	// It names those of the last DatedWithin of the count's range, which is taken to end DatedAhead from now at the latest.
-	DatedWithin, DatedAhead = 10 * time.Second, time.Second
+	// A batch is dated by its oldest line, and a large one mostly has a line that is late.
+	DatedWithin, DatedAhead = 90 * time.Second, time.Second
 	// The homes share datedBatches for each count, within these bounds for each.
-	datedBatches, leastDated, MostDated = 8192, 32, 1024
+	datedBatches, leastDated, MostDated = 16_384, 32, 1024
 	// A shard's lists come unasked for youngFor after a change, which is long enough for each of its replicas to be asked.
 	// One count sends youngBatches that way at most.
 	youngFor, youngBatches = 2 * time.Second, 8192

@@ -66,6 +66,8 @@ One run of `tools/bench --targets costs --history 30m --jobs 12`, with 3.6 milli
 | CPU-µs to load a line | 37.7 | 42.3, and 39.2 in another run | 16.3 | 2.3, then 2.4 to 2.6 | 1.2 |
 | CPU-ms for a new query, the geometric mean | 13.0 | 10.2 | 97 | 0.13, then 0.105 | 0.04 |
 
+Container lines took 46.8 µs to load, against 53.1, or 0.88. A new query took 15.2 ms, against 113, or 0.13. The peers ran some minutes later there, and 7ca0bd1d did not run.
+
 On these logs the new build may be up to a tenth dearer to load than 7ca0bd1d. The machine's noise is as large.
 
 ## What stands in the way

@@ -32,11 +32,11 @@ Each new batch also changes the lists of its home and its stand-in. A node that 
 | --- | --- |
 | The writer marks a batch that its home was never sent | Unsound. Another try of the request may store it at home, before or after |
 | Stand-ins report their diverted batches even if no line matches | Only reasoned about. A gateway has six jobs a second, so nearly every one would still meet a new batch |
-| Every shard names its newest batches | 290 KB for each count on 477 shards, by arithmetic |
-| **Only the homes that have lately diverted do** | chosen. It takes about 600 bytes for each, once for all the counts of a job |
+| Every shard names its newest batches | 2.5 MB a job on 477 shards, by arithmetic |
+| **Only the homes that have lately diverted do** | chosen. It takes up to 5 KB for each, and 128 KB in all, once for all the counts of a job |
 | **Changed lists come unasked for 2 s** | chosen, for up to 8,192 batches a count |
 
-A home gives a 64-bit hash of each batch that is dated in the last ten seconds of the count's range, from the count's own snapshot. The gateway looks a new batch up there. For any other batch it asks again, as before.
+A home gives a 64-bit hash of each batch that is dated in the last 90 s of the count's range, or of as many of the newest as its share allows, from the count's own snapshot. The gateway looks a new batch up there. For any other batch it asks again, as before.
 Two batches with one hash would give a short count. At 100,000 comparisons a second, that takes millions of years.
 
 Eighteen nodes, two gateways and 100 senders shared four cores of a crowded Xeon. A zone was stopped. Then one node paused for 120 to 310 ms about once a second, and then another was stopped.
@@ -45,11 +45,22 @@ Each cell is one run of 110 to 150 jobs. None of 465 answers that were checked i
 | jobs with a second round | a zone down | and a robbed node | and a node away |
 | --- | --- | --- | --- |
 | 0.5.0 | 6% | 21% | 64% |
-| both changes, with the ten seconds ending at the gateway's clock | 0, 2% | 20, 22% | 29, 47% |
-| **and ending with the count's range** | 3% | **10%** | **13%** |
+| both changes, with ten seconds that end at the gateway's clock | 0, 2% | 20, 22% | 29, 47% |
+| **that end with the count's range** | 3% | **10%** | **13%** |
 
 The second row was our mistake. The logs' clock lagged by 13 s, as it does by minutes on the fleet, so no home named the batches that mattered. That row is therefore about what the lists gain alone.
-Of the second rounds that are left, a quarter are for lines. Half are for batches from hosts whose clocks are minutes behind, and the rest are a home's first batch, or a copy that turned up late.
+
+**Ten seconds was a mistake too.** On 60 real machines, a lost zone took second rounds only from 9 to 10%, and searches for rare IDs had none. But with a node away they were still 39%.
+A batch is dated by its oldest line, and one line in 200 is up to a minute late. Our batches had 30 lines, and a fleet's have 300. So we ran again with 200, on two cores for each cluster:
+
+| jobs with a second round | a robbed node | and a node away |
+| --- | --- | --- |
+| 0.5.0 | 21% | 61% |
+| ten seconds, two runs | 11, 14% | 34, 34% |
+| **90 s** | 13% | **16%** |
+
+Lines alone took up to 13% there. What is left is batches from hosts whose clocks are minutes behind, a home's first batch, and copies that turn up late.
+With many homes diverting, each names fewer batches than 90 s has. Dating a batch by its newest line would take a ninth of the hashes, but a stand-in would have to report that time.
 
 The pages of statistics repeat their first page's verdicts, so those still ask about each batch.
 
@@ -61,4 +72,6 @@ Such copies came from the batches that were with a node as it stalled. A gateway
 A node that has come back from a stall within a second is now expected to do so again, for five minutes. The batches that it was sent wait for it, up to a second. New batches still go elsewhere after 100 ms, and those have one copy.
 A node's first stall is treated as before, so a pause of a healthy node costs acknowledgements no more than it did.
 
-In the router's test, twenty stalls of 300 ms now make no second copy. **The price is that those batches wait out the stall.**
+In the router's test, twenty stalls of 300 ms now make no second copy. **The price is that those batches wait out the stall.** With the robbed node above, 31 batches were diverted in place of 55, and the acknowledgements' p99 went from 157 to 234 ms.
+
+On the 60 machines, acknowledgements with a node away had a p99 of 549 ms, and 829 just after its return, against a goal of 300. Their median also rose, from 28 to 95 ms, so the cause is not the few batches that wait. It has not been traced.

@@ -74,4 +74,5 @@ A node's first stall is treated as before, so a pause of a healthy node costs ac
 
 In the router's test, twenty stalls of 300 ms now make no second copy. **The price is that those batches wait out the stall.** With the robbed node above, 31 batches were diverted in place of 55, and the acknowledgements' p99 went from 157 to 234 ms.
 
-On the 60 machines, acknowledgements with a node away had a p99 of 549 ms, and 829 just after its return, against a goal of 300. Their median also rose, from 28 to 95 ms, so the cause is not the few batches that wait. It has not been traced.
+On the 60 machines, acknowledgements with a node away had a p99 of 549 ms, and 829 just after its return, against a goal of 300. That too follows a robbed gateway. The only one that took lines lost 0.1 of its cores before, and 4 to 5 in those seconds.
+The median rose and fell with that, from 24 to 351 ms and back to 34, and was highest after the node's return. While single nodes paused and the gateway had its cores, the p99 was 147 ms.

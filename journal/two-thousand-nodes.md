@@ -60,3 +60,12 @@ Now 99% will do, once no new name has been heard for 15 s. The cluster still get
 Counting every name that had ever joined was rejected, since a node that was started once under a wrong name would then be placed.
 
 Those starts showed one more thing. With control on the same two cores as 126 starting nodes and TLS, its first election took 20 s, and one start took 69 s in all. Control needs cores of its own.
+
+## At size on one machine
+
+**2,000 shards on 30 nodes,** with 300 lines a shard and 1% of requests stalling, formed in 8 s. At one job a second all 50 jobs were complete, through the kill of a zone, and none of 250 checked answers was wrong.
+The median took 300 ms and the worst 1,361, on cores that others shared. No fixed limit was met. A first run, on 36 nodes at two jobs a second, got two cores in all: 64% were complete, no more before the loss than after it, and none was wrong.
+
+**2,001 real agents in one process,** with real control and no replicas, had all joined 5 s after the election. They then **did not finish forming in 150 s,** on eight cores that others shared.
+Each agent needs at least 60 CPU-ms for the maps of a forming, so heartbeats came late. Control marked nodes down and up, which made 700 maps and more work, and changed hands three times. That reading is from control's counters, and not from a profile.
+This is 250 nodes a core, so it says little of a fleet. But nothing slows the maps when members fall behind on them, and a starved cluster may stay so. Sending a node no further map until it has reported the last would be the thing to try.

@@ -58,7 +58,7 @@ So with ordinary luck, today's shares already follow the mean machine. On the ro
 
 | option | result |
 | --- | --- |
-| No cap, and twice the gain (`rivals/uncapped-shares.patch`) | the last column above. With all zones up it served 605 in place of 617 |
+| No cap, and twice the gain (`rivals/uncapped-shares.patch`) | the last column above. With all zones up it served 605 in place of 617. On [24 real nodes](races.md#on-real-processes) in a rush it served 1,153 to 1,368, against 1,064 to 1,366 |
 | Four or eight times the gain, from a smaller difference | up to 5% more with a zone down, within chance. With all zones up it moved a quarter of the searches, and the p50 rose from 85 to 96 ms |
 | Nodes report their stolen time, which counts as 8 to 20 ms of backlog for each unit, and keeps them from relaying | 2 to 5 ms off a job, and up to 4% more capacity, for moving a fifth of the searches and a new field |
 | Equal filters go to the same replica, by a hash | nothing, as [once before](sick-machines.md) |

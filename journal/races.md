@@ -106,5 +106,5 @@ Those that it printed came before the first fault, and the gateway had timed the
 A calm gateway sends about 120 direct requests for each job on 477 shards, and as many cancels. The model charges 22 µs for each, and a real send may cost more. Up to a quarter more replies may come.
 
 The model's calm job is still five times the limit of 11 ms. Of its 59 ms, 13 lie outside the shards, and about 23 pass before 70% have answered, mostly in encoding and relays.
-The rest is a few shards with two robbed replicas, since every answer needs a peer. Asking the second peer after 5 ms, in place of 15, gave 4 ms more in the model. The real wait is 12 ms at most, and was left alone.
+The rest is a few shards with two robbed replicas, since every answer needs a peer. Asking the second peer after 5 ms, in place of 15, gave 4 ms more in the model. But the real wait is 12 ms at most, and with the final code 6 in place of 12 gained only 1 ms. So it was left alone.
 With a zone down every answer needs both survivors, and races gain less.

@@ -24,6 +24,13 @@ var bugs = map[string][]rig.Patch{
 	"duplicate": {{File: "internal/write/intake/http.go", Old: `r.Header.Get("Idempotency-Key")`, New: `""`}},
 	// A retry does not look for its first try's receipt, and goes by the present settings.
 	"no-receipt": {{File: "internal/write/intake/receipt.go", Old: "change := s.changeToCross(book, p, chunk)", New: "var change settings.Revision"}},
+	// A search is given the answer of an equal one that has already asked the shards.
+	"late-join": {
+		{File: "internal/read/search/equal_calls.go", Old: "last != nil && !last.closed && last.followers < maxFollowers", New: "last != nil && last.followers < maxFollowers"},
+		{File: "internal/read/search/equal_calls.go", Old: "if c.followers > 0 {", New: "if true {"},
+	},
+	// A tool calls a partial answer complete.
+	"hopeful-tool": {{File: "internal/read/mcp/result.go", Old: "case s.Status != api.Complete:", New: "case false:"}},
 	// Statistics take one shard's cells twice.
 	"summed-twice": {{File: "internal/read/sum/cells_pager.go", Old: "\terr := p.merge(p.arrived[:pages]...)\n", New: "\t_ = p.merge(p.arrived[:min(pages, 1)]...)\n$0"}},
 	// Now and then the gateway sends a line after the one that follows it.

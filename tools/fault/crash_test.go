@@ -42,7 +42,7 @@ func TestACrashIsReportedThoughNoRecoveryFollows(t *testing.T) {
 	})
 	givenUp, cancel := context.WithCancel(t.Context())
 	cancel() // This ends the play as a stuck cluster does, but at once.
-	if err := script.Play(givenUp, cluster, load, r.Rates, nil, r.Scenes, io.Discard); !errors.Is(err, context.Canceled) {
+	if err := script.Play(givenUp, cluster, load, r.Rates, script.Programme{Count: r.Scenes}, io.Discard); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the play ended with %v", err)
 	}
 	must(load.Close())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +26,7 @@ type round struct {
 	Seed   uint64
 	Faults []string
 	Scenes int
+	InTurn bool
 	Rates  traffic.Rates
 	// SmallSegments means that the program was built with rig.SmallSegments.
 	SmallSegments bool
@@ -49,7 +51,7 @@ func (r *round) shape() {
 	if nodes := []int{3, 4, 5, 6, 7}[random.IntN(5)]; r.Nodes == 0 {
 		r.Nodes = nodes
 	}
-	r.Shards, r.Zones = r.Nodes+random.IntN(3), 3
+	r.Shards, r.Zones = cmp.Or(r.Shards, r.Nodes+random.IntN(3)), 3
 	// With the short wait, many faults last into their node's replacement.
 	r.ReplaceAfter = []time.Duration{30 * time.Second, 3 * time.Second}[random.IntN(2)]
 }
@@ -77,7 +79,7 @@ func (r *round) play(ctx context.Context) error {
 		return err
 	}
 
-	err = script.Play(ctx, cluster, t, r.Rates, scenes, r.Scenes, log)
+	err = script.Play(ctx, cluster, t, r.Rates, script.Programme{Scenes: scenes, Count: r.Scenes, InTurn: r.InTurn}, log)
 	patience := time.Minute
 	if errors.Is(err, script.ErrStuck) {
 		patience = 0

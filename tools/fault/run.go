@@ -62,7 +62,11 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&r.clusters, "clusters", 1, "how many to run side by side")
 	flags.IntVar(&r.Scenes, "scenes", 15, "scenes a round; each has one fault or several, and ends with a whole cluster")
 	flags.StringSliceVar(&r.Faults, "faults", []string{"*/*"}, "patterns for the scenes to draw from; see \"fault list\"")
+	flags.BoolVar(&r.InTurn, "in-turn", false, "play each scene of --faults once, in that order, and draw none")
+	flags.StringVar(&r.Earlier, "upgrade-from", "", "an earlier release's program: each round starts on it, and first rolls to the present one")
+	flags.DurationVar(&r.OutageReplaceAfter, "rebuild-after", 0, "how long control waits before it rebuilds a zone, for pair/rebuilt (default: its own 15m)")
 	flags.IntVar(&r.Nodes, "nodes", 0, "nodes a cluster (default: 3 to 7, by the seed)")
+	flags.IntVar(&r.Shards, "shards", 0, "shards a cluster (default: as many as the nodes, or up to two more)")
 	flags.IntVar(&r.Machines, "machines", 0, machinesUsage)
 	flags.Uint64Var(&r.Seed, "seed", 0, "the first round's seed (default: a fresh one)")
 	flags.StringVar(&r.bug, "plant", "", "a bug to plant: "+strings.Join(slices.Sorted(maps.Keys(bugs)), ", "))
@@ -128,8 +132,8 @@ func (r *run) all(ctx context.Context, out io.Writer) (total *judge.Report, err 
 
 // prepare checks the settings, and builds the program unless one is given.
 func (r *run) prepare() (err error) {
-	if r.rounds < 1 || r.clusters < 1 || r.Scenes < 1 || r.Nodes != 0 && (r.Nodes < 3 || r.Nodes > 34) {
-		return errors.New("--rounds, --clusters and --scenes must be at least 1, and --nodes from 3 to 34")
+	if r.rounds < 1 || r.clusters < 1 || r.Scenes < 1 || r.Nodes != 0 && (r.Nodes < 3 || r.Nodes > r.mostNodes()) {
+		return fmt.Errorf("--rounds, --clusters and --scenes must be at least 1, and --nodes from 3 to %d", r.mostNodes())
 	}
 	if r.RealDisks && !r.Isolated {
 		return errors.New("--real-disks cannot go with --plain")
@@ -155,6 +159,13 @@ func (r *run) prepare() (err error) {
 	}
 	r.Program, err = rig.Build(filepath.Join(r.Dir, "build"), patches)
 	return err
+}
+
+func (r *run) mostNodes() int {
+	if r.Isolated {
+		return rig.MaxNodes
+	}
+	return 34 // Members share a range of ports.
 }
 
 // playAndCheck plays the round in a child process. It always returns a report.

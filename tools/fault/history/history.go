@@ -83,6 +83,8 @@ type Read struct {
 	Lines []int `json:",omitempty"`
 	// Last is a search's last record, or a count's only one.
 	Last json.RawMessage `json:",omitempty"`
+	// ResultBytes is the size of a tool's whole result. Last is then its structured content, less the lines.
+	ResultBytes int `json:",omitempty"`
 	// Parts are the records that follow Last in an overview.
 	Parts []json.RawMessage `json:",omitempty"`
 }

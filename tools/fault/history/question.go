@@ -40,6 +40,12 @@ type Question struct {
 	Datasets string `json:",omitempty"`
 	Restored bool   `json:",omitempty"`
 
+	// ToolBytes, unless 0, asks through the agents' tools, for a result of at most that size.
+	ToolBytes int `json:",omitempty"`
+
+	// Flooder marks a question of the caller that floods the cluster. It may be refused, and no other caller's may.
+	Flooder bool `json:",omitempty"`
+
 	// Final marks the read-back that ends a run.
 	Final bool `json:",omitempty"`
 }
@@ -100,7 +106,13 @@ func (q *Question) stages() string {
 
 // Path is the URL of q, less the gateway.
 func (q *Question) Path(h *Header) string {
-	form := url.Values{"q": {q.Filter.Query(h)}, "timeout": {q.Timeout.String()}}
+	endpoint, form := q.Form(h)
+	return "/api/v1/" + endpoint + "?" + form.Encode()
+}
+
+// Form gives the endpoint of q, which is also the name of its tool, and the parameters.
+func (q *Question) Form(h *Header) (endpoint string, form url.Values) {
+	form = url.Values{"q": {q.Filter.Query(h)}, "timeout": {q.Timeout.String()}}
 	set := func(wanted bool, name, value string) {
 		if wanted {
 			form.Set(name, value)
@@ -117,17 +129,17 @@ func (q *Question) Path(h *Header) string {
 	set(q.Datasets != "", "dataset", q.Datasets)
 	if q.Stats {
 		form.Set("q", form.Get("q")+q.stages())
-		return "/api/v1/stats?" + form.Encode()
+		return "stats", form
 	}
 	set(q.By != "", "by", q.By)
 	if q.Overview {
 		form.Set("names", "100")
 		form.Set("values", strconv.Itoa(q.Values))
 		form["field"] = q.Fields
-		return "/api/v1/overview?" + form.Encode()
+		return "overview", form
 	}
 	if q.Count {
-		return "/api/v1/count?" + form.Encode()
+		return "count", form
 	}
-	return "/api/v1/search?" + form.Encode()
+	return "search", form
 }

@@ -44,6 +44,8 @@ type answer struct {
 	summary summary
 	counts  counts
 	rows    []row
+	// cut is set if a tool has left out lines or rows that did not fit.
+	cut bool
 	// beyondCut is the Uninformed span in which this page or an earlier one was answered, if any.
 	beyondCut *history.Span
 	// part starts the reports about a record that follows an overview's lines.
@@ -60,6 +62,10 @@ func (j *judge) wrong(rule Rule, a *answer, format string, args ...any) {
 // parse checks what a reply must get right whatever its lines.
 func (j *judge) parse(r *history.Read) *answer {
 	a := &answer{Read: r}
+	if r.ToolBytes > 0 && r.OK() {
+		j.parseToolResult(a)
+		return a
+	}
 	var last struct {
 		Summary summary
 		Rows    []row
@@ -100,7 +106,12 @@ func (j *judge) checkSummary(a *answer) {
 	if !each || (s.Status == complete) != (len(s.Missing) == 0) {
 		j.wrong(Named, a, "of %d shards, %v answered and %v are missing", j.Shards, s.Answered, s.Missing)
 	}
-	if s.Status == complete && slices.ContainsFunc(j.spans[history.Doubt], func(d history.Span) bool { return d.Holds(a.Period) }) {
+	j.checkClaims(a)
+}
+
+// checkClaims checks that an answer could be complete at all, and its range.
+func (j *judge) checkClaims(a *answer) {
+	if a.summary.Status == complete && slices.ContainsFunc(j.spans[history.Doubt], func(d history.Span) bool { return d.Holds(a.Period) }) {
 		j.wrong(Present, a, "a loss had not been acknowledged")
 	}
 	if a.judged() && a.Page == 0 {
@@ -113,7 +124,7 @@ func (j *judge) checkRange(a *answer) {
 	right := from == a.Since && to == a.Until
 	if a.Ago > 0 {
 		// A gateway that reaches no node has only its own clock, and claims nothing.
-		unknown := len(a.summary.Answered) == 0 || j.during(history.Skewed, history.Period{From: a.From - clockMemory, To: a.To})
+		unknown := a.summary.Status != complete && len(a.summary.Answered) == 0 || j.during(history.Skewed, history.Period{From: a.From - clockMemory, To: a.To})
 		right = to-from == int64(a.Ago) && (unknown || j.Wall(a.From-clockSlack) <= to && to <= j.Wall(a.To+clockSlack))
 	}
 	if !right {

@@ -52,8 +52,8 @@ type identity struct {
 func (j *judge) checkLines() {
 	j.seen, j.known = make([]sighting, len(j.Lines)), map[lineRef]*identity{}
 	owners := map[string]lineRef{}
-	for i, raw := range j.Lines {
-		s := &j.seen[i]
+	for _, i := range j.apiLinesFirst() {
+		s, raw := &j.seen[i], j.Lines[i]
 		s.flaw = j.identify(raw, s)
 		if s.flaw != nil {
 			s.flaw = fmt.Errorf("%w: %s", s.flaw, raw)
@@ -67,7 +67,7 @@ func (j *judge) checkLines() {
 		if s.restored {
 			continue
 		}
-		if f := &j.fates[at.batch]; !slices.Contains(f.shards, s.shard) {
+		if f := &j.fates[at.batch]; s.shard != noShard && !slices.Contains(f.shards, s.shard) {
 			f.shards = append(f.shards, s.shard)
 		}
 		switch known := j.known[at]; {
@@ -75,7 +75,7 @@ func (j *judge) checkLines() {
 			j.known[at] = &identity{s.id, s.shard}
 		case known.id != s.id:
 			j.violate(Once, j.sending(at), "%v has two IDs, %s and %s", at, known.id, s.id)
-		case known.shard != s.shard:
+		case s.shard != noShard && known.shard != s.shard:
 			j.fates[at.batch].copied = true
 			j.report.Tally["lines seen on two shards"]++
 		}
@@ -102,8 +102,13 @@ func (j *judge) identify(raw json.RawMessage, s *sighting) error {
 	if err := json.Unmarshal(raw, &got); err != nil {
 		return err
 	}
-	if got.ID == "" || got.Shard == nil || *got.Shard < 0 || *got.Shard >= j.mostShards() {
-		return errors.New("it has no ID or no shard")
+	if s.shard == noShard {
+		got.Shard = new(noShard)
+	} else if got.Shard == nil || *got.Shard < 0 || *got.Shard >= j.mostShards() {
+		return errors.New("it has no shard")
+	}
+	if got.ID == "" {
+		return errors.New("it has no ID")
 	}
 	name, _, _ := strings.Cut(got.Message, " ")
 	batchText, indexText, _ := strings.Cut(name, "/")

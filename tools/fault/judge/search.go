@@ -45,7 +45,7 @@ func (j *judge) checkPage(c *chain, a *answer) {
 		j.wrong(Range, a, "the range moved from that of the first page, to %v until %v", a.summary.From, a.summary.To)
 	}
 	// With a cursor, a full page answers only for the keys up to its last line.
-	j.checkPresent(c, a, limit > 0 && len(a.Lines) >= limit && a.summary.Next != "")
+	j.checkPresent(c, a, limit > 0 && (len(a.Lines) >= limit || a.cut) && a.summary.Next != "")
 }
 
 // takeLines checks the lines that came, even in a reply that broke off.

@@ -68,6 +68,9 @@ func (j *judge) checkStats(a *answer) {
 	if a.summary.Status != complete && (a.Top > 0 || len(a.summary.Answered) == 0) { // A missing shard may have helped to choose the groups.
 		return
 	}
+	if a.cut {
+		return
+	}
 	isFull := a.counts.Truncated || a.Top > 0 && len(a.rows) == a.Top
 	for at, own := range truth {
 		if !given[at] && !own.must.isEmpty() && (!isFull || own.must[a.RankBy] > lowest) {

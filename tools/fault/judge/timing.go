@@ -24,7 +24,7 @@ func (j *judge) checkTiming(a *answer, available bool) {
 }
 
 func (j *judge) checkComplete(a *answer, available bool) {
-	if !available || a.Timeout < fairTimeout || a.Page > 0 {
+	if !available || a.Timeout < fairTimeout || a.Page > 0 || a.Flooder {
 		return
 	}
 	if a.summary.Status != complete {

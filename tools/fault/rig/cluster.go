@@ -43,11 +43,15 @@ const (
 
 // Config describes a cluster.
 type Config struct {
-	Program, Dir         string
+	Program, Dir string
+	// Earlier, unless empty, is the program of an earlier release, which each member runs until its Upgrade.
+	Earlier              string
 	Nodes, Shards, Zones int
 	// Machines is how many machine labels the nodes share, a multiple of Zones. Zero gives each its own.
 	Machines     int
 	ReplaceAfter time.Duration
+	// OutageReplaceAfter, unless 0, replaces control's wait before it rebuilds a zone.
+	OutageReplaceAfter time.Duration
 	// Isolated needs a process that was started with Isolation. Without it the
 	// members share loopback, from BasePort up, and the directory's file system.
 	Isolated bool
@@ -108,15 +112,19 @@ func Start(config Config) (_ *Cluster, err error) {
 	for i := range c.maxMembers() + neighbourMembers {
 		hosts = append(hosts, hostIP(c.hostOf(i)).String())
 	}
-	if out, err := exec.Command(c.Program, "credentials", "create", c.credentials(""), "--hosts", strings.Join(hosts, ",")).CombinedOutput(); err != nil {
+	if out, err := exec.Command(cmp.Or(c.Earlier, c.Program), "credentials", "create", c.credentials(""), "--hosts", strings.Join(hosts, ",")).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("making credentials: %w\n%s", err, out)
 	}
 	return c, c.populate()
 }
 
 func (c *Cluster) populate() (err error) {
+	policy := []string{"--nodes", strconv.Itoa(c.Nodes), "--shards", strconv.Itoa(c.Shards), "--replace-after", c.ReplaceAfter.String()}
+	if c.OutageReplaceAfter > 0 {
+		policy = append(policy, "--outage-replace-after", c.OutageReplaceAfter.String())
+	}
 	for i := range controls {
-		_, addErr := c.add(Control, "c"+strconv.Itoa(i), "--nodes", strconv.Itoa(c.Nodes), "--shards", strconv.Itoa(c.Shards), "--replace-after", c.ReplaceAfter.String())
+		_, addErr := c.add(Control, "c"+strconv.Itoa(i), policy...)
 		err = cmp.Or(err, addErr)
 	}
 	for i := range gateways {
@@ -187,7 +195,7 @@ func (c *Cluster) add(role Role, name string, args ...string) (*Member, error) {
 	for i := range controls {
 		control = append(control, c.address(i))
 	}
-	m := &Member{Name: name, Role: role, Address: c.address(c.made), cluster: c, host: c.hostOf(c.made), dir: filepath.Join(c.Dir, "disks", name)}
+	m := &Member{Name: name, Role: role, Address: c.address(c.made), cluster: c, program: cmp.Or(c.Earlier, c.Program), host: c.hostOf(c.made), dir: filepath.Join(c.Dir, "disks", name)}
 	m.args = append([]string{
 		string(role), "--name", name, "--dir", m.dir, "--listen", m.Address, "--control", strings.Join(control, ","), "--credentials", c.credentials("member"),
 	}, args...)

@@ -32,6 +32,7 @@ type Member struct {
 	Machine string
 
 	cluster *Cluster
+	program string
 	host    byte
 	dir     string
 	args    []string
@@ -123,7 +124,7 @@ func (m *Member) Start() error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(m.cluster.Program, m.args...)
+	cmd := exec.Command(m.program, m.args...)
 	threads := 2
 	if m.Role == Gateway {
 		threads = max(threads, m.cluster.GatewayThreads)
@@ -147,6 +148,9 @@ func (m *Member) Start() error {
 	}()
 	return nil
 }
+
+// Upgrade has the member's next process run the present program.
+func (m *Member) Upgrade() { m.program = m.cluster.Program }
 
 // exitedFull reports whether the process, whose log began at an offset, may blame a full disk, and does.
 func (m *Member) exitedFull(offset int64) bool {

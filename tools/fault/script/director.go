@@ -44,6 +44,7 @@ type Director struct {
 	// lasting ends the scene's spans that last until the cluster is whole.
 	lasting  []func()
 	relaying relaying
+	counters counters
 	// neighbour is another cluster, once a scene has needed one.
 	neighbour *rig.Cluster
 
@@ -51,9 +52,17 @@ type Director struct {
 	err error
 }
 
-// Play loads the cluster and runs that many scenes, drawn by weight from the given ones, and stops
+// Programme is the scenes of one round.
+type Programme struct {
+	Scenes []Scene
+	// Count of them are drawn by weight. With InTurn, each that suits the cluster is played once instead.
+	Count  int
+	InTurn bool
+}
+
+// Play loads the cluster, upgrades it if it runs an earlier release, and plays the scenes. It stops
 // early if the cluster does not recover.
-func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic.Rates, scenes []Scene, count int, log io.Writer) error {
+func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic.Rates, p Programme, log io.Writer) error {
 	d := &Director{Cluster: c, t: t, r: rand.New(rand.NewPCG(t.Seed, 0)), log: log, ctx: ctx}
 	defer d.closeNeighbour()
 	defer d.recordCrashes() // A run that is stuck, or over, has no later recovery to do that.
@@ -64,18 +73,35 @@ func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic
 	}
 	defer t.Start(rates)()
 	d.recover("")
-	for left := count; left > 0 && d.going(); left-- {
+	if d.Earlier != "" {
+		d.upgrade()
+	}
+	t.UseTools()
+	if p.InTurn {
+		p.Count = len(p.Scenes)
+	}
+	for i := 0; i < p.Count && d.going(); i++ {
 		d.watchRelays(func() { d.sleep(time.Second + d.upTo(time.Second)) })
 		d.await(d.whole)
+		scenes := p.Scenes
+		if p.InTurn {
+			scenes = scenes[i : i+1]
+		}
 		scene, ok := d.draw(scenes)
-		if !ok {
+		switch {
+		case !ok && p.InTurn:
+			d.figure("%s does not suit this cluster, and was not played", scenes[0].Name)
+			continue
+		case !ok:
 			return errors.New("none of the faults suits this cluster")
 		}
 		d.note("scene %s", scene.Name)
 		scene.play(d)
 		d.recover("healthy after the last fault")
+		d.readCounters()
 	}
 	d.reportRelays()
+	d.reportCounters()
 	return d.err
 }
 
@@ -141,6 +167,10 @@ func (d *Director) allowOutage() { d.allow(history.Span{Kind: history.Outage}) }
 
 func (d *Director) breach(format string, args ...any) {
 	d.t.Begin(history.Span{Kind: history.Breach, What: fmt.Sprintf(format, args...)})()
+}
+
+func (d *Director) figure(format string, args ...any) {
+	d.t.Begin(history.Span{Kind: history.Figure, What: fmt.Sprintf(format, args...)})()
 }
 
 // recordCrashes records each exit that nobody asked for.

@@ -1,9 +1,11 @@
 package script
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -72,6 +74,44 @@ func (d *Director) overload(name string, bottleneck rig.Role, measured measure, 
 		"overload of %s: capacity %.0f/s, offered %.0f/s, served %.0f/s (%.0f%% of capacity); %d served, %d refused, %d neither, %d held back; peak memory %d MiB a gateway, %d MiB a node; the core was %.0f%% theirs, then %.0f%%",
 		name, capacity, flood.OfferedRate, flood.ServedRate, 100*flood.ServedRate/capacity, flood.Served, flood.Refused, flood.Failed, flood.HeldBack, peak[rig.Gateway]>>20, peak[rig.Node]>>20, 100*before, 100*during,
 	)})()
+}
+
+// hurtBesideFlood has nodes fail, and batches diverted, while gateways share answers and send trains.
+func (d *Director) hurtBesideFlood() {
+	const clients = 128
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU()))
+	d.allowOutage()
+	ctx, cancel := context.WithCancel(d.ctx)
+	var flood sync.WaitGroup
+	flood.Go(func() { d.t.Saturate(ctx, patiently(d.t.FloodAlike), clients, time.Hour) })
+	d.sleep(normalWithin)
+	d.inflict(pick(d.r, pause, cut), d.replicas()[:2], d.r, func() { d.sleep(2*time.Second + hold(d.r)) })
+	d.hurtOneNode()
+	d.sleep(normalWithin)
+	cancel()
+	flood.Wait()
+	d.sleep(normalWithin)
+}
+
+// floodAsOneCaller allows no outage: the steady load is another caller's.
+func (d *Director) floodAsOneCaller() {
+	const clients = 256
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU()))
+	token, err := d.Token("flooder", "search")
+	d.check(err)
+	d.sleep(10 * time.Second) // for lines to search
+	defer d.fault("one caller's %d clients flood the cluster", clients)()
+	d.figure("one caller's flood was served %.0f times a second", d.t.Saturate(d.ctx, patiently(d.t.FloodAs(token)), clients, floodFor))
+}
+
+// patiently waits a little after a refusal, so that the refused do not take the tool's processors.
+func patiently(job traffic.Job) traffic.Job {
+	return func(r *rand.Rand) (served, refused bool) {
+		if served, refused = job(r); !served {
+			time.Sleep(200 * time.Millisecond)
+		}
+		return served, refused
+	}
 }
 
 // watchShare's result tells how much of one core a role has had since. Well under

@@ -40,6 +40,8 @@ func pairScenes() []Scene {
 	// It changes the datasets, after which a pair with a member away refuses earlier lines. So "*/*" leaves it out.
 	backup := scene("pairs-backup", 1, (*Director).backUpPairs)
 	backup.isolated = true
+	rebuilt := scene("pair/rebuilt", 4, (*Director).rebuildZone)
+	rebuilt.suits = func(d *Director) bool { return len(d.nodes()) >= pairNodes && d.OutageReplaceAfter > 0 }
 	scenes := []Scene{
 		onPairs("pair/away", 8, func(d *Director) { d.hurtSurvivors(d.awaitArbiters) }),
 		onPairs("pair/lost-disk", 6, (*Director).loseDiskOfPair),
@@ -60,7 +62,7 @@ func pairScenes() []Scene {
 		scene("pair/lost-control", 3, func(d *Director) { d.withoutAZone(false, (*Director).loseControlOfPairs) }),
 		scene("pair/zone-returns-late", 2, (*Director).returnZoneBesideCopies),
 		scene("pair/gone-for-good", 2, (*Director).loseMemberForGood),
-		cutOff, second, backup,
+		cutOff, second, backup, rebuilt,
 		// These judge speed, which needs a quiet machine, so "*/*" leaves them out.
 		scene("sick-pair-pauses", 1, (*Director).pauseAllNowAndThen),
 	}

@@ -87,6 +87,25 @@ func (d *Director) returnZoneBesideCopies() {
 	}, func() { d.sleep(3 * countsWithin) })
 }
 
+// rebuildZone keeps a zone down until every shard has three replicas without it. One node is away when
+// the copies are due, and afterwards one of the new threes loses a disk.
+func (d *Director) rebuildZone() {
+	began := d.t.Now()
+	d.withoutAZone(false, func(d *Director) {
+		d.sleep(max(d.ReplaceAfter, d.OutageReplaceAfter) - (d.t.Now() - began) + d.upTo(2*time.Second))
+		d.await(d.readStatus)
+		a, _, _ := d.somePair()
+		d.inflict(d.absence(), members{a}, d.r, func() { d.sleep(time.Second + hold(d.r)) })
+		d.within("a zone is rebuilt", func() {
+			d.await(func() bool {
+				return d.readStatus() && !slices.ContainsFunc(d.status.Shards, func(s api.ShardStatus) bool { return !s.Healthy || s.Copying != "" })
+			})
+		})
+		d.inflict(pick(d.r, emptyDisk, oldDisk), d.replicas()[:1], d.r, func() { d.sleep(hold(d.r)) })
+		d.awaitArbiters()
+	})
+}
+
 // backUpPairs takes a backup while a member is away, and its batches are diverted. That can end only once it is back.
 func (d *Director) backUpPairs() {
 	d.restoreTaken(func(dir string) (took history.Period) {

@@ -1,11 +1,9 @@
 package script
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 
-	"github.com/shardlight/shardlight/tools/fault/history"
 	"github.com/shardlight/shardlight/tools/fault/rig"
 )
 
@@ -16,15 +14,17 @@ type relaying struct {
 	relayed, requests float64
 }
 
-// watchRelays finds out which nodes relay while wait runs, if nodes share machines.
+func (d *Director) hasRelays() bool { return d.Machines > 0 || d.Nodes >= largeFrom }
+
+// watchRelays finds out which nodes relay while wait runs.
 func (d *Director) watchRelays(wait func()) {
-	if d.Machines == 0 {
+	if !d.hasRelays() {
 		wait()
 		return
 	}
-	relayedBefore, requestsBefore := d.metric("shardlight_relayed_requests_total"), d.metric("shardlight_shard_requests_total")
+	relayedBefore, requestsBefore := d.metric(rig.Node, "shardlight_relayed_requests_total"), d.metric(rig.Node, "shardlight_shard_requests_total")
 	wait()
-	relayed, requests := d.metric("shardlight_relayed_requests_total"), d.metric("shardlight_shard_requests_total")
+	relayed, requests := d.metric(rig.Node, "shardlight_relayed_requests_total"), d.metric(rig.Node, "shardlight_shard_requests_total")
 	d.relaying.relays = nil
 	for _, m := range d.nodes() {
 		if relayed[m] > relayedBefore[m] {
@@ -36,10 +36,10 @@ func (d *Director) watchRelays(wait func()) {
 	d.note("relays: %v", d.relaying.relays)
 }
 
-func (d *Director) metric(name string) map[*rig.Member]float64 {
+func (d *Director) metric(role rig.Role, name string) map[*rig.Member]float64 {
 	var mu sync.Mutex
 	values := map[*rig.Member]float64{}
-	d.each(d.nodes(), func(m *rig.Member) {
+	d.each(rig.With(role, d.Members), func(m *rig.Member) {
 		value := d.t.Metric(m.StatusURL(), name)
 		mu.Lock()
 		defer mu.Unlock()
@@ -49,9 +49,8 @@ func (d *Director) metric(name string) map[*rig.Member]float64 {
 }
 
 func (d *Director) reportRelays() {
-	if d.Machines > 0 {
-		d.t.Begin(history.Span{Kind: history.Figure, What: fmt.Sprintf(
-			"between scenes, relays carried about %.0f of %.0f requests to shards", d.relaying.relayed, d.relaying.requests)})()
+	if d.hasRelays() {
+		d.figure("between scenes, relays carried about %.0f of %.0f requests to shards", d.relaying.relayed, d.relaying.requests)
 	}
 }
 

@@ -98,6 +98,8 @@ func allScenes() (scenes []Scene) {
 		overload("burst", rig.Gateway, burst, (*traffic.Traffic).FloodWrite),
 		overload("search", rig.Node, lasting, (*traffic.Traffic).FloodScan),
 		overload("search", rig.Gateway, lasting, (*traffic.Traffic).FloodSearch),
+		Scene{Name: "overload-with-faults", weight: 1, isolated: true, play: (*Director).hurtBesideFlood},
+		Scene{Name: "overload-one-caller", weight: 1, play: (*Director).floodAsOneCaller},
 	)
 }
 

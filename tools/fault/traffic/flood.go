@@ -34,6 +34,46 @@ func (t *Traffic) FloodSearch(r *rand.Rand) (served, refused bool) {
 	return t.floodRead(history.Question{Filter: history.Filter{Errors: true}, Newest: 100, Ago: time.Minute, Timeout: usualTimeout}, r)
 }
 
+// FloodAs returns FloodScan for another caller.
+func (t *Traffic) FloodAs(token string) Job {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.flooder = token
+	return func(r *rand.Rand) (served, refused bool) {
+		q := t.bulkCount(t.Now()-10*time.Second, t.Now())
+		q.Filter.Scan, q.Flooder = 1+r.IntN(1e9), true
+		return t.floodRead(q, r)
+	}
+}
+
+func (t *Traffic) headerOf(read *history.Read) http.Header {
+	if !read.Flooder {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return http.Header{"Authorization": {"Bearer " + t.flooder}}
+}
+
+// FloodAlike asks one of a few questions that many others ask too, or else one of its own. A busy gateway
+// shares an answer among the former, and sends the latter in trains. All cover the lines that are being saved.
+func (t *Traffic) FloodAlike(r *rand.Rand) (served, refused bool) {
+	const period = int64(2 * time.Second)
+	since := t.Wall(t.Now()) / period * period
+	q := history.Question{Since: since - period/2, Until: since + period, Timeout: usualTimeout}
+	switch r.IntN(6) {
+	case 0:
+		q.Count, q.By = true, "batch"
+	case 1:
+		q.Count, q.Stats, q.By = true, true, "host"
+	case 2:
+		q = history.Question{Overview: true, Ago: 5 * time.Second, Step: time.Second, Newest: 50, Descending: true, Values: 3, Timeout: usualTimeout}
+	default:
+		q.Since, q.Filter.Order = q.Since-r.Int64N(period), new(r.IntN(history.Orders))
+	}
+	return t.floodRead(q, r)
+}
+
 // CountBulk makes one replica of each shard read all of its bulk lines.
 func (t *Traffic) CountBulk(r *rand.Rand) {
 	q := t.bulkCount(0, t.Now())

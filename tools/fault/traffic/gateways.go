@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"os"
@@ -52,6 +53,8 @@ type request struct {
 	// body makes it a POST.
 	body []byte
 	key  string
+	// header has further headers, which may replace the token.
+	header http.Header
 	// patience is when to give up.
 	patience time.Duration
 	// read takes the reply.
@@ -90,6 +93,7 @@ func (g *gateways) do(ctx context.Context, r request, x *history.Exchange) error
 	if g.token != "" {
 		req.Header.Set("Authorization", "Bearer "+g.token)
 	}
+	maps.Copy(req.Header, r.header)
 	resp, err := g.http.Do(req)
 	if err != nil {
 		return errors.Unwrap(err) // without the URL

@@ -102,10 +102,13 @@ func (t *Traffic) read(gateway int, read *history.Read) api.Summary {
 	if read.Page == 0 && read.Datasets == "" {
 		read.Datasets = t.askedDatasets()
 	}
+	if read.ToolBytes > 0 {
+		return t.callTool(gateway, read)
+	}
 	var body bytes.Buffer
 	// The reply is taken whole before any work on it, so that its time is the gateway's.
 	read.Exchange = t.exchange(request{
-		gateway: gateway, url: t.gateways.urls[gateway] + read.Path(&t.Header), patience: read.Timeout + readPatience,
+		gateway: gateway, url: t.gateways.urls[gateway] + read.Path(&t.Header), patience: read.Timeout + readPatience, header: t.headerOf(read),
 		read: func(code int, from io.Reader) error {
 			if code != http.StatusOK && code != http.StatusTooManyRequests {
 				return refusal(from)

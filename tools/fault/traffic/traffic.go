@@ -36,11 +36,14 @@ type Traffic struct {
 
 	requests sync.WaitGroup
 	chains   atomic.Int64
+	// hasTools is set while every gateway serves the agents' tools.
+	hasTools atomic.Bool
 
 	mu       sync.Mutex
 	keyed    []history.Batch // those acknowledged, which may be sent again
 	datasets []string        // those among which new batches are dealt
 	asked    string          // as in history.Question's Datasets
+	flooder  string          // the token of the caller that floods
 }
 
 // SendTo deals new batches among datasets, of which "" is the default one. With none, all go to that.
@@ -119,6 +122,7 @@ func (t *Traffic) Start(rates Rates) (stop func()) {
 	stream(rates.BulkLines/bulkBatch, 16, func(r *rand.Rand) { t.deliver(ctx, t.newBatch(r, bulkBatch, true, true), r) })
 	stream(rates.Reads, 1024, func(r *rand.Rand) { t.ask(t.question(r), r) })
 	stream(rates.Reads/readsPerOverview, 256, func(r *rand.Rand) { t.ask(t.overview(r), r) })
+	stream(rates.Reads/readsPerToolCall, 256, t.askAsAgent)
 	stream(rates.HeavyReads, 2, func(r *rand.Rand) { t.ask(t.heavyQuestion(r), r) })
 	loadEnded, endLoad := context.WithCancel(context.Background())
 	var tail sync.WaitGroup

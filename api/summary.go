@@ -99,5 +99,5 @@ const (
 	Failed Outcome = "failed"
 )
 
-// MaxTimeout is the longest timeout that a read may ask for.
-const MaxTimeout = time.Hour
+// DefaultTimeout is that of a read that asks for none, and MaxTimeout the longest that it may ask for.
+const DefaultTimeout, MaxTimeout = 2 * time.Second, time.Hour

@@ -15,7 +15,7 @@ import (
 
 const (
 	// defaultTimeout is the deadline that a gateway gives a read without one.
-	defaultTimeout = 2 * time.Second
+	defaultTimeout = api.DefaultTimeout
 	// grace is how long past a read's deadline the client waits for a gateway that answers probes.
 	grace = 5 * time.Second
 )

@@ -2,6 +2,7 @@ package mcp_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
@@ -121,6 +123,46 @@ func TestEveryResultFitsAndAdmitsItsCuts(t *testing.T) {
 			r.Fatalf("there is room for one, but got %.2000s", got.text)
 		}
 	})
+}
+
+func TestAPageThatIsReadAgainKeepsItsDeadline(t *testing.T) {
+	t.Parallel()
+	var lines []api.Line
+	for i := range 40 {
+		lines = append(lines, lineAt(i))
+		lines[i].Message = strings.Repeat("x", 300)
+	}
+	complete := api.Summary{Status: api.Complete}
+	for name, test := range map[string]struct {
+		firstTakes time.Duration
+		second     api.Summary
+		refusal    error
+		hasCursor  bool
+	}{
+		"in time":  {firstTakes: 1500 * time.Millisecond, second: complete, hasCursor: true},
+		"too late": {firstTakes: 2 * time.Second, second: complete},
+		"partial":  {firstTakes: time.Second, second: api.Summary{Status: api.Partial, Missing: make([]api.Missing, 1)}},
+		"busy":     {firstTakes: time.Second, refusal: &client.Error{StatusCode: 429}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				start, reads := time.Now(), 0
+				a := overReader(t, func(name string, form url.Values) ([]byte, error) {
+					if reads++; reads == 1 {
+						time.Sleep(test.firstTakes)
+						return replyOf(name, form, lines, complete), nil
+					}
+					timeout, _ := api.ParseDuration(cmp.Or(form.Get("timeout"), "2s"))
+					time.Sleep(timeout)
+					return replyOf(name, form, lines, test.second), test.refusal
+				})
+				got := a.call("search", args{"newest": 40, "max_bytes": 16 << 10})
+				if took := time.Since(start); took > 2*time.Second || got.Status != "truncated" || len(got.Lines) == 0 || (got.Next != "") != test.hasCursor {
+					t.Errorf("after %v: %s", took, got.text)
+				}
+			})
+		})
+	}
 }
 
 func TestAReplyThatBreaksOffIsNoAnswer(t *testing.T) {

@@ -1,14 +1,20 @@
 package mcp
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
 )
 
@@ -19,7 +25,8 @@ const (
 )
 
 // serveSearch returns a page. Only the API makes cursors, and one stands after its page's last line.
-// So a page that does not fit is never cut: it is asked for again, with as many lines as did fit.
+// So a page that does not fit is asked for again, with as many lines as did fit, in the time that is left.
+// If that read fares worse, the lines of the earlier one are given with no cursor.
 func serveSearch(ctx context.Context, c *call) (*sdk.CallToolResult, error) {
 	if ordersItself(c.form.Get("q")) {
 		return serveOrdered(ctx, c)
@@ -37,10 +44,16 @@ func serveSearch(ctx context.Context, c *call) (*sdk.CallToolResult, error) {
 	}
 	given, wanted := c.form.Has(end), c.number(end)
 	c.setDefault(end, defaultLines)
+	deadline := time.Now().Add(c.timeout())
+	var earlier *answer
 	for asked, tries := min(c.number(end), c.budget/leastLineCost), 0; ; tries++ {
 		c.form.Set(end, strconv.Itoa(asked))
 		a := c.newAnswer()
-		if err := c.readLines(ctx, a, a.add); err != nil {
+		err := c.readLines(ctx, a, a.add)
+		if earlier != nil && (isBusy(err) || err == nil && len(a.summary.Missing) > len(earlier.summary.Missing)) {
+			break
+		}
+		if err != nil {
 			return nil, err
 		}
 		l.judge = func(n int) outcome { return judgePage(a, n, end, !given || asked < wanted, c.form.Has("cursor")) }
@@ -49,7 +62,29 @@ func serveSearch(ctx context.Context, c *call) (*sdk.CallToolResult, error) {
 			return result, nil
 		}
 		asked = max(min(shown, asked-1)>>tries, 1) // Late lines can change a page, so each further try asks for far fewer.
+		earlier = a
+		left := time.Until(deadline).Truncate(time.Millisecond)
+		if left <= 0 {
+			break
+		}
+		c.form.Set("timeout", left.String())
 	}
+	l.judge = func(n int) outcome {
+		return outcome{cut: true, says: fmt.Sprintf("Only the %s %s; more match, and there was no time to make a cursor. To go on, ask again with %[1]s=%[3]d or a longer timeout.", end, plural(n, "line"), max(n-1, 1))}
+	}
+	result, _ := c.fit(earlier, l)
+	return result, nil
+}
+
+// timeout is the time for all of a call's reads.
+func (c *call) timeout() time.Duration {
+	given, _ := api.ParseDuration(c.form.Get("timeout")) // The API refuses a bad one.
+	return cmp.Or(given, api.DefaultTimeout)
+}
+
+func isBusy(err error) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return refused && refusal.StatusCode == http.StatusTooManyRequests
 }
 
 // judgePage describes a page of n lines. It is reduced if the caller did not choose its length.

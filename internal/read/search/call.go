@@ -21,7 +21,7 @@ import (
 
 const (
 	// DefaultTimeout and MaxTimeout bound the timeout parameter.
-	DefaultTimeout = 2 * time.Second
+	DefaultTimeout = api.DefaultTimeout
 	MaxTimeout     = api.MaxTimeout
 
 	// writeGrace is how long after the deadline a slow reader is cut off.

@@ -44,8 +44,8 @@ func (j *judge) checkPage(c *chain, a *answer) {
 	if first := &c.first.summary; !a.summary.From.Equal(first.From) || !a.summary.To.Equal(first.To) {
 		j.wrong(Range, a, "the range moved from that of the first page, to %v until %v", a.summary.From, a.summary.To)
 	}
-	// With a cursor, a full page answers only for the keys up to its last line.
-	j.checkPresent(c, a, limit > 0 && (len(a.Lines) >= limit || a.cut) && a.summary.Next != "")
+	// With a cursor, a full page, like one that a tool has cut, answers only for the keys up to its last line.
+	j.checkPresent(c, a, limit > 0 && len(a.Lines) >= limit && a.summary.Next != "" || a.cut && len(a.Lines) > 0)
 }
 
 // takeLines checks the lines that came, even in a reply that broke off.

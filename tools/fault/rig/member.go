@@ -55,8 +55,11 @@ func (m *Member) String() string { return m.Name }
 // PID identifies the member's latest process.
 func (m *Member) PID() int { return m.process.PID() }
 
-// StatusURL is where a node serves /ready.
+// StatusURL is where the member serves /ready and /metrics.
 func (m *Member) StatusURL() string {
+	if m.Role == Gateway {
+		return "https://" + m.Address
+	}
 	address := netip.MustParseAddrPort(m.Address)
 	return "https://" + netip.AddrPortFrom(address.Addr(), address.Port()+1).String()
 }

@@ -107,7 +107,8 @@ func (d *Director) floodAsOneCaller() {
 // patiently waits a little after a refusal, so that the refused do not take the tool's processors.
 func patiently(job traffic.Job) traffic.Job {
 	return func(r *rand.Rand) (served, refused bool) {
-		if served, refused = job(r); !served {
+		served, refused = job(r)
+		if !served {
 			time.Sleep(200 * time.Millisecond)
 		}
 		return served, refused

@@ -215,7 +215,7 @@ func (c *copier) repair() {
 			if len(s.Members) != members || !c.free(i, repairsPerNode) {
 				continue
 			}
-			if !c.hasSource(s) {
+			if !c.hasSource(s) || c.lastsNowhere(i) {
 				continue
 			}
 			if c.waitLeft(s, s.Retired, c.grace()) > 0 {

@@ -69,7 +69,7 @@ func (r *round) nextCopy(s *shardmap.Shard) NextCopy {
 	if !slices.ContainsFunc(r.intended().usable, canTake) {
 		return NextCopy{Obstacle: NoTarget}
 	}
-	if !slices.ContainsFunc(r.intended().usable, func(n nodeID) bool { return canTake(n) && r.lasts(n, int(s.ID)) }) {
+	if !slices.ContainsFunc(r.intended().usable, func(n nodeID) bool { return r.lasts(n, int(s.ID)) && canTake(n) }) {
 		return NextCopy{Obstacle: NoLastingTarget}
 	}
 	left := r.waitLeft(s, lacks, r.policy.ReplaceAfter)

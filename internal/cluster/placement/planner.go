@@ -67,7 +67,7 @@ type View struct {
 	ReplicaBytes uint64
 	// ShardBytes is the size of each shard's largest member, or 0 if none has told it.
 	ShardBytes []uint64
-	// ShardGrowth is how much larger each will be once it holds a whole retention, or 0 if that is not known.
+	// ShardGrowth is how much larger each will be once it holds a whole retention or in a month, or 0 if that is not known.
 	ShardGrowth []uint64
 	// LeftBytes is what each node, by ID, has of shards of which it is no member, as after an interrupted copy.
 	LeftBytes []map[int]uint64

@@ -187,7 +187,7 @@ func (m *Heartbeat) MarksOf(shard line.ShardID) shardmap.Marks {
 type ReplicaSize struct {
 	Shard line.ShardID
 	Bytes uint64
-	// Growth is how many more it will have once it holds a whole retention, at the last day's rate.
+	// Growth is how many more it will have once it holds a whole retention or in a month, at the last day's rate.
 	Growth uint64
 }
 

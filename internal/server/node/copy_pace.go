@@ -11,14 +11,16 @@ import (
 	"github.com/shardlight/shardlight/internal/base/sleep"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/replication/host"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
 // journal/gentle-copies.md has the measurements behind these.
 const (
-	// leastCopyBytes a second go each way whatever the load. That is many times what a node's shards gain, so every copy ends.
-	leastCopyBytes = 8 << 20
+	// leastCopyBytes a second for each processor, and for two at least, go each way whatever the load.
+	// That is several times what those processors can take in, so every copy ends.
+	leastCopyBytes = 4 << 20
 	// Copies speed up while less than copyBelow of the processors' time is taken. Standbys, too, have the time below that.
 	copyBelow = 0.55
 	// The pace is reviewed every copyReview, which is long enough for the system's ticks to tell.
@@ -35,9 +37,9 @@ const (
 )
 
 // copyPace gives the copies of whole replicas the processor time that searches leave, at both ends.
-// A member that catches up is not paced by it, since its shard is waiting.
+// A member that catches up is not paced by it, since its shard is waiting. Nor is the copy of a shard's last replica.
 type copyPace struct {
-	most float64 // bytes a second
+	least, most float64 // bytes a second
 
 	mu   sync.Mutex
 	rate float64
@@ -55,8 +57,9 @@ type load struct {
 	own, all float64
 }
 
-func newCopyPace(mostBytes int) *copyPace {
-	return &copyPace{most: float64(mostBytes), rate: min(float64(mostBytes), leastCopyBytes)}
+func newCopyPace(mostBytes, processors int) *copyPace {
+	least := float64(min(mostBytes, leastCopyBytes*max(processors, 2)))
+	return &copyPace{least: least, most: float64(mostBytes), rate: least}
 }
 
 // take charges for bytes that a learner here has received, and returns how long it should wait before it asks for more.
@@ -113,11 +116,11 @@ func (p *copyPace) review(l load, now time.Time) {
 	case !l.searched:
 		p.rate = p.most
 	case l.rush, !p.copyingLocked(now):
-		p.rate = leastCopyBytes
+		p.rate = p.least
 	default:
 		p.rate *= max(1+2*room, 0.5)
 	}
-	p.rate = min(max(p.rate, leastCopyBytes), p.most)
+	p.rate = min(max(p.rate, p.least), p.most)
 }
 
 // busy is as in msg.Heartbeat.
@@ -146,13 +149,22 @@ func (p *copyPace) follow(ctx context.Context, processors int, searched func() b
 	return nil
 }
 
-// learnerOf returns the node that is copying a shard, or 0, and this node.
-func (n *Node) learnerOf(shard line.ShardID) (learner, self shardmap.NodeID) {
-	a := n.replicas.Assignment()
+// pacedLearner returns the node whose copy of a shard may take its time, or 0. A shard that is
+// down to one member takes no writes until the copy ends, and one more failure would lose its lines.
+func pacedLearner(a *host.Assignment, id line.ShardID) shardmap.NodeID {
 	if a == nil {
-		return 0, 0
+		return 0
 	}
-	return a.Entry(shard).Learner, a.Self
+	shard, up := a.Entry(id), 0
+	for _, member := range shard.Members {
+		if !a.Node(member).Down {
+			up++
+		}
+	}
+	if up < 2 {
+		return 0
+	}
+	return shard.Learner
 }
 
 // mayListSlowly reports whether a replica can take its time over a peer's long log. Both members look up every batch
@@ -178,7 +190,7 @@ func (n *Node) replyDelay(to msg.Route, reply msg.Message) time.Duration {
 			bytes += len(b.Payload)
 		}
 	}
-	if learner, _ := n.learnerOf(to.Shard); bytes == 0 || learner != to.Asker {
+	if bytes == 0 || pacedLearner(n.replicas.Assignment(), to.Shard) != to.Asker {
 		return 0
 	}
 	return n.copies.hold(bytes, time.Now())
@@ -186,7 +198,7 @@ func (n *Node) replyDelay(to msg.Route, reply msg.Message) time.Duration {
 
 // ReadSegment implements replica.Log.
 func (l watchedLog) ReadSegment(info store.SegmentInfo, offset int64, maxBytes int) ([]byte, error) {
-	if learner, _ := l.node.learnerOf(l.shard); learner != 0 {
+	if pacedLearner(l.node.replicas.Assignment(), l.shard) != 0 {
 		maxBytes = min(maxBytes, l.node.copies.partBytes())
 	}
 	return l.Log.ReadSegment(info, offset, maxBytes)

@@ -3,6 +3,9 @@ package node
 import (
 	"testing"
 	"time"
+
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/replication/host"
 )
 
 // copyFor has a learner copy for so long, on a node where searches take a share of the processors, and
@@ -40,7 +43,7 @@ func TestCopiesTakeTheTimeThatSearchesLeave(t *testing.T) {
 		"a rush":        {load{searched: true, rush: true}, 128, 8},
 		"a lower limit": {load{searched: true, all: 0.25}, 2, 2},
 	} {
-		mib, share := copyFor(newCopyPace(int(c.mostMiB)<<20), time.Minute, c.load)
+		mib, share := copyFor(newCopyPace(int(c.mostMiB)<<20, 2), time.Minute, c.load)
 		if mib < 0.9*c.wantMiB || mib > 1.1*c.wantMiB {
 			t.Errorf("%s: %.1f MiB a second, with %.2f of the processors taken; want %.0f", name, mib, share, c.wantMiB)
 		}
@@ -48,7 +51,7 @@ func TestCopiesTakeTheTimeThatSearchesLeave(t *testing.T) {
 }
 
 func TestASourceNeverHoldsAReplyUntilItTimesOut(t *testing.T) {
-	p, now := newCopyPace(128<<20), time.Unix(1e9, 0)
+	p, now := newCopyPace(128<<20, 2), time.Unix(1e9, 0)
 	var last time.Duration
 	for range 100 {
 		last = p.hold(1<<20, now)
@@ -59,7 +62,7 @@ func TestASourceNeverHoldsAReplyUntilItTimesOut(t *testing.T) {
 }
 
 func TestANodeIsBusyFromLastingWorkOrARush(t *testing.T) {
-	p, now := newCopyPace(128<<20), time.Unix(1e9, 0)
+	p, now := newCopyPace(128<<20, 2), time.Unix(1e9, 0)
 	for _, step := range []struct {
 		load  load
 		lasts time.Duration
@@ -78,6 +81,29 @@ func TestANodeIsBusyFromLastingWorkOrARush(t *testing.T) {
 		}
 		if p.busy(now) != step.busy {
 			t.Errorf("after %+v, busy is %t", step, !step.busy)
+		}
+	}
+}
+
+// A larger node's shards may gain more than 8 MiB a second, and a copy at that pace would never end.
+func TestTheLeastPaceGrowsWithTheProcessors(t *testing.T) {
+	for processors, want := range map[int]float64{1: 8, 16: 64, 64: 128} {
+		if mib, _ := copyFor(newCopyPace(128<<20, processors), time.Minute, load{searched: true, all: 0.9}); mib < 0.9*want || mib > 1.1*want {
+			t.Errorf("%d busy processors copy %.1f MiB a second; want %.0f", processors, mib, want)
+		}
+	}
+}
+
+func TestTheCopyOfALastReplicaIsNotPaced(t *testing.T) {
+	type nodes = []shardmap.NodeID
+	a := &host.Assignment{Map: &shardmap.Map{Nodes: []shardmap.Node{{ID: 1}, {ID: 2}, {ID: 3, Down: true}, {ID: 4}}}}
+	for _, c := range []struct {
+		members nodes
+		paced   shardmap.NodeID
+	}{{nodes{1, 2, 3}, 4}, {nodes{1, 2}, 4}, {nodes{1, 3}, 0}, {nodes{1}, 0}} {
+		a.Shards = []shardmap.Shard{{Members: c.members, Learner: 4}}
+		if got := pacedLearner(a, 0); got != c.paced {
+			t.Errorf("with members %v, node %d is paced; want %d", c.members, got, c.paced)
 		}
 	}
 }

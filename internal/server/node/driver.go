@@ -178,7 +178,7 @@ func (d *driver) drain(q *queue) {
 // Pace implements replica.Host. All of a node's replicas share one rate.
 func (d *driver) Pace(bytes int) time.Duration {
 	wait := d.node.repair.Reserve(bytes)
-	if learner, self := d.node.learnerOf(d.Shard); learner == self {
+	if a := d.node.replicas.Assignment(); a != nil && pacedLearner(a, d.Shard) == a.Self {
 		wait = max(wait, d.node.copies.take(bytes, time.Now()))
 	}
 	return wait

@@ -94,7 +94,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 	n := &Node{
 		disk: disk, contacts: backup.LoadContacts(env.Dir), surveys: survey.Open(env.Dir),
 		env: env, mapChanged: make(chan struct{}, 1), arbitration: arbitration{wake: make(chan struct{}, 1)},
-		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes), copies: newCopyPace(config.RepairBytes),
+		repair: throttle.New(float64(config.RepairBytes), wire.MaxFrameBytes), copies: newCopyPace(config.RepairBytes, runtime.GOMAXPROCS(0)),
 		stores: store.NewShared(store.SharedConfig{
 			FS: disk.files, Log: env.Log, Metrics: env.Metrics, CacheBytes: store.CacheBytes(), WarmBytes: store.WarmBytes(), CheckState: replica.CheckRecord,
 			FullTables: store.FullTables(),
@@ -240,7 +240,10 @@ func (n *Node) growthOf(s *store.Store) uint64 {
 		return 0
 	}
 	hot := a.Settings.HotPeriods()
-	return uint64(s.Growth(time.Now(), func(d line.Dataset) time.Duration { return cmp.Or(hot[d], a.RetentionOf(d)) }))
+	return uint64(s.Growth(time.Now(), func(d line.Dataset) time.Duration {
+		retention := a.RetentionOf(d)
+		return min(cmp.Or(hot[d], retention), cmp.Or(retention, hot[d]))
+	}))
 }
 
 func (n *Node) records() (fetching bool, lacking []deletion.ID) {

@@ -25,33 +25,55 @@ type answer struct {
 	count int
 	// share is what an item may cost if they do not all fit whole. room is what is left for more of them.
 	share, room int
+	// longest bounds the bytes of the items' strings.
+	longest int
+	// held is the items' memory, and buffers that of reading and decoding them. account counts both.
+	held, buffers int
+	account       *account
 }
 
 func (c *call) newAnswer() *answer {
 	const leastShare = 1 << 10
-	return &answer{about: map[string]any{}, list: c.tool.list, share: max(c.budget/8, leastShare), room: c.budget}
+	return &answer{about: map[string]any{}, list: c.tool.list, share: max(c.budget/8, leastShare), room: c.budget, longest: c.budget / 2, account: c.account}
 }
 
 // add takes the next line or row.
 func (a *answer) add(raw []byte) error {
 	a.count++
-	if a.room <= 0 {
-		return nil
+	if a.room <= 0 || a.held > mostHeldBytes {
+		return a.charge(raw)
 	}
-	it, err := a.decode(raw)
+	it, _, err := a.decode(raw)
 	a.items, a.room = append(a.items, it), a.room-min(it.cost, a.share)
 	return err
 }
 
-func (a *answer) decode(raw []byte) (item, error) {
+// decode makes an item, and adds its bytes to what is held.
+func (a *answer) decode(raw []byte) (_ item, bytes int, _ error) {
 	value, err := decode(raw)
+	if err != nil {
+		return item{}, 0, err
+	}
 	if members, ok := value.(map[string]any); ok { // These are of no use to an agent.
 		delete(members, "shard")
 		delete(members, "filter")
 		sample, _ := members["sample"].(map[string]any)
 		delete(sample, "shard")
+		if message, ok := sample["message"].(string); ok && members["sample_cut"] == true {
+			sample["message"] = excerpt{text: message, whole: len(message), orMore: true}
+		}
 	}
-	return newItem(value, a.share), err
+	value, bytes = clip(value, a.longest)
+	it := newItem(value, a.share)
+	bytes += cap(it.json)
+	a.held += bytes
+	return it, bytes, a.charge(raw)
+}
+
+// charge brings the account up to date, once a record has been read.
+func (a *answer) charge(raw []byte) error {
+	a.buffers = max(a.buffers, min(readCopies*len(raw), mostHeldBytes))
+	return a.account.hold(a.held + a.buffers)
 }
 
 func decode(raw []byte) (value any, err error) {
@@ -68,7 +90,9 @@ func (c *call) read(ctx context.Context, a *answer, parse func(io.Reader) error)
 		return err
 	}
 	defer body.Close()
-	if err := parse(body); err != nil {
+	if err := parse(body); errors.Is(err, errNoMemory) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrNoSummary, err)
 	}
 	if a.summary.Status == "" {

@@ -27,7 +27,8 @@ type call struct {
 	// form has the parameters of the next read.
 	form url.Values
 	// budget is the most bytes that the whole result may take.
-	budget int
+	budget  int
+	account *account
 }
 
 // readArguments fills in the form and the budget. It checks only names and types, and leaves values to the API.

@@ -19,7 +19,12 @@ type neighbour struct {
 	ID   string    `json:"id"`
 	Time time.Time `json:"time"`
 	item item
+	// held is the item's memory.
+	held int
 }
+
+// neighbourBytes is about the memory of a neighbour that has no item.
+const neighbourBytes = 256
 
 // serveContext keeps the lines that are nearest to the one that was named.
 func serveContext(ctx context.Context, c *call) (*sdk.CallToolResult, error) {
@@ -64,8 +69,11 @@ func (c *call) readNeighbours(ctx context.Context, a *answer) (lines []neighbour
 		if err := json.Unmarshal(raw, &l); err != nil {
 			return err
 		}
+		a.held += neighbourBytes
 		if costAfter <= c.budget {
-			l.item, err = a.decode(raw)
+			l.item, l.held, err = a.decode(raw)
+		} else {
+			err = a.charge(raw)
 		}
 		lines = append(lines, l)
 		if cmp.Or(l.Time.Compare(at), strings.Compare(l.ID, id)) >= 0 {
@@ -75,7 +83,7 @@ func (c *call) readNeighbours(ctx context.Context, a *answer) (lines []neighbour
 		middle++
 		for costBefore += l.item.cost; costBefore-lines[first].item.cost > c.budget; first++ {
 			costBefore -= lines[first].item.cost
-			lines[first].item = item{}
+			lines[first].item, a.held = item{}, a.held-lines[first].held
 		}
 		return err
 	})
@@ -85,7 +93,7 @@ func (c *call) readNeighbours(ctx context.Context, a *answer) (lines []neighbour
 func judgeContext(lines []neighbour, shown []int, found bool) outcome {
 	o := outcome{cut: len(shown) < len(lines), says: fmt.Sprintf("Found %s, in order of time.", plural(len(lines), "line"))}
 	if !found {
-		o.says += " The named line is not among them: check id and time, and that it matches q."
+		o.says += " The named line is not among them: check id and time, and that it matches q. It may also have expired or been deleted."
 	}
 	if len(shown) == 0 {
 		if o.cut {

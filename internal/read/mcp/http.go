@@ -26,7 +26,8 @@ const (
 
 // Handler serves streamable HTTP. It keeps no sessions, so any gateway can take any request.
 // Each read is a request to api with the caller's credentials, so api must guard and audit it.
-func Handler(api http.Handler, version string, log *slog.Logger) http.Handler {
+// hold returns the memory of the caller whose request has a context.
+func Handler(api http.Handler, hold func(context.Context) Memory, version string, log *slog.Logger) http.Handler {
 	server := NewServer(local(api, log), version, log)
 	transport := sdk.NewStreamableHTTPHandler(func(*http.Request) *sdk.Server { return server }, &sdk.StreamableHTTPOptions{
 		Stateless: true, JSONResponse: true, MaxRequestBodyBytes: maxRequestBytes,
@@ -41,7 +42,9 @@ func Handler(api http.Handler, version string, log *slog.Logger) http.Handler {
 		case r.Method == http.MethodPost && !startsAnObject(body): // A batch would hold any number of results in memory.
 			guard.Refuse(w, r, &guard.Refusal{Status: http.StatusBadRequest, Text: "send one JSON-RPC message in each request, as an object: batches are not served"})
 		default:
-			inner := r.WithContext(context.WithValue(r.Context(), carrierKey{}, &carrier{request: r}))
+			c := &carrier{request: r, account: account{memory: hold(r.Context())}}
+			defer c.account.close()
+			inner := r.WithContext(context.WithValue(r.Context(), carrierKey{}, c))
 			inner.Body = io.NopCloser(body)
 			w.Header().Set("Cache-Control", "no-store")
 			transport.ServeHTTP(impatientWriter{w}, inner)

@@ -25,6 +25,25 @@ type item struct {
 	shortened bool
 }
 
+// excerpt stands for a string of whole bytes, of which text is the start. If orMore is set, that string may itself have been cut.
+type excerpt struct {
+	text   string
+	whole  int
+	orMore bool
+}
+
+func membersOf(it item) map[string]any {
+	members, _ := it.value.(map[string]any)
+	return members
+}
+
+func totalCost(items []item) (sum int) {
+	for _, it := range items {
+		sum += it.cost
+	}
+	return sum
+}
+
 // limits bound each string's bytes, and the entries of each list and inner object.
 type limits struct{ bytes, entries int }
 
@@ -96,6 +115,14 @@ func (s *speller) value(value any, outermost bool) {
 	switch value := value.(type) {
 	case string:
 		s.string(value)
+	case excerpt:
+		s.excerpt(value)
+	case item: // It keeps its spelling, unless the limits are tighter.
+		if value.value != nil && s.bytes < len(value.json) {
+			s.value(value.value, false)
+		} else {
+			s.json, s.shortened = append(s.json, value.json...), s.shortened || value.shortened
+		}
 	case []any:
 		s.json = append(s.json, '[')
 		for i, element := range value {
@@ -149,14 +176,22 @@ func (s *speller) leftOut(entries int) {
 	s.json, s.shortened = fmt.Appendf(s.json, `"…[+%d more]"`, entries), true
 }
 
-// string escapes whatever could end a line or hide from a person, such as a change of direction or a tag character.
-func (s *speller) string(text string) {
-	end := min(len(text), s.bytes)
+func (s *speller) string(text string) { s.excerpt(excerpt{text: text, whole: len(text)}) }
+
+// runeStart returns the last place up to most at which text can be cut.
+func runeStart(text string, most int) int {
+	end := min(len(text), most)
 	for end > 0 && end < len(text) && !utf8.RuneStart(text[end]) {
 		end--
 	}
+	return end
+}
+
+// excerpt escapes whatever could end a line or hide from a person, such as a change of direction or a tag character.
+func (s *speller) excerpt(e excerpt) {
+	end := runeStart(e.text, s.bytes)
 	s.json = append(s.json, '"')
-	for _, r := range text[:end] {
+	for _, r := range e.text[:end] {
 		switch {
 		case r == '"', r == '\\':
 			s.json = append(s.json, '\\', byte(r))
@@ -174,8 +209,12 @@ func (s *speller) string(text string) {
 			s.json = utf8.AppendRune(s.json, r)
 		}
 	}
-	if end < len(text) {
-		s.json, s.shortened = fmt.Appendf(s.json, "…[+%d bytes]", len(text)-end), true
+	if end < e.whole {
+		mark := "…[+%d bytes]"
+		if e.orMore {
+			mark = "…[+%d bytes or more]"
+		}
+		s.json, s.shortened = fmt.Appendf(s.json, mark, e.whole-end), true
 	}
 	s.json = append(s.json, '"')
 }

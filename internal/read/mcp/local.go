@@ -19,6 +19,7 @@ import (
 type carrier struct {
 	request *http.Request
 	reads   int
+	account account
 }
 
 type (

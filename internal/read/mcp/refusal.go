@@ -24,7 +24,7 @@ func (c *call) refuse(err error) *sdk.CallToolResult {
 	details := map[string]any{"error": inTools.Replace(err.Error())}
 	switch refusal, refused := errors.AsType[*client.Error](err); {
 	case refused && refusal.StatusCode == http.StatusTooManyRequests:
-		status, verdict = string(api.Busy), "BUSY: there is no answer. Wait a second and ask again, with a longer timeout or a shorter range."
+		status, verdict = string(api.Busy), "BUSY: there is no answer. Wait a second and ask again, with a longer timeout, a shorter range or a smaller max_bytes."
 		details["error"] = "the cluster has no room for this read now"
 	case refused && (refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden):
 		verdict = "ERROR: access is denied. If you named a dataset, leave it out to read all that you may. Otherwise tell your user."

@@ -70,37 +70,32 @@ func (c *call) fit(a *answer, l layout) (*sdk.CallToolResult, int) {
 }
 
 func (a *answer) mostThatFit(room int, headCost func([]item) int) []item {
-	total := func(items []item) (sum int) {
-		for _, it := range items {
-			sum += it.cost
-		}
-		return sum
-	}
-	// lengthen returns the first n items, with each that was shortened spelled anew.
-	lengthen := func(n, allowance int) []item {
-		items := slices.Clone(a.items[:n])
+	// lengthen spells anew each of the items that was shortened, so that it may cost more.
+	lengthen := func(items []item, more int) []item {
+		items = slices.Clone(items)
 		for i, it := range items {
-			if it.shortened || it.cost > allowance {
-				items[i] = newItem(it.value, allowance)
+			if it.shortened {
+				items[i] = newItem(it.value, it.cost+more)
 			}
 		}
 		return items
 	}
 	items := slices.Clone(a.items)
-	for sum := total(items); len(items) > 0 && (sum > room || sum+headCost(items) > room); items = items[:len(items)-1] {
+	for sum := totalCost(items); len(items) > 0 && (sum > room || sum+headCost(items) > room); items = items[:len(items)-1] {
 		sum -= items[len(items)-1].cost
 	}
-	fits := func(items []item) bool { return total(items)+headCost(items) <= room }
+	fits := func(items []item) bool { return totalCost(items)+headCost(items) <= room }
 	if len(items) == 0 && len(a.items) > 0 {
-		if one := lengthen(1, room-headCost([]item{{shortened: true}})); fits(one) {
+		one := []item{newItem(a.items[0].value, room-headCost([]item{{shortened: true}}))}
+		if fits(one) {
 			return one
 		}
 	}
 	if short := countShortened(items); short > 0 && len(items) == a.count { // The room that is left is theirs.
-		if whole := lengthen(len(items), room); countShortened(whole) < short && fits(whole) {
+		if whole := lengthen(items, room); countShortened(whole) < short && fits(whole) {
 			return whole
 		}
-		if longer := lengthen(len(items), a.share+(room-total(items)-headCost(items))/short); fits(longer) {
+		if longer := lengthen(items, (room-totalCost(items)-headCost(items))/short); fits(longer) {
 			return longer
 		}
 	}
@@ -120,7 +115,7 @@ func countShortened(items []item) (n int) {
 func (a *answer) status(cut bool) (status, verdict string) {
 	switch s := &a.summary; {
 	case s.Status != api.Complete:
-		return string(api.Partial), fmt.Sprintf("PARTIAL: %d of %d shards did not answer in full, so lines may be absent and counts low. Ask again with a longer timeout or a shorter range. ",
+		return string(api.Partial), fmt.Sprintf("PARTIAL: %d of %d shards did not answer in full, so lines may be absent and counts low. See missing for why. If time ran out, give a longer timeout or a shorter range. If it lasts, tell your user. ",
 			len(s.Missing), len(s.Missing)+len(s.Answered))
 	case cut:
 		return statusTruncated, "TRUNCATED: "
@@ -143,7 +138,7 @@ func (a *answer) head(o outcome, items []item, detail int) []byte {
 		verdict += " The columns in relative_error are ESTIMATES: 0.01 is within 1%, and 1 may be wholly wrong."
 	}
 	if len(a.summary.Hints) > 0 {
-		verdict += " See hints: the query may not be what you meant."
+		verdict += " See hints, which may change what this answer means."
 	}
 	add("verdict", spell(verdict, unlimited).json)
 	for _, m := range o.members {
@@ -153,6 +148,9 @@ func (a *answer) head(o outcome, items []item, detail int) []byte {
 		add("from", spell(a.summary.From.Format(time.RFC3339Nano), unlimited).json)
 		add("to", spell(a.summary.To.Format(time.RFC3339Nano), unlimited).json)
 	}
+	if detail > 0 && len(a.summary.Datasets) > 0 {
+		add("datasets", newItem(untyped(a.summary.Datasets), detail).json)
+	}
 	add("notice", spell(dataNotice, unlimited).json)
 	for _, name := range slices.Sorted(maps.Keys(a.about)) {
 		if _, isNumber := a.about[name].(json.Number); isNumber || detail > 0 {
@@ -160,13 +158,39 @@ func (a *answer) head(o outcome, items []item, detail int) []byte {
 		}
 	}
 	if detail > 0 && len(a.summary.Missing) > 0 {
-		const examples = 5
-		add("missing", spell(untyped(a.summary.Missing), limits{detail / examples, examples}).json)
+		add("missing", spellMissing(a.summary.Missing, detail))
 	}
 	if detail > 0 && len(a.summary.Hints) > 0 {
 		add("hints", newItem(untyped(a.summary.Hints), detail).json)
 	}
 	return fmt.Appendf(out, ",%q:[", a.list)
+}
+
+// spellMissing gives a few examples, in about detail bytes. A reason can end in what to do, so it has fewer whole ones rather than more that are cut.
+// Different reasons come first, so that a common one hides no other.
+func spellMissing(missing []api.Missing, detail int) []byte {
+	const mostExamples, reasonBytes, members = 5, 400, 3
+	var firsts, repeats []api.Missing
+	seen := map[string]bool{}
+	for _, m := range missing {
+		if !seen[m.Reason] {
+			seen[m.Reason], firsts = true, append(firsts, m)
+		} else if len(repeats) < mostExamples {
+			repeats = append(repeats, m)
+		}
+	}
+	examples := slices.Concat(firsts, repeats)
+	examples = examples[:min(len(examples), mostExamples, max(detail/reasonBytes, 1))]
+	s := speller{limits: limits{detail / len(examples), members}, json: []byte("[")}
+	for i, m := range examples {
+		s.comma(i)
+		s.value(untyped(m), false)
+	}
+	if len(examples) < len(missing) {
+		s.comma(1)
+		s.leftOut(len(missing) - len(examples))
+	}
+	return append(s.json, ']')
 }
 
 // untyped returns one of the API's values as decoded JSON.

@@ -6,6 +6,7 @@ package mcp
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
@@ -30,6 +31,9 @@ func NewServer(read Reader, version string, log *slog.Logger) *sdk.Server {
 	for _, t := range tools {
 		server.AddTool(t.describe(), func(ctx context.Context, request *sdk.CallToolRequest) (*sdk.CallToolResult, error) {
 			c := &call{tool: t, reader: read, form: url.Values{}, budget: defaultBytes}
+			if carrier, ok := ctx.Value(carrierKey{}).(*carrier); ok {
+				c.account = &carrier.account
+			}
 			var result *sdk.CallToolResult
 			err := contain.Run(log, func() (err error) {
 				if err = c.readArguments(request.Params.Arguments); err == nil {
@@ -37,7 +41,11 @@ func NewServer(read Reader, version string, log *slog.Logger) *sdk.Server {
 				}
 				return err
 			})
+			if err == nil {
+				err = c.account.hold(sentCopies * costOf(result.StructuredContent.(json.RawMessage)))
+			}
 			if err != nil {
+				_ = c.account.hold(0) // It fails only once all has been released.
 				return c.refuse(err), nil
 			}
 			return result, nil

@@ -10,17 +10,17 @@ import (
 	"github.com/shardlight/shardlight/api"
 )
 
-const (
-	defaultValues = 50
-	// leastPatternCost is under that of a pattern with a sample.
-	leastPatternCost = 500
-)
+const defaultValues = 50
 
 // table says how a tool speaks of its rows.
 type table struct {
 	noun string
-	// narrow says how to get an answer that is not cut. remark follows any verdict.
-	narrow, remark string
+	// narrow says how to get an answer that is not cut.
+	narrow string
+	// remark, unless it is nil, follows the verdict on n rows. If hasMore is set, the API left out others.
+	remark func(n int, hasMore bool) string
+	// thin, unless it is nil, makes the rows smaller. It is called if they do not all fit.
+	thin func()
 }
 
 func serveCount(ctx context.Context, c *call) (*sdk.CallToolResult, error) {
@@ -39,18 +39,13 @@ func serveStats(ctx context.Context, c *call) (*sdk.CallToolResult, error) {
 	return c.serveTable(ctx, c.newAnswer(), t)
 }
 
-func servePatterns(ctx context.Context, c *call) (*sdk.CallToolResult, error) {
-	c.setDefault("limit", min(c.budget/leastPatternCost, api.MaxPatterns))
-	return c.serveTable(ctx, c.newAnswer(), table{noun: "pattern", narrow: "Rarer patterns are absent, but total counts their lines. Narrow q, as with service:=NAME or -level:debug, or raise limit and max_bytes."})
-}
-
 func serveFields(ctx context.Context, c *call) (*sdk.CallToolResult, error) {
 	a, t := c.newAnswer(), table{noun: "name", narrow: "Give a prefix, or raise limit and max_bytes."}
 	if c.form.Has("field") {
 		a.list, t.noun = "values", "value"
 		c.setDefault("limit", defaultValues)
 	} else if q := c.form.Get("q"); q != "" && q != "*" {
-		t.remark = " They are of the whole range: q narrows only the values of a field."
+		t.remark = func(int, bool) string { return " They are of the whole range: q narrows only the values of a field." }
 	}
 	return c.serveTable(ctx, a, t)
 }
@@ -72,7 +67,7 @@ func (c *call) serveTable(ctx context.Context, a *answer, t table) (*sdk.CallToo
 	for _, name := range []string{"truncated", "error", "by", "functions", "unlisted", "unlisted_at_most"} { // Each row names its own columns.
 		delete(a.about, name)
 	}
-	result, _ := c.fit(a, layout{judge: func(n int) outcome {
+	l := layout{judge: func(n int) outcome {
 		o := outcome{cut: true}
 		switch {
 		case hasMore:
@@ -81,6 +76,8 @@ func (c *call) serveTable(ctx context.Context, a *answer, t table) (*sdk.CallToo
 			o.says = fmt.Sprintf("Only the first %d of %s. %s", n, plural(a.count, t.noun), t.narrow)
 		case c.tool.name == "count":
 			o = outcome{says: fmt.Sprintf("The total is %v between from and to.", a.about["total"])}
+		case c.tool.name == "patterns" && a.summary.Status == api.Complete: // A long sample often makes such a result truncated.
+			o = outcome{says: fmt.Sprintf("Found %s between from and to, and none is left out.", plural(n, t.noun))}
 		default:
 			o = outcome{says: fmt.Sprintf("Found %s between from and to.", plural(n, t.noun))}
 		}
@@ -90,13 +87,20 @@ func (c *call) serveTable(ctx context.Context, a *answer, t table) (*sdk.CallToo
 		if n == a.count { // Otherwise more is left out than these say.
 			o.members = ofUnlisted
 		}
-		o.says += t.remark
+		if t.remark != nil {
+			o.says += t.remark(n, hasMore)
+		}
 		return o
-	}})
+	}}
+	result, shown := c.fit(a, l)
+	if shown < a.count && t.thin != nil {
+		t.thin()
+		result, _ = c.fit(a, l)
+	}
 	return result, nil
 }
 
 func isCutByTheAPI(it item) bool {
-	members, _ := it.value.(map[string]any)
+	members := membersOf(it)
 	return members["more"] != nil || members["more_before"] != nil || members["sample_cut"] != nil
 }

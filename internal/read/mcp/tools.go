@@ -53,9 +53,9 @@ var (
 		text("to", "End, not included. Default: now."),
 	}
 	commonArguments = []argument{
-		text("dataset", "Datasets, with commas between. Default: all that you may read."),
+		text("dataset", "Datasets, with commas between. Default: all that you may read, which each result lists."),
 		text("timeout", "Default: 2s. Give more, such as 30s, if the answer is partial."),
-		whole(maxBytesName, "The result's size: 1024 to 1048576. Default: 32768."),
+		whole(maxBytesName, "The result's size, of which you see under half: 1024 to 1048576. Default: 32768."),
 	}
 )
 
@@ -71,7 +71,7 @@ var tools = []*tool{{
 	arguments: overRange(
 		whole("newest", "Return the last N lines of the range."),
 		whole("oldest", "Return the first N lines instead, to see how something began."),
-		text("order", "asc (the default) or desc."),
+		text("order", "asc or desc. It is best left out: without newest, asc returns the oldest lines."),
 		text("cursor", "An earlier result's next, to go on from it. Keep the other arguments the same."),
 	),
 }, {

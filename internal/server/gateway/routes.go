@@ -92,7 +92,7 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	searching := env.Guard.Wrap(creds.Search, small)
 	scoped.Handle("/api/", trail.Wrap(searching))
 	scoped.Handle(loki.Prefix, trail.Wrap(searching))
-	scoped.Handle(mcp.Path, trail.Wrap(env.Guard.Wrap(creds.Search, serveAgents(env, trail.Wrap(searching)))))
+	scoped.Handle(mcp.Path, trail.Wrap(env.Guard.Wrap(creds.Search, serveAgents(env, searches, trail.Wrap(searching)))))
 	for _, route := range []string{
 		"GET /api/v1/searches", "POST /api/v1/searches", "POST /api/v1/searches/delete",
 		"GET /api/v1/alerts", "POST /api/v1/alerts", "POST /api/v1/alerts/remove", "POST /api/v1/alerts/preview",

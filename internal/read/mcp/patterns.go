@@ -61,7 +61,8 @@ func (c *call) spareSamples(a *answer) int {
 	}
 	firstBare, costBefore := len(a.items), cost
 	for i, it := range slices.Backward(a.items) {
-		if costBefore -= it.cost; cost <= c.budget-headCost || costBefore < c.budget/2 {
+		costBefore -= it.cost
+		if cost <= c.budget-headCost || costBefore < c.budget/2 {
 			break
 		}
 		firstBare = i

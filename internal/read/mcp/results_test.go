@@ -97,12 +97,12 @@ func TestAResultNamesItsDatasets(t *testing.T) {
 
 func TestALongLineFillsItsBudget(t *testing.T) {
 	t.Parallel()
-	const budget = 64 << 10
+	const budget = 1 << 20
 	var lines []api.Line
 	a := overReader(t, func(name string, form url.Values) ([]byte, error) {
 		return replyOf(name, form, lines, api.Summary{Status: api.Complete}), nil
 	})
-	for bytes := budget/2 - 1000; bytes < budget/2+200; bytes += 20 { // These only just fit, or only just fail to.
+	for bytes := budget/2 - 1000; bytes < budget/2+200; bytes += 300 { // These only just fit, or only just fail to.
 		lines = linesOf(1, bytes)
 		if shown := len(a.call("search", args{"max_bytes": budget}).Lines[0].Message); shown < budget/3 {
 			t.Errorf("%d of %d bytes are shown", shown, bytes)

@@ -100,6 +100,8 @@ var otherRoutes = map[string]int{
 
 	"POST /api/v1/admin/{operation...}": 403,
 
+	"/mcp": 405, // Its tools read through the routes in questions. See TestRolesAndAudit in read/mcp.
+
 	// See TestARoleHasItsOwnAlerts.
 	"GET /api/v1/alerts":          200,
 	"POST /api/v1/alerts":         400,

@@ -32,7 +32,8 @@ type disk struct {
 	crawling      int // likewise, those that make each fsync take most of a second
 	broken        int // likewise, those that make it take no change at all
 	hungUntil     time.Duration
-	slowRead      atomic.Int64 // how long the next read takes
+	slowRead      atomic.Int64  // how long the next read takes
+	slowWorkUntil time.Duration // when the last such read ends
 	// fuse, unless 0, is how many more changes the disk takes before the power fails.
 	fuse int
 

@@ -19,11 +19,31 @@ const (
 	backlogRefused       = "a search is refused for a slow disk's backlog"
 )
 
+// These stretch the limits. A check that took the product's own word would miss them.
+func init() {
+	mutants = append(mutants,
+		plant("the long wait is twice as long", "cluster/placement/failures.go",
+			"p.policy.OutageReplaceAfter)", "2*p.policy.OutageReplaceAfter)").failsWith("TestManyDestroyedNodesAreReplacedAfterTheLongWait", "recovery"),
+		plant("one node makes an outage", "cluster/placement/outage.go",
+			"many(down, total)", "down > 0 && total > 0").failsWith("TestOneDestroyedNodeGetsNoLongWait", "recovery"),
+		plant("a fence holds up batches from before its time", "model/shardmap/growth.go",
+			"g.Fenced() && !kept", "g.Fenced()").failsWith("TestControlStopsDuringAFence", "availability"),
+		plant("a last resort reports a backlog that is not there", "read/serve/backlog.go",
+			"\tif ask.Caller != 0 {\n\t\tload.Light", "if ask.LastResort { load.Backlog[0] += time.Second }\nif ask.Caller != 0 {\nload.Light"),
+	)
+}
+
 // skipOutageWait moves control's clock on to the time at which it says that the next copy starts, if that is beyond
 // a history's patience. The nodes that it waits for have been destroyed, which it cannot tell from a zone that will return.
+// Only what the manual calls an outage earns that, and only for as long as the policy says.
 func (w *world) skipOutageWait() {
-	c := w.control
-	if !c.running() || !c.planner.Outage() || !w.anyDestroyed() || w.paths[outageOutwaited] {
+	c, gone := w.control, 0
+	for _, n := range w.nodes {
+		if n.destroyed {
+			gone++
+		}
+	}
+	if !c.running() || gone <= 2 || gone*5 <= len(w.nodes) || w.paths[outageOutwaited] {
 		return
 	}
 	var skipped time.Duration
@@ -34,6 +54,9 @@ func (w *world) skipOutageWait() {
 	}
 	if skipped == 0 {
 		return
+	}
+	if p := w.plan.policy; skipped > p.ShrinkAfter+max(p.ReplaceAfter, p.OutageReplaceAfter) {
+		w.failf("recovery: control means to wait %v, with the policy %+v", skipped, p)
 	}
 	w.took(outageOutwaited)
 	c.listened += skipped
@@ -49,8 +72,9 @@ func (w *world) awaitsStoppedControl(q *request, g *gatewayRun) bool {
 	if g.layout == nil {
 		return false
 	}
+	growth := g.layout.LastGrowth()
 	_, decided := g.layout.HomeOf(q.batch.BatchRef)
-	return q.keyed && !decided && (!w.control.running() || w.control.listened < heartbeatEvery)
+	return q.keyed && growth.Fenced() && q.batch.MinTime >= growth.From && !decided && (!w.control.running() || w.control.listened < heartbeatEvery)
 }
 
 // passFence stands in for ingest.Attempt, which picks a random ID whose home no fence can change.
@@ -60,10 +84,11 @@ func (w *world) passFence(b *line.Batch) {
 	}
 }
 
-// noteBacklog hears what a node reports. Work takes time only on a slow disk, so most histories have none.
-func (w *world) noteBacklog(backlog time.Duration) {
+// noteBacklog hears what a node reports. Work takes time only on a slow disk, so no other node's report excuses anything.
+func (w *world) noteBacklog(from *site, backlog time.Duration) {
 	const longestDelay = time.Second
-	if backlog >= admit.CheapBacklogLimit() {
+	wasSlow := func(n *node) bool { return &n.site == from && w.now < n.slowWorkUntil+longestDelay }
+	if backlog >= admit.CheapBacklogLimit() && slices.ContainsFunc(w.nodes, wasSlow) {
 		w.backloggedUntil = max(w.backloggedUntil, w.now+backlog+longestDelay)
 	}
 }
@@ -86,13 +111,14 @@ func scriptOn(t *testing.T, path string, adjust func(*plan), f func(w *world)) {
 	})
 }
 
+func planLongWait(p *plan) {
+	p.weather, p.nodes, p.shards = disaster, 9, 3
+	p.policy.ReplaceAfter, p.policy.OutageReplaceAfter = 20*time.Second, time.Hour
+}
+
 // Seeds 25000004343, 25000011109 and 25000011114, with -pairs.
 func TestManyDestroyedNodesAreReplacedAfterTheLongWait(t *testing.T) {
-	plan := func(p *plan) {
-		p.weather, p.nodes, p.shards = disaster, 9, 3
-		p.policy.ReplaceAfter, p.policy.OutageReplaceAfter = 20*time.Second, time.Hour
-	}
-	scriptOn(t, outageOutwaited, plan, func(w *world) {
+	scriptOn(t, outageOutwaited, planLongWait, func(w *world) {
 		w.flood(10)
 		w.run(time.Second)
 		for _, site := range w.zoneOf(w.nodes[0]) {
@@ -104,6 +130,10 @@ func TestManyDestroyedNodesAreReplacedAfterTheLongWait(t *testing.T) {
 			w.failf("some shard does not wait for the zone:%s", w.status())
 		}
 	})
+}
+
+func TestOneDestroyedNodeGetsNoLongWait(t *testing.T) {
+	scriptOn(t, "a node is destroyed", planLongWait, func(w *world) { w.destroy(w.nodes[0]) })
 }
 
 // Seed 25000002339, with -pairs. Only the requests whose homes are undecided may fail, and they are saved once control is back.

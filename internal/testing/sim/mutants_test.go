@@ -19,16 +19,18 @@ var mutantSeeds = flag.Uint64("mutants", 0, "give each planted bug this many see
 type mutant struct {
 	name, file string
 	edits      []string
-	// script, if set, names the test that must find it, since few seeds would.
-	script string
+	// script, if set, names the test that must find it, since few seeds would. Its failure must have the text of says.
+	script, says string
 }
 
 func plant(name, file string, edits ...string) mutant {
 	return mutant{name: name, file: file, edits: edits}
 }
 
-func (m mutant) foundBy(script string) mutant {
-	m.script = script
+func (m mutant) foundBy(script string) mutant { return m.failsWith(script, "promise 1") }
+
+func (m mutant) failsWith(script, says string) mutant {
+	m.script, m.says = script, says
 	return m
 }
 
@@ -46,7 +48,7 @@ func TestMutants(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			if m.script != "" {
 				out, _ := exec.Command(m.build(t), "-test.run=^"+m.script+"$").CombinedOutput() // It should fail.
-				if !strings.Contains(string(out), "promise 1") {
+				if !strings.Contains(string(out), m.says) {
 					t.Errorf("not found by %s: %s", m.script, out)
 				}
 				return

@@ -129,7 +129,7 @@ func (e *end) sendFromAnyGoroutine(id uint64, m msg.Message) {
 		backlog = reply.Answering().Load.Backlog[0]
 	}
 	e.owner.w.postTied(e.id, tie, func() {
-		e.owner.w.noteBacklog(backlog)
+		e.owner.w.noteBacklog(e.owner.site, backlog)
 		e.sendBytes(id, kind, data)
 	})
 }

@@ -260,7 +260,9 @@ func (r *nodeRun) barriersAfter(d time.Duration, begin func()) {
 // work lets the search server's worker run, until it ends or meets a slow read.
 func (r *nodeRun) work() {
 	if r.node.slow > 0 {
-		r.node.slowRead.Store(int64(r.diskTime()))
+		d := r.diskTime()
+		r.node.slowRead.Store(int64(d))
+		r.node.slowWorkUntil = max(r.node.slowWorkUntil, r.w.now+d)
 	}
 	synctest.Wait()
 	r.node.slowRead.Store(0)

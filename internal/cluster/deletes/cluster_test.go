@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -174,7 +175,7 @@ func TestABadDeleteIsRefusedAndDeletesNothing(t *testing.T) {
 
 func TestAnOldDiskThatReachesNobodyShowsNothingAsALastResort(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Shards: 1})
+	c := clustertest.Start(t, clustertest.Options{Shards: 1, InMemory: true})
 	sendAll(c)
 	old := c.Nodes[0]
 	clustertest.Eventually(t, "the node to have the secret", func() error {
@@ -184,9 +185,16 @@ func TestAnOldDiskThatReachesNobodyShowsNothingAsALastResort(t *testing.T) {
 		}
 		return err
 	})
+	// The node runs during the delete, since control would drop it after 3 s, and nobody would then ask it.
+	earlier := old.Dir + ".earlier"
 	old.Stop()
+	must(t, os.CopyFS(earlier, os.DirFS(old.Dir)))
+	old.Start()
+	c.WaitHealthy()
 	deleteSecret(t, c)
-	clustertest.KillAll(slices.Concat(c.Controls, c.Nodes[1:]))
+	c.WaitHealthy()
+	clustertest.KillAll(slices.Concat(c.Controls, c.Nodes))
+	must(t, errors.Join(os.RemoveAll(old.Dir), os.Rename(earlier, old.Dir)))
 	old.Start()
 	clustertest.Eventually(t, "the node to refuse", func() error {
 		r := c.Run("search", "*", "--from", "1d", "--timeout", "1s")

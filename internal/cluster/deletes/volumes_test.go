@@ -177,13 +177,19 @@ func TestValuesAreDeletedWholeAndListedWithoutTheirText(t *testing.T) {
 	}
 }
 
+// sendDoomed sends requests that each end with one line to keep. Without keys, a retry on a busy machine would store lines twice.
+func sendDoomed(c *clustertest.Cluster, requests, each int) {
+	body := append(bytes.Repeat([]byte("doomed\n"), each), "kept\n"...)
+	for i := range requests {
+		c.Ingest(client.IngestRequest{Body: body, Key: fmt.Sprint(i), Params: url.Values{"sent_at": {time.Now().Format(time.RFC3339Nano)}}})
+	}
+}
+
 func TestADeleteOfOverAMillionLinesGoesOnWhereItStopped(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 2, InMemory: true})
 	const requests, each = 21, deletion.MaxLines / 10
-	for range requests {
-		c.Ingest(client.IngestRequest{Body: append(bytes.Repeat([]byte("doomed\n"), each), "kept\n"...)})
-	}
+	sendDoomed(c, requests, each)
 	request, first := api.DeleteRequest{Query: "doomed", AllTime: true, Confirm: true, Timeout: "5m"}, api.DeleteReply{}
 	body, err := json.Marshal(request)
 	must(t, err)
@@ -210,9 +216,7 @@ func TestACallerThatAsksForNoPartsHearsOnlyOfTheWholeDelete(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Shards: 2, InMemory: true})
 	const requests, each = 11, deletion.MaxLines / 10
-	for range requests {
-		c.Ingest(client.IngestRequest{Body: append(bytes.Repeat([]byte("doomed\n"), each), "kept\n"...)})
-	}
+	sendDoomed(c, requests, each)
 	request, reply := api.DeleteRequest{Query: "doomed", From: "1d", Confirm: true, Timeout: "5m"}, api.DeleteReply{}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour) // Call is impatient without a deadline.
 	defer cancel()

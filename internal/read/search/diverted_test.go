@@ -86,20 +86,25 @@ func TestAPastOutageCostsLaterCountsNothing(t *testing.T) {
 		}
 		r.learn()
 		r.learn()
-		time.Sleep(diverted.DivertingFor + time.Second)
 		// Each of the nine replicas is sent its lists once, when it is first asked.
-		for count := 1; ; count++ {
-			listed.Store(0)
-			c := r.count("by", "v")
-			r.checkByValue(c)
-			stats := c.Summary.Stats
-			if listed.Load() == 0 && stats.ShardRequests-stats.Hedges-stats.Failovers == 3 && stats.BytesFromShards < 200 {
-				return
-			}
-			if count == 10 {
-				t.Fatalf("a count still lists %d batches, and takes %+v", listed.Load(), stats)
+		settles := func() {
+			for count := 1; ; count++ {
+				listed.Store(0)
+				c := r.count("by", "v")
+				r.checkByValue(c)
+				stats := c.Summary.Stats
+				if listed.Load() == 0 && stats.ShardRequests-stats.Hedges-stats.Failovers == 3 && stats.BytesFromShards < 200 {
+					return
+				}
+				if count == 10 {
+					t.Fatalf("a count still lists %d batches, and takes %+v", listed.Load(), stats)
+				}
 			}
 		}
+		time.Sleep(2 * time.Second) // For so long, a list that has changed comes unasked.
+		settles()                   // A home that has lately diverted names its own newest batches, but this one has none.
+		time.Sleep(diverted.DivertingFor + time.Second)
+		settles()
 	})
 }
 

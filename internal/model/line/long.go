@@ -11,6 +11,8 @@ type Long struct {
 	Cuts map[string][]int
 	// HeadBytes of the message are in no part, and some of the line may be left out after them.
 	HeadBytes int
+	// OpenKeys has the keys whose values start after those, and may run on into the parts. If it is empty, any may.
+	OpenKeys string
 	// Guessed names the fields that the line may rightly lack: they were read up to a cut, or from one as if a line began there.
 	Guessed []string
 }

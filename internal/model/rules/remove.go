@@ -104,7 +104,8 @@ func (k *masking) remove(names removal, r *line.Record) (found bool) {
 // coverRemoved returns all the text that has a removed value, or nil if the line has nothing to remove.
 func (k *masking) coverRemoved(names removal, r *line.Record, headBytes int) *cover {
 	mayHold := func(f line.Field) bool { return names.has(f.Name) || holdsValues(f) && names.mayBeIn(f.Value) }
-	if k.run.beyond == nil && !slices.ContainsFunc(r.Fields, mayHold) && !names.mayBeIn(r.Message) {
+	mayBeOpen := headBytes > 0 && (k.run.long.source.OpenKeys == "" || names.mayBeIn(k.run.long.source.OpenKeys))
+	if !mayBeOpen && k.run.beyond == nil && !slices.ContainsFunc(r.Fields, mayHold) && !names.mayBeIn(r.Message) {
 		return nil
 	}
 	c := &cover{fields: make([][]span, len(r.Fields)), steps: leastSteps + stepsPerByte*r.Size()}
@@ -126,6 +127,9 @@ func (k *masking) coverRemoved(names removal, r *line.Record, headBytes int) *co
 		for _, s := range names.spansIn(r.Message[stretch.Start:stretch.End], within(joined(slices.Clone(c.message)), stretch), k.run.sight == query.SomeText) {
 			c.message = append(c.message, span{Start: stretch.Start + s.Start, End: stretch.Start + s.End})
 		}
+	}
+	if mayBeOpen { // The value's start is out of sight, so nothing shows where it ends.
+		c.message = append(c.message, span{Start: headBytes, End: len(r.Message)})
 	}
 	c.message = continuedPastHead(r.Message, joined(c.message), headBytes)
 	if len(c.message) > 0 && !k.knowsOrigins {

@@ -18,6 +18,8 @@ type Surroundings struct {
 	Head   string `json:"head,omitempty"`
 	Before string `json:"before,omitempty"`
 	After  string `json:"after,omitempty"`
+	// Open is as line.Long's OpenKeys. Earlier releases of ship leave it empty.
+	Open string `json:"open,omitempty"`
 }
 
 // CutPiece returns a prefix of a text that leaves room for a margin, and that margin.
@@ -33,7 +35,7 @@ func (s Surroundings) Next(piece string) Surroundings {
 	if start := len(piece) - MarginBytes; start > 0 {
 		_, before = Cut(piece, start)
 	}
-	return Surroundings{Head: strings.Clone(s.headOf(piece)), Before: strings.Clone(before)}
+	return Surroundings{Head: strings.Clone(s.headOf(piece)), Before: strings.Clone(before), Open: s.openKeysAfter(piece)}
 }
 
 func (s Surroundings) headOf(piece string) string {
@@ -74,7 +76,7 @@ func (b *Builder) surrounded(piece *line.Long, s *Surroundings) *line.Long {
 	if s.Head != "" {
 		start = s.Head + " " + s.Before
 	}
-	long := &line.Long{Whole: piece.Whole, Cuts: map[string][]int{}, HeadBytes: len(s.Head)}
+	long := &line.Long{Whole: piece.Whole, Cuts: map[string][]int{}, HeadBytes: len(s.Head), OpenKeys: s.Open}
 	long.Whole.Message, long.Whole.Fields = start+piece.Whole.Message+s.After, slices.Clone(piece.Whole.Fields)
 	for name, offsets := range piece.Cuts {
 		long.Cuts[name] = slices.Clone(offsets)

@@ -85,7 +85,7 @@ func (f *Framer) Next(data string, last bool) (Frame, int) {
 		return Frame{}, 0
 	}
 	text, frame.Around.After = normal.CutPiece(text) // Something stays, to carry the mark if no more comes.
-	f.around = f.around.Next(text)
+	f.around = frame.Around.Next(text)
 	f.pieces++
 	f.left = max(length-len(text), 0)
 	frame.Text, frame.Piece = text, f.pieces

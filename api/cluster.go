@@ -79,6 +79,8 @@ type DatasetStatus struct {
 	BytesPerSecond uint64 `json:"bytes_per_second"`
 	// Slowed means that its quota is holding senders back.
 	Slowed bool `json:"slowed,omitempty"`
+	// Overdrawn means that its quota has, in the last minute, given way to a shipper that also sends to other datasets.
+	Overdrawn bool `json:"overdrawn,omitempty"`
 }
 
 // ControlStatus describes one control member.

@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: "Senders are being told to retry, and some shippers give up. Disks may be full or slow, or a token over its rate. Run: shardlight status"
           runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightingestpushingback
+      - alert: ShardlightQuotaOverdrawn
+        expr: sum by (dataset) (rate(shardlight_intake_past_quota_bytes_total[5m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The dataset {{ $labels.dataset }} takes in more than its quota, through a shipper that also sends to others"
+          runbook_url: https://github.com/shardlight/shardlight/blob/main/docs/runbook.md#shardlightquotaoverdrawn
       - alert: ShardlightSendersRefused
         expr: >
           sum by (protocol) (rate(shardlight_intake_requests_total{outcome=~"denied|invalid"}[5m])) > 0

@@ -1151,6 +1151,7 @@ components:
         lines_per_second: {type: integer, format: int64, description: Over the last 10 seconds.}
         bytes_per_second: {type: integer, format: int64, description: "Of requests, decompressed, over the last 10 seconds."}
         slowed: {type: boolean, description: Its quota is holding senders back.}
+        overdrawn: {type: boolean, description: Its quota has lately given way to a shipper that also sends to other datasets.}
     Problem:
       type: object
       required: [severity, message]

@@ -40,6 +40,15 @@ tests:
         eval_time: 95m
         exp_samples: [{labels: '{alertname="ShardlightDiskTrouble"}', value: 1}]
       - {expr: 'count(ALERTS{severity="ticket"})', eval_time: 160m, exp_samples: []}
+  - name: one quota gives way for long, and one for two minutes
+    interval: 1m
+    input_series:
+      - {series: 'shardlight_intake_past_quota_bytes_total{dataset="flood"}', values: "0+1000x20"}
+      - {series: 'shardlight_intake_past_quota_bytes_total{dataset="stray"}', values: "0 1000 2000x18"}
+    promql_expr_test:
+      - expr: 'count by (dataset) (ALERTS{alertname="ShardlightQuotaOverdrawn",alertstate="firing"})'
+        eval_time: 12m
+        exp_samples: [{labels: '{dataset="flood"}', value: 1}]
   - name: the store is down
     interval: 1m
     input_series:

@@ -174,6 +174,9 @@ func (a *Agent) heartbeat(first bool) *msg.Heartbeat {
 	}
 	if c.Intake != nil {
 		beat.Intake, beat.Misdirected = c.Intake()
+		for i := range beat.Intake {
+			beat.Intake[i].Overdrawn = beat.Intake[i].Overdrawn && beat.ClusterVersion >= shardmap.VersionOverdrawnQuotas
+		}
 	}
 	if c.ExpiringTokens != nil && beat.ClusterVersion >= shardmap.VersionExpiringTokens {
 		beat.ExpiringTokens = c.ExpiringTokens()

@@ -26,7 +26,10 @@ func (d *description) describeDatasets() {
 	taken := map[string]msg.Intake{}
 	for _, i := range d.Intake {
 		sum := taken[i.Dataset]
-		taken[i.Dataset] = msg.Intake{LinesPerSecond: sum.LinesPerSecond + i.LinesPerSecond, BytesPerSecond: sum.BytesPerSecond + i.BytesPerSecond, Slowed: sum.Slowed || i.Slowed}
+		taken[i.Dataset] = msg.Intake{
+			LinesPerSecond: sum.LinesPerSecond + i.LinesPerSecond, BytesPerSecond: sum.BytesPerSecond + i.BytesPerSecond,
+			Slowed: sum.Slowed || i.Slowed, Overdrawn: sum.Overdrawn || i.Overdrawn,
+		}
 	}
 	copies := float64(max(replicas, 1)) / float64(max(len(d.Map.Shards), 1))
 	for name, dataset := range d.Map.Settings.EachDataset {
@@ -40,7 +43,7 @@ func (d *description) describeDatasets() {
 			status.Retention = dataset.Retention.String()
 		}
 		if !dataset.Quota.IsZero() {
-			status.Quota, status.Slowed = dataset.Quota.String(), taken[name].Slowed
+			status.Quota, status.Slowed, status.Overdrawn = dataset.Quota.String(), taken[name].Slowed, taken[name].Overdrawn
 		}
 		d.out.Datasets = append(d.out.Datasets, status)
 	}
@@ -48,7 +51,13 @@ func (d *description) describeDatasets() {
 
 func (d *description) datasetProblems() {
 	for _, status := range d.out.Datasets {
-		if status.Slowed {
+		if status.Overdrawn {
+			d.out.Problems = append(d.out.Problems, api.Problem{
+				Severity: Warning, Dataset: status.Name,
+				Message: fmt.Sprintf("The dataset %s is past its quota of %s, which does not hold a shipper that also sends to other datasets. Its other senders are slowed.", status.Name, status.Quota),
+				Action:  "Sample or drop the flood with a rule, or raise the quota: shardlight admin apply FILE",
+			})
+		} else if status.Slowed {
 			d.out.Problems = append(d.out.Problems, api.Problem{
 				Severity: Warning, Dataset: status.Name,
 				Message: fmt.Sprintf("The dataset %s is over its quota of %s, so its senders are slowed.", status.Name, status.Quota),
@@ -89,7 +98,9 @@ func printDatasets(w io.Writer, c *api.Cluster) {
 		if c.Controller == "" {
 			taking = "-"
 		}
-		if d.Slowed {
+		if d.Overdrawn {
+			quota += ", overdrawn"
+		} else if d.Slowed {
 			quota += ", slowed"
 		}
 		return fmt.Sprintf("%s\t%s\t%d\t%s\t%s\t%s", d.Name, cmp.Or(d.Retention, "off"), d.Lines, humanize.Bytes(d.StoredBytes), taking, quota), true

@@ -51,6 +51,8 @@ const (
 	VersionPackedDeltas ClusterVersion = 8
 	// VersionSamplingRules lets a rule keep a share of its lines, or remove fields.
 	VersionSamplingRules ClusterVersion = 8
+	// VersionOverdrawnQuotas lets a heartbeat say that a sender has been let past a quota.
+	VersionOverdrawnQuotas ClusterVersion = 8
 	// VersionGentleCopies lets a heartbeat say that the node is busy, and how much its replicas will grow.
 	VersionGentleCopies ClusterVersion = 8
 )

@@ -14,6 +14,8 @@ type Intake struct {
 	Drawn uint64
 	// Slowed means that the quota has lately held senders back for most of the time.
 	Slowed bool
+	// Overdrawn means that a sender has lately been let past the quota.
+	Overdrawn bool
 }
 
 // Walk implements pb.Walker.
@@ -23,6 +25,7 @@ func (i *Intake) Walk(c *pb.Codec) {
 	pb.Uint(c, 3, &i.BytesPerSecond)
 	pb.Uint(c, 4, &i.Drawn)
 	pb.Bool(c, 5, &i.Slowed)
+	pb.Bool(c, 6, &i.Overdrawn)
 }
 
 // Misdirected is a sender that a gateway has lately refused, for the dataset that it named.

@@ -36,7 +36,8 @@ const (
 // A request's true size is known only once it has been read. So a sender may go on whenever
 // the dataset owes nothing, and those after it wait until its bytes have been drawn.
 type Meter struct {
-	slowed prometheus.Counter
+	slowed    prometheus.Counter
+	overdrawn *prometheus.CounterVec
 
 	mu          sync.Mutex
 	reportedAt  time.Time
@@ -54,6 +55,8 @@ type datasetMeter struct {
 	// balance is below zero while the dataset owes. It is as of drawnAt.
 	balance, drawn    float64
 	drawnAt, slowedAt time.Time
+	// overdrawnAt is when a sender was last let past the quota.
+	overdrawnAt time.Time
 	// owedSeconds is for how long it has owed since the last report.
 	owedSeconds float64
 	// turn is full while a sender is first in line.
@@ -66,7 +69,9 @@ type savedInSecond struct{ second, lines, bytes int64 }
 func NewMeter(registerer prometheus.Registerer) *Meter {
 	return &Meter{reportedAt: time.Now(), datasets: map[string]*datasetMeter{}, misdirected: map[msg.Misdirected]time.Time{}, slowed: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 		Name: "shardlight_intake_quota_slowed_seconds_total", Help: "Time that requests were held for being over their dataset's quota.",
-	})}
+	}), overdrawn: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "shardlight_intake_past_quota_bytes_total", Help: "Bytes saved past a dataset's quota, since their shipper also had lines for other datasets.",
+	}, []string{"dataset"})}
 }
 
 // of needs mu held.
@@ -111,12 +116,14 @@ func (m *Meter) charge(dataset string, quota settings.Quota, bytes int) (owing t
 	return time.Duration(min(max(0, -d.balance)/d.bytesPerSecond(now), math.MaxInt32) * float64(time.Second))
 }
 
-// overdraftLeft returns the bytes that would make a dataset owe for maxOverdraft.
-func (m *Meter) overdraftLeft(dataset string) int {
+// overdraw records bytes that were let past a dataset's quota. It returns how many to charge, so that it owes for maxOverdraft at most.
+func (m *Meter) overdraw(dataset string, bytes int) (charged int) {
+	m.overdrawn.WithLabelValues(dataset).Add(float64(max(bytes, 0)))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	d := m.of(dataset)
-	return int(max(0, d.balance+d.bytesPerSecond(time.Now())*maxOverdraft.Seconds()))
+	d.overdrawnAt = time.Now()
+	return min(bytes, int(max(0, d.balance+d.bytesPerSecond(d.overdrawnAt)*maxOverdraft.Seconds())))
 }
 
 // await holds a sender back until its dataset owes nothing, and charges it that many bytes. Senders go in the order that they came.
@@ -185,6 +192,7 @@ func (m *Meter) Report() (intake []msg.Intake, misdirected []msg.Misdirected) {
 		perSecond := func(sum int64) uint64 { return uint64((sum + intakeWindow - 1) / intakeWindow) }
 		intake = append(intake, msg.Intake{
 			Dataset: name, LinesPerSecond: perSecond(lines), BytesPerSecond: perSecond(bytes), Drawn: uint64(d.drawn), Slowed: now.Sub(d.slowedAt) < slowedFor,
+			Overdrawn: now.Sub(d.overdrawnAt) < maxOverdraft,
 		})
 	}
 	m.reportedAt = now

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -14,13 +15,16 @@ import (
 //
 //	our own protocol   the other lines are saved at once, and the request waits for the rest. Its sender can set it aside, as ship does
 //	other shippers     they send in order, and discard a request after some refusals. So one that mixes datasets is not held
-//	                   while any of those has room, and the others run into debt
+//	                   while one that it still uses has room, and the others run into debt
 //
 // journal/quotas-of-mixed-requests.md has the other options.
 
 const (
 	// habitsLast is how long a sender is known to use a dataset, or to mix them.
 	habitsLast = time.Hour
+	// A dataset excuses its sender from the others' quotas for firstExcuse after a line. That doubles with each
+	// excuseStep in which it has lines, up to habitsLast. So a stray line counts for little, and a slow, steady trickle in full.
+	firstExcuse, excuseStep = 2 * time.Minute, time.Minute
 	// habitsGeneration bounds the senders that are known.
 	habitsGeneration = 1 << 14
 	// peekEvery is how often a sender of an exhausted dataset has a request read at once, to see whether it has lines for others.
@@ -33,8 +37,14 @@ type habits struct {
 	inOrder bool
 
 	mu                sync.Mutex
-	used              map[string]time.Time // by dataset
+	used              map[string]use // by dataset
 	mixedAt, peekedAt time.Time
+}
+
+// use is how one sender has used one dataset.
+type use struct {
+	at, grewAt time.Time
+	excuse     time.Duration
 }
 
 // note records the datasets of one request.
@@ -42,29 +52,37 @@ func (h *habits) note(datasets []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.used == nil {
-		h.used = map[string]time.Time{}
+		h.used = map[string]use{}
 	}
 	now := time.Now()
 	for _, dataset := range datasets {
-		h.used[dataset] = now
+		u := h.used[dataset]
+		if now.Sub(u.at) >= habitsLast {
+			u.excuse, u.grewAt = firstExcuse, now
+		} else if now.Sub(u.grewAt) >= excuseStep {
+			u.excuse, u.grewAt = min(2*u.excuse, habitsLast), now
+		}
+		u.at = now
+		h.used[dataset] = u
 	}
 	if len(datasets) > 1 {
 		h.mixedAt = now
 	}
 }
 
-// recent returns the datasets in use, and whether the sender's lines for one wait behind those for another.
-func (h *habits) recent() (datasets []string, mixes bool) {
+// recent returns the datasets in use, and those of them whose next lines are expected behind the sender's lines for others.
+func (h *habits) recent() (datasets, behind []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for dataset, at := range h.used {
-		if time.Since(at) < habitsLast {
-			datasets = append(datasets, dataset)
-		} else {
-			delete(h.used, dataset)
+	maps.DeleteFunc(h.used, func(_ string, u use) bool { return time.Since(u.at) >= habitsLast })
+	mixes := len(h.used) > 1 && (h.inOrder || time.Since(h.mixedAt) < habitsLast)
+	for dataset, u := range h.used {
+		datasets = append(datasets, dataset)
+		if mixes && time.Since(u.at) < u.excuse {
+			behind = append(behind, dataset)
 		}
 	}
-	return datasets, len(datasets) > 1 && (h.inOrder || time.Since(h.mixedAt) < habitsLast)
+	return datasets, behind
 }
 
 // mayUseOthers reports whether a request should be read although the sender's own dataset is over its quota.

@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -133,5 +135,63 @@ func TestASyslogConnectionThatMixesDatasetsIsNotHeldByOneQuota(t *testing.T) {
 		if took := time.Since(began); took > 30*time.Second || g.stored("quiet") != 5 || g.stored("noise") != 5000 {
 			t.Errorf("%d lines are stored in %v", len(g.store.Messages()), took)
 		}
+	})
+}
+
+// flood has a shipper offer three times the quota for some time, and returns for how long it was not held.
+func (g *gateway) flood(lasting time.Duration) (free time.Duration) {
+	for began := time.Now(); time.Since(began) < lasting; time.Sleep(10 * time.Second) {
+		if at := time.Now(); g.push(intaketest.Protocols[0], mixed(300, 0), "User-Agent", "Vector/0.50").Code != http.StatusOK || time.Since(at) > 0 {
+			return at.Sub(began)
+		}
+	}
+	return lasting
+}
+
+func TestAQuotaGivesWayOnlyWhileAShipperGoesOnMixing(t *testing.T) {
+	for _, c := range []struct {
+		quietLines  int
+		least, most time.Duration
+	}{{0, 0, 10 * time.Second}, {1, time.Minute, 2 * time.Minute}, {4, 10 * time.Minute, 10 * time.Minute}} {
+		eachMixing(t, func(t *testing.T, g *gateway) {
+			for range c.quietLines {
+				time.Sleep(10 * time.Minute)
+				g.push(intaketest.Protocols[0], mixed(1, 1), "User-Agent", "Vector/0.50")
+			}
+			if free := g.flood(10 * time.Minute); free < c.least || free > c.most {
+				t.Errorf("after %d quiet lines, a flood goes on for %v", c.quietLines, free)
+			}
+		})
+	}
+}
+
+func TestAQuotaThatGivesWayIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, registry := newGateway(t), prometheus.NewRegistry()
+		config := withSettings(t, "datasets: {noisy: {quota: 10kB/s}}\nrules: [{match: noise, dataset: noisy}]", nil)
+		config.Writer, config.Receipts, config.Meter = g.store, heldReceipts{}, intake.NewMeter(registry)
+		g.service = intake.New(config)
+		check := func(when string, want ...string) {
+			var got []string
+			report, _ := config.Meter.Report()
+			for _, r := range report {
+				if r.Overdrawn {
+					got = append(got, r.Dataset)
+				}
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("%s, %q are overdrawn", when, got)
+			}
+		}
+		g.push(intaketest.Protocols[0], mixed(100, 1), "User-Agent", "Vector/0.50")
+		check("before the quota has run out")
+		g.push(intaketest.Protocols[0], mixed(100, 1), "User-Agent", "Vector/0.50")
+		check("in the flood", "noisy")
+		families, _ := registry.Gather()
+		if past := families[0].GetMetric(); len(past) != 1 || past[0].GetLabel()[0].GetValue() != "noisy" || past[0].GetCounter().GetValue() < 100_000 {
+			t.Errorf("the metric is %v", families[0])
+		}
+		time.Sleep(time.Minute)
+		check("after it")
 	})
 }

@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/settings"
@@ -16,8 +17,8 @@ type quotaTerms struct {
 	habits *habits
 	// queued says that it has had its turn at its own dataset's quota, before it was read.
 	queued bool
-	// overdraws says that it was let past a quota.
-	overdraws bool
+	// overdrawn has the datasets whose quotas it was let past.
+	overdrawn []string
 	// overQuota is set if a quota got it refused.
 	overQuota *api.OverQuota
 }
@@ -86,12 +87,12 @@ func (s *Service) settleQuota(j *job, bytes int) {
 func (s *Service) chargeDatasets(j *job, bytes int) {
 	share := func(t tally) int { return bytes * t.weight / max(j.all.weight, 1) }
 	charged := func(dataset string, bytes int) int {
-		if j.overdraws {
-			return min(bytes, s.config.Meter.overdraftLeft(dataset))
+		if slices.Contains(j.overdrawn, dataset) {
+			return s.config.Meter.overdraw(dataset, bytes)
 		}
 		return bytes
 	}
-	if j.overdraws {
+	if slices.Contains(j.overdrawn, j.dataset) {
 		s.settleQuota(j, 0)
 	}
 	own, ownBytes := j.all.lines-j.dropped.lines, bytes-share(j.dropped)

@@ -60,7 +60,7 @@ func (s *Service) holdingQuotas(book *rulebook, j *job, d division) []string {
 	}
 	over := slices.DeleteFunc(datasets, func(dataset string) bool { return dataset == passed || !s.isOverQuota(dataset) })
 	if len(over) > 0 && !j.canSetAside && j.habits != nil && s.hasRoomElsewhere(j.habits, passed) {
-		j.overdraws = true
+		j.overdrawn = append(j.overdrawn, over...)
 		return nil
 	}
 	return over
@@ -68,8 +68,8 @@ func (s *Service) holdingQuotas(book *rulebook, j *job, d division) []string {
 
 // hasRoomElsewhere reports whether a sender mixes datasets, one of which has room, or has just let it pass.
 func (s *Service) hasRoomElsewhere(sender *habits, passed string) bool {
-	datasets, mixes := sender.recent()
-	return mixes && slices.ContainsFunc(datasets, func(dataset string) bool { return dataset == passed || !s.isOverQuota(dataset) })
+	_, behind := sender.recent()
+	return slices.ContainsFunc(behind, func(dataset string) bool { return dataset == passed || !s.isOverQuota(dataset) })
 }
 
 // awaitQuotas holds a chunk back until each of some datasets has had room, or returns the one that has none.

@@ -210,7 +210,7 @@ function datasets({ datasets = [], controller, archive }) {
       dataset.name, dataset.retention ?? 'forever', `${unknown ? 'at least ' : ''}${grouped(dataset.lines)}`,
       bytes(dataset.stored_bytes) + inArchive(dataset.cold_lines),
       controller ? `${counted(dataset.lines_per_second, 'line')}/s, ${bytes(dataset.bytes_per_second)}/s` : 'not known',
-      `${dataset.quota ?? 'none'}${dataset.slowed ? ', slowing senders' : ''}`,
+      `${dataset.quota ?? 'none'}${dataset.slowed ? ', slowing senders' : ''}${dataset.overdrawn ? ', overdrawn' : ''}`,
     ].map((text, i) => h('td', { 'data-title': titles[i] }, text))))));
 }
 

@@ -32,7 +32,7 @@
  */
 /**
  * @typedef {{name: string, retention?: string, quota?: string, lines: number, stored_bytes: number, cold_lines?: number,
- *   lines_per_second: number, bytes_per_second: number, slowed?: boolean}} DatasetStatus
+ *   lines_per_second: number, bytes_per_second: number, slowed?: boolean, overdrawn?: boolean}} DatasetStatus
  */
 /** @typedef {{waits_for: 'return' | 'turn' | 'node' | 'replicas' | 'control', in_seconds?: number}} NextCopy */
 /**

@@ -45,6 +45,19 @@ Only a sixty-fourth of the outbox may be untried meanwhile. Without that, each r
 Real processes, two gateways, an outbox of 8 MiB, and a quota of 20 kB/s. In each of 24 rounds one file got 10,000 lines for that dataset, a second got lines for both, and a third only quiet ones. `ship` was killed four times.
 Each round's quiet lines could be found within 0.8 to 1.9 s. The outbox ended at 9.5 MB, and the noisy dataset at 2,883 lines. With the quota and the route removed, it had all 240,120, once each. That is one run, on a crowded Xeon.
 
+## A tester's second look
+
+The choice stands: of the three ways out, only this one loses nothing and starves nobody. But one line for another dataset lifted the quota for an hour, and `status` then said that the senders were slowed.
+
+| how long another dataset excuses a sender | outcome |
+| --- | --- |
+| An hour after any line | One stray line lets an hour's flood in |
+| A minute or two after any line | A dataset with a line every five minutes starves: its next line is behind three minutes of flood, which takes hours at the quota |
+| **2 minutes, doubled for each further minute with a line, up to an hour** | Chosen. A stray line buys 2 minutes, and a steady trickle has earned its hour before the flood comes |
+
+A trickle that begins only during the flood, or after a gateway's restart, with gaps of over 2 minutes, can still wait behind it.
+While a quota gives way, `status` calls the dataset overdrawn, `intake_past_quota_bytes_total` counts the bytes, and `ShardlightQuotaOverdrawn` fires after 10 minutes, which a stray line does not reach.
+
 ## What is left
 
 - A file that floods holds its own later lines, for any dataset, once the outbox is full.

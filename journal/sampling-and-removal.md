@@ -29,6 +29,18 @@ The property test and a run with real processes found four mistakes of mine:
 - Where the reader had decoded a value and knew no place for it, I masked every copy. The path `/` then took the slashes of the date. Now each copy is changed in turn, and the one that changes the field is masked.
 - A value of 20 MB was masked only in its first piece. One that is open where the line's head ends is now masked in the later pieces too.
 
+## A value that starts out of sight
+
+A piece comes with its line's first 64 KiB and 16 KiB on either side. A value that started between those was stored from its second piece on.
+
+| option | why not |
+| --- | --- |
+| Mask every later piece under any removal | One rule for cookies would blank all but 8 MiB of every long line. Kept for a `ship` that says nothing |
+| Carry a lexer's state from piece to piece | One stray quote in prose turns it inside out, and then it fails open |
+| **Whoever cuts the line lists the keys whose values it has not seen end** | Chosen. Each key is judged by itself, and any doubt lists it. A piece is masked whole if a removed name is listed |
+
+It masks too much where JSON is quoted twice, since no such value is seen to end, and after a long value has ended. A mere copy of a value, in a piece that does not have its key in sight, is still not found.
+
 ## Cost
 
 `BenchmarkRules`, one core of a crowded Xeon at 2.8 GHz, in µs a line for the whole request. Each is the median of three runs, which differed by up to a half.

@@ -31,6 +31,12 @@ var bugs = map[string][]rig.Patch{
 	},
 	// A tool calls a partial answer complete.
 	"hopeful-tool": {{File: "internal/read/mcp/result.go", Old: "case s.Status != api.Complete:", New: "case false:"}},
+	// A request that meets one dataset's quota waits whole.
+	"shared-quota": {{File: "internal/write/intake/withhold.go", Old: "len(free.request.Parts) > 0 && ", New: "false && $0"}},
+	// A sample takes each line of a trace by itself.
+	"split-traces": {{File: "internal/model/rules/sample.go", Old: "if s.By == nil {", New: "if true {"}},
+	// A removal takes the field, and leaves the text that it was read from.
+	"unmasked-removal": {{File: "internal/model/rules/remove.go", Old: "\tfound = k.replaceAll(removedText, r, c, head)\n", New: "\tc.message = nil\n$0"}},
 	// Statistics take one shard's cells twice.
 	"summed-twice": {{File: "internal/read/sum/cells_pager.go", Old: "\terr := p.merge(p.arrived[:pages]...)\n", New: "\t_ = p.merge(p.arrived[:min(pages, 1)]...)\n$0"}},
 	// Now and then the gateway sends a line after the one that follows it.

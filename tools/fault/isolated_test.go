@@ -46,6 +46,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 		"no-lease":           {"settings/pause-gateway", judge.Current},
 		"no-receipt":         {"settings/cut-node", judge.Once},
+		"shared-quota":       {"settings/quota-pause", judge.Current},
+		"split-traces":       {"settings/cut-node", judge.Current},
+		"unmasked-removal":   {"settings/cut-node", judge.Current},
 		"summed-twice":       {"kill/node", judge.Exact},
 		"own-clock":          {"retention/wrong-clock", judge.Present},
 		"shared-horizon":     {"retention/datasets", judge.Present},

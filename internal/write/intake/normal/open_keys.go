@@ -36,7 +36,7 @@ func (s Surroundings) openKeysAfter(piece string) string {
 		if at-len(key) > cut-MarginBytes/2 { // The next piece has all of such a value in sight, with its key.
 			end = len(text)
 		}
-		if value := text[at+1 : end]; text[at] == '=' && strings.IndexAny(value[:min(1, len(value))], "\"\\\x1b") < 0 {
+		if value := text[at+1 : end]; text[at] == '=' && !strings.ContainsAny(value[:min(1, len(value))], "\"\\\x1b") {
 			if at < lastBlank || end > cut && strings.ContainsAny(text[cut:], " \t\r\n") {
 				continue
 			}
@@ -70,7 +70,8 @@ func keyBefore(text string, at int) (key string, isKey bool) {
 	case '=':
 		return before[strings.LastIndexAny(before, " \t\r\n\"=")+1:], true
 	case ':':
-		if before, isKey = strings.CutSuffix(strings.TrimRight(before, " \t\r\n"), `"`); isKey {
+		before, isKey = strings.CutSuffix(strings.TrimRight(before, " \t\r\n"), `"`)
+		if isKey {
 			return before[strings.LastIndexByte(before, '"')+1:], true
 		}
 	}

@@ -55,6 +55,11 @@ The choice stands: of the three ways out, only this one loses nothing and starve
 | A minute or two after any line | A dataset with a line every five minutes starves: its next line is behind three minutes of flood, which takes hours at the quota |
 | **2 minutes, doubled for each further minute with a line, up to an hour** | Chosen. A stray line buys 2 minutes, and a steady trickle has earned its hour before the flood comes |
 
+Real shippers then starved in two ways that the tests' requests had not shown. Each got 1,000 lines of flood a second, then 201 quiet ones, against a quota of 20 kB/s.
+
+- The OpenTelemetry Collector sends a file in requests of 100 lines, and none happened to mix. Its queue filled with the flood, and 1 of 20 quiet lines was stored. Now a sender mixes if it uses two datasets, in whatever requests. The price: two shippers with one token, address and `User-Agent` count as one.
+- Two rsyslogs that were let past kept the debt at its limit of a minute. So a third, whose first round had only flood, stored nothing more for as long as they went on. The debt bounded nobody but the innocent, so the excess is no longer charged.
+
 A trickle that begins only during the flood, or after a gateway's restart, with gaps of over 2 minutes, can still wait behind it.
 While a quota gives way, `status` calls the dataset overdrawn, `intake_past_quota_bytes_total` counts the bytes, and `ShardlightQuotaOverdrawn` fires after 10 minutes, which a stray line does not reach.
 
@@ -63,4 +68,4 @@ While a quota gives way, `status` calls the dataset overdrawn, `intake_past_quot
 - A file that floods holds its own later lines, for any dataset, once the outbox is full.
 - A request is charged when it is acknowledged. So lines that were saved early count against their own dataset's quota only then.
 - Their last try renews those lines, as any late retry does. They can outlast their retention by the time that the request waited.
-- Each gateway learns by itself that a sender mixes, and forgets it in a restart. Until it has read a mixed request, the quota holds that sender.
+- Each gateway learns by itself that a sender mixes, and forgets it in a restart. Until it has read lines for a second dataset, the quota holds that sender.

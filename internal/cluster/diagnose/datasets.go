@@ -54,7 +54,7 @@ func (d *description) datasetProblems() {
 		if status.Overdrawn {
 			d.out.Problems = append(d.out.Problems, api.Problem{
 				Severity: Warning, Dataset: status.Name,
-				Message: fmt.Sprintf("The dataset %s is past its quota of %s, which does not hold a shipper that also sends to other datasets. Its other senders are slowed.", status.Name, status.Quota),
+				Message: fmt.Sprintf("The dataset %s is past its quota of %s, which does not hold a shipper that also sends to other datasets.", status.Name, status.Quota),
 				Action:  "Sample or drop the flood with a rule, or raise the quota: shardlight admin apply FILE",
 			})
 		} else if status.Slowed {

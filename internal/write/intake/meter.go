@@ -24,8 +24,8 @@ const (
 	slowedFor = 3 * time.Second
 	// allowanceLasts is how long a gateway may spend a dataset's savings without hearing from control.
 	allowanceLasts = 3 * time.Second
-	// maxOverdraft bounds the debt of senders that are let past a quota, which holds the dataset's other senders after a flood has ended.
-	maxOverdraft = time.Minute
+	// overdrawnFor is how long a dataset counts as overdrawn after a sender has been let past its quota.
+	overdrawnFor = time.Minute
 	// A refused sender is reported for misdirectedFor, which is longer than most wait between retries. Up to maxMisdirected are.
 	misdirectedFor, maxMisdirected = time.Minute, 16
 )
@@ -116,14 +116,12 @@ func (m *Meter) charge(dataset string, quota settings.Quota, bytes int) (owing t
 	return time.Duration(min(max(0, -d.balance)/d.bytesPerSecond(now), math.MaxInt32) * float64(time.Second))
 }
 
-// overdraw records bytes that were let past a dataset's quota. It returns how many to charge, so that it owes for maxOverdraft at most.
-func (m *Meter) overdraw(dataset string, bytes int) (charged int) {
+// overdraw records bytes that were let past a dataset's quota. They are not charged, or its other senders would get no turn while the flood lasts.
+func (m *Meter) overdraw(dataset string, bytes int) {
 	m.overdrawn.WithLabelValues(dataset).Add(float64(max(bytes, 0)))
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	d := m.of(dataset)
-	d.overdrawnAt = time.Now()
-	return min(bytes, int(max(0, d.balance+d.bytesPerSecond(d.overdrawnAt)*maxOverdraft.Seconds())))
+	m.of(dataset).overdrawnAt = time.Now()
 }
 
 // await holds a sender back until its dataset owes nothing, and charges it that many bytes. Senders go in the order that they came.
@@ -192,7 +190,7 @@ func (m *Meter) Report() (intake []msg.Intake, misdirected []msg.Misdirected) {
 		perSecond := func(sum int64) uint64 { return uint64((sum + intakeWindow - 1) / intakeWindow) }
 		intake = append(intake, msg.Intake{
 			Dataset: name, LinesPerSecond: perSecond(lines), BytesPerSecond: perSecond(bytes), Drawn: uint64(d.drawn), Slowed: now.Sub(d.slowedAt) < slowedFor,
-			Overdrawn: now.Sub(d.overdrawnAt) < maxOverdraft,
+			Overdrawn: now.Sub(d.overdrawnAt) < overdrawnFor,
 		})
 	}
 	m.reportedAt = now

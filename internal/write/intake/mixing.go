@@ -14,13 +14,13 @@ import (
 // either a quota or the other datasets must give way, and the sender decides which:
 //
 //	our own protocol   the other lines are saved at once, and the request waits for the rest. Its sender can set it aside, as ship does
-//	other shippers     they send in order, and discard a request after some refusals. So one that mixes datasets is not held
-//	                   while one that it still uses has room, and the others run into debt
+//	other shippers     they send in order, and discard a request after some refusals. So one that uses several datasets is not held
+//	                   while one that it still uses has room. Its requests need not mix them, since they share one queue
 //
 // journal/quotas-of-mixed-requests.md has the other options.
 
 const (
-	// habitsLast is how long a sender is known to use a dataset, or to mix them.
+	// habitsLast is how long a sender is known to use a dataset.
 	habitsLast = time.Hour
 	// A dataset excuses its sender from the others' quotas for firstExcuse after a line. That doubles with each
 	// excuseStep in which it has lines, up to habitsLast. So a stray line counts for little, and a slow, steady trickle in full.
@@ -33,12 +33,9 @@ const (
 
 // habits is where the rules have lately sent one sender's lines. It is safe for concurrent use.
 type habits struct {
-	// inOrder says that it is one connection, whose lines mix even if they come one by one.
-	inOrder bool
-
-	mu                sync.Mutex
-	used              map[string]use // by dataset
-	mixedAt, peekedAt time.Time
+	mu       sync.Mutex
+	used     map[string]use // by dataset
+	peekedAt time.Time
 }
 
 // use is how one sender has used one dataset.
@@ -65,9 +62,6 @@ func (h *habits) note(datasets []string) {
 		u.at = now
 		h.used[dataset] = u
 	}
-	if len(datasets) > 1 {
-		h.mixedAt = now
-	}
 }
 
 // recent returns the datasets in use, and those of them whose next lines are expected behind the sender's lines for others.
@@ -75,10 +69,9 @@ func (h *habits) recent() (datasets, behind []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	maps.DeleteFunc(h.used, func(_ string, u use) bool { return time.Since(u.at) >= habitsLast })
-	mixes := len(h.used) > 1 && (h.inOrder || time.Since(h.mixedAt) < habitsLast)
 	for dataset, u := range h.used {
 		datasets = append(datasets, dataset)
-		if mixes && time.Since(u.at) < u.excuse {
+		if len(h.used) > 1 && time.Since(u.at) < u.excuse {
 			behind = append(behind, dataset)
 		}
 	}

@@ -152,7 +152,7 @@ func TestAQuotaGivesWayOnlyWhileAShipperGoesOnMixing(t *testing.T) {
 	for _, c := range []struct {
 		quietLines  int
 		least, most time.Duration
-	}{{0, 0, 10 * time.Second}, {1, time.Minute, 2 * time.Minute}, {4, 10 * time.Minute, 10 * time.Minute}} {
+	}{{0, 0, 10 * time.Second}, {1, 2 * time.Minute, 130 * time.Second}, {4, 10 * time.Minute, 10 * time.Minute}} {
 		eachMixing(t, func(t *testing.T, g *gateway) {
 			for range c.quietLines {
 				time.Sleep(10 * time.Minute)
@@ -193,5 +193,38 @@ func TestAQuotaThatGivesWayIsReported(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		check("after it")
+	})
+}
+
+func TestAShipperThatUsesDatasetsInTurnIsNotHeldByOneQuota(t *testing.T) {
+	eachMixing(t, func(t *testing.T, g *gateway) {
+		g.push(intaketest.Protocols[0], mixed(0, 1), "User-Agent", "Vector/0.50")
+		if free := g.flood(time.Minute); free < time.Minute {
+			t.Errorf("it is held after %v", free)
+		}
+	})
+}
+
+func TestAFloodPastAQuotaLeavesTheDatasetsOtherSendersTheirTurns(t *testing.T) {
+	eachMixing(t, func(t *testing.T, g *gateway) {
+		plain, ended := intaketest.Protocols[0], make(chan struct{})
+		go func() {
+			defer close(ended)
+			for range 300 {
+				g.push(plain, mixed(50, 1), "User-Agent", "Vector/0.50")
+				time.Sleep(time.Second)
+			}
+		}()
+		time.Sleep(time.Minute)
+		began := time.Now()
+		for saved := 0; saved < 3; {
+			if g.push(plain, mixed(1, 0), "User-Agent", "another").Code == http.StatusOK {
+				saved++
+			}
+		}
+		if took := time.Since(began); took > time.Minute {
+			t.Errorf("three small requests take %v", took)
+		}
+		<-ended
 	})
 }

@@ -88,12 +88,10 @@ func (s *Service) chargeDatasets(j *job, bytes int) {
 	share := func(t tally) int { return bytes * t.weight / max(j.all.weight, 1) }
 	charged := func(dataset string, bytes int) int {
 		if slices.Contains(j.overdrawn, dataset) {
-			return s.config.Meter.overdraw(dataset, bytes)
+			s.config.Meter.overdraw(dataset, bytes)
+			return 0
 		}
 		return bytes
-	}
-	if slices.Contains(j.overdrawn, j.dataset) {
-		s.settleQuota(j, 0)
 	}
 	own, ownBytes := j.all.lines-j.dropped.lines, bytes-share(j.dropped)
 	for dataset, routed := range j.routed {

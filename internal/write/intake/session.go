@@ -84,7 +84,7 @@ func (s *Service) serveSessions(ctx context.Context, port Port, protocol string,
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(drainTimeout, cancel) })()
 	return port.serveConnections(ctx, s.config.Log, func(conn net.Conn, peer Peer) {
-		c := &session{service: s, port: port, protocol: protocol, linger: linger, conn: conn, peer: peer, stream: rand.Text(), habits: &habits{inOrder: true}, stopping: ctx, saving: saving}
+		c := &session{service: s, port: port, protocol: protocol, linger: linger, conn: conn, peer: peer, stream: rand.Text(), habits: new(habits), stopping: ctx, saving: saving}
 		c.host, _, _ = net.SplitHostPort(peer.Addr.String())
 		if err := c.run(newHandler()); err != nil && !errors.Is(err, errClosed) {
 			s.config.Log.Warn("closed a sender's connection", "protocol", protocol, "sender", peer.Addr.String(), "error", err)

@@ -34,7 +34,8 @@ func questionOf(m *msg.Count) tallyQuestion {
 	defer wordings.Put(w)
 	lines := &w.count
 	*lines = *m
-	lines.Dictionary = msg.Dictionary{}
+	// Of a request's counts, only the first has the lists and the question about dated batches.
+	lines.Dictionary, lines.Known, lines.Dated = msg.Dictionary{}, m.Known.Named(), msg.DatedBatches{}
 	lines.Ask, lines.By, lines.Bytes, lines.Only, lines.Holds = msg.Ask{}, "", 0, nil, nil
 	w.bytes = pb.Append(w.bytes[:0], lines)
 	*lines = msg.Count{}

@@ -107,6 +107,7 @@ func (m *datasetModel) search(t fataler, names []string) {
 			visible, wantNames["level"], wantNames["of_"+datasetOf(number)] = append(visible, number), true, true
 		}
 	}
+	checkDated(t, n, visible, int64(m.sent), int64(2*m.sent))
 	want := filterAndSort(visible, syntax.MustParse("paid"), everything, false)
 
 	scanner, scanned := n.Scan(m.plan, everything, false), 0

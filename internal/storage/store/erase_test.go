@@ -301,6 +301,7 @@ func TestADeleteRemovesTheBatchesThatHadExpired(t *testing.T) {
 			if shown, err := n.Shows(testBatch(expired-1).BatchRef, 0); shown || err != nil {
 				t.Fatalf("an expired batch counts as shown: %v", err)
 			}
+			checkDated(t, n, left, 0, 1000)
 			n.Release()
 			worked, err = s.Step()
 			must(t, err)

@@ -215,6 +215,7 @@ func (m *copyModel) search(t *rapid.T, n *Snapshot, batches []int) {
 	if !maps.Equal(got.Buckets, want) {
 		t.Fatalf("%s: counted %v, want %v", q.Source, got.Buckets, want)
 	}
+	checkDated(t, n, batches, rapid.Int64Range(0, 60).Draw(t, "first"), rapid.Int64Range(60, 130).Draw(t, "last"))
 	must(t, checkTally(n, m.plans[q.Source], 0, 1000, len(filterAndSort(batches, q, everything, false))))
 }
 

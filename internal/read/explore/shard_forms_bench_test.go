@@ -164,11 +164,7 @@ func (s *benchShard) sampleLines() (sample []line.Record) {
 	for from := shardEnd.Add(-jobRange); from.Before(shardEnd); from = from.Add(3 * time.Minute) {
 		for batch := range s.generated(from, from.Add(2*time.Second)) {
 			for _, r := range batch.Records {
-				r.Message, r.Fields = strings.Clone(r.Message), slices.Clone(r.Fields)
-				for i, f := range r.Fields {
-					r.Fields[i] = line.Field{Name: strings.Clone(f.Name), Value: strings.Clone(f.Value)}
-				}
-				sample = append(sample, r)
+				sample = append(sample, cloneRecord(r))
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -85,9 +86,7 @@ type shownLines struct {
 // withFewer adds a delete, or masks a batch.
 func (v shownLines) withFewer(t *testing.T, w *world, m *model) shownLines {
 	next := shownLines{v.hidden, v.mask, map[line.ID]bool{}}
-	for id := range v.gone {
-		next.gone[id] = true
-	}
+	maps.Copy(next.gone, v.gone)
 	if v.mask == nil || v.hidden != nil && w.IntN(2) == 0 {
 		number := w.IntN(len(m.batches) / 2)
 		b := m.batches[number]

@@ -124,7 +124,8 @@ func checkEverySource(t *testing.T, sources map[string]segment.Source, records [
 		for range 2 {
 			got := segment.Counts{Step: step}
 			counter := s.Count(segment.NewPlan(q.Plan), 0, 1<<62, &got)
-			for done, err := false, error(nil); !done; {
+			for done := false; !done; {
+				var err error
 				if done, err = counter.Next(); err != nil {
 					t.Fatalf("%s, %s: %v", name, text, err)
 				}

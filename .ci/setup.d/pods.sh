@@ -1,8 +1,9 @@
 # shellcheck shell=bash
-# A Kubernetes cluster's programs, for packaging/pods. That test needs root, and says so when it skips.
+# A Kubernetes cluster's programs, for packaging/pods. On a machine that cannot run pods, that test skips and says why.
 export KUBE_TOOLS=$CI_TOOLS/kube
 
-if [ "$(id -u)" = 0 ] && [ ! -e "$KUBE_TOOLS/bin/kubelet" ]; then
+if [ ! -e "$KUBE_TOOLS/bin/kubelet" ] && packaging/pods/cluster --check-host; then
+	apt_install openssl mount util-linux
 	apt-get update -qq
 	packaging/pods/install "$KUBE_TOOLS"
 fi

@@ -106,8 +106,10 @@ func (r *rig) kubectl(command string) string {
 }
 
 // tryHelm installs or upgrades. The test's DNS caches nothing, so a rollout need not wait for it.
+// Each machine claims the host's cores, which may be only two.
 func tryHelm(flags string) error {
-	_, err := try("", strings.Fields("helm upgrade --install logs "+chartDir+" -n logging --create-namespace --set image.tag=test,dnsCacheSeconds=0 "+flags)...)
+	_, err := try("", strings.Fields("helm upgrade --install logs "+chartDir+" -n logging --create-namespace --set image.tag=test,dnsCacheSeconds=0"+
+		",nodes.resources.requests.cpu=500m,gateways.resources.requests.cpu=250m "+flags)...)
 	return err
 }
 

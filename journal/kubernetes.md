@@ -30,8 +30,10 @@ The code shows two causes, which were mended together and not measured apart.
 | Change `/ready` for everybody | A node that serves beside a dead peer can do its job, which is what `/ready` promises |
 | **Unready until the cluster has been whole once** | Chosen. From a pod's deletion until its shards are mended, exactly that pod is unready |
 
-One hole is left. Kubernetes replaces a StatefulSet's highest pod without asking whether a lower one is down. So the manual says to upgrade a whole cluster.
-The first job could refuse otherwise, but then no upgrade could mend a broken one. `OrderedReady` cannot start nodes that are ready only together.
+Kubernetes replaces a StatefulSet's highest pod without asking whether a lower one is down, and `OrderedReady` cannot start nodes that are ready only together.
+At first the manual only said to upgrade a whole cluster, for fear that a job which waited would block the upgrade that mends a broken one. The first job now waits, with three ways past it.
+An upgrade that changes no pod goes on, which a fingerprint of the values shows. So does one whose highest pod is itself down, as after a bad flag. The rest takes `rollBesideDownPods=true`.
+`kubectl rollout restart` runs no job, and is not covered. A `preStop` wait would cover it, but has a deadline, and would delay every deletion.
 
 ## A new pod beside a dead peer
 
@@ -68,6 +70,9 @@ On a first run, `ship` would race the list of pods through the backlog. It there
 With that, a backlog of 40,000 lines in five generations all had labels. So did 10,000 lines of 20 pods that were deleted as soon as they ended. With the API server paused for 10 s, 49 lines of a pod that wrote 5 a second came through.
 
 A marked line counts as one with fields out of sight, which rules already handle. That masks more than it must, since any conditional mask applies unless a negation rules it out. A route has no safe side, so the manual says to route by namespace.
+
+The gateways' logs have the audit, and at first went to `default`, where every reader saw everybody's queries. `ship` now skips their container by its name in the path.
+A label would fail open while the API server is away, and a rule would be removed by the operator's first `admin apply`. The price is that the gateways' other messages are left out too.
 
 The program grew by 94 kB of 53 MB: 37 kB for labels and the client, and 57 kB for the jobs. client-go was not measured. The image is 20 MB for each processor.
 

@@ -49,6 +49,7 @@ func newChartStep(name, short string, step func(*chart.Release, context.Context)
 	}
 	cmd.Flags().IntVar(&release.Nodes, "nodes", 0, "the count of nodes that the release is to have")
 	cmd.Flags().StringVar(&release.URL, "url", "", "the gateways' `URL`")
+	cmd.Flags().StringToStringVar(&release.Templates, "template", nil, "`ROLE=FINGERPRINT` of the pods that a role is to have")
 	cmd.Flags().StringSliceVar(&release.Hosts, "hosts", nil, hostsUsage)
 	return cmd
 }

@@ -60,6 +60,7 @@ func newShipCommand() *cobra.Command {
 	flags.Int64Var(&f.outboxMiB, "outbox-mib", ship.DefaultOutboxBytes>>20, "in an outage, read ahead until this many `MiB` wait on disk")
 	flags.BoolVar(&f.kubernetes, "kubernetes", false, "add each pod's labels, workload and node; with no FILE, send the logs of all pods on this machine")
 	flags.StringVar(&f.machine, "kubernetes-node", "", "with --kubernetes, this machine's `NAME` in Kubernetes")
+	flags.StringSliceVar((*[]string)(&f.config.Skipped), "skip-container", nil, "leave out the logs of every pod's container of this `NAME`")
 	return cmd
 }
 

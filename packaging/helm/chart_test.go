@@ -116,6 +116,22 @@ func TestChangingTheCountRestartsNothing(t *testing.T) {
 	many.expect(t, map[string]string{"StatefulSet/logs-node spec replicas": "600", "Job/logs-before POD containers args": "--nodes=600"})
 }
 
+func TestOnlyAChangeOfThePodsCountsAsARollout(t *testing.T) {
+	t.Parallel()
+	before := render(t, "")
+	for _, flags := range []string{"nodes.count=9,gateways.count=9,ship.audit=true,gateways.hosts={a}", "image.tag=v2", "nodes.args={--a}", "control.podAnnotations.a=b", "gateways.resources.limits.memory=9Gi"} {
+		after := render(t, "--set "+flags)
+		for _, role := range []string{"control", "node", "gateway"} {
+			set := "StatefulSet/logs-" + role
+			const path = "metadata annotations shardlight/template"
+			if rolls := text(before[set], "spec template") != text(after[set], "spec template"); rolls != (text(before[set], path) != text(after[set], path)) {
+				t.Errorf("with %s, the fingerprint of %s does not follow its pods", flags, set)
+			}
+			after.expect(t, map[string]string{"Job/logs-before POD containers args": "--template=" + role + "=" + text(after[set], path)})
+		}
+	}
+}
+
 func TestValuesReachTheirObjects(t *testing.T) {
 	t.Parallel()
 	render(t, "--set image.tag=1.0+2,oneMachine=true,zones.required=true,nodes.storage.class=ssd,control.args={--log-level=warn},gateways.hosts={*.example.com}"+

@@ -76,6 +76,9 @@ func TestChart(t *testing.T) {
 	for pod, count := range r.stopWriters() {
 		r.compare(pod, count)
 	}
+	if found, err := r.count(`namespace:=logging "container:=writer"`); found != 0 || err != nil {
+		t.Errorf("%d stored lines have the text of a query: %v", found, err)
+	}
 }
 
 func (r *rig) checkSize(nodes, shards int) {
@@ -132,6 +135,7 @@ func (r *rig) replaceBesideDeadPeer() {
 }
 
 // drainInTurn drains a node's machine, and evicts a second node at the first moment that the disruption budget allows.
+// Neither that eviction nor a rollout may start while the first node is away.
 func (r *rig) drainInTurn() {
 	evictSecond := func() error {
 		const eviction = `{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "logs-node-1"}}`
@@ -146,6 +150,16 @@ func (r *rig) drainInTurn() {
 	if err := evictSecond(); err == nil || !strings.Contains(err.Error(), "disruption budget") {
 		r.Fatalf("evicting a second node gave %v", err)
 	}
+	if err := tryHelm("--timeout 5s --set nodes.podAnnotations.roll=twice"); err == nil {
+		r.Fatal("a rollout began while a node was down")
+	}
+	r.eventually("the upgrade's reason", func() error {
+		out, err := try("", "kubectl", "-n", "logging", "logs", "job/logs-before")
+		if err == nil && !strings.Contains(out, "the rollout would stop") {
+			return errors.New(out)
+		}
+		return err
+	})
 	r.kubectl("uncordon " + machine)
 	second := r.kubectl("get pod logs-node-1 -o jsonpath={.metadata.uid}")
 	r.eventually("the second eviction", evictSecond)

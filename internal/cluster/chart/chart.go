@@ -1,7 +1,7 @@
 // Package chart has the steps that the Helm chart runs before and after each install, upgrade and rollback.
 //
-// Before keeps the credentials, and drains the nodes that a lower count is about to stop. Helm changes nothing
-// until it has succeeded. After brings the cluster's nodes and shards into line with the count.
+// Before keeps the credentials, drains the nodes that a lower count is about to stop, and waits until a rollout is safe.
+// Helm changes nothing until it has succeeded. After brings the cluster's nodes and shards into line with the count.
 // Each step looks at what there is and does what is left, so either may be stopped anywhere and run again.
 package chart
 
@@ -35,6 +35,8 @@ type Release struct {
 	// URL reaches the gateways, and Hosts are the names in their certificate.
 	URL   string
 	Hosts []string
+	// Templates has a fingerprint of the pods that each role is to have. The rollout of any other role is not waited for.
+	Templates map[string]string
 	// Dir is an empty private directory, for the credentials.
 	Dir string
 	// Say gets what the operator should know.
@@ -56,11 +58,19 @@ func (r *Release) Before(ctx context.Context) error {
 	if len(disks) == 0 {
 		return nil
 	}
+	if err := r.fitDisks(ctx, disks); err != nil {
+		return err
+	}
+	return r.awaitRollouts(ctx)
+}
+
+// fitDisks returns once the count leaves out no disk that has lines.
+func (r *Release) fitDisks(ctx context.Context, disks []int) error {
 	present := max(slices.Max(disks)+1, shardmap.Copies)
 	if present == r.Nodes {
 		return nil
 	}
-	err = r.API.Call(ctx, http.MethodGet, "/apis/apps/v1/namespaces/"+r.Namespace+"/statefulsets/"+r.Name+"-node", nil, nil)
+	_, err := r.statefulSet(ctx, "node")
 	if errors.Is(err, kube.ErrNotFound) {
 		// Fewer nodes would leave lines out. With more, a new node could take the machine that has an old one's local disk.
 		return fmt.Errorf("an earlier install has left the volumes of %d nodes; install with nodes.count=%[1]d, and then change it", present)

@@ -14,6 +14,17 @@ const PodLogs = "/var/log/pods/*/*/*[^p]"
 // PodFields gives a pod's workload and labels by its UID, if they are known. It must not wait.
 type PodFields func(uid string) (fields []line.Field, known bool)
 
+// Containers are names of containers, in whatever pod.
+type Containers []string
+
+// hasLog goes by the path alone, so its answer never depends on the API server.
+func (names Containers) hasLog(path string) bool {
+	return len(names) > 0 && slices.ContainsFunc(podPaths, func(pattern *regexp.Regexp) bool {
+		match := pattern.FindStringSubmatch(path)
+		return match != nil && slices.Contains(names, match[pattern.SubexpIndex("container")])
+	})
+}
+
 var podUID = regexp.MustCompile(`/pods/[^/_]+_[^/_]+_([^/_]+)/[^/]+/[^/]+$`)
 
 // addTo returns the fields for the lines that are read from path now. Those lines go into

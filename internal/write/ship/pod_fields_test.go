@@ -56,6 +56,23 @@ func TestLinesAreMarkedUntilTheirPodIsKnown(t *testing.T) {
 	}
 }
 
+func TestASkippedContainerIsNotSent(t *testing.T) {
+	t.Parallel()
+	r, _ := newPodRig(t)
+	r.config.Skipped = Containers{"private"}
+	const dir = "pods/shop_cart-0_1234/private/"
+	r.must(os.MkdirAll(r.path(dir), 0o700))
+	r.appendText(dir+"0.log", "a secret\n")
+	r.log(podLog, "first")
+	r.ship()
+	r.rename(dir+"0.log", dir+"0.log.20270105-100000")
+	r.gzip(dir + "0.log.20270105-100000")
+	r.appendText(dir+"0.log", "another secret\n")
+	r.log(podLog, "second")
+	r.ship()
+	r.check()
+}
+
 func TestARetryIsRecognisedAfterLabelsChange(t *testing.T) {
 	t.Parallel()
 	r, track := newPodRig(t)

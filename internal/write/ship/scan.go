@@ -234,7 +234,7 @@ func (t *tracker) list() []candidate {
 	}
 	for _, pattern := range t.patterns {
 		for _, path := range globs.expand(pattern) {
-			if path != pattern && (t.watches.isBeingSynced(path) || isStateFile(path, t.stateDir)) {
+			if t.skipped.hasLog(path) || path != pattern && (t.watches.isBeingSynced(path) || isStateFile(path, t.stateDir)) {
 				listed[path] = true
 				continue
 			}

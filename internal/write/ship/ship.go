@@ -72,6 +72,8 @@ type Config struct {
 	HostNamed bool
 	// Pods, if set, adds to the fields of each line from a pod's log.
 	Pods PodFields
+	// Skipped are the containers whose logs are not read.
+	Skipped Containers
 	// Zone is the zone of times that name none. Nil means UTC.
 	Zone *time.Location
 	// ZoneNamed says that the user chose it.
@@ -240,7 +242,7 @@ func (s *shipper) open(dir string, files patterns) error {
 	if err != nil {
 		return err
 	}
-	s.batch, s.tracker = b, &tracker{patterns: files, follow: s.Follow, fields: s.Fields, encoding: s.Encoding, patience: copyPatience, batch: b, report: s.report}
+	s.batch, s.tracker = b, &tracker{patterns: files, skipped: s.Skipped, follow: s.Follow, fields: s.Fields, encoding: s.Encoding, patience: copyPatience, batch: b, report: s.report}
 	s.tracker.stateDir, _ = filepath.Abs(s.StateDir) // It has just been read.
 	s.tracker.restore(b.state)
 	b.describe = s.tracker.describe

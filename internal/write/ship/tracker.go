@@ -38,6 +38,7 @@ const (
 // file is that cursor's, or was made from it (dated.go, copies.go and replacement.go).
 type tracker struct {
 	patterns patterns
+	skipped  Containers
 	stateDir string // absolute
 	follow   bool
 	fields   []line.Field

@@ -24,6 +24,9 @@ clusterDomain: cluster.local
 # so it does not count as ready, and no rollout or drain stops the next.
 dnsCacheSeconds: 30
 
+# An upgrade waits rather than stop a pod while another of its kind is down. Set this for one that is to mend that pod.
+rollBesideDownPods: false
+
 nodes:
   # Each takes a machine of its own. Change it with "helm upgrade", which moves the lines first.
   count: 3
@@ -81,6 +84,8 @@ control:
 # Sends the log of every pod, on every machine.
 ship:
   enabled: true
+  # Also send the gateways' logs, whose audit has everybody's queries. First route them to a dataset that few may read.
+  audit: false
   # Where each machine keeps its progress. If that is deleted, the logs that the machine still has are sent again.
   stateDir: /var/lib/shardlight-ship
   resources:

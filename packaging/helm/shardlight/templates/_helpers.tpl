@@ -20,6 +20,12 @@ labels: {{- include "shardlight.selector" . | nindent 2 }}
 https://{{ .Release.Name }}-gateway.{{ include "shardlight.domain" . }}:7480
 {{- end }}
 
+{{/* A fingerprint of all that a role's pods are made from. If it stays the same, an upgrade replaces none of them. */}}
+{{- define "shardlight.template" -}}
+{{- $common := omit .root.Values "nodes" "gateways" "control" "ship" "rollBesideDownPods" }}
+{{- list .root.Chart.Version .root.Chart.AppVersion $common (omit .values "count" "hosts" "service") | toJson | sha256sum | trunc 16 }}
+{{- end }}
+
 {{/* The part of a container that all have. */}}
 {{- define "shardlight.container" -}}
 image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion | replace "+" "_" }}"

@@ -1,6 +1,6 @@
 {{/*
 A StatefulSet of one kind of member, and its disruption budget. Beside "root", "role" and "values", the dict has
-"count", "statusPort", and the role's "own" additions: "args", "container", "mounts", "pod" and "volumes".
+"count", "statusPort", and the role's "own" additions: "args", "container", "mounts", "name", "pod" and "volumes".
 */}}
 {{- define "shardlight.member" -}}
 {{- $root := .root }}
@@ -8,7 +8,9 @@ A StatefulSet of one kind of member, and its disruption budget. Beside "root", "
 {{- $domain := printf "%s-members.%s" $name (include "shardlight.domain" $root) -}}
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {{- include "shardlight.metadata" . | nindent 2 }}
+metadata:
+  {{- include "shardlight.metadata" . | nindent 2 }}
+  annotations: {shardlight/template: {{ include "shardlight.template" . | quote }}}
 spec:
   replicas: {{ .count }}
   serviceName: {{ $name }}-members
@@ -43,7 +45,7 @@ spec:
             matchLabels: {{- include "shardlight.selector" . | nindent 14 }}
       {{- with .own.pod }}{{ toYaml . | nindent 6 }}{{ end }}
       containers:
-        - name: {{ .role }}
+        - name: {{ .own.name | default .role }}
           {{- include "shardlight.container" $root | nindent 10 }}
           args: {{ concat (list .role) (.own.args | default list) (.values.args | default list) | toJson }}
           env:

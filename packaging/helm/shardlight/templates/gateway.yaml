@@ -1,5 +1,6 @@
 {{/* Gateways keep their names and disks, since their records are what shows that two nodes' disks have gone back. */}}
 {{- define "shardlight.gateway" -}}
+name: shardlight-gateway # ship knows the audit by this name.
 args: ["--otlp-grpc-listen=:4317"]
 container:
   ports:

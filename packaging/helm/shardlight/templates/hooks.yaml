@@ -27,7 +27,8 @@ rules:
     verbs: [get, update]
   - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [list, delete]}
   - {apiGroups: [batch], resources: [jobs], resourceNames: [{{ $name }}-after], verbs: [delete]}
-  - {apiGroups: [apps], resources: [statefulsets], resourceNames: [{{ $name }}-node], verbs: [get]}
+  - {apiGroups: [apps], resources: [statefulsets], resourceNames: [{{ $name }}-control, {{ $name }}-gateway, {{ $name }}-node], verbs: [get]}
+  - {apiGroups: [""], resources: [pods], verbs: [list]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
@@ -68,6 +69,11 @@ spec:
             - --nodes={{ int $.Values.nodes.count }}
             - --url={{ include "shardlight.url" $ }}
             - {{ join "," $hosts | printf "--hosts=%s" | quote }}
+            {{- if not $.Values.rollBesideDownPods }}
+            {{- range $role, $values := dict "control" $.Values.control "gateway" $.Values.gateways "node" $.Values.nodes }}
+            - --template={{ $role }}={{ include "shardlight.template" (dict "root" $ "values" $values) }}
+            {{- end }}
+            {{- end }}
           resources:
             requests: {cpu: 10m, memory: 64Mi}
             limits: {memory: 256Mi}

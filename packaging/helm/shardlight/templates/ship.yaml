@@ -26,7 +26,8 @@ spec:
       containers:
         - name: ship
           {{- include "shardlight.container" . | nindent 10 }}
-          args: {{ concat (list "ship" "--kubernetes" "--follow" "--state=/state") (.Values.ship.args | default list) | toJson }}
+          {{- $skip := ternary list (list "--skip-container=shardlight-gateway") .Values.ship.audit }}
+          args: {{ concat (list "ship" "--kubernetes" "--follow" "--state=/state") $skip (.Values.ship.args | default list) | toJson }}
           env:
             - {name: SHARDLIGHT_KUBERNETES_NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: SHARDLIGHT_URL, value: {{ include "shardlight.url" . | quote }}}

@@ -23,6 +23,10 @@ type census struct {
 func (r *Release) takeCensus(ctx context.Context, gateway *client.Client) (census, error) {
 	cluster, err := gateway.Cluster(ctx)
 	if err != nil {
+		// No gateway is ready until all the nodes of a first install run, so the error alone would hide the cause.
+		if pending, _ := r.podsWith(ctx, condition{"PodScheduled", "False"}); len(pending) > 0 {
+			err = fmt.Errorf("there is no machine or volume for %s: %w", strings.Join(pending, ", "), err)
+		}
 		return census{}, err
 	}
 	if cluster.Controller == "" || len(cluster.Shards) == 0 {

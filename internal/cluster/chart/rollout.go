@@ -58,7 +58,7 @@ func (r *Release) checkRollouts(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		ready, err := r.readyPods(ctx)
+		ready, err := r.podsWith(ctx, condition{"Ready", "True"})
 		if err != nil {
 			return err
 		}
@@ -69,20 +69,21 @@ func (r *Release) checkRollouts(ctx context.Context) error {
 		var down []string
 		for ordinal := range set.Spec.Replicas {
 			highest = fmt.Sprintf("%s-%s-%d", r.Name, role, ordinal)
-			if !ready[highest] {
+			if !slices.Contains(ready, highest) {
 				down = append(down, highest)
 			}
 		}
-		if len(down) > 0 && ready[highest] {
+		if len(down) > 0 && slices.Contains(ready, highest) {
 			return fmt.Errorf("the rollout would stop %s while these are not ready: %s; %w", highest, strings.Join(down, ", "), errSecondPod)
 		}
 	}
 	return nil
 }
 
-// readyPods returns the names of the release's pods that are ready, and not about to stop.
-func (r *Release) readyPods(ctx context.Context) (map[string]bool, error) {
-	type condition struct{ Type, Status string }
+type condition struct{ Type, Status string }
+
+// podsWith returns the names of the release's pods that have a condition, and are not about to stop.
+func (r *Release) podsWith(ctx context.Context, wanted condition) (names []string, err error) {
 	var pods struct {
 		Items []struct {
 			kube.Meta `json:"metadata"`
@@ -90,10 +91,11 @@ func (r *Release) readyPods(ctx context.Context) (map[string]bool, error) {
 		}
 	}
 	query := url.Values{"labelSelector": {"app.kubernetes.io/instance=" + r.Name + ",app.kubernetes.io/component!=ship"}}
-	err := r.API.Call(ctx, http.MethodGet, r.path("pods?"+query.Encode()), nil, &pods)
-	ready := map[string]bool{}
+	err = r.API.Call(ctx, http.MethodGet, r.path("pods?"+query.Encode()), nil, &pods)
 	for _, pod := range pods.Items {
-		ready[pod.Name] = pod.Deleted.IsZero() && slices.Contains(pod.Status.Conditions, condition{"Ready", "True"})
+		if pod.Deleted.IsZero() && slices.Contains(pod.Status.Conditions, wanted) {
+			names = append(names, pod.Name)
+		}
 	}
-	return ready, err
+	return names, err
 }

@@ -3,11 +3,31 @@ package chart
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
+	"github.com/shardlight/shardlight/client"
 	"github.com/shardlight/shardlight/internal/base/kube/kubetest"
 )
+
+func TestAWaitNamesThePodsThatHaveNoMachine(t *testing.T) {
+	t.Parallel()
+	api := kubetest.Serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"items": [{"metadata": {"name": "logs-node-3"}, "status": {"conditions": [{"type": "PodScheduled", "status": "False"}]}}]}`)
+	}))
+	absent := httptest.NewServer(http.NotFoundHandler())
+	defer absent.Close()
+	gateway, err := client.New(client.Config{URLs: []string{absent.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer gateway.Close()
+	r := Release{API: api, Namespace: "ns", Name: "logs", Nodes: 4}
+	if err := r.settle(t.Context(), gateway); !strings.Contains(fmt.Sprint(err), "no machine or volume for logs-node-3") {
+		t.Errorf("got %v", err)
+	}
+}
 
 func TestARolloutWaitsRatherThanStopASecondPod(t *testing.T) {
 	t.Parallel()

@@ -73,7 +73,7 @@ func (r *Release) fitDisks(ctx context.Context, disks []int) error {
 	_, err := r.statefulSet(ctx, "node")
 	if errors.Is(err, kube.ErrNotFound) {
 		// Fewer nodes would leave lines out. With more, a new node could take the machine that has an old one's local disk.
-		return fmt.Errorf("an earlier install has left the volumes of %d nodes; install with nodes.count=%[1]d, and then change it", present)
+		return fmt.Errorf("an earlier install has left the volumes of %d nodes; run helm upgrade --install with nodes.count=%[1]d, and then change it", present)
 	} else if err != nil || present < r.Nodes {
 		return err
 	}

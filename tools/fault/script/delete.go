@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -129,11 +130,14 @@ func (d *Director) deleteSome(filter *history.Filter) {
 			request.Values = append(request.Values, "none-"+strconv.Itoa(i))
 		}
 	}
-	defer d.t.Begin(history.Span{Kind: history.Deletion, Filter: filter, Until: until})()
-	d.insistOnDelete(request)
+	span := history.Span{Kind: history.Deletion, Filter: filter, Until: until, Period: history.Period{From: d.t.Now(), To: math.MaxInt64}}
+	if succeeded := d.insistOnDelete(request); succeeded { // One that was given up may have taken its lines, or may yet.
+		span.To = d.t.Now()
+	}
+	d.t.AddSpan(span)
 }
 
-func (d *Director) insistOnDelete(request api.DeleteRequest) {
+func (d *Director) insistOnDelete(request api.DeleteRequest) (succeeded bool) {
 	for began := d.t.Now(); d.going(); d.sleep(time.Second) {
 		var reply api.DeleteReply
 		ctx, cancel := context.WithTimeout(d.ctx, 30*time.Second)
@@ -141,13 +145,14 @@ func (d *Director) insistOnDelete(request api.DeleteRequest) {
 		cancel()
 		d.note("  delete %s: %d lines, %v", request.Query+request.Field, reply.Lines, err)
 		if err == nil && reply.Deleted {
-			return
+			return true
 		}
 		if d.t.Now()-began > giveUpAfter {
 			d.breach("a delete failed for %v: %v", giveUpAfter, err)
 			d.check(ErrStuck)
 		}
 	}
+	return false
 }
 
 // awaitErased waits until the cluster is whole, and says that no disk has the deleted lines.

@@ -1,6 +1,6 @@
 # Rebuilding a zone's replicas beside the searches
 
-**Decision.** A learner's copy takes the processor time that searches leave, at both ends, and 8 MiB a second at least. After a zone's loss, a node takes a copy only if it can keep it for the whole retention.
+**Decision.** A learner's copy takes the processor time that searches leave, at both ends, and 4 MiB a second for each core at least. After a zone's loss, a node takes a copy only if its disk will last the retention, or a month.
 No node is quarantined for slowness while many are down or busy. Lines are still copied oldest first.
 
 ## The problem
@@ -107,3 +107,20 @@ One of those was itself robbed, and was half of the pair that held the whole fle
 - **A pair of two late nodes gets its third after 30 s,** and not 15 minutes, since its searches have nowhere else to go. Such copies are limited as planned moves are.
 
 A quiet cluster still empties a slow node, since it makes the tail. One that is always busy never does: `status` names the node, and an operator can drain it. The run on 60 machines quarantined nobody, and began seven copies before the wait was over. What they gained was not measured.
+
+## What a second reader changed
+
+These were found by reading and by arithmetic. Each has a test or a benchmark, and none was first met on a cluster.
+
+| what was wrong | now |
+| --- | --- |
+| A shard that lost a second member during its copy stayed at the least pace: hours with one replica, and no writes | A copy is paced only while two members are up |
+| The least pace was 8 MiB/s on any node. Two cores take in about 2.7 MB/s of segments at most, so eight busy ones could outrun their copies for good | It is 4 MiB/s for each core, and 8 at least |
+| The forecast took the last day's bytes for every day, but real lines shrink from 51 bytes to 29 when a day old. A full store of 14 days was said to grow by 67%. On disks sized by the manual, every copy was then refused, for good | Later days are reckoned at the bytes a line of the older segments |
+| A load of two weeks of old logs was taken for one day's lines, which is 14 times too much | Segments with no line of the last day are left out. A load that is mixed with live lines still misleads, for a day |
+| With a retention of 400 days, a disk that was 3% full could refuse a copy, while one with no retention took it | The forecast looks 30 days ahead at most |
+| With every copy refused, control sought a target for each shard twice a second: about 0.95 CPU-s a round at 2,001 nodes (`BenchmarkRefusedCopies`, a busy Xeon) | About 0.2. It is still shards times nodes |
+
+No command overrides a refusal, and `admin drain --down` does not. An operator adds nodes or shortens the retention.
+
+Two `sick-node-distant` scenes in one round of six nodes fail on 0.5.0 too (seed 41): the first node still has the one quarantine for slowness.

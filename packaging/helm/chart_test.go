@@ -142,6 +142,8 @@ func TestValuesReachTheirObjects(t *testing.T) {
 		"StatefulSet/logs-node POD containers image":                            ":1.0_2",
 		"StatefulSet/logs-node POD containers args":                             "--machine=$(POD)",
 		"StatefulSet/logs-control POD containers args":                          "[control --log-level=warn]",
+		"StatefulSet/logs-node POD containers resources":                        "map[limits:map[memory:4Gi] requests:map[cpu:100m memory:256Mi]]",
+		"StatefulSet/logs-node POD initContainers resources":                    "cpu:100m",
 		"StatefulSet/logs-node POD affinity":                                    "<nil>",
 		"StatefulSet/logs-node POD topologySpreadConstraints":                   "DoNotSchedule",
 		"StatefulSet/logs-node spec volumeClaimTemplates spec storageClassName": "ssd",

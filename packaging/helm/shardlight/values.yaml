@@ -9,7 +9,7 @@ image:
   # The names of Secrets for the registry.
   pullSecrets: []
 
-# Lets members of one kind share a machine. It is for trials, since all copies of a line can then be lost together.
+# Lets members of one kind share a machine, and request little of it. It is for trials, since all copies of a line can then be lost together.
 oneMachine: false
 
 zones:

@@ -26,6 +26,12 @@ https://{{ .Release.Name }}-gateway.{{ include "shardlight.domain" . }}:7480
 {{- list .root.Chart.Version .root.Chart.AppVersion $common (omit .values "count" "hosts" "service") | toJson | sha256sum | trunc 16 }}
 {{- end }}
 
+{{/* On one machine, the members' usual requests would add up to 9 cores and 19 GiB. */}}
+{{- define "shardlight.resources" -}}
+{{- $small := dict "requests" (dict "cpu" "100m" "memory" "256Mi") }}
+{{- merge (ternary $small dict .root.Values.oneMachine) (.values.resources | default dict) | toJson }}
+{{- end }}
+
 {{/* The part of a container that all have. */}}
 {{- define "shardlight.container" -}}
 image: "{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion | replace "+" "_" }}"

@@ -59,7 +59,7 @@ spec:
             {{- range .values.env }}
             - {{ toJson . }}
             {{- end }}
-          resources: {{ toJson .values.resources }}
+          resources: {{ include "shardlight.resources" . }}
           readinessProbe:
             httpGet: {scheme: HTTPS, port: {{ .statusPort }}, path: /ready}
             {{- if ne .role "gateway" }}

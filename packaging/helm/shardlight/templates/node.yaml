@@ -18,7 +18,7 @@ pod:
       {{- include "shardlight.container" . | nindent 6 }}
       args: [chart, zone, $(MACHINE), {{ quote .Values.zones.label }}, /tmp/zone]
       env: [{name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
-      resources: {{ toJson .Values.nodes.resources }}
+      resources: {{ include "shardlight.resources" (dict "root" . "values" .Values.nodes) }}
       volumeMounts:
         - {name: tmp, mountPath: /tmp}
         - {name: account, mountPath: /var/run/secrets/kubernetes.io/serviceaccount, readOnly: true}

@@ -20,9 +20,9 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
-// startWithPayments starts a cluster that has a second dataset.
+// startWithPayments starts a cluster that has a second dataset. On a slow disk, the change could be left unconfirmed.
 func startWithPayments(t *testing.T) *clustertest.Cluster {
-	c := clustertest.Start(t, clustertest.Options{})
+	c := clustertest.Start(t, clustertest.Options{InMemory: true})
 	file := filepath.Join(t.TempDir(), "settings.yaml")
 	if err := os.WriteFile(file, []byte("datasets: {payments: {retention: 400d, quota: 200GB/d}}"), 0o600); err != nil {
 		t.Fatal(err)

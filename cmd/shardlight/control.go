@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -27,8 +29,7 @@ func newControlCommand() *cobra.Command {
 			if config.Policy.ReplaceAfter < config.Policy.ShrinkAfter {
 				return errors.New("--replace-after must be at least " + config.Policy.ShrinkAfter.String())
 			}
-			// Members reach each other directly. etcd has no setting for that, and would follow HTTPS_PROXY.
-			if err := errors.Join(os.Setenv("NO_PROXY", "*"), os.Setenv("no_proxy", "*")); err != nil {
+			if err := ignoreProxies(); err != nil {
 				return err
 			}
 			env, err := member.Start(common)
@@ -48,4 +49,18 @@ func newControlCommand() *cobra.Command {
 	flags.BoolVar(&config.OneMachine, "one-machine", false, "record that the cluster runs on one machine")
 	_ = flags.MarkHidden("one-machine") // the flag exists
 	return cmd
+}
+
+// ignoreProxies makes members reach each other directly. etcd has no setting for that, and would follow HTTPS_PROXY.
+// Go reads those variables only once, and the MCP library has it do so before main. So the program may have to start again.
+func ignoreProxies() error {
+	proxied := cmp.Or(os.Getenv("HTTP_PROXY"), os.Getenv("http_proxy"), os.Getenv("HTTPS_PROXY"), os.Getenv("https_proxy")) != ""
+	if !proxied || os.Getenv("NO_PROXY") == "*" {
+		return nil
+	}
+	program, err := os.Executable()
+	if err := errors.Join(err, os.Setenv("NO_PROXY", "*"), os.Setenv("no_proxy", "*")); err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ())
 }

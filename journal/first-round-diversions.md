@@ -37,7 +37,7 @@ Each new batch also changes the lists of its home and its stand-in. A node that 
 | **Changed lists come unasked for 2 s** | chosen, for up to 8,192 batches a count |
 
 A home gives a 64-bit hash of each batch that is dated in the last 90 s of the count's range, or of as many of the newest as its share allows, from the count's own snapshot. The gateway looks a new batch up there. For any other batch it asks again, as before.
-Two batches with one hash would give a short count. At 100,000 comparisons a second, that takes millions of years.
+Two batches with one hash would give a short count. At 100,000 comparisons a second, that takes millions of years. A tester saw that a sender could choose two such IDs of its own in about 2^32 tries, so each node now seeds the hash at random.
 
 Eighteen nodes, two gateways and 100 senders shared four cores of a crowded Xeon. A zone was stopped. Then one node paused for 120 to 310 ms about once a second, and then another was stopped.
 Each cell is one run of 110 to 150 jobs. None of 465 answers that were checked in the last run was wrong.

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -207,6 +208,9 @@ func (h *holdings) appendIfHeld(held []int, ref line.BatchRef, index int) ([]int
 	return held, err
 }
 
+// datedSeed has its top bit set, so that replies do not differ in size from run to run.
+var datedSeed = rand.Uint64() | 1<<63
+
 // nameDated answers for the latest of the times, if the shard has too many batches in all of them.
 func nameDated(snapshot *store.Snapshot, asked msg.DatedBatches) (msg.DatedBatches, error) {
 	var refs []line.BatchRef
@@ -214,7 +218,7 @@ func nameDated(snapshot *store.Snapshot, asked msg.DatedBatches) (msg.DatedBatch
 	if !all {
 		return msg.DatedBatches{}, err
 	}
-	named := msg.DatedBatches{First: asked.First, Last: asked.Last, Most: asked.Most}
+	named := msg.DatedBatches{First: asked.First, Last: asked.Last, Most: asked.Most, Seed: datedSeed}
 	if len(refs) > asked.Most {
 		slices.SortFunc(refs, func(a, b line.BatchRef) int { return cmp.Compare(b.MinTime, a.MinTime) })
 		if refs[asked.Most].MinTime == asked.Last {

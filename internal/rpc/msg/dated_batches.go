@@ -19,13 +19,15 @@ type DatedBatches struct {
 	// Most is the number of batches that the reply may name. It is not 0 in a reply either.
 	Most   int
 	Hashes []byte
+	// Seed is that of the hashes. The node keeps it from senders, who could otherwise choose two IDs with one hash.
+	Seed uint64
 }
 
 const batchHashBytes = 8
 
 // Add names a batch.
 func (d *DatedBatches) Add(id line.BatchID) {
-	d.Hashes = binary.LittleEndian.AppendUint64(d.Hashes, xxh3.Hash(id[:]))
+	d.Hashes = binary.LittleEndian.AppendUint64(d.Hashes, xxh3.HashSeed(id[:], d.Seed))
 }
 
 // Covers reports whether a reply would name the batch, if the count included it.
@@ -35,7 +37,7 @@ func (d *DatedBatches) Covers(ref line.BatchRef) bool {
 
 // Names reports whether a reply names the batch.
 func (d *DatedBatches) Names(id line.BatchID) bool {
-	hash := xxh3.Hash(id[:])
+	hash := xxh3.HashSeed(id[:], d.Seed)
 	for rest := d.Hashes; len(rest) >= batchHashBytes; rest = rest[batchHashBytes:] {
 		if binary.LittleEndian.Uint64(rest) == hash {
 			return true
@@ -50,4 +52,5 @@ func (d *DatedBatches) Walk(c *pb.Codec) {
 	pb.Int(c, 2, &d.Last)
 	pb.Uint(c, 3, &d.Most)
 	pb.Bytes(c, 4, &d.Hashes)
+	pb.Uint(c, 5, &d.Seed)
 }

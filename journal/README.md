@@ -28,6 +28,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Match text as it is stored, and search an array before parsing it](matching-without-folding.md)
 - [Rank forms of query by cost, and fix the worst](forms-of-query.md)
 - [What a job costs a node beside matching its text](node-roofline.md)
+- [Pass over groups, and count only what has changed](flat-profile.md)
 - [Field names are merged as sorted lists, cached by the half minute, and sent only when they change](field-names.md)
 - [Day-old segments are compressed, not rebuilt](dense.md)
 - [Old segments are converted a full piece at a time, and searched in small parts until then](converting.md)
@@ -63,7 +64,12 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Why 480 machines moved twice the bytes that we predicted](stragglers-and-lulls.md)
 - [Replies are compressed as zstd or gzip](compressed-replies.md)
 - [When to hedge](hedging.md)
-- [Standbys: idle time spent on the tail](standbys.md)
+- [Race the last shards, and delete standbys](races.md)
+- [Why a lost zone cost two thirds of the capacity](following-the-mean.md)
+- [Packets under load](packets-under-load.md)
+- [A job's last milliseconds](last-milliseconds.md)
+- [Why a fifth of calm jobs took a second round](reach-on-real-batches.md)
+- [A diverted batch costs no second round, and seldom has two copies](first-round-diversions.md)
 - [Asking once for equal searches](equal-calls.md)
 - [What a shard costs a gateway](gateway-costs.md)
 - [Hedges that cannot win, and slow machines](slow-groups.md)
@@ -98,6 +104,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Rankings settle ties on the nodes, and bound sums by partition](statistics-rankings.md)
 - [Statistics take groups from streams, and values in bulk](statistics-bulk.md)
 - [A gateway sums counts, statistics and patterns in one kind of table](statistics-one-table.md)
+- [One way to sum](one-way-to-sum.md)
 - [A line's template is its own, and the gateway folds templates into patterns](patterns.md)
 - [A plan on the wire](query-plan.md)
 - [Stages that finish a question](stages.md)
@@ -133,6 +140,9 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Masks ask where a field was read from](masks-follow-origins.md)
 - [One order of precedence](precedence.md)
 - [`ship` guesses less](ship-guesses-less.md)
+- [What a line costs on its way in](a-lines-path.md)
+- [A quota, when one request has lines for several datasets](quotas-of-mixed-requests.md)
+- [Rules that sample lines and remove fields](sampling-and-removal.md)
 
 ## Replication and control
 
@@ -180,8 +190,10 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [The wait for a third copy runs from the failure](wait-from-the-failure.md)
 - [Answering with a zone down and one more node away](zone-and-a-node.md)
 - [Arbiters as built: control, writes and counts](arbiters-in-control.md)
+- [Rebuilding a zone's replicas beside the searches](gentle-copies.md)
+- [Forming 2,000 nodes, and losing a zone of them](two-thousand-nodes.md)
 
-## The page and the audit
+## The page, agents and access
 
 - [The web page](page.md)
 - [One range for an answer, and the gateway spells filters](page-one-range.md)
@@ -192,6 +204,8 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [A rule's labels are part of its alerts, and each Alertmanager is a receiver of its own](alert-routing.md)
 - [A click takes its number along](page-clicks.md)
 - [Live begins at the press, by rewinding the tail](live-rewinds.md)
+- [Tools for agents](agents.md)
+- [Kubernetes](kubernetes.md)
 
 ## Testing and measuring
 
@@ -223,6 +237,8 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Suspected bugs that were left as they are](ruled-out.md)
 - [What receipts and the new readings cost a search and a write](costs-of-0.4.0.md)
 - [What a node gained in 0.5.0, and what it cost](costs-of-0.5.0.md)
+- [What a node gained in 0.6.0, and what it cost](costs-of-0.6.0.md)
+- [An independent check of the promises, before 0.6.0](promise-check.md)
 - [Checking receipts with two models and the simulation](checking-receipts.md)
 - [Statistics in the simulation and the fault tool](simulated-sums.md)
 - [Generate accents, many programs, and pastes from anywhere](honest-generator.md)
@@ -239,3 +255,4 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [A copy that has not expired is not renewed](renewals.md)
 - [A retry is bound to its first try](first-tries.md)
 - [Why 0.3.3 reads lines as 0.3.2 does](sixth-reading.md)
+- [Standbys: idle time spent on the tail](standbys.md)

@@ -25,7 +25,7 @@ var errAllSilent = fmt.Errorf("%w, and no other answers", errSilent)
 // sent again, so an answer comes from one gateway, and an overloaded cluster has no second copy to serve.
 //
 // If nobody answers, the read ends probeTimeout after its timeout, or twice that while it has
-// spares, whose probes need new connections. See journal/bug-client-outwaits-its-timeout.md.
+// spares, whose probes need new connections. See journal/bugs/fixed/bug-client-outwaits-its-timeout.md.
 //
 // A nil watchdog does nothing.
 type watchdog struct {

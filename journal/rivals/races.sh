@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: races.sh SHARDLIGHT LOAD
-# 24 nodes with a core each and shallow shards. A spinner robs four of them. journal/races.md has the results.
+# 24 nodes with a core each and shallow shards. A spinner robs four of them. journal/searching/races.md has the results.
 set -uo pipefail
 bin=$1 load=$2 dir=$(mktemp -d) pids=() nodes=() port=${PORT:-20000} cores=${CORES:-24} others=${OTHERS:-24-31} skip=0
 trap 'kill -9 "${pids[@]}" 2>/dev/null; rm -rf "$dir"' EXIT

@@ -11,7 +11,7 @@
 //	108 ms  A is avoided, and the request may move to B
 //
 // An avoided server is probed again while it is wanted, and gets no request until it keeps up.
-// journal/sick-machines.md has the measurements.
+// journal/searching/sick-machines.md has the measurements.
 package failover
 
 import (

@@ -1,6 +1,6 @@
 // Package fair decides who goes next when a resource is short. Memory, processor
 // time, a node's write window and search admission all use its one Queue, each
-// with its own unit of cost. journal/admission.md lists them.
+// with its own unit of cost. journal/searching/admission.md lists them.
 package fair
 
 import (

@@ -41,7 +41,7 @@ func (r *hugeRange) nextPage(heldBytes, aheadBytes int64) (page uintptr, ok bool
 // TouchAhead has the system provide the pages of PreferHugePages shortly before the heap grows into them, until ctx ends.
 //
 // Where a virtual machine gets its memory only on first touch, a huge page takes milliseconds. Otherwise whichever
-// search allocates next would wait for that, and all others that allocate meanwhile. See journal/first-touch.md.
+// search allocates next would wait for that, and all others that allocate meanwhile. See journal/searching/first-touch.md.
 func TouchAhead(ctx context.Context) {
 	const leastAhead, mostAhead = 8 << 20, 48 << 20
 	for last := readMemory().HeldBytes; sleep.For(ctx, reviewEvery); {

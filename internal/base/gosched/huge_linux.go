@@ -14,7 +14,7 @@ import (
 //
 // Some systems do that for every program, but others only on request, and the runtime makes none. So this
 // marks the addresses of a large object that it never touches, and frees it. The runtime keeps
-// the mapping, and always uses the lowest free addresses first. See journal/huge-pages.md.
+// the mapping, and always uses the lowest free addresses first. See journal/searching/huge-pages.md.
 func PreferHugePages(bytes int) {
 	first := adviseHuge(untouched(bytes))
 	debug.FreeOSMemory()

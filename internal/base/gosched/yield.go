@@ -45,7 +45,7 @@ func GiveWayFor(most time.Duration) {
 // awaitOthers returns after the runtime's next poll.
 //
 // Gosched alone never polls. A sleep does, but the runtime rounds the shortest one up to a
-// millisecond, for which the processor then stands idle. journal/yield.md has the measurements.
+// millisecond, for which the processor then stands idle. journal/storage/yield.md has the measurements.
 func awaitOthers() {
 	b, ok := spareBells.Get().(*bell)
 	if !ok {

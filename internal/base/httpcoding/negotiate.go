@@ -1,7 +1,7 @@
 // Package httpcoding compresses HTTP replies as zstd or gzip, and reads them back.
 //
 // A compressed reply is one zstd frame or one gzip member, since some clients stop after the first.
-// Whatever the handler has flushed can be decoded at once. See journal/compressed-replies.md.
+// Whatever the handler has flushed can be decoded at once. See journal/searching/compressed-replies.md.
 package httpcoding
 
 import (

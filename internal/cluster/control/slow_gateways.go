@@ -21,7 +21,7 @@ const (
 )
 
 // slowGateways decides which gateways are far slower than the others, and so refuse reads. One decider sees
-// them all, so it can keep those to a minority. See journal/sick-machines.md.
+// them all, so it can keep those to a minority. See journal/searching/sick-machines.md.
 type slowGateways map[string]*gatewayPace
 
 type gatewayPace struct {

@@ -9,7 +9,7 @@ import (
 // A node that has taken over the replicas of a dead one in its zone fills sooner than the others, and balancing
 // cannot help if only that zone keeps the shards in three. A full disk would leave all of its shards at once.
 // So a crowded node sheds them one at a time to the other zones, and balancing brings them back when there is room.
-// See journal/bug-repair-fills-a-disk.md.
+// See journal/bugs/fixed/bug-repair-fills-a-disk.md.
 
 // mayShed reports whether the replica on from, one of members, should move to the node to, though the shard loses a zone.
 func (r *round) mayShed(l *layout, shard int, members []nodeID, from, to nodeID) bool {

@@ -9,7 +9,7 @@ import (
 
 // Every wait before a dropped node is replaced runs from one time: when the node failed, on the map's
 // RepairClock. Nothing that happens to other nodes or to the shard moves that time. Control stores it in
-// the map, so the next planner goes on from it. journal/wait-from-the-failure.md has the reasons.
+// the map, so the next planner goes on from it. journal/cluster/wait-from-the-failure.md has the reasons.
 //
 // A node has failed once it has been out of service for ShrinkAfter. It is back once no shard lacks it,
 // or once it has been in service for ReplaceAfter. So a node that crashes at each start cannot put off its replacement.

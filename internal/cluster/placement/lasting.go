@@ -8,7 +8,7 @@ import (
 
 // When a zone is gone, the others take half as many replicas again, and no node is left to shed them to. A young cluster
 // has the room for that today, and would then fill all its disks at once. So such a copy must fit once the shards are
-// fully grown. Two replicas on disks with room are worth more than three that take no writes. See journal/gentle-copies.md.
+// fully grown. Two replicas on disks with room are worth more than three that take no writes. See journal/cluster/gentle-copies.md.
 
 // grownSize returns what a replica of the shard will take when it has the lines of a whole retention, or in a month if that is sooner.
 func (v View) grownSize(shard int) uint64 {

@@ -9,7 +9,7 @@ import (
 
 // A node's peers are the nodes with which it shares a shard. With two, failures seldom meet in a shard. But searches then cannot
 // leave a group of three, so the slowest group sets the whole cluster's capacity. With six, they flow from a slow node to its peers,
-// and on to theirs. See journal/six-peers.md.
+// and on to theirs. See journal/cluster/six-peers.md.
 
 // nodesPerCopyset keeps a node's peers to a fifth of the cluster, so that is the most often that a second failure meets the first.
 const nodesPerCopyset = 10

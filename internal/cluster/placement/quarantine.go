@@ -8,7 +8,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
-// journal/sick-machines.md has the reasons for these.
+// journal/searching/sick-machines.md has the reasons for these.
 const (
 	// At most one node in this many is in each kind of quarantine, so a wrong diagnosis costs few copies.
 	nodesPerQuarantine = 20

@@ -111,7 +111,7 @@ func (r *round) spares(s shardmap.Shard, from nodeID) (spares []nodeID) {
 }
 
 // hasSubstitute reports whether a spare could have from's place, and the shard span as many zones.
-// A poor replica in a third zone is worth more than a good one that fails with another: see journal/bug-zone-outages-move-replicas.md.
+// A poor replica in a third zone is worth more than a good one that fails with another: see journal/bugs/fixed/bug-zone-outages-move-replicas.md.
 func (r *round) hasSubstitute(s shardmap.Shard, from nodeID) bool {
 	addsZone := func(n nodeID) bool {
 		return !slices.ContainsFunc(s.Members, func(member nodeID) bool { return member != from && r.Map.Node(member).Zone == r.Map.Node(n).Zone })

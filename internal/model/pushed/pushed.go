@@ -4,7 +4,7 @@
 //	text      {"ts":"2027-01-05T10:00:00Z","msg":"paid","order":{"id":77}}
 //	skeleton  {"ts":"<TimeField>","msg":"<message>","order":{"id":<order.id>}}
 //
-// docs/formats/segment.md specifies them, and journal/pushed-text.md has the other options.
+// docs/formats/segment.md specifies them, and journal/queries/pushed-text.md has the other options.
 package pushed
 
 import (

@@ -10,7 +10,7 @@ import (
 )
 
 // A label was given with its line, or set by a stage, or else read from the text by ingest. Loki has only the first
-// two kinds, so one of the third must never change what a parser gives. See journal/pushed-labels.md.
+// two kinds, so one of the third must never change what a parser gives. See journal/queries/pushed-labels.md.
 
 // origins says where the labels of the current line come from.
 type origins struct {

@@ -11,7 +11,7 @@ import (
 //
 // Only the nodes see a caller's work through all gateways, so they say who is heavy. Their word comes with the replies,
 // so a caller may have only one search running as a light one, or lightAllowance of them once it has been proven light.
-// journal/fair-callers.md has the measurements.
+// journal/searching/fair-callers.md has the measurements.
 
 const (
 	// lightAllowance is eight cheap searches. None counts for over half of it, so one costly search does not hold up its caller's cheap ones.

@@ -6,7 +6,7 @@ import (
 )
 
 // An overload is severe while over severeFrom of the searches of about the last severityWindow were refused.
-// Waiting then saves few of them. journal/busy-groups.md has the measurements.
+// Waiting then saves few of them. journal/searching/busy-groups.md has the measurements.
 const severeFrom, severityWindow = 0.15, 2 * time.Second
 
 // severity tells a large overload from a small one. Type excess cannot, since even a small one refuses dozens of searches in a row.

@@ -4,7 +4,7 @@ import "time"
 
 // A stream's first round asks every shard, and cannot yield, since the stream may yet be the search for one rare ID.
 // So streams that have pacedFrom of patience take turns to begin, with about pacedRequests open between them.
-// journal/exports.md has the measurements.
+// journal/searching/exports.md has the measurements.
 const pacedFrom, pacedRequests = 2 * time.Second, 1200
 
 // hasTurn reports whether a paced stream may begin. The limit rises as its patience runs out, so that none is refused for it.

@@ -6,7 +6,7 @@
 // the states on its disk, for when no other copy is left (disk.go).
 //
 // A gateway that cannot reach the controller cannot tell who else is alive. It then also runs the rules for which it is next
-// in line. Notices may so come twice, and the states are merged afterwards. journal/alert-rules.md has the reasons.
+// in line. Notices may so come twice, and the states are merged afterwards. journal/interfaces/alert-rules.md has the reasons.
 package alerting
 
 import (

@@ -10,7 +10,7 @@ import (
 
 // While batches are being diverted, nearly every count meets one that the gateway has not heard of, or has a list that a node
 // has not seen. Neither needs a second round. A home that has lately diverted names its newest batches in its first reply,
-// and a list that has just changed comes with the first request. journal/first-round-diversions.md has the measurements.
+// and a list that has just changed comes with the first request. journal/searching/first-round-diversions.md has the measurements.
 
 const (
 	// A home names its batches for DivertingFor after one of them was last found on a stand-in.

@@ -9,7 +9,7 @@ import (
 )
 
 // Where field names hold IDs, a shard's list changes with nearly every batch, but by only a few names.
-// So a node keeps the lists that it has sent, and sends the changes. See journal/first-round-bytes.md.
+// So a node keeps the lists that it has sent, and sends the changes. See journal/searching/first-round-bytes.md.
 //
 // maxSentBytes holds about 200 lists of a thousand names, and maxSentLists bounds the search for one.
 const maxSentBytes, maxSentLists = 8 << 20, 1024

@@ -10,7 +10,7 @@ import (
 // one replica's caches stay warm. A job waits for the busiest node, so that is given as few shards as can be.
 //
 // A member that has been dropped keeps its place until it is replaced. No other shard then moves,
-// and the survivors share its searches. See journal/sick-machines.md.
+// and the survivors share its searches. See journal/searching/sick-machines.md.
 func preferences(shards []shardmap.Shard) [][]shardmap.NodeID {
 	a := assignment{choices: make([][]shardmap.NodeID, len(shards)), served: map[shardmap.NodeID][]int{}}
 	for i := range shards {

@@ -12,7 +12,7 @@ import (
 )
 
 // Packets are a third of a busy node's work. So while the nodes have queues or little time to spare, a gateway's first rounds wait a little for
-// each other, and leave together as a train. They then share their packets and barriers. journal/packets-under-load.md has the measurements.
+// each other, and leave together as a train. They then share their packets and barriers. journal/searching/packets-under-load.md has the measurements.
 //
 // The searches wait before their rounds begin. So the wait is not taken for a slow shard, and no other message's write takes part of a train along.
 const (

@@ -18,7 +18,7 @@ import (
 //	shard 3  ================:=====|    :    the horizon
 //
 // Lines past the horizon would only lie in memory, so a shard stops there, and the rest of its credit comes back.
-// journal/exports.md has the measurements.
+// journal/searching/exports.md has the measurements.
 
 const (
 	// firstBudgetBytes is doubled, up to the merge's share, while the reader has to wait for the shards.

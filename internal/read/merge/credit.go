@@ -21,7 +21,7 @@ type Grant struct {
 	Horizon    line.Key
 }
 
-// journal/credit.md has the measurements behind these.
+// journal/searching/credit.md has the measurements behind these.
 const (
 	// MaxNarrowLines is the largest limit for which the merge tracks a cut-off.
 	// Past it, credit flows as it does with no limit.

@@ -4,7 +4,7 @@
 //
 // A relay decides nothing, and decodes neither requests nor replies. Hedging,
 // credit and the merge stay with the gateway, whose hedges go round a stuck
-// relay. journal/tree.md has the measurements.
+// relay. journal/searching/tree.md has the measurements.
 package relay
 
 import (

@@ -9,7 +9,7 @@ import (
 )
 
 // A relay adds a round trip to every search, and spares the gateway about 80 µs a node. That pays from minNodes.
-// Where nodes share machines the trip is mostly within one, and it pays from minNodesSharing. See journal/early-start.md.
+// Where nodes share machines the trip is mostly within one, and it pays from minNodesSharing. See journal/searching/early-start.md.
 const minNodes, minNodesSharing = 96, 30
 
 // Sectors divides the nodes into sets that relay for each other. None has more

@@ -12,7 +12,7 @@ import (
 // Each reply says how much work is waiting on its node. The searches of all gateways wait
 // in one queue, so a gateway learns of the others' load as well as its own.
 
-// A node counts as busy for busyFor after it has reported a backlog of busyFrom. journal/fleet-overload.md has the measurements.
+// A node counts as busy for busyFor after it has reported a backlog of busyFrom. journal/storage/fleet-overload.md has the measurements.
 const busyFrom, busyFor = 5 * time.Millisecond, 400 * time.Millisecond
 
 // It matters that a caller is heavy only on a node with a backlog of heavyFrom.

@@ -17,7 +17,7 @@ import (
 //
 // Searches move only towards the shorter backlog, so busy nodes never swap shards, and a group that is evenly
 // overloaded moves nothing. All gateways hear the same backlogs, so they agree on the shares without talking.
-// journal/balance.md has the measurements.
+// journal/searching/balance.md has the measurements.
 const (
 	// evenWithin is the difference in pressure that moves nothing. Each unit beyond it moves sharePerUnit of the searches.
 	evenWithin, sharePerUnit = 0.25, 0.5

@@ -11,7 +11,7 @@ import (
 // that its host has robbed makes progress, and may still take many times as long as the others.
 //
 // None of that draws on the budget. How many are raced follows from the search's own replies, each of which says whether its
-// node has time to spare. So it falls with the first search that meets busy nodes. journal/races.md has the measurements.
+// node has time to spare. So it falls with the first search that meets busy nodes. journal/searching/races.md has the measurements.
 //
 //	replies from nodes with time    shards that are raced
 //	100%                            the last 30%

@@ -10,7 +10,7 @@ import (
 // A shard's hedges are charged to it, and one that wins is refunded. Every
 // roundsPerLoss rounds pay for one that does not. So where all replicas are slow,
 // hedges add an eighth to their load at most, and they can work off a backlog.
-// journal/slow-groups.md has the measurements.
+// journal/searching/slow-groups.md has the measurements.
 const (
 	roundsPerLoss = 8
 	// These are how many hedges may be unpaid for before each kind of attempt is

@@ -2,7 +2,7 @@ package scatter
 
 import "time"
 
-// journal/hedging.md has the measurements behind these.
+// journal/searching/hedging.md has the measurements behind these.
 const (
 	// minDelay is added to every hedge delay. Below it, scheduling noise rules.
 	minDelay = 2 * time.Millisecond

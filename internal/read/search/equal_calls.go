@@ -19,7 +19,7 @@ import (
 // its leader, asks the shards, and the others are sent its answer.
 //
 // A call joins a flight only while the leader has asked no shard and read no clock. All that the answer rests on then
-// comes after the call's arrival, as if it had asked for itself. Call.closeDoor ends that time. See journal/equal-calls.md.
+// comes after the call's arrival, as if it had asked for itself. Call.closeDoor ends that time. See journal/searching/equal-calls.md.
 //
 // So calls meet while a leader waits for admission. On busy nodes, a leader also waits a little for an equal call that is
 // running. No other call waits for anything, and one whose flight gives no answer goes on by itself.

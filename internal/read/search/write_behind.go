@@ -33,7 +33,7 @@ type compressingSink interface {
 }
 
 // writeBehind sends buffers from a goroutine of its own. For a stream that costs as much as the merge,
-// and for an overview's compressed lines as much as the sums that follow them. See journal/last-milliseconds.md.
+// and for an overview's compressed lines as much as the sums that follow them. See journal/searching/last-milliseconds.md.
 type writeBehind struct {
 	full, empty chan []byte
 	failure     atomic.Pointer[error]

@@ -12,7 +12,7 @@ import (
 
 // Streams would take every processor and link that they can get. So a gateway's streams share a rate of credit, which
 // falls as its other searches spend more time waiting for those. From mostWaiting of the time on, it is the least rate.
-// If they wait half as much, it is eight times that. journal/exports.md has the measurements.
+// If they wait half as much, it is eight times that. journal/searching/exports.md has the measurements.
 const (
 	// leastBytesPerCore, a second, takes about a tenth of a gateway's core.
 	leastBytesPerCore = 24 << 20

@@ -12,7 +12,7 @@ import (
 const batchFrom, maxBatchWait = 8 * time.Millisecond, 12 * time.Millisecond
 
 // arrivals lets the requests that come to a busy node share their barriers, which are about half of its packets.
-// They would have spent the wait in the queue anyway. A barrier that is sent later proves no less. See journal/busy-groups.md.
+// They would have spent the wait in the queue anyway. A barrier that is sent later proves no less. See journal/searching/busy-groups.md.
 type arrivals struct {
 	after func(time.Duration, func()) // as in Config
 

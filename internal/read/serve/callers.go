@@ -8,7 +8,7 @@ import (
 
 // A node hears every search of its shards, by whichever gateway, so it is the one place that knows what each caller costs.
 // A caller is heavy while it has lately had over half as much work as the typical caller, where each caller counts by
-// its work. Work that is still waiting counts too, so a flood shows at once. The others are light, and go first. journal/fair-callers.md has the measurements.
+// its work. Work that is still waiting counts too, so a flood shows at once. The others are light, and go first. journal/searching/fair-callers.md has the measurements.
 //
 //	the callers' shares of the work    the typical share    heavy
 //	100%                               100%                 that one

@@ -12,7 +12,7 @@ import (
 // earlyStart lets a request work while its barrier is under way, so that it takes the longer of the two and not their sum.
 // Whichever of them ends last sends the reply. If the barrier finds that the snapshot may lack a saved line, or
 // shows a deleted one, the work starts over on a new snapshot, where it finds most of its matches remembered.
-// See journal/early-start.md.
+// See journal/searching/early-start.md.
 type earlyStart struct {
 	// store is nil unless the request has started early. deletions is how many its snapshot hides. Only the barrier's events use these.
 	store     *store.Store

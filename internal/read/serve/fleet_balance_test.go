@@ -33,7 +33,7 @@ type unevenScene struct {
 	load float64
 	// change alters a group at unevenStart, and returns the least that the sum of its speeds will be.
 	change func(m *model, group []*modelNode) float64
-	// measured takes the round trips and the cost of a moved search from journal/busy-groups.md.
+	// measured takes the round trips and the cost of a moved search from journal/searching/busy-groups.md.
 	measured bool
 	// third, unless it is 0, is given to model.overlap.
 	third int

@@ -13,9 +13,9 @@ import (
 	"github.com/shardlight/shardlight/internal/read/scatter"
 )
 
-// hostedWorld is fitted to the 477 virtual machines of journal/where-the-time-goes.md. Nodes have two processors, which their hosts
+// hostedWorld is fitted to the 477 virtual machines of journal/testing/where-the-time-goes.md. Nodes have two processors, which their hosts
 // take away in spells. First rounds go through relays, each request has a barrier, and a popular query is cheap where it was lately asked.
-// journal/following-the-mean.md compares it with that fleet.
+// journal/searching/following-the-mean.md compares it with that fleet.
 type hostedWorld struct {
 	*model
 	// rng is the world's own, so that rival policies meet the same machines and searches.
@@ -318,7 +318,7 @@ func (w *hostedWorld) idle(over time.Duration) (share float64, work time.Duratio
 	return share / up, work / time.Duration(len(w.nodes))
 }
 
-// BenchmarkHostedFleet takes a seed for each iteration. journal/following-the-mean.md has the results.
+// BenchmarkHostedFleet takes a seed for each iteration. journal/searching/following-the-mean.md has the results.
 func BenchmarkHostedFleet(b *testing.B) {
 	for _, scene := range []struct {
 		name string

@@ -56,7 +56,7 @@ func (m *model) partPeers() {
 	}
 }
 
-// robbedScene offers a load to nodes with six peers, whose hosts take time from them as journal/where-the-time-goes.md
+// robbedScene offers a load to nodes with six peers, whose hosts take time from them as journal/testing/where-the-time-goes.md
 // found. The load is a share of all the machines' speed, at the cost of a warm replica.
 type robbedScene struct {
 	nodes int
@@ -108,7 +108,7 @@ func (c robbedScene) runModel(seed uint64) (*model, *modelTally) {
 	return m, counted
 }
 
-// BenchmarkRobbedMachines takes a seed for each iteration. journal/standbys.md has the results.
+// BenchmarkRobbedMachines takes a seed for each iteration. journal/replaced/standbys.md has the results.
 func BenchmarkRobbedMachines(b *testing.B) {
 	for _, c := range []robbedScene{{load: 0.5}, {load: 0.65}, {load: 0.75}, {load: 0.5, zoneDown: true}, {load: 0.65, zoneDown: true}, {load: 0.75, zoneDown: true}} {
 		c.nodes = 150
@@ -117,7 +117,7 @@ func BenchmarkRobbedMachines(b *testing.B) {
 }
 
 // BenchmarkOverlappingPlacement compares separate groups with placements in which load can pass from node to node.
-// Each gets the same searches and machines. journal/cold-replicas.md has the results.
+// Each gets the same searches and machines. journal/searching/cold-replicas.md has the results.
 func BenchmarkOverlappingPlacement(b *testing.B) {
 	for _, c := range []unevenScene{{name: "uneven", change: unchanged}, {name: "dead", change: oneDies}} {
 		c.gateways, c.measured = 2, true

@@ -65,7 +65,7 @@ func (m *model) hedgedIn(from, to time.Duration) int {
 	return end - first
 }
 
-// BenchmarkRaces takes a seed for each iteration. journal/races.md has the results.
+// BenchmarkRaces takes a seed for each iteration. journal/searching/races.md has the results.
 func BenchmarkRaces(b *testing.B) {
 	for _, c := range []robbedScene{{load: 0.12}, {load: 0.12, zoneDown: true}, {load: 0.3}, {load: 0.5}} {
 		for _, c.races = range []bool{false, true} {

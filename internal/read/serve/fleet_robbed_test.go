@@ -39,7 +39,7 @@ func TestTheQueueOfARobbedGroupStaysShortInAnOverload(t *testing.T) {
 			r := c.run(1)
 			t.Log(r)
 			median := 250 * time.Millisecond
-			if c.name == "both of a pair" { // It misses that. See journal/rushes.md.
+			if c.name == "both of a pair" { // It misses that. See journal/searching/rushes.md.
 				median = 320 * time.Millisecond
 			}
 			if r.partial > 0 || r.wait(0.5) > median || r.whole() < 0.5 {

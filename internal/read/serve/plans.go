@@ -16,7 +16,7 @@ import (
 
 // Most queries are used for a moment: by the parts and rounds of one search, on each of the node's shards.
 // Others are asked again and again, as in an outage. Those have room of their own, which the rest cannot take.
-// See journal/node-roofline.md.
+// See journal/storage/node-roofline.md.
 const (
 	maxNewBytes = 64 << 20
 	// New plans stay after their searches, to be narrowed or asked again, within a share of the room and of maxNewBytes.

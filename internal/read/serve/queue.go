@@ -29,7 +29,7 @@ const (
 	// so the round that was late first takes three turns in four from those of its own tier, and one in four from those
 	// of a cheaper tier. It takes none from quick searches until they have a backlog of standingFrom.
 	// In one of those turns, a cheap search is late from its start. Otherwise one that has dropped a class would wait
-	// for a whole busy spell, and those are the slowest jobs. See journal/busy-groups.md.
+	// for a whole busy spell, and those are the slowest jobs. See journal/searching/busy-groups.md.
 	// A heavy caller's late round takes only one turn in four from light ones, and a light caller's long search takes one from heavy ones.
 	lateAfter    = 6
 	standingFrom = 20 * time.Millisecond

@@ -32,7 +32,7 @@ func present(clock, to int64, recent []store.RecentBatch) int64 {
 
 // reach is how far a first scan goes beyond its credit, so that no second round is needed.
 // Batches are spread evenly over the shards, so a shard's own histogram tells it roughly
-// where the lines of all shards reach the limit. journal/overview.md has the measurements.
+// where the lines of all shards reach the limit. journal/searching/overview.md has the measurements.
 type reach struct {
 	// Lines with times from first to last are given.
 	first, last int64
@@ -83,7 +83,7 @@ func (r *reach) isTooFar(time int64, given, credit int) bool {
 }
 
 // hasFewClumps reports whether the shard's lines are only a few clumps, of the size that those given have come in, as one request's are.
-// Its rate then says little of the other shards, most of which may have none. See journal/six-hundred-shards.md.
+// Its rate then says little of the other shards, most of which may have none. See journal/searching/six-hundred-shards.md.
 func (r *reach) hasFewClumps() bool {
 	const few = 8
 	clump := float64(r.share.squares) / float64(max(r.share.lines, 1))

@@ -12,7 +12,7 @@ import (
 
 // Of 600 shards' first credits, five lines in six are not needed. A shard whose matches come steadily can tell which:
 // it works out an age within which the other shards almost surely have enough, and holds back what is older.
-// A wrong guess costs a round, and never a line. journal/first-round-bytes.md has the measurements.
+// A wrong guess costs a round, and never a line. journal/searching/first-round-bytes.md has the measurements.
 const (
 	// The shards are to send at least limitMargin times the limit, at a rate that is sureDeviations below this one's.
 	limitMargin, sureDeviations = 1.6, 3
@@ -103,7 +103,7 @@ func (r *reach) limit(scan *msg.Scan, rate steadyRate, to, clock int64, recent [
 	if newest-float64(to) < float64(lateBy) {
 		newest = min(newest, float64(to))
 	}
-	surely := newest - float64(clockError) - lullShare*d.span // See journal/stragglers-and-lulls.md.
+	surely := newest - float64(clockError) - lullShare*d.span // See journal/searching/stragglers-and-lulls.md.
 	firstAge := max(0, surely-float64(to))
 	// worth is for how long lines would have to be stored in full, for enough of them.
 	worth := limitMargin * float64(scan.Limit) / float64(scan.Shards) / rate.lines

@@ -13,7 +13,7 @@ const secondRoundChance = 0.01
 //
 // Each batch falls on a shard at random. So of 500 lines from as many batches, one shard of three has 167, and
 // seldom over 200. If they come twenty to a batch, it may have 330. The lines that a shard has given show which is the case.
-// journal/page-lines.md has the measurements.
+// journal/searching/page-lines.md has the measurements.
 type share struct {
 	limit, shards float64
 	// byBatch counts the lines that have been given. lines is the sum of those counts, and squares that of their squares.

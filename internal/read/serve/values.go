@@ -12,7 +12,7 @@ import (
 // counts the fields of the later ones too, and leaves their tallies in the session. A tally whose reply
 // was cut short stays there for the second round. So a page's values take one pass over its matches.
 //
-// If the tally fails, the job becomes a countJob. See journal/value-numbers.md.
+// If the tally fails, the job becomes a countJob. See journal/storage/value-numbers.md.
 type valuesJob struct {
 	request  *msg.Count
 	question tallyQuestion

@@ -19,7 +19,7 @@ import (
 // Every shard sees most of the hosts, and spelling them all would take 34 MB a page. So a gateway lists the values
 // that it has been sent, in a dictionary, and passes that on with later requests, a part at a time. A node packs the counts
 // of the values that it has been given, and spells any others as usual. No answer depends on how much either side knows.
-// Once both know it all, a list is the true top of all values, in one round. See journal/first-round-bytes.md.
+// Once both know it all, a list is the true top of all values, in one round. See journal/searching/first-round-bytes.md.
 const (
 	maxDictionaries = 16
 	// The shards' requests share teachBytes for new values, and their replies share packedBytes, or take maxShardPackedBytes each if that is less.

@@ -10,7 +10,7 @@ import (
 )
 
 // The highest sums of very many groups take two rounds. The first adds up the ceilings of the groups' partitions, as in
-// agg/ceilings.go. The second sums the groups of the highest partitions. See journal/statistics-rankings.md.
+// agg/ceilings.go. The second sums the groups of the highest partitions. See journal/queries/statistics-rankings.md.
 
 const (
 	// A shard with over manySums cells makes that worth trying.

@@ -38,7 +38,7 @@ type tally struct {
 const absentSeries = -1
 
 // A histogram has few values and steps, and every shard gives most of them. Gathering those in arrays
-// saves looking each up for every shard: see journal/statistics-one-table.md.
+// saves looking each up for every shard: see journal/queries/statistics-one-table.md.
 const maxPendingSeries, maxPendingSteps = 64, 1024
 
 // series is one value's counts. The value lies in its tally's memory.

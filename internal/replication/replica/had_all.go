@@ -15,7 +15,7 @@ import (
 //	a peer lists      7   8            the snapshot will do
 //	a peer lists      7   8   9        it will not, whoever brought 9
 //
-// journal/early-start.md has the measurements.
+// journal/searching/early-start.md has the measurements.
 
 // readStart is how the replica stood when a read began.
 type readStart struct {

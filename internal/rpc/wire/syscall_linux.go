@@ -9,7 +9,7 @@ import (
 
 // The sockets are non-blocking, so these calls need not tell Go's scheduler.
 // Telling it wakes the runtime's monitor thread, which in a mostly idle node
-// costs more than the request itself. See journal/transport.md.
+// costs more than the request itself. See journal/cluster/transport.md.
 
 func readNow(fd uintptr, p []byte) (int, error)  { return rawIO(syscall.SYS_READ, fd, p) }
 func writeNow(fd uintptr, p []byte) (int, error) { return rawIO(syscall.SYS_WRITE, fd, p) }

@@ -37,7 +37,7 @@ const (
 
 // health measures what this gateway adds to a search, and keeps control's verdict on that. The measure is an echo from
 // a node, timed from when it was due. It grows with a wait for a processor and with a slow or lossy network,
-// and not with the cost of queries or the nodes' queues. See journal/sick-machines.md.
+// and not with the cost of queries or the nodes' queues. See journal/searching/sick-machines.md.
 type health struct {
 	log *slog.Logger
 

@@ -7,12 +7,12 @@ import (
 )
 
 // oversubscribed reports whether there are so many nodes for each core that waking
-// their threads costs more than their work. journal/merge.md has the measurements.
+// their threads costs more than their work. journal/searching/merge.md has the measurements.
 func oversubscribed(nodes, cores int) bool { return nodes >= max(100, 4*cores) }
 
 // These are how late a member's timers may fire. Go's monitor thread otherwise wakes every 70 µs while
 // the member runs, or only waits for a core. Other nodes get no slack, since the monitor is
-// what frees their processors from waits for the disk. See journal/new-query.md.
+// what frees their processors from waits for the disk. See journal/searching/new-query.md.
 const (
 	oversubscribedSlack = time.Millisecond
 	// usualSlack is for gateways and control members, as in packaging/systemd/timer-slack.conf.

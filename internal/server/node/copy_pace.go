@@ -16,7 +16,7 @@ import (
 	"github.com/shardlight/shardlight/internal/storage/store"
 )
 
-// journal/gentle-copies.md has the measurements behind these.
+// journal/cluster/gentle-copies.md has the measurements behind these.
 const (
 	// leastCopyBytes a second for each processor, and for two at least, go each way whatever the load.
 	// That is several times what those processors can take in, so every copy ends.

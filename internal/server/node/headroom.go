@@ -6,7 +6,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// journal/admit-by-cost.md has the measurements behind these.
+// journal/searching/admit-by-cost.md has the measurements behind these.
 const (
 	// busyShare is how much of its processors a node that is being searched may use before it slows senders.
 	busyShare = 0.7

@@ -21,7 +21,7 @@ func (n *Node) boundMemory(ctx context.Context) {
 		n.stores.SetCacheRoom(cacheBytes)
 		budget := min(heapBytes, heap.LimitFor(heapBudget(cached, segment.BuildingBytes())))
 		// From 95% of its limit the runtime gives back scattered pages. So where searches need huge
-		// ones, collections keep the heap within the budget, and the limit lies further off. See journal/huge-pages.md.
+		// ones, collections keep the heap within the budget, and the limit lies further off. See journal/searching/huge-pages.md.
 		gosched.LimitGarbage(budget - budget/20 - heap.InUseBytes)
 		return min(heapBytes, budget+int64(cached/2))
 	})

@@ -50,7 +50,7 @@ type Config struct {
 	// RunDir is a directory in memory, for the replicas' receipts. If it is empty, none are kept.
 	RunDir string
 	// ReadyOnceWhole makes /ready a sign that another node may be stopped. It is off because a node that starts beside a dead
-	// one then stays unready while it serves. Turn it on where readiness paces restarts. See journal/kubernetes.md.
+	// one then stays unready while it serves. Turn it on where readiness paces restarts. See journal/interfaces/kubernetes.md.
 	ReadyOnceWhole bool
 }
 

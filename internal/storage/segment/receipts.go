@@ -8,7 +8,7 @@ import (
 
 // Nearly every table has receipts, so a search must not leave them out as it does another dataset: finding a dataset's rows reads the
 // batch of every row, which costs several times the search. A receipt has a tombstone's one field, and the index finds that.
-// See journal/keeping-receipts.md.
+// See journal/ingest/keeping-receipts.md.
 
 // receiptRows is the key of a table's receipts in recentDatasetRows. No list of datasets equals it.
 const receiptRows line.DatasetList = "<receipts>"

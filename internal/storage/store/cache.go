@@ -30,7 +30,7 @@ func (h *Shared) SetCacheRoom(bytes int64) {
 const inFlightBytes = 96 << 20
 
 // cacheLimit lets a cache pass its size only so far that it neither slows senders nor leaves
-// the collector short. That matters most to a node which has taken over a lost zone's searches. See journal/spare-cache.md.
+// the collector short. That matters most to a node which has taken over a lost zone's searches. See journal/searching/spare-cache.md.
 func cacheLimit(roomBytes, sizeBytes int64) int64 {
 	const untouchedBytes = inFlightBytes + 64<<20
 	return max(min(roomBytes, sizeBytes), roomBytes-untouchedBytes)

@@ -6,7 +6,7 @@ import (
 	"github.com/shardlight/shardlight/internal/base/gosched"
 )
 
-// This file keeps a flood of writes from slowing searches. journal/replays.md has the measurements.
+// This file keeps a flood of writes from slowing searches. journal/storage/replays.md has the measurements.
 
 // leadFullness is how full a table may get before the last one is sealed, while the node is searched or short of memory.
 // Live logs take longer to fill so much than a patient seal does to end.

@@ -5,10 +5,10 @@ import "github.com/shardlight/shardlight/internal/storage/segment"
 // A search costs something in each segment, however small, and up to a dozen small ones wait for the
 // next merge. So a replica that is searched enough to pay for it first joins them into quarters of a full segment.
 // Their lines are then rewritten twice. Three quarters and a little more make a full segment, whether or not
-// the searches go on, so the segments that stay are as large as ever. See journal/ordinary-job.md.
+// the searches go on, so the segments that stay are as large as ever. See journal/searching/ordinary-job.md.
 //
 // By the time that a rush has paid for a merge, there is no processor for it. And a replica that takes over from a lost
-// zone has had no searches. So once any replica of a node is searched often, all merge early while it is calm. See journal/rushes.md.
+// zone has had no searches. So once any replica of a node is searched often, all merge early while it is calm. See journal/searching/rushes.md.
 
 // searchesPerRewrite is how many recent searches must each be spared a segment, to pay for rewriting a sealed table. A page makes four.
 const searchesPerRewrite = 12_000

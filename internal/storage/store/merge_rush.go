@@ -10,7 +10,7 @@ import (
 )
 
 // A merge takes a tenth of a busy node, and its memory comes out of the cache. So none begins in a rush of searches, and one that
-// has begun is dropped. A merge that only paused would keep its memory. journal/rushes.md has the measurements.
+// has begun is dropped. A merge that only paused would keep its memory. journal/searching/rushes.md has the measurements.
 //
 // Small segments pile up meanwhile, and every search pays for each. That bounds the wait:
 //

@@ -9,7 +9,7 @@ import (
 
 // A fifth of a processor is enough to overload a node whose searches take nine tenths of its time, and every job then waits
 // for that node. So seals and merges first make do with the time that searches leave. If they have not caught up
-// after a while, they take their share, until they have had a rest. journal/cold-replicas.md has the measurements.
+// after a while, they take their share, until they have had a rest. journal/searching/cold-replicas.md has the measurements.
 const (
 	// A busy replica fills a table in 30 s, and has enough for a merge every 6 minutes.
 	sealPatience, mergePatience = 3 * time.Second, 30 * time.Second

@@ -20,7 +20,7 @@ func WarmBytes() int64 {
 
 // warmer reads the newest segments of the stores that have just been opened into the system's page cache.
 // After a reboot, searches would fetch most of those bytes a page at a time, which takes ten times as long.
-// Nothing depends on it, so it ignores errors. journal/warming.md has the measurements.
+// Nothing depends on it, so it ignores errors. journal/searching/warming.md has the measurements.
 type warmer struct {
 	mu sync.Mutex
 	// bytesLeft is how much more may be read in the life of the process.

@@ -3,7 +3,6 @@ package known
 import (
 	"flag"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,7 +11,7 @@ import (
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite journal/bugs.md from the bugs' own files")
+var update = flag.Bool("update", false, "rewrite journal/bugs/README.md from the bugs' own files")
 
 const root = "../../.."
 
@@ -22,11 +21,19 @@ var states = []string{"open", "cannot be fixed", "not reproduced", "undecidable"
 var (
 	headPattern = regexp.MustCompile(`\A# (.+)\n\s*State: (` + strings.Join(states, "|") + `)\b`)
 	callPattern = regexp.MustCompile(`(?m)^\s*(?:[^/\s].*)?known\.(?:Intermittent)?Bug\(\s*\w+,\s*"([^"]+)"`)
-	linkPattern = regexp.MustCompile(`\(\.\./journal/(bug-[^)#]+)`)
+	linkPattern = regexp.MustCompile(`\(\.\./journal/bugs/\w+/(bug-[^)#]+)`)
 )
 
 // A bug is what the top of its journal file says.
 type bug struct{ file, title, state string }
+
+// folder is the one under journal/bugs in which the bug's file belongs.
+func (b bug) folder() string {
+	if b.state == "fixed" || b.state == "undecidable" {
+		return b.state
+	}
+	return "open"
+}
 
 func read(t *testing.T, path string) string {
 	t.Helper()
@@ -39,7 +46,7 @@ func read(t *testing.T, path string) string {
 
 func readBugs(t *testing.T) (bugs []bug) {
 	t.Helper()
-	paths, err := filepath.Glob(root + "/journal/bug-*.md")
+	paths, err := filepath.Glob(root + "/journal/bugs/*/*.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,7 +56,11 @@ func readBugs(t *testing.T) (bugs []bug) {
 			t.Errorf("%s must start with a title, and then \"State:\" and one of %q", path, states)
 			continue
 		}
-		bugs = append(bugs, bug{file: filepath.Base(path), title: head[1], state: head[2]})
+		b := bug{file: filepath.Base(path), title: head[1], state: head[2]}
+		if filepath.Base(filepath.Dir(path)) != b.folder() {
+			t.Errorf("%s belongs in journal/bugs/%s", path, b.folder())
+		}
+		bugs = append(bugs, b)
 	}
 	return bugs
 }
@@ -62,7 +73,7 @@ func index(bugs []bug) string {
 		var lines []string
 		for _, b := range bugs {
 			if b.state == state {
-				lines = append(lines, fmt.Sprintf("- [%s](%s)\n", b.title, b.file))
+				lines = append(lines, fmt.Sprintf("- [%s](%s/%s)\n", b.title, b.folder(), b.file))
 			}
 		}
 		if len(lines) > 0 {
@@ -73,7 +84,7 @@ func index(bugs []bug) string {
 }
 
 func TestTheIndexListsEveryBug(t *testing.T) {
-	const path = root + "/journal/bugs.md"
+	const path = root + "/journal/bugs/README.md"
 	want := index(readBugs(t))
 	if *update {
 		if err := os.WriteFile(path, []byte(want), 0o644); err != nil {
@@ -81,7 +92,7 @@ func TestTheIndexListsEveryBug(t *testing.T) {
 		}
 	}
 	if read(t, path) != want {
-		t.Error("journal/bugs.md is out of date: run go generate ./internal/testing/known")
+		t.Error("journal/bugs/README.md is out of date: run go generate ./internal/testing/known")
 	}
 }
 
@@ -99,32 +110,19 @@ func checkNames(t *testing.T, something string, pattern *regexp.Regexp, text str
 	}
 	for _, file := range unfixed {
 		if !slices.Contains(named, file) {
-			t.Errorf("journal/%s is not fixed, so %s must name it", file, something)
+			t.Errorf("%s is not fixed, so %s must name it", file, something)
 		}
 	}
 	for _, file := range named {
 		if !slices.Contains(unfixed, file) {
-			t.Errorf("%s names journal/%s, which is not open or does not exist", something, file)
+			t.Errorf("%s names %s, which is not open or does not exist", something, file)
 		}
 	}
 }
 
 func TestEveryOpenBugHasATest(t *testing.T) {
 	var tests strings.Builder
-	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return err
-		case path != root && (entry.Name() == "node_modules" || entry.IsDir() && strings.HasPrefix(entry.Name(), ".")):
-			return filepath.SkipDir
-		case strings.HasSuffix(path, "_test.go"):
-			tests.WriteString(read(t, path))
-		}
-		return nil
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	eachFile(t, "_test.go", func(_, text string) { tests.WriteString(text) })
 	checkNames(t, "a call of known.Bug", callPattern, tests.String(), "open", "cannot be fixed")
 }
 

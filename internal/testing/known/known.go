@@ -35,12 +35,12 @@ const strictVariable = "SHARDLIGHT_STRICT"
 var patience = 2 * time.Minute
 
 // Bug runs body, which must fail because of the bug that journalFile describes.
-// journalFile is a literal name in the journal folder. The call must be the last thing that
+// journalFile is a literal name in journal/bugs/open. The call must be the last thing that
 // its test or subtest does, and whatever comes before it runs twice.
 func Bug(t *testing.T, journalFile string, body func(t *testing.T)) {
 	t.Helper()
 	if run(t, journalFile, body) {
-		t.Errorf("the bug in journal/%s no longer shows. If it is fixed, unwrap this test and close the bug, as docs/testing.md says", journalFile)
+		t.Errorf("the bug in journal/bugs/open/%s no longer shows. If it is fixed, unwrap this test and close the bug, as docs/testing.md says", journalFile)
 	}
 }
 
@@ -57,13 +57,13 @@ func run(t *testing.T, journalFile string, body func(t *testing.T)) (hid bool) {
 		t.Skip("-short runs no test that is expected to fail")
 	}
 	if os.Getenv(strictVariable) != "" {
-		t.Logf("known bug: journal/%s", journalFile)
+		t.Logf("known bug: journal/bugs/open/%s", journalFile)
 		body(t)
 		return false
 	}
 	output, err := runApart(t)
 	result := verdict(t.Name(), output, err)
-	t.Logf("known bug journal/%s: %s\n%s", journalFile, result, quote(output))
+	t.Logf("known bug journal/bugs/open/%s: %s\n%s", journalFile, result, quote(output))
 	return result == didNotShow
 }
 

@@ -53,7 +53,7 @@ func TestABugFailsItsTestOnlyIfItMustShowAndDoesNot(t *testing.T) {
 			if (err != nil) != fails || strings.Contains(output, "no longer shows") != fails {
 				t.Errorf("%s, with a body that %s, ends with %v:\n%s", test, name, err, output)
 			}
-			for _, want := range append(wants, "journal/bug-example.md") {
+			for _, want := range append(wants, "journal/bugs/open/bug-example.md") {
 				if !strings.Contains(output, want) {
 					t.Errorf("%s, with a body that %s: %q is not in:\n%s", test, name, want, output)
 				}

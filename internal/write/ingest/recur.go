@@ -23,7 +23,7 @@ var timeBuffers = sync.Pool{New: func() any { return new([]int64) }}
 // Whole seconds count for nothing, since jobs on many hosts start in the same one. Nanoseconds, where counters and
 // a float's error lie, count only beside irregular microseconds, or as the jitter of a clock that was read for line after line.
 //
-// In doubt the answer is false, which can only store a retry twice. journal/own-keys.md has the measures that were tried.
+// In doubt the answer is false, which can only store a retry twice. journal/ingest/own-keys.md has the measures that were tried.
 func CannotRecur(records []line.Record) bool {
 	buffer := timeBuffers.Get().(*[]int64)
 	defer timeBuffers.Put(buffer)

@@ -28,7 +28,7 @@
 //     A receipt that never got so far is harmless: the next try either adopts it, or saves a later one, and the latest counts.
 //
 // A receipt only chooses batch IDs, and never stands for lines: each try writes all of them. So a receipt that is lost,
-// or has expired, can repeat lines but not lose any. The same goes for the one race that is left, in journal/retry-receipts.md.
+// or has expired, can repeat lines but not lose any. The same goes for the one race that is left, in journal/ingest/retry-receipts.md.
 //
 // Lines that a plan dropped are in no batch. After a change they form a piece of their own, with its own identity and receipt.
 //

@@ -17,7 +17,7 @@ import (
 //	other shippers     they send in order, and discard a request after some refusals. So one that uses several datasets is not held
 //	                   while one that it still uses has room. Its requests need not mix them, since they share one queue
 //
-// journal/quotas-of-mixed-requests.md has the other options.
+// journal/ingest/quotas-of-mixed-requests.md has the other options.
 
 const (
 	// habitsLast is how long a sender is known to use a dataset.

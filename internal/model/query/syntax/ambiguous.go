@@ -10,7 +10,7 @@ import (
 )
 
 // Some forms have two readings, and Parse takes the one that their writer seldom means. Stored queries rely on that
-// reading, so Parse keeps it. A new query is refused instead. See journal/ambiguous-queries.md.
+// reading, so Parse keeps it. A new query is refused instead. See journal/queries/ambiguous-queries.md.
 
 // ambiguity is one such form, with an edit that spells its likely meaning, and one that spells how Parse reads it.
 type ambiguity struct {

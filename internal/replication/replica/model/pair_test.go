@@ -12,7 +12,7 @@ import (
 )
 
 // The pair model compares designs by which a shard that has shrunk to A and B could answer while one of the two is away.
-// journal/zone-and-a-node.md describes them, and says which was chosen.
+// journal/cluster/zone-and-a-node.md describes them, and says which was chosen.
 // This file has what they share: today's protocol, with one batch. The main model checks a proof's two rounds,
 // so here a proof is one step, which takes an incarnation above all earlier ones.
 //

@@ -36,7 +36,7 @@ func (s *Segment) WriteDense(w io.Writer, pause query.Pause) (err error) {
 	return dense.finish(out, w)
 }
 
-// busyRanges returns the arrays that nearly every count reads, whatever its query. See journal/days.md.
+// busyRanges returns the arrays that nearly every count reads, whatever its query. See journal/storage/days.md.
 func (d *directory) busyRanges() []page.Range {
 	busy := []page.Range{d.intervalOf.Range(), d.streams.Range(), d.streamRows.Range()}
 	for i := range d.columns {

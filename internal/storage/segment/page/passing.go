@@ -1,7 +1,7 @@
 package page
 
 // A search over hours reads far more than the cache holds. If such searches are frequent, they would still displace
-// much of the last half hour. So for large items, their uses count as if they had been long ago. See journal/days.md.
+// much of the last half hour. So for large items, their uses count as if they had been long ago. See journal/storage/days.md.
 const (
 	// passingLag, in pieces of work, is some thousands of searches.
 	passingLag = 1 << 18

@@ -1,6 +1,6 @@
 package page
 
-// A full cache weighs what its items save. journal/ordinary-job.md has the measurements.
+// A full cache weighs what its items save. journal/searching/ordinary-job.md has the measurements.
 
 // standing is when an item was last used, for the choice of a victim.
 // A derived item saves far more for its bytes than a chunk does, so it ages more slowly.

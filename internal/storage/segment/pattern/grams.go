@@ -17,7 +17,7 @@ import (
 //
 // A gram is four consecutive digits of an ID. A zone is consecutive blocks that have half of all the possible grams,
 // and the index has a bit for each zone and gram. So a piece of six digits, with its three grams, leaves one zone in
-// eight to be read, and each further digit halves that. journal/pieces-of-ids.md has the price.
+// eight to be read, and each further digit halves that. journal/storage/pieces-of-ids.md has the price.
 type Grams struct {
 	// Zones has the offset at which each zone starts, and then the end of the last. A block is in the zone of its far area, if any.
 	Zones packed.Array

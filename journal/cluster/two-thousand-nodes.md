@@ -69,3 +69,22 @@ The median took 300 ms and the worst 1,361, on cores that others shared. No fixe
 **2,001 real agents in one process,** with real control and no replicas, had all joined 5 s after the election. They then **did not finish forming in 150 s,** on eight cores that others shared.
 Each agent needs at least 60 CPU-ms for the maps of a forming, so heartbeats came late. Control marked nodes down and up, which made 700 maps and more work, and changed hands three times. That reading is from control's counters, and not from a profile.
 This is 250 nodes a core, so it says little of a fleet. But nothing slows the maps when members fall behind on them, and a starved cluster may stay so. Sending a node no further map until it has reported the last would be the thing to try.
+
+## 2,013 processes on 33 machines
+
+Each machine had 8 cores and 61 nodes, with `GOMAXPROCS=1` and TLS. Control and three gateways had machines of their own. The build was `168e5323`.
+
+**It formed in 10, 13 and 12 s, in three starts of three.** Control sent 192 to 196 MB and made 66 to 70 maps. The controller took 260 MB, and a gateway peaked at 600.
+
+Then 10 jobs a second ran on 3,000 container lines a shard, with 1% of requests stalling, and one zone's 671 processes were killed.
+
+| | jobs | complete | p50 ms |
+| --- | --- | --- | --- |
+| calm | 305 | 100%, with a p99 of 256 ms | 122 |
+| the first 10 s of the loss | 103 | **52%** | 1,284 |
+| the next 50 s | 482 | **97.1%** | 205 |
+
+None of 4,260 checked answers was wrong. Control sent 36 MB in the 50 s after the loss, in 139 maps.
+
+**So the goal of complete jobs through the loss is missed.** The suspect is the 61 nodes on a machine, which each decode and store every map: one machine's load average was 33 on its 8 cores, and control marked some living nodes down and up again.
+That is not proved. 477 nodes with a machine each lost no job when their zone stopped. A loss's maps cost a node 90 to 140 ms of CPU with edits, where they cost 25 to 40 before, so fewer and cheaper maps are the thing to try.

@@ -158,6 +158,9 @@ A calm job is 6 times its limit. With all zones up the fleet is now full on the 
 5. **The slowest jobs are costly queries on a cold or robbed machine:** 46 ms of CPU where the typical shard needed 6, and three to eight times as long by the clock.
 6. **Acknowledgements were slow for 25 s after the bulk load,** with a median of 4.7 s in the first 15, where the first run had 0.2 s. This has not been traced. The suspects are diversions from nodes that are busy merging, and the six gateways, one of which lost 39% of its time. [A later look](../searching/first-round-diversions.md) points to the senders' machines.
 
+Later study corrected parts of this list. A claim needed no barrier ([races](../searching/races.md)). The cap on shares was not the limit, but [one robbed pair](../searching/following-the-mean.md) was.
+All 17 quarantines came [before the zone went](../cluster/gentle-copies.md). The slow acknowledgements [followed two of the sending machines](../searching/first-round-diversions.md).
+
 ## Release 0.6.0
 
 ### The questions
@@ -165,3 +168,79 @@ A calm job is 6 times its limit. With all zones up the fleet is now full on the 
 1. Races, trains and the new balance were tuned in a model and on one crowded machine. Do they gain on machines that are really robbed, with a real network? Sixty nodes can show that, with both releases on the same hosts. The same run measures a zone's rebuild.
 2. Once that run's finds are fixed, what does the full fleet serve with a zone down, and what stands in the way then?
 3. Do 2,000 nodes form in a minute, and stay complete through a zone's loss? They do not fit one machine's memory and cores.
+
+### Sixty nodes: one run after another misleads
+
+We first ran `f466bffb` and then 0.5.0 on the same 69 machines, each with 3.6 million lines a shard. The new build lost: offered 600 jobs a second, it completed 84% with a median of 276 ms, and the old one all of them in 91.
+But the hosts had stolen 15% of the nodes' time during the first run, and 7% during the second, eight minutes later. **The same hosts are not the same machines a few minutes apart.**
+
+So we ran both clusters at once, on another 69 machines, and sent the jobs to each in turn for 8 s. Both took lines throughout, and a shard had 2.4 million. A third set of gateways had no [trains](../searching/packets-under-load.md). Each cell has two turns.
+
+| offered | 0.5.0 | `e223430e` | and no trains |
+| --- | --- | --- | --- |
+| 50 a second: p50 ms | 63, 75 | 67, 52 | 61, 53 |
+| 300: p50 ms | 146, 175 | 95, 129 | 73, 83 |
+| 700: complete | 70%, 53% | 63%, 67% | 65%, 61% |
+| a zone down, 250: complete | 100%, 89% | 70%, 89% | 89%, 87% |
+| a zone down, 600: complete | 37%, 50% | 52%, 80% | 56%, 59% |
+
+The new cluster had twice the turns, and so warmer caches. It is no slower, and little more can be said. On sixty nodes, trains cost 20 to 45 ms and gained no capacity that these turns can show. The two experiments took 100 core-hours.
+
+### The full fleet
+
+`94cd9664` ran on 477 nodes, as above. **These hosts stole only 2 to 3% of the mean machine's time, against 9% for 0.5.0, which flatters the new build.** The run cannot separate that from the changes.
+Our first try began after its start time, so no lines were sent, and we loaded the fleet again. Both tries together took 630 core-hours.
+
+| | calm, 50/s: typical | slowest 1% | 300/s: typical | slowest 1% | a zone down, 50/s: typical | a zone down, 500/s: typical |
+| --- | --- | --- | --- | --- | --- | --- |
+| **the job took** (0.5.0) | **46** (69) | **98** (264) | **93** (137) | **416** (877) | **52** (91) | **237** (317) |
+| **the limit** | **11** | **11** | **11** | **11** | **11** | **11** |
+| jobs complete | 100% | | 100% | | 100% | 81% (39) |
+| *asking the shards:* half had answered | 14 | 30 | 34 | 49 | 17 | 76 |
+| 90% had | 21 | 44 | 46 | 94 | 25 | 106 |
+| the last had | 37 | 74 | 81 | 366 | 43 | 225 |
+| **the long tail** | **16** (25) | **30** (179) | **35** (70) | **272** (608) | **19** (46) | **119** (185) |
+| *asking again* | 1 | 12 | 0 | 37 | 1 | 2 |
+| *merging, writing, and reaching the client* | 10 | 16 | 12 | 22 | 9 | 12 |
+| waiting for a train, which the times above include | 0 | 0 | 8 | 5 | 0 | 23 |
+| the first 90%: computing | 1.4 | 2.9 | 1.1 | 11 | 1.6 | 1.2 |
+| on disk, or off the processor in mid-turn | 0.1 | 0.1 | 0.5 | 4.9 | 0.4 | 0.4 |
+| sending: the gateway's encoding, the network and the relay | 9.2 | 22 | 15 | 17 | 10 | 26 |
+| waiting: for the relay's bundle | 0.9 | 0.9 | 3.3 | 3.0 | 1.0 | 6.4 |
+| for the peer's barrier | 1.3 | 1.0 | 2.2 | 0.9 | 1.6 | 0.9 |
+| for other jobs | 0.3 | 0.4 | 3.0 | 7.5 | 0.8 | 16 |
+| the last shard: a fault, and the wait to hedge | 16 | 35 | 34 | 111 | 16 | 76 |
+| more work: its CPU | 2.7 | 8.3 | 2.8 | 34 | 3.2 | 2.8 |
+| a slower machine: work beyond its CPU | 0.7 | 6.1 | 4.2 | 114 | 1.7 | 3.0 |
+| waiting for other jobs | 0.9 | 1.6 | 15 | 92 | 3.5 | 102 |
+| waiting for its peer | 2.6 | 0.1 | 3.6 | 0 | 8.6 | 0.5 |
+| node machines, % of the time: computing | 16 | | 33 | | 18 | 49 |
+| in the node's system calls | 5 | | 9 | | 5 | 8 |
+| sending: the tunnels and the rest of the kernel | 6 | | 16 | | 6 | 12 |
+| on disk | 1 | | 2 | | 1 | 2 |
+| stolen by the host | 2 | | 3 | | 2 | 3 |
+| idle | 71 | | 37 | | 68 | 27 |
+| the 5% of machines most often last: their share of last answers | 24% | | 27% | | 47% | 39% |
+| their time stolen; idle | 5; 66 | | 10; 24 | | 11; 50 | 14; 14 |
+
+The calm column is again the later of two stretches. The earlier one, which began under a minute after the bulk load, took 61 ms, and 231 for its slowest 1%. [Scale](../../docs/scale.md) has every phase, and the check of the answers.
+
+**Trains gain on the full fleet,** in neighbouring turns with a zone down. So they stay, although sixty nodes showed only their cost.
+
+| a zone down | with trains | without |
+| --- | --- | --- |
+| offered 300: complete, and p50 ms | 100%, 153 | 97.8%, 241 |
+| offered 500: complete | 81% | 71% |
+| the tunnels' and the kernel's share of a machine | 12% | 19% |
+| the try with no lines being sent, offered 500: complete | 88% | 68% |
+
+### What stands in the way now
+
+A calm job is 4 times its limit. With a zone down the fleet serves 395 jobs a second, which is 0.62 of the 637 that it serves with all zones up, so capacity now follows the number of machines.
+
+1. **A quarter of the machines' time is idle when jobs are refused.** With a zone down and 500 offered, the mean machine was 27% idle, and the 5% that were most often last were 14% idle. By arithmetic, a little over half of that idle time would reach 500. We have not traced why admission stops there. The slowest shard's queue of 100 ms is the suspect.
+2. **The outage mix gains nothing from its repeats.** It completed 406 a second, and the plain mix 395, although most of its questions have been asked before. Equal searches share only within one gateway, and only before the first has left. Nobody has profiled what a repeated question costs a node.
+3. **The node's own computing is now most of a machine's work:** 49 points of the 71 that are busy. [The search's profile is flat](../storage/flat-profile.md).
+4. **Under load the hedge leaves late again,** after 34 to 76 ms, since races give way. The slowest 1% at 300 a second are costly queries that take four times their CPU by the clock.
+5. **Acknowledgements have long tails that the searches do not share.** The p99 was 1.9 s in the later calm stretch, and 9.6 s just after the bulk load. One of the three sending machines had most of the latter. With a node away it was 1.2 s, while one gateway lost 45% of its time. None of this is traced.
+6. **Second rounds** are 14% when calm, 22 to 30% with a zone down, and 52% with one more node away. Four fifths of the searches for one host need one. In the try with no lines being sent, 58 to 67% of calm jobs had one, so a range that ends in a quiet spell defeats [the estimate of reach](../searching/reach-on-real-batches.md).

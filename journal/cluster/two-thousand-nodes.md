@@ -88,3 +88,7 @@ None of 4,260 checked answers was wrong. Control sent 36 MB in the 50 s after th
 
 **So the goal of complete jobs through the loss is missed.** The suspect is the 61 nodes on a machine, which each decode and store every map: one machine's load average was 33 on its 8 cores, and control marked some living nodes down and up again.
 That is not proved. 477 nodes with a machine each lost no job when their zone stopped. A loss's maps cost a node 90 to 140 ms of CPU with edits, where they cost 25 to 40 before, so fewer and cheaper maps are the thing to try.
+
+## The basis of the sizes for 5 million lines a second
+
+A node then takes 2,500 lines a second, and was measured at 9,600 in a bulk load. A gateway takes about 100,000, and was 70% busy at 160,000. Each gateway keeps two connections to every node.

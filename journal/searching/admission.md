@@ -241,3 +241,77 @@ The tests below repeat each trial, under the same cap on memory.
 ```sh
 go test ./internal/server/gateway -run 'Limit|Slow|Noisy' -v -parallel 1
 ```
+
+## The rules as of 0.6.0
+
+The manual gave these details until it was shortened.
+
+### A search
+
+Nodes report how much work is waiting on them, and a gateway admits a search only while every shard's replicas have room. So the slowest group of replicas sets the capacity, and there is no rate to configure.
+Costly searches are refused before cheap ones.
+
+Near capacity, searches wait for up to a quarter of their `timeout`. In a lasting overload, the excess is refused almost at once, the nodes' queues are halved, and the rest are answered whole.
+
+A search that turns out too costly for the room that is left is refused at its deadline, under `nodes_full`. It is partial instead if its own work took half of its `timeout`, it met only one other search, or it has begun to send lines.
+So is one that lacks only shards whose replicas are all eight times too slow, if those are at most a twentieth of the shards.
+
+**Equal searches share one answer,** if they reach a gateway before the first of them has asked any shard, and their callers may read the same datasets. So each still has every line that was saved before it was sent. Exports are never shared.
+While nodes are busy, a search that finds an equal one running waits for more, for up to a sixteenth of its `timeout`, or 250 ms. `search_shared_total` counts the searches that were spared.
+A large cluster's other searches then wait up to 16 ms for each other, to share packets.
+
+**From 24 shards up, a quick search races its last shards on other replicas,** if there is a machine for every two shards. So a stalled or slow machine delays it less. Idle nodes race the last 30%, and busy ones the last 3%. A node with a queue of 20 ms gets no races.
+Give gateways `--no-races` where idle processors are not free, as on machines with CPU credits.
+
+### Callers
+
+**The heaviest callers are refused first.** Each node measures the work that every token or engineer has lately cost it, through all gateways. Without credentials, it goes by address.
+A caller with under half of the typical share is *light*. Its searches go first on the nodes, and a gateway admits up to eight of them at once, however much work the others have waiting.
+The heavy callers divide the rest by cost, and their long sums give way to a gateway's other work. A token has one share, however many addresses use it, so give each team and script its own.
+Alert rules always count as light at a gateway, and have eight shares of its queue.
+
+### A node
+
+A node runs searches in turns of about a millisecond, cheapest first. Exports get what is left. A shard's searches normally go to one replica, whose caches stay warm, and the others take a share when it falls behind.
+
+**Merges wait while searches keep the processors about 80% busy,** and one that has begun is dropped, which frees its memory. They go on after 15 minutes, or once a replica has 20 small segments.
+The replica that takes the searches goes on from 8, after 30 s, since each segment adds to the cost of every search.
+
+**After a start,** a node reads its replicas' last 35 minutes of segments into the page cache, up to a third of its memory limit or 2 GiB.
+The replica that is searched most goes first. Until it has finished, gateways prefer its peers, unless those are down or busy.
+
+### A write
+
+A node slows senders by holding back its replies, while it is behind with writing segments or needs its processors for searches. Small requests are exempt, so quiet senders stay quick.
+While searches queue, a backlog's writes and seals stand aside for up to 200 ms, and then take a fifth of a processor each.
+A sender that has waited too long is [told to retry](../../docs/ingest.md#back-pressure).
+
+## What each mechanism gains
+
+| mechanism | figure | with it | without it |
+| --- | --- | --- | --- |
+| the search window | share of capacity that is answered in full, in a model at 3 times the capacity | 92 to 100%, or 70% if a search costs 250 ms | |
+| the nodes' backlogs | admitted searches that are partial, in a model of a fleet with 9 gateways at 3 times the capacity | under 0.1% | 26% |
+| shares by backlog, and later hedges | searches refused, in a model at 85% of the sum of a group's speeds | 0 to 6% | 5 to 12% |
+| headroom for searches | jobs' p99 beside a flat-out replay, on nodes of one core; lines a second | 101 ms; 46,000 | 658 ms; 131,000 |
+| light callers first | another caller's jobs that are complete, beside 200 heavy queries in flight | 100% | 74 to 80% |
+| warming | time until no job is refused, after every node has restarted cold | 2 s | 8 s or more |
+| twice the patience | share of capacity that is served | 88 to 121% | 80% |
+| the fair queue | quiet senders' median wait, beside 4,000 senders with backlogs | 173 ms | 18.8 s |
+| the exemption of small batches | the p99 of that wait | 366 ms | 1,016 ms |
+| pacing of decoding and searches | short deadlines missed | none | 3, by up to 485 ms |
+| pacing of accepts and handshakes | runs that missed a deadline | none of 2 | 2 of 4 |
+| an earlier summary | short deadlines missed | none | 1, by 189 ms |
+| a shared rate for streams | searches' p99, beside 20 exports | 178 ms | over 2 s |
+| held replies | searches that were not served, 5 s after a flood | none | 151 |
+
+On 8 cores, the p99 of quiet senders' wait is 92 ms, or 121 ms through a proxy. Probing a busy replica showed no clear gain or loss. The other mechanisms have not been measured alone.
+
+The gains are mostly from single runs of [the overload scenes](../storage/fleet-overload.md#the-overload-scenes-and-three-nodes), on 4 cores of a machine that was busy with other work, so they show
+large effects only. The journal lists each run: of [the queue](../searching/admission.md), [callers](../searching/fair-callers.md), [backlogs and headroom](../searching/admit-by-cost.md), [shares](../searching/balance.md), and [warming](../searching/warming.md). The model's and the quiet senders' figures come from:
+
+```sh
+go test ./internal/read/admit -v -run 'Overload|Miss'
+go test ./internal/read/serve -run '^$' -bench Fleet -benchtime 1x
+go test ./internal/server/gateway -run '^$' -bench QuietSenders -benchtime 1x
+```

@@ -69,7 +69,7 @@ The collector, with 192 MiB of headroom, takes 1 to 4%.
 
 ## Before these changes
 
-These runs had the method of [the present ones](../../docs/performance.md#jobs-a-second-on-ascii-lines), on a somewhat slower host: release 0.2.0 is in brackets there too.
+These runs had the method of [the later ones](../testing/costs-of-0.6.0.md#jobs-a-second-on-ascii-lines), on a somewhat slower host: release 0.2.0 is in brackets there too.
 
 | | plain | container | untidy | goal |
 | --- | --- | --- | --- | --- |

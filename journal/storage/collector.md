@@ -41,3 +41,9 @@ nothing for the gateway's peak.
 | Merging early | a replica that serves over about 100 pages a second first joins its sealed tables into quarters of a segment. That rewrites their lines once more, and makes each search about 8% cheaper |
 | Compressing | a segment that is a day old is rewritten once, in a denser form that is slower to search, unless it will expire within 6 hours |
 | Scrub | reads every file at 8 MiB/s, 10 to 20 minutes after start, and then after each rest of 12 to 24 hours |
+
+## Where a node's memory goes, as of 0.6.0
+
+A node aims at a third of that limit, or 1 GiB if that is more. Its cache takes up to a sixth of the limit, and the matches of repeated queries about a twentieth. Near its aim, the node gives up most of that, and slows senders sooner. With over 8 replicas for each GiB of its aim, it seals smaller tables, and so merges more.
+
+With a limit of 2 GiB or more, a node asks Linux for transparent huge pages.

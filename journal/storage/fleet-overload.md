@@ -109,3 +109,36 @@ A second cluster ran these in turn. It had the rule for the last four batches, b
 
 The fault tool's [overload scenes](../../docs/overload.md#measured) also had their first quiet runs, and broke no rule. So the deadlines that they had missed were probably the busy machine's.
 Redials are now paced, but 30 nodes are too few to show whether that ends the fleet's late replies after a loss of all power.
+
+## The overload scenes, and three nodes
+
+```sh
+go run ./tools/fault run --out /tmp/fault --faults overload-NAME --nodes 4 --scenes 1
+```
+
+Each scene offers three times the capacity that it has just measured, for 20 s, with the named role on one core. The goals are to serve
+90% of that capacity, to break no [rule](../../docs/guarantees.md#what-holds), and to keep each member under 1 GiB. These ran with `--plain`, on 4 cores
+of a busy 32-core AMD EPYC virtual machine, or on 8 for writes to gateways. Most ran once. No rule was broken. The one for deadlines allows 100 ms.
+
+| `NAME` | served, of capacity | the worst overrun of a deadline under 2 s | a gateway's peak memory | a node's |
+| --- | --- | --- | --- | --- |
+| `search-nodes` | 109% | 3 ms | 230 MiB | 513 MiB |
+| `search-gateways` | **81%** | 99 ms | 333 MiB | 493 MiB |
+| `ingest-nodes` | **62%, 68%** | 10 ms | 546 MiB | 708 MiB |
+| `ingest-gateways` | 124% | 32 ms | 587 MiB | 820 MiB |
+| `burst-nodes` | 158% | 10 ms | 430 MiB | 655 MiB |
+| `burst-gateways` | **73%** | 31 ms | 595 MiB | 710 MiB |
+
+Bold figures miss the goal. Of 98,000 admitted searches with a deadline of 2 s or more, 2 were partial, besides later pages of searches that already were.
+
+One run says little: on that machine the rate of an unchanged load can double within a scene, and `search-nodes` and `burst-nodes` have missed in other runs.
+`ingest-nodes` also measures its capacity before the first merge is due. With phases of 70 s, which all hold merges, it served 95%. [The journal](../storage/replays.md#why-the-overload-scenes-miss) has the causes.
+
+These are three nodes of two cores, with 3.6 million container lines a shard, live ingest, 1% of stalls and no TLS. Each figure is one run of 8 to 10 s of [`load search`](../../docs/benchmarks.md).
+
+| load | result |
+| --- | --- |
+| 900 jobs a second, of 50 lines each, with a node dead | 633 a second are whole, and none is partial |
+| 2,000 a second | 580 are whole, or 92% of that, and none of 5,900 admitted is partial |
+| 50 a second, beside 20 exports that run flat out | a p99 of 47 and 53 ms, against 24 and 33 alone |
+| 50 a second, for 30 s and with no stalls, beside senders that replay a backlog flat out | all are whole, with a p99 of 58 ms, against 11 alone |

@@ -60,3 +60,99 @@ Pairs are container lines, then mixed lines.
 
 The last two rows are from other runs, of aff4ed8e on a crowded Xeon, and [the manual](../../docs/performance.md#against-other-stores) has their method. There 7ca0bd1d took 0.13 and 2.3x on the same held-out real lines.
 They replace 0.099 and 0.52x on ASCII container lines, and 0.074 and 1.86x on 42,000 real samples. The lines differ, so the change in the ratios is not that of the code.
+
+## The manual's figures in full
+
+The manual now gives each goal's latest figure alone. These are its tables at 0.6.0, with the earlier releases beside them.
+
+### Lines with accents, and mixed lines
+
+Three nodes are pinned to two cores each of an AMD EPYC, with 3.6M lines a shard, live ingest, and 1% of requests stalling. Each range is of three runs with fresh seeds, in turn with release 0.5.0, whose figures are in brackets. Of 4,285 sampled answers, none was wrong.
+
+```sh
+tools/load/pinned container 50:20 kill 800:10 1600:10
+tools/load/pinned mixed 50:20 kill 300:10 900:10
+```
+
+| | container | mixed | goal |
+| --- | --- | --- | --- |
+| p50 at 50 jobs a second, ms | 5.2 to 5.7 (4.9 to 5.5) | 5.2 to 6.6 (5.6 to 5.8) | |
+| p99 then, ms | 28 to 34 (25 to 28) | 36 to 54 (37 to 43) | 12; 15: **missed** |
+| jobs complete with a node dead, at 800 a second (mixed: 300) | 97 to 100% (100) | 100% (100) | |
+| jobs served a second in overload, with a node dead | 970 to 1,189 (1,118 to 1,147) | 370 to 473 (379 to 409) | 1,200; 800: **missed** |
+| CPU for a complete job and shard in that overload, with ingest, ms | 1.05 to 1.30 (1.11 to 1.13) | 2.7 to 3.5 (3.1 to 3.4) | 0.7; 1.0: **missed** |
+| the same at 50 jobs a second, where most of it is ingest and merges | 8.4 to 10.0 (8.2 to 8.7) | 11 to 14 (12 to 14) | |
+| loading 10.8M lines, in the nodes' CPU-s | 241 to 270 (234 to 277) | 673 to 781 (686 to 714) | |
+
+The two releases' ranges overlap in every row. [The journal](../testing/costs-of-0.6.0.md) has each run.
+[On another day](../testing/costs-of-0.5.0.md), with other seeds, release 0.3.3 served 583 to 677 jobs a second in that overload on container lines, and 145 to 170 on mixed lines.
+
+### The cost of receipts
+
+A request with a key, `_id`s or precise times costs one more write, for its [receipt](../../docs/formats/receipt.md). These are 20 s of keyed container lines on the same nodes, about 200 to a request, with release 0.3.3 in brackets.
+
+| lines a second | median acknowledgement, ms | nodes' cores | gateway's CPU, s |
+| --- | --- | --- | --- |
+| 6,000 | 6.4 to 7.1 (5.1 to 5.6) | 0.25 to 0.27 (0.18 to 0.22) | 2.6 to 2.9 (2.3 to 2.6) |
+| 60,000 | 6.2 to 6.6 (4.5 to 5.5) | 2.1 to 2.2 (1.6 to 2.0) | 16 to 17 (13 to 15) |
+
+That meets the goal of 3 ms more for an acknowledgement, and **misses** that of 5% more CPU. The cost is fixed for each request, so loading a backlog takes the nodes only 2 to 5% more.
+
+### Jobs a second on ASCII lines
+
+Except for the table against other stores, this section and the later ones were measured before release 0.5.0, and the generated lines were all ASCII. The nodes are set up as above. A job is the whole page, but with 12 lines, so that a shard sends what it would among 600.
+Each range is of three runs of [`tools/load/pinned`](../../docs/benchmarks.md#measure-a-node) with fresh seeds, in turn with release 0.2.0, whose figures are in brackets. Three jobs in 1,000 were checked, and none was wrong.
+Real lines had two runs by themselves, and are only 42,000 samples, except in that table.
+
+| | plain | container | untidy | real | goal |
+| --- | --- | --- | --- | --- | --- |
+| complete at 500 a second, with a node dead | 100% (89 to 100) | 100% (51 to 67) | 100% (59 to 69) | 100% | all: met |
+| the p99 then, ms | 27 to 34 | 40 to 55 | 53 to 78 | 38, 85 | 200: met |
+| complete at 1,000, or 750 untidy | 100% (70 to 84) | 100% (39 to 52) | 100% (57 to 69) | 100% | all: met |
+| CPU for a job and shard then, with ingest, ms | 1.1 to 1.2 | 1.47 to 1.61 | 2.0 to 2.3 | 1.5, 1.6 | 1.5 container: **missed** in two runs |
+| p99 at 50 a second, ms | 16 to 21 (25 to 42) | 17 to 25 (49 to 61) | 16 to 20 (43 to 56) | 19, 21 | 20, or 35 untidy: **missed** in one run each of plain, container and real |
+| loading 10.8M lines, s | 21 to 25 (28 to 35) | 43 to 47 (59 to 71) | 102 to 112 (103 to 124) | 22, 24 | |
+
+The [costliest 0.1% of jobs](../storage/pieces-of-ids.md) take a warm shard 10 to 19 CPU-ms on container lines, and 17 to 24 on untidy ones. That meets the goals of 20 and 50, but a container shard that has had only 600 jobs takes up to 24.
+While senders [replay a backlog](../storage/replays.md) flat out, every job is complete, at 5.4 times the calm p99. That **misses** the goal of 3.
+
+### Against other stores
+
+A new query asks for the newest 500 lines and the histogram, on one shard of 3.6M lines, and its CPU is that of all members. The other stores are ClickHouse (chdb 3.4.0) and VictoriaLogs v1.52.2.
+Each shape is one run of `tools/bench --targets costs --history 30m --jobs 12`, with commit aff4ed8e, on four cores of a busy 2.8 GHz Xeon. No answer was wrong. The real lines are public logs that were not used for tuning, and their loading was run twice.
+
+| | container | real | goal |
+| --- | --- | --- | --- |
+| CPU-ms for a new query: Shardlight, ClickHouse | 15.2, 113 | 10.2, 97 | |
+| their ratio | 0.13 | 0.105 | 0.04: **missed** |
+| CPU-µs to load a line: Shardlight's three copies, VictoriaLogs' one | 46.8, 53.1 | 39.2 to 42.3, 16.3 | |
+| their ratio | 0.88 | 2.4 to 2.6 | 0.7; 1.2: **missed** |
+
+Before release 0.5.0, on seven cores, a new query took 0.092 of ClickHouse's CPU on plain lines, and 0.053 on untidy ones. Loading plain lines took 0.90 to 1.06 of VictoriaLogs' CPU.
+A copy of [the newest day](../../docs/capacity.md#disk) then took 0.78 of VictoriaLogs' disk on plain lines, 0.43 on container lines and 1.98 on real ones, which met the goals of 1.4, 1.1 and 2. With 1.27 million real samples, release 0.2.0 took 2.7.
+
+A bulk load of plain lines takes 1.03 to 1.06 times as long as [the baseline's](../testing/baseline.md) on four cores, against a goal of 1.3. On eight, an earlier build took 1.35 to 1.6.
+The journal has the rooflines of [a new query](../searching/new-query.md), which takes about three times its own, and of [ingest](../storage/ingest-cpu.md#the-roofline).
+
+### Statistics
+
+The CPU of all members for one query, in ms, on one shard with 3.6 million lines in the range, and that of [two peers](../../docs/benchmarks.md) on the same lines. ClickHouse has columns for these fields, and
+the duration as an integer. Each is the median of three runs of 7 to 21 queries, in turn with ClickHouse's, with warm caches, on 2 cores of a crowded AMD EPYC where runs differ by up to a half.
+VictoriaLogs' figures are from an earlier run on lines of the same shapes. The goal is half of ClickHouse's CPU, and [the journal](../queries/statistics-bulk.md) has the method and the worse runs.
+
+| query | plain | ClickHouse | VictoriaLogs | container | ClickHouse | VictoriaLogs | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `* \| stats p99(duration_ms) by service` | 8 | 37 | 265 | 10 | 36 | 282 | met |
+| `* \| stats p99(duration_ms) by host \| top 10` | 21 | 53 | 1,080 | 26 | 62 | 1,281 | met |
+| `level:error \| stats distinct(trace_id)` | 13 | 79 | 44 | 12 | 82 | 54 | met |
+| `* \| stats distinct(trace_id) by service` | 85 | 357 | 561 | 83 | 388 | 957 | met |
+| `"moved to state" \| extract /to state (?P<k>\w+)/ \| stats count() by k \| top 20` | 41 | 105 | 133 | 32 | 97 | 135 | met |
+| `"notice for order" \| extract /order \S+ to (?P<k>.+)$/ \| stats count() by k \| top 20` | 21 | 46 | 62 | 17 | 49 | 73 | met |
+| `trace_id:* \| stats count() by trace_id \| top 20` | 80 | 479 | 1,137 | 76 | 446 | 1,525 | met |
+| `trace_id:* \| stats max(duration_ms) by trace_id \| top 20` | 29 | 515 | 2,506 | 25 | 470 | 3,280 | met |
+| `trace_id:* \| stats sum(duration_ms) by trace_id \| top 20` | 169 | 497 | 2,135 | 165 | 515 | 3,028 | met |
+
+The goal is missed by a percentile for each minute (0.7 to 0.9 of ClickHouse's CPU), and by `distinct` of an order ID that is extracted from every line that has one (0.6).
+In the first few dozen queries after a restart, the table's percentiles take up to 0.63.
+
+With 600 shards of 24,000 lines on 8 cores, distinct traces by service take 0.5 s, and a p99 for each of 4,000 hosts 1.1 s.

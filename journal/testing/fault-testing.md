@@ -391,7 +391,7 @@ One 2 s deadline was passed by 122 ms, at a load of 84. With the check of a stor
 
 ### Overload
 
-At 94b82dd the six scenes had the seeds 626635815, 831022310, 146696723, 447019348, 959859970 and 667160179, in the order of [their table](../../docs/overload.md#measured), and 149,076 answers.
+At 94b82dd the six scenes had the seeds 626635815, 831022310, 146696723, 447019348, 959859970 and 667160179, in the order of [their table](../storage/fleet-overload.md#the-overload-scenes-and-three-nodes), and 149,076 answers.
 Nodes passed 1 GiB in two of them, and `ingest-nodes` served 41%. Neither cause was looked for. Two earlier runs of each scene, on an idle machine, had broken no rule:
 
 | `NAME` | served, of capacity, in the first run | in the second | the worst overrun of a deadline under 2 s | a gateway's peak memory | a node's |

@@ -82,3 +82,7 @@ The first three rows below predate fixes to [first rounds](../searching/straggle
 | a bulk load | 6.6 million lines a second | |
 
 When calm, the median node's machine uses 0.35 cores. Nodes peaked at 1.8 GB, and gateways at 2.3.
+
+## A slice on one machine
+
+`tools/fault fleet` gives each member a network namespace, a delayed link and an ext4 disk.

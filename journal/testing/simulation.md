@@ -275,3 +275,14 @@ After recovering, a third of the fair and stormy histories get one more trial, o
 
 - A fault that does not end: a slow disk, a crash loop, two full disks, or a full one beside a restart or a death. The cluster must get around it within a minute.
 - A zone that is cut off link by link, or a pause in the middle of a planned move. Every write and search must succeed throughout.
+
+## What the seeds and scenes cover, as of 0.6.0
+
+Four seeds in 19 mostly ask for counts by a field, statistics, sorted lines and patterns. In one seed of 13, senders retry through the real intake while rules, aliases, roles and datasets change, and each acknowledged line must be stored exactly once.
+
+The flags `-grow`, `-delete`, `-datasets`, `-retention`, `-unkeyed`, `-rollbacks`, `-sums`, `-races`, `-trains`, `-pairs`, for a zone that is down, and `-receipts`, for the receipts of requests, each add their feature to every seed. A long run fails if a rare path was never taken, so give it at least 10,000 seeds.
+
+Its scenes include kills, pauses, losses of power, bad disks, network cuts, wrong clocks, moves, deletes, restores, and quotas, and changes of rules, datasets and roles. Those named `pair/*` lose a zone and then more, and need `--nodes 9` or more. Those named `archive-*`, `pairs-backup`, `*-builders` (which stop a node at each step of archiving), `sick-*` and `overload-*` run only if you ask for them, and the last two need a quiet machine.
+Agents' tools are checked too. `--nodes 36 --machines 18 --shards 36` brings in relays, races and trains.
+
+`internal/testing/limits` takes each stage to its limits. It bounds a thread's processor time between two pauses, at ten times the usual, to find work that has no meter.

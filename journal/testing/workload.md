@@ -44,3 +44,58 @@ It is one run, on 32 cores with a load average of 50 to 160, so the shares compl
 | ingest CPU-µs a line, three copies | 11 | 58 | 14 | 48 |
 | disk bytes a line, a copy | 19 | 71 | 24 | 109 |
 | minutes for the run | 4 | 14 | 5 | 16 |
+
+## The mixes and the smaller tools, as of 0.6.0
+
+The manual gives these in short.
+
+Everything follows from `--seed`. A fifth of the `plain` and `container` messages have a character beyond ASCII, mostly in a name, a place or a unit. So do about a tenth of the `untidy` and `mixed` messages.
+[The journal](../testing/honest-generator.md) compares `mixed` with real logs.
+
+| kind | share | example |
+| --- | --- | --- |
+| `pasted` | 30% | a few words from anywhere in a random line's message or long fields, even inside a URL or JSON, with or without its service and level. Never asked twice |
+| `rare-id` | 18% | `490-6724`, half the time with `level:error` |
+| `busy-order` | 10% | `level:error 88-4123` |
+| `trace` | 8% | `trace_id:6b28ac4a35cf1a5ad6e2cdb3fa6ae299` |
+| `service-errors` | 8% | `level:error service:payments` |
+| `phrase` | 6% | `"connection reset"` |
+| `host` | 5% | `host:=web-17` |
+| `substring` | 4% | `*exhaust*`, or six characters from inside a random word |
+| `expression` | 4% | `/took 5\d\d ms/`, or one made from a random line |
+| `broad` | 7% | `*`, `level:error`, `service:web` or `status:>=500` |
+
+That is the *plain mix*, and about 60% of its queries are new. `tools/load` has `--outage` for the *outage mix*, of which about 40% are new:
+
+| kind | share | what is asked |
+| --- | --- | --- |
+| the kinds above | 35% | the plain mix |
+| `dashboard`, `alert` | 35% | 2,047 pages, charts and counts, of which a few are far more popular than the rest. Their ranges slide every 10 s |
+| `narrowing` | 20% | pasted text, and then up to three steps that each add a service, a level, a host or more text |
+| `link` | 10% | one page with a fixed range, which changes every 5 s |
+| `own-line` | about 9 a second more | A sender saves a line, and at once asks for the most popular dashboard, which must show that line. The searches' token must allow ingest |
+
+`tools/load/shallow 24:10 240:10` takes such steps on 96 nodes with few lines, relays and TLS. It gives the packets and CPU for a job and shard. It needs 32 quiet cores, and `shardlight` and `load` on the `PATH`.
+
+### A zone's rebuild
+
+`tools/load/rebuild 50:35` kills two of six pinned nodes under 50 jobs a second, and reports the jobs before, during and after the rebuild, for which it allows 35 s. It needs 14 cores, 9 GB of disk, and both programs in `bin/`.
+It takes `pinned`'s `SHARDLIGHT`, `LOAD`, `SEED`, `NODE_CORES`, `FIRST_CORE`, `PORT`, `CHECK` and `FLAGS`. With `SAVED=DIR`, the first run only loads the lines, and later runs start from a copy of them.
+
+### One shard
+
+To profile one shard with no cluster, and list its costliest jobs:
+
+```sh
+GOMAXPROCS=2 go test ./internal/read/explore -run '^$' -bench 'Shard$/mixed' -benchtime 3000x -v \
+  -shard-dir /tmp/shard -shard-profile /tmp/ -shard-slow 30ms
+```
+
+`-shard-seed` picks the queries, and `-shard-lines-seed` the lines. Add `-shard-spread 30` for the lines of one shard among 30. Their IDs hardly repeat, so segments are nearly twice as large.
+`-shard-receipts` stores a receipt for each batch, as requests with keys do. `-shard-outage` asks the outage mix, and `-shard-beside 30` measures a replica that gets one job in 30. With `-shard-live`, `-shard-diverted 20` diverts one new batch in 20.
+Two builds that count alike print the same `digest`.
+
+To find queries that leave the quick paths, run `-bench Cliffs/mixed -benchtime 20x` instead. It makes 75 forms of query from random lines, and ranks the forms by cost.
+`-cliff-forms` picks some by name, and `-cliff-query` asks your own.
+
+The report says when half, 90% and the last of the shards had answered, what they waited for, and how busy the machines that answered last were.

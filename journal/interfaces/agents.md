@@ -101,3 +101,8 @@ It covered pages, roles, a proxy's user and its audit line, a revoked token, a d
 - No result said which datasets it covered, so "no line" from a narrow role looked like no line anywhere.
 - A value that just failed to fit its result fell back to an eighth of it.
 - `order` was described as "asc (the default)", but giving it returns the oldest lines in place of the newest.
+
+## Results that do not fit
+
+Later patterns lose their samples, so that more fit. A page that does not fit is read again with fewer lines, so the audit log has both reads. If the `timeout` leaves no time for that, the page has no `next`.
+`/mcp` keeps no sessions. There, a result counts as its caller's search memory until it has been sent, so too many large calls at once are `busy`.

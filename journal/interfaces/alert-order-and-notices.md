@@ -29,3 +29,10 @@ A gateway that never comes back, or a receiver that acts on a request after its 
 The first file held only fingerprints, so that no logged value reached a disk. After a restart the gateway ran the rule again in the past, to recall the labels. An independent test broke that in three ways:
 late lines and an edit both change a past answer, so notices lost their labels, and with the nodes down nothing could be renewed.
 The file now has each alert whole. The cost is that a deleted value stays there for as long as its alert does, or until a gateway that is down returns.
+
+## Which runs are made up, exactly
+
+Before missed runs are made up, senders get 10 s to retry, as they do after the gateway has started or refused lines. A rule skips runs older than 10 minutes, a range that keeps failing while the present answers, and runs that it is too slow to make up. The page names them for a day.
+If an edit's shorter `over` would leave some time unseen, the rule first makes up to 60 runs of the last 5 minutes, and the page names any others as skipped.
+
+The name of a rule's label or annotation is a letter, then letters, digits or `_`. A label cannot be named `rule` or `quoted`.

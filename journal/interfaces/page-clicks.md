@@ -29,3 +29,7 @@ The URL has only a flag for an inexact query, and not the parser's sentence. Oth
 Equal numbers do not prove equal lines: one may have expired while another arrived. In a live tail a click only narrows the tail, so there is nothing to compare.
 
 **Test.** `discrepancy_test.go` in `web`, and `TestTheColumnThatCountsARowsLines` in `model/query/syntax`.
+
+## When a click's lines differ from its number
+
+Lines may have arrived late or expired, or no query may be able to find just that row's lines. A row with no `count()` cannot be checked, and its notice says so. In a live tail, a click on a value only narrows the tail.

@@ -29,3 +29,16 @@ The forms are [stuck text](../bugs/fixed/bug-stuck-text-is-another-term.md), [Lu
 | One pattern has `failed2` and `succeeded2` | A word with a digit is a variable part. The count and its lines agree |
 | LogQL's filters and `json` on a line whose text is not known | [Nothing stored can give that text](pushed-text.md) |
 | In a LogQL label's expression, `.` matches a newline, which Loki's manual denies | `error=~".*timeout.*"` would stop finding stack traces. No Loki was at hand to show what it does |
+
+## The forms that are refused
+
+The error gives the spelling to use, so the manual shows only examples.
+
+| Form | Write |
+| --- | --- |
+| `host:"w-1"*0`, with a wildcard between quoted and unquoted text | `host:"w-1"*"0"` |
+| `host:web\-17`, where each backslash of an unquoted word could be an escape | `host:"web-17"` |
+| `88-4123 \| geoip client_ip`, since a word after a bar may be another tool's stage. A pasted line counts as text if it has a time before its first bar, or a sentence after that bar | a [stage](../../docs/stages.md) of ours, or `"88-4123 \| geoip client_ip"` |
+| `{"user":{"id":42}}`, or some members of a JSON object | `user.id:42`. For JSON inside a message, `'{"user":{"id":42}}'` |
+| `level:critical` after a stage that sets the level, or leaves only the stored one | that filter first, or `level:fatal` |
+| `where began!=ended` after a `stats` that has both columns | `math began - ended as d \| where d!=0`, or `began!="ended"` |

@@ -85,7 +85,7 @@ For the rare ID, 83% of the nodes' time is matching the substring, once for each
 
 ## Explore at Grafana's size
 
-[The guide](../../docs/loki.md#speed) has the method. The goal of 1.5 times the page is still missed for 1,000 lines and 900 steps. These are three alternating runs, and the later build also has other work on nodes:
+[The guide](../../docs/loki.md#speed) has the current figures, and the method is [below](#how-the-guides-figures-were-taken). The goal of 1.5 times the page is still missed for 1,000 lines and 900 steps. These are three alternating runs, and the later build also has other work on nodes:
 
 | filter | container, before | after | plain, before | after |
 | --- | --- | --- | --- | --- |
@@ -115,3 +115,12 @@ Waiting for the other plan's matches was rejected by reasoning: it may be paused
 
 **What is left.** For plain lines, the log query takes as long as our own search for 1,000 lines, which is as long as the whole page. Where one shard has more than its share of the lines, a second round adds
 about 1.5 ms. The page avoids that by sizing its credit from its histogram. A rare ID spends three quarters of the nodes' time in the groups whose slots might hold it.
+
+## How the guide's figures were taken
+
+Each range has the medians of three runs, on 1.8 million lines in 3 shards, just after a restart. Each node and the gateway had 2 cores of a busy AMD EPYC, which the client shared. Only the IDs were new queries.
+
+## Details that the guide leaves out
+
+The tests use Grafana's calls, its grammar, and another Loki client. Mixed `and` and `or` get 400 because Loki's manual and its grammar read them differently.
+Of two parsed values the first counts, as in Loki. Where a line's pushed labels are not known, a bare parser makes no `NAME_extracted` if the line has that field too.

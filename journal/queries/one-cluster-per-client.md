@@ -29,3 +29,7 @@ A gateway that missed the survey is sent the others' ID with its first request, 
 With every gateway up or dead, the first answer waits for the furthest gateway's reply to one probe. A frozen gateway adds 20 ms and a round trip. If it is reached through a proxy, or at another address than it advertises, a client's first read still takes 500 ms at the default timeout. Later reads pay nothing.
 
 A command cannot tell if the other cluster's gateways are all down, slower than that wait, or of a release that sends no header. Nor can it if such a gateway is slow, and has taken over an address that the first cluster still lists.
+
+## What the check costs
+
+The client asks each gateway before its first answer or write. A silent gateway delays that only if the cluster does not list its address, as behind a proxy. The delay is a quarter of a read's timeout, and 1 s at most.

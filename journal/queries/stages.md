@@ -76,3 +76,11 @@ So the stages add little to reading the groups, and a conditional function costs
 - `first`, `last`, the times and bins go row by row, and not by tallies of codes.
 
 **Tests.** `TestPipelinesAgreeWithTheNaiveEvaluator` and `stages_test.go` in `internal/read/search`, and `mistakes_test.go` in `internal/model/query/syntax`.
+
+## Kinds and arrays, exactly
+
+A result whose unit is not known, as of bare numbers or of `took * 1000`, gets 400 if it is compared with a duration. A group's value, `first`, `last` and `values` keep their own kind. A filter gets 400 if all its rows hang on a comparison with a column that has only another kind: numbers, durations or times.
+
+A name leads into an array only if the line has no field of that name. A JSON array of several elements is no number, and `rename` leaves the array as it is.
+
+`subquery_range` is for asking for a part of an earlier answer, such as one step, with that answer's range.

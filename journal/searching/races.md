@@ -108,3 +108,7 @@ A calm gateway sends about 120 direct requests for each job on 477 shards, and a
 The model's calm job is still five times the limit of 11 ms. Of its 59 ms, 13 lie outside the shards, and about 23 pass before 70% have answered, mostly in encoding and relays.
 The rest is a few shards with two robbed replicas, since every answer needs a peer. Asking the second peer after 5 ms, in place of 15, gave 4 ms more in the model. But the real wait is 12 ms at most, and with the final code 6 in place of 12 gained only 1 ms. So it was left alone.
 With a zone down every answer needs both survivors, and races gain less.
+
+## In short
+
+While nodes are idle, the last 30% of the shards get a race, and on busy nodes the last 3%. Races and other hedges go direct. Other requests go through relays in a large cluster, so a gateway sends 21 packets to reach 600 nodes.

@@ -21,3 +21,14 @@ Stored keys keep their names, such as `marks` in `ship`'s state. Other entries o
 **Not done.** A replica's evidence of rollbacks is listed in one file, `evidence.go`, but its rules are still methods of `Replica`.
 They read the replica's history, configuration and peers, so hiding them behind one type would be a redesign of code that guards data.
 Likewise a `peer` keeps seven booleans, most of which change at different events and are no single state.
+
+## Words that only the code uses
+
+[The glossary](../../docs/glossary.md) has the rest.
+
+- **Tally:** counts of lines, by time or by a field's value.
+- **Cell:** the lines of one group in one step of time, with the sums of a statistic over them.
+- **Sieve:** a table of hashes that keeps a field's rare or unwanted values out of a count.
+- **Bookmark:** how far a tail has passed in one replica's log.
+- **Debt:** a saved batch that a replica has been told of, and has yet to find.
+- **Legacy:** what a controller may not store, and so leaves in the other control members' memory for its successor.

@@ -82,3 +82,7 @@ showed gains of only 10 to 25%, since queues batched the lines by themselves.
 RELP still ended many rounds at their first 2 ms of silence. Since edc4e1a it waits on if the
 sender was last seen to go on without a reply. In one run on a busy machine that made 30% fewer
 batches, for 0.85 times the CPU. It has not been timed on a quiet one.
+
+## Elasticsearch pipelines
+
+A request's `pipeline` parameter is ignored. The pipelines of a Beat's own modules are accepted unless they have a `redact` processor.

@@ -52,3 +52,7 @@ Syslog pays for looking at the first three words of each `info` line. Two short 
 A third, for the words of a path, saved 1% and was dropped too. The search takes about 80 ns, and a cluster spends about 6 µs on a syslog line. In five alternating runs of a million `info` lines on a busy machine, all members together took 5.4 to 7.1 s of processor time before the change, and 5.3 to 6.8 s after it.
 
 Loki's route gains because a wrong guess came to light. The test that lines allocate nothing ran at a cluster version that kept no labels, while real pushes with varying metadata made 5.5 allocations a line. They now make none. Most of that gain came before the table's baseline.
+
+## Examples that the manual leaves out
+
+An OTLP resource's `service.name` wins over an attribute `service`. The kubelet's errors are `error`, though journald gave them the priority 6. A level is stored without its colours. An export from Shardlight keeps its own fields.

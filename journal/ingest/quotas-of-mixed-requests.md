@@ -69,3 +69,9 @@ While a quota gives way, `status` calls the dataset overdrawn, `intake_past_quot
 - A request is charged when it is acknowledged. So lines that were saved early count against their own dataset's quota only then.
 - Their last try renews those lines, as any late retry does. They can outlast their retention by the time that the request waited.
 - Each gateway learns by itself that a sender mixes, and forgets it in a restart. Until it has read lines for a second dataset, the quota holds that sender.
+
+## When a quota gives way
+
+A quota gives way only to senders that send in order. Once rules have sent one such sender's lines to several datasets, the gateway takes them all while a dataset that the sender still uses has room.
+One line counts as use for 2 minutes. That time doubles with each further minute that has a line, up to an hour. The excess is not charged, so the dataset's other senders go on at the quota's pace.
+A sender is a syslog connection, or one token, address and `User-Agent`. `ship` tells the sources of waiting lines apart by `log_file`, which is why all pipes count as one file.

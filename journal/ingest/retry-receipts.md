@@ -72,3 +72,8 @@ The chunks of a large request each wait for their own receipt. They hold at leas
 - **Requests from before cluster version 6** have no receipts. They repeat if the settings change between their tries, or if the upgrade changes what the rules do with a line. Each later upgrade counts as a change, so a retry across one follows its receipt.
 - **Beside a missing shard,** a backlog can get 503 after any change, where only a change that altered it used to do that. New lines are [spared](../bugs/fixed/bug-any-change-beside-missing-shard-stops-ingest.md), unless the change alters them.
 - **A dataset that is removed and added again** takes a retry's lines again, unless they have been [stored anew](../bugs/fixed/bug-readded-dataset-repeats-precise-lines.md). Counting them as dropped would make a rerun of an import store nothing in the dataset that was emptied for it.
+
+## Details that the manual leaves out
+
+- If a retry's dataset was removed and has been added again, its lines go there, unless an earlier retry has placed them elsewhere.
+- Lines that a rule dropped in the first try meet the present rules as a second request. That is why they sort apart from the first try's other lines among equal timestamps.

@@ -57,3 +57,14 @@ Both bytes of about a quarter of the common Chinese letters are printable ASCII,
 
 To decode the rest as UTF-8 would turn a wrong guess into garbled text. To stop turns it into a notice.
 A short UTF-8 line is still missed if it starts inside a wide line, or if wide text follows that does not start in ASCII. In big-endian text it is also missed if its length is even and more text follows.
+
+## Details that the manual leaves out
+
+- A name alone does not make a file a rotated log. If `worker-2` appears while `worker` is neither renamed nor truncated, `ship worker` skips it, with a notice. It also exits 1 if it cannot tell, because `worker` was empty or missing at the last look and has never been seen to rotate.
+- Under `copytruncate`, if a log was empty at the last run, nothing shows which file is its copy. So `ship` skips a likely one, names it and exits 1.
+- A log that was rotated into a tar archive is not read, because the archive may hold other files. An archive that is named is sent whole, unless it starts with a log that `ship` has seen.
+- A copy is recognised by a checksum of what was sent. A lasting copy in another directory needs finer times because hosts on one schedule write the same seconds. A log with only old dates that is copied and then grows is sent again, because that looks like a second run of a job.
+- `ship` assumes a writer where it cannot see writers, as in another user's file. Stopping it while it holds such a deleted log fails only if the file was written after its deletion, or within a few milliseconds before it.
+- To keep `ship` from finding a downloaded log half-written, fetch to another name and rename.
+- Gateways are upgraded before `ship` because they do part of the parsing.
+- A log with no times that has never grown, and is emptied and refilled with the same bytes, is sent again with a notice, unless it is over 64 KiB and has been read or touched since.

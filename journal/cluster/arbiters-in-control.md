@@ -130,3 +130,7 @@ With three clusters on six cores, each zone's return made some answers busy or l
 - **A rebuild of a third of all replicas at full depth is not measured,** and does not copy the newest lines first.
 - **The fault tool cannot put a node back with its memory.** Only the simulation has that scene.
 - **A lone member cannot answer an inquiry about a first try.** So after an upgrade or a change of the rules, keyed requests with lines from before the change get 503 while a pair's member is away. [The check](#an-independent-check) met that twice.
+
+## Why about six nodes
+
+The arbiter must hold a shard that has neither replica, so a cluster needs about six nodes for this.

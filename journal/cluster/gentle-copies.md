@@ -124,3 +124,9 @@ These were found by reading and by arithmetic. Each has a test or a benchmark, a
 No command overrides a refusal, and `admin drain --down` does not. An operator adds nodes or shortens the retention.
 
 Two `sick-node-distant` scenes in one round of six nodes fail on 0.5.0 too (seed 41): the first node still has the one quarantine for slowness.
+
+## The rules in full
+
+A copy uses the processor time that searches leave, on both of its nodes. It goes at 4 MiB a second for each core at least, and at the nodes' `--repair-mib` at most. A shard's last replica is always copied at that limit.
+
+After the loss of a zone, a node takes a copy only if its disk would not fill within 30 days, at the last day's rate and with the present retention. Other shards stay at two replicas, even after a drain, and `status` says so.

@@ -37,3 +37,7 @@ Without a lease, writes wait and then get 503. Reads are busy, or partial on a c
 - A change that was not confirmed binds only the members that have heard of it.
 - A gateway judges a quorum by its own map. If it is cut off together with most of the nodes, and an operator then adds, removes or gives up enough nodes, both sides have one.
 - A controller whose disks have gone back gives leases until some member shows it that.
+
+## What an absent gateway costs a change
+
+A command that changes the settings takes about 2 s longer beside a gateway that is paused, down or cut off.

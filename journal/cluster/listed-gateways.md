@@ -55,3 +55,7 @@ An independent test of the first version found five faults, on real processes.
 - A gateway that was removed or emptied within 5 s of its death left no positions in the map.
 - A shard could be moved off replicas that were waiting for a gateway, and the new ones waited for nobody.
 - Nothing said that a removed gateway must stay stopped for the minute.
+
+## What an accepted loss waits for
+
+After `accept-loss`, a shard waits for any gateway that could still answer from the nodes that were given up. `admin remove-gateway` takes effect in a minute, for which the gateway must stay stopped. A node that was replaced earlier and is still down must be started or removed too, since its disk may have the lost lines.

@@ -55,3 +55,18 @@ The map keeps the lock's two fields unread, since members of both programs compa
 
 Such a delete lists only the lines that it found, so nothing can tell which of an older backup's other lines it would have taken. The only safe course is to refuse the backup.
 That was tried, with `--forget-query` to go on. It refused four of the nine sample restores of earlier releases, in none of which a deleted line comes back. Those commands must keep working, so the restore warns instead, also without `--yes`.
+
+## When `--since` reads more
+
+Lines that were restored, copied back or saved late keep their old arrival, so `--since` sometimes reads more:
+
+| if, within `--since`, a shard | it is read |
+| --- | --- |
+| gained a replica on a new node | whole |
+| had a node restart or change, and also a restore or a loss. Any loss within the retention counts | whole |
+| still had replicas that differed from an earlier outage | from the start of that outage |
+| took lines over a minute after their arrival, by a node's clock, as from a frozen gateway or a restore | from that arrival |
+
+## Removed datasets, and old directories
+
+A restore leaves out the lines of a dataset that any backup of their cluster, or of a cluster restored from it, knows to have been removed. It names the saved searches and alert rules whose roles do not exist. If two replicas of a shard are instead copied back together from old directories, the shard is stranded, provided that some member can tell.

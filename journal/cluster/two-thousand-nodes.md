@@ -92,3 +92,7 @@ That is not proved. 477 nodes with a machine each lost no job when their zone st
 ## The basis of the sizes for 5 million lines a second
 
 A node then takes 2,500 lines a second, and was measured at 9,600 in a bulk load. A gateway takes about 100,000, and was 70% busy at 160,000. Each gateway keeps two connections to every node.
+
+## When `--nodes` stops waiting
+
+With `--nodes N`, once 99% of the nodes have joined, control waits only 15 seconds for the next.

@@ -61,3 +61,7 @@ A review had estimated 400 to 500 lines, but receipts had already removed some o
 A member used to rewrite an identity of version 1 as it started, to shut out 0.1.0 and 0.2.0. So merely trying the new program on one machine left no way back. The rewrite now waits for a raised map.
 
 The test of a node that misses the full stop first expected the other two to serve. They do after 0.3.0. Earlier releases leave no proof that a machine has not rebooted, so their replicas wait for the third, as after a loss of power.
+
+## An upgrade that cannot roll
+
+From a release before 0.3.3, or a cluster version below 5, stop every member, replace the program, and start them all. The cluster serves again once control has heard from the nodes. If an old member still runs, the new members exit and name it, and the operator can still go back. A node that was down must be upgraded before it is started. In a roll from 0.3.3, retentions and quotas may change before the version is 6.

@@ -50,3 +50,7 @@ The fields are set only from cluster version 6, since an earlier program would d
 
 The forecast in `status` comes from the function that holds copies back, `waitLeft`. The API gives seconds and not a date, so that no clock can make it wrong.
 `Map.FailuresTolerated` is the one place that says what a shard can lose. It gives 0 for a pair, until [pairs have arbiters](zone-and-a-node.md).
+
+## The rule in full
+
+Each of control's two waits, `--replace-after` and `--outage-replace-after`, runs from when control finds the node down, and pauses while the whole cluster is off. It starts again only if that node returns, rejoins all its shards or stays up for `--replace-after`, and then fails again.

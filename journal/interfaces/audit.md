@@ -48,3 +48,7 @@ add one there. A proxy adds its token to every request that carries the sign-on 
 proxies' tokens. `TestAuditAndCredentials` checks this through nginx, with the configuration from docs/security.md.
 
 An expiry is inside the signed token (`sl2`), so a gateway checks it with control down. Tokens with none keep the old form.
+
+## Expiring certificates in the log
+
+A gateway logs each sender's certificate that is running out once a day.

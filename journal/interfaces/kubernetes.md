@@ -81,3 +81,9 @@ The program grew by 94 kB of 53 MB: 37 kB for labels and the client, and 57 kB f
 Each kubelet has a mount namespace and a containerd of its own, and all share one private network with kube-proxy and CoreDNS. It starts in 7 to 14 s.
 The test takes about 3 minutes, mostly in waits for pods. It runs after CI's other stages, since it demands that every count be complete.
 It entered CI after ten passes in a row at 90cbb79e, two at a time, of 142 to 191 s each.
+
+## The head start, and what the test does
+
+No line waits for the API server, though `ship` gives it one second's head start when it starts.
+
+The test installs the chart on a throwaway cluster, rolls, kills, grows, shrinks and reinstalls it, and compares every line that two pods wrote. The pods are real, but the six machines share one kernel.

@@ -62,3 +62,7 @@ keyed without them, and a mixed segment's own list of names. Three differences t
 of a line's fields, which line is a pattern's sample, and which value a hint quotes.
 
 What still depends on other datasets is in [Security](../../docs/security.md#what-a-role-cannot-see).
+
+## Sign-ins from 0.3.0
+
+`admin sign-out` also ends all sign-ins from 0.3.0, which do not list the engineer's e-mail address, user name and subject.

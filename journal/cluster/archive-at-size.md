@@ -108,3 +108,16 @@ One difference showed. A keyed resend of a cold batch takes its place, so a batc
 
 A delete opens each segment of its range in turn: by arithmetic about two hours for 400 busy days. The index could rule most out for an ID. A flush lists every segment.
 A replaced node still copies its hot lines before it answers.
+
+## The goals in full
+
+These are for one shard of container lines on three nodes, which shared three cores with a store in memory that took 30 ms a request.
+The 400 days were 70,000 copies of one segment, with small indexes.
+
+| goal | result | requests and bytes, a shard |
+| --- | --- | --- |
+| a saved line is in the store within 15 minutes | **Met:** 10.1 minutes at most, at 2,000 lines a second | 249 in 18 minutes; 93 MB written, 51 MB read |
+| a new cluster serves the last hour in 5 minutes | **Met:** 2.8 s, with 400 days | 897; 119 MB |
+| a replaced node answers in 2 minutes, however long the history | **Missed** past about 13 GB of hot lines a node, which it copies first. With 400 cold days it took 1 to 2 s, and 6 to 7 s with 0.8 GB of hot lines too. At that pace the 14 hot days of [the example](../../docs/capacity.md) take about 25 minutes, and one takes 2. Its peers answer meanwhile | 16 to 304; 5 to 57 MB |
+| a rare ID over 400 days takes 2 s and 50 requests | **Met:** 0.28 s, with empty caches. With the most indexes that a shard can have it would take 54 requests, a miss | 39; 34 MB |
+| the main job is within 10%, with 50 datasets, a role, and the archive on or its store down | On nodes of two cores with a directory, the median p99 of three runs rose 5 to 6% on plain lines: **met**. On container lines it rose 10 to 16% at 50 jobs a second, which is **missed** by about 1 ms, and 1 to 9% at 300. While a node builds segments, it is 1.3 to 2.5 times | none |

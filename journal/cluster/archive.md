@@ -54,3 +54,15 @@ The checker's figure includes a wasted build and upload, since a flush gives the
 The first check rebuilt batches, and had not finished after 190 CPU-seconds: each 16 MiB of them takes a pass over the dense segment.
 Reading each copy in its own order did not cure that, nor did asking for 8,192 lines at once. `segment.EachLine` makes one pass.
 A builder still rebuilds batches, so expect that cost where its source is large and dense: old history, or a segment that is rewritten for a delete. Both [now work by column](archive-at-size.md).
+
+## Details that the manual leaves out
+
+- Each shard's lines go to the store once, and a second replica checks them.
+- Each member tests which conditional writes a bucket enforces, before its first write and then every minute. If it ignores `If-None-Match`, `apply` and `recover` refuse it, and no node writes to it.
+- Uploads that keep failing are tried less often, down to every 2 minutes, and at once for a flush. No new lines are uploaded without the spare room.
+- `status` estimates the number of cold lines, which is "not known" until each shard has read the store since its nodes started. A preview of a shorter retention estimates the cold lines that would go.
+- The receipts of requests are archived too, but stay on the nodes for their 7 days. Recovered receipts are cold, which is why a recovered cluster needs its archive for that long. A request whose receipt had yet to be uploaded can repeat if the rules have changed.
+- The nodes keep trying to recover a shard after `recover` has failed. `recover` and `acknowledge` also say when the missing lines were saved.
+- A flush and the daily check read the commits and deletes that a recovery would. Nodes log a warning when they upload lines again, which they also do if the store goes back.
+- A revocation, a sign-out, `apply` and `retention` wait a few seconds for the store to have the change.
+- A search that is over its budget streams its lines as it goes, and an answer that stops gives each shard's size.

@@ -89,3 +89,9 @@ At 4ed6b19, one of 999,000 lines returned in 2 s.
 
 A node that is being searched erases with a quarter of one core, and lets searches go first. With every segment to rewrite, the main job's
 p99 rose from 33 ms to 37 ms, in one run at commit 18cee9b. That was on nodes of 2 cores, with 3.6 million lines a shard and 50 jobs a second.
+
+## Details that the manual leaves out
+
+A delete with a range says how many matching lines lie outside it. An empty `--from`, `--to` or `--dataset` is refused, as is `--to` alone. A delete in parts prints its progress, and a restore counts the deleted lines that it leaves out.
+Every delete rewrites the segments that it touches, which is why one delete of many values is cheaper than many.
+Each node keeps about 400 bytes for each delete, 16 for each value, and 35 for each batch that had a deleted line.

@@ -107,3 +107,10 @@ cut for bounded damage are not in it. The random histories in `internal/replicat
 
 It also says nothing about progress. Reading the code for that found the stalls in [rebuild](../storage/rebuild.md), and a disk whose fsync
 never returned. That member looked healthy, and since it stored no incarnation, no peer that restarted could be proven (9bc1630).
+
+## Details that the manual leaves out
+
+- A shard with an arbiter diverts once a replica has been silent for 100 ms. If that replica has lately had short stalls, the batches that it was already sent wait up to a second.
+- A barrier is normally two small messages, answered from memory.
+- Control records marks in place of a gateway that has been silent for 5 s.
+- A gateway's standing comes from control or from every node. Half of the nodes can renew it for a gateway that the map lists, unless that gateway has been stopped or paused for a minute.

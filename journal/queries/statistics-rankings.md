@@ -54,3 +54,5 @@ the duration as an integer. Each is the median of 3 to 7, with warm caches, on 2
 | `trace_id:* \| stats sum(duration_ms) by trace_id \| top 20` | 152 | 546 | 2,135 | 116 | 422 | 3,028 |
 
 With 600 shards of 24,000 lines on 8 cores, distinct traces by service take 0.5 s, and a p99 for each of 4,000 hosts 1.1 s.
+
+A `top` by `max` does not need every group, unless no line has its field.

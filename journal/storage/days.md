@@ -105,3 +105,19 @@ All jobs were complete, the 560 answers that were checked were right, and no nod
 
 - **history** is `BenchmarkHistory` in `internal/read/serve`: one replica with no network, 10 jobs of each kind, and no check of the answers. Its 14 days have all 3,024 segments, but 183M lines and not 2.4 billion.
   Cold means that the files left the page cache. Over 14 days the node kept its own cache of pages, which flatters that figure.
+
+## A day of each shape
+
+This is the table that the manual summarises. It was taken with six hours of lines repeated.
+These are the ms that one shard of 2,000 lines a second takes for the whole page over a day, which is 174M lines, on 2 cores.
+Each cell has the median and the slowest of up to 10 new queries with the files in memory, and then of up to 5 from a cold disk.
+
+| query | plain | container | real | untidy |
+| --- | --- | --- | --- | --- |
+| pasted words | 59, 410; 637, 2,370 | 96, 200; 793, 1,085 | 112, 420; 411, 686 | 91, 307; 247, 723 |
+| a phrase | 25, 30; 68, 71 | 25, 31; 159, 166 | 40, 46; 135, 167 | 31, 40; 132, 141 |
+| a service's errors | 24, 26; 45, 76 | 23, 36; 109, 155 | 16, 20; 28, 42 | 35, 48; 148, 148 |
+| a host | 67, 113; 693, 827 | 103, 125; 884, 1,087 | 36, 71; 133, 213 | 108, 180; 527, 557 |
+| a rare ID | 8, 11; 75, 141 | 15, 18; 96, 140 | 11, 59; 65, 237 | 18, 24; 67, 121 |
+| a substring | 34, 98; 66, 328 | 60, 181; 250, 600 | 57, 484; 117, 1,441 | 157, 494; 240, 1,277 |
+| an expression | 87, 182; 252, 1,178 | 103, 229; 684, 1,962 | 76, 253; 262, 429 | 138, 432; 852, 1,367 |

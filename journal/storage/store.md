@@ -60,3 +60,7 @@ fail one operation in ten. A three-node cluster on a 48 MB tmpfs, filled from ou
 answered completely, and took writes again 0.2 s after there was room.
 
 An export of a store's files for backup was built (6218641) and removed (523ec20), because backups are taken by batch.
+
+## When the work is done early or late
+
+A node that takes five searches a second or more also joins its newest small segments early, and indexes their free text in full. In a rush of searches, a seal may be put off for 3 s, and [merges wait](../../docs/overload.md#a-node).

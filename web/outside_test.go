@@ -112,9 +112,10 @@ func TestAColdSearchOnASlowStoreIsPartialUntilItHasTheTime(t *testing.T) {
 	clustertest.AwaitTurn(t)
 	store := httputil.NewSingleHostReverseProxy(clustertest.StartSeaweedFS(t).EndpointURL())
 	var stalled sync.RWMutex
+	var latency time.Duration // guarded by stalled
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stalled.RLock()
-		delay := time.After(100 * time.Millisecond)
+		delay := time.After(latency)
 		stalled.RUnlock()
 		<-delay
 		store.ServeHTTP(w, r)
@@ -132,6 +133,7 @@ func TestAColdSearchOnASlowStoreIsPartialUntilItHasTheTime(t *testing.T) {
 	c.WaitFor("the nodes to read the store", func(s *api.Cluster) bool { return s.Archive != nil && !s.Archive.ColdLinesUnknown })
 
 	stalled.Lock()
+	latency = 100 * time.Millisecond
 	resume := sync.OnceFunc(stalled.Unlock)
 	defer resume()
 	b := openBrowser(t, c.URL()+"/?from=1h&timeout=8")

@@ -71,7 +71,7 @@ const (
 // StartSeaweedFS runs an S3 store with an empty bucket named logs, and returns a client of it.
 func StartSeaweedFS(t testing.TB) *minio.Client {
 	flags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	port, dir := Ports(t, len(flags)), t.TempDir()
+	port, dir := Ports(t, len(flags)), dataDir(t, true) // `admin apply` gives a store only 5 s, which a busy disk can take.
 	weed := exec.CommandContext(t.Context(), "weed", "-logtostderr", "server", "-dir", dir, "-ip", "127.0.0.1", "-ip.bind", "127.0.0.1", "-s3", "-s3.port.iceberg=0",
 		"-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=100")
 	for i, flag := range flags {

@@ -77,6 +77,7 @@ func NewMeter(registerer prometheus.Registerer) *Meter {
 // of needs mu held.
 func (m *Meter) of(dataset string) *datasetMeter {
 	if m.datasets[dataset] == nil {
+		m.overdrawn.WithLabelValues(dataset) // so that it starts from 0
 		m.datasets[dataset] = &datasetMeter{allowance: msg.Allowance{Steady: msg.WholeQuota}, turn: make(chan struct{}, 1)}
 	}
 	return m.datasets[dataset]

@@ -188,7 +188,11 @@ func TestAQuotaThatGivesWayIsReported(t *testing.T) {
 		g.push(intaketest.Protocols[0], mixed(100, 1), "User-Agent", "Vector/0.50")
 		check("in the flood", "noisy")
 		families, _ := registry.Gather()
-		if past := families[0].GetMetric(); len(past) != 1 || past[0].GetLabel()[0].GetValue() != "noisy" || past[0].GetCounter().GetValue() < 100_000 {
+		past := map[string]float64{}
+		for _, series := range families[0].GetMetric() {
+			past[series.GetLabel()[0].GetValue()] = series.GetCounter().GetValue()
+		}
+		if len(past) != 2 || past["default"] != 0 || past["noisy"] < 100_000 {
 			t.Errorf("the metric is %v", families[0])
 		}
 		time.Sleep(time.Minute)

@@ -50,7 +50,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"split-traces":       {"settings/cut-node", judge.Current},
 		"unmasked-removal":   {"settings/cut-node", judge.Current},
 		"summed-twice":       {"kill/node", judge.Exact},
-		"late-join":          {"delay/everything", judge.Present},
+		"late-join":          {"overload-with-faults", judge.Exact},
 		"hopeful-tool":       {"pause/all-nodes", judge.Named},
 		"own-clock":          {"retention/wrong-clock", judge.Present},
 		"shared-horizon":     {"retention/datasets", judge.Present},

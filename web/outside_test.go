@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -25,13 +27,21 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
+// apply repeats a change while its archive does not answer. SeaweedFS holds some writes up for about 15 s after it starts.
 func apply(t *testing.T, c *clustertest.Cluster, settings string) {
 	t.Helper()
 	args := []string{"admin", "apply", filepath.Join(t.TempDir(), "settings.yaml"), "--yes"}
 	if err := os.WriteFile(args[2], []byte(settings), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	c.Run(args...).MustSucceed(t, args)
+	clustertest.Eventually(t, "the store to answer", func() error {
+		r := c.Run(args...)
+		if strings.Contains(r.Stderr, "cannot use the archive") {
+			return errors.New(r.Stderr)
+		}
+		r.MustSucceed(t, args)
+		return nil
+	})
 }
 
 func TestARuleFromThePageReachesAlertmanager(t *testing.T) {

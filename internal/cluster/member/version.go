@@ -7,7 +7,7 @@ import (
 
 const (
 	// release is the one that this source is, or leads up to.
-	release      = "0.6.0"
+	release      = "0.7.0"
 	commitDigits = 7
 )
 

@@ -55,6 +55,8 @@ const (
 	VersionOverdrawnQuotas ClusterVersion = 8
 	// VersionGentleCopies lets a heartbeat say that the node is busy, and how much its replicas will grow.
 	VersionGentleCopies ClusterVersion = 8
+	// VersionRemotes lets the settings name other clusters, which reads may then span.
+	VersionRemotes ClusterVersion = 9
 )
 
 // FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.
@@ -73,7 +75,7 @@ func StillRuns(other string) error {
 func (m *Map) IsBelowFloor() bool { return m != nil && m.ClusterVersion < FloorClusterVersion }
 
 // SupportedClusterVersion is the highest that this program supports.
-var SupportedClusterVersion = max(VersionSamplingRules, linkedClusterVersion())
+var SupportedClusterVersion = max(VersionRemotes, linkedClusterVersion())
 
 // laterClusterVersion lets a test link a stand-in for a later release, with -ldflags -X.
 var laterClusterVersion string

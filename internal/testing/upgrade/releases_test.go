@@ -19,6 +19,7 @@ var releases = []release{
 	{"0.3.0", "30189e7e442c6571c5fb11ba0407883bf9c69080"},
 	{"0.3.3", "7ca0bd1d596514a612c801c27f73b7df81fe9cd9"},
 	{"0.5.0", "3df7d93cc80c58ae73154eefe15e73e841629aa8"},
+	{"0.6.0", "a2edfb0d0609a6acadf3bc46aff283a24c91061a"},
 }
 
 // rolling are the releases from which an upgrade must roll.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -92,19 +91,13 @@ func newDeleteCommand() *cobra.Command {
 
 func readValues(path string, stdin io.Reader) (values []string, err error) {
 	const maxBytes = 2 * api.MaxDeleteBytes // UTF-16 takes twice the room.
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		stdin = file
-	}
-	data, err := io.ReadAll(io.LimitReader(stdin, maxBytes+1))
-	if err == nil && len(data) > maxBytes {
+	data, err := readInput(path, stdin, maxBytes+1)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("nothing was deleted: %w", err)
+	case len(data) > maxBytes:
 		err = fmt.Errorf("it has over %d MiB", maxBytes>>20)
-	}
-	if err == nil {
+	default:
 		values, err = client.ReadValues(data)
 	}
 	if err != nil {

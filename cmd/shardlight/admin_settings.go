@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -89,15 +88,7 @@ func warnOfSettings(cmd *cobra.Command, warning string) {
 }
 
 func readSettingsFile(path string, in io.Reader) ([]byte, error) {
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		in = file
-	}
-	data, err := io.ReadAll(io.LimitReader(in, maxSettingsFileBytes+1))
+	data, err := readInput(path, in, maxSettingsFileBytes+1)
 	if len(data) > maxSettingsFileBytes {
 		return nil, fmt.Errorf("a settings file can have at most %d KiB", maxSettingsFileBytes>>10)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
+	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 const (
@@ -157,7 +158,7 @@ func (a *Agent) survey(ctx context.Context) diagnose.Facts {
 	if m == nil {
 		return facts
 	}
-	for _, beat := range a.askNodes(ctx, everyNode(m)) {
+	for _, beat := range a.askNodes(ctx, wire.NodeTargets(m)) {
 		if beat != nil {
 			facts.Heard = append(facts.Heard, beat)
 		}

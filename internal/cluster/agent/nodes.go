@@ -77,7 +77,7 @@ func (a *Agent) fetchMap() {
 	m := a.received.Load()
 	ahead := func(beat *msg.Heartbeat) bool { return beat != nil && m.Trails(beat.Reports) }
 	if a.isGateway() && m != nil && slices.ContainsFunc(beats, ahead) {
-		a.askNodes(a.ctx, everyNode(m))
+		a.askNodes(a.ctx, wire.NodeTargets(m))
 	}
 }
 
@@ -97,7 +97,7 @@ func (a *Agent) AwaitLatestMap(ctx context.Context, needed func() bool) uint64 {
 			continue
 		}
 		unheard := func() []wire.Target {
-			return slices.DeleteFunc(everyNode(a.received.Load()), func(t wire.Target) bool { return heard[t] || t.Node == a.identity.Load().Node })
+			return slices.DeleteFunc(wire.NodeTargets(a.received.Load()), func(t wire.Target) bool { return heard[t] || t.Node == a.identity.Load().Node })
 		}
 		targets := unheard()
 		rand.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
@@ -120,15 +120,6 @@ func (a *Agent) fetchMapFrom(ctx context.Context, m *shardmap.Map, node shardmap
 // TakeMap is for a map that a gateway hands over, since this node lacks its rules.
 func (a *Agent) TakeMap(whole []byte) {
 	_ = a.receive(bytes.Clone(whole), false) // Control or a peer will have a better one.
-}
-
-func everyNode(m *shardmap.Map) (targets []wire.Target) {
-	for _, n := range m.Nodes {
-		if n.State != shardmap.Removed {
-			targets = append(targets, wire.NodeTarget(m, n.ID))
-		}
-	}
-	return targets
 }
 
 func (a *Agent) nodesToAsk() (targets []wire.Target) {

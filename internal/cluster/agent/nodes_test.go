@@ -131,7 +131,7 @@ func TestFewOfManyNodesSendTheirMaps(t *testing.T) {
 	gateway := idleAgent(t.Context(), old, 0, Config{})
 	rounds := int64(0)
 	for ; gateway.received.Load() == old && rounds < 60; rounds++ { // On a busy machine, nodes may answer too late.
-		gateway.askNodes(t.Context(), everyNode(old))
+		gateway.askNodes(t.Context(), wire.NodeTargets(old))
 	}
 	// A round lasts for two askTimeouts, so each turn to fetch can pass on twice.
 	if got := gateway.received.Load().Version; got != newer.Version || sent.Load() > 3*nodesAsked*rounds {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 func TestNoFlippedBitChangesAManifest(t *testing.T) {
@@ -19,7 +20,7 @@ func TestNoFlippedBitChangesAManifest(t *testing.T) {
 		Revoked: []string{"leakedtoken2"}, Deletions: []deletion.ID{{1}}, Removed: Removals{"pay": 3}, dir: dir,
 	}}
 	path := filepath.Join(dir, manifestFile)
-	if err := writeJSON(filepath.Join(dir, progressFile), p); err != nil {
+	if err := vfs.ReplaceJSON(filepath.Join(dir, progressFile), p); err != nil {
 		t.Fatal(err)
 	}
 	want, err := p.finish()

@@ -14,7 +14,6 @@ import (
 
 	"github.com/shardlight/shardlight/internal/model/deletion"
 	"github.com/shardlight/shardlight/internal/model/line"
-	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 const (
@@ -148,14 +147,6 @@ func readJSON(path string, into ...any) error {
 		}
 	}
 	return nil
-}
-
-func writeJSON(path string, from any) error {
-	data, err := json.MarshalIndent(from, "", "  ")
-	if err != nil {
-		return err
-	}
-	return vfs.ReplaceFile(vfs.OS, path, append(data, '\n'))
 }
 
 // Verify reads every page, and checks it and the totals.

@@ -83,7 +83,7 @@ func begin(ctx context.Context, c *client.Client, dir string, options Options, n
 	if options.Since > 0 {
 		p.Since = info.Now.Add(-options.Since)
 	}
-	return p, writeJSON(filepath.Join(dir, progressFile), p)
+	return p, vfs.ReplaceJSON(filepath.Join(dir, progressFile), p)
 }
 
 // note takes what the cluster says of itself, as the backup begins, resumes or ends.
@@ -160,7 +160,7 @@ func (p *progress) record(f ShardFile) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.Files = append(p.Files, f)
-	return writeJSON(filepath.Join(p.dir, progressFile), p)
+	return vfs.ReplaceJSON(filepath.Join(p.dir, progressFile), p)
 }
 
 // finish turns the directory into a backup.
@@ -183,7 +183,7 @@ func (p *progress) finish() (*Manifest, error) {
 		return nil, err
 	}
 	p.Checksum = checksumOf(text)
-	if err := writeJSON(filepath.Join(p.dir, manifestFile), &p.Manifest); err != nil {
+	if err := vfs.ReplaceJSON(filepath.Join(p.dir, manifestFile), &p.Manifest); err != nil {
 		return nil, err
 	}
 	return &p.Manifest, os.Remove(filepath.Join(p.dir, progressFile))

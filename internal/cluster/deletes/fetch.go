@@ -35,7 +35,7 @@ type Sources struct {
 func (s Sources) Fetch(ctx context.Context, m *shardmap.Map, id deletion.ID) (*deletion.Record, error) {
 	pool := wire.NewPool(wire.PoolConfig{Security: s.Security, Lane: wire.Control})
 	defer pool.Close()
-	targets := nodesOf(m)
+	targets := wire.NodeTargets(m)
 	rand.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
 	for _, address := range identity.ControlAddresses(s.Dir, s.Control) {
 		targets = append(targets, wire.Target{Address: address})
@@ -87,15 +87,6 @@ func call(ctx context.Context, link *wire.Link, m msg.Message) (msg.Message, err
 	return link.Call(ctx, m)
 }
 
-func nodesOf(m *shardmap.Map) (targets []wire.Target) {
-	for _, n := range m.Nodes {
-		if n.State != shardmap.Removed {
-			targets = append(targets, wire.NodeTarget(m, n.ID))
-		}
-	}
-	return targets
-}
-
 // Spread gives a record to every node, and returns once two members of each shard have stored it.
 // The others get a moment more, since a node that lacks the record refuses searches until it has fetched it.
 func (s Sources) Spread(ctx context.Context, m *shardmap.Map, r *deletion.Record) error {
@@ -106,7 +97,7 @@ func (s Sources) Spread(ctx context.Context, m *shardmap.Map, r *deletion.Record
 		node shardmap.NodeID
 		err  error
 	}
-	targets, slots := nodesOf(m), make(chan struct{}, atOnce)
+	targets, slots := wire.NodeTargets(m), make(chan struct{}, atOnce)
 	outcomes := make(chan outcome, len(targets))
 	for _, target := range targets {
 		go func() {

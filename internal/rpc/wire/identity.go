@@ -38,6 +38,16 @@ func NodeTarget(m *shardmap.Map, id shardmap.NodeID) Target {
 	return Target{m.Node(id).Address, Identity{m.Cluster, id}}
 }
 
+// NodeTargets returns those of all the nodes of m that have not been removed.
+func NodeTargets(m *shardmap.Map) (targets []Target) {
+	for _, n := range m.Nodes {
+		if n.State != shardmap.Removed {
+			targets = append(targets, NodeTarget(m, n.ID))
+		}
+	}
+	return targets
+}
+
 // Check returns an error unless found is the member that t names.
 func (t Target) Check(found Identity) error {
 	if t.Cluster != "" && found != t.Identity {

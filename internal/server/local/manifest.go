@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // ManifestFile appears in the cluster's directory once the cluster is ready.
@@ -54,12 +52,4 @@ func readJSON(path string, v any) error {
 		return err
 	}
 	return json.Unmarshal(data, v)
-}
-
-func writeJSON(path string, v any) error {
-	data, err := json.MarshalIndent(v, "", "  ")
-	if err != nil {
-		return err
-	}
-	return vfs.ReplaceFile(vfs.OS, path, append(data, '\n'))
 }

@@ -75,7 +75,7 @@ func (c *Config) prepare(last shape, members *Manifest) error {
 			return err
 		}
 	}
-	return writeJSON(filepath.Join(c.Dir, shapeFile), shape{Version: shapeVersion, Nodes: c.Nodes, Shards: c.Shards, Zones: c.Zones, FirstControl: c.controlAddress(0)})
+	return vfs.ReplaceJSON(filepath.Join(c.Dir, shapeFile), shape{Version: shapeVersion, Nodes: c.Nodes, Shards: c.Shards, Zones: c.Zones, FirstControl: c.controlAddress(0)})
 }
 
 // readdress moves a stopped cluster to other ports. No member may dial the old

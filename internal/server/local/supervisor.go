@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardlight/shardlight/internal/base/backoff"
 	"github.com/shardlight/shardlight/internal/cluster/control"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 var restartDelays = backoff.Policy{Min: 500 * time.Millisecond, Max: 10 * time.Second}
@@ -103,7 +104,7 @@ func (s *supervisor) run(ctx context.Context, ready <-chan struct{}, announce fu
 		case <-ctx.Done():
 			return nil
 		case <-ready:
-			if err := writeJSON(path, s.manifest); err != nil {
+			if err := vfs.ReplaceJSON(path, s.manifest); err != nil {
 				return err
 			}
 			ready = nil
@@ -116,7 +117,7 @@ func (s *supervisor) run(ctx context.Context, ready <-chan struct{}, announce fu
 			err := s.start(m)
 			if err != nil {
 				s.exits <- exit{member: m, err: err}
-			} else if err := writeJSON(path, s.manifest); err != nil {
+			} else if err := vfs.ReplaceJSON(path, s.manifest); err != nil {
 				fmt.Fprintln(s.config.Out, err)
 			}
 		}

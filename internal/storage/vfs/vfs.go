@@ -6,6 +6,7 @@
 package vfs
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"path/filepath"
@@ -90,4 +91,13 @@ func ReplaceFile(fs FS, path string, data []byte) error {
 		return err
 	}
 	return fs.SyncDir(filepath.Dir(path))
+}
+
+// ReplaceJSON is ReplaceFile for a value's indented JSON, on the machine's file system.
+func ReplaceJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return ReplaceFile(OS, path, append(data, '\n'))
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // Lines that wait in a state directory may be sent by any later run, which can have another dataset
@@ -99,7 +101,7 @@ func (b *batch) forgetSent() {
 	left := slices.DeleteFunc(slices.Clone(b.state.Destinations), func(r requestRange) bool {
 		return r.From == r.To && missing(filename(b.outbox.path(r.From)))
 	})
-	if syncDir(b.dir) == nil { // Otherwise a request could come back.
+	if vfs.OS.SyncDir(b.dir) == nil { // Otherwise a request could come back.
 		b.state.Destinations = left
 	}
 }

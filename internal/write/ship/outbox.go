@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 )
 
 // outbox holds the requests that have been made and not yet acknowledged, one
@@ -94,7 +96,7 @@ func openOutboxes(dir string, s *state, run destination, committed bool) (own *o
 	}
 	s.Destinations = slices.DeleteFunc(s.Destinations, func(r requestRange) bool { return !slices.ContainsFunc(numbers, r.contains) })
 	// No request may come back once its destination is forgotten, and the state that counts the last may never have been synced.
-	return own, others, syncDir(dir)
+	return own, others, vfs.OS.SyncDir(dir)
 }
 
 func (o *outbox) path(number uint64) string {
@@ -110,7 +112,7 @@ func (o *outbox) write(number uint64, lines int, body []byte) (int64, error) {
 	if err := writeSynced(o.path(number), header, body); err != nil {
 		return 0, err
 	}
-	return int64(len(header) + len(body)), syncDir(o.dir)
+	return int64(len(header) + len(body)), vfs.OS.SyncDir(o.dir)
 }
 
 func requestChecksum(parts ...[]byte) (sum uint32) {

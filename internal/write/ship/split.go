@@ -21,6 +21,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 	"github.com/shardlight/shardlight/internal/write/intake"
 )
 
@@ -218,7 +219,7 @@ func (o *outbox) writeSplits(number uint64, s splits) error {
 
 // removeSplits follows the removal of a request, which must not come back without them.
 func (o *outbox) removeSplits(number uint64) error {
-	if err := syncDir(o.dir); err != nil {
+	if err := vfs.OS.SyncDir(o.dir); err != nil {
 		return err
 	}
 	return os.Remove(o.path(number) + splitsSuffix)

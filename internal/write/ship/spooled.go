@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
 
@@ -40,7 +41,7 @@ func (b *batch) note(s *spool, progress spooled) {
 func (b *batch) releaseSpools() {
 	b.spools = slices.DeleteFunc(b.spools, func(s *spool) bool {
 		progress := b.state.Spools[s.name()]
-		if progress.Ended && os.RemoveAll(s.dir) == nil && syncDir(b.dir) == nil {
+		if progress.Ended && os.RemoveAll(s.dir) == nil && vfs.OS.SyncDir(b.dir) == nil {
 			delete(b.state.Spools, s.name())
 			return true
 		}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardlight/shardlight/internal/storage/vfs"
 	"github.com/shardlight/shardlight/internal/write/ship/parse"
 )
 
@@ -255,7 +256,7 @@ func saveSealed(path, kind string, value any) error {
 	if err := os.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return vfs.OS.SyncDir(filepath.Dir(path))
 }
 
 func writeSynced(path string, header, body []byte) error {
@@ -268,12 +269,4 @@ func writeSynced(path string, header, body []byte) error {
 		_, err = f.Write(body)
 	}
 	return errors.Join(err, f.Sync(), f.Close())
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

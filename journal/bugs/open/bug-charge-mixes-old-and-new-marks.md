@@ -18,7 +18,12 @@ A takes all the marks in charges to be from before its repair. The history that 
 | Excuse marks from an epoch after the repair | An emptied disk and an old one can prove each other in a stale epoch. It would not have mended the seed either |
 | Charge nobody if C's cursor covers the mark, since C then has those batches | The most promising, and a barrier already has the cursor. But C's copy may be unsynced, and in the seed C had the mark by hearsay |
 | A records each run of B's that it helps to prove after its repair | It mends the seed, with more in every record, and not the case of memory |
+| A mark names the runs that its maker had seen proven, so that A can excuse one made after its repair | Only reasoned about. It would mend the case of memory, but is unsound where B runs twice, as in the seed. A may have copied the process that lacks a batch, while the other hears of the repair and makes the mark |
+| C drops A's old mark once its cursor covers it | Only reasoned about. The old mark merely shows that A had an earlier disk. The lost batch may lie beyond it |
 
-Each gives up some evidence of a real loss, and seeds find such holes about once in 100,000. So the shard goes on failing safe.
+So the order of the mark and the repair would not decide it either. What matters is whether B's two histories parted before A's old disk confirmed its last batch, and a mark's tag covers one batch and not those before it.
+A tag that hashed the whole log would not be enough, since only the process that has gone could say what its hash was at the repair.
+
+Each option gives up some evidence of a real loss, and seeds find such holes about once in 100,000. So the shard goes on failing safe.
 
 **Test.** In `internal/replication/replica`, `TestARollbackSoonAfterAnotherNodesRepairStrandsNothing`. `TestAChargeThatMixesOldAndNewMarksFailsSafe` shows that it fails safe.

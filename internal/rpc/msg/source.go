@@ -34,6 +34,8 @@ type SourceRequest struct {
 	Caller, Query string
 	// Name is what the asker calls this cluster. It is the value of "cluster" in each line, and of shardlight_cluster in the plan.
 	Name string
+	// Without lists shards that earlier replies called Silent. They are missing, and are not waited for again.
+	Without []line.ShardID
 	// Request is a Scan, a Count, a ListFields, or a Several of those. Its Ask is ignored, but for Broad.
 	Request Request
 }
@@ -48,6 +50,7 @@ func (m *SourceRequest) Walk(c *pb.Codec) {
 	pb.String(c, 6, &m.Caller)
 	pb.String(c, 7, &m.Query)
 	pb.String(c, 8, &m.Name)
+	pb.Uints(c, 9, &m.Without)
 	walkEnclosed(c, &m.Request)
 }
 
@@ -58,6 +61,8 @@ type SourceReply struct {
 	// Shards is how many the cluster has, and Missing lists those whose share of the Reply, or of any part of it, may be lacking.
 	Shards  int
 	Missing []api.Missing
+	// Silent lists the shards that the cluster gave up on.
+	Silent []line.ShardID
 	// Datasets are those that were read.
 	Datasets line.DatasetList
 	// Hints are the messages of the hints that come with the cluster's verdict.
@@ -78,6 +83,7 @@ func (m *SourceReply) Walk(c *pb.Codec) {
 	})
 	pb.String(c, 5, &m.Datasets)
 	pb.Strings(c, 6, &m.Hints)
+	pb.Uints(c, 7, &m.Silent)
 	walkEnclosed(c, &m.Reply)
 }
 

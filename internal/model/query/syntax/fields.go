@@ -22,14 +22,14 @@ type mention struct {
 	termEnd int // where the filter ends
 }
 
-// Fields lists the fields that the query names, other than the message, each once.
+// Fields lists the fields that the query names, other than the message and the cluster, each once.
 func (q *Query) Fields() []Field {
 	var fields []Field
 	for _, m := range q.mentions {
 		i := slices.IndexFunc(fields, func(f Field) bool { return f.Name == m.Name })
 		if i >= 0 {
 			fields[i].MayBeText = fields[i].MayBeText && m.MayBeText
-		} else if m.Name != query.MessageField {
+		} else if m.Name != query.MessageField && m.Name != query.ClusterField {
 			fields = append(fields, m.Field)
 		}
 	}

@@ -183,7 +183,7 @@ func (q *Query) groupsTaken(second int, tests, settled []groupTest, stepped bool
 	if len(open) > 1 {
 		caveat = caveatWider
 	}
-	if field != query.MessageField && field != query.DatasetField && (q.MayMake(field) || !q.Use(field).Required) {
+	if field != query.MessageField && field != query.DatasetField && field != query.ClusterField && (q.MayMake(field) || !q.Use(field).Required) {
 		caveat = strings.TrimSpace(caveat + " Any of the row's lines that lack " + spellName(field) + " are left out.")
 	}
 	column := query.Columns{By: []string{field}}

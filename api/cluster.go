@@ -25,6 +25,9 @@ type Cluster struct {
 	Horizon time.Time `json:"horizon,omitzero"`
 	// Archive is set for an administrator, if the cluster has one.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
+	// Name is the cluster's name in its settings, if it has one. Remotes are the other clusters that the caller may read.
+	Name    string         `json:"name,omitempty"`
+	Remotes []RemoteStatus `json:"remotes,omitempty"`
 	// Datasets are those that the caller may read.
 	Datasets []DatasetStatus `json:"datasets,omitempty"`
 	Problems []Problem       `json:"problems"`

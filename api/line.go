@@ -12,9 +12,11 @@ const ContentTypeLines = "application/x-ndjson"
 type Line struct {
 	// ID is unique, never changes, and compares bytewise in the order that
 	// breaks ties between equal timestamps.
-	ID      string            `json:"id"`
-	Shard   int               `json:"shard"`
-	Dataset string            `json:"dataset"`
+	ID      string `json:"id"`
+	Shard   int    `json:"shard"`
+	Dataset string `json:"dataset"`
+	// Cluster is set in an answer that spans other clusters.
+	Cluster string            `json:"cluster,omitempty"`
 	Time    time.Time         `json:"time"`
 	Message string            `json:"message"`
 	Fields  map[string]string `json:"fields"`

@@ -13,6 +13,8 @@ type SavedSearch struct {
 	To   string `json:"to,omitempty"`
 	// Datasets is empty for all that the reader may read.
 	Datasets []string `json:"datasets,omitempty"`
+	// Cluster is as in a search, such as "eu,us".
+	Cluster string `json:"cluster,omitempty"`
 	// Step, Compare and Zone are as for statistics. With Show, Compare is as for patterns.
 	Step    string `json:"step,omitempty"`
 	Compare string `json:"compare,omitempty"`

@@ -21,6 +21,9 @@ type Summary struct {
 	Lines    int64     `json:"lines"`
 	Answered []int     `json:"answered"`
 	Missing  []Missing `json:"missing"`
+	// Clusters, in an answer that spans other clusters, has the verdict of each, in order of name.
+	// Answered is then this cluster's, and Missing is that of them all.
+	Clusters []ClusterVerdict `json:"clusters,omitempty"`
 	// From and To are the range that was searched; To is not part of it.
 	From time.Time `json:"from,omitzero"`
 	To   time.Time `json:"to,omitzero"`
@@ -36,8 +39,10 @@ type Summary struct {
 
 // Missing names a shard that did not give all that it owes.
 type Missing struct {
-	Shard  int    `json:"shard"`
-	Reason string `json:"reason"`
+	// Cluster is set if the shard is a remote cluster's.
+	Cluster string `json:"cluster,omitempty"`
+	Shard   int    `json:"shard"`
+	Reason  string `json:"reason"`
 	// Doubt means that the shard gave all that it holds, but may lack lines: after
 	// a loss, until an operator acknowledges it, or while a restore is unfinished.
 	Doubt bool `json:"doubt,omitempty"`

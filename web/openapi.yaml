@@ -627,6 +627,7 @@ components:
         id: {type: string, description: "Unique and unchanging. IDs compare bytewise in the order that breaks ties."}
         shard: {type: integer}
         dataset: {type: string}
+        cluster: {type: string, description: Present in an answer that spans other clusters.}
         time: {type: string, format: date-time}
         message: {type: string}
         fields: {type: object, additionalProperties: {type: string}}
@@ -650,6 +651,7 @@ components:
         lines: {type: integer, format: int64}
         answered: {type: array, items: {type: integer}, description: The shards that gave all that they owe.}
         missing: {type: array, items: {$ref: "#/components/schemas/Missing"}}
+        clusters: {type: array, items: {$ref: "#/components/schemas/ClusterVerdict"}, description: "Present in an answer that spans other clusters. answered is then this cluster's, and missing is that of them all."}
         from: {type: string, format: date-time}
         to: {type: string, format: date-time}
         datasets: {type: array, items: {type: string}, description: Those that were searched.}
@@ -664,10 +666,36 @@ components:
       properties:
         message: {type: string}
         query: {type: string, description: The query that was probably intended.}
+    ClusterVerdict:
+      type: object
+      required: [name, status, answered, missing]
+      properties:
+        name: {type: string}
+        status: {type: string, enum: [complete, partial, busy]}
+        answered: {type: array, items: {type: integer}}
+        missing: {type: array, items: {$ref: "#/components/schemas/Missing"}}
+    RemoteStatus:
+      type: object
+      description: What this gateway knows of another cluster that it may search.
+      required: [name, reachable]
+      properties:
+        name: {type: string}
+        reachable: {type: boolean}
+        error: {type: string, description: Why it cannot be searched.}
+        shards: {type: integer}
+        round_trip_ms: {type: number}
+        gateways: {type: array, items: {$ref: "#/components/schemas/RemoteGateway"}, description: Listed for an administrator.}
+    RemoteGateway:
+      type: object
+      required: [url]
+      properties:
+        url: {type: string}
+        error: {type: string, description: Absent if it answers.}
     Missing:
       type: object
       required: [shard, reason]
       properties:
+        cluster: {type: string, description: Present if the shard is a remote cluster's.}
         shard: {type: integer}
         reason: {type: string}
         doubt: {type: boolean, description: "The shard gave all that it holds, but may lack lines: after a loss, until an operator acknowledges it, or while a restore is unfinished."}
@@ -927,6 +955,7 @@ components:
       required: [name]
       properties:
         role: {type: string, description: "The role that shares it. An admin, or a caller with one role that reads, may leave it out."}
+        cluster: {type: string, description: "As in a search, such as eu,us."}
         name: {type: string, description: One line of up to 100 bytes.}
         query: {type: string}
         from: {type: string, description: "As in a search. A duration counts back from when it is opened."}
@@ -1121,6 +1150,8 @@ components:
       required: [id, version, healthy, controller, problems, controls, gateways, nodes, shards]
       properties:
         id: {type: string}
+        name: {type: string, description: "The cluster's name in its settings, if it has one."}
+        remotes: {type: array, items: {$ref: "#/components/schemas/RemoteStatus"}, description: The other clusters that the caller may read.}
         version: {type: integer, format: int64, description: Of the shard map.}
         cluster_version: {type: integer, description: "Says which formats the members may use. It rises once all of them support a higher one, and never falls."}
         healthy: {type: boolean, description: Every shard is.}

@@ -103,6 +103,11 @@ func (p *policy) stillAdmits(admitted Principal) bool {
 	case admitted.All:
 		return now.All
 	case admitted.scope == creds.Search:
+		for remote, datasets := range admitted.Remotes {
+			if len(settings.Without(datasets, now.At(remote).MayRead)) > 0 {
+				return false
+			}
+		}
 		return len(settings.Without(admitted.Read, now.MayRead)) == 0
 	case admitted.scope == creds.Ingest:
 		return len(settings.Without(admitted.Write, now.MayWrite)) == 0

@@ -37,6 +37,8 @@ type Alert struct {
 	Every Span   `json:"every,omitempty" yaml:"every,omitempty"`
 	For   Span   `json:"for,omitempty" yaml:"for,omitempty"`
 	Role  string `json:"role,omitempty" yaml:"role,omitempty"`
+	// Cluster is as in a search, such as "eu,us".
+	Cluster string `json:"cluster,omitempty" yaml:"cluster,omitempty"`
 
 	Labels      Texts `json:"labels,omitempty" yaml:"labels,omitempty"`
 	Annotations Texts `json:"annotations,omitempty" yaml:"annotations,omitempty"`
@@ -111,7 +113,7 @@ func (s Set) CheckAlert(a Alert) error {
 		}
 	}
 	_, err = a.GroupLabels(by)
-	return cmp.Or(q.RefuseOrder(), q.RefuseSlip("an alert"), err, a.Annotations.check("annotation", maxAnnotationBytes, LinesAnnotation))
+	return cmp.Or(checkChoice(s, role, a.Cluster), q.RefuseOrder(), q.RefuseSlip("an alert"), err, a.Annotations.check("annotation", maxAnnotationBytes, LinesAnnotation))
 }
 
 // Alerts returns every rule, the file's and the teams', with its defaults, in order of Key.

@@ -21,6 +21,8 @@ type File struct {
 	lines    []int // of each entry
 	// ruleLines has the line of each rule, since they are one entry.
 	ruleLines []int
+	// remoteLines has the line of each remote, for the same reason.
+	remoteLines map[string]int
 }
 
 // ParseFile reads a settings file. An error names its line.
@@ -85,6 +87,9 @@ func (f *File) addSection(k *kind, section pair) error {
 			f.ruleLines = append(f.ruleLines, rule.Line)
 		}
 	}
+	if k.name == clustersKind {
+		f.remoteLines = linesOfRemotes(section.value)
+	}
 	if k.shape == Whole {
 		return f.addEntry(k, section)
 	}
@@ -132,7 +137,7 @@ func (f *File) Apply(s Set, now int64) (Set, error) {
 	next := s.With(now, change...)
 	for i, e := range f.entries {
 		if err := kindNamed(e.Kind).check(next, e); err != nil {
-			return s, errorAt(f.lineOfRule(err, f.lines[i]), "%v", err)
+			return s, errorAt(f.lineOfRule(err, f.lineOfRemote(err, f.lines[i])), "%v", err)
 		}
 	}
 	return next, cmp.Or(checkRemaining(s, next), checkLimits(s, next))

@@ -51,7 +51,7 @@ func TestAMistakeIsRefusedWithItsLine(t *testing.T) {
 		"":                        "the file is empty",
 		"# nothing\n":             "the file is empty",
 		"- a":                     "line 1: the file must be keys",
-		"rates: {}\ndataset: {}":  `line 2: unknown key "dataset"; the keys here are: alerts, archive, datasets, loki, notify, rates`,
+		"rates: {}\ndataset: {}":  `line 2: unknown key "dataset"; the keys here are: alerts, archive, clusters, datasets, loki, notify, rates`,
 		"revoked: {}":             `line 1: unknown key "revoked"`,
 		"rates:\n  # a: 1MB/s":    "line 1: rates must be keys with values, or {} for none",
 		"rates: {}\nrates: {}":    "line 2: ",

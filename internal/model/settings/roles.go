@@ -16,7 +16,7 @@ const (
 	ProxyRole   = "proxy"
 )
 
-// IsBuiltinRole reports whether a role has a fixed meaning. The settings can only give such a role to groups.
+// IsBuiltinRole reports whether a role has a fixed meaning. The settings can only give such a role to groups, and give clusters to search.
 func IsBuiltinRole(name string) bool {
 	return slices.Contains([]string{IngestRole, SearchRole, MetricsRole, AdminRole, ProxyRole}, name)
 }
@@ -29,6 +29,8 @@ type Role struct {
 	Read   []string `json:"read,omitempty" yaml:"read,omitempty,flow"`
 	Write  []string `json:"write,omitempty" yaml:"write,omitempty,flow"`
 	Groups []string `json:"groups,omitempty" yaml:"groups,omitempty,flow"`
+	// Clusters are the remotes in which its holders may read the datasets of Read.
+	Clusters []string `json:"clusters,omitempty" yaml:"clusters,omitempty,flow"`
 }
 
 var roleName = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
@@ -48,12 +50,19 @@ func checkRole(all Set, name string, role Role) error {
 		return errors.New("the role proxy is built in, and only a token can have it")
 	case IsBuiltinRole(name) && len(datasets) > 0:
 		return fmt.Errorf("the role %s is built in, so it takes only groups", name)
+	case len(role.Clusters) > 0 && len(role.Read) == 0 && name != SearchRole:
+		return fmt.Errorf("the role %s has no list of datasets to read, so it takes no clusters", name)
 	case slices.Contains(role.Groups, ""):
 		return fmt.Errorf("the role %s has a group with no name", name)
 	}
 	for _, dataset := range datasets {
 		if _, ok := Datasets.Get(all, dataset); !ok {
 			return fmt.Errorf("the role %s names the unknown dataset %q", name, dataset)
+		}
+	}
+	for _, cluster := range role.Clusters {
+		if _, ok := all.Clusters().Remotes[cluster]; !ok && cluster != all.Clusters().Name() {
+			return fmt.Errorf("the role %s names the unknown cluster %.80q", name, cluster)
 		}
 	}
 	return CheckRoleName(name)
@@ -63,19 +72,33 @@ func checkRole(all Set, name string, role Role) error {
 func AccessOf(s Set, roles ...string) Access {
 	var a Access
 	for _, name := range roles {
+		role, _ := Roles.Get(s, name)
 		switch name {
 		case AdminRole:
 			return Access{All: true}
 		case SearchRole, ProxyRole:
-			a.Read = append(a.Read, DefaultDataset)
+			role.Read = []string{DefaultDataset}
 		case IngestRole:
-			a.Write = append(a.Write, DefaultDataset)
-		default:
-			role, _ := Roles.Get(s, name)
-			a.Read, a.Write = append(a.Read, role.Read...), append(a.Write, role.Write...)
+			role.Write = []string{DefaultDataset}
 		}
+		a.Read, a.Write = append(a.Read, role.Read...), append(a.Write, role.Write...)
+		a.addRemotes(s, role)
 	}
-	return Access{Read: existing(s, a.Read), Write: existing(s, a.Write)}
+	return Access{Read: existing(s, a.Read), Write: existing(s, a.Write), Remotes: a.Remotes}
+}
+
+// addRemotes keeps each role's datasets to its own clusters, so that two roles never allow what neither does.
+func (a *Access) addRemotes(s Set, role Role) {
+	for _, name := range role.Clusters {
+		read := existing(s, slices.Concat(a.Remotes[name], role.Read))
+		if _, ok := s.Clusters().Remotes[name]; !ok || len(read) == 0 {
+			continue
+		}
+		if a.Remotes == nil {
+			a.Remotes = map[string][]string{}
+		}
+		a.Remotes[name] = read
+	}
 }
 
 func existing(s Set, datasets []string) []string {

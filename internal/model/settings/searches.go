@@ -38,7 +38,7 @@ func checkSearch(all Set, s api.SavedSearch) error {
 	if unread := Without(s.Datasets, AccessOf(all, s.Role).MayRead); len(unread) > 0 {
 		return fmt.Errorf("the role %s may not read the dataset %s, so it could not open this search", s.Role, unread[0])
 	}
-	return nil
+	return checkChoice(all, s.Role, s.Cluster)
 }
 
 // RoleReads reports whether a role may read any dataset.

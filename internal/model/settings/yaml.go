@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -120,6 +121,12 @@ func checkShape(node *yaml.Node, typ reflect.Type, what string) error {
 				return err
 			}
 		}
+	case typ.Kind() == reflect.Map:
+		pairs, err := pairsOf(node, what)
+		for _, p := range pairs {
+			err = cmp.Or(err, checkShape(p.value, typ.Elem(), p.key.Value))
+		}
+		return err
 	case typ.Kind() == reflect.Float64:
 		var number float64
 		if node.Decode(&number) != nil || math.IsNaN(number) || math.IsInf(number, 0) {

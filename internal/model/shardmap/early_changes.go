@@ -10,7 +10,7 @@ import (
 
 // RefuseEarlyChanges refuses a change of the rules, of the datasets' names and aliases, or of the roles, until gateways save
 // receipts. Only a receipt lets a retry that crosses such a change make its first try's batches. A retention, `hot` or a quota may change.
-// It also refuses settings for routing alerts, and rules that sample or remove, until every member can read them.
+// It also refuses settings for routing alerts, rules that sample or remove, and the names of clusters, until every member can read them.
 func RefuseEarlyChanges(version ClusterVersion, before, after settings.Set) error {
 	var what string
 	switch {
@@ -18,6 +18,8 @@ func RefuseEarlyChanges(version ClusterVersion, before, after settings.Set) erro
 		return fmt.Errorf("nothing was changed: an alert's labels and annotations, or several Alertmanagers, %w", ErrAwaitsUpgrade)
 	case version < VersionSamplingRules && after.SamplesOrRemoves() && !before.SamplesOrRemoves():
 		return fmt.Errorf("nothing was changed: rules with sample or remove %w", ErrAwaitsUpgrade)
+	case version < VersionRemotes && after.NamesClusters() && !before.NamesClusters():
+		return fmt.Errorf("nothing was changed: the names of clusters %w", ErrAwaitsUpgrade)
 	case version >= VersionReceipts:
 		return nil
 	case !before.HasSameRules(after):

@@ -21,6 +21,7 @@ import (
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/fanout"
+	"github.com/shardlight/shardlight/internal/read/remote"
 	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/replication/replica"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
@@ -57,6 +58,8 @@ type Config struct {
 	Payer func(context.Context) string
 	// Access returns the datasets that a request's client may read. Nil allows all.
 	Access func(context.Context) settings.Access
+	// Remotes, which may be nil, reaches the other clusters that the settings name.
+	Remotes *remote.Set
 	// Delays, which may be nil, tells how long a request lay unread, and the round trip to its client.
 	Delays func(*http.Request) (unread, roundTrip time.Duration)
 	// LeftToOthers, which may be nil, reports whether a read is to be refused, so that it goes to a quicker gateway.

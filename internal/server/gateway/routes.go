@@ -18,7 +18,9 @@ import (
 	"github.com/shardlight/shardlight/internal/read/explore"
 	"github.com/shardlight/shardlight/internal/read/loki"
 	"github.com/shardlight/shardlight/internal/read/mcp"
+	"github.com/shardlight/shardlight/internal/read/remote"
 	"github.com/shardlight/shardlight/internal/read/search"
+	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/write/intake"
 	"github.com/shardlight/shardlight/web"
 )
@@ -102,6 +104,8 @@ func scopedRoutes(env *member.Env, api http.Handler, maps *agent.Agent, searches
 	// The page asks for these two all the time, and they read no lines.
 	scoped.Handle("/api/v1/parse", searching)
 	scoped.Handle("/api/v1/cluster", vouchedIfPossible(maps, searching))
+	// So do other clusters for this.
+	scoped.Handle("GET "+msg.SourcePath, env.Guard.Wrap(creds.Search, remote.ServeProbe(maps.Current)))
 	scoped.Handle("/", env.Guard.Wrap(guard.Known, http.HandlerFunc(serveNothing)))
 	return scoped
 }

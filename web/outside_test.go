@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,8 +28,8 @@ import (
 	"github.com/shardlight/shardlight/internal/testing/clustertest"
 )
 
-// apply repeats a change while its archive does not answer. SeaweedFS holds some writes up for about 15 s after it starts.
-func apply(t *testing.T, c *clustertest.Cluster, settings string) {
+// apply must succeed at once, unless excused says that the store itself has held up a request since the last try.
+func apply(t *testing.T, c *clustertest.Cluster, settings string, excused *atomic.Bool) {
 	t.Helper()
 	args := []string{"admin", "apply", filepath.Join(t.TempDir(), "settings.yaml"), "--yes"}
 	if err := os.WriteFile(args[2], []byte(settings), 0o600); err != nil {
@@ -36,7 +37,7 @@ func apply(t *testing.T, c *clustertest.Cluster, settings string) {
 	}
 	clustertest.Eventually(t, "the store to answer", func() error {
 		r := c.Run(args...)
-		if strings.Contains(r.Stderr, "cannot use the archive") {
+		if strings.Contains(r.Stderr, "cannot use the archive") && excused.Swap(false) {
 			return errors.New(r.Stderr)
 		}
 		r.MustSucceed(t, args)
@@ -48,7 +49,7 @@ func TestARuleFromThePageReachesAlertmanager(t *testing.T) {
 	t.Parallel()
 	c, manager := clustertest.Start(t, clustertest.Options{Shards: 1}), clustertest.Address(clustertest.Ports(t, 1))
 	clustertest.StartAlertmanager(t, manager)
-	apply(t, c, fmt.Sprintf(`notify: {alertmanager: "http://%s"}`, manager))
+	apply(t, c, fmt.Sprintf(`notify: {alertmanager: "http://%s"}`, manager), new(atomic.Bool))
 	holds := func(want ...string) {
 		t.Helper()
 		clustertest.Eventually(t, fmt.Sprint("Alertmanager to have ", want), func() error {
@@ -122,18 +123,19 @@ func TestAColdSearchOnASlowStoreIsPartialUntilItHasTheTime(t *testing.T) {
 	clustertest.AwaitTurn(t)
 	store := httputil.NewSingleHostReverseProxy(clustertest.StartSeaweedFS(t).EndpointURL())
 	var stalled sync.RWMutex
-	var latency time.Duration // guarded by stalled
+	var heldUp atomic.Bool // SeaweedFS holds some writes up for about 15 s after it starts.
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		stalled.RLock()
-		delay := time.After(latency)
+		delay := time.After(100 * time.Millisecond)
 		stalled.RUnlock()
 		<-delay
+		defer time.AfterFunc(time.Second, func() { heldUp.Store(true) }).Stop()
 		store.ServeHTTP(w, r)
 	}))
 	t.Cleanup(front.Close)
 	c := clustertest.Start(t, clustertest.Options{Shards: 1, InMemory: true,
 		Env: []string{"AWS_ENDPOINT_URL=" + front.URL, "AWS_ACCESS_KEY_ID=" + clustertest.StoreKeyID, "AWS_SECRET_ACCESS_KEY=" + clustertest.StoreSecret}})
-	apply(t, c, `{archive: {url: "s3://logs/prod"}, datasets: {default: {retention: off, hot: 1s}}}`)
+	apply(t, c, `{archive: {url: "s3://logs/prod"}, datasets: {default: {retention: off, hot: 1s}}}`, &heldUp)
 	saveMany(c, 40, time.Now().Add(-time.Minute), "frozen")
 	c.Run("admin", "flush").MustSucceed(t, nil)
 	c.WaitFor("the lines to leave the nodes", func(s *api.Cluster) bool { return s.Archive.Cold && s.Datasets[0].ColdLines == 40 })
@@ -143,7 +145,6 @@ func TestAColdSearchOnASlowStoreIsPartialUntilItHasTheTime(t *testing.T) {
 	c.WaitFor("the nodes to read the store", func(s *api.Cluster) bool { return s.Archive != nil && !s.Archive.ColdLinesUnknown })
 
 	stalled.Lock()
-	latency = 100 * time.Millisecond
 	resume := sync.OnceFunc(stalled.Unlock)
 	defer resume()
 	b := openBrowser(t, c.URL()+"/?from=1h&timeout=8")

@@ -96,7 +96,7 @@ The last shard's wait to be hedged fell from 18 to 7 ms, and its barrier is now 
 ## Right answers
 
 A race passes its own barrier, as any request does. Two seeds in 13 of the simulation race half of every search's shards, and `-races` makes all of them. 1,500 such seeds passed.
-With a planted bug that let only races skip the barrier, seeds 3 and 28 of the first 60 found a complete answer that lacked a saved line. That bug spans two files, so it is not among the mutants.
+One of the mutants lets only races answer before their barrier. The 25th seed finds a complete answer that lacks saved lines.
 
 The fault tool has no scene for races, since from 34 nodes every quick search has one. A run on 24 nodes broke no promise. One on 34, at a load average of 130, had no wrong answer, but 14 replies missed short deadlines.
 Those that it printed came before the first fault, and the gateway had timed them at 2 to 56 ms. We put that down to the machine, and did not repeat the run.

@@ -85,6 +85,16 @@ Each bug was planted in a cluster of 36 nodes.
 | `summed-twice` | **nothing in a round of 155 answers,** where the doubled page was probably an empty shard's. `exact` 11 times in one of 1,895 |
 | `no-fsync` | `recovers`, `sound` and `tail`. The cluster noticed its own loss, and stayed partial |
 
+### A second reading of 0.6.0's changes to tests
+
+| change | verdict |
+| --- | --- |
+| A delete that never succeeded binds no answer | As strict. The tool gives a delete up only by failing the run, or once the run has failed |
+| `late-join` is played in `overload-with-faults`, and must break `exact` | Sound. The first scene caught it, and the same scene without it broke nothing in 29,364 answers |
+| A tool's statistics that were cut owed no row | Too loose. A cut `top` must now have the highest rows |
+| A race may take 2.5 barriers, where a standby had under 2 | Too loose. A race needs exactly 2 on the fake clock, which is now the bound |
+| The page's test of a slow store had no delay during its set-up, and repeated `admin apply` for any trouble with the archive | Too loose. The delay is back, and a repeat needs a request that the store itself held up |
+
 ## What was found
 
 ### An agent's search passed its deadline

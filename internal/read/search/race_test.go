@@ -89,7 +89,7 @@ func TestARaceAnswersForAStalledReplica(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withRaces(t, c, new(atomic.Bool), func(t *testing.T, r *raceRig) {
 				r.delayFirst(1, time.Second)
-				if took, _ := r.timed(t); took > 5*barrierTime/2 {
+				if took, _ := r.timed(t); took > 2*barrierTime {
 					t.Errorf("it took %v", took)
 				}
 			})

@@ -31,6 +31,9 @@ var mutants = []mutant{
 		"return r.listedThrough <= began.end", "return true"),
 	plant("a reply does not wait for the barrier", "read/serve/request.go",
 		"r.provisional && r.early.keep(reply, now)", "false"),
+	plant("a race does not wait for the barrier", "read/scatter/round.go", // Only races get odd serials.
+		"\ts.serial++\n", "\tif s.serial += 2 - s.serial%2; hedge && s.spareTime.used { s.serial++ }\n").
+		and("read/serve/request.go", "r.early.keep(reply, now)", "r.message.Asking().Serial%2 == 0 && r.early.keep(reply, now)"),
 	plant("an unproven peer vouches", "replication/replica/respond.go",
 		"refusal := r.refusal(); refusal != 0", "refusal := r.refusal(); refusal != 0 && refusal != msg.ReasonUnproven"),
 	plant("an unproven replica answers", "replication/replica/barrier.go",

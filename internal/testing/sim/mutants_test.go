@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -21,10 +22,17 @@ type mutant struct {
 	edits      []string
 	// script, if set, names the test that must find it, since few seeds would. Its failure must have the text of says.
 	script, says string
+	// rest, if set, is the bug's part in another file.
+	rest *mutant
 }
 
 func plant(name, file string, edits ...string) mutant {
 	return mutant{name: name, file: file, edits: edits}
+}
+
+func (m mutant) and(file string, edits ...string) mutant {
+	m.rest = new(plant(m.name, file, edits...))
+	return m
 }
 
 func (m mutant) foundBy(script string) mutant { return m.failsWith(script, "promise 1") }
@@ -87,8 +95,8 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// apply returns the path of the file that gets the bug, and its text with the bug.
-func (m mutant) apply(t *testing.T) (original, text string) {
+// apply returns the texts of the files that get the bug, by their paths.
+func (m mutant) apply(t *testing.T) (texts map[string]string) {
 	original, err := filepath.Abs(filepath.Join("../..", m.file))
 	must(t, err)
 	source, err := os.ReadFile(original)
@@ -98,18 +106,25 @@ func (m mutant) apply(t *testing.T) (original, text string) {
 			t.Fatalf("%s has %q %d times: bring this mutant up to date", m.file, m.edits[i], n)
 		}
 	}
-	return original, strings.NewReplacer(m.edits...).Replace(string(source))
+	texts = map[string]string{}
+	if m.rest != nil {
+		texts = m.rest.apply(t)
+	}
+	texts[original] = strings.NewReplacer(m.edits...).Replace(string(source))
+	return texts
 }
 
 // build returns a test binary that has the bug. No source file is changed.
 func (m mutant) build(t *testing.T) (binary string) {
-	original, text := m.apply(t)
-	dir := t.TempDir()
-	binary, edited, overlay := filepath.Join(dir, "sim.test"), filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json")
-	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: edited}})
+	dir, edited := t.TempDir(), map[string]string{}
+	for original, text := range m.apply(t) {
+		edited[original] = filepath.Join(dir, fmt.Sprint(len(edited), ".go"))
+		must(t, os.WriteFile(edited[original], []byte(text), 0o600))
+	}
+	binary, overlay := filepath.Join(dir, "sim.test"), filepath.Join(dir, "overlay.json")
+	replacements, err := json.Marshal(map[string]any{"Replace": edited})
 	must(t, err)
 	must(t, os.WriteFile(overlay, replacements, 0o600))
-	must(t, os.WriteFile(edited, []byte(text), 0o600))
 	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

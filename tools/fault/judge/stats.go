@@ -68,7 +68,7 @@ func (j *judge) checkStats(a *answer) {
 	if a.summary.Status != complete && (a.Top > 0 || len(a.summary.Answered) == 0) { // A missing shard may have helped to choose the groups.
 		return
 	}
-	if a.cut {
+	if a.cut && (a.Top == 0 || len(a.rows) == 0) { // A tool keeps the first rows, which only a top ranks.
 		return
 	}
 	isFull := a.counts.Truncated || a.Top > 0 && len(a.rows) == a.Top

@@ -44,6 +44,8 @@ type AlertRule struct {
 	For   string `json:"for"`
 	// Role owns the rule, which reads that role's datasets.
 	Role string `json:"role"`
+	// Cluster is as in a search, such as "eu,us".
+	Cluster string `json:"cluster,omitempty"`
 	// Labels and Annotations are added to each of the rule's notices.
 	Labels      map[string]string `json:"labels,omitempty"`
 	Annotations map[string]string `json:"annotations,omitempty"`

@@ -82,6 +82,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/cluster"
       responses: &stream
         "200": {$ref: "#/components/responses/Stream"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -102,6 +103,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/cluster"
       responses: &count
         "200":
           description: The counts, which are whole only if the summary says complete.
@@ -126,6 +128,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/cluster"
       responses: &stats
         "200":
           description: The rows, which cover every line only if the summary says complete.
@@ -149,6 +152,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/cluster"
       responses: &patterns
         "200":
           description: The patterns, whose counts cover every line only if the summary says complete.
@@ -172,6 +176,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/cluster"
       responses: &probe
         "200":
           description: The gauge shardlight_query_value, with a series for each function of each row, and shardlight_query_hints, the number of hints that depend on the stored lines.
@@ -205,6 +210,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/cluster"
       responses: &overview
         "200": {$ref: "#/components/responses/Stream"}
         "429": {$ref: "#/components/responses/Busy"}
@@ -227,6 +233,7 @@ paths:
         - {name: timeout, in: query, schema: {type: string, default: 1m}, description: "How long the stream lasts, at most 1h. The summary's next resumes it."}
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/cluster"
       responses: *stream
     post: {operationId: tailByForm, summary: "The same, as a form", requestBody: *form, responses: *stream}
 
@@ -245,6 +252,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/cluster"
       responses: *stream
     post: {operationId: contextByForm, summary: "The same, as a form", requestBody: *form, responses: *stream}
 
@@ -263,6 +271,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/trace"
         - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/cluster"
       responses: &fields
         "200":
           description: Names or values.
@@ -382,6 +391,7 @@ paths:
                 over: {type: string, default: 5m}
                 every: {type: string, description: "By default 1m, or half of over if that is less."}
                 for: {type: string, default: 0s}
+                cluster: {type: string, description: As in a search.}
                 role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
                 labels: {type: string, description: A JSON object of strings.}
                 annotations: {type: string, description: A JSON object of strings.}
@@ -429,6 +439,7 @@ paths:
                 over: {type: string, default: 5m}
                 every: {type: string, description: "By default 1m, or half of over if that is less."}
                 for: {type: string, default: 0s}
+                cluster: {type: string, description: As in a search.}
                 role: {type: string, description: "One of the caller's roles. It may be left out if the caller has only one."}
                 labels: {type: string, description: A JSON object of strings.}
                 annotations: {type: string, description: A JSON object of strings.}
@@ -586,6 +597,7 @@ components:
     subquery_range: {name: subquery_range, in: query, schema: {type: string}, description: "FROM/TO, in RFC 3339: the range of the query's subqueries, if that is not its own. It cannot go with compare."}
     timeout: {name: timeout, in: query, schema: {type: string, default: 2s}, description: "The deadline, counted from the request's arrival; at most 1h."}
     dataset: {name: dataset, in: query, schema: {type: string}, description: "The datasets to read, with commas between, or one to each repeat of the parameter. The default is all that the caller may read, and naming another gets 403."}
+    cluster: {name: cluster, in: query, schema: {type: string}, description: "The clusters to read, with commas between, or * for all that the caller may read. The default is this one. Naming another that the caller may not read gets 403."}
     trace: {name: trace, in: query, schema: {type: boolean, default: false}, description: Add each shard's attempts to the summary's stats.}
 
   requestBodies:
@@ -1033,6 +1045,7 @@ components:
         over: {type: string}
         every: {type: string}
         for: {type: string}
+        cluster: {type: string}
         role: {type: string}
         labels: {type: object, additionalProperties: {type: string}}
         annotations: {type: object, additionalProperties: {type: string}}

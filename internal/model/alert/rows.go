@@ -60,6 +60,9 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 			"q": {lines}, "dataset": {strings.Join(answer.Datasets, ",")},
 			"from": {at.Add(-time.Duration(rule.Over)).Format(time.RFC3339Nano)}, "to": {at.Format(time.RFC3339Nano)},
 		}
+		if rule.Cluster != "" {
+			link.Set("cluster", rule.Cluster)
+		}
 		answer.Rows = append(answer.Rows, api.Alert{Labels: labels, Values: values, Link: "?" + link.Encode() + suffix})
 	}
 	return answer, nil
@@ -67,9 +70,9 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 
 // Incomplete says what an answer that is not complete lacks.
 func Incomplete(s api.Summary) string {
-	text := fmt.Sprintf("the answer is %s: %d of %d shards are missing", s.Status, len(s.Missing), len(s.Answered)+len(s.Missing))
+	text := fmt.Sprintf("the answer is %s: %d of %d shards are missing", s.Status, len(s.Missing), s.Shards())
 	if len(s.Missing) > 0 {
-		text += fmt.Sprintf("; shard %d: %s", s.Missing[0].Shard, s.Missing[0].Reason)
+		text += fmt.Sprintf("; %s: %s", s.Missing[0].Name(), s.Missing[0].Reason)
 	}
 	return text
 }

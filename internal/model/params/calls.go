@@ -44,14 +44,14 @@ func takes(place place, names string) call { return call{place: place, names: st
 
 // read is a call that asks the shards.
 func read(names string, lists ...string) call {
-	return call{place: inForm, names: strings.Fields("q " + names + " timeout trace dataset"), lists: append(lists, "dataset")}
+	return call{place: inForm, names: strings.Fields("q " + names + " timeout trace dataset cluster"), lists: append(lists, "dataset", "cluster")}
 }
 
 // calls has each path after the prefix. One with no method takes both GET and POST. A test holds it to web/openapi.yaml.
 var calls = func() map[string]call {
 	const (
 		span        = "from to subquery_range "
-		rule        = "name query over every for role "
+		rule        = "name query over every for role cluster "
 		savedSearch = "role name query from to datasets step compare zone show first sort columns auto_step version saved_by saved_at"
 	)
 	return map[string]call{

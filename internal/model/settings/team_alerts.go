@@ -46,6 +46,9 @@ type AlertChange struct {
 func (a Alert) Version() string {
 	a = a.WithDefaults()
 	content := fmt.Sprintf("%q %q %d %d %d %s %s", a.Key(), a.Query, a.Over, a.Every, a.For, a.Labels, a.Annotations)
+	if a.Cluster != "" {
+		content += fmt.Sprintf(" in %q", a.Cluster)
+	}
 	return fmt.Sprintf("%016x", xxh3.HashString(strings.TrimSpace(content)))
 }
 

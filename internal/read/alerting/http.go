@@ -52,7 +52,7 @@ func (s *Service) readRule(r *http.Request) (rule settings.Alert, _ *guard.Refus
 		return rule, refusal(http.StatusBadRequest, "give the rule as a form, with Content-Type: application/x-www-form-urlencoded")
 	}
 	audit.EntryOf(r.Context()).Request = r.Form.Encode()
-	rule = settings.Alert{Name: r.Form.Get("name"), Query: r.Form.Get("query"), Role: r.Form.Get("role")}
+	rule = settings.Alert{Name: r.Form.Get("name"), Query: r.Form.Get("query"), Role: r.Form.Get("role"), Cluster: r.Form.Get("cluster")}
 	for name, span := range map[string]*settings.Span{"over": &rule.Over, "every": &rule.Every, "for": &rule.For} {
 		var err error
 		*span, err = settings.ParseSpan(cmp.Or(r.Form.Get(name), "0"))
@@ -113,6 +113,9 @@ func (s *Service) change(r *http.Request, change settings.AlertChange) (any, *gu
 	}
 	if change.Rule.HasTexts() && s.config.ClusterVersion() < shardmap.VersionAlertRouting { // An earlier controller would save the rule without them.
 		return nil, refusal(http.StatusConflict, "nothing was changed: an alert's labels and annotations %v", shardmap.ErrAwaitsUpgrade)
+	}
+	if change.Rule.Cluster != "" && s.config.ClusterVersion() < shardmap.VersionRemotes {
+		return nil, refusal(http.StatusConflict, "nothing was changed: an alert's clusters %v", shardmap.ErrAwaitsUpgrade)
 	}
 	reply, err := s.config.Control(r.Context(), &msg.Admin{Operation: msg.ChangeAlertOperation, Request: encode(change)})
 	if err != nil {

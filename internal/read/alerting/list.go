@@ -58,7 +58,7 @@ func (s *Service) list(who guard.Principal) api.Alerts {
 func (s *Service) statusOf(rule settings.Alert, access settings.Access) api.AlertRule {
 	state := &s.entries[rule.Key()].state
 	status := api.AlertRule{
-		Name: rule.Name, Query: rule.Query, Over: rule.Over.String(), Every: rule.Every.String(), For: rule.For.String(), Role: rule.Role,
+		Name: rule.Name, Query: rule.Query, Over: rule.Over.String(), Every: rule.Every.String(), For: rule.For.String(), Role: rule.Role, Cluster: rule.Cluster,
 		Labels: rule.Labels.Map(), Annotations: rule.Annotations.Map(),
 		Version: rule.Version(), InFile: s.settings.AlertInFile(rule), Alerts: []api.Alert{},
 		Evaluated: state.Evaluated, Error: state.Error, NotifyError: cmp.Or(state.NotifyErrors[:]...),

@@ -109,7 +109,7 @@ func (s *Service) evaluate(ctx context.Context, rule settings.Alert, at time.Tim
 			err = errors.New("the query hit a bug, which the gateway has logged")
 		}
 	}()
-	reply, err := s.config.Query(ctx, rule.Role, rule.Query, at.Add(-time.Duration(rule.Over)), at, runTimeout)
+	reply, err := s.config.Query(ctx, rule.Role, rule.Cluster, rule.Query, at.Add(-time.Duration(rule.Over)), at, runTimeout)
 	if err != nil {
 		return alert.Answer{}, err
 	}

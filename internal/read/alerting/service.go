@@ -39,7 +39,7 @@ type Config struct {
 	// Now returns the cluster's time, in Unix nanoseconds.
 	Now func() int64
 	// Query answers a query with a role's access.
-	Query func(ctx context.Context, role, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error)
+	Query func(ctx context.Context, role, cluster, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error)
 	// LastWrites returns when the gateway last saved some lines, and last failed to, by its own clock.
 	LastWrites func() (saved, refused time.Time)
 	// Strain says how much other searches are waiting, from 0 to 1.

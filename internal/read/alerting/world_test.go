@@ -146,7 +146,7 @@ func (w *world) start(i int) {
 			return time.Now().UnixNano()
 		},
 		FS: w.disks[i], Path: "/gateway/alerts",
-		Query: func(ctx context.Context, role, _ string, _, to time.Time, _ time.Duration) (*api.Statistics, error) {
+		Query: func(ctx context.Context, role, _, _ string, _, to time.Time, _ time.Duration) (*api.Statistics, error) {
 			defer thaw()
 			return w.query(ctx, role, to)
 		},

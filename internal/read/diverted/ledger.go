@@ -44,8 +44,9 @@ const ShortList = 16
 
 // Config describes one count.
 type Config struct {
-	Map    *shardmap.Map
-	Shards int
+	Map *shardmap.Map
+	// Remotes are other clusters, numbered after the Shards. Each settles its own batches, so the ledger only keeps its reply.
+	Shards, Remotes int
 	// Request is read for its range and its aggregate.
 	Request *msg.Count
 	// WallClock is the cluster's time, in Unix nanoseconds.
@@ -60,6 +61,8 @@ type Ledger struct {
 	halfway Time
 	strays  shardmap.Strays
 	shards  []shard
+	// own is how many of shards are this cluster's.
+	own int
 	// known has the batches that earlier counts met, and apart those that stand-ins have counted apart for this one.
 	known     *publication
 	apart     map[line.BatchID]*apartBatch
@@ -126,7 +129,7 @@ type conflict struct {
 
 // Open begins a count, in which every shard owes a reply.
 func (d *Memory) Open(c Config, now Time) *Ledger {
-	l := &Ledger{memory: d, halfway: c.Halfway, strays: c.Map.StraysToCount(), shards: make([]shard, c.Shards), apart: map[line.BatchID]*apartBatch{}}
+	l := &Ledger{memory: d, halfway: c.Halfway, strays: c.Map.StraysToCount(), shards: make([]shard, c.Shards+c.Remotes), own: c.Shards, apart: map[line.BatchID]*apartBatch{}}
 	d.follow(c.Map, &l.strays, c.Request.From-c.Request.Compare)
 	l.known = d.known(now)
 	// The first round asks about the batches that other counts have just met. So while a shard is diverting,
@@ -142,7 +145,7 @@ func (d *Memory) Open(c Config, now Time) *Ledger {
 }
 
 // has reports whether the count asks a shard. A newer map may have more.
-func (l *Ledger) has(id line.ShardID) bool { return int(id) < len(l.shards) }
+func (l *Ledger) has(id line.ShardID) bool { return int(id) < l.own }
 
 // Reply returns the reply that stands for a shard, or nil if none does.
 func (l *Ledger) Reply(id line.ShardID) *msg.Counts { return l.shards[id].reply }
@@ -174,6 +177,10 @@ func (l *Ledger) Exclude(id line.ShardID) { l.shards[id].awaited, l.shards[id].e
 
 // Fill writes a shard's question into a request.
 func (l *Ledger) Fill(id line.ShardID, r *msg.Count) {
+	if !l.has(id) {
+		r.Holds, r.Fold, r.Omit, r.Strays, r.Dated, r.Known = nil, false, nil, shardmap.Strays{}, msg.DatedBatches{}, msg.Diversions{}
+		return
+	}
 	s := &l.shards[id]
 	r.Holds, r.Fold, r.Omit = s.holds[:s.asked.holds], s.asked.fold, s.omitted
 	r.Strays, r.Dated = l.strays, msg.DatedBatches{}
@@ -200,6 +207,9 @@ func (l *Ledger) WholeLists(id line.ShardID) msg.Diversions { return *l.known.of
 
 // Check refuses a reply that Add could not take.
 func (l *Ledger) Check(id line.ShardID, m *msg.Counts) error {
+	if !l.has(id) && len(m.Diverted)+len(m.HeldAway) > 0 {
+		return errors.New("another cluster must settle its own diverted batches")
+	}
 	if !allBelow(m.Held, l.shards[id].asked.holds) || !allBelow(m.HeldAway, len(l.known.of(id).Away)) {
 		return errors.New("they name a batch that was not asked about")
 	}

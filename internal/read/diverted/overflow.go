@@ -40,7 +40,7 @@ func (l *Ledger) StartOver(now Time) bool {
 	if known == l.known && !omitsMore {
 		return false
 	}
-	*l = Ledger{memory: l.memory, halfway: l.halfway, strays: l.strays, shards: next, known: known, apart: map[line.BatchID]*apartBatch{}, restarts: l.restarts + 1}
+	*l = Ledger{memory: l.memory, halfway: l.halfway, strays: l.strays, shards: next, own: l.own, known: known, apart: map[line.BatchID]*apartBatch{}, restarts: l.restarts + 1}
 	return true
 }
 

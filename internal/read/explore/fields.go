@@ -64,7 +64,8 @@ type nameAsker struct {
 	names    *nameset.Set
 	answered []bool
 	known    *knownNames
-	// offered has the lists that each shard was told of.
+	// offered has the lists that each source was told of. Only the first shards are this cluster's, and so have any.
+	shards    int
 	offered   [][]*nameList
 	lastAdded *nameList
 }
@@ -87,10 +88,11 @@ func newNameAsker(c *search.Call, known *knownNames, request msg.ListFields) *na
 	if request.Prefix != "" {
 		known = new(knownNames) // Such a list is seldom asked for twice.
 	}
-	a := &nameAsker{fanout: c.Fanout, request: request, names: nameset.New(request.Limit, ""), answered: make([]bool, c.Shards), known: known}
+	a := &nameAsker{fanout: c.Fanout, request: request, names: nameset.New(request.Limit, ""), answered: make([]bool, c.Sources()), known: known}
 	for shard := range c.Shards {
 		a.offered = append(a.offered, known.of(line.ShardID(shard)))
 	}
+	a.shards, a.offered = c.Shards, append(a.offered, make([][]*nameList, c.Remotes())...)
 	return a
 }
 
@@ -124,8 +126,8 @@ func (a *nameAsker) Reply(shard line.ShardID, reply msg.Reply) error {
 	for _, name := range m.Names {
 		a.fanout.Received(shard, 0, len(name))
 	}
-	if !slices.Contains(a.offered[shard], list) {
-		a.known.remember(shard, len(a.offered), list)
+	if int(shard) < a.shards && !slices.Contains(a.offered[shard], list) {
+		a.known.remember(shard, a.shards, list)
 	}
 	if a.lastAdded == nil || list.digest != a.lastAdded.digest { // Most shards have the same.
 		a.names.AddList(list.names, list.truncated)

@@ -27,10 +27,14 @@ func (f *Fanout) begin(shard line.ShardID, origin *critpath.Origin, now scatter.
 		return
 	}
 	sh := &f.shards[shard]
-	sh.origin, sh.reason = origin, f.reason
+	sh.origin, sh.reason = origin, f.reasonFor(shard)
+}
+
+func (f *Fanout) reasonFor(source line.ShardID) critpath.Reason {
 	if explainer, ok := f.asker.(Explainer); ok && f.reason == "" {
-		sh.reason = explainer.Reason(shard)
+		return explainer.Reason(source)
 	}
+	return f.reason
 }
 
 // answers sums up those among one run of events.
@@ -82,7 +86,7 @@ func (f *Fanout) answer(e *event, node *scatter.Node, asked scatter.Time) critpa
 // recordWait notes a sleep. With no round open, the search is only yielding to others.
 func (f *Fanout) recordWait(from, to scatter.Time) {
 	part := critpath.Unanswered
-	if f.scatter.Open() == 0 {
+	if f.scatter.Open() == 0 && !f.AwaitsRemote() {
 		part = critpath.Admission
 	}
 	f.recorder.Waited(part, from, to)

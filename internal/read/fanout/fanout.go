@@ -58,6 +58,10 @@ type Fanout struct {
 
 	ride ride
 
+	// These two are set by Span.
+	span    *Span
+	remotes []remoteState
+
 	// quick is set by UseSpareTime.
 	quick bool
 
@@ -131,7 +135,7 @@ func (f *Fanout) Close() {
 	clear(f.events)
 	clear(f.shards)
 	clear(f.entrusted)
-	f.ctx = nil
+	f.ctx, f.span, f.remotes = nil, nil, nil
 	f.Record(nil, "")
 	c.spare.Put(f)
 }
@@ -141,6 +145,7 @@ func (f *Fanout) Close() {
 // scans and counts from one snapshot.
 func (f *Fanout) Use(a Asker) {
 	f.scatter.Abandon(Now())
+	f.abandonRemotes()
 	f.act()
 	f.asker = a
 	if a == nil {
@@ -151,12 +156,17 @@ func (f *Fanout) Use(a Asker) {
 			a.Excluded(line.ShardID(i))
 		}
 	}
+	for source, r := range f.allRemotes {
+		if r.trouble != "" {
+			a.Excluded(source)
+		}
+	}
 }
 
 // Shards returns the number of shards.
 func (f *Fanout) Shards() int { return len(f.shards) }
 
-// Open returns the number of rounds that await an answer.
+// Open returns the number of rounds that await a shard's answer.
 func (f *Fanout) Open() int { return f.scatter.Open() }
 
 // Expect tells the nodes what the search is likely to cost each of them.
@@ -186,6 +196,9 @@ func (f *Fanout) Heard() scatter.Time { return f.heard }
 
 // Ask starts a round on each shard that has none and is not excluded.
 func (f *Fanout) Ask(shards ...line.ShardID) {
+	if len(f.remotes) > 0 {
+		shards = f.askRemotes(shards)
+	}
 	if len(shards) == 0 {
 		return
 	}
@@ -200,7 +213,7 @@ func (f *Fanout) Ask(shards ...line.ShardID) {
 	f.recorder.Sent(origin, Now())
 }
 
-// AskAll is Ask for every shard.
+// AskAll is Ask for every shard of this cluster.
 func (f *Fanout) AskAll() {
 	f.awaitTrain(len(f.shards))
 	defer f.leaveWithTrain()
@@ -217,7 +230,11 @@ func (f *Fanout) AskAll() {
 func (f *Fanout) Exclude(reason string, shards ...line.ShardID) {
 	now := Now()
 	for _, shard := range shards {
-		f.scatter.Exclude(shard, reason, now)
+		if r := f.remote(shard); r != nil {
+			f.excludeRemote(shard, r, reason)
+		} else {
+			f.scatter.Exclude(shard, reason, now)
+		}
 	}
 	f.act()
 }
@@ -233,7 +250,11 @@ func (f *Fanout) Suspended(d time.Duration) { f.scatter.Suspended(d) }
 
 // Received adds to the lines that a shard has sent, for the statistics.
 func (f *Fanout) Received(shard line.ShardID, lines, bytes int) {
-	f.shards[shard].lines += int64(lines)
+	if r := f.remote(shard); r != nil {
+		r.lines += int64(lines)
+	} else {
+		f.shards[shard].lines += int64(lines)
+	}
 	f.bytes += int64(bytes)
 }
 
@@ -251,6 +272,7 @@ func (f *Fanout) Wait(until scatter.Time) error {
 		f.recordAnswers(&taken, now)
 		if now >= f.budget.Stop() {
 			f.scatter.Expire(now)
+			f.abandonRemotes()
 			f.act()
 			return ErrDeadline
 		}
@@ -295,6 +317,10 @@ func (f *Fanout) sleep(now, until scatter.Time) error {
 func (f *Fanout) handle(e *event, taken *answers) {
 	if e.broken != nil {
 		f.pathBroke(*e.broken, e.at)
+		return
+	}
+	if e.remote != nil {
+		f.handleRemote(e.remote, e.at)
 		return
 	}
 	a := e.reply.Answering()

@@ -7,10 +7,11 @@ import (
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
-// event is a reply, or else a broken path.
+// event is a reply, a broken path, or the end of a remote's round.
 type event struct {
 	reply  msg.Reply
 	broken *path
+	remote *remoteEvent
 	at     scatter.Time
 	// relay is set if the reply came through one.
 	relay      *scatter.Node

@@ -20,15 +20,22 @@ func (f *Fanout) Distrust(reason string) { f.distrust = reason }
 
 // Unproven reports whether a shard has answered as a last resort, to a question that is distrusted, or to a gateway that is cut off.
 func (f *Fanout) Unproven(shard line.ShardID) bool {
-	return f.distrust != "" || f.scatter.Report(shard).Unproven || f.cutOff()
+	return f.distrust != "" || f.remote(shard) == nil && (f.scatter.Report(shard).Unproven || f.cutOff())
 }
 
 // Excluded reports whether the search has given up on a shard.
-func (f *Fanout) Excluded(shard line.ShardID) bool { return f.scatter.Report(shard).Excluded }
+func (f *Fanout) Excluded(shard line.ShardID) bool { return f.report(shard).Excluded }
+
+func (f *Fanout) report(source line.ShardID) scatter.Report {
+	if r := f.remote(source); r != nil {
+		return scatter.Report{Excluded: r.trouble != "", Trouble: r.trouble}
+	}
+	return f.scatter.Report(source)
+}
 
 // Unfinished returns why a shard has not given all that it owes.
 func (f *Fanout) Unfinished(shard line.ShardID) string {
-	if r := f.scatter.Report(shard); r.Excluded {
+	if r := f.report(shard); r.Excluded {
 		return r.Trouble
 	}
 	return ReasonDeadline
@@ -91,6 +98,9 @@ func (f *Fanout) Verdict(from int64, missing func(line.ShardID) string) api.Summ
 		s.Status, s.Missing = api.Partial, append(s.Missing, unknown...)
 	}
 	s.Hints = append(s.Hints, acknowledged.hints()...)
+	if f.span != nil {
+		f.addClusters(&s, missing)
+	}
 	s.Stats.ElapsedMS = f.milliseconds(Now())
 	return s
 }

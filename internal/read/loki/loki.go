@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path"
 	"strconv"
 	"time"
 
@@ -124,9 +125,9 @@ type partialError []api.Missing
 func (e partialError) Error() string { return "the answer would be partial: " + e.describe() }
 
 func (e partialError) describe() string {
-	var shards []int
+	var shards []string
 	for _, m := range e {
-		shards = append(shards, m.Shard)
+		shards = append(shards, path.Join(m.Cluster, strconv.Itoa(m.Shard)))
 	}
-	return fmt.Sprintf("shards %v are missing (shard %d: %s)", shards, e[0].Shard, e[0].Reason)
+	return fmt.Sprintf("shards %v are missing (%s: %s)", shards, e[0].Name(), e[0].Reason)
 }

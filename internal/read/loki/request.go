@@ -75,7 +75,7 @@ func (r *request) auditEntry() *audit.Entry { return audit.EntryOf(r.Context()) 
 
 // run makes a call that has so much time, and adds what that read to the request's audit.
 func (r *request) run(ctx context.Context, name string, form url.Values, timeout time.Duration, sink search.Sink, serve func(*search.Call) error) error {
-	form["dataset"] = r.datasets
+	form["dataset"], form["cluster"] = r.datasets, r.Form["cluster"]
 	form.Set("q", r.Form.Get("query")) // for the log of slow searches
 	form.Set("timeout", fmt.Sprint(max(timeout.Milliseconds(), 1), "ms"))
 	ctx = audit.Unrecorded(ctx)

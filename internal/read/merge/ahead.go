@@ -121,6 +121,9 @@ func (m *Merge) issueAhead(s *stream, blocking bool) bool {
 		Start: s.watermark, End: m.config.End, Lines: maxWindowLines, Likely: true,
 		Bytes: max(frameBytes(want, a.budget/8), s.nextBytes), LeastBytes: least, Overdraw: blocking && s.nextBytes > 0,
 	}
+	if s.remote { // Its pace is one frame for each round trip.
+		g.Bytes, g.LeastBytes = max(frameBytes(maxFrameBytes, a.budget/4), s.nextBytes), 0
+	}
 	// A shard that has had no line out lately may have none for long, and must not take the memory of those that do.
 	room := a.budget
 	if s.emittedAt == 0 || a.emittedBytes-s.emittedAt > int64(a.budget/4) {

@@ -57,15 +57,16 @@ func (c *Config) cutoffLines() int {
 
 // firstLines is a little over a shard's share of the limit.
 func (c *Config) firstLines() int {
+	shards := max(c.Shards, 1)
 	if !c.Narrow() {
-		return max(16, 2048/c.Shards)
+		return max(16, 2048/shards)
 	}
-	mean := float64(c.Limit) / float64(c.Shards)
+	mean := float64(c.Limit) / float64(shards)
 	return int(min(float64(c.Limit), math.Ceil(mean+firstSpread*math.Sqrt(mean))+1))
 }
 
 func (c *Config) firstBytes() int {
-	return frameBytes(c.firstLines()*firstLineBytes, firstRoundBytes/c.Shards)
+	return frameBytes(c.firstLines()*firstLineBytes, firstRoundBytes/max(c.Shards, 1))
 }
 
 func frameBytes(want, share int) int {
@@ -73,7 +74,10 @@ func frameBytes(want, share int) int {
 }
 
 // LeastBytes is the memory without which the merge cannot start.
-func (c *Config) LeastBytes() int { return c.Shards * c.firstBytes() }
+func (c *Config) LeastBytes() int {
+	_, remoteBytes := c.remoteFirstCredit()
+	return c.Shards*c.firstBytes() + c.Remotes*remoteBytes
+}
 
 // Grant returns a shard's unanswered grant.
 func (m *Merge) Grant(shard line.ShardID) *Grant { return &m.streams[shard].grant }
@@ -89,7 +93,7 @@ func (m *Merge) Revise(shard line.ShardID) bool {
 	return true
 }
 
-func (m *Merge) mostHaveReplied() bool { return m.unheard <= len(m.streams)/8 }
+func (m *Merge) mostHaveReplied() bool { return m.unheard <= m.config.Shards/8 }
 
 // Ask issues the grants that are due, and appends their shards to dst. Call it
 // whenever Next has returned false, and now and then between. A slow reader
@@ -142,6 +146,9 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 	g := Grant{Start: s.watermark, End: end, Lines: s.window, Likely: s.replied || !m.config.Narrow()}
 	if !s.replied {
 		g.Bytes = m.config.firstBytes()
+		if s.remote {
+			g.Lines, g.Bytes = m.config.remoteFirstCredit()
+		}
 		m.memory.Force(g.Bytes)
 		m.record(s, g)
 		return true
@@ -154,6 +161,8 @@ func (m *Merge) issue(s *stream, end line.Key, share int, blocking bool) bool {
 	window := s.window
 	spent := s.gaveLines >= s.grant.Lines || s.nextBytes > 0 || s.heldBack
 	switch {
+	case s.remote:
+		g.Lines, share = max(1, m.cutoff.room(&s.watermark)), m.memory.Share()/2
 	case !spent: // a scan that paused to report progress
 		g.Lines = s.grant.Lines - s.gaveLines
 	case !m.mostHaveReplied() && !m.hurried: // too early to know who matters

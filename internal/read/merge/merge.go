@@ -28,9 +28,12 @@ import (
 // Config describes one merge.
 type Config struct {
 	Shards int
-	Order  Order
-	// The merge covers the keys strictly after Start and strictly before End.
+	// Remotes counts the other clusters, which are in the order of their names. RemotesBefore of those come before this one's.
+	Remotes, RemotesBefore int
+	Order                  Order
+	// The merge covers the keys strictly after Start and strictly before End, and Start itself in the last Pending clusters.
 	Start, End line.Key
+	Pending    int
 	// Limit is the most lines to emit, or 0 for all.
 	Limit int64
 }
@@ -60,6 +63,8 @@ type Merge struct {
 	held    int
 	emitted int64
 	last    line.Key
+	// lastPending is the rest of last's Place.
+	lastPending int
 	// drained is the buffer of the frame that ran out last. The caller may still be reading its last line.
 	drained []byte
 }
@@ -67,14 +72,22 @@ type Merge struct {
 // Reset starts a merge, reusing m's memory. It must be followed by Close.
 func (m *Merge) Reset(config Config, memory Memory) {
 	*m = Merge{
-		config: config, memory: memory, unheard: config.Shards, last: config.Start,
-		streams: zeroed(m.streams, config.Shards), tree: m.tree, cutoff: m.cutoff,
+		config: config, memory: memory, unheard: config.Shards, last: config.Start, lastPending: config.Pending,
+		streams: zeroed(m.streams, config.Sources()), tree: m.tree, cutoff: m.cutoff,
 	}
-	window, empty := config.firstLines(), !config.Order.Before(&config.Start, &config.End)
+	window, earliest := config.firstLines(), config.Start
+	if config.Pending > 0 {
+		earliest = config.Order.Previous(earliest)
+	}
+	empty := !config.Order.Before(&earliest, &config.End)
 	for i := range m.streams {
-		m.streams[i] = stream{watermark: config.Start, window: window, done: empty}
+		s := &m.streams[i]
+		*s = stream{watermark: config.Start, window: window, done: empty, remote: i >= config.Shards, pending: int32(config.pendingAfter(i))}
+		if int(s.pending) < config.Pending {
+			s.watermark = earliest
+		}
 	}
-	m.tree.reset(config.Order, config.Shards, config.Start)
+	m.tree.reset(config.Order, len(m.streams), earliest)
 	m.cutoff.reset(config.Order, config.cutoffLines())
 }
 
@@ -129,7 +142,7 @@ func (m *Merge) Add(shard line.ShardID, f Frame) (lines int, err error) {
 	} else {
 		m.give(-over)
 	}
-	if !s.replied {
+	if !s.replied && !s.remote {
 		m.unheard--
 	}
 	s.asked, s.replied = false, true
@@ -171,7 +184,7 @@ func (m *Merge) Exclude(shard line.ShardID) {
 	if s.asked {
 		m.give(s.grant.Bytes)
 	}
-	if !s.replied {
+	if !s.replied && !s.remote {
 		m.unheard--
 	}
 	s.excluded, s.asked = true, false
@@ -193,8 +206,8 @@ func (m *Merge) Next() (body []byte, ok bool) {
 			m.give(drained.held)
 			m.retire(drained.buffer)
 		}
-		repeat := h.key == m.last
-		m.last = h.key
+		repeat := h.key == m.last && int(h.pending) == m.lastPending
+		m.last, m.lastPending = h.key, int(h.pending)
 		s.readHead(h)
 		m.tree.replay()
 		if !repeat {
@@ -232,13 +245,13 @@ func (m *Merge) Finished() bool {
 // Last returns the key of the last line emitted, or else the merge's Start.
 func (m *Merge) Last() line.Key { return m.last }
 
-// Position returns a key at which another merge could take over: the shards
+// Position returns a place at which another merge could take over: the shards
 // that are not excluded have nothing more up to it.
-func (m *Merge) Position() line.Key {
+func (m *Merge) Position() Place {
 	if _, h := m.front(); h.kind == headWatermark && m.config.Order.Before(&m.last, &h.key) {
-		return h.key
+		return Place{Key: h.key}
 	}
-	return m.last
+	return m.LastPlace()
 }
 
 // Gave reports whether a shard has sent all of its lines up to key, included.

@@ -246,7 +246,7 @@ func TestSilentShardHoldsBackUntilExcluded(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if got := drain(&m); !slices.Equal(got, []int64{1, 2, 4}) || m.Position() != line.LastKey(5) {
+	if got := drain(&m); !slices.Equal(got, []int64{1, 2, 4}) || m.Position().Key != line.LastKey(5) {
 		t.Fatalf("emitted %v, up to %v", got, m.Position())
 	}
 	m.Ask(nil)

@@ -12,6 +12,9 @@ type stream struct {
 	watermark line.Key
 	done      bool // it has no line after the watermark
 	excluded  bool
+	// remote says that it is another cluster. pending is as in the Places of its lines.
+	remote  bool
+	pending int32
 
 	front  buffered   // the frame being drained
 	behind []buffered // later frames
@@ -95,7 +98,7 @@ func (s *stream) free() {
 func (s *stream) readHead(h *head) {
 	switch {
 	case s.lines > 0:
-		h.key, h.kind = line.KeyFromBytes(s.front.data), headLine
+		h.key, h.kind, h.pending = line.KeyFromBytes(s.front.data), headLine, s.pending
 	case s.open():
 		h.key, h.kind = s.watermark, headWatermark
 	default:

@@ -15,6 +15,8 @@ const (
 type head struct {
 	key  line.Key
 	kind headKind
+	// pending is as in the Place of a line.
+	pending int32
 }
 
 // entrant is a stream's place in the tree. Most comparisons need only its rank.
@@ -38,7 +40,7 @@ type tree struct {
 func (t *tree) reset(order Order, n int, start line.Key) {
 	t.order, t.heads, t.nodes = order, zeroed(t.heads, n), zeroed(t.nodes, n)
 	for i := range t.heads {
-		t.heads[i] = head{start, headWatermark}
+		t.heads[i] = head{key: start, kind: headWatermark}
 	}
 	t.nodes[0] = t.seed(1, order.rank(start.Time))
 }
@@ -76,7 +78,7 @@ func (t *tree) replay() {
 
 func (t *tree) beats(a, b *head) bool {
 	if a.kind == headEnd || b.kind == headEnd || a.key == b.key {
-		return a.kind < b.kind
+		return a.kind < b.kind || a.kind == headLine && b.kind == headLine && a.pending > b.pending
 	}
 	return t.order.Before(&a.key, &b.key)
 }

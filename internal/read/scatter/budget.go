@@ -42,7 +42,16 @@ func (b Budget) early() time.Duration { return min(2*b.Lag, b.Timeout/3) }
 // Deadline is when the summary must have been written.
 func (b Budget) Deadline() Time { return b.Arrival + b.Timeout }
 
+// RemotePatience is how long to wait for another cluster, which tells of no progress meanwhile. It leaves time for the others' lines.
+func (b Budget) RemotePatience(now Time) time.Duration {
+	return max(min(b.untilExclusion(now), b.Stop()-now), 0)
+}
+
+func (b Budget) untilExclusion(since Time) time.Duration {
+	return max(b.Arrival+b.Timeout/5*4-b.early()-since, b.Timeout/10)
+}
+
 // patience is how long to wait for a round that last made progress at since.
 func (b Budget) patience(since Time) time.Duration {
-	return min(max(b.Arrival+b.Timeout/5*4-b.early()-since, b.Timeout/10), maxPatience)
+	return min(b.untilExclusion(since), maxPatience)
 }

@@ -33,6 +33,9 @@ type record struct {
 }
 
 func (f *Fleet) recordsOf(shards int) []record {
+	if shards == 0 { // The search reads only other clusters.
+		return nil
+	}
 	records := f.records.Load()
 	if records == nil || len(*records) != shards {
 		records = new(make([]record, shards))

@@ -28,10 +28,10 @@ type advisor struct {
 	hints []api.Hint
 }
 
-// advise adds to a summary the hints that depend on the stored lines. Most need a complete answer.
+// advise adds to a summary the hints that depend on the stored lines. Most need a complete answer, and probes that reach all that it read.
 func (c *Call) advise(summary *api.Summary) {
 	summary.Hints = append(summary.Hints, c.valueHints...)
-	if !c.wantsAdvice || c.parsed == nil || c.given != nil || summary.Status != api.Complete {
+	if !c.wantsAdvice || c.parsed == nil || c.given != nil || c.Remotes() > 0 || summary.Status != api.Complete {
 		return
 	}
 	a := advisor{prober: prober{call: c}, query: c.parsed, seen: c.service.sightings.of(c.Datasets.Plain()), empty: c.matched == 0}

@@ -1,10 +1,12 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
@@ -62,7 +64,7 @@ type Call struct {
 	Budget scatter.Budget
 	// Datasets are the only ones that the call reads. Its Fanout lists them in every request.
 	Datasets line.DatasetList
-	// Shards is the number of shards.
+	// Shards is the number of this cluster's shards, or 0 if the call reads only other clusters.
 	Shards int
 	// From and To are the times searched, for the summary. Range sets them.
 	From, To int64
@@ -79,6 +81,8 @@ type Call struct {
 	out     output
 	// path is nil for a call that has been renewed, which has no one answer to wait for.
 	path *critpath.Recorder
+	// span is nil unless the call has the parameter cluster.
+	span *span
 	// namesDatasets says that Datasets came from the parameter.
 	namesDatasets bool
 	// unvouched says that the settings by which Datasets were chosen may be out of date.
@@ -133,7 +137,7 @@ func (s *Service) Run(ctx context.Context, request Request, sink Sink, serve fun
 	c.out.sink = sink
 	defer c.close()
 	err := c.open()
-	if err == nil && request.Shareable && !c.unvouched {
+	if err == nil && request.Shareable && !c.unvouched && c.Remotes() == 0 {
 		err = c.serveOrShare(serve)
 	} else if err == nil {
 		err = serve(c)
@@ -175,7 +179,11 @@ func (c *Call) open() (err error) {
 	if c.unvouched && c.service.config.Guarded {
 		return ErrBusy
 	}
-	c.Datasets, c.namesDatasets, err = c.chooseDatasets(m.Settings)
+	if strings.Join(c.Form["cluster"], "") != "" {
+		err = c.chooseClusters(m.Settings)
+	} else {
+		c.Datasets, c.namesDatasets, err = c.chooseDatasets(m.Settings)
+	}
 	if c.unvouched && err != nil { // The dataset may be new.
 		return ErrBusy
 	}
@@ -188,7 +196,7 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 	ctx := c.ctx
 	c.path.Spent(critpath.Request, fanout.Now())
 	c.permit, err = c.service.admission.enter(ctx, admit.Request{
-		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Kind: c.kind(), Shards: c.Shards,
+		Flow: fair.Flow{Caller: c.service.config.Caller(ctx), Bulk: bulk}, Kind: c.kind(), Shards: cmp.Or(c.Shards, c.service.cluster.Map().Searched()),
 		Payer: c.service.config.Payer(ctx), Assured: c.name == alertName,
 		LeastBytes: leastBytes + c.questionBytes(), IdleBytes: outputBytes,
 		Arrival: c.Budget.Arrival + c.gathered, Patience: c.Budget.Admit() - c.Budget.Arrival, Timeout: c.Budget.Timeout,
@@ -248,6 +256,9 @@ func (c *Call) Renew(budget scatter.Budget) {
 func (c *Call) start(budget scatter.Budget, trace bool) *fanout.Fanout {
 	c.takeOff()
 	f := c.service.cluster.Start(c.ctx, c.Datasets, c.Shards, budget, trace)
+	if c.span != nil {
+		f.Span(&c.span.Span)
+	}
 	if c.permit != nil {
 		f.Charge(c.permit.search.Payer, c.permit.search.Light)
 	}
@@ -290,6 +301,13 @@ func (c *Call) Wait(until scatter.Time) error {
 		c.permit.detach()
 	}
 	c.permit.progress(c.Fanout.Open())
+	if c.Remotes() > 0 {
+		return c.waitWithRemotes(until)
+	}
+	return c.waitForShards(until)
+}
+
+func (c *Call) waitForShards(until scatter.Time) error {
 	err := c.Fanout.Wait(until)
 	if (err == nil || errors.Is(err, fanout.ErrDeadline)) && c.Fanout.NoRoom() && !c.out.started {
 		c.permit.turnedDown()
@@ -307,7 +325,7 @@ func (c *Call) close() {
 	}
 	if c.permit != nil {
 		c.permit.leave()
-		if !c.permit.search.Flow.Bulk && c.path != nil && c.name != alertName {
+		if !c.permit.search.Flow.Bulk && c.path != nil && c.name != alertName && c.Remotes() == 0 {
 			c.service.yielding.waited(timeWaiting(c.path), fanout.Now())
 		}
 	}
@@ -348,6 +366,9 @@ func (c *Call) busySummary(reason string) api.Summary {
 	for i := range s.Missing {
 		s.Missing[i] = api.Missing{Shard: i, Reason: reason}
 	}
+	if c.span != nil {
+		c.span.Refuse(&s, reason)
+	}
 	c.describe(&s)
 	s.Stats.ElapsedMS = c.elapsedMS()
 	return s
@@ -370,7 +391,7 @@ func (c *Call) elapsedMS() float64 {
 
 // describe says in a summary what was searched.
 func (c *Call) describe(s *api.Summary) {
-	s.Datasets, s.Stats.SharedWith = c.Datasets.Names(), c.followers
+	s.Datasets, s.Stats.SharedWith = c.datasetsRead(), c.followers
 	if c.From != 0 || c.To != 0 {
 		s.From, s.To = time.Unix(0, c.From).UTC(), time.Unix(0, c.To).UTC()
 	}

@@ -85,7 +85,7 @@ func (c *Call) compared(q sum.Question, shift time.Duration) (*sum.Table, error)
 		}
 	}
 	rows, cut, err := c.sums().Compare(q, rest, last, answer.Rows, before.Rows, !picked)
-	return &sum.Table{Rows: rows, Truncated: answer.Truncated || cut, Missing: alsoMissing(answer.Missing, &verdict, "in the earlier range: ", c.Shards)}, err
+	return &sum.Table{Rows: rows, Truncated: answer.Truncated || cut, Missing: c.alsoMissing(answer.Missing, &verdict, "in the earlier range: ")}, err
 }
 
 // splitAtLastStats returns a plan's last stats stage, the table stages up to and with that, and those after it.
@@ -106,10 +106,15 @@ func withTable(plan *query.Plan, stages []query.TableStage) *query.Plan {
 }
 
 // alsoMissing adds to an answer's missing shards those of another that it rests on. One that the answer does not know stands for all.
-func alsoMissing(missing func(line.ShardID) string, other *api.Summary, prefix string, shards int) func(line.ShardID) string {
+func (c *Call) alsoMissing(missing func(line.ShardID) string, other *api.Summary, prefix string) func(line.ShardID) string {
 	reasons := map[line.ShardID]string{}
 	for _, m := range other.Missing {
-		if m.Shard >= shards {
+		if source, remote := c.sourceOf(m); remote {
+			m.Reason = prefix + m.Reason
+			c.Fanout.Lacks(source, m)
+			continue
+		}
+		if m.Shard >= c.Shards {
 			return sum.AllMissing(missing, prefix+m.Reason)
 		}
 		reasons[line.ShardID(m.Shard)] = prefix + m.Reason

@@ -21,18 +21,19 @@ type cursor struct {
 	query    uint64
 	order    merge.Order
 	from, to int64
-	position line.Key
+	position merge.Place
 	// gaps has a bit for each shard whose lines an earlier page may have passed over.
-	gaps []byte
+	gaps shardSet
 	// gapsFrom, unless it is 0, is how many shards a page with gaps knew of. Any others count as gaps too.
 	gapsFrom line.ShardID
+	remotes  []remoteGaps
 }
 
 const cursorVersion = 1
 
 var (
 	errCursor      = errors.New("cursor is not the next of an earlier summary: it may have been cut short")
-	errCursorOther = errors.New("cursor belongs to another search: send it with the same q and dataset, and from the same end")
+	errCursorOther = errors.New("cursor belongs to another search: send it with the same q, dataset and cluster, and from the same end")
 )
 
 func (c *cursor) Walk(codec *pb.Codec) {
@@ -40,15 +41,17 @@ func (c *cursor) Walk(codec *pb.Codec) {
 	pb.Bool(codec, 2, (*bool)(&c.order))
 	pb.Int(codec, 3, &c.from)
 	pb.Int(codec, 4, &c.to)
-	pb.Key(codec, 5, &c.position)
-	pb.Bytes(codec, 6, &c.gaps)
+	pb.Key(codec, 5, &c.position.Key)
+	pb.Bytes(codec, 6, (*[]byte)(&c.gaps))
 	pb.Uint(codec, 7, &c.gapsFrom)
+	pb.Uint(codec, 8, &c.position.Pending)
+	pb.List(codec, 9, &c.remotes, walkRemoteGaps)
 }
 
 func firstCursor(query string, order merge.Order, from, to int64) cursor {
-	c := cursor{query: xxh3.HashString(query), order: order, from: from, to: to, position: line.FirstKey(from)}
+	c := cursor{query: xxh3.HashString(query), order: order, from: from, to: to, position: merge.Place{Key: line.FirstKey(from)}}
 	if order == merge.Descending {
-		c.position = line.FirstKey(to)
+		c.position.Key = line.FirstKey(to)
 	}
 	return c
 }
@@ -80,15 +83,19 @@ func (c *cursor) end() line.Key {
 }
 
 func (c *cursor) hasGap(shard line.ShardID) bool {
-	if c.gapsFrom != 0 && shard >= c.gapsFrom {
-		return true
-	}
-	return int(shard/8) < len(c.gaps) && c.gaps[shard/8]&(1<<(shard%8)) != 0
+	return c.gapsFrom != 0 && shard >= c.gapsFrom || c.gaps.has(shard)
 }
 
-func (c *cursor) addGap(shard line.ShardID) {
-	for int(shard/8) >= len(c.gaps) {
-		c.gaps = append(c.gaps, 0)
+// shardSet has a bit for each shard.
+type shardSet []byte
+
+func (s shardSet) has(shard line.ShardID) bool {
+	return int(shard/8) < len(s) && s[shard/8]&(1<<(shard%8)) != 0
+}
+
+func (s *shardSet) add(shard line.ShardID) {
+	for int(shard/8) >= len(*s) {
+		*s = append(*s, 0)
 	}
-	c.gaps[shard/8] |= 1 << (shard % 8)
+	(*s)[shard/8] |= 1 << (shard % 8)
 }

@@ -14,10 +14,13 @@ import (
 const alertName = "alert"
 
 // Evaluate answers an alert rule's query as /api/v1/stats would. The caller must heed the summary's status.
-func (s *Service) Evaluate(ctx context.Context, query string, from, to time.Time, timeout time.Duration) (reply *api.Statistics, _ error) {
+func (s *Service) Evaluate(ctx context.Context, cluster, query string, from, to time.Time, timeout time.Duration) (reply *api.Statistics, _ error) {
 	request := Request{
 		Name: alertName, Budget: scatter.Budget{Arrival: fanout.Now(), Lag: s.cluster.Lag()},
 		Form: url.Values{"q": {query}, "from": {from.Format(time.RFC3339Nano)}, "to": {to.Format(time.RFC3339Nano)}, "timeout": {timeout.String()}},
+	}
+	if cluster != "" {
+		request.Form.Set("cluster", cluster)
 	}
 	refusal := s.Run(ctx, request, nil, func(c *Call) (err error) { // It sends nothing, so it needs no sink.
 		reply, err = c.unwatchedStatistics()

@@ -19,7 +19,7 @@ func TestARuleWithNoNodesHasNoCompleteAnswer(t *testing.T) {
 		kill()
 	}
 	for _, q := range ruleQueries {
-		if reply, err := r.service.Evaluate(t.Context(), q, base, base.Add(time.Hour), time.Second); err == nil && reply.Summary.Status == api.Complete {
+		if reply, err := r.service.Evaluate(t.Context(), "", q, base, base.Add(time.Hour), time.Second); err == nil && reply.Summary.Status == api.Complete {
 			t.Errorf("%s gives %+v", q, reply)
 		}
 	}
@@ -43,7 +43,7 @@ func TestARuleYieldsOnTheNodes(t *testing.T) {
 	r := newRig(t, rigConfig{shards: 1, wrap: func(h wire.Handler) wire.Handler { return broadOnly{h, t} }})
 	r.fill(10, "a")
 	for _, q := range ruleQueries {
-		if reply, err := r.service.Evaluate(t.Context(), q, base, base.Add(time.Hour), time.Minute); err != nil || len(reply.Rows) == 0 {
+		if reply, err := r.service.Evaluate(t.Context(), "", q, base, base.Add(time.Hour), time.Minute); err != nil || len(reply.Rows) == 0 {
 			t.Errorf("%s gives %+v, %v", q, reply, err)
 		}
 	}
@@ -54,7 +54,7 @@ func TestAStoredAlertAndACursorMayBeAmbiguous(t *testing.T) {
 	const q = `web\-17`
 	r := newRig(t, rigConfig{shards: 1})
 	r.fill(10, q)
-	if reply, err := r.service.Evaluate(t.Context(), q, base, base.Add(time.Hour), time.Minute); err != nil || *reply.Rows[0].Values["count()"] != 10 {
+	if reply, err := r.service.Evaluate(t.Context(), "", q, base, base.Add(time.Hour), time.Minute); err != nil || *reply.Rows[0].Values["count()"] != 10 {
 		t.Errorf("the alert gives %+v, %v", reply, err)
 	}
 	earlier := firstCursor(q, merge.Descending, at(0), at(1e9))

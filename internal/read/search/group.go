@@ -57,7 +57,7 @@ type groupShard struct {
 
 // NewGroup makes an empty Group the Asker of the call's Fanout.
 func (c *Call) NewGroup() *Group {
-	g := &Group{call: c, shards: make([]groupShard, c.Shards)}
+	g := &Group{call: c, shards: make([]groupShard, c.Sources())}
 	c.Fanout.Use(g)
 	return g
 }

@@ -49,7 +49,7 @@ func (c *Call) ParseOverview() (*Overview, error) {
 
 // Admit admits the call, with so many bytes for the other questions, which can then be added.
 func (o *Overview) Admit(c *Call, otherBytes int) error {
-	config := o.page.merge(c.Shards)
+	config := c.mergeOf(o.page)
 	if err := c.Admit(config.LeastBytes()+outputBytes+otherBytes, false); err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (o *Overview) Admit(c *Call, otherBytes int) error {
 // Run writes the lines and their summary, and then calls rest, which writes the other records.
 func (o *Overview) Run(rest func() error) error {
 	c := o.call
-	s := o.newScanner(o.Plan, o.page.merge(c.Shards))
+	s := o.newScanner(o.Plan, c.mergeOf(o.page))
 	defer o.Close()
 	c.out.sumsFollow = true
 	s.reachLimit = int(o.page.Limit) + 1

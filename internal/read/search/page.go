@@ -12,6 +12,8 @@ type Page struct {
 	// The page is taken in this order, from the keys strictly between Start and End.
 	Order      merge.Order
 	Start, End line.Key
+	// Pending is as in a merge.Config.
+	Pending int
 	// Limit is the most lines to take, or 0 for all.
 	Limit int64
 	// Reverse delivers the lines in the opposite order. It needs a Limit.
@@ -28,9 +30,13 @@ type Outcome struct {
 	// More says that lines may follow Position.
 	More     bool
 	Position line.Key
-	// Shards holds shard i at index i.
+	// Pending is the rest of Position's merge.Place.
+	Pending int
+	// Shards holds source i at index i.
 	Shards []Standing
 }
+
+func (o *Outcome) endAt(p merge.Place) { o.Position, o.Pending = p.Key, p.Pending }
 
 // Standing says how a shard did on one page.
 type Standing uint8
@@ -67,9 +73,10 @@ func (c *Call) Reason(shard line.ShardID, standing Standing) string {
 	}
 }
 
-// merge asks for one line more than the limit, to learn whether any follows.
-func (p *Page) merge(shards int) merge.Config {
-	config := merge.Config{Shards: shards, Order: p.Order, Start: p.Start, End: p.End}
+// mergeOf asks for one line more than the limit, to learn whether any follows.
+func (c *Call) mergeOf(p Page) merge.Config {
+	config := merge.Config{Shards: c.Shards, Order: p.Order, Start: p.Start, Pending: p.Pending, End: p.End}
+	c.addRemotes(&config)
 	if p.Limit > 0 {
 		config.Limit = p.Limit + 1
 	}
@@ -80,7 +87,7 @@ func (p *Page) merge(shards int) merge.Config {
 func (c *Call) AdmitPages(pages ...Page) error {
 	least, bulk := outputBytes, false
 	for _, p := range pages {
-		config := p.merge(c.Shards)
+		config := c.mergeOf(p)
 		least += config.LeastBytes()
 		bulk = bulk || !config.Narrow()
 	}
@@ -97,7 +104,7 @@ func (c *Call) Pages(pages ...Page) ([]Outcome, error) {
 	g := c.NewGroup()
 	defer g.Close()
 	for _, p := range pages {
-		g.newScanner(p.Plan, p.merge(c.Shards))
+		g.newScanner(p.Plan, c.mergeOf(p))
 	}
 	outcomes := make([]Outcome, 0, len(pages))
 	for i, p := range pages {
@@ -129,7 +136,7 @@ func (c *Call) writeLine(body []byte) error {
 
 // page runs the scan, and judges each shard.
 func (s *scanner) page(p Page, emit func(body []byte) error) (Outcome, error) {
-	o := Outcome{Shards: make([]Standing, s.call.Shards)}
+	o := Outcome{Shards: make([]Standing, s.call.Sources())}
 	s.export, s.resumed, s.start = p.Export, p.Resumed, p.Start
 	cut, err := s.run(func(body []byte) error {
 		if o.Lines == p.Limit && p.Limit > 0 {
@@ -137,8 +144,8 @@ func (s *scanner) page(p Page, emit func(body []byte) error) (Outcome, error) {
 			return nil
 		}
 		o.Lines++
-		o.Position = s.merge.Last()
-		return emit(body)
+		o.endAt(s.merge.LastPlace())
+		return emit(s.inCluster(body))
 	})
 	s.group.endScan(s)
 	if err != nil {
@@ -147,7 +154,7 @@ func (s *scanner) page(p Page, emit func(body []byte) error) (Outcome, error) {
 	full := o.Lines == p.Limit && p.Limit > 0
 	o.More = o.More || cut
 	if !full {
-		o.Position = s.merge.Position()
+		o.endAt(s.merge.Position())
 	}
 	for i := range o.Shards {
 		shard := line.ShardID(i)

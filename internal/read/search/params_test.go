@@ -93,7 +93,7 @@ func TestEmptyRangeIsComplete(t *testing.T) {
 
 func FuzzCursor(f *testing.F) {
 	first := firstCursor("q", merge.Descending, 1, 2)
-	first.addGap(77)
+	first.gaps.add(77)
 	f.Add(first.String())
 	f.Fuzz(func(t *testing.T, text string) {
 		if c, err := parseCursor(text, "q", merge.Descending); err == nil {

@@ -92,8 +92,8 @@ func (p *prober) newestOf(plan *query.Plan) (found *api.Line, absent bool) {
 	}
 	c := p.call
 	at := firstCursor("", merge.Descending, min(c.From, c.From-int64(p.lookBack)), c.To) // min guards against an overflow
-	page := Page{Plan: q, Order: merge.Descending, Start: at.position, End: at.end(), Limit: 1}
-	config := page.merge(c.Shards)
+	page := Page{Plan: q, Order: merge.Descending, Start: at.position.Key, End: at.end(), Limit: 1}
+	config := c.mergeOf(page)
 	config.Limit = 1 // whether more lines follow does not matter
 	s := c.newScanner(q, config)
 	defer s.close()

@@ -42,5 +42,5 @@ func (c *Call) questionBytes() int {
 	for _, field := range c.Form["field"] {
 		bytes += len(field)
 	}
-	return min(bytes*c.Shards, maxReservedBytes)
+	return min(bytes*c.Sources(), maxReservedBytes)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardlight/shardlight/internal/base/scratch"
-	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/read/merge"
 )
 
@@ -40,21 +39,21 @@ type held struct {
 	memory merge.Memory
 	met    metLines
 	bodies []byte // from package scratch: each body, and then its size
-	// lines counts the bodies, and last is the key of the last.
+	// lines counts the bodies, and last is the place of the last.
 	lines    int64
-	last     line.Key
+	last     merge.Place
 	keysOnly bool // no more bodies fit
 	taken    int
 }
 
-func (h *held) add(key line.Key, body []byte) error {
+func (h *held) add(at merge.Place, body []byte) error {
 	if len(h.met.hashes) == MaxReverseLines {
 		return errTooManyToReverse
 	}
-	h.met.add(key)
+	h.met.add(at.Key)
 	if !h.keysOnly {
 		if h.keep(body) {
-			h.lines, h.last = h.lines+1, key
+			h.lines, h.last = h.lines+1, at
 			return nil
 		}
 		h.keysOnly = true
@@ -152,7 +151,7 @@ func (h *held) writeTime() time.Duration {
 
 func (s *scanner) findPage(p Page, h *held) (Outcome, error) {
 	return s.page(p, func(body []byte) error {
-		err := h.add(s.merge.Last(), body)
+		err := h.add(s.merge.LastPlace(), body)
 		s.request.KeysOnly = h.keysOnly
 		s.writeTime = h.writeTime()
 		return err
@@ -164,16 +163,22 @@ func (s *scanner) findPage(p Page, h *held) (Outcome, error) {
 func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
 	back := Page{Plan: p.Plan, Order: !p.Order, End: p.Order.Previous(h.met.firsts[0])}
 	back.Start = back.Order.Previous(found.Position)
+	// At either end, a key may have lines in several clusters, of which only some are to be streamed.
+	after, upTo := merge.Place{Key: p.Start, Pending: p.Pending}, merge.Place{Key: found.Position, Pending: found.Pending}
 	if h.lines > 0 {
-		back.End = h.last
+		back.End, after = h.last.Key, h.last
+		if after.Pending > 0 {
+			back.End = p.Order.Previous(back.End)
+		}
 	}
-	s := c.newScanner(p.Plan, back.merge(c.Shards))
+	s := c.newScanner(p.Plan, c.mergeOf(back))
 	defer s.close()
 	s.writeTime = h.writeTime()
 	marked := found.Lines
 	found.Lines = 0
 	streamed, err := s.page(back, func(body []byte) error {
-		if !h.met.has(s.merge.Last(), back.Order) {
+		at := merge.Place{Key: s.merge.Last(), Pending: c.Remotes() - s.merge.LastPlace().Pending}
+		if !p.Order.Precedes(after, at) || p.Order.Precedes(upTo, at) || !h.met.has(at.Key, back.Order) {
 			return nil
 		}
 		found.Lines++
@@ -184,7 +189,7 @@ func (c *Call) streamPage(p Page, found Outcome, h *held) (Outcome, error) {
 		return found, err
 	}
 	if found.Lines == 0 && streamed.More { // nothing was passed over: the next page starts here again
-		found.More, found.Position = true, p.Start
+		found.More, found.Position, found.Pending = true, p.Start, p.Pending
 		for i := range found.Shards {
 			found.Shards[i] = Cut
 		}

@@ -58,6 +58,8 @@ type scanner struct {
 	stopping bool
 	// stoppedFor says what ended each shard's latest reply.
 	stoppedFor []critpath.Reason
+	// labelled is memory for inCluster.
+	labelled []byte
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
@@ -72,10 +74,10 @@ func (g *Group) newScanner(plan query.Encoded, config merge.Config) *scanner {
 	c, s := g.call, scanners.Get().(*scanner)
 	s.call, s.narrow, s.askAt, s.stopping = c, config.Narrow(), 0, false
 	s.reachLimit, s.began = 0, fanout.Now()
-	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order), Compress: c.Shards >= compressFromShards}
+	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order)}
 	s.merge.Reset(config, c.permit)
 	s.export, s.writeTime, s.unusedBytes, s.fullReplies = false, 0, 0, 0
-	s.stoppedFor = append(s.stoppedFor[:0], make([]critpath.Reason, c.Shards)...)
+	s.stoppedFor = append(s.stoppedFor[:0], make([]critpath.Reason, c.Sources())...)
 	s.group, s.part = g, g.add(s)
 	g.scanners = append(g.scanners, s)
 	g.scans |= 1 << s.part
@@ -93,7 +95,9 @@ func (s *scanner) free() {
 
 func (s *scanner) Request(shard line.ShardID) msg.Request {
 	g, r := s.merge.Grant(shard), &s.request
-	reaches := s.reachLimit > 0 && g.Start == s.start
+	remote := s.call.IsRemote(shard)
+	reaches := s.reachLimit > 0 && g.Start == s.start && !remote
+	r.Compress = remote || s.call.Shards >= compressFromShards
 	// A shard that is asked late has newer lines than the others had, so its own estimate would hold back too many.
 	revised := reaches && s.merge.Revise(shard)
 	r.Start, r.End, r.Lines, r.Bytes, r.Overdraw, r.Keep = g.Start, g.End, g.Lines, g.Bytes, g.Overdraw, g.Likely
@@ -115,6 +119,11 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 	credit, bytes := s.merge.Grant(shard).Lines, cmp.Or(m.ExpandedFrom, len(m.Data))
 	if err := m.Expand(); err != nil {
 		return fmt.Errorf("the replica's lines cannot be read: %w", err)
+	}
+	if s.call.IsRemote(shard) {
+		if err := s.checkRemote(shard, m); err != nil {
+			return err
+		}
 	}
 	if s.request.Broad {
 		s.unusedBytes += max(s.merge.Grant(shard).Bytes-len(m.Data), 0)
@@ -138,11 +147,16 @@ func (s *scanner) Reply(shard line.ShardID, reply msg.Reply) error {
 func (s *scanner) Reason(shard line.ShardID) critpath.Reason { return s.stoppedFor[shard] }
 
 func (s *scanner) Excluded(shard line.ShardID) {
-	if s.export && (s.resumed || s.merge.Watermark(shard) != s.start) {
+	if s.stopsWith(shard) {
 		s.stopping = true
 		return
 	}
 	s.merge.Exclude(shard)
+}
+
+// stopsWith reports whether the scan ends where a source stops, and does not pass over its lines.
+func (s *scanner) stopsWith(source line.ShardID) bool {
+	return s.export && (s.resumed || s.merge.Watermark(source) != s.start)
 }
 
 // run lends emit each line's body, and reports whether the deadline or a lost shard cut it short.
@@ -208,12 +222,12 @@ func (s *scanner) passOverStragglers() {
 		return
 	}
 	var stragglers []line.ShardID
-	for shard := range line.ShardID(s.call.Shards) {
+	for shard := range line.ShardID(s.call.Sources()) {
 		if !s.merge.Settled(shard) {
 			stragglers = append(stragglers, shard)
 		}
 	}
-	if 2*len(stragglers) <= s.call.Shards {
+	if 2*len(stragglers) <= s.call.Sources() {
 		s.call.Fanout.Exclude(fanout.ReasonDeadline, stragglers...)
 	}
 }

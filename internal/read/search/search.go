@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -45,8 +46,15 @@ func search(c *Call) error {
 
 // pageSummary gives the verdict on a page that began at a cursor.
 func (c *Call) pageSummary(page Page, at cursor, outcome Outcome) api.Summary {
+	remotesMissed := c.recallRemoteGaps(&at)
+	missedEarlier := func(source line.ShardID) bool {
+		if c.IsRemote(source) {
+			return slices.Contains(remotesMissed, source)
+		}
+		return !c.Fanout.InDoubt(source, c.From) && at.hasGap(source)
+	}
 	summary := c.Fanout.Summary(c.From, func(shard line.ShardID) string {
-		if outcome.Shards[shard] == Answered && !c.Fanout.InDoubt(shard, c.From) && at.hasGap(shard) {
+		if outcome.Shards[shard] == Answered && missedEarlier(shard) {
 			return reasonEarlierPage
 		}
 		return c.Reason(shard, outcome.Shards[shard])
@@ -54,11 +62,12 @@ func (c *Call) pageSummary(page Page, at cursor, outcome Outcome) api.Summary {
 	summary.Lines = outcome.Lines
 	c.wantsAdvice, c.matched = !page.Resumed, outcome.Lines
 	if outcome.More {
-		at.position = outcome.Position
+		at.position = merge.Place{Key: outcome.Position, Pending: outcome.Pending}
+		c.noteRemoteGaps(&at, outcome)
 		for _, m := range summary.Missing {
 			shard, unknown := line.ShardID(m.Shard), m.Shard >= c.Shards
-			if unknown || outcome.Shards[shard] == Gap || c.Fanout.Unproven(shard) || c.Fanout.InDoubt(shard, c.From) {
-				at.addGap(shard)
+			if m.Cluster == "" && (unknown || outcome.Shards[shard] == Gap || c.Fanout.Unproven(shard) || c.Fanout.InDoubt(shard, c.From)) {
+				at.gaps.add(shard)
 				at.gapsFrom = min(cmp.Or(at.gapsFrom, line.ShardID(c.Shards)), line.ShardID(c.Shards))
 			}
 		}
@@ -106,7 +115,7 @@ func parseSearch(c *Call, plan *query.Plan) (p Page, at cursor, err error) {
 		err = c.Range()
 		at = firstCursor(c.CursorSubject(c.parsed.Source), p.Order, c.From, c.To)
 	}
-	p.Start, p.End = at.position, at.end()
+	p.Start, p.Pending, p.End = at.position.Key, at.position.Pending, at.end()
 	if err == nil {
 		p.Plan, err = c.encodeResolved(plan)
 	}

@@ -213,11 +213,11 @@ func (s *Selection) scan(limit int64, visit func(key line.Key, body []byte) erro
 func (s *Selection) scanBy(plan query.Encoded, limit int64, visit func(key line.Key, body []byte) error) error {
 	return s.run(func(c *Call) error {
 		at := firstCursor("", merge.Descending, s.From, s.To)
-		page := Page{Plan: plan, Order: merge.Descending, Start: at.position, End: at.end(), Limit: limit, Export: limit == 0}
+		page := Page{Plan: plan, Order: merge.Descending, Start: at.position.Key, End: at.end(), Limit: limit, Export: limit == 0}
 		if err := c.AdmitPages(page); err != nil {
 			return err
 		}
-		scan := c.newScanner(plan, page.merge(c.Shards))
+		scan := c.newScanner(plan, c.mergeOf(page))
 		defer scan.close()
 		outcome, err := scan.page(page, func(body []byte) error { return visit(scan.merge.Last(), body) })
 		if err != nil {

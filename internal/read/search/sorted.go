@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
@@ -16,7 +17,7 @@ func searchSorted(c *Call, plan *query.Plan) error {
 			return errors.New("a query with sort takes no " + name + ": for more lines or fewer, end it with a stage such as | limit 100")
 		}
 	}
-	if err := c.Range(); err != nil {
+	if err := cmp.Or(c.refuseRemotes("a query with sort"), c.Range()); err != nil {
 		return err
 	}
 	plan, err := c.resolve(plan)

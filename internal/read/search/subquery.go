@@ -29,7 +29,7 @@ func (c *Call) inner(from, to int64) (_ innerCall, end func()) {
 	c.takeOff()
 	ctx, cancel := context.WithCancel(audit.Unrecorded(c.ctx))
 	own := c.service.newCall(ctx, Request{Name: c.name, Form: url.Values{}, Budget: c.Budget})
-	own.Datasets, own.Shards, own.unvouched = c.Datasets, c.Shards, c.unvouched
+	own.Datasets, own.Shards, own.span, own.unvouched = c.Datasets, c.Shards, c.span, c.unvouched
 	own.From, own.To, own.ranged, own.rangeUnconfirmed = from, to, true, c.rangeUnconfirmed
 	own.path = c.path.Fork()
 	return innerCall{own, cancel}, sync.OnceFunc(func() { own.close(); cancel() })
@@ -54,9 +54,16 @@ func (e *emptyAnswerError) Error() string {
 	return "the answer is partial, and so empty: " + e.summary.Missing[0].Reason
 }
 
+const reasonSubquery = "the subquery is partial: "
+
 func newEmptyAnswer(summary api.Summary) error {
 	for i := range summary.Missing {
-		summary.Missing[i].Reason = "the subquery is partial: " + summary.Missing[i].Reason
+		summary.Missing[i].Reason = reasonSubquery + summary.Missing[i].Reason
+	}
+	for _, cluster := range summary.Clusters {
+		for i := range cluster.Missing {
+			cluster.Missing[i].Reason = reasonSubquery + cluster.Missing[i].Reason
+		}
 	}
 	summary.Hints = nil
 	return &emptyAnswerError{summary}
@@ -167,6 +174,9 @@ func (c *Call) gather(values *query.Members, sub *query.Plan) error {
 }
 
 func (c innerCall) gatherFromLines(sub *query.Plan, add func(value string) error) (missing func(line.ShardID) string, err error) {
+	if err := c.refuseRemotes("a subquery with limit"); err != nil {
+		return nil, err
+	}
 	_, missing, err = c.sums().Sorted(sub, func(_ *agg.RankedLine, l *line.Line) error {
 		if value, ok := query.ValueOf(&l.Record, sub.OnlyField()); ok {
 			return add(value)

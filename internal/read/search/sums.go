@@ -20,7 +20,7 @@ func (s *Service) newSums(pagerBytes int) *sum.Gateway {
 func (c *Call) sums() *sum.Call {
 	return &sum.Call{
 		Host: sumHost{c}, Gateway: c.service.sums, Context: c.ctx,
-		Sources: c.Shards, From: c.From, To: c.To, Budget: c.Budget, Unwatched: c.name == alertName,
+		Sources: c.Sources(), Remotes: c.Remotes(), From: c.From, To: c.To, Budget: c.Budget, Unwatched: c.name == alertName,
 	}
 }
 
@@ -59,7 +59,7 @@ func (h sumHost) AskAside(asker fanout.Asker, reason critpath.Reason, shards []l
 	defer asking.Close()
 	asking.Use(asker)
 	asking.Ask(shards...)
-	for err := error(nil); err == nil && asking.Open() > 0 && fanout.Now() < budget.Stop(); {
+	for err := error(nil); err == nil && (asking.Open() > 0 || asking.AwaitsRemote()) && fanout.Now() < budget.Stop(); {
 		err = asking.Wait(budget.Stop())
 	}
 }

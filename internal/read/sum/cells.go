@@ -40,9 +40,9 @@ func (c *Call) newPager(rounds Rounds, of *pass, try int, turn *sumTurn) *pager 
 	}
 	request.Aggregate = msg.CountStates
 	page := &request.Page
-	page.Ticket, page.To, page.Bytes = rand.Uint64(), agg.LastPlace, min(firstCountBytes/c.Sources, maxPageBytes)
+	page.Ticket, page.To = rand.Uint64(), agg.LastPlace
 	p.memory.call, p.largeMemory.call, p.leaders.Leading = c, c, page.Leading
-	p.firsts = c.newCounter(rounds, request, Limits{noRecount: true})
+	p.firsts = c.newCounter(rounds, request, Limits{noRecount: true, paged: true})
 	p.part = rounds.Add(p)
 	p.table, p.rangeBegan = p.plan.NewTable(), fanout.Now()
 	p.table.Only, p.table.Partitions = agg.SetOf(page.Only), agg.NewPartitionSet(page.Partitions)

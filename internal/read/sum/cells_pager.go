@@ -184,7 +184,7 @@ func (p *pager) ask() error {
 		}
 		p.beginSharing()
 		credit := p.shareBytes() - p.tableBytes()
-		pageBytes := min(max(credit/len(p.shards)/2, leastPageBytes), maxPageBytes)
+		pageBytes := min(max(credit/p.call.shareOf(shard)/2, leastPageBytes), maxPageBytes)
 		if (p.rounds.Owed(p.part)+len(p.arrived))*pageBytes+p.largeBytes >= max(credit, 1) {
 			return nil
 		}

@@ -57,11 +57,11 @@ const reasonManyDiverted = "the shard has too many values in diverted batches to
 func (c *Call) newCounter(rounds Rounds, request msg.Count, limits Limits) *counter {
 	g, m := c.Gateway, c.Gateway.config.Map()
 	n := &counter{call: c, rounds: rounds, large: turn{of: g.largeTallies}, request: request, limits: limits, held: limits.prepaid, shards: make([]countShard, c.Sources)}
-	config := diverted.Config{Map: m, Shards: c.Sources, Request: &n.request, WallClock: g.config.WallClock(), Halfway: c.Budget.Arrival + c.Budget.Timeout/2}
+	config := diverted.Config{Map: m, Shards: c.Sources - c.Remotes, Remotes: c.Remotes, Request: &n.request, WallClock: g.config.WallClock(), Halfway: c.Budget.Arrival + c.Budget.Timeout/2}
 	n.ledger = g.Diversions.Open(config, fanout.Now())
-	if limits.Packed {
+	if limits.Packed && config.Shards > 0 {
 		g.dictionaries.large.Store(m.ClusterVersion >= shardmap.VersionLargeDictionaries)
-		n.dictionary = g.dictionaries.open(request.By, len(n.shards), m.DeleteCount(), fanout.Now())
+		n.dictionary = g.dictionaries.open(request.By, config.Shards, m.DeleteCount(), fanout.Now())
 	}
 	n.part = rounds.Add(n)
 	n.askAll()
@@ -107,13 +107,24 @@ func (n *counter) Request(shard line.ShardID) msg.Request {
 	case n.shards[shard].askedRecount:
 		r.Only = n.only
 	case r.By != "":
-		r.Bytes = n.limits.firstBytes(len(n.shards))
+		r.Bytes = n.limits.firstBytes(n.call.shareOf(shard))
 	}
 	r.Dictionary = msg.Dictionary{}
 	if r.Only == nil {
-		r.Dictionary = n.dictionary.request(shard)
+		r.Dictionary = n.dictionaryOf(shard).request(shard)
+	}
+	if n.limits.paged {
+		r.Page.Bytes = min(firstCountBytes/n.call.shareOf(shard), maxPageBytes)
 	}
 	return r
+}
+
+// dictionaryOf returns nil for a remote, which spells every value.
+func (n *counter) dictionaryOf(source line.ShardID) *dictionaryUse {
+	if n.call.isRemote(source) {
+		return nil
+	}
+	return n.dictionary
 }
 
 func (n *counter) Reason(shard line.ShardID) critpath.Reason {
@@ -137,6 +148,9 @@ func (n *counter) Reply(shard line.ShardID, reply msg.Reply) error {
 			return err
 		}
 	case msg.LacksLists, msg.ManyDiverted:
+		if n.call.isRemote(shard) {
+			return errors.New("the cluster has not settled its own diverted batches")
+		}
 	default:
 		return fmt.Errorf("a count had the unknown outcome %d", m.Outcome)
 	}
@@ -163,7 +177,7 @@ func (n *counter) accept(shard line.ShardID, m *msg.Counts) error {
 		n.heard++
 	}
 	if !n.isNarrowed(shard) {
-		n.dictionary.note(shard, m, &n.cells)
+		n.dictionaryOf(shard).note(shard, m, &n.cells)
 	}
 	if !s.answeredRecount {
 		n.undercount += m.MaxUndercount
@@ -211,7 +225,7 @@ func (n *counter) check(shard line.ShardID, m *msg.Counts) (size int, largest ui
 		size += len(m.Diverted[i].Table) + len(m.Diverted[i].States)
 		largest += most
 	}
-	packed, packedErr := m.Packed.Check(n.dictionary.places())
+	packed, packedErr := m.Packed.Check(n.dictionaryOf(shard).places())
 	return size + len(m.Packed), largest + packed, errors.Join(err, packedErr)
 }
 

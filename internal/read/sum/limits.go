@@ -43,6 +43,8 @@ type Limits struct {
 	leaders func(*counter) ([]string, error)
 	// noRecount means that the count fails with errManyCells if a shard's values outgrow its credit.
 	noRecount bool
+	// paged says that the replies are first pages of cells, which share firstCountBytes.
+	paged bool
 	// prepaid is the memory that has been taken for the replies.
 	prepaid int
 }

@@ -42,7 +42,7 @@ func (n *counter) planRecount() (err error) {
 	for i := range n.shards {
 		if reply := n.ledger.Reply(line.ShardID(i)); reply != nil && reply.MaxUndercount > 0 {
 			need += max(reply.NeedBytes, len(reply.Table))
-			possible = possible && reply.NeedBytes > 0
+			possible = possible && reply.NeedBytes > 0 && (!n.call.isRemote(line.ShardID(i)) || reply.NeedBytes <= msg.MaxSourceBytes/2)
 		}
 	}
 	need += need / n.heard * (len(n.shards) - n.heard)

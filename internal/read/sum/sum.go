@@ -35,8 +35,8 @@ type Call struct {
 	Host
 	Gateway *Gateway
 	Context context.Context
-	// Sources is how many there are. They are numbered from 0, as shards are.
-	Sources int
+	// Sources is how many there are. They are numbered from 0, as shards are. The last Remotes of them are other clusters.
+	Sources, Remotes int
 	// From and To are the times searched.
 	From, To int64
 	Budget   scatter.Budget
@@ -83,6 +83,16 @@ const ReasonOverdue = "the deadline came before the counts had been summed and s
 
 // ErrOverdue ends work that has been given up.
 var ErrOverdue = errors.New(ReasonOverdue)
+
+func (c *Call) isRemote(source line.ShardID) bool { return int(source) >= c.Sources-c.Remotes }
+
+// shareOf returns among how many a credit is divided, for one source. A remote has many shards' lines, and a second round is dear.
+func (c *Call) shareOf(source line.ShardID) int {
+	if c.isRemote(source) {
+		return c.Remotes + 1
+	}
+	return c.Sources
+}
 
 func (c *Call) hasGivenUp() bool { return c.Overdue(0) }
 

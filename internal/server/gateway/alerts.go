@@ -33,11 +33,11 @@ func newAlerting(env *member.Env, maps *agent.Agent, searches *search.Service, w
 			}
 			return 0
 		},
-		Query: func(ctx context.Context, role, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error) {
+		Query: func(ctx context.Context, role, cluster, query string, from, to time.Time, timeout time.Duration) (*api.Statistics, error) {
 			if err := vouch(ctx, maps); err != nil {
 				return nil, err
 			}
-			return searches.Evaluate(guard.AsRole(ctx, current(), role, alertCaller), query, from, to, timeout)
+			return searches.Evaluate(guard.AsRole(ctx, current(), role, alertCaller), cluster, query, from, to, timeout)
 		},
 	})
 }

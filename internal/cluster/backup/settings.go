@@ -78,6 +78,11 @@ func RestoreSettings(s settings.Set, r *api.Restore, keys deletion.Keys, now int
 	if r.Into != "" {
 		return s, nil, nil
 	}
+	if former, _, exists := secret.FormerIntake(); exists {
+		s = s.WithFormerIntake(former, now)
+	} else if shardmap.ClusterVersion(r.ClusterVersion) < shardmap.VersionFormerIntake {
+		s = s.WithFormerIntake(settings.Merge(kept, secret).AsFormerIntake(now), now)
+	}
 	s = s.WithRetriesOf(secret, now)
 	s = s.WithPastRemovals(kept.PastRemovals(), now)
 	s, leftOut, err := s.WithRolesWorkOf(kept, now)

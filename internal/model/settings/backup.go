@@ -18,7 +18,7 @@ func (s Set) ForBackup() Set {
 
 // ForRetries returns the settings from which the IDs of lines follow. They are secret.
 func (s Set) ForRetries() Set {
-	return Of(slices.Concat(s.ofKind(rulesKind), s.ofKind(ruleHistoryKind))...)
+	return Of(slices.Concat(s.ofKind(rulesKind), s.ofKind(ruleHistoryKind), s.ofKind(formerKind))...)
 }
 
 // WithSignOutsOf returns the set with each sign-out of a backup that it lacks.

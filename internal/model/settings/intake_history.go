@@ -63,7 +63,8 @@ func (s Set) historyBefore(next Set, now int64) []Entry {
 		return nil
 	}
 	last := s.LastIntakeChange()
-	return s.recordingOfChange(next, RuleHistory{Secret: s.RuleHistory().Secret, Follows: &IntakeChange{last.At, last.Era}}, now)
+	history := RuleHistory{Secret: s.RuleHistory().Secret, Follows: &IntakeChange{last.At, last.Era}}
+	return append(s.recordingOfChange(next, history, now), s.spentFormerIntake(now)...)
 }
 
 // recordingOfChange returns the entries that record a change. It states next's rules again, which raises

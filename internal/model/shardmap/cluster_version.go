@@ -57,6 +57,8 @@ const (
 	VersionGentleCopies ClusterVersion = 8
 	// VersionRemotes lets the settings name other clusters, which reads may then span.
 	VersionRemotes ClusterVersion = 9
+	// VersionFormerIntake has the settings record whether, and how, requests may have been stored with no receipt.
+	VersionFormerIntake ClusterVersion = 9
 )
 
 // FloorClusterVersion is the lowest at which this program runs, so no code checks for it or for a lower one.

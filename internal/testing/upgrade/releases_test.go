@@ -28,6 +28,9 @@ var rolling = releases[3:]
 // beforeVolumes is a release that does not fold its deletes.
 var beforeVolumes = releases[3]
 
+// beforeReceipts saves no receipts of requests, and beforeFormerIntake keeps nothing in their place.
+var beforeReceipts, beforeFormerIntake = releases[3], releases[5]
+
 // belowFloor are the releases from which an upgrade takes a full stop.
 var belowFloor = releases[:3]
 

@@ -163,15 +163,17 @@ func roll(t *testing.T, c *clustertest.Cluster, order []*clustertest.Member, old
 		return
 	}
 
-	// Retries from all through the upgrade are stored once. After it, so are retries across a change of rules.
-	for _, request := range tr.sent {
-		must(t, tr.send(request))
+	// Retries from all through the upgrade are stored once. So are those that also cross a change of rules, whether or not they have a receipt.
+	for i := 0; i < len(tr.sent); i += 2 {
+		must(t, tr.send(tr.sent[i]))
 	}
 	must(t, tr.check())
 	c.Up.Argv[0] = current
 	must(t, tr.sendNext())
 	run(t, c, "admin", "apply", fileWith(t, settingsAfter), "--yes")
-	must(t, tr.send(tr.sent[len(tr.sent)-1]))
+	for _, request := range tr.sent {
+		must(t, tr.send(request))
+	}
 	must(t, tr.check())
 }
 

@@ -32,8 +32,18 @@ type inquiry struct {
 	msg.AskHeld
 	// wantsLatest makes a yes wait for two proven members, since a node that was dropped may bring back a copy that has been replaced.
 	wantsLatest bool
+	// wantsAnyTrace makes a yes of an expired copy, and of a delete's list.
+	wantsAnyTrace bool
 	// patience, if set, is stopped by an Undecided answer.
 	patience *time.Timer
+}
+
+func (q *inquiry) isYes(answer *msg.Held) bool {
+	if q.wantsAnyTrace {
+		return answer.Any || answer.Expired
+	}
+	// Every replica of every shard says yes to a batch that a delete lists, whether or not it has a copy.
+	return answer.Any && (!q.WantPayload || answer.Payload != "")
 }
 
 // keepText gives a request's batch the lines of its stored copy, if there is one.
@@ -193,8 +203,7 @@ func (w *Writer) askShard(ctx context.Context, question *inquiry) answers {
 			waited = true
 		case a := <-replies:
 			if a.held != nil {
-				// Every replica of every shard says yes to a batch that a delete lists, whether or not it has a copy.
-				a.held.Any = a.held.Any && (!question.WantPayload || a.held.Payload != "")
+				a.held.Any = question.isYes(a.held)
 				heard[a.node] = a.held
 				if a.held.Undecided && question.patience != nil {
 					question.patience.Stop()

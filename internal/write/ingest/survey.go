@@ -43,11 +43,13 @@ func (w *Writer) IsSurveyed(change settings.Revision) bool {
 	return layout != nil && w.surveys.Covering(change, layout.Settings.WholeRestore().Changed) != nil
 }
 
-// isNewerThan reports whether a survey has shown that no batch from before a change has that earliest time.
-func (w *Writer) isNewerThan(change settings.Revision, minTime int64) bool {
+// newerThan returns a test of whether a survey has shown that no batch from before a change has some earliest time.
+func (w *Writer) newerThan(change settings.Revision) func(minTime int64) bool {
 	restore := w.layout.Load().Settings.WholeRestore()
 	s := w.surveys.Covering(change, restore.Changed)
-	return s != nil && minTime >= s.From && !s.MayHave(minTime) && !restore.MayBring(minTime)
+	return func(minTime int64) bool {
+		return s != nil && minTime >= s.From && !s.MayHave(minTime) && !restore.MayBring(minTime)
+	}
 }
 
 // resurvey starts a survey, if a map has a change or a restore that is new to this gateway. The caller holds mu.

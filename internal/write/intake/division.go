@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
+	"github.com/shardlight/shardlight/internal/model/rules"
 	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
@@ -30,11 +31,16 @@ type leftLines struct {
 
 // divide applies the present rules to a chunk, whose lines have some lots.
 func (b *rulebook) divide(chunk ingest.Request, lots lots) division {
+	return b.divideBy(b.present, chunk, lots)
+}
+
+// divideBy is divide with any rules, or nil for none.
+func (b *rulebook) divideBy(program *rules.Program, chunk ingest.Request, lots lots) division {
 	d := division{request: chunk, chunk: chunk, plan: plan{change: b.change, lines: len(chunk.Records), dataset: chunk.Dataset}}
-	if b.present != nil {
+	if program != nil {
 		d.request = b.concealed(chunk)
 		d.request = d.request.Only(nil)
-		run, each := b.present.NewRun(normal.Origins), make([]fate, len(chunk.Records))
+		run, each := program.NewRun(normal.Origins), make([]fate, len(chunk.Records))
 		var r line.Record // It escapes, so all lines share it.
 		var present int
 		run.Lot = func() uint64 { return lots()[present] }

@@ -30,6 +30,9 @@
 // A receipt only chooses batch IDs, and never stands for lines: each try writes all of them. So a receipt that is lost,
 // or has expired, can repeat lines but not lose any. The same goes for the one race that is left, in journal/ingest/retry-receipts.md.
 //
+// A first try from before there were receipts has only its batches to show its plan. So for a week after an upgrade, a chunk that is
+// older than the upgrade and has no receipt is looked for by those (unreceipted.go).
+//
 // Lines that a plan dropped are in no batch. After a change they form a piece of their own, with its own identity and receipt.
 //
 // Other chunks have no receipt. Their plans stay in memory: with the refusal that gateways hand to each other (refused.go),

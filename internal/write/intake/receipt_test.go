@@ -33,6 +33,12 @@ func (h heldReceipts) Recall(_ context.Context, r ingest.Receipt, _ settings.Rev
 
 func (heldReceipts) IsSurveyed(settings.Revision) bool { return true }
 
+func (heldReceipts) AreNewerThan(settings.Revision, []line.Record) bool { return false }
+
+func (heldReceipts) Trace(context.Context, ingest.Request, settings.Revision) (ingest.Traces, error) {
+	return ingest.Traces{}, nil
+}
+
 func (w *retryWorld) receipts() []line.Batch {
 	return slices.DeleteFunc(slices.Collect(maps.Values(w.everything())), func(b line.Batch) bool { return b.Dataset != line.Receipts })
 }

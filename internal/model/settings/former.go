@@ -1,0 +1,73 @@
+package settings
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/rules"
+)
+
+const formerKind = "former-intake"
+
+var formerIntake = register(Kind[FormerIntake]{Name: formerKind, Shape: Unlisted})
+
+// formerIntakeLife is far longer than a retry is recognised for. The next change after that forgets a FormerIntake.
+const formerIntakeLife = 30 * 24 * time.Hour
+
+// FormerIntake is what is known of the settings under which requests may have been stored with no receipt.
+// It stands in for their receipts. A cluster that has always saved those, and can tell, has none.
+type FormerIntake struct {
+	// Until is a time by which every such request had been sent, in Unix nanoseconds.
+	Until int64 `json:"until"`
+	// Rules has each list that was not empty, newest first.
+	Rules [][]rules.Rule `json:"rules,omitempty"`
+	// Names is an encoded set, of the datasets and the roles.
+	Names []byte `json:"names,omitempty"`
+}
+
+// Directions returns the settings that led senders to their datasets.
+func (f FormerIntake) Directions() (names Set) {
+	_ = pb.Decode(f.Names, &names) // The map's checksum covers it.
+	return names
+}
+
+// FormerIntake also returns the revision at which it was recorded.
+func (s Set) FormerIntake() (_ FormerIntake, recorded Revision, exists bool) {
+	former, exists := formerIntake.Get(s, formerKind)
+	return former, s.find(formerKind, formerKind).Revision, exists
+}
+
+// AsFormerIntake returns what s tells of the requests that have been stored until now.
+func (s Set) AsFormerIntake(now int64) FormerIntake {
+	type change struct{ Rules []rules.Rule }
+	var history struct{ Earlier []change } // Only releases before 0.4.0 list the rules.
+	_ = json.Unmarshal(s.find(ruleHistoryKind, ruleHistoryKind).Value, &history)
+	former := FormerIntake{Until: now, Names: pb.Append(nil, new(Of(slices.Concat(s.ofKind(datasetsKind), s.ofKind(Roles.Name))...)))}
+	for _, c := range slices.Insert(history.Earlier, 0, change{s.Rules()}) {
+		isSame := func(list []rules.Rule) bool { return slices.EqualFunc(list, c.Rules, rules.Rule.Equal) }
+		if len(c.Rules) > 0 && !slices.ContainsFunc(former.Rules, isSame) {
+			former.Rules = append(former.Rules, c.Rules)
+		}
+	}
+	return former
+}
+
+// WithFormerIntake records one, in place of any other.
+func (s Set) WithFormerIntake(former FormerIntake, now int64) Set {
+	e := formerIntake.Put(formerKind, former)
+	if bytes.Equal(e.Value, s.find(formerKind, formerKind).Value) {
+		return s
+	}
+	return s.With(now, e)
+}
+
+// spentFormerIntake returns the removal of one that no gateway needs any more.
+func (s Set) spentFormerIntake(now int64) []Entry {
+	if former, _, exists := s.FormerIntake(); exists && time.Duration(now-former.Until) > formerIntakeLife {
+		return []Entry{formerIntake.Remove(formerKind)}
+	}
+	return nil
+}

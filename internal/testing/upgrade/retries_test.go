@@ -1,0 +1,99 @@
+//go:build external
+
+package upgrade
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/cluster/diagnose"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/testing/clustertest"
+)
+
+// retries is some requests of four lines each, of which a delete takes one.
+type retries struct {
+	t    *testing.T
+	c    *clustertest.Cluster
+	sent []client.IngestRequest
+}
+
+func (r *retries) apply(settings string) {
+	run(r.t, r.c, "admin", "apply", fileWith(r.t, settings), "--yes")
+}
+
+func (r *retries) sendNext(dataset string) {
+	request := client.IngestRequest{Key: fmt.Sprint(len(r.sent))}
+	if dataset != "" {
+		request.Params = url.Values{"dataset": {dataset}}
+	}
+	for _, service := range []string{"web", "gone", "payments", "mail"} {
+		request.Body = fmt.Appendf(request.Body, `{"time":%q,"message":"paid","service":%q}`+"\n", time.Now().Format(time.RFC3339Nano), service)
+	}
+	r.c.Ingest(request)
+	r.sent = append(r.sent, request)
+}
+
+func (r *retries) deleteOneLineOfEach() {
+	clustertest.Eventually(r.t, "a delete", func() error {
+		_, err := r.c.Client().Delete(r.t.Context(), api.DeleteRequest{Query: "service:=gone", From: "1h", Confirm: true}, nil)
+		return err
+	})
+}
+
+func (r *retries) upgradeTo(program string, version shardmap.ClusterVersion) {
+	for _, m := range slices.Concat(r.c.Gateways, r.c.Controls, r.c.Nodes) {
+		m.Stop()
+		m.Argv[0] = program
+		m.Start()
+	}
+	r.c.WaitFor("the cluster version to rise", func(s *api.Cluster) bool { return s.ClusterVersion == int(version) && diagnose.Settled(s) })
+}
+
+func (r *retries) expectNothingNew() {
+	for _, request := range r.sent {
+		r.c.Ingest(request)
+	}
+	for query, want := range map[string]int{"paid": 3 * len(r.sent), "service:=gone": 0} {
+		if got := r.c.Run("count", query); got.Stdout != fmt.Sprintln(want) {
+			r.t.Errorf("a count of %s gives %+v, and not %d", query, got, want)
+		}
+	}
+}
+
+func TestARetryFromBeforeReceiptsIsStoredOnceAcrossChanges(t *testing.T) {
+	t.Parallel()
+	start := func(t *testing.T) *retries {
+		t.Parallel()
+		r := &retries{t: t, c: clustertest.Start(t, clustertest.Options{Program: clustertest.Release(t, beforeReceipts.commit), InMemory: true})}
+		r.sendNext("")
+		return r
+	}
+	t.Run("straight from 0.3.3", func(t *testing.T) {
+		r := start(t)
+		for _, service := range []string{"web", "payments"} {
+			r.apply(`{datasets: {default: {}, a: {aliases: [shop]}, b: {}}, rules: [{match: "service:=` + service + `", dataset: b}]}`)
+			r.sendNext("")
+			r.sendNext("shop")
+		}
+		r.deleteOneLineOfEach()
+		r.upgradeTo(clustertest.Binary(t), shardmap.SupportedClusterVersion)
+		r.apply(`{datasets: {default: {aliases: [shop]}, a: {}, b: {}}, rules: [{match: "service:=mail", dataset: a}]}`)
+		r.expectNothingNew()
+	})
+	t.Run("by way of 0.6.0", func(t *testing.T) {
+		r := start(t)
+		r.apply(`{rules: [{match: absent, drop: true}]}`)
+		r.sendNext("")
+		r.deleteOneLineOfEach()
+		r.upgradeTo(clustertest.Release(t, beforeFormerIntake.commit), shardmap.VersionFormerIntake-1)
+		r.apply(`{datasets: {default: {}, b: {}}, rules: [{match: "service:=web", dataset: b}]}`)
+		r.upgradeTo(clustertest.Binary(t), shardmap.SupportedClusterVersion)
+		r.expectNothingNew()
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -49,7 +50,8 @@ func (s *PartitionSet) hasKey(key string) bool {
 
 // ForCeilings returns the plan whose cells have the ceilings of p's first function. It is nil unless that is a sum, by the stored values of one field.
 func (p *Plan) ForCeilings() *Plan {
-	if p.Functions[0].Name != "sum" || len(p.By) != 1 || p.IsBinned(0) || FoldsCase(p.Fields[0]) || p.Fields[0] == query.MessageField || len(p.Query.Stages) > 0 {
+	if p.Functions[0].Name != "sum" || len(p.By) != 1 || p.IsBinned(0) || FoldsCase(p.Fields[0]) || p.Fields[0] == query.MessageField || len(p.Query.Stages) > 0 ||
+		slices.Contains(p.Fields, query.ClusterField) { // That takes a stage on the nodes.
 		return nil
 	}
 	own := *p

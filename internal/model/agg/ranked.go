@@ -112,6 +112,23 @@ func (r *Ranked) Append(dst []byte) []byte {
 	return dst
 }
 
+// CellsByShard encodes the state as cells of its plan. Each has the bound, and the lines of one shard, whose number is its step.
+func (r *Ranked) CellsByShard(plan *Plan) []byte {
+	r.settle()
+	table := plan.NewTable()
+	stateOf := func(shard line.ShardID) *Ranked {
+		own := table.State(table.AddLines("", int64(shard), 0), 0).(*Ranked)
+		own.bound = r.bound
+		return own
+	}
+	stateOf(0)
+	for _, l := range r.lines {
+		own := stateOf(l.Shard)
+		own.lines, own.settled = append(own.lines, l), own.settled+1
+	}
+	return table.Encode()
+}
+
 func (r *Ranked) Merge(encoded []byte) error {
 	bound, encoded, err := cutSized(encoded)
 	if len(bound) > 0 {

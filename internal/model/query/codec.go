@@ -108,11 +108,13 @@ func (c *codec) Walk(inner *pb.Codec) {
 	p, stages := c.plan, 0
 	c.node(1, &p.Filter)
 	pb.List(inner, 2, &p.Stages, func(_ *pb.Codec, s *LineStage) {
-		stages++
-		if stages > MaxStages {
+		c.stage(s)
+		if _, added := (*s).(*Cluster); !added {
+			stages++
+		}
+		if stages > MaxStages || len(p.Stages) > 2*MaxStages+1 {
 			c.refuse("a query may have %d stages", MaxStages)
 		}
-		c.stage(s)
 	})
 	if c.Decoding() || p.Aggregate != nil {
 		pb.Nested(inner, 3, func() {

@@ -96,6 +96,12 @@ func newNameAsker(c *search.Call, known *knownNames, request msg.ListFields) *na
 	return a
 }
 
+// Result implements search.Names.
+func (a *nameAsker) Result() (*msg.FieldNames, func(line.ShardID) string) {
+	names, truncated := a.names.List()
+	return &msg.FieldNames{Names: names, Truncated: truncated}, a.missing
+}
+
 func (a *nameAsker) missing(shard line.ShardID) string {
 	if a.answered[shard] {
 		return ""

@@ -40,6 +40,7 @@ type Fanout struct {
 	ctx      context.Context
 	budget   scatter.Budget
 	datasets line.DatasetList
+	origin   msg.Origin
 	asker    Asker
 	scatter  scatter.Scatter
 	inbox    inbox
@@ -114,6 +115,7 @@ func (c *Cluster) Start(ctx context.Context, datasets line.DatasetList, shards i
 	f.ctx, f.budget, f.trace, f.bytes = ctx, budget, trace, 0
 	f.stood = c.hasStanding == nil || c.hasStanding()
 	f.datasets, f.restores = datasets, c.Map().Settings.UnfinishedRestores()
+	f.origin = msg.Origin{Name: c.Map().Settings.Clusters().Name()}
 	f.heard, f.told, f.detourAt, f.distrust = 0, 0, 0, ""
 	f.shards = append(f.shards[:0], make([]shardState, shards)...)
 	f.scatter.Reset(scatter.Config{Fleet: &c.fleet, Shards: shards, Replicas: c.replicas, Budget: budget, Trace: trace})

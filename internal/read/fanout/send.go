@@ -11,7 +11,7 @@ import (
 
 // request returns what an action asks, which is good until the next call.
 func (f *Fanout) request(a scatter.Action, now scatter.Time) msg.Request {
-	request, sh := f.asker.Request(a.Shard), &f.shards[a.Shard]
+	request, sh := f.bind(f.asker.Request(a.Shard)), &f.shards[a.Shard]
 	ask := request.Asking()
 	ask.Attempt, ask.Budget, ask.LastResort = msg.Attempt{Shard: a.Shard, Serial: a.Serial}, max(0, f.budget.Stop()-now), a.LastResort
 	sh.uninformed = sh.uninformed || a.LastResort && f.cluster.mayShowDeleted(request)
@@ -22,6 +22,15 @@ func (f *Fanout) request(a scatter.Action, now scatter.Time) msg.Request {
 	f.cluster.addEvidence(ask)
 	ask.Term = f.term(a.Shard)
 	return request
+}
+
+// bind decides what a request says of the cluster's name. If that makes a plan too large, the nodes get one that they refuse.
+func (f *Fanout) bind(request msg.Request) msg.Request {
+	bound, err := f.origin.Bind(request)
+	if err != nil {
+		return &msg.Scan{Plan: "\x00"}
+	}
+	return bound
 }
 
 // send asks a replica, directly if its relay cannot take the request.

@@ -112,6 +112,8 @@ type Call struct {
 	// answered is the summary that has been recorded.
 	answered *api.Summary
 
+	// sourceKind is what admission goes by, in a round of another cluster.
+	sourceKind admit.Kind
 	// given, unless it is nil, is a plan from another language, which takes the place of the q parameter.
 	given *query.Plan
 	// parsed is the call's query, unless it is an inner one. planBytes is the size of its plan.
@@ -179,6 +181,9 @@ func (c *Call) open() (err error) {
 	if c.unvouched && c.service.config.Guarded {
 		return ErrBusy
 	}
+	if err := c.refuseEarlyOrigin(); err != nil {
+		return err
+	}
 	if strings.Join(c.Form["cluster"], "") != "" {
 		err = c.chooseClusters(m.Settings)
 	} else {
@@ -223,7 +228,8 @@ func (c *Call) Admit(leastBytes int, bulk bool) (err error) {
 
 // suitsRaces reports whether somebody waits for the call, and its first replies are small.
 func (c *Call) suitsRaces() bool {
-	return !c.service.config.NoRaces && (c.name == "overview" || c.name == "search" || c.name == "count" || c.name == "fields")
+	name := cmp.Or(c.sourceKind.Endpoint, c.name)
+	return !c.service.config.NoRaces && (name == "overview" || name == "search" || name == "count" || name == "fields")
 }
 
 // awaitProcessor keeps a gateway that is short of processors from starting more than

@@ -18,7 +18,8 @@ import (
 
 // kind says which earlier calls this one is likely to cost as much as.
 func (c *Call) kind() admit.Kind {
-	kind := admit.Kind{Endpoint: c.name, Range: bits.Len64(uint64(c.To-c.From) / uint64(time.Minute))}
+	kind := c.sourceKind
+	kind.Endpoint, kind.Range = cmp.Or(kind.Endpoint, c.name), bits.Len64(uint64(c.To-c.From)/uint64(time.Minute))
 	if c.parsed != nil {
 		kind.Operators, kind.Stages = operators(c.parsed.Filter), len(c.parsed.Stages)
 	}

@@ -177,3 +177,12 @@ func parseTime(name, text string, now func() int64) (int64, error) {
 	}
 	return t.UnixNano(), nil
 }
+
+// refuseEarlyOrigin refuses a call that names query.ClusterField while some node may not know its stage.
+func (c *Call) refuseEarlyOrigin() error {
+	namesIt := func(value string) bool { return strings.Contains(value, query.ClusterField) }
+	if c.layout.ClusterVersion < shardmap.VersionRemotes && slices.ContainsFunc(slices.Concat(c.Form["q"], c.Form["by"], c.Form["field"]), namesIt) {
+		return fmt.Errorf("%s %w", query.ClusterField, shardmap.ErrAwaitsUpgrade)
+	}
+	return nil
+}

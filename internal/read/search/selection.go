@@ -90,6 +90,9 @@ func (s *Selection) settle(c *Call) (err error) {
 		return err
 	}
 	s.From, s.To, s.Datasets = c.From, c.To, c.Datasets.Plain()
+	if s.request.Field == query.ClusterField {
+		return errors.New("a delete never leaves its cluster, so it cannot go by " + query.ClusterField)
+	}
 	if s.request.Field != "" {
 		s.Filter = deletion.OfValues(s.request.Field, s.request.Values)
 		for _, leaf := range s.Filter.Query.Filter.SplitMembers() {

@@ -212,19 +212,30 @@ func encodeTemplates(rows segment.TemplateRows, patterns *template.Set, bytes in
 	return table, true
 }
 
-func (j *templatesJob) finish() (msg.Reply, error) {
-	reply := &j.reply
+// EncodeTemplates returns the table that a node with these counts would send, and reports whether it gave up rows to fit the credit.
+func EncodeTemplates(request *msg.Count, counts segment.TemplateCounts) (_ msg.Table, cut bool) {
+	j := &templatesJob{countJob: countJob{request: request}, patterns: counts.Patterns, templates: counts}
+	table := j.table()
+	return table, j.pruned
+}
+
+func (j *templatesJob) table() msg.Table {
 	table, whole := encodeTemplates(j.templates.Rows, j.patterns, j.request.Bytes)
 	if !whole {
 		j.cut()
 		table, _ = encodeTemplates(j.templates.Rows, j.patterns, math.MaxInt)
 	}
-	reply.Table = table
+	return table
+}
+
+func (j *templatesJob) finish() (msg.Reply, error) {
+	reply := &j.reply
+	reply.Table = j.table()
 	if j.pruned {
 		reply.MaxUndercount = 1 // The gateway asks again about its patterns, whatever is short.
 	}
 	for _, d := range j.templates.Diverted {
-		table, _ = encodeTemplates(d.Rows, nil, math.MaxInt)
+		table, _ := encodeTemplates(d.Rows, nil, math.MaxInt)
 		reply.Diverted = append(reply.Diverted, msg.DivertedCounts{Ref: d.BatchRef, Home: d.Home, Table: table})
 	}
 	if reply.Size() > maxCountBytes {

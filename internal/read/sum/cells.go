@@ -40,11 +40,15 @@ func (c *Call) newPager(rounds Rounds, of *pass, try int, turn *sumTurn) *pager 
 	}
 	request.Aggregate = msg.CountStates
 	page := &request.Page
-	page.Ticket, page.To = rand.Uint64(), agg.LastPlace
+	page.Ticket = rand.Uint64()
+	if !p.onePage {
+		page.To = agg.LastPlace
+	}
 	p.memory.call, p.largeMemory.call, p.leaders.Leading = c, c, page.Leading
 	p.firsts = c.newCounter(rounds, request, Limits{noRecount: true, paged: true})
 	p.part = rounds.Add(p)
 	p.table, p.rangeBegan = p.plan.NewTable(), fanout.Now()
+	p.table.From, p.table.To = page.From, page.To
 	p.table.Only, p.table.Partitions = agg.SetOf(page.Only), agg.NewPartitionSet(page.Partitions)
 	if p.orElse != nil { // The call must have the time to send its other answer.
 		p.stopEarly()
@@ -64,7 +68,7 @@ func (p *pager) step() (until scatter.Time, done bool, err error) {
 		case errors.Is(err, ErrOverdue):
 			p.lacksGroups = true
 			return 0, true, nil
-		case err != nil || !done || p.table.To == agg.LastPlace:
+		case err != nil || !done || p.table.To == agg.LastPlace || p.onePage:
 			return until, done, err
 		case p.isHopeless(fanout.Now() - p.rangeBegan):
 			p.lacksGroups = true

@@ -83,7 +83,7 @@ type shardCells struct {
 func (p *pager) shareBytes() int {
 	g := p.call.Gateway
 	most := cmp.Or(g.config.PagerBytes, maxPagerBytes)
-	if !p.sharing {
+	if !p.sharing || p.onePage {
 		return min(leastPagerBytes, most)
 	}
 	return min(max(g.config.MemoryBytes/2/g.Pagers(), leastPagerBytes), most)

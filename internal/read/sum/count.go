@@ -57,6 +57,11 @@ func (s *counting) answer(lacks gaps) *Counted {
 }
 
 func (c *Call) admitCount(request msg.Count) error {
+	return c.Admit(request.Plan, leastCountBytes(&request, c.Sources))
+}
+
+// leastCountBytes is the memory without which a count cannot begin.
+func leastCountBytes(request *msg.Count, sources int) int {
 	// No credit cuts a shard's row of lines with no value, or its largest value's.
 	const cellBytes = 3
 	var rowBytes int
@@ -64,9 +69,9 @@ func (c *Call) admitCount(request msg.Count) error {
 		rowBytes = cellBytes * int(min(uint64(request.To-request.From)/uint64(request.Step), msg.MaxCountSteps))
 	}
 	if request.By == "" && request.Aggregate == msg.CountLines {
-		return c.Admit(request.Plan, c.Sources*max(histogramBytes, rowBytes))
+		return sources * max(histogramBytes, rowBytes)
 	}
-	return c.Admit(request.Plan, max(firstCountBytes, 2*c.Sources*rowBytes))
+	return max(firstCountBytes, 2*sources*rowBytes)
 }
 
 // tally sums the latest replies, with each diverted batch once. It may leave out values that are not among so many of the largest.

@@ -63,6 +63,7 @@ func (c *Call) newCounter(rounds Rounds, request msg.Count, limits Limits) *coun
 		g.dictionaries.large.Store(m.ClusterVersion >= shardmap.VersionLargeDictionaries)
 		n.dictionary = g.dictionaries.open(request.By, config.Shards, m.DeleteCount(), fanout.Now())
 	}
+	n.planned, n.only = limits.only != nil, limits.only
 	n.part = rounds.Add(n)
 	n.askAll()
 	return n
@@ -76,7 +77,7 @@ func (n *counter) isNarrowed(shard line.ShardID) bool {
 // isCutShort reports whether a shard's reply lacks values that the count needs.
 func (n *counter) isCutShort(shard line.ShardID) bool {
 	reply := n.ledger.Reply(shard)
-	return reply != nil && reply.MaxUndercount > 0 && !n.isNarrowed(shard)
+	return reply != nil && reply.MaxUndercount > 0 && !n.isNarrowed(shard) && !n.limits.takesCut
 }
 
 // owes reports whether a shard's reply is absent, or will not do.
@@ -239,7 +240,7 @@ func (n *counter) settle() bool {
 		case n.rounds.Owed(n.part) > 0:
 		case n.ledger.StartOver(fanout.Now()):
 			clear(n.shards)
-			n.heard, n.undercount, n.planned, n.only, n.unlisted, n.err = 0, 0, false, nil, 0, nil
+			n.heard, n.undercount, n.planned, n.only, n.unlisted, n.err = 0, 0, n.limits.only != nil, n.limits.only, 0, nil
 			n.askAll()
 		default:
 			n.ledger.Settle()

@@ -28,6 +28,8 @@ type pass struct {
 	// cells is given the sums of the plan's cells, which the sources send in pages.
 	cells cellSink
 	plan  *agg.Plan
+	// onePage says that only the request's page is wanted, and of that only the first range, which is a small one.
+	onePage bool
 	// stepOf, if set, maps the nodes' steps to those of the answer.
 	stepOf func(int64) int64
 

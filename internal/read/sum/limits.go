@@ -45,6 +45,10 @@ type Limits struct {
 	noRecount bool
 	// paged says that the replies are first pages of cells, which share firstCountBytes.
 	paged bool
+	// takesCut means that such a reply will do, and there is no recount either.
+	takesCut bool
+	// only, if set, lists the values of a count that begins as a recount.
+	only []string
 	// prepaid is the memory that has been taken for the replies.
 	prepaid int
 }

@@ -11,7 +11,7 @@ import (
 // waits for every first reply, but once a quarter of the time has gone, for only half of them.
 func (n *counter) Advance() (next scatter.Time) {
 	budget := n.call.Budget
-	if n.planned || n.ledger.Settled() || n.undercount == 0 || n.limits.noRecount {
+	if n.planned || n.ledger.Settled() || n.undercount == 0 || n.limits.noRecount || n.limits.takesCut {
 		return budget.Deadline()
 	}
 	if owed := n.rounds.Owed(n.part); owed > 0 {

@@ -31,8 +31,8 @@ const SentCopies = 4
 
 // Sorted admits the call, and gives emit the first lines of a plan, in its order. It reports whether more follow.
 func (c *Call) Sorted(plan *query.Plan, emit func(*agg.RankedLine, *line.Line) error) (more bool, _ func(line.ShardID) string, err error) {
-	s := &sorting{call: c, plan: plan.Lines(), emit: emit, left: cmp.Or(plan.Limit, query.DefaultLimit), memory: reservation{call: c}}
-	s.ask.Lines, s.plan.Ranking = min(shareFactor*s.left/c.Sources+spareLines, s.left), &s.ask
+	s := c.newSorting(plan, cmp.Or(plan.Limit, query.DefaultLimit))
+	s.emit, s.conclude = emit, s.emitRound
 	encoded, err := s.plan.Encode()
 	if err != nil {
 		return false, nil, err
@@ -54,10 +54,19 @@ type sorting struct {
 	plan *query.Plan
 	ask  query.Ranking
 	emit func(*agg.RankedLine, *line.Line) error
+	// conclude takes a round's lines, which have at most mostBytes.
+	conclude  func(*agg.Plan, *agg.Ranked) (*pass, error)
+	mostBytes int
 	// left is how many lines are still wanted, and more says that there are any after those emitted.
 	left   int
 	more   bool
 	memory reservation
+}
+
+func (c *Call) newSorting(plan *query.Plan, lines int) *sorting {
+	s := &sorting{call: c, plan: plan.Lines(), left: lines, mostBytes: sortedBytes, memory: reservation{call: c}}
+	s.ask.Lines, s.plan.Ranking = min(shareFactor*lines/c.Sources+spareLines, lines), &s.ask
+	return s
 }
 
 func (s *sorting) first() (*pass, error) { return s.round() }
@@ -66,7 +75,7 @@ func (s *sorting) first() (*pass, error) { return s.round() }
 func (s *sorting) round() (*pass, error) {
 	c := s.call
 	s.takeForRound()
-	s.ask.Bytes = min(s.memory.bytes/c.Sources, maxShardSortedBytes)
+	s.ask.Bytes = min(s.memory.bytes/c.Sources, maxShardSortedBytes, s.mostBytes)
 	encoded, err := s.plan.Encode()
 	if err != nil {
 		return nil, err
@@ -75,7 +84,7 @@ func (s *sorting) round() (*pass, error) {
 	if err != nil {
 		return nil, err
 	}
-	merged := agg.NewRanked(query.Ranking{Lines: s.left, Bytes: s.memory.bytes})
+	merged := agg.NewRanked(query.Ranking{Lines: s.left, Bytes: min(s.memory.bytes, s.mostBytes)})
 	merge := func(n *counter) error {
 		err := n.eachPart(func(part countPart) error {
 			merged.From = part.shard
@@ -89,12 +98,12 @@ func (s *sorting) round() (*pass, error) {
 		request: msg.Count{Plan: encoded, From: c.From, To: c.To, Aggregate: msg.CountStates, Page: msg.CellPage{To: agg.LastPlace, Bytes: math.MaxInt32}},
 		limits:  Limits{noRecount: true, prepaid: s.memory.bytes},
 		take:    merge,
-		then:    func(outcome) (*pass, error) { return s.emitRound(merged) },
+		then:    func(outcome) (*pass, error) { return s.conclude(stats, merged) },
 	}, nil
 }
 
 // emitRound emits a round's lines, and names the next round if one is needed and there is time for it.
-func (s *sorting) emitRound(merged *agg.Ranked) (*pass, error) {
+func (s *sorting) emitRound(_ *agg.Plan, merged *agg.Ranked) (*pass, error) {
 	lines, more := merged.Lines()
 	for i := range lines {
 		l, err := lines[i].Decode()

@@ -73,8 +73,16 @@ func walkParts[T Message](c *pb.Codec, parts *[]T) {
 		const pageParts = 5
 		*parts = make([]T, 0, pageParts)
 	}
-	pb.List(c, 8, parts, walkPart)
+	pb.List(c, 8, parts, func(c *pb.Codec, part *T) {
+		if c.Decoding() && len(*parts) > maxParts {
+			c.Fail()
+		}
+		walkPart(c, part)
+	})
 }
+
+// maxParts is more than any gateway sends. A part takes a hundred times the memory of its shortest encoding.
+const maxParts = 64
 
 // walkPart lists a message with its kind. Parts do not nest.
 func walkPart[T Message](c *pb.Codec, part *T) {

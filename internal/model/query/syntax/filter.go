@@ -45,7 +45,12 @@ func (p *parser) parseFilter(outer string) (*query.Node, error) {
 		p.progress = before
 		return nil, p.keepRefusal(h, err)
 	}
-	if h.operator == "!=" {
+	switch {
+	case h.name == query.ClusterField && h.operator == "!=":
+		return query.Negate(n), nil
+	case h.name == query.ClusterField: // No line's text may pass for its origin.
+		return n, nil
+	case h.operator == "!=":
 		asLogged := textLeaf("", splitWildcards(h.name+"="+p.src[before.at+h.length:p.at], false))
 		return query.Negate(query.AnyOf(n, asLogged)), nil
 	}

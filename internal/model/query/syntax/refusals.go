@@ -3,6 +3,8 @@ package syntax
 import (
 	"cmp"
 	"slices"
+
+	"github.com/shardlight/shardlight/internal/model/query"
 )
 
 // Not every question takes every query. Each function here returns an *Error with the place of the part that is not taken, or nil.
@@ -57,7 +59,7 @@ func (q *Query) RefuseSteps() error {
 
 // RefuseForDelete is for a delete, which takes whole lines, and each by what it says itself.
 func (q *Query) RefuseForDelete() error {
-	return cmp.Or(q.refuseAllButFilters("a delete"), q.refuseDatasetFilter("a delete", "name the others with --dataset"), q.RefuseAmbiguous())
+	return cmp.Or(q.refuseAllButFilters("a delete"), q.refuseClusterFilter("a delete"), q.refuseDatasetFilter("a delete", "name the others with --dataset"), q.RefuseAmbiguous())
 }
 
 // RefuseForRule is the same for a rule at ingest.
@@ -65,7 +67,17 @@ func (q *Query) RefuseForRule() error { return q.refuseAllButFilters("a rule") }
 
 // RefuseForNewRule refuses what would not do what it seems to, though a stored rule may have it.
 func (q *Query) RefuseForNewRule() error {
-	return cmp.Or(q.refuseDatasetFilter("a rule", "go by a field of its lines"), q.RefuseAmbiguous())
+	return cmp.Or(q.refuseClusterFilter("a rule"), q.refuseDatasetFilter("a rule", "go by a field of its lines"), q.RefuseAmbiguous())
+}
+
+// refuseClusterFilter is for a filter that runs where no gateway has decided its tests of the cluster.
+func (q *Query) refuseClusterFilter(taker string) error {
+	for _, m := range q.mentions {
+		if m.Name == query.ClusterField {
+			return q.errorAt(m.Start, "%s never leaves its cluster, so it cannot test %s: leave that out", taker, m.Name)
+		}
+	}
+	return nil
 }
 
 func (q *Query) refuseAllButFilters(taker string) error {

@@ -16,6 +16,8 @@ import (
 
 func init() { commands = append(commands, newGatewayCommand) }
 
+const remotesDirUsage = "the `DIR` with the token_file and ca_file of each remote cluster in the settings"
+
 func newGatewayCommand() *cobra.Command {
 	var (
 		flags                member.Flags
@@ -54,6 +56,7 @@ func newGatewayCommand() *cobra.Command {
 	set.StringVar(&config.SignIn.ClientSecretFile, "oidc-client-secret-file", "", "read that client's secret from `FILE`")
 	set.StringVar(&config.SignIn.GroupsClaim, "oidc-groups-claim", "groups", "the claim that lists an engineer's groups")
 	set.StringVar(&config.SignIn.RedirectURL, "oidc-redirect-url", "", "the `URL` of "+signin.CallbackPath+", behind a proxy (default: at the host that the browser asked for)")
+	set.StringVar(&config.RemotesDir, "remotes-dir", "", remotesDirUsage)
 	set.BoolVar(&config.PartialWhenCutOff, "partial-when-cut-off", false, "answer partial whenever neither control nor every node is in reach, in case this gateway is removed while it runs")
 	set.BoolVar(&config.Distant, "distant", false, "this gateway is meant to be far from the nodes, so never take it out as slow")
 	set.Uint16Var(&ingestMiB, "ingest-memory-mib", ingest.DefaultMemoryBytes>>20, "memory for requests that are being saved")

@@ -44,6 +44,7 @@ func newUpCommand() *cobra.Command {
 	flags.IntVar(&config.BasePort, "base-port", local.DefaultBasePort, "the first gateway's port; all others are above it")
 	flags.BoolVar(&config.NoRestart, "no-restart", false, "leave a member that died dead")
 	flags.StringVar(&config.Stall, "stall", "", "for tests: nodes hold each search request for D with probability P, given as `P:D` (0.01:500ms)")
+	flags.StringVar(&config.RemotesDir, "remotes-dir", "", remotesDirUsage)
 	flags.BoolVar(&config.Demo, "demo", false, "also feed in generated logs")
 	return cmd
 }

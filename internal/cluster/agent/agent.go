@@ -52,6 +52,8 @@ type Config struct {
 	ExpiringTokens func() []msg.ExpiringToken
 	// Readers, if set, lists the tokens that have read through this gateway.
 	Readers func() []api.Token
+	// Remotes, if set, says which other clusters this gateway can search.
+	Remotes func() []api.RemoteStatus
 	// Intake, which a gateway may set, returns those parts of msg.Heartbeat. OnAllowances is then given the reply's.
 	Intake       func() ([]msg.Intake, []msg.Misdirected)
 	OnAllowances func([]msg.Allowance)

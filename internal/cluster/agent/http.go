@@ -48,6 +48,10 @@ func (a *Agent) serveCluster(w http.ResponseWriter, r *http.Request) {
 		surveyed, _, _ := a.surveys.Do("", func() (any, error) { return diagnose.Describe(a.survey(a.ctx)), nil })
 		cluster = surveyed.(api.Cluster)
 	}
+	if m := a.Current(); m != nil && a.config.Remotes != nil {
+		cluster = diagnose.WithRemotes(cluster, a.config.Remotes(), guard.Access(r.Context()))
+		cluster.Name = m.Settings.Clusters().Self
+	}
 	writeJSON(w, http.StatusOK, visibleTo(guard.PrincipalOf(r.Context()).Name, guard.Access(r.Context()), cluster))
 }
 

@@ -85,6 +85,9 @@ func (a *Agent) changeSearch(
 	if a.Current().ClusterVersion < shardmap.VersionReceipts { // An earlier control would refuse them.
 		search.Sort, search.Columns, search.AutoStep = "", "", false
 	}
+	if err == nil && search.Cluster != "" && a.Current().ClusterVersion < shardmap.VersionRemotes {
+		err = fmt.Errorf("a saved search's cluster %w", shardmap.ErrAwaitsUpgrade)
+	}
 	entry := audit.EntryOf(r.Context())
 	entry.Query, entry.Request = search.Query, operation+" "+search.Role+"/"+search.Name
 	if err != nil {

@@ -94,6 +94,13 @@ func hiddenBy(before, after settings.Set, tokens []api.Token) (sentences []strin
 			lines := "the lines of " + strings.Join(lost, ", ")
 			losers[lines] = append(losers[lines], r.name)
 		}
+		for _, remote := range before.Clusters().RemoteNames() {
+			_, remains := after.Clusters().Remotes[remote]
+			if lost := settings.Without(old.At(remote).Read, next.At(remote).MayRead); len(lost) > 0 || old.All && !remains {
+				lines := "lines of the cluster " + remote
+				losers[lines] = append(losers[lines], r.name)
+			}
+		}
 		for _, from := range read {
 			if unread := settings.Without(rerouted[from], next.MayRead); len(unread) > 0 {
 				lines := fmt.Sprintf("lines that go to %s in place of %s", strings.Join(unread, ", "), from)

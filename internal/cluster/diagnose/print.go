@@ -125,6 +125,7 @@ func printSummary(w io.Writer, c *api.Cluster) {
 		controls = []string{"out of reach"}
 	}
 	fmt.Fprintf(w, "Control:   %s\nGateways:  %s\n", strings.Join(controls, ", "), strings.Join(gateways, ", "))
+	printRemotes(w, c)
 	printTolerance(w, c)
 	printNextCopies(w, c)
 	printReleases(w, c)

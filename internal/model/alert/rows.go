@@ -29,6 +29,9 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 	if summary := reply.Summary; summary.Status != api.Complete {
 		return answer, errors.New(Incomplete(summary))
 	}
+	for _, cluster := range reply.Summary.Clusters {
+		answer.Clusters = append(answer.Clusters, cluster.Name)
+	}
 	q, err := syntax.Parse(syntax.Unambiguous(rule.Query))
 	if err != nil {
 		return answer, err

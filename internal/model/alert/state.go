@@ -91,9 +91,10 @@ type State struct {
 	// Removed says that the rule is no longer in the settings. Revision is that of the settings in which it last changed.
 	Removed  bool              `json:"removed,omitempty"`
 	Revision settings.Revision `json:"revision"`
-	// Evaluated is the time of the last run that had a complete answer. Datasets and Hints are that answer's.
+	// Evaluated is the time of the last run that had a complete answer. Datasets, Clusters and Hints are that answer's.
 	Evaluated time.Time  `json:"evaluated,omitzero"`
 	Datasets  []string   `json:"datasets,omitempty"`
+	Clusters  []string   `json:"clusters,omitempty"`
 	Hints     []api.Hint `json:"hints,omitempty"`
 	// Began is the first such time. No run is owed up to Passed. Edited is the time of one more run, for the rule's last change.
 	Began  time.Time `json:"began,omitzero"`
@@ -143,6 +144,7 @@ type Answer struct {
 	Rows      []api.Alert
 	Truncated bool
 	Datasets  []string
+	Clusters  []string
 	Hints     []api.Hint
 }
 
@@ -151,7 +153,7 @@ func (s *State) Observe(answer Answer) {
 	if s.Evaluated.IsZero() {
 		s.Began = answer.At
 	}
-	s.Evaluated, s.Datasets, s.Hints, s.Error = answer.At, answer.Datasets, answer.Hints, ""
+	s.Evaluated, s.Datasets, s.Clusters, s.Hints, s.Error = answer.At, answer.Datasets, answer.Clusters, answer.Hints, ""
 	rows, unmatched := make([]Alert, len(answer.Rows)), map[string]*Alert{}
 	for i, row := range answer.Rows {
 		rows[i] = newAlert(row, answer.At)

@@ -52,7 +52,7 @@ var calls = func() map[string]call {
 	const (
 		span        = "from to subquery_range "
 		rule        = "name query over every for role cluster "
-		savedSearch = "role name query from to datasets step compare zone show first sort columns auto_step version saved_by saved_at"
+		savedSearch = "role name query from to datasets cluster step compare zone show first sort columns auto_step version saved_by saved_at"
 	)
 	return map[string]call{
 		"POST ingest": takes(inURL, "dataset sent_at zone stream sequence"),

@@ -14,7 +14,13 @@ const maxRoleAlerts, maxRoleAlertRuns = 100, 250
 
 // teamAlerts are the rules that roles have made for themselves, by Alert.Key. The settings
 // file neither lists nor replaces them, so an operator's older copy of it cannot delete a team's work.
-var teamAlerts = register(Kind[Alert]{Name: "team-alerts", Shape: Unlisted, Max: maxAlerts, Check: checkAlertEntry})
+var teamAlerts = register(Kind[Alert]{Name: "team-alerts", Shape: Unlisted, Max: maxAlerts, Check: checkTeamAlert})
+
+// checkTeamAlert lets an operator take a remote from a role whose rule names it. The rule then fails, and says why.
+func checkTeamAlert(all Set, name string, a Alert) error {
+	a.Cluster = ""
+	return checkAlertEntry(all, name, a)
+}
 
 // The errors of ChangeAlert that are no mistake in the rule itself.
 var (

@@ -66,8 +66,9 @@ func (s *Service) statusOf(rule settings.Alert, access settings.Access) api.Aler
 	if len(s.gateways) > 0 {
 		status.Gateway, _, _ = strings.Cut(alert.Ranked(s.gateways, rule.Key())[0], " ")
 	}
-	// The role may have lost a dataset since the last answer.
-	readable := len(settings.Without(state.Datasets, access.MayRead)) == 0
+	// The role may have lost a dataset or a remote since the last answer.
+	mayAsk := func(cluster string) bool { return access.MayAsk(cluster) || cluster == s.settings.Clusters().Name() }
+	readable := len(settings.Without(state.Datasets, access.MayRead))+len(settings.Without(state.Clusters, mayAsk)) == 0
 	if readable {
 		status.Hints = state.Hints
 	}

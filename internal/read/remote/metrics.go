@@ -40,18 +40,27 @@ func (m *metrics) countRound(name string, err error) {
 	m.rounds.WithLabelValues(name, outcome).Inc()
 }
 
-var reachable = prometheus.NewDesc("shardlight_remote_reachable", "1 while this gateway can search another cluster.", []string{"remote"}, nil)
+var (
+	reachable   = prometheus.NewDesc("shardlight_remote_reachable", "1 while this gateway can search another cluster.", []string{"remote"}, nil)
+	unreachable = prometheus.NewDesc("shardlight_remotes_unreachable", "How many of the other clusters this gateway cannot search.", nil, nil)
+)
 
 type reachability struct{ set *Set }
 
-func (reachability) Describe(to chan<- *prometheus.Desc) { to <- reachable }
+func (reachability) Describe(to chan<- *prometheus.Desc) {
+	to <- reachable
+	to <- unreachable
+}
 
 func (r reachability) Collect(to chan<- prometheus.Metric) {
+	var count float64
 	for _, status := range r.set.Status() {
 		value := 0.0
 		if status.Reachable {
 			value = 1
 		}
+		count += 1 - value
 		to <- prometheus.MustNewConstMetric(reachable, prometheus.GaugeValue, value, status.Name)
 	}
+	to <- prometheus.MustNewConstMetric(unreachable, prometheus.GaugeValue, count)
 }

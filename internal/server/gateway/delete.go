@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -160,6 +161,10 @@ func (d *deleter) servePart(r *http.Request, request api.DeleteRequest, outcome 
 	}
 	reply := &api.DeleteReply{Lines: lines, From: time.Unix(0, selection.From).UTC(), To: time.Unix(0, selection.To).UTC(), Hints: selection.Hints}
 	reply.Datasets = selection.Datasets.Names()
+	if remotes := m.Settings.Clusters().RemoteNames(); len(remotes) > 0 {
+		reply.Hints = append(reply.Hints, api.Hint{Message: fmt.Sprintf(
+			"A delete covers only this cluster, %s. Run it in %s too, if such lines are there.", m.Settings.Clusters().Name(), strings.Join(remotes, ", "))})
+	}
 	outcome.counted, outcome.matched = true, lines
 	for name := range selection.Datasets.All {
 		// Only the default dataset's expired lines go with such a delete. Others' could stay on a replica, with no query to find them.

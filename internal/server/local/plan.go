@@ -85,6 +85,9 @@ func (c *Config) plan(program string) *Manifest {
 	for i := range c.Gateways {
 		gateway := member("gateway", "g"+strconv.Itoa(i), c.address(i), withNodes(i))
 		gateway.URL = "http://" + c.address(i)
+		if c.RemotesDir != "" {
+			gateway.Argv = append(gateway.Argv, "--remotes-dir", c.RemotesDir)
+		}
 		gateway.timerSlack = usualSlack
 		m.Gateways = append(m.Gateways, gateway)
 	}

@@ -25,6 +25,7 @@ type Config struct {
 	BasePort                       int
 	NoRestart                      bool
 	Stall                          string // passed to the nodes
+	RemotesDir                     string // passed to the gateways
 	Demo                           bool
 	Out                            io.Writer // must be safe for concurrent use
 }
@@ -32,6 +33,9 @@ type Config struct {
 // Up runs the cluster until ctx ends, and returns once every member has stopped.
 func Up(ctx context.Context, c Config) (err error) {
 	c.Dir, err = filepath.Abs(c.Dir)
+	if err == nil && c.RemotesDir != "" {
+		c.RemotesDir, err = filepath.Abs(c.RemotesDir)
+	}
 	if err != nil {
 		return err
 	}

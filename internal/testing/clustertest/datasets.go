@@ -1,17 +1,9 @@
 package clustertest
 
-import (
-	"net/http"
-	"strings"
-
-	"github.com/shardlight/shardlight/api"
-)
+import "strings"
 
 // SetDatasets leaves the cluster with these datasets beside the default one. They have no retention.
 func (c *Cluster) SetDatasets(names ...string) {
 	c.t.Helper()
-	request := api.AdminRequest{Settings: "datasets: {" + strings.Join(names, ": {}, ") + ": {}}", Confirm: true}
-	Eventually(c.t, "the datasets to be set", func() error {
-		return c.Client().Call(c.t.Context(), http.MethodPost, "/api/v1/admin/apply", request, nil)
-	})
+	c.Apply("datasets: {" + strings.Join(names, ": {}, ") + ": {}}")
 }

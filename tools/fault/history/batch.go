@@ -26,22 +26,24 @@ type Batch struct {
 	Bulk bool `json:",omitempty"`
 	// Dataset is empty for the default one.
 	Dataset string `json:",omitempty"`
+	// Remote batches go to the other cluster.
+	Remote bool `json:",omitempty"`
 }
 
 // Line is one log line, before it is spelled out.
 type Line struct {
-	Time         int64
-	Batch, Index int32
-	Sender       int16
-	Order        uint8
-	Error        bool
+	Time          int64
+	Batch, Index  int32
+	Sender        int16
+	Order         uint8
+	Error, Remote bool
 }
 
 // Line returns line i of b. Most timestamps are shared, within the batch and
 // with other batches. Some are unique, and some late.
 func (h *Header) Line(b *Batch, i int) Line {
 	r := rand.NewPCG(h.Seed+uint64(i)*0x9e3779b97f4a7c15, uint64(b.Number))
-	l := Line{Time: b.Base, Batch: int32(b.Number), Index: int32(i), Sender: int16(b.Sender), Order: uint8(r.Uint64() % Orders), Error: r.Uint64()%8 == 0}
+	l := Line{Time: b.Base, Batch: int32(b.Number), Index: int32(i), Sender: int16(b.Sender), Order: uint8(r.Uint64() % Orders), Error: r.Uint64()%8 == 0, Remote: b.Remote}
 	switch kind, amount := r.Uint64()%10, int64(r.Uint64()>>1); {
 	case b.Bulk:
 	case kind < 7:

@@ -63,12 +63,14 @@ type Filter struct {
 	Order  *int `json:",omitempty"`
 	Sender *int `json:",omitempty"`
 	Batch  *int `json:",omitempty"`
+	// Clusters is RemoteCluster, BothClusters, or empty for the gateway's own.
+	Clusters string `json:",omitempty"`
 }
 
 // Matches says what Query means, with no need to parse it.
 func (f *Filter) Matches(l *Line) bool {
 	is := func(want *int, have int) bool { return want == nil || *want == have }
-	return (l.Error || !f.Errors) && is(f.Order, int(l.Order)) && is(f.Sender, int(l.Sender)) && is(f.Batch, int(l.Batch))
+	return f.reaches(l) && (l.Error || !f.Errors) && is(f.Order, int(l.Order)) && is(f.Sender, int(l.Sender)) && is(f.Batch, int(l.Batch))
 }
 
 // Query spells f in the query language.
@@ -126,6 +128,7 @@ func (q *Question) Form(h *Header) (endpoint string, form url.Values) {
 	set(q.Descending && !q.Overview, "order", "desc")
 	set(q.Cursor != "", "cursor", q.Cursor)
 	set(q.Step > 0, "step", q.Step.String())
+	set(q.Filter.Clusters != "", "cluster", q.Filter.Clusters)
 	set(q.Datasets != "", "dataset", q.Datasets)
 	if q.Stats {
 		form.Set("q", form.Get("q")+q.stages())

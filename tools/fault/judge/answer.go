@@ -25,6 +25,7 @@ type summary struct {
 	Lines    int
 	Answered []int
 	Missing  []missingShard
+	Clusters []clusterVerdict
 	From, To time.Time
 	Next     string
 	Stats    struct {
@@ -33,8 +34,9 @@ type summary struct {
 }
 
 type missingShard struct {
-	Shard  int
-	Reason string
+	Cluster string
+	Shard   int
+	Reason  string
 }
 
 // answer is a read with its last record decoded.
@@ -101,12 +103,21 @@ func (j *judge) checkSummary(a *answer) {
 			j.wrong(Named, a, "shard %d is missing for no reason", m.Shard)
 		}
 	}
+	if a.Filter.Clusters != "" {
+		j.checkClusters(a)
+	} else {
+		j.checkShards(a)
+	}
+	j.checkClaims(a)
+}
+
+func (j *judge) checkShards(a *answer) {
+	s := &a.summary
 	shards, eachOnce := named.Shards(s.Answered, s.Missing, func(m missingShard) int { return m.Shard })
 	each := eachOnce && (shards == j.Shards || j.grewTo(shards, a.To))
 	if !each || (s.Status == complete) != (len(s.Missing) == 0) {
 		j.wrong(Named, a, "of %d shards, %v answered and %v are missing", j.Shards, s.Answered, s.Missing)
 	}
-	j.checkClaims(a)
 }
 
 // checkClaims checks that an answer could be complete at all, and its range.

@@ -35,6 +35,8 @@ type sighting struct {
 	shard int
 	// restored marks a copy in a dataset of its own, which has another ID and shard than the line.
 	restored bool
+	// labelled means that it names its cluster.
+	labelled bool
 	// flaw says why it is no line that was sent.
 	flaw error
 }
@@ -95,6 +97,7 @@ func (j *judge) identify(raw json.RawMessage, s *sighting) error {
 		ID      string
 		Shard   *int
 		Dataset string
+		Cluster string
 		Time    time.Time
 		Message string
 		Fields  map[string]string
@@ -104,7 +107,7 @@ func (j *judge) identify(raw json.RawMessage, s *sighting) error {
 	}
 	if s.shard == noShard {
 		got.Shard = new(noShard)
-	} else if got.Shard == nil || *got.Shard < 0 || *got.Shard >= j.mostShards() {
+	} else if got.Shard == nil || *got.Shard < 0 {
 		return errors.New("it has no shard")
 	}
 	if got.ID == "" {
@@ -117,7 +120,12 @@ func (j *judge) identify(raw json.RawMessage, s *sighting) error {
 	if batchErr != nil || indexErr != nil || batch < 0 || batch >= len(j.Batches) || index < 0 || index >= j.Batches[batch].Size {
 		return errors.New("nobody sent it")
 	}
-	s.Line, s.id, s.shard = j.Line(&j.Batches[batch], index), got.ID, *got.Shard
+	s.Line, s.id, s.labelled = j.Line(&j.Batches[batch], index), got.ID, got.Cluster != ""
+	shard, err := j.place(&s.Line, got.Cluster, *got.Shard)
+	if err != nil {
+		return err
+	}
+	s.shard = shard
 	fields := map[string]string{"run": j.RunOf(j.Batches[batch].Bulk)}
 	for _, name := range history.FieldNames {
 		fields[name] = s.Field(name)

@@ -69,6 +69,8 @@ func (j *judge) takeLines(c *chain, a *answer) {
 			j.wrong(Ordered, a, "%v belongs on an earlier page", at)
 		case !a.Filter.Matches(&s.Line) || j.Batches[s.Batch].Bulk != a.Filter.Bulk || c.first.judged() && (s.Time < since || s.Time >= until):
 			j.wrong(Genuine, a, "%v does not match", at)
+		case s.labelled != (a.Filter.Clusters != ""):
+			j.wrong(Protocol, a, "%v must name its cluster exactly if the answer spans clusters", at)
 		case s.restored != a.Restored:
 			j.wrong(Genuine, a, "%v is from a dataset that was not asked for", at)
 		case j.mustBeDeleted(&s.Line, a):

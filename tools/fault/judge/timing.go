@@ -27,7 +27,9 @@ func (j *judge) checkComplete(a *answer, available bool) {
 	if !available || a.Timeout < fairTimeout || a.Page > 0 || a.Flooder {
 		return
 	}
-	if a.summary.Status != complete {
+	if j.lacksOnlyAnAbsentRemote(a) {
+		j.report.Tally["answers that had all but the absent remote's lines"]++
+	} else if a.summary.Status != complete {
 		// A stall explains this only if it took most of the time that there was.
 		j.unavailable(a.Exchange, a.Timeout/2, "%sno complete answer from gateway %d after %v: %s %s%v\n    %s",
 			a.part, a.Gateway, a.Length(), a.summary.Status, a.Error, a.summary.Missing, a.Path(&j.Header))
@@ -84,6 +86,7 @@ func (j *judge) stalled(p history.Period) (total time.Duration) {
 func (j *judge) unavailable(x history.Exchange, excuse time.Duration, format string, args ...any) {
 	switch {
 	case j.during(history.Outage, x.Period) || j.gatewayOut(x) || j.gatewayWas(history.GatewayCut, x):
+	case x.Gateway >= history.RemoteGateways && j.during(history.RemoteOut, x.Period):
 	case excuse > 0 && j.stalled(x.Period) >= excuse:
 		j.report.Tally["not served: the recorder stalled"]++
 	default:

@@ -60,6 +60,8 @@ type Config struct {
 	RealDisks bool
 	// OneWay delays every packet of an isolated cluster.
 	OneWay time.Duration
+	// MTU, unless 0, replaces an isolated cluster's large packets.
+	MTU int
 	// NodeArgs follow each node's own flags, and override them.
 	NodeArgs []string
 	// GatewayThreads is a gateway's GOMAXPROCS. Zero means 2, as for the others.
@@ -78,6 +80,8 @@ type Cluster struct {
 	made int
 	// owner is the cluster whose network and credentials a neighbour uses. It is nil for any other.
 	owner *Cluster
+	// neighbour is nil until one has been started.
+	neighbour *Cluster
 }
 
 // Isolation gives a process the namespaces that an isolated cluster needs.
@@ -103,7 +107,7 @@ func Start(config Config) (_ *Cluster, err error) {
 		return nil, fmt.Errorf("the machines must be a multiple of the %d zones, and no more than the nodes", c.Zones)
 	}
 	if c.Isolated {
-		c.network, err = newNetwork(c.OneWay)
+		c.network, err = newNetwork(c.OneWay, cmp.Or(c.MTU, largeMTU))
 		if err != nil {
 			return nil, err
 		}
@@ -214,8 +218,11 @@ func (c *Cluster) Remove(m *Member) {
 	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(o *Member) bool { return o == m })
 }
 
-// Close kills every member.
+// Close kills every member, and a neighbour's.
 func (c *Cluster) Close() {
+	if c.neighbour != nil {
+		c.neighbour.Close()
+	}
 	for len(c.Members) > 0 {
 		c.Remove(c.Members[0])
 	}

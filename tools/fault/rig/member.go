@@ -132,7 +132,7 @@ func (m *Member) Start() error {
 	if m.Role == Gateway {
 		threads = max(threads, m.cluster.GatewayThreads)
 	}
-	cmd.Env = []string{"GOMAXPROCS=" + strconv.Itoa(threads), knobsVariable + "=" + m.knobs.path}
+	cmd.Env = []string{"GOMAXPROCS=" + strconv.Itoa(threads), knobsVariable + "=" + m.knobs.path, "SHARDLIGHT_REMOTES_DIR=" + m.cluster.credentials("")}
 	cmd.Stdout, cmd.Stderr = log, log
 	// Linux shares the CPU between sessions, so a busy member then starves no other.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}

@@ -22,6 +22,7 @@ const (
 // same credentials, names and shard numbers, so only its identity tells it apart.
 func (c *Cluster) StartNeighbour() (*Cluster, error) {
 	n := &Cluster{Config: c.Config, network: c.network, owner: c}
+	c.neighbour = n
 	n.Dir, n.Nodes, n.Machines = filepath.Join(c.Dir, "disks", "neighbour"), neighbourNodes, 0
 	return n, n.populate()
 }

@@ -21,11 +21,14 @@ type network struct {
 	ports  [256]*os.File // by the last byte of the address
 	rules  []*Trouble
 	oneWay time.Duration
+	mtu    int
+	// distance, unless nil, parts two clusters.
+	distance *Distance
 }
 
 const (
-	ownHost = 1
-	mtu     = 32000
+	ownHost  = 1
+	largeMTU = 32000
 )
 
 func hostIP(host byte) net.IP { return net.IP{10, 42, 0, host} }
@@ -53,7 +56,7 @@ func (c *Cluster) Disturb(t Trouble) (heal func()) {
 }
 
 // newNetwork refuses to run anywhere but in a fresh network namespace.
-func newNetwork(oneWay time.Duration) (*network, error) {
+func newNetwork(oneWay time.Duration, mtu int) (*network, error) {
 	devices, err := net.Interfaces()
 	if err != nil {
 		return nil, err
@@ -61,7 +64,7 @@ func newNetwork(oneWay time.Duration) (*network, error) {
 	if slices.ContainsFunc(devices, func(d net.Interface) bool { return d.Flags&net.FlagUp != 0 }) {
 		return nil, errors.New("this network namespace is in use; `fault run` makes a fresh one")
 	}
-	n := &network{oneWay: oneWay}
+	n := &network{oneWay: oneWay, mtu: mtu}
 	return n, n.attach(ownHost)
 }
 
@@ -71,7 +74,7 @@ func (n *network) attach(host byte) error {
 	if err != nil {
 		return fmt.Errorf("opening /dev/net/tun: %w", err)
 	}
-	if err := configure(tun, host); err != nil {
+	if err := configure(tun, host, n.mtu); err != nil {
 		return errors.Join(fmt.Errorf("making a network device: %w", err), unix.Close(tun))
 	}
 	port := os.NewFile(uintptr(tun), "tun")
@@ -82,7 +85,7 @@ func (n *network) attach(host byte) error {
 	return nil
 }
 
-func configure(tun int, host byte) error {
+func configure(tun int, host byte, mtu int) error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -116,7 +119,7 @@ func configure(tun int, host byte) error {
 
 func (n *network) forward(from byte, port *os.File) {
 	const headerBytes, lastOfDestination = 20, 19 // in IPv4
-	buf := make([]byte, mtu)
+	buf := make([]byte, n.mtu)
 	cable := newCable(n.oneWay)
 	for {
 		size, err := port.Read(buf)
@@ -127,8 +130,12 @@ func (n *network) forward(from byte, port *os.File) {
 			continue
 		}
 		// A write that fails is one more lost packet.
-		switch out, delay := n.route(from, buf[lastOfDestination]); {
+		out, delay := n.route(from, buf[lastOfDestination])
+		switch far := n.between(from, buf[lastOfDestination]); {
 		case out == nil:
+		case far != nil:
+			far.bytes.Add(int64(size))
+			far.cable.send(out, buf[:size])
 		case delay == 0:
 			cable.send(out, buf[:size])
 		default:
@@ -138,11 +145,12 @@ func (n *network) forward(from byte, port *os.File) {
 	}
 }
 
+func has(members []*Member, host byte) bool {
+	return slices.ContainsFunc(members, func(m *Member) bool { return m.host == host })
+}
+
 // route returns no port for a packet that is lost.
 func (n *network) route(from, to byte) (out *os.File, delay time.Duration) {
-	has := func(members []*Member, host byte) bool {
-		return slices.ContainsFunc(members, func(m *Member) bool { return m.host == host })
-	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	for _, r := range n.rules {

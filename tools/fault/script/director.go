@@ -47,6 +47,8 @@ type Director struct {
 	counters counters
 	// neighbour is another cluster, once a scene has needed one.
 	neighbour *rig.Cluster
+	// hasRemote is set once the neighbour is searched too.
+	hasRemote bool
 
 	mu  sync.Mutex
 	err error
@@ -64,7 +66,6 @@ type Programme struct {
 // early if the cluster does not recover.
 func Play(ctx context.Context, c *rig.Cluster, t *traffic.Traffic, rates traffic.Rates, p Programme, log io.Writer) error {
 	d := &Director{Cluster: c, t: t, r: rand.New(rand.NewPCG(t.Seed, 0)), log: log, ctx: ctx}
-	defer d.closeNeighbour()
 	defer d.recordCrashes() // A run that is stuck, or over, has no later recovery to do that.
 	d.allowOutage()         // the cluster is still forming
 	d.await(d.whole)

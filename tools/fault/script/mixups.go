@@ -83,6 +83,10 @@ var foreignFolders = harm{name: "foreign-folders", effect: stops, isolated: true
 func besideNeighbour(s Scene) Scene {
 	play := s.play
 	s.play = func(d *Director) {
+		if d.hasRemote {
+			d.check(errors.New("a scene with a foreign cluster cannot follow one with a remote"))
+			return
+		}
 		d.check(d.wakeNeighbour())
 		if d.going() {
 			play(d)
@@ -124,10 +128,4 @@ func (d *Director) awaitNeighbour() error {
 		return ErrStuck
 	}
 	return nil
-}
-
-func (d *Director) closeNeighbour() {
-	if d.neighbour != nil {
-		d.neighbour.Close()
-	}
 }

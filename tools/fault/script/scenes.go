@@ -72,7 +72,7 @@ func allScenes() (scenes []Scene) {
 		scenes = append(scenes, s)
 	}
 
-	scenes = slices.Concat(scenes, relayScenes(), retentionScenes(), settingsScenes(), growthScenes(), deleteScenes(), lossScenes(), mixUpScenes(), lastingScenes(), spreadingScenes(), sickScenes(), pairScenes(), archiveScenes(), builderScenes())
+	scenes = slices.Concat(scenes, relayScenes(), retentionScenes(), settingsScenes(), growthScenes(), deleteScenes(), lossScenes(), mixUpScenes(), lastingScenes(), spreadingScenes(), sickScenes(), pairScenes(), archiveScenes(), builderScenes(), remoteScenes())
 
 	return append(scenes,
 		Scene{Name: "rolling/nodes", weight: 3, play: func(d *Director) { d.roll(d.nodes()) }},

@@ -46,6 +46,7 @@ func (t *Traffic) question(r *rand.Rand) history.Question {
 	if r.IntN(50) == 0 {
 		return t.bulkCount(t.Now()-time.Duration(r.Int64N(elapsed+1)), t.Now())
 	}
+	q.Filter.Clusters = t.clusters(r)
 	limit := []int{1, 7, 50, 500}[r.IntN(4)]
 	switch kind := r.IntN(20); {
 	case kind < 3:
@@ -140,7 +141,11 @@ func (t *Traffic) read(gateway int, read *history.Read) api.Summary {
 // ReadBack reads every line of the run in pages, counts them by batch, and sums them by host. It
 // starts over while the answer is not complete, until ctx ends.
 func (t *Traffic) ReadBack(ctx context.Context) error {
-	return t.readBack(ctx, history.Question{Final: true}, 50_000)
+	whole := history.Question{Final: true}
+	if t.spans() {
+		whole.Filter.Clusters = history.BothClusters
+	}
+	return t.readBack(ctx, whole, 50_000)
 }
 
 // ReadRestored is ReadBack for the dataset of a restore. It takes one page, since the judge knows no order among its IDs.

@@ -22,6 +22,7 @@ func (t *Traffic) askAsAgent(r *rand.Rand) {
 		return
 	}
 	q := t.question(r)
+	q.Filter.Clusters = ""
 	q.ToolBytes = []int{16 << 10, 32 << 10, 1 << 20}[r.IntN(3)]
 	if !q.Count && q.Newest+q.Oldest == 0 { // A tool has no search for every match.
 		q.Newest = 100

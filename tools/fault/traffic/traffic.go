@@ -38,6 +38,8 @@ type Traffic struct {
 	chains   atomic.Int64
 	// hasTools is set while every gateway serves the agents' tools.
 	hasTools atomic.Bool
+	// remoteURLs is set once the run has a second cluster.
+	remoteURLs atomic.Pointer[[]string]
 
 	mu       sync.Mutex
 	keyed    []history.Batch // those acknowledged, which may be sent again

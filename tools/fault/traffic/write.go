@@ -51,7 +51,7 @@ func (t *Traffic) send(ctx context.Context, r *rand.Rand) {
 	// The hardest question for a replica: lines acknowledged a moment ago, elsewhere.
 	if r.IntN(4) == 0 {
 		t.read(t.nextGateway(gateway), &history.Read{Chain: t.newChain(), Question: history.Question{
-			Filter: history.Filter{Batch: &b.Number}, Count: r.IntN(3) == 0,
+			Filter: history.Filter{Batch: &b.Number, Clusters: clustersOf(b)}, Count: r.IntN(3) == 0,
 			Since: b.Base - int64(history.Lateness), Until: b.Base + 1, Timeout: usualTimeout,
 		}})
 	}
@@ -60,6 +60,7 @@ func (t *Traffic) send(ctx context.Context, r *rand.Rand) {
 func (t *Traffic) newBatch(r *rand.Rand, size int, keyed, bulk bool) *history.Batch {
 	const grain = int64(50 * time.Millisecond) // so that batches share timestamps
 	b := &history.Batch{Sender: r.IntN(senders), Size: size, Base: t.Wall(t.Now()) / grain * grain, Keyed: keyed, Bulk: bulk}
+	b.Remote = !bulk && t.spans() && r.IntN(2) == 0
 	t.mu.Lock()
 	if len(t.datasets) > 0 {
 		b.Dataset = t.datasets[r.IntN(len(t.datasets))]
@@ -116,7 +117,8 @@ func (t *Traffic) deliver(ctx context.Context, b *history.Batch, r *rand.Rand) (
 
 func (t *Traffic) write(b *history.Batch, body []byte, gateway int) history.Exchange {
 	var reply api.Accepted
-	r := request{gateway: gateway, url: t.gateways.urls[gateway] + "/api/v1/ingest", body: body, patience: writePatience, read: func(code int, body io.Reader) error {
+	url, gateway := t.gatewayFor(b, gateway)
+	r := request{gateway: gateway, url: url + "/api/v1/ingest", body: body, patience: writePatience, read: func(code int, body io.Reader) error {
 		if code != http.StatusOK {
 			return refusal(body)
 		}

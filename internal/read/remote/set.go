@@ -84,18 +84,22 @@ func (s *Set) Run(ctx context.Context) {
 	defer probing.Wait()
 	ticks := time.Tick(probeEvery)
 	for {
-		_, known := s.config.Current()
-		s.keepOnly(known.Clusters())
-		for _, l := range s.linksOf(known.Clusters()) {
-			l.files.read()
-			for _, g := range l.gateways {
-				probing.Go(func() { l.probe(ctx, g) })
-			}
-		}
+		s.startProbes(ctx, &probing)
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+		}
+	}
+}
+
+func (s *Set) startProbes(ctx context.Context, probing *sync.WaitGroup) {
+	_, known := s.config.Current()
+	s.keepOnly(known.Clusters())
+	for _, l := range s.linksOf(known.Clusters()) {
+		l.files.read()
+		for _, g := range l.gateways {
+			probing.Go(func() { l.probe(ctx, g) })
 		}
 	}
 }

@@ -42,6 +42,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A search that comes before the evidence of a rollback is complete without saved lines](undecidable/bug-answer-before-evidence.md)
 - [A damaged copy counts as good for up to a day](undecidable/bug-damage-found-late.md)
 - [A shard with one dead node and one disk that stores nothing is not moved to empty nodes](undecidable/bug-dead-beside-a-disk-that-stores-nothing.md)
+- [A retry from before receipts repeats if its first try's settings cannot be told](undecidable/bug-first-try-under-forgotten-rules.md)
 - [A syslog file's host and a message's first word can look alike](undecidable/bug-host-and-first-word-look-alike.md)
 - [A killed `ship` cannot go on with a zstd, xz, bzip2 or tar stream that its disk had no room for](undecidable/bug-killed-ship-loses-stream-larger-than-disk.md)
 - [Some lines' times and bounds cannot be known](undecidable/bug-lines-with-two-histories.md)
@@ -610,6 +611,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [A refused request with no key is stored twice if its retry goes to another gateway](fixed/bug-retry-at-another-gateway.md)
 - [A retry after the retention is acknowledged, and goes with its first copy, while the horizon lags](fixed/bug-retry-beside-lagging-horizon.md)
 - [A keyed retry is stored twice, or undoes a delete, after a change of the datasets](fixed/bug-retry-crosses-dataset-change.md)
+- [A retry from before receipts is stored twice after any change of rules, and undoes a delete](fixed/bug-retry-from-before-receipts-repeats.md)
 - [A late retry is acknowledged, and deleted seconds later](fixed/bug-retry-past-horizon.md)
 - [A retry is stored anew if all its lines went to a dataset that has been removed](fixed/bug-retry-revives-removed-dataset.md)
 - [A retry makes up for lines that were dropped from another sender's equal request](fixed/bug-retry-takes-any-stored-division.md)

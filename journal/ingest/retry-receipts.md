@@ -69,7 +69,7 @@ The chunks of a large request each wait for their own receipt. They hold at leas
 ## What is left
 
 - **One race.** A first try's receipt reaches only one node, so it writes no lines. That node is dropped or loses its disk around a change, and two retries follow. If one retry sees the stray receipt and the other does not, each writes by its own plan. That takes retries that overlap, or a diverted receipt, or a gateway whose map or survey is behind. Lines repeat, and none is lost. Closing it needs consensus on each receipt.
-- **Requests from before cluster version 6** have no receipts. They repeat if the settings change between their tries, or if the upgrade changes what the rules do with a line. Each later upgrade counts as a change, so a retry across one follows its receipt.
+- **Requests from before cluster version 6** have no receipts. They are [looked for by their batches](../bugs/fixed/bug-retry-from-before-receipts-repeats.md), which [can fail](../bugs/undecidable/bug-first-try-under-forgotten-rules.md). Each upgrade counts as a change, so a retry across one follows its receipt.
 - **Beside a missing shard,** a backlog can get 503 after any change, where only a change that altered it used to do that. New lines are [spared](../bugs/fixed/bug-any-change-beside-missing-shard-stops-ingest.md), unless the change alters them.
 - **A dataset that is removed and added again** takes a retry's lines again, unless they have been [stored anew](../bugs/fixed/bug-readded-dataset-repeats-precise-lines.md). Counting them as dropped would make a rerun of an import store nothing in the dataset that was emptied for it.
 

@@ -106,7 +106,7 @@ The test is `TestAPageThatIsReadAgainKeepsItsDeadline`.
 ### A retry across the upgrade from 0.3.3
 
 One round rolled from 7ca0bd1d, and then changed the rules (seed 750436966, at 94cd9664, with `settings/cut-site`). Thirteen keyed requests were then stored twice, and complete answers repeated their lines. One deleted line came back with them.
-All had first been sent before the cluster version rose, and so had no receipt. [The fault model](../../docs/guarantees.md#the-fault-model) lists the repeat, but not that it can undo a delete. The new rules matched none of these lines.
+All had first been sent before the cluster version rose, and so had no receipt. The fault model listed the repeat, but not that it could undo a delete. [It has since been fixed](../bugs/fixed/bug-retry-from-before-receipts-repeats.md). The new rules matched none of these lines.
 The same steps from 0.5.0 held. **The final round from 7ca0bd1d changes no settings,** so it does not show this again.
 
 ### Late and refused reads

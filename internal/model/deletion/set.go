@@ -1,6 +1,7 @@
 package deletion
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/model/line"
@@ -59,6 +60,17 @@ func (s Set) Indexes(batch line.BatchID) (indexes []uint32) {
 func (s Set) Listed(batch line.BatchID) ([]uint32, error) {
 	open, err := s.Open(func(r *Record) bool { return r.MayList(batch) })
 	return open.Indexes(batch), err
+}
+
+// ListsAnyWith reports whether the set lists a batch whose ID has a prefix, and all of whose lines have first <= time <= last.
+func (s Set) ListsAnyWith(prefix []byte, first, last int64) (bool, error) {
+	var least line.BatchID
+	copy(least[:], prefix)
+	open, err := s.Open(func(r *Record) bool { return r.Touches(first, last) })
+	return slices.ContainsFunc(open, func(r *Record) bool {
+		at, _ := r.find(least)
+		return at < len(r.offsets) && bytes.HasPrefix(r.data[r.offsets[at]:], prefix)
+	}), err
 }
 
 // Of returns the listed lines of a batch, as Indexes does. It spares most batches the look-up.

@@ -26,6 +26,9 @@ type FormerIntake struct {
 	Rules [][]rules.Rule `json:"rules,omitempty"`
 	// Names is an encoded set, of the datasets and the roles.
 	Names []byte `json:"names,omitempty"`
+	// NamesLedTo has the earlier datasets of each name or alias that has moved. RolesWrote has the earlier lists of each role that has.
+	NamesLedTo map[string][]string   `json:"names_led_to,omitempty"`
+	RolesWrote map[string][][]string `json:"roles_wrote,omitempty"`
 }
 
 // Directions returns the settings that led senders to their datasets.
@@ -42,14 +45,25 @@ func (s Set) FormerIntake() (_ FormerIntake, recorded Revision, exists bool) {
 
 // AsFormerIntake returns what s tells of the requests that have been stored until now.
 func (s Set) AsFormerIntake(now int64) FormerIntake {
-	type change struct{ Rules []rules.Rule }
-	var history struct{ Earlier []change } // Only releases before 0.4.0 list the rules.
+	type change struct { // Only releases before 0.4.0 list what it altered.
+		Rules  []rules.Rule
+		Names  map[string]string
+		Writes map[string][]string
+	}
+	var history struct{ Earlier []change }
 	_ = json.Unmarshal(s.find(ruleHistoryKind, ruleHistoryKind).Value, &history)
 	former := FormerIntake{Until: now, Names: pb.Append(nil, new(Of(slices.Concat(s.ofKind(datasetsKind), s.ofKind(Roles.Name))...)))}
-	for _, c := range slices.Insert(history.Earlier, 0, change{s.Rules()}) {
+	former.NamesLedTo, former.RolesWrote = map[string][]string{}, map[string][][]string{}
+	for _, c := range slices.Insert(history.Earlier, 0, change{Rules: s.Rules()}) {
 		isSame := func(list []rules.Rule) bool { return slices.EqualFunc(list, c.Rules, rules.Rule.Equal) }
 		if len(c.Rules) > 0 && !slices.ContainsFunc(former.Rules, isSame) {
 			former.Rules = append(former.Rules, c.Rules)
+		}
+		for name, dataset := range c.Names {
+			former.NamesLedTo[name] = append(former.NamesLedTo[name], dataset)
+		}
+		for role, datasets := range c.Writes {
+			former.RolesWrote[role] = append(former.RolesWrote[role], datasets)
 		}
 	}
 	return former

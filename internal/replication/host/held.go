@@ -39,7 +39,11 @@ func (r *Replica) Held(m *msg.AskHeld) *msg.Held {
 	return answer
 }
 
-func lookFor(snapshot *store.Snapshot, m *msg.AskHeld, ref line.BatchRef, answer *msg.Held) error {
+func lookFor(snapshot *store.Snapshot, m *msg.AskHeld, ref line.BatchRef, answer *msg.Held) (err error) {
+	if len(m.Prefix) > 0 {
+		answer.Any, err = snapshot.Deleted().ListsAnyWith(m.Prefix, ref.MinTime, m.Until)
+		return err
+	}
 	trace, err := snapshot.TraceOf(ref, m.WantPayload || m.Intact > 0)
 	if m.Intact > 0 {
 		seemsIntact := trace.Batch != nil && segment.IsIntact(trace.Batch, snapshot.Deleted())

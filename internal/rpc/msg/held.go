@@ -24,6 +24,9 @@ type AskHeld struct {
 	IsReceipt bool
 	// Intact, unless 0, counts only a batch of which no line is deleted, at a replica that has so many deletes.
 	Intact int
+	// Prefix, if set, asks only whether a delete lists a batch whose ID begins so, and whose lines lie from the first Ref's time to Until.
+	Prefix []byte
+	Until  int64
 	// SurveyFrom, unless 0, asks for Ahead and Diverted, once the replica has those Rules.
 	SurveyFrom int64
 	// Lease asks only for the node's Progress, by which the gateway will go for LeaseTime.
@@ -48,6 +51,8 @@ func (m *AskHeld) Walk(c *pb.Codec) {
 	pb.Bool(c, 17, &m.WantPayload)
 	pb.Uint(c, 18, &m.Intact)
 	pb.Bool(c, 19, &m.IsReceipt)
+	pb.Bytes(c, 21, &m.Prefix)
+	pb.Int(c, 22, &m.Until)
 }
 
 // Held answers AskHeld.

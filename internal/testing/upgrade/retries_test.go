@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,9 +56,14 @@ func (r *retries) upgradeTo(program string, version shardmap.ClusterVersion) {
 	r.c.WaitFor("the cluster version to rise", func(s *api.Cluster) bool { return s.ClusterVersion == int(version) && diagnose.Settled(s) })
 }
 
-func (r *retries) expectNothingNew() {
+// expectNothingNew sends each request again. Only those with some keys may be refused, and must be.
+func (r *retries) expectNothingNew(refused ...string) {
 	for _, request := range r.sent {
-		r.c.Ingest(request)
+		if !slices.Contains(refused, request.Key) {
+			r.c.Ingest(request)
+		} else if _, err := r.c.Client().Ingest(r.t.Context(), request); err == nil || !strings.Contains(err.Error(), "a delete has taken") {
+			r.t.Errorf("the retry of request %s gives %v", request.Key, err)
+		}
 	}
 	for query, want := range map[string]int{"paid": 3 * len(r.sent), "service:=gone": 0} {
 		if got := r.c.Run("count", query); got.Stdout != fmt.Sprintln(want) {
@@ -76,8 +82,11 @@ func TestARetryFromBeforeReceiptsIsStoredOnceAcrossChanges(t *testing.T) {
 	}
 	t.Run("straight from 0.3.3", func(t *testing.T) {
 		r := start(t)
-		for _, service := range []string{"web", "payments"} {
-			r.apply(`{datasets: {default: {}, a: {aliases: [shop]}, b: {}}, rules: [{match: "service:=` + service + `", dataset: b}]}`)
+		for _, settings := range []string{
+			`{datasets: {default: {}, a: {aliases: [shop]}, b: {}}, rules: [{match: "service:=web", dataset: b}]}`,
+			`{datasets: {default: {}, a: {}, b: {aliases: [shop]}}, rules: [{match: "service:=payments", dataset: a}]}`,
+		} {
+			r.apply(settings)
 			r.sendNext("")
 			r.sendNext("shop")
 		}
@@ -90,10 +99,12 @@ func TestARetryFromBeforeReceiptsIsStoredOnceAcrossChanges(t *testing.T) {
 		r := start(t)
 		r.apply(`{rules: [{match: absent, drop: true}]}`)
 		r.sendNext("")
+		r.apply(`{datasets: {default: {}, b: {}}, rules: [{match: "service:=mail", dataset: b}]}`) // 0.6.0 forgets these.
+		r.sendNext("")
 		r.deleteOneLineOfEach()
 		r.upgradeTo(clustertest.Release(t, beforeFormerIntake.commit), shardmap.VersionFormerIntake-1)
 		r.apply(`{datasets: {default: {}, b: {}}, rules: [{match: "service:=web", dataset: b}]}`)
 		r.upgradeTo(clustertest.Binary(t), shardmap.SupportedClusterVersion)
-		r.expectNothingNew()
+		r.expectNothingNew(r.sent[2].Key)
 	})
 }

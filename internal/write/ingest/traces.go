@@ -61,6 +61,23 @@ func (w *Writer) Trace(ctx context.Context, req Request, change settings.Revisio
 	return traces, failure
 }
 
+// IsDeletedInAnyParts reports whether a delete lists a batch that has a request's Digest and Stream, however its lines were parted.
+// The request has one part. It is false if the sender named the Stream, since other requests may then share all that the parts do.
+func (w *Writer) IsDeletedInAnyParts(ctx context.Context, req Request, change settings.Revision) (bool, error) {
+	if layout := w.layout.Load(); layout == nil {
+		return false, ErrUnavailable
+	} else if layout.DeleteCount() == 0 || req.Stream != "" && !req.StreamIsHash {
+		return false, nil
+	}
+	var whole *line.Batch
+	for b := range req.cut(line.BatchID{}) {
+		whole = cmp.Or(whole, b)
+		whole.MinTime, whole.MaxTime = min(whole.MinTime, b.MinTime), max(whole.MaxTime, b.MaxTime)
+	}
+	found, err := w.find(ctx, inquiry{AskHeld: msg.AskHeld{Refs: []line.BatchRef{whole.BatchRef}, Rules: change, Prefix: whole.ID[:sharedIDBytes], Until: whole.MaxTime}})
+	return found != nil, err
+}
+
 // add takes a batch's payload, which is empty if only a delete's list is left of it.
 func (t *Traces) add(payload string) error {
 	t.Any = true

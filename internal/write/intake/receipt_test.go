@@ -39,6 +39,10 @@ func (heldReceipts) Trace(context.Context, ingest.Request, settings.Revision) (i
 	return ingest.Traces{}, nil
 }
 
+func (heldReceipts) IsDeletedInAnyParts(context.Context, ingest.Request, settings.Revision) (bool, error) {
+	return false, nil
+}
+
 func (w *retryWorld) receipts() []line.Batch {
 	return slices.DeleteFunc(slices.Collect(maps.Values(w.everything())), func(b line.Batch) bool { return b.Dataset != line.Receipts })
 }

@@ -1,9 +1,11 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
+	"iter"
 	"slices"
 	"strings"
 
@@ -19,12 +21,12 @@ import (
 // have been then, and a division of which the cluster has any trace becomes its plan. That is then saved as its receipt.
 
 // errMayUndoDelete is not worth a retry, since no more evidence will come.
-var errMayUndoDelete = errors.New("a delete has taken lines of a request with this key and body, which went to the dataset that this alias or role led to " +
-	"before the upgrade. This may be its retry, so it is not stored. If it is a new request, give it another key")
+var errMayUndoDelete = errors.New("a delete has taken lines of a request with this key and body, which was stored under other settings. " +
+	"This may be its retry, so it is not stored. If it is a new request, give it another key")
 
 // formerRules is a settings.FormerIntake, ready to run.
 type formerRules struct {
-	until int64
+	settings.FormerIntake
 	// ended is a revision at which nodes refuse every such try.
 	ended      settings.Revision
 	directions settings.Set
@@ -41,7 +43,7 @@ func formerRulesOf(all settings.Set, version shardmap.ClusterVersion) *formerRul
 		ended = all.LastIntakeChange()
 		former = all.AsFormerIntake(ended.At)
 	}
-	f := &formerRules{until: former.Until, ended: ended, directions: former.Directions()}
+	f := &formerRules{FormerIntake: former, ended: ended, directions: former.Directions()}
 	for _, list := range append(slices.Clip(former.Rules), nil) {
 		if program, err := rules.Compile(list); err == nil { // The others are beyond this release, and their fates cannot be known.
 			f.programs = append(f.programs, program)
@@ -54,22 +56,16 @@ func formerRulesOf(all settings.Set, version shardmap.ClusterVersion) *formerRul
 // unreceiptedPlan returns the plan of a first try that has no receipt, or nil if there was none. The piece has some records, and now leads to a destination.
 func (s *Service) unreceiptedPlan(ctx context.Context, book *rulebook, p piece, to destination, records []line.Record) (*plan, error) {
 	former := book.former()
-	if former == nil || former.until < s.config.Map().HorizonOf(line.Receipts) { // Its receipt would have expired.
+	if former == nil || former.Until < s.config.Map().HorizonOf(line.Receipts) { // Its receipt would have expired.
 		return nil, nil
 	}
 	ended := slices.MinFunc([]settings.Revision{former.ended, book.change}, settings.Revision.Compare)
 	if s.config.Receipts.AreNewerThan(ended, records) {
 		return nil, nil
 	}
-	asked := map[batchNames]bool{}
-	for _, then := range former.destinationsOf(p.job, to) {
-		chunk := p.as(then)
-		for _, program := range former.programs {
-			d := book.divideBy(program, chunk, p.lots)
-			if asked[d.batchNames()] || !d.plan.keepsAny() {
-				continue
-			}
-			asked[d.batchNames()] = true
+	destinations := former.destinationsOf(p.job, to)
+	for _, then := range destinations {
+		for d := range book.distinctDivisions(append(slices.Clip(former.programs), book.present), p.as(then), p.lots) {
 			traces, err := s.config.Receipts.Trace(ctx, d.request, ended)
 			switch {
 			case err != nil:
@@ -82,22 +78,51 @@ func (s *Service) unreceiptedPlan(ctx context.Context, book *rulebook, p piece, 
 			}
 		}
 	}
+	// The rules of its time may be forgotten, or this release may read a line otherwise. With no key, a request is meant to outlast a delete.
+	for i := 0; i < len(destinations) && p.keyed && p.name == (pieceName{}); i++ {
+		if deleted, err := s.config.Receipts.IsDeletedInAnyParts(ctx, book.concealed(p.as(destinations[i])), ended); deleted || err != nil {
+			return nil, cmp.Or(err, errMayUndoDelete)
+		}
+	}
 	return nil, nil
 }
 
-// destinationsOf returns the present one, and any other that a job's words may have had. j may be nil.
+// distinctDivisions yields a chunk's division by each program, but for those that make no batch, or an earlier one's.
+func (b *rulebook) distinctDivisions(programs []*rules.Program, chunk ingest.Request, lots lots) iter.Seq[division] {
+	return func(yield func(division) bool) {
+		seen := map[[sha256.Size]byte]bool{}
+		for _, program := range programs {
+			d := b.divideBy(program, chunk, lots)
+			if !seen[d.name] && d.plan.keepsAny() && !yield(d) {
+				return
+			}
+			seen[d.name] = true
+		}
+	}
+}
+
+// destinationsOf returns the present one, and then any other that a job's words may have had. j may be nil.
 func (f *formerRules) destinationsOf(j *job, present destination) []destination {
 	all := []destination{present}
 	if j == nil {
 		return all
 	}
-	earlier := []settings.Set{f.directions}
-	if j.named.parameter == "" && j.named.header != "" { // Every cluster begins with one dataset, where a header only names a tenant.
-		earlier = append(earlier, settings.Set{})
-	}
-	for _, directions := range earlier {
-		if to, known := j.destinationBy(directions); known && !slices.Contains(all, to) {
+	add := func(to destination) {
+		if to.dataset != "" && !slices.Contains(all, to) {
 			all = append(all, to)
+		}
+	}
+	last, _ := j.destinationBy(f.directions)
+	add(last)
+	if j.named.parameter == "" && j.named.header != "" { // Every cluster begins with one dataset, where a header only names a tenant.
+		add(j.named.leadsTo("", true))
+	}
+	for _, dataset := range f.NamesLedTo[cmp.Or(j.named.parameter, j.named.header)] {
+		add(j.named.leadsTo(dataset, false))
+	}
+	for _, role := range j.roles {
+		for _, writes := range f.RolesWrote[role] {
+			add(destination{dataset: unnamedDataset(settings.Access{Write: writes})})
 		}
 	}
 	return all
@@ -113,14 +138,4 @@ func (p piece) hasLeft(traces ingest.Traces, then destination) bool {
 	return slices.ContainsFunc(traces.Vias, func(via string) bool {
 		return slices.ContainsFunc(strings.Fields(via), func(name string) bool { return slices.Contains(names, name) })
 	})
-}
-
-// batchNames is equal for two divisions of a piece if their batches' IDs are.
-type batchNames struct {
-	digest, fates [sha256.Size]byte
-	stream        string
-}
-
-func (d *division) batchNames() batchNames {
-	return batchNames{*d.request.Digest, d.name, d.request.Stream}
 }

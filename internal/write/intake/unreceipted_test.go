@@ -98,6 +98,30 @@ func TestARetryFromBeforeReceiptsCrossesTheReleasesBetween(t *testing.T) {
 	}
 }
 
+func TestARetryWhoseRulesAreForgottenIsRefusedIfItWouldUndoADelete(t *testing.T) {
+	for _, inChunks := range []bool{false, true} {
+		inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
+			if inChunks {
+				r = r.inChunks(modelSender{})
+			}
+			w.sendBeforeReceipts("rules: [{match: 'noise OR early', drop: true}]", r)
+			w.deleteAll(true)
+			w.addDelete()
+			w.setVersion(shardmap.VersionGentleCopies)
+			w.change(idleRules)
+			w.setVersion(shardmap.SupportedClusterVersion)
+			time.Sleep(time.Minute)
+			if status := r.send(w.gateways[0]); status != http.StatusBadRequest || len(w.shown()) > 0 {
+				t.Errorf("the retry gets %d, and brings %d lines back", status, len(w.shown()))
+			}
+			r.header.Set("Idempotency-Key", "another")
+			if status := r.send(w.gateways[0]); status != http.StatusOK || len(w.shown()) == 0 {
+				t.Errorf("with another key, the request gets %d", status)
+			}
+		})
+	}
+}
+
 func TestARetryFromBeforeReceiptsMakesUpForDroppedLinesOnce(t *testing.T) {
 	inRetryWorld(t, "keyed", func(w *retryWorld, r *modelRequest) {
 		w.sendBeforeReceipts(dropsNoise, r)

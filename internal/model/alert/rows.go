@@ -63,7 +63,8 @@ func AnswerOf(rule settings.Alert, at time.Time, reply *api.Statistics) (Answer,
 			"q": {lines}, "dataset": {strings.Join(answer.Datasets, ",")},
 			"from": {at.Add(-time.Duration(rule.Over)).Format(time.RFC3339Nano)}, "to": {at.Format(time.RFC3339Nano)},
 		}
-		if rule.Cluster != "" {
+		if rule.Cluster != "" { // A remote refuses the name of a dataset that only this cluster may read.
+			link.Del("dataset")
 			link.Set("cluster", rule.Cluster)
 		}
 		answer.Rows = append(answer.Rows, api.Alert{Labels: labels, Values: values, Link: "?" + link.Encode() + suffix})

@@ -2,11 +2,13 @@ package fanout
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
+	"github.com/shardlight/shardlight/internal/read/remote"
 )
 
 // maxRemoteShards bounds the lists in a verdict, whatever a remote says.
@@ -57,10 +59,13 @@ func (f *Fanout) addClusters(s *api.Summary, missing func(line.ShardID) string) 
 	}
 	for source, r := range f.allRemotes {
 		v := r.verdict(cmp.Or(missing(source), f.distrust))
-		s.Clusters, s.Missing = append(s.Clusters, v), append(s.Missing, v.Missing...)
 		if v.Status != api.Complete {
 			s.Status = api.Partial
 		}
+		if len(v.Answered) == 0 && errors.Is(r.refusal, remote.ErrBusy) {
+			v.Status = api.Busy
+		}
+		s.Clusters, s.Missing = append(s.Clusters, v), append(s.Missing, v.Missing...)
 		s.Stats.ShardRequests += int(r.serial)
 		s.Stats.LinesFromShards += r.lines
 		for _, hint := range r.hints {

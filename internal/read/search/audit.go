@@ -21,7 +21,7 @@ func (c *Call) auditQuestion() {
 		delete(others, name)
 	}
 	entry.Query, entry.Request = c.Form.Get("q"), others.Encode()
-	entry.Datasets = c.Datasets.Names()
+	entry.Datasets = c.datasetsRead()
 	if c.From != 0 || c.To != 0 {
 		entry.From, entry.To = time.Unix(0, c.From).UTC(), time.Unix(0, c.To).UTC()
 	}

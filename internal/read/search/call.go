@@ -429,7 +429,7 @@ func (c *Call) complete(summary *api.Summary) {
 func (c *Call) release(summary *api.Summary) {
 	c.permit.work(c.Fanout)
 	c.Fanout.Use(nil)
-	c.permit.finish(summary.Status == api.Complete)
+	c.permit.finish(isWholeHere(summary))
 }
 
 func (c *Call) send(record any, sent int, summary *api.Summary) error {

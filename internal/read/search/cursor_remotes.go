@@ -6,6 +6,7 @@ import (
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/pb"
+	"github.com/shardlight/shardlight/internal/model/shardmap"
 )
 
 // remoteGaps is what a cursor knows of one remote. A cursor's subject names its remotes, so their order is the same on each page.
@@ -27,7 +28,7 @@ func (c *Call) recallRemoteGaps(at *cursor) (whole []line.ShardID) {
 		if gaps.all {
 			whole = append(whole, source)
 		}
-		for shard := range line.ShardID(8 * len(gaps.shards)) {
+		for shard := range line.ShardID(min(8*len(gaps.shards), shardmap.MaxShards)) {
 			if gaps.shards.has(shard) {
 				c.Fanout.Lacks(source, api.Missing{Shard: int(shard), Reason: reasonEarlierPage})
 			}

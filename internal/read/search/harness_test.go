@@ -68,6 +68,9 @@ type rig struct {
 	// onStores runs whatever opens or writes the stores.
 	onStores func(func())
 
+	// cluster, if set, is the parameter of every request that has none of its own.
+	cluster string
+
 	batches uint64
 	lines   []line.Line // each saved line once
 }
@@ -90,6 +93,7 @@ type rigConfig struct {
 	shards     int
 	perMachine int    // nodes; 0 means 1
 	machine    string // if set, every node claims it
+	clusterID  string
 	stall      serve.Stall
 	spare      func() bool
 	config     Config
@@ -117,7 +121,7 @@ func newRig(t fatal, c rigConfig) *rig {
 		host = store.NewShared(store.SharedConfig{FS: vfs.NewMem(), Manual: true, SealLines: cmp.Or(c.sealLines, 2000), CacheBytes: c.cacheBytes})
 	})
 	t.Cleanup(host.Close)
-	m := &shardmap.Map{Version: 1, ClusterVersion: shardmap.SupportedClusterVersion}
+	m := &shardmap.Map{Cluster: c.clusterID, Version: 1, ClusterVersion: shardmap.SupportedClusterVersion}
 	for i := range c.shards {
 		var st *store.Store
 		var err error
@@ -153,7 +157,7 @@ func newRig(t fatal, c rigConfig) *rig {
 		if c.bubble != nil {
 			stop = c.bubble.network.Serve(address, handler)
 		} else {
-			stop = serveNode(t, address, handler)
+			stop = serveNode(t, address, wire.Identity{Cluster: c.clusterID, Node: shardmap.NodeID(i + 1)}, handler)
 		}
 		r.kill[i] = sync.OnceFunc(func() { stop(); server.Close() })
 		t.Cleanup(r.kill[i])
@@ -182,16 +186,18 @@ func newRig(t fatal, c rigConfig) *rig {
 	return r
 }
 
-func serveNode(t fatal, address string, handler wire.Handler) (stop func()) {
+func serveNode(t fatal, address string, self wire.Identity, handler wire.Handler) (stop func()) {
+	server := wire.Server{Lanes: map[wire.Lane]wire.Handler{wire.Search: handler}}
+	if self.Cluster != "" {
+		server.Self = func() wire.Identity { return self }
+	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var served sync.WaitGroup
-	served.Go(func() {
-		_ = wire.Serve(ctx, listener, wire.Security{}, map[wire.Lane]wire.Handler{wire.Search: handler})
-	})
+	served.Go(func() { _ = server.Serve(ctx, listener) })
 	return func() { cancel(); served.Wait() }
 }
 
@@ -284,6 +290,9 @@ func rfc(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(tim
 func (r *rig) open(endpoint string, params ...any) *http.Response {
 	r.t.Helper()
 	form := url.Values{"from": {rfc(at(0))}, "to": {rfc(at(1e9))}, "timeout": {"10m"}}
+	if r.cluster != "" {
+		form.Set("cluster", r.cluster)
+	}
 	for i := 0; i < len(params); i += 2 {
 		form.Set(params[i].(string), fmt.Sprint(params[i+1]))
 	}
@@ -342,6 +351,10 @@ func (r *rig) count(params ...any) (c api.Count) {
 
 func (r *rig) checkSummary(s *api.Summary) {
 	r.t.Helper()
+	if len(s.Clusters) > 0 {
+		r.checkClusters(s)
+		return
+	}
 	named := slices.Concat(s.Answered, missingShards(*s))
 	slices.Sort(named)
 	if len(named) != len(r.stores) || len(slices.Compact(named)) != len(r.stores) || (s.Status == api.Complete) != (len(s.Missing) == 0) {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -35,6 +36,9 @@ func patterns(c *Call) error {
 		c.Hints = append(c.Hints, api.Hint{Message: "The earlier range reaches past the retention, so patterns may only seem to be new or surging."})
 	}
 	for i := range items {
+		if sample := items[i].Sample; sample != nil && c.span != nil {
+			sample.Cluster = cmp.Or(sample.Cluster, c.span.Self)
+		}
 		items[i].Query = beforeFilter + items[i].Filter
 		if len(items[i].Query) > syntax.MaxLength {
 			return fmt.Errorf("the query is too long to be narrowed to a pattern: both may have %d bytes", syntax.MaxLength)

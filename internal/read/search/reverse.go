@@ -152,7 +152,7 @@ func (h *held) writeTime() time.Duration {
 func (s *scanner) findPage(p Page, h *held) (Outcome, error) {
 	return s.page(p, func(body []byte) error {
 		err := h.add(s.merge.LastPlace(), body)
-		s.request.KeysOnly = h.keysOnly
+		s.keysOnly = h.keysOnly
 		s.writeTime = h.writeTime()
 		return err
 	})

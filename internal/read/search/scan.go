@@ -54,6 +54,8 @@ type scanner struct {
 	reachLimit int
 	// writeTime is how long the lines that have been held back will take to write.
 	writeTime time.Duration
+	// keysOnly says that the shards need send no more bodies.
+	keysOnly bool
 	// stopping is set once an export has lost a shard that it will not pass over.
 	stopping bool
 	// stoppedFor says what ended each shard's latest reply.
@@ -73,7 +75,7 @@ func (c *Call) newScanner(plan query.Encoded, config merge.Config) *scanner {
 func (g *Group) newScanner(plan query.Encoded, config merge.Config) *scanner {
 	c, s := g.call, scanners.Get().(*scanner)
 	s.call, s.narrow, s.askAt, s.stopping = c, config.Narrow(), 0, false
-	s.reachLimit, s.began = 0, fanout.Now()
+	s.reachLimit, s.began, s.keysOnly = 0, fanout.Now(), false
 	s.request = msg.Scan{Plan: plan, Descending: bool(config.Order)}
 	s.merge.Reset(config, c.permit)
 	s.export, s.writeTime, s.unusedBytes, s.fullReplies = false, 0, 0, 0
@@ -97,7 +99,7 @@ func (s *scanner) Request(shard line.ShardID) msg.Request {
 	g, r := s.merge.Grant(shard), &s.request
 	remote := s.call.IsRemote(shard)
 	reaches := s.reachLimit > 0 && g.Start == s.start && !remote
-	r.Compress = remote || s.call.Shards >= compressFromShards
+	r.Compress, r.KeysOnly = remote || s.call.Shards >= compressFromShards, s.keysOnly && !remote
 	// A shard that is asked late has newer lines than the others had, so its own estimate would hold back too many.
 	revised := reaches && s.merge.Revise(shard)
 	r.Start, r.End, r.Lines, r.Bytes, r.Overdraw, r.Keep = g.Start, g.End, g.Lines, g.Bytes, g.Overdraw, g.Likely
@@ -222,12 +224,17 @@ func (s *scanner) passOverStragglers() {
 		return
 	}
 	var stragglers []line.ShardID
+	// The remotes never keep this cluster's lines from the page, so they count only if it has no part in the call.
+	voters, unfinished := cmp.Or(s.call.Shards, s.call.Remotes()), 0
 	for shard := range line.ShardID(s.call.Sources()) {
 		if !s.merge.Settled(shard) {
 			stragglers = append(stragglers, shard)
+			if int(shard) < voters {
+				unfinished++
+			}
 		}
 	}
-	if 2*len(stragglers) <= s.call.Sources() {
+	if 2*unfinished <= voters {
 		s.call.Fanout.Exclude(fanout.ReasonDeadline, stragglers...)
 	}
 }

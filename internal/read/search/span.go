@@ -20,7 +20,9 @@ import (
 // numbered after this cluster's shards. See journal/queries/several-clusters.md.
 
 // spansClusters lists the calls that agree with one cluster that holds all the lines. Any other refuses a remote.
-var spansClusters = map[string]bool{}
+var spansClusters = map[string]bool{
+	"search": true, "count": true, "overview": true, "fields": true, "stats": true, "patterns": true, scrapeName: true, alertName: true,
+}
 
 // span is the clusters that a call has chosen.
 type span struct {
@@ -125,14 +127,31 @@ func (s *span) subject() string {
 
 // waitWithRemotes also refuses the call for a dataset that is forbidden or unknown, unless it has begun its answer.
 func (c *Call) waitWithRemotes(until scatter.Time) error {
-	if c.Fanout.Open() == 0 && c.Fanout.AwaitsRemote() { // Its time now says nothing of this cluster's load.
+	switch { // Admission learns only from this cluster's shards, and the call leaves its window once those are done.
+	case c.Shards == 0:
 		c.permit.detach()
+	case c.Fanout.Open() == 0 && c.Fanout.AwaitsRemote():
+		c.permit.finish(!c.hasExcludedShard())
 	}
 	err := c.waitForShards(until)
 	if err == nil && c.namesDatasets && !c.out.started {
 		return c.checkNamedDatasets()
 	}
 	return err
+}
+
+func (c *Call) hasExcludedShard() bool {
+	for shard := range line.ShardID(c.Shards) {
+		if c.Fanout.Excluded(shard) {
+			return true
+		}
+	}
+	return false
+}
+
+// isWholeHere reports whether a summary lacks none of this cluster's shards. It lists those first.
+func isWholeHere(s *api.Summary) bool {
+	return s.Status == api.Complete || len(s.Missing) > 0 && s.Missing[0].Cluster != ""
 }
 
 func (c *Call) checkNamedDatasets() error {

@@ -30,6 +30,7 @@ func (c *Call) inner(from, to int64) (_ innerCall, end func()) {
 	ctx, cancel := context.WithCancel(audit.Unrecorded(c.ctx))
 	own := c.service.newCall(ctx, Request{Name: c.name, Form: url.Values{}, Budget: c.Budget})
 	own.Datasets, own.Shards, own.span, own.unvouched = c.Datasets, c.Shards, c.span, c.unvouched
+	own.namesDatasets = c.namesDatasets
 	own.From, own.To, own.ranged, own.rangeUnconfirmed = from, to, true, c.rangeUnconfirmed
 	own.path = c.path.Fork()
 	return innerCall{own, cancel}, sync.OnceFunc(func() { own.close(); cancel() })

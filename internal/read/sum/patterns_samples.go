@@ -26,9 +26,12 @@ type holder struct {
 }
 
 // offerHolder notes a table's row, with so many of the pattern's lines. The shard with the highest draw is asked for the sample.
-func (p *patternRow) offerHolder(from *countPart, key string, lines uint64) {
+func (p *patternRow) offerHolder(from *countPart, isRemote bool, key string, lines uint64) {
 	const odd = 0x9e3779b1
 	draw := (uint32(from.shard)+1)*odd*uint32(2*(len(p.text)%sampleSpread)+1) | 1
+	if isRemote { // A shard of this cluster saves a long round trip.
+		draw = 1
+	}
 	if lines > 0 && (draw > p.holder.draw || draw == p.holder.draw && lines > p.holder.lines) {
 		p.holder = holder{from.shard, key, !from.narrowed, lines, draw}
 	}

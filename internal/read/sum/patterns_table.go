@@ -112,7 +112,7 @@ func (t *patternTable) sum(tables []countPart) (rowOf map[string]*patternRow, er
 		t.total += lines
 		if p := t.rowFor(rowOf, from, key, present); p != nil {
 			p.lines, p.before = p.lines+lines, p.before+before
-			p.offerHolder(from, key, lines)
+			p.offerHolder(from, t.call.isRemote(from.shard), key, lines)
 		}
 		return nil
 	})

@@ -31,6 +31,10 @@ var bugs = map[string][]rig.Patch{
 	},
 	// A tool calls a partial answer complete.
 	"hopeful-tool": {{File: "internal/read/mcp/result.go", Old: "case s.Status != api.Complete:", New: "case false:"}},
+	// A remote's reply is taken for whole, whichever shards it lacks.
+	"hopeful-remote": {{File: "internal/read/remote/exchange.go", Old: "\treturn reply, checkIdentity(", New: "\treply.Missing, reply.Silent = nil, nil\n$0"}},
+	// A round waits for the remote's first gateway alone.
+	"unhedged-remote": {{File: "internal/read/remote/ask.go", Old: "time.NewTimer(lateAfter)", New: "time.NewTimer(time.Hour)"}},
 	// A request that meets one dataset's quota waits whole.
 	"shared-quota": {{File: "internal/write/intake/withhold.go", Old: "len(free.request.Parts) > 0 && ", New: "false && $0"}},
 	// A sample takes each line of a trace by itself.

@@ -40,20 +40,26 @@ func newFleetCommand() *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&c.Dir, "out", "", "a new directory for the disks, logs, records and results")
-	flags.StringVar(&c.Shardlight, "shardlight", "", "the program to run")
-	flags.StringVar(&c.Load, "load", "", "a build of tools/load")
 	flags.IntVar(&c.Nodes, "nodes", 60, "nodes, and shards")
 	flags.IntVar(&c.Machines, "machines", 0, machinesUsage)
-	flags.IntVar(&c.ShardRate, "shard-rate", 2000, "lines a second for each shard")
 	flags.IntVar(&c.Searches, "searches", 50, "jobs a second")
 	flags.DurationVar(&c.RoundTrip, "round-trip", 2*time.Millisecond, "the least round trip between any two hosts")
 	flags.Float64Var(&c.Stretch, "stretch", 1, "multiplies the length of every phase")
+	registerFleet(cmd, &c, &inside)
+	return cmd
+}
+
+// registerFleet adds the flags of any timed run.
+func registerFleet(cmd *cobra.Command, c *fleet.Config, inside *bool) {
+	flags := cmd.Flags()
+	flags.StringVar(&c.Dir, "out", "", "a new directory for the disks, logs, records and results")
+	flags.StringVar(&c.Shardlight, "shardlight", "", "the program to run")
+	flags.StringVar(&c.Load, "load", "", "a build of tools/load")
+	flags.IntVar(&c.ShardRate, "shard-rate", 2000, "lines a second for each shard")
 	flags.Uint64Var(&c.Seed, "seed", 0, "picks the logs and the searches (default: a fresh one)")
-	flags.BoolVar(&inside, "inside", false, "")
+	flags.BoolVar(inside, "inside", false, "")
 	cobra.CheckErr(errors.Join(flags.MarkHidden("inside"),
 		cmd.MarkFlagRequired("out"), cmd.MarkFlagRequired("shardlight"), cmd.MarkFlagRequired("load")))
-	return cmd
 }
 
 // runIsolated runs this command again, in namespaces of its own.

@@ -29,6 +29,13 @@ func TestSettingsChangeBesideFaults(t *testing.T) {
 	requireRight(t, r)
 }
 
+func TestARemoteFails(t *testing.T) {
+	t.Parallel()
+	r := shortRun(t, 3, 2, "remote-*")
+	isolate(t, r)
+	requireRight(t, r)
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	t.Parallel()
 	catches := map[string]struct {
@@ -52,6 +59,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"summed-twice":       {"kill/node", judge.Exact},
 		"late-join":          {"overload-with-faults", judge.Exact},
 		"hopeful-tool":       {"pause/all-nodes", judge.Named},
+		"hopeful-remote":     {"remote-pause-nodes", judge.Present},
+		"unhedged-remote":    {"remote-pause-gateway", judge.Available},
 		"own-clock":          {"retention/wrong-clock", judge.Present},
 		"shared-horizon":     {"retention/datasets", judge.Present},
 		"expired-restore":    {"restore/after-retention", judge.Present},

@@ -21,7 +21,7 @@ func main() {
 		SilenceErrors:     true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(newRunCommand(), newRoundCommand(), newListCommand(), newRecordCommand(), newCheckCommand(), newFleetCommand())
+	root.AddCommand(newRunCommand(), newRoundCommand(), newListCommand(), newRecordCommand(), newCheckCommand(), newFleetCommand(), newApartCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	if err := root.ExecuteContext(ctx); err != nil {

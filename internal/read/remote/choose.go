@@ -4,10 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/settings"
@@ -36,7 +33,6 @@ type Remote struct {
 	// The call reads every dataset that the remote's token may, or else those listed.
 	allDatasets, namesDatasets bool
 	datasets                   line.DatasetList
-	receivedBytes              atomic.Int64
 }
 
 // Choose reads the values of a call's parameter "cluster". datasets are those that the caller has named, if any.
@@ -98,21 +94,6 @@ func (c Choice) Names() (names []string) {
 	slices.Sort(names)
 	return names
 }
-
-// Key is the same for two choices only if they read the same datasets in the same remotes. Calls may share an answer only then.
-func (c Choice) Key() string {
-	var key strings.Builder
-	for _, r := range c.Remotes {
-		fmt.Fprintln(&key, c.Self, c.Local, r.link.key, r.allDatasets, r.namesDatasets, r.datasets)
-	}
-	return key.String()
-}
-
-// RoundTrip is that of the link, or 0 if it is not known.
-func (r *Remote) RoundTrip() time.Duration { return r.link.roundTrip() }
-
-// ReceivedBytes is the size of the replies that this call has had from the remote.
-func (r *Remote) ReceivedBytes() int64 { return r.receivedBytes.Load() }
 
 // identities holds one answer to one name for each cluster, and one cluster for each name. Else it would have lines twice, or lack some.
 type identities struct {

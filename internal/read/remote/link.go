@@ -24,10 +24,10 @@ var errNotProbed = errors.New("it has not answered yet")
 
 // link is what all calls share of one remote.
 type link struct {
-	set       *Set
-	name, key string
-	files     files
-	gateways  []*gateway
+	set      *Set
+	name     string
+	files    files
+	gateways []*gateway
 	// openRequests and readingBytes, of unfinished replies, are bounded, so that no remote can bury this gateway.
 	openRequests, readingBytes atomic.Int64
 
@@ -50,7 +50,7 @@ type gateway struct {
 }
 
 func newLink(s *Set, name string, r settings.Remote) *link {
-	l := &link{set: s, name: name, key: linkKey(name, r), files: files{dir: s.config.Dir, remote: r}}
+	l := &link{set: s, name: name, files: files{dir: s.config.Dir, remote: r}}
 	for _, url := range r.URLs {
 		l.gateways = append(l.gateways, &gateway{url: strings.TrimRight(url, "/"), trouble: errNotProbed})
 	}

@@ -126,7 +126,6 @@ func TestARoundCarriesOnlyWhatTheCallerMayRead(t *testing.T) {
 		asked <- fmt.Sprint(m.Name, m.Datasets.Names(), m.AllDatasets, m.NamesDatasets, m.Budget < patience)
 	})))
 	role := settings.Access{Read: []string{"audit", "default", "pay"}, Remotes: map[string][]string{"us": {"default", "pay"}}}
-	keys := map[string]bool{}
 	for _, c := range []struct {
 		access settings.Access
 		named  []string
@@ -139,10 +138,9 @@ func TestARoundCarriesOnlyWhatTheCallerMayRead(t *testing.T) {
 		if err != nil || <-startAsking(t.Context(), choice.Remotes[0], patience) != nil {
 			t.Fatal(c, err)
 		}
-		if got := <-asked; got != c.want || keys[choice.Key()] {
-			t.Errorf("%+v asked %s, with the key %q", c, got, choice.Key())
+		if got := <-asked; got != c.want {
+			t.Errorf("%+v asked %s", c, got)
 		}
-		keys[choice.Key()] = true
 	}
 	if _, err := r.Choose(r.known, []string{"*"}, role, []string{"audit"}); !errors.Is(err, ErrForbidden) {
 		t.Errorf("a dataset of this cluster alone gives %v", err)

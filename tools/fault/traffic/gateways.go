@@ -28,7 +28,8 @@ type gateways struct {
 	http  *http.Client
 }
 
-func newGateways(access client.Config) (*gateways, error) {
+// NewHTTP returns a client that trusts the gateways.
+func NewHTTP(access client.Config) (*http.Client, error) {
 	transport := &http.Transport{MaxIdleConnsPerHost: 4096, IdleConnTimeout: time.Minute, ReadBufferSize: 32 << 10, DisableCompression: true}
 	if access.CAFile != "" {
 		pem, err := os.ReadFile(access.CAFile)
@@ -40,7 +41,15 @@ func newGateways(access client.Config) (*gateways, error) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", access.CAFile)
 		}
 	}
-	g := &gateways{token: access.Token, http: &http.Client{Transport: transport}}
+	return &http.Client{Transport: transport}, nil
+}
+
+func newGateways(access client.Config) (*gateways, error) {
+	trusting, err := NewHTTP(access)
+	if err != nil {
+		return nil, err
+	}
+	g := &gateways{token: access.Token, http: trusting}
 	for _, url := range access.URLs {
 		g.urls = append(g.urls, strings.TrimRight(url, "/"))
 	}

@@ -10,6 +10,8 @@ type Path struct {
 	Rounds []PathRound `json:"rounds"`
 	// NodeCPUMS is the processor time of all the shards' answers, on the path or not.
 	NodeCPUMS float64 `json:"node_cpu_ms"`
+	// AskedAgain counts the later rounds of all shards, on the path or not, by their reason.
+	AskedAgain map[string]int `json:"asked_again,omitempty"`
 	// Spread is nil if no shard answered.
 	Spread *Spread `json:"spread,omitempty"`
 }

@@ -740,6 +740,7 @@ components:
         parts: {type: array, items: {$ref: "#/components/schemas/PathPart"}, description: They add up to elapsed_ms. Those that took no time are left out.}
         rounds: {type: array, items: {$ref: "#/components/schemas/PathRound"}, description: The first 16 on the path. All but the first make up later_rounds.}
         node_cpu_ms: {type: number, description: "The processor time of all the shards' answers, on the path or not."}
+        asked_again: {type: object, additionalProperties: {type: integer}, description: "The later rounds of all shards, on the path or not, by their reason."}
         spread: {$ref: "#/components/schemas/Spread"}
     Spread:
       type: object

@@ -28,6 +28,9 @@ func TestMainJobWithFaults(t *testing.T) {
 	if all.Jobs.Jobs == 0 || all.Jobs.Complete < all.Jobs.Jobs || all.Ingest.SavedLines == 0 || all.Roles["node"].MemoryMB == 0 {
 		t.Errorf("want complete answers, saved lines and measured nodes:\n%s", out)
 	}
+	if acks := all.Ingest.Paths; acks == nil || acks.Slowest.Parts["nodes"]*acks.Slowest.Parts["gateway"] == 0 {
+		t.Errorf("the acknowledgements are not divided:\n%s", out)
+	}
 	cluster.Member("n1").WaitExit()
 	if seconds, _ := os.ReadFile(filepath.Join(dir, "seconds.csv")); !strings.Contains(string(seconds), "kill n1") {
 		t.Errorf("the kill is not in the seconds:\n%s", seconds)

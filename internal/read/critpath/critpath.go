@@ -21,6 +21,7 @@ package critpath
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -57,6 +58,8 @@ type Recorder struct {
 	woke    Time
 	nodeCPU time.Duration
 	spread  spread
+	// askedAgain is as in api.Path.
+	askedAgain map[string]int
 }
 
 // New starts a path at a request's arrival.
@@ -85,6 +88,17 @@ func (r *Recorder) Sent(o *Origin, now Time) {
 		r.Spent(Sending, now)
 		o.sent = now
 	}
+}
+
+// AskedAgain notes that so many shards have begun a round for a reason.
+func (r *Recorder) AskedAgain(reason Reason, shards int) {
+	if r == nil || reason == "" {
+		return
+	}
+	if r.askedAgain == nil {
+		r.askedAgain = map[string]int{}
+	}
+	r.askedAgain[string(reason)] += shards
 }
 
 // Waited notes that the search had nothing to do between two times. The part keeps that time unless an answer explains it.
@@ -144,6 +158,9 @@ func (r *Recorder) Join(fork *Recorder) {
 		return
 	}
 	r.nodeCPU += fork.nodeCPU
+	for reason, shards := range fork.askedAgain {
+		r.AskedAgain(Reason(reason), shards)
+	}
 	if fork.path.until > r.path.until {
 		r.path = fork.path
 	}
@@ -168,6 +185,7 @@ func (r *Recorder) Report() *api.Path {
 	for _, round := range r.Rounds() {
 		report.Rounds = append(report.Rounds, round.report())
 	}
+	report.AskedAgain = maps.Clone(r.askedAgain)
 	report.Spread = r.spread.report(r.path.until - r.path.parts.Total())
 	return report
 }

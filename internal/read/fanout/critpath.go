@@ -28,6 +28,7 @@ func (f *Fanout) begin(shard line.ShardID, origin *critpath.Origin, now scatter.
 	}
 	sh := &f.shards[shard]
 	sh.origin, sh.reason = origin, f.reasonFor(shard)
+	f.recorder.AskedAgain(sh.reason, 1)
 }
 
 func (f *Fanout) reasonFor(source line.ShardID) critpath.Reason {

@@ -152,7 +152,9 @@ func (w *Writer) Write(ctx context.Context, req Request) error {
 	start := time.Now()
 	err := w.write(ctx, req, start)
 	if err == nil && w.awaitMarks != nil {
+		saved := time.Now()
 		w.awaitMarks(ctx)
+		waitsOf(ctx).Marks.addSince(saved)
 	}
 	lines := 0
 	for _, part := range req.AllParts() {
@@ -237,6 +239,7 @@ func (w *Writer) write(ctx context.Context, req Request, start time.Time) error 
 	done(nil)
 	w.mu.Unlock()
 
+	defer waitsOf(ctx).Nodes.addSince(time.Now())
 	// The wait outlasts a sender that hangs up, or its batches would be in
 	// memory without holding room.
 	select {

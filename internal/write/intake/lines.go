@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/zlib"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/write/ingest"
 	"github.com/shardlight/shardlight/internal/write/intake/normal"
 )
 
@@ -20,11 +22,16 @@ func (s *Service) serveLines(w http.ResponseWriter, r *http.Request) {
 	j := &job{protocol: "json", hold: shortHold, decode: decodeLines}
 	_, isShipper := findSender(r, linesShippers)
 	j.canSetAside, j.impatient = !isShipper, r.Header.Get(api.QuotaWaitHeader) == "no"
-	lines, refused := s.take(w, r, s.uploadOf(w, r, MaxRequestBytes), j)
+	began := time.Now()
+	ctx, waits := ingest.Timed(r.Context())
+	lines, refused := s.take(w, r.WithContext(ctx), s.uploadOf(w, r, MaxRequestBytes), j)
 	if refused != nil {
 		writeJSON(w, refused.status, api.Error{Error: refused.text, OverQuota: j.overQuota})
 		return
 	}
+	times := api.IngestTimes{Nodes: waits.Nodes.Total(), Marks: waits.Marks.Total()}
+	times.Gateway = max(time.Since(began)-times.Nodes-times.Marks, 0) // Writes to several datasets may wait at once.
+	w.Header().Set(api.ServerTimingHeader, times.String())
 	writeJSON(w, http.StatusOK, api.Accepted{Accepted: lines, Dropped: j.dropped.lines})
 }
 

@@ -161,6 +161,7 @@ func feed(ctx context.Context, store Store, plan Plan, saved func(sender int, sl
 					return err
 				}
 				ledger.Live[i].Add(due, sent, now())
+				ledger.Live[i].Shares = append(ledger.Live[i].Shares, shares(to, time.Unix(0, sent)))
 				saved(sender, slot)
 			}
 			return nil

@@ -21,6 +21,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/base/failover"
 	"github.com/shardlight/shardlight/internal/base/httpcoding"
 	"github.com/shardlight/shardlight/internal/base/sleep"
@@ -196,6 +197,18 @@ type httpSender struct {
 	client  *http.Client
 	gateway int
 	dataset string
+	// These describe the last Send: when its first attempt began, and the gateway's account of its last.
+	ready time.Time
+	times api.IngestTimes
+}
+
+// shares divides the time since a sender began to prepare its last request, which has been acknowledged.
+func shares(to Sender, began time.Time) oracle.Shares {
+	s, ok := to.(*httpSender)
+	if !ok || s.ready.Before(began) { // A batch with no lines is not sent.
+		return oracle.Shares{}
+	}
+	return oracle.Shares{Preparing: s.ready.Sub(began).Truncate(time.Microsecond), IngestTimes: s.times}
 }
 
 // Sender spreads connections evenly over the gateways.
@@ -224,6 +237,7 @@ func (s *httpSender) Send(ctx context.Context, key string, body []byte, lines in
 		body = compressor().EncodeAll(body, make([]byte, 0, len(body)/4))
 		header.Set("Content-Encoding", "zstd")
 	}
+	s.ready = time.Now()
 	for ; ; retries++ {
 		pause, err := s.attempt(ctx, header, body, lines)
 		if pause == 0 {
@@ -259,6 +273,7 @@ func (s *httpSender) attempt(ctx context.Context, header http.Header, body []byt
 		if err != nil {
 			return shortPause, err
 		}
+		s.times = api.ParseIngestTimes(response.Header.Get(api.ServerTimingHeader))
 		return 0, s.store.dialect.checkAccepted(reply, lines)
 	case code == http.StatusTooManyRequests || code == http.StatusRequestTimeout || code >= 500:
 		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))

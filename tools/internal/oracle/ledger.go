@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/demo/gen"
 )
 
@@ -36,6 +37,14 @@ type Ledger struct {
 type Timeline struct {
 	Delay []int32 // from due to first sent, rounded down
 	Wait  []int32 // from that to the acknowledgement, rounded up; -1 if none came
+	// Shares divides the Wait of each batch that was acknowledged.
+	Shares []Shares
+}
+
+// Shares is the time that the sender took to prepare a request, and what the gateway said of the attempt that succeeded.
+type Shares struct {
+	Preparing time.Duration
+	api.IngestTimes
 }
 
 // Add notes the next batch. Its times are on the wall clock.

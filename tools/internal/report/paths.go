@@ -23,6 +23,8 @@ type Paths struct {
 	Slowest MeanPath `json:"slowest"`
 	// NodeCPU is the mean processor time of a job's answers, on all nodes.
 	NodeCPU float64 `json:"node_cpu_ms"`
+	// AskedAgain counts the jobs that asked some shard again, on the path or not, for each reason.
+	AskedAgain map[string]int `json:"asked_again,omitempty"`
 }
 
 // MeanPath is the mean of some jobs' critical paths, in milliseconds. Means add up, as percentiles of each part would not.
@@ -61,12 +63,16 @@ func newPaths(jobs []jobPath) *Paths {
 		return nil
 	}
 	slices.SortFunc(jobs, func(a, b jobPath) int { return cmp.Compare(a.waitMS, b.waitMS) })
-	p := &Paths{Median: meanPath(jobs[n*45/100 : (n*55+99)/100]), Slowest: meanPath(jobs[n*99/100:])}
+	p := &Paths{Median: meanPath(aroundMedian(jobs)), Slowest: meanPath(slowest(jobs)), AskedAgain: askedAgain(jobs)}
 	for _, job := range jobs {
 		p.NodeCPU += job.NodeCPUMS / float64(n)
 	}
 	return p
 }
+
+// aroundMedian returns the middle tenth of a sorted list, and slowest its last 1%.
+func aroundMedian[T any](sorted []T) []T { return sorted[len(sorted)*45/100 : (len(sorted)*55+99)/100] }
+func slowest[T any](sorted []T) []T      { return sorted[len(sorted)*99/100:] }
 
 func meanPath(jobs []jobPath) MeanPath {
 	m := MeanPath{Jobs: len(jobs), Parts: map[string]float64{}, LaterRounds: map[string]float64{}, Spread: meanSpread(jobs)}

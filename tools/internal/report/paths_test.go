@@ -27,6 +27,8 @@ func TestTheMedianAndTheSlowestJobsAreDividedApart(t *testing.T) {
 	add(2, 100*time.Millisecond, &api.Path{
 		Parts:  []api.PathPart{{Name: "queue", MS: 60}, {Name: "later_rounds", MS: 30}},
 		Rounds: []api.PathRound{{MS: 60}, {MS: 30, Reason: "values"}},
+
+		AskedAgain: map[string]int{"values": 40},
 	})
 	add(198, 10*time.Millisecond, &api.Path{Parts: []api.PathPart{{Name: "work", MS: 9}}, Rounds: []api.PathRound{{MS: 9, CPUMS: 4}}, NodeCPUMS: 100})
 	add(5, time.Second, nil)
@@ -35,7 +37,7 @@ func TestTheMedianAndTheSlowestJobsAreDividedApart(t *testing.T) {
 	want := &Paths{
 		Median:  MeanPath{20, 10, map[string]float64{"work": 9, outside: 1}, 4, map[string]float64{}, meanSpread(nil)},
 		Slowest: MeanPath{2, 100, map[string]float64{"queue": 60, "later_rounds": 30, outside: 10}, 0, map[string]float64{"values": 30}, meanSpread(nil)},
-		NodeCPU: 99,
+		NodeCPU: 99, AskedAgain: map[string]int{"values": 2},
 	}
 	if diff := cmp.Diff(want, r.Overall.Paths, cmpopts.EquateApprox(0, 1e-6)); diff != "" {
 		t.Error(diff)

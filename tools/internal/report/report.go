@@ -180,13 +180,15 @@ func (r *Report) addLedger(l *oracle.Ledger) {
 			if lines == 0 || due > l.Ended {
 				continue
 			}
-			_, acked := l.Times(logs, i, slot)
+			sent, acked := l.Times(logs, i, slot)
 			for p := range r.periods(due - 1) {
 				p.Ingest.Requests++
 				p.Ingest.DueLines += lines
 				p.Ingest.waits = append(p.Ingest.waits, time.Duration(min(acked, l.Ended)-due))
 				if acked == oracle.Never {
 					p.Ingest.Unacknowledged++
+				} else if shares, at := l.Live[i].Shares, int(slot-l.FirstSlot); at < len(shares) {
+					p.Ingest.acks = append(p.Ingest.acks, newAck(due, sent, acked, lines, shares[at]))
 				}
 			}
 			for p := range r.periods(acked) {

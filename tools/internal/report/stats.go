@@ -95,6 +95,8 @@ type Ingest struct {
 	// SavedLines counts by the time of the acknowledgement.
 	SavedLines int64 `json:"saved_lines"`
 	Latency
+	Paths *AckPaths `json:"paths,omitempty"`
+	acks  []ack
 }
 
 // Role is what the members of one role used.
@@ -125,6 +127,7 @@ func (p *Period) holds(unix int64) bool { return unix >= p.Unix && unix < p.Unix
 func (p *Period) finish() {
 	p.Jobs.finish()
 	p.Ingest.finish()
+	p.Ingest.Paths, p.Ingest.acks = newAckPaths(p.Ingest.acks), nil
 	p.Paths = newPaths(p.paths)
 	p.Roles = map[string]Role{}
 	for _, sample := range p.samples {

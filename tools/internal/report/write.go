@@ -54,6 +54,7 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintln(table)
 	}
 	printPaths(table, periods)
+	printAskedAgain(table, periods)
 	printSpreads(table, periods)
 	printMachines(table, periods)
 	if r.Overall.Ingest.Requests > 0 {
@@ -64,6 +65,7 @@ func (r *Report) Print(out io.Writer) {
 				ratio(in.DueLines, p.Seconds), ratio(in.SavedLines, p.Seconds), in.P50, in.P99, in.Worst)
 		}
 		fmt.Fprintln(table)
+		printAcks(table, periods)
 	}
 	if len(r.Overall.Roles) > 0 {
 		fmt.Fprint(table, "usage\trole\tcores\tpeak MB\tlargest MB\t\n")

@@ -13,7 +13,8 @@ import (
 //
 // A batch that is stored at home and on a stand-in costs every count that covers it, and one that is only on the stand-in does not.
 // So a shard that is known to be out is sent nothing, but for a probe now and then if its member only refuses.
-// And the batches that were already sent to a stalled node wait for it, if its stalls tend to be short, or while stalls are frequent.
+// And the batches that were already sent to a stalled node wait for it, for a little longer than its stalls tend to last, or while stalls are frequent.
+// No count covers a receipt, so those never wait.
 
 const (
 	// A node has stalled once it has owed a reply for stallAfter, and for stallFactor times as long as its replies usually take.
@@ -26,7 +27,8 @@ const (
 	// Stalls may cause copiesAtOnce second copies, and then one in each copyEvery.
 	copiesAtOnce, copyEvery = 256, 4 * time.Second
 	// A node that has come back from a stall within divertAfter is expected to do so again, for hiccupsFor.
-	hiccupsFor = 5 * time.Minute
+	// It is then given hiccupPercent of the time that it took.
+	hiccupsFor, hiccupPercent = 5 * time.Minute, 150
 )
 
 // silence times how long a node has owed a reply, and has said nothing.
@@ -36,8 +38,8 @@ type silence struct {
 	// usual is a moving mean of the time that a reply takes. Of the copies that were under way together, only one counts.
 	usual     time.Duration
 	sampledAt time.Duration
-	// hiccupsUntil is when its last short stall is forgotten.
-	hiccupsUntil time.Duration
+	// hiccup is the longest of its short stalls, which is forgotten at hiccupsUntil.
+	hiccup, hiccupsUntil time.Duration
 }
 
 func (s *silence) patience() time.Duration { return max(stallAfter, stallFactor*s.usual) }
@@ -45,8 +47,8 @@ func (s *silence) patience() time.Duration { return max(stallAfter, stallFactor*
 // replied takes the reply to a copy that was sent at some time.
 func (s *silence) replied(now, sent time.Duration) {
 	const weight = 8
-	if s.lasted >= s.patience() && s.lasted < divertAfter {
-		s.hiccupsUntil = now + hiccupsFor
+	if s.lasted >= s.patience() && s.lasted < divertAfter && (s.lasted >= s.hiccup || now >= s.hiccupsUntil) {
+		s.hiccup, s.hiccupsUntil = s.lasted, now+hiccupsFor
 	}
 	if sent >= s.sampledAt {
 		s.usual += (min(now-sent, s.patience()) - s.usual) / weight
@@ -57,7 +59,7 @@ func (s *silence) replied(now, sent time.Duration) {
 
 // mayBeHiccup reports whether the silence is likely to end before a second copy could gain much.
 func (s *silence) mayBeHiccup(now time.Duration) bool {
-	return now < s.hiccupsUntil && s.lasted < divertAfter
+	return now < s.hiccupsUntil && s.lasted < min(s.hiccup*hiccupPercent/100, divertAfter)
 }
 
 // reviewSilence accounts for the time since the last Tick.
@@ -100,7 +102,7 @@ func (r *Router) shouldLeave(now time.Duration, f *flight) bool {
 	if !r.layout.TwoMachines(members, mayReply) {
 		r.noteOutage(now, shard)
 		mayReplySoon := func(node shardmap.NodeID) bool { return mayReply(node) || r.window(node).silence.mayBeHiccup(now) }
-		return f.down || !f.isUnderWay() || r.copiesPaidAt-now < copiesAtOnce*copyEvery && !r.layout.TwoMachines(members, mayReplySoon)
+		return f.down || !f.wouldCostCounts() || r.copiesPaidAt-now < copiesAtOnce*copyEvery && !r.layout.TwoMachines(members, mayReplySoon)
 	}
 	if !f.down && now >= r.outages[shard].probeAt {
 		return false
@@ -115,12 +117,12 @@ func (r *Router) shouldLeave(now time.Duration, f *flight) bool {
 
 // chargeCopy is for a flight that is about to be diverted.
 func (r *Router) chargeCopy(now time.Duration, f *flight) {
-	if !f.down && f.isUnderWay() {
+	if !f.down && f.wouldCostCounts() {
 		r.copiesPaidAt = max(r.copiesPaidAt, now) + copyEvery
 	}
 }
 
-// isUnderWay reports whether a node of the flight's present shard has it, or soon will.
-func (f *flight) isUnderWay() bool {
-	return slices.ContainsFunc(f.attempts, func(a attempt) bool { return a.waiting || a.confirmed })
+// wouldCostCounts reports whether the flight has lines, which a node of its present shard has or soon will.
+func (f *flight) wouldCostCounts() bool {
+	return f.write.Batch.Dataset != line.Receipts && slices.ContainsFunc(f.attempts, func(a attempt) bool { return a.waiting || a.confirmed })
 }

@@ -23,6 +23,7 @@ type pairs struct {
 	dead    map[shardmap.NodeID]bool
 	owed    []owedReply
 
+	dataset line.Dataset
 	started int
 	took    []time.Duration
 	// sentTo has the shards that were sent each batch.
@@ -61,7 +62,7 @@ func (p *pairs) Send(node shardmap.NodeID, id uint64, m *msg.Write) bool {
 }
 
 func (p *pairs) start(bytes int) {
-	b, began := &line.Batch{Lines: 1, Payload: make([]byte, bytes)}, p.now
+	b, began := &line.Batch{Lines: 1, Dataset: p.dataset, Payload: make([]byte, bytes)}, p.now
 	for b.Home = 1; b.Home != 0; b.Home, _ = p.router.layout.HomeOf(b.BatchRef) {
 		p.started++
 		b.ID = line.BatchID{byte(p.started), byte(p.started >> 8), byte(p.started >> 16)}
@@ -204,12 +205,26 @@ func TestANodeWhoseStallsAreShortCausesSecondCopiesOnlyInALongOne(t *testing.T) 
 			t.Fatalf("in a short stall, %d batches went to a stand-in alone, and %d home as well", away, both)
 		}
 	}
-	if _, both := stall(5 * time.Second); both == 0 || slices.Max(p.took) > divertAfter+3*TickEvery {
+	if _, both := stall(5 * time.Second); both == 0 || slices.Max(p.took) > 5*stallAfter+TickEvery {
 		t.Errorf("in a long stall, %d batches were sent again, and one took %v", both, slices.Max(p.took))
 	}
 	p.run(hiccupsFor, 0)
 	if _, both := stall(3 * stallAfter); both == 0 {
 		t.Error("batches waited for a node that had long been well")
+	}
+}
+
+func TestAReceiptWaitsOutNoStall(t *testing.T) {
+	p := newPairs()
+	p.dataset = line.Receipts
+	for range 3 {
+		p.paused[1] = true
+		p.run(8*stallAfter, 1)
+		p.paused[1] = false
+		p.run(3*time.Second, 1)
+	}
+	if longest := slices.Max(p.took); longest > stallAfter+3*TickEvery || p.router.copiesPaidAt != 0 {
+		t.Errorf("one took %v, and their copies were charged %v", longest, p.router.copiesPaidAt)
 	}
 }
 

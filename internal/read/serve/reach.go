@@ -104,10 +104,13 @@ func clumpOf(steps []float64) float64 {
 
 // estimateReach returns the reach of a scan, given this shard's histogram of the same range, and its last batches.
 func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock int64, recent []store.RecentBatch) *reach {
-	edge := count.From
+	edge, to := count.From, count.To
 	if scan.Descending {
-		edge = count.To
-		if settled := present(clock, count.To, recent) - int64(inFlight); settled > count.From {
+		if then, newest := beforeQuiet(clock, to, recent); newest > count.From {
+			clock, to = then, newest
+		}
+		edge = to
+		if settled := present(clock, to, recent) - int64(inFlight); settled > count.From {
 			edge = min(edge, settled)
 		}
 	}
@@ -116,7 +119,7 @@ func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock i
 	var scratch []msg.Cell
 	// whole has the last steps that the range covers in full, the latest first.
 	const maxWhole = 128
-	lastWhole := count.To/count.Step - 1
+	lastWhole := to/count.Step - 1
 	whole := make([]float64, min(max(lastWhole-count.From/count.Step, 0), maxWhole), maxWhole)
 	_ = counts.Table.Rows(&scratch, func(_ []byte, _ bool, cells []msg.Cell) { // This node has just written the table.
 		for _, c := range cells {
@@ -128,7 +131,7 @@ func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock i
 			}
 		}
 	})
-	span := float64(count.To) - float64(count.From)
+	span := float64(to) - float64(count.From)
 	// Some of many shards are busy there by chance, and those have the most of the page. So only what chance cannot explain counts.
 	// It deals whole batches, so one clump there is no burst, however large.
 	const clumpsByChance = 1.5
@@ -142,7 +145,7 @@ func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock i
 	r.total = counts.Total
 	r.share = share{limit: float64(scan.Limit), shards: float64(scan.Shards)}
 	if scan.Descending {
-		r.limit(scan, steadyRateOf(whole, count.Step), count.To, clock, recent)
+		r.limit(scan, steadyRateOf(whole, count.Step), to, clock, recent)
 	}
 	switch distance := lines / rate; {
 	case distance >= min(span, math.MaxInt64/2) || math.Abs(float64(edge)) >= math.MaxInt64/2:

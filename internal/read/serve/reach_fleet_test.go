@@ -22,8 +22,8 @@ import (
 
 const (
 	fleetShards, fleetCredit = 480, 6
-	// fleetLinesAtMost is how many container lines fit a shard's part of the first round's bytes.
-	fleetLinesAtMost = 95
+	// fleetLinesAtMost is how many container lines of one batch fit a shard's part of the first round's bytes, once compressed.
+	fleetLinesAtMost = sceneLimit
 	// fleetBatchLines is how many fit a batch.
 	fleetBatchLines = 750
 	fleetSeconds    = 9

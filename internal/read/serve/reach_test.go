@@ -25,8 +25,8 @@ type reachScene struct {
 	flush, lag, ownLag float64
 	// No host has sent for the last lull of a flush. Each shard's clock is up to skew ahead.
 	lull, skew float64
-	// to is the end of the range.
-	to float64
+	// to is the end of the range. No host at all has sent for quiet.
+	to, quiet float64
 	// shards is 600 if it is 0. ignoresShare leaves that rule out.
 	shards       int
 	ignoresShare bool
@@ -109,7 +109,7 @@ func (c reachScene) run(searches int) (limited, unlimited firstRound) {
 		keyOf := func(l sceneLine) line.Key { return line.Key{Time: at(l.age), ID: line.ID{Batch: l.batch}} }
 		count := &msg.Count{From: at(c.to + sceneRange), To: at(c.to), Step: sceneStep * 1e9}
 		scan := &msg.Scan{Descending: true, Limit: sceneLimit, Shards: c.shards}
-		recent := slices.Repeat([]store.RecentBatch{{Lines: 300, Arrival: clock, MaxTime: at(c.lag), Span: c.flush * 1e9}}, leastBatches)
+		recent := slices.Repeat([]store.RecentBatch{{Lines: 300, Arrival: at(c.quiet), MaxTime: at(c.quiet + c.lag), Span: c.flush * 1e9}}, leastBatches)
 		shards, all := c.deal(rng, at), []float64{math.MaxInt32}
 		for _, s := range shards {
 			for _, l := range s.newest {
@@ -164,6 +164,16 @@ func TestLullsAndUnevenClocksStillTakeOneRound(t *testing.T) {
 	t.Parallel()
 	for _, c := range []reachScene{{hosts: 4000, rate: 30_000, lull: 0.25}, {hosts: 4000, rate: 100_000, flush: 0.1, skew: 0.05}} {
 		if got, _ := c.run(3); got.enough < 0.99 {
+			t.Errorf("%+v: %+v", c, got)
+		}
+	}
+}
+
+func TestARangeThatEndsInAQuietSpellTakesOneRound(t *testing.T) {
+	t.Parallel()
+	for _, quiet := range []float64{3, 200} {
+		c := reachScene{hosts: 100, rate: 1000, ended: quiet, quiet: quiet}
+		if got, _ := c.run(3); got.enough < 0.99 || got.lines > 2500 {
 			t.Errorf("%+v: %+v", c, got)
 		}
 	}

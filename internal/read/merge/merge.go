@@ -21,6 +21,8 @@
 package merge
 
 import (
+	"slices"
+
 	"github.com/shardlight/shardlight/internal/base/scratch"
 	"github.com/shardlight/shardlight/internal/model/line"
 )
@@ -123,6 +125,7 @@ func (m *Merge) Add(shard line.ShardID, f Frame) (lines int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	before := s.watermark
 	s.watermark = last
 	if f.Done {
 		s.done, f.Watermark = s.grant.End == m.config.End, s.grant.End
@@ -131,10 +134,15 @@ func (m *Merge) Add(shard line.ShardID, f Frame) (lines int, err error) {
 		s.watermark = f.Watermark
 	}
 
+	m.cutoff.offer(fresh)
+	kept, keptLines := buffered{data: fresh, held: len(f.Data), buffer: f.Buffer}, lines
+	if kept.held > s.grant.Bytes {
+		kept, keptLines = m.trim(s, before, kept, lines)
+	}
 	held := 0
-	if lines > 0 {
-		held = len(f.Data)
-		s.push(buffered{data: fresh, held: held, buffer: f.Buffer}, lines)
+	if keptLines > 0 {
+		held = kept.held
+		s.push(kept, keptLines)
 	}
 	if over := held - s.grant.Bytes; over > 0 {
 		m.memory.Force(over)
@@ -148,9 +156,33 @@ func (m *Merge) Add(shard line.ShardID, f Frame) (lines int, err error) {
 	s.asked, s.replied = false, true
 	s.gaveLines, s.gaveBytes, s.nextBytes, s.heldBack = lines, len(fresh), f.NextBytes, f.HeldBack
 	m.ahead.usualBytes += (len(fresh) - m.ahead.usualBytes) / 16
-
-	m.cutoff.offer(fresh)
 	return lines, nil
+}
+
+// trim drops a frame's lines that lie past the cut-off, if they are most of it. The stream, whose watermark was
+// at before, is then as if its grant had ended there. So however much the shards send, the merge holds a few pages.
+func (m *Merge) trim(s *stream, before line.Key, frame buffered, lines int) (_ buffered, keptLines int) {
+	end := m.cutoff.key()
+	if end == nil {
+		return frame, lines
+	}
+	size := 0
+	for ; size < len(frame.data); size += lineBytes(frame.data[size:]) {
+		if key := line.KeyFromBytes(frame.data[size:]); m.config.Order.Before(end, &key) {
+			break
+		}
+		keptLines++
+	}
+	if 2*size >= len(frame.data) {
+		return frame, lines
+	}
+	s.done, s.watermark = false, *end
+	if m.config.Order.Before(end, &before) {
+		s.watermark = before
+	}
+	kept := buffered{data: slices.Clone(frame.data[:size]), held: size}
+	scratch.Free(frame.buffer)
+	return kept, keptLines
 }
 
 // unseen checks data, and returns the part that lies after the watermark.

@@ -171,6 +171,9 @@ func TestMergeEqualsSort(t *testing.T) {
 			if rng.IntN(2) == 0 && m.Revise(shard) && rng.IntN(2) == 0 { // a hedge, which wins
 				grant = *m.Grant(shard)
 			}
+			if rng.IntN(3) == 0 { // a shard that sizes its own frame
+				grant.Lines, grant.Bytes = grant.Lines+80, grant.Bytes+1<<20
+			}
 			f := shards[shard].answer(grant, config.Order, rng.IntN(80))
 			if excluding && rng.IntN(20) == 0 {
 				m.Exclude(shard) // and its frame arrives too late
@@ -351,6 +354,29 @@ func TestNewest500MovesFewLines(t *testing.T) {
 		if got.emitted != 501 || got.moved > 8000 || got.trips > 4 {
 			t.Errorf("%s: %+v", spread.name, got)
 		}
+	}
+}
+
+func TestAMergeHoldsAFewPagesHoweverMuchTheShardsSend(t *testing.T) {
+	const shards, limit, lineBytes = 200, 501, 200
+	config, memory, rng := Config{Shards: shards, Limit: limit}, &account{size: 1 << 30}, rand.New(rand.NewPCG(1, 2))
+	config.Start, config.End = whole(config.Order)
+	var m Merge
+	m.Reset(config, memory)
+	defer m.Close()
+	for _, shard := range m.Ask(nil) {
+		keys, grant := make([]line.Key, limit), *m.Grant(shard)
+		for i := range keys {
+			keys[i] = key(rng.Int64N(1e9), byte(shard), uint32(i))
+		}
+		grant.Lines, grant.Bytes = limit, 1<<20
+		all := fakeShard{sortKeys(keys, config.Order), func(line.Key) []byte { return make([]byte, lineBytes) }}
+		if _, err := m.Add(shard, received(all.answer(grant, config.Order, limit))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if pages, emitted := memory.used/(limit*lineBytes), len(drain(&m)); pages > 12 || emitted != limit {
+		t.Errorf("it held %d pages, and gave %d lines", pages, emitted)
 	}
 }
 

@@ -23,8 +23,8 @@ const broadAfterLines, broadAfterFullReplies = 10_000, 100
 // firstRoundPatience is how long second grants may wait for the last of the first replies, from the start of the scan.
 const firstRoundPatience = 100 * time.Millisecond
 
-// reachBytes bounds the first frames of shards that size their own. It is seldom
-// approached, so it is not reserved: what passes the credit overdraws the pool.
+// reachBytes bounds the first frames of shards that size their own, as they are sent. It is seldom approached,
+// so it is not reserved: what passes the credit overdraws the pool, as far as it can still be in the page.
 const reachBytes, maxShardReachBytes = 64 << 20, 1 << 20
 
 // From compressFromShards, lines are compressed. Each node then has few enough for that to cost it little.
@@ -103,12 +103,12 @@ func (s *scanner) Request(shard line.ShardID) msg.Request {
 	// A shard that is asked late has newer lines than the others had, so its own estimate would hold back too many.
 	revised := reaches && s.merge.Revise(shard)
 	r.Start, r.End, r.Lines, r.Bytes, r.Overdraw, r.Keep = g.Start, g.End, g.Lines, g.Bytes, g.Overdraw, g.Likely
-	r.Limit, r.Shards, r.LeastBytes, r.Horizon = 0, 0, g.LeastBytes, g.Horizon
+	r.Limit, r.Shards, r.ExpandedBytes, r.LeastBytes, r.Horizon = 0, 0, 0, g.LeastBytes, g.Horizon
 	if reaches && !revised {
 		r.Limit, r.Shards = s.reachLimit, s.call.Shards
 	}
 	if reaches {
-		r.Bytes = max(g.Bytes, min(reachBytes/s.call.Shards, maxShardReachBytes))
+		r.Bytes, r.ExpandedBytes = max(g.Bytes, min(reachBytes/s.call.Shards, maxShardReachBytes)), maxShardReachBytes
 	}
 	return r
 }

@@ -68,6 +68,9 @@ type scanJob struct {
 	reply   msg.Lines
 	lines   int
 	reach   *reach // or nil
+	// room is the bytes that the lines may take, and stretched says that it allows for their compression.
+	room      int
+	stretched bool
 	// slice is the total of the session's work and waits at which this round must reply.
 	slice    time.Duration
 	record   line.Record
@@ -79,7 +82,7 @@ var scanJobs = sync.Pool{New: func() any { return new(scanJob) }}
 // newScanJob goes on with the session's scan if it can.
 func newScanJob(m *msg.Scan, plan *segment.Plan, pause query.Pause, s *session) *scanJob {
 	j := scanJobs.Get().(*scanJob)
-	j.request, j.plan, j.session = m, plan, s
+	j.request, j.plan, j.session, j.room = m, plan, s, m.Bytes
 	j.slice = s.worked() + s.waited + min(sliceTime+3*s.worked(), maxSliceTime)
 	order := merge.Order(m.Descending)
 	if o := s.scan; o == nil || o.plan != m.Plan || o.order != order || o.at != m.Start || order.Before(&o.end, &m.End) {
@@ -177,7 +180,7 @@ func (j *scanJob) expected() int {
 	if j.reach != nil {
 		lines = max(lines, j.lines+j.lines/3) + 1
 	}
-	return min(lines-j.lines, 1+(j.request.Bytes-len(j.reply.Data))/lineBytes)
+	return min(lines-j.lines, 1+(j.room-len(j.reply.Data))/lineBytes)
 }
 
 // wanted returns how many of the lines that follow the one being added will probably be sent too.
@@ -216,7 +219,7 @@ func (j *scanJob) add(key line.Key) (full bool, err error) {
 		scan.stopBefore(key)
 		return true, nil
 	}
-	if len(data) > m.Bytes && (start > 0 || !m.Overdraw) {
+	if !j.fits(data) && (start > 0 || !m.Overdraw) {
 		j.reply.Data, j.reply.NextBytes = data[:start], len(data)-start
 		scan.stopBefore(key)
 		return true, nil
@@ -228,6 +231,15 @@ func (j *scanJob) add(key line.Key) (full bool, err error) {
 		return j.lines >= m.Limit, nil
 	}
 	return j.lines >= m.Lines, nil
+}
+
+// fits reports whether the credit has room for data. One batch may have most of a page, and its lines are much alike.
+// So the first time that they outgrow the credit, it is stretched by as much as they compress.
+func (j *scanJob) fits(data []byte) bool {
+	if m := j.request; len(data) > j.room && !j.stretched && m.Compress && m.ExpandedBytes > m.Bytes {
+		j.room, j.stretched = min(m.Bytes*len(data)/msg.CompressedBytes(data), m.ExpandedBytes), true
+	}
+	return len(data) <= j.room
 }
 
 func (j *scanJob) done() msg.Reply {

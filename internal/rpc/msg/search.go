@@ -168,6 +168,8 @@ type Scan struct {
 	Limit, Shards int
 	// Compress allows the reply to be Compressed.
 	Compress bool
+	// ExpandedBytes, if set, lets lines that compress well pass Bytes, up to this size. Bytes then bounds them roughly as they are sent.
+	ExpandedBytes int
 	// LeastBytes, if set, ends the reply at the first line after Horizon that would take it past this size.
 	LeastBytes int
 	Horizon    line.Key
@@ -192,6 +194,7 @@ func (m *Scan) Walk(c *pb.Codec) {
 	if m.LeastBytes > 0 {
 		pb.Key(c, 31, &m.Horizon)
 	}
+	pb.Uint(c, 32, &m.ExpandedBytes)
 }
 
 // Lines answers a Scan.

@@ -24,6 +24,14 @@ func (m *Lines) Compress() {
 	}
 }
 
+// CompressedBytes returns the size that Compress would give some lines.
+func CompressedBytes(data []byte) int {
+	lines := Lines{Data: append(scratch.Bytes(len(data))[:0], data...)}
+	defer scratch.Free(lines.Data)
+	lines.Compress()
+	return len(lines.Data)
+}
+
 // Expand undoes Compress, in a message that was received.
 func (m *Lines) Expand() error {
 	if !m.Compressed {

@@ -22,6 +22,18 @@ The goal was 15 minutes on 32 cores. Only the last run below had the machine to 
 
 Left to try: build the fault tool's program once, with each bug behind a knob; and find why `read/search` takes 1,700 CPU-seconds under the race detector.
 
+## Where the processors go, at 0.6.0
+
+CI had grown to 29 minutes again. We ran each stage once through `go test -exec`, with a wrapper that records a package's CPU time, its clusters' included. The machine was shared.
+
+| | CPU-seconds | the dearest packages |
+| --- | --- | --- |
+| under the race detector | 13,900 | `read/search` 1,630, `cluster/backup` 1,570, `server/gateway` 1,390, `storage/segment` 1,160 |
+| the plain tests | 7,500, without the real shippers' | `tools/fault` 1,730, `testing/upgrade` 1,290, `web` 580 |
+
+That is 11 minutes of 32 cores, before any test is compiled, and before the checks and the three minutes of pods, which run alone. We hoped for one waste that all clusters share, such as a slow start of the program, and found none.
+A start takes 0.2 CPU-seconds under the detector, and two backup tests' profile was the detector's own reads and writes, spread over all the code. So 15 minutes cannot be reached without testing less under the detector, and we left it.
+
 ## What the crowding showed
 
 | test | cause | change |

@@ -61,7 +61,9 @@ func BenchmarkShard(b *testing.B) {
 func benchmarkShard(b *testing.B, shape gen.Shape) {
 	s := openShard(b, shape)
 	s.teachValues(b)
+	var byClass classes
 	for _, job := range s.drawJobs(^*shardSeed, *shardWarm) {
+		byClass.of(job)
 		s.run(b, job)
 	}
 	s.checkPlainly(b)
@@ -83,6 +85,7 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 			s.append(b, batch)
 		}
 		besideCPU += runBeside()
+		class := byClass.of(job)
 		start, last := time.Now(), cpuTime()
 		if s.run(b, job) {
 			secondRounds++
@@ -92,9 +95,13 @@ func benchmarkShard(b *testing.B, shape gen.Shape) {
 			b.Logf("%v: %.200s", now-last, job.text)
 		}
 		byKind[job.kind] += now - last
+		byClass.spent[class] = append(byClass.spent[class], now-last)
 		spent, waited = append(spent, now-last), append(waited, time.Since(start))
 	}
 	runtime.ReadMemStats(&after)
+	if *shardOutage {
+		byClass.log(b, len(spent))
+	}
 	var total time.Duration
 	for _, d := range spent {
 		total += d

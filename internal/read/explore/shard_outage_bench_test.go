@@ -2,8 +2,11 @@ package explore_test
 
 import (
 	"flag"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/internal/demo/gen"
@@ -59,7 +62,7 @@ func (o *outageJobs) panel(rank int, now time.Time) shardJob {
 		o.panels[rank] = o.lines.Queries(uint64(rank)).Next(shardEnd.Add(-jobRange), shardEnd, kinds...).Filter.String()
 	}
 	job := newShardJob(o.panels[rank], now.Truncate(refresh).Add(refresh))
-	job.kind = "panel"
+	job.kind = "page"
 	if rank%3 == 0 {
 		return job
 	}
@@ -69,8 +72,37 @@ func (o *outageJobs) panel(rank int, now time.Time) shardJob {
 		Plan: job.plan, From: job.to - window, To: job.to,
 		By: []string{"", "level", "service"}[form.IntN(3)], Bytes: sum.FullLimits(0).FirstBytes / *fleetShards,
 	}
+	job.kind = "alert"
 	if rank%3 == 2 {
-		job.count.Step = window / jobSteps
+		job.kind, job.count.Step = "chart", window/jobSteps
 	}
 	return job
+}
+
+// classes sums the CPU of each kind of job, apart for the queries that have been asked before.
+type classes struct {
+	asked map[string]bool
+	spent map[string][]time.Duration
+}
+
+func (c *classes) of(job shardJob) string {
+	if c.asked == nil {
+		c.asked, c.spent = map[string]bool{}, map[string][]time.Duration{}
+	}
+	if c.asked[job.text] {
+		return job.kind + ", repeated"
+	}
+	c.asked[job.text] = true
+	return job.kind + ", first"
+}
+
+func (c *classes) log(b *testing.B, jobs int) {
+	for _, class := range slices.Sorted(maps.Keys(c.spent)) {
+		spent, total := slices.Sorted(slices.Values(c.spent[class])), time.Duration(0)
+		for _, d := range spent {
+			total += d
+		}
+		b.Logf("%-20s %4.1f%% of the jobs: mean %4d µs, median %4d, and %3d of the mean job", class, 100*float64(len(spent))/float64(jobs),
+			total.Microseconds()/int64(len(spent)), spent[len(spent)/2].Microseconds(), total.Microseconds()/int64(jobs))
+	}
 }

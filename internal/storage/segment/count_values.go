@@ -98,14 +98,14 @@ func (n *valueCounter) countTable(t table.Table, c table.Cursor, sets *rowset.Ar
 	}
 	m := tableValuesPool.Get().(*tableValues)
 	m.cursor, m.sets, m.lines = c, sets, lines
-	var earlier *rememberedValues
+	var earlier valueMemories
 	repeated := false
 	if found.Count() > min(fewRemembered, lines/rememberOneIn) {
 		earlier, repeated = n.plan.memo.takeUpValues(t.ID())
 	}
 	if !repeated {
 		m.add(n.count.Tallies, found)
-	} else if next := m.addRepeated(n.count.Tallies, found, earlier); next != nil {
+	} else if next := m.addRepeated(n.count.Tallies, found, earlier.nearest(n.count.Tallies, found, lines)); next != nil {
 		n.plan.memo.putValues(t.ID(), next)
 	}
 	m.cursor, m.sets = nil, nil

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -38,37 +39,80 @@ type numberCell struct {
 	lines  uint32
 }
 
-func (r *rememberedValues) bytes() int {
-	if r == nil {
-		return 0
+// valueMemories has the latest last. A page and an alert rule of one query ask for different
+// fields, or over ranges that begin far apart, so each has its own. The list is replaced, and never changed.
+type valueMemories []*rememberedValues
+
+const maxValueMemories = 6
+
+// nearest returns the memory that serves the tallies, and probably differs least from some rows. It may be nil.
+func (v valueMemories) nearest(tallies []*ValueTally, rows rowset.Frozen, lines int) (nearest *rememberedValues) {
+	least := math.MaxInt
+	for _, r := range v {
+		if !r.serves(tallies, lines) {
+			continue
+		}
+		if r.rows.SameCopy(rows) {
+			return r
+		}
+		if apart := r.distance(rows); apart <= least {
+			nearest, least = r, apart
+		}
 	}
-	bytes := r.rows.Bytes()
+	return nearest
+}
+
+// distance is the least number of rows that have come or gone.
+func (r *rememberedValues) distance(rows rowset.Frozen) int {
+	return max(r.rows.Count()-rows.Count(), rows.Count()-r.rows.Count())
+}
+
+// putValues remembers some tallies, in place of those that have no other field and about the same rows.
+func (m *memo) putValues(id table.ID, values *rememberedValues) {
+	m.change(id, func(e *memoEntry) {
+		kept := make(valueMemories, 0, len(e.values)+1)
+		for _, other := range e.values {
+			near := other.lines < values.lines || other.distance(values.rows) <= values.rows.Count()/4
+			if !(near && values.hasFieldsOf(other)) && m.mayKeep(other.rows, values.rows) {
+				kept = append(kept, other)
+			}
+		}
+		e.values = append(kept[max(0, len(kept)+1-maxValueMemories):], values)
+	})
+}
+
+func (r *rememberedValues) hasFieldsOf(other *rememberedValues) bool {
+	return !slices.ContainsFunc(other.fields, func(f rememberedField) bool { return r.cellsOf(f.numbering) == nil })
+}
+
+// bytes leaves out the rows.
+func (r *rememberedValues) bytes() (bytes int) {
 	for _, f := range r.fields {
 		bytes += 8 * (4 + len(f.cells))
 	}
 	return bytes
 }
 
-// cellsOf returns nil unless the field is remembered, with the tally's numbers.
-func (r *rememberedValues) cellsOf(t *ValueTally) []numberCell {
+// cellsOf returns nil unless the field is remembered, with that numbering.
+func (r *rememberedValues) cellsOf(numbering int) []numberCell {
 	for _, f := range r.fields {
-		if f.numbering == t.Numbering.ID() {
+		if f.numbering == numbering {
 			return f.cells
 		}
 	}
 	return nil
 }
 
-// serves reports whether r, which may be nil, has all the fields, for at most so many of the table's lines.
+// serves reports whether r has all the fields, for at most so many of the table's lines.
 func (r *rememberedValues) serves(tallies []*ValueTally, lines int) bool {
-	lacks := func(t *ValueTally) bool { return !t.Failed && r.cellsOf(t) == nil }
-	return r != nil && r.lines <= lines && !slices.ContainsFunc(tallies, lacks)
+	lacks := func(t *ValueTally) bool { return !t.Failed && r.cellsOf(t.Numbering.ID()) == nil }
+	return r.lines <= lines && !slices.ContainsFunc(tallies, lacks)
 }
 
 func (r *rememberedValues) addTo(tallies []*ValueTally) {
 	for _, t := range tallies {
 		t.reachAll()
-		for _, cell := range r.cellsOf(t) {
+		for _, cell := range r.cellsOf(t.Numbering.ID()) {
 			t.Lines[cell.number] += uint64(cell.lines)
 		}
 	}
@@ -96,10 +140,10 @@ func rememberValues(lines int, rows rowset.Frozen, tallies []*ValueTally) *remem
 	return r
 }
 
-// addRepeated is add for a table whose values the Plan has counted before. earlier may be nil.
-// It returns what to remember in place of that, or nil.
+// addRepeated is add for a table whose values the Plan has counted before. earlier is nil, or serves the tallies.
+// It returns what to remember, or nil.
 func (m *tableValues) addRepeated(tallies []*ValueTally, rows rowset.Frozen, earlier *rememberedValues) (next *rememberedValues) {
-	if earlier.serves(tallies, m.lines) && rows.SameCopy(earlier.rows) {
+	if earlier != nil && rows.SameCopy(earlier.rows) {
 		earlier.addTo(tallies)
 		return nil
 	}
@@ -121,7 +165,7 @@ func (m *tableValues) addRepeated(tallies []*ValueTally, rows rowset.Frozen, ear
 
 // difference returns the rows that have come and gone, unless it is better to count all the rows.
 func (m *tableValues) difference(tallies []*ValueTally, rows rowset.Frozen, earlier *rememberedValues) (came, gone rowset.Frozen, ok bool) {
-	if !earlier.serves(tallies, m.lines) || rows.Count() <= m.lines/rememberOneIn {
+	if earlier == nil || rows.Count() <= m.lines/rememberOneIn {
 		return came, gone, false
 	}
 	return rows.Since(earlier.rows, rows.Count()/2, m.sets, m.lines)

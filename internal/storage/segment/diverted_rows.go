@@ -63,11 +63,9 @@ func (m *memo) dividedOf(id table.ID) *dividedRows {
 }
 
 func (m *memo) putDivided(id table.ID, d *dividedRows) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if e := m.tables[id].entry; e != nil && e.holds(d.found) {
-		before := e.bytes()
-		e.divided = d
-		m.growWithinBound(e.bytes() - before)
-	}
+	m.change(id, func(e *memoEntry) {
+		if e.holds(d.found) {
+			e.divided = d
+		}
+	})
 }

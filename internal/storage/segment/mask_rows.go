@@ -121,11 +121,9 @@ func (m *memo) unmaskedOf(id table.ID, rows rowset.Frozen) *unmaskedRows {
 }
 
 func (m *memo) putUnmasked(id table.ID, rows rowset.Frozen, left *unmaskedRows) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if e := m.tables[id].entry; e != nil && e.exact.SameCopy(rows) {
-		before := e.bytes()
-		e.unmasked, e.divided = left, nil
-		m.growWithinBound(e.bytes() - before)
-	}
+	m.change(id, func(e *memoEntry) {
+		if e.exact.SameCopy(rows) {
+			e.unmasked, e.divided = left, nil
+		}
+	})
 }

@@ -34,11 +34,14 @@ const maxMemoBytes, memoSlotBytes, memoEntryBytes = 3 << 20, 64, 416
 // While the memos of an account take under roomyAccountBytes together, one may therefore have a day of any query.
 const maxLongMemoBytes, roomyAccountBytes = 32 << 20, 48 << 20
 
-func (m *memo) isOverfull() bool {
+// maxVariedBytes holds half an hour of a query that most lines match, counted in a dozen ways.
+const maxVariedBytes = 8 << 20
+
+func (m *memo) bound() int64 {
 	if m.account != nil && m.account.Load() <= roomyAccountBytes {
-		return m.bytes.Load() > maxLongMemoBytes
+		return maxLongMemoBytes
 	}
-	return m.bytes.Load() > maxMemoBytes
+	return maxMemoBytes
 }
 
 // grow notes a change in the memo's size. The caller holds mu.
@@ -67,9 +70,9 @@ func (s memoSlot) bytes() int64 {
 
 type memoEntry struct {
 	findings
-	// counted is set once the table's values have been counted. values is nil until they have been again.
+	// counted is set once the table's values have been counted. values is empty until they have been again.
 	counted bool
-	values  *rememberedValues
+	values  valueMemories
 	// scanned and firstLines are the same for a scan.
 	scanned    bool
 	firstLines *rememberedLines
@@ -77,8 +80,8 @@ type memoEntry struct {
 	unmasked *unmaskedRows
 	// divided is nil, or of matches that lie partly in diverted batches.
 	divided *dividedRows
-	// tallied may be of earlier matches.
-	tallied storedTallies
+	// tallies, like values, may be of earlier matches.
+	tallies storedTallies
 }
 
 // holds reports whether some rows are the very copy that the entry has of its exact matches, or of those that are counted.
@@ -87,9 +90,20 @@ func (e *memoEntry) holds(rows rowset.Frozen) bool {
 }
 
 func (e *memoEntry) bytes() int64 {
-	bytes := e.values.bytes() + e.firstLines.bytes() + e.unmasked.size() + e.divided.size() + e.tallied.bytes()
-	if !e.holds(e.tallied.rows) {
-		bytes += e.tallied.rows.Bytes()
+	bytes := e.firstLines.bytes() + e.unmasked.size() + e.divided.size()
+	var last rowset.Frozen
+	addRows := func(rows *rowset.Frozen) { // The counts that share a copy mostly follow each other.
+		if !e.holds(*rows) && !rows.SameCopy(last) {
+			bytes, last = bytes+rows.Bytes(), *rows
+		}
+	}
+	for _, t := range e.tallies {
+		bytes += t.bytes()
+		addRows(&t.rows)
+	}
+	for _, v := range e.values {
+		bytes += v.bytes()
+		addRows(&v.rows)
 	}
 	return e.findings.bytes() + int64(bytes)
 }
@@ -196,7 +210,7 @@ func (m *memo) put(id table.ID, found findings) {
 }
 
 // takeUpValues begins a count of a table's values. It returns what is remembered of those, and whether this count is not the first.
-func (m *memo) takeUpValues(id table.ID) (earlier *rememberedValues, repeated bool) {
+func (m *memo) takeUpValues(id table.ID) (earlier valueMemories, repeated bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	e := m.tables[id].entry
@@ -207,14 +221,21 @@ func (m *memo) takeUpValues(id table.ID) (earlier *rememberedValues, repeated bo
 	return e.values, repeated
 }
 
-func (m *memo) putValues(id table.ID, values *rememberedValues) {
+// change edits a table's entry, if it has one, and keeps the account of its bytes.
+func (m *memo) change(id table.ID, edit func(*memoEntry)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if e := m.tables[id].entry; e != nil {
-		more := values.bytes() - e.values.bytes()
-		e.values = values
-		m.growWithinBound(int64(more))
+		before := e.bytes()
+		edit(e)
+		m.growWithinBound(e.bytes() - before)
 	}
+}
+
+// mayKeep reports whether a count of some rows may stay beside a new one. Other rows than
+// the new one's must not displace matches, which may have cost far more. The caller holds mu.
+func (m *memo) mayKeep(rows, latest rowset.Frozen) bool {
+	return rows.SameCopy(latest) || m.bytes.Load() <= min(m.bound()*3/4, maxVariedBytes)
 }
 
 // takeUpLines is takeUpValues for a scan.
@@ -246,7 +267,7 @@ func (m *memo) putLines(id table.ID, lines *rememberedLines) {
 // growWithinBound is grow, and then drops what does not fit.
 func (m *memo) growWithinBound(bytes int64) {
 	m.grow(bytes)
-	for m.isOverfull() && len(m.tables) > 1 {
+	for m.bytes.Load() > m.bound() && len(m.tables) > 1 {
 		m.dropOlderHalf()
 	}
 }

@@ -15,10 +15,10 @@ import (
 const fewForDifference, mostChangedOneIn = 1024, 4
 
 // cellsByDifference returns the cells of all the counter's matches, if those of nearly the same rows are known. It reports whether they are.
-func (n *counter) cellsByDifference(c table.Cursor, sets *rowset.Arena, earlier *storedTallies, key tallyKey, column int) (_ []cell, ok bool) {
-	stored, ok := earlier.find(key)
+// earlier may be nil.
+func (n *counter) cellsByDifference(c table.Cursor, sets *rowset.Arena, earlier *storedTally, column int) (_ []cell, ok bool) {
 	lines, count := int(n.table.Info().Lines), n.found.Count()
-	if !ok || stored.column != column || earlier.lines > lines || count < fewForDifference || len(stored.cells) > count/mostChangedOneIn {
+	if earlier == nil || earlier.column != column || earlier.lines > lines || count < fewForDifference || len(earlier.cells) > count/mostChangedOneIn {
 		return nil, false
 	}
 	came, gone, ok := n.found.Since(earlier.rows, count/mostChangedOneIn, sets, lines)
@@ -29,14 +29,14 @@ func (n *counter) cellsByDifference(c table.Cursor, sets *rowset.Arena, earlier 
 		if rows.Count() == 0 {
 			return nil
 		}
-		steps, listed := c.Steps(span, key.step, key.phase), rows.Listed()
+		steps, listed := c.Steps(span, earlier.step, earlier.phase), rows.Listed()
 		if lister := listerOf(c, len(listed), lines); lister != nil && column != noColumn && isInSections(c, column, listed) {
 			return tallySections(c, lister, listed, steps, column)
 		}
 		defer sets.Release(sets.Mark())
 		return tally(c, sets, rows.Thaw(sets, lines), rows.Count(), steps, column)
 	}
-	return changedCells(stored.cells, cellsOf(came, n.span), cellsOf(gone, earlier.span)), true
+	return changedCells(earlier.cells, cellsOf(came, n.span), cellsOf(gone, earlier.span)), true
 }
 
 // changedCells returns some cells with the lines of others added and taken away, in order of code.

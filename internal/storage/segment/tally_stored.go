@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/shardlight/shardlight/internal/storage/segment/rowset"
@@ -15,72 +14,76 @@ type tallyKey struct {
 	phase int64
 }
 
-// storedTally is the cells of one way to count, and the column that their codes are of.
+// storedTally is the cells of one way to count one copy of a table's matches. It is immutable.
+// Each way has its own rows, since a page and a chart of one query are asked at different moments, and over different ranges.
 type storedTally struct {
 	tallyKey
+	// The rows are among the table's first lines, and lie in the span.
+	rows  rowset.Frozen
+	lines int
+	span  table.Span
+	// column is the one that the cells' codes are of.
 	column int
 	cells  []cell
-}
-
-// A Plan remembers the last maxStoredTallies ways to count a table, unless one has over maxStoredCells.
-const maxStoredTallies, maxStoredCells, cellBytes = 8, 16 << 10, 16
-
-// storedTallies are of all the rows in one copy of a table's matches. A copy of them may be changed, but not what it points to.
-type storedTallies struct {
-	// The rows are among the table's first lines, and lie in the span.
-	rows    rowset.Frozen
-	lines   int
-	span    table.Span
-	tallies []storedTally
+	// streams is nil unless this count had to tally the rows' streams.
 	streams []table.StreamCount
 }
 
-func (s *storedTallies) bytes() int {
-	bytes := 8 * len(s.streams)
-	for _, t := range s.tallies {
-		bytes += cellBytes * (4 + len(t.cells))
-	}
-	return bytes
-}
+// A Plan remembers the last maxStoredTallies ways to count a table, unless one has over maxStoredCells.
+const maxStoredTallies, maxStoredCells, cellBytes = 12, 16 << 10, 16
 
-func (s *storedTallies) find(key tallyKey) (storedTally, bool) {
-	for _, stored := range s.tallies {
+// bytes leaves out the rows.
+func (s *storedTally) bytes() int { return cellBytes*(12+len(s.cells)) + 8*len(s.streams) }
+
+// storedTallies has the latest last. The list is replaced, and never changed.
+type storedTallies []*storedTally
+
+// find returns nil if there is no such tally.
+func (s storedTallies) find(key tallyKey) *storedTally {
+	for _, stored := range s {
 		if stored.tallyKey == key {
-			return stored, true
+			return stored
 		}
 	}
-	return storedTally{}, false
+	return nil
 }
 
-// storedTallies returns what is remembered of the very copy that the counter has of its matches, and what of an earlier copy.
-func (n *counter) storedTallies() (known, earlier storedTallies) {
-	m := n.plan.memo
+// streamsOf returns nil unless the streams of that very copy have been tallied.
+func (s storedTallies) streamsOf(rows rowset.Frozen) []table.StreamCount {
+	for _, stored := range s {
+		if stored.streams != nil && stored.rows.SameCopy(rows) {
+			return stored.streams
+		}
+	}
+	return nil
+}
+
+func (m *memo) talliesOf(id table.ID) storedTallies {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if e := m.tables[n.table.ID()].entry; e != nil {
-		earlier = e.tallied
+	if e := m.tables[id].entry; e != nil {
+		return e.tallies
 	}
-	if earlier.rows.SameCopy(n.found) {
-		return earlier, storedTallies{}
-	}
-	return storedTallies{rows: n.found, lines: int(n.table.Info().Lines), span: n.span}, earlier
+	return nil
 }
 
-// putTally adds a tally to others, and remembers them.
-func (m *memo) putTally(id table.ID, known storedTallies, key tallyKey, column int, cells []cell) {
+// putTally remembers a tally of all the counter's matches, in place of the earlier one of that way.
+func (n *counter) putTally(key tallyKey, column int, cells []cell, streams []table.StreamCount) {
 	if len(cells) > maxStoredCells {
 		return
 	}
 	key.by = strings.Clone(key.by)
-	kept := known.tallies[max(0, len(known.tallies)+1-maxStoredTallies):]
-	known.tallies = append(slices.Clip(kept), storedTally{key, column, cells})
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if e := m.tables[id].entry; e != nil {
-		before := e.bytes()
-		e.tallied = known
-		m.growWithinBound(e.bytes() - before)
-	}
+	stored := &storedTally{key, n.found, int(n.table.Info().Lines), n.span, column, cells, streams}
+	m := n.plan.memo
+	m.change(n.table.ID(), func(e *memoEntry) {
+		kept := make(storedTallies, 0, len(e.tallies)+1)
+		for _, other := range e.tallies {
+			if other.tallyKey != key && m.mayKeep(other.rows, n.found) {
+				kept = append(kept, other)
+			}
+		}
+		e.tallies = append(kept[max(0, len(kept)+1-maxStoredTallies):], stored)
+	})
 }
 
 // cellsOf returns the cells of some of the counter's matches. The caller must not change them.
@@ -89,40 +92,48 @@ func (n *counter) cellsOf(c table.Cursor, sets *rowset.Arena, rows rowset.Set, k
 	if count == 0 {
 		return nil
 	}
-	var known, earlier storedTallies
+	var known storedTallies
 	whole := count == n.found.Count()
 	if whole {
-		known, earlier = n.storedTallies()
+		known = n.plan.memo.talliesOf(n.table.ID())
 	}
-	if stored, ok := known.find(key); ok && stored.column == column {
+	stored := known.find(key)
+	if stored != nil && stored.column == column && stored.rows.SameCopy(n.found) {
 		return stored.cells
 	}
-	cells, moved := n.cellsByDifference(c, sets, &earlier, key, column)
+	var newStreams []table.StreamCount
+	cells, moved := n.cellsByDifference(c, sets, stored, column)
 	switch streams, ok := c.(table.Streams); {
 	case moved:
 	case ok && key.step == 0 && column != noColumn && streams.ByStream(column):
-		if known.streams == nil {
-			known.streams = streams.TallyStreams(rows)
+		counts := known.streamsOf(n.found)
+		if counts == nil {
+			counts = streams.TallyStreams(rows)
+			newStreams = counts
 		}
-		cells = cellsOfStreams(streams, column, c.Columns()[column].Entries, known.streams)
+		cells = cellsOfStreams(streams, column, c.Columns()[column].Entries, counts)
 	default:
 		cells = tally(c, sets, rows, count, c.Steps(n.span, key.step, key.phase), column)
 	}
 	if whole {
-		n.plan.memo.putTally(n.table.ID(), known, key, column, cells)
+		n.putTally(key, column, cells, newStreams)
 	}
 	return cells
 }
 
 // tallyFrozen tallies all the counter's matches, if those need not be thawed for it. It reports whether that is so.
-// It is if the tally is remembered, or if they are a short list, and all have a value in the key's column.
+// It is if only their number is wanted, or the tally is remembered, or they are a short list, and all have a value in the key's column.
 func (n *counter) tallyFrozen(c table.Cursor, key tallyKey) bool {
-	known, earlier := n.storedTallies()
-	if stored, ok := known.find(key); ok {
+	if key == (tallyKey{}) {
+		n.column, n.cells = noColumn, []cell{{lines: uint32(n.found.Count())}}
+		return true
+	}
+	stored := n.plan.memo.talliesOf(n.table.ID()).find(key)
+	if stored != nil && stored.rows.SameCopy(n.found) {
 		n.column, n.cells = stored.column, stored.cells
 		return true
 	}
-	if _, ok := earlier.find(key); ok && n.found.Count() >= fewForDifference {
+	if stored != nil && n.found.Count() >= fewForDifference {
 		return false
 	}
 	rows := n.found.Listed()
@@ -135,7 +146,7 @@ func (n *counter) tallyFrozen(c table.Cursor, key tallyKey) bool {
 		return false
 	}
 	n.column, n.cells = column, tallySections(c, lister, rows, c.Steps(n.span, key.step, key.phase), column)
-	n.plan.memo.putTally(n.table.ID(), known, key, column, n.cells)
+	n.putTally(key, column, n.cells, nil)
 	return true
 }
 

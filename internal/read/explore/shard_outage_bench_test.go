@@ -42,11 +42,12 @@ func (o *outageJobs) next(now time.Time) (job shardJob) {
 		job.kind = "link"
 	case odds < 65:
 		steps := &o.narrowing[o.random.IntN(len(o.narrowing))]
+		kind := "narrowed"
 		if len(*steps) == 0 {
-			*steps = o.queries.Narrowing(from, shardEnd)
+			*steps, kind = o.queries.Narrowing(from, shardEnd), "opening"
 		}
 		job, *steps = newShardJob((*steps)[0].String(), now), (*steps)[1:]
-		job.kind = "narrowing"
+		job.kind = kind
 	default:
 		job = newShardJob(o.queries.Next(from, shardEnd).Filter.String(), now)
 		job.kind = "plain"

@@ -17,7 +17,7 @@ const (
 	rememberOneIn = 2048
 	// Rows that have not changed need no difference, so any more than fewRemembered are remembered.
 	fewRemembered = 32
-	// A difference of more rows than this is worth a new memory.
+	// In a table that grows, only a difference of more rows than this is worth a new memory. Any other's rows will probably come again.
 	maxDifference = 512
 )
 
@@ -148,7 +148,7 @@ func (m *tableValues) addRepeated(tallies []*ValueTally, rows rowset.Frozen, ear
 		return nil
 	}
 	came, gone, ok := m.difference(tallies, rows, earlier)
-	if ok && came.Count()+gone.Count() <= maxDifference {
+	if ok && earlier.lines < m.lines && came.Count()+gone.Count() <= maxDifference {
 		m.addDifference(tallies, earlier, came, gone)
 		return nil
 	}

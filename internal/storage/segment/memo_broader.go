@@ -51,16 +51,8 @@ func (p *Plan) StartFromBroader(find func(filterKey string) *Plan) {
 	}
 }
 
-// isCostly reports whether a node's matches are worth taking from another plan.
-func (n *node) isCostly() bool {
-	words := 0
-	for _, child := range n.children {
-		if child.cost == costWord {
-			words++
-		}
-	}
-	return n.cost >= costPhrase || words >= 2
-}
+// isCostly reports whether a node's matches are worth taking from another plan. Those of a level or a service are at hand anyway.
+func (n *node) isCostly() bool { return n.cost >= costWord }
 
 // searchBroader is search, if a broader plan has the table's matches in the span. It reports whether that is so.
 func (p *Plan) searchBroader(t table.Table, c table.Cursor, sets *rowset.Arena, span table.Span) (_ rowset.Set, covered table.Span, ok bool) {

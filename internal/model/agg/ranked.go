@@ -1,6 +1,7 @@
 package agg
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -24,14 +25,20 @@ type Ranked struct {
 	settled, bytes int
 	// bound is empty until a line has been left out.
 	bound string
-	// From is the shard of the lines that are merged next.
-	From line.ShardID
+	// From is where the lines lie that are merged next.
+	From Holder
 }
 
-// RankedLine is a line and its place, which ends with its ID.
-type RankedLine struct {
-	Place   string
+// Holder is a shard, and its cluster's place among those that are read, by name.
+type Holder struct {
 	Shard   line.ShardID
+	Cluster int
+}
+
+// RankedLine is a line and its place, which ends with its ID. Lines of several clusters may share a place, and a state then has all of them or none.
+type RankedLine struct {
+	Place string
+	Holder
 	encoded string
 }
 
@@ -84,10 +91,11 @@ func (r *Ranked) settle() {
 	if r.settled == len(r.lines) {
 		return
 	}
-	slices.SortFunc(r.lines, func(a, b RankedLine) int { return strings.Compare(a.Place, b.Place) })
+	slices.SortFunc(r.lines, func(a, b RankedLine) int { return cmp.Or(strings.Compare(a.Place, b.Place), a.Cluster-b.Cluster) })
 	r.bytes = 0
 	for i, l := range r.lines {
-		if r.Beyond(l.Place) || i == r.most.Lines || i > 0 && r.bytes+l.size() > r.most.Bytes {
+		lacksRoom := i >= r.most.Lines || i > 0 && r.bytes+l.size() > r.most.Bytes
+		if r.Beyond(l.Place) || lacksRoom && (i == 0 || l.Place != r.lines[i-1].Place) {
 			r.LeaveOut(l.Place)
 			r.lines = slices.Delete(r.lines, i, len(r.lines))
 			break
@@ -144,7 +152,7 @@ func (r *Ranked) Merge(encoded []byte) error {
 		if r.Beyond(scan.String(place)) {
 			break
 		}
-		r.add(RankedLine{Place: string(place), Shard: r.From, encoded: string(body)})
+		r.add(RankedLine{Place: string(place), Holder: r.From, encoded: string(body)})
 	}
 	return err
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/shardlight/shardlight/internal/read/search"
 )
 
-// serveContext serves /api/v1/context, as up to three pages of a search.
+// serveContext serves /api/v1/context, as up to three pages of a search. Each cluster may have a line with the given key.
 func serveContext(c *search.Call) error {
 	q, queryErr := c.PlanWithNoRange("a line's context")
 	key, keyErr := parseKey(c)
@@ -28,7 +28,7 @@ func serveContext(c *search.Call) error {
 	c.To = min(key.Time, math.MaxInt64-1-int64(window)) + int64(window) + 1 // A range leaves its end out, and a window does not.
 	pages := []search.Page{
 		{Plan: q, Limit: int64(before), Start: key, End: line.FirstKey(c.From), Order: merge.Descending, Reverse: true},
-		{Plan: q, Limit: 1, Start: merge.Ascending.Previous(key), End: merge.Descending.Previous(key)},
+		{Plan: q, Limit: int64(1 + c.Remotes()), Start: merge.Ascending.Previous(key), End: merge.Descending.Previous(key)},
 		{Plan: q, Limit: int64(after), Start: key, End: line.FirstKey(c.To)},
 	}
 	pages = slices.DeleteFunc(pages, func(p search.Page) bool { return p.Limit == 0 })
@@ -41,7 +41,7 @@ func serveContext(c *search.Call) error {
 	}
 
 	var lines int64
-	missing := make([]string, c.Shards)
+	missing := make([]string, c.Sources())
 	for _, outcome := range outcomes {
 		lines += outcome.Lines
 		for shard, standing := range outcome.Shards {

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/shardlight/shardlight/internal/model/agg"
@@ -17,7 +16,7 @@ func searchSorted(c *Call, plan *query.Plan) error {
 			return errors.New("a query with sort takes no " + name + ": for more lines or fewer, end it with a stage such as | limit 100")
 		}
 	}
-	if err := cmp.Or(c.refuseRemotes("a query with sort"), c.Range()); err != nil {
+	if err := c.Range(); err != nil {
 		return err
 	}
 	plan, err := c.resolve(plan)
@@ -25,11 +24,19 @@ func searchSorted(c *Call, plan *query.Plan) error {
 		return err
 	}
 	var renderer serve.Renderer
-	var text []byte
+	var text, labelled []byte
+	datasets, clusters := c.Datasets, c.clusterNames()
 	more, missing, err := c.sums().Sorted(plan, func(from *agg.RankedLine, l *line.Line) error {
 		c.matched++
-		text = renderer.Append(text[:0], from.Shard, c.Datasets.NameOf(from.Dataset()), l.ID, &l.Record)
-		return c.writeLine(text)
+		if datasets.NameOf(from.Dataset()) == "" { // Only a remote has it.
+			datasets = line.ListDatasets(c.datasetsRead()...)
+		}
+		text = renderer.Append(text[:0], from.Shard, datasets.NameOf(from.Dataset()), l.ID, &l.Record)
+		if clusters == nil {
+			return c.writeLine(text)
+		}
+		labelled = serve.AppendInCluster(labelled[:0], text, clusters[from.Cluster])
+		return c.writeLine(labelled)
 	})
 	if err != nil {
 		return err

@@ -21,7 +21,7 @@ import (
 
 // spansClusters lists the calls that agree with one cluster that holds all the lines. Any other refuses a remote.
 var spansClusters = map[string]bool{
-	"search": true, "count": true, "overview": true, "fields": true, "stats": true, "patterns": true, scrapeName: true, alertName: true,
+	"search": true, "count": true, "overview": true, "fields": true, "stats": true, "patterns": true, "context": true, scrapeName: true, alertName: true,
 }
 
 // span is the clusters that a call has chosen.
@@ -102,15 +102,26 @@ func (c *Call) sourceOf(m api.Missing) (line.ShardID, bool) {
 
 // addRemotes tells a merge of the call's remotes.
 func (c *Call) addRemotes(config *merge.Config) {
+	config.Remotes, config.RemotesBefore = c.Remotes(), c.remotesBefore()
+}
+
+// remotesBefore counts the remotes whose names come before this cluster's.
+func (c *Call) remotesBefore() (n int) {
+	for n < c.Remotes() && c.span.Remotes[n].Name < c.span.Self {
+		n++
+	}
+	return n
+}
+
+// clusterNames returns this cluster's and the remotes', in order, or nil if the call has no parameter cluster.
+func (c *Call) clusterNames() (names []string) {
 	if c.span == nil {
-		return
+		return nil
 	}
-	config.Remotes = len(c.span.Remotes)
 	for _, r := range c.span.Remotes {
-		if r.Name < c.span.Self {
-			config.RemotesBefore++
-		}
+		names = append(names, r.Name)
 	}
+	return slices.Insert(names, c.remotesBefore(), c.span.Self)
 }
 
 // subject is the part of a CursorSubject that says what is read.

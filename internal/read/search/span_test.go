@@ -218,3 +218,25 @@ func TestPatternsSpanClusters(t *testing.T) {
 		}
 	}
 }
+
+func TestSortedLinesSpanClusters(t *testing.T) {
+	t.Parallel()
+	for _, message := range []string{"shipped three times", strings.Repeat("x", 400<<10)} { // The long lines take several rounds.
+		all := newThreeClusters(t, rigConfig{shards: 2})
+		want := all.sameEverywhere(20, message)
+		for _, limit := range []int{1, 2, 100, 200} {
+			got, s := all.eu.search("q", fmt.Sprint("* | sort by time | limit ", limit))
+			if !slices.Equal(withClusters(got), want[:min(limit, len(want))]) || s.Status != api.Complete || s.More != (limit < len(want)) {
+				t.Fatalf("the first %d lines are %v: %+v", limit, withClusters(got), s)
+			}
+			for i, l := range got {
+				if l.Shard != i/3%2 || l.Dataset != line.DefaultDataset {
+					t.Fatalf("line %d is of shard %d and the dataset %q", i, l.Shard, l.Dataset)
+				}
+			}
+		}
+		if got, _ := all.eu.search("q", "* | sort by shardlight_cluster desc | limit 41", "cluster", "ap,us"); len(got) != 41 || got[39].Cluster != "us" || got[40].Cluster != "ap" {
+			t.Errorf("sorted by cluster, the lines are %v", withClusters(got))
+		}
+	}
+}

@@ -175,9 +175,6 @@ func (c *Call) gather(values *query.Members, sub *query.Plan) error {
 }
 
 func (c innerCall) gatherFromLines(sub *query.Plan, add func(value string) error) (missing func(line.ShardID) string, err error) {
-	if err := c.refuseRemotes("a subquery with limit"); err != nil {
-		return nil, err
-	}
 	_, missing, err = c.sums().Sorted(sub, func(_ *agg.RankedLine, l *line.Line) error {
 		if value, ok := query.ValueOf(&l.Record, sub.OnlyField()); ok {
 			return add(value)

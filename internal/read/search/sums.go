@@ -20,7 +20,7 @@ func (s *Service) newSums(pagerBytes int) *sum.Gateway {
 func (c *Call) sums() *sum.Call {
 	return &sum.Call{
 		Host: sumHost{c}, Gateway: c.service.sums, Context: c.ctx,
-		Sources: c.Sources(), Remotes: c.Remotes(), From: c.From, To: c.To, Budget: c.Budget, Unwatched: c.name == alertName,
+		Sources: c.Sources(), Remotes: c.Remotes(), RemotesBefore: c.remotesBefore(), From: c.From, To: c.To, Budget: c.Budget, Unwatched: c.name == alertName,
 	}
 }
 

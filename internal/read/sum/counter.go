@@ -117,6 +117,10 @@ func (n *counter) Request(shard line.ShardID) msg.Request {
 	if n.limits.paged {
 		r.Page.Bytes = min(firstCountBytes/n.call.shareOf(shard), maxPageBytes)
 	}
+	if n.limits.remotePlan != "" && n.call.isRemote(shard) {
+		r = new(*r)
+		r.Plan = n.limits.remotePlan
+	}
 	return r
 }
 

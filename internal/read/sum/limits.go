@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/shardlight/shardlight/internal/model/query"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -49,6 +50,8 @@ type Limits struct {
 	takesCut bool
 	// only, if set, lists the values of a count that begins as a recount.
 	only []string
+	// remotePlan, if set, takes the place of the request's for the remotes.
+	remotePlan query.Encoded
 	// prepaid is the memory that has been taken for the replies.
 	prepaid int
 }

@@ -80,6 +80,13 @@ func (s *sorting) round() (*pass, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A remote may well have all the lines, and a second round is dear.
+	whole := s.plan.Lines()
+	whole.Ranking = &query.Ranking{Lines: s.left, Bytes: s.memory.bytes / (c.Remotes + 1), After: s.ask.After}
+	forRemotes, err := whole.Encode()
+	if err != nil {
+		return nil, err
+	}
 	stats, err := agg.NewPlan(s.plan)
 	if err != nil {
 		return nil, err
@@ -87,8 +94,13 @@ func (s *sorting) round() (*pass, error) {
 	merged := agg.NewRanked(query.Ranking{Lines: s.left, Bytes: min(s.memory.bytes, s.mostBytes)})
 	merge := func(n *counter) error {
 		err := n.eachPart(func(part countPart) error {
-			merged.From = part.shard
-			return stats.EachCell(part.states, func(cell agg.EncodedCell) error { return agg.States{merged}.Merge(cell.States) })
+			return stats.EachCell(part.states, func(cell agg.EncodedCell) error {
+				merged.From = agg.Holder{Shard: part.shard, Cluster: c.clusterOf(part.shard)}
+				if c.isRemote(part.shard) { // It sends its CellsByShard.
+					merged.From.Shard = line.ShardID(cell.Step)
+				}
+				return agg.States{merged}.Merge(cell.States)
+			})
 		})
 		merged.Lines() // That drops those for which there is no room.
 		s.memory.force(max(merged.Bytes(), firstCountBytes))
@@ -96,7 +108,7 @@ func (s *sorting) round() (*pass, error) {
 	}
 	return &pass{
 		request: msg.Count{Plan: encoded, From: c.From, To: c.To, Aggregate: msg.CountStates, Page: msg.CellPage{To: agg.LastPlace, Bytes: math.MaxInt32}},
-		limits:  Limits{noRecount: true, prepaid: s.memory.bytes},
+		limits:  Limits{noRecount: true, prepaid: s.memory.bytes, remotePlan: forRemotes},
 		take:    merge,
 		then:    func(outcome) (*pass, error) { return s.conclude(stats, merged) },
 	}, nil
@@ -105,6 +117,9 @@ func (s *sorting) round() (*pass, error) {
 // emitRound emits a round's lines, and names the next round if one is needed and there is time for it.
 func (s *sorting) emitRound(_ *agg.Plan, merged *agg.Ranked) (*pass, error) {
 	lines, more := merged.Lines()
+	if len(lines) > s.left {
+		lines, more = lines[:s.left], true
+	}
 	for i := range lines {
 		l, err := lines[i].Decode()
 		if err == nil {

@@ -37,6 +37,8 @@ type Call struct {
 	Context context.Context
 	// Sources is how many there are. They are numbered from 0, as shards are. The last Remotes of them are other clusters.
 	Sources, Remotes int
+	// RemotesBefore is as in a merge.Config.
+	RemotesBefore int
 	// From and To are the times searched.
 	From, To int64
 	Budget   scatter.Budget
@@ -85,6 +87,18 @@ const ReasonOverdue = "the deadline came before the counts had been summed and s
 var ErrOverdue = errors.New(ReasonOverdue)
 
 func (c *Call) isRemote(source line.ShardID) bool { return int(source) >= c.Sources-c.Remotes }
+
+// clusterOf returns the place of a source's cluster among the call's, by name. This cluster has a place even if it is not read.
+func (c *Call) clusterOf(source line.ShardID) int {
+	remote := int(source) - (c.Sources - c.Remotes)
+	switch {
+	case remote < 0:
+		return c.RemotesBefore
+	case remote < c.RemotesBefore:
+		return remote
+	}
+	return remote + 1
+}
 
 // shareOf returns among how many a credit is divided, for one source. A remote has many shards' lines, and a second round is dear.
 func (c *Call) shareOf(source line.ShardID) int {

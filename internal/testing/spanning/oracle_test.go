@@ -24,9 +24,6 @@ var (
 	lineCount = flag.Int("lines", 6000, "how many in the two clusters together")
 )
 
-// unspanned are the kinds of read that may refuse another cluster.
-var unspanned = []string{"sorted"}
-
 type world struct {
 	eu, us, both *clustertest.Cluster
 }
@@ -52,7 +49,7 @@ func TestTwoClustersAnswerAsOneThatHasAllTheirLines(t *testing.T) {
 				}
 			}
 			t.Log(answered, "answers agree")
-			if answered <= *questions/2 && !slices.Contains(unspanned, k.name) {
+			if answered <= *questions/2 {
 				t.Errorf("only %d of %d questions had an answer", answered, *questions)
 			}
 		})
@@ -93,7 +90,7 @@ func (w world) compare(t *testing.T, k kind, gateway, clusters string, form url.
 	whole := rewritten(form, scope, narrowed, "SELECTOR", selector, originField, "origin")
 	for page := range pages {
 		got, want := askUntilComplete(t, gateway, k.path, spanning), askUntilComplete(t, w.both.URL(), k.path, whole)
-		if got.code == http.StatusBadRequest && (want.code == got.code || slices.Contains(unspanned, k.name) && bytes.Contains(got.body, []byte("cluster"))) {
+		if got.code == http.StatusBadRequest && want.code == got.code {
 			return false
 		}
 		if narrowed != "" {
@@ -219,6 +216,10 @@ func flawInVerdict(r reply) string {
 			return fmt.Sprintf("a line of %s has the cluster %q", l.Fields["origin"], l.Cluster)
 		}
 	}
+	return flawInClusters(r)
+}
+
+func flawInClusters(r reply) string {
 	for _, s := range r.summaries {
 		var said []string
 		for _, c := range s.Clusters {

@@ -145,7 +145,7 @@ var kinds = []kind{
 		return d.form(d.filter()+d.lineStages()+d.stats(), "step", pick(d, "", "", "15m"), "compare", pick(d, "", "", "", "20m"))
 	}},
 	{"subquery", "/api/v1/stats", func(d drawer) url.Values {
-		inner := d.filter() + pick(d, " level:error | fields host", " | stats count() as c by host | where c:<5 | fields host")
+		inner := d.filter() + pick(d, " level:error | fields host", " | stats count() as c by host | where c:<5 | fields host", " | sort by n desc | limit 20 | fields host")
 		return d.form(scope + "host:in(" + inner + ")" + d.stats())
 	}},
 	{"sorted", "/api/v1/search", func(d drawer) url.Values {

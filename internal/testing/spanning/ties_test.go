@@ -3,6 +3,7 @@ package spanning
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -46,8 +47,23 @@ func checkTies(t *testing.T, eu, us *clustertest.Cluster) {
 				t.Errorf("pages of %v have %d lines, %d of them distinct, or are out of order", page, len(got), len(distinct))
 			}
 		}
+		checkContext(t, asker, askUntilComplete(t, asker.URL(), "/api/v1/search", all).lines)
 		if total := askUntilComplete(t, asker.URL(), "/api/v1/count", all).records[0]["total"]; total != float64(2*lines) {
 			t.Errorf("the count is %v", total)
+		}
+	}
+}
+
+// checkContext takes all the twins in order. A line's context has every line with its ID and time, and so many on each side of those.
+func checkContext(t *testing.T, asker *clustertest.Cluster, all []api.Line) {
+	for _, anchor := range []api.Line{all[0], all[21], all[len(all)-2]} {
+		isAnchor := func(l api.Line) bool { return l.ID == anchor.ID }
+		first := slices.IndexFunc(all, isAnchor)
+		end := first + len(slices.DeleteFunc(slices.Clone(all), func(l api.Line) bool { return !isAnchor(l) }))
+		form := with(nil, "q", "twin", "cluster", "*", "id", anchor.ID, "time", anchor.Time.Format(time.RFC3339Nano), "before", "5", "after", "3", "timeout", "2m")
+		got, want := askUntilComplete(t, asker.URL(), "/api/v1/context", form), all[max(first-5, 0):min(end+3, len(all))]
+		if flaw := flawInClusters(got); flaw != "" || !reflect.DeepEqual(got.lines, want) {
+			t.Errorf("the context of line %d has %d lines, want %d, or others. %s", first, len(got.lines), len(want), flaw)
 		}
 	}
 }

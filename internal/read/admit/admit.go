@@ -121,7 +121,8 @@ func (c *Controller[T]) Arrive(now Time, s *Search[T]) {
 	s.Payer = cmp.Or(s.Payer, s.Flow.Caller)
 	s.payer = c.payers.join(now, &s.Request)
 	c.estimate(s)
-	s.strain = c.strains[s.tier].of(!s.ofHeavyPayer(now), c.running[s.Flow.Caller] == nil)
+	s.payer.minor = c.payers.demands.add(now, &s.payer.demand, s.cost())
+	s.strain = c.strains[s.tier].of(!s.ofHeavyPayer(now) || s.payer.inDoubt(now), s.trusted(now), c.running[s.Flow.Caller] == nil)
 	s.fullPatience = s.Patience
 	if !s.Assured {
 		s.Patience = s.strain.shorten(s.Patience, s.strain.severe(), now)
@@ -179,7 +180,7 @@ func (c *Controller[T]) Overdue(now Time, s *Search[T]) (again Time) {
 // An overload that others cause does not cut its patience.
 func (c *Controller[T]) isNextLight(now Time, s *Search[T]) bool {
 	own := c.queue.Waiting(s.entry.Flow)
-	if !s.mayBeLight(now) || own == c.queue.Len() || time.Duration(own)*leastCost > lightAllowance {
+	if !s.mayBeLight(now) || own == c.queue.Len() || time.Duration(own)*leastCost > s.payer.allowance() {
 		return false
 	}
 	return c.queue.Peek(func(other *Search[T]) bool { return other.mayBeLight(now) }).Flow == s.entry.Flow
@@ -188,15 +189,15 @@ func (c *Controller[T]) isNextLight(now Time, s *Search[T]) bool {
 // refusedForNodes notes a refusal for want of the nodes' time. Only that of a light search cuts the light ones' patience.
 func (c *Controller[T]) refusedForNodes(now Time, s *Search[T], light bool) {
 	s.payer.refused(now, s.Expected)
-	c.settleStrain(s, light)
+	c.settleStrain(now, s, light)
 	s.strain.excess.refused(now, s.Expected)
 	s.strain.count(now, true)
 }
 
 // settleStrain moves a search that has turned out light, or not light, to the strain of those.
-func (c *Controller[T]) settleStrain(s *Search[T], light bool) {
-	if strains := &c.strains[s.tier]; light != (s.strain.excess == &strains.light) {
-		s.strain = strains.of(light, false)
+func (c *Controller[T]) settleStrain(now Time, s *Search[T], light bool) {
+	if strains := &c.strains[s.tier]; light || s.strain.severity != &strains.heavySeverity {
+		s.strain = strains.of(light, s.trusted(now), false)
 	}
 }
 
@@ -319,7 +320,7 @@ func (c *Controller[T]) Leave(now Time, s *Search[T]) {
 func (c *Controller[T]) Tick(now Time) {
 	c.advance(now)
 	c.expireHolds(now)
-	for c.queue.Len() > 0 && (c.window.hasRoom(true) || c.hasLightWindow()) {
+	for c.queue.Len() > 0 && (c.window.hasRoom(true) || c.hasLightWindow(true)) {
 		next := c.queue.Peek(func(s *Search[T]) bool { return c.fits(now, s) && (!s.paced || c.hasTurn(now, s)) })
 		if next == nil {
 			return
@@ -354,7 +355,7 @@ func (c *Controller[T]) expireHolds(now Time) {
 
 func (c *Controller[T]) start(now Time, s *Search[T]) {
 	s.Light = s.mayBeLight(now)
-	c.settleStrain(s, s.Light)
+	c.settleStrain(now, s, s.Light)
 	if c.queuedForNodes(now, s) {
 		s.strain.strained(now)
 	}
@@ -466,13 +467,15 @@ func (c *Controller[T]) fits(now Time, s *Search[T]) bool {
 }
 
 func (c *Controller[T]) hasWindow(now Time, s *Search[T], caller *account) bool {
-	return c.window.hasRoom(caller == nil) || c.hasLightWindow() && s.mayBeLight(now)
+	return c.window.hasRoom(caller == nil) || c.hasLightWindow(s.payer.minor) && s.mayBeLight(now)
 }
 
-// hasLightWindow reports whether a light search has room beside others that are not. Slow searches
-// of heavy payers shrink the window to almost nothing, which says little of the room for quick ones.
-func (c *Controller[T]) hasLightWindow() bool {
-	return c.gate.running[0] > c.lightGate.running[0] && c.lightWindow.hasRoom(false) && c.window.open < c.window.mostOverdrawn()
+// hasLightWindow reports whether a light search has room beside others that are not. Slow searches of heavy payers shrink the
+// window to almost nothing, which says little of the room for quick ones. They can slow the light ones too, so minor payers always have the first window.
+func (c *Controller[T]) hasLightWindow(minor bool) bool {
+	light := &c.lightWindow
+	room := c.gate.running[0] > c.lightGate.running[0] && light.hasRoom(false) || minor && light.open < firstSearches*light.shards
+	return room && c.window.open < c.window.mostOverdrawn()
 }
 
 // hasMemory keeps the last eighth of the pool from heavy payers, however many they are.

@@ -11,11 +11,12 @@ import (
 //
 // Only the nodes see a caller's work through all gateways, so they say who is heavy. Their word comes with the replies,
 // so a caller may have only one search running as a light one, or lightAllowance of them once it has been proven light.
-// journal/searching/fair-callers.md has the measurements.
+// A flood slows the searches beside it, so that more of them run at once, though their callers ask for no more.
+// So a payer that asks for little beside the others has minorAllowance. journal/searching/fair-callers.md has the measurements.
 
 const (
 	// lightAllowance is eight cheap searches. None counts for over half of it, so one costly search does not hold up its caller's cheap ones.
-	lightAllowance = 8 * leastCost
+	lightAllowance, minorAllowance = 8 * leastCost, 32 * leastCost
 	// A caller counts as heavy for heavyFor after a node has said so, or it was refused as such. A complete search of which no node says so ends that.
 	heavyFor = 2 * time.Second
 	// That search proves the caller light for lightFor. Without such proof, the nodes may yet run its searches last,
@@ -33,6 +34,9 @@ type payer struct {
 	open     int // their sum
 	// asking is the cost of those that count at the gate.
 	asking time.Duration
+	// minor says that its demand was under half of the typical one when its last search arrived.
+	minor  bool
+	demand demand
 	// calledHeavy is when a node last said that the payer is heavy.
 	calledHeavy, heavyUntil, lightUntil Time
 	// refusedWork is the expected cost of its refused searches, which fades over heavyFor, as of refusedAt.
@@ -43,6 +47,7 @@ type payer struct {
 type payers struct {
 	byName  map[string]*payer
 	sweepAt int // the number of payers at which the idle ones are next dropped
+	demands demands
 }
 
 // join counts a search that has arrived.
@@ -69,9 +74,21 @@ func (p *payer) leave(r *Request) {
 	}
 }
 
+// allowance is the cost of the searches that a payer which is proven light may have running as light ones.
+func (p *payer) allowance() time.Duration {
+	if p.minor {
+		return minorAllowance
+	}
+	return lightAllowance
+}
+
 func (p *payer) heavy(now Time) bool { return now < p.heavyUntil }
 
 func (p *payer) provenLight(now Time) bool { return now < p.lightUntil }
+
+// inDoubt reports whether a payer that counts as heavy may well be light, and so keeps its patience.
+// One stalled step can make a node say so, and that passes sooner than a search's patience does.
+func (p *payer) inDoubt(now Time) bool { return p.minor || p.provenLight(now) }
 
 // markHeavy gives a payer that was proven light the benefit of the doubt for a moment, since it may have had just one costly search.
 // It has doubtedFor to prove itself again.
@@ -87,7 +104,7 @@ func (p *payer) markHeavy(now Time) {
 // a payer that keeps asking for a tenth of a processor, or is past its allowance, is taken to be heavy without their word.
 func (p *payer) refused(now Time, expected time.Duration) {
 	p.refusedWork, p.refusedAt = p.recentlyRefused(now)+expected, now
-	if p.asking >= lightAllowance || p.insists(now) {
+	if p.asking >= p.allowance() || p.insists(now) {
 		p.markHeavy(now)
 	}
 }
@@ -101,7 +118,7 @@ func (p *payer) insists(now Time) bool { return p.recentlyRefused(now) > heavyFo
 // completed notes a complete search, which began at that time, and in which no node called the payer heavy.
 // That proves nothing while many more wait, as at the start of a flood.
 func (p *payer) completed(now, started Time) {
-	if p.calledHeavy <= started && !p.insists(now) && time.Duration(p.open)*leastCost <= lightAllowance {
+	if p.calledHeavy <= started && !p.insists(now) && time.Duration(p.open)*leastCost <= p.allowance() {
 		p.heavyUntil, p.lightUntil = 0, now+lightFor
 	}
 }
@@ -111,7 +128,7 @@ func (s *Search[T]) ofHeavyPayer(now Time) bool { return s.payer.heavy(now) && !
 
 // mayBeLight reports whether a search would be light if it started now.
 func (s *Search[T]) mayBeLight(now Time) bool {
-	return !s.ofHeavyPayer(now) && (s.payer.asking == 0 || s.trusted(now) && s.payer.asking < lightAllowance)
+	return !s.ofHeavyPayer(now) && (s.payer.asking == 0 || s.trusted(now) && s.payer.asking < s.payer.allowance())
 }
 
 // trusted reports whether nodes are likely to find the search's payer light.

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -147,5 +148,77 @@ func TestOneCostlySearchDoesNotHoldUpItsPayersCheapOnes(t *testing.T) {
 	s.expect("engineer", "costly")
 	s.reportHeavyWork(time.Second)
 	s.ask(time.Second, "engineer", 0)
+	s.expect("engineer")
+}
+
+// The flood fills the machines where no node sees a queue, as in their kernels. So every search is slow, and the window is the limit.
+func TestAFloodThatSlowsEverySearchGetsNoneOfALightPayersRefused(t *testing.T) {
+	const takes, floodFrom, end = 400 * ms, time.Second, 10 * time.Second
+	s := newScript(t, 36, 1<<20)
+	var open []*Search[string]
+	refused := map[string]int{}
+	for now := Time(0); now < end; now += ms {
+		if now%(25*ms) == 0 {
+			open = append(open, s.ask(now, "light", 0))
+		}
+		if now >= floodFrom && now%(4*ms) == 0 {
+			open = append(open, s.ask(now, "flood", 0))
+		}
+		open = slices.DeleteFunc(open, func(search *Search[string]) bool {
+			switch {
+			case search.running && (now < floodFrom || now-search.started >= takes):
+				s.complete(now, search, ms/4)
+			case !search.running && now >= search.Arrival+search.Patience && s.Overdue(now, search) == 0:
+				refused[search.Payer]++
+				s.Leave(now, search)
+			}
+			return search.payer == nil
+		})
+		s.Decisions()
+	}
+	if refused["light"] > 0 || refused["flood"] < 1000 {
+		t.Errorf("refused: %v", refused)
+	}
+}
+
+func TestAPayerIsMinorByWhatItAsksForBesideTheOthers(t *testing.T) {
+	var all demands
+	var script, engineer demand
+	if all.add(0, &engineer, leastCost) {
+		t.Error("the only payer is minor")
+	}
+	for i := range 100 {
+		if all.add(Time(i)*ms, &script, leastCost) {
+			t.Fatalf("the script is minor at its search %d", i)
+		}
+	}
+	if !all.add(100*ms, &engineer, leastCost) || all.add(100*ms, &engineer, time.Second) {
+		t.Error("the engineer is minor until it asks for more than the script")
+	}
+	if !all.add(time.Second, new(demand), leastCost) || all.add(time.Minute, new(demand), leastCost) {
+		t.Error("a newcomer is minor until the others are forgotten")
+	}
+}
+
+func TestAMinorPayerOutwaitsOneNodesWordThatItIsHeavy(t *testing.T) {
+	s := newScript(t, 3, 1<<20)
+	s.complete(0, s.ask(0, "engineer", 0), ms)
+	s.Heavy(0, s.ask(0, "flood", 0))
+	s.reportHeavyWork(time.Second)
+	now := readEvery
+	for ; now < time.Second; now += 10 * ms {
+		refused := s.ask(now, "flood", 0)
+		s.Overdue(now, refused)
+		s.Leave(now, refused)
+	}
+	s.Heavy(now, s.ask(now, "engineer", 0))
+	s.Decisions()
+
+	flood, engineer := s.ask(now, "flood", 0), s.ask(now, "engineer", 0)
+	s.expect()
+	if flood.Patience != 25*ms || engineer.Patience != 500*ms {
+		t.Errorf("the flood waits for %v, and the engineer for %v", flood.Patience, engineer.Patience)
+	}
+	s.Tick(now + 100*ms)
 	s.expect("engineer")
 }

@@ -34,14 +34,16 @@ type strain struct {
 
 // strains has a strain for each limit, since searches that face different limits are refused at different rates.
 type strains struct {
-	heavy, overdrawn, light      excess
-	heavySeverity, lightSeverity severity
+	heavy, overdrawn, unproven, light              excess
+	heavySeverity, unprovenSeverity, lightSeverity severity
 }
 
-func (s *strains) of(light, overdrawn bool) strain {
+func (s *strains) of(light, trusted, overdrawn bool) strain {
 	switch {
-	case light:
+	case light && trusted:
 		return strain{&s.light, &s.lightSeverity}
+	case light:
+		return strain{&s.unproven, &s.unprovenSeverity}
 	case overdrawn:
 		return strain{&s.overdrawn, &s.heavySeverity}
 	}

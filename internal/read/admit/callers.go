@@ -116,9 +116,9 @@ func (p *payer) recentlyRefused(now Time) time.Duration {
 func (p *payer) insists(now Time) bool { return p.recentlyRefused(now) > heavyFor/10 }
 
 // completed notes a complete search, which began at that time, and in which no node called the payer heavy.
-// That proves nothing while many more wait, as at the start of a flood.
+// That proves nothing while many more wait, as at the start of a flood, unless the payer is minor.
 func (p *payer) completed(now, started Time) {
-	if p.calledHeavy <= started && !p.insists(now) && time.Duration(p.open)*leastCost <= p.allowance() {
+	if p.calledHeavy <= started && !p.insists(now) && (p.minor || time.Duration(p.open)*leastCost <= lightAllowance) {
 		p.heavyUntil, p.lightUntil = 0, now+lightFor
 	}
 }

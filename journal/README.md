@@ -88,6 +88,7 @@ Figures here are of their time. [The docs](../README.md#documentation) have the 
 - [Admit by cost](searching/admit-by-cost.md)
 - [Nodes measure callers, and light ones go first](searching/fair-callers.md)
 - [A rush meets no merge, and the slowest group's queue stays short](searching/rushes.md)
+- [A passing queue holds no search back](searching/passing-queues.md)
 - [Dividing a shard's searches among uneven machines](searching/balance.md)
 - [Why jobs were refused beside idle machines](searching/busy-groups.md)
 - [What a lost zone and a hedge cost](searching/cold-replicas.md)

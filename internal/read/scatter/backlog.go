@@ -18,9 +18,6 @@ const busyFrom, busyFor = 5 * time.Millisecond, 400 * time.Millisecond
 // It matters that a caller is heavy only on a node with a backlog of heavyFrom.
 const heavyFrom = 20 * time.Millisecond
 
-// Scatter.choose leaves a replica once its backlog is mostSpread more than twice another's.
-const mostSpread = 3 * costCold
-
 // No report counts for more than maxBacklog. Its work may be cancelled, and no newer report comes while all are refused.
 const maxBacklog = time.Second
 
@@ -85,75 +82,6 @@ func (b *backlog) at(now Time) time.Duration { return b.left(0, now) }
 func (b *backlog) busy(now Time) bool { return now < Time(b.busyUntil.Load()) }
 
 func (b *backlog) excused(now Time) bool { return now < Time(b.excusedUntil.Load()) }
-
-// SlowestBacklog returns the longest of the shards' backlogs, given their replicas. A shard's is midway between
-// those of its least and most busy replicas that answer, since searches stay on a busy one until it is far behind.
-// One that is further behind gets none. So one slow node limits nothing, and a lost zone counts at once.
-//
-// A shard that nobody answers for does not limit the others. Nor do a few whose replicas are all
-// many times too slow: answers that lack those shards are of more use than refusals of nearly all.
-// Their nodes are marked as excused.
-func SlowestBacklog(shards [][]*Node, now Time) msg.Backlog {
-	return slowestBacklog(shards, (*backlog).left, now)
-}
-
-// SlowestLightBacklog is SlowestBacklog, for the search of a light caller.
-func SlowestLightBacklog(shards [][]*Node, now Time) msg.Backlog {
-	return slowestBacklog(shards, (*backlog).lightLeft, now)
-}
-
-// backlogPart is left or lightLeft.
-type backlogPart func(*backlog, msg.Tier, Time) time.Duration
-
-func slowestBacklog(shards [][]*Node, part backlogPart, now Time) msg.Backlog {
-	var ofAll, ofSound msg.Backlog
-	var faulty [][]*Node
-	for _, replicas := range shards {
-		least, slow := shardBacklog(replicas, part, now)
-		for tier, d := range least {
-			ofAll[tier] = max(ofAll[tier], d)
-			if !slow {
-				ofSound[tier] = max(ofSound[tier], d)
-			}
-		}
-		if slow {
-			faulty = append(faulty, replicas)
-		}
-	}
-	if len(faulty) > maxFaulty(len(shards)) {
-		return ofAll
-	}
-	for _, n := range slices.Concat(faulty...) {
-		n.backlog.excusedUntil.Store(int64(now + time.Second))
-	}
-	return ofSound
-}
-
-// maxFaulty is how many shards may be left to their slow replicas: a group of three among 60, or more among more.
-func maxFaulty(shards int) int { return shards / 20 }
-
-// shardBacklog also reports whether all the replicas that answer are slow.
-func shardBacklog(replicas []*Node, part backlogPart, now Time) (midway msg.Backlog, slow bool) {
-	var least, most msg.Backlog
-	found := false
-	for _, n := range replicas {
-		if !n.answers(now) {
-			continue
-		}
-		for tier := range msg.Tiers {
-			left := part(&n.backlog, tier, now)
-			if !found || left < least[tier] {
-				least[tier] = left
-			}
-			most[tier] = max(most[tier], left)
-		}
-		found, slow = true, (slow || !found) && n.backlog.slow(now)
-	}
-	for tier := range msg.Tiers {
-		midway[tier] = least[tier] + min(most[tier]-least[tier], least[tier]+mostSpread)/2
-	}
-	return midway, slow
-}
 
 // Expect says how long the search is likely to hold a worker, on each shard.
 func (s *Scatter) Expect(cost time.Duration) { s.expected = cost }

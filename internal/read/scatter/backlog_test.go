@@ -1,6 +1,7 @@
 package scatter
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,8 +19,39 @@ func replicasWith(now Time, backlogs ...time.Duration) (replicas []*Node) {
 	return replicas
 }
 
+// replicasLongWith is replicasWith, for backlogs that have stood since time began.
+func replicasLongWith(now Time, backlogs ...time.Duration) []*Node {
+	replicas := replicasWith(0, backlogs...)
+	for at := 10 * ms; at <= now; at += 10 * ms {
+		for i, d := range backlogs {
+			replicas[i].backlog.observe(msg.Backlog{d, d, d}, at)
+		}
+	}
+	return replicas
+}
+
+func TestOnlyPartOfAPassingQueueLimitsCheapSearches(t *testing.T) {
+	const now, long = time.Minute, 200 * ms
+	for name, c := range map[string]struct {
+		first, others []*Node
+		want          time.Duration
+	}{
+		"one shard's has just begun": {replicasWith(now, long, long), replicasLongWith(now, 0, 0), 80 * ms},
+		"one shard's has lasted":     {replicasLongWith(now, long, long), replicasLongWith(now, 0, 0), long},
+		"all have just begun":        {replicasWith(now, long, long), replicasWith(now, long, long), long},
+	} {
+		got := SlowestBacklog(append(slices.Repeat([][]*Node{c.others}, 99), c.first), now)
+		if got[0].Round(ms) != c.want || got[1] != long {
+			t.Errorf("if %s, the backlog is %v", name, got)
+		}
+	}
+	if got := SlowestBacklog([][]*Node{replicasLongWith(now, long, long), replicasWith(now, 0, 0)}, now+150*ms); got[0] != 50*ms {
+		t.Errorf("once a lasting queue has nearly gone, the backlog is %v", got)
+	}
+}
+
 func TestTheSlowestBacklogCountsOnlyReplicasThatAnswer(t *testing.T) {
-	const now = time.Second
+	const now = time.Minute
 	for name, c := range map[string]struct {
 		spoil func(*Node)
 		want  time.Duration
@@ -29,9 +61,9 @@ func TestTheSlowestBacklogCountsOnlyReplicasThatAnswer(t *testing.T) {
 		"silent":   {func(n *Node) { n.asked(now - silentAfter) }, 350 * ms},
 		"refusing": {func(n *Node) { n.backlog.refusing.Store(true) }, 350 * ms},
 	} {
-		calm, busy := replicasWith(now, 20*ms, 30*ms, 40*ms), replicasWith(now, 0, 300*ms, 400*ms)
+		calm, busy := replicasLongWith(now, 20*ms, 30*ms, 40*ms), replicasLongWith(now, 0, 300*ms, 400*ms)
 		c.spoil(busy[0])
-		if got := SlowestBacklog([][]*Node{calm, busy, {new(Node)}}, now)[0]; got != c.want {
+		if got := SlowestBacklog([][]*Node{calm, busy, {new(Node)}}, now)[0]; got.Round(time.Microsecond) != c.want {
 			t.Errorf("with the idle replica %s, the backlog is %v", name, got)
 		}
 	}

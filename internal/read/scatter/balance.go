@@ -57,8 +57,15 @@ func (p *pressure) at(now Time) float64 {
 	return math.Float64frombits(p.level.Load()) * (1 - p.age(now))
 }
 
-func (p *pressure) usualBacklog(now Time) time.Duration {
-	return time.Duration((math.Exp2(p.at(now)) - 1) * float64(shortBacklog))
+func (p *pressure) usualBacklog(now Time) time.Duration { return backlogAt(p.at(now)) }
+
+// averageBacklog gives the last report no extra weight, and does not fade.
+func (p *pressure) averageBacklog() time.Duration {
+	return backlogAt(math.Float64frombits(p.average.Load()))
+}
+
+func backlogAt(pressure float64) time.Duration {
+	return time.Duration((math.Exp2(pressure) - 1) * float64(shortBacklog))
 }
 
 // nextPosition returns 0, 1/2, 1/4, 3/4 and so on. Even a few searches then divide in nearly the right shares.

@@ -42,7 +42,7 @@ func newMetrics(r prometheus.Registerer, s *Service) *metrics {
 	gauge("broad", "Running searches that have no small limit.", func() float64 { return float64(a.stats().Bulk) })
 	gauge("seats", "How many searches' shard requests may be open at once, at present.", func() float64 { return a.stats().WindowSearches })
 	gauge("open_shard_requests", "Shard requests that await a reply, and count against that limit.", func() float64 { return float64(a.stats().OpenRequests) })
-	gauge("backlog_seconds", "Work that a cheap search would find waiting on the slowest shard.", func() float64 { return s.cluster.Backlog(fanout.Now())[0].Seconds() })
+	gauge("backlog_seconds", "The waiting work on the shards that a cheap search is admitted by.", func() float64 { return s.cluster.Backlog(fanout.Now())[0].Seconds() })
 	gauge("backlog_limit_seconds", "The backlog from which cheap searches wait.", admit.CheapBacklogLimit().Seconds)
 	gauge("clock_skew_seconds", "How far this gateway's clock is ahead of the nodes'.", func() float64 { return s.cluster.Skew().Seconds() })
 	refusals := func(reason string) prometheus.CounterOpts {

@@ -24,7 +24,7 @@ type hostedWorld struct {
 	sectors  [][]int
 	relays   map[hostedSector]*hostedRelay
 	// warmCost is what a popular query costs where it is remembered.
-	warmCost time.Duration
+	warmCost, popularCost, newCost time.Duration
 }
 
 const (
@@ -36,7 +36,6 @@ const (
 	hostedSlot    = 500 * time.Microsecond
 	// popularShare of the searches are for one of popularQueries. A node remembers about rememberedPlans, each for one shard.
 	popularShare, popularQueries, rememberedPlans = 0.44, 400, 250
-	popularCost, newCost                          = 3200 * time.Microsecond, 1300 * time.Microsecond
 )
 
 type hostedMachine struct {
@@ -50,6 +49,8 @@ type hostedMachine struct {
 	caches map[line.ShardID]*modelCache
 	plans  map[hostedPlan]hostedUse
 	misses int
+	// pausedUntil is the end of its last long pause.
+	pausedUntil scatter.Time
 }
 
 type hostedPlan struct {
@@ -74,10 +75,11 @@ type hostedRelay struct {
 
 func newHostedWorld(m *model, seed uint64) *hostedWorld {
 	w := &hostedWorld{model: m, rng: rand.New(rand.NewPCG(seed, 1)), machines: map[*modelNode]*hostedMachine{}, relays: map[hostedSector]*hostedRelay{}}
+	w.popularCost, w.newCost = 3200*time.Microsecond, 1300*time.Microsecond
 	perZone := max(len(m.nodes)/80, 2)
 	w.sectors = make([][]int, 3*perZone)
 	for i, node := range m.nodes {
-		node.queue.permits = 2
+		node.queue.permits, node.slowness = 2, 1
 		h := &hostedMachine{
 			sector: i%3*perZone + i/3%perZone, robbed: min(0.068*math.Exp(1.3*w.rng.NormFloat64()), 1.3),
 			ingest: 0.17, caches: map[line.ShardID]*modelCache{}, plans: map[hostedPlan]hostedUse{},
@@ -103,7 +105,7 @@ func (h *hostedMachine) drawSpells(rng *rand.Rand) {
 // reach returns when a node has seen a packet that is sent to it at some time.
 func (w *hostedWorld) reach(node *modelNode, sent scatter.Time) scatter.Time {
 	away, at := w.machines[node].away, sent+w.link()
-	return at + time.Duration(away[int(at/hostedSlot)%len(away)])*hostedSlot
+	return max(at+time.Duration(away[int(at/hostedSlot)%len(away)])*hostedSlot, w.machines[node].pausedUntil)
 }
 
 func (w *hostedWorld) link() time.Duration { return hostedLink + w.upTo(hostedLink/2) }
@@ -139,6 +141,9 @@ func (w *hostedWorld) out(s *modelSearch, a scatter.Action, together int) time.D
 	if !a.First {
 		return w.reach(node, w.now+2*w.upTo(encoding)) - w.now
 	}
+	if w.trains { // The requests leave with the last rider's.
+		encoding *= 3
+	}
 	sent := w.now + encoding*time.Duration(w.machines[node].sector+1)/time.Duration(len(w.sectors))
 	relay := w.relay(s.gateway, node)
 	return w.reach(node, w.reach(relay, sent)+w.relaying(relay)) - w.now
@@ -152,6 +157,7 @@ func (w *hostedWorld) back(r *modelRequest) time.Duration {
 	if r.search.gateway.admission.Stats().OpenRequests > 2*len(w.nodes) {
 		held += w.upTo(3 * time.Millisecond)
 	}
+	held += w.upTo(r.search.leeway / 2)
 	return w.reach(relay, w.now) + w.relaying(relay) + held + w.link() - w.now
 }
 
@@ -169,7 +175,7 @@ func (w *hostedWorld) begin(node *modelNode, r *modelRequest) (work, barrier tim
 	if w.model.rng.Float64() < hiccups*(1+10*cold) { // It reads the disk.
 		cost *= hiccupTimes
 	}
-	return w.vary(time.Duration(cost), spread), w.barrier(node, r)
+	return w.vary(time.Duration(cost*node.slowness), spread), w.barrier(node, r)
 }
 
 // forgotten returns how much of a plan's work has to be done again.
@@ -196,7 +202,7 @@ func (w *hostedWorld) barrier(node *modelNode, r *modelRequest) time.Duration {
 		}
 	}
 	slices.SortFunc(peers, func(a, b *modelNode) int { return cmp.Compare(w.machines[a].robbed, w.machines[b].robbed) })
-	packets, took := 2*modelPacket, modelTimeout
+	packets, took := 2*w.packet, modelTimeout
 	if node.queue.batchWait(false) > 0 {
 		packets /= 2
 	}
@@ -211,14 +217,16 @@ func (w *hostedWorld) barrier(node *modelNode, r *modelRequest) time.Duration {
 
 // speed is the share of a machine that searches can have.
 func (w *hostedWorld) speed(node *modelNode) float64 {
-	return 1/(1+w.machines[node].robbed) - w.machines[node].ingest
+	return max(1/(1+w.machines[node].robbed)-w.machines[node].ingest, 0.1)
 }
 
 func (w *hostedWorld) stretch(node *modelNode, step time.Duration) time.Duration {
+	h := w.machines[node]
+	paused := max(h.pausedUntil-w.now, 0) / 2 // It is asked twice for each step.
 	if node.running < 2 {
-		return time.Duration(float64(step) * (1 + w.machines[node].robbed))
+		return paused + time.Duration(float64(step)*(1+h.robbed))
 	}
-	return time.Duration(float64(step) / w.speed(node))
+	return paused + time.Duration(float64(step)/w.speed(node))
 }
 
 func (w *hostedWorld) busy(node *modelNode, searching float64) float64 {
@@ -233,6 +241,8 @@ type hostedScene struct {
 	diverted bool
 	// robbedPair gives one shard's survivors the two machines that set that fleet's limit.
 	robbedPair bool
+	// unsteady is the fleet of release 0.6.0, as in hostedWorld.unsettle.
+	unsteady bool
 }
 
 type hostedResult struct {
@@ -262,10 +272,14 @@ func (c hostedScene) run(seed uint64) *hostedResult {
 			h.robbed, h.ingest = robbed, 0.26
 		}
 	}
+	r := &hostedResult{counted: max(5*time.Second, 600*time.Second/time.Duration(c.perSecond))}
+	w.warmCost = 600 * time.Microsecond
+	if c.unsteady {
+		w.unsettle(settling + r.counted)
+	}
 	for _, node := range m.nodes {
 		w.machines[node].drawSpells(w.rng)
 	}
-	w.warmCost = 600 * time.Microsecond
 	if c.diverted {
 		w.warmCost = w.warmCost * 5 / 2
 	}
@@ -275,7 +289,6 @@ func (c hostedScene) run(seed uint64) *hostedResult {
 			g.replicas[i][0].SetUp(!node.cut)
 		}
 	}
-	r := &hostedResult{counted: max(5*time.Second, 600*time.Second/time.Duration(c.perSecond))}
 	popular := rand.NewZipf(w.rng, 1.1, 4, popularQueries-1)
 	for at := time.Duration(0); at < settling+r.counted; at += time.Duration(w.rng.ExpFloat64() * float64(time.Second) / float64(c.perSecond)) {
 		tally, gateway := &r.modelTally, m.gateways[w.rng.IntN(gateways)]
@@ -283,21 +296,23 @@ func (c hostedScene) run(seed uint64) *hostedResult {
 			tally = new(modelTally)
 		}
 		const spread = 1.1
-		query, cost := 0, time.Duration(float64(newCost)*math.Exp(spread*min(w.rng.NormFloat64(), 3)-spread*spread/2))
+		query, cost := 0, time.Duration(float64(w.newCost)*math.Exp(spread*min(w.rng.NormFloat64(), 3)-spread*spread/2))
 		if w.rng.Float64() < popularShare {
-			query, cost = 1+int(popular.Uint64()), popularCost
+			query, cost = 1+int(popular.Uint64()), w.popularCost
 		}
 		m.after(at, func() {
 			m.query = query
 			m.arrive(gateway, cost, false, tally)
 		})
 	}
-	m.after(settling, func() {
-		for _, node := range m.nodes {
-			node.spent = 0
-		}
-	})
-	m.after(settling+r.counted, func() { r.idle, r.work = w.idle(r.counted) })
+	const sampleEvery = 50 * time.Millisecond
+	m.after(settling, func() { w.idle(sampleEvery) })
+	for at := sampleEvery; at <= r.counted; at += sampleEvery {
+		m.after(settling+at, func() {
+			idle, work := w.idle(sampleEvery)
+			r.idle, r.work = r.idle+idle*float64(sampleEvery)/float64(r.counted), r.work+work
+		})
+	}
 	m.run()
 	r.work /= time.Duration(max(len(r.waits), 1))
 	for i := range r.waits {
@@ -306,13 +321,16 @@ func (c hostedScene) run(seed uint64) *hostedResult {
 	return r
 }
 
-// idle returns the mean machine's idle share of some time, and the mean shard's work in it.
+// idle returns the mean machine's idle share of the time since the last call, and the mean shard's work in it.
 func (w *hostedWorld) idle(over time.Duration) (share float64, work time.Duration) {
 	var up float64
 	for _, node := range w.nodes {
 		if !node.cut {
-			share, up = share+1-(w.machines[node].ingest+float64(node.spent)/float64(2*over))*(1+w.machines[node].robbed), up+1
-			work += node.spent
+			h := w.machines[node]
+			if w.now >= h.pausedUntil {
+				share += 1 - (h.ingest+float64(node.spent)/float64(2*over))*(1+h.robbed)
+			}
+			up, work, node.spent = up+1, work+node.spent, 0
 		}
 	}
 	return share / up, work / time.Duration(len(w.nodes))
@@ -337,10 +355,16 @@ func BenchmarkHostedFleet(b *testing.B) {
 		{"pair-500", hostedScene{perSecond: 500, races: true, zoneDown: true, robbedPair: true}},
 		{"diverted-500", hostedScene{perSecond: 500, races: true, zoneDown: true, diverted: true}},
 		{"measured-500", hostedScene{perSecond: 500, races: true, zoneDown: true, robbedPair: true, diverted: true}},
+		{"unsteady-300", hostedScene{perSecond: 300, races: true, zoneDown: true, unsteady: true}},
+		{"unsteady-500", hostedScene{perSecond: 500, races: true, zoneDown: true, unsteady: true}},
+		{"unsteady-1500", hostedScene{perSecond: 1500, races: true, zoneDown: true, unsteady: true}},
 	} {
 		scene.nodes = 477
 		if scene.perSecond > 50 { // Those runs are long.
 			scene.nodes = 120
+		}
+		if scene.unsteady {
+			scene.nodes = 240
 		}
 		b.Run(scene.name, func(b *testing.B) {
 			var served, idle, work, seeds float64

@@ -40,7 +40,10 @@ type modelNode struct {
 	cut      bool
 	caches   [3]modelCache // by shard
 	slack    modelSlack
-	spent    time.Duration // on all steps so far
+	spent    time.Duration // on steps, since it was last read
+	// gathered have yet to join the queue, and began is when the last did.
+	gathered []*modelRequest
+	began    scatter.Time
 }
 
 type modelRequest struct {
@@ -59,6 +62,8 @@ type modelGateway struct {
 	fleet     scatter.Fleet
 	replicas  [][]*scatter.Node
 	tickAt    scatter.Time
+	running   int
+	train     *modelTrain // nil unless one is waiting
 }
 
 type modelSearch struct {
@@ -76,7 +81,9 @@ type modelSearch struct {
 	done, long, heavy bool
 	// ended, if set, is called when the search is answered or refused.
 	ended func()
-	tally *modelTally
+	// leeway is as in msg.Ask.
+	leeway time.Duration
+	tally  *modelTally
 }
 
 // modelTally is what became of the searches that arrived in one stretch of time.
@@ -136,13 +143,17 @@ type model struct {
 	halfWarmAfter float64
 	leastHop      time.Duration
 	races         bool
+	// packet is what each costs a node.
+	packet time.Duration
+	// trains makes searches leave together, as in package fanout, and arrive together, as in type arrivals.
+	trains bool
 	// hedged has the time of each hedge and race.
 	hedged []scatter.Time
 }
 
 // newModel makes groups of three nodes, which hold three shards. The slowest nodes take twice as long as the quickest.
 func newModel(nodes, gateways int, seed uint64) *model {
-	m := &model{rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second, callers: 1, halfWarmAfter: 100, leastHop: modelHop}
+	m := &model{rng: rand.New(rand.NewPCG(seed, 0)), now: time.Second, callers: 1, halfWarmAfter: 100, leastHop: modelHop, packet: modelPacket}
 	m.world = plainWorld{m}
 	for range nodes {
 		m.nodes = append(m.nodes, &modelNode{slowness: 1 + math.Pow(m.rng.Float64(), 2), requests: map[*session]*modelRequest{}})
@@ -220,7 +231,7 @@ func (m *model) overdue(s *modelSearch) {
 func (m *model) decide(g *modelGateway) {
 	for made := slices.Clone(g.admission.Decisions()); len(made) > 0; made = append(made[1:], g.admission.Decisions()...) {
 		if d := made[0]; d.Start {
-			m.start(d.Search.Owner)
+			m.board(d.Search.Owner)
 		} else {
 			g.admission.Leave(m.now, d.Search)
 			m.refuse(d.Search.Owner)
@@ -262,7 +273,7 @@ func (m *model) start(s *modelSearch) {
 	for shard := range m.nodes {
 		s.Begin(line.ShardID(shard), m.now)
 	}
-	if m.races {
+	if m.races && (!m.trains || g.running <= modelMaxRacing) {
 		s.UseSpareTime()
 	}
 	m.tickAfter(s, 0)
@@ -310,6 +321,7 @@ func (m *model) tick(s *modelSearch) {
 		return
 	}
 	s.done = true
+	s.gateway.running--
 	if s.NoRoom() {
 		admission.TurnedDown(m.now, &s.serial)
 		admission.Leave(m.now, &s.serial)
@@ -353,7 +365,7 @@ func (m *model) send(s *modelSearch, a scatter.Action, together int) {
 			m.reply(r, true, func() { s.Full(r.Shard, r.Serial, "full", m.now) })
 			return
 		}
-		m.enqueue(node, r)
+		m.gather(node, r)
 	})
 }
 
@@ -361,7 +373,7 @@ func (m *model) enqueue(node *modelNode, r *modelRequest) {
 	s, ask := r.search, r.ask
 	work, barrier := m.world.begin(node, r)
 	r.left, r.reportAt, r.provedAt = work, m.now+firstProgress, m.now+barrier
-	node.overhead += modelPacket
+	node.overhead += m.packet
 	if msg.TierOf(ask.Expected) > 0 {
 		r.reportAt = m.now + earlyProgress
 	}
@@ -436,7 +448,7 @@ func (m *model) reply(r *modelRequest, final bool, deliver func()) {
 	if node.cut {
 		return
 	}
-	node.overhead += modelPacket
+	node.overhead += m.packet
 	load := node.queue.load(&r.ask, r.session.caller.Load(), r.session.worked())
 	load.Spare = m.hasSpareTime(node)
 	m.after(m.world.back(r), func() {

@@ -8,8 +8,9 @@ import "time"
 // answers are compared with those of the same search's other shards, and it is cleared if they take under slowTimes the work.
 const (
 	slowTimes = 8
-	// Each such answer is a vote to clear the node, and each other answer takes one away.
-	clearingVotes, mostVotes = 2, 6
+	// Each such answer is a vote to clear the node, or two under clearlyTimes, and each other answer takes two away.
+	// A node that is far too slow is sometimes just under slowTimes by chance, and to clear it gets searches refused.
+	clearlyTimes, clearingVotes, mostVotes = 6, 4, 12
 	// A node counts as slow for slowPaceFor after it has said so. Once overloaded it ends only cheap searches, and so seems quicker.
 	slowPaceFor = 30 * time.Second
 )
@@ -34,9 +35,13 @@ func (s *Scatter) judgePace(sh *shard, node *Node, now Time) {
 	if !b.saysSlow(now) {
 		return
 	}
-	vote := int32(1)
-	if others.shards > 0 && sh.worked >= slowTimes*others.sum/time.Duration(others.shards) {
-		vote = -1
+	vote := int32(2)
+	switch scaled := sh.worked * time.Duration(others.shards); {
+	case others.shards == 0:
+	case scaled >= slowTimes*others.sum:
+		vote = -2
+	case scaled >= clearlyTimes*others.sum:
+		vote = 1
 	}
 	b.votes.Store(min(max(b.votes.Load()+vote, 0), mostVotes)) // A lost update does no harm.
 }

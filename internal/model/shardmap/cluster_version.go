@@ -45,8 +45,6 @@ const (
 	VersionDeleteVolumes ClusterVersion = 7
 	// VersionLeeway lets a busy cluster's nodes and relays hold searches back a little, to share packets.
 	VersionLeeway ClusterVersion = 8
-	// VersionDatedBatches lets a count ask a shard to name its newest batches.
-	VersionDatedBatches ClusterVersion = 8
 	// VersionPackedDeltas lets control send a map's changes as edits of the entries that a member has.
 	VersionPackedDeltas ClusterVersion = 8
 	// VersionSamplingRules lets a rule keep a share of its lines, or remove fields.
@@ -55,6 +53,8 @@ const (
 	VersionOverdrawnQuotas ClusterVersion = 8
 	// VersionGentleCopies lets a heartbeat say that the node is busy, and how much its replicas will grow.
 	VersionGentleCopies ClusterVersion = 8
+	// VersionDivertingNotices lets a gateway tell a shard of each batch that it diverts.
+	VersionDivertingNotices ClusterVersion = 9
 	// VersionRemotes lets the settings name other clusters, which reads may then span.
 	VersionRemotes ClusterVersion = 9
 	// VersionFormerIntake has the settings record whether, and how, requests may have been stored with no receipt.

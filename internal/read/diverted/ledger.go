@@ -49,8 +49,6 @@ type Config struct {
 	Shards, Remotes int
 	// Request is read for its range and its aggregate.
 	Request *msg.Count
-	// WallClock is the cluster's time, in Unix nanoseconds.
-	WallClock int64
 	// Halfway is when half of the count's time will have gone.
 	Halfway Time
 }
@@ -67,10 +65,10 @@ type Ledger struct {
 	known     *publication
 	apart     map[line.BatchID]*apartBatch
 	conflicts []conflict
-	// dated is the question for the shards that are diverting.
-	dated    msg.DatedBatches
-	restarts int
-	settled  bool
+	// volunteers is as in msg.Count.
+	volunteers bool
+	restarts   int
+	settled    bool
 	// concerned is the result of the Add in progress.
 	concerned []line.ShardID
 }
@@ -90,8 +88,8 @@ type shard struct {
 	awaited, excluded bool
 	// mustUnfold is set by a conflict.
 	mustUnfold bool
-	// diverting and youngLists are set by askForDated and sendYoungLists.
-	diverting, youngLists bool
+	// youngLists is set by sendYoungLists.
+	youngLists bool
 	// late says that some of its diverted batches had to be left out.
 	late bool
 	// overflowed says that it had too many to count apart, and gave no counts.
@@ -139,7 +137,7 @@ func (d *Memory) Open(c Config, now Time) *Ledger {
 			l.shards[b.home].holds = append(l.shards[b.home].holds, b.ref)
 		}
 	}
-	l.askForDated(c, now)
+	l.volunteers = mayVolunteer(c.Request)
 	l.sendYoungLists(now)
 	return l
 }
@@ -178,16 +176,13 @@ func (l *Ledger) Exclude(id line.ShardID) { l.shards[id].awaited, l.shards[id].e
 // Fill writes a shard's question into a request.
 func (l *Ledger) Fill(id line.ShardID, r *msg.Count) {
 	if !l.has(id) {
-		r.Holds, r.Fold, r.Omit, r.Strays, r.Dated, r.Known = nil, false, nil, shardmap.Strays{}, msg.DatedBatches{}, msg.Diversions{}
+		r.Holds, r.Fold, r.Omit, r.Strays, r.Volunteer, r.Known = nil, false, nil, shardmap.Strays{}, false, msg.Diversions{}
 		return
 	}
 	s := &l.shards[id]
 	r.Holds, r.Fold, r.Omit = s.holds[:s.asked.holds], s.asked.fold, s.omitted
-	r.Strays, r.Dated = l.strays, msg.DatedBatches{}
+	r.Strays, r.Volunteer = l.strays, l.volunteers
 	r.Strays.Shard = id
-	if s.diverting {
-		r.Dated = l.dated
-	}
 	lacked := s.asked.lackedLists
 	if s.youngLists {
 		lacked++

@@ -40,8 +40,6 @@ type Memory struct {
 	sweptAt  Time
 	era      homeEra
 	inPieces bool
-	// diverting has the homes that have lately diverted.
-	diverting map[line.ShardID]lastDiverted
 }
 
 const sweepsToForget = 6
@@ -95,7 +93,6 @@ func (d *Memory) noteStoodIn(standIn line.ShardID, batches []msg.DivertedCounts,
 		case !isKnown && d.added < maxDiversions && (!d.crowded || b.Ref.MinTime >= d.crowdedBefore):
 			d.change(diversion{ref: b.Ref, home: b.Home, standIn: standIn, learnt: now})
 			d.added++
-			d.noteDiverting(b, now)
 		}
 	}
 }

@@ -101,10 +101,12 @@ func runWorld(t *testing.T, seed uint64, met map[string]int) {
 
 func (w *world) anyShard() line.ShardID { return line.ShardID(w.random.IntN(len(w.m.Shards))) }
 
+const datedWithin = time.Minute
+
 // write adds a batch, which is dated within or before the times that homes name.
 func (w *world) write() {
 	b := &batch{ref: numberedRef(len(w.batches)), home: w.anyShard()}
-	b.ref.MinTime = int64(w.now) - w.random.Int64N(int64(2*DatedWithin))
+	b.ref.MinTime = int64(w.now) - w.random.Int64N(int64(2*datedWithin))
 	w.batches = append(w.batches, b)
 	w.copyTo(b)
 }
@@ -118,7 +120,7 @@ func (w *world) copyTo(b *batch) {
 }
 
 func (w *world) begin() {
-	config := Config{Map: w.m, Shards: len(w.m.Shards), Request: &msg.Count{To: 1 << 62}, WallClock: int64(w.now), Halfway: w.now + timeout/2}
+	config := Config{Map: w.m, Shards: len(w.m.Shards), Request: &msg.Count{To: 1 << 62}, Halfway: w.now + timeout/2}
 	c := &count{ledger: w.memory.Open(config, w.now), deadline: w.now + timeout, rounds: make([]round, config.Shards), undisturbed: true}
 	for _, b := range w.batches {
 		c.must = append(c.must, slices.Clone(b.saved))
@@ -190,7 +192,15 @@ func (w *world) answer(id line.ShardID, request *msg.Count, lists msg.Diversions
 		w.met["a node lacks the lists"]++
 		return &msg.Counts{Outcome: msg.LacksLists}
 	}
-	reply := &msg.Counts{Dated: request.Dated}
+	reply := new(msg.Counts)
+	if request.Volunteer && w.random.IntN(2) == 0 {
+		reply.Dated = msg.DatedBatches{First: int64(w.now - datedWithin), Last: int64(w.now), Seed: 1}
+		for _, b := range w.batches {
+			if w.random.IntN(2) == 0 { // Notices may be lost, or false.
+				reply.Dated.Single(b.ref.ID)
+			}
+		}
+	}
 	for number, b := range w.batches {
 		if !slices.Contains(b.saved, id) && (!slices.Contains(b.unsaved, id) || w.random.IntN(2) == 0) {
 			continue

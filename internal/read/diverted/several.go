@@ -20,10 +20,8 @@ func AskOnce(parts []msg.Request) {
 		default:
 			sent = count.Known.Digest
 		}
-		if askedForDated {
-			count.Dated = msg.DatedBatches{}
-		}
-		askedForDated = askedForDated || count.Dated.Most > 0
+		count.Volunteer = count.Volunteer && !askedForDated
+		askedForDated = askedForDated || count.Volunteer
 	}
 }
 
@@ -33,7 +31,7 @@ func ShareAnswers(parts []msg.Reply) {
 	for _, part := range parts {
 		switch counts, isCounts := part.(*msg.Counts); {
 		case !isCounts:
-		case counts.Dated.Most > 0:
+		case counts.Dated.Seed != 0:
 			dated = counts.Dated
 		default:
 			counts.Dated = dated

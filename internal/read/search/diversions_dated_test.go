@@ -5,20 +5,18 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/line"
 	"github.com/shardlight/shardlight/internal/model/query/syntax"
-	"github.com/shardlight/shardlight/internal/model/shardmap"
 	"github.com/shardlight/shardlight/internal/read/diverted"
 	"github.com/shardlight/shardlight/internal/read/fanout"
 	"github.com/shardlight/shardlight/internal/read/scatter"
+	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/read/sum"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
-	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
 
 // saveDated saves a batch that is so old, on each of the shards.
@@ -60,21 +58,25 @@ func (r *rig) countNow() (askedAgain int) {
 	return askedAgain
 }
 
+// tell gives every node the notice that a batch is being diverted.
+func (r *rig) tell(b line.Batch) {
+	for _, server := range r.servers {
+		server.Diverting(&msg.Diverting{Home: b.Home, Ref: b.BatchRef})
+	}
+}
+
 func TestACountTakesOneRoundWhileAShardIsDiverting(t *testing.T) {
 	t.Parallel()
 	onFakeClock(t, rigConfig{shards: 3, sealLines: 40}, func(t *testing.T, r *rig) {
-		r.saveDated(time.Second, 0, 1)
-		if r.countNow() != 1 {
-			t.Error("the first batch that a home diverts was not asked about")
-		}
 		for i := range 20 * diverted.ShortList {
-			age := rand.N(diverted.DatedWithin - 2*diverted.DatedAhead)
+			age := rand.N(10 * serve.DatedWithin)
 			r.saveDated(age, 0, 0)
 			if i%3 == 0 {
-				r.saveDated(age, 0, 0, 1+i%2)
+				r.tell(r.saveDated(age, 0, 0, 1+i%2))
 			} else {
-				r.saveDated(age, 0, 1+i%2)
+				r.tell(r.saveDated(age, 0, 1+i%2))
 			}
+			time.Sleep(time.Duration(i%2) * serve.DivertingFor)
 			if again := r.countNow(); again > 0 {
 				t.Fatalf("count %d asked %d shards again", i, again)
 			}
@@ -86,53 +88,38 @@ func TestACountTakesOneRoundWhileAShardIsDiverting(t *testing.T) {
 func TestAHomeIsAskedAgainAboutBatchesThatItCouldNotName(t *testing.T) {
 	t.Parallel()
 	onFakeClock(t, rigConfig{shards: 2, sealLines: 500}, func(t *testing.T, r *rig) {
-		r.saveDated(time.Second, 0, 1)
-		r.countNow()
-		for _, age := range []time.Duration{-2 * diverted.DatedWithin, 2 * diverted.DatedWithin} {
+		expect := func(age time.Duration, again int, what string) {
 			r.saveDated(age, 0, 0, 1)
-			if r.countNow() != 1 {
-				t.Errorf("a batch that is %v old was not asked about", age)
+			r.tell(r.saveDated(time.Second, 0, 1))
+			if got := r.countNow(); got != again {
+				t.Errorf("%s, with no notice, took %d further rounds", what, got)
 			}
 		}
-		for range diverted.MostDated {
+		expect(serve.DatedWithin/2, 0, "a recent batch")
+		expect(-2*serve.DatedWithin, 1, "a batch from the future")
+		expect(2*serve.DatedWithin, 1, "an old batch")
+		for range serve.MostDated {
 			r.saveDated(time.Second, 0, 0)
 		}
-		r.saveDated(2*time.Second, 0, 0, 1)
-		if r.countNow() != 1 {
-			t.Error("a batch that newer ones had crowded out was not asked about")
-		}
-		r.saveDated(0, 0, 0, 1)
-		if r.countNow() != 0 {
-			t.Error("the newest batch was asked about")
-		}
+		expect(2*time.Second, 1, "a batch that newer ones had crowded out")
+		expect(0, 0, "the newest batch")
 	})
 }
 
-func TestNoShardNamesItsBatchesBeforeTheUpgradeOrLongAfterAnOutage(t *testing.T) {
+func TestAHomeForgetsItsNotices(t *testing.T) {
 	t.Parallel()
-	for version, want := range map[shardmap.ClusterVersion]int64{shardmap.VersionDatedBatches - 1: 0, shardmap.VersionDatedBatches: 1} {
-		var asked atomic.Int64
-		config := rigConfig{shards: 3, editMap: func(m *shardmap.Map) { m.ClusterVersion = version }}
-		config.wrap = filtering(func(_ *wire.Conn, _ uint64, m msg.Message) bool {
-			if several, ok := m.(*msg.Several); ok {
-				for _, part := range several.Parts {
-					if count, ok := part.(*msg.Count); ok && count.Dated.Most > 0 {
-						asked.Add(1)
-					}
-				}
+	onFakeClock(t, rigConfig{shards: 2}, func(t *testing.T, r *rig) {
+		for wait, want := range map[time.Duration]int{serve.NoticedFor / 2: 0, serve.NoticedFor + time.Second: 1} {
+			r.tell(r.saveDated(time.Second, 0, 0, 1))
+			time.Sleep(wait)
+			if got := r.countNow(); got != want {
+				t.Errorf("after %v, %d shards were asked again", wait, got)
 			}
-			return true
-		})
-		config.config.NoRaces = true
-		onFakeClock(t, config, func(t *testing.T, r *rig) {
-			r.saveDated(time.Second, 0, 1)
-			r.countNow()
-			r.countNow()
-			time.Sleep(diverted.DivertingFor + time.Second)
-			r.countNow()
-			if asked.Load() != want {
-				t.Errorf("at version %d, %d counts asked for a shard's batches", version, asked.Load())
-			}
-		})
-	}
+		}
+		time.Sleep(serve.DivertingFor)
+		r.saveDated(time.Second, 0, 0, 1)
+		if r.countNow() != 1 {
+			t.Error("a home that is no longer diverting named all of its batches")
+		}
+	})
 }

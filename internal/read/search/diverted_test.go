@@ -102,8 +102,6 @@ func TestAPastOutageCostsLaterCountsNothing(t *testing.T) {
 			}
 		}
 		time.Sleep(2 * time.Second) // For so long, a list that has changed comes unasked.
-		settles()                   // A home that has lately diverted names its own newest batches, but this one has none.
-		time.Sleep(diverted.DivertingFor + time.Second)
 		settles()
 	})
 }

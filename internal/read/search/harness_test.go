@@ -65,6 +65,7 @@ type rig struct {
 	barrier atomic.Pointer[barrier]
 	kill    []func()
 	relays  []*relay.Relay
+	servers []*serve.Server
 	// onStores runs whatever opens or writes the stores.
 	onStores func(func())
 
@@ -149,6 +150,7 @@ func newRig(t fatal, c rigConfig) *rig {
 			config.Metrics = c.firstNodeMetrics
 		}
 		server := serve.New(config)
+		r.servers = append(r.servers, server)
 		handler := wire.Handler(server)
 		if c.wrap != nil {
 			handler = c.wrap(handler)

@@ -13,7 +13,7 @@ import (
 
 // newSums returns what the service's sums share. pagerBytes is as in a sum.Config.
 func (s *Service) newSums(pagerBytes int) *sum.Gateway {
-	return sum.NewGateway(sum.Config{Map: s.cluster.Map, WallClock: s.Now, MemoryBytes: s.config.MemoryBytes, PagerBytes: pagerBytes})
+	return sum.NewGateway(sum.Config{Map: s.cluster.Map, MemoryBytes: s.config.MemoryBytes, PagerBytes: pagerBytes})
 }
 
 // sums returns the call as package sum sees it. The call's range and budget must be settled.

@@ -1,8 +1,6 @@
 package serve
 
 import (
-	"cmp"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -146,10 +144,10 @@ type holdings struct {
 	// asked is the request's Holds, and checked counts those that have been looked up.
 	asked   []line.BatchRef
 	checked int
-	// dated is the request's, until it has been answered.
-	dated msg.DatedBatches
-	// first is the earliest time that the count covers.
-	first int64
+	// notices are those that have yet to be answered for.
+	notices []notice
+	// The count covers the times from first, and before to.
+	first, to int64
 	// pieces are those of the request's Diversions that are left, and passed counts the batches of Away before them.
 	pieces []*diversionsPiece
 	passed int
@@ -160,7 +158,10 @@ type holdings struct {
 
 // newHoldings takes a nil known if the request names no Diversions.
 func newHoldings(m *msg.Count, known *diversions, s *session) holdings {
-	h := holdings{snapshot: s.snapshot, asked: m.Holds, dated: m.Dated, first: m.From - m.Compare}
+	h := holdings{snapshot: s.snapshot, asked: m.Holds, first: m.From - m.Compare, to: m.To}
+	if m.Volunteer {
+		h.notices = s.server.notices.of(m.Shard)
+	}
 	if known != nil {
 		h.pieces = known.pieces
 	}
@@ -168,14 +169,13 @@ func newHoldings(m *msg.Count, known *diversions, s *session) holdings {
 }
 
 func (h *holdings) done() bool {
-	return h.checked == len(h.asked) && len(h.pieces) == 0 && h.dated.Most <= 0
+	return h.checked == len(h.asked) && len(h.pieces) == 0 && len(h.notices) == 0
 }
 
 // step does a little of the work, and adds what it finds to the reply.
 func (h *holdings) step(reply *msg.Counts) (err error) {
-	if h.dated.Most > 0 {
-		reply.Dated, err = nameDated(h.snapshot, h.dated)
-		h.dated = msg.DatedBatches{}
+	if len(h.notices) > 0 {
+		h.notices, err = volunteer(h.snapshot, h.notices, h.to, &reply.Dated)
 		return err
 	}
 	if h.checked < len(h.asked) {
@@ -206,30 +206,6 @@ func (h *holdings) appendIfHeld(held []int, ref line.BatchRef, index int) ([]int
 		held = append(held, index)
 	}
 	return held, err
-}
-
-// datedSeed has its top bit set, so that replies do not differ in size from run to run.
-var datedSeed = rand.Uint64() | 1<<63
-
-// nameDated answers for the latest of the times, if the shard has too many batches in all of them.
-func nameDated(snapshot *store.Snapshot, asked msg.DatedBatches) (msg.DatedBatches, error) {
-	var refs []line.BatchRef
-	all, err := snapshot.ShownBetween(asked.First, asked.Last, func(ref line.BatchRef) { refs = append(refs, ref) })
-	if !all {
-		return msg.DatedBatches{}, err
-	}
-	named := msg.DatedBatches{First: asked.First, Last: asked.Last, Most: asked.Most, Seed: datedSeed}
-	if len(refs) > asked.Most {
-		slices.SortFunc(refs, func(a, b line.BatchRef) int { return cmp.Compare(b.MinTime, a.MinTime) })
-		if refs[asked.Most].MinTime == asked.Last {
-			return msg.DatedBatches{}, nil
-		}
-		named.First, refs = refs[asked.Most].MinTime+1, refs[:asked.Most]
-	}
-	for _, ref := range refs {
-		named.Add(ref.ID)
-	}
-	return named, nil
 }
 
 // ready is a Job that needs no work.

@@ -86,6 +86,7 @@ type Server struct {
 	metrics  *metrics
 	plans    planCache
 	lists    diversionCache
+	notices  notices
 	datasets datasetCache
 	parking  parking
 	workers  workers

@@ -35,7 +35,7 @@ func questionOf(m *msg.Count) tallyQuestion {
 	lines := &w.count
 	*lines = *m
 	// Of a request's counts, only the first has the lists and the question about dated batches.
-	lines.Dictionary, lines.Known, lines.Dated = msg.Dictionary{}, m.Known.Named(), msg.DatedBatches{}
+	lines.Dictionary, lines.Known, lines.Volunteer = msg.Dictionary{}, m.Known.Named(), false
 	lines.Ask, lines.By, lines.Bytes, lines.Only, lines.Holds = msg.Ask{}, "", 0, nil, nil
 	w.bytes = pb.Append(w.bytes[:0], lines)
 	*lines = msg.Count{}

@@ -220,7 +220,7 @@ func TestASecondRoundUsesTheFirstOnesTally(t *testing.T) {
 		s.tallies[0].Lines[0] = 5 // No new count would find these.
 	}
 	r.parking.mu.Unlock()
-	count.Only, count.Dated = []string{"web-0"}, msg.DatedBatches{Last: 1000, Most: 32} // It is now the request's first count.
+	count.Only, count.Volunteer = []string{"web-0"}, true // It is now the request's first count.
 	if second := r.ask(count)[0]; second.Total != 205 || r.tallyBytes.Load() != 0 {
 		t.Errorf("the second reply has %d lines, and %d bytes are still kept", second.Total, r.tallyBytes.Load())
 	}

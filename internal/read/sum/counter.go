@@ -57,7 +57,7 @@ const reasonManyDiverted = "the shard has too many values in diverted batches to
 func (c *Call) newCounter(rounds Rounds, request msg.Count, limits Limits) *counter {
 	g, m := c.Gateway, c.Gateway.config.Map()
 	n := &counter{call: c, rounds: rounds, large: turn{of: g.largeTallies}, request: request, limits: limits, held: limits.prepaid, shards: make([]countShard, c.Sources)}
-	config := diverted.Config{Map: m, Shards: c.Sources - c.Remotes, Remotes: c.Remotes, Request: &n.request, WallClock: g.config.WallClock(), Halfway: c.Budget.Arrival + c.Budget.Timeout/2}
+	config := diverted.Config{Map: m, Shards: c.Sources - c.Remotes, Remotes: c.Remotes, Request: &n.request, Halfway: c.Budget.Arrival + c.Budget.Timeout/2}
 	n.ledger = g.Diversions.Open(config, fanout.Now())
 	if limits.Packed && config.Shards > 0 {
 		g.dictionaries.large.Store(m.ClusterVersion >= shardmap.VersionLargeDictionaries)

@@ -31,7 +31,7 @@ type fakeHost struct {
 
 func (h *fakeHost) newCall(t *testing.T) *Call {
 	m := &shardmap.Map{ClusterVersion: shardmap.SupportedClusterVersion}
-	gateway := NewGateway(Config{Map: func() *shardmap.Map { return m }, WallClock: func() int64 { return 0 }, MemoryBytes: 320 << 20})
+	gateway := NewGateway(Config{Map: func() *shardmap.Map { return m }, MemoryBytes: 320 << 20})
 	return &Call{Host: h, Gateway: gateway, Context: t.Context(), Sources: len(h.sources), Budget: scatter.Budget{Arrival: fanout.Now(), Timeout: time.Hour}}
 }
 

@@ -9,9 +9,8 @@ import (
 
 // Config describes a Gateway.
 type Config struct {
-	// Map returns the shard map in use, and WallClock the cluster's time in Unix nanoseconds.
-	Map       func() *shardmap.Map
-	WallClock func() int64
+	// Map returns the shard map in use.
+	Map func() *shardmap.Map
 	// MemoryBytes is the size of the pool from which the Hosts draw.
 	MemoryBytes int
 	// PagerBytes, if set, takes the place of maxPagerBytes. A test can so reach later ranges with few groups.

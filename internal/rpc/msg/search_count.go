@@ -70,8 +70,8 @@ type Count struct {
 	Page CellPage
 	// Dictionary, if it has an ID, lets a count by one field with no Step or Only be given as Packed.
 	Dictionary Dictionary
-	// Dated asks which batches of some times the count includes.
-	Dated DatedBatches
+	// Volunteer asks for the reply's Dated.
+	Volunteer bool
 }
 
 func (*Count) Kind() Kind { return 46 }
@@ -103,9 +103,7 @@ func (m *Count) Walk(c *pb.Codec) {
 	if c.Decoding() || m.Dictionary.ID != 0 {
 		pb.Struct(c, 50, &m.Dictionary)
 	}
-	if c.Decoding() || m.Dated.Most > 0 {
-		pb.Struct(c, 60, &m.Dated)
-	}
+	pb.Bool(c, 61, &m.Volunteer) // Field 60 is retired.
 }
 
 // Outcome says whether a Count was counted. If not, its Counts has nothing else, except as noted.
@@ -159,7 +157,7 @@ type Counts struct {
 	DictionaryLength int
 	// Packed has whole counts of values that Table leaves out. Total includes them.
 	Packed PackedCounts
-	// Dated answers the request's, unless the shard cannot tell.
+	// Dated answers for the batches that the shard knows to have been diverted from it.
 	Dated DatedBatches
 }
 
@@ -187,7 +185,7 @@ func (m *Counts) Walk(c *pb.Codec) {
 	pb.Bool(c, 50, &m.UsesDictionary)
 	pb.Uint(c, 51, &m.DictionaryLength)
 	pb.Bytes(c, 52, (*[]byte)(&m.Packed))
-	if c.Decoding() || m.Dated.Most > 0 {
+	if c.Decoding() || m.Dated.Seed != 0 {
 		pb.Struct(c, 60, &m.Dated)
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/shardlight/shardlight/internal/read/serve"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 	"github.com/shardlight/shardlight/internal/rpc/wire"
 )
@@ -20,7 +21,10 @@ const (
 )
 
 // ingestHandler takes gateways' writes.
-type ingestHandler struct{ *Node }
+type ingestHandler struct {
+	*Node
+	searches *serve.Server
+}
 
 func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 	switch m := m.(type) {
@@ -28,6 +32,10 @@ func (h ingestHandler) Handle(c *wire.Conn, id uint64, m msg.Message) {
 		h.greet(m)
 	case *msg.Write:
 		h.write(c, id, m)
+	case *msg.Diverting:
+		if h.replicas.Get(m.Home) != nil {
+			h.searches.Diverting(m)
+		}
 	case *msg.MapUpdate:
 		h.agent.TakeMap(m.Delta)
 	case *msg.AskHeld:

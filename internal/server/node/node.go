@@ -181,7 +181,7 @@ func Run(ctx context.Context, env *member.Env, config Config) error {
 		server := wire.Server{Security: env.Security, Self: n.agent.Identity, Log: env.Log, Lanes: map[wire.Lane]wire.Handler{
 			wire.Control: backups,
 			wire.Search:  searches,
-			wire.Ingest:  ingestHandler{n},
+			wire.Ingest:  ingestHandler{n, searches},
 			wire.Peer:    requestHandler{n, true},
 			wire.Bulk:    requestHandler{n, false},
 		}}

@@ -41,10 +41,11 @@ func (l *links) Send(node shardmap.NodeID, id uint64, m *msg.Write) bool {
 	return c != nil && c.Queued() < maxQueuedBytes && c.Send(id, m) == nil
 }
 
-func (l *links) showMarks(node shardmap.NodeID, m *msg.ShowMarks) {
+// tell sends a message that has no reply, if the node is connected and has room.
+func (l *links) tell(node shardmap.NodeID, m msg.Message) {
 	if link := l.of(node); link != nil {
 		if c := link.Conn(); c != nil && c.Queued() < maxQueuedBytes {
-			_ = c.Send(0, m) // if the connection has closed, the next one's greetings have them
+			_ = c.Send(0, m) // If the connection has closed, the next one's greetings have any marks.
 		}
 	}
 }

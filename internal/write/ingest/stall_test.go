@@ -228,6 +228,22 @@ func TestAReceiptWaitsOutNoStall(t *testing.T) {
 	}
 }
 
+func TestAHomeIsToldOfEachBatchThatIsDivertedOnceItCanUnderstand(t *testing.T) {
+	for version, members := range map[shardmap.ClusterVersion]int{shardmap.VersionDivertingNotices - 1: 0, shardmap.VersionDivertingNotices: 2} {
+		p, told := newPairs(), 0
+		p.router.layout.ClusterVersion, p.paused[1] = version, true
+		p.router.TellHome = func(member shardmap.NodeID, m *msg.Diverting) {
+			if member <= 2 && m.Home == 0 {
+				told++
+			}
+		}
+		p.run(time.Second, 1)
+		if _, away, both := p.tally(); away == 0 || told != members*(away+both) {
+			t.Errorf("at version %d, %d batches were diverted, with %d notices", version, away+both, told)
+		}
+	}
+}
+
 func TestNoNodeStallsForTheGatewaysOwnTrouble(t *testing.T) {
 	p := newPairs()
 	p.start(1)

@@ -115,7 +115,8 @@ func NewWriter(config Config) *Writer {
 	w.router = NewRouter(&w.links, nil)
 	w.router.Saved, w.router.GatewayID = config.Saved, config.GatewayID
 	w.router.OnRepeat = func(lines uint32) { w.metrics.repeated.Add(float64(lines)) }
-	w.router.ShowMarks = w.links.showMarks
+	w.router.ShowMarks = func(node shardmap.NodeID, m *msg.ShowMarks) { w.links.tell(node, m) }
+	w.router.TellHome = func(node shardmap.NodeID, m *msg.Diverting) { w.links.tell(node, m) }
 	w.router.OnDivert = w.metrics.diverted.Inc
 	w.pool = wire.NewPool(wire.PoolConfig{Security: config.Security, Lane: wire.Ingest, Handler: replies{w}, Heartbeat: heartbeat, Log: config.Log})
 	w.ctx, w.stop = context.WithCancel(context.Background())

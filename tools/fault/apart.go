@@ -36,6 +36,8 @@ func newApartCommand() *cobra.Command {
 	registerFleet(cmd, &a.Config, &inside)
 	flags.DurationVar(&a.RoundTrip, "round-trip", 80*time.Millisecond, "between the clusters")
 	flags.DurationVar(&a.History, "history", 5*time.Minute, "how much each cluster holds, and each job reads")
+	flags.DurationVar(&a.Pause, "pause", 0, "how long the link is idle before each timed job")
+	flags.StringVar(&a.Congestion, "congestion", "", "the members' congestion control, such as reno (default: the machine's)")
 	flags.IntVar(&a.Jobs, "jobs", 900, "asked one at a time")
 	return cmd
 }

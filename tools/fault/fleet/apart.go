@@ -20,7 +20,10 @@ import (
 type Apart struct {
 	Config
 	History time.Duration
-	Jobs    int
+	// Pause comes before each timed job that crosses the link. TCP starts slowly again after one.
+	Pause      time.Duration
+	Congestion string
+	Jobs       int
 }
 
 // way is one way to ask a job.
@@ -38,7 +41,7 @@ type way struct {
 func RunApart(ctx context.Context, a Apart, out io.Writer) error {
 	const ethernet = 1500 // With larger packets, TCP's first window would hold any reply.
 	near, err := rig.Start(rig.Config{
-		Program: a.Shardlight, Dir: a.Dir, Nodes: a.Nodes, Shards: a.Nodes, Zones: 3, ReplaceAfter: 30 * time.Second, Isolated: true, MTU: ethernet,
+		Program: a.Shardlight, Dir: a.Dir, Nodes: a.Nodes, Shards: a.Nodes, Zones: 3, ReplaceAfter: 30 * time.Second, Isolated: true, MTU: ethernet, Congestion: a.Congestion,
 	})
 	if err != nil {
 		return err
@@ -73,6 +76,9 @@ func RunApart(ctx context.Context, a Apart, out io.Writer) error {
 		answers := make([][]byte, len(ways))
 		for turn := range ways {
 			i := (job + turn) % len(ways)
+			if turn == 0 && ways[i].cluster != "" {
+				sleep.For(ctx, a.Pause)
+			}
 			began, before := time.Now(), link.Bytes()
 			answers[i], err = ways[i].gateway.overview(ctx, form, ways[i].cluster)
 			if err != nil {

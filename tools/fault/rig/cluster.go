@@ -62,6 +62,8 @@ type Config struct {
 	OneWay time.Duration
 	// MTU, unless 0, replaces an isolated cluster's large packets.
 	MTU int
+	// Congestion, unless empty, names the congestion control in each isolated member's own network namespace.
+	Congestion string
 	// NodeArgs follow each node's own flags, and override them.
 	NodeArgs []string
 	// GatewayThreads is a gateway's GOMAXPROCS. Zero means 2, as for the others.

@@ -93,6 +93,11 @@ func (m *Member) prepare() (err error) {
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 			return fmt.Errorf("making a network namespace: %w", err)
 		}
+		if name := m.cluster.Congestion; name != "" {
+			if err := os.WriteFile("/proc/sys/net/ipv4/tcp_congestion_control", []byte(name), 0); err != nil {
+				return fmt.Errorf("choosing the congestion control %s: %w", name, err)
+			}
+		}
 		return m.cluster.network.attach(m.host)
 	})
 }

@@ -132,7 +132,6 @@ func (a *round) try(ctx context.Context, g *gateway, body []byte, isLast bool) (
 	if err != nil {
 		return nil, err
 	}
-	a.link.set.metrics.receivedBytes.WithLabelValues(a.link.name).Add(float64(len(data)))
 	reply, err := decodeReply(data)
 	if err != nil {
 		return nil, err

@@ -10,9 +10,13 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"unicode"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/shardlight/shardlight/api"
+	"github.com/shardlight/shardlight/internal/base/httpcoding"
 	"github.com/shardlight/shardlight/internal/rpc/msg"
 )
 
@@ -58,7 +62,8 @@ func (l *link) exchange(ctx context.Context, g *gateway, body []byte, lastResort
 		return nil, errors.New("the cluster's URL cannot be used")
 	}
 	req.Header.Set("Content-Type", msg.SourceMediaType)
-	req.Header["Idempotency-Key"] = nil // It is not sent. It lets the transport repeat a request whose kept connection had been closed.
+	req.Header.Set("Accept-Encoding", httpcoding.Zstd) // Fewer bytes save a round trip while TCP starts slowly.
+	req.Header["Idempotency-Key"] = nil                // It is not sent. It lets the transport repeat a request whose kept connection had been closed.
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -77,10 +82,27 @@ func (l *link) exchange(ctx context.Context, g *gateway, body []byte, lastResort
 		text, _ := l.readBody(resp.Body, maxRefusalBytes) // The status says enough.
 		return nil, refusal(resp.StatusCode, text)
 	}
-	return l.readBody(resp.Body, limit)
+	data, err := l.readBody(resp.Body, limit)
+	if err != nil {
+		return nil, err
+	}
+	l.set.metrics.receivedBytes.WithLabelValues(l.name).Add(float64(len(data)))
+	if resp.Header.Get("Content-Encoding") != httpcoding.Zstd {
+		return data, nil
+	}
+	data, err = unpacker().DecodeAll(data, nil)
+	if err != nil {
+		return nil, errors.New("the cluster's reply is damaged, or larger than it may be")
+	}
+	return data, nil
 }
 
-// readBody counts the bytes after decompression.
+// unpacker takes whole replies, a few at a time. A decoder for each open request would let a slow remote hold a window in every one.
+var unpacker = sync.OnceValue(func() *zstd.Decoder {
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(msg.MaxSourceBytes)) // fails only on a bad option
+	return d
+})
+
 func (l *link) readBody(body io.Reader, limit int) ([]byte, error) {
 	const stepBytes = 32 << 10
 	var data bytes.Buffer

@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/shardlight/shardlight/api"
 	"github.com/shardlight/shardlight/internal/model/settings"
 	"github.com/shardlight/shardlight/internal/model/shardmap"
@@ -183,6 +185,10 @@ func TestAFailureIsGivenInWordsWithNoAddress(t *testing.T) {
 			for err := error(nil); err == nil; {
 				_, err = w.Write(make([]byte, 1<<16))
 			}
+		},
+		"larger than it may be": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Encoding", "zstd")
+			_, _ = w.Write(zstd.EncodeTo(nil, make([]byte, 2*msg.MaxSourceBytes)))
 		},
 		"not that of a Shardlight": replying(&msg.SourceReply{ClusterID: "a", Shards: 1 << 30, Reply: new(msg.Lines)}),
 		"leads back":               answering("own", nil),

@@ -99,7 +99,7 @@ func (s *scanner) Request(shard line.ShardID) msg.Request {
 	g, r := s.merge.Grant(shard), &s.request
 	remote := s.call.IsRemote(shard)
 	reaches := s.reachLimit > 0 && g.Start == s.start && !remote
-	r.Compress, r.KeysOnly = remote || s.call.Shards >= compressFromShards, s.keysOnly && !remote
+	r.Compress, r.KeysOnly = !remote && s.call.Shards >= compressFromShards, s.keysOnly && !remote // A remote compresses its whole reply.
 	// A shard that is asked late has newer lines than the others had, so its own estimate would hold back too many.
 	revised := reaches && s.merge.Revise(shard)
 	r.Start, r.End, r.Lines, r.Bytes, r.Overdraw, r.Keep = g.Start, g.End, g.Lines, g.Bytes, g.Overdraw, g.Likely

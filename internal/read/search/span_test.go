@@ -240,3 +240,22 @@ func TestSortedLinesSpanClusters(t *testing.T) {
 		}
 	}
 }
+
+func TestAlertRulesSpanClustersAndUnlistedReadsRefuse(t *testing.T) {
+	t.Parallel()
+	all := newThreeClusters(t, rigConfig{shards: 1})
+	all.sameEverywhere(10, "failed")
+	for clusters, want := range map[string]float64{"": 10, "us": 10, "*": 30} {
+		reply, err := all.eu.service.Evaluate(t.Context(), clusters, "failed", base, base.Add(time.Hour), time.Minute)
+		if err != nil || reply.Summary.Status != api.Complete || *reply.Rows[0].Values["count()"] != want {
+			t.Errorf("in %q: %+v, %v", clusters, reply, err)
+		}
+	}
+	for clusters, want := range map[string]int{"eu": http.StatusOK, "eu,us": http.StatusBadRequest, "*": http.StatusBadRequest} {
+		answer := httptest.NewRecorder()
+		request := httptest.NewRequest(http.MethodGet, "/api/v1/count?q=*&from="+rfc(at(0))+"&to="+rfc(at(1000))+"&cluster="+clusters, nil)
+		if all.eu.service.Endpoint("unlisted", count).ServeHTTP(answer, request); answer.Code != want {
+			t.Errorf("in %q, a read that does not span gives %d %s", clusters, answer.Code, answer.Body)
+		}
+	}
+}

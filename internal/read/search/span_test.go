@@ -144,7 +144,7 @@ func TestEqualKeysInSeveralClustersAreSeveralLines(t *testing.T) {
 	}
 	_, first := all.eu.search("q", "*", "newest", 1)
 	all.eu.refuses("search", "another search", "q", "*", "newest", 1, "cursor", first.Next, "cluster", "eu,us")
-	all.eu.refuses("count", "none of the clusters has a dataset", "q", "*", "dataset", "defualt")
+	all.eu.refuses("count", "none of the clusters has a dataset", "q", "*", "dataset", "nowhere")
 }
 
 // Such a page is found by one scan and sent by another, and both of its ends fall between equal keys.

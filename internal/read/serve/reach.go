@@ -104,9 +104,13 @@ func clumpOf(steps []float64) float64 {
 
 // estimateReach returns the reach of a scan, given this shard's histogram of the same range, and its last batches.
 func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock int64, recent []store.RecentBatch) *reach {
+	// The fewer lines are a shard's share, the less its own rate says, and the wider the margin.
+	margin := 1 + math.Sqrt(float64(scan.Shards))/3.5
+	lines := margin * float64(scan.Limit) / float64(scan.Shards)
 	edge, to := count.From, count.To
 	if scan.Descending {
-		if then, newest := beforeQuiet(clock, to, recent); newest > count.From {
+		usualReach := lines * (float64(to) - float64(count.From)) / float64(counts.Total+1)
+		if then, newest := beforeQuiet(clock, to, usualReach, recent); newest > count.From {
 			clock, to = then, newest
 		}
 		edge = to
@@ -138,9 +142,6 @@ func estimateReach(scan *msg.Scan, count *msg.Count, counts *msg.Counts, clock i
 	surelyNear := float64(nearEdge) - max(sureDeviations*math.Sqrt(float64(nearEdge)), clumpsByChance*clumpOf(whole))
 	rate := max(float64(counts.Total+1)/span, surelyNear/min(span, 2*float64(count.Step)))
 
-	// The fewer lines are a shard's share, the less its own rate says, and the wider the margin.
-	margin := 1 + math.Sqrt(float64(scan.Shards))/3.5
-	lines := margin * float64(scan.Limit) / float64(scan.Shards)
 	r := &reach{first: math.MinInt64, last: math.MaxInt64, oldest: math.MinInt64, fresh: math.MinInt64}
 	r.total = counts.Total
 	r.share = share{limit: float64(scan.Limit), shards: float64(scan.Shards)}

@@ -179,6 +179,19 @@ func TestARangeThatEndsInAQuietSpellTakesOneRound(t *testing.T) {
 	}
 }
 
+func TestAShardThatSeldomGetsABatchDoesNotTakeItsOwnForTheLast(t *testing.T) {
+	const hour, reach = int64(time.Hour), float64(time.Second)
+	for between, isLast := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		recent := []store.RecentBatch{{MaxTime: 100 * hour, Arrival: hour}} // from a clock that is far ahead
+		for i := range int64(8) {
+			recent = append(recent, store.RecentBatch{MaxTime: hour - i*int64(between), Arrival: hour, Lines: 1})
+		}
+		if _, to := beforeQuiet(2*hour, 2*hour, reach, recent); (to == hour+1) != isLast {
+			t.Errorf("with %v between batches, the range ends at %v", between, time.Duration(to))
+		}
+	}
+}
+
 func TestBurstsAreNotTakenForSteadyMatches(t *testing.T) {
 	t.Parallel()
 	for _, c := range []reachScene{{hosts: 100, rate: 300, began: 700, ended: 600}, {hosts: 100, rate: 300, began: 40}, {hosts: 4000, rate: 100, began: 1000, ended: 180}} {

@@ -69,7 +69,7 @@ var mutants = []mutant{
 	plant("a doubt spares later times", "read/fanout/summary.go",
 		`reason == "" && doubt != ""`, `reason == "" && doubt != "" && from < loss.Until-int64(time.Hour)`),
 	plant("a later page forgets a doubt", "read/search/search.go",
-		" || c.Fanout.InDoubt(shard, c.From) {", " {"),
+		" || c.Fanout.InDoubt(shard, c.From)) {", ") {"),
 	plant("a given-up node is not looked for", "model/shardmap/shard_forming.go",
 		"s.GivenUp = s.Keepers()", "s.GivenUp = nil"),
 	plant("a given-up node is retired before its log is copied", "model/shardmap/shard_loss.go",

@@ -69,6 +69,15 @@ func TestLint(t *testing.T) {
 	}
 }
 
+func TestGatewaysGetTheFilesOfRemotes(t *testing.T) {
+	t.Parallel()
+	render(t, "--set gateways.remotesSecret=others").expect(t, map[string]string{
+		"StatefulSet/logs-gateway POD containers args":         "--remotes-dir=/remotes",
+		"StatefulSet/logs-gateway POD containers volumeMounts": "mountPath:/remotes name:remotes",
+		"StatefulSet/logs-gateway POD volumes":                 "secretName:others",
+	})
+}
+
 func TestTheChartHasTheProgramsVersion(t *testing.T) {
 	t.Parallel()
 	changes, err := os.ReadFile("../../CHANGELOG.md")

@@ -52,6 +52,8 @@ gateways:
   count: 2
   # Further names by which clients reach the gateways, for their certificate.
   hosts: []
+  # A Secret with the token_file and ca_file of each remote cluster in the settings.
+  remotesSecret: ""
   service: {type: ClusterIP, annotations: {}}
   storage: {size: 4Gi, class: ""}
   resources:

@@ -1,7 +1,12 @@
 {{/* Gateways keep their names and disks, since their records are what shows that two nodes' disks have gone back. */}}
 {{- define "shardlight.gateway" -}}
 name: shardlight-gateway # ship knows the audit by this name.
-args: ["--otlp-grpc-listen=:4317"]
+args: ["--otlp-grpc-listen=:4317"{{ if .Values.gateways.remotesSecret }}, "--remotes-dir=/remotes"{{ end }}]
+{{- with .Values.gateways.remotesSecret }}
+mounts: [{name: remotes, mountPath: /remotes, readOnly: true}]
+# It is optional, so that no gateway fails to start for want of another cluster's files.
+volumes: [{name: remotes, secret: {secretName: {{ quote . }}, defaultMode: 288, optional: true}}] # 0440
+{{- end }}
 container:
   ports:
     - {name: https, containerPort: 7480}

@@ -44,6 +44,9 @@ type Config struct {
 	// Dataset names the dataset that Ingest writes, and those that reads cover, with commas between.
 	// Without it, reads cover all that the token may read.
 	Dataset string
+	// Cluster names the clusters that reads cover, with commas between, or is "*" for all that the token may read.
+	// Without it, reads cover the gateways' own. Ingest and deletes never leave that.
+	Cluster string
 }
 
 // Client talks to a cluster's gateways. It is safe for concurrent use.
@@ -51,6 +54,7 @@ type Client struct {
 	gateways []string // base URLs, with no trailing slash
 	token    string
 	dataset  string
+	cluster  string
 	http     *http.Client
 	current  atomic.Int32 // the index of the gateway to try first
 	speeds   *failover.Servers
@@ -61,7 +65,7 @@ type Client struct {
 
 // New checks the configuration. It makes no connection.
 func New(config Config) (*Client, error) {
-	c := &Client{token: config.Token, dataset: config.Dataset, lastProbeTimeout: defaultLastProbeTimeout}
+	c := &Client{token: config.Token, dataset: config.Dataset, cluster: config.Cluster, lastProbeTimeout: defaultLastProbeTimeout}
 	if len(config.URLs) == 0 {
 		config.URLs = []string{DefaultURL}
 	}

@@ -74,7 +74,7 @@ func (c *Client) post(f form, path string, timeout time.Duration) request {
 		method:     http.MethodPost,
 		path:       path,
 		header:     http.Header{"Content-Type": {"application/x-www-form-urlencoded"}},
-		body:       []byte(url.Values(f.text("dataset", c.dataset).duration("timeout", timeout)).Encode()),
+		body:       []byte(url.Values(f.text("dataset", c.dataset).text("cluster", c.cluster).duration("timeout", timeout)).Encode()),
 		repeatable: true,
 		patience:   allowed + grace,
 		timeout:    allowed,

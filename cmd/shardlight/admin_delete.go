@@ -69,7 +69,7 @@ func newDeleteCommand() *cobra.Command {
 		}
 		return a.showDelete(cmd.OutOrStdout(), reply, request)
 	})
-	shared.register(cmd)
+	shared.registerLocal(cmd)
 	registerRange(cmd, &request.From, &request.To)
 	flags := cmd.Flags()
 	flags.Lookup("from").Usage = "start at this `TIME`, such as 07:40, '2027-01-06 07:40', or 2h before now (default: every timestamp)"

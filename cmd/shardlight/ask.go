@@ -62,7 +62,15 @@ type askFlags struct {
 	utc    bool
 }
 
+const clusterUsage = "read the clusters with these `NAMES`, or '*' for all that you may (default: this one)"
+
 func (f *askFlags) register(cmd *cobra.Command) {
+	f.registerLocal(cmd)
+	cmd.Flags().Var((*commaList)(&f.cluster), "cluster", clusterUsage)
+}
+
+// registerLocal is register for a command that never leaves its cluster.
+func (f *askFlags) registerLocal(cmd *cobra.Command) {
 	f.clientFlags.register(cmd)
 	cmd.ValidArgsFunction = completeStages
 	cmd.Flags().Var((*commaList)(&f.dataset), "dataset", "cover only the datasets with these `NAMES` (default: all that you may read)")
@@ -170,7 +178,7 @@ func (f *askFlags) newAsker(cmd *cobra.Command, source string) (*asker, error) {
 	if f.output == term.JSON && len(f.fields) > 0 {
 		return nil, errors.New("--fields works with text and csv; json is always the API's whole lines")
 	}
-	options := term.Options{Format: f.output, Fields: f.fields, Zone: time.Local}
+	options := term.Options{Format: f.output, Fields: f.fields, Spanning: f.cluster != "", Zone: time.Local}
 	if f.utc {
 		options.Zone = time.UTC
 	}

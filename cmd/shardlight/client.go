@@ -17,6 +17,8 @@ type clientFlags struct {
 	caFile    string
 	// dataset is a flag of the commands that read or send lines.
 	dataset string
+	// cluster is a flag of the commands that read them.
+	cluster string
 }
 
 func (f *clientFlags) register(cmd *cobra.Command) {
@@ -56,5 +58,5 @@ func (f *clientFlags) token() (string, error) {
 }
 
 func (f *clientFlags) clientWith(token string) (*client.Client, error) {
-	return client.New(client.Config{URLs: f.urls, Token: token, CAFile: f.caFile, Dataset: f.dataset})
+	return client.New(client.Config{URLs: f.urls, Token: token, CAFile: f.caFile, Dataset: f.dataset, Cluster: f.cluster})
 }

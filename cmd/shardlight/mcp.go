@@ -14,8 +14,8 @@ func init() { commands = append(commands, newMCPCommand) }
 
 func newMCPCommand() *cobra.Command {
 	var (
-		flags    clientFlags
-		datasets commaList
+		flags              clientFlags
+		datasets, clusters commaList
 	)
 	cmd := &cobra.Command{
 		Use:   "mcp",
@@ -30,7 +30,7 @@ func newMCPCommand() *cobra.Command {
 				return err
 			}
 			defer gateways.Close()
-			server := mcp.NewServer(mcp.Remote(gateways, string(datasets)), member.Version(), slog.Default())
+			server := mcp.NewServer(mcp.Remote(gateways, string(datasets), string(clusters)), member.Version(), slog.Default())
 			return unlessStuck(cmd.Context(), func() error {
 				if err := server.Run(cmd.Context(), &sdk.StdioTransport{}); cmd.Context().Err() == nil {
 					return err
@@ -41,5 +41,6 @@ func newMCPCommand() *cobra.Command {
 	}
 	flags.register(cmd)
 	cmd.Flags().Var(&datasets, "dataset", "read only the datasets with these `NAMES` (default: all that you may read)")
+	cmd.Flags().Var(&clusters, "cluster", "read the clusters with these `NAMES`, or '*' for all, and no other (default: this one, unless a call names others)")
 	return cmd
 }

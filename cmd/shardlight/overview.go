@@ -71,7 +71,7 @@ func (a *asker) overview(ctx context.Context, request client.OverviewRequest) er
 	verdict := *o.Summary
 	judge := func(part *api.Summary) {
 		if len(part.Missing) > len(verdict.Missing) {
-			verdict.Status, verdict.Answered, verdict.Missing = part.Status, part.Answered, part.Missing
+			verdict.Status, verdict.Answered, verdict.Missing, verdict.Clusters = part.Status, part.Answered, part.Missing, part.Clusters
 		}
 	}
 	if o.Histogram != nil {

@@ -116,7 +116,7 @@ func flagsOf(s api.SavedSearch) []flagValue {
 	if s.Show != "" { // The comparison is of the patterns, which only the page shows.
 		s.Compare = ""
 	}
-	all := []flagValue{{"from", s.From}, {"to", s.To}, {"dataset", strings.Join(s.Datasets, ",")}, {"step", s.Step}, {"compare", s.Compare}, {"zone", s.Zone}}
+	all := []flagValue{{"from", s.From}, {"to", s.To}, {"dataset", strings.Join(s.Datasets, ",")}, {"cluster", s.Cluster}, {"step", s.Step}, {"compare", s.Compare}, {"zone", s.Zone}}
 	return slices.DeleteFunc(all, func(f flagValue) bool { return f.value == "" })
 }
 
@@ -141,6 +141,7 @@ func newSavedAddCommand() *cobra.Command {
 	registerRange(cmd, &search.From, &search.To)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&search.Datasets, "dataset", nil, "cover only the datasets with these `NAMES` (default: all that the reader may read)")
+	flags.Var((*commaList)(&search.Cluster), "cluster", clusterUsage)
 	flags.StringVar(&search.Step, "step", "", "a `DURATION`, as in search")
 	flags.StringVar(&search.Compare, "compare", "", "a `DURATION`, as in search")
 	flags.StringVar(&search.Zone, "zone", "", "a `PLACE`, as in search")

@@ -41,6 +41,9 @@ func (f *contextFlags) register(cmd *cobra.Command) {
 // scope returns a query for the lines that count as a match's neighbours. If a value is too long for that, it also finds others.
 func (f *contextFlags) scope(match *api.Line) string {
 	var filters []string
+	if match.Cluster != "" { // Two clusters may each have a host of one name.
+		filters = append(filters, query.ClusterField+":="+query.Quote(match.Cluster))
+	}
 	for _, name := range f.same {
 		value, ok := match.Fields[name]
 		if !ok {
@@ -133,7 +136,9 @@ func joinBlocks(matches []api.Line, neighbours [][]api.Line, around contextFlags
 	return blocks
 }
 
-func compareLines(a, b api.Line) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID)) }
+func compareLines(a, b api.Line) int {
+	return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.ID, b.ID), cmp.Compare(a.Cluster, b.Cluster))
+}
 
 func union(a, b []api.Line) []api.Line {
 	lines := append(a, b...)

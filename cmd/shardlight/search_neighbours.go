@@ -67,9 +67,7 @@ func askInRounds(matches []api.Line, deadline time.Time, summary *api.Summary, a
 			timeout /= time.Duration((len(left) + atOnce - 1) / atOnce)
 		}
 		if timeout < minContextTimeout {
-			for _, shard := range slices.Clone(summary.Answered) {
-				addMissing(summary, api.Missing{Shard: shard, Reason: "--timeout ran out before the lines around every match were fetched"})
-			}
+			addMissing(summary, unanswered(summary, "--timeout ran out before the lines around every match were fetched"))
 			return append(neighbours, make([][]api.Line, len(left))...), nil
 		}
 		lines, verdicts, err := ask(left[:min(atOnce, len(left))], timeout)
@@ -80,7 +78,7 @@ func askInRounds(matches []api.Line, deadline time.Time, summary *api.Summary, a
 			if verdict.Status == api.Busy && !waiting {
 				return nil, client.ErrBusy
 			}
-			addMissing(summary, verdict.Missing...)
+			addMissing(summary, verdict)
 		}
 		neighbours = append(neighbours, lines...)
 	}
@@ -104,17 +102,4 @@ func (a *asker) askContexts(ctx context.Context, matches []api.Line, around cont
 		})
 	}
 	return lines, verdicts, group.Wait()
-}
-
-// addMissing makes summary cover another request, which missed some shards.
-func addMissing(summary *api.Summary, missing ...api.Missing) {
-	for _, m := range missing {
-		if i := slices.Index(summary.Answered, m.Shard); i >= 0 {
-			summary.Status = api.Partial
-			summary.Answered = slices.Delete(summary.Answered, i, i+1)
-			summary.Missing = append(summary.Missing, m)
-		} else if i := slices.IndexFunc(summary.Missing, func(old api.Missing) bool { return old.Shard == m.Shard && old.Doubt }); i >= 0 {
-			summary.Missing[i] = m
-		}
-	}
 }

@@ -50,17 +50,20 @@ func newTailCommand() *cobra.Command {
 // tailSilence is longer than a working gateway goes between checkpoints.
 const tailSilence = 2 * time.Second
 
+// lineName tells lines apart. An ID does so only within one cluster.
+type lineName struct{ cluster, id string }
+
 // follower prints one tail.
 type follower struct {
 	*asker
 	backlog client.SearchRequest
 
 	begun       bool
-	heard       time.Time       // when the tail last had to wait for a round, and so had read all that was sent
-	printed     time.Time       // when it finished printing the last round
-	printing    time.Duration   // how long that took
-	behind      bool            // the gateway had more lines waiting
-	shown       map[string]bool // the backlog's IDs, which the tail may bring again
+	heard       time.Time         // when the tail last had to wait for a round, and so had read all that was sent
+	printed     time.Time         // when it finished printing the last round
+	printing    time.Duration     // how long that took
+	behind      bool              // the gateway had more lines waiting
+	shown       map[lineName]bool // the backlog, which the tail may bring again
 	missing     []api.Missing
 	interrupted bool
 	skipped     bool
@@ -122,7 +125,7 @@ func (f *follower) printBacklog(ctx context.Context) error {
 	if f.backlog.Newest == 0 {
 		return nil
 	}
-	f.shown = map[string]bool{}
+	f.shown = map[lineName]bool{}
 	summary, err := f.printStored(ctx, f.backlog)
 	if err == nil {
 		err = f.conclude(summary, summary.Lines)
@@ -166,7 +169,7 @@ func (f *follower) printStored(ctx context.Context, request client.SearchRequest
 		if err := errors.Join(err, f.printer.Line(stream.Raw())); err != nil {
 			return nil, err
 		}
-		f.shown[line.ID] = true
+		f.shown[lineName{line.Cluster, line.ID}] = true
 	}
 	return stream.Summary()
 }
@@ -180,7 +183,7 @@ func (f *follower) printRound(round client.Round) error {
 		return nil
 	}
 	for i, line := range round.Lines {
-		if !f.shown[line.ID] {
+		if !f.shown[lineName{line.Cluster, line.ID}] {
 			if err := f.printer.Line(round.Raw[i]); err != nil {
 				return err
 			}
@@ -208,7 +211,7 @@ func (f *follower) announce(checkpoint api.Checkpoint) {
 		}
 		f.notices.Warn("GAP: the tail skipped lines, which a search still finds:%s", term.DescribeMissing(gaps))
 	}
-	unchanged := slices.EqualFunc(f.missing, checkpoint.Missing, func(a, b api.Missing) bool { return a.Shard == b.Shard })
+	unchanged := slices.EqualFunc(f.missing, checkpoint.Missing, func(a, b api.Missing) bool { return a.Cluster == b.Cluster && a.Shard == b.Shard })
 	switch {
 	case unchanged && !f.interrupted:
 	case len(checkpoint.Missing) > 0:

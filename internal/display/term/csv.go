@@ -9,12 +9,18 @@ import (
 	"github.com/shardlight/shardlight/internal/base/scan"
 )
 
-// defaultColumns ends with every field of the line, as one JSON object.
-var defaultColumns = []string{"time", "level", "message", "fields"}
+// These end with every field of the line, as one JSON object.
+var (
+	defaultColumns  = []string{"time", "level", "message", "fields"}
+	spanningColumns = []string{"time", ClusterColumn, "level", "message", "fields"}
+)
 
 func (p *Printer) csvColumns() []string {
 	if len(p.Fields) > 0 {
 		return p.Fields
+	}
+	if p.Spanning {
+		return spanningColumns
 	}
 	return defaultColumns
 }
@@ -31,6 +37,9 @@ func column(line *logLine, name string) string {
 		return line.id
 	case "_shard":
 		return line.shard
+	}
+	if name == ClusterColumn && line.cluster != "" {
+		return line.cluster
 	}
 	value, has := line.field(name)
 	if !has && name == DatasetColumn {

@@ -13,16 +13,19 @@ import (
 
 // logLine is what a Printer shows of an api.Line. It is read in place, and reused, since a map for each line would take most of an export's time.
 type logLine struct {
-	id, shard, dataset, message string
-	time                        time.Time
-	fields                      []field
-	arena                       scan.Arena
+	id, shard, dataset, cluster, message string
+	time                                 time.Time
+	fields                               []field
+	arena                                scan.Arena
 	// orders has how earlier lines' fields were sorted, by a hash of their names' lengths. Most lines repeat another's names.
 	orders [256][]int
 }
 
 // DatasetColumn shows a line's dataset, unless the line has a field of that name.
 const DatasetColumn = "dataset"
+
+// ClusterColumn shows the cluster that a line came from. It is also the name for that in queries.
+const ClusterColumn = query.ClusterField
 
 type field struct{ name, value string }
 
@@ -40,7 +43,7 @@ func (l *logLine) elements(name string) string {
 
 // parse reads the API's JSON, which must not change while the line is in use.
 func (l *logLine) parse(raw []byte) error {
-	l.id, l.shard, l.dataset, l.message, l.time, l.fields = "", "", "", "", time.Time{}, l.fields[:0]
+	l.id, l.shard, l.dataset, l.cluster, l.message, l.time, l.fields = "", "", "", "", "", time.Time{}, l.fields[:0]
 	l.arena.Reset()
 	var timeErr error
 	j := scan.NewJSON(scan.String(raw), &l.arena)
@@ -52,6 +55,8 @@ func (l *logLine) parse(raw []byte) error {
 			l.shard = j.Raw()
 		case DatasetColumn:
 			l.dataset = j.String()
+		case "cluster":
+			l.cluster = j.String()
 		case "time":
 			l.time, timeErr = time.Parse(time.RFC3339, j.String())
 		case "message":

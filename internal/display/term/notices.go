@@ -67,14 +67,17 @@ func (n *Notices) Verdict(s *api.Summary, lines int64) { n.VerdictOn(s, lines, "
 
 // VerdictOn is Verdict for an answer of other things than lines.
 func (n *Notices) VerdictOn(s *api.Summary, things int64, noun string) {
-	heard := len(s.Answered)
+	shards := s.Shards()
+	heard := shards
 	for _, m := range s.Missing {
-		if m.Doubt {
-			heard++
+		if !m.Doubt {
+			heard--
 		}
 	}
-	shards := len(s.Answered) + len(s.Missing)
 	detail := fmt.Sprintf("%d of %d shards, %s, %.0f ms", heard, shards, counted(things, noun), s.Stats.ElapsedMS)
+	if len(s.Clusters) > 0 {
+		detail += " (" + Safe(s.ClusterVerdicts()) + ")"
+	}
 	switch s.Status {
 	case api.Complete:
 		if n.screen.Terminal {
@@ -92,19 +95,25 @@ func (n *Notices) VerdictOn(s *api.Summary, things int64, noun string) {
 	n.path(&s.Stats)
 }
 
-// DescribeMissing lists shards by reason, each reason on a new, indented line.
+// DescribeMissing lists shards by cluster and reason, each on a new, indented line.
 func DescribeMissing(missing []api.Missing) string {
-	var reasons []string
-	shards := map[string][]int{}
+	type group struct{ cluster, reason string }
+	var groups []group
+	shards := map[group][]int{}
 	for _, m := range missing {
-		if shards[m.Reason] == nil {
-			reasons = append(reasons, m.Reason)
+		g := group{m.Cluster, m.Reason}
+		if shards[g] == nil {
+			groups = append(groups, g)
 		}
-		shards[m.Reason] = append(shards[m.Reason], m.Shard)
+		shards[g] = append(shards[g], m.Shard)
 	}
 	var b strings.Builder
-	for _, reason := range reasons {
-		fmt.Fprintf(&b, "\n  %s: %s", shardRanges(shards[reason]), Safe(reason))
+	for _, g := range groups {
+		b.WriteString("\n  " + shardRanges(shards[g]))
+		if g.cluster != "" {
+			b.WriteString(" of " + Safe(g.cluster))
+		}
+		b.WriteString(": " + Safe(g.reason))
 	}
 	return b.String()
 }

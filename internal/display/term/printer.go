@@ -40,6 +40,8 @@ type Options struct {
 	// Fields chooses what to show of each line: fields, and time, message, id
 	// and shard. Empty is everything. JSON ignores it.
 	Fields []string
+	// Spanning says that clusters were chosen, so CSV has a column for each line's.
+	Spanning bool
 	// Zone is that of times in text. JSON and CSV are in UTC.
 	Zone      *time.Location
 	Highlight *highlight.Finder

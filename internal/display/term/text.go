@@ -6,7 +6,7 @@ import (
 
 const textTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
-// textLine spells a line as "time level message name=value ...". A terminal
+// textLine spells a line as "time [cluster] level message name=value ...". A terminal
 // gets the rest of a long message, such as a stack trace, indented below. A
 // pipe gets one line for each line.
 func (p *Printer) textLine(line *logLine) {
@@ -25,7 +25,11 @@ func (p *Printer) textLine(line *logLine) {
 	}
 	first, rest, _ := strings.Cut(message, "\n")
 	padding := "      "[min(len(level), 5):]
-	p.put(p.textTime(line), " ", p.screen.paint(levelStyle(level), level), padding, p.markMatches("message", first, plain))
+	p.put(p.textTime(line), " ")
+	if line.cluster != "" {
+		p.put("[", Safe(line.cluster), "] ")
+	}
+	p.put(p.screen.paint(levelStyle(level), level), padding, p.markMatches("message", first, plain))
 
 	separator := "  "
 	for _, i := range line.byName() {

@@ -72,7 +72,7 @@ func (c *call) set(a argument, value any) error {
 		return nil
 	}
 	values, isList := value.([]any)
-	if !isList || a.name != "dataset" {
+	if !isList || a.name != "dataset" && a.name != "cluster" {
 		values = []any{value}
 	}
 	for _, value := range values {

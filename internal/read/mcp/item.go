@@ -143,7 +143,7 @@ func (s *speller) value(value any, outermost bool) {
 }
 
 // leading are the members that come first in an object, in this order.
-var leading = []string{"pattern", "change", "time", "level", "service", "host", "message", "by", "value", "values", "count", "before", "fields", "id"}
+var leading = []string{"pattern", "change", "time", "cluster", "level", "service", "host", "message", "by", "value", "values", "count", "before", "fields", "id"}
 
 func (s *speller) object(members map[string]any, outermost bool) {
 	rank := func(name string) uint { return uint(slices.Index(leading, name)) }

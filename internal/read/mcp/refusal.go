@@ -27,7 +27,7 @@ func (c *call) refuse(err error) *sdk.CallToolResult {
 		status, verdict = string(api.Busy), "BUSY: there is no answer. Wait a second and ask again, with a longer timeout, a shorter range or a smaller max_bytes."
 		details["error"] = "the cluster has no room for this read now"
 	case refused && (refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden):
-		verdict = "ERROR: access is denied. If you named a dataset, leave it out to read all that you may. Otherwise tell your user."
+		verdict = "ERROR: access is denied. If you named a dataset or a cluster, leave it out. Otherwise tell your user."
 	case refused && refusal.Position >= 0:
 		q := c.form.Get("q")
 		details["in_q_at"] = fmt.Sprintf("%.40s", q[min(refusal.Position, len(q)):])

@@ -1,6 +1,7 @@
 package mcp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,21 +13,16 @@ import (
 	"strings"
 
 	"github.com/shardlight/shardlight/client"
+	"github.com/shardlight/shardlight/internal/model/settings"
 )
 
-// Remote reads through a client. Unless datasets is empty, reads cover those, and may name no other.
-func Remote(gateways *client.Client, datasets string) Reader {
-	allowed := splitNames(datasets)
-	return func(ctx context.Context, name string, form url.Values) (io.ReadCloser, error) {
-		if len(allowed) > 0 {
-			named := splitNames(strings.Join(form["dataset"], ","))
-			if slices.ContainsFunc(named, func(name string) bool { return !slices.Contains(allowed, name) }) {
-				return nil, fmt.Errorf("this server reads only the datasets %s: name some of those, or leave dataset out", strings.Join(allowed, ", "))
-			}
-			if len(named) == 0 {
-				form = maps.Clone(form)
-				form["dataset"] = allowed
-			}
+// Remote reads through a client. Unless datasets is empty, reads cover those, and may name no other. So it is with clusters.
+func Remote(gateways *client.Client, datasets, clusters string) Reader {
+	return func(ctx context.Context, name string, given url.Values) (io.ReadCloser, error) {
+		form := url.Values{}
+		maps.Copy(form, given)
+		if err := cmp.Or(keepTo(form, "dataset", splitNames(datasets)), keepTo(form, "cluster", splitNames(clusters))); err != nil {
+			return nil, err
 		}
 		body, err := gateways.Read(ctx, name, form)
 		if _, refused := errors.AsType[*client.Error](err); err != nil && !refused {
@@ -35,6 +31,22 @@ func Remote(gateways *client.Client, datasets string) Reader {
 		}
 		return body, err
 	}
+}
+
+// keepTo makes allowed the default of a parameter, and refuses any other name in it.
+func keepTo(form url.Values, parameter string, allowed []string) error {
+	named := splitNames(strings.Join(form[parameter], ","))
+	isEvery := func(names []string) bool {
+		return parameter == "cluster" && slices.Contains(names, settings.EveryCluster)
+	}
+	switch {
+	case len(allowed) == 0:
+	case len(named) == 0 || isEvery(named):
+		form[parameter] = allowed
+	case !isEvery(allowed) && slices.ContainsFunc(named, func(name string) bool { return !slices.Contains(allowed, name) }):
+		return fmt.Errorf("this server reads only the %ss %s: name some of those, or leave %[1]s out", parameter, strings.Join(allowed, ", "))
+	}
+	return nil
 }
 
 func splitNames(list string) []string {

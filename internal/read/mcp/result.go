@@ -115,12 +115,20 @@ func countShortened(items []item) (n int) {
 func (a *answer) status(cut bool) (status, verdict string) {
 	switch s := &a.summary; {
 	case s.Status != api.Complete:
-		return string(api.Partial), fmt.Sprintf("PARTIAL: %d of %d shards did not answer in full, so lines may be absent and counts low. See missing for why. If time ran out, give a longer timeout or a shorter range. If it lasts, tell your user. ",
-			len(s.Missing), len(s.Missing)+len(s.Answered))
+		return string(api.Partial), fmt.Sprintf("PARTIAL: %s%d of %d shards did not answer in full, so lines may be absent and counts low. See missing for why. If time ran out, give a longer timeout or a shorter range. If it lasts, tell your user. ",
+			byCluster(s), len(s.Missing), s.Shards())
 	case cut:
 		return statusTruncated, "TRUNCATED: "
 	}
 	return string(api.Complete), "COMPLETE: "
+}
+
+// byCluster returns a sentence with each cluster's verdict, if the answer spans clusters.
+func byCluster(s *api.Summary) string {
+	if len(s.Clusters) == 0 {
+		return ""
+	}
+	return "Cluster " + s.ClusterVerdicts() + ". "
 }
 
 // head spells a result as far as its first item. Each member that is only a detail may cost detail bytes, and 0 leaves those out.
@@ -151,6 +159,13 @@ func (a *answer) head(o outcome, items []item, detail int) []byte {
 	if detail > 0 && len(a.summary.Datasets) > 0 {
 		add("datasets", newItem(untyped(a.summary.Datasets), detail).json)
 	}
+	if detail > 0 && len(a.summary.Clusters) > 0 {
+		statuses := map[string]any{}
+		for _, cluster := range a.summary.Clusters {
+			statuses[cluster.Name] = string(cluster.Status)
+		}
+		add("clusters", newItem(statuses, detail).json)
+	}
 	add("notice", spell(dataNotice, unlimited).json)
 	for _, name := range slices.Sorted(maps.Keys(a.about)) {
 		if _, isNumber := a.about[name].(json.Number); isNumber || detail > 0 {
@@ -169,7 +184,7 @@ func (a *answer) head(o outcome, items []item, detail int) []byte {
 // spellMissing gives a few examples, in about detail bytes. A reason can end in what to do, so it has fewer whole ones rather than more that are cut.
 // Different reasons come first, so that a common one hides no other.
 func spellMissing(missing []api.Missing, detail int) []byte {
-	const mostExamples, reasonBytes, members = 5, 400, 3
+	const mostExamples, reasonBytes, members = 5, 400, 4
 	var firsts, repeats []api.Missing
 	seen := map[string]bool{}
 	for _, m := range missing {

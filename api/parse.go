@@ -31,6 +31,8 @@ func ParseLine(raw []byte) (Line, error) {
 			line.Shard, shardErr = strconv.Atoi(j.Raw())
 		case "dataset":
 			line.Dataset = j.String()
+		case "cluster":
+			line.Cluster = j.String()
 		case "time":
 			line.Time, timeErr = time.Parse(time.RFC3339, j.String())
 		case "message":

@@ -14,6 +14,7 @@ func TestParseLineInvertsMarshal(t *testing.T) {
 		want := Line{
 			ID:      rapid.String().Draw(t, "id"),
 			Shard:   rapid.Int().Draw(t, "shard"),
+			Cluster: rapid.String().Draw(t, "cluster"),
 			Time:    time.Unix(0, rapid.Int64().Draw(t, "time")).UTC(),
 			Message: rapid.String().Draw(t, "message"),
 			Fields:  rapid.MapOf(rapid.String(), rapid.String()).Draw(t, "fields"),
